@@ -1,0 +1,153 @@
+package provider
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	requestTimeout = 10 * time.Second
+	// maxListBytes bounds a response or a hook's output: about 10,000 instances.
+	maxListBytes = 1 << 20
+)
+
+// Client is a Provider backed by one NewHandler server per host.
+type Client struct {
+	baseURLs   []string
+	secret     string
+	httpClient *http.Client
+
+	// launchMutex serializes launches, which keeps the hosts' counts even.
+	launchMutex sync.Mutex
+}
+
+// NewClient returns a Provider that spreads instances over the servers at baseURLs.
+func NewClient(baseURLs []string, secret string) (*Client, error) {
+	if len(baseURLs) == 0 {
+		return nil, errors.New("provider client needs at least one URL")
+	}
+	// The zero Transport uses no proxy, so the secret goes only to baseURLs.
+	c := &Client{secret: secret, httpClient: &http.Client{
+		Timeout: requestTimeout, Transport: &http.Transport{IdleConnTimeout: time.Minute},
+	}}
+	for _, baseURL := range baseURLs {
+		parsed, err := url.Parse(baseURL)
+		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+			return nil, fmt.Errorf("provider URL %q must be an absolute http or https URL", baseURL)
+		}
+		c.baseURLs = append(c.baseURLs, strings.TrimSuffix(baseURL, "/"))
+	}
+	return c, nil
+}
+
+// Launch starts id on the host with the fewest instances that accepts it. It
+// first lists every host, so that a repeated id is not started on a second one.
+func (c *Client) Launch(ctx context.Context, id string) error {
+	if err := ValidateID(id); err != nil {
+		return err
+	}
+	c.launchMutex.Lock()
+	defer c.launchMutex.Unlock()
+	lists, err := c.listHosts(ctx)
+	if err != nil {
+		return err
+	}
+	var hostIndexes []int
+	for hostIndex, instances := range lists {
+		if slices.ContainsFunc(instances, func(instance Instance) bool { return instance.ID == id }) {
+			return nil
+		}
+		hostIndexes = append(hostIndexes, hostIndex)
+	}
+	slices.SortStableFunc(hostIndexes, func(a, b int) int { return len(lists[a]) - len(lists[b]) })
+	for _, hostIndex := range hostIndexes {
+		_, err = c.sendRequest(ctx, http.MethodPut, c.baseURLs[hostIndex]+instancesPath+"/"+id)
+		if !errors.Is(err, ErrRefused) {
+			break
+		}
+	}
+	return err
+}
+
+// List implements Provider. It fails if any host fails.
+func (c *Client) List(ctx context.Context) ([]Instance, error) {
+	lists, err := c.listHosts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(lists...), nil
+}
+
+// Terminate implements Provider. Every host is told, so none launches id later.
+func (c *Client) Terminate(ctx context.Context, id string) error {
+	if err := ValidateID(id); err != nil {
+		return err
+	}
+	return c.callHosts(func(hostIndex int) error {
+		_, err := c.sendRequest(ctx, http.MethodDelete, c.baseURLs[hostIndex]+instancesPath+"/"+id)
+		return err
+	})
+}
+
+func (c *Client) listHosts(ctx context.Context) ([][]Instance, error) {
+	lists := make([][]Instance, len(c.baseURLs))
+	err := c.callHosts(func(hostIndex int) error {
+		body, err := c.sendRequest(ctx, http.MethodGet, c.baseURLs[hostIndex]+instancesPath)
+		if err != nil {
+			return err
+		}
+		var list instanceList
+		if err := json.Unmarshal(body, &list); err != nil {
+			return fmt.Errorf("decode instance list of %s: %w", c.baseURLs[hostIndex], err)
+		}
+		if list.Instances == nil {
+			return fmt.Errorf("response of %s has no instances field", c.baseURLs[hostIndex])
+		}
+		lists[hostIndex] = list.Instances
+		return validateInstances(list.Instances)
+	})
+	return lists, err
+}
+
+func (c *Client) callHosts(call func(hostIndex int) error) error {
+	errs := make([]error, len(c.baseURLs))
+	var group sync.WaitGroup
+	for hostIndex := range c.baseURLs {
+		group.Go(func() { errs[hostIndex] = call(hostIndex) })
+	}
+	group.Wait()
+	return errors.Join(errs...)
+}
+
+func (c *Client) sendRequest(ctx context.Context, method, requestURL string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, requestURL, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.secret)
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxListBytes))
+	detail := strings.TrimSpace(string(body))
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%s %s: %w", method, requestURL, err)
+	case response.StatusCode == http.StatusConflict:
+		return nil, fmt.Errorf("%w: %.200s", ErrRefused, strings.TrimPrefix(detail, ErrRefused.Error()+": "))
+	case response.StatusCode/100 != 2:
+		return nil, fmt.Errorf("%s %s: %s: %.200s", method, requestURL, response.Status, detail)
+	}
+	return body, nil
+}

@@ -1,0 +1,116 @@
+package provider
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	commandTimeout = time.Minute
+	// refusedExitCode is EX_TEMPFAIL of sysexits.h.
+	refusedExitCode = 75
+)
+
+// Command is a Provider that runs an operator's executable, without a shell,
+// with one of these argument lists appended:
+//
+//	v1 launch ID     exit 0 when started or already existing, 75 when refused
+//	v1 list          print one "ID STATE" line per instance
+//	v1 terminate ID  exit 0 when terminated or unknown
+type Command struct{ arguments []string }
+
+// NewCommand returns a Provider that runs arguments[0] with arguments[1:].
+func NewCommand(arguments []string) (*Command, error) {
+	if len(arguments) == 0 {
+		return nil, errors.New("provider command is empty")
+	}
+	if _, err := exec.LookPath(arguments[0]); err != nil {
+		return nil, fmt.Errorf("provider command: %w", err)
+	}
+	return &Command{arguments: slices.Clone(arguments)}, nil
+}
+
+// Launch implements Provider.
+func (c *Command) Launch(ctx context.Context, id string) error {
+	if err := ValidateID(id); err != nil {
+		return err
+	}
+	_, err := c.runHook(ctx, "launch", id)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == refusedExitCode {
+		return fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return err
+}
+
+// List implements Provider.
+func (c *Command) List(ctx context.Context) ([]Instance, error) {
+	output, err := c.runHook(ctx, "list")
+	if err != nil {
+		return nil, err
+	}
+	instances, err := parseInstanceLines(output)
+	if err != nil {
+		return nil, fmt.Errorf("output of %s list: %w", c.arguments[0], err)
+	}
+	return instances, nil
+}
+
+// Terminate implements Provider.
+func (c *Command) Terminate(ctx context.Context, id string) error {
+	if err := ValidateID(id); err != nil {
+		return err
+	}
+	_, err := c.runHook(ctx, "terminate", id)
+	return err
+}
+
+func (c *Command) runHook(ctx context.Context, operation ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, c.arguments[0], slices.Concat(c.arguments[1:], []string{"v1"}, operation)...)
+	var stdout, stderr boundedBuffer
+	command.Stdout, command.Stderr, command.WaitDelay = &stdout, &stderr, time.Second
+	if err := command.Run(); err != nil {
+		return "", fmt.Errorf("%s %s: %w: %.200q", c.arguments[0], strings.Join(operation, " "), err, bytes.TrimSpace(stderr.data))
+	}
+	if stdout.overflowed {
+		return "", fmt.Errorf("output of %s %s exceeds %d bytes", c.arguments[0], operation[0], maxListBytes)
+	}
+	return string(stdout.data), nil
+}
+
+// boundedBuffer keeps at most maxListBytes and discards the rest.
+type boundedBuffer struct {
+	data       []byte
+	overflowed bool
+}
+
+func (b *boundedBuffer) Write(data []byte) (int, error) {
+	keptCount := min(len(data), maxListBytes-len(b.data))
+	b.data = append(b.data, data[:keptCount]...)
+	b.overflowed = b.overflowed || keptCount < len(data)
+	return len(data), nil
+}
+
+func parseInstanceLines(output string) ([]Instance, error) {
+	var instances []Instance
+	for line := range strings.Lines(output) {
+		switch fields := strings.Fields(line); len(fields) {
+		case 0:
+		case 2:
+			instances = append(instances, Instance{ID: fields[0], State: State(fields[1])})
+		default:
+			return nil, fmt.Errorf("line %.80q is not \"ID STATE\"", line)
+		}
+	}
+	if err := validateInstances(instances); err != nil {
+		return nil, err
+	}
+	return instances, nil
+}
