@@ -1,0 +1,66 @@
+package scenario
+
+import (
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Expect holds the limits that a run must meet, in addition to zero violations.
+type Expect struct {
+	Goodput []Window `yaml:"goodput,flow,omitempty"`
+	Reach   []Window `yaml:"reach,flow,omitempty"`
+	// Limits maps a scalar metric's name, with an optional _min or _max suffix,
+	// to its limit.
+	Limits map[string]float64 `yaml:",inline"`
+}
+
+// Window is an interval of capture time with a lower limit on goodput or reach.
+type Window struct {
+	FromS float64 `yaml:"from_s" required:"true"`
+	ToS   float64 `yaml:"to_s" required:"true"`
+	// CeilingViewerS is the denominator of goodput; 0 means the demand.
+	CeilingViewerS float64 `yaml:"ceiling_viewer_s,omitempty"`
+	Min            float64 `yaml:"min"`
+}
+
+// Limit is a bound on one scalar metric.
+type Limit struct {
+	Key       string
+	Metric    string
+	IsMinimum bool
+	Value     float64
+}
+
+// isMinimumByDefault lists the scalar metrics, and for each whether a limit
+// without a suffix is a lower bound.
+var isMinimumByDefault = map[string]bool{
+	"join_answer_p99_s":        false,
+	"wait_p99_s":               false,
+	"first_segment_p99_s":      false,
+	"delivery_p99_s":           false,
+	"delivery_worst_s":         false,
+	"ack_p99_s":                false,
+	"acked_share":              true,
+	"group_fairness":           true,
+	"origin_reads_per_segment": false,
+	"cloud_node_s":             false,
+	"cloud_nodes_at_end":       false,
+	"peak_viewers":             true,
+	"peak_broadcasters":        true,
+}
+
+// ListLimits returns the scalar limits sorted by key.
+func (e Expect) ListLimits() []Limit {
+	var limits []Limit
+	for _, key := range slices.Sorted(maps.Keys(e.Limits)) {
+		limit := Limit{Key: key, Metric: key, IsMinimum: isMinimumByDefault[key], Value: e.Limits[key]}
+		if metric, found := strings.CutSuffix(key, "_min"); found {
+			limit.Metric, limit.IsMinimum = metric, true
+		} else if metric, found := strings.CutSuffix(key, "_max"); found {
+			limit.Metric, limit.IsMinimum = metric, false
+		}
+		limits = append(limits, limit)
+	}
+	return limits
+}
