@@ -1,0 +1,149 @@
+// Package autoscale decides when to rent and return cloud relays.
+//
+// Planner is pure: observations and the time go in, actions come out.
+// Controller runs it on the directory leader and performs the actions against
+// the replicated State and a provider. All rates are wire bytes per second.
+package autoscale
+
+import (
+	"context"
+	"strings"
+	"time"
+)
+
+// instanceIDPrefix starts the ID of every instance that a Controller launches.
+const instanceIDPrefix = "auto-"
+
+// IsLaunchedID reports whether id has the form that a Controller gives its
+// instances. The directory must refuse to activate such a relay unless its
+// record is Ordered, Active or Draining: with no record, it was removed.
+// Any other cloud relay, such as an initial instance, activates with no prior
+// record, and the Controller manages it once the provider lists its ID.
+func IsLaunchedID(id string) bool { return strings.HasPrefix(id, instanceIDPrefix) }
+
+// Phase is the committed lifecycle state of a relay:
+//
+//	Ordered -> Active <-> Draining -> Sealed -> (removed)
+//	Ordered -> Barred -> (removed)
+//
+// Sealed and Barred are irreversible for a cloud instance. That fences
+// termination: whoever once saw either phase may terminate at any later time.
+type Phase string
+
+const (
+	// Ordered is an instance that is recorded and has never activated.
+	Ordered Phase = "ordered"
+	// Active is a relay that may have clients, whether or not it is reachable.
+	Active Phase = "active"
+	// Draining is a relay that is handing off its clients and leases.
+	Draining Phase = "draining"
+	// Sealed is a relay that has declared itself permanently empty.
+	Sealed Phase = "sealed"
+	// Barred is an instance that never activated and never may.
+	Barred Phase = "barred"
+)
+
+// Load is the part of a relay's latest report that scaling uses.
+type Load struct {
+	// Limit is what admission may fill: the link's share less the failover reserve.
+	Limit float64
+	// Reserved is the total of all duties; ViewerReserved is the viewers' part of it.
+	Reserved, ViewerReserved float64
+	// Deficit is the extra rate that viewers running below their requested rendition need.
+	Deficit float64
+	// Queued is the rate, at the requested renditions, of clients waiting for relay
+	// capacity. It excludes broadcasters that wait for a full origin.
+	Queued float64
+	// ViewerCount is the number of attached viewers.
+	ViewerCount int
+}
+
+// Relay is one relay of any tier, or one recorded cloud instance.
+type Relay struct {
+	ID string
+	// Cloud is true for the cloud tier and for every recorded instance.
+	Cloud bool
+	Phase Phase
+	// AutomaticDrain is true when State.StartDrain, not an operator, began the drain.
+	AutomaticDrain bool
+	// Reported is true when this leader has a report; ReportAge is then its monotonic age.
+	Reported  bool
+	ReportAge time.Duration
+	Load
+}
+
+// Sale is a calendar entry. It need not be true.
+type Sale struct {
+	Stream          string
+	Opens, Ends     time.Time
+	ExpectedViewers int
+	// CurrentViewers is the stream's present audience, or 0 if unknown.
+	CurrentViewers int
+	// ViewerRate is the mean rate of the stream's renditions, or 0 if unknown.
+	// It is used only until the cluster has viewers to measure.
+	ViewerRate float64
+}
+
+// Observation is a snapshot of the directory.
+type Observation struct {
+	Relays []Relay
+	Sales  []Sale
+}
+
+// State is the replicated directory as the Controller uses it. Each mutating
+// method returns nil only after the change is committed and applied, evaluates
+// its precondition when it is applied, and is idempotent.
+type State interface {
+	// Observe returns the leader's current snapshot, which may be stale.
+	Observe() Observation
+	// RecordInstance creates the Ordered record of id. It fails if id has another phase.
+	RecordInstance(ctx context.Context, id string) error
+	// BarInstance makes id Barred. It succeeds only if id is Ordered, Barred or has no record.
+	BarInstance(ctx context.Context, id string) error
+	// StartDrain makes the Active cloud relay id Draining, with AutomaticDrain set.
+	StartDrain(ctx context.Context, id string) error
+	// CancelDrain makes id Active again. It fails unless id is in an automatic drain or Active.
+	CancelDrain(ctx context.Context, id string) error
+	// RemoveInstance deletes the cloud relay id, in any phase, and its leases.
+	// The Controller calls it only after the provider has terminated id.
+	RemoveInstance(ctx context.Context, id string) error
+}
+
+// Settings configure scaling. The zero value of each switch is the default.
+type Settings struct {
+	// InstanceRate is the link rate of one cloud instance.
+	InstanceRate float64
+	// Quota is the most instances that may exist at once.
+	Quota int
+	// DisableForecast and DisableCalendar turn off one demand signal each. They
+	// exist for comparisons (journal/predictive-scaling.md): they save some
+	// node-seconds and make viewers wait longer.
+	DisableForecast, DisableCalendar bool
+}
+
+// Status is what the autoscaler publishes for retry hints and for operators.
+type Status struct {
+	// Demand is admitted plus queued load at the requested renditions.
+	Demand float64 `json:"demand"`
+	// Capacity is the sum of the limits of active relays with fresh reports.
+	Capacity float64 `json:"capacity"`
+	// TargetCount is the number of instances that the planner aims for.
+	TargetCount int `json:"target_count"`
+	// Booting lists the instances on their way, earliest first.
+	Booting []BootingInstance `json:"booting,omitempty"`
+	// LastAction says what the planner last did and why; LastActionAt is when.
+	LastAction   string    `json:"last_action,omitempty"`
+	LastActionAt time.Time `json:"last_action_at,omitzero"`
+	// ProviderError is the latest provider failure, empty once the provider works.
+	ProviderError string `json:"provider_error,omitempty"`
+}
+
+// BootingInstance is capacity that is expected to arrive.
+type BootingInstance struct {
+	ID string `json:"id"`
+	// ReadyIn is the expected remaining boot time. It is relative, so it
+	// survives clock steps.
+	ReadyIn time.Duration `json:"ready_in_ns"`
+	// Limit is the rate that the instance is expected to admit.
+	Limit float64 `json:"limit"`
+}
