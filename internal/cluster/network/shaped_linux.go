@@ -1,0 +1,222 @@
+package network
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"os/exec"
+	"sync"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
+)
+
+// A shaped network is a star. The launcher's namespace is the router and holds
+// the clients. Each node has a namespace of its own, joined to the router by a
+// veth pair whose two ends each have their own queue and lock.
+
+// Both ends of every pair reach each other through this next hop, which has a
+// permanent neighbour entry and belongs to no device.
+var nextHop = net.IPv4(169, 254, 200, 1)
+
+var (
+	routerHardwareAddress = net.HardwareAddr{2, 0, 0, 0, 0, 1}
+	nodeHardwareAddress   = net.HardwareAddr{2, 0, 0, 0, 0, 2}
+)
+
+const (
+	routerDevicePrefix = "vokalo"
+	nodeDeviceName     = "eth0"
+)
+
+// addressing is what differs between a private network and a shared address.
+type addressing interface {
+	getEndpoint(index int) (Endpoint, error)
+	// configureRouter directs the endpoint's packets to device.
+	configureRouter(index int, endpoint Endpoint, device netlink.Link) error
+	// configureNode runs in the node's namespace.
+	configureNode(endpoint Endpoint) error
+	// restore undoes the changes to a namespace that outlives the launcher.
+	restore() error
+}
+
+type shaped struct {
+	launcherAddress netip.Addr
+	addressing      addressing
+
+	mutex sync.Mutex
+	links []*shapedLink
+}
+
+func (s *shaped) GetLauncherAddress() netip.Addr { return s.launcherAddress }
+
+func (s *shaped) Attach(index int, rates Rates) (Link, error) {
+	endpoint, err := s.addressing.getEndpoint(index)
+	if err != nil {
+		return nil, err
+	}
+	namespace, err := createNamespace()
+	if err != nil {
+		return nil, fmt.Errorf("create the network namespace of node %d: %w", index, err)
+	}
+	link := &shapedLink{endpoint: endpoint, namespace: namespace}
+	if err := s.connectLink(index, link); err != nil {
+		namespace.Close()
+		return nil, fmt.Errorf("create the link of node %d: %w", index, err)
+	}
+	s.mutex.Lock()
+	s.links = append(s.links, link)
+	s.mutex.Unlock()
+	return link, link.SetRates(rates)
+}
+
+func (s *shaped) connectLink(index int, link *shapedLink) error {
+	if err := runInNamespace(link.namespace, func() error { return writeSysctls(namespaceSysctls...) }); err != nil {
+		return err
+	}
+	attributes := netlink.NewLinkAttrs()
+	attributes.Name = fmt.Sprintf("%s%d", routerDevicePrefix, index)
+	attributes.MTU = MTU
+	attributes.HardwareAddr = routerHardwareAddress
+	attributes.NumTxQueues, attributes.NumRxQueues = 1, 1
+	pair := netlink.NewVeth(attributes)
+	pair.PeerName, pair.PeerHardwareAddr = nodeDeviceName, nodeHardwareAddress
+	pair.PeerNamespace = netlink.NsFd(link.namespace)
+	if err := netlink.LinkAdd(pair); err != nil {
+		return fmt.Errorf("add veth pair: %w", err)
+	}
+	link.routerDeviceIndex = pair.Index
+	if err := activateDevice(pair, nodeHardwareAddress); err != nil {
+		return err
+	}
+	if err := s.addressing.configureRouter(index, link.endpoint, pair); err != nil {
+		return err
+	}
+	return runInNamespace(link.namespace, func() error {
+		device, err := netlink.LinkByName(nodeDeviceName)
+		if err != nil {
+			return err
+		}
+		link.nodeDeviceIndex = device.Attrs().Index
+		if _, err := activateLoopback(); err != nil {
+			return err
+		}
+		if err := addAddress(device, link.endpoint.Address); err != nil {
+			return err
+		}
+		if err := activateDevice(device, routerHardwareAddress); err != nil {
+			return err
+		}
+		if err := netlink.RouteAdd(newRoute(device, nil, link.endpoint.Address)); err != nil {
+			return fmt.Errorf("add default route: %w", err)
+		}
+		return s.addressing.configureNode(link.endpoint)
+	})
+}
+
+func (s *shaped) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := s.addressing.restore()
+	for _, link := range s.links {
+		link.namespace.Close()
+	}
+	s.links = nil
+	return err
+}
+
+func activateLoopback() (netlink.Link, error) {
+	device, err := netlink.LinkByName("lo")
+	if err != nil {
+		return nil, err
+	}
+	return device, netlink.LinkSetUp(device)
+}
+
+// activateDevice brings one end of a pair up, with its peer as the next hop.
+func activateDevice(device netlink.Link, peer net.HardwareAddr) error {
+	if err := netlink.LinkSetUp(device); err != nil {
+		return fmt.Errorf("bring %s up: %w", device.Attrs().Name, err)
+	}
+	neighbour := &netlink.Neigh{LinkIndex: device.Attrs().Index, State: netlink.NUD_PERMANENT, IP: nextHop, HardwareAddr: peer}
+	if err := netlink.NeighAdd(neighbour); err != nil {
+		return fmt.Errorf("add neighbour on %s: %w", device.Attrs().Name, err)
+	}
+	return nil
+}
+
+func addAddress(device netlink.Link, address netip.Addr) error {
+	if err := netlink.AddrAdd(device, &netlink.Addr{IPNet: newHostPrefix(address)}); err != nil {
+		return fmt.Errorf("add address %s: %w", address, err)
+	}
+	return nil
+}
+
+func newHostPrefix(address netip.Addr) *net.IPNet { return netlink.NewIPNet(address.AsSlice()) }
+
+// newRoute returns a route through device; a nil destination is the default route.
+func newRoute(device netlink.Link, destination *net.IPNet, source netip.Addr) *netlink.Route {
+	return &netlink.Route{
+		LinkIndex: device.Attrs().Index,
+		Dst:       destination,
+		Src:       source.AsSlice(),
+		Gw:        nextHop,
+		Flags:     int(netlink.FLAG_ONLINK),
+	}
+}
+
+type shapedLink struct {
+	endpoint          Endpoint
+	namespace         netns.NsHandle
+	routerDeviceIndex int
+	nodeDeviceIndex   int
+
+	mutex sync.Mutex
+	rates Rates
+}
+
+func (l *shapedLink) GetEndpoint() Endpoint { return l.endpoint }
+
+func (l *shapedLink) StartProcess(command *exec.Cmd) error {
+	return runInNamespace(l.namespace, command.Start)
+}
+
+func (l *shapedLink) SetRates(rates Rates) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if rates.Inbound != l.rates.Inbound {
+		if err := setDeviceRate(l.routerDeviceIndex, rates.Inbound); err != nil {
+			return err
+		}
+		l.rates.Inbound = rates.Inbound
+	}
+	if rates.Outbound != l.rates.Outbound {
+		if err := runInNamespace(l.namespace, func() error { return setDeviceRate(l.nodeDeviceIndex, rates.Outbound) }); err != nil {
+			return err
+		}
+		l.rates.Outbound = rates.Outbound
+	}
+	return nil
+}
+
+// SetBlocked drops packets where they arrive. A drop on the sending device
+// would be reported to the sender's TCP, and so would not be silent.
+func (l *shapedLink) SetBlocked(inbound, outbound Peers) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err := setDropFilter(l.routerDeviceIndex, outbound, destinationFields); err != nil {
+		return err
+	}
+	return runInNamespace(l.namespace, func() error { return setDropFilter(l.nodeDeviceIndex, inbound, sourceFields) })
+}
+
+func (l *shapedLink) ReadCounters() (inbound, outbound Counters, err error) {
+	if inbound, err = readDeviceCounters(l.routerDeviceIndex); err != nil {
+		return inbound, outbound, err
+	}
+	err = runInNamespace(l.namespace, func() (err error) {
+		outbound, err = readDeviceCounters(l.nodeDeviceIndex)
+		return err
+	})
+	return inbound, outbound, err
+}

@@ -1,0 +1,22 @@
+//go:build !linux
+
+package network
+
+import (
+	"errors"
+	"net/netip"
+)
+
+var errNeedsLinux = errors.New("link shaping needs Linux network namespaces; `vokalo demo` and `vokalo up` run without them")
+
+// IsIsolated is always false outside Linux.
+func IsIsolated() bool { return false }
+
+// RunIsolated fails outside Linux.
+func RunIsolated() (exitCode int, err error) { return 0, errNeedsLinux }
+
+// NewPrivate fails outside Linux.
+func NewPrivate() (Network, error) { return nil, errNeedsLinux }
+
+// NewShared fails outside Linux.
+func NewShared(netip.Addr) (Network, error) { return nil, errNeedsLinux }
