@@ -1,0 +1,192 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+// TickInterval is the heartbeat interval. Followers campaign after 0.9 to 1.4 s of silence.
+const TickInterval = 100 * time.Millisecond
+
+const (
+	queueLength   = 4096
+	requestIDSize = 8
+)
+
+// ErrOutcomeUnknown means that leadership ended while a proposal was in the log. It may still be committed.
+var ErrOutcomeUnknown = errors.New("leadership ended before the proposal was committed")
+
+// StateMachine is the replicated application. Its methods are called from one goroutine and must be deterministic.
+type StateMachine interface {
+	// Apply executes a command and returns the result for its proposer. An error stops the replica.
+	Apply(command []byte) (any, error)
+	EncodeSnapshot() ([]byte, error)
+	// RestoreSnapshot replaces the state. Empty data is the initial state.
+	RestoreSnapshot(data []byte) error
+}
+
+// request is a proposal, or a read barrier if command is nil.
+type request struct {
+	term    uint64
+	command []byte
+	done    chan outcome
+}
+
+type outcome struct {
+	result any
+	err    error
+}
+
+// Node runs a Core in real time. All requests that arrive during one disk write share the next one.
+type Node struct {
+	core     *Core
+	host     nodeHost
+	inbox    chan Envelope
+	requests chan request
+	stopped  chan struct{}
+	status   atomic.Pointer[Status]
+}
+
+// NewNode loads store and returns a replica that is ready to Run. send must not block.
+func NewNode(config Config, store *Store, machine StateMachine, send func(Envelope)) (*Node, error) {
+	disk, err := store.Load()
+	if err != nil {
+		return nil, err
+	}
+	core, err := NewCore(config, disk)
+	if err != nil {
+		return nil, err
+	}
+	node := &Node{
+		core:  core,
+		host:  nodeHost{Store: store, StateMachine: machine, send: send, waiters: map[uint64]chan outcome{}},
+		inbox: make(chan Envelope, queueLength), requests: make(chan request, queueLength), stopped: make(chan struct{}),
+	}
+	node.status.Store(new(core.Status()))
+	return node, nil
+}
+
+// Status returns the summary as of the last completed disk write.
+func (n *Node) Status() Status { return *n.status.Load() }
+
+// Receive queues an envelope from a peer, or drops it if the queue is full.
+func (n *Node) Receive(envelope Envelope) {
+	select {
+	case n.inbox <- envelope:
+	default:
+	}
+}
+
+// Propose commits command if this replica is leading in term, and returns the result of StateMachine.Apply. After any
+// error but ErrNotLeader the command may still be committed.
+func (n *Node) Propose(ctx context.Context, term uint64, command []byte) (any, error) {
+	return n.submitRequest(ctx, request{term: term, command: command})
+}
+
+// ConfirmLeadership returns nil when the state machine includes everything committed before the call.
+func (n *Node) ConfirmLeadership(ctx context.Context) error {
+	_, err := n.submitRequest(ctx, request{})
+	return err
+}
+
+func (n *Node) submitRequest(ctx context.Context, request request) (any, error) {
+	request.done = make(chan outcome, 1)
+	for queue := n.requests; ; queue = nil {
+		select {
+		case queue <- request:
+		case outcome := <-request.done:
+			return outcome.result, outcome.err
+		case <-n.stopped:
+			return nil, ErrOutcomeUnknown
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Run drives the replica until ctx ends (nil) or the disk or state machine fails. It calls onChange from its own
+// goroutine after each change of Status.
+func (n *Node) Run(ctx context.Context, onChange func(Status)) error {
+	defer close(n.stopped)
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for {
+		if err := n.core.Flush(&n.host); err != nil {
+			return fmt.Errorf("replica %d: %w", n.core.config.ID, err)
+		}
+		if status := n.core.Status(); status != n.Status() {
+			n.core.config.Logger.Info("replica status changed",
+				"phase", status.Phase.String(), "term", status.Term, "leader", status.Leader, "leading", status.Leading)
+			for id := range n.host.waiters {
+				n.host.completeRequest(id, outcome{err: ErrOutcomeUnknown})
+			}
+			n.status.Store(&status)
+			onChange(status)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			n.core.Tick()
+		case envelope := <-n.inbox:
+			n.core.Receive(envelope)
+		case request := <-n.requests:
+			n.startRequest(request)
+		}
+		for range len(n.inbox) {
+			n.core.Receive(<-n.inbox)
+		}
+		for range len(n.requests) {
+			n.startRequest(<-n.requests)
+		}
+	}
+}
+
+func (n *Node) startRequest(request request) {
+	id := rand.Uint64()
+	data := binary.BigEndian.AppendUint64(make([]byte, 0, requestIDSize+len(request.command)), id)
+	var err error
+	if request.command == nil {
+		err = n.core.RequestRead(data)
+	} else {
+		err = n.core.Propose(request.term, append(data, request.command...))
+	}
+	if err != nil {
+		request.done <- outcome{err: err}
+		return
+	}
+	n.host.waiters[id] = request.done
+}
+
+// nodeHost implements Host. Each entry starts with a random request ID that leads back to its waiter.
+type nodeHost struct {
+	*Store
+	StateMachine
+	send    func(Envelope)
+	waiters map[uint64]chan outcome
+}
+
+func (h *nodeHost) Send(envelope Envelope) { h.send(envelope) }
+
+func (h *nodeHost) Apply(data []byte) error {
+	if len(data) < requestIDSize {
+		return fmt.Errorf("entry of %d bytes has no request ID", len(data))
+	}
+	result, err := h.StateMachine.Apply(data[requestIDSize:])
+	h.completeRequest(binary.BigEndian.Uint64(data), outcome{result, err})
+	return err
+}
+
+func (h *nodeHost) ConfirmRead(id []byte) { h.completeRequest(binary.BigEndian.Uint64(id), outcome{}) }
+
+func (h *nodeHost) completeRequest(id uint64, result outcome) {
+	if done, found := h.waiters[id]; found {
+		done <- result
+		delete(h.waiters, id)
+	}
+}
