@@ -1,0 +1,75 @@
+package chaos
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/vokalo-live/vokalo/internal/scenario"
+)
+
+func forEachScenario(t *testing.T, check func(*scenario.Scenario)) {
+	for _, size := range []Size{Full, Short} {
+		for seed := range int64(200) {
+			if check(GenerateScenario(seed, size)); t.Failed() {
+				t.Fatalf("seed %d, size %+v", seed, size)
+			}
+		}
+	}
+}
+
+func TestSavedFileReproducesTheScenario(t *testing.T) {
+	forEachScenario(t, func(generated *scenario.Scenario) {
+		data, err := generated.Marshal()
+		if err != nil {
+			t.Fatal(err)
+		}
+		parsed, err := scenario.Parse(generated.Name, data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if len(generated.Faults) == 0 || !reflect.DeepEqual(parsed.Faults, generated.Faults) {
+			t.Errorf("parsed faults = %+v, expected %+v and at least one", parsed.Faults, generated.Faults)
+		}
+	})
+}
+
+func TestEvenSeedsFailOneNodeAtATime(t *testing.T) {
+	forEachScenario(t, func(s *scenario.Scenario) {
+		if IsOverlapping(s.Seed) {
+			return
+		}
+		previousEndS := 0.0
+		for _, fault := range s.Faults {
+			if fault.AtS <= previousEndS {
+				t.Errorf("fault at %v s starts before %v s", fault.AtS, previousEndS)
+			}
+			previousEndS = fault.AtS + fault.ForS + fault.WithinS
+			if fault.RestartAfterS != nil {
+				previousEndS += *fault.RestartAfterS
+			}
+			mayMiss := fault.Action == scenario.ActionTakeover || fault.Action == scenario.ActionThrottle
+			if fault.MayShed || fault.MaxMissed > 0 && !mayMiss {
+				t.Errorf("fault %+v allows misses", fault)
+			}
+		}
+	})
+}
+
+func TestOneCopyOfAllDataSurvives(t *testing.T) {
+	forEachScenario(t, func(s *scenario.Scenario) {
+		halls, directoryLossCount := map[string]bool{}, 0
+		for _, fault := range s.Faults {
+			if fault.Disk != scenario.DiskEmpty && fault.Disk != scenario.DiskOld {
+				continue
+			}
+			if fault.Target.Tier == scenario.TierOrigin {
+				halls[fault.Target.Hall] = true
+			} else {
+				directoryLossCount += fault.Target.CountSelected(s.Topology.Directory.Replicas)
+			}
+		}
+		if len(halls) > 1 || halls[""] || directoryLossCount > 1 {
+			t.Errorf("disks are lost in halls %v and on %d directory replicas", halls, directoryLossCount)
+		}
+	})
+}
