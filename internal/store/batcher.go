@@ -1,0 +1,206 @@
+package store
+
+import (
+	"time"
+)
+
+const (
+	maxQueuedRecords = 16384
+	maxBatchRecords  = 8192
+	maxQueuedBytes   = 512 << 20
+	// batchBytes is the capacity of each of the two write buffers.
+	batchBytes = 64 << 20
+	// largeBatchBytes is the size from which a batch does not wait for Options.CommitInterval.
+	largeBatchBytes = 4 << 20
+	// maxCachedBroadcasts bounds each of the two generations of the batcher's cache. A generation
+	// outlasts two batches, so the keys of an evicted broadcast are all in the index.
+	maxCachedBroadcasts = 2 * maxBatchRecords
+)
+
+type appendRequest struct {
+	record *Record
+	size   int
+	done   func(error)
+}
+
+// Append queues record and never blocks. If it returns nil, done is called exactly once: with nil
+// after the record is durable (a repeat of the same bytes included), or with ErrConflict, ErrFull
+// or the store's failure. done runs on a goroutine of the store and must not block. The caller
+// must not modify the record before then.
+func (s *Store) Append(record *Record, done func(error)) error {
+	if err := record.validate(); err != nil {
+		return err
+	}
+	s.queueMutex.RLock()
+	defer s.queueMutex.RUnlock()
+	if s.queueClosed || s.Err() != nil {
+		return ErrClosed
+	}
+	size := record.Size()
+	if s.queuedBytes.Add(int64(size)) <= maxQueuedBytes {
+		select {
+		case s.queue <- appendRequest{record: record, size: size, done: done}:
+			return nil
+		default:
+		}
+	}
+	s.queuedBytes.Add(-int64(size))
+	return ErrBusy
+}
+
+func (s *Store) completeRequest(request appendRequest, err error) {
+	s.queuedBytes.Add(-int64(request.size))
+	request.done(err)
+}
+
+// batch is the unit of group commit: one write and one fdatasync.
+type batch struct {
+	buffer   []byte // aligned; the first length bytes hold frames
+	length   int
+	entries  []entry // offsets are relative to buffer
+	requests []appendRequest
+}
+
+// batcher checks queued records against the index and copies them into one batch while the log
+// writer commits the other. It is the only goroutine that admits keys, so the check needs no lock.
+type batcher struct {
+	store            *Store
+	filling, writing *batch
+	// The keys of the two batches, which the index may not contain yet.
+	fillingKeys, writingKeys map[Key]entry
+	// nextIndex maps a broadcast (the key of its index 0) to a bound on its segments: no key at or
+	// above the bound exists. It saves the index lookup for live segments. When it is full it
+	// becomes previousNextIndex, which evicts the broadcasts that were idle for a generation.
+	nextIndex, previousNextIndex map[Key]uint32
+}
+
+func (s *Store) startWriters(nextFileNumber uint32) error {
+	memory, err := allocateAligned(2 * batchBytes)
+	if err != nil {
+		return err
+	}
+	b := &batcher{
+		store:       s,
+		filling:     &batch{buffer: memory[:batchBytes:batchBytes]},
+		writing:     &batch{buffer: memory[batchBytes:]},
+		fillingKeys: map[Key]entry{},
+		writingKeys: map[Key]entry{},
+		nextIndex:   map[Key]uint32{},
+	}
+	// Unbuffered: a completed send means that the previous batch is finished and indexed.
+	batches := make(chan *batch)
+	s.writers.Go(func() { b.run(batches) })
+	s.writers.Go(func() {
+		defer freeAligned(memory)
+		(&logWriter{store: s, nextNumber: nextFileNumber}).run(batches)
+	})
+	return nil
+}
+
+func (b *batcher) run(batches chan<- *batch) {
+	defer close(batches)
+	intervalTimer := time.NewTimer(0)
+	defer intervalTimer.Stop()
+	isIntervalOver := true
+	swapBatches := func() {
+		b.filling, b.writing = b.writing, b.filling
+		b.fillingKeys, b.writingKeys = b.writingKeys, b.fillingKeys
+		b.filling.length, b.filling.entries, b.filling.requests = 0, b.filling.entries[:0], b.filling.requests[:0]
+		clear(b.fillingKeys)
+		isIntervalOver = false
+		intervalTimer.Reset(b.store.options.CommitInterval)
+	}
+	for {
+		var ready chan<- *batch
+		if b.filling.length > 0 && (isIntervalOver || b.filling.length >= largeBatchBytes) {
+			ready = batches
+		}
+		select {
+		case ready <- b.filling:
+			swapBatches()
+		case <-intervalTimer.C:
+			isIntervalOver = true
+		case request, isOpen := <-b.store.queue:
+			isFull := b.filling.length+frameHeaderSize+request.size > batchBytes || len(b.filling.requests) >= maxBatchRecords
+			if b.filling.length > 0 && (isFull || !isOpen) {
+				batches <- b.filling
+				swapBatches()
+			}
+			if !isOpen {
+				return
+			}
+			if isQueued, err := b.addRequest(request); !isQueued {
+				b.store.completeRequest(request, err)
+			}
+		}
+	}
+}
+
+// addRequest reports whether request now waits for the filling batch. If not, err is its result.
+func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
+	key := request.record.Key()
+	added := encodeFrame(b.filling.buffer[b.filling.length:], key, request.record)
+	added.offset = uint32(b.filling.length)
+	request.record = nil
+	if earlier, found := b.fillingKeys[key]; found {
+		if !earlier.hasSameContent(added) {
+			return false, ErrConflict
+		}
+		b.filling.requests = append(b.filling.requests, request)
+		return true, nil
+	}
+	// A repeat of a record that is being written is written again, since that write can still fail.
+	if earlier, found := b.writingKeys[key]; found && !earlier.hasSameContent(added) {
+		return false, ErrConflict
+	}
+	existing, err := b.findExisting(key)
+	switch {
+	case err != nil:
+		return false, b.store.handleIndexError(err)
+	case len(existing) > 0 && !existing[0].hasSameContent(added):
+		return false, ErrConflict
+	case len(existing) > 0 && b.store.files.getState(existing[0]) == Present:
+		return false, b.store.Err()
+	case !key.isMetadata() && b.store.space.getLevel() == spaceExhausted:
+		return false, ErrFull
+	}
+	b.filling.length += frameHeaderSize + request.size
+	b.filling.entries = append(b.filling.entries, added)
+	b.filling.requests = append(b.filling.requests, request)
+	b.fillingKeys[key] = added
+	return true, nil
+}
+
+// findExisting returns the index entry of key, if there is one, and raises nextIndex past key.
+func (b *batcher) findExisting(key Key) ([]entry, error) {
+	if !key.isMetadata() {
+		broadcast := Key{Stream: key.Stream, Sequence: key.Sequence >> 32 << 32}
+		bound, err := b.getNextIndex(broadcast)
+		if err != nil {
+			return nil, err
+		}
+		b.nextIndex[broadcast] = max(bound, uint32(key.Sequence)+1)
+		if uint32(key.Sequence) >= bound {
+			return nil, nil
+		}
+	}
+	return b.store.index.findRange(key.Range(), 1)
+}
+
+func (b *batcher) getNextIndex(broadcast Key) (uint32, error) {
+	if bound, found := b.nextIndex[broadcast]; found {
+		return bound, nil
+	}
+	bound, found := b.previousNextIndex[broadcast]
+	if len(b.nextIndex) >= maxCachedBroadcasts {
+		b.previousNextIndex, b.nextIndex = b.nextIndex, make(map[Key]uint32, maxCachedBroadcasts)
+	}
+	if found {
+		return bound, nil
+	}
+	highest, found, err := b.store.index.findFloor(Key{Stream: broadcast.Stream, Sequence: broadcast.Sequence | (FirstMetadataIndex - 1)})
+	if found && highest >= broadcast.Sequence {
+		bound = uint32(highest) + 1
+	}
+	return bound, err
+}

@@ -1,0 +1,26 @@
+package store
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// enableDirectIO sets O_DIRECT. A file system without support rejects it and writes stay buffered.
+func enableDirectIO(file *os.File) {
+	if flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0); err == nil {
+		unix.FcntlInt(file.Fd(), unix.F_SETFL, flags|unix.O_DIRECT)
+	}
+}
+
+func syncData(file *os.File) error {
+	for {
+		if err := unix.Fdatasync(int(file.Fd())); err != unix.EINTR {
+			return os.NewSyscallError("fdatasync", err)
+		}
+	}
+}
+
+// requestHugePages makes the buffer physically contiguous, so that a direct write needs fewer
+// block requests. It is advice only.
+func requestHugePages(buffer []byte) { unix.Madvise(buffer, unix.MADV_HUGEPAGE) }

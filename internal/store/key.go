@@ -1,0 +1,68 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+)
+
+// FirstMetadataIndex is the lowest value of a sequence's low 32 bits that names a metadata record
+// of the broadcast instead of a segment. Metadata records may use the reserved disk space.
+const FirstMetadataIndex = math.MaxUint32 - 15
+
+// KeySize is the length of an encoded Key.
+const KeySize = 24
+
+// StreamID is a truncated SHA-256 of a stream name. It gives index entries a fixed size.
+type StreamID [16]byte
+
+// HashStream returns the identifier of a stream name.
+func HashStream(name string) StreamID {
+	sum := sha256.Sum256([]byte(name))
+	return StreamID(sum[:16])
+}
+
+// Key names one record. Sequence is epoch<<32 | index.
+type Key struct {
+	Stream   StreamID
+	Sequence uint64
+}
+
+// AppendKey appends the KeySize bytes that encode key.
+func AppendKey(buffer []byte, key Key) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, key.Stream[:]...), key.Sequence)
+}
+
+// DecodeKey decodes the first KeySize bytes of data.
+func DecodeKey(data []byte) Key {
+	return Key{Stream: StreamID(data[:16]), Sequence: binary.BigEndian.Uint64(data[16:])}
+}
+
+func compareKeys(a, b Key) int {
+	return cmp.Or(bytes.Compare(a.Stream[:], b.Stream[:]), cmp.Compare(a.Sequence, b.Sequence))
+}
+
+func (k Key) isMetadata() bool { return uint32(k.Sequence) >= FirstMetadataIndex }
+
+// Range is the keys of one stream from First to Last, both included.
+type Range struct {
+	Stream      StreamID
+	First, Last uint64
+}
+
+// Range returns the range that contains only k.
+func (k Key) Range() Range { return Range{Stream: k.Stream, First: k.Sequence, Last: k.Sequence} }
+
+// AppendToRanges adds key to the last range if it directly follows it, and as a new range otherwise.
+func AppendToRanges(ranges []Range, key Key) []Range {
+	if count := len(ranges); count > 0 {
+		last := &ranges[count-1]
+		if last.Stream == key.Stream && last.Last+1 == key.Sequence && last.Last>>32 == key.Sequence>>32 {
+			last.Last++
+			return ranges
+		}
+	}
+	return append(ranges, key.Range())
+}

@@ -1,0 +1,112 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// File names carry the format version, so that damage to a file's first block cannot hide it.
+const (
+	formatVersion   = 1
+	logNameFormat   = "%010d-%08x.v%d.log"    // file number, salt, version
+	runNameFormat   = "%010d-%010d.v%d.index" // first and last log file covered, version
+	floorNameFormat = "%010d.v%d.retention"   // lowest log file that retention has kept, version
+	temporarySuffix = ".tmp"
+)
+
+// logFile describes one log file. Only its first size bytes are durable.
+type logFile struct {
+	number     uint32
+	salt       uint32
+	size       int64
+	modifiedAt time.Time
+}
+
+func (f logFile) getName() string { return fmt.Sprintf(logNameFormat, f.number, f.salt, formatVersion) }
+
+// logFiles decides whether an index entry points at readable bytes. Index entries are never
+// deleted, so this is how retention, a truncated or missing file and a damaged record take effect.
+type logFiles struct {
+	mutex          sync.RWMutex
+	byNumber       map[uint32]logFile
+	totalBytes     int64
+	retentionFloor uint32
+	damaged        map[Key]location // found by reads; removed when the key is appended again
+}
+
+func newLogFiles() *logFiles {
+	return &logFiles{byNumber: map[uint32]logFile{}, damaged: map[Key]location{}}
+}
+
+// update adds a file or records its new size.
+func (l *logFiles) update(file logFile) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.totalBytes += file.size - l.byNumber[file.number].size
+	l.byNumber[file.number] = file
+}
+
+// clearDamage forgets the damaged frames that appended entries have replaced.
+func (l *logFiles) clearDamage(appended []entry) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, added := range appended {
+		delete(l.damaged, added.key)
+	}
+}
+
+func (l *logFiles) locate(indexed entry) (logFile, State) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	if indexed.file < l.retentionFloor {
+		return logFile{}, Expired
+	}
+	file := l.byNumber[indexed.file]
+	if int64(indexed.offset)+frameHeaderSize+int64(indexed.length) > file.size || l.damaged[indexed.key] == indexed.location {
+		return file, Damaged
+	}
+	return file, Present
+}
+
+func (l *logFiles) getState(indexed entry) State {
+	_, state := l.locate(indexed)
+	return state
+}
+
+func (l *logFiles) markDamaged(indexed entry) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.damaged[indexed.key] = indexed.location
+}
+
+// list returns the files, oldest first.
+func (l *logFiles) list() []logFile {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return slices.SortedFunc(maps.Values(l.byNumber), func(a, b logFile) int { return cmp.Compare(a.number, b.number) })
+}
+
+func (l *logFiles) getTotalBytes() int64 {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.totalBytes
+}
+
+// raiseFloor expires the files below floor. It returns them and the previous floor.
+func (l *logFiles) raiseFloor(floor uint32) (expired []logFile, previousFloor uint32) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	previousFloor, l.retentionFloor = l.retentionFloor, max(l.retentionFloor, floor)
+	for number, file := range l.byNumber {
+		if number < floor {
+			expired = append(expired, file)
+			l.totalBytes -= file.size
+			delete(l.byNumber, number)
+		}
+	}
+	return expired, previousFloor
+}

@@ -1,0 +1,119 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"iter"
+	"syscall"
+)
+
+// State is the condition of an indexed record.
+type State uint8
+
+const (
+	// Present means that the record is durable and no read has found it damaged.
+	Present State = iota
+	// Damaged means that its bytes are missing or failed their checksum.
+	Damaged
+	// Expired means that retention deleted it.
+	Expired
+)
+
+// Entry describes a record that is or once was durable.
+type Entry struct {
+	Key    Key
+	Digest uint64
+	Size   int // of the encoded record
+	State  State
+
+	indexed entry
+}
+
+// List returns the first limit entries of keys in ascending order. It reads only the index.
+func (s *Store) List(keys Range, limit int) ([]Entry, error) {
+	found, err := s.index.findRange(keys, limit)
+	entries := make([]Entry, len(found))
+	for i, indexed := range found {
+		entries[i] = Entry{Key: indexed.key, Digest: indexed.digest, Size: int(indexed.length), State: s.files.getState(indexed), indexed: indexed}
+	}
+	return entries, s.handleIndexError(err)
+}
+
+// FindFloor returns the highest sequence of limit.Stream that is at most limit.Sequence. Damaged and
+// expired records count, so with the maximum sequence it gives the highest epoch ever stored.
+func (s *Store) FindFloor(limit Key) (sequence uint64, found bool, err error) {
+	sequence, found, err = s.index.findFloor(limit)
+	return sequence, found, s.handleIndexError(err)
+}
+
+// Read returns the record of an entry from List, after verifying its checksum. It fails with
+// ErrDamaged or ErrExpired if the bytes are not available.
+func (s *Store) Read(listed Entry) (*Record, error) {
+	file, state := s.files.locate(listed.indexed)
+	if state == Present {
+		data, err := s.readFrameBody(file, listed.indexed)
+		if err == nil {
+			return ParseRecord(data)
+		}
+		isLost := err == ErrDamaged || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+		if !isLost {
+			return nil, fmt.Errorf("read %s: %w", file.getName(), err)
+		}
+		if state = s.files.getState(listed.indexed); state == Present {
+			s.logger.Warn("damaged record", "file", file.getName(), "offset", listed.indexed.offset, "error", err)
+			s.files.markDamaged(listed.indexed)
+		}
+	}
+	if state == Expired {
+		return nil, ErrExpired
+	}
+	if s.options.OnDamage != nil {
+		s.options.OnDamage(listed.Key)
+	}
+	return nil, ErrDamaged
+}
+
+func (s *Store) readFrameBody(file logFile, indexed entry) ([]byte, error) {
+	handle, err := s.fileSystem.OpenFile(file.getName())
+	if err != nil {
+		return nil, err
+	}
+	defer handle.Close()
+	data := make([]byte, indexed.length)
+	if _, err := handle.ReadAt(data, int64(indexed.offset)+frameHeaderSize); err != nil {
+		return nil, err
+	}
+	if crc32.Checksum(data, castagnoli) != indexed.checksum {
+		return nil, ErrDamaged
+	}
+	return data, nil
+}
+
+// IterateInventory yields ranges that cover every record that was present when the iteration began,
+// recently written ones first. A range never spans two epochs. Ranges can overlap.
+func (s *Store) IterateInventory() iter.Seq2[Range, error] {
+	return func(yield func(Range, error) bool) {
+		ranges := make([]Range, 0, 2)
+		for indexed, err := range s.index.iterateNewestFirst() {
+			if err != nil {
+				yield(Range{}, s.handleIndexError(err))
+				return
+			}
+			if s.files.getState(indexed) != Present {
+				continue
+			}
+			if ranges = AppendToRanges(ranges, indexed.key); len(ranges) == 2 {
+				if !yield(ranges[0], nil) {
+					return
+				}
+				ranges = append(ranges[:0], ranges[1])
+			}
+		}
+		if len(ranges) == 1 {
+			yield(ranges[0], nil)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+)
+
+type runFile struct {
+	firstFile, lastFile uint32
+	size                int64
+}
+
+// recoverState loads the directory and returns the number of the next log file. It tolerates any
+// state that a crash, or a copy of a running store, can leave. Existing log files are never
+// written again, so a torn tail needs no truncation.
+func (s *Store) recoverState() (nextFileNumber uint32, err error) {
+	// After a process crash, names and data may be visible without being durable.
+	if err := s.fileSystem.SyncDirectory(); err != nil {
+		return 0, err
+	}
+	runFiles, floors, err := s.loadFileNames()
+	if err != nil {
+		return 0, err
+	}
+	runs, err := s.openRuns(runFiles)
+	if err != nil {
+		return 0, err
+	}
+	nextFileNumber = 1
+	for _, floor := range floors {
+		if err := s.removeExpiredFiles(floor); err != nil {
+			return 0, err
+		}
+		nextFileNumber = max(nextFileNumber, floor)
+	}
+	if len(runs) > 0 {
+		nextFileNumber = max(nextFileNumber, runs[len(runs)-1].lastFile+1)
+	}
+	for _, file := range s.files.list() {
+		nextFileNumber = max(nextFileNumber, file.number+1)
+		if slices.ContainsFunc(runs, func(r *run) bool { return r.firstFile <= file.number && file.number <= r.lastFile }) {
+			continue
+		}
+		// Writing the previous file's index first bounds memory when a large run is rebuilt.
+		if err := s.flushMemtables(); err != nil && !isOutOfSpace(err) {
+			return 0, err
+		}
+		if err := s.scanLogFile(file); err != nil {
+			return 0, fmt.Errorf("scan %s: %w", file.getName(), err)
+		}
+	}
+	return nextFileNumber, nil
+}
+
+// loadFileNames registers the log files, removes temporary files and ignores unrelated ones.
+func (s *Store) loadFileNames() (runFiles []runFile, floors []uint32, err error) {
+	infos, err := s.fileSystem.ListFiles()
+	if err != nil {
+		return nil, nil, err
+	}
+	var temporaryNames []string
+	for _, info := range infos {
+		var first, second uint32
+		var version int
+		matches := func(format string, fields ...any) bool {
+			_, err := fmt.Sscanf(info.Name+"\n", format+"\n", fields...)
+			return err == nil
+		}
+		switch {
+		case matches(logNameFormat, &first, &second, &version):
+			s.files.update(logFile{number: first, salt: second, size: info.Size, modifiedAt: info.ModifiedAt})
+		case matches(runNameFormat, &first, &second, &version):
+			runFiles = append(runFiles, runFile{firstFile: first, lastFile: second, size: info.Size})
+		case matches(floorNameFormat, &first, &version):
+			floors = append(floors, first)
+		case strings.HasSuffix(info.Name, ".index"+temporarySuffix):
+			temporaryNames = append(temporaryNames, info.Name)
+			continue
+		default:
+			continue
+		}
+		if version != formatVersion {
+			return nil, nil, fmt.Errorf("file %s has format version %d; this build reads version %d", info.Name, version, formatVersion)
+		}
+	}
+	for _, name := range temporaryNames {
+		err = errors.Join(err, s.fileSystem.RemoveFile(name))
+	}
+	return runFiles, floors, err
+}
+
+// openRuns installs and returns the intact runs, less those that a completed merge replaced.
+func (s *Store) openRuns(runFiles []runFile) (runs []*run, err error) {
+	slices.SortFunc(runFiles, func(a, b runFile) int {
+		return cmp.Or(cmp.Compare(a.firstFile, b.firstFile), cmp.Compare(b.lastFile, a.lastFile))
+	})
+	for _, candidate := range runFiles {
+		if len(runs) == 0 || candidate.firstFile > runs[len(runs)-1].lastFile {
+			opened, err := openRun(s.fileSystem, candidate.firstFile, candidate.lastFile, candidate.size)
+			if err == nil {
+				runs = append(runs, opened)
+				s.index.install(opened)
+				continue
+			}
+			if _, isDamaged := errors.AsType[*damagedRunError](err); !isDamaged {
+				return nil, err
+			}
+			s.logger.Warn("rebuilding an index file", "error", err)
+		}
+		if err := s.fileSystem.RemoveFile(formatRunName(candidate.firstFile, candidate.lastFile)); err != nil {
+			return nil, err
+		}
+	}
+	return runs, nil
+}
+
+func (s *Store) scanLogFile(file logFile) error {
+	handle, err := s.fileSystem.OpenFile(file.getName())
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	if err := handle.Sync(); err != nil {
+		return err
+	}
+	entries, err := scanFrames(io.NewSectionReader(handle, 0, file.size), file)
+	if err != nil {
+		return err
+	}
+	s.index.insert(file.number, entries)
+	s.index.seal()
+	return nil
+}
