@@ -1,0 +1,160 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	attemptTimeout   = 1500 * time.Millisecond
+	retryInterval    = 100 * time.Millisecond
+	defaultTimeout   = 15 * time.Second
+	maxResponseBytes = 64 << 20
+)
+
+// Client calls the admin API. It tries the replicas in turn until one answers or the context ends (after 15 s if the
+// context has no deadline). It is safe for concurrent use.
+type Client struct {
+	// HTTPClient may be replaced before the first call, to set a dialer or TLS roots.
+	HTTPClient *http.Client
+
+	urls      []string
+	token     string
+	preferred atomic.Int64 // index into urls
+}
+
+// NewClient returns a client for the replicas' admin URLs, such as "http://127.0.0.1:7400", and an admin token.
+func NewClient(urls []string, token string) *Client {
+	return &Client{HTTPClient: &http.Client{}, urls: urls, token: token}
+}
+
+// GetStatus returns the cluster summary.
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	return callAPI[Status](ctx, c, http.MethodGet, "/v1/status", nil)
+}
+
+// ListNodes returns all nodes in ID order.
+func (c *Client) ListNodes(ctx context.Context) ([]Node, error) {
+	return callAPI[[]Node](ctx, c, http.MethodGet, "/v1/nodes", nil)
+}
+
+// GetNode returns one node. A node that was removed gives an *Error with status 404.
+func (c *Client) GetNode(ctx context.Context, id string) (Node, error) {
+	return callAPI[Node](ctx, c, http.MethodGet, "/v1/nodes/"+url.PathEscape(id), nil)
+}
+
+// DrainNode starts the drain of a relay. The relay is removable once GetNode reports StateSealed.
+func (c *Client) DrainNode(ctx context.Context, id string) (Node, error) {
+	return callAPI[Node](ctx, c, http.MethodPost, "/v1/nodes/"+url.PathEscape(id)+"/drain", nil)
+}
+
+// UndrainNode cancels a drain. It fails with status 409 once the relay is sealed.
+func (c *Client) UndrainNode(ctx context.Context, id string) (Node, error) {
+	return callAPI[Node](ctx, c, http.MethodPost, "/v1/nodes/"+url.PathEscape(id)+"/undrain", nil)
+}
+
+// RemoveNode deletes the record of a decommissioned owned node. It fails with status 409 while the node is live.
+func (c *Client) RemoveNode(ctx context.Context, id string) error {
+	_, err := callAPI[struct{}](ctx, c, http.MethodDelete, "/v1/nodes/"+url.PathEscape(id), nil)
+	return err
+}
+
+// ListStreams returns up to limit open streams whose names sort after the given one.
+func (c *Client) ListStreams(ctx context.Context, after string, limit int) (StreamPage, error) {
+	query := url.Values{"after": {after}, "limit": {strconv.Itoa(limit)}}
+	return callAPI[StreamPage](ctx, c, http.MethodGet, "/v1/streams?"+query.Encode(), nil)
+}
+
+// GetStream returns one stream, open or ended.
+func (c *Client) GetStream(ctx context.Context, name string) (Stream, error) {
+	return callAPI[Stream](ctx, c, http.MethodGet, "/v1/streams/"+url.PathEscape(name), nil)
+}
+
+// EndStream ends the current broadcast. With revoke, it also invalidates the stream's existing publish tokens.
+func (c *Client) EndStream(ctx context.Context, name string, revoke bool) (Stream, error) {
+	path := "/v1/streams/" + url.PathEscape(name) + "/end?revoke=" + strconv.FormatBool(revoke)
+	return callAPI[Stream](ctx, c, http.MethodPost, path, nil)
+}
+
+// AddSale adds or replaces a calendar entry and returns it with its ID.
+func (c *Client) AddSale(ctx context.Context, sale Sale) (Sale, error) {
+	body, err := json.Marshal(sale)
+	if err != nil {
+		return Sale{}, err
+	}
+	return callAPI[Sale](ctx, c, http.MethodPost, "/v1/sales", body)
+}
+
+// ListSales returns the calendar in order of opening time.
+func (c *Client) ListSales(ctx context.Context) ([]Sale, error) {
+	return callAPI[[]Sale](ctx, c, http.MethodGet, "/v1/sales", nil)
+}
+
+// RemoveSale deletes a calendar entry.
+func (c *Client) RemoveSale(ctx context.Context, id string) error {
+	_, err := callAPI[struct{}](ctx, c, http.MethodDelete, "/v1/sales/"+url.PathEscape(id), nil)
+	return err
+}
+
+// callAPI retries transport failures and 5xx answers. Other refusals are final.
+func callAPI[Result any](ctx context.Context, c *Client, method, path string, body []byte) (result Result, err error) {
+	if len(c.urls) == 0 {
+		return result, errors.New("no directory admin URL is configured")
+	}
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, defaultTimeout)
+		defer cancel()
+	}
+	for {
+		index := c.preferred.Load()
+		err = c.sendRequest(ctx, method, strings.TrimSuffix(c.urls[index], "/")+path, body, &result)
+		if refusal, ok := errors.AsType[*Error](err); err == nil || ok && refusal.StatusCode < http.StatusInternalServerError {
+			return result, err
+		}
+		c.preferred.CompareAndSwap(index, (index+1)%int64(len(c.urls)))
+		select {
+		case <-ctx.Done():
+			return result, fmt.Errorf("%s %s: %w; last attempt: %w", method, path, ctx.Err(), err)
+		case <-time.After(retryInterval):
+		}
+	}
+}
+
+func (c *Client) sendRequest(ctx context.Context, method, url string, body []byte, result any) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return &Error{StatusCode: http.StatusBadRequest, Message: err.Error()}
+	}
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := c.HTTPClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusOK {
+		refusal := &Error{StatusCode: response.StatusCode}
+		if json.Unmarshal(data, refusal) != nil {
+			refusal.Message = http.StatusText(response.StatusCode)
+		}
+		return refusal
+	}
+	return json.Unmarshal(data, result)
+}
