@@ -1,0 +1,82 @@
+package placement
+
+import "slices"
+
+// MaxExtraSlots bounds a stream's extra slots. Each one costs the origins another subscription.
+const MaxExtraSlots = 14
+
+// Thresholds on a stream's fan-out, as a share of the summed link rates of its holders.
+const (
+	addShare    = 0.15
+	removeShare = 0.05 // far below addShare, so that a fluctuating audience causes no moves
+	cloudShare  = 0.50 // above this, cloud relays help even though the central relays are usable
+)
+
+// HotStream is a stream that may need more holders than its group has.
+type HotStream struct {
+	Name  string
+	Group int
+	// FanOutRate is what all its holders send to other relays, in the unit of Relay.LinkRate.
+	FanOutRate float64
+	// Holders are those of the extra slots; "" is a vacant slot.
+	Holders []string
+}
+
+// planExtraSlots replaces failed extra holders, then grows or shrinks the set.
+func (p *planner) planExtraSlots(stream HotStream) {
+	const groupSlotCount = 2
+	holders := slices.Concat(p.Groups[stream.Group][:], stream.Holders)
+	for index := groupSlotCount; index < len(holders); index++ {
+		holder := holders[index]
+		// The group's slots remain, so an extra slot needs no successor before it is vacated.
+		if holder != "" && (p.relays[holder].Condition < Unconfirmed || slices.Contains(holders[:index], holder)) {
+			holders[index] = ""
+		}
+	}
+	totalRate := 0.0
+	for _, holder := range holders {
+		totalRate += p.relays[holder].LinkRate
+	}
+	for stream.FanOutRate > addShare*totalRate {
+		successor := p.findExtraHolder(stream, holders, stream.FanOutRate > cloudShare*totalRate)
+		index := slices.Index(append(slices.Clone(holders[groupSlotCount:]), ""), "")
+		if successor.ID == "" || index >= MaxExtraSlots {
+			break
+		}
+		if index += groupSlotCount; index == len(holders) {
+			holders = append(holders, "")
+		}
+		holders[index], totalRate = successor.ID, totalRate+successor.LinkRate
+	}
+	for index := len(holders) - 1; index >= groupSlotCount && p.RebalanceLimit > 0; index-- {
+		if holders[index] == "" {
+			continue
+		}
+		if stream.FanOutRate < removeShare*(totalRate-p.relays[holders[index]].LinkRate) {
+			holders[index] = ""
+			p.RebalanceLimit--
+		}
+		break
+	}
+	for index, holder := range holders[groupSlotCount:] {
+		if index >= len(stream.Holders) || holder != stream.Holders[index] {
+			p.moves = append(p.moves, Move{Stream: stream.Name, Group: stream.Group, Index: index, Holder: holder})
+		}
+	}
+}
+
+// findExtraHolder selects by tier and then by rendezvous hash, so that different hot streams use different relays.
+func (p *planner) findExtraHolder(stream HotStream, holders []string, allowCloud bool) (best Relay) {
+	salt := hashPair(stream.Name, 0)
+	for _, relay := range p.Relays {
+		eligible := relay.Preference == Central || relay.Preference == Cloud && allowCloud
+		if relay.Condition != Usable || !eligible || slices.Contains(holders, relay.ID) {
+			continue
+		}
+		if best.ID == "" || relay.Preference < best.Preference ||
+			relay.Preference == best.Preference && hashPair(relay.ID, salt) < hashPair(best.ID, salt) {
+			best = relay
+		}
+	}
+	return best
+}

@@ -1,0 +1,224 @@
+// Package placement decides which relays hold the parent slots. It is pure: the caller supplies the current holders,
+// the relays' conditions and the rate limits, and commits the resulting moves.
+package placement
+
+import (
+	"cmp"
+	"hash/fnv"
+	"math"
+	"slices"
+)
+
+// fallbackCount bounds how many cloud or edge relays hold group slots. Every edge connects to every holder, so
+// spreading slots over the whole fleet would make the connection count quadratic.
+const fallbackCount = 8
+
+// Condition is a relay's ability to hold slots.
+type Condition uint8
+
+const (
+	// Removed relays lose their slots at once, even with no successor. A holder absent from Input.Relays is Removed.
+	Removed Condition = iota
+	// Draining relays lose each slot as soon as it has a successor.
+	Draining
+	// Expired relays are silent. They lose slots at a bounded rate, because the observer may be the one cut off.
+	Expired
+	// Unconfirmed relays have a valid lease but no recent report. They keep their slots and get no new ones.
+	Unconfirmed
+	// Usable relays can take slots.
+	Usable
+)
+
+// Preference orders the tiers; lower values hold slots first.
+type Preference uint8
+
+// The preferences of the tiers.
+const (
+	Central Preference = iota
+	Cloud
+	Edge
+)
+
+// Relay is one candidate holder.
+type Relay struct {
+	ID         string
+	Preference Preference
+	Condition  Condition
+	LinkRate   float64 // positive
+}
+
+// Input is everything that PlanMoves reads. It is not modified.
+type Input struct {
+	Relays []Relay
+	// Groups holds the two holders of each group; "" is a vacant slot.
+	Groups [][2]string
+	// HotStreams lists the streams that have extra slots or a reported fan-out.
+	HotStreams []HotStream
+	// ExpiryLimit bounds the moves away from Expired relays; RebalanceLimit bounds the optional moves.
+	ExpiryLimit, RebalanceLimit int
+	// FirstGroup is where the scan starts. Varying it keeps successive moves away from the same group.
+	FirstGroup int
+}
+
+// Move gives one slot to a new holder.
+type Move struct {
+	// Stream is empty for slot Index of Group, and otherwise names the owner of extra slot Index.
+	Stream       string
+	Group, Index int
+	// Holder is empty to vacate the slot.
+	Holder string
+}
+
+type planner struct {
+	Input
+	relays map[string]Relay
+	pool   []Relay // the relays that should hold the group slots
+	// excess is a relay's slot count less its share.
+	excess map[string]float64
+	moves  []Move
+}
+
+// PlanMoves returns the moves to commit. The holders of a group are always distinct. Repeated application reaches a
+// fixed point in which slots are shared in proportion to link rate.
+func PlanMoves(input Input) []Move {
+	p := planner{Input: input, relays: map[string]Relay{}, excess: map[string]float64{}}
+	p.Groups = slices.Clone(input.Groups)
+	for _, relay := range input.Relays {
+		p.relays[relay.ID] = relay
+	}
+	for _, holders := range p.Groups {
+		p.excess[holders[0]]++
+		p.excess[holders[1]]++
+	}
+	p.selectPool()
+	p.subtractShares()
+	// Groups with no working holder use the expiry limit first.
+	p.visitSlots(func(group, index int) {
+		if p.relays[p.Groups[group][1-index]].Condition < Unconfirmed {
+			p.replaceHolder(group, index)
+		}
+	})
+	p.visitSlots(p.replaceHolder)
+	p.visitSlots(p.rebalanceSlot)
+	for _, stream := range p.HotStreams {
+		p.planExtraSlots(stream)
+	}
+	return p.moves
+}
+
+func (p *planner) visitSlots(visit func(group, index int)) {
+	for offset := range p.Groups {
+		visit((p.FirstGroup+offset)%len(p.Groups), 0)
+		visit((p.FirstGroup+offset)%len(p.Groups), 1)
+	}
+}
+
+// selectPool takes the central relays, and adds the next tier while there are fewer than two relays.
+func (p *planner) selectPool() {
+	for preference := Central; preference <= Edge && len(p.pool) < 2; preference++ {
+		tier := slices.DeleteFunc(slices.Clone(p.Relays), func(relay Relay) bool {
+			return relay.Preference != preference || relay.Condition < Unconfirmed
+		})
+		// Present holders come first, so that the selection is stable.
+		slices.SortFunc(tier, func(a, b Relay) int {
+			return cmp.Or(cmp.Compare(p.excess[b.ID], p.excess[a.ID]), cmp.Compare(b.LinkRate, a.LinkRate), cmp.Compare(a.ID, b.ID))
+		})
+		if preference != Central {
+			tier = tier[:min(len(tier), fallbackCount)]
+		}
+		p.pool = append(p.pool, tier...)
+	}
+}
+
+// subtractShares divides the slots by link rate. A relay holds at most one slot per group, and reaches that bound if it
+// has half of the pool's rate or is the only one of a preferred tier.
+func (p *planner) subtractShares() {
+	totalRate, slotCount := 0.0, float64(2*len(p.Groups))
+	for _, relay := range p.pool {
+		totalRate += relay.LinkRate
+	}
+	fullIndex := slices.IndexFunc(p.pool, func(relay Relay) bool {
+		return relay.Preference < p.pool[len(p.pool)-1].Preference || 2*relay.LinkRate >= totalRate
+	})
+	if fullIndex >= 0 {
+		totalRate, slotCount = totalRate-p.pool[fullIndex].LinkRate, slotCount/2
+	}
+	for index, relay := range p.pool {
+		if index == fullIndex {
+			p.excess[relay.ID] -= slotCount
+		} else {
+			p.excess[relay.ID] -= slotCount * relay.LinkRate / totalRate
+		}
+	}
+}
+
+// findSuccessor returns the usable pool member that is furthest below its share and not in group, or "". Ties are
+// broken by hash, which spreads a relay's partners and so its failover load.
+func (p *planner) findSuccessor(group int) string {
+	best, bestExcess := "", math.Inf(1)
+	for _, relay := range p.pool {
+		if relay.Condition != Usable || slices.Contains(p.Groups[group][:], relay.ID) {
+			continue
+		}
+		excess := p.excess[relay.ID]
+		if excess < bestExcess || excess == bestExcess && hashPair(relay.ID, uint64(group)) < hashPair(best, uint64(group)) {
+			best, bestExcess = relay.ID, excess
+		}
+	}
+	return best
+}
+
+// permitsReplacement reports whether holder must give way to successor, and charges the expiry limit.
+func (p *planner) permitsReplacement(holder, successor string) bool {
+	switch p.relays[holder].Condition {
+	case Removed:
+		return successor != holder
+	case Draining:
+		return successor != ""
+	case Expired:
+		if successor != "" && p.ExpiryLimit > 0 {
+			p.ExpiryLimit--
+			return true
+		}
+	}
+	return false
+}
+
+func (p *planner) replaceHolder(group, index int) {
+	holder := p.Groups[group][index]
+	if p.relays[holder].Condition >= Unconfirmed {
+		return
+	}
+	if successor := p.findSuccessor(group); p.permitsReplacement(holder, successor) {
+		p.moveSlot(group, index, successor)
+	}
+}
+
+// rebalanceSlot moves a slot if that improves the balance and the group's other slot is working and unchanged.
+func (p *planner) rebalanceSlot(group, index int) {
+	holder, partner := p.Groups[group][index], p.Groups[group][1-index]
+	if p.RebalanceLimit <= 0 || p.relays[holder].Condition != Usable || p.relays[partner].Condition != Usable ||
+		slices.ContainsFunc(p.moves, func(move Move) bool { return move.Group == group }) {
+		return
+	}
+	successor := p.findSuccessor(group)
+	inPool := slices.Contains(p.pool, p.relays[holder])
+	if successor != "" && (!inPool || p.excess[holder]-p.excess[successor] > 1.001) {
+		p.RebalanceLimit--
+		p.moveSlot(group, index, successor)
+	}
+}
+
+func (p *planner) moveSlot(group, index int, successor string) {
+	p.excess[p.Groups[group][index]]--
+	p.excess[successor]++
+	p.Groups[group][index] = successor
+	p.moves = append(p.moves, Move{Group: group, Index: index, Holder: successor})
+}
+
+func hashPair(id string, salt uint64) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(id))
+	mixed := (hash.Sum64() + salt*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
+	return (mixed ^ mixed>>31) * 0x94d049bb133111eb
+}
