@@ -12,9 +12,8 @@ const (
 	batchBytes = 64 << 20
 	// largeBatchBytes is the size from which a batch does not wait for Options.CommitInterval.
 	largeBatchBytes = 4 << 20
-	// maxCachedBroadcasts bounds each of the two generations of the batcher's cache. A generation
-	// outlasts two batches, so the keys of an evicted broadcast are all in the index.
-	maxCachedBroadcasts = 2 * maxBatchRecords
+	// maxCachedBroadcasts bounds each of the two generations of the batcher's cache.
+	maxCachedBroadcasts = 3 * maxBatchRecords
 )
 
 type appendRequest struct {
@@ -174,7 +173,7 @@ func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
 // findExisting returns the index entry of key, if there is one, and raises nextIndex past key.
 func (b *batcher) findExisting(key Key) ([]entry, error) {
 	if !key.isMetadata() {
-		broadcast := Key{Stream: key.Stream, Sequence: key.Sequence >> 32 << 32}
+		broadcast := key.getBroadcast()
 		bound, err := b.getNextIndex(broadcast)
 		if err != nil {
 			return nil, err
@@ -193,7 +192,7 @@ func (b *batcher) getNextIndex(broadcast Key) (uint32, error) {
 	}
 	bound, found := b.previousNextIndex[broadcast]
 	if len(b.nextIndex) >= maxCachedBroadcasts {
-		b.previousNextIndex, b.nextIndex = b.nextIndex, make(map[Key]uint32, maxCachedBroadcasts)
+		b.rotateCache()
 	}
 	if found {
 		return bound, nil
@@ -203,4 +202,17 @@ func (b *batcher) getNextIndex(broadcast Key) (uint32, error) {
 		bound = uint32(highest) + 1
 	}
 	return bound, err
+}
+
+// rotateCache starts a generation. It keeps the broadcasts of both batches, whose bounds the index
+// cannot give yet.
+func (b *batcher) rotateCache() {
+	b.previousNextIndex, b.nextIndex = b.nextIndex, map[Key]uint32{}
+	for _, keys := range []map[Key]entry{b.fillingKeys, b.writingKeys} {
+		for key := range keys {
+			if !key.isMetadata() {
+				b.nextIndex[key.getBroadcast()] = b.previousNextIndex[key.getBroadcast()]
+			}
+		}
+	}
 }

@@ -46,6 +46,9 @@ func compareKeys(a, b Key) int {
 
 func (k Key) isMetadata() bool { return uint32(k.Sequence) >= FirstMetadataIndex }
 
+// getBroadcast returns the key of index 0 in the same epoch.
+func (k Key) getBroadcast() Key { return Key{Stream: k.Stream, Sequence: k.Sequence >> 32 << 32} }
+
 // Range is the keys of one stream from First to Last, both included.
 type Range struct {
 	Stream      StreamID
