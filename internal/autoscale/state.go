@@ -134,7 +134,7 @@ type Status struct {
 	// LastAction says what the planner last did and why; LastActionAt is when.
 	LastAction   string    `json:"last_action,omitempty"`
 	LastActionAt time.Time `json:"last_action_at,omitzero"`
-	// ProviderError is the latest provider failure, empty once the provider works.
+	// ProviderError is the latest provider failure. A successful list or launch clears its own kind.
 	ProviderError string `json:"provider_error,omitempty"`
 }
 

@@ -1,0 +1,138 @@
+package autoscale
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// maxReportAge is the age beyond which a relay counts as silent.
+	maxReportAge = 3 * time.Second
+	// silentLoadLifetime is how long a silent relay's last load still holds back scale-in.
+	silentLoadLifetime = time.Minute
+	// minFreshShare is the share of relays that must report for totals to be complete.
+	minFreshShare = 0.75
+	// assumedLimitShare is an instance's Limit over its link rate until one reports.
+	assumedLimitShare = 0.9
+	// minViewerSample is how many viewers make their mean rate representative.
+	minViewerSample = 50
+
+	// calendarMargin multiplies a sale's expected audience. It also covers the
+	// sellers who go live with a sale, whom the calendar does not list.
+	calendarMargin = 1.3
+	// calendarGrace is how long after its opening a sale holds capacity. From
+	// then on measured demand decides, so a sale that never comes stops costing.
+	calendarGrace = 2 * time.Minute
+)
+
+// totals sums the relays' reports at one instant.
+type totals struct {
+	demandByRelay map[string]float64
+	// demand is reserved + deficit + queued, over relays with fresh reports.
+	demand, deficit, queued float64
+	// silentLoad is the last load of relays that recently stopped reporting.
+	silentLoad float64
+	// fixedCapacity is the limit of the active relays that the planner does not manage.
+	fixedCapacity float64
+	// rentedCapacity is the limit of the rentedCount active ones that it does.
+	rentedCapacity float64
+	rentedCount    int
+	// largestViewerLoad is the most viewer traffic on one relay.
+	largestViewerLoad float64
+	// viewerDemand is the requested rate of the viewerCount attached viewers.
+	viewerDemand           float64
+	viewerCount            int
+	relayCount, freshCount int
+}
+
+func (r Relay) isFresh() bool { return r.Reported && r.ReportAge <= maxReportAge }
+
+func sumReports(relays []Relay, isManaged func(id string) bool) totals {
+	t := totals{demandByRelay: make(map[string]float64, len(relays))}
+	for _, relay := range relays {
+		if relay.Phase != Active && relay.Phase != Draining {
+			continue
+		}
+		t.relayCount++
+		if !relay.isFresh() {
+			if relay.Reported && relay.ReportAge < silentLoadLifetime {
+				t.silentLoad += relay.Reserved + relay.Deficit
+			}
+			continue
+		}
+		t.freshCount++
+		demand := relay.Reserved + relay.Deficit + relay.Queued
+		t.demandByRelay[relay.ID] = demand
+		t.demand += demand
+		t.deficit += relay.Deficit
+		t.queued += relay.Queued
+		t.viewerDemand += relay.ViewerReserved + relay.Deficit
+		t.viewerCount += relay.ViewerCount
+		t.largestViewerLoad = max(t.largestViewerLoad, relay.ViewerReserved)
+		switch {
+		case relay.Phase == Draining:
+		case isManaged(relay.ID):
+			t.rentedCapacity += relay.Limit
+			t.rentedCount++
+		default:
+			t.fixedCapacity += relay.Limit
+		}
+	}
+	return t
+}
+
+func (t totals) isComplete() bool {
+	return t.freshCount > 0 && float64(t.freshCount) >= minFreshShare*float64(t.relayCount)
+}
+
+// estimateInstanceLimit returns what one more instance is expected to admit. The
+// lower bound keeps a few relays that admit nothing from inflating the order.
+func (t totals) estimateInstanceLimit(instanceRate float64) float64 {
+	if t.rentedCount == 0 {
+		return assumedLimitShare * instanceRate
+	}
+	return max(t.rentedCapacity/float64(t.rentedCount), instanceRate/2)
+}
+
+// countInstances returns how many instances serve demand. Once any are needed,
+// it adds room for the viewers of the largest relay: the failover reserve
+// absorbs a failure or a drain, but newcomers wait until it is free again.
+func (t totals) countInstances(demand, instanceLimit float64) int {
+	shortfall := demand - t.fixedCapacity
+	if !(shortfall > 0 && instanceLimit > 0) {
+		return 0
+	}
+	return int(min(math.Ceil((shortfall+t.largestViewerLoad)/instanceLimit), math.MaxInt32))
+}
+
+// estimateCalendarDemand returns the demand if every sale that opens within
+// lead meets its expectation with a margin, and the stream of the largest one.
+// It returns 0 when no sale applies.
+func (t totals) estimateCalendarDemand(now time.Time, sales []Sale, lead time.Duration) (demand float64, stream string) {
+	// Entries for one stream describe the same audience, so only the largest counts.
+	expectedByStream := map[string]float64{}
+	var totalGrowth, largestGrowth float64
+	for _, sale := range sales {
+		untilOpen := sale.Opens.Sub(now)
+		if untilOpen > lead || -untilOpen > calendarGrace || !now.Before(sale.Ends) {
+			continue
+		}
+		viewerRate := sale.ViewerRate
+		if t.viewerCount >= minViewerSample || (viewerRate == 0 && t.viewerCount > 0) {
+			viewerRate = t.viewerDemand / float64(t.viewerCount)
+		}
+		growth := (calendarMargin*float64(sale.ExpectedViewers) - float64(sale.CurrentViewers)) * viewerRate
+		if counted := expectedByStream[sale.Stream]; growth > counted {
+			totalGrowth += growth - counted
+			expectedByStream[sale.Stream] = growth
+		}
+		if growth > largestGrowth {
+			largestGrowth, stream = growth, sale.Stream
+		}
+	}
+	if totalGrowth == 0 {
+		return 0, ""
+	}
+	// Queued viewers are not in CurrentViewers; they are taken to be the sale's.
+	return t.demand - t.queued + totalGrowth, stream
+}

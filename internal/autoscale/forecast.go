@@ -1,0 +1,92 @@
+package autoscale
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A burst is measured over burstWindow and assumed to last burstHorizon more.
+	// Extrapolating it for a whole boot time would order the quota at every step.
+	burstWindow  = 3 * time.Second
+	burstHorizon = 8 * time.Second
+	// Growth is sustained when it shows in each of trendWindowCount consecutive
+	// windows, which a step of up to two windows cannot do. Only sustained
+	// growth is extrapolated for a whole boot time.
+	trendWindow      = 10 * time.Second
+	trendWindowCount = 4
+)
+
+type sample struct {
+	at    time.Time
+	value float64
+}
+
+// history is a series of samples, oldest first.
+type history []sample
+
+// addSample appends a sample and keeps just enough to cover retention.
+func (h *history) addSample(at time.Time, value float64, retention time.Duration) {
+	*h = append(*h, sample{at, value})
+	for len(*h) > 1 && at.Sub((*h)[1].at) >= retention {
+		*h = (*h)[1:]
+	}
+}
+
+// getValueAt returns the last value at or before at, or the oldest one.
+func (h history) getValueAt(at time.Time) float64 {
+	value := h[0].value
+	for _, s := range h {
+		if s.at.After(at) {
+			break
+		}
+		value = s.value
+	}
+	return value
+}
+
+// getMaximumSince returns the largest value that was in effect from since onward.
+func (h history) getMaximumSince(since time.Time) float64 {
+	maximum := h.getValueAt(since)
+	for _, s := range h {
+		if s.at.After(since) {
+			maximum = max(maximum, s.value)
+		}
+	}
+	return maximum
+}
+
+// forecaster extrapolates the growth of demand. It sums each relay's change
+// between consecutive observations, so a relay that starts or stops reporting
+// is not mistaken for a change in demand.
+type forecaster struct {
+	previousDemand map[string]float64
+	totalGrowth    float64
+	growth         history
+}
+
+func (f *forecaster) addObservation(now time.Time, demandByRelay map[string]float64) {
+	for id, demand := range demandByRelay {
+		if previous, ok := f.previousDemand[id]; ok {
+			// Whole numbers sum exactly, whatever the map's iteration order.
+			f.totalGrowth += math.Round(demand) - math.Round(previous)
+		}
+	}
+	f.previousDemand = demandByRelay
+	f.growth.addSample(now, f.totalGrowth, trendWindow*trendWindowCount)
+}
+
+// predictGrowth returns the expected rise in demand over horizon; never negative.
+func (f *forecaster) predictGrowth(now time.Time, horizon time.Duration) float64 {
+	sustainedSlope := math.Inf(1)
+	for index := range trendWindowCount {
+		end := now.Add(-time.Duration(index) * trendWindow)
+		sustainedSlope = min(sustainedSlope, f.measureSlope(end, trendWindow))
+	}
+	burstGrowth := f.measureSlope(now, burstWindow) * min(horizon, burstHorizon).Seconds()
+	return max(0, burstGrowth, sustainedSlope*horizon.Seconds())
+}
+
+func (f *forecaster) measureSlope(end time.Time, window time.Duration) float64 {
+	return (f.growth.getValueAt(end) - f.growth.getValueAt(end.Add(-window))) / window.Seconds()
+}

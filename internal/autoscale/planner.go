@@ -1,0 +1,266 @@
+package autoscale
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// Capacity is ordered for demand times scaleOutMargin and kept for demand
+	// times scaleInMargin. The difference is the hysteresis.
+	scaleOutMargin = 1.02
+	scaleInMargin  = 1.05
+	// scaleInDelay is how long demand must stay low before a drain starts.
+	scaleInDelay = 15 * time.Second
+	// cancelDelay is how long a boot must be surplus before it is cancelled.
+	cancelDelay = 4 * time.Second
+	// incompleteTimeout is how long mass silence is taken for the leader's own
+	// problem. After it, the planner scales out for the relays that do report.
+	incompleteTimeout = 5 * time.Second
+	// adoptionHold keeps an instance that someone else started for at least as
+	// long as it would take to get it back.
+	adoptionHold = 90 * time.Second
+	// launchBackoff separates probe launches while the provider refuses.
+	launchBackoff = 1500 * time.Millisecond
+
+	// launchHedge instances are ordered per missing one, because some boots
+	// fail and the slowest are not worth waiting for. Boots are cancelled only
+	// beyond cancelHedge per missing one.
+	launchHedge = 1.25
+	cancelHedge = 1.5
+
+	// At most one relay in drainShareDivisor, or minConcurrentDrains, drains at
+	// once, so most of a viewer's fallbacks stay valid. A drain older than
+	// slowDrainAge no longer counts against that bound.
+	drainShareDivisor   = 10
+	minConcurrentDrains = 4
+	slowDrainAge        = 30 * time.Second
+)
+
+// Planner turns observations into actions. It reads no clock and does no I/O.
+// It is not safe for concurrent use.
+type Planner struct {
+	settings    Settings
+	idPrefix    string
+	launchCount int
+
+	instances  map[string]*instance
+	boots      bootModel
+	forecaster forecaster
+	// targets holds recent target counts; demands holds recent demand for scale-in.
+	targets, demands history
+	// completeSince and incompleteSince date the current run of complete or
+	// incomplete reports; one of them is zero.
+	completeSince, incompleteSince time.Time
+	// launchRetryAt is nonzero while launches fail, and is the next probe's time.
+	launchRetryAt time.Time
+
+	actions []Action
+	status  Status
+}
+
+// NewPlanner returns a planner whose instance IDs contain nonce, which must
+// differ from that of every other planner of the cluster, past or present.
+func NewPlanner(settings Settings, nonce string) *Planner {
+	return &Planner{settings: settings, idPrefix: instanceIDPrefix + nonce + "-", instances: map[string]*instance{}}
+}
+
+// Plan returns the actions to start at now. Call it about twice a second, with
+// an observation taken after every action that was passed to CompleteAction.
+func (p *Planner) Plan(now time.Time, observation Observation, inventory Inventory) []Action {
+	if inventory.ListedAt.IsZero() {
+		return nil
+	}
+	p.actions = nil
+	instances := p.updateInstances(now, observation.Relays, inventory)
+	for _, i := range instances {
+		if kind, reason := p.planLifecycle(now, i, inventory.ListedAt); kind != "" {
+			p.startAction(now, i, kind, reason)
+		}
+	}
+	t := sumReports(observation.Relays, func(id string) bool { return p.instances[id] != nil })
+	instanceLimit := t.estimateInstanceLimit(p.settings.InstanceRate)
+	p.forecaster.addObservation(now, t.demandByRelay)
+	if p.trackCompleteness(now, t) {
+		p.planCapacity(now, t, observation.Sales, p.classifyInstances(now, instances), instanceLimit)
+	}
+	p.status.Demand, p.status.Capacity = t.demand, t.fixedCapacity+t.rentedCapacity
+	p.status.Booting = p.estimateArrivals(now, p.classifyInstances(now, instances).booting, instanceLimit)
+	return p.actions
+}
+
+// CompleteAction tells the planner the outcome of an action that Plan returned.
+func (p *Planner) CompleteAction(now time.Time, action Action, err error) {
+	i := p.instances[action.ID]
+	if i == nil {
+		return
+	}
+	i.pendingAction = ""
+	switch {
+	case err != nil && action.Kind == Launch:
+		i.launchFailed, p.launchRetryAt = true, now.Add(launchBackoff)
+	case err != nil:
+		i.retryAt = now.Add(retryDelay)
+	case action.Kind == Launch:
+		i.existedAt, p.launchRetryAt = now, time.Time{}
+	case action.Kind == Terminate:
+		i.terminatedAt = now
+	}
+}
+
+// Status describes the latest call of Plan.
+func (p *Planner) Status() Status { return p.status }
+
+// startAction emits an action unless i is busy, and reports whether it did.
+func (p *Planner) startAction(now time.Time, i *instance, kind ActionKind, reason string) bool {
+	if !i.isIdle(now) {
+		return false
+	}
+	i.pendingAction = kind
+	p.actions = append(p.actions, Action{Kind: kind, ID: i.id, Reason: reason})
+	// Terminate and Remove mostly follow from an earlier decision, which says more.
+	if kind != Terminate && kind != Remove {
+		p.status.LastAction, p.status.LastActionAt = fmt.Sprintf("%s %s: %s", kind, i.id, reason), now
+	}
+	return true
+}
+
+// trackCompleteness reports whether the totals are a basis for scaling out.
+func (p *Planner) trackCompleteness(now time.Time, t totals) bool {
+	if t.isComplete() {
+		p.completeSince, p.incompleteSince = cmp.Or(p.completeSince, now), time.Time{}
+		return true
+	}
+	p.completeSince, p.incompleteSince = time.Time{}, cmp.Or(p.incompleteSince, now)
+	return t.freshCount > 0 && now.Sub(p.incompleteSince) >= incompleteTimeout
+}
+
+// hasCompleteReports reports whether reports have been complete for duration.
+func (p *Planner) hasCompleteReports(now time.Time, duration time.Duration) bool {
+	return !p.completeSince.IsZero() && now.Sub(p.completeSince) >= duration
+}
+
+// estimateNeed returns the largest of present, forecast and calendar demand, and its name.
+func (p *Planner) estimateNeed(now time.Time, t totals, sales []Sale, lead time.Duration) (need float64, source string) {
+	need, source = t.demand*scaleOutMargin, "present demand"
+	if !p.settings.DisableForecast {
+		if forecast := t.demand + p.forecaster.predictGrowth(now, p.boots.estimateRemaining(0, 0.5)); forecast > need {
+			need, source = forecast, "forecast demand"
+		}
+	}
+	if !p.settings.DisableCalendar {
+		if calendar, stream := t.estimateCalendarDemand(now, sales, lead); calendar > need {
+			need, source = calendar, fmt.Sprintf("demand of the sale on %q", stream)
+		}
+	}
+	return need, source
+}
+
+func (p *Planner) planCapacity(now time.Time, t totals, sales []Sale, f fleet, instanceLimit float64) {
+	lead := p.boots.getDeadline()
+	need, source := p.estimateNeed(now, t, sales, lead)
+	target := min(t.countInstances(need, instanceLimit), p.settings.Quota)
+	p.status.TargetCount = target
+	p.targets.addSample(now, float64(target), cancelDelay)
+	p.demands.addSample(now, t.demand+t.silentLoad, scaleInDelay)
+	reason := fmt.Sprintf("%s is %.0f Mbit/s and owned capacity is %.0f Mbit/s, so the target is %d instances",
+		source, need*8/1e6, t.fixedCapacity*8/1e6, target)
+
+	servingCount := len(f.serving) + p.cancelDrains(now, f.draining, target-len(f.serving), reason)
+	p.launchInstances(now, f, target-servingCount, reason)
+	if p.hasCompleteReports(now, cancelDelay) {
+		recentTarget := int(p.targets.getMaximumSince(now.Add(-cancelDelay)))
+		p.cancelBoots(now, f, recentTarget-servingCount, reason)
+	}
+	if p.hasCompleteReports(now, scaleInDelay) {
+		// Looking twice as far ahead keeps an instance that would be ordered again at once.
+		upcomingNeed, _ := p.estimateNeed(now, t, sales, 2*lead)
+		recentDemand := p.demands.getMaximumSince(now.Add(-scaleInDelay))
+		keptNeed := max(recentDemand*scaleInMargin, upcomingNeed*scaleInMargin/scaleOutMargin)
+		p.startDrains(now, t, f, len(f.serving)-t.countInstances(keptNeed, instanceLimit), reason)
+	}
+}
+
+// cancelDrains returns up to missingCount instances to service, the fullest
+// first because they have the most handoffs left, and returns how many.
+func (p *Planner) cancelDrains(now time.Time, draining []*instance, missingCount int, reason string) int {
+	slices.SortStableFunc(draining, func(a, b *instance) int { return cmp.Compare(b.record.Reserved, a.record.Reserved) })
+	count := max(0, min(missingCount, len(draining)))
+	for _, i := range draining[:count] {
+		p.startAction(now, i, CancelDrain, reason)
+	}
+	return count
+}
+
+func (p *Planner) launchInstances(now time.Time, f fleet, missingCount int, reason string) {
+	count := int(math.Round(float64(missingCount)*launchHedge)) - len(f.booting)
+	freeQuota := p.settings.Quota - len(p.instances)
+	if count > freeQuota && len(p.boots.samples) > 0 {
+		for _, i := range f.overdue[:min(len(f.overdue), count-freeQuota)] {
+			p.startAction(now, i, Bar, "overdue, and its quota is needed for a replacement")
+		}
+	}
+	count = min(count, freeQuota)
+	if count > 0 && !p.launchRetryAt.IsZero() {
+		if now.Before(p.launchRetryAt) {
+			return
+		}
+		count, p.launchRetryAt = 1, now.Add(launchBackoff)
+	}
+	for range count {
+		p.launchCount++
+		i := &instance{id: fmt.Sprint(p.idPrefix, p.launchCount), firstSeenAt: now, ownLaunch: true}
+		p.instances[i.id] = i
+		p.startAction(now, i, Launch, reason)
+	}
+}
+
+// cancelBoots bars surplus boots, the youngest first because they are furthest from ready.
+func (p *Planner) cancelBoots(now time.Time, f fleet, missingCount int, reason string) {
+	surplus := slices.Concat(f.overdue, f.booting)
+	if missingCount > 0 {
+		keptCount := int(math.Ceil(float64(missingCount)*cancelHedge)) + 1
+		surplus = f.booting[min(keptCount, len(f.booting)):]
+	}
+	for _, i := range surplus {
+		if i.record.Phase == Ordered {
+			p.startAction(now, i, Bar, "surplus boot: "+reason)
+		}
+	}
+}
+
+// startDrains drains up to surplusCount instances, the emptiest first.
+func (p *Planner) startDrains(now time.Time, t totals, f fleet, surplusCount int, reason string) {
+	allowedCount := max(minConcurrentDrains, t.relayCount/drainShareDivisor)
+	for _, i := range f.draining {
+		if now.Sub(cmp.Or(i.drainStartedAt, i.firstSeenAt)) < slowDrainAge {
+			allowedCount--
+		}
+	}
+	remainingCount := min(surplusCount, allowedCount)
+	slices.SortStableFunc(f.serving, func(a, b *instance) int { return cmp.Compare(a.record.Reserved, b.record.Reserved) })
+	for _, i := range f.serving {
+		held := !IsLaunchedID(i.id) && now.Sub(i.firstSeenAt) < adoptionHold
+		if remainingCount > 0 && !held && p.startAction(now, i, Drain, reason) {
+			i.drainStartedAt = now
+			remainingCount--
+		}
+	}
+}
+
+// estimateArrivals spreads the booting instances over the distribution of boot
+// times: which one comes first is unknown, but when the k-th comes is not.
+func (p *Planner) estimateArrivals(now time.Time, booting []*instance, instanceLimit float64) []BootingInstance {
+	var arrivals []BootingInstance
+	for index, i := range booting {
+		quantile := (float64(index) + 0.5) / float64(len(booting))
+		arrivals = append(arrivals, BootingInstance{
+			ID: i.id, ReadyIn: p.boots.estimateRemaining(now.Sub(i.firstSeenAt), quantile), Limit: instanceLimit,
+		})
+	}
+	slices.SortStableFunc(arrivals, func(a, b BootingInstance) int { return cmp.Compare(a.ReadyIn, b.ReadyIn) })
+	return arrivals
+}
