@@ -32,6 +32,9 @@ type HostRecord struct {
 	Ledger []Instance   `json:"ledger"`
 	// OriginReads may hold several samples per origin, such as one before a kill.
 	OriginReads []OriginReads `json:"origin_reads"`
+	// StreamShards optionally gives the shard of streams that have no ReadBackResult.
+	// An origin fault's allowance does not apply to a stream whose shard is unknown.
+	StreamShards map[string]int `json:"stream_shards,omitempty"`
 	// Errors lists failures outside the scenario, such as a node that crashed by
 	// itself. Each one fails the run.
 	Errors []string `json:"errors"`

@@ -84,8 +84,9 @@ type relayUsage struct {
 // occupancy is an interval throughout which some client was attached.
 type occupancy struct {
 	Span interval
-	// LastClient is the client that left last.
+	// LastClient is the client that left last; Lost is true if its connection failed.
 	LastClient clientName
+	Lost       bool
 }
 
 // sighting is a broadcast as viewers saw it. Judge compares it with the
@@ -115,7 +116,7 @@ func (u *relayUsage) addOccupancy(entry occupancy) {
 		previous := u.Occupied[last]
 		entry.Span.From = min(entry.Span.From, previous.Span.From)
 		if previous.Span.To > entry.Span.To {
-			entry.Span.To, entry.LastClient = previous.Span.To, previous.LastClient
+			entry.Span.To, entry.LastClient, entry.Lost = previous.Span.To, previous.LastClient, previous.Lost
 		}
 		u.Occupied = u.Occupied[:last]
 	}
