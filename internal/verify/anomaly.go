@@ -10,9 +10,15 @@ import (
 	"github.com/vokalo-live/vokalo/internal/scenario"
 )
 
-// maxAnomaliesPerShard bounds the memory and file size of a run in which most
-// viewers miss different segments. Beyond it, misses get no fault allowance.
-const maxAnomaliesPerShard = 16384
+// These limits bound the memory and the file size of a run in which most viewers
+// miss different segments.
+const (
+	// Above detailedAnomaliesPerShard, a viewer that certainly has a violation is
+	// counted at once and not saved.
+	detailedAnomaliesPerShard = 32
+	// Above maxAnomaliesPerShard, every viewer is, so it gets no fault allowance.
+	maxAnomaliesPerShard = 16384
+)
 
 // missCause is a set of observations about a hole. The empty set is silence.
 type missCause uint8
@@ -72,12 +78,26 @@ func (v *Viewer) saveAnomaly(departure time.Duration) {
 	key := v.makeAnomalyKey(entry, owed)
 	if existing := v.shard.anomalies[key]; existing != nil {
 		existing.Count++
-	} else if len(v.shard.anomalies) < maxAnomaliesPerShard {
+	} else if count := len(v.shard.anomalies); count >= maxAnomaliesPerShard || count >= detailedAnomaliesPerShard && v.hasCertainMiss(owed) {
+		v.countWithoutAllowance(owed)
+	} else {
 		v.shard.anomalies[key] = entry
 		v.shard.tally.Anomalies = append(v.shard.tally.Anomalies, entry)
-	} else {
-		v.countWithoutAllowance(owed)
 	}
+}
+
+// hasCertainMiss reports whether the viewer has a missed_segment violation whatever
+// the other records say: a hole below an on-time segment, and no fault to excuse it.
+func (v *Viewer) hasCertainMiss(owed interval) bool {
+	s := v.shard.recorder.scenario
+	for index, fault := range s.Faults {
+		if fault.MaxMissed > 0 || fault.MayShed || s.ResolveTarget(index).Tier == scenario.TierBroadcaster {
+			return false
+		}
+	}
+	return len(v.history.Drops) == 0 && slices.ContainsFunc(v.holes, func(entry hole) bool {
+		return v.isInLastEpoch(entry.Range.First) && v.isInLastEpoch(entry.Range.Last) && v.countOwed(entry, owed) > 0
+	})
 }
 
 // mayHaveMissedTakeover reports whether a newer broadcast may have been live
@@ -131,17 +151,42 @@ func (v *Viewer) isInLastEpoch(sequence uint64) bool {
 	return v.hasOnTime && getEpoch(sequence) == getEpoch(v.lastOnTime)
 }
 
-// countWithoutAllowance judges a viewer for which there is no room in the record.
-// It counts one violation of each kind, a lower bound that assumes a live stream.
+// countOwed returns the number of owed segments in a hole, assuming that the
+// broadcast of the last on-time segment was live throughout.
+func (v *Viewer) countOwed(entry hole, owed interval) (count int64) {
+	if !v.hasOnTime {
+		return int64((owed.To - owed.From) / SegmentDuration)
+	}
+	epoch := getEpoch(v.lastOnTime)
+	last := min(entry.Range.Last, makeSequence(epoch, math.MaxUint32-1))
+	for sequence := max(entry.Range.First, makeSequence(epoch, 0)); sequence <= last && v.getCaptureTime(sequence) <= owed.To; sequence++ {
+		if v.getCaptureTime(sequence) >= owed.From {
+			count++
+		}
+	}
+	return count
+}
+
+// countWithoutAllowance judges a viewer that is not saved, without the
+// broadcaster's record or the fault log.
 func (v *Viewer) countWithoutAllowance(owed interval) {
-	const detail = "judged without the broadcaster's record or any allowance: the worker's limit of %d distinct anomalies was reached"
-	isOwed := func(entry hole) bool {
-		return entry.Range.Last != math.MaxUint64 || !v.hasOnTime || v.lastOnTimeCapture+SegmentDuration <= owed.To
+	const reason = "counted by the load worker with no fault allowance, to bound the size of its record"
+	var missedCount int64
+	for _, entry := range v.holes {
+		count := v.countOwed(entry, owed)
+		if entry.Range.First > 0 && !v.isInLastEpoch(entry.Range.First) {
+			count = max(count, 1) // The length of an earlier epoch is unknown here.
+		}
+		missedCount += count
 	}
-	if slices.ContainsFunc(v.holes, isOwed) {
-		v.addViolation(MissedSegment, owed.To+DeliveryDeadline, detail, maxAnomaliesPerShard*shardCount)
+	departure := owed.To + DeliveryDeadline
+	if missedCount > 0 {
+		v.shard.tally.Findings.addViolation(MissedSegment, missedCount, departure, func() Example {
+			return v.history.newExample("missed %d segments before this departure, from %s on (%s); %s",
+				missedCount, formatSequence(v.holes[0].Range.First), v.holes[0].Cause, reason)
+		})
 	}
-	if len(v.history.Drops) > 0 {
-		v.addViolation(SessionDropped, v.history.Drops[0].Span.From, detail, maxAnomaliesPerShard*shardCount)
+	for _, entry := range v.history.Drops {
+		v.addViolation(SessionDropped, entry.Span.From, "%s by %s; %s", entry.Cause, entry.Relay, reason)
 	}
 }
