@@ -27,9 +27,8 @@ const (
 
 // totals sums the relays' reports at one instant.
 type totals struct {
-	demandByRelay map[string]float64
 	// demand is reserved + deficit + queued, over relays with fresh reports.
-	demand, deficit, queued float64
+	demand, queued float64
 	// silentLoad is the last load of relays that recently stopped reporting.
 	silentLoad float64
 	// fixedCapacity is the limit of the active relays that the planner does not manage.
@@ -47,8 +46,10 @@ type totals struct {
 
 func (r Relay) isFresh() bool { return r.Reported && r.ReportAge <= maxReportAge }
 
+func (l Load) getDemand() float64 { return l.Reserved + l.Deficit + l.Queued }
+
 func sumReports(relays []Relay, isManaged func(id string) bool) totals {
-	t := totals{demandByRelay: make(map[string]float64, len(relays))}
+	var t totals
 	for _, relay := range relays {
 		if relay.Phase != Active && relay.Phase != Draining {
 			continue
@@ -61,10 +62,7 @@ func sumReports(relays []Relay, isManaged func(id string) bool) totals {
 			continue
 		}
 		t.freshCount++
-		demand := relay.Reserved + relay.Deficit + relay.Queued
-		t.demandByRelay[relay.ID] = demand
-		t.demand += demand
-		t.deficit += relay.Deficit
+		t.demand += relay.getDemand()
 		t.queued += relay.Queued
 		t.viewerDemand += relay.ViewerReserved + relay.Deficit
 		t.viewerCount += relay.ViewerCount

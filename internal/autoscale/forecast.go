@@ -65,11 +65,21 @@ type forecaster struct {
 	growth         history
 }
 
-func (f *forecaster) addObservation(now time.Time, demandByRelay map[string]float64) {
-	for id, demand := range demandByRelay {
-		if previous, ok := f.previousDemand[id]; ok {
-			// Whole numbers sum exactly, whatever the map's iteration order.
-			f.totalGrowth += math.Round(demand) - math.Round(previous)
+func (f *forecaster) addObservation(now time.Time, relays []Relay) {
+	demandByRelay := make(map[string]float64, len(relays))
+	for _, relay := range relays {
+		previous, known := f.previousDemand[relay.ID]
+		switch {
+		case relay.Phase == Ordered:
+			// A new instance starts empty, so the load that moves to it cancels out.
+			demandByRelay[relay.ID] = 0
+		case relay.isFresh():
+			demandByRelay[relay.ID] = relay.getDemand()
+			if known {
+				f.totalGrowth += relay.getDemand() - previous
+			}
+		case known && !relay.Reported:
+			demandByRelay[relay.ID] = previous
 		}
 	}
 	f.previousDemand = demandByRelay

@@ -83,7 +83,7 @@ func (p *Planner) Plan(now time.Time, observation Observation, inventory Invento
 	}
 	t := sumReports(observation.Relays, func(id string) bool { return p.instances[id] != nil })
 	instanceLimit := t.estimateInstanceLimit(p.settings.InstanceRate)
-	p.forecaster.addObservation(now, t.demandByRelay)
+	p.forecaster.addObservation(now, observation.Relays)
 	if p.trackCompleteness(now, t) {
 		p.planCapacity(now, t, observation.Sales, p.classifyInstances(now, instances), instanceLimit)
 	}

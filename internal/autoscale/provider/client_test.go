@@ -1,0 +1,65 @@
+package provider
+
+import (
+	"errors"
+	"net/http/httptest"
+	"testing"
+	"time"
+)
+
+func startHost(t *testing.T, quota int, secret string) (*Process, *httptest.Server) {
+	p, _ := newRecordingProcess(t, Behavior{Quota: quota, BootDelays: []time.Duration{NeverBoots}})
+	server := httptest.NewServer(NewHandler(p, secret))
+	t.Cleanup(server.Close)
+	return p, server
+}
+
+func TestClientSpreadsInstancesOverHosts(t *testing.T) {
+	small, smallServer := startHost(t, 1, "secret")
+	large, largeServer := startHost(t, 3, "secret")
+	client, err := NewClient([]string{smallServer.URL, largeServer.URL + "/"}, "secret")
+	requireNoError(t, err)
+	requireInstances(t, client)
+	for _, id := range []string{"a", "a", "b", "c", "d", "b"} {
+		requireNoError(t, client.Launch(t.Context(), id))
+	}
+	requireInstances(t, small, Instance{"a", Booting})
+	requireInstances(t, large, Instance{"b", Booting}, Instance{"c", Booting}, Instance{"d", Booting})
+	if err := client.Launch(t.Context(), "e"); !errors.Is(err, ErrRefused) {
+		t.Errorf("launch over quota returned %v, expected ErrRefused", err)
+	}
+	requireNoError(t, client.Terminate(t.Context(), "c"))
+	if err := client.Launch(t.Context(), "c"); !errors.Is(err, ErrRefused) {
+		t.Errorf("launch of a terminated instance returned %v, expected ErrRefused", err)
+	}
+	requireInstances(t, client, Instance{"a", Booting}, Instance{"b", Booting}, Instance{"d", Booting})
+
+	_, failingServer := startHost(t, 1, "another secret")
+	client, err = NewClient([]string{largeServer.URL, failingServer.URL}, "secret")
+	requireNoError(t, err)
+	if instances, err := client.List(t.Context()); err == nil {
+		t.Errorf("list with one failing host returned %v with no error", instances)
+	}
+}
+
+func TestHandlerRequiresTheSecret(t *testing.T) {
+	for _, secrets := range [][2]string{{"secret", "other"}, {"secret", ""}, {"", ""}} {
+		host, _ := newRecordingProcess(t, Behavior{Quota: 1})
+		request := httptest.NewRequest("PUT", instancesPath+"/a", nil)
+		request.Header.Set("Authorization", "Bearer "+secrets[1])
+		response := httptest.NewRecorder()
+		NewHandler(host, secrets[0]).ServeHTTP(response, request)
+		if response.Code != 401 {
+			t.Errorf("secrets %q gave status %d, expected 401", secrets, response.Code)
+		}
+		requireInstances(t, host)
+	}
+}
+
+func TestNewClientRejectsInvalidURLs(t *testing.T) {
+	for _, baseURLs := range [][]string{nil, {"no-scheme"}, {"file:///tmp"}} {
+		if _, err := NewClient(baseURLs, "secret"); err == nil {
+			t.Errorf("URLs %q were accepted", baseURLs)
+		}
+	}
+}
