@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"sync"
 	"time"
 )
 
@@ -12,6 +14,9 @@ const (
 	batchBytes = 64 << 20
 	// largeBatchBytes is the size from which a batch does not wait for Options.CommitInterval.
 	largeBatchBytes = 4 << 20
+	// parallelCopyBytes is the size from which a record is copied on its own goroutine. One core
+	// copies more slowly than a fast disk writes.
+	parallelCopyBytes = 128 << 10
 	// maxCachedBroadcasts bounds each of the two generations of the batcher's cache.
 	maxCachedBroadcasts = 3 * maxBatchRecords
 )
@@ -54,10 +59,25 @@ func (s *Store) completeRequest(request appendRequest, err error) {
 
 // batch is the unit of group commit: one write and one fdatasync.
 type batch struct {
-	buffer   []byte // aligned; the first length bytes hold frames
-	length   int
-	entries  []entry // offsets are relative to buffer
-	requests []appendRequest
+	buffer    []byte // aligned; the first length bytes hold frames
+	length    int
+	entries   []entry     // never reallocated; offsets are relative to buffer until the commit
+	positions map[Key]int // in entries; used by the batcher only
+	requests  []appendRequest
+	encoders  sync.WaitGroup // goroutines that still write to buffer and entries
+}
+
+func newBatch(buffer []byte) *batch {
+	return &batch{buffer: buffer, entries: make([]entry, 0, maxBatchRecords), positions: map[Key]int{}}
+}
+
+func (b *batch) findEntry(key Key) *entry {
+	position, found := b.positions[key]
+	if !found {
+		return nil
+	}
+	b.encoders.Wait()
+	return &b.entries[position]
 }
 
 // batcher checks queued records against the index and copies them into one batch while the log
@@ -65,8 +85,6 @@ type batch struct {
 type batcher struct {
 	store            *Store
 	filling, writing *batch
-	// The keys of the two batches, which the index may not contain yet.
-	fillingKeys, writingKeys map[Key]entry
 	// nextIndex maps a broadcast (the key of its index 0) to a bound on its segments: no key at or
 	// above the bound exists. It saves the index lookup for live segments. When it is full it
 	// becomes previousNextIndex, which evicts the broadcasts that were idle for a generation.
@@ -78,14 +96,7 @@ func (s *Store) startWriters(nextFileNumber uint32) error {
 	if err != nil {
 		return err
 	}
-	b := &batcher{
-		store:       s,
-		filling:     &batch{buffer: memory[:batchBytes:batchBytes]},
-		writing:     &batch{buffer: memory[batchBytes:]},
-		fillingKeys: map[Key]entry{},
-		writingKeys: map[Key]entry{},
-		nextIndex:   map[Key]uint32{},
-	}
+	b := &batcher{store: s, filling: newBatch(memory[:batchBytes:batchBytes]), writing: newBatch(memory[batchBytes:]), nextIndex: map[Key]uint32{}}
 	// Unbuffered: a completed send means that the previous batch is finished and indexed.
 	batches := make(chan *batch)
 	s.writers.Go(func() { b.run(batches) })
@@ -103,9 +114,8 @@ func (b *batcher) run(batches chan<- *batch) {
 	isIntervalOver := true
 	swapBatches := func() {
 		b.filling, b.writing = b.writing, b.filling
-		b.fillingKeys, b.writingKeys = b.writingKeys, b.fillingKeys
 		b.filling.length, b.filling.entries, b.filling.requests = 0, b.filling.entries[:0], b.filling.requests[:0]
-		clear(b.fillingKeys)
+		clear(b.filling.positions)
 		isIntervalOver = false
 		intervalTimer.Reset(b.store.options.CommitInterval)
 	}
@@ -137,41 +147,48 @@ func (b *batcher) run(batches chan<- *batch) {
 
 // addRequest reports whether request now waits for the filling batch. If not, err is its result.
 func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
-	key := request.record.Key()
-	added := encodeFrame(b.filling.buffer[b.filling.length:], key, request.record)
-	added.offset = uint32(b.filling.length)
+	key, record, filling := request.record.Key(), request.record, b.filling
+	frame := filling.buffer[filling.length:]
 	request.record = nil
-	if earlier, found := b.fillingKeys[key]; found {
-		if !earlier.hasSameContent(added) {
-			return false, ErrConflict
-		}
-		b.filling.requests = append(b.filling.requests, request)
-		return true, nil
+	indexed, err := b.findExisting(key)
+	if err != nil {
+		return false, b.store.handleIndexError(err)
 	}
 	// A repeat of a record that is being written is written again, since that write can still fail.
-	if earlier, found := b.writingKeys[key]; found && !earlier.hasSameContent(added) {
-		return false, ErrConflict
+	inFilling := filling.findEntry(key)
+	if earlier := cmp.Or(inFilling, b.writing.findEntry(key), indexed); earlier != nil {
+		switch repeated := encodeFrame(frame, key, record); {
+		case !earlier.hasSameContent(&repeated):
+			return false, ErrConflict
+		case inFilling != nil:
+			filling.requests = append(filling.requests, request)
+			return true, nil
+		case indexed != nil && b.store.files.getState(*indexed) == Present:
+			return false, b.store.Err()
+		}
 	}
-	existing, err := b.findExisting(key)
-	switch {
-	case err != nil:
-		return false, b.store.handleIndexError(err)
-	case len(existing) > 0 && !existing[0].hasSameContent(added):
-		return false, ErrConflict
-	case len(existing) > 0 && b.store.files.getState(existing[0]) == Present:
-		return false, b.store.Err()
-	case !key.isMetadata() && b.store.space.getLevel() == spaceExhausted:
+	if !key.isMetadata() && b.store.space.getLevel() == spaceExhausted {
 		return false, ErrFull
 	}
-	b.filling.length += frameHeaderSize + request.size
-	b.filling.entries = append(b.filling.entries, added)
-	b.filling.requests = append(b.filling.requests, request)
-	b.fillingKeys[key] = added
+	filling.positions[key] = len(filling.entries)
+	filling.entries = append(filling.entries, entry{})
+	filling.requests = append(filling.requests, request)
+	added, offset := &filling.entries[len(filling.entries)-1], uint32(filling.length)
+	filling.length += frameHeaderSize + request.size
+	encode := func() {
+		*added = encodeFrame(frame, key, record)
+		added.offset = offset
+	}
+	if request.size >= parallelCopyBytes {
+		filling.encoders.Go(encode)
+	} else {
+		encode()
+	}
 	return true, nil
 }
 
 // findExisting returns the index entry of key, if there is one, and raises nextIndex past key.
-func (b *batcher) findExisting(key Key) ([]entry, error) {
+func (b *batcher) findExisting(key Key) (*entry, error) {
 	if !key.isMetadata() {
 		broadcast := key.getBroadcast()
 		bound, err := b.getNextIndex(broadcast)
@@ -183,7 +200,11 @@ func (b *batcher) findExisting(key Key) ([]entry, error) {
 			return nil, nil
 		}
 	}
-	return b.store.index.findRange(key.Range(), 1)
+	found, err := b.store.index.findRange(key.Range(), 1)
+	if len(found) == 0 {
+		return nil, err
+	}
+	return &found[0], nil
 }
 
 func (b *batcher) getNextIndex(broadcast Key) (uint32, error) {
@@ -208,7 +229,7 @@ func (b *batcher) getNextIndex(broadcast Key) (uint32, error) {
 // cannot give yet.
 func (b *batcher) rotateCache() {
 	b.previousNextIndex, b.nextIndex = b.nextIndex, map[Key]uint32{}
-	for _, keys := range []map[Key]entry{b.fillingKeys, b.writingKeys} {
+	for _, keys := range []map[Key]int{b.filling.positions, b.writing.positions} {
 		for key := range keys {
 			if !key.isMetadata() {
 				b.nextIndex[key.getBroadcast()] = b.previousNextIndex[key.getBroadcast()]

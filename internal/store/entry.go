@@ -22,7 +22,7 @@ type entry struct {
 	location
 }
 
-func (e entry) hasSameContent(other entry) bool {
+func (e *entry) hasSameContent(other *entry) bool {
 	return e.digest == other.digest && e.length == other.length && e.checksum == other.checksum
 }
 

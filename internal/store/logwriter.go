@@ -19,6 +19,7 @@ type logWriter struct {
 
 func (w *logWriter) run(batches <-chan *batch) {
 	for next := range batches {
+		next.encoders.Wait()
 		err := w.store.Err()
 		if err == nil {
 			err = w.commitBatch(next)

@@ -116,6 +116,30 @@ func compareQueries(t *testing.T, s *store.Store, model map[store.Key]*store.Rec
 	}
 }
 
+func TestLargeRecordsAreCheckedWhileTheyAreCopied(t *testing.T) {
+	s := openStore(t, storetest.NewDisk(), store.Options{})
+	records := makeRecords(4, 24)
+	var completions sync.WaitGroup
+	for _, record := range records {
+		record.Parts[1] = bytes.Repeat(record.Header, 10000)
+		different := *record
+		different.Header = bytes.ToUpper(record.Header)
+		for i, expectedError := range []error{nil, store.ErrConflict, nil} {
+			completions.Add(1)
+			if err := s.Append([]*store.Record{record, &different, record}[i], func(err error) {
+				defer completions.Done()
+				if err != expectedError {
+					t.Errorf("append %d of %s: got %v, expected %v", i, record.Header, err, expectedError)
+				}
+			}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	completions.Wait()
+	requireRecords(t, s, records)
+}
+
 func TestRepeatIsNotWrittenAgain(t *testing.T) {
 	s := openStore(t, storetest.NewDisk(), smallFiles)
 	records := makeRecords(2, 20)
