@@ -148,12 +148,12 @@ func (c *canvas) drawLegend(traces []trace) {
 // label is the fault's index, followed by its action where there is room.
 func (c *canvas) drawFaults(faults []verify.FaultMark) {
 	for _, fault := range faults {
-		x, label := c.scaleX(fault.StartS), fmt.Sprintf("%d %s", fault.Index, fault.Action)
+		x, label := c.scaleX(fault.StartS), fmt.Sprintf("#%d %s", fault.Index, fault.Action)
 		labelEnd := x + characterWidth*float64(len(label))
 		if labelEnd > chartWidth || slices.ContainsFunc(faults, func(other verify.FaultMark) bool {
 			return other.StartS > fault.StartS && c.scaleX(other.StartS) < labelEnd
 		}) {
-			label = fmt.Sprint(fault.Index)
+			label = fmt.Sprintf("#%d", fault.Index)
 		}
 		c.drawLine(x, marginTop-2, x, c.bottom, `stroke="#a00" stroke-opacity="0.6" stroke-dasharray="2 3"`)
 		c.drawLine(x, marginTop-2, max(x+2, c.scaleX(fault.EndS)), marginTop-2, `stroke="#a00" stroke-opacity="0.5" stroke-width="4"`)

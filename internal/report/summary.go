@@ -71,7 +71,7 @@ func listMetricRows(verdict *verify.Report) []row {
 // listNotes returns sentences on what the verdict is based on.
 func listNotes(verdict *verify.Report) []string {
 	details := verdict.Details
-	notes := []string{fmt.Sprintf("%d viewer sessions received %d segments on time; %d segments were acked and %d read back from each hall.",
+	notes := []string{fmt.Sprintf("%d viewer sessions received %d segments on time; %d segments were acked by the end, and the read-back asked each hall for %d.",
 		details.ViewerSessions, details.SegmentsOnTime, details.SegmentsAcked, details.SegmentsReadBack)}
 	if details.AllowedMisses > 0 || details.AllowedSheds > 0 {
 		notes = append(notes, fmt.Sprintf("Faults allowed %d missed segments and %d shed sessions.", details.AllowedMisses, details.AllowedSheds))
