@@ -1,0 +1,92 @@
+package auth
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"hash"
+	"time"
+)
+
+// TicketKind says what a ticket entitles its bearer to. It is the ticket's first byte, and versions the format.
+type TicketKind uint8
+
+// A ticket is bound to one stream.
+const (
+	TicketQueue           TicketKind = 1 // a position in the queue
+	TicketResume          TicketKind = 2 // an admitted viewer's right to the failover reserve
+	TicketBroadcastResume TicketKind = 3 // the same for an admitted broadcaster; Session is its epoch
+)
+
+// TicketLifetime is how long a ticket stays valid after Ticket.NotBefore.
+const TicketLifetime = 10 * time.Minute
+
+const (
+	ticketBodySize = 17
+	ticketMACSize  = 13 // the total of 30 bytes needs no base64 padding
+)
+
+// Ticket is state that a client carries so that relays need keep none.
+type Ticket struct {
+	Kind      TicketKind
+	NotBefore time.Time     // a queue ticket's earliest retry, or a resume ticket's time of issue; milliseconds
+	Waited    time.Duration // queue only: from the first arrival until NotBefore; milliseconds
+	Session   uint64        // resume only
+}
+
+// SignTicket encodes ticket for stream. It needs a relay's keys.
+func (k *Keys) SignTicket(ticket Ticket, stream string) string {
+	value := ticket.Session
+	if ticket.Kind == TicketQueue {
+		value = uint64(ticket.Waited.Milliseconds())
+	}
+	data := append(make([]byte, 0, ticketBodySize+sha256.Size), byte(ticket.Kind))
+	data = binary.BigEndian.AppendUint64(data, uint64(ticket.NotBefore.UnixMilli()))
+	data = binary.BigEndian.AppendUint64(data, value)
+	return base64.RawURLEncoding.EncodeToString(k.appendTicketMAC(data, 0, stream))
+}
+
+// VerifyTicket decodes a ticket that a relay of this cluster issued for stream.
+func (k *Keys) VerifyTicket(encoded, stream string, now time.Time) (Ticket, error) {
+	data, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err != nil || len(data) != ticketBodySize+ticketMACSize {
+		return Ticket{}, errors.New("ticket is malformed")
+	}
+	authentic := false
+	for index := 0; index < len(k.ticketSecrets) && !authentic; index++ {
+		authentic = hmac.Equal(data, k.appendTicketMAC(data[:ticketBodySize:ticketBodySize], index, stream))
+	}
+	if !authentic {
+		return Ticket{}, errors.New("ticket was not issued by this cluster for this stream")
+	}
+	ticket := Ticket{Kind: TicketKind(data[0]), NotBefore: time.UnixMilli(int64(binary.BigEndian.Uint64(data[1:])))}
+	if value := binary.BigEndian.Uint64(data[9:]); ticket.Kind == TicketQueue {
+		ticket.Waited = time.Duration(value) * time.Millisecond
+	} else {
+		ticket.Session = value
+	}
+	if now.Sub(ticket.NotBefore) > TicketLifetime {
+		return Ticket{}, errors.New("ticket has expired")
+	}
+	return ticket, nil
+}
+
+func (k *Keys) appendTicketMAC(body []byte, secretIndex int, stream string) []byte {
+	var mac hash.Hash
+	if secretIndex == 0 {
+		mac, _ = k.ticketSigners.Get().(hash.Hash)
+	}
+	if mac == nil {
+		mac = hmac.New(sha256.New, k.ticketSecrets[secretIndex])
+	}
+	mac.Reset()
+	mac.Write(body)
+	mac.Write([]byte(stream))
+	signed := mac.Sum(body)[:ticketBodySize+ticketMACSize]
+	if secretIndex == 0 {
+		k.ticketSigners.Put(mac)
+	}
+	return signed
+}

@@ -1,0 +1,110 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// Scope is what a token permits. It is the JWT's audience, and carries the format's version.
+type Scope string
+
+// Admin tokens name no stream.
+const (
+	ScopePublish Scope = "publish.v1"
+	ScopePlay    Scope = "play.v1"
+	ScopeAdmin   Scope = "admin.v1"
+
+	scopeGrant Scope = "grant.v1"
+)
+
+// AnyStream in a token permits every stream.
+const AnyStream = "*"
+
+// clockTolerance keeps a node with a stepped clock from refusing a valid token.
+const clockTolerance = time.Minute
+
+type claims struct {
+	jwt.RegisteredClaims
+	Epoch uint32 `json:"epoch,omitempty"`
+}
+
+func signClaims(key ed25519.PrivateKey, scope Scope, stream string, c claims) (string, error) {
+	if key == nil {
+		return "", fmt.Errorf("these keys cannot sign for scope %s; use the key directory of the role that issues it", scope)
+	}
+	c.Audience, c.Subject = jwt.ClaimStrings{string(scope)}, stream
+	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, c).SignedString(key)
+}
+
+func parseClaims(keys []ed25519.PublicKey, scope Scope, token string, options ...jwt.ParserOption) (c claims, err error) {
+	var set jwt.VerificationKeySet
+	for _, key := range keys {
+		set.Keys = append(set.Keys, key)
+	}
+	options = append(options, jwt.WithValidMethods([]string{"EdDSA"}), jwt.WithAudience(string(scope)), jwt.WithLeeway(clockTolerance))
+	_, err = jwt.ParseWithClaims(token, &c, func(*jwt.Token) (any, error) { return set, nil }, options...)
+	return c, err
+}
+
+// SignToken issues a token for stream that expires after lifetime. It needs the admin keys.
+func (k *Keys) SignToken(scope Scope, stream string, now time.Time, lifetime time.Duration) (string, error) {
+	return signClaims(k.tokenPrivate, scope, stream, claims{RegisteredClaims: jwt.RegisteredClaims{
+		IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(now.Add(lifetime)),
+	}})
+}
+
+// VerifyToken checks that token permits scope on stream ("" for ScopeAdmin), and
+// returns when it was issued, in whole seconds. Errors never contain the token.
+func (k *Keys) VerifyToken(token string, scope Scope, stream string) (issuedAt time.Time, err error) {
+	if token == "" {
+		return time.Time{}, fmt.Errorf("a %s token is required", scope)
+	}
+	c, err := parseClaims(k.tokenPublic, scope, token, jwt.WithExpirationRequired())
+	switch {
+	case err != nil:
+		return time.Time{}, fmt.Errorf("invalid %s token: %w", scope, err)
+	case c.IssuedAt == nil:
+		return time.Time{}, fmt.Errorf("invalid %s token: claim iat is required", scope)
+	case c.Subject != stream && c.Subject != AnyStream:
+		return time.Time{}, fmt.Errorf("the %s token is for stream %q, not %q", scope, c.Subject, stream)
+	}
+	return c.IssuedAt.Time, nil
+}
+
+// GetRequestToken returns the bearer token of request, or else its token query parameter.
+func GetRequestToken(request *http.Request) string {
+	if token, found := strings.CutPrefix(request.Header.Get("Authorization"), "Bearer "); found {
+		return token
+	}
+	return request.URL.Query().Get("token")
+}
+
+// Grant is the directory's permission to write one epoch of a stream. It does
+// not expire: it is fenced by a higher epoch.
+type Grant struct {
+	Stream string
+	Epoch  uint32
+}
+
+// SignGrant encodes grant. It needs the directory's keys.
+func (k *Keys) SignGrant(grant Grant) (string, error) {
+	return signClaims(k.grantPrivate, scopeGrant, grant.Stream, claims{Epoch: grant.Epoch})
+}
+
+// VerifyGrant decodes a grant signed by the directory.
+func (k *Keys) VerifyGrant(encoded string) (Grant, error) {
+	c, err := parseClaims(k.grantPublic, scopeGrant, encoded)
+	if err == nil && c.Epoch == 0 {
+		err = errors.New("epoch is 0")
+	}
+	if err != nil {
+		return Grant{}, fmt.Errorf("invalid grant: %w", err)
+	}
+	return Grant{Stream: c.Subject, Epoch: c.Epoch}, nil
+}

@@ -1,0 +1,89 @@
+package topology
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// Report is the soft state in a node's heartbeat. It never enters the Raft log.
+type Report struct {
+	// Sealed: this incarnation is empty and refuses all clients and subscribers for good.
+	Sealed bool `json:"sealed,omitempty"`
+
+	// Limit is the rate up to which the node admits newcomers: egress for a relay, ingress for an origin.
+	Limit       float64 `json:"limit"`
+	ViewerRate  float64 `json:"viewer_rate,omitempty"`  // reserved for viewers
+	GatewayRate float64 `json:"gateway_rate,omitempty"` // reserved for broadcasters; on an origin, their ingest
+	ParentRate  float64 `json:"parent_rate,omitempty"`  // reserved for subscribing relays
+	Free        float64 `json:"free,omitempty"`         // open to newcomers now
+	ReserveFree float64 `json:"reserve_free,omitempty"` // open to resumes now; includes Free
+	Deficit     float64 `json:"deficit,omitempty"`      // needed to raise every viewer to its requested rendition
+
+	QueuedRate         float64 `json:"queued_rate,omitempty"` // requested by clients that this relay queued for lack of relay capacity
+	QueuedViewers      int     `json:"queued_viewers,omitempty"`
+	QueuedBroadcasters int     `json:"queued_broadcasters,omitempty"`
+
+	Viewers       int `json:"viewers,omitempty"`
+	Broadcasters  int `json:"broadcasters,omitempty"`
+	Subscriptions int `json:"subscriptions,omitempty"` // held by downstream relays
+
+	DeliveryDelay time.Duration `json:"delivery_delay,omitempty"` // recent worst, from the end of capture to the write to a viewer
+	AckBacklog    int           `json:"ack_backlog,omitempty"`    // segments that are live but not acknowledged (relay) or not synced (origin)
+	Repairing     bool          `json:"repairing,omitempty"`      // an origin has not caught up with its peer
+	DiskFree      uint64        `json:"disk_free,omitempty"`      // bytes
+
+	// Streams is present only when the agent asks for it, every few seconds.
+	Streams []StreamReport `json:"streams,omitempty"`
+}
+
+// StreamReport is one stream's share of a node.
+type StreamReport struct {
+	Stream     string  `json:"stream"`
+	Viewers    int     `json:"viewers,omitempty"`
+	ParentRate float64 `json:"parent_rate,omitempty"`
+	// An origin sets the following for every broadcast that has not ended or expired.
+	Epoch       uint32 `json:"epoch,omitempty"`
+	Interrupted bool   `json:"interrupted,omitempty"`
+}
+
+// Reporter returns a node's current Report.
+type Reporter func(includeStreams bool) Report
+
+// RelayLoad is what other relays need of a usable relay's Report.
+type RelayLoad struct {
+	NodeID      string
+	Free        float64
+	ReserveFree float64
+}
+
+// Loads is an immutable, always slightly stale hint for redirects and retry hints.
+type Loads struct {
+	// Relays lists every usable relay of a small cluster. In a large one it is a
+	// fresh sample: a uniform part, plus some of the receiver's region and of the central tier.
+	Relays         []RelayLoad
+	QueuedRate     float64       // of the whole cluster
+	NextCapacityIn time.Duration // until the next cloud node is expected; 0 if none is booting
+	ReceivedAt     time.Time     // by the receiver's monotonic clock
+}
+
+// ErrRevoked reports a publish token that was issued before its stream's key was revoked.
+var ErrRevoked = errors.New("the stream key has been revoked")
+
+// Directory is a node's cached access to the directory. Only OpenBroadcast and
+// RequestDrain wait for the network.
+type Directory interface {
+	// GetView returns the latest view, or nil before the first.
+	GetView() *View
+	// GetLoads returns the latest loads, or nil before the first.
+	GetLoads() *Loads
+	// WatchChanges returns a channel that is closed when the view, the loads or the activation next change.
+	WatchChanges() <-chan struct{}
+	// IsActivated reports whether the directory has committed this process's
+	// incarnation. Until then, the view's entry for this node describes an earlier process.
+	IsActivated() bool
+	// OpenBroadcast commits the stream's next epoch and returns its signed grant.
+	OpenBroadcast(ctx context.Context, stream string, tokenIssuedAt time.Time) (grant string, err error)
+	// RequestDrain asks the directory to drain this node.
+	RequestDrain(ctx context.Context) error
+}

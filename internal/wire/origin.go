@@ -1,0 +1,193 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+)
+
+// Messages between a gateway and an origin, on a link.ServiceIngest connection.
+// ID is chosen by the gateway and names one opened broadcast on one connection.
+// Everything that an origin has reported is void once that connection drops.
+const (
+	TypeOpen       Type = 48 // gateway to origin
+	TypeOpenResult Type = 49
+	TypeChunk      Type = 50 // gateway to origin
+	TypeStored     Type = 51
+	TypeQuery      Type = 52 // gateway to origin
+	TypeMissing    Type = 53
+	TypeClose      Type = 54 // gateway to origin
+)
+
+// Open attaches a broadcast. The origin answers with an OpenResult.
+type Open struct {
+	ID        uint64
+	Grant     string // names the stream and epoch; see auth.Grant
+	Broadcast segment.Broadcast
+	Resume    bool // the broadcaster is already admitted: never refuse for capacity
+}
+
+// AppendFrame implements Message.
+func (m Open) AppendFrame(buffer []byte) []byte {
+	e := BeginFrame(buffer, TypeOpen)
+	e.PutUint(m.ID)
+	e.PutString(m.Grant)
+	e.PutBroadcast(&m.Broadcast)
+	e.PutBool(m.Resume)
+	return e.EndFrame()
+}
+
+// ParseOpen decodes an Open.
+func ParseOpen(frame Frame) (Open, error) {
+	d := NewDecoder(frame)
+	return Open{ID: d.GetUint(), Grant: d.GetString(), Broadcast: d.GetBroadcast(), Resume: d.GetBool()}, d.Err()
+}
+
+// OpenOutcome is an origin's verdict on a broadcast.
+type OpenOutcome uint8
+
+// After any outcome but OpenAccepted the origin has forgotten the ID.
+const (
+	OpenAccepted   OpenOutcome = iota
+	OpenFull                   // no link or disk capacity for a new broadcast
+	OpenSuperseded             // the origin has seen a higher epoch, or an operator ended this one
+	OpenInvalid                // bad grant or chunk, or different bytes under a stored key
+)
+
+// OpenResult answers an Open. It is sent again, unasked, if the broadcast is later fenced or invalid.
+type OpenResult struct {
+	ID      uint64
+	Outcome OpenOutcome
+	Message string
+}
+
+// AppendFrame implements Message.
+func (m OpenResult) AppendFrame(buffer []byte) []byte {
+	e := BeginFrame(buffer, TypeOpenResult)
+	e.PutUint(m.ID)
+	e.PutUint(uint64(m.Outcome))
+	e.PutString(m.Message)
+	return e.EndFrame()
+}
+
+// ParseOpenResult decodes an OpenResult.
+func ParseOpenResult(frame Frame) (OpenResult, error) {
+	d := NewDecoder(frame)
+	return OpenResult{ID: d.GetUint(), Outcome: OpenOutcome(d.GetBoundedUint(uint64(OpenInvalid))), Message: d.GetString()}, d.Err()
+}
+
+// ChunkPrefix precedes an encoded chunk (Encoder.PutChunk) in a TypeChunk frame,
+// so that a gateway forwards the broadcaster's bytes without encoding them again.
+type ChunkPrefix struct {
+	ID       uint64
+	Backfill bool          // store only; the segment is too old to show
+	Age      time.Duration // from the end of the chunk's capture until it was sent, by the broadcaster's monotonic clock
+}
+
+// AppendPrefix appends the frame up to the encoded chunk, which has chunkSize bytes.
+func (m ChunkPrefix) AppendPrefix(buffer []byte, chunkSize int) []byte {
+	e := BeginFrame(buffer, TypeChunk)
+	e.PutUint(m.ID)
+	e.PutBool(m.Backfill)
+	e.PutDuration(m.Age)
+	return e.EndFrameBefore(chunkSize)
+}
+
+// ParseChunk decodes a TypeChunk frame. The parts of chunk alias the frame's body.
+func ParseChunk(frame Frame, chunk *segment.Chunk) (ChunkPrefix, error) {
+	d := NewDecoder(frame)
+	prefix := ChunkPrefix{ID: d.GetUint(), Backfill: d.GetBool(), Age: d.GetDuration()}
+	d.GetChunk(chunk)
+	return prefix, d.Err()
+}
+
+// Stored reports that every rendition of one segment has been synced to disk.
+// It follows each cut, repeats included, and answers a Query.
+type Stored struct {
+	ID     uint64
+	Index  uint32
+	Digest uint64 // segment.Set.ComputeDigest
+}
+
+// AppendFrame implements Message.
+func (m Stored) AppendFrame(buffer []byte) []byte {
+	e := BeginFrame(buffer, TypeStored)
+	e.PutUint(m.ID)
+	e.PutUint(uint64(m.Index))
+	e.PutUint(m.Digest)
+	return e.EndFrame()
+}
+
+// ParseStored decodes a Stored.
+func ParseStored(frame Frame) (Stored, error) {
+	d := NewDecoder(frame)
+	return Stored{ID: d.GetUint(), Index: d.GetUint32(), Digest: d.GetUint()}, d.Err()
+}
+
+// MaxQueryCount bounds Query.Count.
+const MaxQueryCount = 1024
+
+// Query asks about Count segments from index First. The origin answers with a
+// Stored for each that it has synced, and a Missing for each run that it lacks.
+type Query struct {
+	ID           uint64
+	First, Count uint32
+}
+
+// AppendFrame implements Message.
+func (m Query) AppendFrame(buffer []byte) []byte {
+	e := BeginFrame(buffer, TypeQuery)
+	e.PutUint(m.ID)
+	e.PutUint(uint64(m.First))
+	e.PutUint(uint64(m.Count))
+	return e.EndFrame()
+}
+
+// ParseQuery decodes a Query.
+func ParseQuery(frame Frame) (Query, error) {
+	d := NewDecoder(frame)
+	return Query{ID: d.GetUint(), First: d.GetUint32(), Count: uint32(d.GetBoundedUint(MaxQueryCount))}, d.Err()
+}
+
+// Missing reports that the origin lacks Count segments from index First.
+type Missing struct {
+	ID           uint64
+	First, Count uint32
+	Repairable   bool // the origin reaches its peer, and will copy whatever the peer has
+}
+
+// AppendFrame implements Message.
+func (m Missing) AppendFrame(buffer []byte) []byte {
+	e := BeginFrame(buffer, TypeMissing)
+	e.PutUint(m.ID)
+	e.PutUint(uint64(m.First))
+	e.PutUint(uint64(m.Count))
+	e.PutBool(m.Repairable)
+	return e.EndFrame()
+}
+
+// ParseMissing decodes a Missing.
+func ParseMissing(frame Frame) (Missing, error) {
+	d := NewDecoder(frame)
+	return Missing{ID: d.GetUint(), First: d.GetUint32(), Count: uint32(d.GetBoundedUint(MaxQueryCount)), Repairable: d.GetBool()}, d.Err()
+}
+
+// Close detaches a broadcast from this connection.
+type Close struct {
+	ID    uint64
+	Ended bool // the broadcast is over, or was never admitted: release its reservation now
+}
+
+// AppendFrame implements Message.
+func (m Close) AppendFrame(buffer []byte) []byte {
+	e := BeginFrame(buffer, TypeClose)
+	e.PutUint(m.ID)
+	e.PutBool(m.Ended)
+	return e.EndFrame()
+}
+
+// ParseClose decodes a Close.
+func ParseClose(frame Frame) (Close, error) {
+	d := NewDecoder(frame)
+	return Close{ID: d.GetUint(), Ended: d.GetBool()}, d.Err()
+}

@@ -1,0 +1,82 @@
+package wire
+
+import (
+	"fmt"
+	"net/url"
+	"strconv"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+)
+
+// WatchPattern is the net/http pattern of a viewer's request.
+const WatchPattern = "GET /v1/streams/{stream}/live"
+
+// WatchRequest is a viewer's request to join, resume or follow a handoff.
+type WatchRequest struct {
+	Stream      string
+	Rendition   string           // requested name; empty for the highest
+	AcceptLower bool             // the viewer may be started lower and upgraded later
+	Pinned      bool             // do not redirect
+	Token       string           // playback token, if the cluster requires one
+	Ticket      string           // the latest queue or resume ticket
+	After       segment.Sequence // cursor; 0 starts at the live edge
+	Current     int              // index of the rendition last received; a resume is never served lower
+	Handoff     HandoffReason    // set when following a handoff
+	Hops        int              // redirects so far; set by relays
+}
+
+// FormatTarget returns the request's path and query.
+func (r *WatchRequest) FormatTarget() string {
+	target := append(append([]byte("/v1/streams/"), url.PathEscape(r.Stream)...), "/live"...)
+	separator := byte('?')
+	appendParameter := func(name, value string, present bool) {
+		if present {
+			target = append(append(append(append(target, separator), name...), '='), url.QueryEscape(value)...)
+			separator = '&'
+		}
+	}
+	appendParameter("rendition", r.Rendition, r.Rendition != "")
+	appendParameter("lower", "1", r.AcceptLower)
+	appendParameter("pin", "1", r.Pinned)
+	appendParameter("token", r.Token, r.Token != "")
+	appendParameter("ticket", r.Ticket, r.Ticket != "")
+	appendParameter("after", strconv.FormatUint(uint64(r.After), 10), r.After != 0)
+	appendParameter("current", strconv.Itoa(r.Current), r.Current != 0)
+	appendParameter("handoff", string(r.Handoff), r.Handoff != "")
+	appendParameter("hops", strconv.Itoa(r.Hops), r.Hops != 0)
+	return string(target)
+}
+
+// ParseWatchRequest validates the stream name and decodes rawQuery. Unknown parameters are ignored.
+func ParseWatchRequest(stream, rawQuery string) (WatchRequest, error) {
+	if err := segment.ValidateStreamName(stream); err != nil {
+		return WatchRequest{}, err
+	}
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return WatchRequest{}, fmt.Errorf("malformed query: %w", err)
+	}
+	parseNumber := func(name string, bitSize int) uint64 {
+		if !query.Has(name) {
+			return 0
+		}
+		value, parseError := strconv.ParseUint(query.Get(name), 10, bitSize)
+		if parseError != nil {
+			err = fmt.Errorf("parameter %s is %q, expected an unsigned %d-bit decimal integer", name, query.Get(name), bitSize)
+		}
+		return value
+	}
+	request := WatchRequest{
+		Stream:      stream,
+		Rendition:   query.Get("rendition"),
+		AcceptLower: parseNumber("lower", 1) == 1,
+		Pinned:      parseNumber("pin", 1) == 1,
+		Token:       query.Get("token"),
+		Ticket:      query.Get("ticket"),
+		After:       segment.Sequence(parseNumber("after", 64)),
+		Current:     int(parseNumber("current", 8)),
+		Handoff:     HandoffReason(query.Get("handoff")),
+		Hops:        int(parseNumber("hops", 8)),
+	}
+	return request, err
+}
