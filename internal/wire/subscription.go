@@ -170,8 +170,9 @@ func ParseDelivery(frame Frame) (m Delivery, err error) {
 
 // Rejection refuses or ends a subscription.
 type Rejection struct {
-	ID    uint64
-	Token uint64 // the slot's newer token if the subscription was fenced; 0 if the source is full or sealed
+	ID     uint64
+	Token  uint64 // the slot's newer token if the subscription was fenced; 0 if the source is full or sealed
+	Holder string // the node that holds Token
 }
 
 // AppendFrame implements Message.
@@ -179,11 +180,12 @@ func (m Rejection) AppendFrame(buffer []byte) []byte {
 	e := BeginFrame(buffer, TypeRejection)
 	e.PutUint(m.ID)
 	e.PutUint(m.Token)
+	e.PutString(m.Holder)
 	return e.EndFrame()
 }
 
 // ParseRejection decodes a Rejection.
 func ParseRejection(frame Frame) (Rejection, error) {
 	d := NewDecoder(frame)
-	return Rejection{ID: d.GetUint(), Token: d.GetUint()}, d.Err()
+	return Rejection{ID: d.GetUint(), Token: d.GetUint(), Holder: d.GetString()}, d.Err()
 }

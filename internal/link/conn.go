@@ -1,0 +1,198 @@
+// Package link carries frames between two nodes over mutual TLS. A connection
+// never blocks its sender, paces its writes, and measures from in-band
+// heartbeats how far behind its peer it is, so that a silent path and a slow
+// one look the same to the caller.
+package link
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// Service selects the protocol spoken on a connection.
+type Service string
+
+// Each service has its own connections, so that none queues behind another.
+const (
+	ServiceLive    Service = "live"
+	ServiceIngest  Service = "ingest"
+	ServiceRepair  Service = "repair"
+	ServiceHistory Service = "history"
+)
+
+const (
+	// DefaultHeartbeatInterval suits a peer that judges this end by IsHealthy.
+	DefaultHeartbeatInterval = 200 * time.Millisecond
+	// StalenessLimit allows one heartbeat interval and one TCP retransmission.
+	StalenessLimit = 550 * time.Millisecond
+
+	defaultTimeout = 3 * time.Second
+	// clockDriftLimit is how fast two monotonic clocks may diverge.
+	clockDriftLimit = 0.001
+)
+
+// Options configures one end of a connection.
+type Options struct {
+	Keys   *auth.Keys
+	NodeID string
+	// Limiter paces writes; nil for none. Bulk makes them yield to every other writer of that limiter.
+	Limiter *pace.Limiter
+	Bulk    bool
+	// HeartbeatInterval defaults to DefaultHeartbeatInterval, and must be well below the peer's Timeout.
+	HeartbeatInterval time.Duration
+	// Timeout closes a connection that is this stale, or whose queue has waited this long. Default 3 s.
+	Timeout time.Duration
+	// GetStatus, if set, supplies a value for each heartbeat; see Conn.GetPeerStatus. It must not block.
+	GetStatus func() uint64
+}
+
+// Conn is one connection. Any goroutine may send; one goroutine must keep calling Receive.
+type Conn struct {
+	PeerID   string
+	PeerRole topology.Role
+
+	options  Options
+	socket   *CoalescingConn
+	secure   *tls.Conn
+	reader   *wire.FrameReader
+	openedAt time.Time
+
+	queue     sendQueue
+	closeOnce sync.Once
+	closed    chan struct{}
+	closeErr  error
+
+	// Owned by the receiving goroutine: the least observed (local clock - peer clock), and when it was updated.
+	clockOffset   time.Duration
+	clockOffsetAt time.Duration
+	// freshAt is when, since openedAt, the latest heartbeat would have arrived on an idle path.
+	freshAt    atomic.Int64
+	peerStatus atomic.Uint64
+}
+
+func newConn(socket net.Conn, wrap func(net.Conn) *tls.Conn) *Conn {
+	c := &Conn{socket: &CoalescingConn{Conn: socket}, openedAt: time.Now(), closed: make(chan struct{})}
+	c.secure = wrap(c.socket)
+	c.reader = wire.NewFrameReader(bufio.NewReaderSize(c.secure, 512))
+	c.queue.wake = make(chan struct{}, 1)
+	return c
+}
+
+// start begins heartbeats and writes, once the hello frames are exchanged.
+func (c *Conn) start(options Options, peerClock time.Duration) {
+	options.HeartbeatInterval = cmp.Or(options.HeartbeatInterval, DefaultHeartbeatInterval)
+	options.Timeout = cmp.Or(options.Timeout, defaultTimeout)
+	c.options = options
+	c.clockOffsetAt = time.Since(c.openedAt)
+	c.clockOffset = c.clockOffsetAt - peerClock
+	c.freshAt.Store(int64(c.clockOffsetAt))
+	c.socket.SetDeadline(time.Time{})
+	c.socket.BeginCoalescing()
+	go c.runWriter()
+	go c.runHeartbeats()
+}
+
+func (c *Conn) runHeartbeats() {
+	ticker := time.NewTicker(c.options.HeartbeatInterval)
+	defer ticker.Stop()
+	var frame []byte
+	for {
+		select {
+		case <-c.closed:
+			return
+		case <-ticker.C:
+		}
+		if staleness := c.GetStaleness(); staleness > c.options.Timeout {
+			c.closeWithError(fmt.Errorf("peer %s is %v behind", c.PeerID, staleness.Round(time.Millisecond)))
+		} else if c.GetQueueDelay() > c.options.Timeout {
+			c.closeWithError(fmt.Errorf("peer %s has not read its queue for %v", c.PeerID, c.options.Timeout))
+		}
+		e := wire.BeginFrame(frame[:0], wire.TypeLinkHeartbeat)
+		e.PutDuration(time.Since(c.openedAt))
+		if c.options.GetStatus != nil {
+			e.PutUint(c.options.GetStatus())
+		}
+		frame = e.EndFrame()
+		c.SendParts(frame, nil)
+	}
+}
+
+// Receive returns the next frame, whose Body is valid until the next call. Any error closes the connection.
+func (c *Conn) Receive() (wire.Frame, error) {
+	for {
+		frame, err := c.reader.ReadFrame()
+		if err == nil && frame.Type != wire.TypeLinkHeartbeat {
+			return frame, nil
+		}
+		if err == nil {
+			err = c.handleHeartbeat(frame)
+		}
+		if err != nil {
+			c.closeWithError(err)
+			return wire.Frame{}, c.closeErr
+		}
+	}
+}
+
+func (c *Conn) handleHeartbeat(frame wire.Frame) error {
+	d := wire.NewDecoder(frame)
+	peerClock, now := d.GetDuration(), time.Since(c.openedAt)
+	if len(d.GetRest()) > 0 {
+		c.peerStatus.Store(d.GetUint())
+	}
+	drift := time.Duration(float64(now-c.clockOffsetAt) * clockDriftLimit)
+	c.clockOffset, c.clockOffsetAt = min(c.clockOffset+drift, now-peerClock), now
+	c.freshAt.Store(int64(peerClock + c.clockOffset))
+	return d.Err()
+}
+
+// GetStaleness bounds how long ago the peer may have sent something that has not been received yet.
+func (c *Conn) GetStaleness() time.Duration {
+	return time.Since(c.openedAt) - time.Duration(c.freshAt.Load())
+}
+
+// IsHealthy reports whether c is open and within StalenessLimit. A nil Conn is not healthy.
+func (c *Conn) IsHealthy() bool {
+	return c != nil && !c.isClosed() && c.GetStaleness() < StalenessLimit
+}
+
+// GetPeerStatus returns the peer's Options.GetStatus as of its latest heartbeat.
+func (c *Conn) GetPeerStatus() uint64 { return c.peerStatus.Load() }
+
+// Done returns a channel that is closed with the connection.
+func (c *Conn) Done() <-chan struct{} { return c.closed }
+
+// Close drops the connection and whatever is still queued.
+func (c *Conn) Close() { c.closeWithError(errors.New("link closed locally")) }
+
+func (c *Conn) isClosed() bool {
+	select {
+	case <-c.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *Conn) closeWithError(err error) {
+	c.closeOnce.Do(func() {
+		c.closeErr = err
+		close(c.closed)
+		if socket, ok := c.socket.Conn.(*net.TCPConn); ok {
+			socket.SetLinger(0) // stale bytes would only compete with the replacement connection
+		}
+		c.socket.Close()
+	})
+}

@@ -1,0 +1,202 @@
+package link
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// maxQueueSize is a backstop; Options.Timeout normally bounds a queue first.
+	maxQueueSize = 1 << 30
+	maxWriteSize = 256 << 10
+	// Payloads below this size are copied, which is cheaper than tracking them.
+	minReferencedSize = 1024
+)
+
+// batch is a run of frames: copied bytes, with referenced payloads inserted at offsets.
+type batch struct {
+	copied     []byte
+	references []reference
+	queuedAt   time.Time
+}
+
+type reference struct {
+	offset  int
+	payload []byte
+}
+
+type sendQueue struct {
+	wake chan struct{}
+
+	mutex     sync.Mutex
+	pending   batch
+	writingAt time.Time     // queuedAt of the batch being written
+	size      int           // bytes queued and not yet written
+	drained   chan struct{} // closed after the next write; nil without waiters
+}
+
+// Send queues message. It never blocks, and drops the message if the connection is closed.
+func (c *Conn) Send(message wire.Message) { c.enqueue(message, nil, nil) }
+
+// SendParts queues the bytes of prefix, which it copies, and then payload, which must never change.
+func (c *Conn) SendParts(prefix, payload []byte) { c.enqueue(nil, prefix, payload) }
+
+func (c *Conn) enqueue(message wire.Message, prefix, payload []byte) {
+	if c.isClosed() {
+		return
+	}
+	q := &c.queue
+	q.mutex.Lock()
+	pending := &q.pending
+	wasEmpty := pending.queuedAt.IsZero()
+	if wasEmpty {
+		pending.queuedAt = time.Now()
+	}
+	q.size -= len(pending.copied)
+	if message != nil {
+		pending.copied = message.AppendFrame(pending.copied)
+	}
+	pending.copied = append(pending.copied, prefix...)
+	if len(payload) < minReferencedSize {
+		pending.copied = append(pending.copied, payload...)
+	} else {
+		pending.references = append(pending.references, reference{len(pending.copied), payload})
+		q.size += len(payload)
+	}
+	q.size += len(pending.copied)
+	overflowed := q.size > maxQueueSize
+	q.mutex.Unlock()
+	if overflowed {
+		c.closeWithError(fmt.Errorf("queue for peer %s exceeds %d bytes", c.PeerID, maxQueueSize))
+	} else if wasEmpty {
+		select {
+		case q.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// GetQueueDelay returns how long the oldest unwritten batch has waited.
+func (c *Conn) GetQueueDelay() time.Duration {
+	q := &c.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, queuedAt := range [...]time.Time{q.writingAt, q.pending.queuedAt} {
+		if !queuedAt.IsZero() {
+			return time.Since(queuedAt)
+		}
+	}
+	return 0
+}
+
+// WaitForQueue blocks until at most maxSize bytes are queued. Bulk senders use it as backpressure.
+func (c *Conn) WaitForQueue(ctx context.Context, maxSize int) error {
+	q := &c.queue
+	for {
+		q.mutex.Lock()
+		if q.size <= maxSize && !c.isClosed() {
+			q.mutex.Unlock()
+			return nil
+		}
+		if q.drained == nil {
+			q.drained = make(chan struct{})
+		}
+		drained := q.drained
+		q.mutex.Unlock()
+		select {
+		case <-drained:
+		case <-c.closed:
+			return c.closeErr
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// writeBuffers are borrowed for one batch, so that idle connections hold none.
+type writeBuffers struct{ plaintext, ciphertext []byte }
+
+var writeBufferPool = sync.Pool{New: func() any { return new(writeBuffers) }}
+
+func (c *Conn) runWriter() {
+	q := &c.queue
+	var current batch
+	for {
+		select {
+		case <-c.closed:
+			return
+		case <-q.wake:
+		}
+		q.mutex.Lock()
+		current, q.pending = q.pending, batch{copied: current.copied[:0], references: current.references[:0]}
+		q.writingAt = current.queuedAt
+		q.mutex.Unlock()
+		if err := c.writeBatch(&current); err != nil {
+			c.closeWithError(err)
+			return
+		}
+		clear(current.references)
+		q.mutex.Lock()
+		q.writingAt = time.Time{}
+		q.mutex.Unlock()
+	}
+}
+
+func (c *Conn) writeBatch(b *batch) (err error) {
+	buffers := writeBufferPool.Get().(*writeBuffers)
+	defer writeBufferPool.Put(buffers)
+	writeSize := min(c.options.Limiter.GetBatchSize(), maxWriteSize)
+	buffers.plaintext = buffers.plaintext[:0]
+	appendData := func(data []byte) {
+		for len(data) > 0 && err == nil {
+			size := min(len(data), writeSize-len(buffers.plaintext))
+			buffers.plaintext, data = append(buffers.plaintext, data[:size]...), data[size:]
+			if len(buffers.plaintext) == writeSize {
+				err = c.flush(buffers)
+			}
+		}
+	}
+	offset := 0
+	for _, r := range b.references {
+		appendData(b.copied[offset:r.offset])
+		appendData(r.payload)
+		offset = r.offset
+	}
+	appendData(b.copied[offset:])
+	if err != nil || len(buffers.plaintext) == 0 {
+		return err
+	}
+	return c.flush(buffers)
+}
+
+func (c *Conn) flush(buffers *writeBuffers) (err error) {
+	if buffers.ciphertext, err = c.socket.Collect(buffers.ciphertext[:0], c.secure, buffers.plaintext); err != nil {
+		return err
+	}
+	limiter := c.options.Limiter
+	for c.options.Bulk && !c.isClosed() {
+		allowance, delay := limiter.GetAllowance(time.Now())
+		if allowance > 0 {
+			break
+		}
+		time.Sleep(delay)
+	}
+	time.Sleep(limiter.Charge(time.Now(), pace.GetWireSize(len(buffers.ciphertext))))
+	_, err = c.socket.Conn.Write(buffers.ciphertext)
+
+	q := &c.queue
+	q.mutex.Lock()
+	q.size -= len(buffers.plaintext)
+	if q.drained != nil {
+		close(q.drained)
+		q.drained = nil
+	}
+	q.mutex.Unlock()
+	buffers.plaintext = buffers.plaintext[:0]
+	return err
+}

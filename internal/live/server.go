@@ -1,0 +1,277 @@
+package live
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	maxSubscriptionsPerLink = 200_000
+	// deliveryOverhead covers a Delivery's prefix and one TLS record.
+	deliveryOverhead = wire.SegmentOverhead + 35
+)
+
+// ServerOptions configures a Server.
+type ServerOptions struct {
+	// NodeID is set on a parent, which is the holder of the slots that its
+	// subscribers name. It is empty on an origin, where the subscriber is the holder.
+	NodeID string
+	// Admit decides whether there is capacity for a subscription that passed the fence.
+	Admit func(request wire.Subscribe, load Load) bool
+}
+
+// Load is what a Server has promised, in wire bytes per second.
+type Load struct {
+	Subscriptions int
+	LeasedRate    float64
+	DirectRate    float64 // of pulls that name no slot
+}
+
+// Server serves a Table to other nodes, and is the resource at which fencing
+// tokens are checked: a subscription under a superseded token is refused or ended.
+type Server struct {
+	table   *Table
+	options ServerOptions
+
+	leasedRate, directRate atomic.Int64
+	maxSendCount           atomic.Int64
+
+	mutex             sync.Mutex
+	slots             map[string]*slotState // by slot ID; "" holds the direct pulls
+	subscriptionCount int
+}
+
+type slotState struct {
+	topology.Slot
+	subscribers map[*subscriber]struct{}
+}
+
+// subscriber is the Sink of one remote subscription.
+type subscriber struct {
+	server       *Server
+	conn         *link.Conn
+	id           uint64
+	peers        map[uint64]*subscriber // of the same connection; guarded by server.mutex
+	slot         *slotState
+	subscription *Subscription
+
+	// Guarded by the stream's mutex.
+	renditions []segment.Rendition
+	requested  [segment.MaxRenditions]bool
+	rate       int64
+	prefix     []byte
+}
+
+// NewServer returns a server of table.
+func NewServer(table *Table, options ServerOptions) *Server {
+	return &Server{table: table, options: options, slots: map[string]*slotState{}}
+}
+
+// Serve handles one link.ServiceLive connection until it fails. Its subscriptions end with it.
+func (s *Server) Serve(conn *link.Conn) {
+	peers := map[uint64]*subscriber{}
+	for {
+		frame, err := conn.Receive()
+		if err != nil || s.handleFrame(conn, peers, frame) != nil {
+			break
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, peer := range peers {
+		s.removeLocked(peer)
+	}
+}
+
+func (s *Server) handleFrame(conn *link.Conn, peers map[uint64]*subscriber, frame wire.Frame) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch frame.Type {
+	case wire.TypeSubscribe:
+		request, err := wire.ParseSubscribe(frame)
+		if err != nil {
+			return err
+		}
+		if peers[request.ID] != nil || len(peers) >= maxSubscriptionsPerLink {
+			return fmt.Errorf("subscription %d repeats an ID or exceeds the limit of %d", request.ID, maxSubscriptionsPerLink)
+		}
+		s.subscribeLocked(conn, peers, request)
+	case wire.TypeRequest:
+		request, err := wire.ParseRequest(frame)
+		if peer := peers[request.ID]; err == nil && peer != nil {
+			peer.handleRequest(request)
+		}
+		return err
+	case wire.TypeUnsubscribe:
+		request, err := wire.ParseUnsubscribe(frame)
+		if peer := peers[request.ID]; err == nil && peer != nil {
+			s.removeLocked(peer)
+		}
+		return err
+	}
+	return nil
+}
+
+func (s *Server) subscribeLocked(conn *link.Conn, peers map[uint64]*subscriber, request wire.Subscribe) {
+	holder := s.options.NodeID
+	if holder == "" {
+		holder = conn.PeerID
+	}
+	slot := s.fenceLocked(topology.Slot{ID: request.Slot, Holder: holder, Token: request.Token})
+	if request.Token < slot.Token {
+		conn.Send(wire.Rejection{ID: request.ID, Token: slot.Token, Holder: slot.Holder})
+		return
+	}
+	if segment.ValidateStreamName(request.Stream) != nil || !s.options.Admit(request, s.getLoadLocked()) {
+		conn.Send(wire.Rejection{ID: request.ID})
+		return
+	}
+	peer := &subscriber{server: s, conn: conn, id: request.ID, peers: peers, slot: slot}
+	peer.subscription = s.table.Subscribe(request.Stream, Lease{Slot: request.Slot, Token: request.Token, Urgent: request.Urgent}, peer)
+	peers[peer.id], slot.subscribers[peer] = peer, struct{}{}
+	s.subscriptionCount++
+}
+
+func (s *Server) removeLocked(peer *subscriber) {
+	peer.subscription.Close()
+	peer.setRate(0)
+	delete(peer.peers, peer.id)
+	delete(peer.slot.subscribers, peer)
+	s.subscriptionCount--
+}
+
+// Fence records a grant of a slot, ends every subscription under an older
+// token, and returns the newest grant of that slot known here.
+func (s *Server) Fence(slot topology.Slot) topology.Slot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.fenceLocked(slot).Slot
+}
+
+// FenceView calls Fence for every slot of view.
+func (s *Server) FenceView(view *topology.View) {
+	fenceAll := func(slots []topology.Slot) {
+		for _, slot := range slots {
+			s.Fence(slot)
+		}
+	}
+	for _, slots := range view.Groups {
+		fenceAll(slots)
+	}
+	for _, slots := range view.HotStreams {
+		fenceAll(slots)
+	}
+}
+
+func (s *Server) fenceLocked(grant topology.Slot) *slotState {
+	slot := s.slots[grant.ID]
+	if slot == nil {
+		slot = &slotState{subscribers: map[*subscriber]struct{}{}}
+		slot.ID = grant.ID
+		s.slots[grant.ID] = slot
+	}
+	if grant.ID != "" && grant.Token > slot.Token {
+		slot.Holder, slot.Token = grant.Holder, grant.Token
+		for peer := range slot.subscribers {
+			peer.conn.Send(wire.Rejection{ID: peer.id, Token: grant.Token, Holder: grant.Holder})
+			s.removeLocked(peer)
+		}
+	}
+	return slot
+}
+
+// GetLoad returns what the server has promised.
+func (s *Server) GetLoad() Load {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getLoadLocked()
+}
+
+func (s *Server) getLoadLocked() Load {
+	return Load{Subscriptions: s.subscriptionCount, LeasedRate: float64(s.leasedRate.Load()), DirectRate: float64(s.directRate.Load())}
+}
+
+// GetRatesByStream returns the promised rate of each stream that has remote subscribers.
+func (s *Server) GetRatesByStream() map[string]float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	rates := map[string]float64{}
+	for _, slot := range s.slots {
+		for peer := range slot.subscribers {
+			stream := peer.subscription.stream
+			stream.mutex.Lock()
+			rates[stream.Name] += float64(peer.rate)
+			stream.mutex.Unlock()
+		}
+	}
+	return rates
+}
+
+// GetMaxSendCount returns the most times that one rendition of one segment has
+// been sent. The sum of two halls' values bounds their combined reads per segment.
+func (s *Server) GetMaxSendCount() int { return int(s.maxSendCount.Load()) }
+
+func (p *subscriber) handleRequest(request wire.Request) {
+	if request.Cancel {
+		p.subscription.Cancel(request.Rendition)
+	} else {
+		p.subscription.Request(request.Rendition, request.After)
+	}
+	stream := p.subscription.stream
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	p.requested[request.Rendition] = !request.Cancel
+	p.updateRate()
+}
+
+// updateRate reserves the requested renditions. Before the first request it
+// reserves the lowest, so that simultaneous subscriptions cannot all look free.
+func (p *subscriber) updateRate() {
+	rate := 0.0
+	for index, rendition := range p.renditions {
+		if p.requested[index] || index == 0 && p.requested == [segment.MaxRenditions]bool{} {
+			rate += pace.GetWireRate(rendition.Bitrate, 1, deliveryOverhead)
+		}
+	}
+	p.setRate(int64(rate))
+}
+
+func (p *subscriber) setRate(rate int64) {
+	total := &p.server.leasedRate
+	if p.slot.ID == "" {
+		total = &p.server.directRate
+	}
+	total.Add(rate - p.rate)
+	p.rate = rate
+}
+
+// HandleStatus implements Sink.
+func (p *subscriber) HandleStatus(status wire.Status) {
+	p.renditions = nil
+	if status.State.IsOnAir() {
+		p.renditions = status.Broadcast.Renditions
+	}
+	p.updateRate()
+	p.conn.Send(wire.StreamStatus{ID: p.id, Status: status})
+}
+
+// HandleSegment implements Sink.
+func (p *subscriber) HandleSegment(entry *Entry) {
+	delivery := wire.Delivery{ID: p.id, Age: time.Since(entry.EndedAt), Segment: entry.Segment}
+	p.prefix = delivery.AppendPrefix(p.prefix[:0])
+	p.conn.SendParts(p.prefix, entry.Payload)
+	entry.sendCount++
+	for count, highest := int64(entry.sendCount), &p.server.maxSendCount; ; {
+		if previous := highest.Load(); count <= previous || highest.CompareAndSwap(previous, count) {
+			return
+		}
+	}
+}
