@@ -1,0 +1,80 @@
+// Package protocol defines the requests that relays and origins send to the directory leader: JSON in HTTP/2 POST
+// bodies over mutual TLS, compressed when large. The paths carry the version.
+package protocol
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// The endpoints. A replica that is not the leader answers 503.
+const (
+	PathHeartbeat = "/node/v1/heartbeat" // Heartbeat -> HeartbeatReply
+	PathOpen      = "/node/v1/open"      // OpenRequest -> OpenReply; 410 if the token is revoked
+	PathDrain     = "/node/v1/drain"     // DrainRequest -> an empty object
+)
+
+// Heartbeat renews all of a node's leases, and asks for the changes of the view.
+type Heartbeat struct {
+	NodeID string `json:"node"`
+	// BootID is a random number that identifies the process.
+	BootID uint64 `json:"boot"`
+	// Activate is set until the process is activated. Its Incarnation is the last HeartbeatReply.Incarnation, or 0.
+	Activate *topology.Node `json:"activate,omitempty"`
+	// Revision is that of the node's view, or 0 to request a whole one.
+	Revision uint64          `json:"revision"`
+	Report   topology.Report `json:"report"`
+	// HasStreams distinguishes an empty Report.Streams from an omitted one.
+	HasStreams bool `json:"has_streams,omitempty"`
+}
+
+// HeartbeatReply is the leader's answer.
+type HeartbeatReply struct {
+	// Activated is true if the node's record belongs to Heartbeat.BootID.
+	Activated bool `json:"activated"`
+	// Incarnation is that of the node's record, or 0 if there is none.
+	Incarnation uint64 `json:"incarnation"`
+	Revision    uint64 `json:"revision"`
+	// Delta is an encoded Delta, present if Revision is above the node's.
+	Delta json.RawMessage `json:"delta,omitempty"`
+	Loads *Loads          `json:"loads,omitempty"` // for relays
+}
+
+// Loads is the wire form of topology.Loads. Rates are rounded down.
+type Loads struct {
+	NodeIDs        []string      `json:"nodes"`
+	Rates          [][2]int64    `json:"rates"` // Free and ReserveFree, by index of NodeIDs
+	QueuedRate     int64         `json:"queued"`
+	NextCapacityIn time.Duration `json:"next_capacity"`
+}
+
+// Expand returns the loads in the form that relays use.
+func (l *Loads) Expand(receivedAt time.Time) *topology.Loads {
+	loads := &topology.Loads{
+		Relays:     make([]topology.RelayLoad, min(len(l.NodeIDs), len(l.Rates))),
+		QueuedRate: float64(l.QueuedRate), NextCapacityIn: l.NextCapacityIn, ReceivedAt: receivedAt,
+	}
+	for index := range loads.Relays {
+		loads.Relays[index] = topology.RelayLoad{NodeID: l.NodeIDs[index], Free: float64(l.Rates[index][0]), ReserveFree: float64(l.Rates[index][1])}
+	}
+	return loads
+}
+
+// OpenRequest asks for a stream's next epoch. The relay has verified the publish token.
+type OpenRequest struct {
+	Stream        string `json:"stream"`
+	TokenIssuedAt int64  `json:"issued"` // Unix seconds
+}
+
+// OpenReply carries the signed grant.
+type OpenReply struct {
+	Grant string `json:"grant"`
+}
+
+// DrainRequest asks for the drain of the sending process.
+type DrainRequest struct {
+	NodeID      string `json:"node"`
+	Incarnation uint64 `json:"incarnation"`
+}

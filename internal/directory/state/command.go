@@ -1,0 +1,166 @@
+package state
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/placement"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// The classes of Result.Err, besides topology.ErrRevoked.
+var (
+	ErrInvalid  = errors.New("invalid request")
+	ErrNotFound = errors.New("not found")
+	ErrConflict = errors.New("conflict")
+)
+
+// Command is one change. Exactly one field besides Version is set.
+type Command struct {
+	Version int `json:"v"`
+	// Initialize sets the shard count, once.
+	Initialize int `json:"initialize,omitempty"`
+
+	Activate    *Activation  `json:"activate,omitempty"`
+	StartDrain  *Drain       `json:"start_drain,omitempty"`
+	CancelDrain *Drain       `json:"cancel_drain,omitempty"`
+	Maintain    *Maintenance `json:"maintain,omitempty"`
+	// RemoveNode deletes an owned node that is not alive.
+	RemoveNode string `json:"remove_node,omitempty"`
+
+	// These three implement the autoscale.State methods of the same names.
+	RecordInstance string `json:"record_instance,omitempty"`
+	BarInstance    string `json:"bar_instance,omitempty"`
+	RemoveInstance string `json:"remove_instance,omitempty"`
+
+	Open *Open `json:"open,omitempty"`
+	End  *End  `json:"end,omitempty"`
+
+	AddSale    *SaleAddition `json:"add_sale,omitempty"`
+	RemoveSale string        `json:"remove_sale,omitempty"`
+}
+
+// Activation gives a process a new incarnation.
+type Activation struct {
+	Node   topology.Node `json:"node"`
+	BootID uint64        `json:"boot_id"`
+	// PreviousIncarnation must be the record's, so that a delayed request of a dead process cannot displace a live one.
+	PreviousIncarnation uint64 `json:"previous_incarnation"`
+}
+
+// Drain starts or cancels the drain of a relay.
+type Drain struct {
+	NodeID string     `json:"node"`
+	Cause  DrainCause `json:"cause"`
+	// Incarnation is the requesting process, for DrainByNode.
+	Incarnation uint64 `json:"incarnation,omitempty"`
+}
+
+// Process names one incarnation of a node.
+type Process struct {
+	NodeID      string `json:"node"`
+	Incarnation uint64 `json:"incarnation"`
+}
+
+// Maintenance is the leader's periodic batch. Items whose precondition no longer holds are skipped.
+type Maintenance struct {
+	Alive  []Process        `json:"alive,omitempty"`
+	Silent []Process        `json:"silent,omitempty"`
+	Sealed []Process        `json:"sealed,omitempty"`
+	Moves  []placement.Move `json:"moves,omitempty"`
+}
+
+// IsEmpty reports whether m has nothing to commit.
+func (m *Maintenance) IsEmpty() bool {
+	return len(m.Alive)+len(m.Silent)+len(m.Sealed)+len(m.Moves) == 0
+}
+
+// Open issues a stream's next epoch. A repeated request uses up another epoch, which is harmless.
+type Open struct {
+	Stream        string `json:"stream"`
+	TokenIssuedAt int64  `json:"issued"` // Unix seconds
+}
+
+// End terminates a stream's current epoch.
+type End struct {
+	Stream string `json:"stream"`
+	// RevokeAt, if not 0, is the present in Unix seconds, and revokes the stream's publish tokens.
+	RevokeAt int64 `json:"revoke_at,omitempty"`
+}
+
+// SaleAddition adds or replaces a sale, and deletes those that ended a day before Now.
+type SaleAddition struct {
+	Sale Sale      `json:"sale"`
+	Now  time.Time `json:"now"`
+}
+
+// Result is the outcome of a Command. A command with an error has changed nothing.
+type Result struct {
+	Err   error
+	Epoch uint32 // of Open and End
+}
+
+// EncodeCommand returns the log entry for command.
+func EncodeCommand(command Command) ([]byte, error) {
+	command.Version = formatVersion
+	return json.Marshal(command)
+}
+
+// DecodeCommand is the inverse of EncodeCommand. It refuses unknown fields: a replica that skipped them would diverge.
+func DecodeCommand(data []byte) (command Command, err error) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&command); err != nil {
+		return command, fmt.Errorf("decode command: %w", err)
+	}
+	return command, checkVersion("command", command.Version)
+}
+
+// Apply executes command.
+func (s *State) Apply(command Command) (result Result) {
+	switch {
+	case command.Open != nil:
+		result.Epoch, result.Err = s.openStream(*command.Open)
+	case command.End != nil:
+		result.Epoch, result.Err = s.endStream(*command.End)
+	case command.Initialize != 0:
+		result.Err = s.setShardCount(command.Initialize)
+	case command.Activate != nil:
+		result.Err = s.activateNode(*command.Activate)
+	case command.StartDrain != nil:
+		result.Err = s.startDrain(*command.StartDrain)
+	case command.CancelDrain != nil:
+		result.Err = s.cancelDrain(*command.CancelDrain)
+	case command.Maintain != nil:
+		s.applyMaintenance(command.Maintain)
+	case command.RemoveNode != "":
+		result.Err = s.removeNode(command.RemoveNode)
+	case command.RecordInstance != "":
+		result.Err = s.setInstanceState(command.RecordInstance, StateOrdered)
+	case command.BarInstance != "":
+		result.Err = s.setInstanceState(command.BarInstance, StateBarred)
+	case command.RemoveInstance != "":
+		result.Err = s.removeInstance(command.RemoveInstance)
+	case command.AddSale != nil:
+		result.Err = s.addSale(*command.AddSale)
+	case command.RemoveSale != "":
+		result.Err = s.removeSale(command.RemoveSale)
+	default:
+		result.Err = fmt.Errorf("%w: the command is empty", ErrInvalid)
+	}
+	return result
+}
+
+func (s *State) setShardCount(shardCount int) error {
+	switch {
+	case shardCount < 1 || shardCount > topology.MaxShardCount:
+		return fmt.Errorf("%w: shard_count %d is outside 1 to %d", ErrInvalid, shardCount, topology.MaxShardCount)
+	case s.ShardCount != 0 && s.ShardCount != shardCount:
+		return fmt.Errorf("%w: shard_count is %d, but the cluster was created with %d", ErrConflict, shardCount, s.ShardCount)
+	}
+	s.ShardCount = shardCount
+	return nil
+}

@@ -1,0 +1,122 @@
+// Package state is the directory's replicated state machine. It is pure and deterministic: every precondition is
+// checked when a Command is applied, and any time that it needs is part of the command.
+package state
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/autoscale"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// formatVersion versions commands and snapshots.
+const formatVersion = 1
+
+// The states of a cloud instance that has never activated. Such a record is not part of any view.
+const (
+	StateOrdered = topology.NodeState(autoscale.Ordered)
+	StateBarred  = topology.NodeState(autoscale.Barred)
+)
+
+// DrainCause says who started a drain, which decides what may cancel it.
+type DrainCause string
+
+// The causes of a drain.
+const (
+	DrainByOperator   DrainCause = "operator"   // only an operator cancels it
+	DrainByAutoscaler DrainCause = "autoscaler" // the autoscaler may cancel it too
+	DrainByNode       DrainCause = "node"       // a shutdown; the next incarnation cancels it too
+)
+
+// Node is the record of a relay, an origin or a cloud instance.
+type Node struct {
+	topology.Node
+	// BootID is a random number of the process that has Incarnation. It makes activation idempotent.
+	BootID     uint64     `json:"boot_id,omitempty"`
+	DrainCause DrainCause `json:"drain_cause,omitempty"`
+}
+
+// IsActivated reports whether any process of the node has ever activated.
+func (n *Node) IsActivated() bool { return n.Incarnation != 0 }
+
+// Stream is what the directory keeps of a stream for ever. Times are Unix seconds.
+type Stream struct {
+	Epoch uint32 `json:"e"`
+	// TokenIssuedAt is the latest issue time among the publish tokens that opened the stream.
+	TokenIssuedAt int64 `json:"t,omitempty"`
+	// RevokedAt invalidates the publish tokens issued up to and including it.
+	RevokedAt int64 `json:"r,omitempty"`
+}
+
+// Termination is an operator's order to end a stream's epochs up to Epoch.
+type Termination struct {
+	Epoch    uint32 `json:"epoch"`
+	Revision uint64 `json:"revision"`
+}
+
+// Sale is a calendar entry.
+type Sale struct {
+	ID              string    `json:"id"`
+	Stream          string    `json:"stream"`
+	Opens           time.Time `json:"opens"`
+	Ends            time.Time `json:"ends"`
+	ExpectedViewers int       `json:"expected_viewers"`
+}
+
+// State is the whole replicated state. Only Apply modifies it.
+type State struct {
+	Version int `json:"version"`
+	// Revision rises with every change of the view.
+	Revision   uint64 `json:"revision"`
+	ShardCount int    `json:"shard_count"` // 0 until Initialize
+	// LastToken and LastIncarnation are cluster-wide, so a record that is deleted and created again never repeats one.
+	LastToken       uint64 `json:"last_token"`
+	LastIncarnation uint64 `json:"last_incarnation"`
+
+	Nodes      map[string]*Node                      `json:"nodes"`
+	Groups     [topology.GroupCount][2]topology.Slot `json:"groups"`
+	HotStreams map[string][]topology.Slot            `json:"hot_streams"`
+	Terminated map[string]Termination                `json:"terminated"`
+	Streams    map[string]Stream                     `json:"streams"`
+	Sales      map[string]Sale                       `json:"sales"`
+
+	changes []change // the last one made Revision; not part of a snapshot
+}
+
+// New returns the state of a new cluster.
+func New() *State {
+	s := &State{
+		Version: formatVersion, Nodes: map[string]*Node{}, HotStreams: map[string][]topology.Slot{},
+		Terminated: map[string]Termination{}, Streams: map[string]Stream{}, Sales: map[string]Sale{},
+	}
+	for group := range s.Groups {
+		for index := range s.Groups[group] {
+			s.Groups[group][index].ID = fmt.Sprintf("%d.%d", group, index)
+		}
+	}
+	return s
+}
+
+// EncodeSnapshot returns a canonical encoding of s.
+func (s *State) EncodeSnapshot() ([]byte, error) { return json.Marshal(s) }
+
+// DecodeSnapshot is the inverse of EncodeSnapshot. Empty data gives the state of a new cluster.
+func DecodeSnapshot(data []byte) (*State, error) {
+	s := New()
+	if len(data) == 0 {
+		return s, nil
+	}
+	if err := json.Unmarshal(data, s); err != nil {
+		return nil, err
+	}
+	return s, checkVersion("snapshot", s.Version)
+}
+
+func checkVersion(kind string, version int) error {
+	if version != formatVersion {
+		return fmt.Errorf("%s version %d is not the supported version %d", kind, version, formatVersion)
+	}
+	return nil
+}

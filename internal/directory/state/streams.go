@@ -1,0 +1,91 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+const (
+	maxTerminationCount = 1024 // every node holds these in its view
+	maxSaleCount        = 10_000
+	maxExpectedViewers  = 1_000_000_000
+	saleRetention       = 24 * time.Hour
+)
+
+func (s *State) openStream(open Open) (uint32, error) {
+	stream := s.Streams[open.Stream]
+	switch err := segment.ValidateStreamName(open.Stream); {
+	case err != nil:
+		return 0, fmt.Errorf("%w: %w", ErrInvalid, err)
+	case stream.RevokedAt != 0 && open.TokenIssuedAt <= stream.RevokedAt:
+		return 0, topology.ErrRevoked
+	case stream.Epoch == math.MaxUint32:
+		return 0, fmt.Errorf("%w: stream %q has used all epochs", ErrInvalid, open.Stream)
+	}
+	stream.Epoch++
+	stream.TokenIssuedAt = max(stream.TokenIssuedAt, open.TokenIssuedAt)
+	s.Streams[open.Stream] = stream
+	return stream.Epoch, nil
+}
+
+func (s *State) endStream(end End) (uint32, error) {
+	if err := segment.ValidateStreamName(end.Stream); err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	stream, found := s.Streams[end.Stream]
+	if end.RevokeAt != 0 {
+		// TokenIssuedAt covers the token in use even if the leader's clock is behind the issuer's.
+		stream.RevokedAt = max(stream.RevokedAt, end.RevokeAt, stream.TokenIssuedAt)
+		s.Streams[end.Stream] = stream
+	} else if !found {
+		return 0, fmt.Errorf("%w: stream %q", ErrNotFound, end.Stream)
+	}
+	if stream.Epoch > s.Terminated[end.Stream].Epoch {
+		s.recordChange(change{kind: changedTermination, name: end.Stream})
+		s.Terminated[end.Stream] = Termination{Epoch: stream.Epoch, Revision: s.Revision}
+	}
+	if len(s.Terminated) > maxTerminationCount {
+		oldest := slices.MinFunc(slices.Collect(maps.Keys(s.Terminated)), func(a, b string) int {
+			return cmp.Compare(s.Terminated[a].Revision, s.Terminated[b].Revision)
+		})
+		delete(s.Terminated, oldest)
+		s.recordChange(change{kind: changedTermination, name: oldest})
+	}
+	return stream.Epoch, nil
+}
+
+func (s *State) addSale(addition SaleAddition) error {
+	sale := addition.Sale
+	switch err := segment.ValidateStreamName(sale.Stream); {
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	case sale.ID == "" || len(sale.ID) > maxTextLength:
+		return fmt.Errorf("%w: id has %d bytes, expected 1 to %d", ErrInvalid, len(sale.ID), maxTextLength)
+	case sale.Opens.IsZero() || !sale.Ends.After(sale.Opens):
+		return fmt.Errorf("%w: opens (%s) is required and must be before ends (%s)", ErrInvalid,
+			sale.Opens.Format(time.RFC3339), sale.Ends.Format(time.RFC3339))
+	case sale.ExpectedViewers < 1 || sale.ExpectedViewers > maxExpectedViewers:
+		return fmt.Errorf("%w: expected_viewers %d is outside 1 to %d", ErrInvalid, sale.ExpectedViewers, maxExpectedViewers)
+	}
+	maps.DeleteFunc(s.Sales, func(_ string, old Sale) bool { return addition.Now.Sub(old.Ends) > saleRetention })
+	if _, found := s.Sales[sale.ID]; !found && len(s.Sales) >= maxSaleCount {
+		return fmt.Errorf("%w: the calendar already has %d sales", ErrConflict, maxSaleCount)
+	}
+	s.Sales[sale.ID] = sale
+	return nil
+}
+
+func (s *State) removeSale(id string) error {
+	if _, found := s.Sales[id]; !found {
+		return fmt.Errorf("%w: sale %q", ErrNotFound, id)
+	}
+	delete(s.Sales, id)
+	return nil
+}
