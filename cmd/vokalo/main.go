@@ -30,6 +30,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newInitCommand(),
 		newTokenCommand(),
+		newVerifyCommand(),
 	)
 	return root
 }
