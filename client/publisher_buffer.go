@@ -1,0 +1,142 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// catchUpWindow replaces wire.IngestLiveWindow after a longer outage. A gap is
+// then unavoidable, and older segments would only delay the return to live.
+const catchUpWindow = 1500 * time.Millisecond
+
+type bufferedChunk struct {
+	encoded    []byte // immutable
+	duration   time.Duration
+	captureEnd time.Time // monotonic
+}
+
+type bufferedSegment struct {
+	index      uint32
+	chunks     []bufferedChunk // nil once expired; the segment can still be acknowledged
+	captureEnd time.Time       // of the latest chunk
+	isComplete bool
+	isSkipped  bool // never send it live again: a hall has it, or it is too old
+}
+
+// resendBuffer holds a broadcast's unacknowledged segments, and decides what a
+// connection sends next. It performs no I/O and reads no clock.
+type resendBuffer struct {
+	retention time.Duration
+	segments  []bufferedSegment // ascending; only the last may be incomplete
+	lost      wire.IndexRanges  // given up, and not yet reported to the application
+}
+
+// sendCursor is one connection's position in a resendBuffer. The zero value resends everything that is due.
+type sendCursor struct {
+	index      uint32 // of the next segment to send live
+	chunkCount int    // already sent of that segment
+	requested  []uint32
+}
+
+// outgoingChunk is a chunk that a connection should send now.
+type outgoingChunk struct {
+	bufferedChunk
+	isRequested bool
+}
+
+func (b *resendBuffer) findSegment(index uint32) (position int, isFound bool) {
+	return slices.BinarySearchFunc(b.segments, index, func(s bufferedSegment, index uint32) int { return cmp.Compare(s.index, index) })
+}
+
+// addChunk appends chunk to segment index, and expires what is older than the retention.
+func (b *resendBuffer) addChunk(index uint32, chunk bufferedChunk, endsSegment bool) {
+	if count := len(b.segments); count == 0 || b.segments[count-1].index != index {
+		if count == wire.MaxPendingSegments {
+			b.lost.Add(b.segments[0].index)
+			b.segments = slices.Delete(b.segments, 0, 1)
+		}
+		b.segments = append(b.segments, bufferedSegment{index: index, chunks: make([]bufferedChunk, 0, 4)})
+	}
+	last := &b.segments[len(b.segments)-1]
+	last.chunks, last.captureEnd, last.isComplete = append(last.chunks, chunk), chunk.captureEnd, endsSegment
+	for position := 0; chunk.captureEnd.Sub(b.segments[position].captureEnd) > b.retention; position++ {
+		b.segments[position].chunks, b.segments[position].isSkipped = nil, true
+	}
+}
+
+// countComplete returns the number of segments that can still be acknowledged.
+func (b *resendBuffer) countComplete() int {
+	count := len(b.segments)
+	if count > 0 && !b.segments[count-1].isComplete {
+		count--
+	}
+	return count
+}
+
+// applyStatus updates b and cursor, and returns the segments that are acknowledged for the first time.
+func (b *resendBuffer) applyStatus(status *wire.IngestStatus, cursor *sendCursor) (acked wire.IndexRanges) {
+	for index := range status.Acked.All {
+		if position, isFound := b.findSegment(index); isFound && b.segments[position].isComplete {
+			b.segments = slices.Delete(b.segments, position, position+1)
+			acked.Add(index)
+		}
+	}
+	for index := range status.Live.All {
+		if position, isFound := b.findSegment(index); isFound && b.segments[position].isComplete {
+			b.segments[position].isSkipped = true
+		}
+	}
+	for index := range status.Resend.All {
+		if len(cursor.requested) < wire.MaxPendingSegments {
+			cursor.requested = append(cursor.requested, index)
+		}
+	}
+	return acked
+}
+
+// collect advances cursor and appends to chunks what it passes: live chunks in
+// order, then requested ones. pending names the segments that it passes over.
+func (b *resendBuffer) collect(cursor *sendCursor, now time.Time, chunks []outgoingChunk) (_ []outgoingChunk, pending wire.IngestPending) {
+	window := wire.IngestLiveWindow
+	start, _ := b.findSegment(cursor.index)
+	for position := start; position < len(b.segments); position++ {
+		s := &b.segments[position]
+		if s.index != cursor.index {
+			cursor.index, cursor.chunkCount = s.index, 0
+		}
+		if s.isComplete && !s.isSkipped && now.Sub(s.captureEnd) >= window {
+			s.isSkipped, window = true, catchUpWindow
+		}
+		if s.isSkipped {
+			pending.Skipped.Add(s.index)
+		} else {
+			for _, chunk := range s.chunks[cursor.chunkCount:] {
+				chunks = append(chunks, outgoingChunk{bufferedChunk: chunk})
+			}
+			cursor.chunkCount = len(s.chunks)
+		}
+		if s.isComplete {
+			cursor.index, cursor.chunkCount = s.index+1, 0
+		}
+	}
+	for _, index := range cursor.requested {
+		position, isFound := b.findSegment(index)
+		switch {
+		case !isFound:
+			pending.Abandoned.Add(index)
+		case b.segments[position].chunks == nil:
+			pending.Abandoned.Add(index)
+			b.lost.Add(index)
+			b.segments = slices.Delete(b.segments, position, position+1)
+		case b.segments[position].isComplete:
+			for _, chunk := range b.segments[position].chunks {
+				chunks = append(chunks, outgoingChunk{bufferedChunk: chunk, isRequested: true})
+			}
+		}
+	}
+	cursor.requested = cursor.requested[:0]
+	return chunks, pending
+}

@@ -1,0 +1,129 @@
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+)
+
+// DefaultResendBuffer is the default of PublisherOptions.ResendBuffer.
+const DefaultResendBuffer = 90 * time.Second
+
+// PublisherOptions describes a broadcast and how to reach the cluster.
+type PublisherOptions struct {
+	// Entries are base URLs of relays, such as "http://192.0.2.1:8080". Some may be down.
+	Entries []string
+	Stream  string
+	Token   string // publish token for Stream
+
+	Format     string      // of the payloads, such as FormatFMP4
+	Renditions []Rendition // in ascending order of Bitrate
+
+	// ResendBuffer is how long unacknowledged media is kept. 0 means DefaultResendBuffer.
+	ResendBuffer time.Duration
+	// Pinned asks relays not to redirect. Handoffs and fallbacks still apply.
+	Pinned bool
+	// Dial replaces the default dialer.
+	Dial DialFunc
+	// TLSConfig is used for https URLs. nil means the default configuration.
+	TLSConfig *tls.Config
+	// OnEvent, if set, receives events one at a time, the first of them before
+	// OpenPublisher returns. It must return promptly and must not call Close or Abort.
+	OnEvent func(PublisherEvent)
+}
+
+// applyDefaults validates o and makes it independent of the caller's slices.
+func (o *PublisherOptions) applyDefaults() error {
+	broadcast := segment.Broadcast{Format: o.Format, Renditions: o.Renditions}
+	if err := errors.Join(segment.ValidateStreamName(o.Stream), broadcast.Validate()); err != nil {
+		return err
+	}
+	if len(o.Entries) == 0 {
+		return errors.New("option Entries is empty, expected at least one relay URL")
+	}
+	o.Entries, o.Renditions = slices.Clone(o.Entries), slices.Clone(o.Renditions)
+	for index, entry := range o.Entries {
+		parsed, err := url.Parse(entry)
+		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" {
+			return fmt.Errorf("entry %q is not a URL of the form http://HOST:PORT or https://HOST:PORT", entry)
+		}
+		o.Entries[index] = strings.TrimSuffix(entry, "/")
+	}
+	if o.ResendBuffer < 0 {
+		return fmt.Errorf("option ResendBuffer is %v, expected 0 or more", o.ResendBuffer)
+	}
+	if o.ResendBuffer == 0 {
+		o.ResendBuffer = DefaultResendBuffer
+	}
+	if o.Dial == nil {
+		o.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	return nil
+}
+
+// Chunk is a short span of media in every rendition, typically 250 ms. A segment
+// ends with the first chunk that reaches 990 ms, or 500 ms if BeforeKeyframe is set.
+type Chunk struct {
+	Duration       time.Duration // rounded down to microseconds
+	Keyframe       bool          // every part starts with a keyframe
+	BeforeKeyframe bool          // the next chunk starts with a keyframe
+	Last           bool          // end the segment here, as the final chunk of a broadcast should
+	Parts          [][]byte      // one per rendition
+	Delay          time.Duration // how long ago the chunk's capture ended, if that is known
+}
+
+// PublisherEventKind says which fields of a PublisherEvent are set.
+type PublisherEventKind string
+
+// The kinds of PublisherEvent.
+const (
+	// PublisherConnected: Relay accepted the broadcast, for the reason in Cause.
+	// An earlier connection that is still open is closed after this event.
+	PublisherConnected PublisherEventKind = "connected"
+	// PublisherDisconnected: the connection to Relay failed or stalled with Err. The publisher resumes by itself.
+	PublisherDisconnected PublisherEventKind = "disconnected"
+	// PublisherQueued: Relay has no capacity. The publisher retries after RetryAfter.
+	PublisherQueued PublisherEventKind = "queued"
+	// PublisherUnavailable: no relay accepted or queued the broadcast. Relay and
+	// RetryAfter are set if one of them answered. The publisher retries.
+	PublisherUnavailable PublisherEventKind = "unavailable"
+	// PublisherHandoffDeclined: the target of a handoff from Relay did not accept, so the publisher stays.
+	PublisherHandoffDeclined PublisherEventKind = "handoff_declined"
+	// PublisherAcked: both halls have stored First to Last. No segment is reported twice.
+	PublisherAcked PublisherEventKind = "acked"
+	// PublisherLost: First to Last left the resend buffer and will never be acknowledged.
+	PublisherLost PublisherEventKind = "lost"
+	// PublisherStopped: the cluster ended the broadcast with Err. It is the last event.
+	PublisherStopped PublisherEventKind = "stopped"
+)
+
+// Causes of PublisherConnected. After a handoff, Cause is the relay's reason, such as "drain".
+const (
+	PublisherCauseOpen   = "open"
+	PublisherCauseResume = "resume"
+)
+
+// PublisherEvent reports progress or a change of connection.
+type PublisherEvent struct {
+	Kind          PublisherEventKind
+	Relay         string // base URL
+	Cause         string
+	First, Last   Sequence // inclusive
+	RetryAfter    time.Duration
+	EstimatedWait time.Duration // 0 if unknown
+	Err           error
+}
+
+// Errors that end a Publisher. Others wrap a *Refusal.
+var (
+	ErrSuperseded      = errors.New("a newer broadcast took over the stream")
+	ErrBroadcastEnded  = errors.New("an operator ended the broadcast")
+	ErrPublisherClosed = errors.New("the publisher is closed")
+)

@@ -1,0 +1,56 @@
+package client
+
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// progressMonitor decides when a connection has stalled: the gateway is silent,
+// or it does not confirm the chunks sent to it. It reads no clock.
+type progressMonitor struct {
+	timeout        time.Duration // for a chunk's confirmation
+	lastHeard      time.Time
+	confirmedCount uint64
+	sendTimes      []time.Time // when each unconfirmed chunk is expected to have left
+	uplinkFreeAt   time.Time
+}
+
+// recordSend notes a chunk of the given duration. A burst leaves at an assumed
+// twice the bitrate, so that a resend over a narrow uplink is no stall.
+func (m *progressMonitor) recordSend(now time.Time, duration time.Duration) {
+	const transmitTimeInTimeout = 125 * time.Millisecond
+	if m.uplinkFreeAt.Before(now) {
+		m.uplinkFreeAt = now
+	}
+	m.uplinkFreeAt = m.uplinkFreeAt.Add(duration / 2)
+	m.sendTimes = append(m.sendTimes, m.uplinkFreeAt.Add(-min(duration/2, transmitTimeInTimeout)))
+}
+
+// recordStatus notes a status that confirms the connection's first receivedCount chunks.
+func (m *progressMonitor) recordStatus(now time.Time, receivedCount uint64) {
+	m.lastHeard = now
+	if receivedCount <= m.confirmedCount {
+		return
+	}
+	count := min(receivedCount-m.confirmedCount, uint64(len(m.sendTimes)))
+	m.confirmedCount += count
+	m.sendTimes = append(m.sendTimes[:0], m.sendTimes[count:]...)
+	if len(m.sendTimes) == 0 {
+		m.uplinkFreeAt = now
+	}
+}
+
+// isSilent reports whether the gateway has sent nothing for the silence timeout.
+func (m *progressMonitor) isSilent(now time.Time) bool {
+	return now.Sub(m.lastHeard) >= wire.IngestSilenceTimeout
+}
+
+// getDeadline returns when the connection counts as stalled unless a status arrives first.
+func (m *progressMonitor) getDeadline() time.Time {
+	deadline := m.lastHeard.Add(wire.IngestSilenceTimeout)
+	if len(m.sendTimes) > 0 && m.sendTimes[0].Add(m.timeout).Before(deadline) {
+		return m.sendTimes[0].Add(m.timeout)
+	}
+	return deadline
+}

@@ -1,0 +1,110 @@
+package wire
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+)
+
+// IngestPattern is the net/http pattern of a broadcaster's requests: POST asks
+// for a grant, and GET with an Upgrade attaches the granted broadcast.
+const IngestPattern = "/v1/streams/{stream}/ingest"
+
+// IngestProtocol is the value of the Upgrade header.
+const IngestProtocol = "vokalo-ingest/1"
+
+const (
+	grantHeader     = "Vokalo-Grant"
+	broadcastHeader = "Vokalo-Broadcast"
+)
+
+// IngestGrant is the JSON body of the response to a request for a grant.
+type IngestGrant struct {
+	Epoch uint32 `json:"epoch"`
+	Grant string `json:"grant"`
+}
+
+// IngestRequest is a broadcaster's request to attach, resume or follow a handoff.
+// Without a Grant it is a request for one.
+type IngestRequest struct {
+	Stream    string
+	Token     string // publish token
+	Grant     string
+	Broadcast segment.Broadcast // Epoch is ignored: the grant names it
+	Ticket    string            // the latest queue or resume ticket
+	Pinned    bool              // do not redirect
+	Handoff   HandoffReason     // set when following a handoff
+	Hops      int               // redirects so far; set by relays
+}
+
+// FormatTarget returns the request's path and query.
+func (r *IngestRequest) FormatTarget() string {
+	query := url.Values{}
+	if r.Ticket != "" {
+		query.Set("ticket", r.Ticket)
+	}
+	if r.Pinned {
+		query.Set("pin", "1")
+	}
+	if r.Handoff != "" {
+		query.Set("handoff", string(r.Handoff))
+	}
+	if r.Hops != 0 {
+		query.Set("hops", strconv.Itoa(r.Hops))
+	}
+	target := url.URL{Path: "/v1/streams/" + r.Stream + "/ingest", RawQuery: query.Encode()}
+	return target.RequestURI()
+}
+
+// NewHTTPRequest returns r as a request to location, which is a base URL followed
+// by FormatTarget, or the Location of a redirect.
+func (r *IngestRequest) NewHTTPRequest(location string) (*http.Request, error) {
+	request, err := http.NewRequest(http.MethodPost, location, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("User-Agent", "") // suppresses the default
+	request.Header.Set("Authorization", "Bearer "+r.Token)
+	if r.Grant == "" {
+		request.Close = true
+		return request, nil
+	}
+	description, err := json.Marshal(r.Broadcast)
+	request.Method = http.MethodGet
+	request.Header.Set("Connection", "Upgrade")
+	request.Header.Set("Upgrade", IngestProtocol)
+	request.Header.Set(grantHeader, r.Grant)
+	request.Header.Set(broadcastHeader, string(description))
+	return request, err
+}
+
+// ParseIngestRequest validates and decodes a request for stream, except for its
+// Token. The result has a Grant if and only if the method is GET.
+func ParseIngestRequest(stream string, request *http.Request) (IngestRequest, error) {
+	// The query parameters are a subset of a viewer's.
+	query, err := ParseWatchRequest(stream, request.URL.RawQuery)
+	if err != nil {
+		return IngestRequest{}, err
+	}
+	parsed := IngestRequest{Stream: stream, Ticket: query.Ticket, Pinned: query.Pinned, Handoff: query.Handoff, Hops: query.Hops}
+	switch upgrade := request.Header.Get("Upgrade"); {
+	case request.Method == http.MethodPost:
+		return parsed, nil
+	case request.Method != http.MethodGet:
+		return IngestRequest{}, fmt.Errorf("method is %s, expected POST or GET", request.Method)
+	case !strings.EqualFold(upgrade, IngestProtocol):
+		return IngestRequest{}, fmt.Errorf("header Upgrade is %q, expected %q", upgrade, IngestProtocol)
+	}
+	if parsed.Grant = request.Header.Get(grantHeader); parsed.Grant == "" {
+		return IngestRequest{}, fmt.Errorf("header %s is required; POST to this path to get a grant", grantHeader)
+	}
+	if err := json.Unmarshal([]byte(request.Header.Get(broadcastHeader)), &parsed.Broadcast); err != nil {
+		return IngestRequest{}, fmt.Errorf("header %s is not a JSON description of the broadcast: %w", broadcastHeader, err)
+	}
+	return parsed, parsed.Broadcast.Validate()
+}
