@@ -16,6 +16,7 @@ import (
 )
 
 const (
+	// attemptTimeout is short, to leave a paused replica quickly. It grows with each attempt that uses it up.
 	attemptTimeout   = 1500 * time.Millisecond
 	retryInterval    = 100 * time.Millisecond
 	defaultTimeout   = 15 * time.Second
@@ -41,6 +42,11 @@ func NewClient(urls []string, token string) *Client {
 // GetStatus returns the cluster summary.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	return callAPI[Status](ctx, c, http.MethodGet, "/v1/status", nil)
+}
+
+// GetReplica returns the state of the replica that answers. To ask a particular one, use a client with only its URL.
+func (c *Client) GetReplica(ctx context.Context) (Replica, error) {
+	return callAPI[Replica](ctx, c, http.MethodGet, "/v1/replica", nil)
 }
 
 // ListNodes returns all nodes in ID order.
@@ -73,6 +79,12 @@ func (c *Client) RemoveNode(ctx context.Context, id string) error {
 func (c *Client) ListStreams(ctx context.Context, after string, limit int) (StreamPage, error) {
 	query := url.Values{"after": {after}, "limit": {strconv.Itoa(limit)}}
 	return callAPI[StreamPage](ctx, c, http.MethodGet, "/v1/streams?"+query.Encode(), nil)
+}
+
+// ListTopStreams returns the limit open streams with the most viewers, in descending order.
+func (c *Client) ListTopStreams(ctx context.Context, limit int) ([]Stream, error) {
+	page, err := callAPI[StreamPage](ctx, c, http.MethodGet, "/v1/streams?order=viewers&limit="+strconv.Itoa(limit), nil)
+	return page.Streams, err
 }
 
 // GetStream returns one stream, open or ended.
@@ -116,9 +128,14 @@ func callAPI[Result any](ctx context.Context, c *Client, method, path string, bo
 		ctx, cancel = context.WithTimeout(ctx, defaultTimeout)
 		defer cancel()
 	}
-	for {
+	for timeout := attemptTimeout; ; {
 		index := c.preferred.Load()
-		err = c.sendRequest(ctx, method, strings.TrimSuffix(c.urls[index], "/")+path, body, &result)
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		err = c.sendRequest(attemptContext, method, strings.TrimSuffix(c.urls[index], "/")+path, body, &result)
+		if attemptContext.Err() != nil {
+			timeout += timeout / 2
+		}
+		cancel()
 		if refusal, ok := errors.AsType[*Error](err); err == nil || ok && refusal.StatusCode < http.StatusInternalServerError {
 			return result, err
 		}
@@ -132,8 +149,6 @@ func callAPI[Result any](ctx context.Context, c *Client, method, path string, bo
 }
 
 func (c *Client) sendRequest(ctx context.Context, method, url string, body []byte, result any) error {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return &Error{StatusCode: http.StatusBadRequest, Message: err.Error()}

@@ -21,11 +21,12 @@ const (
 // Status summarises the cluster.
 type Status struct {
 	// Leader is the node ID of the directory leader.
-	Leader   string `json:"leader"`
-	Term     uint64 `json:"term"`
-	Revision uint64 `json:"revision"`
-	// Ready is true when every slot has a live holder, every shard has a live origin in both halls, and every live
-	// node has the current placement. NotReadyReason names the first unmet condition.
+	Leader     string `json:"leader"`
+	Term       uint64 `json:"term"`
+	Revision   uint64 `json:"revision"`
+	ShardCount int    `json:"shard_count"`
+	// Ready is true when every group has a live holder and every shard a live origin in both halls. While nothing is
+	// subscribed, the placement must also be balanced and known to every live node. NotReadyReason names the first unmet condition.
 	Ready          bool   `json:"ready"`
 	NotReadyReason string `json:"not_ready_reason,omitempty"`
 	// Tiers has the keys "central", "cloud", "edge" and "origin".
@@ -37,18 +38,29 @@ type Status struct {
 	Autoscaler *autoscale.Status `json:"autoscaler,omitempty"`
 }
 
+// Replica is one replica's own account of itself.
+type Replica struct {
+	ID string `json:"id"`
+	// Phase is "discovering", "announcing", "catching_up" or "caught_up".
+	Phase         string `json:"phase"`
+	Term          uint64 `json:"term"`
+	LeaderAddress string `json:"leader_address,omitempty"`
+}
+
 // Tier counts the nodes of one tier, and sums the reports of the live ones.
 type Tier struct {
-	NodeCount        int     `json:"node_count"`
-	LiveCount        int     `json:"live_count"`
-	BootingCount     int     `json:"booting_count"`
-	DrainingCount    int     `json:"draining_count"`
-	SealedCount      int     `json:"sealed_count"`
-	ViewerCount      int     `json:"viewer_count"`
-	BroadcasterCount int     `json:"broadcaster_count"`
-	Limit            float64 `json:"limit"`
-	Reserved         float64 `json:"reserved"`
-	Queued           float64 `json:"queued"`
+	NodeCount              int     `json:"node_count"`
+	LiveCount              int     `json:"live_count"`
+	BootingCount           int     `json:"booting_count"`
+	DrainingCount          int     `json:"draining_count"`
+	SealedCount            int     `json:"sealed_count"`
+	ViewerCount            int     `json:"viewer_count"`
+	BroadcasterCount       int     `json:"broadcaster_count"`
+	QueuedViewerCount      int     `json:"queued_viewer_count"`
+	QueuedBroadcasterCount int     `json:"queued_broadcaster_count"`
+	Limit                  float64 `json:"limit"`
+	Reserved               float64 `json:"reserved"`
+	Queued                 float64 `json:"queued"`
 }
 
 // Node describes one relay, origin or cloud instance.
@@ -57,7 +69,10 @@ type Node struct {
 	// Tier is "central", "cloud", "edge" or "origin".
 	Tier        string `json:"tier"`
 	Region      string `json:"region,omitempty"`
+	Hall        string `json:"hall,omitempty"`
+	Shard       int    `json:"shard"` // of an origin
 	Address     string `json:"address,omitempty"`
+	PublicURL   string `json:"public_url,omitempty"`
 	Incarnation uint64 `json:"incarnation"`
 	// State is committed. StateSealed means that the node is empty and may be removed.
 	State          string `json:"state"`
@@ -78,31 +93,37 @@ type Report struct {
 	Limit             float64 `json:"limit"`
 	Reserved          float64 `json:"reserved"`
 	Queued            float64 `json:"queued"`
+
+	DeliveryDelaySeconds float64 `json:"delivery_delay_s"`
+	AckBacklog           int     `json:"ack_backlog"`         // segments
+	Repairing            bool    `json:"repairing,omitempty"` // an origin has not caught up with its peer
+	DiskFreeBytes        uint64  `json:"disk_free_bytes,omitempty"`
 }
 
 // Stream describes the latest broadcast of a stream.
 type Stream struct {
 	Name  string `json:"name"`
 	Epoch uint32 `json:"epoch"`
-	// Open is true from the grant of Epoch until that broadcast ends.
-	Open     bool      `json:"open"`
-	OpenedAt time.Time `json:"opened_at,omitzero"`
+	// Open is true while an origin reports a broadcast; Interrupted, while none of them receives its input.
+	Open        bool `json:"open"`
+	Interrupted bool `json:"interrupted,omitempty"`
 	// RevokedAt, if set, invalidates the publish tokens issued up to that time.
 	RevokedAt time.Time `json:"revoked_at,omitzero"`
 	Group     int       `json:"group"`
 	Shard     int       `json:"shard"`
 	Holders   []Holder  `json:"holders"`
-	// ViewerCount is the sum over the relays that report this stream among their largest.
+	// ViewerCount is the sum of the relays' reports, which are up to about 4 s old.
 	ViewerCount int `json:"viewer_count"`
 }
 
 // Holder is one parent slot of a stream.
 type Holder struct {
+	Slot  string `json:"slot"`
 	Node  string `json:"node"`
 	Token uint64 `json:"token"`
 }
 
-// StreamPage is one page of open streams, in name order.
+// StreamPage is one page of open streams.
 type StreamPage struct {
 	Streams []Stream `json:"streams"`
 	// Next is the "after" parameter of the next page, empty on the last one.

@@ -7,8 +7,9 @@ const MaxExtraSlots = 14
 
 // Thresholds on a stream's fan-out, as a share of the summed link rates of its holders.
 const (
-	addShare    = 0.15
-	removeShare = 0.05 // far below addShare, so that a fluctuating audience causes no moves
+	// AddShare is the share above which a stream gets another slot.
+	AddShare    = 0.15
+	removeShare = 0.05 // far below AddShare, so that a fluctuating audience causes no moves
 	cloudShare  = 0.50 // above this, cloud relays help even though the central relays are usable
 )
 
@@ -37,7 +38,7 @@ func (p *planner) planExtraSlots(stream HotStream) {
 	for _, holder := range holders {
 		totalRate += p.relays[holder].LinkRate
 	}
-	for stream.FanOutRate > addShare*totalRate {
+	for stream.FanOutRate > AddShare*totalRate {
 		successor := p.findExtraHolder(stream, holders, stream.FanOutRate > cloudShare*totalRate)
 		index := slices.Index(append(slices.Clone(holders[groupSlotCount:]), ""), "")
 		if successor.ID == "" || index >= MaxExtraSlots {

@@ -1,0 +1,201 @@
+package directory
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/admin"
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+)
+
+const (
+	maxAdminBodyBytes = 64 << 10
+	defaultPageSize   = 1000
+	maxPageSize       = 100_000
+)
+
+// serveAdmin runs the admin listener until ctx ends.
+func (s *server) serveAdmin(ctx context.Context) error {
+	var tlsConfig *tls.Config
+	if files := s.settings.Directory.TLS; files.CertificateFile != "" || files.KeyFile != "" {
+		// Admin connections are few, so the files are read at every handshake and a renewal needs no restart.
+		loadCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			certificate, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
+			return &certificate, err
+		}
+		if _, err := loadCertificate(nil); err != nil {
+			return fmt.Errorf("directory.tls: %w", err)
+		}
+		tlsConfig = &tls.Config{GetCertificate: loadCertificate}
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET /v1/replica", s.requireAdminToken(http.HandlerFunc(s.serveReplicaStatus)))
+	mux.Handle("/v1/", s.requireAdminToken(s.forwardToLeader(s.newLeaderAdminHandler())))
+	return s.serveHTTP(ctx, "directory.admin_listen", s.settings.Directory.AdminListen, tlsConfig, mux)
+}
+
+func (s *server) requireAdminToken(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(requestTimeout)) // both HTTP versions support it
+		if _, err := s.keys.VerifyToken(auth.GetRequestToken(request), auth.ScopeAdmin, ""); err != nil {
+			writer.Header().Set("WWW-Authenticate", "Bearer")
+			writeJSON(writer, http.StatusUnauthorized, admin.Error{Message: err.Error()})
+			return
+		}
+		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
+		defer cancel()
+		handler.ServeHTTP(writer, request.WithContext(ctx))
+	})
+}
+
+// forwardToLeader proxies to the leader's mutual-TLS listener, which never forwards again, or else calls local.
+func (s *server) forwardToLeader(local http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		status := s.node.Status()
+		if status.Leader == 0 || s.settings.Replicas[status.Leader-1] == s.settings.Advertise {
+			local.ServeHTTP(writer, request)
+			return
+		}
+		target := &url.URL{Scheme: "https", Host: s.settings.Replicas[status.Leader-1]}
+		proxy := httputil.ReverseProxy{
+			Rewrite:   func(forwarded *httputil.ProxyRequest) { forwarded.SetURL(target) },
+			Transport: s.peerClient.Transport,
+			ErrorLog:  slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+			ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
+				writeError(writer, fmt.Errorf("forward to the leader %s: %w", target.Host, err))
+			},
+		}
+		proxy.ServeHTTP(writer, request)
+	})
+}
+
+func (s *server) serveReplicaStatus(writer http.ResponseWriter, _ *http.Request) {
+	status := s.node.Status()
+	reply := admin.Replica{ID: s.settings.ID, Phase: status.Phase.String(), Term: status.Term}
+	if status.Leader != 0 {
+		reply.LeaderAddress = s.settings.Replicas[status.Leader-1]
+	}
+	writeJSON(writer, http.StatusOK, reply)
+}
+
+// newLeaderAdminHandler returns the endpoints that only the leader answers. Reads first confirm the leadership, so a
+// deposed leader never reports stale state.
+func (s *server) newLeaderAdminHandler() http.Handler {
+	mux := http.NewServeMux()
+	for pattern, handle := range map[string]func(*term, *http.Request) (any, error){
+		"GET /v1/status":              (*term).serveStatus,
+		"GET /v1/nodes":               (*term).serveNodeList,
+		"GET /v1/nodes/{id}":          (*term).serveNode,
+		"DELETE /v1/nodes/{id}":       (*term).serveNodeRemoval,
+		"POST /v1/nodes/{id}/drain":   (*term).serveDrain,
+		"POST /v1/nodes/{id}/undrain": (*term).serveUndrain,
+		"GET /v1/streams":             (*term).serveStreamList,
+		"GET /v1/streams/{name}":      (*term).serveStream,
+		"POST /v1/streams/{name}/end": (*term).serveStreamEnd,
+		"GET /v1/sales":               (*term).serveSaleList,
+		"POST /v1/sales":              (*term).serveSaleAddition,
+		"DELETE /v1/sales/{id}":       (*term).serveSaleRemoval,
+	} {
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			var reply any
+			current, err := s.getTerm()
+			if err == nil && request.Method == http.MethodGet {
+				err = s.node.ConfirmLeadership(request.Context())
+			}
+			if err == nil {
+				reply, err = handle(current, request)
+			}
+			if err != nil {
+				writeError(writer, err)
+				return
+			}
+			writeJSON(writer, http.StatusOK, reply)
+		})
+	}
+	return mux
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	writeJSON(writer, getStatusCode(err), admin.Error{Message: err.Error()})
+}
+
+func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	writer.WriteHeader(statusCode)
+	_ = json.NewEncoder(writer).Encode(value) // fails only if the client has gone
+}
+
+func (t *term) serveDrain(request *http.Request) (any, error) {
+	if err := t.startDrain(request.Context(), state.Drain{NodeID: request.PathValue("id"), Cause: state.DrainByOperator}); err != nil {
+		return nil, err
+	}
+	return t.serveNode(request)
+}
+
+func (t *term) serveUndrain(request *http.Request) (any, error) {
+	drain := state.Drain{NodeID: request.PathValue("id"), Cause: state.DrainByOperator}
+	if err := t.execute(request.Context(), state.Command{CancelDrain: &drain}); err != nil {
+		return nil, err
+	}
+	t.logger.Info("drain cancelled by an operator", "node", drain.NodeID)
+	return t.serveNode(request)
+}
+
+func (t *term) serveNodeRemoval(request *http.Request) (any, error) {
+	return struct{}{}, t.execute(request.Context(), state.Command{RemoveNode: request.PathValue("id")})
+}
+
+func (t *term) serveStreamEnd(request *http.Request) (any, error) {
+	end := state.End{Stream: request.PathValue("name")}
+	switch revoke := request.URL.Query().Get("revoke"); revoke {
+	case "true":
+		end.RevokeAt = time.Now().Unix()
+	case "false", "":
+	default:
+		return nil, fmt.Errorf("%w: revoke is %q, expected true or false", state.ErrInvalid, revoke)
+	}
+	result, err := t.commit(request.Context(), state.Command{End: &end})
+	if err != nil {
+		return nil, err
+	}
+	t.logger.Info("stream ended by an operator", "stream", end.Stream, "epoch", result.Epoch, "revoked", end.RevokeAt != 0)
+	return t.serveStream(request)
+}
+
+func (t *term) serveSaleAddition(request *http.Request) (any, error) {
+	var sale state.Sale
+	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxAdminBodyBytes))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&sale); err != nil {
+		return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
+	}
+	if sale.ID == "" {
+		sale.ID = sale.Stream + "-" + strconv.FormatInt(sale.Opens.Unix(), 10)
+	}
+	return admin.Sale(sale), t.execute(request.Context(), state.Command{AddSale: &state.SaleAddition{Sale: sale, Now: time.Now()}})
+}
+
+func (t *term) serveSaleRemoval(request *http.Request) (any, error) {
+	return struct{}{}, t.execute(request.Context(), state.Command{RemoveSale: request.PathValue("id")})
+}
+
+func parsePageSize(text string) (int, error) {
+	if text == "" || text == "0" {
+		return defaultPageSize, nil
+	}
+	size, err := strconv.Atoi(text)
+	if err != nil || size < 1 || size > maxPageSize {
+		return 0, fmt.Errorf("%w: limit is %q, expected 1 to %d", state.ErrInvalid, text, maxPageSize)
+	}
+	return size, nil
+}

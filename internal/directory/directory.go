@@ -1,0 +1,205 @@
+// Package directory runs one directory replica: the Raft node, the endpoints for relays and origins, the admin API,
+// and, while it leads, lease maintenance and the autoscaler. See docs/directory.md.
+package directory
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/autoscale/provider"
+	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
+	"github.com/vokalo-live/vokalo/internal/directory/replica"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+const (
+	pathRaft         = "/raft/v1/envelopes"
+	snapshotInterval = 20_000 // entries
+	// maxCommandBytes has room for a maintenance batch that names every node of the largest cluster.
+	maxCommandBytes = 8 << 20
+	// requestTimeout bounds the wait for a commit.
+	requestTimeout = 10 * time.Second
+)
+
+// server is one running replica.
+type server struct {
+	settings   config.Node
+	keys       *auth.Keys
+	logger     *slog.Logger
+	peerClient *http.Client
+	cloud      provider.Provider // nil if the autoscaler is off
+	node       *replica.Node
+	metrics    *metrics
+
+	// mutex guards state and the soft state of every term. Only the Raft goroutine modifies state.
+	mutex sync.Mutex
+	state *state.State
+	term  atomic.Pointer[term] // nil unless this replica is serving as the leader
+}
+
+// Bootstrap makes the replica's data directory that of a founding member of a new cluster, and does nothing if it
+// already has a log. Call it only when the cluster is created: a cluster that is founded a second time issues epochs and
+// tokens again. A replacement replica needs no Bootstrap.
+func Bootstrap(settings config.Node) error {
+	store, _, err := openStore(settings)
+	if err != nil {
+		return err
+	}
+	disk, err := store.Load()
+	if err == nil && disk.Snapshot == nil {
+		update := replica.NewBootstrapUpdate(len(settings.Replicas))
+		if disk.HardState != nil {
+			update.HardState = nil // keeps the term and vote of an earlier start
+		}
+		err = store.Persist(update)
+	}
+	return errors.Join(err, store.Close())
+}
+
+// openStore validates the replica's settings and returns its disk and its ID.
+func openStore(settings config.Node) (*replica.Store, uint8, error) {
+	index, count := slices.Index(settings.Replicas, settings.Advertise), len(settings.Replicas)
+	switch shardCount := settings.Directory.ShardCount; {
+	case index < 0:
+		return nil, 0, fmt.Errorf("advertise %q is not one of replicas %q", settings.Advertise, settings.Replicas)
+	case count%2 == 0 || count > replica.MaxReplicas || len(slices.Compact(slices.Sorted(slices.Values(settings.Replicas)))) != count:
+		return nil, 0, fmt.Errorf("replicas %q must be 1, 3, 5 or 7 distinct addresses", settings.Replicas)
+	case shardCount < 0 || shardCount > topology.MaxShardCount:
+		return nil, 0, fmt.Errorf("directory.shard_count %d is outside 1 to %d", shardCount, topology.MaxShardCount)
+	}
+	store, err := replica.OpenStore(settings.DataDirectory, fmt.Sprintf("replica %d of %d", index+1, count))
+	return store, uint8(index + 1), err
+}
+
+// Run serves until ctx ends, and then returns nil. It returns an error if it cannot start or its disk fails.
+func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registerer prometheus.Registerer) error {
+	keys, err := auth.LoadKeys(settings.KeyDirectory)
+	if err != nil {
+		return err
+	}
+	if keys.Role != topology.RoleDirectory {
+		return fmt.Errorf("key_directory %s has the keys of role %q, expected %q", settings.KeyDirectory, keys.Role, topology.RoleDirectory)
+	}
+	s := &server{settings: settings, keys: keys, logger: logger, peerClient: protocol.NewHTTPClient(keys), state: state.New()}
+	defer s.peerClient.CloseIdleConnections()
+	if s.cloud, err = newProvider(settings.Directory.Cloud); err != nil {
+		return fmt.Errorf("directory.cloud: %w", err)
+	}
+	store, id, err := openStore(settings)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	var peerURLs []string
+	for _, address := range settings.Replicas {
+		peerURLs = append(peerURLs, "https://"+address+pathRaft)
+	}
+	transport := replica.NewTransport(s.peerClient, peerURLs, logger)
+	s.node, err = replica.NewNode(replica.Config{
+		ID: id, ReplicaCount: len(settings.Replicas), SnapshotInterval: snapshotInterval, Random: newRandom(), Logger: logger,
+	}, store, s, transport.Send)
+	if err != nil {
+		return err
+	}
+	s.metrics = newMetrics(s, registerer)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return s.serveHTTP(ctx, "listen", settings.Listen, keys.NewServerConfig(), s.newNodeHandler())
+	})
+	if settings.Directory.AdminListen != "" {
+		group.Go(func() error { return s.serveAdmin(ctx) })
+	}
+	group.Go(func() error { transport.Run(ctx); return nil })
+	group.Go(func() error { return s.runReplica(ctx) })
+	return group.Wait()
+}
+
+func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
+
+// runReplica runs the Raft node, and a term for each period of leadership.
+func (s *server) runReplica(ctx context.Context) error {
+	var terms sync.WaitGroup
+	defer terms.Wait()
+	endTerm := func() {}
+	defer func() { endTerm() }()
+	return s.node.Run(ctx, func(status replica.Status) {
+		endTerm()
+		if status.Leading {
+			termContext, cancel := context.WithCancel(ctx)
+			current := s.newTerm(status.Term)
+			endTerm = func() { cancel(); s.term.CompareAndSwap(current, nil) }
+			s.term.Store(current)
+			terms.Go(func() { current.runLeader(termContext) })
+		}
+	})
+}
+
+// serveHTTP serves handler on address until ctx ends. key names the setting in errors; tlsConfig may be nil.
+func (s *server) serveHTTP(ctx context.Context, key, address string, tlsConfig *tls.Config, handler http.Handler) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("%s: %w", key, err)
+	}
+	httpServer := &http.Server{
+		Handler: handler, TLSConfig: tlsConfig, ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1024, SendPingTimeout: 15 * time.Second, WriteByteTimeout: 15 * time.Second},
+	}
+	defer httpServer.Close()
+	defer context.AfterFunc(ctx, func() { httpServer.Close() })()
+	if tlsConfig == nil {
+		err = httpServer.Serve(listener)
+	} else {
+		err = httpServer.ServeTLS(listener, "", "")
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", key, err)
+}
+
+func (s *server) getConfiguredShardCount() int { return cmp.Or(s.settings.Directory.ShardCount, 1) }
+
+// Apply implements replica.StateMachine.
+func (s *server) Apply(data []byte) (any, error) {
+	command, err := state.DecodeCommand(data)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state.Apply(command), nil
+}
+
+// EncodeSnapshot implements replica.StateMachine. It needs no lock, because it runs in the only writer's goroutine.
+func (s *server) EncodeSnapshot() ([]byte, error) { return s.state.EncodeSnapshot() }
+
+// RestoreSnapshot implements replica.StateMachine.
+func (s *server) RestoreSnapshot(data []byte) error {
+	restored, err := state.DecodeSnapshot(data)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.state = restored
+	return nil
+}

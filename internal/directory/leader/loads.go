@@ -1,0 +1,80 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// The parts of a load sample. Their sum bounds a reply, so the leader's traffic is linear in the size of the fleet.
+const (
+	uniformSampleSize = 32
+	regionSampleSize  = 16
+	centralSampleSize = 8
+	cloudSampleSize   = 8 // of the cloud relays with free capacity, so that a new one fills quickly
+	// MaxSampleSize is also the largest cluster in which every relay is listed.
+	MaxSampleSize = uniformSampleSize + regionSampleSize + centralSampleSize + cloudSampleSize
+)
+
+// loadIndex lists the usable relays as of the last PlanMaintenance. Their reports stay current through the pointers.
+type loadIndex struct {
+	all, central, freeCloud []*Session
+	regions                 map[string][]*Session
+	queuedRate              float64
+}
+
+func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
+	index := loadIndex{regions: map[string][]*Session{}}
+	for _, node := range nodes {
+		session := t.sessions[node.ID]
+		if node.Role != topology.RoleRelay || session.isOverdue(now) {
+			continue
+		}
+		index.queuedRate += session.Report.QueuedRate
+		if node.State != topology.StateActive || session.Report.Sealed {
+			continue
+		}
+		index.all = append(index.all, session)
+		index.regions[node.Region] = append(index.regions[node.Region], session)
+		if node.Tier == topology.TierCentral {
+			index.central = append(index.central, session)
+		} else if node.Tier == topology.TierCloud && session.Report.Free > 0 {
+			index.freeCloud = append(index.freeCloud, session)
+		}
+	}
+	t.loads = index
+}
+
+// SampleLoads returns a fresh sample for a relay of region, without NextCapacityIn.
+func (t *Tracker) SampleLoads(region string) *protocol.Loads {
+	sample := t.loads.all
+	if len(sample) > MaxSampleSize {
+		sample = t.appendSample(make([]*Session, 0, MaxSampleSize), t.loads.all, uniformSampleSize)
+		sample = t.appendSample(sample, t.loads.regions[region], regionSampleSize)
+		sample = t.appendSample(sample, t.loads.central, centralSampleSize)
+		sample = t.appendSample(sample, t.loads.freeCloud, cloudSampleSize)
+	}
+	loads := &protocol.Loads{
+		NodeIDs: make([]string, len(sample)), Rates: make([][2]int64, len(sample)), QueuedRate: int64(t.loads.queuedRate),
+	}
+	for index, session := range sample {
+		loads.NodeIDs[index] = session.node.ID
+		loads.Rates[index] = [2]int64{int64(session.Report.Free), int64(session.Report.ReserveFree)}
+	}
+	return loads
+}
+
+// appendSample draws count members of population by a partial shuffle, and appends those that sample lacks.
+func (t *Tracker) appendSample(sample, population []*Session, count int) []*Session {
+	for index := range min(count, len(population)) {
+		drawn := index + t.random.IntN(len(population)-index)
+		population[index], population[drawn] = population[drawn], population[index]
+		if !slices.Contains(sample, population[index]) {
+			sample = append(sample, population[index])
+		}
+	}
+	return sample
+}

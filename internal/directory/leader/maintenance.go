@@ -1,0 +1,185 @@
+package leader
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/placement"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// MaintenanceInterval is how often PlanMaintenance should run. The limits below are per call.
+const MaintenanceInterval = 200 * time.Millisecond
+
+const (
+	expiryLimit    = 64
+	rebalanceLimit = 1
+	// warmUpDuration is how long a new leader needs to receive every node's stream report.
+	warmUpDuration = 8 * time.Second
+)
+
+var tierPreferences = map[topology.Tier]placement.Preference{
+	topology.TierCentral: placement.Central, topology.TierCloud: placement.Cloud, topology.TierEdge: placement.Edge,
+}
+
+// PlanMaintenance returns the changes of liveness, seals and slots that the leader should commit now.
+func (t *Tracker) PlanMaintenance(replicated *state.State, now time.Duration) state.Maintenance {
+	nodes := t.syncSessions(replicated, now)
+	t.extendLeasesInMassSilence(nodes, now)
+	var maintenance state.Maintenance
+	input := placement.Input{ExpiryLimit: expiryLimit, FirstGroup: t.random.IntN(topology.GroupCount)}
+	t.idle = true
+	for _, node := range nodes {
+		session, process := t.sessions[node.ID], state.Process{NodeID: node.ID, Incarnation: node.Incarnation}
+		expired := now >= session.leaseEnd
+		switch {
+		case expired && node.Alive:
+			maintenance.Silent = append(maintenance.Silent, process)
+			t.replaceStreams(session, nil)
+		case !expired && !node.Alive:
+			maintenance.Alive = append(maintenance.Alive, process)
+		}
+		if !expired && (!session.Reported || session.Report.Subscriptions > 0) {
+			t.idle = false
+		}
+		if node.Role != topology.RoleRelay {
+			continue
+		}
+		// Only the node's own report seals it. Silence says nothing about its clients.
+		if session.Report.Sealed && node.State != topology.StateSealed {
+			maintenance.Sealed = append(maintenance.Sealed, process)
+		}
+		input.Relays = append(input.Relays, placement.Relay{
+			ID: node.ID, Preference: tierPreferences[node.Tier], Condition: getCondition(node, session, now), LinkRate: node.EgressRate,
+		})
+	}
+	if t.idle {
+		input.RebalanceLimit = topology.GroupCount // a move disturbs nobody
+	} else if now >= warmUpDuration {
+		input.RebalanceLimit = rebalanceLimit
+	}
+	input.Groups = make([][2]string, topology.GroupCount)
+	for group, slots := range replicated.Groups {
+		input.Groups[group] = [2]string{slots[0].Holder, slots[1].Holder}
+	}
+	input.HotStreams = t.listHotStreams(replicated, input.Relays)
+	maintenance.Moves = placement.PlanMoves(input)
+	t.settled = maintenance.IsEmpty()
+	t.indexLoads(nodes, now)
+	return maintenance
+}
+
+// syncSessions gives every activated node a session, closes the others, and returns those nodes in ID order.
+func (t *Tracker) syncSessions(replicated *state.State, now time.Duration) (nodes []*state.Node) {
+	for id := range t.sessions {
+		if node := replicated.Nodes[id]; node == nil || !node.IsActivated() {
+			t.closeSession(id)
+		}
+	}
+	for _, node := range replicated.Nodes {
+		if node.IsActivated() {
+			t.openSession(node, now)
+			nodes = append(nodes, node)
+		}
+	}
+	slices.SortFunc(nodes, func(a, b *state.Node) int { return cmp.Compare(a.ID, b.ID) })
+	return nodes
+}
+
+// extendLeasesInMassSilence assumes that the leader is the one cut off when most nodes are overdue. Declaring them dead
+// would give every node, on reconnection, a view with no usable peer.
+func (t *Tracker) extendLeasesInMassSilence(nodes []*state.Node, now time.Duration) {
+	heardCount, overdueCount := 0, 0
+	for _, node := range nodes {
+		if !t.sessions[node.ID].isOverdue(now) {
+			heardCount++
+		} else if node.Alive {
+			overdueCount++
+		}
+	}
+	if heardCount == 0 || overdueCount <= heardCount {
+		t.massSilenceStart = now
+	}
+	if overdueCount <= heardCount || now-t.massSilenceStart > MassSilenceLimit {
+		return
+	}
+	for _, node := range nodes {
+		if session := t.sessions[node.ID]; node.Alive {
+			session.leaseEnd = max(session.leaseEnd, now+LeaseDuration)
+		}
+	}
+}
+
+func getCondition(node *state.Node, session *Session, now time.Duration) placement.Condition {
+	switch {
+	case node.State == topology.StateSealed || session.Report.Sealed:
+		return placement.Removed
+	case node.State == topology.StateDraining:
+		return placement.Draining
+	case now >= session.leaseEnd:
+		return placement.Expired
+	case session.isOverdue(now):
+		return placement.Unconfirmed
+	}
+	return placement.Usable
+}
+
+// listHotStreams returns, in name order, the streams that have extra slots or might need one.
+func (t *Tracker) listHotStreams(replicated *state.State, relays []placement.Relay) (streams []placement.HotStream) {
+	slowestRate := math.Inf(1)
+	for _, relay := range relays {
+		slowestRate = min(slowestRate, relay.LinkRate)
+	}
+	names := slices.Collect(maps.Keys(replicated.HotStreams))
+	for name, total := range t.streams {
+		if float64(total.ParentRate) > placement.AddShare*slowestRate {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		stream := placement.HotStream{Name: name, Group: topology.GetGroup(name), FanOutRate: float64(t.streams[name].ParentRate)}
+		for _, slot := range replicated.HotStreams[name] {
+			stream.Holders = append(stream.Holders, slot.Holder)
+		}
+		streams = append(streams, stream)
+	}
+	return streams
+}
+
+// CheckReadiness returns nil if every group has a live holder and every shard a live origin in both halls. While
+// nothing is subscribed, as at cluster start, the placement must also be balanced and known to every live node.
+func (t *Tracker) CheckReadiness(replicated *state.State, now time.Duration) error {
+	var originHalls [topology.MaxShardCount][2]bool
+	for _, node := range replicated.Nodes {
+		session := t.GetSession(node)
+		if !session.IsLive(now) {
+			continue
+		}
+		if node.Role == topology.RoleOrigin {
+			originHalls[node.Shard][slices.Index(topology.Halls[:], node.Hall)] = true
+		}
+		if t.idle && (!t.settled || session.Revision < replicated.Revision) {
+			return fmt.Errorf("node %s does not have the final placement yet", node.ID)
+		}
+	}
+	for shard, halls := range originHalls[:replicated.ShardCount] {
+		if index := slices.Index(halls[:], false); index >= 0 {
+			return fmt.Errorf("shard %d has no live origin in hall %s", shard, topology.Halls[index])
+		}
+	}
+	for group, slots := range replicated.Groups {
+		if !slices.ContainsFunc(slots[:], func(slot topology.Slot) bool {
+			holder := replicated.Nodes[slot.Holder]
+			return holder != nil && t.GetSession(holder).IsLive(now)
+		}) {
+			return fmt.Errorf("group %d has no live holder", group)
+		}
+	}
+	return nil
+}

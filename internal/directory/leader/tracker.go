@@ -1,0 +1,143 @@
+// Package leader is the soft state of one leadership term: leases, reports and the decisions that follow from them. It
+// is pure. Times are monotonic durations since the start of the term, and nothing here is safe for concurrent use.
+package leader
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+const (
+	// LeaseDuration is the silence after which a node is not alive and loses its slots.
+	LeaseDuration = 3 * time.Second
+	// FirstLeaseDuration is longer, because the nodes must first find the new leader.
+	FirstLeaseDuration = 5 * time.Second
+	// overdueAge is the silence after which a relay gets no new slots and appears in no load sample.
+	overdueAge = 1750 * time.Millisecond
+	// MassSilenceLimit is how long leases are extended while most, but not all, nodes are overdue.
+	MassSilenceLimit = 10 * time.Second
+)
+
+// Session is what the leader knows of one node's current incarnation.
+type Session struct {
+	// Reported is false until the first heartbeat of this term. The other exported fields describe the last one.
+	Reported bool
+	HeardAt  time.Duration
+	Revision uint64
+	// Report has no Streams; they are summed in StreamTotal.
+	Report topology.Report
+
+	node     topology.Node // as activated: State and Alive are not kept up to date
+	leaseEnd time.Duration
+	streams  []topology.StreamReport
+}
+
+// IsLive reports whether the last heartbeat is younger than LeaseDuration.
+func (s *Session) IsLive(now time.Duration) bool {
+	return s != nil && s.Reported && now-s.HeardAt < LeaseDuration
+}
+
+func (s *Session) isOverdue(now time.Duration) bool {
+	return !s.Reported || now-s.HeardAt >= overdueAge
+}
+
+// StreamTotal sums the reports of all nodes about one stream.
+type StreamTotal struct {
+	ViewerCount int
+	ParentRate  int64 // an integer, so that subtraction is exact
+	// OriginCount is the number of origins that have a broadcast open; InterruptedCount of them receive no input.
+	OriginCount, InterruptedCount int
+
+	reportCount int
+}
+
+// Tracker holds the soft state of one term.
+type Tracker struct {
+	sessions map[string]*Session
+	streams  map[string]StreamTotal
+	random   *rand.Rand
+	// massSilenceStart is the last time at which no node or most nodes were being heard.
+	massSilenceStart time.Duration
+	// idle and settled describe the last PlanMaintenance.
+	idle, settled bool
+	loads         loadIndex
+}
+
+// NewTracker returns a tracker for which every node that is alive has a new lease.
+func NewTracker(random *rand.Rand) *Tracker {
+	return &Tracker{sessions: map[string]*Session{}, streams: map[string]StreamTotal{}, random: random}
+}
+
+// GetSession returns the session of node's current incarnation, or nil. The caller must not modify it.
+func (t *Tracker) GetSession(node *state.Node) *Session {
+	if session := t.sessions[node.ID]; session != nil && session.node.Incarnation == node.Incarnation {
+		return session
+	}
+	return nil
+}
+
+// GetStreamTotals returns the totals by stream name. The caller must not modify or retain the map.
+func (t *Tracker) GetStreamTotals() map[string]StreamTotal { return t.streams }
+
+// RecordHeartbeat renews the lease of node's current incarnation. Without hasStreams, the previous Streams stay valid.
+func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topology.Report, hasStreams bool, now time.Duration) {
+	session := t.openSession(node, now)
+	if hasStreams {
+		t.replaceStreams(session, report.Streams)
+	}
+	report.Streams = nil
+	report.Sealed = report.Sealed || session.Report.Sealed // heartbeats can be reordered
+	session.Reported, session.HeardAt, session.Revision, session.Report = true, now, revision, report
+	session.leaseEnd = now + LeaseDuration
+}
+
+func (t *Tracker) openSession(node *state.Node, now time.Duration) *Session {
+	session := t.GetSession(node)
+	if session == nil {
+		t.closeSession(node.ID)
+		session = &Session{node: node.Node}
+		if node.Alive {
+			session.leaseEnd = now + FirstLeaseDuration
+		}
+		t.sessions[node.ID] = session
+	}
+	return session
+}
+
+func (t *Tracker) closeSession(id string) {
+	if session := t.sessions[id]; session != nil {
+		t.replaceStreams(session, nil)
+		delete(t.sessions, id)
+	}
+}
+
+func (t *Tracker) replaceStreams(session *Session, streams []topology.StreamReport) {
+	isOrigin := session.node.Role == topology.RoleOrigin
+	t.addStreams(streams, isOrigin, 1)
+	t.addStreams(session.streams, isOrigin, -1)
+	session.streams = streams
+}
+
+func (t *Tracker) addStreams(streams []topology.StreamReport, isOrigin bool, sign int) {
+	for _, stream := range streams {
+		total := t.streams[stream.Stream]
+		total.reportCount += sign
+		if !isOrigin {
+			total.ViewerCount += sign * stream.Viewers
+			total.ParentRate += int64(sign) * int64(stream.ParentRate)
+		} else if stream.Epoch != 0 {
+			total.OriginCount += sign
+			if stream.Interrupted {
+				total.InterruptedCount += sign
+			}
+		}
+		if total.reportCount == 0 {
+			delete(t.streams, stream.Stream)
+		} else {
+			t.streams[stream.Stream] = total
+		}
+	}
+}

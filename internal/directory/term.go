@@ -1,0 +1,154 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/autoscale"
+	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/directory/leader"
+	"github.com/vokalo-live/vokalo/internal/directory/replica"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+)
+
+// term is one period of leadership. Its proposals fail once the Raft term has changed, so a decision that was made from
+// its soft state is never committed by a later leader's authority.
+type term struct {
+	*server
+	number      uint64
+	startedAt   time.Time
+	initialized atomic.Bool           // the shard count is committed
+	autoscaler  *autoscale.Controller // nil if it is off
+
+	// server.mutex guards these.
+	tracker        *leader.Tracker
+	deltas         deltaCache
+	nextCapacityIn time.Duration
+}
+
+func (s *server) newTerm(number uint64) *term {
+	t := &term{server: s, number: number, startedAt: time.Now(), tracker: leader.NewTracker(newRandom())}
+	if cloud := s.settings.Directory.Cloud; s.cloud != nil {
+		t.autoscaler = autoscale.NewController(autoscale.Settings{
+			InstanceRate: config.ConvertMbps(cloud.NodeMbps), Quota: cloud.Quota,
+			DisableForecast: cloud.DisableForecast, DisableCalendar: cloud.DisableCalendar,
+		}, autoscaleState{t}, s.cloud, s.logger)
+	}
+	return t
+}
+
+// getTerm returns the current term, or replica.ErrNotLeader.
+func (s *server) getTerm() (*term, error) {
+	if current := s.term.Load(); current != nil && current.initialized.Load() {
+		return current, nil
+	}
+	return nil, replica.ErrNotLeader
+}
+
+func (t *term) getElapsed() time.Duration { return time.Since(t.startedAt) }
+
+// commit returns after command is applied. The error is the command's own, or says that its outcome is unknown.
+func (t *term) commit(ctx context.Context, command state.Command) (state.Result, error) {
+	data, err := state.EncodeCommand(command)
+	if err != nil {
+		return state.Result{}, fmt.Errorf("%w: %w", state.ErrInvalid, err)
+	}
+	if len(data) > maxCommandBytes {
+		return state.Result{}, fmt.Errorf("%w: the command has %d bytes, and the limit is %d", state.ErrInvalid, len(data), maxCommandBytes)
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	start := time.Now()
+	applied, err := t.node.Propose(ctx, t.number, data)
+	if err != nil {
+		return state.Result{}, err
+	}
+	t.metrics.commitSeconds.Observe(time.Since(start).Seconds())
+	result := applied.(state.Result)
+	return result, result.Err
+}
+
+// execute is commit for commands whose only result is their error.
+func (t *term) execute(ctx context.Context, command state.Command) error {
+	_, err := t.commit(ctx, command)
+	return err
+}
+
+// runLeader maintains leases and runs the autoscaler until ctx ends.
+func (t *term) runLeader(ctx context.Context) {
+	for !t.initialized.Load() && ctx.Err() == nil {
+		t.initializeCluster(ctx)
+	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	if t.autoscaler != nil && ctx.Err() == nil {
+		workers.Go(func() { t.autoscaler.Run(ctx) })
+	}
+	ticker := time.NewTicker(leader.MaintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			t.runMaintenance(ctx)
+		}
+	}
+}
+
+func (t *term) initializeCluster(ctx context.Context) {
+	t.mutex.Lock()
+	committed := t.state.ShardCount
+	t.mutex.Unlock()
+	configured := t.getConfiguredShardCount()
+	if committed == 0 {
+		if err := t.execute(ctx, state.Command{Initialize: configured}); err != nil {
+			t.logger.Warn("cannot commit the shard count", "error", err)
+			time.Sleep(replica.TickInterval)
+		}
+		return
+	}
+	if committed != configured {
+		t.logger.Error("directory.shard_count is ignored, because it is fixed when a cluster is created", "configured", configured, "committed", committed)
+	}
+	t.initialized.Store(true)
+}
+
+func (t *term) runMaintenance(ctx context.Context) {
+	var nextCapacityIn time.Duration
+	if t.autoscaler != nil {
+		if booting := t.autoscaler.Status().Booting; len(booting) > 0 {
+			nextCapacityIn = max(booting[0].ReadyIn, time.Millisecond) // 0 would mean that none is booting
+		}
+	}
+	t.mutex.Lock()
+	t.nextCapacityIn = nextCapacityIn
+	maintenance := t.tracker.PlanMaintenance(t.state, t.getElapsed())
+	t.mutex.Unlock()
+	if maintenance.IsEmpty() {
+		return
+	}
+	if err := t.execute(ctx, state.Command{Maintain: &maintenance}); err != nil {
+		if !errors.Is(err, context.Canceled) {
+			t.logger.Warn("maintenance was not committed", "error", err)
+		}
+		return
+	}
+	for _, process := range maintenance.Silent {
+		t.logger.Warn("node lease expired", "node", process.NodeID)
+	}
+	for _, process := range maintenance.Alive {
+		t.logger.Info("node is alive again", "node", process.NodeID)
+	}
+	for _, process := range maintenance.Sealed {
+		t.logger.Info("node sealed", "node", process.NodeID)
+	}
+	if moveCount := len(maintenance.Moves); moveCount > 0 {
+		t.metrics.slotMoves.Add(float64(moveCount))
+		t.logger.Info("slots moved", "count", moveCount, "first", maintenance.Moves[0])
+	}
+}
