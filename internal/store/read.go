@@ -42,6 +42,29 @@ func (s *Store) List(keys Range, limit int) ([]Entry, error) {
 	return entries, s.handleIndexError(err)
 }
 
+// IterateEntries yields the entries of keys in ascending order, reading the index in pages.
+func (s *Store) IterateEntries(keys Range) iter.Seq2[Entry, error] {
+	const pageSize = 1024
+	return func(yield func(Entry, error) bool) {
+		for remaining := keys; ; {
+			entries, err := s.List(remaining, pageSize)
+			if err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			for _, listed := range entries {
+				if !yield(listed, nil) || listed.Key.Sequence == keys.Last {
+					return
+				}
+				remaining.First = listed.Key.Sequence + 1
+			}
+			if len(entries) < pageSize {
+				return
+			}
+		}
+	}
+}
+
 // FindFloor returns the highest sequence of limit.Stream that is at most limit.Sequence. Damaged and
 // expired records count, so with the maximum sequence it gives the highest epoch ever stored.
 func (s *Store) FindFloor(limit Key) (sequence uint64, found bool, err error) {

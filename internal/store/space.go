@@ -25,6 +25,7 @@ type spaceMonitor struct {
 
 	mutex     sync.Mutex
 	level     spaceLevel
+	freeBytes int64
 	checkedAt time.Time
 }
 
@@ -46,6 +47,13 @@ func (m *spaceMonitor) getLevel() spaceLevel {
 	if level != cmp.Or(m.level, spaceAvailable) {
 		m.logger.Warn("disk space level changed", "level", level, "free_bytes", freeBytes)
 	}
-	m.level = level
+	m.level, m.freeBytes = level, freeBytes
 	return level
+}
+
+func (m *spaceMonitor) getFreeBytes() int64 {
+	m.getLevel()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.freeBytes
 }

@@ -144,6 +144,9 @@ func (s *Store) Err() error {
 // IsSpaceLow reports whether the disk is nearly full, so that new broadcasts should be refused.
 func (s *Store) IsSpaceLow() bool { return s.space.getLevel() != spaceAvailable }
 
+// GetFreeBytes returns the free space of the disk.
+func (s *Store) GetFreeBytes() int64 { return s.space.getFreeBytes() }
+
 // GetQueuedBytes returns the size of the appends that are not yet complete.
 func (s *Store) GetQueuedBytes() int64 { return s.queuedBytes.Load() }
 

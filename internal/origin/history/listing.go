@@ -1,0 +1,69 @@
+package history
+
+import (
+	"errors"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/store"
+)
+
+func (s *Server) listBroadcasts(request listRequest) (Listing, error) {
+	listing := Listing{CaughtUp: s.HasCaughtUp()}
+	stream := store.HashStream(request.Stream)
+	for epoch := request.HighestEpoch; epoch > 0 && len(listing.Broadcasts) < MaxListedBroadcasts; epoch-- {
+		highest, found, err := s.Store.FindFloor(NewKey(stream, epoch, DescriptionIndex))
+		if epoch = segment.Sequence(highest).Epoch(); !found || epoch == 0 {
+			return listing, err
+		}
+		info, err := s.describeBroadcast(stream, epoch)
+		if err != nil {
+			return listing, err
+		}
+		if info.SegmentCount > 0 {
+			listing.Broadcasts = append(listing.Broadcasts, info)
+		}
+	}
+	return listing, nil
+}
+
+func (s *Server) describeBroadcast(stream store.StreamID, epoch uint32) (BroadcastInfo, error) {
+	info := BroadcastInfo{Broadcast: segment.Broadcast{Epoch: epoch}}
+	keys := store.Range{Stream: stream, First: NewKey(stream, epoch, 0).Sequence, Last: NewKey(stream, epoch, DescriptionIndex).Sequence}
+	for listed, err := range s.Store.IterateEntries(keys) {
+		switch index := uint32(listed.Key.Sequence); {
+		case err != nil:
+		case index == EndIndex || index == TerminationIndex:
+			info.Ended = true
+		case index == DescriptionIndex:
+			err = s.readInto(&info, listed)
+		case listed.State != store.Expired:
+			if info.SegmentCount == 0 {
+				info.FirstIndex, err = index, s.readInto(&info, listed)
+			}
+			info.SegmentCount, info.LastIndex = info.SegmentCount+1, index
+		}
+		if err != nil {
+			return info, err
+		}
+	}
+	return info, nil
+}
+
+// readInto sets the description or the start time of info from a record, if that is readable.
+func (s *Server) readInto(info *BroadcastInfo, listed store.Entry) error {
+	record, err := s.Store.Read(listed)
+	if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrExpired) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if uint32(record.Sequence) == DescriptionIndex {
+		info.Broadcast, err = DecodeDescription(record)
+		return err
+	}
+	set, _, err := decodeSegment(record)
+	if len(set) > 0 {
+		info.StartTime = set[0].CaptureTime
+	}
+	return err
+}

@@ -1,0 +1,193 @@
+package history
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/store"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// A connection carries one request at a time. The answer is any number of data frames followed by
+// typeDone or typeError.
+const (
+	typeRead           wire.Type = 64 // readRequest; answered by typeRecord, typePart and typeUnavailable
+	typeListBroadcasts wire.Type = 65 // JSON listRequest; answered by typeJSON
+	typeGetStatus      wire.Type = 66 // empty; answered by typeJSON
+	typeGetInventory   wire.Type = 67 // empty; answered by typeRanges
+	typeGetChanges     wire.Type = 68 // empty; answered by typeRanges
+
+	typeDone        wire.Type = 80
+	typeError       wire.Type = 81 // the message
+	typeRecord      wire.Type = 82 // a store.Record without parts; one typePart per part follows
+	typePart        wire.Type = 83 // the bytes; empty if the part was not selected
+	typeUnavailable wire.Type = 84 // first sequence, last sequence, Availability
+	typeJSON        wire.Type = 85
+	typeRanges      wire.Type = 86
+)
+
+// MaxRangeCount bounds the ranges in one frame.
+const MaxRangeCount = 1024
+
+// Availability is a hall's answer for a sequence.
+type Availability uint8
+
+const (
+	// Present means that the hall has read the segment from its disk and verified it.
+	Present Availability = iota
+	// NotYet means that the hall has caught up with its peer and has no such segment, so it was
+	// never acknowledged. The broadcaster may still deliver it.
+	NotYet
+	// Gone means that retention has deleted the segment.
+	Gone
+	// Unknown means that the segment may exist: the hall has not caught up with its peer since it
+	// started, or its own copy is damaged. Ask the other hall, or ask again later.
+	Unknown
+)
+
+func (a Availability) String() string {
+	return [...]string{"present", "not_yet", "gone", "unknown"}[a]
+}
+
+// Renditions is a set of rendition indexes: bit i selects rendition i.
+type Renditions uint8
+
+// With NoRenditions the hall still reads and verifies every byte, and sends only sizes and checksums.
+const (
+	NoRenditions  Renditions = 0
+	AllRenditions Renditions = 0xff
+)
+
+// Result is the answer for the sequences First to Last. A Present result covers one sequence.
+type Result struct {
+	First, Last  segment.Sequence
+	Availability Availability
+	// Set has every rendition of a Present segment. Only selected renditions have a Payload.
+	Set segment.Set
+	// Sizes has the payload size of each rendition, selected or not.
+	Sizes []int
+}
+
+// BroadcastInfo describes what one hall holds of one broadcast.
+type BroadcastInfo struct {
+	// Broadcast has only an Epoch if the description has expired or awaits repair.
+	Broadcast segment.Broadcast `json:"broadcast"`
+	// Ended is true after a clean end; it is false for a broadcast that is on air or was cut off.
+	Ended bool `json:"ended"`
+	// SegmentCount segments are present, from FirstIndex to LastIndex; there may be holes.
+	SegmentCount int    `json:"segment_count"`
+	FirstIndex   uint32 `json:"first_index"`
+	LastIndex    uint32 `json:"last_index"`
+	// StartTime is the capture time of segment FirstIndex, or zero if that is unreadable.
+	StartTime time.Time `json:"start_time"`
+}
+
+// MaxListedBroadcasts bounds Listing.Broadcasts.
+const MaxListedBroadcasts = 100
+
+// Listing is one page of a stream's broadcasts, newest first.
+type Listing struct {
+	Broadcasts []BroadcastInfo `json:"broadcasts"`
+	// CaughtUp is false if the hall has not caught up with its peer since it started, in which case
+	// broadcasts and segments may be missing.
+	CaughtUp bool `json:"caught_up"`
+}
+
+// Status is an origin's repair state and counters since it started.
+type Status struct {
+	// CaughtUp is true while the hall reaches its peer and has copied all that the peer had
+	// stored up to about two seconds ago.
+	CaughtUp        bool   `json:"caught_up"`
+	RepairedRecords uint64 `json:"repaired_records"`
+	// MaxReads is the most times that one rendition of one segment was sent to relays.
+	MaxReads int `json:"max_reads"`
+}
+
+type listRequest struct {
+	Stream       string `json:"stream"`
+	HighestEpoch uint32 `json:"highest_epoch"`
+}
+
+type readRequest struct {
+	renditions Renditions
+	rate       uint64 // wire bytes per second that the answer may use; 0 is unlimited
+	ranges     []store.Range
+}
+
+func (m readRequest) AppendFrame(buffer []byte) []byte {
+	e := wire.BeginFrame(buffer, typeRead)
+	e.PutUint(uint64(m.renditions))
+	e.PutUint(m.rate)
+	putRanges(&e, m.ranges)
+	return e.EndFrame()
+}
+
+func parseReadRequest(frame wire.Frame) (readRequest, error) {
+	d := wire.NewDecoder(frame)
+	request := readRequest{renditions: Renditions(d.GetBoundedUint(uint64(AllRenditions))), rate: d.GetBoundedUint(math.MaxInt64)}
+	var err error
+	request.ranges, err = getRanges(&d)
+	return request, err
+}
+
+func putRanges(e *wire.Encoder, ranges []store.Range) {
+	e.PutUint(uint64(len(ranges)))
+	for _, keys := range ranges {
+		e.PutBytes(keys.Stream[:])
+		e.PutUint(keys.First)
+		e.PutUint(keys.Last - keys.First)
+	}
+}
+
+func getRanges(d *wire.Decoder) (ranges []store.Range, err error) {
+	for range d.GetBoundedUint(MaxRangeCount) {
+		stream, first, span := d.GetBytes(), d.GetUint(), d.GetUint()
+		if d.Err() != nil {
+			break
+		}
+		if len(stream) != len(store.StreamID{}) || first+span < first {
+			return nil, fmt.Errorf("invalid range: stream identifier of %d bytes, first sequence %d, span %d", len(stream), first, span)
+		}
+		ranges = append(ranges, store.Range{Stream: store.StreamID(stream), First: first, Last: first + span})
+	}
+	return ranges, d.Err()
+}
+
+type unavailable struct {
+	first, last  uint64
+	availability Availability
+}
+
+func (m unavailable) AppendFrame(buffer []byte) []byte {
+	e := wire.BeginFrame(buffer, typeUnavailable)
+	e.PutUint(m.first)
+	e.PutUint(m.last)
+	e.PutUint(uint64(m.availability))
+	return e.EndFrame()
+}
+
+func parseUnavailable(frame wire.Frame) (Result, error) {
+	d := wire.NewDecoder(frame)
+	return Result{First: segment.Sequence(d.GetUint()), Last: segment.Sequence(d.GetUint()), Availability: Availability(d.GetBoundedUint(uint64(Unknown)))}, d.Err()
+}
+
+func appendRecordFrame(buffer []byte, record *store.Record) []byte {
+	e := wire.BeginFrame(buffer, typeRecord)
+	e.PutString(record.Stream)
+	e.PutUint(record.Sequence)
+	e.PutUint(record.Digest)
+	e.PutBytes(record.Header)
+	e.PutUint(uint64(len(record.Parts)))
+	return e.EndFrame()
+}
+
+// parseRecordFrame returns a record whose Parts are allocated and empty. Header aliases the frame.
+func parseRecordFrame(frame wire.Frame) (*store.Record, error) {
+	d := wire.NewDecoder(frame)
+	return &store.Record{
+		Stream: d.GetString(), Sequence: d.GetUint(), Digest: d.GetUint(), Header: d.GetBytes(),
+		Parts: make([][]byte, d.GetBoundedUint(segment.MaxRenditions)),
+	}, d.Err()
+}

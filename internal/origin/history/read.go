@@ -1,0 +1,127 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/store"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// readAheadCount is the number of disk reads in flight for one request. The log interleaves all
+	// streams and bypasses the page cache, so each record is a random read.
+	readAheadCount = 8
+	// maxQueuedBytes is how much of an answer may wait in the link's queue. It is small enough to
+	// drain within the link's timeout at the lowest spare rate.
+	maxQueuedBytes = 128 << 10
+	// pacingBurst is how much idle time a paced connection may make up for.
+	pacingBurst = 10 * time.Millisecond
+)
+
+// readItem is one element of an answer: a record being read, or an unavailable range.
+type readItem struct {
+	unavailable
+	record *store.Record
+	err    error
+	done   chan struct{} // nil for a range that needs no read
+}
+
+func (s *session) sendRecords(request readRequest) error {
+	// Read before the index, so that a record repaired in between is never reported as NotYet.
+	absence := Unknown
+	if s.HasCaughtUp() {
+		absence = NotYet
+	}
+	var pending []*readItem
+	sendPending := func(keepCount int) error {
+		for ; len(pending) > keepCount; pending = pending[1:] {
+			if err := s.sendItem(pending[0], request); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	addUnavailable := func(first, last uint64, availability Availability) {
+		if count := len(pending); count > 0 {
+			if previous := pending[count-1]; previous.done == nil && previous.availability == availability && previous.last+1 == first {
+				previous.last = last
+				return
+			}
+		}
+		pending = append(pending, &readItem{unavailable: unavailable{first, last, availability}})
+	}
+	for _, keys := range request.ranges {
+		next, isCovered := keys.First, false
+		for listed, err := range s.Store.IterateEntries(keys) {
+			if err != nil {
+				return err
+			}
+			sequence := listed.Key.Sequence
+			if sequence > next {
+				addUnavailable(next, sequence-1, absence)
+			}
+			next, isCovered = sequence+1, sequence == keys.Last
+			if listed.State == store.Expired {
+				addUnavailable(sequence, sequence, Gone)
+			} else {
+				pending = append(pending, s.startRead(listed))
+			}
+			if err := sendPending(readAheadCount); err != nil {
+				return err
+			}
+		}
+		if !isCovered {
+			addUnavailable(next, keys.Last, absence)
+		}
+	}
+	return sendPending(0)
+}
+
+func (s *session) startRead(listed store.Entry) *readItem {
+	item := &readItem{unavailable: unavailable{first: listed.Key.Sequence, last: listed.Key.Sequence}, done: make(chan struct{})}
+	go func() {
+		defer close(item.done)
+		item.record, item.err = s.Store.Read(listed)
+	}()
+	return item
+}
+
+func (s *session) sendItem(item *readItem, request readRequest) error {
+	if item.done != nil {
+		<-item.done
+	}
+	switch {
+	case item.record != nil:
+		return s.sendRecord(item.record, request)
+	case errors.Is(item.err, store.ErrDamaged):
+		item.availability = Unknown
+	case errors.Is(item.err, store.ErrExpired):
+		item.availability = Gone
+	case item.err != nil:
+		return item.err
+	}
+	s.conn.Send(item.unavailable)
+	return s.conn.WaitForQueue(context.Background(), maxQueuedBytes)
+}
+
+func (s *session) sendRecord(record *store.Record, request readRequest) error {
+	if request.rate > 0 {
+		if earliest := time.Now().Add(-pacingBurst); s.sendAfter.Before(earliest) {
+			s.sendAfter = earliest
+		}
+		time.Sleep(time.Until(s.sendAfter))
+		s.sendAfter = s.sendAfter.Add(time.Duration(pace.GetWireSize(record.Size())) * time.Second / time.Duration(request.rate))
+	}
+	s.frameBuffer = appendRecordFrame(s.frameBuffer[:0], record)
+	s.conn.SendParts(s.frameBuffer, nil)
+	for index, part := range record.Parts {
+		if request.renditions>>index&1 == 0 {
+			part = nil
+		}
+		s.conn.SendParts(wire.AppendFrameHeader(s.frameBuffer[:0], typePart, len(part)), part)
+	}
+	return s.conn.WaitForQueue(context.Background(), maxQueuedBytes)
+}

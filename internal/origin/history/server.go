@@ -1,0 +1,108 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/store"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// Server answers history and repair requests from one store.
+type Server struct {
+	Store   *store.Store
+	Changes *ChangeLog
+	// HasCaughtUp reports whether the hall has compared inventories with its peer, and copied the
+	// difference, since it started. Until then its disk may be old, so absence proves nothing.
+	HasCaughtUp func() bool
+	GetStatus   func() Status
+}
+
+// session is the state of one connection.
+type session struct {
+	*Server
+	conn          *link.Conn
+	changeCursor  uint64
+	nextInventory func() (store.Range, error, bool)
+	sendAfter     time.Time // pacing of readRequest.rate
+	frameBuffer   []byte
+}
+
+// Serve answers the requests of conn until it fails. The link's options should set Bulk.
+func (s *Server) Serve(conn *link.Conn) {
+	current := &session{Server: s, conn: conn, changeCursor: s.Changes.getEnd()}
+	// The inventory's snapshot is taken at its first use, after changeCursor, so nothing falls between them.
+	next, stop := iter.Pull2(s.Store.IterateInventory())
+	defer stop()
+	current.nextInventory = next
+	requests := make(chan wire.Frame)
+	go func() {
+		defer close(requests)
+		forwardFrames(conn, requests)
+	}()
+	for request := range requests {
+		if err := current.handleRequest(request); err != nil {
+			conn.SendParts(wire.AppendFrameHeader(nil, typeError, len(err.Error())), []byte(err.Error()))
+		} else {
+			conn.SendParts(wire.AppendFrameHeader(nil, typeDone, 0), nil)
+		}
+		if conn.WaitForQueue(context.Background(), maxQueuedBytes) != nil {
+			return
+		}
+	}
+}
+
+func (s *session) handleRequest(frame wire.Frame) error {
+	switch frame.Type {
+	case typeRead:
+		request, err := parseReadRequest(frame)
+		if err != nil {
+			return err
+		}
+		return s.sendRecords(request)
+	case typeListBroadcasts:
+		request, err := wire.ParseJSONFrame[listRequest](frame)
+		if err != nil {
+			return err
+		}
+		listing, err := s.listBroadcasts(request)
+		s.conn.SendParts(wire.AppendJSONFrame(nil, typeJSON, listing), nil)
+		return err
+	case typeGetStatus:
+		s.conn.SendParts(wire.AppendJSONFrame(nil, typeJSON, s.GetStatus()), nil)
+		return nil
+	case typeGetInventory:
+		return s.sendInventoryPage()
+	case typeGetChanges:
+		ranges, cursor, err := s.Changes.readPage(s.changeCursor, time.Now())
+		s.changeCursor = cursor
+		s.sendRanges(ranges)
+		return err
+	}
+	return fmt.Errorf("unknown history request of type %d", frame.Type)
+}
+
+func (s *session) sendInventoryPage() error {
+	var ranges []store.Range
+	for len(ranges) < MaxRangeCount {
+		keys, err, isValid := s.nextInventory()
+		if err != nil {
+			return err
+		}
+		if !isValid {
+			break
+		}
+		ranges = append(ranges, keys)
+	}
+	s.sendRanges(ranges)
+	return nil
+}
+
+func (s *session) sendRanges(ranges []store.Range) {
+	e := wire.BeginFrame(nil, typeRanges)
+	putRanges(&e, ranges)
+	s.conn.SendParts(e.EndFrame(), nil)
+}

@@ -1,0 +1,293 @@
+package origin
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/store"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// A broadcast's reservation assumes this many chunks a second, each with this much framing.
+	nominalChunkRate = 4
+	chunkOverhead    = 67
+	// tlsRecordOverhead is added to each received frame when the link's load is measured.
+	tlsRecordOverhead = 22
+	// maxDiskBacklog is the write queue above which the disk counts as saturated.
+	maxDiskBacklog = 256 << 20
+	// descriptionInterval is the number of segments after which the description is appended again,
+	// which rewrites it if retention has deleted it.
+	descriptionInterval = 60
+)
+
+// attachment is one broadcast opened on one gateway connection.
+type attachment struct {
+	id        uint64
+	conn      *link.Conn
+	stream    string
+	streamID  store.StreamID
+	broadcast segment.Broadcast
+
+	isRefused        atomic.Bool // the gateway has been told to stop; nothing more is reported
+	needsDescription atomic.Bool // the last append of the description failed
+
+	// Owned by the connection's goroutine.
+	cutter     *segment.Cutter
+	liveStream *live.Stream
+	// isAdmitted is false until a resume or a chunk shows that the other hall has not refused it.
+	isAdmitted bool
+
+	mutex   sync.Mutex
+	writing map[uint32]struct{} // indexes whose append is in progress
+}
+
+// refuse tells the gateway, once, that the attachment is over.
+func (a *attachment) refuse(outcome wire.OpenOutcome, message string) {
+	if !a.isRefused.Swap(true) {
+		a.conn.Send(wire.OpenResult{ID: a.id, Outcome: outcome, Message: message})
+	}
+}
+
+// ingestSession is the state of one gateway connection.
+type ingestSession struct {
+	*Origin
+	conn        *link.Conn
+	attachments map[uint64]*attachment
+	chunk       segment.Chunk
+	sweptAt     time.Time
+}
+
+func (o *Origin) serveIngest(conn *link.Conn) {
+	s := &ingestSession{Origin: o, conn: conn, attachments: map[uint64]*attachment{}}
+	for {
+		frame, err := conn.Receive()
+		if err == nil {
+			o.budget.AddLiveBytes(pace.GetWireSize(wire.FrameHeaderSize + len(frame.Body) + tlsRecordOverhead))
+			err = s.handleFrame(frame)
+		}
+		if err != nil {
+			o.logger.Debug("gateway disconnected", "gateway", conn.PeerID, "broadcasts", len(s.attachments), "error", err)
+			break
+		}
+	}
+	for _, attached := range s.attachments {
+		s.detach(attached, false)
+	}
+}
+
+// handleFrame returns an error only for a malformed frame, which ends the connection.
+func (s *ingestSession) handleFrame(frame wire.Frame) error {
+	switch frame.Type {
+	case wire.TypeOpen:
+		request, err := wire.ParseOpen(frame)
+		if err == nil {
+			s.handleOpen(request)
+		}
+		return err
+	case wire.TypeChunk:
+		prefix, err := wire.ParseChunk(frame, &s.chunk)
+		if attached := s.findAttachment(prefix.ID); attached != nil {
+			if err == nil {
+				err = s.handleChunk(attached, prefix)
+			}
+			if err != nil {
+				attached.refuse(wire.OpenInvalid, err.Error())
+				s.detach(attached, false)
+			}
+		}
+	case wire.TypeQuery:
+		query, err := wire.ParseQuery(frame)
+		if attached := s.findAttachment(query.ID); err == nil && attached != nil {
+			return s.handleQuery(attached, query)
+		}
+		return err
+	case wire.TypeClose:
+		request, err := wire.ParseClose(frame)
+		if attached := s.findAttachment(request.ID); err == nil && attached != nil {
+			s.detach(attached, request.Ended)
+		}
+		return err
+	}
+	return nil
+}
+
+// findAttachment returns nil for an unknown or refused ID.
+func (s *ingestSession) findAttachment(id uint64) *attachment {
+	attached := s.attachments[id]
+	if attached != nil && attached.isRefused.Load() {
+		s.detach(attached, false)
+		return nil
+	}
+	return attached
+}
+
+func (s *ingestSession) handleOpen(request wire.Open) {
+	now := time.Now()
+	// A gateway need not close a refused ID, so those that it never mentions again are removed here.
+	if now.Sub(s.sweptAt) > time.Second {
+		s.sweptAt = now
+		for id := range s.attachments {
+			s.findAttachment(id)
+		}
+	}
+	if previous := s.attachments[request.ID]; previous != nil {
+		previous.isRefused.Store(true)
+		s.detach(previous, false)
+	}
+	decision, err := s.prepareOpen(request)
+	if err != nil {
+		s.conn.Send(wire.OpenResult{ID: request.ID, Outcome: wire.OpenInvalid, Message: err.Error()})
+		return
+	}
+	attached := decision.attachment
+	s.mutex.Lock()
+	outcome, message := s.table.open(decision, now)
+	// Sent under the mutex, so that it cannot overtake the result of a concurrent takeover.
+	s.conn.Send(wire.OpenResult{ID: request.ID, Outcome: outcome, Message: message})
+	s.mutex.Unlock()
+	s.metrics.countOpen(outcome)
+	if outcome == wire.OpenAccepted {
+		s.attachments[attached.id], attached.liveStream = attached, s.liveTable.Acquire(attached.stream)
+		s.appendDescription(attached)
+	}
+}
+
+// prepareOpen verifies request and collects the facts that the table decides from.
+func (s *ingestSession) prepareOpen(request wire.Open) (decision openRequest, err error) {
+	grant, err := s.keys.VerifyGrant(request.Grant)
+	if err != nil {
+		return decision, err
+	}
+	if err := errors.Join(segment.ValidateStreamName(grant.Stream), request.Broadcast.Validate()); err != nil {
+		return decision, err
+	}
+	if request.Broadcast.Epoch != grant.Epoch {
+		return decision, fmt.Errorf("the broadcast has epoch %d, and its grant has epoch %d", request.Broadcast.Epoch, grant.Epoch)
+	}
+	streamID := store.HashStream(grant.Stream)
+	decision = openRequest{
+		attachment: &attachment{
+			id: request.ID, conn: s.conn, stream: grant.Stream, streamID: streamID, broadcast: request.Broadcast,
+			cutter: segment.NewCutter(request.Broadcast), isAdmitted: request.Resume, writing: map[uint32]struct{}{},
+		},
+		rate:     pace.GetWireRate(request.Broadcast.SumBitrates(), nominalChunkRate, chunkOverhead),
+		isResume: request.Resume,
+	}
+	if view := s.directory.GetView(); view != nil {
+		if shard := topology.GetShard(grant.Stream, max(view.ShardCount, 1)); shard != s.node.Shard {
+			return decision, fmt.Errorf("stream %q belongs to shard %d, and this origin is shard %d", grant.Stream, shard, s.node.Shard)
+		}
+		decision.lowestEpoch = view.Terminated[grant.Stream] + 1
+	}
+	if s.store.IsSpaceLow() {
+		decision.diskProblem = "the origin's disk is nearly full"
+	} else if s.store.GetQueuedBytes() > maxDiskBacklog {
+		decision.diskProblem = "the origin's disk is saturated"
+	}
+	// An index error fails the store and the process, so the gateway must not be told that its grant is invalid.
+	highest, _, floorErr := s.store.FindFloor(store.Key{Stream: streamID, Sequence: math.MaxUint64})
+	terminations, listErr := s.store.List(history.NewKey(streamID, grant.Epoch, history.TerminationIndex).Range(), 1)
+	if err := errors.Join(floorErr, listErr); err != nil {
+		s.conn.Close()
+		return decision, err
+	}
+	decision.lowestEpoch = max(decision.lowestEpoch, segment.Sequence(highest).Epoch())
+	if len(terminations) > 0 {
+		decision.lowestEpoch = max(decision.lowestEpoch, grant.Epoch+1)
+	}
+	return decision, nil
+}
+
+func (s *ingestSession) detach(detached *attachment, isEnded bool) {
+	delete(s.attachments, detached.id)
+	s.mutex.Lock()
+	hasEnded := s.table.detach(detached, isEnded, time.Now())
+	s.mutex.Unlock()
+	detached.liveStream.Release()
+	if hasEnded {
+		s.appendRecord(history.EncodeMarker(detached.stream, detached.broadcast.Epoch, history.EndIndex), func(error) {})
+	}
+}
+
+// handleChunk returns an error if the broadcast is invalid.
+func (s *ingestSession) handleChunk(attached *attachment, prefix wire.ChunkPrefix) error {
+	if s.chunk.Anchor.Index > history.MaxSegmentIndex {
+		return fmt.Errorf("segment index %d exceeds the limit %d", s.chunk.Anchor.Index, uint32(history.MaxSegmentIndex))
+	}
+	attached.isAdmitted = true
+	set, err := attached.cutter.Add(&s.chunk)
+	if set == nil {
+		return err
+	}
+	// Time spent in the gateway's queue, in socket buffers or in a pause of this process shows as staleness.
+	age := prefix.Age + max(s.conn.GetStaleness()-link.DefaultHeartbeatInterval, 0)
+	if !prefix.Backfill && age < live.Retention {
+		attached.liveStream.Publish(set, age)
+	}
+	if attached.needsDescription.Swap(false) || set[0].Sequence.Index()%descriptionInterval == descriptionInterval-1 {
+		s.appendDescription(attached)
+	}
+	record := history.EncodeSegment(attached.stream, set)
+	if size := record.Size(); size > store.MaxRecordBytes {
+		return fmt.Errorf("segment %v has %d bytes in all renditions, limit %d", set[0].Sequence, size, store.MaxRecordBytes)
+	}
+	s.appendSegment(attached, record)
+	return nil
+}
+
+func (o *Origin) appendDescription(attached *attachment) {
+	o.appendRecord(history.EncodeDescription(attached.stream, &attached.broadcast), func(err error) {
+		if errors.Is(err, store.ErrConflict) {
+			attached.refuse(wire.OpenInvalid, fmt.Sprintf("epoch %d of stream %q is stored with other renditions or another format", attached.broadcast.Epoch, attached.stream))
+		} else if err != nil {
+			attached.needsDescription.Store(true)
+		}
+	})
+}
+
+// appendSegment reports Stored once record is durable. If the disk is full or saturated it reports
+// nothing; the gateway's Query then finds the segment missing, and repair or a resend supplies it.
+func (o *Origin) appendSegment(attached *attachment, record *store.Record) {
+	sequence, digest, cutAt := segment.Sequence(record.Sequence), record.Digest, time.Now()
+	attached.mutex.Lock()
+	attached.writing[sequence.Index()] = struct{}{}
+	attached.mutex.Unlock()
+	o.unsyncedCount.Add(1)
+	o.appendRecord(record, func(err error) {
+		o.unsyncedCount.Add(-1)
+		attached.mutex.Lock()
+		delete(attached.writing, sequence.Index())
+		attached.mutex.Unlock()
+		o.metrics.countSegment(err, time.Since(cutAt))
+		if errors.Is(err, store.ErrConflict) {
+			attached.refuse(wire.OpenInvalid, fmt.Sprintf("segment %v of stream %q is stored with different bytes", sequence, attached.stream))
+		} else if err == nil && !attached.isRefused.Load() {
+			attached.conn.Send(wire.Stored{ID: attached.id, Index: sequence.Index(), Digest: digest})
+		}
+	})
+}
+
+// appendRecord always calls done, and announces a durable record to the peer hall.
+func (o *Origin) appendRecord(record *store.Record, done func(error)) {
+	key := record.Key()
+	complete := func(err error) {
+		if err == nil {
+			o.changes.Add(key, time.Now())
+		}
+		done(err)
+	}
+	if err := o.store.Append(record, complete); err != nil {
+		complete(err)
+	}
+}

@@ -1,0 +1,45 @@
+package repair
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// linkShare is the part of the ingress link that live traffic and repair may use together.
+	linkShare = 0.96
+	// minimumShare keeps repair progressing on a link that live traffic fills.
+	minimumShare = 0.01
+	// measurementWindow spans several chunks of every broadcaster.
+	measurementWindow = 500 * time.Millisecond
+)
+
+// Budget derives the rate that repair may use from the measured live traffic on the ingress link.
+type Budget struct {
+	linkRate  float64
+	liveBytes atomic.Int64 // since windowStart
+
+	mutex       sync.Mutex
+	windowStart time.Time
+	liveRate    float64 // of the previous window
+}
+
+// NewBudget returns the budget of a link of linkRate wire bytes per second. Until the first window
+// is measured it assumes that the link is full, because gateways reconnect as an origin starts.
+func NewBudget(linkRate float64, now time.Time) *Budget {
+	return &Budget{linkRate: linkRate, windowStart: now, liveRate: 0.85 * linkRate}
+}
+
+// AddLiveBytes counts received wire bytes that have priority over repair.
+func (b *Budget) AddLiveBytes(wireSize int) { b.liveBytes.Add(int64(wireSize)) }
+
+// GetSpareRate returns the wire bytes per second that are left for repair.
+func (b *Budget) GetSpareRate(now time.Time) float64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if elapsed := now.Sub(b.windowStart); elapsed >= measurementWindow {
+		b.liveRate, b.windowStart = float64(b.liveBytes.Swap(0))/elapsed.Seconds(), now
+	}
+	return max(linkShare*b.linkRate-b.liveRate, minimumShare*b.linkRate)
+}

@@ -1,0 +1,177 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/store"
+)
+
+// fetchRecordCount is the size of one request. The rate is recomputed, and new changes get their
+// turn, between requests.
+const fetchRecordCount = 48
+
+// session is the repair over one connection.
+type session struct {
+	*Repairer
+	conn       *link.Conn
+	peer       *history.Client
+	isCompared atomic.Bool
+	hasBacklog atomic.Bool // changes are being copied
+}
+
+func (s *session) compareInventory(ctx context.Context) error {
+	startedAt, countBefore := time.Now(), s.GetRepairedCount()
+	for {
+		ranges, err := s.peer.GetInventory(ctx)
+		if err != nil {
+			return err
+		}
+		if len(ranges) == 0 {
+			break
+		}
+		if err := s.copyMissing(ctx, ranges, func() {}); err != nil {
+			return err
+		}
+	}
+	s.isCompared.Store(true)
+	s.hasCaughtUp.Store(true)
+	s.Logger.Info("caught up with the peer hall", "peer", s.conn.PeerID, "records", s.GetRepairedCount()-countBefore, "duration", time.Since(startedAt))
+	return nil
+}
+
+func (s *session) followChanges(ctx context.Context) error {
+	for !s.Damage.overflowed.Load() {
+		ranges, err := s.peer.GetChanges(ctx)
+		if err != nil {
+			return err
+		}
+		isLastPage := len(ranges) < history.MaxRangeCount
+		for range len(s.Damage.keys) {
+			s.hasBacklog.Store(true)
+			ranges = append(ranges, (<-s.Damage.keys).Range())
+		}
+		if err := s.copyMissing(ctx, ranges, func() { s.hasBacklog.Store(true) }); err != nil {
+			return err
+		}
+		if isLastPage {
+			s.hasBacklog.Store(false)
+			if err := sleep(ctx, pollInterval); err != nil {
+				return err
+			}
+		}
+	}
+	return errors.New("more records are damaged than the queue holds")
+}
+
+// copyMissing returns once the records of ranges that this hall lacked and the peer could read are durable.
+func (s *session) copyMissing(ctx context.Context, ranges []store.Range, onMissing func()) error {
+	appends := appendGroup{Repairer: s.Repairer}
+	var request []store.Range
+	recordCount := 0
+	fetch := func() error {
+		if recordCount == 0 {
+			return nil
+		}
+		onMissing()
+		err := s.peer.FetchRecords(ctx, request, s.Budget.GetSpareRate(time.Now()), func(record *store.Record) error {
+			return appends.add(ctx, record)
+		})
+		request, recordCount = request[:0], 0
+		return err
+	}
+	for _, keys := range ranges {
+		err := visitMissing(s.Store, keys, func(key store.Key) error {
+			request = store.AppendToRanges(request, key)
+			if recordCount++; recordCount < fetchRecordCount {
+				return nil
+			}
+			return fetch()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if err := fetch(); err != nil {
+		return err
+	}
+	return appends.wait()
+}
+
+// visitMissing calls visit for each key of keys that local has never stored or has found damaged.
+// An expired record is not missing: copying it again would undo retention.
+func visitMissing(local *store.Store, keys store.Range, visit func(store.Key) error) error {
+	var visitedCount uint64
+	visitUpTo := func(count uint64) error {
+		for ; visitedCount < count; visitedCount++ {
+			if err := visit(store.Key{Stream: keys.Stream, Sequence: keys.First + visitedCount}); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for listed, err := range local.IterateEntries(keys) {
+		if err != nil {
+			return err
+		}
+		if listed.State == store.Damaged {
+			continue
+		}
+		if err := visitUpTo(listed.Key.Sequence - keys.First); err != nil {
+			return err
+		}
+		visitedCount++
+	}
+	return visitUpTo(keys.Last - keys.First + 1)
+}
+
+// appendGroup pipelines appends and keeps their first error.
+type appendGroup struct {
+	*Repairer
+	pending sync.WaitGroup
+	failure atomic.Pointer[error]
+}
+
+func (g *appendGroup) add(ctx context.Context, record *store.Record) error {
+	// The floor bounds the number of small records, which share the store's queue with live ingest.
+	weight := int64(min(max(record.Size(), 8<<10), maxUnsyncedBytes))
+	if err := g.unsyncedBytes.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	g.pending.Add(1)
+	complete := func(err error) {
+		defer g.pending.Done()
+		g.unsyncedBytes.Release(weight)
+		switch {
+		case err == nil:
+			g.repairedCount.Add(1)
+			g.OnRepaired(record)
+		case errors.Is(err, store.ErrConflict):
+			// A broadcaster sent the halls different bytes. Neither copy was acknowledged.
+			g.Logger.Warn("the halls differ", "stream", record.Stream, "sequence", record.Sequence)
+		default:
+			g.failure.CompareAndSwap(nil, &err)
+		}
+	}
+	if err := g.Store.Append(record, complete); err != nil {
+		complete(err)
+	}
+	return g.getError()
+}
+
+func (g *appendGroup) wait() error {
+	g.pending.Wait()
+	return g.getError()
+}
+
+func (g *appendGroup) getError() error {
+	if failure := g.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}

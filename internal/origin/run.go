@@ -1,0 +1,79 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/directory/agent"
+	"github.com/vokalo-live/vokalo/internal/store"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// storeDirectoryName is the subdirectory of the data directory that holds the log and its index.
+const storeDirectoryName = "segments"
+
+// Run runs an origin process until ctx ends. It returns an error if it cannot start or its disk fails.
+func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registerer prometheus.Registerer) error {
+	if err := validateSettings(settings); err != nil {
+		return err
+	}
+	keys, err := auth.LoadKeys(settings.KeyDirectory)
+	if err != nil {
+		return err
+	}
+	if keys.Role != topology.RoleOrigin {
+		return fmt.Errorf("key_directory %s holds the keys of role %q, expected %q", settings.KeyDirectory, keys.Role, topology.RoleOrigin)
+	}
+	disk, err := store.OpenDirectory(filepath.Join(settings.DataDirectory, storeDirectoryName))
+	if err != nil {
+		return err
+	}
+	defer disk.Close()
+	directory, err := agent.New(settings, keys, logger)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", settings.Listen)
+	if err != nil {
+		return fmt.Errorf("listen: %w", err)
+	}
+	defer listener.Close()
+	o, err := Open(Options{
+		Node: settings.Describe(topology.RoleOrigin), Keys: keys, FileSystem: disk,
+		Store: store.Options{RetainFor: settings.Origin.Retention}, Logger: logger, Registerer: registerer,
+	})
+	if err != nil {
+		return err
+	}
+	logger.Info("origin started", "hall", settings.Origin.Hall, "shard", settings.Origin.Shard, "log_bytes", o.store.GetLogBytes())
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return o.Serve(groupContext, listener, directory) })
+	group.Go(func() error { return directory.Run(groupContext, o.GetReport) })
+	return group.Wait()
+}
+
+func validateSettings(settings config.Node) error {
+	switch section := settings.Origin; {
+	case settings.DataDirectory == "":
+		return errors.New("data_directory is required")
+	case !slices.Contains(topology.Halls[:], section.Hall):
+		return fmt.Errorf("origin.hall is %q, expected one of %q", section.Hall, topology.Halls)
+	case section.Shard < 0 || section.Shard >= topology.MaxShardCount:
+		return fmt.Errorf("origin.shard is %d, expected 0 to %d", section.Shard, topology.MaxShardCount-1)
+	case section.Retention < 0:
+		return fmt.Errorf("origin.retention is %v, expected 0 (keep everything) or a positive duration", section.Retention)
+	case !(settings.EgressMbps > 0 && settings.IngressMbps >= 0):
+		return fmt.Errorf("egress_mbps is %v and ingress_mbps is %v, expected the positive rates of the origin's link", settings.EgressMbps, settings.IngressMbps)
+	}
+	return nil
+}
