@@ -1,0 +1,67 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// AdmitBroadcaster decides a broadcaster whose forwarding to both halls costs
+// cost. After Admit, the caller must call ReleaseBroadcaster.
+func (c *Controller) AdmitBroadcaster(now time.Time, client Client, cost float64) Decision {
+	entry := queueSize{rate: cost, broadcasterCount: 1}
+	if client.Resume {
+		if decision, fits := c.decideResume(now, client, entry, c.limits.broadcaster); !fits {
+			return decision
+		}
+		return c.reserveBroadcaster(cost)
+	}
+	if client.Early > 0 {
+		return c.repeatRefusal(now, client)
+	}
+	fits := c.accepting && c.getRoom(c.limits.broadcaster) > 0 && c.GetReserved()+cost <= c.limits.broadcaster
+	if !client.Pinned && client.Hops < maxNewcomerHops {
+		// Try the tiers in order of preference. A redirected broadcaster stays wherever it fits.
+		for index, tier := range [...]topology.Tier{topology.TierCentral, topology.TierCloud, topology.TierEdge} {
+			if fits && (tier == c.self.Tier || client.Hops > 0) {
+				break
+			}
+			// A relay that overflows has just shown the hint about its own tier to be stale.
+			if candidates := &c.cluster.gateways[index]; candidates.getTotal() >= cost && (client.Hops < 2 || tier != c.self.Tier || tier == topology.TierEdge) {
+				return Decision{Action: Redirect, URL: candidates.draw(c.random).PublicURL}
+			}
+		}
+	}
+	switch {
+	case fits:
+		return c.reserveBroadcaster(cost)
+	case !c.accepting:
+		return c.sendElsewhere(client, maxNewcomerHops)
+	}
+	return c.enqueue(now, entry, client.Waited)
+}
+
+func (c *Controller) reserveBroadcaster(cost float64) Decision {
+	c.gatewayRate += cost
+	c.broadcasterCount++
+	return Decision{Action: Admit}
+}
+
+// ReleaseBroadcaster frees an admitted broadcaster's reservation.
+func (c *Controller) ReleaseBroadcaster(cost float64) {
+	c.gatewayRate -= cost
+	if c.broadcasterCount--; c.broadcasterCount == 0 {
+		c.gatewayRate = 0 // discard rounding errors
+	}
+}
+
+// AdmitSubscription reports whether another relay may subscribe while the parent
+// duty costs parentRate. That duty outranks the others, which are moved away to
+// make room, so only a link that is nearly full refuses.
+func (c *Controller) AdmitSubscription(parentRate float64, urgent bool) bool {
+	c.parentRate = parentRate
+	if urgent {
+		return c.GetReserved() < PaceShare*c.linkRate
+	}
+	return c.GetReserved() < fillShare*c.linkRate
+}

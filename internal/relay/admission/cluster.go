@@ -1,0 +1,282 @@
+package admission
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+const (
+	// FallbackCount is the number of relays named to each client.
+	FallbackCount = 3
+
+	// spillFactor scales a relay's even share of the free capacity elsewhere. Above
+	// 1, capacity still fills when only some relays overflow; the budget is what
+	// keeps a crowd from jumping onto one relay on stale news.
+	spillFactor = 1.5
+	// minSpillShare of a peer's link must be free; less is churn that its own queue takes.
+	minSpillShare = 0.02
+	// Without news for staleLoadsAge, every peer is assumed to have assumedFreeShare free.
+	staleLoadsAge    = 4 * time.Second
+	assumedFreeShare = 0.05
+	// fallbackCoverage is how many times its own link a region's reserves must hold for all fallbacks to stay in it.
+	fallbackCoverage = 1.5
+)
+
+// peer is another usable relay.
+type peer struct {
+	*topology.Node
+	hash   uint64
+	limits limits
+	// reserveFree is from the latest loads; hasLoad is false if they omit the peer.
+	reserveFree float64
+	hasLoad     bool
+}
+
+// getRoom estimates the peer's room below one of its limits.
+func (p *peer) getRoom(limit float64) float64 { return p.reserveFree - (p.limits.resume - limit) }
+
+// pool draws peers at random in proportion to a weight.
+type pool struct {
+	peers  []*peer
+	totals []float64 // running sum of weights
+	budget float64   // rate that may still be sent to the pool before the next loads
+}
+
+func (p *pool) reset() { p.peers, p.totals, p.budget = p.peers[:0], p.totals[:0], 0 }
+
+func (p *pool) add(member *peer, weight float64) {
+	if weight > 0 {
+		p.peers, p.totals = append(p.peers, member), append(p.totals, p.getTotal()+weight)
+	}
+}
+
+func (p *pool) getTotal() float64 {
+	if len(p.totals) == 0 {
+		return 0
+	}
+	return p.totals[len(p.totals)-1]
+}
+
+func (p *pool) draw(random *rand.Rand) *peer {
+	if len(p.peers) == 0 {
+		return nil
+	}
+	return p.peers[sort.SearchFloat64s(p.totals, random.Float64()*p.getTotal())]
+}
+
+// drawWithinBudget draws a peer and charges cost to the budget. A budget below cost succeeds in proportion.
+func (p *pool) drawWithinBudget(random *rand.Rand, cost float64) *peer {
+	if len(p.peers) == 0 || p.budget <= 0 {
+		return nil
+	}
+	affordable := p.budget >= cost*random.Float64()
+	p.budget -= cost
+	if !affordable {
+		return nil
+	}
+	return p.draw(random)
+}
+
+// Pools of spill targets, in order of preference.
+const (
+	spillRegion = iota
+	spillEdge
+	spillCloud
+	spillCentral
+	spillPoolCount
+)
+
+// cluster is what a relay knows of the others.
+type cluster struct {
+	shares      shares
+	largestRate float64 // of an edge or cloud relay
+	peers       []*peer
+	peersByID   map[string]*peer
+	usableURLs  map[string]bool
+	regionEdges []*peer
+
+	fallbacks, regionFallbacks pool // by size of reserve
+
+	loadsAt            time.Time
+	spill              [spillPoolCount]pool // by room for newcomers
+	drain, resume      pool                 // by room below those limits
+	gateways           [3]pool              // central, cloud, edge; by room for broadcasters
+	spillSpeed         float64              // sum of the spill budgets
+	rebalanceBudget    float64
+	cloudFreePerRelay  float64
+	queuedRatePerRelay float64
+	nextCapacityAt     time.Time
+}
+
+// SetView updates the peers and the reserve. Call SetLoads afterwards.
+func (c *Controller) SetView(view *topology.View) {
+	k := &c.cluster
+	k.peers, k.regionEdges, k.peersByID, k.usableURLs = nil, nil, map[string]*peer{}, map[string]bool{}
+	totalRate, largestRate, centralCount := 0.0, 0.0, 0
+	for _, node := range view.Nodes {
+		if node.Role != topology.RoleRelay || !node.IsUsable() {
+			continue
+		}
+		if node.Tier == topology.TierCentral {
+			centralCount++
+		} else {
+			totalRate, largestRate = totalRate+node.EgressRate, max(largestRate, node.EgressRate)
+		}
+		if node.ID != c.self.ID {
+			k.peers = append(k.peers, &peer{Node: node, hash: topology.HashString(node.ID)})
+		}
+	}
+	slices.SortFunc(k.peers, func(a, b *peer) int { return cmp.Compare(a.ID, b.ID) })
+	k.largestRate = largestRate
+	k.shares = shares{reserve: computeReserveShare(largestRate, totalRate, c.settings.ReserveFactor), centralCount: centralCount}
+	k.fallbacks.reset()
+	k.regionFallbacks.reset()
+	for _, p := range k.peers {
+		p.limits = k.shares.getLimits(p.Tier, p.EgressRate)
+		k.peersByID[p.ID], k.usableURLs[p.PublicURL] = p, true
+		k.fallbacks.add(p, p.EgressRate*k.shares.reserve)
+		if p.Tier == topology.TierEdge && p.Region == c.self.Region {
+			k.regionEdges = append(k.regionEdges, p)
+			k.regionFallbacks.add(p, p.EgressRate*k.shares.reserve)
+		}
+	}
+	c.SetLinkRate(c.linkRate)
+}
+
+// SetLoads renews the redirect budgets from the directory's latest hint.
+func (c *Controller) SetLoads(loads *topology.Loads) {
+	k := &c.cluster
+	k.loadsAt, k.nextCapacityAt = loads.ReceivedAt, time.Time{}
+	if loads.NextCapacityIn > 0 {
+		k.nextCapacityAt = loads.ReceivedAt.Add(loads.NextCapacityIn)
+	}
+	for index := range k.spill {
+		k.spill[index].reset()
+	}
+	for index := range k.gateways {
+		k.gateways[index].reset()
+	}
+	k.drain.reset()
+	k.resume.reset()
+	for _, p := range k.peers {
+		p.hasLoad = false
+	}
+	sampleCount, regionCount := 1.0, 1.0
+	for _, load := range loads.Relays {
+		p := k.peersByID[load.NodeID]
+		if p == nil {
+			continue
+		}
+		p.hasLoad, p.reserveFree = true, load.ReserveFree
+		spillIndex, gatewayIndex := spillEdge, 2
+		switch {
+		case p.Tier == topology.TierCentral:
+			spillIndex, gatewayIndex = spillCentral, 0
+		case p.Tier == topology.TierCloud:
+			spillIndex, gatewayIndex = spillCloud, 1
+		case p.Region == c.self.Region:
+			spillIndex = spillRegion
+			regionCount++
+		}
+		sampleCount++
+		k.spill[spillIndex].add(p, load.Free-minSpillShare*p.EgressRate)
+		k.gateways[gatewayIndex].add(p, p.getRoom(p.limits.broadcaster))
+		k.drain.add(p, p.getRoom(p.limits.drain))
+		k.resume.add(p, load.ReserveFree)
+	}
+
+	relayCount := float64(len(k.peers) + 1)
+	k.spillSpeed = 0
+	for index := range k.spill {
+		senderCount := sampleCount
+		switch index {
+		case spillRegion:
+			senderCount = regionCount
+		case spillCentral:
+			senderCount = relayCount // central relays are oversampled
+		}
+		k.spill[index].budget = k.spill[index].getTotal() * spillFactor / senderCount
+		k.spillSpeed += k.spill[index].budget
+	}
+	k.cloudFreePerRelay = k.spill[spillCloud].getTotal() / sampleCount
+	k.queuedRatePerRelay = loads.QueuedRate / relayCount
+	freePerRelay := k.cloudFreePerRelay + (k.spill[spillRegion].getTotal()+k.spill[spillEdge].getTotal())/sampleCount
+	k.rebalanceBudget = rebalanceFactor * (freePerRelay - k.queuedRatePerRelay)
+	k.drain.budget = drainFactor * k.drain.getTotal()
+	k.gateways[0].budget = handBackFactor * k.gateways[0].getTotal() / relayCount
+}
+
+// refreshStaleLoads keeps spilling possible, at a low rate, while the directory is down.
+func (c *Controller) refreshStaleLoads(now time.Time) {
+	if now.Sub(c.cluster.loadsAt) < staleLoadsAge {
+		return
+	}
+	// Backdated, so that the assumption is renewed every second.
+	loads := topology.Loads{ReceivedAt: now.Add(time.Second - staleLoadsAge)}
+	for _, p := range c.cluster.peers {
+		free := assumedFreeShare * p.EgressRate
+		loads.Relays = append(loads.Relays, topology.RelayLoad{NodeID: p.ID, Free: free, ReserveFree: free + p.limits.resume - p.limits.viewer})
+	}
+	c.SetLoads(&loads)
+	c.cluster.rebalanceBudget, c.cluster.gateways[0].budget = 0, 0
+}
+
+// drawSpillTarget returns a relay with room for a newcomer from the first poolCount pools, or nil.
+func (c *Controller) drawSpillTarget(cost float64, poolCount int) *peer {
+	for index := range poolCount {
+		if target := c.cluster.spill[index].drawWithinBudget(c.random, cost); target != nil {
+			return target
+		}
+	}
+	return nil
+}
+
+// drawResumeTarget returns a relay likely to have reserve left, or nil if there is no other relay.
+func (c *Controller) drawResumeTarget() *peer {
+	return cmp.Or(c.cluster.resume.draw(c.random), c.cluster.fallbacks.draw(c.random))
+}
+
+// findGatherTarget returns the edge of this region that gathers a cold stream, or nil if that is this relay.
+func (c *Controller) findGatherTarget(streamHash uint64, cost float64) (target *peer) {
+	var bestScore uint64
+	if c.getRoom(c.limits.smallStream) >= cost {
+		bestScore = topology.MixHash(streamHash ^ topology.HashString(c.self.ID))
+	}
+	for _, p := range c.cluster.regionEdges {
+		hasRoom := !p.hasLoad || p.getRoom(p.limits.smallStream) >= cost
+		if score := topology.MixHash(streamHash ^ p.hash); score > bestScore && hasRoom {
+			target, bestScore = p, score
+		}
+	}
+	return target
+}
+
+// PickFallbacks deals a client's fallbacks in proportion to the other relays'
+// reserves, within the region as far as its reserves suffice.
+func (c *Controller) PickFallbacks() []string {
+	k := &c.cluster
+	urls := make([]string, 0, FallbackCount)
+	for attempt := 0; attempt < 4*FallbackCount && len(urls) < min(FallbackCount, len(k.peers)); attempt++ {
+		source := &k.fallbacks
+		if attempt == 0 && c.random.Float64()*fallbackCoverage*c.self.EgressRate < k.regionFallbacks.getTotal() {
+			source = &k.regionFallbacks
+		}
+		if p := source.draw(c.random); p != nil && !slices.Contains(urls, p.PublicURL) {
+			urls = append(urls, p.PublicURL)
+		}
+	}
+	return urls
+}
+
+// AreFallbacksUsable reports whether urls is still as good as what PickFallbacks would return.
+func (c *Controller) AreFallbacksUsable(urls []string) bool {
+	if len(urls) == 0 {
+		return len(c.cluster.peers) == 0
+	}
+	return c.cluster.usableURLs[urls[0]]
+}

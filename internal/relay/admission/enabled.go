@@ -1,0 +1,5 @@
+//go:build !vokalo_no_admission
+
+package admission
+
+const isAdmissionDisabled = false

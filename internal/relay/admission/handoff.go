@@ -1,0 +1,101 @@
+package admission
+
+import (
+	"cmp"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// Shares of the room elsewhere that a relay may use between two load hints.
+const (
+	rebalanceFactor = 0.7
+	drainFactor     = 0.25
+	handBackFactor  = 0.25
+	// handBackMinShare of its link must be free on a central relay before broadcasters return to it.
+	handBackMinShare = 0.05
+)
+
+// GetOverload returns the rate that must leave at once for the link to carry the rest.
+func (c *Controller) GetOverload() float64 {
+	if isAdmissionDisabled || c.GetReserved() <= lastResortShare*c.linkRate {
+		return 0
+	}
+	return c.GetReserved() - c.limits.drain
+}
+
+// GetViewerSurplus returns the requested rate of the viewers that should move
+// when there is room elsewhere: to restore the reserve, and to be upgraded.
+func (c *Controller) GetViewerSurplus() float64 {
+	surplus := c.GetReserved() + c.deficit - c.limits.smallStream
+	if c.deficit > 0 {
+		surplus = c.deficit - c.getNewcomerRoom() + c.limits.upgradeMargin
+	}
+	return min(surplus, c.viewerRate+c.deficit)
+}
+
+// GetBroadcasterSurplus returns the rate of the broadcasters that should move when there is room elsewhere.
+func (c *Controller) GetBroadcasterSurplus() float64 {
+	if c.self.Tier != topology.TierCentral {
+		return c.gatewayRate
+	}
+	return c.gatewayRate + c.parentRate - c.limits.broadcaster - minSpillShare*c.linkRate
+}
+
+// PickViewerTarget returns the base URL to hand off a viewer of the given cost
+// to. It returns false once the room elsewhere is used up until the next hint.
+func (c *Controller) PickViewerTarget(reason wire.HandoffReason, cost float64) (string, bool) {
+	k := &c.cluster
+	var target *peer
+	switch reason {
+	case wire.HandoffRebalance:
+		if k.rebalanceBudget > 0 {
+			k.rebalanceBudget -= cost
+			target = c.drawSpillTarget(cost, spillCentral)
+		}
+	case wire.HandoffDrain:
+		target = c.drawDrainTarget(cost, &k.spill[spillRegion], &k.spill[spillEdge], &k.spill[spillCloud])
+	default:
+		target = c.drawResumeTarget()
+	}
+	return getURL(target)
+}
+
+// PickBroadcasterTarget is PickViewerTarget for a broadcaster.
+func (c *Controller) PickBroadcasterTarget(reason wire.HandoffReason, cost float64) (string, bool) {
+	k := &c.cluster
+	central, cloud, edge := &k.gateways[0], &k.gateways[1], &k.gateways[2]
+	var target *peer
+	switch {
+	case reason == wire.HandoffDrain:
+		target = c.drawDrainTarget(cost, central, cloud, edge)
+	case reason != wire.HandoffRebalance:
+		target = c.drawResumeTarget()
+	case c.self.Tier == topology.TierCentral:
+		target = cmp.Or(central.drawWithinBudget(c.random, cost), c.drawDrainTarget(cost, cloud, edge))
+	default:
+		if target = central.drawWithinBudget(c.random, cost); target != nil && target.getRoom(target.limits.broadcaster) < handBackMinShare*target.EgressRate {
+			target = nil
+		}
+	}
+	return getURL(target)
+}
+
+// drawDrainTarget prefers the first of preferred that could take all of this
+// relay's clients twice over, and otherwise spreads them over all room.
+func (c *Controller) drawDrainTarget(cost float64, preferred ...*pool) *peer {
+	target := c.cluster.drain.drawWithinBudget(c.random, cost)
+	for _, candidates := range preferred {
+		if target != nil && candidates.getTotal() >= 2*max(c.viewerRate+c.gatewayRate, cost) {
+			return candidates.draw(c.random)
+		}
+	}
+	return target
+}
+
+func getURL(target *peer) (string, bool) {
+	if target == nil {
+		return "", false
+	}
+	return target.PublicURL, true
+}

@@ -1,0 +1,48 @@
+package admission
+
+import "time"
+
+const (
+	popularitySmoothing = 10 * time.Second
+	maxTrackedStreams   = 8192
+
+	hotRequestCount   = 2.5 // within about popularitySmoothing, at this relay
+	crowdRequestCount = 10
+	crowdShare        = 0.2 // of this relay's requests
+)
+
+// popularity counts recent requests per stream at this relay alone, so it reacts within a herd's first requests.
+type popularity struct {
+	counts  map[uint64]float64 // by stream hash
+	total   float64
+	pending time.Duration // decay not yet applied
+}
+
+func (p *popularity) record(streamHash uint64) {
+	if _, tracked := p.counts[streamHash]; tracked || len(p.counts) < maxTrackedStreams {
+		p.counts[streamHash]++
+	}
+	p.total++
+}
+
+// isHot reports whether the stream has enough viewers here to be worth its own upstream pull.
+func (p *popularity) isHot(streamHash uint64) bool { return p.counts[streamHash] >= hotRequestCount }
+
+// isCrowd reports whether the stream could lock the others out.
+func (p *popularity) isCrowd(streamHash uint64) bool {
+	return p.counts[streamHash] >= max(crowdRequestCount, crowdShare*p.total)
+}
+
+func (p *popularity) decay(elapsed time.Duration) {
+	if p.pending += elapsed; p.pending < time.Second {
+		return
+	}
+	kept := 1 - getSmoothingWeight(p.pending, popularitySmoothing)
+	p.pending = 0
+	p.total *= kept
+	for hash, count := range p.counts {
+		if p.counts[hash] = count * kept; count < 0.3 {
+			delete(p.counts, hash)
+		}
+	}
+}
