@@ -67,6 +67,15 @@ func (c Config) CountWorkers() int {
 	return c.findFirstWorker(c.HostCount)
 }
 
+// ListWorkerIndexes returns the global indexes of this host's workers, for verify.PlanReadBack.
+func (c Config) ListWorkerIndexes() (indexes []int) {
+	c = c.fillDefaults()
+	for index := c.findFirstWorker(c.HostIndex); index < c.findFirstWorker(c.HostIndex+1); index++ {
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
 // findFirstWorker returns the global index of the first worker of host.
 func (c Config) findFirstWorker(host int) (index int) {
 	for earlier := range host {

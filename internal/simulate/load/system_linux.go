@@ -1,0 +1,64 @@
+package load
+
+import (
+	"golang.org/x/sys/unix"
+)
+
+// epollPoller is the poller on Linux.
+type epollPoller struct {
+	descriptor int
+	events     []unix.EpollEvent
+}
+
+func newSystemPoller() (poller, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	return &epollPoller{descriptor, make([]unix.EpollEvent, 1024)}, err
+}
+
+func (p *epollPoller) setInterest(descriptor int, previous, next interest) error {
+	operation := unix.EPOLL_CTL_MOD
+	if previous == interestNone {
+		operation = unix.EPOLL_CTL_ADD
+	} else if next == interestNone {
+		operation = unix.EPOLL_CTL_DEL
+	}
+	events := [...]uint32{interestRead: unix.EPOLLIN, interestWrite: unix.EPOLLOUT}
+	return unix.EpollCtl(p.descriptor, operation, descriptor, &unix.EpollEvent{Events: events[next], Fd: int32(descriptor)})
+}
+
+// forget has nothing to do: closing a descriptor removes it from the epoll set.
+func (p *epollPoller) forget(int) {}
+
+func (p *epollPoller) appendReady(ready []int) ([]int, error) {
+	for {
+		count, err := unix.EpollWait(p.descriptor, p.events, 0)
+		switch {
+		case err == unix.EINTR:
+		case err != nil:
+			return ready, err
+		case count == len(p.events):
+			p.events = make([]unix.EpollEvent, 2*count)
+		default:
+			for _, event := range p.events[:count] {
+				ready = append(ready, int(event.Fd))
+			}
+			return ready, nil
+		}
+	}
+}
+
+func (p *epollPoller) close() { unix.Close(p.descriptor) }
+
+func openSocket(family int) (int, error) {
+	return unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+}
+
+// setDropping makes the kernel discard every packet for the socket before TCP sees
+// it, so that the peer gets no acknowledgment and no reset.
+func setDropping(descriptor int, isDropping bool) error {
+	if !isDropping {
+		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+	}
+	dropAll := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 0}
+	return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &dropAll})
+}

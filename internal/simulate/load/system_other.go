@@ -1,0 +1,23 @@
+//go:build !linux
+
+package load
+
+import "golang.org/x/sys/unix"
+
+func newSystemPoller() (poller, error) { return newPortablePoller() }
+
+func openSocket(family int) (int, error) {
+	descriptor, err := unix.Socket(family, unix.SOCK_STREAM, 0)
+	if err != nil {
+		return -1, err
+	}
+	if err := unix.SetNonblock(descriptor, true); err != nil {
+		unix.Close(descriptor)
+		return -1, err
+	}
+	return descriptor, nil
+}
+
+// setDropping does nothing without socket filters. Such a socket is merely not
+// read, so its peer sees acknowledgments until the receive window closes.
+func setDropping(int, bool) error { return nil }
