@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/url"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -45,17 +43,11 @@ func (o *PublisherOptions) applyDefaults() error {
 	if err := errors.Join(segment.ValidateStreamName(o.Stream), broadcast.Validate()); err != nil {
 		return err
 	}
-	if len(o.Entries) == 0 {
-		return errors.New("option Entries is empty, expected at least one relay URL")
+	entries, err := normalizeEntries(o.Entries)
+	if err != nil {
+		return err
 	}
-	o.Entries, o.Renditions = slices.Clone(o.Entries), slices.Clone(o.Renditions)
-	for index, entry := range o.Entries {
-		parsed, err := url.Parse(entry)
-		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" {
-			return fmt.Errorf("entry %q is not a URL of the form http://HOST:PORT or https://HOST:PORT", entry)
-		}
-		o.Entries[index] = strings.TrimSuffix(entry, "/")
-	}
+	o.Entries, o.Renditions = entries, slices.Clone(o.Renditions)
 	if o.ResendBuffer < 0 {
 		return fmt.Errorf("option ResendBuffer is %v, expected 0 or more", o.ResendBuffer)
 	}

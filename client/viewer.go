@@ -81,7 +81,9 @@ func (v *Viewer) handleInput(input viewerInput) {
 	default:
 		v.machine.HandleData(now, input.connection, input.data)
 	}
-	input.connection.Handle.(*viewerConnection).finishInput()
+	handle := input.connection.Handle.(*viewerConnection)
+	handle.isWaiting = true
+	handle.releaseReader()
 }
 
 // Close ends the session and waits for its goroutines.

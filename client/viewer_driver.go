@@ -32,12 +32,13 @@ type viewerInput struct {
 type viewerConnection struct {
 	cancel  context.CancelFunc
 	proceed chan struct{}
-	// isHeld is true during a handoff, which starts while an input is being handled.
-	isHeld bool
+	// isWaiting is true while the reader waits for proceed, isHeld during a handoff.
+	isWaiting, isHeld bool
 }
 
-func (c *viewerConnection) finishInput() {
-	if !c.isHeld {
+func (c *viewerConnection) releaseReader() {
+	if c.isWaiting && !c.isHeld {
+		c.isWaiting = false
 		signalChannel(c.proceed)
 	}
 }
@@ -80,7 +81,7 @@ func (d *viewerDriver) Close(connection *playback.Connection) {
 func (d *viewerDriver) SetReading(connection *playback.Connection, isReading bool) {
 	handle := connection.Handle.(*viewerConnection)
 	handle.isHeld = !isReading
-	handle.finishInput()
+	handle.releaseReader()
 }
 
 // readResponse makes one request, and delivers its response until deliver returns false.

@@ -31,6 +31,8 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newTokenCommand(),
 		newVerifyCommand(),
+		newWatchCommand(),
+		newLoadWorkerCommand(),
 	)
 	return root
 }

@@ -40,7 +40,7 @@ type viewer struct {
 	link     tokenBucket
 	// A suspended viewer neither reads nor acts until resumeAt. After that, its
 	// machine does not advance before the loop's next poll.
-	isSuspended                               bool
+	isSuspended                                bool
 	departure, giveUpAt, nextStallAt, resumeAt time.Duration
 }
 
