@@ -162,6 +162,13 @@ func (p *Publisher) Close(ctx context.Context) error {
 	p.mutex.Unlock()
 	signalChannel(connection.wake)
 	sleepUnlessClosed(context.Background(), endTimeout, connection.closed)
+	return p.finish(ctx, unackedCount)
+}
+
+// Suspend is like Close, but does not end the broadcast: viewers wait for the stream's next one.
+func (p *Publisher) Suspend(ctx context.Context) error { return p.finish(ctx, p.waitForAcks(ctx)) }
+
+func (p *Publisher) finish(ctx context.Context, unackedCount int) error {
 	p.Abort()
 	switch {
 	case p.err != ErrPublisherClosed:

@@ -30,6 +30,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newInitCommand(),
 		newTokenCommand(),
+		newPublishCommand(),
 		newVerifyCommand(),
 		newWatchCommand(),
 		newLoadWorkerCommand(),

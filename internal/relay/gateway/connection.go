@@ -1,0 +1,252 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// sessionRefreshInterval renews a broadcaster's ticket and fallbacks.
+	sessionRefreshInterval = 15 * time.Second
+	// backfillInterval bounds one broadcaster's backfill to about three times its bitrate.
+	backfillInterval = 340 * time.Millisecond
+	// lingerTimeout lets the broadcaster read an error record before a close can reset the connection.
+	lingerTimeout = time.Second
+	// maxControlSize bounds the body of a record that is not a chunk.
+	maxControlSize = 16 << 10
+	// maxSkipsPerSecond, beyond the first wire.MaxPendingSegments, bounds the queries that a connection can cause.
+	maxSkipsPerSecond = 4
+)
+
+const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + wire.IngestProtocol + "\r\n\r\n"
+
+// serve runs an upgraded connection until it ends, and reports whether the broadcaster ended its broadcast.
+func (s *session) serve(ctx context.Context, socket net.Conn) (isEnded bool) {
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	now := time.Now()
+	s.mutex.Lock()
+	s.socket, s.heardAt = socket, now
+	s.mutex.Unlock()
+	readerDone, writerDone := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(writerDone)
+		s.runWriter(readerDone)
+	}()
+	receiver := receiver{
+		session: s, source: bufio.NewReader(socket), startedAt: now, clock: wire.NewMediaClock(now),
+		liveBitrate: wire.NewBitrateLimiter(s.broadcast.Renditions), resendBitrate: wire.NewBitrateLimiter(s.broadcast.Renditions),
+	}
+	isEnded, err := receiver.readRecords()
+	if err != nil {
+		s.fail(&wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()})
+		io.Copy(io.Discard, socket) // until the broadcaster or the writer closes it
+	}
+	close(readerDone)
+	socket.Close()
+	<-writerDone
+	return isEnded
+}
+
+// runWriter sends a status whenever there is an acknowledgement, and at least every wire.IngestStatusInterval.
+func (s *session) runWriter(readerDone <-chan struct{}) {
+	defer s.socket.Close()
+	gateway := s.shard.gateway
+	timer := time.NewTimer(wire.IngestStatusInterval)
+	defer timer.Stop()
+	var refreshAt, backfillAt time.Time
+	for output := []byte(upgradeResponse); ; output = output[:0] {
+		now := time.Now()
+		if !now.Before(refreshAt) {
+			output, refreshAt = gateway.makeSessionRecord(s, now).AppendFrame(output), now.Add(sessionRefreshInterval)
+			s.socket.SetWriteDeadline(refreshAt.Add(wire.IngestIdleTimeout))
+		}
+		s.mutex.Lock()
+		status, isBackfillRequested := s.takeStatusLocked(now, !now.Before(backfillAt))
+		handoff, failure, heardAt := s.handoff, s.failure, s.heardAt
+		s.handoff = nil
+		s.mutex.Unlock()
+
+		if isBackfillRequested {
+			backfillAt = now.Add(backfillInterval)
+		}
+		for _, span := range status.Resend {
+			gateway.metrics.resends.Add(float64(span.Count))
+		}
+		output = status.AppendFrame(output)
+		if handoff != nil {
+			output = wire.AppendJSONFrame(output, wire.TypeIngestHandoff, handoff)
+		}
+		timer.Reset(wire.IngestStatusInterval)
+		wake := s.wake
+		if failure != nil {
+			gateway.options.Logger.Info("broadcast stopped", "stream", s.stream, "epoch", s.broadcast.Epoch, "code", failure.Code, "reason", failure.Message)
+			gateway.metrics.refusals.WithLabelValues(failure.Code).Inc()
+			output, wake = wire.AppendJSONFrame(output, wire.TypeIngestError, failure), nil
+			timer.Reset(lingerTimeout)
+		}
+		if _, err := s.socket.Write(output); err != nil || now.Sub(heardAt) > wire.IngestIdleTimeout {
+			return
+		}
+		select {
+		case <-readerDone:
+			return
+		case <-wake:
+		case <-timer.C:
+		}
+		if failure != nil {
+			return
+		}
+	}
+}
+
+// receiver reads one broadcaster's records, enforces its declaration, and forwards its chunks.
+type receiver struct {
+	session   *session
+	source    *bufio.Reader
+	startedAt time.Time
+
+	clock                      wire.MediaClock
+	liveBitrate, resendBitrate wire.BitrateLimiter
+	skippedCount               int
+
+	chunk     segment.Chunk
+	forwarded forwardedChunk
+}
+
+// readRecords returns an error only for a violation of the protocol.
+func (r *receiver) readRecords() (isEnded bool, err error) {
+	frames := wire.NewFrameReader(r.source)
+	maxChunkSize := r.liveBitrate.GetMaxChunkSize()
+	for {
+		header, err := r.source.Peek(wire.FrameHeaderSize)
+		if err != nil {
+			return false, nil
+		}
+		frameType, size, err := wire.ParseFrameHeader(header)
+		if err != nil {
+			return false, err
+		}
+		limit := maxControlSize
+		if frameType == wire.TypeIngestChunk {
+			limit = maxChunkSize
+		}
+		if size > limit {
+			return false, fmt.Errorf("record of type %d has %d bytes, limit %d for the declared bitrates", frameType, size, limit)
+		}
+		frame, err := frames.ReadFrame()
+		if err != nil {
+			return false, nil
+		}
+		if frame.Type == wire.TypeIngestEnd {
+			return true, nil
+		}
+		if err := r.handleRecord(frame, time.Now()); err != nil {
+			return false, err
+		}
+	}
+}
+
+func (r *receiver) handleRecord(frame wire.Frame, now time.Time) error {
+	s := r.session
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failure != nil {
+		return nil
+	}
+	switch frame.Type {
+	case wire.TypeIngestChunk:
+		s.heardAt = now
+		s.receivedCount++
+		return r.handleChunkLocked(frame, now)
+	case wire.TypeIngestPending:
+		s.heardAt = now
+		return r.handlePendingLocked(frame, now)
+	}
+	return nil
+}
+
+func (r *receiver) handlePendingLocked(frame wire.Frame, now time.Time) error {
+	s := r.session
+	pending, err := wire.ParseIngestPending(frame)
+	if err != nil {
+		return err
+	}
+	limit := wire.MaxPendingSegments + int(maxSkipsPerSecond*now.Sub(r.startedAt).Seconds())
+	for index := range pending.Skipped.All {
+		if r.skippedCount++; r.skippedCount > limit {
+			return fmt.Errorf("pending records name more than %d skipped segments on one connection", limit)
+		}
+		s.tracker.addSkipped(index)
+		s.signal()
+	}
+	for index := range pending.Abandoned.All {
+		s.tracker.removeSegment(index)
+	}
+	return nil
+}
+
+func (r *receiver) handleChunkLocked(frame wire.Frame, now time.Time) error {
+	s, chunk := r.session, &r.chunk
+	prefix, encoded, err := wire.ParseIngestChunk(frame, chunk)
+	if err == nil {
+		err = chunk.Validate(len(s.broadcast.Renditions))
+	}
+	if err != nil {
+		return err
+	}
+	r.forwarded = forwardedChunk{prefix: wire.ChunkPrefix{ID: s.id, Age: prefix.Age}, encoded: encoded}
+	if prefix.Requested {
+		return r.forwardRequestedLocked(now)
+	}
+	if err := r.liveBitrate.Charge(chunk); err != nil {
+		return err
+	}
+	isLive, err := r.clock.Charge(chunk, now)
+	if err != nil {
+		return err
+	}
+	var liveUntil time.Time
+	if isLive {
+		s.forwardLocked(&r.forwarded, [hallCount]bool{})
+		liveUntil = now.Add(wire.IngestLiveWindow - prefix.Age)
+	}
+	if chunk.EndsSegment() {
+		s.tracker.addForwarded(chunk.Anchor.Index, now, liveUntil)
+	}
+	return nil
+}
+
+// forwardRequestedLocked forwards a chunk to the halls that lack its segment. It drops
+// one that is not, or no longer, requested, so requests bound the rate of resends.
+func (r *receiver) forwardRequestedLocked(now time.Time) error {
+	s, chunk := r.session, &r.chunk
+	pending := s.tracker.findSegment(chunk.Anchor.Index)
+	if pending == nil || pending.resend == resendNone || chunk.Offset != pending.resendOffset {
+		return nil
+	}
+	pending.resendOffset += chunk.Duration
+	// Requested segments need not be consecutive, so each has its own burst allowance.
+	if chunk.Offset == 0 {
+		r.resendBitrate = wire.NewBitrateLimiter(s.broadcast.Renditions)
+	}
+	if err := r.resendBitrate.Charge(chunk); err != nil {
+		return err
+	}
+	var isStored [hallCount]bool
+	for hall, report := range pending.reports {
+		isStored[hall] = report.state == reportStored
+	}
+	r.forwarded.prefix.Backfill = pending.resend == resendBackfill
+	s.forwardLocked(&r.forwarded, isStored)
+	if chunk.EndsSegment() {
+		s.tracker.addForwarded(chunk.Anchor.Index, now, time.Time{})
+	}
+	return nil
+}

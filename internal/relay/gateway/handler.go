@@ -1,0 +1,223 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	grantTimeout = 1500 * time.Millisecond
+	// directoryFailureMemory is how long after a failed grant others are refused without waiting.
+	directoryFailureMemory = 500 * time.Millisecond
+
+	unavailableHint       = time.Second
+	unavailableResumeHint = 300 * time.Millisecond
+)
+
+// arrival is one request, and what its ticket proves.
+type arrival struct {
+	wire.IngestRequest
+	now        time.Time
+	shardIndex int
+	isResume   bool
+	isQueued   bool // it carries a queue ticket
+	waited     time.Duration
+	early      time.Duration
+}
+
+// A ticket's subject contains a byte that no stream name does, so viewers' tickets are not valid here.
+func getQueueSubject(stream string) string { return stream + "/ingest" }
+
+// getResumeSubject binds a resume ticket to the declaration that was admitted.
+func getResumeSubject(stream string, broadcast *segment.Broadcast) string {
+	e := wire.BeginFrame([]byte(getQueueSubject(stream)), wire.TypeOpen)
+	e.PutBroadcast(broadcast)
+	return string(e.EndFrame())
+}
+
+func (g *Gateway) makeSessionRecord(s *session, now time.Time) wire.IngestSession {
+	ticket := auth.Ticket{Kind: auth.TicketBroadcastResume, NotBefore: now, Session: uint64(s.broadcast.Epoch)}
+	return wire.IngestSession{
+		Epoch:     s.broadcast.Epoch,
+		Ticket:    g.options.Keys.SignTicket(ticket, getResumeSubject(s.stream, &s.broadcast)),
+		Fallbacks: append([]string{}, g.options.Capacity.PickFallbacks()...),
+	}
+}
+
+// ServeHTTP answers a request for a grant, or attaches a broadcast.
+func (g *Gateway) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	if refusal := g.serveRequest(w, request); refusal != nil {
+		g.metrics.refusals.WithLabelValues(refusal.Code).Inc()
+		refusal.WriteResponse(w)
+	}
+}
+
+// serveRequest writes a response unless it returns a refusal.
+func (g *Gateway) serveRequest(w http.ResponseWriter, request *http.Request) *wire.Refusal {
+	parsed, err := wire.ParseIngestRequest(request.PathValue("stream"), request)
+	if err != nil {
+		return &wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()}
+	}
+	a := &arrival{IngestRequest: parsed, now: time.Now()}
+	tokenIssuedAt, err := g.authenticate(a, auth.GetRequestToken(request))
+	if err != nil {
+		return &wire.Refusal{Code: wire.CodeUnauthorized, Message: err.Error()}
+	}
+	view := g.options.Directory.GetView()
+	if view == nil || view.ShardCount == 0 {
+		return a.refuseAsUnavailable("this relay has not heard from the directory yet")
+	}
+	a.shardIndex = topology.GetShard(a.Stream, view.ShardCount)
+	// Queued broadcasters ask the origins, which is how a freed reservation is found and why they go first.
+	if !a.isResume && (!a.isQueued || a.early > 0) && g.wasShardFull(a.shardIndex) {
+		return g.queueForOrigin(a)
+	}
+	if a.Grant == "" {
+		return g.serveGrant(request.Context(), w, a, tokenIssuedAt)
+	}
+	if refusal := checkTermination(view, a.Stream, a.Broadcast.Epoch); refusal != nil {
+		return refusal
+	}
+	return g.serveAttachment(request.Context(), w, a)
+}
+
+// authenticate checks a's grant, ticket and token. A resume ticket replaces the token, which may have expired meanwhile.
+func (g *Gateway) authenticate(a *arrival, token string) (tokenIssuedAt time.Time, err error) {
+	keys := g.options.Keys
+	if a.Grant != "" {
+		grant, err := keys.VerifyGrant(a.Grant)
+		if err != nil {
+			return time.Time{}, err
+		}
+		if grant.Stream != a.Stream {
+			return time.Time{}, fmt.Errorf("the grant is for stream %q, not %q", grant.Stream, a.Stream)
+		}
+		a.Broadcast.Epoch = grant.Epoch
+		ticket, err := keys.VerifyTicket(a.Ticket, getResumeSubject(a.Stream, &a.Broadcast), a.now)
+		if a.isResume = err == nil && ticket.Kind == auth.TicketBroadcastResume; a.isResume {
+			return time.Time{}, nil
+		}
+	}
+	a.Handoff = ""
+	if ticket, err := keys.VerifyTicket(a.Ticket, getQueueSubject(a.Stream), a.now); err == nil && ticket.Kind == auth.TicketQueue {
+		late := a.now.Sub(ticket.NotBefore)
+		a.isQueued, a.waited, a.early = true, max(ticket.Waited+late, 0), max(-late, 0)
+	}
+	return keys.VerifyToken(token, auth.ScopePublish, a.Stream)
+}
+
+func (a *arrival) refuseAsUnavailable(message string) *wire.Refusal {
+	hint := unavailableHint
+	if a.isResume {
+		hint = unavailableResumeHint
+	}
+	return &wire.Refusal{Code: wire.CodeUnavailable, Message: message, RetryAfterMillis: addJitter(hint).Milliseconds()}
+}
+
+// queue returns a refusal with a hint. A resume keeps its resume ticket, and an early retry its queue ticket.
+func (g *Gateway) queue(a *arrival, message string, hint, estimatedWait time.Duration) *wire.Refusal {
+	refusal := &wire.Refusal{
+		Code: wire.CodeQueued, Message: message, Ticket: a.Ticket,
+		RetryAfterMillis: max((hint + time.Millisecond - 1).Milliseconds(), 1), EstimatedWaitMillis: estimatedWait.Milliseconds(),
+	}
+	if !a.isResume && a.early == 0 {
+		ticket := auth.Ticket{Kind: auth.TicketQueue, NotBefore: a.now.Add(hint), Waited: a.waited + hint}
+		refusal.Ticket = g.options.Keys.SignTicket(ticket, getQueueSubject(a.Stream))
+	}
+	return refusal
+}
+
+func (g *Gateway) queueForOrigin(a *arrival) *wire.Refusal {
+	if a.early > 0 {
+		return g.queue(a, errShardFull.Error(), min(a.early, maxOriginHint), 0)
+	}
+	return g.queue(a, errShardFull.Error(), g.originQueue.add(a.now), 0)
+}
+
+// serveGrant commits the stream's next epoch. The grant fences nobody until it is attached.
+func (g *Gateway) serveGrant(ctx context.Context, w http.ResponseWriter, a *arrival, tokenIssuedAt time.Time) *wire.Refusal {
+	const message = "the directory is unavailable, so a new broadcast cannot start yet"
+	if isRecent(g.directoryFailedAt.Load(), directoryFailureMemory) {
+		return a.refuseAsUnavailable(message)
+	}
+	grantContext, cancel := context.WithTimeout(ctx, grantTimeout)
+	defer cancel()
+	encoded, err := g.options.Directory.OpenBroadcast(grantContext, a.Stream, tokenIssuedAt)
+	var grant auth.Grant
+	if err == nil {
+		grant, err = g.options.Keys.VerifyGrant(encoded)
+	}
+	switch {
+	case errors.Is(err, topology.ErrRevoked):
+		return &wire.Refusal{Code: wire.CodeUnauthorized, Message: topology.ErrRevoked.Error()}
+	case err != nil:
+		if ctx.Err() == nil && !isRecent(g.directoryFailedAt.Swap(new(time.Now())), directoryFailureMemory) {
+			g.options.Logger.Warn("no grant from the directory", "stream", a.Stream, "error", err)
+		}
+		return a.refuseAsUnavailable(message)
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	json.NewEncoder(w).Encode(wire.IngestGrant{Epoch: grant.Epoch, Grant: encoded}) // a write error means that the client has left
+	return nil
+}
+
+// serveAttachment reserves capacity at this relay and then at the halls, and upgrades the connection.
+func (g *Gateway) serveAttachment(ctx context.Context, w http.ResponseWriter, a *arrival) *wire.Refusal {
+	s := &session{
+		stream: a.Stream, grant: a.Grant, broadcast: a.Broadcast, cost: ComputeCost(&a.Broadcast),
+		isAdmitted: a.isResume, wake: make(chan struct{}, 1),
+	}
+	decision := g.options.Capacity.Admit(Request{
+		Stream: a.Stream, Cost: s.cost, Resume: a.isResume, Handoff: a.Handoff, Pinned: a.Pinned, Hops: a.Hops, Waited: a.waited, Early: a.early,
+	})
+	switch {
+	case decision.Admit:
+	case decision.RedirectURL != "":
+		a.Hops++
+		w.Header().Set("Location", decision.RedirectURL+a.FormatTarget())
+		w.WriteHeader(http.StatusTemporaryRedirect)
+		return nil
+	case decision.Unavailable:
+		return a.refuseAsUnavailable("this relay takes no broadcasters now")
+	default:
+		return g.queue(a, "no relay has capacity for this broadcast", decision.RetryAfter, decision.EstimatedWait)
+	}
+	if err := g.startSession(s, a.shardIndex); err != nil {
+		g.options.Capacity.Release(s.cost)
+		return a.refuseAsUnavailable(err.Error())
+	}
+	if err := s.waitForHalls(ctx); err != nil {
+		g.finishSession(s, err == errShardFull)
+		if refusal, isRefusal := errors.AsType[*wire.Refusal](err); isRefusal {
+			return refusal
+		} else if err == errShardFull {
+			s.shard.fullAt.Store(new(time.Now()))
+			return g.queueForOrigin(a)
+		}
+		return a.refuseAsUnavailable(err.Error())
+	}
+	socket, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		g.finishSession(s, false)
+		return &wire.Refusal{Code: wire.CodeBadRequest, Message: "the connection cannot be upgraded; use HTTP/1.1"}
+	}
+	socket.SetDeadline(time.Time{})
+	kind := "open"
+	if a.isResume {
+		kind = "resume"
+	}
+	g.metrics.accepts.WithLabelValues(kind).Inc()
+	// Returning frees the HTTP server's buffers and the stack that signature checks have grown.
+	go func() { g.finishSession(s, s.serve(g.lifetime, socket)) }()
+	return nil
+}

@@ -1,0 +1,238 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// How long admission waits for a reachable hall's answer once the other has accepted.
+	openTimeout       = 1500 * time.Millisecond
+	resumeOpenTimeout = 50 * time.Millisecond
+	openPollInterval  = 25 * time.Millisecond
+
+	// maxForwardLag stops a stalled link from collecting a burst, while the other hall is reachable.
+	maxForwardLag = time.Second
+)
+
+var (
+	errShardFull    = errors.New("the stream's origin shard is full")
+	errNoHall       = errors.New("this relay reaches neither hall of the stream's origin shard")
+	errShuttingDown = errors.New("this relay is shutting down")
+)
+
+// hallState is a session's standing on one hall's current link.
+type hallState struct {
+	conn       *link.Conn // nil while there is no link
+	isResume   bool       // of the latest Open
+	isAccepted bool
+	isFull     bool
+}
+
+// session is one broadcaster's connection, and its attachment to both halls.
+type session struct {
+	shard     *shard
+	id        uint64
+	stream    string
+	grant     string
+	broadcast segment.Broadcast
+	cost      float64
+	wake      chan struct{} // to the admitting handler, and then to the status writer
+
+	mutex      sync.Mutex
+	socket     net.Conn // nil until the connection is upgraded
+	isAdmitted bool     // by the origins, on this connection or an earlier one
+	halls      [hallCount]hallState
+	tracker    ackTracker
+	failure    *wire.Refusal // ends the session
+	handoff    *wire.Handoff // not yet sent
+	handoffAt  time.Time
+
+	receivedCount uint64
+	heardAt       time.Time
+}
+
+func (s *session) signal() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// setLink voids everything that hall has said, and opens the broadcast on conn unless it is nil.
+func (s *session) setLink(hall int, conn *link.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.tracker.resetHall(hall)
+	s.openLocked(hall, conn)
+}
+
+func (s *session) openLocked(hall int, conn *link.Conn) {
+	s.halls[hall] = hallState{conn: conn, isResume: s.isAdmitted}
+	if conn != nil {
+		conn.Send(wire.Open{ID: s.id, Grant: s.grant, Broadcast: s.broadcast, Resume: s.isAdmitted})
+	}
+}
+
+func (s *session) handleOpenResult(hall int, result wire.OpenResult) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := &s.halls[hall]
+	state.isAccepted = result.Outcome == wire.OpenAccepted
+	switch result.Outcome {
+	case wire.OpenFull:
+		state.isFull = true
+		if s.isAdmitted && !state.isResume { // the other hall admitted it while this one was slow
+			s.openLocked(hall, state.conn)
+		}
+	case wire.OpenSuperseded:
+		s.failLocked(s.shard.gateway.explainFencing(s.stream, s.broadcast.Epoch, result.Message))
+	case wire.OpenInvalid:
+		s.failLocked(&wire.Refusal{Code: wire.CodeBadRequest, Message: result.Message})
+	}
+	s.signal()
+}
+
+func (s *session) handleStored(hall int, stored wire.Stored) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isAcked, err := s.tracker.recordStored(hall, stored.Index, stored.Digest)
+	if err != nil {
+		s.failLocked(&wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()})
+	} else if isAcked {
+		s.shard.gateway.metrics.acks.Inc()
+		s.signal()
+	}
+}
+
+func (s *session) handleMissing(hall int, missing wire.Missing) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.tracker.recordMissing(hall, missing, time.Now())
+}
+
+// fail ends the session with an error record. The first failure stands.
+func (s *session) fail(failure *wire.Refusal) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failLocked(failure)
+}
+
+func (s *session) failLocked(failure *wire.Refusal) {
+	if s.failure == nil {
+		s.failure = failure
+		s.signal()
+	}
+}
+
+// canHandOff reports whether s is connected and was not asked to move within handoffRetryInterval.
+func (s *session) canHandOff(now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.socket != nil && s.failure == nil && now.Sub(s.handoffAt) >= handoffRetryInterval
+}
+
+func (s *session) requestHandoff(handoff wire.Handoff) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.socket != nil {
+		s.handoff, s.handoffAt = &handoff, time.Now()
+		s.shard.gateway.metrics.handoffs.WithLabelValues(string(handoff.Reason)).Inc()
+		s.signal()
+	}
+}
+
+// waitForHalls returns nil once every reachable hall, and at least one, has accepted the broadcast.
+func (s *session) waitForHalls(ctx context.Context) error {
+	ticker := time.NewTicker(openPollInterval)
+	defer ticker.Stop()
+	for start := time.Now(); ; {
+		if isDecided, err := s.decideAdmission(time.Since(start)); isDecided {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.wake:
+		case <-ticker.C:
+		}
+	}
+}
+
+func (s *session) decideAdmission(elapsed time.Duration) (isDecided bool, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failure != nil {
+		return true, s.failure
+	}
+	isAccepted, isAwaited := false, false
+	for _, state := range s.halls {
+		switch {
+		case state.isFull && !s.isAdmitted:
+			return true, errShardFull
+		case state.conn == nil:
+			isAwaited = isAwaited || time.Since(s.shard.createdAt) < connectGrace
+		case isReachable(state.conn):
+			isAccepted, isAwaited = isAccepted || state.isAccepted, isAwaited || !state.isAccepted
+		}
+	}
+	if isAwaited && elapsed < openTimeout && !(isAccepted && s.isAdmitted && elapsed >= resumeOpenTimeout) {
+		return false, nil
+	}
+	if !isAccepted {
+		return true, errNoHall
+	}
+	s.isAdmitted = true
+	return true, nil
+}
+
+// forwardedChunk is a chunk on its way to the halls. Links copy it when it is sent.
+type forwardedChunk struct {
+	prefix  wire.ChunkPrefix
+	encoded []byte
+}
+
+// AppendFrame implements wire.Message.
+func (c *forwardedChunk) AppendFrame(buffer []byte) []byte {
+	return append(c.prefix.AppendPrefix(buffer, len(c.encoded)), c.encoded...)
+}
+
+// forwardLocked queues message on each hall's link, except where skip is set. It never blocks.
+func (s *session) forwardLocked(message *forwardedChunk, skip [hallCount]bool) {
+	for hall, state := range s.halls {
+		if state.conn == nil || skip[hall] || getLag(state.conn) > maxForwardLag && isReachable(s.halls[1-hall].conn) {
+			continue
+		}
+		state.conn.Send(message)
+	}
+}
+
+// takeStatusLocked sends the queries that are due, and returns the next status for the broadcaster.
+func (s *session) takeStatusLocked(now time.Time, mayBackfill bool) (status wire.IngestStatus, isBackfillRequested bool) {
+	status.ReceivedCount = s.receivedCount
+	status.Acked, status.Live = s.tracker.takeReports()
+	if len(s.tracker.segments) == 0 {
+		return status, false
+	}
+	var reachable [hallCount]bool
+	for hall, state := range s.halls {
+		if reachable[hall] = state.isAccepted && isReachable(state.conn); reachable[hall] {
+			mayBackfill = mayBackfill && getLag(state.conn) < maxBackfillLag
+			for _, span := range s.tracker.takeQueries(hall, now) {
+				state.conn.Send(wire.Query{ID: s.id, First: span.First, Count: span.Count})
+			}
+		}
+	}
+	status.Resend = s.tracker.takeResends(reachable, now, func() bool {
+		isBackfillRequested = mayBackfill && s.shard.reserveBackfill(now, int(s.cost)/hallCount)
+		return isBackfillRequested
+	})
+	return status, isBackfillRequested
+}

@@ -1,0 +1,230 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	monitorInterval  = 100 * time.Millisecond
+	shardIdleTimeout = time.Minute
+	// connectGrace is how long a new shard's links count as connecting, not as down.
+	connectGrace = 500 * time.Millisecond
+
+	// While no hall is reachable, handoffs are repeated at intervals that double between these.
+	minLostHandoffInterval = 500 * time.Millisecond
+	maxLostHandoffInterval = 4 * time.Second
+
+	// Backfill takes at most these shares of an origin's ingress (over all central
+	// gateways) and of this relay's egress (per shard and hall), and only on links with no backlog.
+	backfillIngressShare = 0.05
+	backfillEgressShare  = 0.025
+	minBackfillGateways  = 4
+	maxBackfillLag       = link.DefaultHeartbeatInterval + 100*time.Millisecond
+)
+
+// shard is the gateway's pair of links to one origin shard, and the sessions that use them.
+type shard struct {
+	gateway   *Gateway
+	index     int
+	createdAt time.Time
+	backfill  *pace.Limiter // wire bytes to one hall
+	fullAt    atomic.Pointer[time.Time]
+
+	mutex    sync.RWMutex // taken after Gateway.mutex and before session.mutex
+	links    [hallCount]*link.Conn
+	sessions map[uint64]*session
+}
+
+// getLag bounds the delay of conn in its slower direction.
+func getLag(conn *link.Conn) time.Duration {
+	return max(conn.GetStaleness(), conn.GetQueueDelay())
+}
+
+func isReachable(conn *link.Conn) bool { return conn.IsHealthy() && getLag(conn) < link.StalenessLimit }
+
+// run keeps the links open until ctx ends or the shard has long had no session.
+func (s *shard) run(ctx context.Context) {
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	options := &s.gateway.options
+	for hall := range hallCount {
+		client := link.Client{
+			PeerRole: topology.RoleOrigin, Service: link.ServiceIngest,
+			Options: link.Options{Keys: options.Keys, NodeID: options.NodeID, Limiter: options.Limiter},
+			GetAddress: func() string {
+				if origin := options.Directory.GetView().FindOrigins(s.index)[hall]; origin != nil {
+					return origin.Address
+				}
+				return ""
+			},
+			Serve: func(conn *link.Conn) { s.serveLink(hall, conn) },
+		}
+		clients.Go(func() { client.Run(ctx) })
+	}
+	s.monitor(ctx)
+}
+
+func (s *shard) monitor(ctx context.Context) {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	var handoffAt time.Time
+	usedAt, handoffInterval := s.createdAt, minLostHandoffInterval
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now := time.Now()
+		s.mutex.RLock()
+		links, isUsed := s.links, len(s.sessions) > 0
+		s.mutex.RUnlock()
+		if isUsed {
+			usedAt = now
+		} else if now.Sub(usedAt) > shardIdleTimeout && s.gateway.removeShardIfEmpty(s) {
+			return
+		}
+		if isReachable(links[0]) || isReachable(links[1]) {
+			handoffAt, handoffInterval = time.Time{}, minLostHandoffInterval
+		} else if isUsed && now.Sub(s.createdAt) > connectGrace && !now.Before(handoffAt) {
+			s.handOffAll()
+			handoffAt, handoffInterval = now.Add(handoffInterval), min(2*handoffInterval, maxLostHandoffInterval)
+		}
+	}
+}
+
+// handOffAll asks every broadcaster to find a gateway that reaches a hall. Only such
+// a gateway accepts, so nobody moves while both halls are really down.
+func (s *shard) handOffAll() {
+	sessions := s.listSessions()
+	s.gateway.options.Logger.Warn("no hall is reachable; offering handoffs", "shard", s.index, "broadcasters", len(sessions))
+	for _, session := range sessions {
+		if fallbacks := s.gateway.options.Capacity.PickFallbacks(); len(fallbacks) > 0 {
+			session.requestHandoff(wire.Handoff{URL: fallbacks[0], Reason: wire.HandoffUpstreamLost})
+		}
+	}
+}
+
+func (s *shard) listSessions() []*session {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	sessions := make([]*session, 0, len(s.sessions))
+	for _, session := range s.sessions {
+		sessions = append(sessions, session)
+	}
+	return sessions
+}
+
+func (s *shard) addSession(session *session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sessions[session.id] = session
+	for hall, conn := range s.links {
+		session.setLink(hall, conn)
+	}
+}
+
+// removeSession detaches session from the halls. isEnded releases its reservation there.
+func (s *shard) removeSession(session *session, isEnded bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.sessions, session.id)
+	for hall, conn := range s.links {
+		session.setLink(hall, nil)
+		if conn != nil {
+			conn.Send(wire.Close{ID: session.id, Ended: isEnded})
+		}
+	}
+}
+
+func (s *shard) findSession(id uint64) *session {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.sessions[id]
+}
+
+func (s *shard) setLink(hall int, conn *link.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.links[hall] = conn
+	for _, session := range s.sessions {
+		session.setLink(hall, conn)
+	}
+}
+
+func (s *shard) serveLink(hall int, conn *link.Conn) {
+	logger := s.gateway.options.Logger.With("shard", s.index, "hall", topology.Halls[hall], "origin", conn.PeerID)
+	// Two links to one origin would acknowledge a single copy.
+	view := s.gateway.options.Directory.GetView()
+	if peer := view.Nodes[conn.PeerID]; peer == nil || peer.Hall != topology.Halls[hall] || peer.Shard != s.index {
+		logger.Warn("the origin at this hall's address belongs to another hall or shard")
+		return
+	}
+	logger.Info("ingest link opened")
+	s.backfill.SetRate(computeBackfillRate(view, view.Nodes[conn.PeerID], s.gateway.options.EgressRate))
+	s.setLink(hall, conn)
+	var err error
+	for err == nil {
+		var frame wire.Frame
+		if frame, err = conn.Receive(); err == nil {
+			err = s.handleFrame(hall, frame)
+		}
+	}
+	s.setLink(hall, nil)
+	logger.Info("ingest link closed", "error", err)
+}
+
+func (s *shard) handleFrame(hall int, frame wire.Frame) error {
+	switch frame.Type {
+	case wire.TypeStored:
+		return dispatch(s, hall, frame, wire.ParseStored, (*session).handleStored)
+	case wire.TypeMissing:
+		return dispatch(s, hall, frame, wire.ParseMissing, (*session).handleMissing)
+	case wire.TypeOpenResult:
+		return dispatch(s, hall, frame, wire.ParseOpenResult, (*session).handleOpenResult)
+	}
+	return nil
+}
+
+// dispatch passes a message to the session named by its first field, if that session still exists.
+func dispatch[T any](s *shard, hall int, frame wire.Frame, parse func(wire.Frame) (T, error), handle func(*session, int, T)) error {
+	message, err := parse(frame)
+	if err != nil {
+		return err
+	}
+	decoder := wire.NewDecoder(frame)
+	if session := s.findSession(decoder.GetUint()); session != nil {
+		handle(session, hall, message)
+	}
+	return nil
+}
+
+func computeBackfillRate(view *topology.View, origin *topology.Node, egressRate float64) float64 {
+	centralCount := 0
+	for _, node := range view.Nodes {
+		if node.Tier == topology.TierCentral {
+			centralCount++
+		}
+	}
+	return min(backfillIngressShare*origin.IngressRate/float64(max(centralCount, minBackfillGateways)), backfillEgressShare*egressRate)
+}
+
+// reserveBackfill takes wireSize bytes from the backfill budget, unless the budget is in debt.
+func (s *shard) reserveBackfill(now time.Time, wireSize int) bool {
+	// Sessions ask about three times a second, so the budget may run that far ahead.
+	if _, delay := s.backfill.GetAllowance(now); delay > wire.IngestStatusInterval {
+		return false
+	}
+	s.backfill.Charge(now, wireSize)
+	return true
+}
