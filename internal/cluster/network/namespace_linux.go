@@ -19,10 +19,10 @@ const isolatedVariable = "VOKALO_ISOLATED_NETWORK"
 // IsIsolated reports whether RunIsolated started this process.
 func IsIsolated() bool { return os.Getenv(isolatedVariable) != "" }
 
-// RunIsolated runs this program again, with the same arguments, in an empty
+// RunIsolated runs this program again, with the given arguments, in an empty
 // network namespace, and returns its exit code. Without root it adds a user
 // namespace. The child receives this process's interrupts and dies with it.
-func RunIsolated() (exitCode int, err error) {
+func RunIsolated(arguments []string) (exitCode int, err error) {
 	// The parent-death signal is tied to the thread that forks.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -30,9 +30,9 @@ func RunIsolated() (exitCode int, err error) {
 	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
 	defer signal.Stop(signals)
 
-	command, err := startIsolated(syscall.CLONE_NEWNET)
+	command, err := startIsolated(arguments, syscall.CLONE_NEWNET)
 	if errors.Is(err, syscall.EPERM) {
-		command, err = startIsolated(syscall.CLONE_NEWNET | syscall.CLONE_NEWUSER)
+		command, err = startIsolated(arguments, syscall.CLONE_NEWNET|syscall.CLONE_NEWUSER)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("create a network namespace for link shaping: %w; %s", err, privilegeHint)
@@ -59,15 +59,16 @@ func RunIsolated() (exitCode int, err error) {
 const privilegeHint = "run as root, or allow unprivileged user namespaces " +
 	"(sysctl user.max_user_namespaces, kernel.apparmor_restrict_unprivileged_userns); `vokalo demo` needs neither"
 
-func startIsolated(cloneFlags uintptr) (*exec.Cmd, error) {
+func startIsolated(arguments []string, cloneFlags uintptr) (*exec.Cmd, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	command := exec.Command(executable, os.Args[1:]...)
+	command := exec.Command(executable, arguments...)
 	command.Env = append(os.Environ(), isolatedVariable+"=1")
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
-	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: cloneFlags, Pdeathsig: syscall.SIGKILL}
+	// In its own process group the child gets each interrupt once, from the parent.
+	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: cloneFlags, Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if cloneFlags&syscall.CLONE_NEWUSER != 0 {
 		command.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
 		command.SysProcAttr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}

@@ -25,7 +25,7 @@ var (
 func TestMain(m *testing.M) {
 	if IsIsolated() {
 		privateNetwork, isolationErr = NewPrivate()
-	} else if exitCode, err := RunIsolated(); err == nil {
+	} else if exitCode, err := RunIsolated(os.Args[1:]); err == nil {
 		os.Exit(exitCode)
 	} else {
 		isolationErr = err

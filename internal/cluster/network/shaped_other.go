@@ -13,7 +13,7 @@ var errNeedsLinux = errors.New("link shaping needs Linux network namespaces; `vo
 func IsIsolated() bool { return false }
 
 // RunIsolated fails outside Linux.
-func RunIsolated() (exitCode int, err error) { return 0, errNeedsLinux }
+func RunIsolated([]string) (exitCode int, err error) { return 0, errNeedsLinux }
 
 // NewPrivate fails outside Linux.
 func NewPrivate() (Network, error) { return nil, errNeedsLinux }

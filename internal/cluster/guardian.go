@@ -1,0 +1,65 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+)
+
+// cleanupScript waits for the end of its input, then kills process group $1 and
+// removes directory $2. The second attempt covers files that a dying process
+// created during the first.
+const cleanupScript = `trap '' INT TERM HUP; read _; kill -s KILL -- "-$1"; rm -rf -- "$2" || { sleep 1; rm -rf -- "$2"; }`
+
+// guardian ends a cluster's processes and removes its directory when the
+// launcher exits, for any reason. It relies only on a pipe and /bin/sh, so it
+// works on macOS, and unlike a check inside each node it also ends paused ones.
+type guardian struct {
+	// groupLeader keeps the process group's ID reserved while no node runs.
+	groupLeader *exec.Cmd
+	cleaner     *exec.Cmd
+	// pipe is open only in the launcher; the kernel closes it at its exit.
+	pipe *os.File
+}
+
+func startGuardian(directory string) (*guardian, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	startShell := func(arguments ...string) (*exec.Cmd, error) {
+		command := exec.Command("/bin/sh", append([]string{"-c"}, arguments...)...)
+		command.Stdin = reader
+		// A separate group receives no signal from the terminal.
+		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+		return command, command.Start()
+	}
+	g := &guardian{pipe: writer}
+	if g.groupLeader, err = startShell("read _"); err == nil {
+		g.cleaner, err = startShell(cleanupScript, "vokalo-cleanup", strconv.Itoa(g.groupLeader.Process.Pid), directory)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("start the cleanup process: %w", err), writer.Close())
+	}
+	return g, nil
+}
+
+// adoptCommand makes command, which has not started, one of the guarded processes.
+func (g *guardian) adoptCommand(command *exec.Cmd) {
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: g.groupLeader.Process.Pid}
+}
+
+// cleanUp performs the cleanup now and waits for it.
+func (g *guardian) cleanUp() error {
+	g.pipe.Close()
+	err := g.cleaner.Wait()
+	g.groupLeader.Wait()
+	if err != nil {
+		return fmt.Errorf("remove the cluster's data directory: %w", err)
+	}
+	return nil
+}
