@@ -28,6 +28,10 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newDemoCommand(),
+		newUpCommand(),
+		newSimulateCommand(),
+		newChaosCommand(),
 		newInitCommand(),
 		newTokenCommand(),
 		newPublishCommand(),

@@ -14,21 +14,24 @@ func newVerifyCommand() *cobra.Command {
 		Long: "Judge the records that `vokalo simulate` saved in DIR, and write report.json, report.html and plot.svg there.\n" +
 			"For a run on several hosts, pass every host's directory; the reports go into the first.\n\n" +
 			"The exit code is 0 if the run passes, 1 if it fails or is void, and 2 if it cannot be judged.",
-		RunE: func(command *cobra.Command, directories []string) error {
-			verdict, err := verify.Judge(directories...)
-			if err != nil {
-				return exitError{code: 2, err: err}
-			}
-			report.PrintSummary(command.OutOrStdout(), verdict)
-			if err := report.WriteFiles(directories[0], verdict); err != nil {
-				return exitError{code: 2, err: err}
-			}
-			if !verdict.Passed {
-				return exitError{code: 1}
-			}
-			return nil
-		},
+		RunE: judgeRun,
 	}
 	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return exitError{code: 2, err: err} })
 	return command
+}
+
+// judgeRun prints the verdict on the records in directories and writes the reports into the first.
+func judgeRun(command *cobra.Command, directories []string) error {
+	verdict, err := verify.Judge(directories...)
+	if err != nil {
+		return exitError{code: 2, err: err}
+	}
+	report.PrintSummary(command.OutOrStdout(), verdict)
+	if err := report.WriteFiles(directories[0], verdict); err != nil {
+		return exitError{code: 2, err: err}
+	}
+	if !verdict.Passed {
+		return exitError{code: 1}
+	}
+	return nil
 }

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/cluster"
+	"github.com/vokalo-live/vokalo/internal/cluster/network"
+	"github.com/vokalo-live/vokalo/internal/scenario"
+)
+
+const (
+	upReadyTimeout = time.Minute
+	maxUpEdgeCount = 200
+)
+
+func newUpCommand() *cobra.Command {
+	options := cluster.Options{EnableRTMP: true}
+	var edgeCount int
+	var edgeMbps float64
+	command := &cobra.Command{
+		Use:   "up",
+		Short: "Run a local cluster on loopback until Ctrl-C; its keys and disks are temporary",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if edgeCount < 1 || edgeCount > maxUpEdgeCount || !(edgeMbps > 0) {
+				return fmt.Errorf("--edges is %d and --edge-mbps is %g, expected 1 to %d and a positive rate", edgeCount, edgeMbps, maxUpEdgeCount)
+			}
+			options.Scenario = cluster.NewStandingTopology(edgeCount, edgeMbps)
+			if options.Layout, err = cluster.NewLayout(options.Scenario, []cluster.Host{{}}); err != nil {
+				return err
+			}
+			options.Network, options.Logger = network.NewLoopback(), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			return runStandingCluster(command.Context(), command.OutOrStdout(), options)
+		},
+	}
+	command.Flags().IntVar(&edgeCount, "edges", 3, "number of edge relays")
+	command.Flags().Float64Var(&edgeMbps, "edge-mbps", 1000, "link rate that each edge and cloud relay admits against")
+	command.Flags().StringVar(&options.LogDirectory, "logs", "", "directory for the nodes' logs (default: a temporary one)")
+	return command
+}
+
+func runStandingCluster(ctx context.Context, output io.Writer, options cluster.Options) error {
+	local, err := cluster.New(options)
+	if err != nil {
+		return err
+	}
+	defer local.Close()
+	readyContext, cancel := context.WithTimeout(ctx, upReadyTimeout)
+	defer cancel()
+	if err := local.Start(readyContext); err != nil {
+		return err
+	}
+	if err := local.WaitUntilReady(readyContext); err != nil {
+		return err
+	}
+	local.StartClock(time.Now())
+	if err := printInstructions(output, local); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return nil
+}
+
+func printInstructions(output io.Writer, local *cluster.Cluster) error {
+	const stream = "demo"
+	token, err := local.SignToken(auth.ScopePublish, stream)
+	if err != nil {
+		return err
+	}
+	// The full path also works for a binary that `go run` built.
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	program := quoteWord(executable)
+	edges := local.ListAddresses(scenario.TierEdge, cluster.GetPublicURL)
+	relays := strings.Join(edges[:min(3, len(edges))], ",")
+	fmt.Fprintf(output, "The cluster is up: %d processes. Ctrl-C stops it and deletes its data.\n\n", len(local.ListNodes()))
+	fmt.Fprintf(output, "Publish:\n  %s publish %s --relay %s --token %s\n\n", program, stream, relays, token)
+	fmt.Fprintf(output, "Watch:\n  %s watch %s --relay %s\n\n", program, stream, relays)
+	fmt.Fprintf(output, "Admin API: %s\nKeys:      %s\nLogs:      %s\n", strings.Join(local.ListAdminURLs(), ","), local.KeyDirectory, local.LogDirectory)
+	return nil
+}
+
+// quoteWord quotes word for a POSIX shell, if it needs that.
+func quoteWord(word string) string {
+	if !strings.ContainsAny(word, " \t\n'\"\\$`&|;<>()*?[]{}#~!") {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+}
