@@ -32,6 +32,7 @@ func newRootCommand() *cobra.Command {
 		newUpCommand(),
 		newSimulateCommand(),
 		newChaosCommand(),
+		newPlanCommand(),
 		newInitCommand(),
 		newTokenCommand(),
 		newPublishCommand(),

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vokalo-live/vokalo/internal/plan"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/scenario"
+)
+
+const maxReserveFactor = 100
+
+func newPlanCommand() *cobra.Command {
+	var (
+		options   plan.Options
+		printJSON bool
+		seed      int64
+	)
+	command := &cobra.Command{
+		Use:   "plan FILE",
+		Short: "Predict a scenario's queue, goodput and cloud cost in simulated time",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			s, err := scenario.Load(arguments[0])
+			if err != nil {
+				return err
+			}
+			if command.Flags().Changed("seed") {
+				s.Seed = seed
+			}
+			if !(options.ReserveFactor > 0 && options.ReserveFactor <= maxReserveFactor) {
+				return fmt.Errorf("--reserve is %v, expected more than 0 and at most %d", options.ReserveFactor, maxReserveFactor)
+			}
+			result, err := plan.Run(command.Context(), s, options)
+			if err != nil {
+				return err
+			}
+			if printJSON {
+				return json.NewEncoder(command.OutOrStdout()).Encode(result)
+			}
+			return result.WriteText(command.OutOrStdout())
+		},
+	}
+	flags := command.Flags()
+	flags.BoolVar(&printJSON, "json", false, "print JSON, with one timeline sample per second")
+	flags.Int64Var(&seed, "seed", 0, "override the scenario's seed")
+	flags.BoolVar(&options.DisableForecast, "no-forecast", false, "scale without the demand forecast")
+	flags.BoolVar(&options.DisableCalendar, "no-calendar", false, "scale without the sale calendar")
+	flags.BoolVar(&options.AdmitAsRequested, "admit-as-requested", false, "never admit a viewer below the requested rendition")
+	flags.Float64Var(&options.ReserveFactor, "reserve", admission.DefaultReserveFactor, "failover reserve as a multiple of the largest relay's load")
+	flags.BoolVar(&options.Exact, "exact", false, "simulate every client instead of scaling a large scenario down")
+	return command
+}
