@@ -78,8 +78,9 @@ type Conn struct {
 	clockOffset   time.Duration
 	clockOffsetAt time.Duration
 	// freshAt is when, since openedAt, the latest heartbeat would have arrived on an idle path.
-	freshAt    atomic.Int64
-	peerStatus atomic.Uint64
+	freshAt       atomic.Int64
+	peerStatus    atomic.Uint64
+	peerStaleness atomic.Int64
 }
 
 func newConn(socket net.Conn, wrap func(net.Conn) *tls.Conn) *Conn {
@@ -121,6 +122,7 @@ func (c *Conn) runHeartbeats() {
 		}
 		e := wire.BeginFrame(frame[:0], wire.TypeLinkHeartbeat)
 		e.PutDuration(time.Since(c.openedAt))
+		e.PutDuration(c.GetStaleness())
 		if c.options.GetStatus != nil {
 			e.PutUint(c.options.GetStatus())
 		}
@@ -149,6 +151,7 @@ func (c *Conn) Receive() (wire.Frame, error) {
 func (c *Conn) handleHeartbeat(frame wire.Frame) error {
 	d := wire.NewDecoder(frame)
 	peerClock, now := d.GetDuration(), time.Since(c.openedAt)
+	c.peerStaleness.Store(int64(d.GetDuration()))
 	if len(d.GetRest()) > 0 {
 		c.peerStatus.Store(d.GetUint())
 	}
@@ -162,6 +165,9 @@ func (c *Conn) handleHeartbeat(frame wire.Frame) error {
 func (c *Conn) GetStaleness() time.Duration {
 	return time.Since(c.openedAt) - time.Duration(c.freshAt.Load())
 }
+
+// GetPeerStaleness returns the peer's GetStaleness as of its latest heartbeat, which shows a slow outbound path.
+func (c *Conn) GetPeerStaleness() time.Duration { return time.Duration(c.peerStaleness.Load()) }
 
 // IsHealthy reports whether c is open and within StalenessLimit. A nil Conn is not healthy.
 func (c *Conn) IsHealthy() bool {

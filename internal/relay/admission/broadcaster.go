@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -64,4 +65,13 @@ func (c *Controller) AdmitSubscription(parentRate float64, urgent bool) bool {
 		return c.GetReserved() < PaceShare*c.linkRate
 	}
 	return c.GetReserved() < fillShare*c.linkRate
+}
+
+// PickGatewayFallbacks is PickFallbacks for a broadcaster, which should first try another central relay.
+func (c *Controller) PickGatewayFallbacks() []string {
+	urls := c.PickFallbacks()
+	if central := c.cluster.gateways[0].draw(c.random); central != nil && len(urls) > 0 && !slices.Contains(urls, central.PublicURL) {
+		urls[0] = central.PublicURL
+	}
+	return urls
 }

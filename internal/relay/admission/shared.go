@@ -1,0 +1,9 @@
+package admission
+
+import "sync"
+
+// Shared is a Controller and the mutex that its users hold.
+type Shared struct {
+	sync.Mutex
+	*Controller
+}

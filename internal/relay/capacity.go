@@ -1,0 +1,35 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/gateway"
+)
+
+// gatewayCapacity puts the gateway duty under the relay's one budget.
+type gatewayCapacity struct{ admission *admission.Shared }
+
+func (c gatewayCapacity) Admit(request gateway.Request) gateway.Decision {
+	c.admission.Lock()
+	defer c.admission.Unlock()
+	decision := c.admission.AdmitBroadcaster(time.Now(), admission.Client{
+		Resume: request.Resume, Handoff: request.Handoff, Pinned: request.Pinned, Hops: request.Hops, Waited: request.Waited, Early: request.Early,
+	}, request.Cost)
+	return gateway.Decision{
+		Admit: decision.Action == admission.Admit, Unavailable: decision.Action == admission.Decline,
+		RedirectURL: decision.URL, RetryAfter: decision.RetryAfter, EstimatedWait: decision.EstimatedWait,
+	}
+}
+
+func (c gatewayCapacity) Release(cost float64) {
+	c.admission.Lock()
+	defer c.admission.Unlock()
+	c.admission.ReleaseBroadcaster(cost)
+}
+
+func (c gatewayCapacity) PickFallbacks() []string {
+	c.admission.Lock()
+	defer c.admission.Unlock()
+	return c.admission.PickGatewayFallbacks()
+}

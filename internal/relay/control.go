@@ -1,0 +1,153 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// Work that is due only every so many ticks.
+const (
+	refreshTicks = 4
+	delayTicks   = 8
+)
+
+// controlLoop is the one goroutine that acts on the directory's news and on admission's advice.
+type controlLoop struct {
+	*relay
+	estimator *admission.LinkEstimator
+	view      *topology.View
+	loads     *topology.Loads
+	state     topology.NodeState
+
+	tickCount  int
+	linkRate   float64
+	worstDelay time.Duration
+}
+
+func (r *relay) runControlLoop(ctx context.Context) {
+	loop := controlLoop{relay: r, estimator: admission.NewLinkEstimator(r.self.EgressRate), linkRate: r.self.EgressRate}
+	ticker := time.NewTicker(admission.TickInterval)
+	defer ticker.Stop()
+	for {
+		changed := r.directory.WatchChanges()
+		loop.applyDirectory()
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-ticker.C:
+			loop.tick(time.Now())
+		}
+	}
+}
+
+func (l *controlLoop) applyDirectory() {
+	view, loads := l.directory.GetView(), l.directory.GetLoads()
+	if view == nil {
+		return
+	}
+	if view != l.view {
+		l.parent.FenceView(view)
+		l.upstream.SetView(view)
+	}
+	if state := getOwnState(view, &l.self, l.directory.IsActivated()); state != l.state {
+		l.logger.Info("relay state changed", "state", state)
+		l.state = state
+	}
+	l.admission.Lock()
+	defer l.admission.Unlock()
+	l.admission.SetAccepting(l.state == topology.StateActive && !l.sealed)
+	if view != l.view {
+		l.admission.SetView(view)
+	}
+	if loads != nil && (loads != l.loads || view != l.view && time.Since(loads.ReceivedAt) < time.Second) {
+		l.admission.SetLoads(loads)
+	}
+	l.view, l.loads = view, loads
+}
+
+// getOwnState returns the state to act in, or "" to admit nobody yet. A cloud
+// relay waits for a committed activation, since it may already count as removable.
+// An owned one that restarts while the directory is down goes by its cached view.
+func getOwnState(view *topology.View, self *topology.Node, activated bool) topology.NodeState {
+	entry := view.Nodes[self.ID]
+	if entry == nil || !activated && (self.Tier == topology.TierCloud || entry.State != topology.StateActive) {
+		return ""
+	}
+	return entry.State
+}
+
+func (l *controlLoop) tick(now time.Time) {
+	l.tickCount++
+	delivery, delay := l.edge.TakeObservations()
+	if l.worstDelay = max(l.worstDelay, delay); l.tickCount%delayTicks == 0 {
+		l.deliveryDelay.Store(int64(l.worstDelay))
+		l.worstDelay = 0
+	}
+	parentRate := l.parent.GetLoad().LeasedRate
+
+	var report topology.Report
+	l.admission.Lock()
+	l.admission.SetParentRate(parentRate)
+	linkRate := l.estimator.Observe(now, delivery, l.admission.GetReserved())
+	l.admission.SetLinkRate(linkRate)
+	l.admission.Tick(now)
+	l.admission.FillReport(&report)
+	overload, upgradeRoom := l.admission.GetOverload(), l.admission.GetUpgradeRoom()
+	l.admission.Unlock()
+
+	if linkRate < l.linkRate {
+		l.logger.Warn("link delivers less than is reserved", "mbps", linkRate*8/1e6, "delivery", delivery)
+	}
+	l.linkRate = linkRate
+	// Whoever cannot be moved is still served, so pacing never falls below what is reserved.
+	l.limiter.SetRate(admission.PaceShare * min(max(linkRate, report.ViewerRate+report.GatewayRate+report.ParentRate), l.self.EgressRate))
+
+	switch {
+	case overload > 0:
+		l.handOffBroadcasters(wire.HandoffOverload, l.edge.HandOff(wire.HandoffOverload, overload))
+	case l.state == topology.StateDraining || l.state == topology.StateSealed:
+		l.advanceDrain(&report)
+	case l.state == topology.StateActive:
+		if report.Deficit > 0 && upgradeRoom > 0 {
+			l.edge.UpgradeViewers()
+		}
+		l.rebalance(&report)
+	}
+	if l.tickCount%refreshTicks == 0 && report.Viewers > 0 {
+		l.edge.RefreshSessions()
+	}
+}
+
+// rebalance moves clients to where there is room: viewers that wait for an
+// upgrade or sit in the reserve, and broadcasters back to the central tier.
+func (l *controlLoop) rebalance(report *topology.Report) {
+	l.admission.Lock()
+	viewerSurplus, broadcasterSurplus := l.admission.GetViewerSurplus(), l.admission.GetBroadcasterSurplus()
+	l.admission.Unlock()
+	if viewerSurplus > 0 && report.Viewers > 0 {
+		l.edge.HandOff(wire.HandoffRebalance, viewerSurplus)
+	}
+	if l.tickCount%refreshTicks == 0 {
+		l.handOffBroadcasters(wire.HandoffRebalance, broadcasterSurplus)
+	}
+}
+
+func (r *relay) handOffBroadcasters(reason wire.HandoffReason, rate float64) {
+	if rate <= 0 {
+		return
+	}
+	r.gateway.HandOff(reason, func(cost float64) (string, bool) {
+		if rate <= 0 {
+			return "", false
+		}
+		rate -= cost
+		r.admission.Lock()
+		defer r.admission.Unlock()
+		return r.admission.PickBroadcasterTarget(reason, cost)
+	})
+}

@@ -1,0 +1,73 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// drainShare of the link may be in the middle of a handoff at once. Each moved
+	// client needs a handshake and perhaps an upstream subscription elsewhere.
+	drainShare = 0.1
+	// shutdownTimeout bounds the drain after a signal. Clients left then resume elsewhere by themselves.
+	shutdownTimeout = 60 * time.Second
+	// drainRequestTimeout is how long a shutdown waits for a directory that is down.
+	drainRequestTimeout = 5 * time.Second
+)
+
+// advanceDrain hands off some clients, or seals the relay if none is left.
+// The directory moves the leases, which takes the subscribers away.
+func (r *relay) advanceDrain(report *topology.Report) {
+	if report.Broadcasters > 0 {
+		r.handOffBroadcasters(wire.HandoffDrain, drainShare*r.self.EgressRate)
+	}
+	if report.Viewers > 0 {
+		// Viewers that were asked and have not left count against the rate, and may never leave.
+		r.edge.HandOff(wire.HandoffDrain, 4*drainShare*r.self.EgressRate)
+	}
+	if r.parent.GetLoad().Subscriptions == 0 && r.seal() {
+		r.logger.Info("relay sealed")
+		r.directory.ReportNow()
+	}
+}
+
+// seal reports whether the relay has just become empty for good. Every client
+// reserves under the same mutex before it attaches, so none can slip in.
+func (r *relay) seal() bool {
+	r.admission.Lock()
+	defer r.admission.Unlock()
+	if r.sealed || r.admission.CountClients() > 0 {
+		return false
+	}
+	r.sealed = true
+	r.admission.SetAccepting(false)
+	return true
+}
+
+// drainForShutdown returns once the relay is sealed, or cannot be.
+func (r *relay) drainForShutdown(serving context.Context) {
+	r.logger.Info("draining before shutdown")
+	requestContext, cancelRequest := context.WithTimeout(serving, drainRequestTimeout)
+	defer cancelRequest()
+	if err := r.directory.RequestDrain(requestContext); err != nil {
+		r.logger.Warn("stopping without a drain; clients will resume elsewhere", "error", err)
+		return
+	}
+	ctx, cancel := context.WithTimeout(serving, shutdownTimeout)
+	defer cancel()
+	for {
+		if view := r.directory.GetView(); view != nil && (view.Nodes[r.self.ID] == nil || view.Nodes[r.self.ID].State == topology.StateSealed) {
+			return
+		}
+		select {
+		case <-time.After(admission.TickInterval):
+		case <-ctx.Done():
+			r.logger.Warn("stopping before the drain is complete; clients will resume elsewhere", "timeout", shutdownTimeout)
+			return
+		}
+	}
+}

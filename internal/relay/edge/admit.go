@@ -1,0 +1,201 @@
+package edge
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// statusTimeout leaves time to fail over once from a silent parent.
+	statusTimeout = 900 * time.Millisecond
+	// earlyTolerance absorbs clock differences between the relay that issued a ticket and the one that reads it.
+	earlyTolerance = 100 * time.Millisecond
+
+	unavailableRetryAfter   = 500 * time.Millisecond
+	unknownStreamRetryAfter = time.Second
+)
+
+// Grant is an admitted viewer's reservation. Its holder must release it with admission.Controller.ReleaseViewer.
+type Grant struct {
+	SessionID   uint64
+	Broadcast   segment.Broadcast
+	Rendition   int // to be sent
+	Requested   int
+	Reservation admission.Reservation
+	Fallbacks   []string
+	Resumed     bool
+}
+
+// Outcome is the answer to a viewer's request. Exactly one field is set.
+type Outcome struct {
+	Grant       *Grant
+	RedirectURL string // base URL; repeat the request there with one more hop
+	Refusal     *wire.Refusal
+}
+
+func refuse(code string, retryAfter time.Duration, format string, arguments ...any) Outcome {
+	return Outcome{Refusal: &wire.Refusal{Code: code, Message: fmt.Sprintf(format, arguments...), RetryAfterMillis: retryAfter.Milliseconds()}}
+}
+
+// Admit authenticates a viewer and decides its request, whichever protocol it
+// speaks. A refusal for lack of capacity needs no other node.
+func (e *Edge) Admit(ctx context.Context, request *wire.WatchRequest) Outcome {
+	now := time.Now()
+	client, sessionID, err := e.authenticate(request, now)
+	if err != nil {
+		return refuse(wire.CodeUnauthorized, 0, "%v", err)
+	}
+	query := admission.ViewerRequest{Client: client, Stream: request.Stream, AcceptLower: request.AcceptLower, Current: request.Current}
+	status := e.Table.PeekStatus(request.Stream)
+	for {
+		if status.State != wire.StatePending {
+			if outcome := e.checkStatus(request, &query, &status); outcome.Refusal != nil {
+				return outcome
+			}
+		} else if e.Upstream.IsIsolated() {
+			return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay reaches no upstream")
+		}
+		e.Admission.Lock()
+		decision := e.Admission.AdmitViewer(now, &query)
+		var fallbacks []string
+		if decision.Action == admission.Admit {
+			fallbacks = e.Admission.PickFallbacks()
+		}
+		e.Admission.Unlock()
+
+		if decision.Action != admission.Subscribe {
+			e.metrics.decisions[decision.Action].Inc()
+		}
+		switch decision.Action {
+		case admission.Admit:
+			return Outcome{Grant: &Grant{
+				SessionID: sessionID, Broadcast: status.Broadcast, Rendition: decision.Rendition, Requested: query.Requested,
+				Reservation: query.GetReservation(decision.Rendition), Fallbacks: fallbacks, Resumed: client.Resume,
+			}}
+		case admission.Redirect:
+			return Outcome{RedirectURL: decision.URL}
+		case admission.Queue:
+			return Outcome{Refusal: e.newQueueRefusal(request, client, decision, now)}
+		case admission.Decline:
+			return refuse(wire.CodeUnavailable, decision.RetryAfter, "this relay has no room")
+		}
+		if status = e.awaitStatus(ctx, request.Stream, client.Resume); status.State == wire.StatePending {
+			return refuse(wire.CodeUnavailable, unavailableRetryAfter, "no upstream answered for stream %q", request.Stream)
+		}
+		query.Screened, now = true, time.Now()
+	}
+}
+
+func (e *Edge) authenticate(request *wire.WatchRequest, now time.Time) (client admission.Client, sessionID uint64, err error) {
+	client = admission.Client{Pinned: request.Pinned, Hops: request.Hops}
+	if request.Ticket != "" {
+		ticket, err := e.Keys.VerifyTicket(request.Ticket, request.Stream, now)
+		switch {
+		case err != nil:
+			return client, 0, err
+		case ticket.Kind == auth.TicketResume:
+			client.Resume, client.Handoff = true, request.Handoff
+			return client, ticket.Session, nil
+		case ticket.Kind != auth.TicketQueue:
+			return client, 0, fmt.Errorf("ticket of kind %d is not a viewer's", ticket.Kind)
+		}
+		client.Waited = max(ticket.Waited+now.Sub(ticket.NotBefore), time.Millisecond)
+		if early := ticket.NotBefore.Sub(now); early > earlyTolerance {
+			client.Early = early
+		}
+	}
+	if e.RequirePlaybackToken {
+		_, err = e.Keys.VerifyToken(request.Token, auth.ScopePlay, request.Stream)
+	}
+	return client, rand.Uint64(), err
+}
+
+// checkStatus refuses a stream that cannot be watched, and otherwise fills in query's costs.
+func (e *Edge) checkStatus(request *wire.WatchRequest, query *admission.ViewerRequest, status *wire.Status) Outcome {
+	switch {
+	case e.Upstream.IsLost(request.Stream):
+		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay has no upstream for stream %q", request.Stream)
+	case status.State.IsOnAir():
+	case !query.Resume:
+		return refuse(wire.CodeUnknownStream, unknownStreamRetryAfter, "nobody is broadcasting stream %q", request.Stream)
+	case status.State == wire.StateUnknown || status.Broadcast.Epoch < request.After.Epoch():
+		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "the origins do not know stream %q at present", request.Stream)
+	default:
+		return refuse(wire.CodeEnded, 0, "the broadcast of stream %q is over", request.Stream)
+	}
+	renditions := status.Broadcast.Renditions
+	// A resuming viewer's rendition may have gone with an earlier broadcast.
+	if request.Rendition != "" && status.Broadcast.FindRendition(request.Rendition) < 0 && !query.Resume {
+		names := make([]string, len(renditions))
+		for index, rendition := range renditions {
+			names[index] = rendition.Name
+		}
+		return refuse(wire.CodeBadRequest, 0, "stream %q has no rendition %q, only %q", request.Stream, request.Rendition, names)
+	}
+	query.Requested = resolveRendition(&status.Broadcast, request.Rendition)
+	query.Costs = make([]float64, len(renditions))
+	for index, rendition := range renditions {
+		query.Costs[index] = computeCost(rendition)
+	}
+	return Outcome{}
+}
+
+// resolveRendition returns the index of the rendition called name, or of the highest.
+func resolveRendition(broadcast *segment.Broadcast, name string) int {
+	if index := broadcast.FindRendition(name); index >= 0 {
+		return index
+	}
+	return len(broadcast.Renditions) - 1
+}
+
+func computeCost(rendition segment.Rendition) float64 {
+	return pace.GetWireRate(rendition.Bitrate, 1, wire.SegmentOverhead)
+}
+
+func (e *Edge) newQueueRefusal(request *wire.WatchRequest, client admission.Client, decision admission.Decision, now time.Time) *wire.Refusal {
+	// An early retry keeps its ticket, and a displaced viewer keeps its right to resume.
+	ticket := request.Ticket
+	if client.Early == 0 && !client.Resume {
+		ticket = e.Keys.SignTicket(auth.Ticket{Kind: auth.TicketQueue, NotBefore: now.Add(decision.RetryAfter), Waited: client.Waited + decision.RetryAfter}, request.Stream)
+	}
+	return &wire.Refusal{
+		Code: wire.CodeQueued, Ticket: ticket,
+		RetryAfterMillis: max(decision.RetryAfter.Milliseconds(), 1), EstimatedWaitMillis: decision.EstimatedWait.Milliseconds(),
+	}
+}
+
+// statusSink passes on a stream's first definite status.
+type statusSink chan wire.Status
+
+func (s statusSink) HandleSegment(*live.Entry) {}
+
+func (s statusSink) HandleStatus(status wire.Status) {
+	if status.State != wire.StatePending {
+		select {
+		case s <- status:
+		default:
+		}
+	}
+}
+
+// awaitStatus joins the stream's one upstream subscription and is woken by its answer.
+func (e *Edge) awaitStatus(ctx context.Context, stream string, urgent bool) wire.Status {
+	sink := make(statusSink, 1)
+	defer e.Table.Subscribe(stream, live.Lease{Urgent: urgent}, sink).Close()
+	select {
+	case status := <-sink:
+		return status
+	case <-ctx.Done():
+	case <-time.After(statusTimeout):
+	}
+	return wire.Status{}
+}

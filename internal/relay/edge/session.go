@@ -1,0 +1,83 @@
+package edge
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/fanout"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// session is an admitted viewer's reservation and resume state. Once attached, only its worker's goroutine uses it.
+type session struct {
+	edge          *Edge
+	id            uint64
+	stream        string
+	requestedName string
+
+	broadcast            segment.Broadcast
+	rendition, requested int
+	reservation          admission.Reservation
+
+	fallbacks   []string
+	recordAt    time.Time // of the latest session record
+	handedOffAt time.Time
+}
+
+func newSession(e *Edge, request *wire.WatchRequest, grant *Grant) *session {
+	return &session{
+		// The request's strings are cloned so that they do not keep its whole line in memory.
+		edge: e, id: grant.SessionID, stream: strings.Clone(request.Stream), requestedName: strings.Clone(request.Rendition),
+		broadcast: grant.Broadcast, rendition: grant.Rendition, requested: grant.Requested,
+		reservation: grant.Reservation, fallbacks: grant.Fallbacks,
+	}
+}
+
+func getSession(v *fanout.Viewer) *session { return v.GetSession().(*session) }
+
+func (s *session) newRecord(broadcast *segment.Broadcast, now time.Time) wire.Session {
+	s.recordAt = now
+	return wire.Session{
+		ID: strconv.FormatUint(s.id, 16), Broadcast: *broadcast, Rendition: s.rendition, Fallbacks: s.fallbacks,
+		Ticket: s.edge.Keys.SignTicket(auth.Ticket{Kind: auth.TicketResume, NotBefore: now, Session: s.id}, s.stream),
+	}
+}
+
+// Release implements fanout.Session.
+func (s *session) Release() {
+	s.edge.Admission.Lock()
+	defer s.edge.Admission.Unlock()
+	s.edge.Admission.ReleaseViewer(s.reservation)
+}
+
+// HandleBroadcast implements fanout.Session. A new broadcast may have other renditions and bitrates.
+func (s *session) HandleBroadcast(v *fanout.Viewer, broadcast *segment.Broadcast) {
+	if broadcast.Epoch <= s.broadcast.Epoch {
+		return
+	}
+	previous, lowered := s.rendition, s.rendition < s.requested
+	s.broadcast, s.requested = *broadcast, resolveRendition(broadcast, s.requestedName)
+	rendition := s.requested
+	if lowered {
+		rendition = min(previous, s.requested)
+	}
+	s.edge.Admission.Lock()
+	s.setRendition(rendition)
+	s.edge.Admission.Unlock()
+	if rendition != previous {
+		v.Move(uint8(rendition))
+	}
+	v.SendRecord(s.newRecord(broadcast, time.Now()))
+}
+
+// setRendition reprices the reservation. The caller holds the admission mutex.
+func (s *session) setRendition(rendition int) {
+	renditions := s.broadcast.Renditions
+	next := admission.Reservation{Cost: computeCost(renditions[rendition]), RequestedCost: computeCost(renditions[s.requested])}
+	s.edge.Admission.ChangeReservation(s.reservation, next)
+	s.rendition, s.reservation = rendition, next
+}

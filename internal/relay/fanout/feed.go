@@ -1,0 +1,158 @@
+package fanout
+
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// feed is one stream's viewers on one worker.
+type feed struct {
+	worker       *Worker
+	name         string
+	subscription *live.Subscription
+	status       wire.Status
+	groups       [segment.MaxRenditions]*group
+	viewerCount  int
+}
+
+// group is the viewers of one rendition, in a ring. Each new segment starts a
+// pass around the ring from where the last one stopped, so a viewer's position
+// in the send order, and with it the spacing of its segments, stays stable.
+type group struct {
+	rendition  uint8
+	window     live.Window
+	next       *Viewer // nil if the ring is empty
+	userCount  int     // viewers in the ring, or waiting to be upgraded into it
+	generation uint32  // counts segments; a pass ends at a viewer that has seen the current one
+	scheduled  bool    // in Worker.passes
+}
+
+// HandleStatus implements live.Sink.
+func (f *feed) HandleStatus(status wire.Status) { f.worker.Post(func() { f.applyStatus(status) }) }
+
+// HandleSegment implements live.Sink.
+func (f *feed) HandleSegment(entry *live.Entry) {
+	f.worker.post(message{feed: f, entry: entry})
+}
+
+func (f *feed) applyStatus(status wire.Status) {
+	if status.State <= wire.StateUnknown {
+		return
+	}
+	f.status = status
+	f.visitViewers(func(v *Viewer) bool {
+		v.session.HandleBroadcast(v, &status.Broadcast)
+		if !status.State.IsOnAir() {
+			f.worker.schedule(v)
+		}
+		return true
+	})
+}
+
+func (f *feed) applySegment(entry *live.Entry) {
+	g := f.groups[entry.Rendition]
+	if g == nil || !g.window.Insert(entry, time.Now()) {
+		return
+	}
+	g.generation++
+	if !g.scheduled {
+		g.scheduled = true
+		f.worker.passes.push(g)
+	}
+}
+
+// visitViewers calls visit for each viewer until it returns false. visit may move the viewer to another rendition.
+func (f *feed) visitViewers(visit func(*Viewer) bool) bool {
+	viewers := make([]*Viewer, 0, f.viewerCount)
+	for _, g := range f.groups {
+		if g == nil || g.next == nil {
+			continue
+		}
+		for v := g.next; ; {
+			viewers = append(viewers, v)
+			if v = v.ringNext; v == g.next {
+				break
+			}
+		}
+	}
+	for _, v := range viewers {
+		if !visit(v) {
+			return false
+		}
+	}
+	return true
+}
+
+// acquireGroup returns the group of rendition, with its segments above after on their way.
+func (f *feed) acquireGroup(rendition uint8, after segment.Sequence) *group {
+	if f.groups[rendition] == nil {
+		f.groups[rendition] = &group{rendition: rendition, generation: 1}
+	}
+	f.subscription.Request(rendition, after)
+	f.groups[rendition].userCount++
+	return f.groups[rendition]
+}
+
+func (f *feed) releaseGroup(g *group) {
+	if g.userCount--; g.userCount == 0 {
+		f.groups[g.rendition] = nil
+		f.subscription.Cancel(g.rendition)
+	}
+}
+
+// insert puts v last in the order of the current or next pass.
+func (g *group) insert(v *Viewer, now time.Time) {
+	v.group, v.generation, v.cursor.joinedAt = g, 0, now
+	if g.next == nil {
+		g.next, v.ringPrevious, v.ringNext = v, v, v
+		return
+	}
+	v.ringPrevious, v.ringNext = g.next.ringPrevious, g.next
+	v.ringPrevious.ringNext, v.ringNext.ringPrevious = v, v
+}
+
+func (g *group) remove(v *Viewer) {
+	v.ringPrevious.ringNext, v.ringNext.ringPrevious = v.ringNext, v.ringPrevious
+	if v.ringNext == v {
+		g.next = nil
+	} else if g.next == v {
+		g.next = v.ringNext
+	}
+	v.ringPrevious, v.ringNext = nil, nil
+}
+
+// takeNext returns the next viewer of the pass, or nil once it is complete.
+func (g *group) takeNext() *Viewer {
+	v := g.next
+	if v == nil || v.generation == g.generation {
+		return nil
+	}
+	v.generation, g.next = g.generation, v.ringNext
+	return v
+}
+
+// fifo is a queue that reuses its storage.
+type fifo[T any] struct {
+	items []T
+	head  int
+}
+
+func (q *fifo[T]) isEmpty() bool { return q.head == len(q.items) }
+
+func (q *fifo[T]) push(item T) {
+	if q.head > 0 && q.head >= len(q.items)/2 && len(q.items) == cap(q.items) {
+		count := copy(q.items, q.items[q.head:])
+		clear(q.items[count:])
+		q.items, q.head = q.items[:count], 0
+	}
+	q.items = append(q.items, item)
+}
+
+func (q *fifo[T]) pop() (item T) {
+	item, q.items[q.head] = q.items[q.head], item
+	q.head++
+	return item
+}

@@ -1,0 +1,20 @@
+package fanout
+
+import "golang.org/x/sys/unix"
+
+// getBacklog returns the bytes that the kernel holds unacknowledged.
+func (s *socket) getBacklog() int {
+	backlog, _ := unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_NWRITE) // an error shows at the next write
+	return backlog
+}
+
+// hasVanished is false here: a vanished peer is closed by stallTimeout.
+func (s *socket) hasVanished() bool { return false }
+
+// closeWatcher watches nothing here: a closed peer is noticed by a failing write.
+type closeWatcher struct{}
+
+func newCloseWatcher() (*closeWatcher, error) { return &closeWatcher{}, nil }
+func (*closeWatcher) add(int) error           { return nil }
+func (*closeWatcher) poll(func(int))          {}
+func (*closeWatcher) close()                  {}

@@ -1,0 +1,172 @@
+package fanout
+
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// A full socket is retried sooner while it makes progress.
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = 320 * time.Millisecond
+	holePollDelay = 100 * time.Millisecond
+)
+
+// Session is the owner's state of one viewer. Its methods run on the worker's goroutine.
+type Session interface {
+	// HandleBroadcast is called when the stream's status changes, possibly with the same broadcast.
+	HandleBroadcast(*Viewer, *segment.Broadcast)
+	// Release is called once, when the connection has been closed.
+	Release()
+}
+
+// Viewer is one attached connection. It costs a cursor, not a queue. Its
+// methods may be called only on its worker's goroutine.
+type Viewer struct {
+	socket  socket
+	cursor  cursor
+	session Session
+	id      uint64
+
+	feed                   *feed
+	group, upgrade         *group // upgrade is the group to move to at the next keyframe
+	ringPrevious, ringNext *Viewer
+	generation             uint32
+	index                  int // in Worker.viewers; -1 once closed
+
+	records   []byte // control records not yet written
+	scheduled bool   // in Worker.urgent
+	deferred  bool   // in Worker.deferred
+
+	retryAt    time.Time
+	retryDelay time.Duration
+	wroteAt    time.Time // of any record
+	probe      probe
+}
+
+// GetSession returns the owner's state.
+func (v *Viewer) GetSession() Session { return v.session }
+
+// SendRecord queues a control record, to be written between two segments.
+func (v *Viewer) SendRecord(record wire.Message) {
+	v.records = record.AppendFrame(v.records)
+	v.feed.worker.schedule(v)
+}
+
+// HasUnsentRecords reports whether control records are waiting. Owners check
+// it before repeating one, which bounds the memory of a stalled viewer.
+func (v *Viewer) HasUnsentRecords() bool { return len(v.records) > 0 }
+
+// Upgrade moves v to rendition at the next segment that starts with a keyframe.
+func (v *Viewer) Upgrade(rendition uint8) {
+	previous := v.upgrade
+	v.upgrade = v.feed.acquireGroup(rendition, v.cursor.sequence)
+	if previous != nil {
+		v.feed.releaseGroup(previous)
+	}
+}
+
+// Move changes v's rendition at once, for a broadcast whose renditions differ from the last.
+func (v *Viewer) Move(rendition uint8) {
+	v.Upgrade(rendition)
+	v.completeUpgrade(time.Now())
+	v.feed.worker.schedule(v)
+}
+
+func (v *Viewer) completeUpgrade(now time.Time) {
+	previous := v.group
+	previous.remove(v)
+	v.upgrade.insert(v, now)
+	v.upgrade = nil
+	v.feed.releaseGroup(previous)
+}
+
+// serve writes what v is owed, as far as its socket takes it.
+func (w *Worker) serve(v *Viewer, now time.Time) {
+	if v.socket.unsent != nil {
+		written, err := v.socket.flush()
+		if !w.finishWrite(v, written, err, now) {
+			return
+		}
+	}
+	if len(v.records) > 0 {
+		records := v.records
+		v.records = nil
+		if !w.write(v, records, true, now) {
+			return
+		}
+	}
+	for {
+		next := v.cursor.selectNext(v.group.window, now)
+		if next.entry != nil && next.entry.Independent && v.upgrade != nil && len(v.upgrade.window) > 0 {
+			v.completeUpgrade(now)
+			continue
+		}
+		if next.entry == nil {
+			if !next.retryAt.IsZero() {
+				w.deferViewer(v, now.Add(holePollDelay))
+			} else if state := v.feed.status.State; state == wire.StateEnded || state == wire.StateExpired {
+				if w.write(v, wire.End{}.AppendFrame(nil), true, now) {
+					w.closeViewer(v, false)
+				}
+			}
+			return
+		}
+		// Bounding the kernel's buffer keeps a slow viewer near the live edge, and its memory small.
+		if v.probe.backlog > 0 && v.probe.refresh(&v.socket, now) > len(next.entry.Record) {
+			w.deferBlocked(v, false, now)
+			return
+		}
+		if v.cursor.started && !v.cursor.slow && next.entry.ArrivedAt.After(v.cursor.joinedAt) {
+			w.delivery.WriteLag = max(w.delivery.WriteLag, now.Sub(next.entry.ArrivedAt))
+			w.delay = max(w.delay, now.Sub(next.entry.EndedAt))
+		}
+		record, shared := next.entry.Record, true
+		if next.gap.Reason != 0 {
+			w.gapRecord = append(wire.AppendGap(w.gapRecord[:0], next.gap), record...)
+			record, shared = w.gapRecord, false
+			w.totals.GapCount++
+		}
+		v.cursor.advance(next.entry)
+		v.probe.recordSegment(len(record), now)
+		w.totals.SegmentCount++
+		if !w.write(v, record, shared, now) {
+			return
+		}
+	}
+}
+
+// write reports whether all of data was written and v is still open.
+func (w *Worker) write(v *Viewer, data []byte, shared bool, now time.Time) bool {
+	written, err := v.socket.write(data, shared, &w.ciphertext)
+	return w.finishWrite(v, written, err, now)
+}
+
+func (w *Worker) finishWrite(v *Viewer, written int, err error, now time.Time) bool {
+	if err != nil {
+		w.closeViewer(v, true)
+		return false
+	}
+	if written > 0 {
+		w.unchargedBytes += pace.GetWireSize(written)
+		v.wroteAt = now
+	}
+	if v.socket.unsent != nil {
+		w.deferBlocked(v, written > 0, now)
+		return false
+	}
+	v.retryDelay = 0
+	return true
+}
+
+func (w *Worker) deferBlocked(v *Viewer, progressed bool, now time.Time) {
+	if progressed {
+		v.retryDelay = 0
+	}
+	v.retryDelay = min(max(2*v.retryDelay, minRetryDelay), maxRetryDelay)
+	v.cursor.slow = v.cursor.slow || now.Sub(v.probe.segmentAt) > probeDelay
+	w.deferViewer(v, now.Add(v.retryDelay))
+}

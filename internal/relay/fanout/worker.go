@@ -1,0 +1,322 @@
+// Package fanout writes segments to viewers' sockets, paced to the link. One
+// Worker goroutine serves any number of viewers, from one shared copy of each
+// segment. A viewer that cannot keep up is skipped ahead and delays nobody.
+package fanout
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/segment"
+)
+
+// maxBatchViewers bounds the writes between two looks at the clock and the inbox.
+const maxBatchViewers = 64
+
+// Worker owns a set of viewers. Only Post is safe to call from other goroutines.
+type Worker struct {
+	table   *live.Table
+	limiter *pace.Limiter
+	watcher *closeWatcher
+
+	inboxMutex sync.Mutex
+	inbox      []message
+	wake       chan struct{}
+
+	viewers      []*Viewer
+	byID         map[uint64]*Viewer
+	byDescriptor map[int]*Viewer
+	feeds        map[string]*feed
+
+	passes   fifo[*group]  // groups with a pass in progress, served in turn so that small streams do not wait for large ones
+	urgent   fifo[*Viewer] // joins, control records and retries
+	deferred []*Viewer     // waiting for retryAt
+	retryAt  time.Time     // the earliest among deferred
+
+	unchargedBytes        int
+	ciphertext, gapRecord []byte
+	delivery              admission.Delivery
+	delay                 time.Duration
+	totals                Totals
+}
+
+// message is a call to make, or else a segment for a feed.
+type message struct {
+	call  func()
+	feed  *feed
+	entry *live.Entry
+}
+
+// Totals counts what a worker has sent.
+type Totals struct{ SegmentCount, GapCount int }
+
+// NewWorker returns a worker that serves table's streams.
+func NewWorker(table *live.Table, limiter *pace.Limiter) (*Worker, error) {
+	watcher, err := newCloseWatcher()
+	if err != nil {
+		return nil, err
+	}
+	return &Worker{
+		table: table, limiter: limiter, watcher: watcher, wake: make(chan struct{}, 1),
+		byID: map[uint64]*Viewer{}, byDescriptor: map[int]*Viewer{}, feeds: map[string]*feed{},
+	}, nil
+}
+
+// Post runs call on the worker's goroutine. It never blocks.
+func (w *Worker) Post(call func()) { w.post(message{call: call}) }
+
+func (w *Worker) post(m message) {
+	w.inboxMutex.Lock()
+	w.inbox = append(w.inbox, m)
+	first := len(w.inbox) == 1
+	w.inboxMutex.Unlock()
+	if first {
+		select {
+		case w.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Run serves viewers until ctx ends, and then closes them.
+func (w *Worker) Run(ctx context.Context) {
+	defer w.watcher.close()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var messages []message
+	var sweepAt time.Time
+	for ctx.Err() == nil {
+		messages = w.handleInbox(messages)
+		now := time.Now()
+		if !now.Before(sweepAt) {
+			w.sweep(now)
+			sweepAt = now.Add(sweepInterval)
+		}
+		w.scheduleDeferred(now)
+		delay := w.serveBatch(now)
+		if delay == 0 {
+			continue
+		}
+		if len(w.viewers) > 0 {
+			delay = min(delay, sweepAt.Sub(now))
+		}
+		if len(w.deferred) > 0 {
+			delay = min(delay, w.retryAt.Sub(now))
+		}
+		timer.Reset(delay)
+		select {
+		case <-ctx.Done():
+		case <-w.wake:
+		case <-timer.C:
+		}
+	}
+	w.handleInbox(messages)
+	for len(w.viewers) > 0 {
+		w.closeViewer(w.viewers[0], true)
+	}
+}
+
+// handleInbox swaps the inbox for spare, handles it, and returns it as the next spare.
+func (w *Worker) handleInbox(spare []message) []message {
+	w.inboxMutex.Lock()
+	messages := w.inbox
+	w.inbox = spare
+	w.inboxMutex.Unlock()
+	for _, m := range messages {
+		if m.call != nil {
+			m.call()
+		} else {
+			m.feed.applySegment(m.entry)
+		}
+	}
+	clear(messages)
+	return messages[:0]
+}
+
+// serveBatch serves viewers as far as the limiter allows, and returns how long to sleep before the next batch.
+func (w *Worker) serveBatch(now time.Time) time.Duration {
+	allowance, _ := w.limiter.GetAllowance(now)
+	count := 0
+	for ; w.hasWork() && w.unchargedBytes < allowance && count < maxBatchViewers; count++ {
+		if !w.urgent.isEmpty() {
+			v := w.urgent.pop()
+			if v.scheduled = false; v.index >= 0 {
+				w.serve(v, now)
+			}
+		}
+		if !w.passes.isEmpty() {
+			g := w.passes.pop()
+			if v := g.takeNext(); v == nil {
+				g.scheduled = false
+			} else {
+				w.passes.push(g)
+				w.serve(v, now)
+			}
+		}
+	}
+	if w.unchargedBytes > 0 {
+		w.limiter.Charge(now, w.unchargedBytes)
+		w.unchargedBytes = 0
+	}
+	if !w.hasWork() {
+		return time.Hour
+	}
+	if count == maxBatchViewers {
+		return 0
+	}
+	_, delay := w.limiter.GetAllowance(time.Now())
+	return delay
+}
+
+func (w *Worker) hasWork() bool { return !w.urgent.isEmpty() || !w.passes.isEmpty() }
+
+func (w *Worker) schedule(v *Viewer) {
+	if !v.scheduled {
+		v.scheduled = true
+		w.urgent.push(v)
+	}
+}
+
+func (w *Worker) deferViewer(v *Viewer, retryAt time.Time) {
+	v.retryAt = retryAt
+	if len(w.deferred) == 0 || retryAt.Before(w.retryAt) {
+		w.retryAt = retryAt
+	}
+	if !v.deferred {
+		v.deferred = true
+		w.deferred = append(w.deferred, v)
+	}
+}
+
+func (w *Worker) scheduleDeferred(now time.Time) {
+	if len(w.deferred) == 0 || now.Before(w.retryAt) {
+		return
+	}
+	w.retryAt = now.Add(maxRetryDelay)
+	w.deferred = slices.DeleteFunc(w.deferred, func(v *Viewer) bool {
+		if v.deferred = v.retryAt.After(now); !v.deferred {
+			w.schedule(v)
+		} else if v.retryAt.Before(w.retryAt) {
+			w.retryAt = v.retryAt
+		}
+		return !v.deferred
+	})
+	// Retries are batched, so that many blocked viewers do not cost a scan each.
+	if earliest := now.Add(minRetryDelay); w.retryAt.Before(earliest) {
+		w.retryAt = earliest
+	}
+}
+
+// Attachment describes a viewer whose response has begun.
+type Attachment struct {
+	Conn      net.Conn
+	ID        uint64 // of the session; a second connection replaces the first
+	Session   Session
+	Stream    string
+	Rendition uint8
+	After     segment.Sequence
+	Resumed   bool
+}
+
+// Attach takes over a connection. It calls Session.Release when that ends, also if it fails now.
+func (w *Worker) Attach(a Attachment) error {
+	s, err := newSocket(a.Conn)
+	if err == nil {
+		err = w.watcher.add(s.descriptor)
+	}
+	if err != nil {
+		a.Conn.Close()
+		a.Session.Release()
+		return err
+	}
+	now := time.Now()
+	f := w.feeds[a.Stream]
+	if f == nil {
+		f = &feed{worker: w, name: a.Stream}
+		f.subscription = w.table.Subscribe(a.Stream, live.Lease{Urgent: a.Resumed}, f)
+		w.feeds[a.Stream] = f
+	}
+	v := &Viewer{socket: s, cursor: cursor{sequence: a.After}, session: a.Session, id: a.ID, feed: f, index: len(w.viewers), wroteAt: now}
+	f.acquireGroup(a.Rendition, a.After).insert(v, now)
+	f.viewerCount++
+	w.viewers = append(w.viewers, v)
+	if previous := w.byID[a.ID]; previous != nil {
+		w.closeViewer(previous, true)
+	}
+	w.byID[a.ID], w.byDescriptor[s.descriptor] = v, v
+	if f.status.State != 0 {
+		a.Session.HandleBroadcast(v, &f.status.Broadcast)
+	}
+	w.schedule(v)
+	return nil
+}
+
+func (w *Worker) closeViewer(v *Viewer, abort bool) {
+	f := v.feed
+	v.group.remove(v)
+	f.releaseGroup(v.group)
+	if v.upgrade != nil {
+		f.releaseGroup(v.upgrade)
+	}
+	if f.viewerCount--; f.viewerCount == 0 {
+		f.subscription.Close()
+		delete(w.feeds, f.name)
+	}
+	last := w.viewers[len(w.viewers)-1]
+	w.viewers[v.index], last.index = last, v.index
+	w.viewers[len(w.viewers)-1] = nil
+	w.viewers, v.index = w.viewers[:len(w.viewers)-1], -1
+	delete(w.byID, v.id)
+	delete(w.byDescriptor, v.socket.descriptor)
+	v.socket.close(abort)
+	v.session.Release()
+}
+
+// VisitAll calls visit for each viewer, in no particular order, until it returns false.
+func (w *Worker) VisitAll(visit func(*Viewer) bool) {
+	for _, v := range w.viewers {
+		if !visit(v) {
+			return
+		}
+	}
+}
+
+// VisitByAudience is VisitAll, starting with the streams that have the most viewers.
+// Moving those costs the least, since the target already carries their stream.
+func (w *Worker) VisitByAudience(visit func(*Viewer) bool) {
+	for _, f := range slices.SortedFunc(maps.Values(w.feeds), func(a, b *feed) int { return cmp.Compare(b.viewerCount, a.viewerCount) }) {
+		if !f.visitViewers(visit) {
+			return
+		}
+	}
+}
+
+// VisitStream is VisitAll for one stream.
+func (w *Worker) VisitStream(stream string, visit func(*Viewer) bool) {
+	if f := w.feeds[stream]; f != nil {
+		f.visitViewers(visit)
+	}
+}
+
+// AddViewerCounts adds each stream's number of viewers to counts.
+func (w *Worker) AddViewerCounts(counts map[string]int) {
+	for name, f := range w.feeds {
+		counts[name] += f.viewerCount
+	}
+}
+
+// TakeObservations returns and resets what the worker has seen: the state of
+// the link, the worst delay from the end of capture to a write, and its totals.
+func (w *Worker) TakeObservations() (delivery admission.Delivery, delay time.Duration, totals Totals) {
+	delivery, delay, totals = w.delivery, w.delay, w.totals
+	w.delivery, w.delay, w.totals = admission.Delivery{}, 0, Totals{}
+	return delivery, delay, totals
+}

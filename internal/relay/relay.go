@@ -1,0 +1,171 @@
+// Package relay is the node that stands between the origins and the clients. It
+// has one link and one budget, shared by three duties: gateway (broadcasters),
+// parent (other relays) and edge (viewers).
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/directory/agent"
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/edge"
+	"github.com/vokalo-live/vokalo/internal/relay/gateway"
+	"github.com/vokalo-live/vokalo/internal/relay/upstream"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// clientDescriptorShare of the descriptor limit may go to admitted clients. The rest serves links and refusals.
+const clientDescriptorShare = 0.9
+
+type relay struct {
+	self      topology.Node
+	logger    *slog.Logger
+	directory *agent.Agent
+	limiter   *pace.Limiter
+	admission *admission.Shared
+	upstream  *upstream.Manager
+	parent    *live.Server
+	edge      *edge.Edge
+	gateway   *gateway.Gateway
+
+	sealed        bool // guarded by admission's mutex
+	deliveryDelay atomic.Int64
+}
+
+// Run serves until ctx ends, and then drains before it returns.
+func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer prometheus.Registerer) error {
+	keys, err := auth.LoadKeys(node.KeyDirectory)
+	if err != nil {
+		return err
+	}
+	if keys.Role != topology.RoleRelay {
+		return fmt.Errorf("key_directory %s holds the keys of role %q, expected relay", node.KeyDirectory, keys.Role)
+	}
+	linkListener, err := net.Listen("tcp", node.Listen)
+	if err != nil {
+		return err
+	}
+	defer linkListener.Close()
+	publicListener, err := listenPublic(node.Relay)
+	if err != nil {
+		return err
+	}
+	defer publicListener.Close()
+
+	// The node outlives ctx by its drain.
+	serving, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer stop(nil)
+	r, err := start(serving, node, keys, logger, registerer)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.Handle(wire.WatchPattern, r.edge)
+	mux.Handle(gateway.Pattern, r.gateway)
+	server := newPublicServer(mux, logger)
+	defer server.Close()
+
+	go func() { stop(server.Serve(publicListener)) }()
+	go func() { stop(r.directory.Run(serving, r.getReport)) }()
+	go link.Serve(serving, linkListener, keys, map[link.Service]link.Handler{link.ServiceLive: {
+		Options: link.Options{Keys: keys, NodeID: node.ID, Limiter: r.limiter, GetStatus: r.upstream.GetUnreachableShards},
+		Roles:   []topology.Role{topology.RoleRelay},
+		Serve:   r.parent.Serve,
+	}}, logger)
+	go r.gateway.Run(serving)
+	go r.runControlLoop(serving)
+	logger.Info("relay started", "tier", node.Relay.Tier, "public_url", node.Relay.PublicURL)
+
+	select {
+	case <-ctx.Done():
+		r.drainForShutdown(serving)
+	case <-serving.Done():
+	}
+	if err := context.Cause(serving); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.Logger, registerer prometheus.Registerer) (r *relay, err error) {
+	var descriptors syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
+		return nil, fmt.Errorf("read the descriptor limit: %w", err)
+	}
+	self := node.Describe(topology.RoleRelay)
+	settings := admission.Settings{MaxConnections: int(clientDescriptorShare * float64(min(descriptors.Cur, 1<<30)))}
+	r = &relay{
+		self: self, logger: logger, limiter: pace.NewLimiter(self.EgressRate * admission.PaceShare),
+		admission: &admission.Shared{Controller: admission.NewController(self, settings, rand.Uint64())},
+	}
+	if r.directory, err = agent.New(node, keys, logger); err != nil {
+		return nil, err
+	}
+	// The manager calls back only about streams, and it has none before the listeners start.
+	r.upstream = upstream.NewManager(ctx, upstream.Options{
+		Self: self, Keys: keys, Limiter: r.limiter, Logger: logger,
+		Fence:      func(slot topology.Slot) { r.parent.Fence(slot) },
+		HandleLost: func(streams []string) { r.edge.HandOffStreams(streams) },
+	})
+	r.parent = live.NewServer(r.upstream.Table, live.ServerOptions{NodeID: node.ID, Admit: r.admitSubscription})
+	r.gateway = gateway.New(gateway.Options{
+		NodeID: node.ID, Keys: keys, Directory: r.directory, Capacity: gatewayCapacity{r.admission},
+		Limiter: r.limiter, EgressRate: self.EgressRate, Logger: logger, Registerer: registerer,
+	})
+	r.edge, err = edge.Start(ctx, edge.Options{
+		Keys: keys, Table: r.upstream.Table, Upstream: r.upstream, Admission: r.admission, Limiter: r.limiter,
+		EgressRate: self.EgressRate, RequirePlaybackToken: node.Relay.RequirePlaybackToken, Logger: logger, Registerer: registerer,
+	})
+	return r, err
+}
+
+func (r *relay) admitSubscription(request wire.Subscribe, load live.Load) bool {
+	r.admission.Lock()
+	defer r.admission.Unlock()
+	return !r.sealed && request.Slot != "" && r.admission.AdmitSubscription(load.LeasedRate, request.Urgent)
+}
+
+// getReport implements topology.Reporter.
+func (r *relay) getReport(includeStreams bool) topology.Report {
+	counts := r.gateway.GetCounts()
+	report := topology.Report{
+		Subscriptions: r.parent.GetLoad().Subscriptions, AckBacklog: counts.AckBacklog,
+		DeliveryDelay: time.Duration(r.deliveryDelay.Load()),
+	}
+	r.admission.Lock()
+	r.admission.FillReport(&report)
+	report.Sealed = r.sealed
+	r.admission.Unlock()
+	report.QueuedBroadcasters += counts.QueuedByOrigins
+	if r.upstream.IsIsolated() {
+		report.Free, report.ReserveFree = 0, 0
+	}
+	if includeStreams {
+		parentRates := r.parent.GetRatesByStream()
+		for stream, viewerCount := range r.edge.CountViewers() {
+			report.Streams = append(report.Streams, topology.StreamReport{Stream: stream, Viewers: viewerCount, ParentRate: parentRates[stream]})
+			delete(parentRates, stream)
+		}
+		for stream, rate := range parentRates {
+			report.Streams = append(report.Streams, topology.StreamReport{Stream: stream, ParentRate: rate})
+		}
+	}
+	return report
+}
