@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,6 +38,7 @@ func newDemoCommand() *cobra.Command {
 				}
 				return markCannotRun(err)
 			}
+			fmt.Fprintf(options.Progress, "\nPlots: %s\n\n", filepath.Join(options.OutputDirectory, report.HTMLFile))
 			return judgeRun(command, []string{options.OutputDirectory})
 		},
 	}

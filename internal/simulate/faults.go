@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/cluster"
-	"github.com/vokalo-live/vokalo/internal/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/scenario"
 	"github.com/vokalo-live/vokalo/internal/verify"
 )
@@ -25,9 +24,8 @@ type injector struct {
 	// observe returns the merged observation for a fault, the same on every host.
 	observe func(ctx context.Context, faultIndex int) observation
 	// beforeKill is called before a node's process is killed.
-	beforeKill func(*cluster.Node)
-	// clientEndpoints covers the clients of all hosts.
-	clientEndpoints []network.Endpoint
+	beforeKill      func(*cluster.Node)
+	clientEndpoints clientEndpoints
 
 	mutex  sync.Mutex
 	nodes  map[string]*nodeFaults

@@ -28,7 +28,7 @@ type linkSettings struct {
 }
 
 // combineLinkFaults multiplies the throttles and unites the partitions.
-func combineLinkFaults(node cluster.Spec, faults []linkFault, baseRate float64, clientEndpoints []network.Endpoint) linkSettings {
+func combineLinkFaults(node cluster.Spec, faults []linkFault, baseRate float64, clients clientEndpoints) linkSettings {
 	settings := linkSettings{rates: node.GetRates()}
 	applyFault := func(fault linkFault, rate *float64, blocked *network.Peers) {
 		if fault.Action == scenario.ActionThrottle {
@@ -38,7 +38,7 @@ func combineLinkFaults(node cluster.Spec, faults []linkFault, baseRate float64, 
 			*rate *= fault.Factor
 			return
 		}
-		peers := selectPeers(fault.From, node, fault.knownNodes, clientEndpoints)
+		peers := selectPeers(fault.From, node, fault.knownNodes, clients)
 		blocked.All = blocked.All || peers.All
 		blocked.Endpoints = append(blocked.Endpoints, peers.Endpoints...)
 	}

@@ -1,14 +1,18 @@
 package simulate
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/cluster"
+	"github.com/vokalo-live/vokalo/internal/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/scenario"
 	"github.com/vokalo-live/vokalo/internal/simulate/load"
 )
@@ -23,7 +27,7 @@ type loadGenerator struct {
 	commands []*exec.Cmd
 }
 
-func startLoad(ctx context.Context, c *cluster.Cluster, outputDirectory string) (*loadGenerator, error) {
+func startLoad(ctx context.Context, c *cluster.Cluster, options Options) (*loadGenerator, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -39,10 +43,14 @@ func startLoad(ctx context.Context, c *cluster.Cluster, outputDirectory string) 
 	defer log.Close()
 	generator := &loadGenerator{config: load.Config{
 		Scenario: c.Scenario, EdgeURLs: c.ListAddresses(scenario.TierEdge, cluster.GetPublicURL),
-		PublishToken: token, OutputDirectory: outputDirectory,
+		PublishToken: token, OutputDirectory: options.OutputDirectory,
 		HostIndex: c.HostIndex, HostCount: len(c.Layout.Hosts),
 		EdgeHosts: c.Layout.ViewerHosts, BroadcasterHosts: c.Layout.ListHosts(scenario.TierBroadcaster),
 	}}
+	// Binding a source address takes a port for each connection, so it is done only when needed.
+	if len(options.Hosts) == 1 && !options.UseLoopback && slices.ContainsFunc(c.Scenario.Faults, separatesClientTiers) {
+		generator.config.BroadcasterAddress = network.GetSecondClientAddress()
+	}
 	generator.Pool, err = load.StartPool(ctx, generator.config, func() *exec.Cmd {
 		command := c.NewCommand(executable, load.WorkerCommand)
 		command.Stderr = log
@@ -50,6 +58,27 @@ func startLoad(ctx context.Context, c *cluster.Cluster, outputDirectory string) 
 		return command
 	})
 	return generator, err
+}
+
+func separatesClientTiers(fault scenario.Fault) bool {
+	return slices.Contains(fault.From, scenario.TierViewer) != slices.Contains(fault.From, scenario.TierBroadcaster)
+}
+
+// listClientEndpoints returns the sources of all hosts' clients. On several hosts,
+// viewers and broadcasters have the same ones.
+func (g *loadGenerator) listClientEndpoints(c *cluster.Cluster) clientEndpoints {
+	endpoints := clientEndpoints{}
+	for _, host := range c.Layout.Hosts {
+		viewers := network.Endpoint{Address: host.Address, FirstPort: network.FirstSharedClientPort, LastPort: math.MaxUint16}
+		if len(c.Layout.Hosts) == 1 {
+			viewers.Address, viewers.FirstPort = c.Network.GetLauncherAddress(), 0
+		}
+		broadcasters := viewers
+		broadcasters.Address = cmp.Or(g.config.BroadcasterAddress, viewers.Address)
+		endpoints[scenario.TierViewer] = append(endpoints[scenario.TierViewer], viewers)
+		endpoints[scenario.TierBroadcaster] = append(endpoints[scenario.TierBroadcaster], broadcasters)
+	}
+	return endpoints
 }
 
 // getRemoteExitDelay returns how long after the scenario's end clients that this

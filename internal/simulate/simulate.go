@@ -11,7 +11,6 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -30,11 +29,6 @@ const (
 	startDelay = 500 * time.Millisecond
 	// loadExitTimeout is how long after the scenario's end the workers may take to save.
 	loadExitTimeout = 2 * time.Minute
-	// firstClientPort is below every ephemeral port range, and above every node's
-	// port on a shared address.
-	firstClientPort = 16384
-	// firstPrivateClientPort is the same for a launcher with an address of its own.
-	firstPrivateClientPort = 1
 )
 
 // Options configures one host's part of a run.
@@ -89,7 +83,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.cluster.Close()) }()
-	if r.load, err = startLoad(ctx, r.cluster, r.OutputDirectory); err != nil {
+	if r.load, err = startLoad(ctx, r.cluster, r.Options); err != nil {
 		return err
 	}
 	defer r.load.Close()
@@ -154,7 +148,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	r.exchange.registerHandlers(r.cluster.Mux)
 	r.injector = &injector{
 		scenario: r.Scenario, cluster: r.cluster, logger: r.logger, nodes: map[string]*nodeFaults{},
-		observe: r.observeFault, beforeKill: r.sampleBeforeKill, clientEndpoints: r.listClientEndpoints(),
+		observe: r.observeFault, beforeKill: r.sampleBeforeKill, clientEndpoints: r.load.listClientEndpoints(r.cluster),
 	}
 	r.cluster.BeforeCloudStart = r.injector.extendPartitions
 
@@ -184,20 +178,6 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	return verify.WriteManifest(r.OutputDirectory, r.Scenario, verify.Manifest{
 		StartTime: r.clock.start.UTC(), HostCount: len(r.Hosts), WorkerCount: r.load.config.CountWorkers(), LinksShaped: !r.UseLoopback,
 	})
-}
-
-func (r *run) listClientEndpoints() []network.Endpoint {
-	newEndpoint := func(address netip.Addr, firstPort uint16) network.Endpoint {
-		return network.Endpoint{Address: address, FirstPort: firstPort, LastPort: 65535}
-	}
-	if len(r.Hosts) == 1 {
-		return []network.Endpoint{newEndpoint(r.cluster.Network.GetLauncherAddress(), firstPrivateClientPort)}
-	}
-	var endpoints []network.Endpoint
-	for _, host := range r.Hosts {
-		endpoints = append(endpoints, newEndpoint(host.Address, firstClientPort))
-	}
-	return endpoints
 }
 
 // runLoad runs the clients, sales and faults. Faults that outlast the scenario are

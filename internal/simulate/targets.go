@@ -115,15 +115,18 @@ func selectTargets(s *scenario.Scenario, faultIndex int, observed observation) [
 	return candidates[:target.CountSelected(len(candidates))]
 }
 
-// selectPeers returns the parties that a partition separates from node.
-// clientEndpoints covers the clients of all hosts.
-func selectPeers(from []scenario.Tier, node cluster.Spec, nodes []nodeState, clientEndpoints []network.Endpoint) network.Peers {
+// clientEndpoints holds the sources of viewers and of broadcasters.
+type clientEndpoints map[scenario.Tier][]network.Endpoint
+
+// selectPeers returns the parties that a partition separates from node. Nodes
+// without a region are in none of the other_regions.
+func selectPeers(from []scenario.Tier, node cluster.Spec, nodes []nodeState, clients clientEndpoints) network.Peers {
 	if slices.Contains(from, scenario.FromAll) {
 		return network.Peers{All: true}
 	}
 	var peers network.Peers
-	if slices.ContainsFunc(from, scenario.Tier.IsClient) {
-		peers.Endpoints = slices.Clone(clientEndpoints)
+	for _, tier := range from {
+		peers.Endpoints = append(peers.Endpoints, clients[tier]...)
 	}
 	for _, peer := range nodes {
 		isSeparated := slices.ContainsFunc(from, func(tier scenario.Tier) bool {

@@ -14,6 +14,10 @@ var (
 	firstPrivateAddress    = netip.AddrFrom4([4]byte{10, 201, 0, 1})
 )
 
+// GetSecondClientAddress returns a further address of a private network's
+// launcher. Clients that bind it can be partitioned apart from the others.
+func GetSecondClientAddress() netip.Addr { return privateLauncherAddress.Next() }
+
 const (
 	maxPrivateNodeCount = 60000
 	firstPrivatePort    = 7000
@@ -25,8 +29,10 @@ const (
 const (
 	firstSharedPort     = 2048
 	sharedPortBlockSize = 64
-	// MaxSharedNodeCount is the number of port blocks below port 16384.
-	MaxSharedNodeCount = (16384 - firstSharedPort) / sharedPortBlockSize
+	// FirstSharedClientPort is above every block, and at or below the usual ephemeral port ranges.
+	FirstSharedClientPort = 16384
+	// MaxSharedNodeCount is the number of port blocks.
+	MaxSharedNodeCount = (FirstSharedClientPort - firstSharedPort) / sharedPortBlockSize
 )
 
 func getPrivateEndpoint(index int) (Endpoint, error) {

@@ -20,6 +20,7 @@ func NewPrivate() (Network, error) {
 	}
 	err = errors.Join(
 		addAddress(device, privateLauncherAddress),
+		addAddress(device, GetSecondClientAddress()),
 		writeSysctls(namespaceSysctls...),
 		writeSysctls(
 			sysctl{"ipv4/ip_forward", "1"},

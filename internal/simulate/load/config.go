@@ -9,6 +9,7 @@ package load
 import (
 	"fmt"
 	"math"
+	"net/netip"
 	"slices"
 
 	"github.com/vokalo-live/vokalo/internal/scenario"
@@ -29,6 +30,9 @@ type Config struct {
 	PublishToken, PlaybackToken string
 	// OutputDirectory receives one verify record for each of this host's workers.
 	OutputDirectory string
+	// BroadcasterAddress, if set, is the source address of broadcasters, so that a
+	// partition can tell them from viewers.
+	BroadcasterAddress netip.Addr
 
 	HostIndex, HostCount int
 	// EdgeHosts holds, for each edge, the host of the viewers whose first entry it is.

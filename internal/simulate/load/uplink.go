@@ -96,7 +96,11 @@ func (u *uplink) dial(ctx context.Context, network, address string) (net.Conn, e
 	if !u.waitUntilOpen(address, scenario.DirectionBoth, ctx.Done()) {
 		return nil, ctx.Err()
 	}
-	socket, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
+	dialer := net.Dialer{KeepAlive: -1}
+	if source := u.worker.config.BroadcasterAddress; source.IsValid() {
+		dialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice()}
+	}
+	socket, err := dialer.DialContext(ctx, network, address)
 	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
 		u.worker.recordError(err)
 	}
