@@ -15,19 +15,9 @@ func (c *Cluster) startProvider() (err error) {
 		return nil
 	}
 	settings := provider.ProcessConfig{
-		Behavior:   provider.Behavior{Quota: cloud.Quota},
+		Behavior:   provider.NewBehavior(cloud),
 		StartRelay: c.startCloudRelay,
 		StopRelay:  func(id string) error { c.FindNode(id).Remove(); return nil },
-	}
-	for _, boot := range cloud.BootS {
-		delay := scenario.Seconds(boot.Seconds)
-		if boot.Fail {
-			delay = provider.NeverBoots
-		}
-		settings.BootDelays = append(settings.BootDelays, delay)
-	}
-	for _, interval := range cloud.Refuses {
-		settings.Refusals = append(settings.Refusals, provider.Interval{From: scenario.Seconds(interval[0]), To: scenario.Seconds(interval[1])})
 	}
 	for index := range cloud.Initial {
 		settings.InitialIDs = append(settings.InitialIDs, fmt.Sprintf("cloud-%d-%d", c.HostIndex, index+1))
