@@ -184,7 +184,7 @@ func (c *Cluster) addNode(spec Spec, link network.Link) (*Node, error) {
 		logPath:       filepath.Join(c.LogDirectory, spec.ID+".log"),
 	}
 	configPath := node.dataDirectory + ".yaml"
-	if err := prepareDisk(c.buildConfig(node), configPath, spec.Tier); err != nil {
+	if err := c.prepareDisk(c.buildConfig(node), configPath, spec.Tier); err != nil {
 		return nil, fmt.Errorf("prepare node %s: %w", spec.ID, err)
 	}
 	node.newCommand = func() *exec.Cmd {

@@ -40,7 +40,7 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 func startScriptCluster(t *testing.T, directory, script string) *Cluster {
 	t.Helper()
 	executable := filepath.Join(directory, "node.sh")
-	requireNoError(t, os.WriteFile(executable, []byte("#!/bin/sh\n"+script+"\n"), 0o755))
+	requireNoError(t, os.WriteFile(executable, []byte("#!/bin/sh\n[ x$4 = x--bootstrap ] && exit\n"+script+"\n"), 0o755))
 	s := NewStandingTopology(1, 100)
 	layout, err := NewLayout(s, []Host{{}})
 	requireNoError(t, err)

@@ -13,7 +13,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/config"
-	"github.com/vokalo-live/vokalo/internal/directory"
 	"github.com/vokalo-live/vokalo/internal/scenario"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -165,12 +164,15 @@ func (c *Cluster) buildConfig(node *Node) config.Node {
 
 // prepareDisk writes a node's config file and creates its data directory. This is
 // the one time that a directory replica is bootstrapped.
-func prepareDisk(settings config.Node, configPath string, tier scenario.Tier) error {
+func (c *Cluster) prepareDisk(settings config.Node, configPath string, tier scenario.Tier) error {
 	if err := config.Save(configPath, settings); err != nil {
 		return err
 	}
 	if err := os.Mkdir(settings.DataDirectory, 0o700); err != nil || tier != scenario.TierDirectory {
 		return err
 	}
-	return directory.Bootstrap(settings)
+	if output, err := c.NewCommand(c.Executable, "directory", "--config", configPath, "--bootstrap").CombinedOutput(); err != nil {
+		return fmt.Errorf("bootstrap with %s: %w: %s", c.Executable, err, output)
+	}
+	return nil
 }

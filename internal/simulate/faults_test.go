@@ -32,7 +32,7 @@ func requireNoError(t *testing.T, err error) {
 func newTestInjector(t *testing.T, handler http.HandlerFunc, faults ...scenario.Fault) *injector {
 	t.Helper()
 	executable := filepath.Join(t.TempDir(), "node.sh")
-	requireNoError(t, os.WriteFile(executable, []byte("#!/bin/sh\nexec sleep 300\n"), 0o755))
+	requireNoError(t, os.WriteFile(executable, []byte("#!/bin/sh\n[ x$4 = x--bootstrap ] && exit\nexec sleep 300\n"), 0o755))
 	s := cluster.NewStandingTopology(1, 100)
 	s.Faults = faults
 	layout, err := cluster.NewLayout(s, []cluster.Host{{}})
