@@ -33,8 +33,10 @@ const (
 	ingestShare = 0.85
 	// egressShare is the rate at which writes are paced and up to which subscriptions are admitted.
 	egressShare = 0.96
-	// directShare of the egress is open to edges that pull without a parent.
-	directShare = 0.25
+	// directShare of the egress is open to edges that pull without a parent, while the egress is
+	// below directCutoffShare.
+	directShare       = 0.25
+	directCutoffShare = 0.85
 	// ackShare is the ingress that TCP acknowledgements take, relative to the egress that they answer.
 	ackShare = pace.AckCost / (2 * 1514.0)
 )
@@ -104,11 +106,11 @@ func Open(options Options) (*Origin, error) {
 
 // admitSubscription ranks lease holders above direct pulls, so that the fallback cannot crowd them out.
 func admitSubscription(request wire.Subscribe, load live.Load, egressRate float64) bool {
-	hasRoom := load.LeasedRate+load.DirectRate < egressShare*egressRate
+	usedShare := (load.LeasedRate + load.DirectRate) / egressRate
 	if request.Slot == "" {
-		return hasRoom && load.DirectRate < directShare*egressRate
+		return usedShare < directCutoffShare && load.DirectRate < directShare*egressRate
 	}
-	return hasRoom || request.Urgent
+	return usedShare < egressShare || request.Urgent
 }
 
 // Serve runs the origin on listener until ctx ends or the store fails, and returns that failure.

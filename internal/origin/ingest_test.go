@@ -1,0 +1,254 @@
+package origin_test
+
+import (
+	"errors"
+	"io"
+	"math"
+	"net"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/origin"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/store/storetest"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+func TestSegmentIsVisibleBeforeSyncAndReportedAfter(t *testing.T) {
+	hall := newShard(t).startHall("a", storetest.NewDisk())
+	resumeDisk := make(chan struct{})
+	releaseDisk := sync.OnceFunc(func() { close(resumeDisk) })
+	defer releaseDisk()
+	hall.disk.SetHook(func(operation, _ string) error {
+		if operation == "sync" {
+			<-resumeDisk
+		}
+		return nil
+	})
+	broadcast := hall.dialIngest().open("shop", 1, wire.OpenAccepted)
+	parent := hall.subscribe("shop")
+	parent.requireState(wire.StateLive, 1)
+	broadcast.sendSegment(0)
+	parent.requireDelivery(segment.NewSequence(1, 0))
+	// Segment 0 is neither stored nor missing while it waits for the sync.
+	broadcast.Send(wire.Query{ID: broadcast.id, First: 0, Count: 3})
+	if missing := receive[wire.Missing](broadcast.testLink); missing != (wire.Missing{ID: broadcast.id, First: 1, Count: 2}) {
+		t.Fatalf("received %+v", missing)
+	}
+	releaseDisk()
+	broadcast.requireStored(0)
+}
+
+func TestReportedSegmentsSurvivePowerLoss(t *testing.T) {
+	shard := newShard(t)
+	disk := storetest.NewDisk()
+	for round := range uint32(4) {
+		hall := shard.startHall("a", disk)
+		hall.requireSegments("shop", 1, 10*round)
+		hall.dialIngest().open("shop", 1, wire.OpenAccepted, setResume).storeSegments(10*round, 10*round+10)
+		disk = hall.cutPower()
+	}
+}
+
+func TestTakeoverFencesOlderEpoch(t *testing.T) {
+	hall := newShard(t).startHall("a", storetest.NewDisk())
+	oldGateway := hall.dialIngest()
+	old := oldGateway.open("shop", 1, wire.OpenAccepted)
+	old.storeSegments(0, 1)
+	parent := hall.subscribe("shop")
+	parent.requireState(wire.StateLive, 1)
+	parent.requireDelivery(segment.NewSequence(1, 0))
+
+	current := hall.dialIngest().open("shop", 2, wire.OpenAccepted)
+	old.requireOutcome(wire.OpenSuperseded)
+	old.sendSegment(1)
+	oldGateway.open("shop", 1, wire.OpenSuperseded, setResume)
+	current.storeSegments(0, 1)
+	parent.requireState(wire.StateLive, 2)
+	parent.requireDelivery(segment.NewSequence(2, 0))
+	if hall.hasSegments("shop", 1, 2) {
+		t.Fatal("the fenced writer's segment was stored")
+	}
+}
+
+func TestEpochFenceSurvivesPowerLoss(t *testing.T) {
+	shard := newShard(t)
+	hall := shard.startHall("a", storetest.NewDisk())
+	hall.dialIngest().open("shop", 5, wire.OpenAccepted).storeSegments(0, 1)
+	gateway := shard.startHall("a", hall.cutPower()).dialIngest()
+	gateway.open("shop", 4, wire.OpenSuperseded, setResume)
+	gateway.open("shop", 5, wire.OpenAccepted, setResume)
+}
+
+func TestTerminationFencesEpochDurably(t *testing.T) {
+	shard := newShard(t)
+	hall := shard.startHall("a", storetest.NewDisk())
+	broadcast := hall.dialIngest().open("shop", 3, wire.OpenAccepted)
+	parent := hall.subscribe("shop")
+	parent.requireState(wire.StateLive, 3)
+	shard.UpdateView(func(view *topology.View) { view.Terminated = map[string]uint32{"shop": 3} })
+	broadcast.requireOutcome(wire.OpenSuperseded)
+	parent.requireState(wire.StateEnded, 3)
+	requireNoError(t, hall.Stop())
+	shard.UpdateView(func(view *topology.View) { view.Terminated = nil })
+	gateway := shard.startHall("a", hall.disk).dialIngest()
+	gateway.open("shop", 3, wire.OpenSuperseded, setResume)
+	gateway.open("shop", 4, wire.OpenAccepted)
+}
+
+func TestRepeatIsReportedAndDifferentBytesAreRefused(t *testing.T) {
+	hall := newShard(t).startHall("a", storetest.NewDisk())
+	broadcast := hall.dialIngest().open("shop", 1, wire.OpenAccepted)
+	broadcast.storeSegments(0, 1)
+	broadcast.storeSegments(0, 1)
+	different := makeSet("shop", 1, 0)
+	different[1].Payload[100]++
+	broadcast.sendSet(different, wire.ChunkPrefix{})
+	broadcast.requireOutcome(wire.OpenInvalid)
+	hall.requireSegments("shop", 1, 1)
+}
+
+func TestInvalidBroadcastDoesNotDisturbOthers(t *testing.T) {
+	shard := newShard(t)
+	gateway := shard.startHall("a", storetest.NewDisk()).dialIngest()
+	healthy := gateway.open("healthy", 1, wire.OpenAccepted)
+	gateway.open("shop", 1, wire.OpenInvalid, func(request *wire.Open) { request.Grant = "not a grant" })
+	gateway.open("shop", 1, wire.OpenInvalid, func(request *wire.Open) { request.Broadcast.Epoch = 2 })
+	gateway.open("shop", 1, wire.OpenInvalid, func(request *wire.Open) { request.Broadcast.Renditions = nil })
+	gateway.open("healthy", 1, wire.OpenInvalid, func(request *wire.Open) { request.Broadcast.Renditions[1].Bitrate++ })
+	for _, set := range []segment.Set{makeSet("shop", 1, 0)[:1], makeSet("shop", 1, math.MaxUint32)} {
+		invalid := gateway.open("shop", 1, wire.OpenAccepted)
+		invalid.sendSet(set, wire.ChunkPrefix{})
+		invalid.requireOutcome(wire.OpenInvalid)
+	}
+	truncated := gateway.open("shop", 1, wire.OpenAccepted)
+	gateway.SendParts(wire.ChunkPrefix{ID: truncated.id}.AppendPrefix(nil, 0), nil)
+	truncated.requireOutcome(wire.OpenInvalid)
+	shard.UpdateView(func(view *topology.View) { view.ShardCount = topology.MaxShardCount })
+	gateway.open("shop", 1, wire.OpenInvalid)
+	healthy.storeSegments(0, 2)
+}
+
+func TestFullLinkRefusesOnlyNewBroadcasts(t *testing.T) {
+	// 85% of the ingress has room for two broadcasts of 4,532 bytes/s.
+	hall := newShard(t).startHall("a", storetest.NewDisk(), func(options *origin.Options) { options.Node.IngressRate = 15000 })
+	gateway := hall.dialIngest()
+	first := gateway.open("first", 1, wire.OpenAccepted)
+	gateway.open("second", 1, wire.OpenAccepted)
+	gateway.open("third", 1, wire.OpenFull)
+	gateway.Send(wire.Close{ID: first.id})
+	gateway.open("third", 1, wire.OpenFull)
+	takeover := gateway.open("first", 2, wire.OpenAccepted)
+	gateway.Send(wire.Close{ID: takeover.id, Ended: true})
+	gateway.open("third", 1, wire.OpenAccepted)
+	gateway.open("resumed", 1, wire.OpenAccepted, setResume)
+	if report := hall.GetReport(true); report.Broadcasters != 3 || len(report.Streams) != 3 || report.Free != 0 || report.GatewayRate <= report.Limit {
+		t.Fatalf("report is %+v", report)
+	}
+}
+
+func TestStatusFollowsAttachments(t *testing.T) {
+	hall := newShard(t).startHall("a", storetest.NewDisk())
+	parent := hall.subscribe("shop")
+	parent.requireState(wire.StateUnknown, 0)
+	first := hall.dialIngest().open("shop", 1, wire.OpenAccepted)
+	parent.requireState(wire.StateLive, 1)
+	first.Close()
+	parent.requireState(wire.StateInterrupted, 1)
+	second := hall.dialIngest().open("shop", 1, wire.OpenAccepted, setResume)
+	parent.requireState(wire.StateLive, 1)
+	// An attempt that the other hall refused must not end the broadcast that is on air.
+	refused := second.open("shop", 1, wire.OpenAccepted)
+	second.Send(wire.Close{ID: refused.id, Ended: true})
+	second.storeSegments(0, 1)
+	parent.requireDelivery(segment.NewSequence(1, 0))
+	second.Send(wire.Close{ID: second.id, Ended: true})
+	parent.requireState(wire.StateEnded, 1)
+}
+
+func TestBackfillAndStaleSegmentsAreStoredButNotShown(t *testing.T) {
+	hall := newShard(t).startHall("a", storetest.NewDisk())
+	broadcast := hall.dialIngest().open("shop", 1, wire.OpenAccepted)
+	parent := hall.subscribe("shop")
+	parent.requireState(wire.StateLive, 1)
+	for index, prefix := range []wire.ChunkPrefix{{Backfill: true}, {Age: 5 * time.Second}, {}} {
+		broadcast.sendSet(makeSet("shop", 1, uint32(index)), prefix)
+		broadcast.requireStored(uint32(index))
+	}
+	parent.requireDelivery(segment.NewSequence(1, 2))
+}
+
+// To the origin, a pause of its own process looks like bytes that were held in its socket.
+func TestPauseIsAddedToSegmentAge(t *testing.T) {
+	const pauseDuration = 900 * time.Millisecond
+	shard := newShard(t)
+	hall := shard.startHall("a", storetest.NewDisk())
+	var paused pausableWriter
+	broadcast := shard.dial(startProxy(t, hall.Address, &paused), link.ServiceIngest).open("shop", 1, wire.OpenAccepted)
+	parent := hall.subscribe("shop")
+	parent.requireState(wire.StateLive, 1)
+	paused.Lock()
+	broadcast.sendSegment(0)
+	time.Sleep(pauseDuration)
+	paused.Unlock()
+	if age := parent.requireDelivery(segment.NewSequence(1, 0)).Age; age < pauseDuration/2 {
+		t.Fatalf("a segment that was held for %v has age %v", pauseDuration, age)
+	}
+}
+
+type pausableWriter struct {
+	sync.Mutex
+	destination io.Writer
+}
+
+func (w *pausableWriter) Write(data []byte) (int, error) {
+	w.Lock()
+	defer w.Unlock()
+	return w.destination.Write(data)
+}
+
+// startProxy forwards one connection to address, through inbound in that direction.
+func startProxy(t *testing.T, address string, inbound *pausableWriter) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	server, err := net.Dial("tcp", address)
+	requireNoError(t, err)
+	t.Cleanup(func() { listener.Close(); server.Close() })
+	inbound.destination = server
+	go func() {
+		if client, err := listener.Accept(); err == nil {
+			defer client.Close()
+			go io.Copy(inbound, client)
+			io.Copy(client, server)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestFailedSyncStopsOriginWithoutReport(t *testing.T) {
+	hall := newShard(t).startHall("a", storetest.NewDisk())
+	broadcast := hall.dialIngest().open("shop", 1, wire.OpenAccepted)
+	broadcast.storeSegments(0, 1)
+	hall.disk.SetHook(func(operation, _ string) error { return map[string]error{"sync": syscall.EIO}[operation] })
+	broadcast.sendSegment(1)
+	receive[error](broadcast.testLink)
+	if err := hall.Stop(); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("Serve returned %v", err)
+	}
+}
+
+func TestViewFencesSubscription(t *testing.T) {
+	shard := newShard(t)
+	parent := shard.startHall("a", storetest.NewDisk()).subscribe("shop")
+	parent.requireState(wire.StateUnknown, 0)
+	shard.UpdateView(func(view *topology.View) {
+		view.Groups[1] = []topology.Slot{{ID: "1.0", Holder: "successor", Token: 2}}
+	})
+	if rejection := receive[wire.Rejection](parent); rejection.Token != 2 {
+		t.Fatalf("received %+v", rejection)
+	}
+}

@@ -1,0 +1,136 @@
+package origin
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// tableObserver is what gateways and subscribers know of a table.
+type tableObserver struct {
+	statuses map[string]wire.Status
+	attached map[*attachment]bool
+}
+
+func newObservedTable(limit float64) (*table, *tableObserver) {
+	observer := &tableObserver{statuses: map[string]wire.Status{}, attached: map[*attachment]bool{}}
+	return &table{listener: observer, limit: limit, streams: map[string]*broadcastState{}}, observer
+}
+
+func (o *tableObserver) setStatus(stream string, status wire.Status) { o.statuses[stream] = status }
+func (o *tableObserver) fence(fenced *attachment, _ string)          { delete(o.attached, fenced) }
+
+func TestInterruptedBroadcastExpiresAfterGracePeriod(t *testing.T) {
+	broadcasts, observer := newObservedTable(1)
+	attached, start := &attachment{stream: "shop", broadcast: segment.Broadcast{Epoch: 1}}, time.Unix(0, 0)
+	broadcasts.open(openRequest{attachment: attached, rate: 1}, start)
+	broadcasts.detach(attached, false, start)
+	for _, step := range []struct {
+		elapsed      time.Duration
+		state        wire.StreamState
+		reservedRate float64
+	}{{29 * time.Second, wire.StateInterrupted, 1}, {30 * time.Second, wire.StateExpired, 0}, {time.Minute, wire.StateUnknown, 0}} {
+		broadcasts.expire(start.Add(step.elapsed))
+		if state := observer.statuses["shop"].State; state != step.state || broadcasts.reservedRate != step.reservedRate {
+			t.Fatalf("got state %d and rate %v, expected %+v", state, broadcasts.reservedRate, step)
+		}
+	}
+	if len(broadcasts.streams) != 0 {
+		t.Fatal("the stream is still in the table")
+	}
+}
+
+func TestTableKeepsInvariantsUnderRandomEvents(t *testing.T) {
+	const limit = 3
+	for seed := range uint64(2000) {
+		random, now := rand.New(rand.NewPCG(seed, 4)), time.Unix(0, 0)
+		broadcasts, observer := newObservedTable(limit)
+		highestEpochs := map[string]uint32{}
+		var attachments []*attachment
+		for range 100 {
+			stream := fmt.Sprint("stream", random.IntN(6))
+			switch random.IntN(8) {
+			case 0, 1, 2:
+				epoch := max(highestEpochs[stream], 2) - 1 + random.Uint32N(3)
+				request := openRequest{attachment: &attachment{stream: stream, broadcast: segment.Broadcast{Epoch: epoch}}, rate: 1, isResume: random.IntN(4) == 0}
+				if broadcasts.streams[stream] == nil {
+					request.lowestEpoch = highestEpochs[stream]
+				}
+				expected := wire.OpenAccepted
+				if epoch < highestEpochs[stream] {
+					expected = wire.OpenSuperseded
+				} else if !request.isResume && !observer.statuses[stream].State.IsOnAir() && broadcasts.reservedRate >= limit {
+					expected = wire.OpenFull
+				}
+				if outcome, message := broadcasts.open(request, now); outcome != expected {
+					t.Fatalf("seed %d: outcome %d (%s), expected %d", seed, outcome, message, expected)
+				} else if outcome == wire.OpenAccepted {
+					highestEpochs[stream], observer.attached[request.attachment] = epoch, true
+					attachments = append(attachments, request.attachment)
+				}
+			case 3, 4, 5:
+				if len(attachments) > 0 {
+					detached := attachments[random.IntN(len(attachments))]
+					detached.isAdmitted = random.IntN(2) == 0
+					broadcasts.detach(detached, random.IntN(3) == 0, now)
+					delete(observer.attached, detached)
+				}
+			case 6:
+				broadcasts.endBroadcast(stream, highestEpochs[stream], now)
+			case 7:
+				now = now.Add(time.Duration(random.IntN(25)) * time.Second)
+				broadcasts.expire(now)
+			}
+			if err := checkTable(broadcasts, observer, highestEpochs); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+		}
+	}
+}
+
+func checkTable(broadcasts *table, observer *tableObserver, highestEpochs map[string]uint32) error {
+	hasWriter := map[string]bool{}
+	for attached := range observer.attached {
+		hasWriter[attached.stream] = true
+		if status := observer.statuses[attached.stream]; attached.broadcast.Epoch != highestEpochs[attached.stream] || status.State < wire.StateLive {
+			return fmt.Errorf("%s has an unfenced writer of epoch %d and status %+v", attached.stream, attached.broadcast.Epoch, status)
+		}
+	}
+	onAirCount := 0.0
+	for stream, status := range observer.statuses {
+		if status.State == wire.StateLive && !hasWriter[stream] {
+			return fmt.Errorf("%s is live without a writer", stream)
+		}
+		if status.State.IsOnAir() {
+			onAirCount++
+		}
+	}
+	if onAirCount != broadcasts.reservedRate {
+		return fmt.Errorf("%v broadcasts are on air and %v are reserved", onAirCount, broadcasts.reservedRate)
+	}
+	return nil
+}
+
+func TestDirectPullsRankBelowLeaseHolders(t *testing.T) {
+	for _, test := range []struct {
+		request  wire.Subscribe
+		load     live.Load
+		expected bool
+	}{
+		{wire.Subscribe{}, live.Load{LeasedRate: 50, DirectRate: 24}, true},
+		{wire.Subscribe{Urgent: true}, live.Load{DirectRate: 25}, false},
+		{wire.Subscribe{Urgent: true}, live.Load{LeasedRate: 90}, false},
+		{wire.Subscribe{Slot: "1.0"}, live.Load{LeasedRate: 65, DirectRate: 25}, true},
+		{wire.Subscribe{Slot: "1.0"}, live.Load{LeasedRate: 97}, false},
+		{wire.Subscribe{Slot: "1.0", Urgent: true}, live.Load{LeasedRate: 97}, true},
+	} {
+		if actual := admitSubscription(test.request, test.load, 100); actual != test.expected {
+			t.Errorf("%+v: got %v", test, actual)
+		}
+	}
+}
