@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -48,8 +49,8 @@ func (v *Viewer) ReadEvent(ctx context.Context) (ViewerEvent, error) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for len(v.queue.events) == 0 {
-		if v.queue.err != nil {
-			return ViewerEvent{}, v.queue.err
+		if err := cmp.Or(v.queue.err, ctx.Err()); err != nil {
+			return ViewerEvent{}, err
 		}
 		timer.Reset(v.machine.GetDeadline() - time.Since(v.start))
 		select {

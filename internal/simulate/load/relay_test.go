@@ -1,0 +1,149 @@
+package load
+
+import (
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// mockCluster is three edges in front of one store: the first never answers, the
+// second queues a viewer once and then redirects it, and the third serves.
+type mockCluster struct {
+	urls []string
+	// alter, if set, may change each segment before it is stored.
+	alter     func(*segment.Segment)
+	nextEpoch atomic.Uint32
+
+	mutex   sync.Mutex
+	streams map[string]*mockStream
+}
+
+type mockStream struct {
+	epoch uint32
+	sets  []segment.Set
+}
+
+func startMockCluster(t *testing.T, alter func(*segment.Segment)) *mockCluster {
+	c := &mockCluster{alter: alter, streams: map[string]*mockStream{}}
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { silent.Close() })
+	c.urls = []string{"http://" + silent.Addr().String()}
+	for _, serveViewer := range []http.HandlerFunc{c.deferViewer, c.serveViewer} {
+		mux := http.NewServeMux()
+		mux.HandleFunc(wire.WatchPattern, serveViewer)
+		mux.HandleFunc(wire.IngestPattern, c.serveBroadcaster)
+		server := httptest.NewServer(mux)
+		t.Cleanup(server.Close)
+		c.urls = append(c.urls, server.URL)
+	}
+	return c
+}
+
+func (c *mockCluster) getStream(name string) *mockStream {
+	if c.streams[name] == nil {
+		c.streams[name] = &mockStream{}
+	}
+	return c.streams[name]
+}
+
+func (c *mockCluster) deferViewer(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Query().Get("ticket") == "" {
+		(&wire.Refusal{Code: wire.CodeQueued, RetryAfterMillis: 100, Ticket: "queue"}).WriteResponse(w)
+		return
+	}
+	http.Redirect(w, r, c.urls[2]+r.RequestURI, http.StatusTemporaryRedirect)
+}
+
+func (c *mockCluster) serveViewer(w http.ResponseWriter, r *http.Request) {
+	request, _ := wire.ParseWatchRequest(r.PathValue("stream"), r.URL.RawQuery)
+	rendition := slices.Index([]string{"low", "high"}, request.Rendition)
+	socket, _, _ := http.NewResponseController(w).Hijack()
+	defer socket.Close()
+	output := wire.Session{Ticket: "resume", Rendition: rendition}.AppendFrame([]byte("HTTP/1.1 200 OK\r\n\r\n"))
+	for cursor := request.After; ; time.Sleep(100 * time.Millisecond) {
+		c.mutex.Lock()
+		sets := c.getStream(request.Stream).sets
+		c.mutex.Unlock()
+		for index, set := range sets {
+			next := set[rendition]
+			if next.Sequence <= cursor || cursor == 0 && index < len(sets)-1 {
+				continue
+			}
+			if cursor != 0 && next.Sequence != cursor+1 {
+				output = wire.AppendGap(output, segment.Gap{First: cursor + 1, Last: next.Sequence - 1, Reason: segment.GapRestart})
+			}
+			output, cursor = append(wire.AppendSegmentHeader(output, &next), next.Payload...), next.Sequence
+		}
+		if _, err := socket.Write(wire.Heartbeat{}.AppendFrame(output)); err != nil {
+			return
+		}
+		output = output[:0]
+	}
+}
+
+func (c *mockCluster) serveBroadcaster(w http.ResponseWriter, r *http.Request) {
+	request, _ := wire.ParseIngestRequest(r.PathValue("stream"), r)
+	if request.Grant == "" {
+		epoch := c.nextEpoch.Add(1)
+		grant, _ := json.Marshal(epoch)
+		json.NewEncoder(w).Encode(wire.IngestGrant{Epoch: epoch, Grant: string(grant)})
+		return
+	}
+	json.Unmarshal([]byte(request.Grant), &request.Broadcast.Epoch)
+	socket, input, _ := http.NewResponseController(w).Hijack()
+	defer socket.Close()
+	socket.Write(wire.IngestSession{Epoch: request.Broadcast.Epoch}.AppendFrame([]byte("HTTP/1.1 101 Switching Protocols\r\n\r\n")))
+	frames, cutter := wire.NewFrameReader(input), segment.NewCutter(request.Broadcast)
+	for status := (wire.IngestStatus{}); ; status.Acked = nil {
+		frame, err := frames.ReadFrame()
+		if err != nil || frame.Type == wire.TypeIngestEnd {
+			return
+		}
+		if frame.Type == wire.TypeIngestChunk {
+			var chunk segment.Chunk
+			wire.ParseIngestChunk(frame, &chunk)
+			status.ReceivedCount++
+			set, _ := cutter.Add(&chunk)
+			if !c.storeSet(request, set) {
+				socket.Write(wire.AppendJSONFrame(nil, wire.TypeIngestError, wire.Refusal{Code: wire.CodeSuperseded}))
+				io.Copy(io.Discard, input)
+				return
+			} else if set != nil {
+				status.Acked.Add(set[0].Sequence.Index())
+			}
+		}
+		socket.Write(status.AppendFrame(nil))
+	}
+}
+
+// storeSet returns false if the broadcast is superseded. set may be nil.
+func (c *mockCluster) storeSet(request wire.IngestRequest, set segment.Set) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	stream := c.getStream(request.Stream)
+	if stream.epoch = max(stream.epoch, request.Broadcast.Epoch); stream.epoch != request.Broadcast.Epoch {
+		return false
+	}
+	for index := range set {
+		if c.alter != nil {
+			c.alter(&set[index])
+		}
+	}
+	if set != nil {
+		stream.sets = append(stream.sets, set)
+	}
+	return true
+}
