@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -51,7 +52,7 @@ func TestRelayIsPlacedDrainedSealedAndReturns(t *testing.T) {
 		}
 	}
 	waitUntil(t, "the draining relay has no slot", func() bool { return edge.countSlots("c0") == 0 })
-	leaving.report.Store(&topology.Report{Sealed: true})
+	leaving.report.Store(&topology.Report{Sealed: true, Free: math.NaN()})
 	waitUntil(t, "the relay is sealed", func() bool { return edge.getRecord("c0").State == topology.StateSealed })
 	_, err := cluster.admin.UndrainNode(t.Context(), "c0")
 	requireStatusCode(t, err, http.StatusConflict)

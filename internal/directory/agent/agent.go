@@ -8,9 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -138,7 +140,7 @@ func (a *Agent) Run(ctx context.Context, reporter topology.Reporter) error {
 	for count := 0; ctx.Err() == nil; count++ {
 		start := time.Now()
 		includeStreams := count%heartbeatsPerStreamReport == 0
-		retryNow, err := a.exchangeHeartbeat(ctx, reporter(includeStreams), includeStreams)
+		retryNow, err := a.exchangeHeartbeat(ctx, replaceNonFiniteRates(reporter(includeStreams)), includeStreams)
 		if _, refused := errors.AsType[*refusalError](err); refused && !wasActivated {
 			return fmt.Errorf("activate node %q: %w", a.description.ID, err)
 		}
@@ -225,6 +227,24 @@ func (a *Agent) updateActivation(reply protocol.HeartbeatReply) bool {
 	a.incarnation.Store(0)
 	a.logger.Error("the directory no longer records this process", "id", a.description.ID, "id_used_by_other_process", a.superseded)
 	return true
+}
+
+// replaceNonFiniteRates sets NaN and infinite rates to 0. JSON cannot carry them, and a fault in a load estimate must
+// not cost the node its leases.
+func replaceNonFiniteRates(report topology.Report) topology.Report {
+	replace := func(rates ...*float64) {
+		for _, rate := range rates {
+			if math.IsNaN(*rate) || math.IsInf(*rate, 0) {
+				*rate = 0
+			}
+		}
+	}
+	replace(&report.Limit, &report.ViewerRate, &report.GatewayRate, &report.ParentRate, &report.Free, &report.ReserveFree, &report.Deficit, &report.QueuedRate)
+	report.Streams = slices.Clone(report.Streams)
+	for index := range report.Streams {
+		replace(&report.Streams[index].ParentRate)
+	}
+	return report
 }
 
 // addJitter returns 90% to 110% of interval, which keeps the fleet's requests from synchronising.

@@ -99,10 +99,10 @@ func (t *Tracker) openSession(node *state.Node, now time.Duration) *Session {
 	if session == nil {
 		t.closeSession(node.ID)
 		session = &Session{node: node.Node}
-		if node.Alive {
-			session.leaseEnd = now + FirstLeaseDuration
-		}
 		t.sessions[node.ID] = session
+	}
+	if node.Alive && session.leaseEnd == 0 {
+		session.leaseEnd = now + FirstLeaseDuration
 	}
 	return session
 }

@@ -14,6 +14,9 @@ import (
 const TickInterval = 100 * time.Millisecond
 
 const (
+	// batchInterval is the least time between two batches of requests. It bounds the rate of disk syncs in a surge,
+	// and does not delay a request that finds the replica idle.
+	batchInterval = 10 * time.Millisecond
 	queueLength   = 4096
 	requestIDSize = 8
 )
@@ -42,7 +45,7 @@ type outcome struct {
 	err    error
 }
 
-// Node runs a Core in real time. All requests that arrive during one disk write share the next one.
+// Node runs a Core in real time. Requests are committed in batches that share one disk write.
 type Node struct {
 	core     *Core
 	host     nodeHost
@@ -115,6 +118,8 @@ func (n *Node) Run(ctx context.Context, onChange func(Status)) error {
 	defer close(n.stopped)
 	ticker := time.NewTicker(TickInterval)
 	defer ticker.Stop()
+	requests, nextBatch := n.requests, time.NewTimer(batchInterval)
+	defer nextBatch.Stop()
 	for {
 		if err := n.core.Flush(&n.host); err != nil {
 			return fmt.Errorf("replica %d: %w", n.core.config.ID, err)
@@ -135,14 +140,18 @@ func (n *Node) Run(ctx context.Context, onChange func(Status)) error {
 			n.core.Tick()
 		case envelope := <-n.inbox:
 			n.core.Receive(envelope)
-		case request := <-n.requests:
+		case <-nextBatch.C:
+			requests = n.requests
+		case request := <-requests:
 			n.startRequest(request)
+			for range len(requests) {
+				n.startRequest(<-requests)
+			}
+			requests = nil
+			nextBatch.Reset(batchInterval)
 		}
 		for range len(n.inbox) {
 			n.core.Receive(<-n.inbox)
-		}
-		for range len(n.requests) {
-			n.startRequest(<-n.requests)
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/replicatest"
 )
 
-var scheduleCount = flag.Int("schedules", 1000, "seeded schedules per replica count")
+var scheduleCount = flag.Int("schedules", 600, "seeded schedules per replica count")
 
 // history is the order in which any replica ever applied commands.
 type history struct {

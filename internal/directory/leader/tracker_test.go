@@ -1,0 +1,121 @@
+package leader_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/leader"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// fleet has 4 central relays, then edges in 12 regions.
+type fleet struct {
+	state   *state.State
+	tracker *leader.Tracker
+	ids     []string
+	report  topology.Report
+	now     time.Duration
+}
+
+func newFleet(relayCount int) *fleet {
+	f := &fleet{state: state.New(), tracker: leader.NewTracker(rand.New(rand.NewPCG(1, 0)))}
+	f.state.Apply(state.Command{Initialize: 1})
+	for index := range relayCount {
+		node := topology.Node{
+			ID: fmt.Sprint("r", index), Role: topology.RoleRelay, Tier: topology.TierCentral, Region: fmt.Sprint(index % 12), Address: "host:1", EgressRate: 1e6,
+		}
+		if index >= 4 {
+			node.Tier = topology.TierEdge
+		}
+		f.state.Apply(state.Command{Activate: &state.Activation{Node: node, BootID: 1}})
+		f.ids = append(f.ids, node.ID)
+	}
+	f.runFor(time.Second, f.ids)
+	return f
+}
+
+// runFor advances time while only the given nodes send heartbeats, and returns the number of moves.
+func (f *fleet) runFor(duration time.Duration, ids []string) (moveCount int) {
+	for range duration / leader.MaintenanceInterval {
+		f.now += leader.MaintenanceInterval
+		for _, id := range ids {
+			f.tracker.RecordHeartbeat(f.state.Nodes[id], f.state.Revision, f.report, true, f.now)
+		}
+		maintenance := f.tracker.PlanMaintenance(f.state, f.now)
+		f.state.Apply(state.Command{Maintain: &maintenance})
+		moveCount += len(maintenance.Moves)
+	}
+	return moveCount
+}
+
+func TestSilentDrainingRelayIsNeverSealed(t *testing.T) {
+	f := newFleet(6)
+	f.state.Apply(state.Command{StartDrain: &state.Drain{NodeID: "r0", Cause: state.DrainByOperator}})
+	f.runFor(time.Minute, f.ids[1:])
+	if node := f.state.Nodes["r0"]; node.State != topology.StateDraining || node.Alive {
+		t.Fatalf("node %+v, expected draining and not alive", node)
+	}
+}
+
+func TestLeaderThatHearsNobodyChangesNothing(t *testing.T) {
+	f := newFleet(10)
+	revision := f.state.Revision
+	f.runFor(time.Minute, nil)
+	f.runFor(time.Second, f.ids[:2])
+	f.runFor(time.Second, f.ids[:7])
+	f.runFor(time.Second, f.ids)
+	if f.state.Revision != revision {
+		t.Fatalf("revision rose from %d to %d", revision, f.state.Revision)
+	}
+}
+
+func TestReturnedRelayFillsSlowlyOnlyWhileSubscribed(t *testing.T) {
+	for subscriptionCount, expected := range []int{128, 10} {
+		f := newFleet(4)
+		f.report.Subscriptions = subscriptionCount
+		if moveCount := f.runFor(10*time.Second, f.ids[1:]); moveCount != 128 {
+			t.Fatalf("%d moves after the expiry, expected 128", moveCount)
+		}
+		if moveCount := f.runFor(2*time.Second, f.ids); moveCount != expected {
+			t.Fatalf("%d subscriptions: %d moves in 2 s, expected %d", subscriptionCount, moveCount, expected)
+		}
+	}
+}
+
+func TestLoadSampleIsBoundedAndCoversFleet(t *testing.T) {
+	f, seen := newFleet(800), map[string]bool{}
+	for range 500 {
+		ids, regionCount := f.tracker.SampleLoads("5").NodeIDs, 0
+		for _, id := range ids {
+			if seen[id] = true; f.state.Nodes[id].Region == "5" {
+				regionCount++
+			}
+		}
+		distinctCount := len(slices.Compact(slices.Sorted(slices.Values(ids))))
+		if len(ids) > leader.MaxSampleSize || distinctCount != len(ids) || regionCount < 16 || !slices.Contains(ids, "r0") {
+			t.Fatalf("sample %v has %d relays of the region and %d distinct ones", ids, regionCount, distinctCount)
+		}
+	}
+	if len(seen) != 800 {
+		t.Fatalf("%d of 800 relays were sampled", len(seen))
+	}
+}
+
+func TestStreamTotalsFollowReportsAndExpiry(t *testing.T) {
+	f := newFleet(4)
+	f.report.Streams = []topology.StreamReport{{Stream: "star", Viewers: 10, ParentRate: 0.1}}
+	f.runFor(time.Second, f.ids)
+	f.runFor(5*time.Second, f.ids[1:])
+	if total := f.tracker.GetStreamTotals()["star"]; total.ViewerCount != 30 {
+		t.Fatalf("total %+v, expected 30 viewers", total)
+	}
+	f.report.Streams = nil
+	f.runFor(time.Second, f.ids)
+	if totals := f.tracker.GetStreamTotals(); len(totals) != 0 {
+		t.Fatalf("totals %+v, expected none", totals)
+	}
+}
