@@ -20,9 +20,10 @@ func newPublishCommand() *cobra.Command {
 	options := client.PublisherOptions{Format: client.FormatSynthetic}
 	var duration, ackTimeout time.Duration
 	var kbps []uint
+	var video videoFlags
 	command := &cobra.Command{
 		Use:   "publish STREAM",
-		Short: "Broadcast a synthetic stream in three renditions, and print its acknowledgements",
+		Short: "Broadcast video, or by default a synthetic stream in three renditions, and print its acknowledgements",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			names := []string{"low", "mid", "high"}
@@ -37,6 +38,9 @@ func newPublishCommand() *cobra.Command {
 			}
 			options.Stream = arguments[0]
 			options.OnEvent = func(event client.PublisherEvent) { printPublisherEvent(command.OutOrStdout(), event) }
+			if video.isSet() {
+				return video.publish(command, options, duration, ackTimeout)
+			}
 			return publishSynthetic(command.Context(), options, duration, ackTimeout)
 		},
 	}
@@ -47,6 +51,7 @@ func newPublishCommand() *cobra.Command {
 	flags.UintSliceVar(&kbps, "kbps", []uint{400, 1200, 2560}, "kbit/s of the renditions low, mid and high")
 	flags.DurationVar(&duration, "duration", 0, "end the broadcast after this long (default: at Ctrl-C)")
 	flags.DurationVar(&ackTimeout, "ack-timeout", 10*time.Second, "how long to wait for the last acknowledgements")
+	video.addFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("relay"))
 	return command
 }

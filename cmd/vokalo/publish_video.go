@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/ingest"
+)
+
+// videoFlags are the flags of `vokalo publish` that select real video.
+type videoFlags struct {
+	input, rtmpListen, bitrates string
+	clip                        bool
+}
+
+func (f *videoFlags) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.input, "input", "", "fragmented MP4 with H.264 and AAC: a file, or - for standard input")
+	flags.StringVar(&f.rtmpListen, "rtmp-listen", "", "take an RTMP encoder at this loopback address, such as 127.0.0.1:1935")
+	flags.BoolVar(&f.clip, "clip", false, "loop the built-in test clip")
+	flags.StringVar(&f.bitrates, "bitrate", "", "peak bit/s of each video rendition with its audio, such as 700k,3M (default: derived from the input)")
+	command.MarkFlagsMutuallyExclusive("input", "rtmp-listen", "clip", "kbps")
+	command.MarkFlagsMutuallyExclusive("bitrate", "kbps")
+}
+
+func (f *videoFlags) isSet() bool { return f.input != "" || f.rtmpListen != "" || f.clip }
+
+func (f *videoFlags) publish(command *cobra.Command, publisher client.PublisherOptions, duration, ackTimeout time.Duration) (err error) {
+	options := ingest.Options{Publisher: publisher, EndOnCancel: true, FinishTimeout: ackTimeout, Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))}
+	if options.Bitrates, err = ingest.ParseBitrates(f.bitrates); err != nil {
+		return err
+	}
+	ctx := command.Context()
+	if duration > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, duration)
+		defer cancel()
+	}
+	switch {
+	case f.clip:
+		return ingest.PublishClip(ctx, options)
+	case f.rtmpListen != "":
+		return ingest.PublishLocalRTMP(ctx, f.rtmpListen, options)
+	case f.input == "-":
+		return ingest.PublishPipe(ctx, command.InOrStdin(), options)
+	}
+	return ingest.PublishFile(ctx, f.input, options)
+}

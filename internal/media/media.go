@@ -1,0 +1,78 @@
+// Package media turns H.264 and AAC samples into the chunks of an fmp4
+// broadcast, and takes the resulting payloads apart again. It never decodes or
+// transcodes, and reads no clock. docs/video.md describes the payload format.
+package media
+
+import (
+	"bytes"
+	"time"
+)
+
+// Kind is the type of a track.
+type Kind uint8
+
+// The supported codecs are H.264 for video and AAC for audio.
+const (
+	Video Kind = iota + 1
+	Audio
+)
+
+// videoTimescale is the ticks per second of every video track that this package writes.
+const videoTimescale = 90_000
+
+// Config is a track's decoder configuration. It is immutable once a Sample refers to it.
+type Config struct {
+	Kind    Kind
+	Record  []byte // AVCDecoderConfigurationRecord or AudioSpecificConfig
+	Codec   string // RFC 6381
+	Bitrate uint64 // bit/s as stated by the encoder; 0 if it stated none
+
+	Width, Height int
+
+	SampleRate   int // of the AAC core, which is half the output rate for HE-AAC
+	ChannelCount int
+	FrameLength  int // PCM samples in one AAC frame
+}
+
+// IsEqual reports whether one decoder configuration serves both c and other. Either may be nil.
+func (c *Config) IsEqual(other *Config) bool {
+	return c == other || c != nil && other != nil && c.Kind == other.Kind && bytes.Equal(c.Record, other.Record)
+}
+
+func (c *Config) getTimescale() int64 {
+	if c.Kind == Audio {
+		return int64(c.SampleRate)
+	}
+	return videoTimescale
+}
+
+// Sample is one coded frame. A Sample without Data only announces its track, so
+// that the packager waits for that track before it starts.
+type Sample struct {
+	Track             int // identifies the track among those of the same Kind
+	Config            *Config
+	DecodeTime        time.Duration
+	CompositionOffset time.Duration // presentation time minus DecodeTime; may be negative
+	Duration          time.Duration // 0 if only the next sample will tell
+	Keyframe          bool
+	Data              []byte // length-prefixed NAL units or a raw AAC frame; never modified after it is returned
+}
+
+// Source is an encoder's output, roughly in decode order across tracks.
+type Source interface {
+	// ReadSample returns io.EOF if the encoder ended its broadcast on purpose.
+	ReadSample() (Sample, error)
+}
+
+// convertToTicks rounds value to the nearest tick. It does not overflow for timescales below 2^32.
+func convertToTicks(value time.Duration, timescale int64) int64 {
+	if value < 0 {
+		return -convertToTicks(-value, timescale)
+	}
+	const second = int64(time.Second)
+	return int64(value)/second*timescale + (int64(value)%second*timescale+second/2)/second
+}
+
+func convertFromTicks(ticks, timescale int64) time.Duration {
+	return time.Duration(ticks/timescale)*time.Second + time.Duration(ticks%timescale*int64(time.Second)/timescale)
+}

@@ -1,0 +1,82 @@
+package media
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+)
+
+// PayloadVersion is the version of the fmp4 payload format.
+const PayloadVersion = 1
+
+// MaxSegmentDuration bounds every packaged segment, so that its duration rounds
+// to at most an HLS target duration of 1 s.
+const MaxSegmentDuration = 1400 * time.Millisecond
+
+// segmentBoxID is the extended type of the uuid box that follows a payload's moov.
+const segmentBoxID = "vokalo.live/segm"
+
+// Payload is the payload of one segment of an fmp4 broadcast. Its slices alias the parsed bytes.
+//
+// Within one epoch and rendition, Init is constant and each StartTime is the
+// previous segment's StartTime plus its duration. Every change of codec
+// parameters opens a new epoch, so epochs are the only discontinuities.
+type Payload struct {
+	Init      []byte        // ftyp and moov: an HLS EXT-X-MAP resource or a MediaSource initialization segment
+	StartTime time.Duration // on the decode timeline, equal in all renditions; an epoch need not start at 0
+	Fragments []byte        // moof and mdat pairs; empty if no frame starts within the segment
+}
+
+// appendPayloadHeader appends everything that precedes a segment's first fragment.
+func appendPayloadHeader(buffer, init []byte, startTime time.Duration) []byte {
+	w := boxWriter{append(buffer, init...)}
+	w.putBox("uuid", func() {
+		w.putString(segmentBoxID)
+		w.putUint32(PayloadVersion << 24)
+		w.putUint64(uint64(startTime.Microseconds()))
+	})
+	return w.buffer
+}
+
+// ParsePayload splits a segment's payload. It reads three box headers and copies nothing.
+func ParsePayload(data []byte) (Payload, error) {
+	var body []byte
+	rest, initSize := data, 0
+	for _, expected := range [...]string{"ftyp", "moov", "uuid"} {
+		initSize = len(data) - len(rest)
+		boxType, boxBody, next, ok := splitBox(rest)
+		if !ok || boxType != expected {
+			return Payload{}, fmt.Errorf("fmp4 payload has no %s box at offset %d", expected, initSize)
+		}
+		body, rest = boxBody, next
+	}
+	fields := fieldReader{rest: body}
+	boxID, version, startTime := fields.getBytes(len(segmentBoxID)), fields.getUint32()>>24, fields.getUint(8)
+	switch {
+	case fields.truncated || string(boxID) != segmentBoxID:
+		return Payload{}, errors.New("fmp4 payload has a malformed segment box")
+	case version != PayloadVersion:
+		return Payload{}, fmt.Errorf("fmp4 payload has version %d, expected %d", version, PayloadVersion)
+	}
+	return Payload{Init: data[:initSize], StartTime: time.Duration(startTime) * time.Microsecond, Fragments: rest}, nil
+}
+
+// ReadAllSamples returns the samples of a whole fragmented MP4, such as a
+// segment's payload, in decode order. With AppendInit and AppendFragment it
+// allows remuxing: to start at a keyframe, for example, or at time 0.
+func ReadAllSamples(data []byte) (samples []Sample, err error) {
+	reader := NewReader(bytes.NewReader(data))
+	for {
+		sample, err := reader.ReadSample()
+		if err == io.EOF {
+			return samples, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if len(sample.Data) > 0 {
+			samples = append(samples, sample)
+		}
+	}
+}

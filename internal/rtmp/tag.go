@@ -1,0 +1,218 @@
+package rtmp
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/bluenviron/gortmplib/pkg/amf0"
+
+	"github.com/vokalo-live/vokalo/internal/media"
+)
+
+// Fields of FLV tags and their Enhanced RTMP (v2) extensions.
+const (
+	frameTypeKey     = 1
+	frameTypeCommand = 5
+	videoCodecAVC    = 7
+	videoIsEnhanced  = 0x80
+	soundFormatAAC   = 10
+	soundIsEnhanced  = 9
+
+	packetSequenceStart   = 0
+	packetCodedFrames     = 1
+	packetCodedFramesX    = 3 // video without a composition offset
+	packetAudioMultitrack = 5
+	packetVideoMultitrack = 6
+	packetModEx           = 7
+
+	multitrackOneTrack   = 0
+	multitrackManyCodecs = 2
+)
+
+var (
+	errTruncatedTag  = media.NewInputError("an RTMP audio or video message is truncated")
+	legacyVideoNames = map[byte]string{2: "Sorenson H.263", 4: "VP6", 12: "HEVC"}
+	legacyAudioNames = map[byte]string{0: "PCM", 1: "ADPCM", 2: "MP3", 3: "PCM", 11: "Speex", 14: "MP3"}
+)
+
+type trackKey struct {
+	kind media.Kind
+	id   int
+}
+
+// packet is one track's share of an audio or video message.
+type packet struct {
+	trackKey
+	packetType byte
+	keyframe   bool
+	body       []byte
+}
+
+// demultiplexer turns audio, video and metadata messages into samples.
+type demultiplexer struct {
+	configs  map[trackKey]*media.Config
+	metadata amf0.Object
+	samples  []media.Sample // output
+
+	lastTimestamp uint32
+	decodeTime    time.Duration // lastTimestamp without its wraps
+}
+
+// addMessage appends the samples of an audio or video message to d.samples.
+func (d *demultiplexer) addMessage(m message) error {
+	if len(m.body) < 2 {
+		return nil // some encoders open a track with an empty message
+	}
+	d.decodeTime += time.Duration(int32(m.timestamp-d.lastTimestamp)) * time.Millisecond
+	d.lastTimestamp = m.timestamp
+	high, low := m.body[0]>>4, m.body[0]&0x0f
+	if m.messageType == typeAudio {
+		p := packet{trackKey: trackKey{kind: media.Audio}, keyframe: true}
+		switch high {
+		case soundIsEnhanced:
+			return d.addEnhanced(p, low, m.body[1:])
+		case soundFormatAAC:
+			p.packetType, p.body = m.body[1], m.body[2:]
+			return d.addPacket(p)
+		}
+		return media.NewCodecError(media.Audio, cmp.Or(legacyAudioNames[high], fmt.Sprintf("FLV sound format %d", high)))
+	}
+	p := packet{trackKey: trackKey{kind: media.Video}, keyframe: high&7 == frameTypeKey}
+	switch {
+	case high&7 == frameTypeCommand:
+		return nil
+	case m.body[0]&videoIsEnhanced != 0:
+		return d.addEnhanced(p, low, m.body[1:])
+	case low != videoCodecAVC:
+		return media.NewCodecError(media.Video, cmp.Or(legacyVideoNames[low], fmt.Sprintf("FLV codec %d", low)))
+	}
+	if p.packetType, p.body = m.body[1], m.body[2:]; p.packetType == packetSequenceStart {
+		p.body = p.body[min(3, len(p.body)):] // the legacy format has a composition offset here too
+	}
+	return d.addPacket(p)
+}
+
+// addEnhanced parses what follows the first byte of an Enhanced RTMP message.
+func (d *demultiplexer) addEnhanced(p packet, packetType byte, rest []byte) error {
+	truncated := false
+	takeBytes := func(size int) (field []byte) {
+		if size > len(rest) {
+			truncated, rest = true, nil
+			return make([]byte, 4)
+		}
+		field, rest = rest[:size], rest[size:]
+		return field
+	}
+	for packetType == packetModEx { // nanosecond timestamp offsets, which are below this pipeline's resolution
+		size := int(takeBytes(1)[0]) + 1
+		if size == 256 {
+			field := takeBytes(2)
+			size = int(field[0])<<8 + int(field[1]) + 1
+		}
+		takeBytes(size)
+		packetType = takeBytes(1)[0] & 0x0f
+	}
+	expectedCodec, multitrack := "avc1", packetType == packetVideoMultitrack
+	if p.kind == media.Audio {
+		expectedCodec, multitrack = "mp4a", packetType == packetAudioMultitrack
+	}
+	arrangement := byte(multitrackOneTrack)
+	if multitrack {
+		field := takeBytes(1)[0]
+		arrangement, packetType = field>>4, field&0x0f
+	}
+	var codec []byte
+	for p.packetType = packetType; codec == nil || len(rest) > 0; {
+		if codec == nil || arrangement == multitrackManyCodecs {
+			codec = takeBytes(4)
+		}
+		if multitrack {
+			p.id = int(takeBytes(1)[0])
+		}
+		size := len(rest)
+		if arrangement != multitrackOneTrack {
+			size = int(getUint24(takeBytes(3)))
+		}
+		if p.body = takeBytes(size); truncated {
+			return errTruncatedTag
+		}
+		if string(codec) != expectedCodec {
+			return media.NewCodecError(p.kind, string(codec))
+		}
+		if err := d.addPacket(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *demultiplexer) addPacket(p packet) error {
+	sample := media.Sample{Track: p.id, Config: d.configs[p.trackKey], DecodeTime: d.decodeTime, Keyframe: p.keyframe, Data: p.body}
+	switch {
+	case p.packetType == packetSequenceStart && len(p.body) > 0:
+		return d.setConfig(p)
+	case p.packetType == packetCodedFrames && p.kind == media.Video:
+		if len(p.body) < 3 {
+			return errTruncatedTag
+		}
+		sample.CompositionOffset, sample.Data = time.Duration(int32(getUint24(p.body)<<8)>>8)*time.Millisecond, p.body[3:]
+	case p.packetType != packetCodedFrames && p.packetType != packetCodedFramesX:
+		return nil
+	}
+	if sample.Config != nil && len(sample.Data) > 0 {
+		d.samples = append(d.samples, sample)
+	}
+	return nil
+}
+
+func (d *demultiplexer) setConfig(p packet) error {
+	parseConfig, prefix := media.ParseVideoConfig, "video"
+	if p.kind == media.Audio {
+		parseConfig, prefix = media.ParseAudioConfig, "audio"
+	}
+	properties := d.metadata
+	if p.id != 0 {
+		properties = getObject(getObject(d.metadata, prefix+"TrackIdInfoMap"), strconv.Itoa(p.id))
+	}
+	// The specification says kbit/s; ffmpeg divides by 1024.
+	var bitrate uint64
+	if rate, _ := properties.GetFloat64(prefix + "datarate"); rate > 0 && rate < 1e9 {
+		bitrate = uint64(rate * 1000)
+	}
+	config, err := parseConfig(p.body, bitrate)
+	if err != nil {
+		return err
+	}
+	if d.configs == nil {
+		d.configs = map[trackKey]*media.Config{}
+	}
+	d.configs[p.trackKey] = config
+	d.samples = append(d.samples, media.Sample{Track: p.id, Config: config})
+	return nil
+}
+
+// setMetadata keeps the properties of an onMetaData message. Metadata is only a hint, so errors are ignored.
+func (d *demultiplexer) setMetadata(body []byte) {
+	if len(body) > maxCommandSize {
+		return
+	}
+	values, _ := amf0.Unmarshal(body)
+	if count := len(values); count >= 2 && values[count-2] == "onMetaData" {
+		d.metadata = convertToObject(values[count-1])
+	}
+}
+
+func getObject(parent amf0.Object, key string) amf0.Object {
+	value, _ := parent.Get(key)
+	return convertToObject(value)
+}
+
+func convertToObject(value any) amf0.Object {
+	if array, ok := value.(amf0.ECMAArray); ok {
+		return amf0.Object(array)
+	}
+	object, _ := value.(amf0.Object)
+	return object
+}
