@@ -1,0 +1,224 @@
+package gateway_test
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/relay/gateway"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// rawConnection is an ingest connection without a publisher, for sending what a publisher would not.
+type rawConnection struct {
+	net.Conn
+	frames  *wire.FrameReader
+	session wire.IngestSession
+}
+
+func (c *testCluster) makeRequest(stream string) wire.IngestRequest {
+	grant, err := (&testDirectory{cluster: c}).OpenBroadcast(c.t.Context(), stream, time.Now())
+	requireNoError(c.t, err)
+	return wire.IngestRequest{Stream: stream, Token: c.signToken(stream), Grant: grant, Broadcast: segment.Broadcast{Format: "raw", Renditions: testRenditions}}
+}
+
+// attach returns a connection or a refusal. It retries while the links to the halls are opening.
+func (c *testCluster) attach(t *testing.T, request wire.IngestRequest) (raw *rawConnection, refusal *wire.Refusal) {
+	t.Helper()
+	waitUntil(t, "the gateway is available", func() bool {
+		socket, err := net.Dial("tcp", c.gateways[0].public.address)
+		requireNoError(t, err)
+		t.Cleanup(func() { socket.Close() })
+		socket.SetDeadline(time.Now().Add(testTimeout))
+		httpRequest, err := request.NewHTTPRequest(c.gateways[0].url + request.FormatTarget())
+		requireNoError(t, errors.Join(err, httpRequest.Write(socket)))
+		reader := bufio.NewReader(socket)
+		response, err := http.ReadResponse(reader, httpRequest)
+		requireNoError(t, err)
+		if refusal = nil; response.StatusCode != http.StatusSwitchingProtocols {
+			requireNoError(t, json.NewDecoder(response.Body).Decode(&refusal))
+			return refusal.Code != wire.CodeUnavailable
+		}
+		raw = &rawConnection{Conn: socket, frames: wire.NewFrameReader(reader)}
+		raw.session = readJSONRecord[wire.IngestSession](t, raw, wire.TypeIngestSession)
+		return true
+	})
+	return raw, refusal
+}
+
+func readJSONRecord[T any](t *testing.T, raw *rawConnection, frameType wire.Type) T {
+	t.Helper()
+	for {
+		frame, err := raw.frames.ReadFrame()
+		requireNoError(t, err)
+		if frame.Type == frameType {
+			value, err := wire.ParseJSONFrame[T](frame)
+			requireNoError(t, err)
+			return value
+		}
+	}
+}
+
+func checkRefusal(t *testing.T, refusal *wire.Refusal, code, text string) {
+	t.Helper()
+	if refusal == nil || refusal.Code != code || !strings.Contains(refusal.Message, text) {
+		t.Errorf("refusal is %v, expected code %s and a message with %q", refusal, code, text)
+	}
+}
+
+func TestBadRequestsAreRefused(t *testing.T) {
+	c := startCluster(t, testLinkRate)
+	playToken, err := c.keys[topology.RoleAdmin].SignToken(auth.ScopePlay, "shop", time.Now(), time.Hour)
+	requireNoError(t, err)
+	expiredToken, err := c.keys[topology.RoleAdmin].SignToken(auth.ScopePublish, "shop", time.Now().Add(-2*time.Hour), time.Hour)
+	requireNoError(t, err)
+	for _, test := range []struct {
+		modify     func(*wire.IngestRequest)
+		code, text string
+	}{
+		{func(r *wire.IngestRequest) { r.Token = "" }, wire.CodeUnauthorized, "token is required"},
+		{func(r *wire.IngestRequest) { r.Token, r.Grant = "nonsense", "" }, wire.CodeUnauthorized, "invalid publish.v1 token"},
+		{func(r *wire.IngestRequest) { r.Token = playToken }, wire.CodeUnauthorized, "audience"},
+		{func(r *wire.IngestRequest) { r.Token = expiredToken }, wire.CodeUnauthorized, "expired"},
+		{func(r *wire.IngestRequest) { r.Token = c.signToken("other") }, wire.CodeUnauthorized, `stream "other"`},
+		{func(r *wire.IngestRequest) { r.Grant = c.makeRequest("other").Grant }, wire.CodeUnauthorized, `grant is for stream "other"`},
+		{func(r *wire.IngestRequest) { r.Grant = r.Token }, wire.CodeUnauthorized, "invalid grant"},
+		{func(r *wire.IngestRequest) { r.Stream = "a b" }, wire.CodeBadRequest, "stream name"},
+		{func(r *wire.IngestRequest) { r.Broadcast.Renditions = nil }, wire.CodeBadRequest, "0 renditions"},
+	} {
+		request := c.makeRequest("shop")
+		test.modify(&request)
+		_, refusal := c.attach(t, request)
+		checkRefusal(t, refusal, test.code, test.text)
+	}
+	c.updateDirectory(func() { c.directoryErr = topology.ErrRevoked })
+	refusal, _ := errors.AsType[*client.Refusal](c.newBroadcaster("shop").open())
+	checkRefusal(t, refusal, wire.CodeUnauthorized, "revoked")
+}
+
+// encodeSeconds returns count one-second segments whose highest rendition has size bytes.
+func encodeSeconds(count, size int) (records []byte) {
+	for index := range count {
+		records = wire.IngestChunkPrefix{}.AppendChunk(records, wire.EncodeChunk(&segment.Chunk{
+			Anchor:   segment.Anchor{Index: uint32(index), CaptureTime: time.Unix(int64(1000+index), 0)},
+			Duration: time.Second, Parts: [][]byte{nil, make([]byte, size)},
+		}))
+	}
+	return records
+}
+
+func TestBadRecordsStopOnlyTheirSender(t *testing.T) {
+	c := startCluster(t, testLinkRate)
+	bystander := c.openBroadcaster("bystander")
+	manySkips := wire.IngestPending{Skipped: wire.IndexRanges{{Count: wire.MaxPendingSegments}}}
+	for text, records := range map[string][]byte{
+		"truncated":            append(wire.AppendFrameHeader(nil, wire.TypeIngestChunk, 2), 0, 0),
+		"has 1000000 bytes":    wire.AppendFrameHeader(nil, wire.TypeIngestChunk, 1_000_000),
+		"has 2000000000 bytes": wire.AppendFrameHeader(nil, wire.TypeIngestPending, 2_000_000_000),
+		"has 1 parts":          wire.IngestChunkPrefix{}.AppendChunk(nil, wire.EncodeChunk(&segment.Chunk{Anchor: segment.Anchor{CaptureTime: time.Now()}, Duration: time.Second, Parts: [][]byte{nil}})),
+		"above its declared":   encodeSeconds(4, 2*8000),
+		"ahead of real time":   encodeSeconds(100, 10),
+		"skipped segments":     manySkips.AppendFrame(manySkips.AppendFrame(nil)),
+		"with different bytes": append(encodeSeconds(1, 10), encodeSeconds(1, 11)...),
+	} {
+		raw, refusal := c.attach(t, c.makeRequest("shop"))
+		if refusal != nil {
+			t.Fatal(refusal)
+		}
+		_, err := raw.Write(records)
+		requireNoError(t, err)
+		checkRefusal(t, new(readJSONRecord[wire.Refusal](t, raw, wire.TypeIngestError)), wire.CodeBadRequest, text)
+		raw.Close()
+	}
+	bystander.writeChunks(2, 0)
+	bystander.checkComplete()
+}
+
+func TestOnlyResumeTicketSkipsQueue(t *testing.T) {
+	c := startCluster(t, testLinkRate)
+	request := c.makeRequest("shop")
+	admitted, _ := c.attach(t, request)
+	var last gateway.Request
+	c.gateways[0].capacity.setDecide(func(r gateway.Request) gateway.Decision {
+		last = r
+		return gateway.Decision{Admit: r.Resume, RetryAfter: time.Minute}
+	})
+	_, queued := c.attach(t, request)
+	checkRefusal(t, queued, wire.CodeQueued, "no relay has capacity")
+
+	request.Ticket = queued.Ticket
+	_, refusal := c.attach(t, request)
+	c.gateways[0].capacity.mutex.Lock()
+	if refusal.Ticket != queued.Ticket || last.Early <= 0 {
+		t.Errorf("an early retry was %v early and got ticket %q, expected the same ticket %q", last.Early, refusal.Ticket, queued.Ticket)
+	}
+	c.gateways[0].capacity.mutex.Unlock()
+
+	request.Ticket = admitted.session.Ticket
+	raised := request
+	raised.Broadcast.Renditions = []segment.Rendition{{Name: "high", Bitrate: 1_000_000}}
+	_, refusal = c.attach(t, raised)
+	checkRefusal(t, refusal, wire.CodeQueued, "no relay has capacity")
+
+	request.Token = ""
+	if _, refusal = c.attach(t, request); refusal != nil {
+		t.Errorf("a resume was refused: %v", refusal)
+	}
+}
+
+func TestFullOriginQueuesUntilBroadcasterLeaves(t *testing.T) {
+	c := startCluster(t, 18_000) // room for one broadcast
+	first := c.openBroadcaster("first")
+	second := c.newBroadcaster("second")
+	opened := make(chan error, 1)
+	go func() { opened <- second.open() }()
+	if event := second.waitForEvent(client.PublisherQueued); event.RetryAfter <= 0 {
+		t.Errorf("retry hint is %v, expected above 0", event.RetryAfter)
+	}
+	waitUntil(t, "the queued broadcaster is counted", func() bool { return c.gateways[0].GetCounts().QueuedByOrigins == 1 })
+	requireNoError(t, first.Close(t.Context()))
+	requireNoError(t, <-opened)
+	second.writeChunks(2, 0)
+	second.checkComplete()
+	if second.Epoch() != 1 {
+		t.Errorf("epoch is %d, expected 1: a queued broadcaster keeps its grant", second.Epoch())
+	}
+}
+
+func TestNewBroadcastWaitsForDirectory(t *testing.T) {
+	c := startCluster(t, testLinkRate)
+	c.updateDirectory(func() { c.directoryErr = errDirectoryDown })
+	b := c.newBroadcaster("shop")
+	opened := make(chan error, 1)
+	go func() { opened <- b.open() }()
+	if event := b.waitForEvent(client.PublisherUnavailable); event.RetryAfter <= 0 {
+		t.Errorf("retry hint is %v, expected above 0", event.RetryAfter)
+	}
+	c.updateDirectory(func() { c.directoryErr = nil })
+	requireNoError(t, <-opened)
+}
+
+func TestOpenPassesSilentEntryAndFollowsRedirect(t *testing.T) {
+	c := startCluster(t, testLinkRate)
+	silent := startProxy(t, c.gateways[0].public.address)
+	silent.setBlocked(true)
+	c.gateways[0].capacity.setDecide(func(gateway.Request) gateway.Decision { return gateway.Decision{RedirectURL: c.gateways[1].url} })
+	c.gateways[1].capacity.setDecide(func(r gateway.Request) gateway.Decision {
+		return gateway.Decision{Admit: r.Hops == 1, Unavailable: true}
+	})
+	b := c.newBroadcaster("shop")
+	b.options.Entries = []string{"http://" + silent.address, c.gateways[0].url}
+	requireNoError(t, b.open())
+	if relay := b.waitForEvent(client.PublisherConnected).Relay; relay != c.gateways[1].url {
+		t.Errorf("the broadcaster is at %s, expected %s", relay, c.gateways[1].url)
+	}
+}
