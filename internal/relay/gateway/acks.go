@@ -14,7 +14,8 @@ const hallCount = len(topology.Halls)
 
 const (
 	firstQueryDelay = 500 * time.Millisecond // after forwarding; a Stored normally arrives long before
-	queryInterval   = time.Second
+	queryInterval   = time.Second            // after a Missing
+	queryTimeout    = 5 * time.Second        // without an answer; repeating sooner would add to a slow hall's backlog
 	// A hall normally copies what it lacks from its peer. The broadcaster is asked
 	// after unrepairableDelay if the hall cannot reach its peer, and else after repairTimeout.
 	unrepairableDelay = 2 * time.Second
@@ -152,7 +153,7 @@ func (t *ackTracker) recordMissing(hall int, missing wire.Missing, now time.Time
 		if report.state != reportMissing {
 			report.state, report.missingSince = reportMissing, now
 		}
-		report.isRepairable = missing.Repairable
+		report.isRepairable, report.queryAt = missing.Repairable, now.Add(queryInterval)
 	}
 }
 
@@ -160,7 +161,7 @@ func (t *ackTracker) recordMissing(hall int, missing wire.Missing, now time.Time
 func (t *ackTracker) takeQueries(hall int, now time.Time) (queries wire.IndexRanges) {
 	for position := range t.segments {
 		if report := &t.segments[position].reports[hall]; report.state != reportStored && !now.Before(report.queryAt) {
-			report.queryAt = now.Add(queryInterval)
+			report.queryAt = now.Add(queryTimeout)
 			queries.Add(t.segments[position].index)
 		}
 	}

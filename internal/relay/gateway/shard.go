@@ -45,7 +45,7 @@ type shard struct {
 
 // getLag bounds the delay of conn in its slower direction.
 func getLag(conn *link.Conn) time.Duration {
-	return max(conn.GetStaleness(), conn.GetQueueDelay())
+	return max(conn.GetStaleness(), conn.GetPeerStaleness(), conn.GetQueueDelay())
 }
 
 func isReachable(conn *link.Conn) bool { return conn.IsHealthy() && getLag(conn) < link.StalenessLimit }
