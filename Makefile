@@ -1,0 +1,29 @@
+.DEFAULT_GOAL := help
+.PHONY: help build test lint test-video chaos scenarios bench-edge bench-origin
+
+SEED ?= $(shell date +%s)
+COUNT ?= 1
+
+help: ## List the targets
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
+
+build: ## Build bin/vokalo
+	CGO_ENABLED=0 go build -o bin/vokalo ./cmd/vokalo
+
+test: ## Run the Go tests; needs only Go
+	go test ./...
+
+lint: ## Run gofmt, go vet and staticcheck on all Go code
+	@unformatted=$$(gofmt -l $$(go list -tags video -f '{{.Dir}}' ./...)); test -z "$$unformatted" || { echo "gofmt: $$unformatted"; exit 1; }
+	go vet -tags video ./...
+	go tool staticcheck -tags video ./...
+	GOOS=darwin go vet ./...
+
+test-video: ## Test real encoders, players and the dashboard; needs ffmpeg, Chromium and npm
+	go test -v -p 1 -timeout 20m -tags video ./test/video/...
+
+chaos: build ## Run COUNT random fault schedules from SEED
+	bin/vokalo chaos --seed $(SEED) --count $(COUNT)
+
+bench-origin: ## Measure acknowledged ingest beside the raw disk
+	go run ./bench/origin
