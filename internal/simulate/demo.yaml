@@ -29,7 +29,7 @@ viewers:
   accept_lower_share: 0.2
 faults:
   - {at_s: 18, action: kill, target: {tier: edge, select: most_viewers}, restart_after_s: 10}
-  - {at_s: 36, action: kill, target: {tier: origin, hall: a}, restart_after_s: 4}
-  - {at_s: 48, action: drain, target: {tier: cloud, select: most_viewers}, within_s: 20}
+  - {at_s: 32, action: kill, target: {tier: origin, hall: a}, restart_after_s: 4}
+  - {at_s: 40, action: drain, target: {tier: cloud, select: most_viewers}, within_s: 20}
 expect:
   reach: [{from_s: 8, to_s: 70, min: 0.7}]

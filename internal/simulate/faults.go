@@ -82,7 +82,13 @@ func (i *injector) runFaults(ctx context.Context) []verify.FaultEvent {
 	var group sync.WaitGroup
 	for index, fault := range i.scenario.Faults {
 		resolutions[index].done = make(chan struct{})
-		if i.scenario.ResolveTarget(index).Tier.IsClient() {
+		if tier := i.scenario.ResolveTarget(index).Tier; tier.IsClient() {
+			// The load workers apply it by their own clocks.
+			group.Go(func() {
+				if i.clock.waitUntil(ctx, scenario.Seconds(fault.AtS)) {
+					i.logger.Info("fault", "index", index, "action", fault.Action, "tier", tier)
+				}
+			})
 			continue
 		}
 		group.Go(func() {
