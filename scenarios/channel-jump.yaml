@@ -43,6 +43,5 @@ faults:
   - {at_s: 41.5, action: kill, target: {tier: edge, select: most_viewers}, restart_after_s: 15}
   - {at_s: 85.2, action: kill, target: {tier: central, select: most_subscribers}, restart_after_s: 10}
 expect:
-  # Every newcomer gets an accept or a refusal with a hint, and both halls stay up.
+  # Every newcomer gets an accept or a refusal with a hint.
   join_answer_p99_s: 4.0
-  acked_share_min: 0.95

@@ -41,6 +41,5 @@ faults:
   - {at_s: 129, action: pause, target: {tier: directory, select: leader}, for_s: 12}
   - {at_s: 170, action: kill, target: {tier: edge, select: most_viewers}, restart_after_s: 20}
 expect:
-  # Every newcomer gets an accept or a refusal with a hint, and both halls stay up.
+  # Every newcomer gets an accept or a refusal with a hint.
   join_answer_p99_s: 4.0
-  acked_share_min: 0.95

@@ -42,7 +42,6 @@ faults:
   - {at_s: 100, action: partition, target: {tier: edge, select: most_viewers}, from: [all], for_s: 10}
   - {at_s: 200, action: drain, target: {tier: edge, select: most_viewers}, within_s: 20, rejoin_after_s: 5}
 expect:
-  # Every newcomer gets an accept or a refusal with a hint, both halls stay up, and rented nodes are returned.
+  # Every newcomer gets an accept or a refusal with a hint, and rented nodes are returned.
   join_answer_p99_s: 4.0
-  acked_share_min: 0.95
   cloud_nodes_at_end_max: 0

@@ -14,15 +14,6 @@ const (
 	minFreshShare = 0.75
 	// assumedLimitShare is an instance's Limit over its link rate until one reports.
 	assumedLimitShare = 0.9
-	// minViewerSample is how many viewers make their mean rate representative.
-	minViewerSample = 50
-
-	// calendarMargin multiplies a sale's expected audience. It also covers the
-	// sellers who go live with a sale, whom the calendar does not list.
-	calendarMargin = 1.3
-	// calendarGrace is how long after its opening a sale holds capacity. From
-	// then on measured demand decides, so a sale that never comes stops costing.
-	calendarGrace = 2 * time.Minute
 )
 
 // totals sums the relays' reports at one instant.
@@ -101,36 +92,4 @@ func (t totals) countInstances(demand, instanceLimit float64) int {
 		return 0
 	}
 	return int(min(math.Ceil((shortfall+t.largestViewerLoad)/instanceLimit), math.MaxInt32))
-}
-
-// estimateCalendarDemand returns the demand if every sale that opens within
-// lead meets its expectation with a margin, and the stream of the largest one.
-// It returns 0 when no sale applies.
-func (t totals) estimateCalendarDemand(now time.Time, sales []Sale, lead time.Duration) (demand float64, stream string) {
-	// Entries for one stream describe the same audience, so only the largest counts.
-	expectedByStream := map[string]float64{}
-	var totalGrowth, largestGrowth float64
-	for _, sale := range sales {
-		untilOpen := sale.Opens.Sub(now)
-		if untilOpen > lead || -untilOpen > calendarGrace || !now.Before(sale.Ends) {
-			continue
-		}
-		viewerRate := sale.ViewerRate
-		if t.viewerCount >= minViewerSample || (viewerRate == 0 && t.viewerCount > 0) {
-			viewerRate = t.viewerDemand / float64(t.viewerCount)
-		}
-		growth := (calendarMargin*float64(sale.ExpectedViewers) - float64(sale.CurrentViewers)) * viewerRate
-		if counted := expectedByStream[sale.Stream]; growth > counted {
-			totalGrowth += growth - counted
-			expectedByStream[sale.Stream] = growth
-		}
-		if growth > largestGrowth {
-			largestGrowth, stream = growth, sale.Stream
-		}
-	}
-	if totalGrowth == 0 {
-		return 0, ""
-	}
-	// Queued viewers are not in CurrentViewers; they are taken to be the sale's.
-	return t.demand - t.queued + totalGrowth, stream
 }

@@ -9,7 +9,10 @@ const (
 	// A burst is measured over burstWindow and assumed to last burstHorizon more.
 	// Extrapolating it for a whole boot time would order the quota at every step.
 	burstWindow  = 3 * time.Second
-	burstHorizon = 8 * time.Second
+	burstHorizon = 5 * time.Second
+	// minBurstShare of demand must arrive within burstWindow. Less is noise, such
+	// as a client that two relays report during its handoff.
+	minBurstShare = 0.05
 	// Growth is sustained when it shows in each of trendWindowCount consecutive
 	// windows, which a step of up to two windows cannot do. Only sustained
 	// growth is extrapolated for a whole boot time.
@@ -87,14 +90,17 @@ func (f *forecaster) addObservation(now time.Time, relays []Relay) {
 }
 
 // predictGrowth returns the expected rise in demand over horizon; never negative.
-func (f *forecaster) predictGrowth(now time.Time, horizon time.Duration) float64 {
+func (f *forecaster) predictGrowth(now time.Time, demand float64, horizon time.Duration) float64 {
 	sustainedSlope := math.Inf(1)
 	for index := range trendWindowCount {
 		end := now.Add(-time.Duration(index) * trendWindow)
 		sustainedSlope = min(sustainedSlope, f.measureSlope(end, trendWindow))
 	}
-	burstGrowth := f.measureSlope(now, burstWindow) * min(horizon, burstHorizon).Seconds()
-	return max(0, burstGrowth, sustainedSlope*horizon.Seconds())
+	growth := max(0, sustainedSlope*horizon.Seconds())
+	if burstSlope := f.measureSlope(now, burstWindow); burstSlope*burstWindow.Seconds() > minBurstShare*demand {
+		growth = max(growth, burstSlope*min(horizon, burstHorizon).Seconds())
+	}
+	return growth
 }
 
 func (f *forecaster) measureSlope(end time.Time, window time.Duration) float64 {

@@ -11,10 +11,10 @@ import (
 const (
 	// Capacity is ordered for demand times scaleOutMargin and kept for demand
 	// times scaleInMargin. The difference is the hysteresis.
-	scaleOutMargin = 1.02
-	scaleInMargin  = 1.05
+	scaleOutMargin = 1.01
+	scaleInMargin  = 1.03
 	// scaleInDelay is how long demand must stay low before a drain starts.
-	scaleInDelay = 15 * time.Second
+	scaleInDelay = 20 * time.Second
 	// cancelDelay is how long a boot must be surplus before it is cancelled.
 	cancelDelay = 4 * time.Second
 	// incompleteTimeout is how long mass silence is taken for the leader's own
@@ -26,11 +26,9 @@ const (
 	// launchBackoff separates probe launches while the provider refuses.
 	launchBackoff = 1500 * time.Millisecond
 
-	// launchHedge instances are ordered per missing one, because some boots
-	// fail and the slowest are not worth waiting for. Boots are cancelled only
-	// beyond cancelHedge per missing one.
-	launchHedge = 1.25
-	cancelHedge = 1.5
+	// bootHedge instances are kept booting per missing one, because some boots
+	// fail and the slowest are not worth waiting for.
+	bootHedge = 1.2
 
 	// At most one relay in drainShareDivisor, or minConcurrentDrains, drains at
 	// once, so most of a viewer's fallbacks stay valid. A drain older than
@@ -50,8 +48,8 @@ type Planner struct {
 	instances  map[string]*instance
 	boots      bootModel
 	forecaster forecaster
-	// targets holds recent target counts; demands holds recent demand for scale-in.
-	targets, demands history
+	// needs holds back the cancellation of boots, and demands holds back drains.
+	needs, demands history
 	// completeSince and incompleteSince date the current run of complete or
 	// incomplete reports; one of them is zero.
 	completeSince, incompleteSince time.Time
@@ -144,42 +142,43 @@ func (p *Planner) hasCompleteReports(now time.Time, duration time.Duration) bool
 }
 
 // estimateNeed returns the largest of present, forecast and calendar demand, and its name.
-func (p *Planner) estimateNeed(now time.Time, t totals, sales []Sale, lead time.Duration) (need float64, source string) {
+func (p *Planner) estimateNeed(now time.Time, t totals, calendar calendarDemand) (need float64, source string) {
 	need, source = t.demand*scaleOutMargin, "present demand"
-	if !p.settings.DisableForecast {
-		if forecast := t.demand + p.forecaster.predictGrowth(now, p.boots.estimateRemaining(0, 0.5)); forecast > need {
+	// While an open sale is filling as announced, the calendar knows better where the ramp ends.
+	if !p.settings.DisableForecast && !(calendar.isOpen && calendar.kept > t.demand) {
+		if forecast := t.demand + p.forecaster.predictGrowth(now, t.demand, p.boots.estimateRemaining(0, 0.5)); forecast > need {
 			need, source = forecast, "forecast demand"
 		}
 	}
-	if !p.settings.DisableCalendar {
-		if calendar, stream := t.estimateCalendarDemand(now, sales, lead); calendar > need {
-			need, source = calendar, fmt.Sprintf("demand of the sale on %q", stream)
-		}
+	if calendar.ordered > need {
+		need, source = calendar.ordered, fmt.Sprintf("demand of the sale on %q", calendar.stream)
 	}
 	return need, source
 }
 
 func (p *Planner) planCapacity(now time.Time, t totals, sales []Sale, f fleet, instanceLimit float64) {
+	if p.settings.DisableCalendar {
+		sales = nil
+	}
 	lead := p.boots.getDeadline()
-	need, source := p.estimateNeed(now, t, sales, lead)
+	need, source := p.estimateNeed(now, t, t.estimateCalendarDemand(now, sales, lead))
 	target := min(t.countInstances(need, instanceLimit), p.settings.Quota)
 	p.status.TargetCount = target
-	p.targets.addSample(now, float64(target), cancelDelay)
-	p.demands.addSample(now, t.demand+t.silentLoad, scaleInDelay)
 	reason := fmt.Sprintf("%s is %.0f Mbit/s and owned capacity is %.0f Mbit/s, so the target is %d instances",
 		source, need*8/1e6, t.fixedCapacity*8/1e6, target)
-
 	servingCount := len(f.serving) + p.cancelDrains(now, f.draining, target-len(f.serving), reason)
 	p.launchInstances(now, f, target-servingCount, reason)
+
+	// Looking twice as far ahead keeps an instance that would be ordered again at once.
+	keptNeed := max(need*scaleInMargin/scaleOutMargin, t.estimateCalendarDemand(now, sales, 2*lead).kept)
+	p.needs.addSample(now, keptNeed, cancelDelay)
+	p.demands.addSample(now, t.demand+t.silentLoad, scaleInDelay)
 	if p.hasCompleteReports(now, cancelDelay) {
-		recentTarget := int(p.targets.getMaximumSince(now.Add(-cancelDelay)))
-		p.cancelBoots(now, f, recentTarget-servingCount, reason)
+		keptCount := t.countInstances(p.needs.getMaximumSince(now.Add(-cancelDelay)), instanceLimit)
+		p.cancelBoots(now, f, keptCount-servingCount, reason)
 	}
 	if p.hasCompleteReports(now, scaleInDelay) {
-		// Looking twice as far ahead keeps an instance that would be ordered again at once.
-		upcomingNeed, _ := p.estimateNeed(now, t, sales, 2*lead)
-		recentDemand := p.demands.getMaximumSince(now.Add(-scaleInDelay))
-		keptNeed := max(recentDemand*scaleInMargin, upcomingNeed*scaleInMargin/scaleOutMargin)
+		keptNeed = max(keptNeed, p.demands.getMaximumSince(now.Add(-scaleInDelay))*scaleInMargin)
 		p.startDrains(now, t, f, len(f.serving)-t.countInstances(keptNeed, instanceLimit), reason)
 	}
 }
@@ -196,7 +195,7 @@ func (p *Planner) cancelDrains(now time.Time, draining []*instance, missingCount
 }
 
 func (p *Planner) launchInstances(now time.Time, f fleet, missingCount int, reason string) {
-	count := int(math.Round(float64(missingCount)*launchHedge)) - len(f.booting)
+	count := int(math.Round(float64(missingCount)*bootHedge)) - len(f.booting)
 	freeQuota := p.settings.Quota - len(p.instances)
 	if count > freeQuota && len(p.boots.samples) > 0 {
 		for _, i := range f.overdue[:min(len(f.overdue), count-freeQuota)] {
@@ -222,7 +221,7 @@ func (p *Planner) launchInstances(now time.Time, f fleet, missingCount int, reas
 func (p *Planner) cancelBoots(now time.Time, f fleet, missingCount int, reason string) {
 	surplus := slices.Concat(f.overdue, f.booting)
 	if missingCount > 0 {
-		keptCount := int(math.Ceil(float64(missingCount)*cancelHedge)) + 1
+		keptCount := int(math.Ceil(float64(missingCount)*bootHedge)) + 1
 		surplus = f.booting[min(keptCount, len(f.booting)):]
 	}
 	for _, i := range surplus {

@@ -41,6 +41,8 @@ func (r *Result) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "goodput %g to %g s\t%.3f\n", window.FromS, window.ToS, window.Value)
 	}
 	fmt.Fprintf(table, "sellers on air\t%.3f of demand\n", r.OnAirShare)
+	fmt.Fprintf(table, "group fairness\t%.3f\n", r.GroupFairness)
+	fmt.Fprintf(table, "handoffs\t%d viewers, %d sellers; slowest drain %.1f s\n", r.ViewerHandoffCount, r.BroadcasterHandoffCount, r.SlowestDrainS)
 	fmt.Fprintf(table, "dropped sessions\t%d\n", r.DroppedCount)
 	fmt.Fprintf(table, "cloud\t%.0f node-seconds, %d launches, %d nodes at the end\n", r.CloudNodeS, r.LaunchCount, r.CloudNodesAtEnd)
 	if len(r.IgnoredFaults) > 0 {

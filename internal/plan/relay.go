@@ -27,6 +27,7 @@ type relay struct {
 	loads     *topology.Loads
 
 	draining, sealed, removed bool
+	drainElapsed              time.Duration
 	// rejoinAfter is when an owned relay restarts after it has sealed; nil for never.
 	rejoinAfter *float64
 
@@ -138,6 +139,7 @@ func (sim *simulation) advanceRelay(r *relay, phase int) {
 		sim.drainRelay(r)
 		return
 	}
+	r.drainElapsed = 0
 	sim.upgradeViewers(r)
 	sim.handOffClients(r, r.pickViewer, wire.HandoffOverload, r.admission.GetOverload())
 	sim.handOffClients(r, r.pickViewer, wire.HandoffRebalance, r.admission.GetViewerSurplus())
@@ -145,6 +147,10 @@ func (sim *simulation) advanceRelay(r *relay, phase int) {
 }
 
 func (sim *simulation) drainRelay(r *relay) {
+	if !r.sealed {
+		r.drainElapsed += admission.TickInterval
+		sim.statistics.slowestDrain = max(sim.statistics.slowestDrain, r.drainElapsed)
+	}
 	sim.handOffClients(r, r.pickBroadcaster, wire.HandoffDrain, r.node.EgressRate)
 	sim.handOffClients(r, r.pickViewer, wire.HandoffDrain, r.node.EgressRate)
 	if r.sealed || r.admission.CountClients() > 0 || r.parentRate > 0 {
@@ -207,15 +213,17 @@ func (sim *simulation) handOffClients(r *relay, pickClient func() *client, reaso
 			sim.releaseClient(c)
 			continue
 		}
-		cost, pickTarget := sim.gatewayCost, r.admission.PickBroadcasterTarget
+		cost, pickTarget, handoffCount := sim.gatewayCost, r.admission.PickBroadcasterTarget, &sim.statistics.broadcasterHandoffCount
 		if c.isViewer() {
-			cost, pickTarget = sim.getReservation(c).RequestedCost, r.admission.PickViewerTarget
+			cost, pickTarget, handoffCount = sim.getReservation(c).RequestedCost, r.admission.PickViewerTarget, &sim.statistics.viewerHandoffCount
 		}
 		url, found := pickTarget(reason, cost)
 		if !found {
 			return
 		}
-		sim.followRedirects(c, sim.relaysByID[url], admission.Client{Resume: true, Handoff: reason})
+		if sim.followRedirects(c, sim.relaysByID[url], admission.Client{Resume: true, Handoff: reason}).Action == admission.Admit {
+			*handoffCount++
+		}
 		rate -= cost
 	}
 }

@@ -36,6 +36,12 @@ type Result struct {
 	RequestsPerViewer float64 `json:"requests_per_viewer"`
 	// DroppedCount is how many clients of a failed relay found no room to resume.
 	DroppedCount int `json:"dropped_sessions"`
+	// GroupFairness is defined as in a run's report.
+	GroupFairness           float64 `json:"group_fairness"`
+	ViewerHandoffCount      int     `json:"viewer_handoffs"`
+	BroadcasterHandoffCount int     `json:"broadcaster_handoffs"`
+	// SlowestDrainS is the longest time that any relay spent in one drain.
+	SlowestDrainS float64 `json:"slowest_drain_s"`
 	// OnAirShare is admitted over demanded broadcaster-seconds.
 	OnAirShare float64 `json:"on_air_share"`
 
@@ -84,7 +90,11 @@ type statistics struct {
 	ticks    []counters
 	timeline []Sample
 
-	viewerCount, requestCount, droppedCount int
+	arrivals     arrivalCounts
+	slowestDrain time.Duration
+
+	viewerCount, requestCount, droppedCount     int
+	viewerHandoffCount, broadcasterHandoffCount int
 }
 
 func (sim *simulation) recordTick() {
@@ -146,7 +156,9 @@ func (sim *simulation) buildResult(s *scenario.Scenario, weight float64) *Result
 		WaitP99S:          getQuantile(waits, st.viewerCount-len(waits), 0.99),
 		WaitWorstS:        getQuantile(waits, 0, 1),
 		RequestsPerViewer: float64(st.requestCount) / float64(max(1, st.viewerCount)),
-		IgnoredFaults:     sim.ignoredFaults, Timeline: st.timeline,
+		GroupFairness:     sim.computeFairness(), SlowestDrainS: st.slowestDrain.Seconds(),
+		ViewerHandoffCount: st.viewerHandoffCount * scale, BroadcasterHandoffCount: st.broadcasterHandoffCount * scale,
+		IgnoredFaults: sim.ignoredFaults, Timeline: st.timeline,
 	}
 	for index := range result.Timeline {
 		p := &result.Timeline[index]

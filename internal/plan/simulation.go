@@ -72,6 +72,7 @@ func newSimulation(s *scenario.Scenario, options Options) *simulation {
 		events: make([][]func(), s.Duration()/tickInterval+1), relaysByID: map[string]*relay{}, state: state.New(),
 		shardIngestRates: make([]float64, s.Topology.Origins.Shards), faultTargets: map[int][]*relay{},
 	}
+	sim.statistics.arrivals = sim.newArrivalCounts()
 	var broadcast segment.Broadcast
 	for index, rendition := range s.Renditions {
 		bitrate := uint64(s.GetBitrate(index))

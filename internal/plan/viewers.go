@@ -50,6 +50,7 @@ func (sim *simulation) startViewer(planned *demand.Viewer) {
 	}
 	c := &client{plan: planned, stream: resolved.Channel, arrivedAt: sim.now}
 	sim.statistics.viewerCount++
+	sim.countArrival(sim.statistics.arrivals, c)
 	sim.countViewer(c, 1)
 	sim.scheduleAt(resolved.Departure, func() {
 		sim.changeState(c, departed, c.rendition)
