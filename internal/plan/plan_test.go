@@ -90,8 +90,20 @@ func TestOptionsChangeTheOutcome(t *testing.T) {
 	if result := runScenario(t, s, Options{DisableCalendar: true}); result.CloudNodeS >= defaults.CloudNodeS {
 		t.Errorf("cost is %v without the wrong calendar and %v with it, expected less", result.CloudNodeS, defaults.CloudNodeS)
 	}
-	if result := runScenario(t, s, Options{ReserveFactor: 0.01}); result.DroppedCount == 0 {
-		t.Error("no session was dropped when a relay failed in a full cluster with almost no reserve")
+}
+
+func TestReserveTradesReachForFailover(t *testing.T) {
+	s := loadScenario(t, "cold-burst")
+	s.Faults = []scenario.Fault{{
+		AtS: 60, Action: scenario.ActionKill, Target: scenario.Target{Tier: scenario.TierEdge, Select: scenario.SelectMostViewers, Count: 3},
+	}}
+	s.Expect.Reach = []scenario.Window{{FromS: 45, ToS: 60}}
+	small, large := runScenario(t, s, Options{ReserveFactor: 0.5}), runScenario(t, s, Options{ReserveFactor: 4})
+	if small.DroppedCount == 0 || large.DroppedCount > 0 {
+		t.Errorf("three failures dropped %d sessions with a reserve of 0.5 and %d with 4, expected some and none", small.DroppedCount, large.DroppedCount)
+	}
+	if small.Reach[0].Value <= large.Reach[0].Value {
+		t.Errorf("reach is %v with the small reserve and %v with the large one, expected more", small.Reach, large.Reach)
 	}
 }
 

@@ -141,9 +141,9 @@ func (sim *simulation) advanceRelay(r *relay, phase int) {
 	}
 	r.drainElapsed = 0
 	sim.upgradeViewers(r)
-	sim.handOffClients(r, r.pickViewer, wire.HandoffOverload, r.admission.GetOverload())
-	sim.handOffClients(r, r.pickViewer, wire.HandoffRebalance, r.admission.GetViewerSurplus())
-	sim.handOffClients(r, r.pickBroadcaster, wire.HandoffRebalance, r.admission.GetBroadcasterSurplus())
+	sim.handOffClients(r, &r.viewers, wire.HandoffOverload, r.admission.GetOverload())
+	sim.handOffClients(r, &r.viewers, wire.HandoffRebalance, r.admission.GetViewerSurplus())
+	sim.handOffClients(r, &r.broadcasters, wire.HandoffRebalance, r.admission.GetBroadcasterSurplus())
 }
 
 func (sim *simulation) drainRelay(r *relay) {
@@ -151,8 +151,8 @@ func (sim *simulation) drainRelay(r *relay) {
 		r.drainElapsed += admission.TickInterval
 		sim.statistics.slowestDrain = max(sim.statistics.slowestDrain, r.drainElapsed)
 	}
-	sim.handOffClients(r, r.pickBroadcaster, wire.HandoffDrain, r.node.EgressRate)
-	sim.handOffClients(r, r.pickViewer, wire.HandoffDrain, r.node.EgressRate)
+	sim.handOffClients(r, &r.broadcasters, wire.HandoffDrain, r.node.EgressRate)
+	sim.handOffClients(r, &r.viewers, wire.HandoffDrain, r.node.EgressRate)
 	if r.sealed || r.admission.CountClients() > 0 || r.parentRate > 0 {
 		return
 	}
@@ -174,20 +174,6 @@ func (r *relay) findLoweredViewer() *client {
 	return nil
 }
 
-func (r *relay) pickViewer() *client {
-	if c := r.findLoweredViewer(); c != nil || len(r.viewers) == 0 {
-		return c
-	}
-	return r.viewers[len(r.viewers)-1]
-}
-
-func (r *relay) pickBroadcaster() *client {
-	if len(r.broadcasters) == 0 {
-		return nil
-	}
-	return r.broadcasters[len(r.broadcasters)-1]
-}
-
 func (sim *simulation) upgradeViewers(r *relay) {
 	for c := r.findLoweredViewer(); c != nil; c = r.findLoweredViewer() {
 		previous := sim.getReservation(c)
@@ -201,13 +187,10 @@ func (sim *simulation) upgradeViewers(r *relay) {
 	}
 }
 
-// handOffClients offers handoffs worth rate, while there are targets.
-func (sim *simulation) handOffClients(r *relay, pickClient func() *client, reason wire.HandoffReason, rate float64) {
-	for rate = min(rate, handoffShare*r.node.EgressRate); rate > 0; {
-		c := pickClient()
-		if c == nil {
-			return
-		}
+// handOffClients offers handoffs worth rate to random members of clients, while there are targets.
+func (sim *simulation) handOffClients(r *relay, clients *[]*client, reason wire.HandoffReason, rate float64) {
+	for rate = min(rate, handoffShare*r.node.EgressRate); rate > 0 && len(*clients) > 0; {
+		c := (*clients)[sim.random.IntN(len(*clients))]
 		if c.state == departed {
 			// The socket of an unclean exit; the handoff's write finds it dead.
 			sim.releaseClient(c)
