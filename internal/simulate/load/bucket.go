@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// linkInterval is how long a client whose link is exhausted waits.
-	linkInterval = 25 * time.Millisecond
+	linkInterval = 50 * time.Millisecond
 	// linkBurst is the depth of a link's bucket, as time at its rate.
 	linkBurst = 100 * time.Millisecond
 )

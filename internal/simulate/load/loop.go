@@ -11,7 +11,7 @@ import (
 const (
 	// pollInterval batches wake-ups. A loop never blocks in the poller: on one
 	// machine the relay would pay for waking it, which no remote viewer causes.
-	pollInterval = 4 * time.Millisecond
+	pollInterval = 10 * time.Millisecond
 	// maxArrivalsPerPoll keeps a burst of joins from delaying reads.
 	maxArrivalsPerPoll = 128
 	readBufferSize     = 256 << 10
@@ -100,9 +100,16 @@ func (l *loop) run(ctx context.Context) {
 		now := l.getNow()
 		l.recordDelay(max(0, previousPollAt), now)
 		if previousPollAt = pollAt; !isBehind {
-			time.Sleep(pollAt + pollInterval - now)
+			time.Sleep(l.findNextPoll(pollAt) - now)
 		}
 	}
+}
+
+// findNextPoll returns the first poll after instant. A worker's loops poll together,
+// which shares the wake-up, and a host's workers take turns.
+func (l *loop) findNextPoll(instant time.Duration) time.Duration {
+	phase := pollInterval * time.Duration(l.localIndex) / time.Duration(l.localCount)
+	return instant + pollInterval - ((instant-phase)%pollInterval+pollInterval)%pollInterval
 }
 
 // startArrivals starts viewers that are due, and reports whether more are.

@@ -170,7 +170,7 @@ func (s *socket) receive(now time.Duration) error {
 	if isLimited {
 		buffer = buffer[:min(len(buffer), max(1, v.link.getAvailable(now)))]
 	}
-	count, err := unix.Read(s.descriptor, buffer)
+	count, err := readSocket(s.descriptor, buffer)
 	if isTransient(err) {
 		return nil
 	} else if err != nil {

@@ -1,6 +1,8 @@
 package load
 
 import (
+	"unsafe"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -31,7 +33,7 @@ func (p *epollPoller) forget(int) {}
 
 func (p *epollPoller) appendReady(ready []int) ([]int, error) {
 	for {
-		count, err := unix.EpollWait(p.descriptor, p.events, 0)
+		count, err := callWithoutBlocking(unix.SYS_EPOLL_PWAIT, p.descriptor, unsafe.Pointer(&p.events[0]), len(p.events))
 		switch {
 		case err == unix.EINTR:
 		case err != nil:
@@ -51,6 +53,20 @@ func (p *epollPoller) close() { unix.Close(p.descriptor) }
 
 func openSocket(family int) (int, error) {
 	return unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+}
+
+func readSocket(descriptor int, buffer []byte) (int, error) {
+	return callWithoutBlocking(unix.SYS_READ, descriptor, unsafe.Pointer(&buffer[0]), len(buffer))
+}
+
+// callWithoutBlocking makes a system call whose other arguments are zero, without
+// telling Go's scheduler, which would wake its monitor thread after every sleep.
+func callWithoutBlocking(number uintptr, descriptor int, array unsafe.Pointer, length int) (int, error) {
+	count, _, errno := unix.RawSyscall6(number, uintptr(descriptor), uintptr(array), uintptr(length), 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
 }
 
 // setDropping makes the kernel discard every packet for the socket before TCP sees

@@ -18,6 +18,8 @@ func openSocket(family int) (int, error) {
 	return descriptor, nil
 }
 
+func readSocket(descriptor int, buffer []byte) (int, error) { return unix.Read(descriptor, buffer) }
+
 // setDropping does nothing without socket filters. Such a socket is merely not
 // read, so its peer sees acknowledgments until the receive window closes.
 func setDropping(int, bool) error { return nil }
