@@ -25,6 +25,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/autoscale/provider"
 	"github.com/vokalo-live/vokalo/internal/cluster/network"
+	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/scenario"
 )
 
@@ -56,6 +57,8 @@ type Options struct {
 	LogDirectory string
 	// EnableRTMP gives owned relays an RTMP listener.
 	EnableRTMP bool
+	// Configure, if set, may change each node's settings before they are written.
+	Configure func(*config.Node)
 }
 
 // Cluster is this host's share of a cluster.

@@ -159,6 +159,9 @@ func (c *Cluster) buildConfig(node *Node) config.Node {
 			settings.Relay.RTMPListen = getListenAddress(rtmpPortOffset)
 		}
 	}
+	if c.Configure != nil {
+		c.Configure(&settings)
+	}
 	return settings
 }
 

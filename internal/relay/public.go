@@ -27,14 +27,21 @@ func listenPublic(settings config.Relay) (net.Listener, error) {
 	if err != nil || settings.TLS.CertificateFile == "" {
 		return listener, err
 	}
-	certificate, err := tls.LoadX509KeyPair(settings.TLS.CertificateFile, settings.TLS.KeyFile)
+	tlsConfig, err := loadTLSConfig(settings.TLS)
 	if err != nil {
 		listener.Close()
 		return nil, err
 	}
-	// HTTP/2 is not offered: its streams cannot be hijacked.
-	tlsConfig := &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"http/1.1"}, DynamicRecordSizingDisabled: true}
 	return tls.NewListener(coalescingListener{listener}, tlsConfig), nil
+}
+
+func loadTLSConfig(files config.TLS) (*tls.Config, error) {
+	certificate, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	// HTTP/2 is not offered: its streams cannot be hijacked.
+	return &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"http/1.1"}, DynamicRecordSizingDisabled: true}, nil
 }
 
 // coalescingListener lets the fan-out send a segment's TLS records in one write.

@@ -29,6 +29,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/upstream"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
+	"github.com/vokalo-live/vokalo/web/player"
 )
 
 // clientDescriptorShare of the descriptor limit may go to admitted clients. The rest serves links and refusals.
@@ -46,6 +47,7 @@ type relay struct {
 	gateway   *gateway.Gateway
 
 	sealed        bool // guarded by admission's mutex
+	encoderCount  int  // likewise
 	deliveryDelay atomic.Int64
 }
 
@@ -81,6 +83,10 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	mux.Handle(gateway.Pattern, r.gateway)
 	server := newPublicServer(mux, logger)
 	defer server.Close()
+	player.AddRoutes(mux)
+	if err := r.serveEncoders(serving, node.Relay, keys, mux, server); err != nil {
+		return err
+	}
 
 	go func() { stop(server.Serve(publicListener)) }()
 	go func() { stop(r.directory.Run(serving, r.getReport)) }()

@@ -101,6 +101,9 @@ func NewController(self topology.Node, settings Settings, seed uint64) *Controll
 // SetAccepting opens or closes the relay. A closed relay redirects everyone.
 func (c *Controller) SetAccepting(accepting bool) { c.accepting = accepting }
 
+// IsAccepting reports whether the relay is open.
+func (c *Controller) IsAccepting() bool { return c.accepting }
+
 // SetLinkRate sets the rate that the link really carries.
 func (c *Controller) SetLinkRate(rate float64) {
 	c.linkRate = rate

@@ -1,0 +1,74 @@
+package relay
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+
+	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/ingest"
+	"github.com/vokalo-live/vokalo/internal/rtmp"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// serveEncoders takes stock encoders until ctx ends, and publishes them through
+// this relay's own gateway. They cannot be handed off, so only owned relays take them.
+func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *auth.Keys, mux *http.ServeMux, server *http.Server) error {
+	gateway := ingest.NewLocalListener()
+	go server.Serve(gateway) // ends when the server closes
+	adapter := &ingest.Adapter{
+		Publisher: client.PublisherOptions{Entries: []string{ingest.LocalURL}, Dial: gateway.Dial, Pinned: true},
+		Admit: func(stream, token string) (func(), error) {
+			if _, err := keys.VerifyToken(token, auth.ScopePublish, stream); err != nil {
+				return nil, &wire.Refusal{Code: wire.CodeUnauthorized, Message: err.Error()}
+			}
+			return r.admitEncoder()
+		},
+		Logger: r.logger,
+	}
+	mux.Handle("POST "+ingest.PostPath, adapter)
+	mux.Handle("PUT "+ingest.PostPath, adapter)
+	for _, endpoint := range []struct {
+		address string
+		secure  bool
+	}{{settings.RTMPListen, false}, {settings.RTMPSListen, true}} {
+		if endpoint.address == "" {
+			continue
+		}
+		listener, err := net.Listen("tcp", endpoint.address)
+		if err != nil {
+			return err
+		}
+		if endpoint.secure {
+			tlsConfig, err := loadTLSConfig(settings.TLS)
+			if err != nil {
+				listener.Close()
+				return err
+			}
+			tlsConfig.NextProtos = nil
+			listener = tls.NewListener(listener, tlsConfig)
+		}
+		go rtmp.Serve(ctx, listener, adapter.HandleRTMP, r.logger)
+	}
+	return nil
+}
+
+// admitEncoder counts an encoder as a client, which keeps the relay from sealing
+// even after its publisher has moved to another gateway.
+func (r *relay) admitEncoder() (release func(), err error) {
+	r.admission.Lock()
+	defer r.admission.Unlock()
+	if r.self.Tier == topology.TierCloud || !r.admission.IsAccepting() {
+		return nil, &wire.Refusal{Code: wire.CodeUnavailable, Message: "this relay is rented, starting or draining: point the encoder at another owned relay"}
+	}
+	r.encoderCount++
+	return func() {
+		r.admission.Lock()
+		defer r.admission.Unlock()
+		r.encoderCount--
+	}, nil
+}
