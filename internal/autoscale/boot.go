@@ -10,7 +10,7 @@ const (
 	// minBootSamples is how many measured boots replace priorBootTimes in estimates.
 	minBootSamples = 8
 	// bootSlack is added to the longest boot, for the relay to start and register.
-	bootSlack = 8 * time.Second
+	bootSlack = 4 * time.Second
 )
 
 // priorBootTimes is the assumed distribution, ascending, until boots are measured.

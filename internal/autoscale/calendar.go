@@ -5,7 +5,7 @@ import "time"
 const (
 	// calendarMargin multiplies a sale's expected audience. It also covers the
 	// sellers who go live with a sale, whom the calendar does not list.
-	calendarMargin = 1.25
+	calendarMargin = 1.3
 	// calendarGrace is how long after its opening a sale holds capacity. From
 	// then on measured demand decides, so a sale that never comes stops costing.
 	calendarGrace = 2 * time.Minute
