@@ -15,6 +15,8 @@ const (
 	delayTicks   = 8
 )
 
+const pacingHeadroom = 1.15
+
 // controlLoop is the one goroutine that acts on the directory's news and on admission's advice.
 type controlLoop struct {
 	*relay
@@ -96,6 +98,9 @@ func (l *controlLoop) tick(now time.Time) {
 	linkRate := l.estimator.Observe(now, delivery, l.admission.GetReserved())
 	l.admission.SetLinkRate(linkRate)
 	l.admission.Tick(now)
+	if delivery.WriteLag > admission.MaxWriteLag {
+		l.admission.SuspendJoins()
+	}
 	l.admission.FillReport(&report)
 	overload, upgradeRoom := l.admission.GetOverload(), l.admission.GetUpgradeRoom()
 	l.admission.Unlock()
@@ -104,8 +109,8 @@ func (l *controlLoop) tick(now time.Time) {
 		l.logger.Warn("link delivers less than is reserved", "mbps", linkRate*8/1e6, "delivery", delivery)
 	}
 	l.linkRate = linkRate
-	// Whoever cannot be moved is still served, so pacing never falls below what is reserved.
-	l.limiter.SetRate(admission.PaceShare * min(max(linkRate, report.ViewerRate+report.GatewayRate+report.ParentRate), l.self.EgressRate))
+	// Whoever cannot be moved is still served, so pacing stays above what is reserved.
+	l.limiter.SetRate(admission.PaceShare * min(max(linkRate, pacingHeadroom*(report.ViewerRate+report.GatewayRate+report.ParentRate)), l.self.EgressRate))
 
 	switch {
 	case overload > 0:

@@ -20,7 +20,7 @@ func (c *Controller) AdmitBroadcaster(now time.Time, client Client, cost float64
 	if client.Early > 0 {
 		return c.repeatRefusal(now, client)
 	}
-	fits := c.accepting && c.getRoom(c.limits.broadcaster) > 0 && c.GetReserved()+cost <= c.limits.broadcaster
+	fits := c.accepting && c.getRoom(c.limits.broadcaster) > 0 && c.GetReserved()+cost <= c.limits.resume
 	if !client.Pinned && client.Hops < maxNewcomerHops {
 		// Try the tiers in order of preference. A redirected broadcaster stays wherever it fits.
 		for index, tier := range [...]topology.Tier{topology.TierCentral, topology.TierCloud, topology.TierEdge} {
@@ -28,7 +28,7 @@ func (c *Controller) AdmitBroadcaster(now time.Time, client Client, cost float64
 				break
 			}
 			// A relay that overflows has just shown the hint about its own tier to be stale.
-			if candidates := &c.cluster.gateways[index]; candidates.getTotal() >= cost && (client.Hops < 2 || tier != c.self.Tier || tier == topology.TierEdge) {
+			if candidates := &c.cluster.gateways[index]; candidates.getTotal() >= cost/2 && (client.Hops < 2 || tier != c.self.Tier || tier == topology.TierEdge) {
 				return Decision{Action: Redirect, URL: candidates.draw(c.random).PublicURL}
 			}
 		}
@@ -62,7 +62,7 @@ func (c *Controller) ReleaseBroadcaster(cost float64) {
 func (c *Controller) AdmitSubscription(parentRate float64, urgent bool) bool {
 	c.parentRate = parentRate
 	if urgent {
-		return c.GetReserved() < PaceShare*c.linkRate
+		return c.GetReserved() < PaceShare*c.self.EgressRate
 	}
 	return c.GetReserved() < fillShare*c.linkRate
 }

@@ -207,6 +207,7 @@ func (c *Controller) SetLoads(loads *topology.Loads) {
 	k.queuedRatePerRelay = loads.QueuedRate / relayCount
 	freePerRelay := k.cloudFreePerRelay + (k.spill[spillRegion].getTotal()+k.spill[spillEdge].getTotal())/sampleCount
 	k.rebalanceBudget = rebalanceFactor * (freePerRelay - k.queuedRatePerRelay)
+	k.resume.budget = k.resume.getTotal()
 	k.drain.budget = drainFactor * k.drain.getTotal()
 	k.gateways[0].budget = handBackFactor * k.gateways[0].getTotal() / relayCount
 }

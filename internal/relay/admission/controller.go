@@ -110,6 +110,9 @@ func (c *Controller) SetLinkRate(rate float64) {
 	c.limits = c.cluster.shares.getLimits(c.self.Tier, rate)
 }
 
+// SuspendJoins admits no newcomer until the next Tick, so that a late fan-out can catch up.
+func (c *Controller) SuspendJoins() { c.joinTokens = min(c.joinTokens, 0) }
+
 // SetParentRate sets the rate promised to subscribing relays.
 func (c *Controller) SetParentRate(rate float64) { c.parentRate = rate }
 

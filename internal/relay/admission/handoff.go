@@ -55,6 +55,8 @@ func (c *Controller) PickViewerTarget(reason wire.HandoffReason, cost float64) (
 		}
 	case wire.HandoffDrain:
 		target = c.drawDrainTarget(cost, &k.spill[spillRegion], &k.spill[spillEdge], &k.spill[spillCloud])
+	case wire.HandoffOverload:
+		target = k.resume.drawWithinBudget(c.random, cost)
 	default:
 		target = c.drawResumeTarget()
 	}

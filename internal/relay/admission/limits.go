@@ -57,7 +57,7 @@ func (s shares) getLimits(tier topology.Tier, rate float64) limits {
 	l := limits{
 		viewer:      viewer,
 		smallStream: viewer + min(smallStreamShare, s.reserve/2),
-		broadcaster: viewer + min(smallStreamShare, s.reserve/2),
+		broadcaster: viewer + s.reserve/2,
 		drain:       viewer + s.reserve/2,
 		resume:      fillShare,
 	}

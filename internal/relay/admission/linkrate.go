@@ -2,15 +2,20 @@ package admission
 
 import "time"
 
-const (
-	// A link is congested when this share of at least minProbeCount sockets has
-	// not delivered what was written a while ago. Slow viewers alone stay far below it.
-	congestedShare = 0.3
-	minProbeCount  = 12
-	// maxWriteLag is how long a segment may wait for its turn. A full link needs 1 s.
-	maxWriteLag = 1600 * time.Millisecond
+// MaxWriteLag is how long a segment may wait for its turn before joins are suspended. A full link needs 1 s.
+const MaxWriteLag = 1250 * time.Millisecond
 
-	cutSettleTime    = 1500 * time.Millisecond
+const (
+	// A link is congested when this share of at least minProbeCount deliveries was late.
+	congestedShare = 0.15
+	minProbeCount  = 20
+	congestedKept  = 0.45 // of the reserved rate
+	// A lag this long for overloadedTime means that the CPU cannot keep up.
+	overloadedLag  = 1800 * time.Millisecond
+	overloadedTime = 3 * time.Second
+	overloadedKept = 0.9
+
+	cutSettleTime    = 2500 * time.Millisecond
 	recoveryDelay    = 10 * time.Second
 	recoverySpeed    = 0.04 // of the configured rate, per second
 	minLinkRateShare = 0.05
@@ -20,31 +25,31 @@ const (
 
 // Delivery is what the fan-out observed since the previous observation.
 type Delivery struct {
-	ProbeCount, BackloggedCount    int
-	WrittenBytes, UndeliveredBytes int           // of the probed segments
-	WriteLag                       time.Duration // longest wait of a segment for its turn
+	ProbeCount int           // deliveries checked
+	LateCount  int           // those that were late although the viewer was reachable and reading
+	WriteLag   time.Duration // longest wait of a segment for its turn
 }
 
-// LinkEstimator notices a link or CPU that carries less than is configured.
+// Add merges other into d.
+func (d *Delivery) Add(other Delivery) {
+	d.ProbeCount += other.ProbeCount
+	d.LateCount += other.LateCount
+	d.WriteLag = max(d.WriteLag, other.WriteLag)
+}
+
+// LinkEstimator notices a link or CPU that carries less than is configured. It
+// cuts the rate at once and restores it slowly.
 type LinkEstimator struct {
 	configuredRate, rate float64
 	accumulated          Delivery
 	observedAt, cutAt    time.Time
+	punctualAt           time.Time // when the lag was last below overloadedLag
 	ignoreUntil          time.Time
 }
 
 // NewLinkEstimator returns an estimator that starts at configuredRate.
 func NewLinkEstimator(configuredRate float64) *LinkEstimator {
 	return &LinkEstimator{configuredRate: configuredRate, rate: configuredRate}
-}
-
-// Add merges other into d.
-func (d *Delivery) Add(other Delivery) {
-	d.ProbeCount += other.ProbeCount
-	d.BackloggedCount += other.BackloggedCount
-	d.WrittenBytes += other.WrittenBytes
-	d.UndeliveredBytes += other.UndeliveredBytes
-	d.WriteLag = max(d.WriteLag, other.WriteLag)
 }
 
 // Observe returns the rate to admit and pace by, given the rate reserved now.
@@ -54,23 +59,23 @@ func (e *LinkEstimator) Observe(now time.Time, delivery Delivery, reserved float
 	if elapsed > maxObservationGap {
 		e.ignoreUntil = now.Add(cutSettleTime)
 	}
-	if isAdmissionDisabled || now.Before(e.ignoreUntil) {
+	ignored := isAdmissionDisabled || now.Before(e.ignoreUntil)
+	if ignored || delivery.WriteLag < overloadedLag {
+		e.punctualAt = now
+	}
+	if ignored {
 		e.accumulated = Delivery{}
 		return e.rate
 	}
-	e.accumulated.Add(delivery)
-	seen, kept := e.accumulated, 1.0
-	if seen.ProbeCount >= minProbeCount {
-		e.accumulated = Delivery{}
-		if float64(seen.BackloggedCount) > congestedShare*float64(seen.ProbeCount) {
-			delivered := 1 - float64(seen.UndeliveredBytes)/float64(max(seen.WrittenBytes, 1))
-			kept = min(max(0.8*delivered, 0.3), 0.5)
-		}
+	kept := 1.0
+	if now.Sub(e.punctualAt) > overloadedTime {
+		kept = overloadedKept
 	}
-	e.accumulated.WriteLag = 0
-	// Right after a cut, the lag is the cut's own doing.
-	if seen.WriteLag > maxWriteLag && now.Sub(e.cutAt) > 3*cutSettleTime {
-		kept = min(kept, 0.9)
+	if e.accumulated.Add(delivery); e.accumulated.ProbeCount >= minProbeCount {
+		if float64(e.accumulated.LateCount) > congestedShare*float64(e.accumulated.ProbeCount) {
+			kept = congestedKept
+		}
+		e.accumulated = Delivery{}
 	}
 	if kept < 1 {
 		e.rate = max(kept*min(reserved/fillShare, e.rate), minLinkRateShare*e.configuredRate)

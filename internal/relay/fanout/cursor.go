@@ -14,6 +14,8 @@ const (
 	maxFirstSegmentAge = 2 * time.Second
 	// holeTimeout is how long the other hall, or a rewind, has to fill a hole before it becomes a gap.
 	holeTimeout = 800 * time.Millisecond
+	// rewindTimeout is how long a viewer without a cursor waits for older segments from upstream.
+	rewindTimeout = 200 * time.Millisecond
 )
 
 // cursor is a viewer's position in its stream. It alone decides what a viewer
@@ -21,6 +23,7 @@ const (
 type cursor struct {
 	sequence segment.Sequence // last sent or skipped; 0 before the first segment
 	joinedAt time.Time        // when the viewer entered its current rendition here
+	resumed  bool             // it was admitted earlier, elsewhere, so even without a sequence it is owed all that is still on time
 	slow     bool             // its socket has been full since its last segment
 	started  bool             // it has been sent a segment by this relay
 }
@@ -34,7 +37,11 @@ type step struct {
 
 func (c *cursor) selectNext(window live.Window, now time.Time) step {
 	index, newest := window.FindAfter(c.sequence), len(window)-1
-	if c.sequence == 0 {
+	if c.sequence == 0 && c.resumed {
+		if deadline := c.joinedAt.Add(rewindTimeout); now.Before(deadline) {
+			return step{retryAt: deadline}
+		}
+	} else if c.sequence == 0 {
 		// Start at the newest segment as of joining; every later one is owed.
 		for index < newest && !window[index+1].ArrivedAt.After(c.joinedAt) {
 			index++

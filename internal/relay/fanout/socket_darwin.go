@@ -11,6 +11,9 @@ func (s *socket) getBacklog() int {
 // hasVanished is false here: a vanished peer is closed by stallTimeout.
 func (s *socket) hasVanished() bool { return false }
 
+// isReceiverFull is false here: slow readers count as signs of a slow link.
+func (s *socket) isReceiverFull() bool { return false }
+
 // closeWatcher watches nothing here: a closed peer is noticed by a failing write.
 type closeWatcher struct{}
 

@@ -25,6 +25,12 @@ func (s *socket) hasVanished() bool {
 	return awaitingAnswer && time.Duration(info.Last_ack_recv)*time.Millisecond > vanishTimeout
 }
 
+// isReceiverFull reports whether the peer's own window, and not the path, holds the backlog back.
+func (s *socket) isReceiverFull() bool {
+	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err != nil || info.Snd_wnd < (info.Unacked+1)*info.Snd_mss
+}
+
 // closeWatcher reports sockets that the peer has closed, so that a reservation
 // is freed at once and not two writes later.
 type closeWatcher struct {

@@ -9,7 +9,9 @@ import (
 const (
 	sweepInterval = 100 * time.Millisecond
 	// probeDelay after a write, a healthy path has delivered the segment.
-	probeDelay = 600 * time.Millisecond
+	probeDelay           = 500 * time.Millisecond
+	backlogProbeInterval = 200 * time.Millisecond
+	vanishCheckDelay     = 2 * time.Second
 	// backlogFloor ignores a heartbeat that is still in flight.
 	backlogFloor = 64
 	// A worker with this many viewers probes only every second segment.
@@ -20,16 +22,16 @@ const (
 
 // probe watches whether a socket delivers what is written to it.
 type probe struct {
-	segmentAt   time.Time // when the latest segment was written
-	dueAt       time.Time // zero if no probe is due
-	progressAt  time.Time // when the backlog was last empty or shrank
-	segmentSize int
-	backlog     int // as of the latest probe
-	skip        bool
+	segmentAt  time.Time // when the latest segment was written
+	dueAt      time.Time // zero if no probe is due
+	progressAt time.Time // when the backlog was last empty or shrank
+	backlog    int       // as of the latest probe
+	skip       bool
+	suspect    bool // the backlog may be the link's fault, and has not been counted yet
 }
 
 func (p *probe) recordSegment(size int, now time.Time) {
-	p.segmentAt, p.segmentSize = now, size
+	p.segmentAt = now
 	if p.backlog > 0 {
 		p.backlog += size
 	} else {
@@ -38,18 +40,6 @@ func (p *probe) recordSegment(size int, now time.Time) {
 	if p.dueAt.IsZero() {
 		p.dueAt = now.Add(probeDelay)
 	}
-}
-
-func (p *probe) refresh(s *socket, now time.Time) int {
-	backlog := s.getBacklog() + len(s.unsent)
-	if backlog <= backlogFloor {
-		backlog = 0
-	}
-	if backlog == 0 || backlog < p.backlog {
-		p.progressAt = now
-	}
-	p.backlog = backlog
-	return backlog
 }
 
 // sweep does what is due by time alone: heartbeats, probes, and closing dead viewers.
@@ -87,23 +77,40 @@ func (w *Worker) probeViewer(v *Viewer, now time.Time) bool {
 		return true
 	}
 	wasBacklogged := p.backlog > 0
-	backlog := p.refresh(&v.socket, now)
-	// Only a fresh backlog says anything about the link: a lasting one is that viewer's own.
-	if !wasBacklogged || backlog == 0 {
-		w.delivery.ProbeCount++
-		w.delivery.WrittenBytes += p.segmentSize
-		w.delivery.UndeliveredBytes += min(backlog, p.segmentSize)
-		if backlog > 0 {
-			w.delivery.BackloggedCount++
-		}
-	}
+	backlog := w.refreshBacklog(v, now)
 	if backlog == 0 {
+		if !wasBacklogged {
+			w.delivery.ProbeCount++
+		}
 		return true
 	}
-	if now.Sub(p.progressAt) > stallTimeout || wasBacklogged && v.socket.hasVanished() {
+	// Only a fresh backlog says anything about the link: a lasting one is that viewer's own.
+	if !wasBacklogged && !v.socket.isReceiverFull() {
+		p.suspect = true
+	}
+	if stalled := now.Sub(p.progressAt); stalled > stallTimeout || stalled > vanishCheckDelay && v.socket.hasVanished() {
 		w.closeViewer(v, true)
 		return false
 	}
-	p.dueAt = now.Add(probeDelay)
+	p.dueAt = now.Add(backlogProbeInterval)
 	return true
+}
+
+// refreshBacklog asks the kernel how much v has yet to receive. A late delivery
+// counts against the link only once it makes progress, which a vanished viewer's never does.
+func (w *Worker) refreshBacklog(v *Viewer, now time.Time) int {
+	p := &v.probe
+	backlog := v.socket.getBacklog() + len(v.socket.unsent)
+	if backlog <= backlogFloor {
+		backlog = 0
+	}
+	if backlog == 0 || backlog < p.backlog {
+		if p.progressAt = now; p.suspect {
+			p.suspect = false
+			w.delivery.ProbeCount++
+			w.delivery.LateCount++
+		}
+	}
+	p.backlog = backlog
+	return backlog
 }

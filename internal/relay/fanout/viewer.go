@@ -116,7 +116,7 @@ func (w *Worker) serve(v *Viewer, now time.Time) {
 			return
 		}
 		// Bounding the kernel's buffer keeps a slow viewer near the live edge, and its memory small.
-		if v.probe.backlog > 0 && v.probe.refresh(&v.socket, now) > len(next.entry.Record) {
+		if v.probe.backlog > 0 && w.refreshBacklog(v, now) > len(next.entry.Record) {
 			w.deferBlocked(v, false, now)
 			return
 		}

@@ -244,8 +244,12 @@ func (w *Worker) Attach(a Attachment) error {
 		f.subscription = w.table.Subscribe(a.Stream, live.Lease{Urgent: a.Resumed}, f)
 		w.feeds[a.Stream] = f
 	}
-	v := &Viewer{socket: s, cursor: cursor{sequence: a.After}, session: a.Session, id: a.ID, feed: f, index: len(w.viewers), wroteAt: now}
-	f.acquireGroup(a.Rendition, a.After).insert(v, now)
+	v := &Viewer{socket: s, cursor: cursor{sequence: a.After, resumed: a.Resumed}, session: a.Session, id: a.ID, feed: f, index: len(w.viewers), wroteAt: now}
+	after := a.After
+	if a.Resumed {
+		after = max(after, 1) // below every segment, where 0 would mean the newest only
+	}
+	f.acquireGroup(a.Rendition, after).insert(v, now)
 	f.viewerCount++
 	w.viewers = append(w.viewers, v)
 	if previous := w.byID[a.ID]; previous != nil {
