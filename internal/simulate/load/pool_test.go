@@ -120,8 +120,8 @@ func TestClientsJoinWatchAndLeave(t *testing.T) {
 		t.Run(pollerName, func(t *testing.T) {
 			report, status := runLoad(t, pollerName, "viewers: {unclean_exit_share: 0.5, ignore_hint: {share: 0.2, retry_s: 0.5}}", nil)
 			expectNoWrongRecord(t, report)
-			if d := report.Details; d.ViewersAdmitted != 50 || d.ViewerRefusals == 0 || d.SegmentsOnTime < 50 || d.BroadcasterSessions != 5 || d.SegmentsAcked < 5 {
-				t.Errorf("details are %+v, expected 50 viewers with refusals and segments, and 5 broadcasters with acks", d)
+			if d := report.Details; d.ViewersAdmitted != 50 || d.ViewerRefusals == 0 || d.Handoffs == 0 || d.HandoffsDeclined == 0 || d.SegmentsOnTime < 50 || d.BroadcasterSessions != 5 || d.SegmentsAcked < 5 {
+				t.Errorf("details are %+v, expected 50 viewers with refusals, handoffs and segments, and 5 broadcasters with acks", d)
 			}
 			var all, star ClientCounts
 			for relay, counts := range status.Relays {

@@ -73,6 +73,10 @@ func (c *mockCluster) serveViewer(w http.ResponseWriter, r *http.Request) {
 	socket, _, _ := http.NewResponseController(w).Hijack()
 	defer socket.Close()
 	output := wire.Session{Ticket: "resume", Rendition: rendition}.AppendFrame([]byte("HTTP/1.1 200 OK\r\n\r\n"))
+	if request.Handoff == "" {
+		// Viewers of the low rendition move; the others are declined by silence.
+		output = wire.Handoff{URL: c.urls[2-2*rendition], Reason: wire.HandoffDrain}.AppendFrame(output)
+	}
 	for cursor := request.After; ; time.Sleep(100 * time.Millisecond) {
 		c.mutex.Lock()
 		sets := c.getStream(request.Stream).sets

@@ -64,11 +64,13 @@ func (v *viewer) Close(connection *playback.Connection) {
 	closed.descriptor = -1
 }
 
-// SetReading implements playback.Driver.
+// SetReading implements playback.Driver. Most handoffs end before more input
+// arrives, so a held socket leaves the poller only when it becomes ready.
 func (v *viewer) SetReading(connection *playback.Connection, isReading bool) {
 	held := connection.Handle.(*socket)
-	held.isHeld = !isReading
-	held.updateInterest()
+	if held.isHeld = !isReading; isReading {
+		held.updateInterest()
+	}
 }
 
 // closeSocket sends a FIN or a reset. A reset leaves no TIME_WAIT entry: refusals
@@ -152,10 +154,12 @@ func (s *socket) setDropping(isDropping bool) {
 // handleReady makes one read or write. The poller reports any remainder again.
 func (s *socket) handleReady(now time.Duration) {
 	var err error
-	switch s.interest {
-	case interestWrite:
+	switch {
+	case s.isHeld:
+		s.updateInterest()
+	case s.interest == interestWrite:
 		err = s.sendRequest()
-	case interestRead:
+	case s.interest == interestRead:
 		err = s.receive(now)
 	}
 	if err != nil && s.viewer.machine != nil {
