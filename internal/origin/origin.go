@@ -37,6 +37,8 @@ const (
 	// below directCutoffShare.
 	directShare       = 0.25
 	directCutoffShare = 0.85
+	// scrubShare of the ingress rate is the rate at which stored records are read and verified.
+	scrubShare = 0.02
 	// ackShare is the ingress that TCP acknowledgements take, relative to the egress that they answer.
 	ackShare = pace.AckCost / (2 * 1514.0)
 )
@@ -149,6 +151,7 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	var tasks sync.WaitGroup
 	tasks.Go(func() { link.Serve(ctx, listener, o.keys, handlers, o.logger) })
 	tasks.Go(func() { peerClient.Run(ctx) })
+	tasks.Go(func() { repair.RunScrubber(ctx, o.store, scrubShare*o.node.IngressRate, o.logger) })
 	o.runControlLoop(ctx)
 	cancel()
 	tasks.Wait()
@@ -189,6 +192,7 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 			totalEgress := o.egress.GetTotal()
 			o.budget.AddLiveBytes(int(ackShare * (totalEgress - countedEgress)))
 			countedEgress = totalEgress
+			o.metrics.repairRate.Set(o.budget.GetSpareRate(time.Now()))
 			o.mutex.Lock()
 			o.table.expire(time.Now())
 			o.mutex.Unlock()

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/store"
 	"github.com/vokalo-live/vokalo/internal/store/storetest"
@@ -131,7 +132,11 @@ func TestRecoverySyncsRecordsBeforeReportingThem(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer close(exit)
-	<-written
+	select {
+	case <-written:
+	case <-time.After(10 * time.Second):
+		t.Fatal("timeout waiting for the sync")
+	}
 	requireRecords(t, openStore(t, disk, smallFiles), []*store.Record{record})
 	requireRecords(t, openStore(t, disk.CopyAfterPowerLoss(nil), smallFiles), []*store.Record{record})
 }

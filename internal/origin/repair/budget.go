@@ -20,26 +20,36 @@ type Budget struct {
 	linkRate  float64
 	liveBytes atomic.Int64 // since windowStart
 
-	mutex       sync.Mutex
-	windowStart time.Time
-	liveRate    float64 // of the previous window
+	mutex        sync.Mutex
+	windowStart  time.Time
+	liveRate     float64 // of the previous window, plus what that window did not see
+	attachedRate float64 // of the broadcasts that attached in this window
 }
 
-// NewBudget returns the budget of a link of linkRate wire bytes per second. Until the first window
-// is measured it assumes that the link is full, because gateways reconnect as an origin starts.
+// NewBudget returns the budget of a link of linkRate wire bytes per second.
 func NewBudget(linkRate float64, now time.Time) *Budget {
-	return &Budget{linkRate: linkRate, windowStart: now, liveRate: 0.85 * linkRate}
+	return &Budget{linkRate: linkRate, windowStart: now}
 }
 
 // AddLiveBytes counts received wire bytes that have priority over repair.
 func (b *Budget) AddLiveBytes(wireSize int) { b.liveBytes.Add(int64(wireSize)) }
 
-// GetSpareRate returns the wire bytes per second that are left for repair.
+// AddBroadcast counts the rate of a broadcast that has just attached, until a whole window has
+// measured it. Gateways reconnect at the very moment at which a returning hall starts its repair.
+func (b *Budget) AddBroadcast(rate float64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.liveRate, b.attachedRate = b.liveRate+rate, b.attachedRate+rate
+}
+
+// GetSpareRate returns the wire bytes per second that are left for repair. It must be called at least
+// once per measurementWindow, or it averages over a longer time.
 func (b *Budget) GetSpareRate(now time.Time) float64 {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if elapsed := now.Sub(b.windowStart); elapsed >= measurementWindow {
-		b.liveRate, b.windowStart = float64(b.liveBytes.Swap(0))/elapsed.Seconds(), now
+		b.liveRate, b.windowStart = float64(b.liveBytes.Swap(0))/elapsed.Seconds()+b.attachedRate, now
+		b.attachedRate = 0
 	}
 	return max(linkShare*b.linkRate-b.liveRate, minimumShare*b.linkRate)
 }
