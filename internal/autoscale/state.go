@@ -79,7 +79,7 @@ type Sale struct {
 	ExpectedViewers int
 	// CurrentViewers is the stream's present audience, or 0 if unknown.
 	CurrentViewers int
-	// ViewerRate is the mean rate of the stream's renditions, or 0 if unknown.
+	// ViewerRate estimates one viewer's rate, or is 0 if unknown.
 	// It is used only until the cluster has viewers to measure.
 	ViewerRate float64
 }

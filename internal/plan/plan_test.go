@@ -125,3 +125,14 @@ func TestRunStopsWhenCancelled(t *testing.T) {
 		t.Errorf("error is %v, expected %v", err, context.Canceled)
 	}
 }
+
+func TestCalendarWorksBeforeTheFirstViewer(t *testing.T) {
+	s := loadScenario(t, "wrong-calendar")
+	s.LongTail, s.Faults, s.DurationS = nil, nil, 10
+	for index := range s.Channels {
+		s.Channels[index].Viewers = scenario.Curve{{0, 0}}
+	}
+	if result := runScenario(t, s, Options{}); result.LaunchCount == 0 {
+		t.Error("no instance was launched for a sale of 24,000 viewers")
+	}
+}

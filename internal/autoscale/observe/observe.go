@@ -12,8 +12,11 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
+const typicalRenditionCount = 3
+
 // BuildObservation returns a snapshot, in ID order, at the tracker's time now.
 func BuildObservation(replicated *state.State, tracker *leader.Tracker, now time.Duration) (observation autoscale.Observation) {
+	var gatewayRate, broadcasterCount float64
 	for _, id := range slices.Sorted(maps.Keys(replicated.Nodes)) {
 		node := replicated.Nodes[id]
 		if node.Role != topology.RoleRelay {
@@ -25,6 +28,8 @@ func BuildObservation(replicated *state.State, tracker *leader.Tracker, now time
 		}
 		if session := tracker.GetSession(node); session != nil && session.Reported {
 			relay.Reported, relay.ReportAge, relay.Load = true, now-session.HeardAt, convertReport(&session.Report)
+			gatewayRate += session.Report.GatewayRate
+			broadcasterCount += float64(session.Report.Broadcasters)
 		}
 		observation.Relays = append(observation.Relays, relay)
 	}
@@ -33,6 +38,8 @@ func BuildObservation(replicated *state.State, tracker *leader.Tracker, now time
 		observation.Sales = append(observation.Sales, autoscale.Sale{
 			Stream: sale.Stream, Opens: sale.Opens, Ends: sale.Ends, ExpectedViewers: sale.ExpectedViewers,
 			CurrentViewers: tracker.GetStreamTotals()[sale.Stream].ViewerCount,
+			// A gateway sends every rendition to each hall; a viewer takes one.
+			ViewerRate: gatewayRate / max(broadcasterCount, 1) / float64(len(topology.Halls)*typicalRenditionCount),
 		})
 	}
 	return observation
