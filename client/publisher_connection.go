@@ -21,6 +21,8 @@ type ingestConnection struct {
 	closed      chan struct{}     // closed by the reader, after it has set err
 	err         error
 
+	upstreamLostAt time.Time // of the latest such handoff; owned by the supervisor
+
 	// Guarded by Publisher.mutex.
 	cursor   sendCursor
 	progress progressMonitor

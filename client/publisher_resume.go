@@ -18,6 +18,8 @@ const (
 	ingestResumeTimeout = 1500 * time.Millisecond
 	ingestRetryDelay    = 250 * time.Millisecond // when no relay gave a hint
 
+	upstreamLostRepeatWindow = 8 * time.Second
+
 	// If a connection is slow again within slowRepeatWindow, the broadcaster's own
 	// uplink is the likely cause, and each further move waits twice as long.
 	slowRepeatWindow   = 15 * time.Second
@@ -221,7 +223,13 @@ func chooseProgressTimeout(previous *ingestConnection, fault error) time.Duratio
 func (p *Publisher) followHandoff(ctx context.Context, c *ingestConnection, handoff wire.Handoff) *ingestConnection {
 	request, race := p.prepareResume(c)
 	request.Handoff = handoff.Reason
+	// If no relay could help a moment ago, the halls are probably down. A wide race would then
+	// move most broadcasters, each with its resend, at the instant at which the halls return.
+	isWide := handoff.Reason == wire.HandoffUpstreamLost && time.Since(c.upstreamLostAt) > upstreamLostRepeatWindow
 	if handoff.Reason == wire.HandoffUpstreamLost {
+		c.upstreamLostAt = time.Now()
+	}
+	if isWide {
 		race.relays = slices.Insert(race.relays, 0, handoff.URL)
 	} else {
 		race.relays, race.timeout = []string{handoff.URL}, wire.IngestSilenceTimeout

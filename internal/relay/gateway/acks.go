@@ -199,27 +199,25 @@ func (s *pendingSegment) needsResend(reachable [hallCount]bool, now time.Time) b
 	return isNeeded
 }
 
-// takeResends returns the segments to request from the broadcaster now: all that no
-// hall has and viewers can still use, and the oldest other one if no backfill is
-// outstanding and reserveBackfill allows it.
-func (t *ackTracker) takeResends(reachable [hallCount]bool, now time.Time, reserveBackfill func() bool) (resends wire.IndexRanges) {
-	var backfill *pendingSegment
-	isBackfilling := false
+// takeResend returns the segment to request from the broadcaster now, if none is
+// outstanding and reserveBudget allows it: the oldest that viewers can still use, or else the oldest.
+func (t *ackTracker) takeResend(reachable [hallCount]bool, now time.Time, reserveBudget func() bool) wire.IndexRanges {
+	var chosen *pendingSegment
+	kind := resendNone
 	for position := range t.segments {
 		switch s := &t.segments[position]; {
 		case s.resend != resendNone && now.Sub(s.resendAt) < resendTimeout:
-			isBackfilling = isBackfilling || s.resend == resendBackfill
-		case !s.needsResend(reachable, now):
+			return nil
+		case kind == resendLive || !s.needsResend(reachable, now):
 		case s.countStored() == 0 && now.Before(s.liveUntil):
-			s.resend, s.resendAt, s.resendOffset = resendLive, now, 0
-			resends.Add(s.index)
-		case backfill == nil:
-			backfill = s
+			chosen, kind = s, resendLive
+		case chosen == nil:
+			chosen, kind = s, resendBackfill
 		}
 	}
-	if backfill != nil && !isBackfilling && reserveBackfill() {
-		backfill.resend, backfill.resendAt, backfill.resendOffset = resendBackfill, now, 0
-		resends.Add(backfill.index)
+	if chosen == nil || !reserveBudget() {
+		return nil
 	}
-	return resends
+	chosen.resend, chosen.resendAt, chosen.resendOffset = kind, now, 0
+	return wire.IndexRanges{{First: chosen.index, Count: 1}}
 }

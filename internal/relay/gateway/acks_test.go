@@ -81,7 +81,7 @@ func (s *ackSimulation) sendStatus() {
 			}
 		}
 	}
-	s.requested = slices.AppendSeq(s.requested, s.tracker.takeResends(reachable, s.now, func() bool { return s.random.IntN(2) == 0 }).All)
+	s.requested = slices.AppendSeq(s.requested, s.tracker.takeResend(reachable, s.now, func() bool { return s.random.IntN(2) == 0 }).All)
 }
 
 func runFirst(queue *[]func()) {
@@ -192,7 +192,7 @@ func TestResendWaitsForRepair(t *testing.T) {
 			elapsed  time.Duration
 			expected wire.IndexRanges
 		}{{delay - 1, nil}, {delay, wire.IndexRanges{{Count: 1}}}, {delay + 1, nil}} {
-			if actual := tracker.takeResends(reachable, start.Add(step.elapsed), func() bool { return true }); !slices.Equal(actual, step.expected) {
+			if actual := tracker.takeResend(reachable, start.Add(step.elapsed), func() bool { return true }); !slices.Equal(actual, step.expected) {
 				t.Errorf("repairable %v, after %v: resends are %v, expected %v", isRepairable, step.elapsed, actual, step.expected)
 			}
 		}

@@ -15,8 +15,6 @@ import (
 const (
 	// sessionRefreshInterval renews a broadcaster's ticket and fallbacks.
 	sessionRefreshInterval = 15 * time.Second
-	// backfillInterval bounds one broadcaster's backfill to about three times its bitrate.
-	backfillInterval = 340 * time.Millisecond
 	// lingerTimeout lets the broadcaster read an error record before a close can reset the connection.
 	lingerTimeout = time.Second
 	// maxControlSize bounds the body of a record that is not a chunk.
@@ -60,7 +58,7 @@ func (s *session) runWriter(readerDone <-chan struct{}) {
 	gateway := s.shard.gateway
 	timer := time.NewTimer(wire.IngestStatusInterval)
 	defer timer.Stop()
-	var refreshAt, backfillAt time.Time
+	var refreshAt time.Time
 	for output := []byte(upgradeResponse); ; output = output[:0] {
 		now := time.Now()
 		if !now.Before(refreshAt) {
@@ -68,17 +66,11 @@ func (s *session) runWriter(readerDone <-chan struct{}) {
 			s.socket.SetWriteDeadline(refreshAt.Add(wire.IngestIdleTimeout))
 		}
 		s.mutex.Lock()
-		status, isBackfillRequested := s.takeStatusLocked(now, !now.Before(backfillAt))
+		status := s.takeStatusLocked(now)
 		handoff, failure, heardAt := s.handoff, s.failure, s.heardAt
 		s.handoff = nil
 		s.mutex.Unlock()
 
-		if isBackfillRequested {
-			backfillAt = now.Add(backfillInterval)
-		}
-		for _, span := range status.Resend {
-			gateway.metrics.resends.Add(float64(span.Count))
-		}
 		output = status.AppendFrame(output)
 		if handoff != nil {
 			output = wire.AppendJSONFrame(output, wire.TypeIngestHandoff, handoff)

@@ -36,7 +36,7 @@ type Options struct {
 	Directory  topology.Directory
 	Capacity   Capacity
 	Limiter    *pace.Limiter // paces the links to origins; nil for none
-	EgressRate float64       // of the relay's link, in wire bytes per second; it sizes the backfill budget
+	EgressRate float64       // of the relay's link, in wire bytes per second; it sizes the budget for resends
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer // nil for none
 }
@@ -166,7 +166,7 @@ func (g *Gateway) startSession(s *session, shardIndex int) error {
 	if s.shard = g.shards[shardIndex]; s.shard == nil {
 		created := &shard{
 			gateway: g, index: shardIndex, createdAt: time.Now(), sessions: map[uint64]*session{},
-			backfill: pace.NewLimiter(backfillEgressShare * g.options.EgressRate),
+			resendBudget: pace.NewLimiter(computeResendRate(0, 0, 0, g.options.EgressRate)),
 		}
 		s.shard, g.shards[shardIndex] = created, created
 		g.workers.Go(func() { created.run(g.lifetime) })

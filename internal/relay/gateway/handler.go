@@ -177,6 +177,9 @@ func (g *Gateway) serveAttachment(ctx context.Context, w http.ResponseWriter, a 
 		stream: a.Stream, grant: a.Grant, broadcast: a.Broadcast, cost: ComputeCost(&a.Broadcast),
 		isAdmitted: a.isResume, wake: make(chan struct{}, 1),
 	}
+	if a.Handoff == wire.HandoffUpstreamLost {
+		s.escape.movedAt = a.now
+	}
 	decision := g.options.Capacity.Admit(Request{
 		Stream: a.Stream, Cost: s.cost, Resume: a.isResume, Handoff: a.Handoff, Pinned: a.Pinned, Hops: a.Hops, Waited: a.waited, Early: a.early,
 	})

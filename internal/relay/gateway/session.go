@@ -20,6 +20,11 @@ const (
 
 	// maxForwardLag stops a stalled link from collecting a burst, while the other hall is reachable.
 	maxForwardLag = time.Second
+
+	// minResendInterval bounds one broadcaster's resends to about three times its bitrate.
+	minResendInterval = 340 * time.Millisecond
+	// maxResendLag pauses resends while a link has a backlog.
+	maxResendLag = link.DefaultHeartbeatInterval + 100*time.Millisecond
 )
 
 var (
@@ -44,7 +49,8 @@ type session struct {
 	grant     string
 	broadcast segment.Broadcast
 	cost      float64
-	wake      chan struct{} // to the admitting handler, and then to the status writer
+	escape    escapeSchedule // owned by the shard's monitor
+	wake      chan struct{}  // to the admitting handler, and then to the status writer
 
 	mutex      sync.Mutex
 	socket     net.Conn // nil until the connection is upgraded
@@ -57,6 +63,7 @@ type session struct {
 
 	receivedCount uint64
 	heardAt       time.Time
+	resendAt      time.Time // of the latest request
 }
 
 func (s *session) signal() {
@@ -215,24 +222,26 @@ func (s *session) forwardLocked(message *forwardedChunk, skip [hallCount]bool) {
 }
 
 // takeStatusLocked sends the queries that are due, and returns the next status for the broadcaster.
-func (s *session) takeStatusLocked(now time.Time, mayBackfill bool) (status wire.IngestStatus, isBackfillRequested bool) {
+func (s *session) takeStatusLocked(now time.Time) (status wire.IngestStatus) {
 	status.ReceivedCount = s.receivedCount
 	status.Acked, status.Live = s.tracker.takeReports()
 	if len(s.tracker.segments) == 0 {
-		return status, false
+		return status
 	}
 	var reachable [hallCount]bool
+	mayResend := now.Sub(s.resendAt) >= minResendInterval
 	for hall, state := range s.halls {
 		if reachable[hall] = state.isAccepted && isReachable(state.conn); reachable[hall] {
-			mayBackfill = mayBackfill && getLag(state.conn) < maxBackfillLag
+			mayResend = mayResend && getLag(state.conn) < maxResendLag
 			for _, span := range s.tracker.takeQueries(hall, now) {
 				state.conn.Send(wire.Query{ID: s.id, First: span.First, Count: span.Count})
 			}
 		}
 	}
-	status.Resend = s.tracker.takeResends(reachable, now, func() bool {
-		isBackfillRequested = mayBackfill && s.shard.reserveBackfill(now, int(s.cost)/hallCount)
-		return isBackfillRequested
-	})
-	return status, isBackfillRequested
+	status.Resend = s.tracker.takeResend(reachable, now, func() bool { return mayResend && s.shard.reserveResend(now, int(s.cost)/hallCount) })
+	if len(status.Resend) > 0 {
+		s.resendAt = now
+		s.shard.gateway.metrics.resends.Inc()
+	}
+	return status
 }

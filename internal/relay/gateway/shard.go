@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,30 +18,21 @@ const (
 	shardIdleTimeout = time.Minute
 	// connectGrace is how long a new shard's links count as connecting, not as down.
 	connectGrace = 500 * time.Millisecond
-
-	// While no hall is reachable, handoffs are repeated at intervals that double between these.
-	minLostHandoffInterval = 500 * time.Millisecond
-	maxLostHandoffInterval = 4 * time.Second
-
-	// Backfill takes at most these shares of an origin's ingress (over all central
-	// gateways) and of this relay's egress (per shard and hall), and only on links with no backlog.
-	backfillIngressShare = 0.05
-	backfillEgressShare  = 0.025
-	minBackfillGateways  = 4
-	maxBackfillLag       = link.DefaultHeartbeatInterval + 100*time.Millisecond
 )
 
 // shard is the gateway's pair of links to one origin shard, and the sessions that use them.
 type shard struct {
-	gateway   *Gateway
-	index     int
-	createdAt time.Time
-	backfill  *pace.Limiter // wire bytes to one hall
-	fullAt    atomic.Pointer[time.Time]
+	gateway      *Gateway
+	index        int
+	createdAt    time.Time
+	resendBudget *pace.Limiter // wire bytes to one hall
+	fullAt       atomic.Pointer[time.Time]
 
-	mutex    sync.RWMutex // taken after Gateway.mutex and before session.mutex
-	links    [hallCount]*link.Conn
-	sessions map[uint64]*session
+	mutex        sync.RWMutex // taken after Gateway.mutex and before session.mutex
+	links        [hallCount]*link.Conn
+	sessions     map[uint64]*session
+	cost         float64 // of all sessions
+	ingressRates [hallCount]float64
 }
 
 // getLag bounds the delay of conn in its slower direction.
@@ -77,9 +69,7 @@ func (s *shard) run(ctx context.Context) {
 func (s *shard) monitor(ctx context.Context) {
 	ticker := time.NewTicker(monitorInterval)
 	defer ticker.Stop()
-	var handoffAt time.Time
-	usedAt, handoffInterval := s.createdAt, minLostHandoffInterval
-	for {
+	for usedAt, previous := s.createdAt, pathGood; ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -87,28 +77,46 @@ func (s *shard) monitor(ctx context.Context) {
 		}
 		now := time.Now()
 		s.mutex.RLock()
-		links, isUsed := s.links, len(s.sessions) > 0
+		links, ingressRates, cost, isUsed := s.links, s.ingressRates, s.cost, len(s.sessions) > 0
 		s.mutex.RUnlock()
 		if isUsed {
 			usedAt = now
 		} else if now.Sub(usedAt) > shardIdleTimeout && s.gateway.removeShardIfEmpty(s) {
 			return
 		}
-		if isReachable(links[0]) || isReachable(links[1]) {
-			handoffAt, handoffInterval = time.Time{}, minLostHandoffInterval
-		} else if isUsed && now.Sub(s.createdAt) > connectGrace && !now.Before(handoffAt) {
-			s.handOffAll()
-			handoffAt, handoffInterval = now.Add(handoffInterval), min(2*handoffInterval, maxLostHandoffInterval)
+		if now.Sub(s.createdAt) < connectGrace {
+			continue
 		}
+		options := &s.gateway.options
+		path, resendRate := pathLost, math.Inf(1)
+		for hall, conn := range links {
+			if conn.IsHealthy() {
+				spareRate := float64(conn.GetPeerStatus())
+				path = min(path, classifyPath(getLag(conn), spareRate, ingressRates[hall]))
+				resendRate = min(resendRate, computeResendRate(cost/float64(hallCount), spareRate, ingressRates[hall],
+					options.EgressRate/float64(options.Directory.GetView().ShardCount)))
+			}
+		}
+		if path != pathLost {
+			s.resendBudget.SetRate(resendRate)
+		}
+		if isUsed && path != previous {
+			options.Logger.Info("path to the halls changed", "shard", s.index, "state", path)
+		}
+		if path >= pathSlow || previous >= pathSlow {
+			s.offerHandoffs(path, now)
+		}
+		previous = path
 	}
 }
 
-// handOffAll asks every broadcaster to find a gateway that reaches a hall. Only such
-// a gateway accepts, so nobody moves while both halls are really down.
-func (s *shard) handOffAll() {
-	sessions := s.listSessions()
-	s.gateway.options.Logger.Warn("no hall is reachable; offering handoffs", "shard", s.index, "broadcasters", len(sessions))
-	for _, session := range sessions {
+// offerHandoffs asks the broadcasters that are due to find a gateway that reaches a
+// hall. Only such a gateway accepts, so nobody moves while both halls are really down.
+func (s *shard) offerHandoffs(path pathState, now time.Time) {
+	for _, session := range s.listSessions() {
+		if !session.escape.isDue(path, now) {
+			continue
+		}
 		if fallbacks := s.gateway.options.Capacity.PickFallbacks(); len(fallbacks) > 0 {
 			session.requestHandoff(wire.Handoff{URL: fallbacks[0], Reason: wire.HandoffUpstreamLost})
 		}
@@ -128,7 +136,7 @@ func (s *shard) listSessions() []*session {
 func (s *shard) addSession(session *session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.sessions[session.id] = session
+	s.sessions[session.id], s.cost = session, s.cost+session.cost
 	for hall, conn := range s.links {
 		session.setLink(hall, conn)
 	}
@@ -139,6 +147,7 @@ func (s *shard) removeSession(session *session, isEnded bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.sessions, session.id)
+	s.cost -= session.cost
 	for hall, conn := range s.links {
 		session.setLink(hall, nil)
 		if conn != nil {
@@ -153,10 +162,10 @@ func (s *shard) findSession(id uint64) *session {
 	return s.sessions[id]
 }
 
-func (s *shard) setLink(hall int, conn *link.Conn) {
+func (s *shard) setLink(hall int, conn *link.Conn, ingressRate float64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.links[hall] = conn
+	s.links[hall], s.ingressRates[hall] = conn, ingressRate
 	for _, session := range s.sessions {
 		session.setLink(hall, conn)
 	}
@@ -165,14 +174,13 @@ func (s *shard) setLink(hall int, conn *link.Conn) {
 func (s *shard) serveLink(hall int, conn *link.Conn) {
 	logger := s.gateway.options.Logger.With("shard", s.index, "hall", topology.Halls[hall], "origin", conn.PeerID)
 	// Two links to one origin would acknowledge a single copy.
-	view := s.gateway.options.Directory.GetView()
-	if peer := view.Nodes[conn.PeerID]; peer == nil || peer.Hall != topology.Halls[hall] || peer.Shard != s.index {
+	peer := s.gateway.options.Directory.GetView().Nodes[conn.PeerID]
+	if peer == nil || peer.Hall != topology.Halls[hall] || peer.Shard != s.index {
 		logger.Warn("the origin at this hall's address belongs to another hall or shard")
 		return
 	}
 	logger.Info("ingest link opened")
-	s.backfill.SetRate(computeBackfillRate(view, view.Nodes[conn.PeerID], s.gateway.options.EgressRate))
-	s.setLink(hall, conn)
+	s.setLink(hall, conn, peer.IngressRate)
 	var err error
 	for err == nil {
 		var frame wire.Frame
@@ -180,7 +188,7 @@ func (s *shard) serveLink(hall int, conn *link.Conn) {
 			err = s.handleFrame(hall, frame)
 		}
 	}
-	s.setLink(hall, nil)
+	s.setLink(hall, nil, 0)
 	logger.Info("ingest link closed", "error", err)
 }
 
@@ -209,22 +217,15 @@ func dispatch[T any](s *shard, hall int, frame wire.Frame, parse func(wire.Frame
 	return nil
 }
 
-func computeBackfillRate(view *topology.View, origin *topology.Node, egressRate float64) float64 {
-	centralCount := 0
-	for _, node := range view.Nodes {
-		if node.Tier == topology.TierCentral {
-			centralCount++
-		}
-	}
-	return min(backfillIngressShare*origin.IngressRate/float64(max(centralCount, minBackfillGateways)), backfillEgressShare*egressRate)
-}
-
-// reserveBackfill takes wireSize bytes from the backfill budget, unless the budget is in debt.
-func (s *shard) reserveBackfill(now time.Time, wireSize int) bool {
-	// Sessions ask about three times a second, so the budget may run that far ahead.
-	if _, delay := s.backfill.GetAllowance(now); delay > wire.IngestStatusInterval {
+// reserveResend takes wireSize bytes from the budget for resends, unless that is in debt or the relay's link is busy.
+func (s *shard) reserveResend(now time.Time, wireSize int) bool {
+	if allowance, _ := s.gateway.options.Limiter.GetAllowance(now); allowance <= 0 {
 		return false
 	}
-	s.backfill.Charge(now, wireSize)
+	// Sessions ask about three times a second, so the budget may run that far ahead.
+	if _, delay := s.resendBudget.GetAllowance(now); delay > wire.IngestStatusInterval {
+		return false
+	}
+	s.resendBudget.Charge(now, wireSize)
 	return true
 }

@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/link"
+)
+
+// Every move and every resend adds load to the origins. The rules in this file keep a
+// congested shard from congesting itself further; see journal/ingest-acks.md.
+
+// pathState is the condition of a gateway's better link to a shard, from best to worst.
+type pathState uint8
+
+const (
+	pathGood      pathState = iota
+	pathSaturated           // slow because the hall's ingress is full, so no other gateway is faster
+	pathSlow                // the hall is heard, but receives late
+	pathLost                // no hall is heard
+)
+
+func (p pathState) String() string { return [...]string{"good", "saturated", "slow", "lost"}[p] }
+
+const (
+	// saturatedSpareShare is the spare part of a hall's ingress below which it counts as full.
+	saturatedSpareShare = 0.05
+
+	// moveHoldoff is how long a broadcaster that has escaped one gateway is not urged to leave the next.
+	moveHoldoff = 10 * time.Second
+	// While the path stays bad, offers are repeated after between one and three times this.
+	repeatedOfferDelay = 2 * time.Second
+
+	// All gateways' resends together take resendSpareShare of a hall's spare ingress.
+	// One gateway's take at most resendEgressShare of its egress.
+	resendSpareShare  = 0.6
+	resendEgressShare = 0.15
+	minResendShare    = 0.001
+)
+
+// classifyPath judges a link whose hall is heard. spareRate is the ingress that the hall reports unused.
+func classifyPath(lag time.Duration, spareRate, ingressRate float64) pathState {
+	switch {
+	case lag < link.StalenessLimit:
+		return pathGood
+	case spareRate > 0 && spareRate < saturatedSpareShare*ingressRate:
+		return pathSaturated
+	}
+	return pathSlow
+}
+
+// computeResendRate returns the wire bytes per second that a gateway may resend to one
+// hall. Gateways divide the spare ingress in proportion to their live traffic, ownRate.
+// egressRate is the part of the gateway's link that falls to this shard.
+func computeResendRate(ownRate, spareRate, ingressRate, egressRate float64) float64 {
+	share := min(ownRate/max(ingressRate-spareRate, 1), 1)
+	return max(min(resendSpareShare*spareRate*share, resendEgressShare*egressRate/float64(hallCount)), minResendShare*egressRate)
+}
+
+// escapeSchedule decides when one broadcaster is offered a handoff for want of a hall. It reads no clock.
+type escapeSchedule struct {
+	movedAt  time.Time // when it arrived by such a handoff, or was last offered one at once
+	repeatAt time.Time // zero while the path is usable
+}
+
+// isDue is called periodically while the path is slow or lost, and once after it has recovered.
+func (e *escapeSchedule) isDue(path pathState, now time.Time) bool {
+	if path < pathSlow {
+		e.repeatAt = time.Time{}
+		return false
+	}
+	isFirst := e.repeatAt.IsZero()
+	if !isFirst && now.Before(e.repeatAt) {
+		return false
+	}
+	e.repeatAt = now.Add(repeatedOfferDelay + rand.N(2*repeatedOfferDelay))
+	if now.Sub(e.movedAt) >= moveHoldoff && (isFirst || path == pathSlow) {
+		e.movedAt = now
+		return true
+	}
+	return !isFirst && path == pathLost
+}
