@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/vokalo-live/vokalo/internal/scenario"
+	"github.com/vokalo-live/vokalo/internal/verify"
 )
 
 func forEachScenario(t *testing.T, check func(*scenario.Scenario)) {
@@ -72,4 +73,24 @@ func TestOneCopyOfAllDataSurvives(t *testing.T) {
 			t.Errorf("disks are lost in halls %v and on %d directory replicas", halls, directoryLossCount)
 		}
 	})
+}
+
+func TestOnlyOverlappingRunsMayMissSegments(t *testing.T) {
+	for _, test := range []struct {
+		seed         int64
+		violation    verify.Violation
+		onTimeCount  int64
+		failureCount int
+	}{
+		{2, verify.MissedSegment, 1, 1},
+		{1, verify.MissedSegment, 1, 0},
+		{1, verify.EarlyAck, 1, 1},
+		{1, verify.MissedSegment, 0, 1},
+	} {
+		verdict := &verify.Report{Seed: test.seed, Violations: map[verify.Violation]int64{test.violation: 1}}
+		verdict.Details.SegmentsOnTime = test.onTimeCount
+		if failures := ListFailures(verdict); len(failures) != test.failureCount {
+			t.Errorf("%+v: failures = %q", test, failures)
+		}
+	}
 }
