@@ -1,0 +1,114 @@
+//go:build video
+
+package video
+
+import (
+	"context"
+	_ "embed"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+)
+
+//go:embed probe.js
+var probeScript string
+
+// page is a headless Chromium of its own with one tab, since browsers throttle video in background tabs.
+type page struct{ ctx context.Context }
+
+// measurement is what probe.js has seen of the page's video element since the last reset.
+type measurement struct {
+	PlayedSeconds  float64
+	FrameCount     int     // decoded
+	StallCount     int     // "waiting" events, which seeks cause too
+	LatencySeconds float64 // the worst, from the stamp in the picture; meaningful only with newCamera
+	Heights        []int   // of the picture, in order of appearance
+	Error          string
+}
+
+// openPage loads url, which must have a video element, and starts the probe. An uncaught exception fails the test.
+func openPage(t *testing.T, url string) *page {
+	t.Helper()
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.Flag("autoplay-policy", "no-user-gesture-required"), chromedp.WSURLReadTimeout(waitTimeout))
+	allocator, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, closeTab := chromedp.NewContext(allocator)
+	t.Cleanup(func() {
+		closeTab()
+		stopBrowser()
+	})
+	if err := chromedp.Do(ctx); err != nil {
+		t.Fatalf("the video tests need Chromium with H.264 and AAC: %v", err)
+	}
+	consoleContext, stopConsole := context.WithCancel(ctx)
+	messages, stopped := chromedp.Console(consoleContext), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for message, err := range messages {
+			if err == nil && message.IsException() {
+				t.Errorf("uncaught exception: %v", message)
+			} else if err == nil && message.Source == "" {
+				t.Logf("console: %v", message)
+			}
+		}
+	}()
+	t.Cleanup(func() {
+		stopConsole()
+		<-stopped
+	})
+	requireNoError(t, chromedp.Do(ctx, chromedp.Navigate(url), chromedp.Evaluate[chromedp.Void](probeScript)))
+	return &page{ctx: ctx}
+}
+
+// serveHTML serves html from an origin of its own, as a shop would, and returns its URL.
+func serveHTML(t *testing.T, html string) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		io.WriteString(w, html)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// evaluateScript returns the value of a JavaScript expression, awaited if it is a promise.
+func evaluateScript[T any](t *testing.T, p *page, expression string) T {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(p.ctx, waitTimeout)
+	defer cancel()
+	value, err := chromedp.Run(ctx, chromedp.Evaluate[T](expression, chromedp.EvalAwaitPromise))
+	if err != nil {
+		t.Fatalf("evaluate %s: %v", expression, err)
+	}
+	return value
+}
+
+func (p *page) getMeasurement(t *testing.T) measurement {
+	t.Helper()
+	m := evaluateScript[measurement](t, p, "getMeasurement()")
+	if m.Error != "" {
+		t.Fatalf("the video element failed: %s", m.Error)
+	}
+	return m
+}
+
+func (p *page) resetMeasurement(t *testing.T) {
+	evaluateScript[chromedp.Void](t, p, "resetMeasurement()")
+}
+
+// waitForPlayback returns the measurement once it covers seconds of playback.
+func (p *page) waitForPlayback(t *testing.T, seconds float64) (m measurement) {
+	t.Helper()
+	defer func() {
+		if t.Failed() {
+			t.Logf("measurement: %+v", m)
+		}
+	}()
+	waitUntil(t, fmt.Sprintf("%g s have played", seconds), func() bool {
+		m = p.getMeasurement(t)
+		return m.PlayedSeconds >= seconds
+	})
+	return m
+}

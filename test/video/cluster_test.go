@@ -1,0 +1,162 @@
+//go:build video
+
+package video
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/vokalo-live/vokalo/internal/admin"
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/cluster"
+	"github.com/vokalo-live/vokalo/internal/cluster/network"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/scenario"
+	"github.com/vokalo-live/vokalo/internal/segment"
+)
+
+// testCluster is a cluster of processes on loopback, with two central relays and no cloud.
+type testCluster struct {
+	*cluster.Cluster
+	edgeURLs []string
+	// ingestURL and rtmpAddress belong to the first central relay.
+	ingestURL, rtmpAddress string
+}
+
+// startCluster applies each of modifiers to the options first. When the test
+// ends, it fails the test if a node crashed or logged a token.
+func startCluster(t *testing.T, edgeCount int, modifiers ...func(*cluster.Options)) *testCluster {
+	t.Helper()
+	options := cluster.Options{
+		Scenario: cluster.NewStandingTopology(edgeCount, 1000), Network: network.NewLoopback(),
+		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), Executable: vokaloPath, EnableRTMP: true,
+	}
+	options.Scenario.Topology.Cloud = nil
+	for _, modify := range modifiers {
+		modify(&options)
+	}
+	var err error
+	options.Layout, err = cluster.NewLayout(options.Scenario, []cluster.Host{{}})
+	requireNoError(t, err)
+	started, err := cluster.New(options)
+	requireNoError(t, err)
+	c := &testCluster{
+		Cluster:     started,
+		edgeURLs:    started.ListAddresses(scenario.TierEdge, cluster.GetPublicURL),
+		ingestURL:   started.ListAddresses(scenario.TierCentral, cluster.GetPublicURL)[0],
+		rtmpAddress: started.ListAddresses(scenario.TierCentral, cluster.GetRTMPAddress)[0],
+	}
+	t.Cleanup(func() { c.checkAndClose(t) })
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	requireNoError(t, c.Start(ctx))
+	requireNoError(t, c.WaitUntilReady(ctx))
+	return c
+}
+
+func (c *testCluster) checkAndClose(t *testing.T) {
+	const tokenPrefix, logTailSize = "eyJhbGciOi", 2000 // every JWT starts with {"alg":
+	defer c.Close()
+	c.StopNodes()
+	for _, crash := range c.ListCrashes() {
+		t.Error(crash)
+	}
+	for _, node := range c.ListNodes() {
+		log, _ := os.ReadFile(filepath.Join(c.LogDirectory, node.ID+".log"))
+		if strings.Contains(string(log), tokenPrefix) {
+			t.Errorf("node %s logged a token", node.ID)
+		}
+		if t.Failed() && node.Tier.IsRelay() {
+			t.Logf("log of %s ends with:\n%s", node.ID, log[max(len(log)-logTailSize, 0):])
+		}
+	}
+}
+
+func (c *testCluster) signPublishToken(t *testing.T, stream string) string {
+	token, err := c.SignToken(auth.ScopePublish, stream)
+	requireNoError(t, err)
+	return token
+}
+
+func (c *testCluster) formatRTMPURL(t *testing.T, stream string) string {
+	return "rtmp://" + c.rtmpAddress + "/live/" + stream + "?token=" + c.signPublishToken(t, stream)
+}
+
+func (c *testCluster) formatPostURL(t *testing.T, stream string) string {
+	return c.ingestURL + "/v1/streams/" + stream + "/fmp4?token=" + c.signPublishToken(t, stream)
+}
+
+// findRelay returns the node whose public base URL is url.
+func (c *testCluster) findRelay(t *testing.T, url string) *cluster.Node {
+	t.Helper()
+	nodes := c.ListNodes()
+	index := slices.IndexFunc(nodes, func(node *cluster.Node) bool { return cluster.GetPublicURL(node.Link.GetEndpoint()) == url })
+	if index < 0 {
+		t.Fatalf("no node has the public URL %q", url)
+	}
+	return nodes[index]
+}
+
+// drainNode orders a drain, and kills the node once it is sealed.
+func (c *testCluster) drainNode(t *testing.T, node *cluster.Node) {
+	t.Helper()
+	_, err := c.Admin.DrainNode(t.Context(), node.ID)
+	requireNoError(t, err)
+	waitUntil(t, node.ID+" is sealed", func() bool {
+		record, err := c.Admin.GetNode(t.Context(), node.ID)
+		return err == nil && record.State == admin.StateSealed
+	})
+	node.Kill()
+}
+
+// storedEpoch is what a hall holds of one broadcast.
+type storedEpoch struct {
+	broadcast segment.Broadcast
+	ended     bool
+	sets      []segment.Set
+}
+
+// readHall returns the epochs of stream at one origin, oldest first.
+func (c *testCluster) readHall(t *testing.T, address, stream string) (epochs []storedEpoch) {
+	t.Helper()
+	origin, err := history.Dial(t.Context(), address, c.GetKeys())
+	requireNoError(t, err)
+	defer origin.Close()
+	listing, err := origin.ListBroadcasts(t.Context(), stream, 0)
+	requireNoError(t, err)
+	for _, info := range slices.Backward(listing.Broadcasts) {
+		epoch := storedEpoch{broadcast: info.Broadcast, ended: info.Ended}
+		first, last := segment.NewSequence(info.Broadcast.Epoch, 0), segment.NewSequence(info.Broadcast.Epoch, math.MaxUint32)
+		requireNoError(t, origin.ReadSegments(t.Context(), stream, first, last, history.AllRenditions, func(result history.Result) error {
+			if result.Availability == history.Present {
+				epoch.sets = append(epoch.sets, result.Set)
+			}
+			return nil
+		}))
+		epochs = append(epochs, epoch)
+	}
+	return epochs
+}
+
+// readEndedStream waits until both halls hold an ended broadcast of stream, and requires the same bytes of them.
+func (c *testCluster) readEndedStream(t *testing.T, stream string) []storedEpoch {
+	t.Helper()
+	var halls [2][]storedEpoch
+	for index, address := range c.ListAddresses(scenario.TierOrigin, cluster.GetNodeAddress) {
+		waitUntil(t, "a hall has the end of "+stream, func() bool {
+			halls[index] = c.readHall(t, address, stream)
+			return len(halls[index]) > 0 && halls[index][len(halls[index])-1].ended
+		})
+	}
+	if !reflect.DeepEqual(halls[0], halls[1]) {
+		t.Fatalf("the halls hold different segments of %s", stream)
+	}
+	return halls[0]
+}

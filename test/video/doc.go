@@ -1,0 +1,8 @@
+// Package video tests real encoders and players against local clusters. It needs ffmpeg and Chromium:
+//
+//	go test -v -tags video ./test/video/...
+//
+// A missing tool fails the run. The multitrack test needs ffmpeg 7.1 or later:
+// it uses $VOKALO_MULTITRACK_FFMPEG, else the ffmpeg on PATH if that is new enough,
+// else one that it installs with micromamba into the user's cache directory.
+package video

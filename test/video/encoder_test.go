@@ -1,0 +1,131 @@
+//go:build video
+
+package video
+
+import (
+	"bytes"
+	"crypto/x509"
+	"encoding/pem"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/vokalo-live/vokalo/internal/cluster"
+	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/scenario"
+)
+
+// writeCertificate saves the self-signed certificate that package httptest has for 127.0.0.1.
+func writeCertificate(t *testing.T) config.TLS {
+	server := httptest.NewTLSServer(nil)
+	server.Close()
+	certificate, directory := server.TLS.Certificates[0], t.TempDir()
+	key, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	requireNoError(t, err)
+	files := config.TLS{CertificateFile: filepath.Join(directory, "certificate.pem"), KeyFile: filepath.Join(directory, "key.pem")}
+	requireNoError(t, os.WriteFile(files.CertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]}), 0o600))
+	requireNoError(t, os.WriteFile(files.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	return files
+}
+
+func TestRTMPS(t *testing.T) {
+	t.Parallel()
+	const stream = "secure"
+	files := writeCertificate(t)
+	c := startCluster(t, 1, func(options *cluster.Options) {
+		options.Configure = func(node *config.Node) {
+			if relay := &node.Relay; node.ID == "central-1" {
+				relay.TLS, relay.RTMPSListen, relay.RTMPListen = files, relay.RTMPListen, ""
+				relay.PublicURL = strings.Replace(relay.PublicURL, "http:", "https:", 1)
+			}
+		}
+	})
+	path := encodeFile(t, "input.mp4", standardInput+"-t 4")
+	url := strings.Replace(c.formatRTMPURL(t, stream), "rtmp:", "rtmps:", 1)
+	runFFmpeg(t, newFFmpeg(formatCopy(path)+"-f flv -tls_verify 1 -ca_file "+files.CertificateFile, url))
+	checkStored(t, inputCase{renditions: []string{"180p"}}, c.readEndedStream(t, stream), []string{path})
+}
+
+// The encoder's relay dies and returns. ffmpeg reconnects by itself, with its timestamps continuing.
+func TestEncoderReconnects(t *testing.T) {
+	t.Parallel()
+	const stream = "reconnect"
+	const retry = "-map 0 -map 1 -flags +global_header -f fifo -fifo_format flv -attempt_recovery 1 -recover_any_error 1 -recovery_wait_time 1 -restart_with_keyframe 1 -drop_pkts_on_overflow 1"
+	c := startCluster(t, 1)
+	browser := openPage(t, c.edgeURLs[0]+"/watch/"+stream)
+	encoder := startProcess(t, newCamera(t, lowLatency+retry, c.formatRTMPURL(t, stream)))
+	browser.waitForPlayback(t, 1)
+	relay := c.findRelay(t, c.ingestURL)
+	relay.Kill()
+	waitForStatus(t, browser, "Host reconnecting")
+	requireNoError(t, relay.Start())
+	browser.resetMeasurement(t)
+	browser.waitForPlayback(t, 5) // more than was buffered
+	encoder.command.Process.Signal(os.Interrupt)
+	epochs := c.readEndedStream(t, stream)
+	if len(epochs) < 2 {
+		t.Fatalf("got %d epochs, expected one for each connection", len(epochs))
+	}
+	for index := range epochs {
+		if pictures, audio := decodeStored(t, epochs[index:index+1], 0); len(pictures) == 0 || len(audio) == 0 {
+			t.Errorf("epoch %d has %d pictures and %d audio frames", index, len(pictures), len(audio))
+		}
+	}
+}
+
+// A stock encoder cannot be handed off, so its relay forwards through another gateway and does not seal before it leaves.
+func TestDrainKeepsAStockEncoder(t *testing.T) {
+	t.Parallel()
+	const stream = "drained"
+	c := startCluster(t, 1)
+	path := encodeFile(t, "input.mp4", standardInput)
+	encoder := startProcess(t, newFFmpeg(formatCopy(path)+"-f flv", c.formatRTMPURL(t, stream)))
+	origin := c.ListAddresses(scenario.TierOrigin, cluster.GetNodeAddress)[0]
+	waitUntil(t, "a segment is stored", func() bool { return len(c.readHall(t, origin, stream)) > 0 })
+	c.drainNode(t, c.findRelay(t, c.ingestURL))
+	requireNoError(t, encoder.waitForExit(t))
+	checkStored(t, inputCase{renditions: []string{"180p"}}, c.readEndedStream(t, stream), []string{path})
+}
+
+func TestErrorsTellTheSellerWhatToChange(t *testing.T) {
+	t.Parallel()
+	const stream, live = "refused", "-re " + testPicture + testTone + "-t 30 "
+	const noise = "-re -f lavfi -i color=size=640x360:rate=30,noise=alls=100:allf=t -t 30 -c:v libx264 -preset ultrafast -qp 1 " + lowLatency
+	c := startCluster(t, 1)
+	url := c.formatRTMPURL(t, stream)
+	for _, test := range []struct{ name, arguments, url, expected string }{
+		{"video codec", live + "-c:v flv1 " + encodeAudio, url, "set the encoder to H.264"},
+		{"pixel format", live + encodeVideo + encodeAudio + lowLatency + "-pix_fmt yuv444p", url, "-pix_fmt yuv420p"},
+		{"audio codec", live + encodeVideo + lowLatency + "-c:a libmp3lame -ar 44100", url, "set the encoder to AAC"},
+		{"stated bitrate", live + encodeVideo + encodeAudio + lowLatency + "-b:v 50M", url, "lower the encoder's bitrate"},
+		{"measured bitrate", noise, url, "lower the encoder's bitrate"},
+		{"override", live + encodeVideo + encodeAudio + lowLatency, url + "&bitrate=1M,2M", "bitrate lists 2 values"},
+		{"token of another stream", live + encodeVideo + encodeAudio, strings.Replace(url, stream, "other", 1), `is for stream "refused"`},
+		{"token as the stream key", live + encodeVideo + encodeAudio, strings.Replace(url, stream+"?token=", "", 1), "STREAM?token=TOKEN"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			encoder := startProcess(t, newFFmpeg(test.arguments+" -f flv", test.url))
+			if err := encoder.waitForExit(t); err == nil || !strings.Contains(encoder.getOutput(), test.expected) {
+				t.Errorf("ffmpeg exited with %v, expected a failure that says %q", err, test.expected)
+			}
+		})
+	}
+	t.Run("post", func(t *testing.T) {
+		encoder := startProcess(t, newFFmpeg(live+encodeVideo+encodeAudio+fmp4Output+"-send_expect_100 1", c.formatPostURL(t, stream)+"x"))
+		if err := encoder.waitForExit(t); err == nil || !strings.Contains(encoder.getOutput(), "401") {
+			t.Errorf("ffmpeg exited with %v, expected status 401", err)
+		}
+		file := runFFmpeg(t, newFFmpeg(testPicture+"-t 1 -c:v mpeg4 "+fmp4Output, "-"))
+		response, err := http.Post(c.formatPostURL(t, stream), "video/mp4", bytes.NewReader(file))
+		requireNoError(t, err)
+		defer response.Body.Close()
+		if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusBadRequest || !bytes.Contains(body, []byte("set the encoder to H.264")) {
+			t.Errorf("got status %d and body %s, expected 400 and advice", response.StatusCode, body)
+		}
+	})
+}
+

@@ -1,0 +1,192 @@
+//go:build video
+
+package video
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/media"
+)
+
+// Arguments of ffmpeg, split at spaces.
+const (
+	testPicture = "-f lavfi -i testsrc2=size=320x180:rate=30 "
+	testTone    = "-f lavfi -i sine=frequency=440:sample_rate=48000 "
+	encodeVideo = "-c:v libx264 -preset veryfast -threads 1 -pix_fmt yuv420p "
+	encodeAudio = "-c:a aac -b:a 64k "
+	lowLatency  = "-tune zerolatency -g 30 -sc_threshold 0 "
+	fmp4Output  = "-f mp4 -movflags +cmaf+frag_keyframe+empty_moov -frag_duration 200000 "
+)
+
+// newFFmpeg returns a command with the space-separated arguments, followed by output.
+func newFFmpeg(arguments, output string) *exec.Cmd {
+	return exec.Command("ffmpeg", slices.Concat([]string{"-nostdin", "-v", "error"}, strings.Fields(arguments), []string{output})...)
+}
+
+// runFFmpeg returns the command's standard output. Any message, such as a decoding error, fails the test.
+func runFFmpeg(t *testing.T, command *exec.Cmd) []byte {
+	t.Helper()
+	var output bytes.Buffer
+	command.Stdout = &output
+	if p := startProcess(t, command); p.waitForExit(t) != nil || p.getOutput() != "" {
+		t.Fatalf("%v: %v", command.Args, p.err)
+	}
+	return output.Bytes()
+}
+
+// encodeFile returns the path of a temporary file called name.
+func encodeFile(t *testing.T, name, arguments string) string {
+	t.Helper()
+	directory, err := os.MkdirTemp(filepath.Dir(vokaloPath), "") // unlike a test's name, this path needs no quoting
+	requireNoError(t, err)
+	path := filepath.Join(directory, name)
+	runFFmpeg(t, newFFmpeg(arguments, path))
+	return path
+}
+
+// findMultitrackFFmpeg returns an ffmpeg that writes Enhanced RTMP multitrack.
+func findMultitrackFFmpeg(t *testing.T) string {
+	if path := os.Getenv("VOKALO_MULTITRACK_FFMPEG"); path != "" {
+		return path
+	}
+	if probe := newFFmpeg(testPicture+"-map 0 -map 0 -t 0.1 "+encodeVideo+"-f flv", "-"); probe.Run() == nil {
+		return probe.Path
+	}
+	cacheDirectory, err := os.UserCacheDir()
+	requireNoError(t, err)
+	prefix := filepath.Join(cacheDirectory, "vokalo", "ffmpeg")
+	path := filepath.Join(prefix, "bin", "ffmpeg")
+	if _, err := os.Stat(path); err != nil {
+		if output, err := exec.Command("micromamba", "create", "-y", "-q", "-p", prefix, "-c", "conda-forge", "ffmpeg>=7.1").CombinedOutput(); err != nil {
+			t.Fatalf("multitrack needs ffmpeg 7.1 or later; set VOKALO_MULTITRACK_FFMPEG or install micromamba: %v\n%s", err, output)
+		}
+	}
+	return path
+}
+
+// frame is a decoded picture or a coded audio frame.
+type frame struct {
+	presentationTime time.Duration // pictures only
+	hash             string
+}
+
+// decodeFrames returns the pictures of the video track with videoIndex, and the
+// audio frames. It decodes the audio too, but hashes it coded, since decoders trim its start by container.
+func decodeFrames(t *testing.T, path string, videoIndex int) (pictures, audio []frame) {
+	t.Helper()
+	arguments := fmt.Sprintf("-xerror -i %s -f null -map 0 - -map 0:v:%d? -map 0:a? -fps_mode passthrough -enc_time_base:v 1/1000 -c:a copy -f framemd5", path, videoIndex)
+	hasVideo := false
+	for line := range strings.Lines(string(runFFmpeg(t, newFFmpeg(arguments, "-")))) {
+		fields := strings.Fields(strings.ReplaceAll(line, ",", " "))
+		if line[0] == '#' {
+			hasVideo = hasVideo || strings.HasPrefix(line, "#media_type 0: video")
+		} else if milliseconds, _ := strconv.Atoi(fields[2]); hasVideo && fields[0] == "0" {
+			pictures = append(pictures, frame{time.Duration(milliseconds) * time.Millisecond, fields[5]})
+		} else {
+			audio = append(audio, frame{hash: fields[5]})
+		}
+	}
+	return pictures, audio
+}
+
+// decodeStored decodes one rendition of epochs. Epochs with equal initialization boxes are joined, as a player joins them.
+func decodeStored(t *testing.T, epochs []storedEpoch, renditionIndex int) (pictures, audio []frame) {
+	t.Helper()
+	var files [][]byte
+	var previous media.Payload
+	for _, epoch := range epochs {
+		for _, set := range epoch.sets {
+			payload, err := media.ParsePayload(set[renditionIndex].Payload)
+			requireNoError(t, err)
+			if set[0].Duration > media.MaxSegmentDuration {
+				t.Errorf("segment %v lasts %v", set[0].Sequence, set[0].Duration)
+			}
+			if !bytes.Equal(payload.Init, previous.Init) || payload.StartTime <= previous.StartTime {
+				files = append(files, bytes.Clone(payload.Init))
+			}
+			files[len(files)-1], previous = append(files[len(files)-1], payload.Fragments...), payload
+		}
+	}
+	for _, content := range files {
+		file, err := os.CreateTemp(filepath.Dir(vokaloPath), "*.mp4")
+		requireNoError(t, err)
+		file.Close()
+		requireNoError(t, os.WriteFile(file.Name(), content, 0o600))
+		filePictures, fileAudio := decodeFrames(t, file.Name(), 0)
+		pictures, audio = append(pictures, filePictures...), append(audio, fileAudio...)
+	}
+	return pictures, audio
+}
+
+// checkFrames requires equal hashes and, if checkTimes is set, equal times relative to the first frame.
+func checkFrames(t *testing.T, description string, actual, expected []frame, checkTimes bool) {
+	t.Helper()
+	const tolerance = 2 * time.Millisecond // RTMP and the hashes' time base each round to 1 ms
+	if len(actual) != len(expected) {
+		t.Fatalf("%s: got %d frames, expected %d", description, len(actual), len(expected))
+	}
+	for index := range actual {
+		drift := actual[index].presentationTime - actual[0].presentationTime - (expected[index].presentationTime - expected[0].presentationTime)
+		if actual[index].hash != expected[index].hash || checkTimes && drift.Abs() > tolerance {
+			t.Fatalf("%s: frame %d is %+v, expected %+v (drift %v)", description, index, actual[index], expected[index], drift)
+		}
+	}
+}
+
+// The top of a camera's picture is a row of stampBitCount black or white bars: the
+// low bits of its capture time in Unix milliseconds. probe.js reads them.
+const cameraWidth, cameraHeight, cameraFPS, stampBitCount = 320, 180, 30, 20
+
+// newCamera returns an ffmpeg that encodes live pictures, stamped with their capture times, and a tone.
+// The pictures are input 0 and the tone is input 1.
+func newCamera(t *testing.T, arguments, output string) *exec.Cmd {
+	input := fmt.Sprintf("-f rawvideo -pixel_format gray -video_size %dx%d -framerate %d -probesize 32 -i - ", cameraWidth, cameraHeight, cameraFPS)
+	command := newFFmpeg(input+testTone+encodeVideo+encodeAudio+arguments, output)
+	pipe, err := command.StdinPipe()
+	requireNoError(t, err)
+	go func() {
+		defer pipe.Close()
+		picture := make([]byte, cameraWidth*cameraHeight)
+		for start, index := time.Now(), 0; t.Context().Err() == nil; index++ {
+			captureTime := start.Add(time.Duration(index) * time.Second / cameraFPS)
+			time.Sleep(time.Until(captureTime))
+			for x := range cameraWidth {
+				picture[x] = 255 * byte(captureTime.UnixMilli()>>(x*stampBitCount/cameraWidth)&1)
+			}
+			for y := 1; y < cameraHeight/4; y++ {
+				copy(picture[y*cameraWidth:], picture[:cameraWidth])
+			}
+			if _, err := pipe.Write(picture); err != nil {
+				return
+			}
+		}
+	}()
+	return command
+}
+
+// newPublishCommand returns `vokalo publish` for stream, with further arguments.
+func (c *testCluster) newPublishCommand(t *testing.T, stream string, arguments ...string) *exec.Cmd {
+	relays := strings.Join(append([]string{c.ingestURL}, c.edgeURLs...), ",")
+	return exec.Command(vokaloPath, append([]string{"publish", stream, "--relay", relays, "--token", c.signPublishToken(t, stream)}, arguments...)...)
+}
+
+// startPipeline feeds the standard output of encoder to `vokalo publish`, and returns the latter.
+func (c *testCluster) startPipeline(t *testing.T, stream string, encoder *exec.Cmd) *process {
+	reader, writer, err := os.Pipe()
+	requireNoError(t, err)
+	defer reader.Close()
+	defer writer.Close()
+	publisher := c.newPublishCommand(t, stream, "--input", "-")
+	encoder.Stdout, publisher.Stdin = writer, reader
+	startProcess(t, encoder)
+	return startProcess(t, publisher)
+}

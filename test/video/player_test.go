@@ -1,0 +1,189 @@
+//go:build video
+
+package video
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/cdproto/network"
+	"github.com/chromedp/chromedp"
+
+	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/cluster"
+	"github.com/vokalo-live/vokalo/internal/media/clip"
+)
+
+const maxLatencySeconds = 4
+
+// openEmbeddedPlayer opens a page of another origin that embeds the module as docs/video.md shows.
+func openEmbeddedPlayer(t *testing.T, c *testCluster, stream string) *page {
+	return openPage(t, serveHTML(t, fmt.Sprintf(`<video playsinline></video><script type="module">
+		import { Player } from "%s/player/player.js";
+		window.player = new Player(document.querySelector("video"), { relays: ["%s"], stream: %q });
+		window.causes = [];
+		player.addEventListener("connect", (event) => causes.push(event.detail.cause));
+	</script>`, c.edgeURLs[0], strings.Join(c.edgeURLs, `","`), stream)))
+}
+
+// waitForStatus waits until the watch page shows a status that starts with prefix.
+func waitForStatus(t *testing.T, browser *page, prefix string) {
+	t.Helper()
+	waitUntil(t, fmt.Sprintf("the page shows %q", prefix), func() bool {
+		return strings.HasPrefix(evaluateScript[string](t, browser, `document.getElementById("status").textContent`), prefix)
+	})
+}
+
+// checkSmoothPlayback requires the next seconds of playback to be free of stalls and within 4 s of capture.
+func checkSmoothPlayback(t *testing.T, browser *page, phase string, seconds float64) {
+	t.Helper()
+	m := browser.waitForPlayback(t, seconds)
+	browser.resetMeasurement(t)
+	t.Logf("%s: %d frames in %.1f s, %d stalls, at most %.2f s behind capture", phase, m.FrameCount, m.PlayedSeconds, m.StallCount, m.LatencySeconds)
+	if m.StallCount > 0 || m.LatencySeconds > maxLatencySeconds || float64(m.FrameCount) < 0.9*cameraFPS*m.PlayedSeconds {
+		t.Errorf("%s: expected no stall, %d frames a second and at most %d s of latency", phase, cameraFPS, maxLatencySeconds)
+	}
+}
+
+// It measures time, so it does not run in parallel with other tests.
+func TestNativePlayerThroughFaults(t *testing.T) {
+	const stream, phaseSeconds = "faults", 6
+	c := startCluster(t, 6)
+	browser := openEmbeddedPlayer(t, c, stream)
+	c.startPipeline(t, stream, newCamera(t, lowLatency+fmp4Output, "-"))
+	browser.waitForPlayback(t, 1)
+	browser.resetMeasurement(t)
+	checkSmoothPlayback(t, browser, "no fault", 3)
+
+	for _, fault := range []struct {
+		name, expectedCause string
+		apply               func(*cluster.Node)
+	}{
+		{"drain", "drain", func(node *cluster.Node) { c.drainNode(t, node) }},
+		{"killed edge", "resume", func(node *cluster.Node) { node.Kill() }},
+		{"frozen edge", "resume", func(node *cluster.Node) { t.Cleanup(node.Pause()) }},
+	} {
+		node := c.findRelay(t, evaluateScript[string](t, browser, "causes.length = 0, player.relay"))
+		fault.apply(node)
+		checkSmoothPlayback(t, browser, fault.name+" "+node.ID, phaseSeconds)
+		if causes := evaluateScript[[]string](t, browser, "causes"); !slices.Contains(causes, fault.expectedCause) {
+			t.Errorf("%s: the player connected for %v, expected %q", fault.name, causes, fault.expectedCause)
+		}
+	}
+	c.FindNode("origin-a0").Kill()
+	checkSmoothPlayback(t, browser, "lost hall", phaseSeconds)
+}
+
+func TestNativePlayerWaitsForAnEncoderThatRestarts(t *testing.T) {
+	t.Parallel()
+	const stream = "restart"
+	c := startCluster(t, 1)
+	browser := openPage(t, c.edgeURLs[0]+"/watch/"+stream)
+	waitForStatus(t, browser, "Nobody is broadcasting")
+	encoder := startProcess(t, newCamera(t, lowLatency+"-f flv", c.formatRTMPURL(t, stream)))
+	browser.waitForPlayback(t, 1)
+	encoder.kill()
+	waitForStatus(t, browser, "Host reconnecting")
+
+	// The timestamps start again at 0, in another size.
+	path := encodeFile(t, "input.mp4", standardInput+"-s 640x360")
+	publishRTMP("")(t, c, stream, path)
+	waitUntil(t, "the browser has shown both encoders", func() bool { return slices.Equal(browser.getMeasurement(t).Heights, []int{180, 360}) })
+	epochs := c.readEndedStream(t, stream)
+	checkStored(t, inputCase{renditions: []string{"360p"}}, epochs[1:], []string{path})
+	if pictures, _ := decodeStored(t, epochs[:1], 0); len(pictures) < 3*cameraFPS {
+		t.Errorf("the first encoder left %d pictures, expected at least those that had been buffered", len(pictures))
+	}
+}
+
+func TestNativePlayerStepsDownAndUpgrades(t *testing.T) {
+	t.Parallel()
+	const stream = "ladder"
+	c := startCluster(t, 1)
+	path := encodeFile(t, "input.mp4", testPicture+testTone+"-t 4 -map 0 -map 0 -map 1 -s:v:0 160x90 -b:v:0 60k -b:v:1 800k "+encodeVideo+encodeAudio+lowLatency)
+	browser := openPage(t, c.edgeURLs[0]+"/watch/"+stream)
+	setLinkRate := func(bytesPerSecond float64) {
+		_, err := chromedp.Call(browser.ctx, network.EmulateNetworkConditionsByRule, network.EmulateNetworkConditionsByRuleParams{
+			MatchedNetworkConditions: []*network.Conditions{{DownloadThroughput: bytesPerSecond, UploadThroughput: -1}},
+		})
+		requireNoError(t, err)
+	}
+	waitForHeights := func(expected ...int) {
+		waitUntil(t, fmt.Sprint("the browser has shown the heights ", expected), func() bool {
+			heights := browser.getMeasurement(t).Heights
+			return slices.Equal(heights[max(len(heights)-len(expected), 0):], expected)
+		})
+	}
+	setLinkRate(600_000 / 8)
+	startProcess(t, newFFmpeg("-stream_loop -1 "+formatCopy(path)+fmp4Output, c.formatPostURL(t, stream)))
+	waitForHeights(90)
+	setLinkRate(1e9)
+	browser.resetMeasurement(t)
+	browser.waitForPlayback(t, 15) // half of the time for which the player stays low
+	waitForHeights(90, 180)
+}
+
+func TestNativePlayerShowsTheQueue(t *testing.T) {
+	t.Parallel()
+	const stream, linkMbps, maxViewerCount = "crowded", 4, 100
+	c := startCluster(t, 1, func(options *cluster.Options) {
+		options.Scenario.Topology.Edges.Mbps, options.Scenario.Topology.Central.Mbps = []float64{linkMbps}, linkMbps
+	})
+	startProcess(t, c.newPublishCommand(t, stream, "--clip", "--bitrate", "600k"))
+	crowd, dismissCrowd := context.WithCancel(t.Context())
+	defer dismissCrowd()
+	for viewerCount, queued := 0, false; !queued; viewerCount++ {
+		if viewerCount == maxViewerCount {
+			t.Fatalf("%d viewers were admitted and none was queued", viewerCount)
+		}
+		queued = joinViewer(t, crowd, client.ViewerOptions{Entries: c.edgeURLs, Stream: stream})
+	}
+	browser := openPage(t, c.edgeURLs[0]+"/watch/"+stream)
+	waitForStatus(t, browser, "You are in the queue. Estimated wait: ")
+	dismissCrowd()
+	browser.waitForPlayback(t, 2)
+}
+
+// joinViewer starts a viewer that stays until ctx ends, and returns once it is admitted or queued.
+func joinViewer(t *testing.T, ctx context.Context, options client.ViewerOptions) (queued bool) {
+	viewer, err := client.NewViewer(options)
+	requireNoError(t, err)
+	joinContext, cancel := context.WithTimeout(ctx, waitTimeout)
+	defer cancel()
+	var event client.ViewerEvent
+	for event.Kind != client.ViewerSegment && event.Kind != client.ViewerQueued {
+		event, err = viewer.ReadEvent(joinContext)
+		requireNoError(t, err)
+	}
+	go func() {
+		defer viewer.Close()
+		for err == nil {
+			_, err = viewer.ReadEvent(ctx)
+		}
+	}()
+	return event.Kind == client.ViewerQueued
+}
+
+func TestUpPrintsAPageThatPlaysWithoutFFmpeg(t *testing.T) {
+	t.Parallel()
+	command := exec.Command(vokaloPath, "up", "--edges", "1")
+	command.Env = append(os.Environ(), "PATH="+t.TempDir())
+	up := startProcess(t, command)
+	var url string
+	waitUntil(t, "vokalo up prints a watch page", func() bool {
+		url = regexp.MustCompile(`http://\S+/watch/clip\n`).FindString(up.getOutput())
+		return url != ""
+	})
+	// Playback lasts longer than the clip, so it crosses the point where the clip loops.
+	if m := openPage(t, strings.TrimSpace(url)).waitForPlayback(t, clip.Duration.Seconds()+1); !slices.Equal(m.Heights, []int{360}) {
+		t.Errorf("the page showed the heights %v, expected 360", m.Heights)
+	}
+	command.Process.Signal(os.Interrupt)
+	requireNoError(t, up.waitForExit(t))
+}
