@@ -15,6 +15,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/cluster"
 	"github.com/vokalo-live/vokalo/internal/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/scenario"
+	"github.com/vokalo-live/vokalo/web/player"
 )
 
 const (
@@ -63,14 +64,19 @@ func runStandingCluster(ctx context.Context, output io.Writer, options cluster.O
 		return err
 	}
 	local.StartClock(time.Now())
-	if err := printInstructions(output, local); err != nil {
+	watchURL, stopClip, err := local.StartClip()
+	if err != nil {
+		return err
+	}
+	defer stopClip()
+	if err := printInstructions(output, local, watchURL); err != nil {
 		return err
 	}
 	<-ctx.Done()
 	return nil
 }
 
-func printInstructions(output io.Writer, local *cluster.Cluster) error {
+func printInstructions(output io.Writer, local *cluster.Cluster, watchURL string) error {
 	const stream = "demo"
 	token, err := local.SignToken(auth.ScopePublish, stream)
 	if err != nil {
@@ -85,8 +91,11 @@ func printInstructions(output io.Writer, local *cluster.Cluster) error {
 	edges := local.ListAddresses(scenario.TierEdge, cluster.GetPublicURL)
 	relays := strings.Join(edges[:min(3, len(edges))], ",")
 	fmt.Fprintf(output, "The cluster is up: %d processes. Ctrl-C stops it and deletes its data.\n\n", len(local.ListNodes()))
+	fmt.Fprintf(output, "Video plays now at\n  %s\n\n", watchURL)
 	fmt.Fprintf(output, "Publish:\n  %s publish %s --relay %s --token %s\n\n", program, stream, relays, token)
 	fmt.Fprintf(output, "Watch:\n  %s watch %s --relay %s\n\n", program, stream, relays)
+	fmt.Fprintf(output, "OBS or ffmpeg:\n  Server:     rtmp://%s/live\n  Stream key: %s?token=%s\n  Watch page: %s%s\n\n",
+		local.ListAddresses(scenario.TierCentral, cluster.GetRTMPAddress)[0], stream, token, edges[0], player.FormatWatchPath(stream))
 	fmt.Fprintf(output, "Admin API: %s\nKeys:      %s\nLogs:      %s\n", strings.Join(local.ListAdminURLs(), ","), local.KeyDirectory, local.LogDirectory)
 	return nil
 }

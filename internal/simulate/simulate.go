@@ -43,6 +43,8 @@ type Options struct {
 	// UseLoopback runs without link shaping, and so without partitions and throttles.
 	// Otherwise a single host must have been started by network.RunIsolated.
 	UseLoopback bool
+	// PlayClip adds a video stream that is not judged, and prints where it plays.
+	PlayClip bool
 
 	// Hosts lists all hosts, if there are several. They share KeyDirectory and
 	// StartTime, the wall-clock time of the first client.
@@ -183,6 +185,14 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 // runLoad runs the clients, sales and faults. Faults that outlast the scenario are
 // lifted only after the clients have stopped, as their events say.
 func (r *run) runLoad(ctx context.Context) (map[string]linkCounters, error) {
+	if r.PlayClip {
+		watchURL, stopClip, err := r.cluster.StartClip()
+		if err != nil {
+			return nil, err
+		}
+		defer stopClip()
+		r.logger.Info("video plays through the sale at " + watchURL)
+	}
 	r.monitor = newMonitor(r.cluster, r.clock, r.logger)
 	background, stopBackground := context.WithCancel(ctx)
 	defer stopBackground()

@@ -128,4 +128,3 @@ func TestErrorsTellTheSellerWhatToChange(t *testing.T) {
 		}
 	})
 }
-

@@ -26,10 +26,10 @@ type inputCase struct {
 	inputs  []string // arguments that encode each file
 	publish publishFunc
 
-	renditions   []string // of the last epoch
-	epochCount   int
-	retimed      bool    // timestamps are not expected to survive
-	heights      []int   // that the browser must show
+	renditions []string // of the last epoch
+	epochCount int
+	retimed    bool  // timestamps are not expected to survive
+	heights    []int // that the browser must show
 }
 
 func formatCopy(path string) string { return "-re -i " + path + " -map 0 -c copy " }
@@ -41,6 +41,10 @@ func publishRTMP(options string) publishFunc {
 			runFFmpeg(t, newFFmpeg(formatCopy(path)+options+" -f flv", c.formatRTMPURL(t, stream)))
 		}
 	}
+}
+
+func publishWithLowOverride(t *testing.T, c *testCluster, stream string, paths ...string) {
+	runFFmpeg(t, newFFmpeg(formatCopy(paths[0])+"-f flv", c.formatRTMPURL(t, stream)+"&bitrate=220k"))
 }
 
 func publishMultitrack(t *testing.T, c *testCluster, stream string, paths ...string) {
@@ -110,7 +114,8 @@ func listInputCases() []inputCase {
 		{name: "timestamp-wrap", inputs: standard, publish: publishRTMP("-output_ts_offset 2147480"), renditions: one},
 		{name: "resolution-in-band", inputs: twoSizes, publish: publishConcatenated, renditions: []string{"360p"}, epochCount: 2, retimed: true, heights: []int{180, 360}},
 		{name: "resolution-new-moov", inputs: twoSizes, publish: publishFile, renditions: []string{"360p"}, epochCount: 2, retimed: true, heights: []int{180, 360}},
-		{name: "outgrown-bitrate", inputs: []string{growingInput + "-g 60"}, publish: publishRTMP(""), renditions: one, epochCount: 2},
+		{name: "outgrown-bitrate", inputs: []string{growingInput + "-g 60"}, publish: publishRTMP("-flvflags no_metadata"), renditions: one, epochCount: 2},
+		{name: "outgrown-override", inputs: []string{standardInput + "-g 90"}, publish: publishWithLowOverride, renditions: one, epochCount: 2},
 	}
 }
 
@@ -167,4 +172,3 @@ func checkStored(t *testing.T, test inputCase, epochs []storedEpoch, paths []str
 		checkFrames(t, name+" audio", audio, expectedAudio, false)
 	}
 }
-

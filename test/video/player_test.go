@@ -35,8 +35,14 @@ func openEmbeddedPlayer(t *testing.T, c *testCluster, stream string) *page {
 // waitForStatus waits until the watch page shows a status that starts with prefix.
 func waitForStatus(t *testing.T, browser *page, prefix string) {
 	t.Helper()
+	var previous string
 	waitUntil(t, fmt.Sprintf("the page shows %q", prefix), func() bool {
-		return strings.HasPrefix(evaluateScript[string](t, browser, `document.getElementById("status").textContent`), prefix)
+		status := evaluateScript[string](t, browser, `document.getElementById("status").textContent`)
+		if status != previous {
+			t.Logf("the page shows %q", status)
+		}
+		previous = status
+		return strings.HasPrefix(status, prefix)
 	})
 }
 
