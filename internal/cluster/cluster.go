@@ -55,6 +55,9 @@ type Options struct {
 	DataParent string
 	// LogDirectory receives one log per node; empty means a temporary one.
 	LogDirectory string
+	// LowerRelayPriority runs edges and cloud relays at nice 5, so that on a saturated
+	// machine their hundreds of threads do not starve the load workers and the directory.
+	LowerRelayPriority bool
 	// EnableRTMP gives owned relays an RTMP listener.
 	EnableRTMP bool
 	// Configure, if set, may change each node's settings before they are written.
@@ -191,7 +194,12 @@ func (c *Cluster) addNode(spec Spec, link network.Link) (*Node, error) {
 		return nil, fmt.Errorf("prepare node %s: %w", spec.ID, err)
 	}
 	node.newCommand = func() *exec.Cmd {
-		command := c.NewCommand(c.Executable, string(getRole(spec.Tier)), "--config", configPath)
+		arguments := []string{c.Executable, string(getRole(spec.Tier)), "--config", configPath}
+		if c.LowerRelayPriority && isNumerous(spec.Tier) {
+			// Only the nice program sets the priority before the first thread exists.
+			arguments = append([]string{"nice", "-n", "5"}, arguments...)
+		}
+		command := c.NewCommand(arguments[0], arguments[1:]...)
 		// An explicit GOMAXPROCS in the environment comes later, and so prevails.
 		command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", getMaxProcs(spec.Tier))}, os.Environ()...)
 		return command

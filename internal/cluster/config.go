@@ -109,10 +109,15 @@ func getRole(tier scenario.Tier) topology.Role {
 	return topology.Role(tier)
 }
 
+// isNumerous reports whether a cluster may have hundreds of nodes of tier.
+func isNumerous(tier scenario.Tier) bool {
+	return tier == scenario.TierEdge || tier == scenario.TierCloud
+}
+
 // getMaxProcs keeps the thread count of 800 processes far below the usual limit
 // of 32,768 process IDs. The few nodes that carry whole tiers get more.
 func getMaxProcs(tier scenario.Tier) int {
-	if tier == scenario.TierEdge || tier == scenario.TierCloud {
+	if isNumerous(tier) {
 		return min(2, runtime.NumCPU())
 	}
 	return min(4, runtime.NumCPU())

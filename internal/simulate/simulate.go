@@ -132,7 +132,7 @@ func (r *run) createCluster() error {
 	}
 	r.cluster, err = cluster.New(cluster.Options{
 		Scenario: r.Scenario, Layout: layout, HostIndex: r.HostIndex, Network: links, Logger: r.logger,
-		Executable: r.NodeExecutable, KeyDirectory: r.KeyDirectory,
+		Executable: r.NodeExecutable, KeyDirectory: r.KeyDirectory, LowerRelayPriority: !r.UseLoopback,
 		DataParent: cmp.Or(r.DataParent, r.OutputDirectory), LogDirectory: filepath.Join(r.OutputDirectory, logDirectoryName),
 	})
 	return err
