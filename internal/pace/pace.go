@@ -31,8 +31,10 @@ func GetWireRate(bitrate uint64, writeCount, recordOverhead int) float64 {
 
 // How far ahead of the link each class may write. A shaped link queues about 50 ms.
 const (
-	priorityLead = 30 * time.Millisecond
-	bulkLead     = 20 * time.Millisecond
+	priorityLead = 42 * time.Millisecond
+	bulkLead     = 36 * time.Millisecond
+	// batchTime is the link time of one batch. A bulk writer may wake bulkLead - batchTime late without idling the link.
+	batchTime = 12 * time.Millisecond
 )
 
 // Limiter models one link as a queue that empties at a fixed rate. Priority
@@ -78,7 +80,7 @@ func (l *Limiter) Charge(now time.Time, wireSize int) time.Duration {
 }
 
 // GetAllowance returns the wire bytes that bulk writers may write now. When that
-// is 0 or less, delay is the time until a batch worth half of bulkLead is allowed.
+// is 0 or less, delay is the time until a whole batch is allowed.
 func (l *Limiter) GetAllowance(now time.Time) (wireSize int, delay time.Duration) {
 	if l == nil {
 		return math.MaxInt32, 0
@@ -86,15 +88,15 @@ func (l *Limiter) GetAllowance(now time.Time) (wireSize int, delay time.Duration
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	backlog := max(l.busyUntil.Sub(now), 0)
-	return int((bulkLead - backlog).Seconds() * l.rate), max(backlog-bulkLead/2, 0)
+	return int((bulkLead - backlog).Seconds() * l.rate), max(backlog-(bulkLead-batchTime), 0)
 }
 
-// GetBatchSize returns the bytes that the link carries in 10 ms: the largest write that keeps pacing smooth.
+// GetBatchSize returns the bytes that the link carries in batchTime: the largest write that keeps pacing smooth.
 func (l *Limiter) GetBatchSize() int {
 	if l == nil {
 		return math.MaxInt32
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return max(int(l.rate/100), 2*packetPayload)
+	return max(int(l.rate*batchTime.Seconds()), 2*packetPayload)
 }

@@ -118,7 +118,7 @@ func (l *controlLoop) tick(now time.Time) {
 	case l.state == topology.StateDraining || l.state == topology.StateSealed:
 		l.advanceDrain(&report)
 	case l.state == topology.StateActive:
-		if report.Deficit > 0 && upgradeRoom > 0 {
+		if report.Deficit > 0 && upgradeRoom > 0 && delivery.WriteLag <= admission.MaxWriteLag {
 			l.edge.UpgradeViewers()
 		}
 		l.rebalance(&report)

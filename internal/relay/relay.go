@@ -161,7 +161,7 @@ func (r *relay) getReport(includeStreams bool) topology.Report {
 	r.admission.Unlock()
 	report.QueuedBroadcasters += counts.QueuedByOrigins
 	if r.upstream.IsIsolated() {
-		report.Free, report.ReserveFree = 0, 0
+		report.Free, report.ReserveFree, report.Spare = 0, 0, 0
 	}
 	if includeStreams {
 		parentRates := r.parent.GetRatesByStream()

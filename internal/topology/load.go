@@ -18,6 +18,7 @@ type Report struct {
 	ParentRate  float64 `json:"parent_rate,omitempty"`  // reserved for subscribing relays
 	Free        float64 `json:"free,omitempty"`         // open to newcomers now
 	ReserveFree float64 `json:"reserve_free,omitempty"` // open to resumes now; includes Free
+	Spare       float64 `json:"spare,omitempty"`        // the part of Free that neither upgrades nor expected newcomers need
 	Deficit     float64 `json:"deficit,omitempty"`      // needed to raise every viewer to its requested rendition
 
 	QueuedRate         float64 `json:"queued_rate,omitempty"` // requested by clients that this relay queued for lack of relay capacity
@@ -55,6 +56,7 @@ type RelayLoad struct {
 	NodeID      string
 	Free        float64
 	ReserveFree float64
+	Spare       float64
 }
 
 // Loads is an immutable, always slightly stale hint for redirects and retry hints.

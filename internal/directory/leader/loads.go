@@ -58,11 +58,11 @@ func (t *Tracker) SampleLoads(region string) *protocol.Loads {
 		sample = t.appendSample(sample, t.loads.freeCloud, cloudSampleSize)
 	}
 	loads := &protocol.Loads{
-		NodeIDs: make([]string, len(sample)), Rates: make([][2]int64, len(sample)), QueuedRate: int64(t.loads.queuedRate),
+		NodeIDs: make([]string, len(sample)), Rates: make([][3]int64, len(sample)), QueuedRate: int64(t.loads.queuedRate),
 	}
 	for index, session := range sample {
 		loads.NodeIDs[index] = session.node.ID
-		loads.Rates[index] = [2]int64{int64(session.Report.Free), int64(session.Report.ReserveFree)}
+		loads.Rates[index] = [3]int64{int64(session.Report.Free), int64(session.Report.ReserveFree), int64(session.Report.Spare)}
 	}
 	return loads
 }

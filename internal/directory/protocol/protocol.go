@@ -45,7 +45,7 @@ type HeartbeatReply struct {
 // Loads is the wire form of topology.Loads. Rates are rounded down.
 type Loads struct {
 	NodeIDs        []string      `json:"nodes"`
-	Rates          [][2]int64    `json:"rates"` // Free and ReserveFree, by index of NodeIDs
+	Rates          [][3]int64    `json:"rates"` // Free, ReserveFree and Spare, by index of NodeIDs
 	QueuedRate     int64         `json:"queued"`
 	NextCapacityIn time.Duration `json:"next_capacity"`
 }
@@ -57,7 +57,7 @@ func (l *Loads) Expand(receivedAt time.Time) *topology.Loads {
 		QueuedRate: float64(l.QueuedRate), NextCapacityIn: l.NextCapacityIn, ReceivedAt: receivedAt,
 	}
 	for index := range loads.Relays {
-		loads.Relays[index] = topology.RelayLoad{NodeID: l.NodeIDs[index], Free: float64(l.Rates[index][0]), ReserveFree: float64(l.Rates[index][1])}
+		loads.Relays[index] = topology.RelayLoad{NodeID: l.NodeIDs[index], Free: float64(l.Rates[index][0]), ReserveFree: float64(l.Rates[index][1]), Spare: float64(l.Rates[index][2])}
 	}
 	return loads
 }

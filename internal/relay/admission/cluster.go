@@ -19,7 +19,7 @@ const (
 	// keeps a crowd from jumping onto one relay on stale news.
 	spillFactor = 1.5
 	// minSpillShare of a peer's link must be free; less is churn that its own queue takes.
-	minSpillShare = 0.02
+	minSpillShare = 0.01
 	// Without news for staleLoadsAge, every peer is assumed to have assumedFreeShare free.
 	staleLoadsAge    = 4 * time.Second
 	assumedFreeShare = 0.05
@@ -107,7 +107,7 @@ type cluster struct {
 	drain, resume      pool                 // by room below those limits
 	gateways           [3]pool              // central, cloud, edge; by room for broadcasters
 	spillSpeed         float64              // sum of the spill budgets
-	rebalanceBudget    float64
+	rebalance          pool                 // by room that the peer itself does not need
 	cloudFreePerRelay  float64
 	queuedRatePerRelay float64
 	nextCapacityAt     time.Time
@@ -162,6 +162,7 @@ func (c *Controller) SetLoads(loads *topology.Loads) {
 		k.gateways[index].reset()
 	}
 	k.drain.reset()
+	k.rebalance.reset()
 	k.resume.reset()
 	for _, p := range k.peers {
 		p.hasLoad = false
@@ -188,6 +189,9 @@ func (c *Controller) SetLoads(loads *topology.Loads) {
 		k.gateways[gatewayIndex].add(p, p.getRoom(p.limits.broadcaster))
 		k.drain.add(p, p.getRoom(p.limits.drain))
 		k.resume.add(p, load.ReserveFree)
+		if p.Tier != topology.TierCentral {
+			k.rebalance.add(p, load.Spare-minSpillShare*p.EgressRate)
+		}
 	}
 
 	relayCount := float64(len(k.peers) + 1)
@@ -205,8 +209,7 @@ func (c *Controller) SetLoads(loads *topology.Loads) {
 	}
 	k.cloudFreePerRelay = k.spill[spillCloud].getTotal() / sampleCount
 	k.queuedRatePerRelay = loads.QueuedRate / relayCount
-	freePerRelay := k.cloudFreePerRelay + (k.spill[spillRegion].getTotal()+k.spill[spillEdge].getTotal())/sampleCount
-	k.rebalanceBudget = rebalanceFactor * (freePerRelay - k.queuedRatePerRelay)
+	k.rebalance.budget = min(rebalanceFactor*(k.rebalance.getTotal()/sampleCount-k.queuedRatePerRelay), maxRebalanceShare*c.linkRate)
 	k.resume.budget = k.resume.getTotal()
 	k.drain.budget = drainFactor * k.drain.getTotal()
 	k.gateways[0].budget = handBackFactor * k.gateways[0].getTotal() / relayCount
@@ -224,12 +227,12 @@ func (c *Controller) refreshStaleLoads(now time.Time) {
 		loads.Relays = append(loads.Relays, topology.RelayLoad{NodeID: p.ID, Free: free, ReserveFree: free + p.limits.resume - p.limits.viewer})
 	}
 	c.SetLoads(&loads)
-	c.cluster.rebalanceBudget, c.cluster.gateways[0].budget = 0, 0
+	c.cluster.gateways[0].budget = 0
 }
 
-// drawSpillTarget returns a relay with room for a newcomer from the first poolCount pools, or nil.
-func (c *Controller) drawSpillTarget(cost float64, poolCount int) *peer {
-	for index := range poolCount {
+// drawSpillTarget returns a relay with room for a newcomer or nil.
+func (c *Controller) drawSpillTarget(cost float64) *peer {
+	for index := range spillPoolCount {
 		if target := c.cluster.spill[index].drawWithinBudget(c.random, cost); target != nil {
 			return target
 		}

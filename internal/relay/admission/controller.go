@@ -16,7 +16,10 @@ const TickInterval = 250 * time.Millisecond
 
 const (
 	// surgeHorizon is how far ahead growth in demand is kept free of upgrades.
-	surgeHorizon     = 10 * time.Second
+	surgeHorizon = 10 * time.Second
+	// dutyHorizon is how far ahead a central relay keeps growth of its gateway and parent duties free of viewers.
+	dutyHorizon      = 40 * time.Second
+	dutySmoothing    = 8 * time.Second
 	growthSmoothing  = 1500 * time.Millisecond
 	releaseSmoothing = 3 * time.Second
 	// joinBurst is the link time that newcomers' first segments may occupy at once.
@@ -81,10 +84,10 @@ type Controller struct {
 	popularity popularity
 	joinTokens float64 // bytes of first segments that may be sent now
 
-	tickedAt             time.Time
-	lastDemand           float64
-	spilled, released    float64 // since tickedAt
-	growth, releaseSpeed float64 // smoothed, per second
+	tickedAt                         time.Time
+	lastDemand, lastDutyRate         float64
+	spilled, released                float64 // since tickedAt
+	growth, dutyGrowth, releaseSpeed float64 // smoothed, per second
 }
 
 // NewController returns the controller of relay self. It admits nobody until SetAccepting.
@@ -138,8 +141,9 @@ func (c *Controller) getRoom(limit float64) float64 {
 func (c *Controller) getNewcomerRoom() float64 {
 	room := c.getRoom(c.limits.viewer)
 	if c.self.Tier == topology.TierCentral && c.cluster.largestRate > 0 {
-		// The reserve is sized for the viewers of the largest edge or cloud relay.
-		room = min(room, c.cluster.largestRate*fillShare-c.viewerRate)
+		// Viewers get only what the other duties will not grow into, and the
+		// reserve is sized for the viewers of the largest edge or cloud relay.
+		room = min(room-max(c.dutyGrowth, 0)*dutyHorizon.Seconds(), c.cluster.largestRate*fillShare-c.viewerRate)
 	}
 	return room
 }
@@ -161,7 +165,9 @@ func (c *Controller) Tick(now time.Time) {
 	demand := c.viewerRate + c.deficit + c.queue.total.rate
 	c.growth += getSmoothingWeight(elapsed, growthSmoothing) * ((demand-c.lastDemand+c.spilled)/seconds - c.growth)
 	c.releaseSpeed += getSmoothingWeight(elapsed, releaseSmoothing) * (c.released/seconds - c.releaseSpeed)
-	c.lastDemand, c.spilled, c.released = demand, 0, 0
+	dutyRate := c.gatewayRate + c.parentRate
+	c.dutyGrowth += getSmoothingWeight(elapsed, dutySmoothing) * ((dutyRate-c.lastDutyRate)/seconds - c.dutyGrowth)
+	c.lastDemand, c.lastDutyRate, c.spilled, c.released = demand, dutyRate, 0, 0
 
 	// A first segment is, on average, half a segment more than the steady rate.
 	spare := max(c.linkRate*PaceShare-c.GetReserved(), 0)
@@ -205,5 +211,6 @@ func (c *Controller) FillReport(report *topology.Report) {
 	report.QueuedViewers, report.QueuedBroadcasters = c.queue.total.viewerCount, c.queue.total.broadcasterCount
 	if c.accepting {
 		report.Free, report.ReserveFree = max(c.getNewcomerRoom(), 0), max(c.getRoom(c.limits.resume), 0)
+		report.Spare = min(max(c.GetUpgradeRoom()-c.deficit, 0), report.Free)
 	}
 }

@@ -9,9 +9,11 @@ import (
 
 // Shares of the room elsewhere that a relay may use between two load hints.
 const (
-	rebalanceFactor = 0.7
+	rebalanceFactor = 0.5
 	drainFactor     = 0.25
 	handBackFactor  = 0.25
+	// maxRebalanceShare of its own link is the most that a relay rebalances between two hints.
+	maxRebalanceShare = 0.05
 	// handBackMinShare of its link must be free on a central relay before broadcasters return to it.
 	handBackMinShare = 0.05
 )
@@ -24,9 +26,12 @@ func (c *Controller) GetOverload() float64 {
 	return c.GetReserved() - c.limits.drain
 }
 
-// GetViewerSurplus returns the requested rate of the viewers that should move
-// when there is room elsewhere: to restore the reserve, and to be upgraded.
+// GetViewerSurplus returns the requested rate of the viewers that should move,
+// if there is room elsewhere: to restore the reserve, and to be upgraded.
 func (c *Controller) GetViewerSurplus() float64 {
+	if c.cluster.rebalance.budget <= 0 {
+		return 0
+	}
 	surplus := c.GetReserved() + c.deficit - c.limits.smallStream
 	if c.deficit > 0 {
 		surplus = c.deficit - c.getNewcomerRoom() + c.limits.upgradeMargin
@@ -39,7 +44,7 @@ func (c *Controller) GetBroadcasterSurplus() float64 {
 	if c.self.Tier != topology.TierCentral {
 		return c.gatewayRate
 	}
-	return c.gatewayRate + c.parentRate - c.limits.broadcaster - minSpillShare*c.linkRate
+	return c.gatewayRate + c.parentRate - c.limits.broadcaster - handBackMinShare*c.linkRate
 }
 
 // PickViewerTarget returns the base URL to hand off a viewer of the given cost
@@ -49,10 +54,7 @@ func (c *Controller) PickViewerTarget(reason wire.HandoffReason, cost float64) (
 	var target *peer
 	switch reason {
 	case wire.HandoffRebalance:
-		if k.rebalanceBudget > 0 {
-			k.rebalanceBudget -= cost
-			target = c.drawSpillTarget(cost, spillCentral)
-		}
+		target = k.rebalance.drawWithinBudget(c.random, cost)
 	case wire.HandoffDrain:
 		target = c.drawDrainTarget(cost, &k.spill[spillRegion], &k.spill[spillEdge], &k.spill[spillCloud])
 	case wire.HandoffOverload:

@@ -17,7 +17,7 @@ const (
 	// smallStreamShare of the reserve is open to streams other than the one that has the crowd.
 	smallStreamShare = 0.01
 	// upgradeMarginShare is left to newcomers, so that upgrades do not queue ordinary churn.
-	upgradeMarginShare = 0.005
+	upgradeMarginShare = 0.015
 
 	// A central relay keeps more back: it must absorb a failed peer's subscribers
 	// and broadcasters, and the parent duty cannot be queued.

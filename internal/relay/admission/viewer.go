@@ -88,7 +88,7 @@ func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision
 		c.joinTokens -= cost
 		return c.reserveViewer(request, rendition)
 	case mayRedirect && (isTurn || !c.accepting):
-		if target := c.drawSpillTarget(cost, spillPoolCount); target != nil {
+		if target := c.drawSpillTarget(cost); target != nil {
 			c.spilled += requestedCost
 			return Decision{Action: Redirect, URL: target.PublicURL}
 		}
@@ -120,6 +120,7 @@ func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) 
 	if request.AcceptLower {
 		rendition = min(request.Current, request.Requested)
 	}
+	c.lastDemand += request.Costs[request.Requested] // a viewer that moves is no growth in demand
 	return c.reserveViewer(request, rendition)
 }
 

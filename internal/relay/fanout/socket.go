@@ -62,7 +62,7 @@ func (s *socket) write(data []byte, shared bool, scratch *[]byte) (written int, 
 
 // flush retries a partial write.
 func (s *socket) flush() (int, error) {
-	written, err := unix.Write(s.descriptor, s.unsent)
+	written, err := writeNonblocking(s.descriptor, s.unsent)
 	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
 		return 0, nil
 	} else if err != nil {

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -9,10 +10,21 @@ import (
 // vanishTimeout is how long a peer may leave data or window probes unanswered.
 const vanishTimeout = 5 * time.Second
 
+// writeNonblocking bypasses the scheduler's bookkeeping for calls that may
+// block, which would wake its monitor thread and hand the processor away.
+func writeNonblocking(descriptor int, data []byte) (int, error) {
+	written, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(written), nil
+}
+
 // getBacklog returns the bytes that the kernel holds unacknowledged.
 func (s *socket) getBacklog() int {
-	backlog, _ := unix.IoctlGetInt(s.descriptor, unix.SIOCOUTQ) // an error shows at the next write
-	return backlog
+	var backlog int32
+	unix.RawSyscall(unix.SYS_IOCTL, uintptr(s.descriptor), unix.SIOCOUTQ, uintptr(unsafe.Pointer(&backlog))) // an error shows at the next write
+	return int(backlog)
 }
 
 // hasVanished tells a peer that is gone from one that only does not read: the latter still answers.
