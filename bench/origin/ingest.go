@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/origin"
@@ -25,7 +24,6 @@ const backfillBytes = 8e9
 // knows peer, if that is not nil, but the peer does not know it: only one side writes to the disk.
 func (b *benchmark) runHall(name string, linkRate float64, peer *origintest.Hall, use func(*origintest.Hall) error) error {
 	path := filepath.Join(b.directory, name)
-	defer runtime.GC()
 	defer os.RemoveAll(path)
 	disk, err := store.OpenDirectory(path)
 	if err != nil {
@@ -52,19 +50,34 @@ func (b *benchmark) reportIngest() (ingestRate, diskRate float64, err error) {
 		return 0, 0, err
 	}
 	var ingestRates, diskRates []float64
-	for round := range roundCount {
-		if diskRate, err = measureRawAppend(b.directory, batchBytes, warmUpTime, measuredTime); err != nil {
-			return 0, 0, err
+	err = b.runHall("a", 0, nil, func(hall *origintest.Hall) error {
+		traffic := load{address: hall.Address, streamPrefix: "live", duration: coldStartTime}
+		measureIngest := func() (float64, error) {
+			latencies, err := b.runLoad(traffic)
+			traffic.firstIndex += 1 << 20
+			return float64(len(latencies)) * segmentBytes / traffic.duration.Seconds(), err
 		}
-		if err := b.runHall("a", 0, nil, func(hall *origintest.Hall) error {
-			latencies, err := b.runLoad(load{address: hall.Address, streamPrefix: "live", warmUp: warmUpTime, duration: measuredTime})
-			ingestRate = float64(len(latencies)) * segmentBytes / measuredTime.Seconds()
+		coldRate, err := measureIngest()
+		if err != nil {
 			return err
-		}); err != nil {
-			return 0, 0, err
 		}
-		fmt.Printf("round %d: raw append %.0f MB/s, acknowledged ingest %.0f MB/s\n", round+1, diskRate/1e6, ingestRate/1e6)
-		ingestRates, diskRates = append(ingestRates, ingestRate), append(diskRates, diskRate)
+		fmt.Printf("first %v of a new process: acknowledged ingest %.0f MB/s\n", coldStartTime, coldRate/1e6)
+		traffic.warmUp, traffic.duration = warmUpTime, measuredTime
+		for round := range roundCount {
+			diskRate, diskErr := measureRawAppend(b.directory, batchBytes, warmUpTime, measuredTime)
+			ingestRate, ingestErr := measureIngest()
+			if err := errors.Join(diskErr, ingestErr); err != nil {
+				return err
+			}
+			fmt.Printf("round %d: raw append %.0f MB/s, acknowledged ingest %.0f MB/s\n", round+1, diskRate/1e6, ingestRate/1e6)
+			ingestRates, diskRates = append(ingestRates, ingestRate), append(diskRates, diskRate)
+		}
+		peakMemory, err := readPeakMemory(os.Getpid())
+		fmt.Println("peak memory:", peakMemory)
+		return err
+	})
+	if err != nil {
+		return 0, 0, err
 	}
 	return getMedian(ingestRates), getMedian(diskRates), nil
 }

@@ -100,6 +100,7 @@ type load struct {
 	rate             float64 // payload bytes per second, open loop; 0 saturates the origin
 	warmUp, duration time.Duration
 	segmentLimit     int // per gateway; 0 for none
+	firstIndex       uint32
 }
 
 // runLoad returns, in ascending order, the latency of each segment acknowledged after the warm-up
@@ -185,7 +186,7 @@ func (b *benchmark) runGateway(ctx context.Context, l load, name string, start t
 		} else {
 			dueAt = time.Now()
 		}
-		template, id, index := &b.segments[rand.IntN(len(b.segments))], uint64(count%streamsPerGateway), uint32(count/streamsPerGateway)
+		template, id, index := &b.segments[rand.IntN(len(b.segments))], uint64(count%streamsPerGateway), l.firstIndex+uint32(count/streamsPerGateway)
 		dueTimes.Store(template.getExpectedReport(id, index), dueAt)
 		template.send(conn, id, index)
 	}

@@ -26,9 +26,10 @@ const (
 	roundCount = 3
 	// retainedBytes bounds disk use: both sides delete their oldest files beyond it.
 	retainedBytes = 8 << 30
-	// warmUpTime lets the live cache, which holds four seconds of segments, reach its full size.
-	warmUpTime   = 5 * time.Second
-	measuredTime = 4 * time.Second
+	// coldStartTime lets the heap, which holds four seconds of segments, grow to its full size.
+	coldStartTime = 14 * time.Second
+	warmUpTime    = time.Second
+	measuredTime  = 5 * time.Second
 	// latencyLoad is the share of the measured ingest rate at which latency is measured.
 	latencyLoad = 0.7
 )

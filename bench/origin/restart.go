@@ -146,14 +146,19 @@ func (b *benchmark) measureRestart(path, streamPrefix string) (startTime time.Du
 			return 0, "", err
 		}
 	}
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", child.Process.Pid))
-	if err != nil {
+	if peakMemory, err = readPeakMemory(child.Process.Pid); err != nil {
 		return 0, "", err
 	}
-	_, peakMemory, _ = strings.Cut(string(status), "VmHWM:")
-	peakMemory, _, _ = strings.Cut(peakMemory, "\n")
 	_, err = b.runLoad(load{address: address, streamPrefix: streamPrefix, duration: time.Minute, segmentLimit: tailSegmentsPerGateway})
-	return startTime, strings.TrimSpace(peakMemory), err
+	return startTime, peakMemory, err
+}
+
+// readPeakMemory returns a process's highest resident set size, with its unit.
+func readPeakMemory(processID int) (string, error) {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
+	_, value, _ := strings.Cut(string(status), "VmHWM:")
+	value, _, _ = strings.Cut(value, "\n")
+	return strings.TrimSpace(value), err
 }
 
 func (b *benchmark) deliverOneSegment(ctx context.Context, address, streamPrefix string) error {
