@@ -24,10 +24,12 @@ func (p pathState) String() string { return [...]string{"good", "saturated", "sl
 
 const (
 	// saturatedSpareShare is the spare part of a hall's ingress below which it counts as full.
-	saturatedSpareShare = 0.05
+	saturatedSpareShare = 0.08
+	// saturationMemory bridges the dips in a saturated hall's measurement, and the reset of a link whose queue timed out.
+	saturationMemory = 1500 * time.Millisecond
 
 	// moveHoldoff is how long a broadcaster that has escaped one gateway is not urged to leave the next.
-	moveHoldoff = 10 * time.Second
+	moveHoldoff = 4 * time.Second
 	// While the path stays bad, offers are repeated after between one and three times this.
 	repeatedOfferDelay = 2 * time.Second
 
@@ -47,6 +49,18 @@ func classifyPath(lag time.Duration, spareRate, ingressRate float64) pathState {
 		return pathSaturated
 	}
 	return pathSlow
+}
+
+// pathFilter keeps a path that was just saturated from counting as slow or lost. It reads no clock.
+type pathFilter struct{ saturatedAt time.Time }
+
+func (f *pathFilter) apply(path pathState, now time.Time) pathState {
+	if path == pathSaturated {
+		f.saturatedAt = now
+	} else if now.Sub(f.saturatedAt) < saturationMemory {
+		return min(path, pathSaturated)
+	}
+	return path
 }
 
 // computeResendRate returns the wire bytes per second that a gateway may resend to one

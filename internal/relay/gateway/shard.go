@@ -69,6 +69,7 @@ func (s *shard) run(ctx context.Context) {
 func (s *shard) monitor(ctx context.Context) {
 	ticker := time.NewTicker(monitorInterval)
 	defer ticker.Stop()
+	var filter pathFilter
 	for usedAt, previous := s.createdAt, pathGood; ; {
 		select {
 		case <-ctx.Done():
@@ -100,7 +101,7 @@ func (s *shard) monitor(ctx context.Context) {
 		if path != pathLost {
 			s.resendBudget.SetRate(resendRate)
 		}
-		if isUsed && path != previous {
+		if path = filter.apply(path, now); isUsed && path != previous {
 			options.Logger.Info("path to the halls changed", "shard", s.index, "state", path)
 		}
 		if path >= pathSlow || previous >= pathSlow {

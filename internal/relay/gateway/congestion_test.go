@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+)
+
+// countOffers returns the handoffs that one broadcaster is offered in a minute, and whether the first came at once.
+func countOffers(getPath func(tick int) pathState) (count int, isImmediate bool) {
+	var filter pathFilter
+	var schedule escapeSchedule
+	for tick := range int(time.Minute / monitorInterval) {
+		now := time.Unix(0, 0).Add(time.Duration(tick) * monitorInterval)
+		if schedule.isDue(filter.apply(getPath(tick), now), now) {
+			count, isImmediate = count+1, isImmediate || tick == 0
+		}
+	}
+	return count, isImmediate
+}
+
+func TestHandoffOffersArePromptButBounded(t *testing.T) {
+	for name, getPath := range map[string]func(int) pathState{
+		"lost":     func(int) pathState { return pathLost },
+		"slow":     func(int) pathState { return pathSlow },
+		"flapping": func(tick int) pathState { return []pathState{pathSlow, pathGood, pathLost, pathGood}[tick%4] },
+	} {
+		if count, isImmediate := countOffers(getPath); !isImmediate || count < 5 || count > int(time.Minute/repeatedOfferDelay) {
+			t.Errorf("%s: %d offers, the first immediate: %v; expected an immediate one, then at most one per %v", name, count, isImmediate, repeatedOfferDelay)
+		}
+	}
+}
+
+func TestSaturatedHallCausesNoHandoff(t *testing.T) {
+	saturated, dip := classifyPath(time.Second, 10, 1000), classifyPath(time.Second, 200, 1000)
+	if count, _ := countOffers(func(tick int) pathState { return []pathState{saturated, dip, dip, pathLost}[tick%4] }); count != 0 || dip != pathSlow {
+		t.Errorf("%d offers, and a dip alone is %v; expected 0 and slow", count, dip)
+	}
+}
+
+func TestResendsOfAllGatewaysFitSpareIngress(t *testing.T) {
+	const ingressRate, liveRate, spareRate = 1e6, 800e3, 160e3
+	for _, gatewayCount := range []float64{1, 8, 600} {
+		if total := gatewayCount * computeResendRate(liveRate/gatewayCount, spareRate, ingressRate, 4*liveRate/gatewayCount); total > spareRate || total < spareRate/2 {
+			t.Errorf("%v gateways may resend %v bytes/s, expected %v to %v", gatewayCount, total, spareRate/2, spareRate)
+		}
+	}
+}
