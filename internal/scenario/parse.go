@@ -1,30 +1,22 @@
 package scenario
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
-	"io"
-	"os"
-	"reflect"
 	"slices"
 	"strconv"
 
 	"go.yaml.in/yaml/v4"
+
+	"github.com/vokalo-live/vokalo/internal/strictyaml"
 )
 
 // MaxFileBytes is the largest scenario file that is accepted.
-const MaxFileBytes = 1 << 20
+const MaxFileBytes = strictyaml.MaxFileBytes
 
 // Load reads and parses the scenario file at path.
 func Load(path string) (*Scenario, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, fmt.Errorf("read scenario: %w", err)
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, MaxFileBytes+1))
+	data, err := strictyaml.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read scenario: %w", err)
 	}
@@ -42,27 +34,8 @@ func Parse(fileName string, data []byte) (*Scenario, error) {
 }
 
 func parseDocument(data []byte) (*Scenario, error) {
-	if len(data) > MaxFileBytes {
-		return nil, fmt.Errorf("file is larger than the limit of %d bytes", MaxFileBytes)
-	}
-	loader, err := yaml.NewLoader(bytes.NewReader(data))
-	if err != nil {
-		return nil, err
-	}
-	var root, extra yaml.Node
-	if err := loader.Load(&root); errors.Is(err, io.EOF) {
-		return nil, errors.New("file contains no YAML document")
-	} else if err != nil {
-		return nil, err
-	}
-	if err := loader.Load(&extra); err == nil && !isNull(resolveNode(&extra)) {
-		return nil, errors.New("file contains more than one YAML document")
-	} else if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
 	scenario := new(Scenario)
-	decoder := decoder{remainingNodes: MaxFileBytes}
-	if err := decoder.decodeValue(&root, reflect.ValueOf(scenario).Elem(), ""); err != nil {
+	if err := strictyaml.Decode(data, scenario); err != nil {
 		return nil, err
 	}
 	scenario.applyDefaults()
@@ -109,4 +82,21 @@ func (b Boot) MarshalYAML() (any, error) {
 		return "fail", nil
 	}
 	return b.Seconds, nil
+}
+
+// DecodeValue reads a mapping from region to edge count, and keeps its order.
+func (r *Regions) DecodeValue(value strictyaml.Value) error {
+	return value.VisitEntries(func(name string, entry strictyaml.Value) error {
+		*r = append(*r, Region{Name: name})
+		return entry.Decode(&(*r)[len(*r)-1].EdgeCount)
+	})
+}
+
+// DecodeValue reads a delay in seconds, or "fail".
+func (b *Boot) DecodeValue(value strictyaml.Value) error {
+	b.Fail = value.GetText() == "fail"
+	if !b.Fail && value.Decode(&b.Seconds) != nil {
+		return value.NewMismatchError(`seconds or "fail"`)
+	}
+	return nil
 }

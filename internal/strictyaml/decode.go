@@ -1,4 +1,4 @@
-package scenario
+package strictyaml
 
 import (
 	"fmt"
@@ -6,13 +6,12 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"go.yaml.in/yaml/v4"
 )
 
-// decoder fills structs from a YAML node tree. It exists because the library's
-// errors name Go types instead of key paths, and because the library has no
-// required keys or defaults (the `required` and `default` struct tags).
+// decoder fills structs from a YAML node tree.
 type decoder struct {
 	// remainingNodes bounds the expansion of aliases.
 	remainingNodes int
@@ -21,6 +20,9 @@ type decoder struct {
 func newNodeError(node *yaml.Node, path, format string, arguments ...any) error {
 	if path == "" {
 		path = "top level"
+	}
+	if node.Line == 0 { // not from a file
+		return fmt.Errorf("%s: %s", path, fmt.Sprintf(format, arguments...))
 	}
 	return fmt.Errorf("line %d: %s: %s", node.Line, path, fmt.Sprintf(format, arguments...))
 }
@@ -56,18 +58,8 @@ func (d *decoder) decodeValue(node *yaml.Node, value reflect.Value, path string)
 	if d.remainingNodes--; d.remainingNodes < 0 {
 		return newNodeError(node, path, "aliases expand to more than %d values", MaxFileBytes)
 	}
-	switch target := value.Addr().Interface().(type) {
-	case *Regions:
-		return visitMapping(node, path, func(key, entry *yaml.Node, entryPath string) error {
-			*target = append(*target, Region{Name: key.Value})
-			return d.decodeValue(entry, reflect.ValueOf(&(*target)[len(*target)-1].EdgeCount).Elem(), entryPath)
-		})
-	case *Boot:
-		target.Fail = node.Value == "fail"
-		if !target.Fail && decodeScalar(node, reflect.ValueOf(&target.Seconds).Elem(), path) != nil {
-			return newNodeError(node, path, "expected seconds or \"fail\", got %s", describeNode(node))
-		}
-		return nil
+	if target, ok := value.Addr().Interface().(Unmarshaler); ok {
+		return target.DecodeValue(Value{d, node, path})
 	}
 	switch value.Kind() {
 	case reflect.Pointer:
@@ -157,7 +149,7 @@ func setTagDefaults(value reflect.Value) {
 		field := value.Field(index)
 		if text := value.Type().Field(index).Tag.Get("default"); text != "" {
 			if _, err := fmt.Sscan(text, field.Addr().Interface()); err != nil {
-				panic(fmt.Sprintf("scenario: invalid default tag %q: %v", text, err))
+				panic(fmt.Sprintf("strictyaml: invalid default tag %q: %v", text, err))
 			}
 		} else if field.Kind() == reflect.Struct {
 			setTagDefaults(field)
@@ -191,6 +183,14 @@ func decodeScalar(node *yaml.Node, value reflect.Value, path string) error {
 		reflect.String: "a string", reflect.Bool: "true or false", reflect.Float64: "a finite number",
 		reflect.Int: "an integer", reflect.Int64: "an integer",
 	}[value.Kind()]
+	if value.Type() == reflect.TypeFor[time.Duration]() {
+		duration, err := time.ParseDuration(node.Value)
+		if err != nil {
+			return newNodeError(node, path, "expected a duration such as 90s or 720h, got %s", describeNode(node))
+		}
+		value.SetInt(int64(duration))
+		return nil
+	}
 	isValid := node.Kind == yaml.ScalarNode && !isNull(node)
 	if isValid && value.Kind() == reflect.String {
 		value.SetString(node.Value)
