@@ -13,7 +13,7 @@ import (
 )
 
 func newDemoCommand() *cobra.Command {
-	options := simulate.Options{UseLoopback: true, PlayClip: true, ProgressInterval: 2 * time.Second}
+	options := simulate.Options{UseLoopback: true, PlayClip: true, ShowDashboard: true, ProgressInterval: 2 * time.Second}
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Run a miniature flash sale and check every promise; exit 0 only if all held",

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,10 +29,33 @@ func newInitCommand() *cobra.Command {
 	}
 }
 
+func newRotateKeysCommand() *cobra.Command {
+	const distribute = "Copy each role's keys to its nodes, and restart the nodes one at a time."
+	instructions := map[auth.RotationStep]string{
+		auth.StepTrust:  distribute + " Then run the step switch.",
+		auth.StepSwitch: distribute + " Then issue new tokens.\nRun the step retire once no old token is needed and every earlier broadcast has ended.",
+		auth.StepRetire: distribute + " That completes the rotation.",
+	}
+	return &cobra.Command{
+		Use:   "rotate-keys KEY_DIRECTORY (trust | switch | retire)",
+		Short: "Replace all keys of a running cluster, in three steps",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			step := auth.RotationStep(arguments[1])
+			if err := auth.RotateKeys(arguments[0], step); err != nil {
+				return err
+			}
+			fmt.Fprintln(command.OutOrStdout(), instructions[step])
+			return nil
+		},
+	}
+}
+
 func newTokenCommand() *cobra.Command {
 	scopes := map[string]auth.Scope{"publish": auth.ScopePublish, "play": auth.ScopePlay, "admin": auth.ScopeAdmin}
 	var keyDirectory string
 	var lifetime time.Duration
+	var isJSON bool
 	command := &cobra.Command{
 		Use:       "token (publish STREAM | play STREAM | admin)",
 		Short:     "Print a signed token; STREAM may be '*' for all streams",
@@ -51,14 +77,21 @@ func newTokenCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			token, err := keys.SignToken(scope, stream, time.Now(), lifetime)
-			if err == nil {
-				fmt.Fprintln(command.OutOrStdout(), token)
+			if lifetime <= 0 {
+				return fmt.Errorf("--lifetime is %v, expected a positive duration", lifetime)
 			}
-			return err
+			now := time.Now().UTC().Truncate(time.Second)
+			token, err := keys.SignToken(scope, stream, now, lifetime)
+			if err != nil {
+				return err
+			}
+			return printResult(command, isJSON, map[string]any{"token": token, "expires": now.Add(lifetime)}, func(output io.Writer, _ map[string]any) {
+				fmt.Fprintln(output, token)
+			})
 		},
 	}
-	command.Flags().StringVar(&keyDirectory, "keys", "keys", "directory written by vokalo init")
+	command.Flags().StringVar(&keyDirectory, "keys", cmp.Or(os.Getenv("VOKALO_KEYS"), "keys"), "directory written by vokalo init (variable VOKALO_KEYS)")
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	command.Flags().DurationVar(&lifetime, "lifetime", 24*time.Hour, "time until the token expires")
 	return command
 }

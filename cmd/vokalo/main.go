@@ -27,26 +27,24 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(
-		newDemoCommand(),
-		newUpCommand(),
-		newSimulateCommand(),
-		newChaosCommand(),
-		newPlanCommand(),
-		newInitCommand(),
-		newDirectoryCommand(),
-		newOriginCommand(),
-		newRelayCommand(),
-		newTokenCommand(),
-		newPublishCommand(),
-		newVerifyCommand(),
-		newWatchCommand(),
-		newLoadWorkerCommand(),
-	)
+	addGroup := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, command := range commands {
+			command.GroupID = title
+			root.AddCommand(command)
+		}
+	}
+	addGroup("Try it", newDemoCommand(), newUpCommand())
+	addGroup("Broadcast and watch", newPublishCommand(), newWatchCommand())
+	addGroup("Run a cluster", newInitCommand(), newDirectoryCommand(), newOriginCommand(), newRelayCommand(), newRotateKeysCommand())
+	addGroup("Operate a cluster", newStatusCommand(), newNodeGroupCommand(), newStreamCommand(), newSaleCommand(), newTokenCommand(), newDashboardCommand())
+	addGroup("Test and plan", newSimulateCommand(), newChaosCommand(), newVerifyCommand(), newPlanCommand())
+	root.AddCommand(newVersionCommand(), newLoadWorkerCommand())
 	return root
 }
 
 func main() {
+	cobra.EnableCommandSorting = false
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for an orderly stop; a second one ends the process.
 	context.AfterFunc(ctx, stop)

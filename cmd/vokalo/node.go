@@ -2,62 +2,121 @@ package main
 
 import (
 	"context"
+	"io"
 	"log/slog"
+	"os"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory"
+	"github.com/vokalo-live/vokalo/internal/monitor"
 	"github.com/vokalo-live/vokalo/internal/origin"
 	"github.com/vokalo-live/vokalo/internal/relay"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
+
+// exitBadConfig is EX_CONFIG. It tells a service manager that a restart will not help.
+const exitBadConfig = 78
 
 type runFunc func(context.Context, config.Node, *slog.Logger, prometheus.Registerer) error
 
 func newRelayCommand() *cobra.Command {
-	return newNodeCommand("relay", "Run a relay: gateway, parent and edge", relay.Run)
+	return newNodeCommand(topology.RoleRelay, "Run a relay: gateway, parent and edge", relay.Run)
 }
 
 func newOriginCommand() *cobra.Command {
-	return newNodeCommand("origin", "Run one shard of one origin hall", origin.Run)
+	return newNodeCommand(topology.RoleOrigin, "Run one shard of one origin hall", origin.Run)
 }
 
 func newDirectoryCommand() *cobra.Command {
-	var bootstrap bool
-	command := newNodeCommand("directory", "Run a directory replica",
-		func(ctx context.Context, node config.Node, logger *slog.Logger, registerer prometheus.Registerer) error {
-			if bootstrap {
-				return directory.Bootstrap(node)
-			}
-			return directory.Run(ctx, node, logger, registerer)
-		})
-	command.Flags().BoolVar(&bootstrap, "bootstrap", false, "initialise this replica of a new cluster, and exit")
+	command := newNodeCommand(topology.RoleDirectory, "Run a directory replica", directory.Run)
+	bootstrap := command.Flags().Bool("bootstrap", false, "initialise this replica of a new cluster, and exit")
+	command.MarkFlagsMutuallyExclusive("bootstrap", "check")
+	runReplica := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if !*bootstrap {
+			return runReplica(command, arguments)
+		}
+		node, err := loadConfig(command, topology.RoleDirectory)
+		if err != nil {
+			return err
+		}
+		return directory.Bootstrap(node)
+	}
 	return command
 }
 
-func newNodeCommand(name, summary string, run runFunc) *cobra.Command {
-	var configPath string
+func newNodeCommand(role topology.Role, summary string, run runFunc) *cobra.Command {
+	var isCheck bool
 	command := &cobra.Command{
-		Use:   name + " --config FILE",
+		Use:   string(role),
 		Short: summary,
+		Long:  summary + ".\n\nA flag such as --log-level overrides the variable VOKALO_LOG_LEVEL, which overrides the key log_level in the config file.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			node, err := config.Load(configPath)
+			node, err := loadConfig(command, role)
 			if err != nil {
 				return err
 			}
-			var level slog.Level
-			if node.LogLevel != "" {
-				if err := level.UnmarshalText([]byte(node.LogLevel)); err != nil {
-					return err
-				}
+			if !isCheck {
+				return runNode(command.Context(), role, node, command.ErrOrStderr(), run)
 			}
-			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})).With("node", node.ID)
-			return run(command.Context(), node, logger, prometheus.NewRegistry())
+			text, err := node.FormatRedacted(role)
+			if err == nil {
+				_, err = command.OutOrStdout().Write(text)
+			}
+			return err
 		},
 	}
-	command.Flags().StringVar(&configPath, "config", "", "config file")
-	command.MarkFlagRequired("config")
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.String("config", os.Getenv("VOKALO_CONFIG"), "config `file` (variable VOKALO_CONFIG)")
+	flags.BoolVar(&isCheck, "check", false, "validate the settings, print them without secrets, and exit")
+	for _, setting := range config.ListSettings(role) {
+		if setting.IsBoolean && setting.Help != "" {
+			flags.Bool(setting.Flag, false, setting.Help)
+		} else if setting.Help != "" {
+			flags.String(setting.Flag, "", setting.Help)
+		}
+	}
 	return command
+}
+
+func loadConfig(command *cobra.Command, role topology.Role) (config.Node, error) {
+	sources := config.Sources{Path: command.Flag("config").Value.String(), LookupEnv: os.LookupEnv, Flags: map[string]string{}}
+	for _, setting := range config.ListSettings(role) {
+		if flag := command.Flag(setting.Flag); flag != nil && flag.Changed {
+			sources.Flags[setting.Flag] = flag.Value.String()
+		}
+	}
+	node, err := config.Load(role, sources)
+	if err != nil {
+		return node, exitError{code: exitBadConfig, err: err}
+	}
+	return node, nil
+}
+
+func runNode(ctx context.Context, role topology.Role, node config.Node, logOutput io.Writer, run runFunc) error {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(node.LogLevel)); err != nil {
+		return err
+	}
+	options := &slog.HandlerOptions{Level: level}
+	var handler slog.Handler = slog.NewTextHandler(logOutput, options)
+	if node.LogFormat == "json" {
+		handler = slog.NewJSONHandler(logOutput, options)
+	}
+	// The key is not "node", which the directory uses for the node that a record is about.
+	logger := slog.New(handler).With("self", node.ID)
+	registry := monitor.NewRegistry(string(role), getVersion())
+	if node.MonitorListen != "" {
+		stop, err := registry.Start(node.MonitorListen, logger)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
+	return run(ctx, node, logger, registry)
 }

@@ -96,6 +96,8 @@ func printInstructions(output io.Writer, local *cluster.Cluster, watchURL string
 	fmt.Fprintf(output, "Watch:\n  %s watch %s --relay %s\n\n", program, stream, relays)
 	fmt.Fprintf(output, "OBS or ffmpeg:\n  Server:     rtmp://%s/live\n  Stream key: %s?token=%s\n  Watch page: %s%s\n\n",
 		local.ListAddresses(scenario.TierCentral, cluster.GetRTMPAddress)[0], stream, token, edges[0], player.FormatWatchPath(stream))
+	fmt.Fprintf(output, "Operate:\n  %s status --admin %s --keys %s\n\n", program, local.ListAdminURLs()[0], quoteWord(local.KeyDirectory))
+	fmt.Fprintf(output, "Dashboard: %s\n", local.Admin.GetDashboardURL())
 	fmt.Fprintf(output, "Admin API: %s\nKeys:      %s\nLogs:      %s\n", strings.Join(local.ListAdminURLs(), ","), local.KeyDirectory, local.LogDirectory)
 	return nil
 }

@@ -61,6 +61,9 @@ type Tier struct {
 	Limit                  float64 `json:"limit"`
 	Reserved               float64 `json:"reserved"`
 	Queued                 float64 `json:"queued"`
+	AckBacklog             int     `json:"ack_backlog"` // segments
+	// DeliveryDelaySeconds is the worst report, not a sum.
+	DeliveryDelaySeconds float64 `json:"delivery_delay_s"`
 }
 
 // Node describes one relay, origin or cloud instance.

@@ -17,11 +17,12 @@ import (
 
 const certificateLifetime = 10 * 365 * 24 * time.Hour
 
+var allRoles = []topology.Role{topology.RoleAdmin, topology.RoleDirectory, topology.RoleOrigin, topology.RoleRelay}
+
 // CreateKeys writes a new cluster's keys below rootDirectory, in one
 // subdirectory per role. It never overwrites existing keys.
 func CreateKeys(rootDirectory string) error {
-	roles := []topology.Role{topology.RoleAdmin, topology.RoleDirectory, topology.RoleOrigin, topology.RoleRelay}
-	for _, role := range roles {
+	for _, role := range allRoles {
 		if _, err := os.Stat(filepath.Join(rootDirectory, string(role))); err == nil {
 			return fmt.Errorf("%s already contains keys; choose another directory", rootDirectory)
 		}
@@ -38,7 +39,7 @@ func CreateKeys(rootDirectory string) error {
 		grantPrivateFile: encodePrivateKey(grantKey),
 		ticketSecretFile: encodePEM("VOKALO TICKET SECRET", generateKey().Seed(), nil),
 	}
-	for _, role := range roles {
+	for _, role := range allRoles {
 		nodeKey := generateKey()
 		template := newCertificateTemplate(pkix.Name{CommonName: string(role)})
 		template.DNSNames = []string{getServerName(role)}
@@ -55,12 +56,28 @@ func CreateKeys(rootDirectory string) error {
 
 func writeRoleFiles(directory string, role topology.Role, files map[string][]byte) error {
 	err := os.MkdirAll(directory, 0o700)
-	for name, data := range files {
-		if owner, private := privateFileOwners[name]; !private || owner == role {
-			err = errors.Join(err, os.WriteFile(filepath.Join(directory, name), data, 0o600))
-		}
+	for _, name := range listRoleFiles(role) {
+		err = errors.Join(err, replaceFile(filepath.Join(directory, name), files[name]))
 	}
 	return err
+}
+
+func listRoleFiles(role topology.Role) []string {
+	names := []string{authorityFile, certificateFile, privateKeyFile, tokenPublicFile, grantPublicFile}
+	for name, owner := range privateFileOwners {
+		if owner == role {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// replaceFile never leaves a partial file at path.
+func replaceFile(path string, data []byte) error {
+	if err := os.WriteFile(path+".tmp", data, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".tmp", path)
 }
 
 func newCertificateTemplate(subject pkix.Name) *x509.Certificate {

@@ -10,20 +10,21 @@ import (
 // Version is the config format that this release writes and reads.
 const Version = 1
 
-// Node configures one process. Each role reads the common settings and its own section.
+// Node configures one process. Each role reads the common settings and its own section. The help tag describes the
+// setting's flag; a setting without one has no flag.
 type Node struct {
-	Version       int    `yaml:"version"`
-	ID            string `yaml:"id"`             // unique in the cluster; for a cloud relay, its instance ID
-	KeyDirectory  string `yaml:"key_directory"`  // this role's subdirectory of what `vokalo init` wrote
-	DataDirectory string `yaml:"data_directory"` // created if absent
-	Listen        string `yaml:"listen"`         // node-to-node listener, mutual TLS
-	Advertise     string `yaml:"advertise"`      // host:port at which other nodes reach Listen
-	// Replicas lists the directory replicas. Their number and order are the same on every node.
-	Replicas      []string `yaml:"replicas"`
-	MonitorListen string   `yaml:"monitor_listen,omitempty"` // metrics, liveness and readiness; empty disables
-	EgressMbps    float64  `yaml:"egress_mbps,omitempty"`    // link rate
-	IngressMbps   float64  `yaml:"ingress_mbps,omitempty"`   // 0 means EgressMbps
-	LogLevel      string   `yaml:"log_level,omitempty"`
+	Version       int      `yaml:"version" required:"true"`
+	ID            string   `yaml:"id" help:"name that is unique in the cluster; for a cloud relay, its instance ID"`
+	KeyDirectory  string   `yaml:"key_directory" help:"this role's subdirectory of what vokalo init wrote (default /etc/vokalo/keys/ROLE)"`
+	DataDirectory string   `yaml:"data_directory" help:"created if absent (default /var/lib/vokalo/ROLE)"`
+	Listen        string   `yaml:"listen" help:"node-to-node listener, mutual TLS (default: the port of advertise, on all addresses)"`
+	Advertise     string   `yaml:"advertise" help:"host:port at which other nodes reach this one"`
+	Replicas      []string `yaml:"replicas" help:"host:port of each directory replica, in the same order on every node"`
+	MonitorListen string   `yaml:"monitor_listen,omitempty" help:"listener for metrics, health and profiles; it has no authentication (default: off)"`
+	EgressMbps    float64  `yaml:"egress_mbps,omitempty" help:"outbound link rate of a relay or an origin"`
+	IngressMbps   float64  `yaml:"ingress_mbps,omitempty" help:"inbound link rate (default: the outbound rate)"`
+	LogLevel      string   `yaml:"log_level,omitempty" help:"debug, info, warn or error (default info)"`
+	LogFormat     string   `yaml:"log_format,omitempty" help:"text or json (default text)"`
 
 	Relay     Relay     `yaml:"relay,omitempty"`
 	Origin    Origin    `yaml:"origin,omitempty"`
@@ -32,33 +33,34 @@ type Node struct {
 
 // TLS names a public listener's certificate. Both files are reloaded when they change.
 type TLS struct {
-	CertificateFile string `yaml:"certificate_file,omitempty"`
-	KeyFile         string `yaml:"key_file,omitempty"`
+	CertificateFile string `yaml:"certificate_file,omitempty" help:"PEM certificate chain for HTTPS; reloaded when it changes"`
+	KeyFile         string `yaml:"key_file,omitempty" help:"PEM private key of the certificate"`
 }
 
 // Relay holds a relay's settings.
 type Relay struct {
-	Tier                 topology.Tier `yaml:"tier,omitempty"`
-	Region               string        `yaml:"region,omitempty"`
-	PublicListen         string        `yaml:"public_listen,omitempty"`
-	PublicURL            string        `yaml:"public_url,omitempty"` // base URL at which clients reach PublicListen
+	Tier                 topology.Tier `yaml:"tier,omitempty" help:"central, cloud or edge"`
+	Region               string        `yaml:"region,omitempty" help:"viewers are redirected within their region first"`
+	PublicListen         string        `yaml:"public_listen,omitempty" help:"listener for clients (default: the port of the public URL, on all addresses)"`
+	PublicURL            string        `yaml:"public_url,omitempty" help:"base URL at which clients reach this relay"`
 	TLS                  TLS           `yaml:"tls,omitempty"`
-	RTMPListen           string        `yaml:"rtmp_listen,omitempty"`  // owned relays only; empty disables
-	RTMPSListen          string        `yaml:"rtmps_listen,omitempty"` // needs TLS
-	RequirePlaybackToken bool          `yaml:"require_playback_token,omitempty"`
+	RTMPListen           string        `yaml:"rtmp_listen,omitempty" help:"listener for stock encoders, on owned relays only (default: off)"`
+	RTMPSListen          string        `yaml:"rtmps_listen,omitempty" help:"the same with the TLS certificate (default: off)"`
+	RequirePlaybackToken bool          `yaml:"require_playback_token,omitempty" help:"refuse viewers without a play token"`
+	MaxRequestRate       int           `yaml:"max_request_rate,omitempty" help:"requests per second from one address (default 20000)"`
 }
 
 // Origin holds an origin's settings.
 type Origin struct {
-	Hall      string        `yaml:"hall,omitempty"`
-	Shard     int           `yaml:"shard,omitempty"`
-	Retention time.Duration `yaml:"retention,omitempty"` // 0 keeps everything
+	Hall      string        `yaml:"hall,omitempty" help:"a or b"`
+	Shard     int           `yaml:"shard,omitempty" help:"index of the shard, from 0"`
+	Retention time.Duration `yaml:"retention,omitempty" help:"delete segments older than this, such as 720h (default: keep everything)"`
 }
 
 // Directory holds a replica's settings. Its Advertise must be one of Replicas.
 type Directory struct {
-	ShardCount  int       `yaml:"shard_count,omitempty"` // fixed when the cluster is created
-	AdminListen string    `yaml:"admin_listen,omitempty"`
+	ShardCount  int       `yaml:"shard_count,omitempty" help:"origins per hall; fixed when the cluster is created (default 1)"`
+	AdminListen string    `yaml:"admin_listen,omitempty" help:"listener for the admin API and the dashboard (default: off)"`
 	TLS         TLS       `yaml:"tls,omitempty"`
 	Cloud       Cloud     `yaml:"cloud,omitempty"`
 	Webhooks    []Webhook `yaml:"webhooks,omitempty"`
@@ -66,8 +68,8 @@ type Directory struct {
 
 // Cloud configures the autoscaler, which is off while Quota is 0. Set either URLs or Command.
 type Cloud struct {
-	Quota    int      `yaml:"quota,omitempty"`
-	NodeMbps float64  `yaml:"node_mbps,omitempty"`
+	Quota    int      `yaml:"quota,omitempty" help:"most cloud instances at once (default 0: no autoscaling)"`
+	NodeMbps float64  `yaml:"node_mbps,omitempty" help:"link rate of one cloud instance"`
 	URLs     []string `yaml:"urls,omitempty"`    // HTTP providers
 	Secret   string   `yaml:"secret,omitempty"`  // bearer secret of the HTTP providers
 	Command  []string `yaml:"command,omitempty"` // command-hook provider: program and leading arguments
@@ -79,8 +81,8 @@ type Cloud struct {
 
 // Webhook is a receiver of stream events.
 type Webhook struct {
-	URL    string `yaml:"url"`
-	Secret string `yaml:"secret"`
+	URL    string `yaml:"url" required:"true"`
+	Secret string `yaml:"secret" required:"true"`
 }
 
 // ConvertMbps returns mbps in bytes per second.

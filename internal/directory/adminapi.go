@@ -2,7 +2,6 @@ package directory
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -15,6 +14,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/admin"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/web/dashboard"
 )
 
 const (
@@ -25,22 +25,11 @@ const (
 
 // serveAdmin runs the admin listener until ctx ends.
 func (s *server) serveAdmin(ctx context.Context) error {
-	var tlsConfig *tls.Config
-	if files := s.settings.Directory.TLS; files.CertificateFile != "" || files.KeyFile != "" {
-		// Admin connections are few, so the files are read at every handshake and a renewal needs no restart.
-		loadCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			certificate, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
-			return &certificate, err
-		}
-		if _, err := loadCertificate(nil); err != nil {
-			return fmt.Errorf("directory.tls: %w", err)
-		}
-		tlsConfig = &tls.Config{GetCertificate: loadCertificate}
-	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/replica", s.requireAdminToken(http.HandlerFunc(s.serveReplicaStatus)))
 	mux.Handle("/v1/", s.requireAdminToken(s.forwardToLeader(s.newLeaderAdminHandler())))
-	return s.serveHTTP(ctx, "directory.admin_listen", s.settings.Directory.AdminListen, tlsConfig, mux)
+	mux.Handle("/", dashboard.NewHandler())
+	return s.serveOperators(ctx, mux)
 }
 
 func (s *server) requireAdminToken(handler http.Handler) http.Handler {
@@ -92,18 +81,20 @@ func (s *server) serveReplicaStatus(writer http.ResponseWriter, _ *http.Request)
 func (s *server) newLeaderAdminHandler() http.Handler {
 	mux := http.NewServeMux()
 	for pattern, handle := range map[string]func(*term, *http.Request) (any, error){
-		"GET /v1/status":              (*term).serveStatus,
-		"GET /v1/nodes":               (*term).serveNodeList,
-		"GET /v1/nodes/{id}":          (*term).serveNode,
-		"DELETE /v1/nodes/{id}":       (*term).serveNodeRemoval,
-		"POST /v1/nodes/{id}/drain":   (*term).serveDrain,
-		"POST /v1/nodes/{id}/undrain": (*term).serveUndrain,
-		"GET /v1/streams":             (*term).serveStreamList,
-		"GET /v1/streams/{name}":      (*term).serveStream,
-		"POST /v1/streams/{name}/end": (*term).serveStreamEnd,
-		"GET /v1/sales":               (*term).serveSaleList,
-		"POST /v1/sales":              (*term).serveSaleAddition,
-		"DELETE /v1/sales/{id}":       (*term).serveSaleRemoval,
+		"GET /v1/status":                (*term).serveStatus,
+		"GET /v1/nodes":                 (*term).serveNodeList,
+		"GET /v1/nodes/{id}":            (*term).serveNode,
+		"DELETE /v1/nodes/{id}":         (*term).serveNodeRemoval,
+		"POST /v1/nodes/{id}/drain":     (*term).serveDrain,
+		"POST /v1/nodes/{id}/undrain":   (*term).serveUndrain,
+		"GET /v1/streams":               (*term).serveStreamList,
+		"GET /v1/streams/{name}":        (*term).serveStream,
+		"POST /v1/streams/{name}/end":   (*term).serveStreamEnd,
+		"GET /v1/streams/{name}/relays": (*term).serveStreamRelays,
+		"GET /v1/history":               (*term).serveHistory,
+		"GET /v1/sales":                 (*term).serveSaleList,
+		"POST /v1/sales":                (*term).serveSaleAddition,
+		"DELETE /v1/sales/{id}":         (*term).serveSaleRemoval,
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			var reply any

@@ -17,7 +17,9 @@ import (
 
 func getTierName(node *state.Node) string { return cmp.Or(string(node.Tier), string(node.Role)) }
 
-func (t *term) serveStatus(*http.Request) (any, error) {
+func (t *term) serveStatus(*http.Request) (any, error) { return t.getStatus(), nil }
+
+func (t *term) getStatus() admin.Status {
 	status := admin.Status{Leader: t.settings.ID, Term: t.number, Tiers: map[string]admin.Tier{
 		string(topology.TierCentral): {}, string(topology.TierCloud): {}, string(topology.TierEdge): {}, string(topology.RoleOrigin): {},
 	}}
@@ -52,6 +54,8 @@ func (t *term) serveStatus(*http.Request) (any, error) {
 			tier.Limit += report.Limit
 			tier.Reserved += sumReserved(report)
 			tier.Queued += report.QueuedRate
+			tier.AckBacklog += report.AckBacklog
+			tier.DeliveryDelaySeconds = max(tier.DeliveryDelaySeconds, report.DeliveryDelay.Seconds())
 			if node.Role == topology.RoleRelay {
 				status.Demand += sumReserved(report) + report.Deficit + report.QueuedRate
 			}
@@ -63,7 +67,7 @@ func (t *term) serveStatus(*http.Request) (any, error) {
 			status.StreamCount++
 		}
 	}
-	return status, nil
+	return status
 }
 
 func (t *term) serveNodeList(*http.Request) (any, error) {

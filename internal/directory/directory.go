@@ -5,7 +5,6 @@ package directory
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -27,6 +26,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/webhook"
 )
 
 const (
@@ -47,6 +47,7 @@ type server struct {
 	cloud      provider.Provider // nil if the autoscaler is off
 	node       *replica.Node
 	metrics    *metrics
+	webhooks   *webhook.Sender
 
 	// mutex guards state and the soft state of every term. Only the Raft goroutine modifies state.
 	mutex sync.Mutex
@@ -118,15 +119,18 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 	if err != nil {
 		return err
 	}
+	s.webhooks = webhook.NewSender(settings.Directory.Webhooks, logger, registerer)
 	s.metrics = newMetrics(s, registerer)
+	s.registerMonitoring(registerer)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return s.serveHTTP(ctx, "listen", settings.Listen, keys.NewServerConfig(), s.newNodeHandler())
+		return serveHTTP(ctx, "listen", settings.Listen, s.newNodeServer())
 	})
 	if settings.Directory.AdminListen != "" {
 		group.Go(func() error { return s.serveAdmin(ctx) })
 	}
+	group.Go(func() error { s.webhooks.Run(ctx); return nil })
 	group.Go(func() error { transport.Run(ctx); return nil })
 	group.Go(func() error { return s.runReplica(ctx) })
 	return group.Wait()
@@ -152,20 +156,23 @@ func (s *server) runReplica(ctx context.Context) error {
 	})
 }
 
-// serveHTTP serves handler on address until ctx ends. key names the setting in errors; tlsConfig may be nil.
-func (s *server) serveHTTP(ctx context.Context, key, address string, tlsConfig *tls.Config, handler http.Handler) error {
+func (s *server) newNodeServer() *http.Server {
+	return &http.Server{
+		Handler: s.newNodeHandler(), TLSConfig: s.keys.NewServerConfig(), ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1024, SendPingTimeout: 15 * time.Second, WriteByteTimeout: 15 * time.Second},
+	}
+}
+
+// serveHTTP runs httpServer on address until ctx ends. key names the setting in errors.
+func serveHTTP(ctx context.Context, key, address string, httpServer *http.Server) error {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return fmt.Errorf("%s: %w", key, err)
 	}
-	httpServer := &http.Server{
-		Handler: handler, TLSConfig: tlsConfig, ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
-		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
-		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1024, SendPingTimeout: 15 * time.Second, WriteByteTimeout: 15 * time.Second},
-	}
 	defer httpServer.Close()
 	defer context.AfterFunc(ctx, func() { httpServer.Close() })()
-	if tlsConfig == nil {
+	if httpServer.TLSConfig == nil {
 		err = httpServer.Serve(listener)
 	} else {
 		err = httpServer.ServeTLS(listener, "", "")

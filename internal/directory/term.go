@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/admin"
 	"github.com/vokalo-live/vokalo/internal/autoscale"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
@@ -27,6 +28,7 @@ type term struct {
 	// server.mutex guards these.
 	tracker        *leader.Tracker
 	deltas         deltaCache
+	history        admin.History
 	nextCapacityIn time.Duration
 }
 
@@ -88,6 +90,7 @@ func (t *term) runLeader(ctx context.Context) {
 	if t.autoscaler != nil && ctx.Err() == nil {
 		workers.Go(func() { t.autoscaler.Run(ctx) })
 	}
+	workers.Go(func() { t.runObservers(ctx) })
 	ticker := time.NewTicker(leader.MaintenanceInterval)
 	defer ticker.Stop()
 	for {

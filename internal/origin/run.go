@@ -15,6 +15,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
+	"github.com/vokalo-live/vokalo/internal/monitor"
 	"github.com/vokalo-live/vokalo/internal/store"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -56,6 +57,15 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 		return err
 	}
 	logger.Info("origin started", "hall", settings.Origin.Hall, "shard", settings.Origin.Shard, "log_bytes", o.store.GetLogBytes())
+	monitor.RegisterReadiness(registerer, func() error {
+		if !directory.IsActivated() {
+			return errors.New("the directory has not activated this origin")
+		}
+		if !o.repairer.IsInSync() {
+			return errors.New("the origin is not in sync with its peer hall")
+		}
+		return nil
+	})
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return o.Serve(groupContext, listener, directory) })
 	group.Go(func() error { return directory.Run(groupContext, o.GetReport) })

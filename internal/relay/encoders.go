@@ -9,6 +9,7 @@ import (
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/ingest"
 	"github.com/vokalo-live/vokalo/internal/rtmp"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -44,12 +45,11 @@ func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *
 			return err
 		}
 		if endpoint.secure {
-			tlsConfig, err := loadTLSConfig(settings.TLS)
+			tlsConfig, err := httpserver.NewTLSConfig(settings.TLS, r.logger)
 			if err != nil {
 				listener.Close()
 				return err
 			}
-			tlsConfig.NextProtos = nil
 			listener = tls.NewListener(listener, tlsConfig)
 		}
 		go rtmp.Serve(ctx, listener, adapter.HandleRTMP, r.logger)

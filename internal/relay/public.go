@@ -1,47 +1,45 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"time"
+	"syscall"
 
 	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/link"
 )
 
-// Limits of the public listener.
 const (
-	maxHeaderSize = 8 << 10
-	headerTimeout = 5 * time.Second
-	idleTimeout   = 30 * time.Second
+	// defaultMaxRequestRate is far above what the viewers behind one carrier's NAT address send to one relay.
+	defaultMaxRequestRate = 20_000
+	// waitingDescriptorShare of the descriptor limit, up to maxWaitingCount, may go to connections without a request.
+	waitingDescriptorShare = 0.08
+	maxWaitingCount        = 1 << 16
 )
 
-func listenPublic(settings config.Relay) (net.Listener, error) {
+func listenPublic(settings config.Relay, logger *slog.Logger) (net.Listener, error) {
+	tlsConfig, err := httpserver.NewTLSConfig(settings.TLS, logger)
+	if err != nil {
+		return nil, fmt.Errorf("relay.tls: %w", err)
+	}
 	// Keep-alive probes would cost system calls at every join; heartbeats do their job.
 	listenConfig := net.ListenConfig{KeepAlive: -1}
 	listenConfig.SetMultipathTCP(false)
 	listener, err := listenConfig.Listen(context.Background(), "tcp", settings.PublicListen)
-	if err != nil || settings.TLS.CertificateFile == "" {
-		return listener, err
-	}
-	tlsConfig, err := loadTLSConfig(settings.TLS)
 	if err != nil {
-		listener.Close()
-		return nil, err
+		return nil, fmt.Errorf("relay.public_listen: %w", err)
 	}
+	if tlsConfig == nil {
+		return listener, nil
+	}
+	tlsConfig.NextProtos = []string{"http/1.1"}
 	return tls.NewListener(coalescingListener{listener}, tlsConfig), nil
-}
-
-func loadTLSConfig(files config.TLS) (*tls.Config, error) {
-	certificate, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
-	if err != nil {
-		return nil, err
-	}
-	// HTTP/2 is not offered: its streams cannot be hijacked.
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"http/1.1"}, DynamicRecordSizingDisabled: true}, nil
 }
 
 // coalescingListener lets the fan-out send a segment's TLS records in one write.
@@ -55,13 +53,23 @@ func (l coalescingListener) Accept() (net.Conn, error) {
 	return &link.CoalescingConn{Conn: conn}, nil
 }
 
-func newPublicServer(handler http.Handler, logger *slog.Logger) *http.Server {
-	return &http.Server{
-		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set("Access-Control-Allow-Origin", "*")
-			handler.ServeHTTP(w, r)
-		}),
-		MaxHeaderBytes: maxHeaderSize, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
-		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+func newPublicServer(handler http.Handler, settings config.Relay, logger *slog.Logger) *http.Server {
+	server := httpserver.New(handler, httpserver.Limits{
+		MaxWaitingCount: min(int(waitingDescriptorShare*getDescriptorLimit()), maxWaitingCount),
+		MaxRequestRate:  cmp.Or(settings.MaxRequestRate, defaultMaxRequestRate),
+	}, logger)
+	limited := server.Handler
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		limited.ServeHTTP(w, r)
+	})
+	return server
+}
+
+func getDescriptorLimit() float64 {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		panic(err) // it fails only for an unknown resource or a bad pointer
 	}
+	return float64(min(limit.Cur, 1<<30))
 }

@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -65,7 +64,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 		return err
 	}
 	defer linkListener.Close()
-	publicListener, err := listenPublic(node.Relay)
+	publicListener, err := listenPublic(node.Relay, logger)
 	if err != nil {
 		return err
 	}
@@ -78,10 +77,11 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	if err != nil {
 		return err
 	}
+	r.registerMonitoring(registerer)
 	mux := http.NewServeMux()
 	mux.Handle(wire.WatchPattern, r.edge)
 	mux.Handle(gateway.Pattern, r.gateway)
-	server := newPublicServer(mux, logger)
+	server := newPublicServer(mux, node.Relay, logger)
 	defer server.Close()
 	player.AddRoutes(mux)
 	if err := r.serveEncoders(serving, node.Relay, keys, mux, server); err != nil {
@@ -111,12 +111,8 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 }
 
 func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.Logger, registerer prometheus.Registerer) (r *relay, err error) {
-	var descriptors syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
-		return nil, fmt.Errorf("read the descriptor limit: %w", err)
-	}
 	self := node.Describe(topology.RoleRelay)
-	settings := admission.Settings{MaxConnections: int(clientDescriptorShare * float64(min(descriptors.Cur, 1<<30)))}
+	settings := admission.Settings{MaxConnections: int(clientDescriptorShare * getDescriptorLimit())}
 	r = &relay{
 		self: self, logger: logger, limiter: pace.NewLimiter(self.EgressRate * admission.PaceShare),
 		admission: &admission.Shared{Controller: admission.NewController(self, settings, rand.Uint64())},

@@ -56,6 +56,8 @@ type Options struct {
 	// Progress receives a line every ProgressInterval, and one for each event.
 	Progress         io.Writer
 	ProgressInterval time.Duration
+	// ShowDashboard writes a link with the admin token to Progress.
+	ShowDashboard bool
 }
 
 // run is the state of one host's part of a run.
@@ -91,6 +93,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer r.load.Close()
 	if err := r.startCluster(ctx); err != nil {
 		return err
+	}
+	if r.ShowDashboard {
+		fmt.Fprintf(r.Progress, "\nDashboard: %s\n\n", r.cluster.Admin.GetDashboardURL())
 	}
 	counters, err := r.runLoad(ctx)
 	if err != nil {

@@ -1,0 +1,134 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vokalo-live/vokalo/internal/admin"
+	"github.com/vokalo-live/vokalo/internal/admin/console"
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+const (
+	// signedTokenLifetime covers a working day with the dashboard open.
+	signedTokenLifetime = 12 * time.Hour
+	completionTimeout   = 2 * time.Second
+)
+
+// newAdminCommand completes command with the connection flags and --json. It prints what call returns.
+func newAdminCommand[Result any](command *cobra.Command, call func(context.Context, *admin.Client, []string) (Result, error), print func(io.Writer, Result)) *cobra.Command {
+	flags := command.Flags()
+	flags.String("admin", os.Getenv("VOKALO_ADMIN"), "admin `URLs` of the directory replicas, separated by commas (variable VOKALO_ADMIN)")
+	flags.String("token", "", "admin token (variable VOKALO_ADMIN_TOKEN)")
+	flags.String("keys", os.Getenv("VOKALO_KEYS"), "`directory` written by vokalo init, to sign a token with (variable VOKALO_KEYS)")
+	flags.String("ca-file", os.Getenv("VOKALO_CA_FILE"), "PEM `file` of authorities to trust instead of the system's (variable VOKALO_CA_FILE)")
+	isJSON := flags.Bool("json", false, "print JSON")
+	if command.Args == nil {
+		command.Args = cobra.NoArgs
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		client, err := newAdminClient(command)
+		if err != nil {
+			return err
+		}
+		result, err := call(command.Context(), client, arguments)
+		if err != nil {
+			return err
+		}
+		return printResult(command, *isJSON, result, print)
+	}
+	return command
+}
+
+func printResult[Result any](command *cobra.Command, isJSON bool, result Result, print func(io.Writer, Result)) error {
+	if !isJSON {
+		print(command.OutOrStdout(), result)
+		return nil
+	}
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(result)
+}
+
+func newAdminClient(command *cobra.Command) (*admin.Client, error) {
+	getFlag := func(name string) string { return command.Flag(name).Value.String() }
+	urls := strings.Split(getFlag("admin"), ",")
+	for _, url := range urls {
+		if !strings.HasPrefix(url, "http://") && !strings.HasPrefix(url, "https://") {
+			return nil, fmt.Errorf("--admin or VOKALO_ADMIN is %q, expected URLs such as http://10.0.0.1:7401", getFlag("admin"))
+		}
+	}
+	token := cmp.Or(getFlag("token"), os.Getenv("VOKALO_ADMIN_TOKEN"))
+	if token == "" && getFlag("keys") == "" {
+		return nil, errors.New("set --token (VOKALO_ADMIN_TOKEN) or --keys (VOKALO_KEYS)")
+	} else if token == "" {
+		keys, err := auth.LoadRoleKeys(getFlag("keys"), topology.RoleAdmin)
+		if err != nil {
+			return nil, err
+		}
+		if token, err = keys.SignToken(auth.ScopeAdmin, "", time.Now(), signedTokenLifetime); err != nil {
+			return nil, err
+		}
+	}
+	client := admin.NewClient(urls, token)
+	if path := getFlag("ca-file"); path != "" {
+		authorities := x509.NewCertPool()
+		if data, err := os.ReadFile(path); err != nil || !authorities.AppendCertsFromPEM(data) {
+			return nil, fmt.Errorf("--ca-file %s: %w", path, cmp.Or(err, errors.New("no PEM certificate found")))
+		}
+		client.HTTPClient.Transport = &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: authorities}}
+	}
+	return client, nil
+}
+
+// newCompletion completes a command's only argument with the names of what list returns.
+func newCompletion[Item any](list func(*admin.Client, context.Context) ([]Item, error), getName func(Item) string) cobra.CompletionFunc {
+	return func(command *cobra.Command, arguments []string, _ string) (names []string, _ cobra.ShellCompDirective) {
+		if client, err := newAdminClient(command); err == nil && len(arguments) == 0 {
+			ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
+			defer cancel()
+			items, _ := list(client, ctx) // a shell has nowhere to show the error
+			for _, item := range items {
+				names = append(names, getName(item))
+			}
+		}
+		return names, cobra.ShellCompDirectiveNoFileComp
+	}
+}
+
+// newParentCommand refuses an unknown subcommand, which cobra would answer with help and success.
+func newParentCommand(name, summary string, children ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
+	command.AddCommand(children...)
+	return command
+}
+
+func newStatusCommand() *cobra.Command {
+	return newAdminCommand(&cobra.Command{Use: "status", Short: "Show readiness, load per tier and the autoscaler"},
+		func(ctx context.Context, client *admin.Client, _ []string) (admin.Status, error) {
+			return client.GetStatus(ctx)
+		},
+		console.PrintStatus)
+}
+
+func newDashboardCommand() *cobra.Command {
+	return newAdminCommand(&cobra.Command{Use: "dashboard", Short: "Print a link that signs in to the dashboard"},
+		func(ctx context.Context, client *admin.Client, _ []string) (map[string]string, error) {
+			_, err := client.GetReplica(ctx) // finds a replica that answers, and checks the token
+			return map[string]string{"url": client.GetDashboardURL()}, err
+		},
+		func(output io.Writer, link map[string]string) { fmt.Fprintln(output, link["url"]) })
+}

@@ -1,0 +1,81 @@
+# Settings of one node. Every role reads the common keys and its own section, and ignores the other sections.
+# `vokalo relay --config FILE --check` validates a file and prints the result.
+# A flag (--public-url) overrides a variable (VOKALO_PUBLIC_URL), which overrides this file.
+# A line such as "#key: value" is an optional key with an example value.
+version: 1
+
+# Unique in the cluster. IDs that start with "auto-" belong to the autoscaler.
+id: node-1
+# Where other nodes reach this one, over mutual TLS. A directory replica's must be one of replicas.
+advertise: 10.0.0.1:7400
+# Default: the port of advertise, on all addresses.
+#listen: 10.0.0.1:7400
+
+# The directory replicas: 1, 3, 5 or 7, in the same order on every node.
+replicas:
+  - 10.0.0.1:7400
+  - 10.0.0.2:7400
+  - 10.0.0.3:7400
+
+# Defaults: /etc/vokalo/keys/ROLE and /var/lib/vokalo/ROLE.
+#key_directory: /etc/vokalo/keys/relay
+#data_directory: /var/lib/vokalo/relay
+
+# The link of a relay or an origin. Admission fills it, so state what it really delivers.
+egress_mbps: 1000
+# Default: egress_mbps.
+#ingress_mbps: 1000
+
+# /metrics, /healthz, /readyz and /debug/pprof, without authentication: use loopback or a private network. Default: off.
+monitor_listen: 127.0.0.1:7402
+# debug, info, warn or error.
+log_level: info
+# text or json.
+log_format: text
+
+relay:
+  # central, cloud or edge.
+  tier: edge
+  # Viewers are redirected within their region first.
+  region: west
+  # Where viewers and broadcasters reach this relay. Redirects and handoffs name it.
+  public_url: https://edge-1.example.com
+  # Default: the port of public_url, on all addresses.
+  #public_listen: :443
+  # HTTPS. The files are reloaded when they change. Without them the listener speaks plain HTTP.
+  #tls:
+    #certificate_file: /etc/vokalo/tls/fullchain.pem
+    #key_file: /etc/vokalo/tls/privkey.pem
+  # For stock encoders, on owned relays only. RTMPS needs tls. Default: off.
+  #rtmp_listen: :1935
+  #rtmps_listen: :1936
+  # Viewers need a token from `vokalo token play`. Default: false.
+  #require_playback_token: true
+  # Requests per second from one address. Default: 20000.
+  #max_request_rate: 20000
+
+origin:
+  # a or b. Every shard needs one origin in each hall.
+  hall: a
+  # From 0 to directory.shard_count - 1.
+  shard: 0
+  # Delete older segments. Use one value in both halls. Default: delete nothing.
+  #retention: 720h
+
+directory:
+  # Origins per hall. Fixed when the cluster is created.
+  shard_count: 1
+  # The admin API and the dashboard. Without tls, the admin token crosses the network in clear. Default: off.
+  admin_listen: 127.0.0.1:7401
+  #tls:
+    #certificate_file: /etc/vokalo/tls/fullchain.pem
+    #key_file: /etc/vokalo/tls/privkey.pem
+  # Autoscaling; see docs/scaling.md. Default: off.
+  #cloud:
+    #quota: 40
+    #node_mbps: 5000
+    #command: [/etc/vokalo/provider-ec2.sh, production, vokalo-relay]
+  # Receivers of stream events; see docs/operations.md. A secret has at least 16 bytes.
+  #webhooks:
+    #- url: https://shop.example.com/hooks/vokalo
+    #  secret: replace-with-a-random-secret

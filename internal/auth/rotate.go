@@ -1,0 +1,109 @@
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// RotationStep is a stage of a key rotation. Nodes at two consecutive steps work together, so every node must have
+// loaded the keys of one step before any loads those of the next.
+type RotationStep string
+
+// The steps, in order.
+const (
+	StepTrust  RotationStep = "trust"  // accept the old and the new keys; sign with the old ones
+	StepSwitch RotationStep = "switch" // accept both; sign with the new ones
+	StepRetire RotationStep = "retire" // accept only the new ones
+)
+
+// RotationSteps lists the steps in order.
+var RotationSteps = []RotationStep{StepTrust, StepSwitch, StepRetire}
+
+// trustedFiles hold both generations during a rotation, the signing one first.
+var trustedFiles = []string{authorityFile, tokenPublicFile, grantPublicFile, ticketSecretFile}
+
+// RotateKeys replaces every key below rootDirectory, one step at a time. Both generations are kept in admin/rotation,
+// and each step's files are derived from them, so an interrupted step can be repeated.
+func RotateKeys(rootDirectory string, step RotationStep) error {
+	workspace := filepath.Join(rootDirectory, string(topology.RoleAdmin), "rotation")
+	stepPath := filepath.Join(workspace, "step")
+	recorded, err := os.ReadFile(stepPath)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	previous := RotationStep(strings.TrimSpace(string(recorded)))
+	expected := RotationSteps[min(slices.Index(RotationSteps, previous)+1, len(RotationSteps)-1)]
+	if step != expected && (step != previous || step == "") {
+		return fmt.Errorf("step is %q, but the next step for %s is %q", step, rootDirectory, expected)
+	}
+	if previous == "" {
+		if err := createGenerations(rootDirectory, workspace); err != nil {
+			return err
+		}
+	}
+	if err := replaceFile(stepPath, []byte(step+"\n")); err != nil {
+		return err
+	}
+	generations := map[RotationStep][]string{StepTrust: {"old", "new"}, StepSwitch: {"new", "old"}, StepRetire: {"new"}}[step]
+	for _, role := range allRoles {
+		if err := writeRotatedFiles(rootDirectory, workspace, role, generations); err != nil {
+			return fmt.Errorf("%w; repeat the step", err)
+		}
+	}
+	if step != StepRetire {
+		return nil
+	}
+	if err := os.Remove(stepPath); err != nil {
+		return err
+	}
+	return os.RemoveAll(workspace)
+}
+
+func createGenerations(rootDirectory, workspace string) error {
+	for _, role := range allRoles {
+		if _, err := LoadRoleKeys(rootDirectory, role); err != nil {
+			return fmt.Errorf("a rotation needs the keys of every role: %w", err)
+		}
+	}
+	if err := errors.Join(os.RemoveAll(workspace), CreateKeys(filepath.Join(workspace, "new"))); err != nil {
+		return err
+	}
+	for _, role := range allRoles {
+		files := map[string][]byte{}
+		for _, name := range listRoleFiles(role) {
+			data, err := os.ReadFile(filepath.Join(rootDirectory, string(role), name))
+			if err != nil {
+				return err
+			}
+			files[name] = data
+		}
+		if err := writeRoleFiles(filepath.Join(workspace, "old", string(role)), role, files); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeRotatedFiles takes signing keys from the first of generations, and trusted keys from all.
+func writeRotatedFiles(rootDirectory, workspace string, role topology.Role, generations []string) error {
+	files := map[string][]byte{}
+	for _, name := range listRoleFiles(role) {
+		for index, generation := range generations {
+			data, err := os.ReadFile(filepath.Join(workspace, generation, string(role), name))
+			if err != nil {
+				return err
+			}
+			if index == 0 || slices.Contains(trustedFiles, name) {
+				files[name] = append(files[name], strings.TrimSpace(string(data))+"\n"...)
+			}
+		}
+	}
+	return writeRoleFiles(filepath.Join(rootDirectory, string(role)), role, files)
+}

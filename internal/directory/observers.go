@@ -1,0 +1,134 @@
+package directory
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vokalo-live/vokalo/internal/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/replica"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/httpserver"
+	"github.com/vokalo-live/vokalo/internal/monitor"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/webhook"
+)
+
+var adminLimits = httpserver.Limits{MaxWaitingCount: 1024, MaxRequestRate: 5000}
+
+// serveOperators serves handler on the admin listener until ctx ends.
+func (s *server) serveOperators(ctx context.Context, handler http.Handler) (err error) {
+	httpServer := httpserver.New(handler, adminLimits, s.logger)
+	if httpServer.TLSConfig, err = httpserver.NewTLSConfig(s.settings.Directory.TLS, s.logger); err != nil {
+		return fmt.Errorf("directory.tls: %w", err)
+	}
+	return serveHTTP(ctx, "directory.admin_listen", s.settings.Directory.AdminListen, httpServer)
+}
+
+// registerMonitoring exports the replica's readiness and, while it leads, the cluster's totals. registerer may be nil.
+func (s *server) registerMonitoring(registerer prometheus.Registerer) {
+	monitor.RegisterReadiness(registerer, func() error {
+		switch status := s.node.Status(); {
+		case status.Phase != replica.PhaseCaughtUp:
+			return fmt.Errorf("the replica is in phase %s", status.Phase)
+		case status.Leader == 0:
+			return errors.New("the replica knows no leader")
+		}
+		return nil
+	})
+	monitor.RegisterClusterStatus(registerer, func() (admin.Status, bool) {
+		current, err := s.getTerm()
+		if err != nil {
+			return admin.Status{}, false
+		}
+		return current.getStatus(), true
+	})
+}
+
+// runObservers records the history and detects webhook events until ctx ends.
+func (t *term) runObservers(ctx context.Context) {
+	var detector *webhook.Detector
+	if len(t.settings.Directory.Webhooks) > 0 {
+		detector = webhook.NewDetector(t.copyEpochs())
+	}
+	ticker := time.NewTicker(admin.SampleInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		status := t.getStatus()
+		t.mutex.Lock()
+		t.history.AddSample(time.Now().UTC().Truncate(time.Millisecond), status)
+		t.mutex.Unlock()
+		if detector != nil {
+			t.webhooks.Enqueue(detector.DetectEvents(time.Now(), t.listOpenBroadcasts()))
+		}
+	}
+}
+
+func (t *term) copyEpochs() map[string]uint32 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	epochs := make(map[string]uint32, len(t.state.Streams))
+	for name, stream := range t.state.Streams {
+		epochs[name] = stream.Epoch
+	}
+	return epochs
+}
+
+func (t *term) listOpenBroadcasts() (broadcasts []webhook.Broadcast) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for name, total := range t.tracker.GetStreamTotals() {
+		if total.OriginCount > 0 {
+			broadcasts = append(broadcasts, webhook.Broadcast{
+				Stream: name, Epoch: t.state.Streams[name].Epoch, Interrupted: total.InterruptedCount == total.OriginCount,
+			})
+		}
+	}
+	return broadcasts
+}
+
+func (t *term) serveHistory(request *http.Request) (any, error) {
+	query := request.URL.Query()
+	termNumber, termError := strconv.ParseUint(cmp.Or(query.Get("term"), "0"), 10, 64)
+	index, indexError := strconv.ParseUint(cmp.Or(query.Get("after"), "0"), 10, 31)
+	if termError != nil || indexError != nil {
+		return nil, fmt.Errorf("%w: term is %q and after is %q, expected unsigned integers", state.ErrInvalid, query.Get("term"), query.Get("after"))
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.history.SelectAfter(termNumber, int(index)), nil
+}
+
+func (t *term) serveStreamRelays(request *http.Request) (any, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	name, now, relays := request.PathValue("name"), t.getElapsed(), []admin.StreamRelay{}
+	if _, found := t.state.Streams[name]; !found {
+		return nil, fmt.Errorf("%w: stream %q", state.ErrNotFound, name)
+	}
+	for _, node := range t.state.Nodes {
+		if session := t.tracker.GetSession(node); node.Role == topology.RoleRelay && session.IsLive(now) {
+			if report, found := session.FindStream(name); found {
+				relays = append(relays, admin.StreamRelay{
+					Node: node.ID, Tier: string(node.Tier), Region: node.Region, ViewerCount: report.Viewers, ParentRate: report.ParentRate,
+				})
+			}
+		}
+	}
+	slices.SortFunc(relays, func(a, b admin.StreamRelay) int {
+		return cmp.Or(cmp.Compare(b.ViewerCount, a.ViewerCount), cmp.Compare(a.Node, b.Node))
+	})
+	return relays, nil
+}

@@ -1,0 +1,52 @@
+package httpserver
+
+import (
+	"hash/maphash"
+	"net/netip"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	burstDuration = 5 * time.Second
+	bucketCount   = 1 << 14
+	// ipv6PrefixBytes is the /64 that one subscriber controls.
+	ipv6PrefixBytes = 8
+)
+
+// rateLimiter is the generic cell rate algorithm over a fixed table, so it needs no lock, no allocation and no expiry.
+// Addresses with the same seeded hash share a bucket.
+type rateLimiter struct {
+	seed     maphash.Seed
+	interval time.Duration
+	// buckets hold the time at which each bucket is full again.
+	buckets [bucketCount]atomic.Int64
+}
+
+func newRateLimiter(rate int) *rateLimiter {
+	return &rateLimiter{seed: maphash.MakeSeed(), interval: time.Second / time.Duration(rate)}
+}
+
+func (l *rateLimiter) getBucket(remoteAddress string) *atomic.Int64 {
+	parsed, _ := netip.ParseAddrPort(remoteAddress) // anything but TCP shares the zero address
+	key := parsed.Addr().As16()
+	if parsed.Addr().Unmap().Is6() {
+		clear(key[ipv6PrefixBytes:])
+	}
+	return &l.buckets[maphash.Bytes(l.seed, key[:])%bucketCount]
+}
+
+// allowRequest charges one request at the monotonic time now. A refused request is not charged.
+func (l *rateLimiter) allowRequest(remoteAddress string, now time.Duration) bool {
+	bucket := l.getBucket(remoteAddress)
+	for {
+		previous := bucket.Load()
+		fullAt := max(time.Duration(previous), now) + l.interval
+		if fullAt > now+burstDuration {
+			return false
+		}
+		if bucket.CompareAndSwap(previous, int64(fullAt)) {
+			return true
+		}
+	}
+}

@@ -1,0 +1,54 @@
+// Package httpserver builds the HTTP servers that face clients and operators, with the limits of docs/limits.md and
+// HTTPS with certificate reload.
+package httpserver
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// maxHeaderBytes excludes the 4 KiB that net/http adds.
+	maxHeaderBytes = 8 << 10
+	// readTimeout covers the TLS handshake, and then the head and body of each request.
+	readTimeout = 5 * time.Second
+	// writeTimeout covers a whole response. A handler that streams must hijack or extend its write deadline.
+	writeTimeout = 30 * time.Second
+	idleTimeout  = 30 * time.Second
+)
+
+// Limits are the limits that differ between listeners. Both must be positive.
+type Limits struct {
+	// MaxWaitingCount bounds the connections that have had no request in progress for minEvictionAge.
+	MaxWaitingCount int
+	// MaxRequestRate is per second and client address. A burst may be burstDuration's worth.
+	MaxRequestRate int
+}
+
+// New returns an HTTP/1.1 server for handler. HTTP/2 is not offered, because its streams cannot be hijacked.
+func New(handler http.Handler, limits Limits, logger *slog.Logger) *http.Server {
+	limiter, start := newRateLimiter(limits.MaxRequestRate), time.Now()
+	refusal := wire.Refusal{
+		Code: wire.CodeUnavailable, RetryAfterMillis: 1000,
+		Message: fmt.Sprintf("this address exceeds the limit of %d requests per second", limits.MaxRequestRate),
+	}
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if limiter.allowRequest(request.RemoteAddr, time.Since(start)) {
+				handler.ServeHTTP(writer, request)
+				return
+			}
+			writer.Header().Set("Connection", "close")
+			refusal.WriteResponse(writer)
+		}),
+		ConnState:      newWaitingSet(limits.MaxWaitingCount).recordState,
+		MaxHeaderBytes: maxHeaderBytes, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug), Protocols: new(http.Protocols),
+	}
+	server.Protocols.SetHTTP1(true)
+	return server
+}

@@ -1,0 +1,53 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/vokalo-live/vokalo/internal/monitor"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// registerMonitoring exports the relay's report and its readiness. registerer may be nil.
+func (r *relay) registerMonitoring(registerer prometheus.Registerer) {
+	monitor.RegisterReadiness(registerer, r.checkReadiness)
+	addGauge := func(name, help string, labels prometheus.Labels, getValue func(topology.Report) float64) {
+		promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "vokalo_relay_" + name, Help: help, ConstLabels: labels},
+			func() float64 { return getValue(r.getReport(false)) })
+	}
+	for duty, getRate := range map[string]func(topology.Report) float64{
+		"edge":    func(report topology.Report) float64 { return report.ViewerRate },
+		"gateway": func(report topology.Report) float64 { return report.GatewayRate },
+		"parent":  func(report topology.Report) float64 { return report.ParentRate },
+	} {
+		addGauge("reserved_bytes_per_second", "Reserved egress.", prometheus.Labels{"duty": duty}, getRate)
+	}
+	addGauge("limit_bytes_per_second", "Reserved egress up to which newcomers are admitted.", nil, func(report topology.Report) float64 { return report.Limit })
+	addGauge("queued_bytes_per_second", "Egress that queued clients ask for.", nil, func(report topology.Report) float64 { return report.QueuedRate })
+	addGauge("viewers", "Attached viewers.", nil, func(report topology.Report) float64 { return float64(report.Viewers) })
+	addGauge("queued_viewers", "Estimated viewers in the queue.", nil, func(report topology.Report) float64 { return float64(report.QueuedViewers) })
+	addGauge("queued_broadcasters", "Estimated broadcasters in the queue.", nil, func(report topology.Report) float64 { return float64(report.QueuedBroadcasters) })
+	addGauge("subscriptions", "Subscriptions of downstream relays.", nil, func(report topology.Report) float64 { return float64(report.Subscriptions) })
+	addGauge("delivery_delay_seconds", "Recent worst time from the end of a segment's capture to its write to a viewer.", nil,
+		func(report topology.Report) float64 { return report.DeliveryDelay.Seconds() })
+}
+
+// checkReadiness returns nil while the relay takes clients. A full relay is ready: it redirects or queues them.
+func (r *relay) checkReadiness() error {
+	var state topology.NodeState
+	if view := r.directory.GetView(); view != nil {
+		state = getOwnState(view, &r.self, r.directory.IsActivated())
+	}
+	switch {
+	case state == "":
+		return errors.New("the directory has not activated this relay")
+	case state != topology.StateActive:
+		return fmt.Errorf("the relay is %s", state)
+	case r.upstream.IsIsolated():
+		return errors.New("the relay reaches no upstream")
+	}
+	return nil
+}
