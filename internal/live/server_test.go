@@ -1,0 +1,136 @@
+package live
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+var onAir = wire.Status{State: wire.StateLive, Broadcast: segment.Broadcast{Epoch: 1, Format: "test", Renditions: []segment.Rendition{{Name: "only", Bitrate: 8000}}}}
+
+func publish(stream *Stream, epoch, index uint32) {
+	stream.Publish(segment.Set{{Sequence: segment.NewSequence(epoch, index), Payload: make([]byte, 2000)}}, 0)
+}
+
+// startOrigin serves stream "star", and returns a function that connects as a relay.
+func startOrigin(t *testing.T) (*Stream, func(nodeID string) *link.Conn) {
+	directory := t.TempDir()
+	if err := auth.CreateKeys(directory); err != nil {
+		t.Fatal(err)
+	}
+	getOptions := func(role topology.Role, nodeID string) link.Options {
+		keys, err := auth.LoadRoleKeys(directory, role)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return link.Options{Keys: keys, NodeID: nodeID, Timeout: time.Minute}
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	table, options := NewOriginTable(), getOptions(topology.RoleOrigin, "origin")
+	server := NewServer(table, ServerOptions{Admit: func(wire.Subscribe, Load) bool { return true }})
+	handler := link.Handler{Options: options, Roles: []topology.Role{topology.RoleRelay}, Serve: server.Serve}
+	go link.Serve(t.Context(), listener, options.Keys, map[link.Service]link.Handler{link.ServiceLive: handler}, slog.New(slog.DiscardHandler))
+	stream := table.Acquire("star")
+	stream.SetStatus(onAir)
+	return stream, func(nodeID string) *link.Conn {
+		conn, err := link.Dial(t.Context(), listener.Addr().String(), topology.RoleOrigin, link.ServiceLive, getOptions(topology.RoleRelay, nodeID))
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		t.Cleanup(cancel)
+		context.AfterFunc(ctx, conn.Close)
+		return conn
+	}
+}
+
+func expectFrame(t *testing.T, conn *link.Conn, expected wire.Type) wire.Frame {
+	t.Helper()
+	frame, err := conn.Receive()
+	if err != nil || frame.Type != expected {
+		t.Fatalf("received frame type %d and error %v, expected type %d", frame.Type, err, expected)
+	}
+	return frame
+}
+
+func TestNewerTokenFencesTheOldHolder(t *testing.T) {
+	stream, dial := startOrigin(t)
+	publish(stream, 1, 0)
+	subscribe := func(conn *link.Conn, token uint64) {
+		conn.Send(wire.Subscribe{ID: 1, Stream: "star", Slot: "7.0", Token: token})
+		conn.Send(wire.Request{ID: 1})
+		expectFrame(t, conn, wire.TypeStreamStatus)
+		expectFrame(t, conn, wire.TypeDelivery)
+	}
+	old, successor := dial("old"), dial("successor")
+	subscribe(old, 5)
+	subscribe(successor, 6)
+	publish(stream, 1, 1)
+	expectFrame(t, successor, wire.TypeDelivery)
+
+	// The running subscription ends before the new segment, and a repeat is refused.
+	old.Send(wire.Subscribe{ID: 2, Stream: "star", Slot: "7.0", Token: 5})
+	for id := range uint64(2) {
+		rejection, _ := wire.ParseRejection(expectFrame(t, old, wire.TypeRejection))
+		if expected := (wire.Rejection{ID: id + 1, Token: 6, Holder: "successor"}); rejection != expected {
+			t.Fatalf("received %+v, expected %+v", rejection, expected)
+		}
+	}
+}
+
+type recordingSink struct{ indexes []uint32 }
+
+func (*recordingSink) HandleStatus(wire.Status) {}
+func (s *recordingSink) HandleSegment(entry *Entry) {
+	s.indexes = append(s.indexes, entry.Sequence.Index())
+}
+
+func TestSubscriptionDeliversOnceAndRewinds(t *testing.T) {
+	table, sink := NewOriginTable(), &recordingSink{}
+	stream := table.Acquire("star")
+	for index := range uint32(4) {
+		publish(stream, 2, index)
+	}
+	subscription := table.Subscribe("star", Lease{}, sink)
+	subscription.Request(0, 0)
+	publish(stream, 2, 4)
+	publish(stream, 2, 4) // the other hall's copy
+	publish(stream, 1, 9) // a superseded broadcaster
+	subscription.Request(0, segment.NewSequence(2, 0))
+	subscription.Request(0, segment.NewSequence(2, 1))
+	if expected := []uint32{3, 4, 1, 2}; !slices.Equal(sink.indexes, expected) {
+		t.Fatalf("delivered %v, expected %v", sink.indexes, expected)
+	}
+}
+
+func TestMissStormIsOneDemandAndLeavesNoState(t *testing.T) {
+	demandCount := 0
+	table := NewRelayTable(func(string) { demandCount++ })
+	var subscriptions []*Subscription
+	for range 500 {
+		subscription := table.Subscribe("star", Lease{}, &recordingSink{})
+		subscription.Request(1, 0)
+		subscriptions = append(subscriptions, subscription)
+	}
+	if demandCount != 2 {
+		t.Fatalf("upstream was asked %d times, expected once for the stream and once for the rendition", demandCount)
+	}
+	for _, subscription := range subscriptions {
+		subscription.Close()
+	}
+	if len(table.streams) != 0 {
+		t.Fatalf("table keeps %d streams", len(table.streams))
+	}
+}

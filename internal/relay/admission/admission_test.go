@@ -1,0 +1,209 @@
+package admission
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const testRate = 1e6
+
+var testCosts = []float64{1000, 3000, 6400}
+
+// testCluster is edges that exchange loads at every tick.
+type testCluster struct {
+	now    time.Time
+	view   *topology.View
+	relays map[string]*Controller // by ID, which is also the URL
+	random *rand.Rand
+}
+
+func newTestCluster(count int, seed uint64) *testCluster {
+	c := &testCluster{now: time.Unix(1000, 0), view: &topology.View{Nodes: map[string]*topology.Node{}}, relays: map[string]*Controller{}, random: rand.New(rand.NewPCG(seed, 1))}
+	for index := range count {
+		id := fmt.Sprint("edge-", index)
+		c.view.Nodes[id] = &topology.Node{ID: id, PublicURL: id, Role: topology.RoleRelay, Tier: topology.TierEdge, EgressRate: testRate, Alive: true, State: topology.StateActive}
+		c.relays[id] = NewController(*c.view.Nodes[id], Settings{}, seed+uint64(index))
+	}
+	for _, relay := range c.relays {
+		relay.SetAccepting(true)
+		relay.SetView(c.view)
+	}
+	c.tick()
+	return c
+}
+
+func (c *testCluster) tick() {
+	c.now = c.now.Add(TickInterval)
+	loads := topology.Loads{ReceivedAt: c.now}
+	for index := range len(c.relays) {
+		var report topology.Report
+		id := fmt.Sprint("edge-", index)
+		c.relays[id].FillReport(&report)
+		loads.Relays = append(loads.Relays, topology.RelayLoad{NodeID: id, Free: report.Free, ReserveFree: report.ReserveFree, Spare: report.Spare})
+	}
+	for _, relay := range c.relays {
+		relay.SetLoads(&loads)
+		relay.Tick(c.now)
+	}
+}
+
+// join follows redirects from relay id, and returns the last relay and its decision.
+func (c *testCluster) join(id string, request ViewerRequest) (string, Decision) {
+	for ; ; request.Hops++ {
+		decision := c.relays[id].AdmitViewer(c.now, &request)
+		if decision.Action != Redirect {
+			return id, decision
+		}
+		id = decision.URL
+	}
+}
+
+// fill offers twice the cluster's capacity at edge-0 and random edges, and returns the admitted renditions by relay.
+func (c *testCluster) fill() map[string][]int {
+	admitted := map[string][]int{}
+	for range 40 {
+		for range 14 * len(c.relays) {
+			entry := fmt.Sprint("edge-", c.random.IntN(len(c.relays))*c.random.IntN(2))
+			if id, decision := c.join(entry, ViewerRequest{Stream: "star", Costs: testCosts, Requested: c.random.IntN(3)}); decision.Action == Admit {
+				admitted[id] = append(admitted[id], decision.Rendition)
+			}
+		}
+		c.tick()
+	}
+	return admitted
+}
+
+func TestSkewedSurgeFillsEveryLinkAndOverfillsNone(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newTestCluster(12, seed)
+		c.fill()
+		for id, relay := range c.relays {
+			if reserved := relay.GetReserved(); reserved < relay.limits.viewer-0.02*testRate || reserved > relay.limits.smallStream+testCosts[2] {
+				t.Fatalf("seed %d: %s has reserved %.0f, expected about %.0f", seed, id, reserved, relay.limits.viewer)
+			}
+		}
+	}
+}
+
+func TestReserveHoldsAFailedRelaysViewersInAFullCluster(t *testing.T) {
+	for seed := range uint64(50) {
+		c := newTestCluster(3+int(seed%15), seed)
+		displaced := c.fill()["edge-0"]
+		failed := c.relays["edge-0"]
+		failed.SetAccepting(false)
+		for _, rendition := range displaced {
+			request := ViewerRequest{Client: Client{Resume: true}, Stream: "star", Costs: testCosts, Requested: rendition, Current: rendition}
+			id, decision := c.join(failed.PickFallbacks()[0], request)
+			if decision.Action != Admit {
+				id, decision = c.join(failed.PickFallbacks()[1], request)
+			}
+			if decision.Action != Admit || decision.Rendition != rendition || c.relays[id].GetReserved() > lastResortShare*testRate {
+				t.Fatalf("seed %d: resume at rendition %d got %+v from %s", seed, rendition, decision, id)
+			}
+		}
+	}
+}
+
+func TestQueueServesOldestFirstAndIgnoresEarlyRetries(t *testing.T) {
+	c := newTestCluster(1, 1)
+	relay := c.relays["edge-0"]
+	c.fill()
+	admitted := map[string]int{}
+	clients := map[string]Client{"new": {}, "old": {Waited: 30 * time.Second}, "early": {Waited: time.Minute, Early: time.Second}}
+	for step := range 80 {
+		relay.ReleaseViewer(Reservation{Cost: 3000, RequestedCost: 3000})
+		for _, name := range []string{"early", "new", "new", "new", "old", "old", "old", "old"} {
+			decision := relay.AdmitViewer(c.now, &ViewerRequest{Client: clients[name], Stream: "star", Costs: testCosts, Requested: 1})
+			if decision.Action == Admit && step > 20 {
+				admitted[name]++
+			} else if decision.Action != Admit && (decision.RetryAfter <= 0 || decision.EstimatedWait < decision.RetryAfter) {
+				t.Fatalf("refusal %+v lacks a hint", decision)
+			}
+		}
+		c.tick()
+	}
+	if admitted["old"] < 50 || admitted["new"] > 0 || admitted["early"] > 0 {
+		t.Fatalf("admitted %v, expected only old tickets", admitted)
+	}
+}
+
+func TestCrowdDoesNotLockOutOtherStreams(t *testing.T) {
+	c := newTestCluster(12, 1)
+	c.fill()
+	if _, decision := c.join("edge-1", ViewerRequest{Stream: "star", Costs: testCosts}); decision.Action != Queue {
+		t.Fatalf("crowd got %+v, expected the queue", decision)
+	}
+	if _, decision := c.join("edge-1", ViewerRequest{Stream: "small", Costs: testCosts}); decision.Action != Admit {
+		t.Fatalf("small stream got %+v, expected admission", decision)
+	}
+}
+
+func TestOnlyASurgeAdmitsLowAndOnlyWithConsent(t *testing.T) {
+	c := newTestCluster(1, 1)
+	getRendition := func(acceptLower bool) int {
+		_, decision := c.join("edge-0", ViewerRequest{Stream: "star", Costs: testCosts, Requested: 2, AcceptLower: acceptLower})
+		return decision.Rendition
+	}
+	if rendition := getRendition(true); rendition != 2 {
+		t.Fatalf("calm relay admitted at rendition %d, expected 2", rendition)
+	}
+	for range 4 {
+		for range 10 {
+			getRendition(false)
+		}
+		c.tick()
+	}
+	if willing, unwilling := getRendition(true), getRendition(false); willing != 0 || unwilling != 2 {
+		t.Fatalf("surge admitted at renditions %d and %d, expected 0 and 2", willing, unwilling)
+	}
+}
+
+func TestColdStreamIsGatheredOnOneEdge(t *testing.T) {
+	c := newTestCluster(12, 1)
+	targets := map[string]bool{}
+	for id := range c.relays {
+		target, _ := c.join(id, ViewerRequest{Stream: "cold"})
+		targets[target] = true
+	}
+	if len(targets) != 1 {
+		t.Fatalf("viewers went to %v, expected one edge", targets)
+	}
+}
+
+func TestClosedRelayAdmitsNobody(t *testing.T) {
+	c := newTestCluster(3, 1)
+	relay := c.relays["edge-0"]
+	relay.SetAccepting(false)
+	for _, client := range []Client{{}, {Pinned: true}, {Resume: true}, {Resume: true, Hops: 9}, {Resume: true, Handoff: wire.HandoffDrain}} {
+		relay.AdmitViewer(c.now, &ViewerRequest{Client: client, Stream: "star", Costs: testCosts})
+		relay.AdmitBroadcaster(c.now, client, 1000)
+		if relay.CountClients() != 0 {
+			t.Fatalf("client %+v was admitted", client)
+		}
+	}
+}
+
+func TestLinkEstimatorCutsOnLateDeliveriesAndRecovers(t *testing.T) {
+	estimator, now := NewLinkEstimator(testRate), time.Unix(1000, 0)
+	observe := func(duration time.Duration, delivery Delivery) (rate float64) {
+		for range duration / TickInterval {
+			now = now.Add(TickInterval)
+			rate = estimator.Observe(now, delivery, 0.9*testRate)
+		}
+		return rate
+	}
+	if rate := observe(10*time.Second, Delivery{ProbeCount: 100, LateCount: 5, WriteLag: time.Second}); rate != testRate {
+		t.Fatalf("a few late deliveries cut the rate to %.0f", rate)
+	}
+	if rate := observe(TickInterval, Delivery{ProbeCount: 100, LateCount: 40}); rate > testRate/2 {
+		t.Fatalf("rate is %.0f under congestion, expected half or less", rate)
+	}
+	if rate := observe(time.Minute, Delivery{ProbeCount: 100}); rate != testRate {
+		t.Fatalf("rate recovered to %.0f, expected %.0f", rate, testRate)
+	}
+}

@@ -1,0 +1,95 @@
+package fanout
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/segment"
+)
+
+var start = time.Unix(1000, 0)
+
+func getTime(seconds float64) time.Time {
+	return start.Add(time.Duration(seconds * float64(time.Second)))
+}
+
+// newWindow returns the given segments of epoch 1, where segment i ends and arrives at second i.
+func newWindow(indexes ...uint32) (window live.Window) {
+	for _, index := range indexes {
+		at := getTime(float64(index))
+		window = append(window, &live.Entry{Segment: segment.Segment{Sequence: segment.NewSequence(1, index)}, EndedAt: at, ArrivedAt: at})
+	}
+	return window
+}
+
+func TestSelectNext(t *testing.T) {
+	const nothing, wait = -1, -2
+	at := func(index uint32) cursor { return cursor{sequence: segment.NewSequence(1, index), started: true} }
+	slow := at(1)
+	slow.slow = true
+	for name, test := range map[string]struct {
+		cursor         cursor
+		window         live.Window
+		now            float64
+		expectedIndex  int
+		expectedReason segment.GapReason
+	}{
+		"continues":                          {at(4), newWindow(4, 5, 6), 6, 5, 0},
+		"is up to date":                      {at(6), newWindow(5, 6), 6.5, nothing, 0},
+		"newcomer starts at the newest":      {cursor{joinedAt: getTime(6.5)}, newWindow(4, 5, 6), 6.5, 6, 0},
+		"newcomer is owed later arrivals":    {cursor{joinedAt: getTime(4.5)}, newWindow(4, 5, 6), 6, 4, 0},
+		"newcomer skips a stale segment":     {cursor{joinedAt: getTime(9)}, newWindow(4), 9, nothing, 0},
+		"resume without a cursor rewinds":    {cursor{joinedAt: getTime(6), resumed: true}, newWindow(3, 4, 5, 6), 6.3, 4, 0},
+		"waits for a hole":                   {at(4), newWindow(4, 6), 6.1, wait, 0},
+		"marks a lasting hole":               {at(4), newWindow(4, 6), 6.9, 6, segment.GapSource},
+		"skips only what is too old":         {at(1), newWindow(2, 3, 4, 5), 5.5, 3, segment.GapUnavailable},
+		"skips a slow viewer to live":        {slow, newWindow(2, 3, 4, 5), 5.5, 5, segment.GapSlowConsumer},
+		"marks a restart without waiting":    {cursor{sequence: 7, started: true}, newWindow(0), 0, 0, segment.GapRestart},
+		"sends the newest even if it is old": {at(1), newWindow(2), 9, 2, 0},
+	} {
+		next, index := test.cursor.selectNext(test.window, getTime(test.now)), nothing
+		if next.entry != nil {
+			index = int(next.entry.Sequence.Index())
+		} else if !next.retryAt.IsZero() {
+			index = wait
+		}
+		if index != test.expectedIndex || next.gap.Reason != test.expectedReason {
+			t.Errorf("%s: got index %d and gap %v, expected %d and %v", name, index, next.gap.Reason, test.expectedIndex, test.expectedReason)
+		}
+	}
+}
+
+// Whatever upstream loses, repeats, reorders or restarts, a viewer's sequences rise and every skip is marked exactly.
+func TestCursorOrdersAndMarksAnyArrivals(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var window live.Window
+		c, now := cursor{joinedAt: start}, start
+		epoch, head, sentCount := uint32(1), 3, 0
+		for range 200 {
+			now = now.Add(time.Duration(random.IntN(700)) * time.Millisecond)
+			if head += random.IntN(2); random.IntN(60) == 0 {
+				epoch, head = epoch+1, 3
+			}
+			sequence := segment.NewSequence(epoch-uint32(random.IntN(20)/19), uint32(head-random.IntN(4)))
+			window.Insert(&live.Entry{Segment: segment.Segment{Sequence: sequence}, EndedAt: now, ArrivedAt: now}, now)
+			c.slow = random.IntN(10) == 0
+			for next := c.selectNext(window, now); next.entry != nil && random.IntN(4) > 0; next = c.selectNext(window, now) {
+				expected := segment.Gap{}
+				if c.sequence != 0 && next.entry.Sequence != c.sequence+1 {
+					expected = segment.Gap{First: c.sequence + 1, Last: next.entry.Sequence - 1, Reason: max(next.gap.Reason, 1)}
+				}
+				if next.entry.Sequence <= c.sequence || next.gap != expected {
+					t.Fatalf("seed %d: after %v came gap %+v and segment %v", seed, c.sequence, next.gap, next.entry.Sequence)
+				}
+				c.advance(next.entry)
+				sentCount++
+			}
+		}
+		if sentCount < 10 {
+			t.Fatalf("seed %d: only %d segments were sent", seed, sentCount)
+		}
+	}
+}
