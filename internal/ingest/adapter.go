@@ -44,12 +44,11 @@ func (a *Adapter) HandleRTMP(ctx context.Context, streamKey string, source media
 // ServeHTTP publishes the request's body, and answers 204 once all of it is stored.
 // A client that sends "Expect: 100-continue" learns of a bad token before it sends media.
 func (a *Adapter) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	ctx, controller := request.Context(), http.NewResponseController(w)
+	// A client that closes after its last byte cancels the request while media still waits for its time.
+	ctx, controller := context.WithoutCancel(request.Context()), http.NewResponseController(w)
 	controller.SetWriteDeadline(time.Time{})
-	stopWatching := context.AfterFunc(ctx, func() { controller.SetReadDeadline(time.Now()) })
-	source := media.NewReader(bufio.NewReader(&idleBody{ctx: ctx, body: request.Body, controller: controller}))
+	source := media.NewReader(bufio.NewReader(&idleBody{body: request.Body, controller: controller}))
 	err := a.publishSource(ctx, "http", request.PathValue("stream"), auth.GetRequestToken(request), request.URL.Query().Get("bitrate"), source)
-	stopWatching()
 	controller.SetWriteDeadline(time.Now().Add(postIdleTimeout))
 	if err == nil {
 		w.WriteHeader(http.StatusNoContent)
@@ -75,18 +74,14 @@ func convertToRefusal(err error) *wire.Refusal {
 	return &wire.Refusal{Code: code, Message: err.Error()}
 }
 
-// idleBody fails when a request's body is silent for postIdleTimeout, or ctx has ended.
+// idleBody fails when a request's body is silent for postIdleTimeout.
 type idleBody struct {
-	ctx        context.Context
 	body       io.Reader
 	controller *http.ResponseController
 }
 
 func (b *idleBody) Read(buffer []byte) (int, error) {
 	b.controller.SetReadDeadline(time.Now().Add(postIdleTimeout))
-	if err := b.ctx.Err(); err != nil {
-		return 0, err
-	}
 	size, err := b.body.Read(buffer)
 	if err == io.EOF {
 		b.controller.SetReadDeadline(time.Time{})

@@ -23,18 +23,29 @@ const (
 	suspendTimeout = 600 * time.Millisecond
 )
 
+// epochPublisher is the part of client.Publisher that a broadcaster uses.
+type epochPublisher interface {
+	Epoch() uint32
+	Write(client.Chunk) error
+	RestartTimeline(captureTime time.Time) error
+	Suspend(context.Context) error
+	Close(context.Context) error
+}
+
+type openFunc func(context.Context, client.PublisherOptions) (epochPublisher, error)
+
 // epoch is one client.Publisher and what it declared.
 type epoch struct {
 	layout     *media.Layout
 	renditions []segment.Rendition
 	outgrown   bool
 
-	publisher *client.Publisher // nil unless the epoch is open
+	publisher epochPublisher // nil unless the epoch is open
 	limiter   wire.BitrateLimiter
 }
 
 type openResult struct {
-	publisher *client.Publisher
+	publisher epochPublisher
 	err       error
 }
 
@@ -42,7 +53,10 @@ type openResult struct {
 type broadcaster struct {
 	options     Options
 	logger      *slog.Logger
+	open        openFunc
 	openContext context.Context
+	// inputLost forbids a new epoch, which could supersede the same encoder's next connection.
+	inputLost bool
 
 	clock           captureClock
 	needsAnchor     bool // the next segment must state its capture time
@@ -107,7 +121,7 @@ func (b *broadcaster) sendBacklog(wait time.Duration) error {
 		if b.current.layout != chunk.Layout || b.current.outgrown {
 			// A segment is of no use until it is complete, so measuring it whole costs no latency.
 			first := b.getFirstSegment()
-			if first == nil {
+			if first == nil || b.inputLost {
 				return nil
 			}
 			if err := b.startEpoch(first); err != nil {
@@ -167,7 +181,7 @@ func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 				b.logger.Warn("left an epoch before it was stored", "epoch", previous.publisher.Epoch(), "error", err)
 			}
 		}
-		publisher, err := client.OpenPublisher(b.openContext, options)
+		publisher, err := b.open(b.openContext, options)
 		opening <- openResult{publisher, err}
 	}()
 	return nil

@@ -41,11 +41,21 @@ type Options struct {
 // broadcast, or ctx ends. The caller must make a blocked source fail when ctx
 // ends. It returns nil if source returned io.EOF and every segment was stored.
 func Publish(ctx context.Context, source media.Source, options Options) error {
+	return publishThrough(ctx, source, options, func(ctx context.Context, options client.PublisherOptions) (epochPublisher, error) {
+		publisher, err := client.OpenPublisher(ctx, options)
+		if err != nil {
+			return nil, err
+		}
+		return publisher, nil
+	})
+}
+
+func publishThrough(ctx context.Context, source media.Source, options Options, open openFunc) error {
 	options.Publisher.Format = client.FormatFMP4
 	options.FinishTimeout = cmp.Or(options.FinishTimeout, defaultFinishTimeout)
 	openContext, cancelOpen := context.WithCancel(ctx)
 	defer cancelOpen()
-	b := &broadcaster{options: options, openContext: openContext, logger: options.Logger.With("stream", options.Publisher.Stream)}
+	b := &broadcaster{options: options, open: open, openContext: openContext, logger: options.Logger.With("stream", options.Publisher.Stream)}
 	err := b.readSource(ctx, source)
 	ended := err == io.EOF || ctx.Err() != nil && options.EndOnCancel
 	cancelOpen()
@@ -71,7 +81,7 @@ func (b *broadcaster) readSource(ctx context.Context, source media.Source) error
 			err = media.NewInputError("no keyframe arrived in %v: set the keyframe interval to 1 or 2 s", keyframeTimeout)
 		}
 		if err != nil {
-			chunks = packager.Flush()
+			chunks, b.inputLost = packager.Flush(), err != io.EOF
 		}
 		for index := range chunks {
 			if sendErr := b.addChunk(ctx, chunks[index]); sendErr != nil {

@@ -137,18 +137,16 @@ func TestNativePlayerStepsDownAndUpgrades(t *testing.T) {
 
 func TestNativePlayerShowsTheQueue(t *testing.T) {
 	t.Parallel()
-	const stream, linkMbps, maxViewerCount = "crowded", 4, 100
+	const stream, linkMbps, viewerCount = "crowded", 4, 25
 	c := startCluster(t, 1, func(options *cluster.Options) {
 		options.Scenario.Topology.Edges.Mbps, options.Scenario.Topology.Central.Mbps = []float64{linkMbps}, linkMbps
 	})
 	startProcess(t, c.newPublishCommand(t, stream, "--clip", "--bitrate", "600k"))
 	crowd, dismissCrowd := context.WithCancel(t.Context())
 	defer dismissCrowd()
-	for viewerCount, queued := 0, false; !queued; viewerCount++ {
-		if viewerCount == maxViewerCount {
-			t.Fatalf("%d viewers were admitted and none was queued", viewerCount)
-		}
-		queued = joinViewer(t, crowd, client.ViewerOptions{Entries: c.edgeURLs, Stream: stream})
+	// The links carry fewer than 20 of these viewers, and those left over are ahead of the browser in the queue.
+	for range viewerCount {
+		joinViewer(t, crowd, client.ViewerOptions{Entries: c.edgeURLs, Stream: stream})
 	}
 	browser := openPage(t, c.edgeURLs[0]+"/watch/"+stream)
 	waitForStatus(t, browser, "You are in the queue. Estimated wait: ")
@@ -157,7 +155,7 @@ func TestNativePlayerShowsTheQueue(t *testing.T) {
 }
 
 // joinViewer starts a viewer that stays until ctx ends, and returns once it is admitted or queued.
-func joinViewer(t *testing.T, ctx context.Context, options client.ViewerOptions) (queued bool) {
+func joinViewer(t *testing.T, ctx context.Context, options client.ViewerOptions) {
 	viewer, err := client.NewViewer(options)
 	requireNoError(t, err)
 	joinContext, cancel := context.WithTimeout(ctx, waitTimeout)
@@ -173,7 +171,6 @@ func joinViewer(t *testing.T, ctx context.Context, options client.ViewerOptions)
 			_, err = viewer.ReadEvent(ctx)
 		}
 	}()
-	return event.Kind == client.ViewerQueued
 }
 
 func TestUpPrintsAPageThatPlaysWithoutFFmpeg(t *testing.T) {
