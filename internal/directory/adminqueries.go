@@ -17,6 +17,11 @@ import (
 
 func getTierName(node *state.Node) string { return cmp.Or(string(node.Tier), string(node.Role)) }
 
+// sumReserved returns the rate that a node has reserved for all duties.
+func sumReserved(report *topology.Report) float64 {
+	return report.ViewerRate + report.GatewayRate + report.ParentRate
+}
+
 func (t *term) serveStatus(*http.Request) (any, error) { return t.getStatus(), nil }
 
 func (t *term) getStatus() admin.Status {

@@ -1,17 +1,15 @@
 package directory
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/vokalo-live/vokalo/internal/autoscale"
+	"github.com/vokalo-live/vokalo/internal/autoscale/observe"
 	"github.com/vokalo-live/vokalo/internal/autoscale/provider"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
-	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // newProvider returns nil if the autoscaler is off.
@@ -29,44 +27,13 @@ func newProvider(cloud config.Cloud) (provider.Provider, error) {
 	return provider.NewCommand(cloud.Command)
 }
 
-// sumReserved returns the rate that a node has reserved for all duties.
-func sumReserved(report *topology.Report) float64 {
-	return report.ViewerRate + report.GatewayRate + report.ParentRate
-}
-
 // autoscaleState implements autoscale.State for one term.
 type autoscaleState struct{ *term }
 
-func (a autoscaleState) Observe() (observation autoscale.Observation) {
+func (a autoscaleState) Observe() autoscale.Observation {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	now := a.getElapsed()
-	for _, node := range a.state.Nodes {
-		if node.Role != topology.RoleRelay {
-			continue
-		}
-		relay := autoscale.Relay{
-			ID: node.ID, Cloud: node.Tier == topology.TierCloud, Phase: autoscale.Phase(node.State),
-			AutomaticDrain: node.DrainCause == state.DrainByAutoscaler,
-		}
-		if session := a.tracker.GetSession(node); session != nil && session.Reported {
-			report := &session.Report
-			relay.Reported, relay.ReportAge = true, now-session.HeardAt
-			relay.Load = autoscale.Load{
-				Limit: report.Limit, Reserved: sumReserved(report), ViewerReserved: report.ViewerRate,
-				Deficit: report.Deficit, Queued: report.QueuedRate, ViewerCount: report.Viewers,
-			}
-		}
-		observation.Relays = append(observation.Relays, relay)
-	}
-	slices.SortFunc(observation.Relays, func(a, b autoscale.Relay) int { return cmp.Compare(a.ID, b.ID) })
-	for _, sale := range sortSales(a.state.Sales) {
-		observation.Sales = append(observation.Sales, autoscale.Sale{
-			Stream: sale.Stream, Opens: sale.Opens, Ends: sale.Ends, ExpectedViewers: sale.ExpectedViewers,
-			CurrentViewers: a.tracker.GetStreamTotals()[sale.Stream].ViewerCount,
-		})
-	}
-	return observation
+	return observe.BuildObservation(a.state, a.tracker, a.getElapsed())
 }
 
 func (a autoscaleState) RecordInstance(ctx context.Context, id string) error {
