@@ -27,8 +27,8 @@ type totals struct {
 	// rentedCapacity is the limit of the rentedCount active ones that it does.
 	rentedCapacity float64
 	rentedCount    int
-	// largestViewerLoad is the most viewer traffic on one relay.
-	largestViewerLoad float64
+	// largestLoad is the most that one relay has reserved; largestViewerLoad counts viewers only.
+	largestLoad, largestViewerLoad float64
 	// viewerDemand is the requested rate of the viewerCount attached viewers.
 	viewerDemand           float64
 	viewerCount            int
@@ -57,6 +57,7 @@ func sumReports(relays []Relay, isManaged func(id string) bool) totals {
 		t.queued += relay.Queued
 		t.viewerDemand += relay.ViewerReserved + relay.Deficit
 		t.viewerCount += relay.ViewerCount
+		t.largestLoad = max(t.largestLoad, relay.Reserved)
 		t.largestViewerLoad = max(t.largestViewerLoad, relay.ViewerReserved)
 		switch {
 		case relay.Phase == Draining:

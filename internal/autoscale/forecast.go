@@ -10,14 +10,16 @@ const (
 	// Extrapolating it for a whole boot time would order the quota at every step.
 	burstWindow  = 3 * time.Second
 	burstHorizon = 5 * time.Second
-	// minBurstShare of demand must arrive within burstWindow. Less is noise, such
-	// as a client that two relays report during its handoff.
-	minBurstShare = 0.05
+	// Growth within burstWindow is a burst only if it exceeds minBurstShare of demand
+	// and failoverFactor times the largest relay's load. Less may be clients that
+	// two relays report, during a handoff or after a failure.
+	minBurstShare  = 0.05
+	failoverFactor = 1.25
 	// Growth is sustained when it shows in each of trendWindowCount consecutive
-	// windows, which a step of up to two windows cannot do. Only sustained
-	// growth is extrapolated for a whole boot time.
-	trendWindow      = 10 * time.Second
-	trendWindowCount = 4
+	// windows. Only sustained growth is extrapolated for a whole boot time. With
+	// longer windows, two steps in a row would pass for it.
+	trendWindow      = 5 * time.Second
+	trendWindowCount = 8
 )
 
 type sample struct {
@@ -90,14 +92,15 @@ func (f *forecaster) addObservation(now time.Time, relays []Relay) {
 }
 
 // predictGrowth returns the expected rise in demand over horizon; never negative.
-func (f *forecaster) predictGrowth(now time.Time, demand float64, horizon time.Duration) float64 {
+func (f *forecaster) predictGrowth(now time.Time, t totals, horizon time.Duration) float64 {
 	sustainedSlope := math.Inf(1)
 	for index := range trendWindowCount {
 		end := now.Add(-time.Duration(index) * trendWindow)
 		sustainedSlope = min(sustainedSlope, f.measureSlope(end, trendWindow))
 	}
 	growth := max(0, sustainedSlope*horizon.Seconds())
-	if burstSlope := f.measureSlope(now, burstWindow); burstSlope*burstWindow.Seconds() > minBurstShare*demand {
+	noise := max(minBurstShare*t.demand, failoverFactor*t.largestLoad)
+	if burstSlope := f.measureSlope(now, burstWindow); burstSlope*burstWindow.Seconds() > noise {
 		growth = max(growth, burstSlope*min(horizon, burstHorizon).Seconds())
 	}
 	return growth

@@ -16,7 +16,7 @@ const (
 	// scaleInDelay is how long demand must stay low before a drain starts.
 	scaleInDelay = 20 * time.Second
 	// cancelDelay is how long a boot must be surplus before it is cancelled.
-	cancelDelay = 4 * time.Second
+	cancelDelay = 8 * time.Second
 	// incompleteTimeout is how long mass silence is taken for the leader's own
 	// problem. After it, the planner scales out for the relays that do report.
 	incompleteTimeout = 5 * time.Second
@@ -146,7 +146,7 @@ func (p *Planner) estimateNeed(now time.Time, t totals, calendar calendarDemand)
 	need, source = t.demand*scaleOutMargin, "present demand"
 	// While an open sale is filling as announced, the calendar knows better where the ramp ends.
 	if !p.settings.DisableForecast && !(calendar.isOpen && calendar.kept > t.demand) {
-		if forecast := t.demand + p.forecaster.predictGrowth(now, t.demand, p.boots.estimateRemaining(0, 0.5)); forecast > need {
+		if forecast := t.demand + p.forecaster.predictGrowth(now, t, p.boots.estimateRemaining(0, 0.5)); forecast > need {
 			need, source = forecast, "forecast demand"
 		}
 	}

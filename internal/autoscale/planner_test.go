@@ -46,7 +46,7 @@ func TestForecastOvershootIsCancelled(t *testing.T) {
 	c.runFor(30, baseDemand)
 	c.runFor(1, surgeDemand)
 	c.requireInstanceCount(20, 100)
-	c.runFor(12, surgeDemand)
+	c.runFor(15, surgeDemand)
 	c.requireInstanceCount(9, 16)
 }
 
@@ -55,6 +55,33 @@ func TestSustainedGrowthIsServedWithoutShortage(t *testing.T) {
 	for demand := baseDemand; demand < surgeDemand; demand += 40 {
 		c.runFor(1, demand)
 		c.requireCapacity(demand)
+	}
+}
+
+func TestTwoStepsAreNotSustainedGrowth(t *testing.T) {
+	c := newCluster(t, autoscale.Settings{}, makeBehavior(100, 90))
+	rampTo := func(seconds int, demand float64) {
+		for step := (demand - c.demand) / float64(seconds); seconds > 0; seconds-- {
+			c.runFor(1, c.demand+step)
+		}
+	}
+	rampTo(8, baseDemand)
+	c.runFor(4, baseDemand)
+	rampTo(15, surgeDemand)
+	launchCount := c.actionCounts[autoscale.Launch]
+	c.runFor(30, surgeDemand)
+	if count := c.actionCounts[autoscale.Launch] - launchCount; count > 0 {
+		t.Errorf("%d instances were launched after demand had stopped growing", count)
+	}
+}
+
+func TestFailoverIsNotABurst(t *testing.T) {
+	c := newCluster(t, autoscale.Settings{}, makeBehavior(40, 40))
+	c.runFor(60, 0.8*ownedCapacity)
+	c.silent["edge-0"] = true
+	c.runFor(30, c.demand)
+	if count := c.actionCounts[autoscale.Launch]; count > 0 {
+		t.Errorf("%d instances were launched although the remaining edges have room", count)
 	}
 }
 
