@@ -57,7 +57,7 @@ func (sim *simulation) joinBroadcaster(c *client) {
 	ingestRate := sim.getShardIngestRate(s)
 	decision := admission.Decision{Action: admission.Queue, RetryAfter: originRetryAfter}
 	if s.onAir || *ingestRate+sim.ingestCost <= originIngestShare*sim.convertMbps(sim.scenario.Topology.Origins.IngressMbps) {
-		decision = sim.tryEntries(c, sim.demand.Broadcasters[c.stream].Entries, false)
+		decision = sim.tryEntries(c, false)
 	}
 	if decision.Action != admission.Admit {
 		c.refused = true

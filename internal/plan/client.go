@@ -7,8 +7,12 @@ import (
 	"github.com/vokalo-live/vokalo/internal/scenario/demand"
 )
 
-// redialDelay is how long a client waits after it has found no relay that is up.
-const redialDelay = 500 * time.Millisecond
+const (
+	// redialDelay is how long a client waits after it has found no relay that is up.
+	redialDelay = 500 * time.Millisecond
+	// resumeTimeout is the part of the 4 s that a client has for resuming.
+	resumeTimeout = 2 * time.Second
+)
 
 type clientState uint8
 
@@ -116,13 +120,20 @@ func (sim *simulation) followRedirects(c *client, r *relay, request admission.Cl
 	return admission.Decision{Action: admission.Decline, RetryAfter: redialDelay}
 }
 
+func (sim *simulation) getEntries(c *client) [demand.EntryCount]int32 {
+	if c.isViewer() {
+		return c.plan.Entries
+	}
+	return sim.demand.Broadcasters[c.stream].Entries
+}
+
 // tryEntries asks for admission as a newcomer, at one entry after another while they decline.
-func (sim *simulation) tryEntries(c *client, entries [demand.EntryCount]int32, pinned bool) (decision admission.Decision) {
+func (sim *simulation) tryEntries(c *client, pinned bool) (decision admission.Decision) {
 	request := admission.Client{Pinned: pinned, Early: max(c.hintedAt-sim.now, 0)}
 	if c.refused {
 		request.Waited = sim.now - c.arrivedAt
 	}
-	for _, entry := range entries {
+	for _, entry := range sim.getEntries(c) {
 		if decision = sim.followRedirects(c, sim.relays[entry], request); decision.Action != admission.Decline {
 			break
 		}
@@ -133,15 +144,27 @@ func (sim *simulation) tryEntries(c *client, entries [demand.EntryCount]int32, p
 	return decision
 }
 
-// resumeClient reattaches c after its relay has failed. With no room anywhere it is dropped, and waits like a newcomer.
-func (sim *simulation) resumeClient(c *client, fallbacks []string) {
+// resumeClient reattaches c after its relay has failed. It retries until deadline
+// while relays are down or decline. If it is queued or runs out of time, it is
+// dropped and waits like a newcomer.
+func (sim *simulation) resumeClient(c *client, fallbacks []string, deadline time.Duration) {
 	if c.state != admitted {
 		return
 	}
-	for _, url := range fallbacks {
-		if sim.followRedirects(c, sim.relaysByID[url], admission.Client{Resume: true}).Action == admission.Admit {
-			return
+	action := admission.Decline
+	for index := 0; index < len(fallbacks) && action == admission.Decline; index++ {
+		action = sim.followRedirects(c, sim.relaysByID[fallbacks[index]], admission.Client{Resume: true}).Action
+	}
+	if action == admission.Admit {
+		return
+	}
+	if action == admission.Decline && sim.now < deadline {
+		// The client falls back on its entries, which may all be down too.
+		for _, entry := range sim.getEntries(c) {
+			fallbacks = append(fallbacks, sim.relays[entry].node.ID)
 		}
+		sim.scheduleAt(sim.now+redialDelay, func() { sim.resumeClient(c, fallbacks, deadline) })
+		return
 	}
 	sim.statistics.droppedCount++
 	sim.changeState(c, waiting, c.rendition)

@@ -94,13 +94,15 @@ func TestOptionsChangeTheOutcome(t *testing.T) {
 
 func TestReserveTradesReachForFailover(t *testing.T) {
 	s := loadScenario(t, "cold-burst")
+	// Six large edges carry more than the central relays could take even when idle.
 	s.Faults = []scenario.Fault{{
-		AtS: 60, Action: scenario.ActionKill, Target: scenario.Target{Tier: scenario.TierEdge, Select: scenario.SelectMostViewers, Count: 3},
+		AtS: 60, Action: scenario.ActionKill, Target: scenario.Target{Tier: scenario.TierEdge, Select: scenario.SelectMostViewers, Count: 6},
 	}}
 	s.Expect.Reach = []scenario.Window{{FromS: 45, ToS: 60}}
-	small, large := runScenario(t, s, Options{ReserveFactor: 0.5}), runScenario(t, s, Options{ReserveFactor: 4})
-	if small.DroppedCount == 0 || large.DroppedCount > 0 {
-		t.Errorf("three failures dropped %d sessions with a reserve of 0.5 and %d with 4, expected some and none", small.DroppedCount, large.DroppedCount)
+	small, large := runScenario(t, s, Options{ReserveFactor: 0.5}), runScenario(t, s, Options{ReserveFactor: 8})
+	// No reserve helps a client whose fallbacks and entries are all among the six.
+	if small.DroppedCount <= 50*large.DroppedCount {
+		t.Errorf("six failures dropped %d sessions with a reserve of 0.5 and %d with 8, expected over 50 times fewer", small.DroppedCount, large.DroppedCount)
 	}
 	if small.Reach[0].Value <= large.Reach[0].Value {
 		t.Errorf("reach is %v with the small reserve and %v with the large one, expected more", small.Reach, large.Reach)

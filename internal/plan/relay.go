@@ -88,7 +88,7 @@ func (sim *simulation) stopRelay(r *relay) {
 	}
 	r.admission, r.lowered = nil, nil
 	for index, c := range clients {
-		sim.scheduleAt(sim.now, func() { sim.resumeClient(c, fallbacks[index]) })
+		sim.scheduleAt(sim.now, func() { sim.resumeClient(c, fallbacks[index], sim.now+resumeTimeout) })
 	}
 }
 

@@ -69,7 +69,7 @@ func (sim *simulation) joinViewer(c *client) {
 	if c.state != waiting || (c.plan.GiveUpAfter > 0 && sim.now-c.arrivedAt > c.plan.GiveUpAfter) {
 		return
 	}
-	decision := sim.tryEntries(c, c.plan.Entries, sim.scenario.Viewers.PinToEntry)
+	decision := sim.tryEntries(c, sim.scenario.Viewers.PinToEntry)
 	if decision.Action == admission.Admit {
 		return
 	}
