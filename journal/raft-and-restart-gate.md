@@ -51,3 +51,15 @@ leadership transfer, would cost an election at every follower restart.
 ## Results
 
 Simulated failover after a paused leader, 500 seeds, groups of three and five: mean 1.21 s, maximum 1.9 s.
+
+Three real replica processes and one relay over loopback, at a load average near 100 on 32 cores, four runs each:
+
+| Fault on the leader | New leader answers | The relay has found it | The old leader is caught up again |
+| --- | --- | --- | --- |
+| SIGSTOP | 0.86 to 1.24 s | up to 0.21 s later | up to 0.03 s after SIGCONT |
+| SIGKILL, then an empty disk | 0.86 to 1.27 s | up to 0.21 s later | 0.09 to 0.26 s after its start |
+
+No slot moved in any of them. The state was nearly empty; a catch-up with 40,000 streams has not been timed.
+
+The disk write runs in the loop that also sends heartbeats, so a sync that stalls for about a second causes an election.
+The library's asynchronous storage writes would avoid that, and have not been tried.

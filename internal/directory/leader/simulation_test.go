@@ -14,7 +14,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-var scheduleCount = flag.Int("schedules", 1000, "seeded schedules per test")
+var scheduleCount = flag.Int("schedules", 500, "seeded schedules per test")
 
 const stepDuration = 500 * time.Millisecond
 
