@@ -1,0 +1,80 @@
+// Package rawio reads and writes non-blocking sockets without telling the Go
+// scheduler. An ordinary system call wakes the runtime's monitor thread in an
+// idle process, which costs several times the call; see journal/edge-fan-out.md.
+package rawio
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+)
+
+// Conn is a TCP connection whose Read and Write use raw system calls. Deadlines and Close work as usual.
+// At most one Read and one Write may be in progress.
+type Conn struct {
+	*net.TCPConn
+	raw              syscall.RawConn
+	reading, writing transfer
+}
+
+// transfer is the state of one call. Its closure is allocated once.
+type transfer struct {
+	data    []byte
+	size    int
+	err     error
+	attempt func(descriptor uintptr) (done bool)
+}
+
+// Wrap returns conn as a *Conn if it is a TCP connection, and otherwise unchanged.
+func Wrap(conn net.Conn) net.Conn {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return conn
+	}
+	c := &Conn{TCPConn: tcp}
+	c.raw, _ = tcp.SyscallConn() // fails only for a zero TCPConn
+	c.reading.attempt, c.writing.attempt = c.attemptRead, c.attemptWrite
+	return c
+}
+
+func (c *Conn) attemptRead(descriptor uintptr) bool {
+	t := &c.reading
+	t.size, t.err = Read(int(descriptor), t.data)
+	return t.err != syscall.EAGAIN
+}
+
+func (c *Conn) attemptWrite(descriptor uintptr) bool {
+	t := &c.writing
+	for t.err = nil; t.err == nil && t.size < len(t.data); {
+		var written int
+		written, t.err = Write(int(descriptor), t.data[t.size:])
+		t.size += written
+	}
+	return t.err != syscall.EAGAIN
+}
+
+func (c *Conn) Read(data []byte) (int, error) {
+	size, err := c.runTransfer("read", &c.reading, c.raw.Read, data)
+	if size == 0 && len(data) > 0 && err == nil {
+		err = io.EOF
+	}
+	return size, err
+}
+
+func (c *Conn) Write(data []byte) (int, error) {
+	return c.runTransfer("write", &c.writing, c.raw.Write, data)
+}
+
+func (c *Conn) runTransfer(operation string, t *transfer, poll func(func(uintptr) bool) error, data []byte) (int, error) {
+	if len(data) == 0 {
+		return 0, nil
+	}
+	t.data, t.size, t.err = data, 0, nil
+	err := poll(t.attempt)
+	t.data = nil
+	if err == nil && t.err != nil {
+		err = &net.OpError{Op: operation, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(operation, t.err)}
+	}
+	return t.size, err
+}

@@ -1,0 +1,28 @@
+package rawio
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Read receives into data, which must not be empty. It returns EAGAIN instead of blocking, and 0 at the end of the stream.
+func Read(descriptor int, data []byte) (int, error) {
+	return callSocket(unix.SYS_RECVFROM, descriptor, data, 0)
+}
+
+// Write sends a prefix of data, which must not be empty. It returns EAGAIN instead of blocking.
+func Write(descriptor int, data []byte) (int, error) {
+	return callSocket(unix.SYS_SENDTO, descriptor, data, unix.MSG_NOSIGNAL)
+}
+
+func callSocket(number uintptr, descriptor int, data []byte, flags uintptr) (int, error) {
+	for {
+		size, _, errno := unix.RawSyscall6(number, uintptr(descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), flags|unix.MSG_DONTWAIT, 0, 0)
+		if errno == 0 {
+			return int(size), nil
+		} else if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+}

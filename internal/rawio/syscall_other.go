@@ -1,0 +1,23 @@
+//go:build !linux
+
+package rawio
+
+import "syscall"
+
+// Read receives into data. It returns EAGAIN instead of blocking, and 0 at the end of the stream.
+func Read(descriptor int, data []byte) (int, error) {
+	return callSocket(syscall.Read, descriptor, data)
+}
+
+// Write sends a prefix of data. It returns EAGAIN instead of blocking.
+func Write(descriptor int, data []byte) (int, error) {
+	return callSocket(syscall.Write, descriptor, data)
+}
+
+func callSocket(call func(int, []byte) (int, error), descriptor int, data []byte) (int, error) {
+	for {
+		if size, err := call(descriptor, data); err != syscall.EINTR {
+			return max(size, 0), err
+		}
+	}
+}
