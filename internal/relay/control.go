@@ -133,8 +133,11 @@ func (l *controlLoop) tick(now time.Time) {
 func (l *controlLoop) rebalance(report *topology.Report) {
 	l.admission.Lock()
 	viewerSurplus, broadcasterSurplus := l.admission.GetViewerSurplus(), l.admission.GetBroadcasterSurplus()
+	excess := l.admission.GetCentralViewerExcess()
 	l.admission.Unlock()
-	if viewerSurplus > 0 && report.Viewers > 0 {
+	if excess > 0 {
+		l.edge.HandOff(wire.HandoffDrain, excess)
+	} else if viewerSurplus > 0 && report.Viewers > 0 {
 		l.edge.HandOff(wire.HandoffRebalance, viewerSurplus)
 	}
 	if l.tickCount%refreshTicks == 0 {

@@ -39,6 +39,16 @@ func (c *Controller) GetViewerSurplus() float64 {
 	return min(surplus, c.viewerRate+c.deficit)
 }
 
+// GetCentralViewerExcess returns the rate of the viewers that sit in a central
+// relay's headroom. They move into the others' reserves, ahead of the queue,
+// because nothing else can absorb the failure of another central relay.
+func (c *Controller) GetCentralViewerExcess() float64 {
+	if c.self.Tier != topology.TierCentral {
+		return 0
+	}
+	return min(c.GetReserved()-c.limits.broadcaster, c.viewerRate, maxRebalanceShare*c.linkRate)
+}
+
 // GetBroadcasterSurplus returns the rate of the broadcasters that should move when there is room elsewhere.
 func (c *Controller) GetBroadcasterSurplus() float64 {
 	if c.self.Tier != topology.TierCentral {
