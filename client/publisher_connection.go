@@ -21,7 +21,9 @@ type ingestConnection struct {
 	closed      chan struct{}     // closed by the reader, after it has set err
 	err         error
 
-	upstreamLostAt time.Time // of the latest such handoff; owned by the supervisor
+	// Owned by the supervisor.
+	upstreamLostAt  time.Time // of the latest such handoff
+	replacesStalled bool
 
 	// Guarded by Publisher.mutex.
 	cursor   sendCursor

@@ -1,15 +1,11 @@
 package client
 
-import (
-	"time"
-
-	"github.com/vokalo-live/vokalo/internal/wire"
-)
+import "time"
 
 // progressMonitor decides when a connection has stalled: the gateway is silent,
 // or it does not confirm the chunks sent to it. It reads no clock.
 type progressMonitor struct {
-	timeout        time.Duration // for a chunk's confirmation
+	timeout        time.Duration // for silence, and for a chunk's confirmation
 	lastHeard      time.Time
 	confirmedCount uint64
 	sendTimes      []time.Time // when each unconfirmed chunk is expected to have left
@@ -43,12 +39,12 @@ func (m *progressMonitor) recordStatus(now time.Time, receivedCount uint64) {
 
 // isSilent reports whether the gateway has sent nothing for the silence timeout.
 func (m *progressMonitor) isSilent(now time.Time) bool {
-	return now.Sub(m.lastHeard) >= wire.IngestSilenceTimeout
+	return now.Sub(m.lastHeard) >= m.timeout
 }
 
 // getDeadline returns when the connection counts as stalled unless a status arrives first.
 func (m *progressMonitor) getDeadline() time.Time {
-	deadline := m.lastHeard.Add(wire.IngestSilenceTimeout)
+	deadline := m.lastHeard.Add(m.timeout)
 	if len(m.sendTimes) > 0 && m.sendTimes[0].Add(m.timeout).Before(deadline) {
 		return m.sendTimes[0].Add(m.timeout)
 	}

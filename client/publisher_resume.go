@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -20,10 +21,15 @@ const (
 
 	upstreamLostRepeatWindow = 8 * time.Second
 
-	// If a connection is slow again within slowRepeatWindow, the broadcaster's own
-	// uplink is the likely cause, and each further move waits twice as long.
-	slowRepeatWindow   = 15 * time.Second
+	// If a connection stalls soon after it replaced one that stalled (within stallRepeatWindow plus two timeouts),
+	// the gateways are probably not the cause. Each further move, which only adds load, then waits twice as long.
+	stallRepeatWindow  = 5 * time.Second
 	maxProgressTimeout = 8 * wire.IngestSilenceTimeout
+
+	// A timer that is ownStallLimit late shows that this process was not running. The
+	// reader then gets that long to find the gateway's records in the socket.
+	ownStallLimit     = 100 * time.Millisecond
+	recoveryPollDelay = 50 * time.Millisecond
 )
 
 var (
@@ -110,6 +116,7 @@ func (p *Publisher) startConnection(answer ingestAnswer, cause string, progressT
 // broadcast. A connection is closed only after its successor has been accepted.
 func (p *Publisher) supervise(ctx context.Context, c *ingestConnection) error {
 	defer func() { c.socket.Close() }()
+	checkAt := time.Now().Add(wire.IngestSilenceTimeout)
 	timer := time.NewTimer(wire.IngestSilenceTimeout)
 	defer timer.Stop()
 	for ctx.Err() == nil {
@@ -122,6 +129,9 @@ func (p *Publisher) supervise(ctx context.Context, c *ingestConnection) error {
 		case handoff := <-c.handoffs:
 			next = p.followHandoff(ctx, c, handoff)
 		case <-timer.C:
+			if time.Since(checkAt) > ownStallLimit {
+				sleepUnlessClosed(ctx, ownStallLimit, c.closed)
+			}
 			next, err = p.resume(ctx, c)
 		}
 		if err != nil {
@@ -132,8 +142,12 @@ func (p *Publisher) supervise(ctx context.Context, c *ingestConnection) error {
 			c = next
 		}
 		p.mutex.Lock()
-		timer.Reset(time.Until(c.progress.getDeadline()))
+		if time.Since(c.connectedAt) > stallRepeatWindow+2*c.progress.timeout {
+			c.progress.timeout, c.replacesStalled = wire.IngestSilenceTimeout, false
+		}
+		checkAt = pace.AlignWake(c.progress.getDeadline())
 		p.mutex.Unlock()
+		timer.Reset(time.Until(checkAt))
 	}
 	return context.Cause(ctx)
 }
@@ -196,7 +210,7 @@ func (p *Publisher) resume(ctx context.Context, c *ingestConnection) (*ingestCon
 		if fault != errGatewaySlow {
 			race.relays = append(race.relays, c.relay)
 		}
-		answer := p.options.raceRelays(ctx, race, request)
+		answer := p.raceUntil(ctx, race, request, func() bool { return p.findFault(c) == nil })
 		switch fault = p.findFault(c); {
 		case answer.isFinal():
 			return nil, convertRefusal(answer.getRefusal())
@@ -204,7 +218,7 @@ func (p *Publisher) resume(ctx context.Context, c *ingestConnection) (*ingestCon
 			answer.socket.Close() // a false alarm, such as a stall of this process
 		case answer.socket != nil:
 			reportOnce(fault)
-			return p.startConnection(answer, PublisherCauseResume, chooseProgressTimeout(c, fault)), nil
+			return p.replaceFaulty(c, fault, answer), nil
 		case fault != nil && ctx.Err() == nil:
 			sleepUnlessClosed(ctx, p.reportFailure(answer), closed)
 		}
@@ -212,11 +226,27 @@ func (p *Publisher) resume(ctx context.Context, c *ingestConnection) (*ingestCon
 	return c, nil
 }
 
-func chooseProgressTimeout(previous *ingestConnection, fault error) time.Duration {
-	if fault == errGatewaySlow && time.Since(previous.connectedAt) < slowRepeatWindow {
-		return min(2*previous.progress.timeout, maxProgressTimeout)
+func (p *Publisher) replaceFaulty(previous *ingestConnection, fault error, answer ingestAnswer) *ingestConnection {
+	timeout, isStall := wire.IngestSilenceTimeout, fault == errGatewaySlow || fault == errGatewaySilent
+	if isStall && previous.replacesStalled {
+		timeout = min(2*previous.progress.timeout, maxProgressTimeout)
 	}
-	return wire.IngestSilenceTimeout
+	c := p.startConnection(answer, PublisherCauseResume, timeout)
+	c.replacesStalled = isStall
+	return c
+}
+
+// raceUntil is raceRelays, abandoned as soon as isObsolete returns true.
+func (p *Publisher) raceUntil(ctx context.Context, race ingestRace, request wire.IngestRequest, isObsolete func() bool) ingestAnswer {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for ctx.Err() == nil && !isObsolete() {
+			sleepUnlessClosed(ctx, recoveryPollDelay, nil)
+		}
+	}()
+	return p.options.raceRelays(ctx, race, request)
 }
 
 // followHandoff returns the connection to the handoff's target, or c if that relay does not accept.
@@ -234,16 +264,7 @@ func (p *Publisher) followHandoff(ctx context.Context, c *ingestConnection, hand
 	} else {
 		race.relays, race.timeout = []string{handoff.URL}, wire.IngestSilenceTimeout
 	}
-	raceContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		select {
-		case <-c.closed: // a resume, which may use any relay, is now more urgent
-			cancel()
-		case <-raceContext.Done():
-		}
-	}()
-	answer := p.options.raceRelays(raceContext, race, request)
+	answer := p.raceUntil(ctx, race, request, c.isClosed) // a resume, which may use any relay, is then more urgent
 	if answer.socket != nil {
 		return p.startConnection(answer, string(handoff.Reason), wire.IngestSilenceTimeout)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/synthetic"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -21,7 +22,7 @@ const (
 // onCapture, if not nil, is called when a segment's capture has ended, before its
 // last chunk is written. captureTime is that of its first frame.
 func (p *Publisher) WriteSynthetic(ctx context.Context, onCapture func(sequence Sequence, captureTime time.Time)) error {
-	start := time.Now()
+	start := pace.AlignWake(time.Now()) // all sources in a process then share their wake-ups
 	if err := p.RestartTimeline(start); err != nil {
 		return err
 	}

@@ -87,7 +87,8 @@ func newConn(socket net.Conn, wrap func(net.Conn) *tls.Conn) *Conn {
 	c := &Conn{socket: &CoalescingConn{Conn: socket}, openedAt: time.Now(), closed: make(chan struct{})}
 	c.secure = wrap(c.socket)
 	c.reader = wire.NewFrameReader(bufio.NewReaderSize(c.secure, 512))
-	c.queue.wake = make(chan struct{}, 1)
+	c.queue.wake, c.queue.lazyWake = make(chan struct{}, 1), time.NewTimer(time.Hour)
+	c.queue.lazyWake.Stop()
 	return c
 }
 

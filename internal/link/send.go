@@ -23,6 +23,7 @@ type batch struct {
 	copied     []byte
 	references []reference
 	queuedAt   time.Time
+	isUrgent   bool // the writer has been woken for it
 }
 
 type reference struct {
@@ -31,7 +32,8 @@ type reference struct {
 }
 
 type sendQueue struct {
-	wake chan struct{}
+	wake     chan struct{}
+	lazyWake *time.Timer // runs while the pending batch holds only lazy messages
 
 	mutex     sync.Mutex
 	pending   batch
@@ -41,22 +43,28 @@ type sendQueue struct {
 }
 
 // Send queues message. It never blocks, and drops the message if the connection is closed.
-func (c *Conn) Send(message wire.Message) { c.enqueue(message, nil, nil) }
+func (c *Conn) Send(message wire.Message) { c.enqueue(message, nil, nil, false) }
+
+// SendLazily is Send, but message may wait up to pace.WakeInterval, so that many share one write.
+func (c *Conn) SendLazily(message wire.Message) { c.enqueue(message, nil, nil, true) }
 
 // SendParts queues the bytes of prefix, which it copies, and then payload, which must never change.
-func (c *Conn) SendParts(prefix, payload []byte) { c.enqueue(nil, prefix, payload) }
+func (c *Conn) SendParts(prefix, payload []byte) { c.enqueue(nil, prefix, payload, false) }
 
-func (c *Conn) enqueue(message wire.Message, prefix, payload []byte) {
+func (c *Conn) enqueue(message wire.Message, prefix, payload []byte, isLazy bool) {
 	if c.isClosed() {
 		return
 	}
 	q := &c.queue
 	q.mutex.Lock()
 	pending := &q.pending
-	wasEmpty := pending.queuedAt.IsZero()
-	if wasEmpty {
-		pending.queuedAt = time.Now()
+	if pending.queuedAt.IsZero() {
+		if pending.queuedAt = time.Now(); isLazy {
+			q.lazyWake.Reset(pace.AlignWake(pending.queuedAt).Sub(pending.queuedAt))
+		}
 	}
+	mustWake := !isLazy && !pending.isUrgent
+	pending.isUrgent = pending.isUrgent || mustWake
 	q.size -= len(pending.copied)
 	if message != nil {
 		pending.copied = message.AppendFrame(pending.copied)
@@ -73,7 +81,7 @@ func (c *Conn) enqueue(message wire.Message, prefix, payload []byte) {
 	q.mutex.Unlock()
 	if overflowed {
 		c.closeWithError(fmt.Errorf("queue for peer %s exceeds %d bytes", c.PeerID, maxQueueSize))
-	} else if wasEmpty {
+	} else if mustWake {
 		select {
 		case q.wake <- struct{}{}:
 		default:
@@ -131,6 +139,7 @@ func (c *Conn) runWriter() {
 		case <-c.closed:
 			return
 		case <-q.wake:
+		case <-q.lazyWake.C:
 		}
 		q.mutex.Lock()
 		current, q.pending = q.pending, batch{copied: current.copied[:0], references: current.references[:0]}

@@ -274,7 +274,7 @@ func (o *Origin) appendSegment(attached *attachment, record *store.Record) {
 		if errors.Is(err, store.ErrConflict) {
 			attached.refuse(wire.OpenInvalid, fmt.Sprintf("segment %v of stream %q is stored with different bytes", sequence, attached.stream))
 		} else if err == nil && !attached.isRefused.Load() {
-			attached.conn.Send(wire.Stored{ID: attached.id, Index: sequence.Index(), Digest: digest})
+			attached.conn.SendLazily(wire.Stored{ID: attached.id, Index: sequence.Index(), Digest: digest})
 		}
 	})
 }

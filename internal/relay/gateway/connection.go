@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -75,7 +76,7 @@ func (s *session) runWriter(readerDone <-chan struct{}) {
 		if handoff != nil {
 			output = wire.AppendJSONFrame(output, wire.TypeIngestHandoff, handoff)
 		}
-		timer.Reset(wire.IngestStatusInterval)
+		timer.Reset(time.Until(pace.AlignWake(now.Add(wire.IngestStatusInterval - pace.WakeInterval))))
 		wake := s.wake
 		if failure != nil {
 			gateway.options.Logger.Info("broadcast stopped", "stream", s.stream, "epoch", s.broadcast.Epoch, "code", failure.Code, "reason", failure.Message)

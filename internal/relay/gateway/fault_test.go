@@ -51,6 +51,7 @@ func TestAckWaitsForSecondHall(t *testing.T) {
 func TestReportOfRestartedHallIsVoid(t *testing.T) {
 	c := startCluster(t, testLinkRate)
 	b := c.newBroadcaster("shop")
+	c.gateways[1].stop() // a move would discard the report anyway
 	c.halls[1].stop()
 	requireNoError(t, b.open())
 	b.writeChunks(4, 0)
@@ -132,6 +133,20 @@ func TestNobodyMovesWhileBothHallsAreDown(t *testing.T) {
 	if count := len(b.listEvents(client.PublisherConnected)); count != connectionCount {
 		t.Errorf("the broadcaster connected %d more times while both halls were down", count-connectionCount)
 	}
+	c.startHall(0, c.halls[0].disk)
+	c.startHall(1, c.halls[1].disk)
+	b.checkComplete()
+}
+
+func TestResumeIsAcceptedWhileBothHallsAreDown(t *testing.T) {
+	c := startCluster(t, testLinkRate)
+	b := c.openBroadcaster("shop")
+	c.halls[0].stop()
+	c.halls[1].stop()
+	stopped, remaining := b.getGateways()
+	stopped.stop()
+	b.writeChunks(4, 0)
+	waitUntil(t, "the remaining gateway accepts", func() bool { current, _ := b.getGateways(); return current == remaining })
 	c.startHall(0, c.halls[0].disk)
 	c.startHall(1, c.halls[1].disk)
 	b.checkComplete()

@@ -37,10 +37,13 @@ type arrival struct {
 // A ticket's subject contains a byte that no stream name does, so viewers' tickets are not valid here.
 func getQueueSubject(stream string) string { return stream + "/ingest" }
 
-// getResumeSubject binds a resume ticket to the declaration that was admitted.
-func getResumeSubject(stream string, broadcast *segment.Broadcast) string {
+// getResumeSubject binds a resume ticket to the grant and the declaration that were
+// admitted, so that a resume costs no signature check.
+func getResumeSubject(stream, grant string, broadcast segment.Broadcast) string {
 	e := wire.BeginFrame([]byte(getQueueSubject(stream)), wire.TypeOpen)
-	e.PutBroadcast(broadcast)
+	e.PutString(grant)
+	broadcast.Epoch = 0 // the ticket carries it
+	e.PutBroadcast(&broadcast)
 	return string(e.EndFrame())
 }
 
@@ -48,7 +51,7 @@ func (g *Gateway) makeSessionRecord(s *session, now time.Time) wire.IngestSessio
 	ticket := auth.Ticket{Kind: auth.TicketBroadcastResume, NotBefore: now, Session: uint64(s.broadcast.Epoch)}
 	return wire.IngestSession{
 		Epoch:     s.broadcast.Epoch,
-		Ticket:    g.options.Keys.SignTicket(ticket, getResumeSubject(s.stream, &s.broadcast)),
+		Ticket:    g.options.Keys.SignTicket(ticket, getResumeSubject(s.stream, s.grant, s.broadcast)),
 		Fallbacks: append([]string{}, g.options.Capacity.PickFallbacks()...),
 	}
 }
@@ -94,6 +97,11 @@ func (g *Gateway) serveRequest(w http.ResponseWriter, request *http.Request) *wi
 func (g *Gateway) authenticate(a *arrival, token string) (tokenIssuedAt time.Time, err error) {
 	keys := g.options.Keys
 	if a.Grant != "" {
+		ticket, err := keys.VerifyTicket(a.Ticket, getResumeSubject(a.Stream, a.Grant, a.Broadcast), a.now)
+		if err == nil && ticket.Kind == auth.TicketBroadcastResume {
+			a.isResume, a.Broadcast.Epoch = true, uint32(ticket.Session)
+			return time.Time{}, nil
+		}
 		grant, err := keys.VerifyGrant(a.Grant)
 		if err != nil {
 			return time.Time{}, err
@@ -102,10 +110,6 @@ func (g *Gateway) authenticate(a *arrival, token string) (tokenIssuedAt time.Tim
 			return time.Time{}, fmt.Errorf("the grant is for stream %q, not %q", grant.Stream, a.Stream)
 		}
 		a.Broadcast.Epoch = grant.Epoch
-		ticket, err := keys.VerifyTicket(a.Ticket, getResumeSubject(a.Stream, &a.Broadcast), a.now)
-		if a.isResume = err == nil && ticket.Kind == auth.TicketBroadcastResume; a.isResume {
-			return time.Time{}, nil
-		}
 	}
 	a.Handoff = ""
 	if ticket, err := keys.VerifyTicket(a.Ticket, getQueueSubject(a.Stream), a.now); err == nil && ticket.Kind == auth.TicketQueue {
@@ -173,9 +177,12 @@ func (g *Gateway) serveGrant(ctx context.Context, w http.ResponseWriter, a *arri
 
 // serveAttachment reserves capacity at this relay and then at the halls, and upgrades the connection.
 func (g *Gateway) serveAttachment(ctx context.Context, w http.ResponseWriter, a *arrival) *wire.Refusal {
+	if ctx.Err() != nil {
+		return a.refuseAsUnavailable("the broadcaster has left") // it lost a race, or this relay was paused
+	}
 	s := &session{
 		stream: a.Stream, grant: a.Grant, broadcast: a.Broadcast, cost: ComputeCost(&a.Broadcast),
-		isAdmitted: a.isResume, wake: make(chan struct{}, 1),
+		isAdmitted: a.isResume, hasNoAlternative: a.isResume && a.Handoff == "", wake: make(chan struct{}, 1),
 	}
 	if a.Handoff == wire.HandoffUpstreamLost {
 		s.escape.movedAt = a.now

@@ -18,11 +18,15 @@ const (
 	resumeOpenTimeout = 50 * time.Millisecond
 	openPollInterval  = 25 * time.Millisecond
 
+	// hallLessResumeDelay is how long a gateway that reaches no hall holds a resume before it accepts,
+	// so that any gateway that does reach one wins the broadcaster's race.
+	hallLessResumeDelay = 700 * time.Millisecond
+
 	// maxForwardLag stops a stalled link from collecting a burst, while the other hall is reachable.
 	maxForwardLag = time.Second
 
 	// minResendInterval bounds one broadcaster's resends to about three times its bitrate.
-	minResendInterval = 340 * time.Millisecond
+	minResendInterval = 320 * time.Millisecond
 	// maxResendLag pauses resends while a link has a backlog.
 	maxResendLag = link.DefaultHeartbeatInterval + 100*time.Millisecond
 )
@@ -49,8 +53,10 @@ type session struct {
 	grant     string
 	broadcast segment.Broadcast
 	cost      float64
-	escape    escapeSchedule // owned by the shard's monitor
-	wake      chan struct{}  // to the admitting handler, and then to the status writer
+	// hasNoAlternative: a resume that follows no handoff, which is never refused for want of a hall.
+	hasNoAlternative bool
+	escape           escapeSchedule // owned by the shard's monitor
+	wake             chan struct{}  // to the admitting handler, and then to the status writer
 
 	mutex      sync.Mutex
 	socket     net.Conn // nil until the connection is upgraded
@@ -193,7 +199,9 @@ func (s *session) decideAdmission(elapsed time.Duration) (isDecided bool, err er
 	if isAwaited && elapsed < openTimeout && !(isAccepted && s.isAdmitted && elapsed >= resumeOpenTimeout) {
 		return false, nil
 	}
-	if !isAccepted {
+	if !isAccepted && s.hasNoAlternative {
+		return elapsed >= hallLessResumeDelay, nil
+	} else if !isAccepted {
 		return true, errNoHall
 	}
 	s.isAdmitted = true
@@ -217,7 +225,7 @@ func (s *session) forwardLocked(message *forwardedChunk, skip [hallCount]bool) {
 		if state.conn == nil || skip[hall] || getLag(state.conn) > maxForwardLag && isReachable(s.halls[1-hall].conn) {
 			continue
 		}
-		state.conn.Send(message)
+		state.conn.SendLazily(message)
 	}
 }
 
@@ -234,7 +242,7 @@ func (s *session) takeStatusLocked(now time.Time) (status wire.IngestStatus) {
 		if reachable[hall] = state.isAccepted && isReachable(state.conn); reachable[hall] {
 			mayResend = mayResend && getLag(state.conn) < maxResendLag
 			for _, span := range s.tracker.takeQueries(hall, now) {
-				state.conn.Send(wire.Query{ID: s.id, First: span.First, Count: span.Count})
+				state.conn.SendLazily(wire.Query{ID: s.id, First: span.First, Count: span.Count})
 			}
 		}
 	}
