@@ -15,9 +15,18 @@ import (
 	"github.com/vokalo-live/vokalo/internal/scenario"
 )
 
-// clientsPerWorker keeps a worker below 20,000 descriptors, with room for racing
-// attempts and for the sockets of viewers that left uncleanly.
-const clientsPerWorker = 10000
+// A worker is one thread. Its size depends on the scenario alone, so that every
+// host knows the others' worker counts.
+const (
+	// viewersPerWorker keeps a worker below 20,000 descriptors, with room for racing
+	// attempts and for the sockets of viewers that left uncleanly.
+	viewersPerWorker = 10000
+	// broadcasterWeight is the number of viewers that a broadcaster displaces.
+	broadcasterWeight = 12
+	// A worker is given about joinsPerBurst joins within burstWindowS, unless that
+	// takes more than maxBurstWorkers.
+	joinsPerBurst, burstWindowS, maxBurstWorkers = 400, 0.25, 16
+)
 
 // Config describes the load of one host. Only HostIndex and OutputDirectory may
 // differ between the hosts of a run. Its zero host fields mean a single host.
@@ -88,15 +97,26 @@ func (c Config) findFirstWorker(host int) (index int) {
 	return index
 }
 
-// countHostWorkers sizes a host for its share of the peak demand. It is 0 for a
-// host without clients.
+// countHostWorkers sizes a host for its share of the peak demand and of the steepest
+// rise. It is 0 for a host without clients.
 func (c Config) countHostWorkers(host int) int {
 	viewerShare, broadcasterShare := getShare(c.EdgeHosts, host), getShare(c.BroadcasterHosts, host)
 	if viewerShare+broadcasterShare == 0 {
 		return 0
 	}
-	peakClients := max(1, c.Scenario.FindPeakViewers()*viewerShare+c.Scenario.Broadcasters.Count.FindPeak()*broadcasterShare)
-	return int(math.Ceil(peakClients / clientsPerWorker))
+	s := c.Scenario
+	peak := s.FindPeakViewers()*viewerShare + broadcasterWeight*s.Broadcasters.Count.FindPeak()*broadcasterShare
+	burst := 0.0
+	for _, curve := range s.ListViewerCurves() {
+		for _, point := range curve {
+			before, after := curve.Evaluate(point[0]-burstWindowS), curve.Evaluate(point[0])
+			if point[0] == 0 {
+				before = 0
+			}
+			burst = max(burst, (after-before)*viewerShare)
+		}
+	}
+	return int(math.Ceil(max(1, peak/viewersPerWorker, min(maxBurstWorkers, burst/joinsPerBurst))))
 }
 
 // getShare returns the fraction of hosts that equal host.

@@ -114,22 +114,20 @@ func (w *worker) fireFault(ctx context.Context, fault activeFault, selected targ
 			lifts = append(lifts, func() { session.uplink.removeFault(&own) })
 		}
 	}
-	for loop, viewers := range selected.viewers {
-		owns := make([]activeFault, len(viewers))
-		applyToAll := func(apply func(*viewer, *activeFault)) {
-			loop.call(func() {
-				for index, target := range viewers {
-					apply(target, &owns[index])
-				}
-			})
-		}
-		for index, target := range viewers {
-			owns[index] = fault
-			owns[index].region = int(target.planned.Region)
-		}
-		applyToAll((*viewer).startFault)
-		lifts = append(lifts, func() { applyToAll((*viewer).endFault) })
+	owns := make([]activeFault, len(selected.viewers))
+	for index, target := range selected.viewers {
+		owns[index] = fault
+		owns[index].region = int(target.planned.Region)
 	}
+	applyToViewers := func(apply func(*viewer, *activeFault)) {
+		w.viewerLoop.call(func() {
+			for index, target := range selected.viewers {
+				apply(target, &owns[index])
+			}
+		})
+	}
+	applyToViewers((*viewer).startFault)
+	lifts = append(lifts, func() { applyToViewers((*viewer).endFault) })
 	w.group.Go(func() {
 		w.waitUntil(ctx, min(fault.end, w.scenario.Duration()+finalAckTimeout))
 		for _, lift := range lifts {

@@ -13,27 +13,35 @@ const (
 	// machine the relay would pay for waking it, which no remote viewer causes.
 	pollInterval = 10 * time.Millisecond
 	// maxArrivalsPerPoll keeps a burst of joins from delaying reads.
-	maxArrivalsPerPoll = 128
-	readBufferSize     = 256 << 10
+	maxArrivalsPerPoll = 64
+	// Closing a socket costs half as much as a join, and can wait. Beyond
+	// minClosesPerPoll it uses only the time left until the next poll.
+	minClosesPerPoll = 16
+	// maxClosingSockets is the backlog above which closes keep up with arrivals.
+	maxClosingSockets = 2000
+	readBufferSize    = 256 << 10
 	// abandonedLifetime is how long a vanished viewer's socket stays silent.
 	abandonedLifetime = 20 * time.Second
 	// maxAbandonedSockets bounds those sockets in one worker; the oldest is then reset early.
 	maxAbandonedSockets = 5000
 )
 
-// loop runs a share of a worker's viewers on one goroutine. Other goroutines reach
+// loop runs a worker's viewers on one goroutine. Other goroutines reach
 // its state only through call.
 type loop struct {
 	*worker
 	poller poller
+	ticker *ticker
 	// arrivals lists the viewers yet to arrive, by Arrival.
-	arrivals []*demand.Viewer
+	arrivals []demand.Viewer
 	// timers holds every viewer that has arrived and not left.
 	timers timerHeap
 	// sockets is indexed by descriptor.
 	sockets []*socket
 	// failures holds the errors of Open, which must not call the machine.
 	failures []socketFailure
+	// closing lists the descriptors of viewers that have left cleanly.
+	closing []int
 	// abandoned lists silent sockets by closeAt.
 	abandoned  []abandonedSocket
 	readBuffer []byte
@@ -51,8 +59,11 @@ type abandonedSocket struct {
 	closeAt    time.Duration
 }
 
-func newLoop(w *worker, p poller) *loop {
-	return &loop{worker: w, poller: p, readBuffer: make([]byte, readBufferSize), calls: make(chan func()), stopped: make(chan struct{})}
+func newLoop(w *worker, p poller, t *ticker) *loop {
+	return &loop{
+		worker: w, poller: p, ticker: t, arrivals: w.plan.Viewers,
+		readBuffer: make([]byte, readBufferSize), calls: make(chan func()), stopped: make(chan struct{}),
+	}
 }
 
 // call runs function on the loop's goroutine and waits for it. It does nothing if
@@ -69,13 +80,18 @@ func (l *loop) call(function func()) {
 // run serves the viewers until the scenario or ctx ends.
 func (l *loop) run(ctx context.Context) {
 	defer close(l.stopped)
-	defer l.closeAll()
 	var ready []int
-	previousPollAt := max(0, l.getNow())
-	for ctx.Err() == nil && previousPollAt < l.scenario.Duration() {
+	for previousPollAt := time.Duration(0); ctx.Err() == nil; {
 		// Timers run up to the instant before the poll, so that a viewer times out
 		// only after it has read whatever had arrived by then.
 		pollAt := l.getNow()
+		if pollAt >= l.scenario.Duration() {
+			l.recordDelay(previousPollAt, pollAt)
+			if len(l.arrivals) > 0 {
+				l.recordDelay(l.arrivals[0].Arrival, pollAt)
+			}
+			return
+		}
 		var err error
 		if ready, err = l.poller.appendReady(ready[:0]); l.recordError(err) != nil {
 			return
@@ -88,45 +104,42 @@ func (l *loop) run(ctx context.Context) {
 		for len(l.timers) > 0 && l.timers[0].at <= pollAt {
 			l.timers[0].viewer.handleTimer(pollAt)
 		}
-		isBehind := l.startArrivals(pollAt)
+		// Input that just missed the previous poll may have waited until now.
+		l.recordDelay(previousPollAt, l.getNow())
+		previousPollAt = max(0, pollAt)
+
+		nextPollAt := l.findNextPoll(pollAt)
+		arrivalCount := l.startArrivals(pollAt)
+		if arrivalCount == maxArrivalsPerPoll {
+			nextPollAt = pollAt
+		}
 		l.reportFailures()
-		l.closeAbandoned(pollAt)
 		select {
 		case function := <-l.calls:
 			function()
 		default:
 		}
-		// Input that just missed the previous poll may have waited until now.
-		now := l.getNow()
-		l.recordDelay(max(0, previousPollAt), now)
-		if previousPollAt = pollAt; !isBehind {
-			time.Sleep(l.findNextPoll(pollAt) - now)
-		}
+		l.closeDeparted(arrivalCount, nextPollAt)
+		l.recordError(l.ticker.waitUntil(l.start.Add(nextPollAt)))
 	}
 }
 
-// findNextPoll returns the first poll after instant. A worker's loops poll together,
-// which shares the wake-up, and a host's workers take turns.
+// findNextPoll returns the first poll after instant. A host's workers take turns.
 func (l *loop) findNextPoll(instant time.Duration) time.Duration {
 	phase := pollInterval * time.Duration(l.localIndex) / time.Duration(l.localCount)
 	return instant + pollInterval - ((instant-phase)%pollInterval+pollInterval)%pollInterval
 }
 
-// startArrivals starts viewers that are due, and reports whether more are.
-func (l *loop) startArrivals(now time.Duration) (isBehind bool) {
-	for count := 0; len(l.arrivals) > 0 && l.arrivals[0].Arrival <= now; count++ {
-		planned := l.arrivals[0]
-		if count == maxArrivalsPerPoll {
-			return true
-		} else if count == 0 {
-			l.recordDelay(planned.Arrival, l.getNow())
-		}
+// startArrivals starts a batch of the viewers that are due.
+func (l *loop) startArrivals(now time.Duration) (count int) {
+	for ; count < maxArrivalsPerPoll && len(l.arrivals) > 0 && l.arrivals[0].Arrival <= now; count++ {
+		arrived := &viewer{loop: l, planned: &l.arrivals[0]}
 		l.arrivals = l.arrivals[1:]
-		arrived := &viewer{loop: l, planned: planned}
+		l.recordDelay(arrived.planned.Arrival, l.getNow())
 		heap.Push(&l.timers, arrived)
 		arrived.handleTimer(now)
 	}
-	return false
+	return count
 }
 
 func (l *loop) reportFailures() {
@@ -149,21 +162,24 @@ func (l *loop) abandonSocket(descriptor int) {
 	l.abandoned = append(l.abandoned, abandonedSocket{descriptor, l.getNow() + abandonedLifetime})
 }
 
-func (l *loop) closeAbandoned(now time.Duration) {
-	for len(l.abandoned) > 0 && (l.abandoned[0].closeAt <= now || len(l.abandoned)*len(l.loops) > maxAbandonedSockets) {
-		closeSocket(l.abandoned[0].descriptor, true)
-		l.abandoned = l.abandoned[1:]
+// closeDeparted closes a batch of the sockets of viewers that have left, and more until deadline.
+func (l *loop) closeDeparted(arrivalCount int, deadline time.Duration) {
+	minCount := minClosesPerPoll
+	if len(l.closing) > maxClosingSockets {
+		minCount += arrivalCount
 	}
-}
-
-func (l *loop) closeAll() {
-	for _, entry := range l.timers {
-		entry.viewer.endSession(min(l.getNow(), l.scenario.Duration()), false)
+	for count := 0; count < minCount || l.getNow() < deadline || len(l.abandoned) > maxAbandonedSockets; count++ {
+		switch {
+		case len(l.abandoned) > maxAbandonedSockets || len(l.abandoned) > 0 && l.abandoned[0].closeAt <= deadline:
+			closeSocket(l.abandoned[0].descriptor, true)
+			l.abandoned = l.abandoned[1:]
+		case len(l.closing) > 0:
+			closeSocket(l.closing[0], false)
+			l.closing = l.closing[1:]
+		default:
+			return
+		}
 	}
-	for _, entry := range l.abandoned {
-		closeSocket(entry.descriptor, true)
-	}
-	l.poller.close()
 }
 
 // timerHeap orders viewers by their next timer. A timer may be early, never late,

@@ -18,11 +18,10 @@ const (
 type poller interface {
 	// setInterest changes the interest in descriptor from previous to next.
 	setInterest(descriptor int, previous, next interest) error
-	// forget is called before descriptor is closed.
+	// forget is called before descriptor is closed. Until then it may still be reported.
 	forget(descriptor int)
 	// appendReady appends every ready descriptor to ready.
 	appendReady(ready []int) ([]int, error)
-	close()
 }
 
 // portablePoller uses poll(2), whose cost grows with the number of sockets. That
@@ -68,5 +67,3 @@ func (p *portablePoller) appendReady(ready []int) ([]int, error) {
 	}
 	return ready, err
 }
-
-func (p *portablePoller) close() {}

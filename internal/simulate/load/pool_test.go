@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -29,6 +30,7 @@ func TestMain(m *testing.M) {
 	case "system":
 		err = RunWorker(context.Background(), os.Stdin, os.Stdout)
 	default:
+		runtime.GOMAXPROCS(1)
 		commands := json.NewDecoder(os.Stdin)
 		var first command
 		commands.Decode(&first)
@@ -188,7 +190,7 @@ func TestWorkerThatExitsFailsTheStart(t *testing.T) {
 
 func TestHostsShareEveryClientOnce(t *testing.T) {
 	s := parseScenario(t, "")
-	s.Channels[0].Viewers = scenario.Curve{{0, 45000}}
+	s.Channels[0].Viewers = scenario.Curve{{0, 0}, {8, 45000}}
 	config := Config{Scenario: s, HostCount: 4, EdgeHosts: []int{0, 2, 2}, BroadcasterHosts: []int{2, 3}}
 	var indexes []int
 	viewerCounts, broadcasterCounts := map[int64]int{}, map[int]int{}

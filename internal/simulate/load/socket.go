@@ -55,10 +55,13 @@ func (v *viewer) Close(connection *playback.Connection) {
 		return
 	}
 	v.loop.sockets[closed.descriptor] = nil
-	if closed.isDropping {
+	v.loop.poller.forget(closed.descriptor)
+	switch {
+	case closed.isDropping:
 		v.loop.abandonSocket(closed.descriptor)
-	} else {
-		v.loop.poller.forget(closed.descriptor)
+	case closed.isStreaming && v.machine == nil:
+		v.loop.closing = append(v.loop.closing, closed.descriptor)
+	default:
 		closeSocket(closed.descriptor, !closed.isStreaming)
 	}
 	closed.descriptor = -1

@@ -49,8 +49,6 @@ func (p *epollPoller) appendReady(ready []int) ([]int, error) {
 	}
 }
 
-func (p *epollPoller) close() { unix.Close(p.descriptor) }
-
 func openSocket(family int) (int, error) {
 	return unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 }
@@ -60,7 +58,7 @@ func readSocket(descriptor int, buffer []byte) (int, error) {
 }
 
 // callWithoutBlocking makes a system call whose other arguments are zero, without
-// telling Go's scheduler, which would wake its monitor thread after every sleep.
+// telling Go's scheduler, which would hand the processor to another thread.
 func callWithoutBlocking(number uintptr, descriptor int, array unsafe.Pointer, length int) (int, error) {
 	count, _, errno := unix.RawSyscall6(number, uintptr(descriptor), uintptr(array), uintptr(length), 0, 0, 0)
 	if errno != 0 {

@@ -2,7 +2,21 @@
 
 package load
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// ticker only sleeps; on Linux it also batches the process's wake-ups.
+type ticker struct{}
+
+func newTicker() (*ticker, error) { return &ticker{}, nil }
+
+func (*ticker) waitUntil(instant time.Time) error {
+	time.Sleep(time.Until(instant))
+	return nil
+}
 
 func newSystemPoller() (poller, error) { return newPortablePoller() }
 

@@ -17,7 +17,7 @@ const audienceSampleSize = 50000
 type targets struct {
 	// broadcasterIDs covers all workers; viewers only this one.
 	broadcasterIDs []int
-	viewers        map[*loop][]*viewer
+	viewers        []*viewer
 }
 
 // samplePlannedAudiences counts, for each most_viewers fault on broadcasters, the
@@ -74,11 +74,7 @@ func (w *worker) selectTargets(faultIndex int) targets {
 		}
 	})
 	slices.SortFunc(candidates, func(a, b *viewer) int { return compareRandomly(a.planned.ID, b.planned.ID) })
-	selected := targets{viewers: map[*loop][]*viewer{}}
-	for _, v := range candidates[:w.countOwnViewerTargets(target, len(candidates))] {
-		selected.viewers[v.loop] = append(selected.viewers[v.loop], v)
-	}
-	return selected
+	return targets{viewers: candidates[:w.countOwnViewerTargets(target, len(candidates))]}
 }
 
 // countOwnViewerTargets returns this worker's part of a selection of viewers. A

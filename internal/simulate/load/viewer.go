@@ -178,8 +178,9 @@ func (v *viewer) endSession(departure time.Duration, isUnclean bool) {
 			open.setDropping(true)
 		}
 	}
-	v.machine.Stop()
+	stopped := v.machine
 	v.machine, v.observer = nil, viewerObserver{}
+	stopped.Stop()
 }
 
 // suspend stops the viewer's reading and its protocol timers until the given instant.

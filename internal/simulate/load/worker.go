@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,11 +20,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/verify"
 )
 
-const (
-	maxLoopCount = 8
-	// minRecordedDelay keeps the ordinary polling delay off the recorder's lock.
-	minRecordedDelay = 3 * pollInterval
-)
+// minRecordedDelay keeps the ordinary polling delay off the recorder's lock.
+const minRecordedDelay = 2 * pollInterval
 
 // worker runs one process's share of the clients.
 type worker struct {
@@ -33,7 +31,7 @@ type worker struct {
 	localIndex, localCount int
 	plan                   *demand.Plan
 	recorder               *verify.Recorder
-	loops                  []*loop
+	viewerLoop             *loop
 	// start is the instant of the first client, with a monotonic reading.
 	start time.Time
 	// startMicros is the same instant by the wall clock, in Unix microseconds.
@@ -57,6 +55,7 @@ type worker struct {
 
 // RunWorker is the whole life of a worker process, whose standard input and output
 // a Pool holds. It returns nil once the scenario has ended and the record is saved.
+// The process must then exit, which closes the viewers' sockets.
 // A shortage of descriptors or ports is an error, since it would distort the load.
 func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	commands := json.NewDecoder(input)
@@ -68,8 +67,9 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	// Idle Go processors spin, and a host runs dozens of workers.
-	runtime.GOMAXPROCS(min(runtime.NumCPU(), len(w.loops)+2))
+	// With one processor nothing spins or wakes another thread; see ticker.
+	runtime.GOMAXPROCS(1)
+	debug.SetGCPercent(200)
 	reserveDescriptors()
 	runtime.GC()
 	return w.serveCommands(ctx, commands)
@@ -94,18 +94,12 @@ func newWorker(setup setup, output io.Writer, newPoller func() (poller, error)) 
 	w.onAir.Store(&ChannelSet{})
 	w.plan = demand.NewHostPlan(w.scenario, w.localIndex, w.localCount, func(edge int) bool { return config.EdgeHosts[edge] == config.HostIndex })
 	w.plannedAudiences = samplePlannedAudiences(w.scenario)
-	// The host's loops can use half of its cores in a burst.
-	for range min(maxLoopCount, 1+(runtime.NumCPU()-1)/(2*w.localCount)) {
-		poller, err := newPoller()
-		if err != nil {
-			return nil, fmt.Errorf("create a poller: %w", err)
-		}
-		w.loops = append(w.loops, newLoop(w, poller))
+	poller, pollerErr := newPoller()
+	ticker, tickerErr := newTicker()
+	if err := errors.Join(pollerErr, tickerErr); err != nil {
+		return nil, fmt.Errorf("create the event loop: %w", err)
 	}
-	for index := range w.plan.Viewers {
-		loop := w.loops[index%len(w.loops)]
-		loop.arrivals = append(loop.arrivals, &w.plan.Viewers[index])
-	}
+	w.viewerLoop = newLoop(w, poller, ticker)
 	return w, nil
 }
 
@@ -157,9 +151,7 @@ func (w *worker) sendReply(message reply) {
 }
 
 func (w *worker) runClients(ctx context.Context) {
-	for _, loop := range w.loops {
-		w.group.Go(func() { loop.run(ctx) })
-	}
+	w.group.Go(func() { w.viewerLoop.run(ctx) })
 	w.group.Go(func() { w.startBroadcasters(ctx) })
 	w.group.Go(func() { w.runFaults(ctx) })
 	w.group.Go(func() { w.reportOnAir(ctx) })
@@ -208,18 +200,16 @@ func (w *worker) getStatus(channel string) *Status {
 	return status
 }
 
-// visitViewers calls visit for each viewer with a session, on one loop's goroutine
-// after another. visit must not change the viewer's timer.
+// visitViewers calls visit, on the loop's goroutine, for each viewer with a session.
+// visit must not change the viewer's timer.
 func (w *worker) visitViewers(visit func(*viewer)) {
-	for _, loop := range w.loops {
-		loop.call(func() {
-			for _, entry := range loop.timers {
-				if entry.viewer.machine != nil {
-					visit(entry.viewer)
-				}
+	w.viewerLoop.call(func() {
+		for _, entry := range w.viewerLoop.timers {
+			if entry.viewer.machine != nil {
+				visit(entry.viewer)
 			}
-		})
-	}
+		}
+	})
 }
 
 // getNow returns the run time, which is negative before the first client.
@@ -240,8 +230,9 @@ func (w *worker) waitUntil(ctx context.Context, instant time.Duration) bool {
 }
 
 // recordDelay records that work which was due at one instant was done at another.
+// Nothing is judged after the scenario's end, so that part does not count.
 func (w *worker) recordDelay(due, done time.Duration) {
-	if done-due >= minRecordedDelay {
+	if done = min(done, w.scenario.Duration()); done-due >= minRecordedDelay {
 		w.recorder.RecordStall(due, done-due)
 	}
 }
