@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -128,7 +129,7 @@ func (p *Publisher) writeLocked(chunk *Chunk) error {
 	}
 	p.buffer.addChunk(p.anchor.Index, bufferedChunk{encoded: encoded, duration: positioned.Duration, captureEnd: captureEnd}, positioned.EndsSegment())
 	p.anchor, p.offset = positioned.GetNextPosition()
-	signalChannel(p.connection.wake)
+	alarm.Signal(p.connection.wake)
 	return nil
 }
 
@@ -160,7 +161,7 @@ func (p *Publisher) Close(ctx context.Context) error {
 	p.isEnding = true
 	connection := p.connection
 	p.mutex.Unlock()
-	signalChannel(connection.wake)
+	alarm.Signal(connection.wake)
 	sleepUnlessClosed(context.Background(), endTimeout, connection.closed)
 	return p.finish(ctx, unackedCount)
 }
@@ -180,7 +181,7 @@ func (p *Publisher) finish(ctx context.Context, unackedCount int) error {
 }
 
 func (p *Publisher) waitForAcks(ctx context.Context) (unackedCount int) {
-	defer signalChannel(p.settled) // wakes a concurrent Close
+	defer alarm.Signal(p.settled) // wakes a concurrent Close
 	for {
 		p.mutex.Lock()
 		p.isClosing = true

@@ -5,6 +5,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -29,13 +30,6 @@ type ingestConnection struct {
 	cursor   sendCursor
 	progress progressMonitor
 	session  wire.IngestSession
-}
-
-func signalChannel(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }
 
 func (c *ingestConnection) isClosed() bool {
@@ -104,10 +98,10 @@ func (p *Publisher) applyStatus(c *ingestConnection, status *wire.IngestStatus) 
 	p.emitRanges(PublisherAcked, c.relay, acked)
 	p.emitRanges(PublisherLost, c.relay, lost)
 	if len(status.Resend) > 0 {
-		signalChannel(c.wake)
+		alarm.Signal(c.wake)
 	}
 	if len(acked)+len(lost) > 0 {
-		signalChannel(p.settled)
+		alarm.Signal(p.settled)
 	}
 }
 

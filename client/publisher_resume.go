@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -117,7 +118,9 @@ func (p *Publisher) startConnection(answer ingestAnswer, cause string, progressT
 func (p *Publisher) supervise(ctx context.Context, c *ingestConnection) error {
 	defer func() { c.socket.Close() }()
 	checkAt := time.Now().Add(wire.IngestSilenceTimeout)
-	timer := time.NewTimer(wire.IngestSilenceTimeout)
+	isDue := make(chan struct{}, 1)
+	timer := alarm.NewTimer(func() { alarm.Signal(isDue) })
+	timer.Reset(checkAt)
 	defer timer.Stop()
 	for ctx.Err() == nil {
 		var err error
@@ -128,7 +131,7 @@ func (p *Publisher) supervise(ctx context.Context, c *ingestConnection) error {
 			next, err = p.resume(ctx, c)
 		case handoff := <-c.handoffs:
 			next = p.followHandoff(ctx, c, handoff)
-		case <-timer.C:
+		case <-isDue:
 			if time.Since(checkAt) > ownStallLimit {
 				sleepUnlessClosed(ctx, ownStallLimit, c.closed)
 			}
@@ -147,7 +150,7 @@ func (p *Publisher) supervise(ctx context.Context, c *ingestConnection) error {
 		}
 		checkAt = pace.AlignWake(c.progress.getDeadline())
 		p.mutex.Unlock()
-		timer.Reset(time.Until(checkAt))
+		timer.Reset(checkAt)
 	}
 	return context.Cause(ctx)
 }

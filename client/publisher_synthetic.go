@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/synthetic"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -32,17 +33,18 @@ func (p *Publisher) WriteSynthetic(ctx context.Context, onCapture func(sequence 
 	for index, rendition := range p.options.Renditions {
 		parts[index] = make([]byte, rendition.Bitrate/8/syntheticChunkCount+1)
 	}
-	timer := time.NewTimer(syntheticChunkDuration)
+	isDue := make(chan struct{}, 1)
+	timer := alarm.NewTimer(func() { alarm.Signal(isDue) })
 	defer timer.Stop()
 	for chunkIndex := 0; ; chunkIndex++ {
 		captureEnd := start.Add(time.Duration(chunkIndex+1) * syntheticChunkDuration)
-		timer.Reset(time.Until(captureEnd))
+		timer.Reset(captureEnd)
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-p.done:
 			return p.err
-		case <-timer.C:
+		case <-isDue:
 		}
 		position := chunkIndex % syntheticChunkCount
 		for index, rendition := range p.options.Renditions {

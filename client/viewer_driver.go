@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"sync"
 
+	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/playback"
 )
 
@@ -39,7 +40,7 @@ type viewerConnection struct {
 func (c *viewerConnection) releaseReader() {
 	if c.isWaiting && !c.isHeld {
 		c.isWaiting = false
-		signalChannel(c.proceed)
+		alarm.Signal(c.proceed)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -87,8 +88,8 @@ func newConn(socket net.Conn, wrap func(net.Conn) *tls.Conn) *Conn {
 	c := &Conn{socket: &CoalescingConn{Conn: socket}, openedAt: time.Now(), closed: make(chan struct{})}
 	c.secure = wrap(c.socket)
 	c.reader = wire.NewFrameReader(bufio.NewReaderSize(c.secure, 512))
-	c.queue.wake, c.queue.lazyWake = make(chan struct{}, 1), time.NewTimer(time.Hour)
-	c.queue.lazyWake.Stop()
+	c.queue.wake = make(chan struct{}, 1)
+	c.queue.lazyWake = alarm.NewTimer(func() { alarm.Signal(c.queue.wake) })
 	return c
 }
 

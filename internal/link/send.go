@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -33,7 +34,7 @@ type reference struct {
 
 type sendQueue struct {
 	wake     chan struct{}
-	lazyWake *time.Timer // runs while the pending batch holds only lazy messages
+	lazyWake *alarm.Timer // runs while the pending batch holds only lazy messages
 
 	mutex     sync.Mutex
 	pending   batch
@@ -60,7 +61,7 @@ func (c *Conn) enqueue(message wire.Message, prefix, payload []byte, isLazy bool
 	pending := &q.pending
 	if pending.queuedAt.IsZero() {
 		if pending.queuedAt = time.Now(); isLazy {
-			q.lazyWake.Reset(pace.AlignWake(pending.queuedAt).Sub(pending.queuedAt))
+			q.lazyWake.Reset(pace.AlignWake(pending.queuedAt))
 		}
 	}
 	mustWake := !isLazy && !pending.isUrgent
@@ -82,10 +83,7 @@ func (c *Conn) enqueue(message wire.Message, prefix, payload []byte, isLazy bool
 	if overflowed {
 		c.closeWithError(fmt.Errorf("queue for peer %s exceeds %d bytes", c.PeerID, maxQueueSize))
 	} else if mustWake {
-		select {
-		case q.wake <- struct{}{}:
-		default:
-		}
+		alarm.Signal(q.wake)
 	}
 }
 
@@ -139,7 +137,6 @@ func (c *Conn) runWriter() {
 		case <-c.closed:
 			return
 		case <-q.wake:
-		case <-q.lazyWake.C:
 		}
 		q.mutex.Lock()
 		current, q.pending = q.pending, batch{copied: current.copied[:0], references: current.references[:0]}

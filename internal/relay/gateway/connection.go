@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -57,7 +58,7 @@ func (s *session) serve(ctx context.Context, socket net.Conn) (isEnded bool) {
 func (s *session) runWriter(readerDone <-chan struct{}) {
 	defer s.socket.Close()
 	gateway := s.shard.gateway
-	timer := time.NewTimer(wire.IngestStatusInterval)
+	timer := alarm.NewTimer(s.signal)
 	defer timer.Stop()
 	var refreshAt time.Time
 	for output := []byte(upgradeResponse); ; output = output[:0] {
@@ -76,25 +77,26 @@ func (s *session) runWriter(readerDone <-chan struct{}) {
 		if handoff != nil {
 			output = wire.AppendJSONFrame(output, wire.TypeIngestHandoff, handoff)
 		}
-		timer.Reset(time.Until(pace.AlignWake(now.Add(wire.IngestStatusInterval - pace.WakeInterval))))
-		wake := s.wake
+		timer.Reset(pace.AlignWake(now.Add(wire.IngestStatusInterval - pace.WakeInterval)))
 		if failure != nil {
 			gateway.options.Logger.Info("broadcast stopped", "stream", s.stream, "epoch", s.broadcast.Epoch, "code", failure.Code, "reason", failure.Message)
 			gateway.metrics.refusals.WithLabelValues(failure.Code).Inc()
-			output, wake = wire.AppendJSONFrame(output, wire.TypeIngestError, failure), nil
-			timer.Reset(lingerTimeout)
+			output = wire.AppendJSONFrame(output, wire.TypeIngestError, failure)
 		}
 		if _, err := s.socket.Write(output); err != nil || now.Sub(heardAt) > wire.IngestIdleTimeout {
+			return
+		}
+		if failure != nil {
+			select {
+			case <-readerDone:
+			case <-time.After(lingerTimeout):
+			}
 			return
 		}
 		select {
 		case <-readerDone:
 			return
-		case <-wake:
-		case <-timer.C:
-		}
-		if failure != nil {
-			return
+		case <-s.wake:
 		}
 	}
 }

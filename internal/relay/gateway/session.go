@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -72,12 +73,7 @@ type session struct {
 	resendAt      time.Time // of the latest request
 }
 
-func (s *session) signal() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
+func (s *session) signal() { alarm.Signal(s.wake) }
 
 // setLink voids everything that hall has said, and opens the broadcast on conn unless it is nil.
 func (s *session) setLink(hall int, conn *link.Conn) {
