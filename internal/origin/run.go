@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,11 +25,23 @@ import (
 // storeDirectoryName is the subdirectory of the data directory that holds the log and its index.
 const storeDirectoryName = "segments"
 
+// garbageCollectionPercent replaces Go's default of 100. The heap is four seconds of payloads, which
+// hold no pointers, so a collection is cheap and doubling the heap between collections is not.
+const garbageCollectionPercent = 25
+
+// ConfigureRuntime tunes the process for an origin, unless the GOGC variable is set. Run calls it.
+func ConfigureRuntime() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbageCollectionPercent)
+	}
+}
+
 // Run runs an origin process until ctx ends. It returns an error if it cannot start or its disk fails.
 func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registerer prometheus.Registerer) error {
 	if err := validateSettings(settings); err != nil {
 		return err
 	}
+	ConfigureRuntime()
 	keys, err := auth.LoadKeys(settings.KeyDirectory)
 	if err != nil {
 		return err
