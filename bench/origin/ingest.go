@@ -17,12 +17,17 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// backfillBytes is what the peer holds for the backfill measurement.
-const backfillBytes = 8e9
+const (
+	// backfillBytes is what the peer holds for the backfill measurement.
+	backfillBytes = 8e9
+	// latencyTime is short enough for three rounds to end before the backfill does.
+	latencyTime = 3 * time.Second
+	// indexStride keeps the segments of successive rounds apart.
+	indexStride = 1 << 20
+)
 
-// runHall passes a hall with an empty disk to use, then stops it and deletes its files. The hall
-// knows peer, if that is not nil, but the peer does not know it: only one side writes to the disk.
-func (b *benchmark) runHall(name string, linkRate float64, peer *origintest.Hall, use func(*origintest.Hall) error) error {
+// runHall passes a hall with an empty disk and no peer to use, then stops it and deletes its files.
+func (b *benchmark) runHall(name string, linkRate float64, use func(*origintest.Shard, *origintest.Hall) error) error {
 	path := filepath.Join(b.directory, name)
 	defer os.RemoveAll(path)
 	disk, err := store.OpenDirectory(path)
@@ -31,16 +36,11 @@ func (b *benchmark) runHall(name string, linkRate float64, peer *origintest.Hall
 	}
 	defer disk.Close()
 	shard := origintest.NewShard(b.keys)
-	if peer != nil {
-		shard.UpdateView(func(view *topology.View) {
-			view.Nodes["origin-b"] = &topology.Node{ID: "origin-b", Role: topology.RoleOrigin, Hall: "b", Address: peer.Address}
-		})
-	}
 	hall, err := shard.StartHall(name, origin.Options{Node: topology.Node{IngressRate: linkRate}, FileSystem: disk, Store: store.Options{RetainBytes: retainedBytes}})
 	if err != nil {
 		return err
 	}
-	return errors.Join(use(hall), hall.Stop())
+	return errors.Join(use(shard, hall), hall.Stop())
 }
 
 // reportIngest returns the median payload rates of the origin and of raw appends, run alternately.
@@ -50,11 +50,11 @@ func (b *benchmark) reportIngest() (ingestRate, diskRate float64, err error) {
 		return 0, 0, err
 	}
 	var ingestRates, diskRates []float64
-	err = b.runHall("a", 0, nil, func(hall *origintest.Hall) error {
+	err = b.runHall("a", 0, func(_ *origintest.Shard, hall *origintest.Hall) error {
 		traffic := load{address: hall.Address, streamPrefix: "live", duration: coldStartTime}
 		measureIngest := func() (float64, error) {
 			latencies, err := b.runLoad(traffic)
-			traffic.firstIndex += 1 << 20
+			traffic.firstIndex += indexStride
 			return float64(len(latencies)) * segmentBytes / traffic.duration.Seconds(), err
 		}
 		coldRate, err := measureIngest()
@@ -83,35 +83,53 @@ func (b *benchmark) reportIngest() (ingestRate, diskRate float64, err error) {
 }
 
 // reportLatency runs latencyLoad of ingestRate into a hall whose link carries ingestRate: alone, and
-// while it refills from a peer, whose reads come from the same disk.
+// then while it refills from a peer, whose reads come from the same disk.
 func (b *benchmark) reportLatency(ingestRate float64) error {
-	measure := func(label string, peer *origintest.Hall) error {
-		return b.runHall("a", ingestRate, peer, func(hall *origintest.Hall) error {
-			client, err := history.Dial(context.Background(), hall.Address, b.keys.Relay)
-			if err != nil {
+	return b.runHall("b", 0, func(_ *origintest.Shard, peer *origintest.Hall) error {
+		oldTraffic := load{address: peer.Address, streamPrefix: "old", duration: time.Minute, segmentLimit: int(backfillBytes / segmentBytes / gatewayCount)}
+		if _, err := b.runLoad(oldTraffic); err != nil {
+			return err
+		}
+		return b.runHall("a", ingestRate, func(shard *origintest.Shard, hall *origintest.Hall) error {
+			if _, err := b.runLoad(load{address: hall.Address, streamPrefix: "live", duration: coldStartTime}); err != nil {
 				return err
 			}
-			defer client.Close()
-			start := time.Now()
-			latencies, err := b.runLoad(load{address: hall.Address, streamPrefix: "live", rate: latencyLoad * ingestRate, warmUp: warmUpTime, duration: measuredTime})
-			status, statusErr := client.GetStatus(context.Background())
-			if err := errors.Join(err, statusErr); err != nil {
-				return err
+			traffic := load{address: hall.Address, streamPrefix: "live", rate: latencyLoad * ingestRate, duration: latencyTime}
+			for round := range 2 * roundCount {
+				if round == roundCount {
+					// The peer does not learn of this hall, so only one of them writes to the disk.
+					shard.UpdateView(func(view *topology.View) {
+						view.Nodes["origin-b"] = &topology.Node{ID: "origin-b", Role: topology.RoleOrigin, Hall: "b", Address: peer.Address}
+					})
+				}
+				traffic.firstIndex += indexStride
+				if err := b.reportLatencyRound(traffic); err != nil {
+					return err
+				}
 			}
-			getPercentile := func(percent int) int64 { return latencies[(len(latencies)-1)*percent/100].Milliseconds() }
-			fmt.Printf("ack at %.0f MB/s, %s: p50 %d ms, p99 %d ms, max %d ms", latencyLoad*ingestRate/1e6, label, getPercentile(50), getPercentile(99), getPercentile(100))
-			if peer != nil {
-				fmt.Printf("; backfill %.0f MB/s, finished early: %v", float64(status.RepairedRecords-min(status.RepairedRecords, gatewayCount*streamsPerGateway))*segmentBytes/1e6/time.Since(start).Seconds(), status.CaughtUp)
-			}
-			fmt.Println()
 			return nil
 		})
-	}
-	return b.runHall("b", 0, nil, func(peer *origintest.Hall) error {
-		_, err := b.runLoad(load{address: peer.Address, streamPrefix: "old", duration: time.Minute, segmentLimit: int(backfillBytes / segmentBytes / gatewayCount)})
-		for round := 0; round < roundCount && err == nil; round++ {
-			err = errors.Join(measure("no backfill", nil), measure("with backfill", peer))
-		}
-		return err
 	})
+}
+
+func (b *benchmark) reportLatencyRound(traffic load) error {
+	ctx := context.Background()
+	client, err := history.Dial(ctx, traffic.address, b.keys.Relay)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	start := time.Now()
+	before, beforeErr := client.GetStatus(ctx)
+	latencies, loadErr := b.runLoad(traffic)
+	after, afterErr := client.GetStatus(ctx)
+	if err := errors.Join(beforeErr, loadErr, afterErr); err != nil {
+		return err
+	}
+	// The count includes the peer's descriptions, which are one record in nine.
+	repairRate := float64(after.RepairedRecords-before.RepairedRecords) / time.Since(start).Seconds()
+	getPercentile := func(percent int) int64 { return latencies[(len(latencies)-1)*percent/100].Milliseconds() }
+	fmt.Printf("ack at %.0f MB/s while backfilling %.0f records/s: p50 %d ms, p99 %d ms, max %d ms\n",
+		traffic.rate/1e6, repairRate, getPercentile(50), getPercentile(99), getPercentile(100))
+	return nil
 }

@@ -23,6 +23,7 @@ const (
 	chunksPerSegment  = 4
 	// closedLoopWindow is the number of unacknowledged segments per gateway at saturation.
 	closedLoopWindow = 28
+	drainTimeout     = 5 * time.Second
 )
 
 var broadcast = segment.Broadcast{Epoch: 1, Format: segment.FormatSynthetic, Renditions: []segment.Rendition{
@@ -103,8 +104,8 @@ type load struct {
 	firstIndex       uint32
 }
 
-// runLoad returns, in ascending order, the latency of each segment acknowledged after the warm-up
-// and before the end. An open-loop latency counts from when the segment was due.
+// runLoad returns, in ascending order, the latency of each segment acknowledged after the warm-up.
+// A closed loop counts only those before the end; an open loop counts from when the segment was due.
 func (b *benchmark) runLoad(l load) ([]time.Duration, error) {
 	group, ctx := errgroup.WithContext(context.Background())
 	latencies, start := make([][]time.Duration, gatewayCount), time.Now().Add(200*time.Millisecond)
@@ -154,14 +155,14 @@ func (b *benchmark) runGateway(ctx context.Context, l load, name string, start t
 		windowSize = 4096
 	}
 	window := make(chan struct{}, windowSize)
-	ctx, cancel := context.WithDeadline(ctx, end.Add(10*time.Second))
+	ctx, cancel := context.WithDeadline(ctx, end.Add(drainTimeout))
 	defer cancel()
 	defer context.AfterFunc(ctx, conn.Close)()
 	var dueTimes sync.Map // by the expected wire.Stored
 	receiveError := make(chan error, 1)
 	go func() {
 		receiveError <- receiveReports(conn, &dueTimes, func(dueAt time.Time) {
-			if now := time.Now(); now.After(start.Add(l.warmUp)) && now.Before(end) {
+			if now := time.Now(); now.After(start.Add(l.warmUp)) && (l.rate > 0 || now.Before(end)) {
 				latencies = append(latencies, now.Sub(dueAt))
 			}
 			<-window
@@ -191,8 +192,16 @@ func (b *benchmark) runGateway(ctx context.Context, l load, name string, start t
 		template.send(conn, id, index)
 	}
 	for range windowSize {
-		if err := acquireWindow(); err != nil {
+		if err := acquireWindow(); err != nil && (l.rate == 0 || ctx.Err() == nil) {
 			return nil, err
+		} else if err != nil {
+			break
+		}
+	}
+	// An overloaded origin leaves segments to repair. They count with the time waited, at least drainTimeout.
+	for _, dueAt := range dueTimes.Range {
+		if dueAt := dueAt.(time.Time); dueAt.After(start.Add(l.warmUp)) {
+			latencies = append(latencies, time.Since(dueAt))
 		}
 	}
 	return latencies, nil
