@@ -1,0 +1,76 @@
+# The segment store
+
+The origin must write about 520 KB per stream and second at the disk's speed, confirm only synced data, and start in
+under 2 s with 10 million segments, without memory that grows with them. `docs/storage.md` describes the result.
+
+All figures are from one 32-core virtual machine with ext4 on a virtual disk. Other jobs shared it, at load averages
+from 3 to 200, and raw appends alone varied from 1,900 to 4,400 MB/s. Compare only neighbouring runs.
+
+## The index
+
+| Option | Verdict |
+| --- | --- |
+| All keys in memory, a footer per file | 48 bytes an entry is 480 MB at 10 million. Not built |
+| One index per sealed file, searched file by file | 10 million full segments are 20,000 files. At full rate a file holds less than one segment of each stream, so per-file ranges do not compress either. Not built |
+| bbolt as the index | A copy of a running data directory can tear it, and it bypasses the file system interface that the crash tests need. Not built |
+| Sorted runs per sealed file, merged by size | Chosen |
+
+With 1 and 10 million entries there were 5 and 8 runs, a lookup of a stream's highest epoch took 36 and 56 µs, a whole
+inventory 0.10 and 0.73 s, and the heap was 1.3 and 1.4 MB. A live segment needs no lookup: the batcher caches one bound
+per broadcast, above which no key exists.
+
+Three simplifications removed whole mechanisms:
+
+- Metadata uses reserved indexes of its epoch. The fence is then "the highest key", and repair copies fences and ends
+  like segments.
+- Index entries are never deleted. An entry is readable if its file exists and is long enough, so retention, a lost file
+  and a half-copied file need no index update, and there is no manifest.
+- Every start opens a new log file. A torn tail is skipped like any other damage and is never truncated.
+
+## The write path, change by change
+
+| Change | Before | After |
+| --- | --- | --- |
+| Write buffers on huge pages (raw 64 MiB appends) | 1,251, 1,536, 1,578 MB/s | 3,149, 3,423, 3,637 MB/s |
+| Copy and checksum large records in parallel (store alone, 400 in flight) | 2,091, 2,526, 3,357 MB/s beside raw 3,149, 3,423, 3,637 | 2,825, 3,455, 2,342 MB/s beside raw 2,782, 1,920, 2,634 |
+| `GOGC` 25 for 100 (whole origin) | The run failed: the origin read nothing for 3 s | 2,414, 2,321, 2,657 MB/s beside raw 2,418, 2,948, 3,000; 14 GB peak |
+
+Huge pages were the largest gain, and they double the baseline too: the earlier roofline of 1,865 MB/s was a limit of
+4 KiB pages, not of the disk. The benchmark's raw side uses them.
+
+The parallel copy came from a profile in which one goroutine spent 2.7 of 3 s in `memmove` and CRC-32C. The ratio of
+medians rose from 0.74 to 1.07, but the noise is as large as the gain; the profile is the better evidence.
+
+The `GOGC` row is one run each at a load average of 200, so it does not prove that 100 caused the stall. The certain
+gain is memory: the heap's limit is 1.25 times the live cache in place of 2 times.
+
+Several writes in flight were not built. One batch fills while the other is written, which already keeps the disk busy
+except during the sync.
+
+## Wrong guesses
+
+- The first benchmark gave 0.60 (1,226, 2,171, 2,734 MB/s beside 3,600, 3,598, 3,027), with 35% of the CPU in the
+  cutter's copy. That looked like one copy too many. It was page faults: each round started a new origin and was measured
+  while its heap was still growing to four seconds of segments. `GOGC` 25 alone did not change that (0.58). The
+  benchmark now reports the cold phase by itself and measures the rounds on one warm origin.
+- Huge pages for the heap looked like the cure for the cold phase. Touching 1 GiB for the first time ran at 1,211 to
+  1,451 MB/s with small pages, and at 12,087, 335 and 226 MB/s with huge ones, presumably depending on whether the host had
+  backed them. Not built. A new process on this machine therefore takes about 1,100 MB/s at first.
+- An open-loop run at 1,750 MB/s into a cold process lost acknowledgements, most likely because bursts after such stalls
+  overflowed the 512 MiB write queue. The benchmark now counts an unacknowledged segment with the time that it waited.
+
+## Repair
+
+Repair is a client of the history protocol, so there is one server and one record encoding. The receiver computes its
+spare ingress and sends it with each request of 48 records, and the sender paces to it below its own live traffic.
+Admission stops at 85% and repair fills to 96%.
+
+On a shaped 64 Mbit/s ingress with 607 broadcasters (full), a hall that was down for 5 s copied 3,661 records in 55.7 s,
+about 9% of the link. Its queue dropped 3 packets in the whole run. Acknowledgement p99 of untouched segments was 78 ms.
+
+A measured live rate is zero just when a hall returns, while its gateways are reconnecting, so the budget adds each
+attaching broadcast's declared rate until a whole window has measured it.
+
+A clean end was first meant to be final for its epoch. But a gateway also closes with "ended" when the other hall has
+refused a newcomer, who then opens the same epoch again. An end is now recorded only for an attachment that resumed or
+carried media, and opening the epoch again puts it back on air. Only an operator's termination fences its own epoch.
