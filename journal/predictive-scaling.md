@@ -15,55 +15,75 @@ From the project's research notes; the original sources were not reopened for th
 | AWS predictive scaling | Hourly forecast, launches 300 s early, only scales out, and the largest of all policies wins | The largest signal wins; launch one boot time early |
 | Kubernetes HPA | Proportional target, 10% tolerance, scale-in by the highest advice of 300 s, none without metrics; at most doubles per 15 s | Hysteresis, a window maximum for scale-in, none without reports. Not the step limit: tenfold would take four steps |
 | Knative | A 60 s average, and a 6 s one when load doubles; may grow 1,000-fold at once | Two time scales, and one-step orders |
-| Holt-Winters | Level, trend and season, optionally damped | Only the damping. One damping constant cannot fit both a step and a slow ramp, so a burst is continued for 5 s, and only growth seen in four consecutive 10 s windows for a whole boot |
+| Holt-Winters | Level, trend and season, optionally damped | Only the damping. One damping constant cannot fit both a step and a slow ramp, so a burst is continued for 5 s, and only growth seen in eight consecutive 5 s windows for a whole boot |
 
 ## Comparisons (model results)
 
-Every figure in this section is from `vokalo plan` on the file's own seed, not from a real run. The model is deterministic.
-Goodput is the file's first window (the whole run for the last two files). It exceeds 1 where the file's ceiling assumes a slower scaler.
+Every figure in this section is from `vokalo plan` at commit 5a39cc0 on the file's own seed, not from a real run. The model is
+deterministic. Goodput is the file's first window, or the whole run for `second-wave` and `wrong-calendar`. It exceeds 1 where the
+file's ceiling assumes less capacity.
 
 | Scenario | Scaler | Goodput | Reach | Wait p99 (s) | Node-seconds |
 | --- | --- | --- | --- | --- | --- |
-| flash-sale | reactive | 0.977 | 0.979 | 28.0 | 2,637 |
-| | + forecast (default) | 1.007 | 0.981 | 26.8 | 2,938 |
-| announced-sale | reactive | 0.804 | 0.986 | 18.4 | 1,514 |
-| | + forecast | 0.831 | 0.988 | 17.1 | 1,839 |
-| | + calendar | 1.040 | 1.000 | 0 | 3,245 |
-| | + both (default) | 1.040 | 1.000 | 0 | 3,245 |
-| cold-burst | reactive | 1.009 | 0.776 | 159 | 1,952 |
-| | + forecast (default) | 1.026 | 0.785 | 159 | 2,052 |
-| second-wave | reactive | 0.813 | 0.924 | 49.2 | 1,968 |
-| | + forecast (default) | 0.828 | 0.929 | 46.8 | 2,176 |
-| wrong-calendar | reactive | 0.756 | 0.813 | 62.2 | 928 |
-| | + forecast | 0.781 | 0.835 | 56.3 | 992 |
-| | + calendar | 0.860 | 0.917 | 51.8 | 1,688 |
-| | + both (default) | 0.876 | 0.928 | 46.0 | 1,718 |
+| flash-sale | reactive | 0.965 | 0.975 | 29.6 | 2,598 |
+| | + forecast (default) | 0.995 | 0.979 | 28.5 | 2,920 |
+| announced-sale | reactive | 0.790 | 0.977 | 23.2 | 1,551 |
+| | + forecast | 0.815 | 0.978 | 22.9 | 1,916 |
+| | + calendar | 1.023 | 1.000 | 0 | 3,248 |
+| | + both (default) | 1.023 | 1.000 | 0 | 3,248 |
+| cold-burst | reactive | 0.972 | 0.758 | 161 | 1,972 |
+| | + forecast (default) | 0.977 | 0.760 | 161 | 2,056 |
+| second-wave | reactive | 0.807 | 0.921 | 49.0 | 1,947 |
+| | + forecast (default) | 0.826 | 0.927 | 45.9 | 2,184 |
+| wrong-calendar | reactive | 0.742 | 0.801 | 62.9 | 936 |
+| | + forecast | 0.767 | 0.824 | 56.5 | 1,002 |
+| | + calendar | 0.865 | 0.926 | 50.5 | 1,696 |
+| | + both (default) | 0.881 | 0.936 | 44.0 | 1,726 |
+| channel-jump | default | 0.983 | 0.999 | 0.9 | 84 |
 
-The forecast buys 0.02 to 0.03 of goodput for 5 to 21% more node-seconds. The calendar removes the queue and doubles the
+The forecast buys up to 0.03 of goodput for 4 to 24% more node-seconds. The calendar removes the queue and doubles the
 cost. Its gain in `wrong-calendar` is partly luck: instances rented for the false sale are still there for the real one.
 (The p99 of `cold-burst` is viewers who gave up, who count with their whole stay.)
 
 | Scenario | Admission | Goodput | Reach | Wait p99 (s) | Viewers queued |
 | --- | --- | --- | --- | --- | --- |
-| flash-sale | low, then upgrade | 1.007 | 0.981 | 26.8 | 16,430 |
-| | as requested | 1.037 | 0.873 | 56.0 | 55,300 |
-| announced-sale | low, then upgrade | 1.040 | 1.000 | 0 | 100 |
-| | as requested | 1.058 | 0.998 | 3.1 | 6,136 |
-| second-wave | low, then upgrade | 0.828 | 0.929 | 46.8 | 12,994 |
-| | as requested | 0.832 | 0.835 | 93.0 | 24,156 |
+| flash-sale | low, then upgrade | 0.995 | 0.979 | 28.5 | 17,710 |
+| | as requested | 1.019 | 0.857 | 56.8 | 58,907 |
+| announced-sale | low, then upgrade | 1.023 | 1.000 | 0 | 301 |
+| | as requested | 1.053 | 0.994 | 10.1 | 10,204 |
+| second-wave | low, then upgrade | 0.826 | 0.927 | 45.9 | 14,563 |
+| | as requested | 0.813 | 0.816 | 95.2 | 26,770 |
 
-Admitting low costs up to 0.03 of goodput and gains about 0.1 of reach.
+Admitting low costs up to 0.03 of goodput, and gains over 0.1 of reach in an unannounced surge.
 
 | Reserve factor | flash-sale goodput | reach | node-seconds | cold-burst goodput | node-seconds |
 | --- | --- | --- | --- | --- | --- |
-| 0.5 | 1.008 | 0.983 | 2,840 | 1.041 | 1,956 |
-| 1.25 (default) | 1.007 | 0.981 | 2,938 | 1.026 | 2,052 |
-| 2 | 1.001 | 0.979 | 3,033 | 0.998 | 2,130 |
-| 4 | 0.986 | 0.971 | 3,311 | 0.933 | 2,318 |
+| 0.5 | 1.002 | 0.981 | 2,824 | 1.004 | 1,954 |
+| 1.25 (default) | 0.995 | 0.979 | 2,920 | 0.977 | 2,056 |
+| 2 | 0.991 | 0.975 | 3,046 | 0.962 | 2,144 |
+| 4 | 0.972 | 0.964 | 3,307 | 0.902 | 2,302 |
 
-No row drops a session, because the central relays' own reserve absorbs one failed edge. Three simultaneous failures in a
-full `cold-burst` drop sessions at 0.5 and none at 4 (`TestReserveTradesReachForFailover`). The model cannot show the late
-segments that a small reserve causes through longer redirect chains.
+No row drops a session: room on the central relays and the last-resort share absorb one failed edge, which we had not expected at
+0.5. Six simultaneous failures in a full `cold-burst` drop 533 sessions at 0.5 and 1 at 8. The model cannot show the late segments
+that a small reserve causes through longer redirect chains, so it is no argument for a smaller one.
+
+## The model against real runs
+
+| Scenario | Source | Goodput | Reach | Wait p99 (s) | Fairness | Node-seconds |
+| --- | --- | --- | --- | --- | --- | --- |
+| flash-sale | model | 0.995 | 0.979 | 28.5 | 0.984 | 2,920 |
+| | real, passed | 0.989 | 0.976 | 27.5 | 0.983 | 2,849 |
+| wrong-calendar at 1/8 | model | | | 47.4 | 0.88 | 1,723 |
+| | real, void | | | 43.9 | 0.90 | 1,726 |
+| second-wave at 1/8 | model | | | 64.7 | 0.96 | 2,228 |
+| | real, void | | | 89.2 | 0.94 | 2,203 |
+
+The real `flash-sale` ran a few commits before the model's figures, without the last two forecast changes below. Both small runs
+shared a 32-core machine at a load average above 100, and were void because the load generator stalled for 3 to 4 s. Both had
+missed segments, and `second-wave` had 16 dropped sessions; they need repeating on a quiet machine.
+
+Scaling a scenario down costs some accuracy: `many-edges` gives reach 0.969 and 22,572 node-seconds in 6 s, and 0.969 and 21,302
+with `--exact` in 29 s. Dividing the number of central relays as well gave 26,246, since their limits depend on their number.
 
 ## Tuning, and wrong guesses (model results)
 
@@ -84,9 +104,12 @@ The model and the planner changed between these experiments, so compare figures 
 - **A new instance looked like falling demand.** The forecast sums per-relay changes, so that relays that start or stop reporting
   are no trend. It skipped a relay's first report, so load that had already moved there counted as a loss, and a slow ramp
   lost its instances. A unit test found it. Ordered instances now start from 0.
-- **Ordinary handoffs look like bursts,** since two relays report one client. A 5% threshold hardly helped `seller-surge` (36 launches
-  before, 34 after, for 2 to 3 instances used), so that was not the main cause there: its uneven ramp and the loss of a central relay
-  each order a batch that is cancelled within 10 s. That costs little by the second, but more where a cloud bills a minimum per launch.
+- **A failover looked like a burst,** since the failed relay's last report still counts while its clients appear elsewhere. A threshold
+  of 5% of demand hardly helped `seller-surge` (36 launches before, 34 after, for 2 to 3 instances used). Also requiring more than
+  1.25 times the largest relay's load, and cancelling after 8 s instead of 4, brought it to 5 (admission changed in the same step).
+- **Two steps looked like sustained growth.** A real run showed this, not the model: a warm-up ramp followed by the surge rose in all
+  four 10 s windows, and the planner ordered the whole quota of 40 after the ramp had ended, for a need of 16. Eight 5 s windows
+  reject it.
 
 ## Safety
 

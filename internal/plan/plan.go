@@ -14,9 +14,13 @@ import (
 	"github.com/vokalo-live/vokalo/internal/scenario"
 )
 
-// maxSimulatedViewers is the peak audience above which a scenario is scaled
-// down. It keeps a run to a few seconds.
-const maxSimulatedViewers = 150_000
+// A scenario whose peak audience exceeds maxSimulatedViewers is scaled down to
+// both limits, which keeps a run to a few seconds. The time grows linearly with
+// the clients and quadratically with the relays.
+const (
+	maxSimulatedViewers = 150_000
+	maxSimulatedEdges   = 150
+)
 
 // Options select what-if variants. The zero value is the system's defaults.
 type Options struct {
@@ -32,23 +36,24 @@ type Options struct {
 
 // Run simulates the valid scenario s. The result depends only on s and options.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, error) {
-	weight := 1.0
-	if !options.Exact {
-		weight = max(1, math.Ceil(s.FindPeakViewers()/maxSimulatedViewers))
+	weight, nodeWeight := 1.0, 1.0
+	if peak := s.FindPeakViewers(); peak > maxSimulatedViewers && !options.Exact {
+		nodeWeight = math.Ceil(float64(len(s.ListEdges())) / maxSimulatedEdges)
+		weight = max(nodeWeight, math.Ceil(peak/maxSimulatedViewers))
 	}
-	sim := newSimulation(scaleDown(s, weight), options)
+	sim := newSimulation(scaleDown(s, weight, nodeWeight), options)
 	for sim.now < s.Duration() {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
 		sim.advanceTick()
 	}
-	return sim.buildResult(s, weight), nil
+	return sim.buildResult(s, weight, nodeWeight), nil
 }
 
-// scaleDown returns a copy of s with the same nodes, in which client counts and
-// link rates are divided by weight.
-func scaleDown(s *scenario.Scenario, weight float64) *scenario.Scenario {
+// scaleDown returns a copy of s in which client counts and each tier's total
+// rate are divided by weight, and the numbers of edge and cloud relays by nodeWeight.
+func scaleDown(s *scenario.Scenario, weight, nodeWeight float64) *scenario.Scenario {
 	divideCurve := func(curve scenario.Curve) scenario.Curve {
 		curve = slices.Clone(curve)
 		for index := range curve {
@@ -69,16 +74,30 @@ func scaleDown(s *scenario.Scenario, weight float64) *scenario.Scenario {
 		scaled.LongTail = new(*s.LongTail)
 		scaled.LongTail.Viewers = divideCurve(s.LongTail.Viewers)
 	}
-	nodes := &scaled.Topology
-	nodes.Edges.Mbps = slices.Clone(nodes.Edges.Mbps)
-	for index := range nodes.Edges.Mbps {
-		nodes.Edges.Mbps[index] /= weight
+	scaleTopology(&scaled.Topology, weight, nodeWeight)
+	return &scaled
+}
+
+// scaleTopology replaces the slices and pointers of nodes instead of writing through them.
+func scaleTopology(nodes *scenario.Topology, weight, nodeWeight float64) {
+	divideCount := func(count int) int { return int(math.Ceil(float64(count) / nodeWeight)) }
+	edgeCount, keptEdgeCount := 0, 0
+	nodes.Edges.PerRegion, nodes.Edges.Mbps = slices.Clone(nodes.Edges.PerRegion), slices.Clone(nodes.Edges.Mbps)
+	for index := range nodes.Edges.PerRegion {
+		region := &nodes.Edges.PerRegion[index]
+		edgeCount += region.EdgeCount
+		region.EdgeCount = divideCount(region.EdgeCount)
+		keptEdgeCount += region.EdgeCount
 	}
+	for index := range nodes.Edges.Mbps {
+		nodes.Edges.Mbps[index] *= float64(edgeCount) / float64(keptEdgeCount) / weight
+	}
+	// The central relays are few, and their limits depend on their number.
 	nodes.Central.Mbps /= weight
 	nodes.Origins.IngressMbps /= weight
 	if nodes.Cloud != nil {
-		nodes.Cloud = new(*nodes.Cloud)
-		nodes.Cloud.Mbps /= weight
+		cloud := *nodes.Cloud
+		cloud.Quota, cloud.Initial, cloud.Mbps = divideCount(cloud.Quota), divideCount(cloud.Initial), cloud.Mbps*nodeWeight/weight
+		nodes.Cloud = &cloud
 	}
-	return &scaled
 }

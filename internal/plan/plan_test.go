@@ -111,9 +111,19 @@ func TestReserveTradesReachForFailover(t *testing.T) {
 
 func TestScalingDownKeepsThePrediction(t *testing.T) {
 	s := loadScenario(t, "second-wave")
-	exact, scaled := runScenario(t, s, Options{}), runScenario(t, scaleDown(s, 4), Options{})
+	exact, scaled := runScenario(t, s, Options{}), runScenario(t, scaleDown(s, 4, 1), Options{})
 	if math.Abs(scaled.Reach[0].Value/exact.Reach[0].Value-1) > 0.05 || math.Abs(scaled.CloudNodeS/exact.CloudNodeS-1) > 0.2 {
 		t.Errorf("reach and cost are %v and %v when scaled down, expected close to %v and %v", scaled.Reach, scaled.CloudNodeS, exact.Reach, exact.CloudNodeS)
+	}
+	sumOwnedMbps := func(s *scenario.Scenario) float64 {
+		total := float64(s.Topology.Central.Count) * s.Topology.Central.Mbps
+		for _, edge := range s.ListEdges() {
+			total += edge.Mbps
+		}
+		return total
+	}
+	if fewer := scaleDown(s, 4, 2); len(fewer.ListEdges()) != 7 || math.Abs(4*sumOwnedMbps(fewer)-sumOwnedMbps(s)) > 1e-6 {
+		t.Errorf("topology is %+v, expected 7 edges and a quarter of %v Mbit/s", fewer.Topology, sumOwnedMbps(s))
 	}
 	if !reflect.DeepEqual(s, loadScenario(t, "second-wave")) {
 		t.Error("scaleDown modified its argument")

@@ -15,7 +15,7 @@ func (r *Result) WriteText(output io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Model prediction for %q", r.Scenario)
 	if r.ClientWeight > 1 {
-		fmt.Fprintf(&text, " (one simulated client per %.0f)", r.ClientWeight)
+		fmt.Fprintf(&text, " (simulating one client in %.0f and one relay in %.0f)", r.ClientWeight, r.NodeWeight)
 	}
 	text.WriteString("\n\n")
 

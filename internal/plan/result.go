@@ -13,8 +13,9 @@ import (
 type Result struct {
 	Version  int    `json:"version"`
 	Scenario string `json:"scenario"`
-	// ClientWeight is how many real clients one simulated client stands for.
+	// ClientWeight and NodeWeight are how many real clients and relays a simulated one stands for.
 	ClientWeight float64 `json:"client_weight"`
+	NodeWeight   float64 `json:"node_weight"`
 
 	// Goodput and Reach have one entry per window of the scenario's expect
 	// section, or one for the whole run if it has none.
@@ -144,12 +145,12 @@ func getQuantile(waits []time.Duration, zeroCount int, quantile float64) float64
 	return waits[index].Seconds()
 }
 
-func (sim *simulation) buildResult(s *scenario.Scenario, weight float64) *Result {
+func (sim *simulation) buildResult(s *scenario.Scenario, weight, nodeWeight float64) *Result {
 	waits, neverServedCount := sim.listWaits()
 	st, scale := &sim.statistics, int(weight)
 	slices.Sort(waits)
 	result := &Result{
-		Version: 1, Scenario: s.Name, ClientWeight: weight,
+		Version: 1, Scenario: s.Name, ClientWeight: weight, NodeWeight: nodeWeight,
 		ViewerCount: st.viewerCount * scale, QueuedViewerCount: len(waits) * scale,
 		NeverServedCount: neverServedCount * scale, DroppedCount: st.droppedCount * scale,
 		QueuedWaitMedianS: getQuantile(waits, 0, 0.5),
@@ -165,6 +166,7 @@ func (sim *simulation) buildResult(s *scenario.Scenario, weight float64) *Result
 		for _, count := range []*int{&p.Demand, &p.Admitted, &p.Lowered, &p.Queued, &p.Broadcasters, &p.QueuedBroadcasters} {
 			*count *= scale
 		}
+		p.CloudRunning, p.CloudBooting = p.CloudRunning*int(nodeWeight), p.CloudBooting*int(nodeWeight)
 		result.PeakQueueLength = max(result.PeakQueueLength, p.Queued)
 	}
 
@@ -195,10 +197,11 @@ func (sim *simulation) buildResult(s *scenario.Scenario, weight float64) *Result
 		st.integrate(wholeRun, func(c counters) float64 { return float64(c.broadcasters + c.queuedBroadcasters) }))
 
 	entries := sim.ledger.Entries()
-	result.CloudNodeS, result.CloudNodesAtEnd = provider.SumUsage(entries, s.Duration())
+	nodeSeconds, remainingCount := provider.SumUsage(entries, s.Duration())
+	result.CloudNodeS, result.CloudNodesAtEnd = nodeSeconds*nodeWeight, remainingCount*int(nodeWeight)
 	for _, entry := range entries {
 		if !entry.Initial {
-			result.LaunchCount++
+			result.LaunchCount += int(nodeWeight)
 		}
 	}
 	return result
