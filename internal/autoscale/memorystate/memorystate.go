@@ -1,4 +1,4 @@
-// Package memorystate is an unreplicated autoscale.State for simulated time and tests.
+// Package memorystate is an unreplicated autoscale.State for tests.
 package memorystate
 
 import (
