@@ -175,8 +175,8 @@ func getUint24(field []byte) uint32 {
 	return uint32(field[0])<<16 | uint32(field[1])<<8 | uint32(field[2])
 }
 
-// appendMessage appends m on chunkStreamID, which is below 64, in chunks of the default size.
-func appendMessage(buffer []byte, chunkStreamID byte, messageStreamID uint32, m message) []byte {
+// appendMessage appends m on chunkStreamID, which is below 64, in chunks of chunkSize.
+func appendMessage(buffer []byte, chunkStreamID byte, messageStreamID uint32, chunkSize int, m message) []byte {
 	field := min(m.timestamp, extendedTimestamp)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(chunkStreamID)<<24|field)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(m.body))<<8|uint32(m.messageType))
@@ -185,7 +185,7 @@ func appendMessage(buffer []byte, chunkStreamID byte, messageStreamID uint32, m 
 		if field == extendedTimestamp {
 			buffer = binary.BigEndian.AppendUint32(buffer, m.timestamp)
 		}
-		size := min(len(body), defaultChunkSize)
+		size := min(len(body), chunkSize)
 		if buffer, body = append(buffer, body[:size]...), body[size:]; len(body) == 0 {
 			return buffer
 		}

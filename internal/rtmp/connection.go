@@ -18,6 +18,8 @@ const (
 	readBufferSize  = 32 << 10
 	maxCommandSize  = 16 << 10 // also bounds all memory before the publish command is accepted
 	windowSize      = 2_500_000
+	// ffmpeg adopts the server's chunk size, and makes two system calls for each chunk. See journal/video-packaging.md.
+	announcedChunkSize = 64 << 10
 
 	controlChunkStream = 2
 	commandChunkStream = 3
@@ -31,12 +33,13 @@ type connection struct {
 	demultiplexer
 	nextSample int // index into samples
 	accepted   bool
+	chunkSize  int // of outgoing messages
 
 	receivedSize, acknowledgedSize, peerWindowSize uint32
 }
 
 func newConnection(transport io.ReadWriter) *connection {
-	c := &connection{transport: transport}
+	c := &connection{transport: transport, chunkSize: defaultChunkSize}
 	c.messages = newMessageReader(bufio.NewReaderSize(c, readBufferSize), maxCommandSize)
 	return c
 }
@@ -142,7 +145,8 @@ func (c *connection) readCommand() (name string, values amf0.Data, err error) {
 func (c *connection) acceptConnect(transactionID any) error {
 	const limitTypeDynamic, capabilityMultitrack, capabilityModEx = 2, 2, 4
 	control := appendControl(appendControl(nil, typeWindowSize, windowSize), typeSetPeerBandwidth, windowSize, limitTypeDynamic)
-	if _, err := c.transport.Write(control); err != nil {
+	c.chunkSize = announcedChunkSize
+	if _, err := c.transport.Write(appendControl(control, typeSetChunkSize, announcedChunkSize)); err != nil {
 		return err
 	}
 	properties := amf0.Object{{Key: "capabilities", Value: 31.0}, {Key: "capsEx", Value: float64(capabilityMultitrack | capabilityModEx)}}
@@ -184,12 +188,12 @@ func newStatus(level, code, description string) amf0.Object {
 func (c *connection) sendCommand(messageStreamID uint32, values ...any) error {
 	body, err := amf0.Data(values).Marshal()
 	if err == nil {
-		_, err = c.transport.Write(appendMessage(nil, commandChunkStream, messageStreamID, message{messageType: typeCommand, body: body}))
+		_, err = c.transport.Write(appendMessage(nil, commandChunkStream, messageStreamID, c.chunkSize, message{messageType: typeCommand, body: body}))
 	}
 	return err
 }
 
 func appendControl(buffer []byte, messageType byte, value uint32, suffix ...byte) []byte {
 	body := append(binary.BigEndian.AppendUint32(nil, value), suffix...)
-	return appendMessage(buffer, controlChunkStream, 0, message{messageType: messageType, body: body})
+	return appendMessage(buffer, controlChunkStream, 0, defaultChunkSize, message{messageType: messageType, body: body})
 }

@@ -28,11 +28,11 @@ func getVideoRecord() []byte {
 
 func encodeValues(messageType byte, values ...any) []byte {
 	body, _ := amf0.Data(values).Marshal()
-	return appendMessage(nil, commandChunkStream, 0, message{messageType: messageType, body: body})
+	return appendMessage(nil, commandChunkStream, 0, defaultChunkSize, message{messageType: messageType, body: body})
 }
 
 func encodeMedia(messageType byte, timestamp uint32, fields ...string) []byte {
-	return appendMessage(nil, messageType, mediaStreamID, message{messageType, timestamp, []byte(strings.Join(fields, ""))})
+	return appendMessage(nil, messageType, mediaStreamID, defaultChunkSize, message{messageType, timestamp, []byte(strings.Join(fields, ""))})
 }
 
 // encodeSetup returns what a publisher sends from its handshake to its publish command.
