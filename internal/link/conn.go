@@ -18,6 +18,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/rawio"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -70,6 +71,8 @@ type Conn struct {
 	reader   *wire.FrameReader
 	openedAt time.Time
 
+	heartbeatFrame []byte // owned by sendHeartbeat
+
 	queue     sendQueue
 	closeOnce sync.Once
 	closed    chan struct{}
@@ -85,7 +88,7 @@ type Conn struct {
 }
 
 func newConn(socket net.Conn, wrap func(net.Conn) *tls.Conn) *Conn {
-	c := &Conn{socket: &CoalescingConn{Conn: socket}, openedAt: time.Now(), closed: make(chan struct{})}
+	c := &Conn{socket: &CoalescingConn{Conn: rawio.Wrap(socket)}, openedAt: time.Now(), closed: make(chan struct{})}
 	c.secure = wrap(c.socket)
 	c.reader = wire.NewFrameReader(bufio.NewReaderSize(c.secure, 512))
 	c.queue.wake = make(chan struct{}, 1)
@@ -103,34 +106,28 @@ func (c *Conn) start(options Options, peerClock time.Duration) {
 	c.freshAt.Store(int64(c.clockOffsetAt))
 	c.socket.SetDeadline(time.Time{})
 	c.socket.BeginCoalescing()
-	go c.runWriter()
-	go c.runHeartbeats()
+	heartbeats := alarm.StartPeriodic(options.HeartbeatInterval, c.sendHeartbeat)
+	go func() {
+		defer heartbeats.Stop()
+		c.runWriter()
+	}()
 }
 
-func (c *Conn) runHeartbeats() {
-	ticker := time.NewTicker(c.options.HeartbeatInterval)
-	defer ticker.Stop()
-	var frame []byte
-	for {
-		select {
-		case <-c.closed:
-			return
-		case <-ticker.C:
-		}
-		if staleness := c.GetStaleness(); staleness > c.options.Timeout {
-			c.closeWithError(fmt.Errorf("peer %s is %v behind", c.PeerID, staleness.Round(time.Millisecond)))
-		} else if c.GetQueueDelay() > c.options.Timeout {
-			c.closeWithError(fmt.Errorf("peer %s has not read its queue for %v", c.PeerID, c.options.Timeout))
-		}
-		e := wire.BeginFrame(frame[:0], wire.TypeLinkHeartbeat)
-		e.PutDuration(time.Since(c.openedAt))
-		e.PutDuration(c.GetStaleness())
-		if c.options.GetStatus != nil {
-			e.PutUint(c.options.GetStatus())
-		}
-		frame = e.EndFrame()
-		c.SendParts(frame, nil)
+// sendHeartbeat also enforces Options.Timeout. All of a process's links send theirs in one wake-up.
+func (c *Conn) sendHeartbeat() {
+	if staleness := c.GetStaleness(); staleness > c.options.Timeout {
+		c.closeWithError(fmt.Errorf("peer %s is %v behind", c.PeerID, staleness.Round(time.Millisecond)))
+	} else if c.GetQueueDelay() > c.options.Timeout {
+		c.closeWithError(fmt.Errorf("peer %s has not read its queue for %v", c.PeerID, c.options.Timeout))
 	}
+	e := wire.BeginFrame(c.heartbeatFrame[:0], wire.TypeLinkHeartbeat)
+	e.PutDuration(time.Since(c.openedAt))
+	e.PutDuration(c.GetStaleness())
+	if c.options.GetStatus != nil {
+		e.PutUint(c.options.GetStatus())
+	}
+	c.heartbeatFrame = e.EndFrame()
+	c.SendParts(c.heartbeatFrame, nil)
 }
 
 // Receive returns the next frame, whose Body is valid until the next call. Any error closes the connection.
@@ -198,7 +195,7 @@ func (c *Conn) closeWithError(err error) {
 	c.closeOnce.Do(func() {
 		c.closeErr = err
 		close(c.closed)
-		if socket, ok := c.socket.Conn.(*net.TCPConn); ok {
+		if socket, ok := c.socket.Conn.(*rawio.Conn); ok {
 			socket.SetLinger(0) // stale bytes would only compete with the replacement connection
 		}
 		c.socket.Close()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -32,7 +33,7 @@ type controlLoop struct {
 
 func (r *relay) runControlLoop(ctx context.Context) {
 	loop := controlLoop{relay: r, estimator: admission.NewLinkEstimator(r.self.EgressRate), linkRate: r.self.EgressRate}
-	ticker := time.NewTicker(admission.TickInterval)
+	ticker := alarm.NewTicker(admission.TickInterval)
 	defer ticker.Stop()
 	for {
 		changed := r.directory.WatchChanges()

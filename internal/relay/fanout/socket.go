@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/rawio"
 )
 
 // socket writes to a hijacked connection without blocking and without a goroutine.
@@ -62,8 +63,8 @@ func (s *socket) write(data []byte, shared bool, scratch *[]byte) (written int, 
 
 // flush retries a partial write.
 func (s *socket) flush() (int, error) {
-	written, err := writeNonblocking(s.descriptor, s.unsent)
-	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
+	written, err := rawio.Write(s.descriptor, s.unsent)
+	if errors.Is(err, unix.EAGAIN) {
 		return 0, nil
 	} else if err != nil {
 		return 0, err

@@ -2,8 +2,6 @@ package fanout
 
 import "golang.org/x/sys/unix"
 
-func writeNonblocking(descriptor int, data []byte) (int, error) { return unix.Write(descriptor, data) }
-
 // getBacklog returns the bytes that the kernel holds unacknowledged.
 func (s *socket) getBacklog() int {
 	backlog, _ := unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_NWRITE) // an error shows at the next write

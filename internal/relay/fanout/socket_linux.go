@@ -10,16 +10,6 @@ import (
 // vanishTimeout is how long a peer may leave data or window probes unanswered.
 const vanishTimeout = 5 * time.Second
 
-// writeNonblocking bypasses the scheduler's bookkeeping for calls that may
-// block, which would wake its monitor thread and hand the processor away.
-func writeNonblocking(descriptor int, data []byte) (int, error) {
-	written, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(written), nil
-}
-
 // getBacklog returns the bytes that the kernel holds unacknowledged.
 func (s *socket) getBacklog() int {
 	var backlog int32
@@ -27,9 +17,17 @@ func (s *socket) getBacklog() int {
 	return int(backlog)
 }
 
+func (s *socket) getInfo() (info unix.TCPInfo, err error) {
+	size := uint32(unsafe.Sizeof(info))
+	if _, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.descriptor), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0); errno != 0 {
+		return info, errno
+	}
+	return info, nil
+}
+
 // hasVanished tells a peer that is gone from one that only does not read: the latter still answers.
 func (s *socket) hasVanished() bool {
-	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	info, err := s.getInfo()
 	if err != nil {
 		return true
 	}
@@ -39,7 +37,7 @@ func (s *socket) hasVanished() bool {
 
 // isReceiverFull reports whether the peer's own window, and not the path, holds the backlog back.
 func (s *socket) isReceiverFull() bool {
-	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	info, err := s.getInfo()
 	return err != nil || info.Snd_wnd < (info.Unacked+1)*info.Snd_mss
 }
 
@@ -62,7 +60,8 @@ func (w *closeWatcher) add(descriptor int) error {
 
 func (w *closeWatcher) poll(handle func(descriptor int)) {
 	for count := len(w.events); count == len(w.events); {
-		count, _ = unix.EpollWait(w.descriptor, w.events[:], 0)
+		result, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.descriptor), uintptr(unsafe.Pointer(&w.events)), uintptr(len(w.events)), 0, 0, 0)
+		count = int(result) // -1 on an error
 		for _, event := range w.events[:max(count, 0)] {
 			handle(int(event.Fd))
 		}

@@ -12,14 +12,19 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
-// maxBatchViewers bounds the writes between two looks at the clock and the inbox.
-const maxBatchViewers = 64
+const (
+	// maxBatchViewers bounds the writes between two checks of the clock and the inbox.
+	maxBatchViewers = 64
+	// maxRunTime is how long a worker runs before it parks. On one processor, only that lets the runtime poll the network.
+	maxRunTime = 4 * time.Millisecond
+)
 
 // Worker owns a set of viewers. Only Post is safe to call from other goroutines.
 type Worker struct {
@@ -79,30 +84,28 @@ func (w *Worker) post(m message) {
 	first := len(w.inbox) == 1
 	w.inboxMutex.Unlock()
 	if first {
-		select {
-		case w.wake <- struct{}{}:
-		default:
-		}
+		alarm.Signal(w.wake)
 	}
 }
 
 // Run serves viewers until ctx ends, and then closes them.
 func (w *Worker) Run(ctx context.Context) {
 	defer w.watcher.close()
-	timer := time.NewTimer(0)
+	timer := alarm.NewTimer(func() { alarm.Signal(w.wake) })
 	defer timer.Stop()
 	var messages []message
 	var sweepAt time.Time
+	wokeAt := time.Now()
 	for ctx.Err() == nil {
 		messages = w.handleInbox(messages)
 		now := time.Now()
 		if !now.Before(sweepAt) {
 			w.sweep(now)
-			sweepAt = now.Add(sweepInterval)
+			sweepAt = alarm.Align(now, sweepInterval)
 		}
 		w.scheduleDeferred(now)
 		delay := w.serveBatch(now)
-		if delay == 0 {
+		if delay == 0 && now.Sub(wokeAt) < maxRunTime {
 			continue
 		}
 		if len(w.viewers) > 0 {
@@ -111,12 +114,12 @@ func (w *Worker) Run(ctx context.Context) {
 		if len(w.deferred) > 0 {
 			delay = min(delay, w.retryAt.Sub(now))
 		}
-		timer.Reset(delay)
+		timer.Reset(now.Add(delay))
 		select {
 		case <-ctx.Done():
 		case <-w.wake:
-		case <-timer.C:
 		}
+		wokeAt = time.Now()
 	}
 	w.handleInbox(messages)
 	for len(w.viewers) > 0 {
@@ -172,7 +175,7 @@ func (w *Worker) serveBatch(now time.Time) time.Duration {
 	if count == maxBatchViewers {
 		return 0
 	}
-	_, delay := w.limiter.GetAllowance(time.Now())
+	_, delay := w.limiter.GetAllowance(now)
 	return delay
 }
 

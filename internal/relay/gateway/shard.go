@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -67,7 +68,7 @@ func (s *shard) run(ctx context.Context) {
 }
 
 func (s *shard) monitor(ctx context.Context) {
-	ticker := time.NewTicker(monitorInterval)
+	ticker := alarm.NewTicker(monitorInterval)
 	defer ticker.Stop()
 	var filter pathFilter
 	for usedAt, previous := s.createdAt, pathGood; ; {

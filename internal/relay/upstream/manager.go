@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/pace"
@@ -90,7 +91,7 @@ func (m *Manager) markDirty(stream string) {
 }
 
 func (m *Manager) run() {
-	ticker := time.NewTicker(tickInterval)
+	ticker := alarm.NewTicker(tickInterval)
 	defer ticker.Stop()
 	spare := map[string]struct{}{}
 	for {
