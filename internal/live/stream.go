@@ -8,6 +8,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
+const firstSegmentTimeout = 500 * time.Millisecond
+
 // Table is a node's streams. A stream exists only while it is acquired or
 // subscribed to, so an unknown name leaves no state.
 type Table struct {
@@ -70,7 +72,8 @@ type Stream struct {
 type renditionState struct {
 	window       Window
 	requestCount int
-	idleSince    time.Time        // when requestCount last fell to 0; zero once the linger has passed
+	activeSince  time.Time        // zero unless requested or lingering
+	idleSince    time.Time        // when requestCount last fell to 0
 	rewind       segment.Sequence // a requested cursor below the window, not yet passed upstream
 }
 
@@ -129,7 +132,12 @@ func (s *Stream) IsNew(sequence segment.Sequence, rendition uint8) bool {
 func (s *Stream) Insert(entry *Entry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	window := &s.renditions[entry.Rendition].window
+	r := &s.renditions[entry.Rendition]
+	// On a relay, a copy that was in flight when its rendition was cancelled would stay as a stale "newest".
+	if r.activeSince.IsZero() && s.table.initialState == wire.StatePending {
+		return
+	}
+	window := &r.window
 	if entry.Sequence.Epoch() < window.GetNewest().Epoch() || !window.Insert(entry, entry.ArrivedAt) {
 		return
 	}
@@ -176,6 +184,10 @@ func (s *Stream) TakeDemand(now time.Time, linger time.Duration) (demand Demand)
 		demand.Lingering = demand.Lingering || r.requestCount == 0
 		demand.Urgent = demand.Urgent || r.requestCount > 0
 		demand.Renditions[index] = RenditionDemand{Active: true, Cursor: r.window.GetResumeCursor()}
+		// If the first source has delivered nothing for a while, more than the newest segment is owed by now.
+		if len(r.window) == 0 && now.Sub(r.activeSince) > firstSegmentTimeout {
+			demand.Renditions[index].Cursor = OldestCursor
+		}
 		if r.rewind != 0 {
 			demand.Renditions[index] = RenditionDemand{Active: true, Cursor: r.rewind, Rewind: true}
 			// An empty window yields no cursor, so a source chosen later still needs this one.

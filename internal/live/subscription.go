@@ -61,6 +61,9 @@ func (s *Subscription) Request(rendition uint8, after segment.Sequence) {
 		end = r.window.FindAfter(delivered)
 	}
 	changed := r.requestCount == 0
+	if r.activeSince.IsZero() {
+		r.activeSince = time.Now()
+	}
 	if !s.requested[rendition] {
 		s.requested[rendition] = true
 		r.requestCount++

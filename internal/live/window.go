@@ -17,6 +17,9 @@ import (
 // Retention is how long after its capture a segment is kept. Anything older is too late for any viewer.
 const Retention = 4 * time.Second
 
+// OldestCursor asks for every cached segment, where the zero cursor asks for the newest only.
+const OldestCursor segment.Sequence = 1
+
 // Entry is a cached segment. Its exported fields never change.
 type Entry struct {
 	segment.Segment

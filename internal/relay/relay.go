@@ -89,7 +89,14 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	}
 
 	go func() { stop(server.Serve(publicListener)) }()
-	go func() { stop(r.directory.Run(serving, r.getReport)) }()
+	go func() {
+		// A cloud instance whose order was cancelled is refused. Exiting would only make its host restart it.
+		if err := r.directory.Run(serving, r.getReport); err != nil && r.self.Tier == topology.TierCloud {
+			logger.Warn("not activated; waiting to be terminated", "error", err)
+		} else {
+			stop(err)
+		}
+	}()
 	go link.Serve(serving, linkListener, keys, map[link.Service]link.Handler{link.ServiceLive: {
 		Options: link.Options{Keys: keys, NodeID: node.ID, Limiter: r.limiter, GetStatus: r.upstream.GetUnreachableShards},
 		Roles:   []topology.Role{topology.RoleRelay},

@@ -54,7 +54,7 @@ func (e *Edge) attach(w http.ResponseWriter, request *wire.WatchRequest, grant *
 		refuse(wire.CodeBadRequest, 0, "the viewer protocol needs HTTP/1.1").Refusal.WriteResponse(w)
 		return
 	}
-	head := s.newRecord(&grant.Broadcast, now).AppendFrame([]byte(responseHead))
+	head := s.newRecord(grant.Rendition, now).AppendFrame([]byte(responseHead))
 	e.Limiter.Charge(now, connectionWireSize+len(head))
 	conn.SetWriteDeadline(now.Add(responseHeadTimeout))
 	if _, err := conn.Write(head); err != nil {

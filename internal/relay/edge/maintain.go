@@ -51,7 +51,7 @@ func (e *Edge) RefreshSessions() {
 			renewAfter := auth.TicketLifetime/4 + time.Duration(s.id>>8)%(auth.TicketLifetime/4)
 			if !v.HasUnsentRecords() && (now.Sub(s.recordAt) > renewAfter || !e.Admission.AreFallbacksUsable(s.fallbacks)) {
 				s.fallbacks = e.Admission.PickFallbacks()
-				v.SendRecord(s.newRecord(&s.broadcast, now))
+				v.SendRecord(s.newRecord(v.GetRendition(), now))
 				count++
 			}
 			return count < maxRefreshCount

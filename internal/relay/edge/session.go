@@ -39,10 +39,10 @@ func newSession(e *Edge, request *wire.WatchRequest, grant *Grant) *session {
 
 func getSession(v *fanout.Viewer) *session { return v.GetSession().(*session) }
 
-func (s *session) newRecord(broadcast *segment.Broadcast, now time.Time) wire.Session {
+func (s *session) newRecord(rendition int, now time.Time) wire.Session {
 	s.recordAt = now
 	return wire.Session{
-		ID: strconv.FormatUint(s.id, 16), Broadcast: *broadcast, Rendition: s.rendition, Fallbacks: s.fallbacks,
+		ID: strconv.FormatUint(s.id, 16), Broadcast: s.broadcast, Rendition: rendition, Fallbacks: s.fallbacks,
 		Ticket: s.edge.Keys.SignTicket(auth.Ticket{Kind: auth.TicketResume, NotBefore: now, Session: s.id}, s.stream),
 	}
 }
@@ -71,7 +71,7 @@ func (s *session) HandleBroadcast(v *fanout.Viewer, broadcast *segment.Broadcast
 	if rendition != previous {
 		v.Move(uint8(rendition))
 	}
-	v.SendRecord(s.newRecord(broadcast, time.Now()))
+	v.SendRecord(s.newRecord(rendition, time.Now()))
 }
 
 // setRendition reprices the reservation. The caller holds the admission mutex.

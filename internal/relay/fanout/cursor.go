@@ -46,7 +46,7 @@ func (c *cursor) selectNext(window live.Window, now time.Time) step {
 		for index < newest && !window[index+1].ArrivedAt.After(c.joinedAt) {
 			index++
 		}
-		for index <= newest && c.joinedAt.Sub(window[index].EndedAt) > maxFirstSegmentAge && !window[index].ArrivedAt.After(c.joinedAt) {
+		for index <= newest && c.joinedAt.Sub(window[index].EndedAt) > maxFirstSegmentAge {
 			index++
 		}
 	}

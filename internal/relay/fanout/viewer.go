@@ -50,6 +50,9 @@ type Viewer struct {
 // GetSession returns the owner's state.
 func (v *Viewer) GetSession() Session { return v.session }
 
+// GetRendition returns the rendition being sent, which an Upgrade does not change at once.
+func (v *Viewer) GetRendition() int { return int(v.group.rendition) }
+
 // SendRecord queues a control record, to be written between two segments.
 func (v *Viewer) SendRecord(record wire.Message) {
 	v.records = record.AppendFrame(v.records)

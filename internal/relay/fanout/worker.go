@@ -250,7 +250,7 @@ func (w *Worker) Attach(a Attachment) error {
 	v := &Viewer{socket: s, cursor: cursor{sequence: a.After, resumed: a.Resumed}, session: a.Session, id: a.ID, feed: f, index: len(w.viewers), wroteAt: now}
 	after := a.After
 	if a.Resumed {
-		after = max(after, 1) // below every segment, where 0 would mean the newest only
+		after = max(after, live.OldestCursor)
 	}
 	f.acquireGroup(a.Rendition, after).insert(v, now)
 	f.viewerCount++
