@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -156,6 +157,25 @@ func (n *Node) Kill() time.Time {
 	<-n.process.exited
 	n.releaseProcess()
 	return killedAt
+}
+
+// Stop sends SIGTERM and waits for the exit, which for a relay follows its drain. It returns an error unless the exit
+// status is 0. When ctx ends first, it kills the process.
+func (n *Node) Stop(ctx context.Context) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	stopped := n.process
+	if stopped == nil {
+		return nil
+	}
+	stopped.command.Process.Signal(syscall.SIGTERM)
+	defer context.AfterFunc(ctx, func() { stopped.command.Process.Kill() })()
+	<-stopped.exited
+	n.releaseProcess()
+	if state := stopped.command.ProcessState; !state.Success() {
+		return fmt.Errorf("node %s stopped with %s; %s ends with:\n%s", n.ID, state, n.logPath, readLogTail(n.logPath))
+	}
+	return nil
 }
 
 // Remove kills the node for good.

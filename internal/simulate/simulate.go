@@ -58,6 +58,9 @@ type Options struct {
 	ProgressInterval time.Duration
 	// ShowDashboard writes a link with the admin token to Progress.
 	ShowDashboard bool
+	// Operate, if set, runs beside the load, and its context ends with the load. What it does to the cluster is not
+	// recorded as a fault, so it excuses nothing.
+	Operate func(context.Context, *cluster.Cluster)
 }
 
 // run is the state of one host's part of a run.
@@ -207,6 +210,9 @@ func (r *run) runLoad(ctx context.Context) (map[string]linkCounters, error) {
 	var events []verify.FaultEvent
 	group.Go(func() { events = r.injector.runFaults(background) })
 	group.Go(func() { r.printProgress(background) })
+	if r.Operate != nil {
+		group.Go(func() { r.Operate(background, r.cluster) })
+	}
 	group.Go(func() { r.exchange.followOnAir(background, r.load.config.BroadcasterHosts, r.load.MergeOnAir) })
 	if r.HostIndex == 0 {
 		group.Go(func() {

@@ -12,7 +12,7 @@ import { createElement, formatClock } from "./elements.js";
  * @typedef {{series: Series[], format: (value: number) => string, minimumRange: number}} ChartOptions
  */
 
-const MARGIN = { left: 58, top: 8, bottom: 16 };
+const MARGIN = { left: 40, top: 8, bottom: 16 };
 // A longer pause between samples is an outage of the directory, and is drawn as a gap.
 const MAX_SAMPLE_GAP_MS = 3500;
 

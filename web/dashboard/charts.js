@@ -18,7 +18,7 @@ function createSeries(label, color, style, getValue) {
 function describeRateChart(...series) {
   return {
     series: series.map((entry) => ({ ...entry, getValue: (sample) => 8 * entry.getValue(sample) })),
-    format: (value) => formatSI(value, "b/s"),
+    format: (value) => formatSI(value, "").replace(" ", ""),
     minimumRange: 1e6,
   };
 }

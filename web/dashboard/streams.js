@@ -45,7 +45,7 @@ export function renderTree(stream, relays, nodes) {
     .map(([name, members]) => createBox(name, `${formatCount(sumBy(members, (relay) => relay.viewer_count))} viewers on ${members.length}`));
   setContent("tree",
     createElement("p", "", createElement("strong", "", stream.name), " ", createState(stream), `, epoch ${stream.epoch}, shard ${stream.shard}, ${formatCount(stream.viewer_count)} viewers`),
-    createLevel("Origins", origins), createLevel("Holders", holders), createLevel("Relays", groups));
+    createLevel("Origins", origins), createLevel(`Holders (${holders.length})`, holders), createLevel("Relays", groups));
 }
 
 /** @param {string} message */

@@ -1,0 +1,18 @@
+# docker build --build-arg VERSION=v1.0.0 -t vokalo .
+FROM golang:1.26 AS build
+WORKDIR /source
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+ARG VERSION=development
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X main.releaseVersion=$VERSION" -o /vokalo ./cmd/vokalo && mkdir /data
+
+FROM scratch
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /vokalo /vokalo
+COPY --from=build --chown=65532:65532 /data /var/lib/vokalo
+USER 65532:65532
+VOLUME /var/lib/vokalo
+# A relay drains on SIGTERM: run it with --stop-timeout 90.
+STOPSIGNAL SIGTERM
+ENTRYPOINT ["/vokalo"]

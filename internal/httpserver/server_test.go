@@ -1,0 +1,159 @@
+package httpserver
+
+import (
+	"bufio"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/config"
+)
+
+const plainRequest = "GET / HTTP/1.1\r\nHost: test\r\n\r\n"
+
+var logger = slog.New(slog.DiscardHandler)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// startServer returns a function that opens a connection and sends text.
+func startServer(t *testing.T, limits Limits) func(text string) net.Conn {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	server := New(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), limits, logger)
+	go server.Serve(listener)
+	t.Cleanup(func() { server.Close() })
+	return func(text string) net.Conn {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		requireNoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		conn.SetDeadline(time.Now().Add(time.Minute))
+		_, err = io.WriteString(conn, text)
+		requireNoError(t, err)
+		return conn
+	}
+}
+
+func readResponse(t *testing.T, conn net.Conn) *http.Response {
+	t.Helper()
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	requireNoError(t, err)
+	return response
+}
+
+func TestHeaderLimits(t *testing.T) {
+	t.Parallel()
+	sendText := startServer(t, Limits{MaxWaitingCount: 10, MaxRequestRate: 100})
+	for size, expected := range map[int]int{maxHeaderBytes - 100: http.StatusOK, 2 * maxHeaderBytes: http.StatusRequestHeaderFieldsTooLarge} {
+		if response := readResponse(t, sendText("GET / HTTP/1.1\r\nHost: test\r\nX: "+strings.Repeat("a", size)+"\r\n\r\n")); response.StatusCode != expected {
+			t.Errorf("a header of %d bytes gave %s", size, response.Status)
+		}
+	}
+	for _, conn := range []net.Conn{sendText("GET / HTTP/1.1\r\n"), sendText("POST / HTTP/1.1\r\nHost: test\r\nContent-Length: 9\r\n\r\n")} {
+		if _, err := io.ReadAll(conn); os.IsTimeout(err) {
+			t.Error("an incomplete request was not closed")
+		}
+	}
+}
+
+func TestRateRefusalHasHint(t *testing.T) {
+	sendText := startServer(t, Limits{MaxWaitingCount: 100, MaxRequestRate: 1})
+	for range 100 {
+		if response := readResponse(t, sendText(plainRequest)); response.StatusCode != http.StatusOK {
+			if response.StatusCode != http.StatusServiceUnavailable || response.Header.Get("Retry-After") != "1" {
+				t.Errorf("refusal is %s %v", response.Status, response.Header)
+			}
+			return
+		}
+	}
+	t.Error("no request was refused")
+}
+
+func TestRateLimiterAllowsBurstAndRefills(t *testing.T) {
+	limiter := newRateLimiter(100)
+	countAllowed := func(address string, now time.Duration) (count int) {
+		for limiter.allowRequest(address, now) {
+			count++
+		}
+		return count
+	}
+	if burst, refill := countAllowed("192.0.2.1:1", 0), countAllowed("192.0.2.1:2", time.Second); burst != 500 || refill != 100 {
+		t.Errorf("burst is %d and refill is %d, expected 500 and 100", burst, refill)
+	}
+	if countAllowed("192.0.2.2:1", time.Second)+countAllowed("192.0.2.3:1", time.Second) == 0 {
+		t.Error("other addresses are refused")
+	}
+	if limiter.getBucket("[2001:db8::1]:1") != limiter.getBucket("[2001:db8::2]:1") {
+		t.Error("addresses of one /64 have different buckets")
+	}
+}
+
+func TestOldestSilentConnectionIsEvicted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set := newWaitingSet(1)
+		addConn := func() (server net.Conn, received chan string) {
+			server, client := net.Pipe()
+			t.Cleanup(func() { server.Close() })
+			received = make(chan string, 1)
+			go func() {
+				data, _ := io.ReadAll(client)
+				received <- string(data)
+			}()
+			set.recordState(server, http.StateNew)
+			synctest.Wait()
+			return server, received
+		}
+		active, activeReceived := addConn()
+		_, silentReceived := addConn()
+		set.recordState(active, http.StateActive)
+		time.Sleep(minEvictionAge)
+		_, newestReceived := addConn()
+		if len(activeReceived)+len(newestReceived) != 0 || !strings.HasPrefix(<-silentReceived, "HTTP/1.1 408") {
+			t.Error("expected only the silent connection to be closed, with status 408")
+		}
+	})
+}
+
+func TestCertificateReload(t *testing.T) {
+	root := t.TempDir()
+	requireNoError(t, auth.CreateKeys(root))
+	files := config.TLS{CertificateFile: filepath.Join(root, "relay", "node.crt"), KeyFile: filepath.Join(root, "relay", "node.key")}
+	synctest.Test(t, func(t *testing.T) {
+		tlsConfig, err := NewTLSConfig(files, logger)
+		requireNoError(t, err)
+		// Between the two renames the files do not match.
+		for _, step := range [][2]string{{"node.crt", "relay"}, {"node.key", "origin"}} {
+			requireNoError(t, os.Rename(filepath.Join(root, "origin", step[0]), filepath.Join(root, "relay", step[0])))
+			time.Sleep(reloadInterval)
+			certificate, err := tlsConfig.GetCertificate(&tls.ClientHelloInfo{})
+			requireNoError(t, err)
+			if name := certificate.Leaf.Subject.CommonName; name != step[1] {
+				t.Errorf("after %s changed, the certificate is %q, expected %q", step[0], name, step[1])
+			}
+		}
+	})
+}
+
+// BenchmarkJoinOverhead measures what the limits add to one connection with one request.
+func BenchmarkJoinOverhead(b *testing.B) {
+	limiter, set, start, conn := newRateLimiter(1e9), newWaitingSet(1000), time.Now(), new(net.TCPConn)
+	for b.Loop() {
+		set.recordState(conn, http.StateNew)
+		set.recordState(conn, http.StateActive)
+		limiter.allowRequest("198.51.100.17:54321", time.Since(start))
+		set.recordState(conn, http.StateHijacked)
+	}
+}

@@ -1,0 +1,52 @@
+//go:build slow
+
+package operations
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/cluster"
+	"github.com/vokalo-live/vokalo/internal/report"
+	"github.com/vokalo-live/vokalo/internal/scenario"
+	"github.com/vokalo-live/vokalo/internal/simulate"
+	"github.com/vokalo-live/vokalo/internal/verify"
+	"github.com/vokalo-live/vokalo/test/internal/harness"
+)
+
+// TestRollingRestartUnderLoad restarts every node twice, with the first two steps of a key rotation. The judge knows of
+// no fault, so it grants no allowance.
+func TestRollingRestartUnderLoad(t *testing.T) {
+	const rampDuration = 6 * time.Second
+	steady, err := scenario.Load("testdata/steady-load.yaml")
+	requireNoError(t, err)
+	options := simulate.Options{
+		Scenario: steady, OutputDirectory: t.ArtifactDir(), NodeExecutable: harness.GetBinary(), UseLoopback: true,
+		Progress: t.Output(), ProgressInterval: 5 * time.Second,
+	}
+	options.Operate = func(ctx context.Context, c *cluster.Cluster) {
+		time.Sleep(rampDuration)
+		for _, step := range []auth.RotationStep{auth.StepTrust, auth.StepSwitch} {
+			if err := errors.Join(auth.RotateKeys(c.KeyDirectory, step), restartNodes(ctx, c)); err != nil {
+				t.Errorf("step %s: %v", step, err)
+				return
+			}
+		}
+		for _, node := range c.ListNodes() {
+			if sealCount := strings.Count(harness.ReadLog(c, node), "relay sealed"); node.Tier.IsRelay() && sealCount != 2 {
+				t.Errorf("%s was sealed before %d of 2 restarts", node.ID, sealCount)
+			}
+		}
+	}
+	requireNoError(t, simulate.Run(t.Context(), options))
+	verdict, err := verify.Judge(options.OutputDirectory)
+	requireNoError(t, err)
+	report.PrintSummary(t.Output(), verdict)
+	if !verdict.Passed {
+		t.Error("the run did not pass")
+	}
+}
