@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: help build test lint test-video chaos scenarios bench-edge bench-origin
+.PHONY: help build release test-restart test lint test-video chaos scenarios bench-edge bench-origin
 
 SEED ?= $(shell date +%s)
 COUNT ?= 1
@@ -10,17 +10,23 @@ help: ## List the targets
 build: ## Build bin/vokalo
 	CGO_ENABLED=0 go build -o bin/vokalo ./cmd/vokalo
 
+release: ## Build static binaries and checksums in dist/
+	deploy/release.sh dist
+
 test: ## Run the Go tests; needs only Go
 	go test ./...
 
 lint: ## Run gofmt, go vet and staticcheck on all Go code
 	@unformatted=$$(gofmt -l $$(go list -tags video -f '{{.Dir}}' ./...)); test -z "$$unformatted" || { echo "gofmt: $$unformatted"; exit 1; }
-	go vet -tags video ./...
-	go tool staticcheck -tags video ./...
+	go vet -tags video,slow ./...
+	go tool staticcheck -tags video,slow ./...
 	GOOS=darwin go vet ./...
 
 test-video: ## Test real encoders, players and the dashboard; needs ffmpeg, Chromium and npm
-	go test -v -p 1 -timeout 20m -tags video ./test/video/...
+	go test -v -p 1 -timeout 20m -tags video ./test/video/... ./test/dashboard/...
+
+test-restart: ## Restart every node twice under load, while rotating the keys
+	go test -v -tags slow -run RollingRestart ./test/operations
 
 chaos: build ## Run COUNT random fault schedules from SEED
 	bin/vokalo chaos --seed $(SEED) --count $(COUNT)

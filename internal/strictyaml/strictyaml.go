@@ -40,14 +40,22 @@ func Decode(data []byte, target any) error {
 	if err := loader.Load(&root); errors.Is(err, io.EOF) {
 		return errors.New("file contains no YAML document")
 	} else if err != nil {
-		return err
+		return rewordSyntaxError(err)
 	}
 	if err := loader.Load(&extra); err == nil && !isNull(resolveNode(&extra)) {
 		return errors.New("file contains more than one YAML document")
 	} else if err != nil && !errors.Is(err, io.EOF) {
-		return err
+		return rewordSyntaxError(err)
 	}
 	return Value{&decoder{remainingNodes: MaxFileBytes}, &root, ""}.Decode(target)
+}
+
+func rewordSyntaxError(err error) error {
+	if syntaxError, ok := errors.AsType[*yaml.LoadError](err); ok && syntaxError.Mark.Line > 0 {
+		return fmt.Errorf("line %d, column %d: not YAML: %s (check for tabs, non-breaking spaces and missing quotes here and just above)",
+			syntaxError.Mark.Line, syntaxError.Mark.Column, syntaxError.Message)
+	}
+	return err
 }
 
 // DecodeText sets the scalar or list that target points to from a flag or an environment variable, by the rules of a

@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
+	"github.com/vokalo-live/vokalo/test/internal/browser"
 )
 
 //go:embed probe.js
@@ -33,32 +35,7 @@ type measurement struct {
 // openPage loads url, which must have a video element, and starts the probe. An uncaught exception fails the test.
 func openPage(t *testing.T, url string) *page {
 	t.Helper()
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.Flag("autoplay-policy", "no-user-gesture-required"), chromedp.WSURLReadTimeout(waitTimeout))
-	allocator, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
-	ctx, closeTab := chromedp.NewContext(allocator)
-	t.Cleanup(func() {
-		closeTab()
-		stopBrowser()
-	})
-	if err := chromedp.Do(ctx); err != nil {
-		t.Fatalf("the video tests need Chromium with H.264 and AAC: %v", err)
-	}
-	consoleContext, stopConsole := context.WithCancel(ctx)
-	messages, stopped := chromedp.Console(consoleContext), make(chan struct{})
-	go func() {
-		defer close(stopped)
-		for message, err := range messages {
-			if err == nil && message.IsException() {
-				t.Errorf("uncaught exception: %v", message)
-			} else if err == nil && message.Source == "" {
-				t.Logf("console: %v", message)
-			}
-		}
-	}()
-	t.Cleanup(func() {
-		stopConsole()
-		<-stopped
-	})
+	ctx := browser.OpenTab(t)
 	requireNoError(t, chromedp.Do(ctx, chromedp.Navigate(url), chromedp.Evaluate[chromedp.Void](probeScript)))
 	return &page{ctx: ctx}
 }
@@ -76,13 +53,7 @@ func serveHTML(t *testing.T, html string) string {
 // evaluateScript returns the value of a JavaScript expression, awaited if it is a promise.
 func evaluateScript[T any](t *testing.T, p *page, expression string) T {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(p.ctx, waitTimeout)
-	defer cancel()
-	value, err := chromedp.Run(ctx, chromedp.Evaluate[T](expression, chromedp.EvalAwaitPromise))
-	if err != nil {
-		t.Fatalf("evaluate %s: %v", expression, err)
-	}
-	return value
+	return browser.EvaluateScript[T](t, p.ctx, expression)
 }
 
 func (p *page) getMeasurement(t *testing.T) measurement {

@@ -3,23 +3,18 @@
 package video
 
 import (
-	"context"
-	"log/slog"
 	"math"
-	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/vokalo-live/vokalo/internal/admin"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/cluster"
-	"github.com/vokalo-live/vokalo/internal/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/scenario"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
 // testCluster is a cluster of processes on loopback, with two central relays and no cloud.
@@ -34,48 +29,12 @@ type testCluster struct {
 // ends, it fails the test if a node crashed or logged a token.
 func startCluster(t *testing.T, edgeCount int, modifiers ...func(*cluster.Options)) *testCluster {
 	t.Helper()
-	options := cluster.Options{
-		Scenario: cluster.NewStandingTopology(edgeCount, 1000), Network: network.NewLoopback(),
-		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), Executable: vokaloPath, EnableRTMP: true,
-	}
-	options.Scenario.Topology.Cloud = nil
-	for _, modify := range modifiers {
-		modify(&options)
-	}
-	var err error
-	options.Layout, err = cluster.NewLayout(options.Scenario, []cluster.Host{{}})
-	requireNoError(t, err)
-	started, err := cluster.New(options)
-	requireNoError(t, err)
-	c := &testCluster{
+	started := harness.StartCluster(t, edgeCount, modifiers...)
+	return &testCluster{
 		Cluster:     started,
 		edgeURLs:    started.ListAddresses(scenario.TierEdge, cluster.GetPublicURL),
 		ingestURL:   started.ListAddresses(scenario.TierCentral, cluster.GetPublicURL)[0],
 		rtmpAddress: started.ListAddresses(scenario.TierCentral, cluster.GetRTMPAddress)[0],
-	}
-	t.Cleanup(func() { c.checkAndClose(t) })
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	defer cancel()
-	requireNoError(t, c.Start(ctx))
-	requireNoError(t, c.WaitUntilReady(ctx))
-	return c
-}
-
-func (c *testCluster) checkAndClose(t *testing.T) {
-	const tokenPrefix, logTailSize = "eyJhbGciOi", 2000 // every JWT starts with {"alg":
-	defer c.Close()
-	c.StopNodes()
-	for _, crash := range c.ListCrashes() {
-		t.Error(crash)
-	}
-	for _, node := range c.ListNodes() {
-		log, _ := os.ReadFile(filepath.Join(c.LogDirectory, node.ID+".log"))
-		if strings.Contains(string(log), tokenPrefix) {
-			t.Errorf("node %s logged a token", node.ID)
-		}
-		if t.Failed() && node.Tier.IsRelay() {
-			t.Logf("log of %s ends with:\n%s", node.ID, log[max(len(log)-logTailSize, 0):])
-		}
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
 // Arguments of ffmpeg, split at spaces.
@@ -46,7 +47,7 @@ func runFFmpeg(t *testing.T, command *exec.Cmd) []byte {
 // encodeFile returns the path of a temporary file called name.
 func encodeFile(t *testing.T, name, arguments string) string {
 	t.Helper()
-	directory, err := os.MkdirTemp(filepath.Dir(vokaloPath), "") // unlike a test's name, this path needs no quoting
+	directory, err := os.MkdirTemp(filepath.Dir(harness.GetBinary()), "") // unlike a test's name, this path needs no quoting
 	requireNoError(t, err)
 	path := filepath.Join(directory, name)
 	runFFmpeg(t, newFFmpeg(arguments, path))
@@ -117,7 +118,7 @@ func decodeStored(t *testing.T, epochs []storedEpoch, renditionIndex int) (pictu
 		}
 	}
 	for _, content := range files {
-		file, err := os.CreateTemp(filepath.Dir(vokaloPath), "*.mp4")
+		file, err := os.CreateTemp(filepath.Dir(harness.GetBinary()), "*.mp4")
 		requireNoError(t, err)
 		file.Close()
 		requireNoError(t, os.WriteFile(file.Name(), content, 0o600))
@@ -176,7 +177,7 @@ func newCamera(t *testing.T, arguments, output string) *exec.Cmd {
 // newPublishCommand returns `vokalo publish` for stream, with further arguments.
 func (c *testCluster) newPublishCommand(t *testing.T, stream string, arguments ...string) *exec.Cmd {
 	relays := strings.Join(append([]string{c.ingestURL}, c.edgeURLs...), ",")
-	return exec.Command(vokaloPath, append([]string{"publish", stream, "--relay", relays, "--token", c.signPublishToken(t, stream)}, arguments...)...)
+	return exec.Command(harness.GetBinary(), append([]string{"publish", stream, "--relay", relays, "--token", c.signPublishToken(t, stream)}, arguments...)...)
 }
 
 // startPipeline feeds the standard output of encoder to `vokalo publish`, and returns the latter.

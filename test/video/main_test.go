@@ -11,53 +11,23 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
-// waitTimeout bounds every wait for a condition. It is generous, since no test asserts a time with it.
-const waitTimeout = 45 * time.Second
+const waitTimeout = harness.WaitTimeout
 
-// vokaloPath is the binary that TestMain builds.
-var vokaloPath string
+var (
+	waitUntil      = harness.WaitUntil
+	requireNoError = harness.RequireNoError
+)
 
 func TestMain(m *testing.M) {
-	if err := runTests(m); err != nil {
-		fmt.Fprintln(os.Stderr, err)
+	if _, err := exec.LookPath("ffmpeg"); err != nil {
+		fmt.Fprintln(os.Stderr, "the video tests need ffmpeg with libx264:", err)
 		os.Exit(1)
 	}
-}
-
-func runTests(m *testing.M) error {
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		return fmt.Errorf("the video tests need ffmpeg with libx264: %w", err)
-	}
-	directory, err := os.MkdirTemp("", "vokalo-video-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
-	vokaloPath = filepath.Join(directory, "vokalo")
-	if output, err := exec.Command("go", "build", "-o", vokaloPath, "../../cmd/vokalo").CombinedOutput(); err != nil {
-		return fmt.Errorf("build vokalo: %w\n%s", err, output)
-	}
-	m.Run() // the test binary exits with its result
-	return nil
-}
-
-// waitUntil polls isDone, and fails the test after waitTimeout.
-func waitUntil(t *testing.T, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !isDone(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %v waiting until %s", waitTimeout, description)
-		}
-	}
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
+	harness.RunTests(m)
 }
 
 // process is a child that is killed when its test ends. It is an io.Writer of its own output.

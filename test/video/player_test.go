@@ -18,6 +18,7 @@ import (
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/cluster"
 	"github.com/vokalo-live/vokalo/internal/media/clip"
+	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
 const maxLatencySeconds = 4
@@ -175,7 +176,7 @@ func joinViewer(t *testing.T, ctx context.Context, options client.ViewerOptions)
 
 func TestUpPrintsAPageThatPlaysWithoutFFmpeg(t *testing.T) {
 	t.Parallel()
-	command := exec.Command(vokaloPath, "up", "--edges", "1")
+	command := exec.Command(harness.GetBinary(), "up", "--edges", "1")
 	command.Env = append(os.Environ(), "PATH="+t.TempDir())
 	up := startProcess(t, command)
 	var url string
