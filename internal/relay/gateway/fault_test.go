@@ -56,6 +56,7 @@ func TestReportOfRestartedHallIsVoid(t *testing.T) {
 	requireNoError(t, b.open())
 	b.writeChunks(4, 0)
 	waitUntil(t, "hall a has every segment", func() bool { return b.countStored(0) == 2 })
+	time.Sleep(2 * wire.IngestStatusInterval) // hall a's reports reach the gateway
 	c.halls[0].stop()
 	c.startHall(1, storetest.NewDisk())
 	waitUntil(t, "the broadcaster has resent to hall b", func() bool { return b.countStored(1) == 2 })
