@@ -96,6 +96,9 @@ func (l *controlLoop) tick(now time.Time) {
 	var report topology.Report
 	l.admission.Lock()
 	l.admission.SetParentRate(parentRate)
+	if l.self.Tier != topology.TierCentral {
+		l.estimator.ObserveIsolation(now, l.upstream.IsIsolated(), l.admission.GetReserved())
+	}
 	linkRate := l.estimator.Observe(now, delivery, l.admission.GetReserved())
 	l.admission.SetLinkRate(linkRate)
 	l.admission.Tick(now)

@@ -188,22 +188,33 @@ func TestClosedRelayAdmitsNobody(t *testing.T) {
 	}
 }
 
-func TestLinkEstimatorCutsOnLateDeliveriesAndRecovers(t *testing.T) {
-	estimator, now := NewLinkEstimator(testRate), time.Unix(1000, 0)
-	observe := func(duration time.Duration, delivery Delivery) (rate float64) {
-		for range duration / TickInterval {
+func TestLinkEstimatorTellsCongestionFromLossyPaths(t *testing.T) {
+	estimator, now, random := NewLinkEstimator(testRate), time.Unix(1000, 0), rand.New(rand.NewPCG(1, 1))
+	lateness := make([]float64, 100)
+	// observe samples a quarter of the viewers per tick, and returns the lowest and the last rate.
+	observe := func(duration time.Duration, drawLateness func() float64) (lowest, last float64) {
+		lowest = testRate
+		for tick := range int(duration / TickInterval) {
+			var delivery Delivery
+			for index := tick % 4; index < len(lateness); index += 4 {
+				next := drawLateness()
+				delivery.AddSample(next, next-lateness[index])
+				lateness[index] = next
+			}
 			now = now.Add(TickInterval)
-			rate = estimator.Observe(now, delivery, 0.9*testRate)
+			last = estimator.Observe(now, delivery, 0.9*testRate)
+			lowest = min(lowest, last)
 		}
-		return rate
+		return lowest, last
 	}
-	if rate := observe(10*time.Second, Delivery{ProbeCount: 100, LateCount: 5, WriteLag: time.Second}); rate != testRate {
-		t.Fatalf("a few late deliveries cut the rate to %.0f", rate)
+	lossy := func() float64 { return max(random.Float64()-0.4, 0) }
+	if lowest, _ := observe(10*time.Minute, lossy); lowest != testRate {
+		t.Fatalf("paths on which most segments are late cut the rate to %.0f", lowest)
 	}
-	if rate := observe(TickInterval, Delivery{ProbeCount: 100, LateCount: 40}); rate > testRate/2 {
+	if _, rate := observe(time.Second, func() float64 { return lossy() + 0.4 }); rate > testRate/2 {
 		t.Fatalf("rate is %.0f under congestion, expected half or less", rate)
 	}
-	if rate := observe(time.Minute, Delivery{ProbeCount: 100}); rate != testRate {
+	if _, rate := observe(time.Minute, lossy); rate != testRate {
 		t.Fatalf("rate recovered to %.0f, expected %.0f", rate, testRate)
 	}
 }

@@ -1,15 +1,22 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // MaxWriteLag is how long a segment may wait for its turn before joins are suspended. A full link needs 1 s.
 const MaxWriteLag = 1250 * time.Millisecond
 
 const (
-	// A link is congested when this share of at least minProbeCount deliveries was late.
-	congestedShare = 0.15
-	minProbeCount  = 20
-	congestedKept  = 0.45 // of the reserved rate
+	// A link is congested when lateness grows by congestedGrowth of a segment per
+	// segment, beyond chance, or when it has already reached congestedLateness.
+	congestedGrowth   = 0.12
+	congestedLateness = 0.7
+	minStandardErrors = 4.5
+	minSampleCount    = 20
+	sampleDecay       = 0.6  // per observation, once there are enough samples
+	congestedKept     = 0.45 // of the reserved rate
 	// A lag this long for overloadedTime means that the CPU cannot keep up.
 	overloadedLag  = 1800 * time.Millisecond
 	overloadedTime = 3 * time.Second
@@ -25,15 +32,30 @@ const (
 
 // Delivery is what the fan-out observed since the previous observation.
 type Delivery struct {
-	ProbeCount int           // deliveries checked
-	LateCount  int           // those that were late although the viewer was reachable and reading
-	WriteLag   time.Duration // longest wait of a segment for its turn
+	// Sums over samples of viewers that were reachable and reading; see AddSample.
+	SampleCount, Lateness, Growth, SquaredGrowth float64
+
+	WriteLag time.Duration // longest wait of a segment for its turn
+}
+
+// AddSample records the share of a segment that was undelivered a fixed time
+// after its write, and how much more that is than for the viewer's previous one.
+func (d *Delivery) AddSample(lateness, growth float64) {
+	d.Add(Delivery{SampleCount: 1, Lateness: lateness, Growth: growth, SquaredGrowth: growth * growth})
+}
+
+func (d *Delivery) isCongested() bool {
+	growth := d.Growth / d.SampleCount
+	standardError := math.Sqrt(max(d.SquaredGrowth/d.SampleCount-growth*growth, 0) / d.SampleCount)
+	return growth > max(congestedGrowth, minStandardErrors*standardError) || d.Lateness > congestedLateness*d.SampleCount
 }
 
 // Add merges other into d.
 func (d *Delivery) Add(other Delivery) {
-	d.ProbeCount += other.ProbeCount
-	d.LateCount += other.LateCount
+	d.SampleCount += other.SampleCount
+	d.Lateness += other.Lateness
+	d.Growth += other.Growth
+	d.SquaredGrowth += other.SquaredGrowth
 	d.WriteLag = max(d.WriteLag, other.WriteLag)
 }
 
@@ -45,11 +67,35 @@ type LinkEstimator struct {
 	observedAt, cutAt    time.Time
 	punctualAt           time.Time // when the lag was last below overloadedLag
 	ignoreUntil          time.Time
+
+	isolatedAt          time.Time
+	reservedAtIsolation float64
 }
 
 // NewLinkEstimator returns an estimator that starts at configuredRate.
 func NewLinkEstimator(configuredRate float64) *LinkEstimator {
 	return &LinkEstimator{configuredRate: configuredRate, rate: configuredRate}
+}
+
+// ObserveIsolation notices a slow inbound link. Such a relay loses its upstreams,
+// hands its viewers off, and then looks healthy because it is idle; it must
+// refill slowly. A relay whose viewers had nowhere to go is not at fault.
+func (e *LinkEstimator) ObserveIsolation(now time.Time, isolated bool, reserved float64) {
+	if now.Sub(e.isolatedAt) > cutSettleTime {
+		e.reservedAtIsolation = 0
+	}
+	if isolated {
+		e.isolatedAt, e.reservedAtIsolation = now, max(e.reservedAtIsolation, reserved)
+	}
+	if reserved < e.reservedAtIsolation/2 {
+		e.reservedAtIsolation = 0
+		e.cut(now, congestedKept, reserved)
+	}
+}
+
+func (e *LinkEstimator) cut(now time.Time, kept, reserved float64) {
+	e.rate = max(kept*min(reserved/fillShare, e.rate), minLinkRateShare*e.configuredRate)
+	e.cutAt, e.ignoreUntil = now, now.Add(cutSettleTime)
 }
 
 // Observe returns the rate to admit and pace by, given the rate reserved now.
@@ -71,15 +117,18 @@ func (e *LinkEstimator) Observe(now time.Time, delivery Delivery, reserved float
 	if now.Sub(e.punctualAt) > overloadedTime {
 		kept = overloadedKept
 	}
-	if e.accumulated.Add(delivery); e.accumulated.ProbeCount >= minProbeCount {
-		if float64(e.accumulated.LateCount) > congestedShare*float64(e.accumulated.ProbeCount) {
+	if e.accumulated.Add(delivery); e.accumulated.SampleCount >= minSampleCount {
+		seen := e.accumulated
+		if seen.isCongested() {
 			kept = congestedKept
 		}
-		e.accumulated = Delivery{}
+		e.accumulated = Delivery{
+			SampleCount: sampleDecay * seen.SampleCount, Lateness: sampleDecay * seen.Lateness,
+			Growth: sampleDecay * seen.Growth, SquaredGrowth: sampleDecay * seen.SquaredGrowth,
+		}
 	}
 	if kept < 1 {
-		e.rate = max(kept*min(reserved/fillShare, e.rate), minLinkRateShare*e.configuredRate)
-		e.cutAt, e.ignoreUntil = now, now.Add(cutSettleTime)
+		e.cut(now, kept, reserved)
 	} else if now.Sub(e.cutAt) > recoveryDelay {
 		e.rate = min(e.rate+recoverySpeed*e.configuredRate*elapsed.Seconds(), e.configuredRate)
 	}

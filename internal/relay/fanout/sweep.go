@@ -22,16 +22,18 @@ const (
 
 // probe watches whether a socket delivers what is written to it.
 type probe struct {
-	segmentAt  time.Time // when the latest segment was written
-	dueAt      time.Time // zero if no probe is due
-	progressAt time.Time // when the backlog was last empty or shrank
-	backlog    int       // as of the latest probe
-	skip       bool
-	suspect    bool // the backlog may be the link's fault, and has not been counted yet
+	segmentAt   time.Time // when the latest segment was written
+	dueAt       time.Time // zero if no probe is due
+	progressAt  time.Time // when the backlog was last empty or shrank
+	backlog     int       // as of the latest probe
+	segmentSize int       // of the latest segment; 0 once it has been sampled
+
+	lateness, heldChange  float32 // undelivered share of the last sampled segment, and its change if isHeld
+	sampled, isHeld, skip bool
 }
 
 func (p *probe) recordSegment(size int, now time.Time) {
-	p.segmentAt = now
+	p.segmentAt, p.segmentSize = now, size
 	if p.backlog > 0 {
 		p.backlog += size
 	} else {
@@ -69,24 +71,23 @@ func (w *Worker) sweep(now time.Time) {
 func (w *Worker) probeViewer(v *Viewer, now time.Time) bool {
 	p := &v.probe
 	p.dueAt = time.Time{}
-	if p.skip = !p.skip; p.skip && p.backlog == 0 && len(w.viewers) > sparseProbeViewerCount {
-		return true
-	}
-	if p.backlog == 0 && now.Sub(p.segmentAt) < probeDelay {
+	sampleDue := p.segmentSize > 0 && now.Sub(p.segmentAt) >= probeDelay
+	if p.backlog == 0 && p.segmentSize > 0 && !sampleDue {
 		p.dueAt = p.segmentAt.Add(probeDelay) // a catch-up has written another segment since
 		return true
 	}
-	wasBacklogged := p.backlog > 0
-	backlog := w.refreshBacklog(v, now)
-	if backlog == 0 {
-		if !wasBacklogged {
-			w.delivery.ProbeCount++
-		}
+	if p.skip = !p.skip; p.skip && p.backlog == 0 && p.lateness == 0 && len(w.viewers) > sparseProbeViewerCount {
 		return true
 	}
-	// Only a fresh backlog says anything about the link: a lasting one is that viewer's own.
-	if !wasBacklogged && !v.socket.isReceiverFull() {
-		p.suspect = true
+	backlog := w.refreshBacklog(v, now)
+	if sampleDue {
+		w.sampleLateness(v, backlog)
+	}
+	if backlog == 0 {
+		if p.segmentSize > 0 {
+			p.dueAt = p.segmentAt.Add(probeDelay)
+		}
+		return true
 	}
 	if stalled := now.Sub(p.progressAt); stalled > stallTimeout || stalled > vanishCheckDelay && v.socket.hasVanished() {
 		w.closeViewer(v, true)
@@ -96,8 +97,24 @@ func (w *Worker) probeViewer(v *Viewer, now time.Time) bool {
 	return true
 }
 
-// refreshBacklog asks the kernel how much v has yet to receive. A late delivery
-// counts against the link only once it makes progress, which a vanished viewer's never does.
+// sampleLateness compares the undelivered share of v's latest segment with that
+// of its previous one. A long or lossy path is late by about the same each
+// second; only a link that cannot keep up makes most viewers later than before.
+func (w *Worker) sampleLateness(v *Viewer, backlog int) {
+	p := &v.probe
+	previous, isFirst := p.lateness, !p.sampled
+	p.lateness, p.segmentSize, p.sampled = min(float32(backlog)/float32(p.segmentSize), 1), 0, true
+	switch {
+	case isFirst || backlog > 0 && v.socket.isReceiverFull():
+	case backlog == 0:
+		w.delivery.AddSample(0, float64(-previous))
+	default:
+		p.heldChange, p.isHeld = p.lateness-previous, true
+	}
+}
+
+// refreshBacklog asks the kernel how much v has yet to receive. A late sample
+// is held back until the delivery makes progress, which a vanished viewer's never does.
 func (w *Worker) refreshBacklog(v *Viewer, now time.Time) int {
 	p := &v.probe
 	backlog := v.socket.getBacklog() + len(v.socket.unsent)
@@ -105,10 +122,9 @@ func (w *Worker) refreshBacklog(v *Viewer, now time.Time) int {
 		backlog = 0
 	}
 	if backlog == 0 || backlog < p.backlog {
-		if p.progressAt = now; p.suspect {
-			p.suspect = false
-			w.delivery.ProbeCount++
-			w.delivery.LateCount++
+		if p.progressAt = now; p.isHeld {
+			p.isHeld = false
+			w.delivery.AddSample(float64(p.lateness), float64(p.heldChange))
 		}
 	}
 	p.backlog = backlog
