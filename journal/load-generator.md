@@ -1,0 +1,75 @@
+# The load generator
+
+## Problem
+
+A run needs up to 300,000 viewers and 5,000 broadcasters, each on its own connection, on the same 32 cores as the cluster.
+Every payload byte is checked, and a generator that is 250 ms late voids the run. All figures below come from a virtual machine
+that other jobs were using (load average 50 to 200), so they are noisy and on the high side.
+
+## One protocol implementation
+
+`internal/playback` is the viewer's protocol without I/O. `client.Viewer` drives it with `net/http` and goroutines; the generator
+drives it with raw sockets. The simulated viewers therefore test the code that users get.
+
+- **A round** is one pass over the candidates, one more every 250 ms. Unanswered attempts outlive their round, so a silent relay
+  never blocks a retry and a slow one can still win. No relay gets two attempts at once, since its second would replace its first.
+- **A late wake-up is not silence.** The event loop takes the time, polls, reads, and runs timers only up to that time. A driver
+  with reader goroutines cannot promise this, so the machine postpones a timeout once by 100 ms if it is woken over 100 ms late.
+- **A refused resume** is a dropped session only when the whole round fails, because the protocol tells the viewer to try on.
+- **Found by the first end-to-end run:** a viewer accepted just before its relay paused had no cursor, resumed at the live
+  edge and missed a segment (1 of 4,556 sessions). The relay now rewinds such a resume.
+
+The plan was to fall back to the goroutine driver on macOS. Slow links, stalls and faults would then have existed twice. A
+`poll(2)` poller behind the same loop took 50 lines, and the tests run it on Linux. It has not been run on macOS.
+
+## Where the time went
+
+The guess was that reading segments would dominate. In a steady flash sale (9,400 viewers and 165 broadcasters per worker,
+0.41 core), `perf` showed:
+
+| Share | What |
+| --- | --- |
+| about 32% | polling, reading, checking and recording segments: about 14 µs per viewer-second |
+| 24% | Go's scheduler and monitor thread, going to sleep and waking |
+| 16% | broadcasters: about 400 µs per broadcaster-second |
+| 15% | other processes' packets, handled in this one's timer interrupts |
+
+A connection costs about 150 µs, nearly all in the kernel, and including the relay's half of the handshake, which runs inline.
+When relays rebalanced without a limit, handoffs took more CPU than all segments together.
+
+| Change | Before | After | Measured with |
+| --- | --- | --- | --- |
+| Poll every 10 ms, not 4, with raw `read` and `epoll_pwait` (not measured apart) | 219, 221, 166 | 151, 124, 133 | 4,500 viewers, 8 loops |
+| The same, nearly idle | 84 | 34 | 45 viewers, one run |
+| One loop and one Go processor, which sleeps in a raw `nanosleep` (not measured apart) | 263, 258, 216 | 157, 192, 165 | 4,500 viewers, 80 broadcasters, 2 loops before |
+
+The unit is milliseconds of worker CPU per second, in alternating runs. The raw sleep holds the only processor, so the broadcasters'
+timers and packets wait for the next poll and cause no wake-up. It adds up to 10 ms to each step of a client: `ack_p99_s` was
+0.07 to 0.11 before and 0.10 to 0.15 after. Parallelism now comes from more workers.
+
+Not tried: edge-triggered epoll (at most 4% by the profile), and delaying the handshake's last ACK to save a packet, which
+would change what the relay sees.
+
+## Stalls
+
+A stall is the longest that input could have waited (from one poll to the end of the next one's reads), or the lateness of an
+arrival or a capture. Late arrivals could be charged to the system's join latency instead, but the burst would then be gentler
+than the scenario says, so they void the run.
+
+| Cause | Seen | Remedy |
+| --- | --- | --- |
+| Closing every socket at the end | 2 s | Sockets stay open until the process exits, and time after the end does not count |
+| Mass departures and channel jumps | 1 to 5 s on 8 cores | Closes use the time left in a poll; arrivals go 64 at a time; steep curves get more workers |
+| A saturated machine | over 20 s | None in the generator; see below |
+
+Precautions whose gain was not measured: the descriptor table is grown before the run, and refused or redirected connections
+are reset so that they leave no TIME_WAIT entry.
+
+## Limits found
+
+- `flash-sale.yaml` (113,000 viewers, 2,000 broadcasters) passed with a longest stall of 0.243 s, and `miss-storm.yaml`
+  (2,000 joins in 50 ms) with 0.114 s. Both ran before the single-thread change.
+- 300,000 viewers at 20,000 joins/s on 60 edges was void twice, also before that change. The workers and the cluster together got
+  18 of the 32 cores. Relays fell silent, and 500,000 resumes kept the machine saturated.
+- The ramp of `many-edges.yaml` was void one second after it began. The 600 edges took 1,052 CPU-seconds and the 35 workers 147,
+  about the share that 35 threads get against 1,200 at nice 5.
