@@ -42,6 +42,9 @@ The rules (`congestion.go`) were added together, so their separate gains are unk
 With origins at their admission limit and both halls throttled to half for 5 s, delivery p99 was back at 0.02 s within 10 s of the end. At 80%
 full, `hall-faults.yaml` breaks no promise, but acks only 0.864 by its end: the spare 16% cannot carry four outages in that time.
 
+A later run with seed 8 was void (the generator stalled for 0.56 s) and acked only 0.939. After the first hall restart, repair copied about 10
+segments a second for 10 s. The likely cause is a first repair request that fixes the minimum rate for all its 48 records.
+
 ## Gateway faults
 
 `gateway-faults.yaml` kills, pauses, cuts off, throttles and drains the busiest of four gateways, with about three viewers per stream.
@@ -53,6 +56,8 @@ full, `hall-faults.yaml` breaks no promise, but acks only 0.864 by its end: the 
 | 80% full, final | 7 | 0 | 1.34 s | 0.39 s |
 
 The worst delivery, from the end of capture to the viewer, must stay under 3 s. I did not measure arrival at the origin separately.
+
+A run with uplinks of twice the bitrate, with paused, throttled and superseded broadcasters and two gateway faults, also had no violation.
 
 ## CPU
 
