@@ -1,0 +1,19 @@
+# Noticing a link that is slower than configured
+
+**Problem.** A link can silently lose half its rate. Admission counts configured bytes, so every viewer on it falls behind by half a
+second per second, and there is 1.8 s of slack. The relay must notice within about a second, and a false alarm sheds half an edge.
+
+The raw signal is `SIOCOUTQ` about half a second after a write: what the kernel has not had acknowledged.
+
+| Rule | Result |
+| --- | --- |
+| Over 30% of probes have a backlog | Caught the throttle in `cold-burst.yaml`. In `channel-jump.yaml` a crowd left at once, many without a FIN; 35 to 65% of probes had a backlog, every edge cut its rate, and the run had 88,837 misses and 700 dropped sessions. |
+| The same at 15%, counting only backlogs that later shrink, and not those behind a closed receive window | Fixed `channel-jump`. With 40 ms and 0.5% loss on real machines, 320 kB often needs over 500 ms on a healthy path: all four edges cut to 5 to 15% of their rate, and 21 of 144 viewers were admitted. |
+| Mean growth of each viewer's undelivered share, over 12% and over 4.5 standard errors | Chosen. |
+
+The wrong guess, twice, was that late means congested. A lossy path is late by about the same amount every second, so its differences
+sum to zero whatever the path; only a link that cannot keep up makes the sum grow. Both failures were invisible on loopback.
+
+A slow **inbound** link showed another trap. The edge lost its upstreams and handed its viewers off, as it should. Then, idle, it looked
+healthy and empty, drew the whole queue, and failed again. It now cuts its rate after an isolation that cost it most of its viewers, and
+refills at 4% a second. The condition keeps a cluster-wide stall, where nobody can move, from cutting every edge.
