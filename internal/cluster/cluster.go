@@ -60,8 +60,6 @@ type Options struct {
 	LowerRelayPriority bool
 	// EnableRTMP gives owned relays an RTMP listener.
 	EnableRTMP bool
-	// ModifyConfig, if set, sees each node's settings before they are saved.
-	ModifyConfig func(*config.Node)
 	// Configure, if set, may change each node's settings before they are written.
 	Configure func(*config.Node)
 }

@@ -167,9 +167,6 @@ func (c *Cluster) buildConfig(node *Node) config.Node {
 	if c.Configure != nil {
 		c.Configure(&settings)
 	}
-	if c.ModifyConfig != nil {
-		c.ModifyConfig(&settings)
-	}
 	return settings
 }
 

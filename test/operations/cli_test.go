@@ -143,7 +143,7 @@ func TestWebhooksFollowBroadcast(t *testing.T) {
 	}
 	c := harness.StartCluster(t, 1, func(options *cluster.Options) {
 		options.Scenario.Topology.Directory.Replicas = 1
-		options.ModifyConfig = func(node *config.Node) {
+		options.Configure = func(node *config.Node) {
 			node.LogLevel, node.Directory.Webhooks = "debug", []config.Webhook{{URL: receiver.URL + "/" + secret, Secret: secret}}
 		}
 	})

@@ -18,13 +18,17 @@ import (
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
-// TestRollingRestartUnderLoad restarts every node twice, with the first two steps of a key rotation. The judge knows of
-// no fault, so it grants no allowance.
+// TestRollingRestartUnderLoad restarts every node twice, the second time with new keys. The judge knows of no fault, so
+// it grants no allowance.
 func TestRollingRestartUnderLoad(t *testing.T) {
 	const rampDuration = 6 * time.Second
 	steady, err := scenario.Load("testdata/steady-load.yaml")
 	requireNoError(t, err)
+	// The simulator loads its keys once, so they must already trust the new ones.
+	keyDirectory := t.TempDir()
+	requireNoError(t, errors.Join(auth.CreateKeys(keyDirectory), auth.RotateKeys(keyDirectory, auth.StepTrust)))
 	options := simulate.Options{
+		KeyDirectory: keyDirectory,
 		Scenario: steady, OutputDirectory: t.ArtifactDir(), NodeExecutable: harness.GetBinary(), UseLoopback: true,
 		Progress: t.Output(), ProgressInterval: 5 * time.Second,
 	}

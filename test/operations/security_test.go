@@ -38,7 +38,7 @@ type securedCluster struct {
 
 func TestSecurity(t *testing.T) {
 	c := &securedCluster{foreignKeyDirectory: t.TempDir(), Cluster: harness.StartCluster(t, 1, func(options *cluster.Options) {
-		options.ModifyConfig = func(node *config.Node) {
+		options.Configure = func(node *config.Node) {
 			node.Relay.RequirePlaybackToken, node.LogLevel, node.LogFormat = true, "debug", "json"
 		}
 	})}
