@@ -18,4 +18,4 @@ Each step's files are derived from two stored generations, so a step can be repe
 
 - The first run under load hung in the read-back. The simulator held keys from before the `trust` step, and so refused the
   switched origins. Tools that hold keys are part of a rotation too.
-- RESTART
+- The `switch` step under load is part of the test in [rolling-restart.md](rolling-restart.md).

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -35,6 +36,10 @@ func ConfigureRuntime() {
 		debug.SetGCPercent(garbageCollectionPercent)
 	}
 }
+
+// warmUpDuration covers the relays' redial and one whole segment. If the peer restarted sooner, neither hall could cut
+// the segments in progress. See journal/rolling-restart.md.
+const warmUpDuration = 3 * time.Second
 
 // Run runs an origin process until ctx ends. It returns an error if it cannot start or its disk fails.
 func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registerer prometheus.Registerer) error {
@@ -71,7 +76,11 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 		return err
 	}
 	logger.Info("origin started", "hall", settings.Origin.Hall, "shard", settings.Origin.Shard, "log_bytes", o.store.GetLogBytes())
+	startedAt := time.Now()
 	monitor.RegisterReadiness(registerer, func() error {
+		if time.Since(startedAt) < warmUpDuration {
+			return errors.New("only the peer hall has the start of the segments in progress")
+		}
 		if !directory.IsActivated() {
 			return errors.New("the directory has not activated this origin")
 		}

@@ -95,24 +95,6 @@ func fetchURL(t *testing.T, method, url string) (*http.Response, string) {
 	return response, body
 }
 
-// restartNodes follows the rolling restart of docs/deployment.md: one node at a time, and the next once every node is ready.
-func restartNodes(ctx context.Context, c *cluster.Cluster) error {
-	for _, node := range c.ListNodes() {
-		if err := waitUntilAllReady(ctx, c); err != nil {
-			return fmt.Errorf("before the restart of %s: %w", node.ID, err)
-		}
-		start := time.Now()
-		if err := node.Stop(ctx); err != nil {
-			return err
-		}
-		c.Logger.Info("restarting", "node", node.ID, "stopped_in", time.Since(start).Round(time.Millisecond))
-		if err := node.Start(); err != nil {
-			return err
-		}
-	}
-	return waitUntilAllReady(ctx, c)
-}
-
 func waitUntilAllReady(ctx context.Context, c *cluster.Cluster) error {
 	for _, node := range c.ListNodes() {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, cluster.GetMonitorURL(node.Link.GetEndpoint())+"/readyz", nil)

@@ -5,6 +5,7 @@ package operations
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -29,7 +30,7 @@ func TestRollingRestartUnderLoad(t *testing.T) {
 	requireNoError(t, errors.Join(auth.CreateKeys(keyDirectory), auth.RotateKeys(keyDirectory, auth.StepTrust)))
 	options := simulate.Options{
 		KeyDirectory: keyDirectory,
-		Scenario: steady, OutputDirectory: t.ArtifactDir(), NodeExecutable: harness.GetBinary(), UseLoopback: true,
+		Scenario:     steady, OutputDirectory: t.ArtifactDir(), NodeExecutable: harness.GetBinary(), UseLoopback: true,
 		Progress: t.Output(), ProgressInterval: 5 * time.Second,
 	}
 	options.Operate = func(ctx context.Context, c *cluster.Cluster) {
@@ -53,4 +54,22 @@ func TestRollingRestartUnderLoad(t *testing.T) {
 	if !verdict.Passed {
 		t.Error("the run did not pass")
 	}
+}
+
+// restartNodes follows the rolling restart of docs/deployment.md: one node at a time, and the next once every node is ready.
+func restartNodes(ctx context.Context, c *cluster.Cluster) error {
+	for _, node := range c.ListNodes() {
+		if err := waitUntilAllReady(ctx, c); err != nil {
+			return fmt.Errorf("before the restart of %s: %w", node.ID, err)
+		}
+		start := time.Now()
+		if err := node.Stop(ctx); err != nil {
+			return err
+		}
+		c.Logger.Info("restarting", "node", node.ID, "stopped_in", time.Since(start).Round(time.Millisecond))
+		if err := node.Start(); err != nil {
+			return err
+		}
+	}
+	return waitUntilAllReady(ctx, c)
 }

@@ -20,9 +20,13 @@ func TestRotationRetiresOldKeys(t *testing.T) {
 	c := harness.StartCluster(t, 1, func(options *cluster.Options) { options.Scenario.Topology.Directory.Replicas = 1 })
 	for _, step := range auth.RotationSteps {
 		requireSuccess(t, "rotate-keys", c.KeyDirectory, string(step))
-		ctx, cancel := context.WithTimeout(t.Context(), 2*harness.WaitTimeout)
+		ctx, cancel := context.WithTimeout(t.Context(), harness.WaitTimeout)
 		defer cancel()
-		requireNoError(t, restartNodes(ctx, c))
+		for _, node := range c.ListNodes() {
+			node.Kill()
+			requireNoError(t, node.Start())
+		}
+		requireNoError(t, waitUntilAllReady(ctx, c))
 
 		// The cluster's own client and keys date from before the rotation.
 		_, err := c.Admin.GetStatus(ctx)
