@@ -73,3 +73,6 @@ are reset so that they leave no TIME_WAIT entry.
   18 of the 32 cores. Relays fell silent, and 500,000 resumes kept the machine saturated.
 - The ramp of `many-edges.yaml` was void one second after it began. The 600 edges took 1,052 CPU-seconds and the 35 workers 147,
   about the share that 35 threads get against 1,200 at nice 5.
+- Edges at nice 19 did not help: the run was void again, and admission fell behind sooner. About 1,950 threads were runnable, and the
+  workers waited for a core about ten times as long as they ran. The edges kept losing and redialling their upstream links. Once
+  answers take over 250 ms, hedging also adds up to two connections per join, which feeds the overload.
