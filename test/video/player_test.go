@@ -11,13 +11,17 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
 	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/cluster"
+	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/media/clip"
+	"github.com/vokalo-live/vokalo/internal/scenario"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
@@ -190,4 +194,37 @@ func TestUpPrintsAPageThatPlaysWithoutFFmpeg(t *testing.T) {
 	}
 	command.Process.Signal(os.Interrupt)
 	requireNoError(t, up.waitForExit(t))
+}
+
+// With OBS's default of a keyframe every 8.3 s, a viewer joins between keyframes, and a gap leaves frames that lack theirs.
+func TestNativePlayerRecoversBetweenKeyframes(t *testing.T) {
+	t.Parallel()
+	const stream = "long-interval"
+	c := startCluster(t, 1, func(options *cluster.Options) {
+		options.Configure = func(node *config.Node) { node.Relay.RequirePlaybackToken = node.Relay.Tier != "" }
+	})
+	token, err := c.SignToken(auth.ScopePlay, stream)
+	requireNoError(t, err)
+	waitForStatus(t, openPage(t, c.edgeURLs[0]+"/watch/"+stream), "Cannot play: ")
+	startProcess(t, newCamera(t, "-g 250 -sc_threshold 0 -bf 3 -f flv", c.formatRTMPURL(t, stream)))
+	origin := c.ListAddresses(scenario.TierOrigin, cluster.GetNodeAddress)[0]
+	waitUntil(t, "the first keyframe is past", func() bool {
+		epochs := c.readHall(t, origin, stream)
+		return len(epochs) > 0 && len(epochs[0].sets) >= 3
+	})
+	browser := openPage(t, c.edgeURLs[0]+"/watch/"+stream+"?token="+token)
+	// Until the next keyframe Chromium plays the audio alone, so elapsed time does not show that pictures move.
+	waitForPictures := func() {
+		waitUntil(t, "2 s of pictures are decoded", func() bool { return browser.getMeasurement(t).FrameCount >= 2*cameraFPS })
+	}
+	waitForPictures()
+
+	// A viewer that is offline for longer than relays keep segments resumes with a gap.
+	node := c.findRelay(t, evaluateScript[string](t, browser, `import("/player/watch.js").then(({ player }) => player.relay)`))
+	evaluateScript[chromedp.Void](t, browser, `window.onlineFetch = fetch; window.fetch = () => Promise.reject(new TypeError("offline")); undefined`)
+	node.Kill()
+	time.Sleep(11 * time.Second)
+	browser.resetMeasurement(t)
+	evaluateScript[chromedp.Void](t, browser, "window.fetch = onlineFetch; undefined")
+	waitForPictures()
 }
