@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"runtime"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -110,6 +111,9 @@ func runNode(ctx context.Context, role topology.Role, node config.Node, logOutpu
 	}
 	// The key is not "node", which the directory uses for the node that a record is about.
 	logger := slog.New(handler).With("self", node.ID)
+	if node.IsSmallRelay() && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(1)
+	}
 	registry := monitor.NewRegistry(string(role), getVersion())
 	if node.MonitorListen != "" {
 		stop, err := registry.Start(node.MonitorListen, logger)

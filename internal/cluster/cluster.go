@@ -190,7 +190,8 @@ func (c *Cluster) addNode(spec Spec, link network.Link) (*Node, error) {
 		logPath:       filepath.Join(c.LogDirectory, spec.ID+".log"),
 	}
 	configPath := node.dataDirectory + ".yaml"
-	if err := c.prepareDisk(c.buildConfig(node), configPath, spec.Tier); err != nil {
+	settings := c.buildConfig(node)
+	if err := c.prepareDisk(settings, configPath, spec.Tier); err != nil {
 		return nil, fmt.Errorf("prepare node %s: %w", spec.ID, err)
 	}
 	node.newCommand = func() *exec.Cmd {
@@ -201,7 +202,7 @@ func (c *Cluster) addNode(spec Spec, link network.Link) (*Node, error) {
 		}
 		command := c.NewCommand(arguments[0], arguments[1:]...)
 		// An explicit GOMAXPROCS in the environment comes later, and so prevails.
-		command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", getMaxProcs(spec.Tier))}, os.Environ()...)
+		command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", getMaxProcs(spec.Tier, &settings))}, os.Environ()...)
 		return command
 	}
 	c.mutex.Lock()

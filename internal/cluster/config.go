@@ -116,7 +116,10 @@ func isNumerous(tier scenario.Tier) bool {
 
 // getMaxProcs keeps the thread count of 800 processes far below the usual limit
 // of 32,768 process IDs. The few nodes that carry whole tiers get more.
-func getMaxProcs(tier scenario.Tier) int {
+func getMaxProcs(tier scenario.Tier, settings *config.Node) int {
+	if settings.IsSmallRelay() {
+		return 1 // what the relay would choose, without first starting threads for every core
+	}
 	if isNumerous(tier) {
 		return min(2, runtime.NumCPU())
 	}

@@ -88,6 +88,15 @@ type Webhook struct {
 // ConvertMbps returns mbps in bytes per second.
 func ConvertMbps(mbps float64) float64 { return mbps * 1e6 / 8 }
 
+// smallRelayMbps keeps one core far from saturation at any segment size.
+const smallRelayMbps = 100
+
+// IsSmallRelay reports whether the node is an edge or a cloud relay whose CPU time goes to wake-ups rather than bytes.
+// Such a relay runs on one processor and reads its upstream links in batches.
+func (n *Node) IsSmallRelay() bool {
+	return (n.Relay.Tier == topology.TierEdge || n.Relay.Tier == topology.TierCloud) && n.EgressMbps <= smallRelayMbps
+}
+
 // Describe returns the entry with which the node registers in the directory.
 func (n *Node) Describe(role topology.Role) topology.Node {
 	node := topology.Node{ID: n.ID, Role: role, Address: n.Advertise, EgressRate: ConvertMbps(n.EgressMbps), IngressRate: ConvertMbps(n.IngressMbps)}

@@ -56,6 +56,8 @@ type Options struct {
 	HeartbeatInterval time.Duration
 	// Timeout closes a connection that is this stale, or whose queue has waited this long. Default 3 s.
 	Timeout time.Duration
+	// BatchReads saves a wake-up per arrival: small frames wait for the next Conn.Poll, which the owner must keep calling.
+	BatchReads bool
 	// GetStatus, if set, supplies a value for each heartbeat; see Conn.GetPeerStatus. It must not block.
 	GetStatus func() uint64
 }
@@ -106,6 +108,9 @@ func (c *Conn) start(options Options, peerClock time.Duration) {
 	c.freshAt.Store(int64(c.clockOffsetAt))
 	c.socket.SetDeadline(time.Time{})
 	c.socket.BeginCoalescing()
+	if socket, ok := c.socket.Conn.(*rawio.Conn); ok && options.BatchReads {
+		socket.BatchReads()
+	}
 	heartbeats := alarm.StartPeriodic(options.HeartbeatInterval, c.sendHeartbeat)
 	go func() {
 		defer heartbeats.Stop()
@@ -144,6 +149,13 @@ func (c *Conn) Receive() (wire.Frame, error) {
 			c.closeWithError(err)
 			return wire.Frame{}, c.closeErr
 		}
+	}
+}
+
+// Poll lets Receive see what has arrived; see Options.BatchReads. It does not block.
+func (c *Conn) Poll() {
+	if socket, ok := c.socket.Conn.(*rawio.Conn); ok {
+		socket.Poll()
 	}
 }
 

@@ -31,9 +31,10 @@ func GetWireRate(bitrate uint64, writeCount, recordOverhead int) float64 {
 
 // How far ahead of the link each class may write. A shaped link queues about 50 ms.
 const (
-	priorityLead = 42 * time.Millisecond
-	bulkLead     = 36 * time.Millisecond
-	// batchTime is the link time of one batch. A bulk writer may wake bulkLead - batchTime late without idling the link.
+	priorityLead = 46 * time.Millisecond
+	bulkLead     = 40 * time.Millisecond
+	// batchTime is the link time of one write to a node link. The fan-out refills the queue once per
+	// WakeInterval, and so may wake bulkLead - WakeInterval late without idling the link.
 	batchTime = 12 * time.Millisecond
 )
 

@@ -4,11 +4,16 @@
 package rawio
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
 	"syscall"
+	"time"
 )
+
+// batchThreshold is half of the initial receive window, so batching never limits throughput.
+const batchThreshold = 32 << 10
 
 // Conn is a TCP connection whose Read and Write use raw system calls. Deadlines and Close work as usual.
 // At most one Read and one Write may be in progress.
@@ -16,6 +21,7 @@ type Conn struct {
 	*net.TCPConn
 	raw              syscall.RawConn
 	reading, writing transfer
+	batched          bool
 }
 
 // transfer is the state of one call. Its closure is allocated once.
@@ -56,10 +62,36 @@ func (c *Conn) attemptWrite(descriptor uintptr) bool {
 
 func (c *Conn) Read(data []byte) (int, error) {
 	size, err := c.runTransfer("read", &c.reading, c.raw.Read, data)
+	for c.batched && errors.Is(err, os.ErrDeadlineExceeded) {
+		c.SetReadDeadline(time.Time{})
+		size, err = c.runTransfer("read", &c.reading, c.raw.Read, data)
+	}
 	if size == 0 && len(data) > 0 && err == nil {
 		err = io.EOF
 	}
 	return size, err
+}
+
+// BatchReads stops arrivals of less than batchThreshold bytes from waking the process: a blocked Read sees
+// them at the next Poll. Call it before Read runs on another goroutine, and set no read deadline afterwards.
+func (c *Conn) BatchReads() {
+	c.raw.Control(func(descriptor uintptr) { c.batched = setReadThreshold(descriptor, batchThreshold) })
+}
+
+// Poll wakes a blocked Read if BatchReads is in effect and data has arrived.
+func (c *Conn) Poll() {
+	readable := false
+	if c.batched {
+		c.raw.Control(func(descriptor uintptr) { readable = isReadable(descriptor) })
+	}
+	if readable {
+		c.SetReadDeadline(time.Unix(1, 0)) // the only way to wake a goroutine that waits in the runtime's poller
+	}
+}
+
+// WriteTo hides that of net.TCPConn, with which io.Copy would bypass Read.
+func (c *Conn) WriteTo(destination io.Writer) (int64, error) {
+	return io.Copy(destination, struct{ io.Reader }{c})
 }
 
 func (c *Conn) Write(data []byte) (int, error) {

@@ -9,6 +9,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/alarm"
 )
 
 func connectPair(t *testing.T) (client, server net.Conn) {
@@ -52,5 +54,21 @@ func TestDeadlineAndCloseEndRead(t *testing.T) {
 	time.AfterFunc(time.Millisecond, func() { client.Close() })
 	if _, err := client.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("Read returned %v, expected net.ErrClosed", err)
+	}
+}
+
+func TestBatchedReadsReceiveEverything(t *testing.T) {
+	client, server := connectPair(t)
+	receiver := server.(*Conn)
+	receiver.BatchReads()
+	poller := alarm.StartPeriodic(time.Millisecond, receiver.Poll)
+	defer poller.Stop()
+	go io.Copy(receiver, receiver)
+	for _, size := range []int{1, 100, batchThreshold + 1, 1} {
+		sent, echoed := bytes.Repeat([]byte{byte(size)}, size), make([]byte, size)
+		client.Write(sent)
+		if _, err := io.ReadFull(client, echoed); err != nil || !bytes.Equal(echoed, sent) {
+			t.Fatalf("echo of %d bytes differs or failed with %v", size, err)
+		}
 	}
 }

@@ -26,3 +26,13 @@ func callSocket(number uintptr, descriptor int, data []byte, flags uintptr) (int
 		}
 	}
 }
+
+func setReadThreshold(descriptor uintptr, size int) bool {
+	return unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, size) == nil
+}
+
+func isReadable(descriptor uintptr) bool {
+	var size int32
+	_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, descriptor, unix.SIOCINQ, uintptr(unsafe.Pointer(&size)))
+	return size > 0 || errno != 0
+}

@@ -21,3 +21,7 @@ func callSocket(call func(int, []byte) (int, error), descriptor int, data []byte
 		}
 	}
 }
+
+// Reads are not batched here.
+func setReadThreshold(uintptr, int) bool { return false }
+func isReadable(uintptr) bool            { return true }

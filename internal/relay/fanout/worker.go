@@ -104,17 +104,19 @@ func (w *Worker) Run(ctx context.Context) {
 			sweepAt = alarm.Align(now, sweepInterval)
 		}
 		w.scheduleDeferred(now)
-		delay := w.serveBatch(now)
-		if delay == 0 && now.Sub(wokeAt) < maxRunTime {
+		limited := w.serveBatch(now)
+		switch {
+		case limited:
+			timer.Reset(pace.AlignWake(now))
+		case w.hasWork() && now.Sub(wokeAt) < maxRunTime:
 			continue
+		case w.hasWork():
+			timer.Reset(now)
+		case len(w.deferred) > 0 && w.retryAt.Before(sweepAt):
+			timer.Reset(pace.AlignWake(w.retryAt))
+		case len(w.viewers) > 0:
+			timer.Reset(sweepAt)
 		}
-		if len(w.viewers) > 0 {
-			delay = min(delay, sweepAt.Sub(now))
-		}
-		if len(w.deferred) > 0 {
-			delay = min(delay, w.retryAt.Sub(now))
-		}
-		timer.Reset(now.Add(delay))
 		select {
 		case <-ctx.Done():
 		case <-w.wake:
@@ -144,8 +146,8 @@ func (w *Worker) handleInbox(spare []message) []message {
 	return messages[:0]
 }
 
-// serveBatch serves viewers as far as the limiter allows, and returns how long to sleep before the next batch.
-func (w *Worker) serveBatch(now time.Time) time.Duration {
+// serveBatch serves viewers as far as the limiter allows, and reports whether the limiter holds work back.
+func (w *Worker) serveBatch(now time.Time) (limited bool) {
 	allowance, _ := w.limiter.GetAllowance(now)
 	count := 0
 	for ; w.hasWork() && w.unchargedBytes < allowance && count < maxBatchViewers; count++ {
@@ -169,14 +171,7 @@ func (w *Worker) serveBatch(now time.Time) time.Duration {
 		w.limiter.Charge(now, w.unchargedBytes)
 		w.unchargedBytes = 0
 	}
-	if !w.hasWork() {
-		return time.Hour
-	}
-	if count == maxBatchViewers {
-		return 0
-	}
-	_, delay := w.limiter.GetAllowance(now)
-	return delay
+	return w.hasWork() && count < maxBatchViewers
 }
 
 func (w *Worker) hasWork() bool { return !w.urgent.isEmpty() || !w.passes.isEmpty() }

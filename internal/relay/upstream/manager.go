@@ -7,6 +7,7 @@ package upstream
 import (
 	"context"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,8 @@ type Options struct {
 	Keys    *auth.Keys
 	Limiter *pace.Limiter
 	Logger  *slog.Logger
+	// BatchReads reads all sources once per pace.WakeInterval, which delays small segments by as much and saves wake-ups.
+	BatchReads bool
 	// Fence passes on a newer grant that a source reported, so that this relay's own subscribers learn of it.
 	Fence func(topology.Slot)
 	// HandleLost is called at every tick with the streams that have no upstream. It must not block.
@@ -45,6 +48,7 @@ type Manager struct {
 	logger     *slog.Logger
 	fence      func(topology.Slot)
 	handleLost func([]string)
+	batchReads bool
 
 	unreachableShards atomic.Uint64
 	isolated          atomic.Bool
@@ -69,7 +73,7 @@ type Manager struct {
 func NewManager(ctx context.Context, options Options) *Manager {
 	m := &Manager{
 		ctx: ctx, self: options.Self, selfHash: topology.HashString(options.Self.ID), keys: options.Keys,
-		limiter: options.Limiter, logger: options.Logger, fence: options.Fence, handleLost: options.HandleLost,
+		limiter: options.Limiter, logger: options.Logger, fence: options.Fence, handleLost: options.HandleLost, batchReads: options.BatchReads,
 		dirty: map[string]struct{}{}, wake: make(chan struct{}, 1),
 		newerGrants: map[string]topology.Slot{}, sources: map[string]*source{}, routes: map[string]*route{},
 	}
@@ -93,12 +97,19 @@ func (m *Manager) markDirty(stream string) {
 func (m *Manager) run() {
 	ticker := alarm.NewTicker(tickInterval)
 	defer ticker.Stop()
+	polls := make(chan struct{}, 1)
+	pollTimer := alarm.NewTimer(func() { alarm.Signal(polls) })
+	defer pollTimer.Stop()
 	spare := map[string]struct{}{}
 	for {
 		select {
 		case <-m.ctx.Done():
 			return
+		case <-polls:
+			m.pollSources(pollTimer)
 		case <-ticker.C:
+			m.pollSources(pollTimer)
+			runtime.Gosched() // health is judged after the heartbeats that have arrived are read
 			if lost := m.tick(); len(lost) > 0 {
 				m.handleLost(lost)
 			}
@@ -108,7 +119,25 @@ func (m *Manager) run() {
 			m.dirtyMutex.Unlock()
 			m.reviewStreams(spare)
 			clear(spare)
+			m.pollSources(pollTimer)
 		}
+	}
+}
+
+// pollSources reads batched links, and sets next while there are routes. Without routes, the tick suffices.
+func (m *Manager) pollSources(next *alarm.Timer) {
+	if !m.batchReads {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, s := range m.sources {
+		if s.conn != nil {
+			s.conn.Poll()
+		}
+	}
+	if len(m.routes) > 0 {
+		next.Reset(pace.AlignWake(time.Now()))
 	}
 }
 

@@ -49,7 +49,7 @@ func (m *Manager) getSource(node *topology.Node, now time.Time) *source {
 		m.sources[node.ID] = s
 		client := link.Client{
 			GetAddress: func() string { return node.Address }, PeerRole: node.Role, Service: link.ServiceLive,
-			Options: link.Options{Keys: m.keys, NodeID: m.self.ID, Limiter: m.limiter, HeartbeatInterval: leaseRenewalInterval},
+			Options: link.Options{Keys: m.keys, NodeID: m.self.ID, Limiter: m.limiter, HeartbeatInterval: leaseRenewalInterval, BatchReads: m.batchReads},
 			Serve:   func(conn *link.Conn) { m.serveSource(s, conn) },
 		}
 		go client.Run(ctx)
