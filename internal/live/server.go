@@ -47,6 +47,7 @@ type Server struct {
 	mutex             sync.Mutex
 	slots             map[string]*slotState // by slot ID; "" holds the direct pulls
 	subscriptionCount int
+	conns             map[*link.Conn]struct{}
 }
 
 type slotState struct {
@@ -72,12 +73,15 @@ type subscriber struct {
 
 // NewServer returns a server of table.
 func NewServer(table *Table, options ServerOptions) *Server {
-	return &Server{table: table, options: options, slots: map[string]*slotState{}}
+	return &Server{table: table, options: options, slots: map[string]*slotState{}, conns: map[*link.Conn]struct{}{}}
 }
 
 // Serve handles one link.ServiceLive connection until it fails. Its subscriptions end with it.
 func (s *Server) Serve(conn *link.Conn) {
 	peers := map[uint64]*subscriber{}
+	s.mutex.Lock()
+	s.conns[conn] = struct{}{}
+	s.mutex.Unlock()
 	for {
 		frame, err := conn.Receive()
 		if err != nil || s.handleFrame(conn, peers, frame) != nil {
@@ -86,6 +90,7 @@ func (s *Server) Serve(conn *link.Conn) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	delete(s.conns, conn)
 	for _, peer := range peers {
 		s.removeLocked(peer)
 	}
@@ -197,6 +202,19 @@ func (s *Server) GetLoad() Load {
 
 func (s *Server) getLoadLocked() Load {
 	return Load{Subscriptions: s.subscriptionCount, LeasedRate: float64(s.leasedRate.Load()), DirectRate: float64(s.directRate.Load())}
+}
+
+// IsLateAtMostPeers reports whether most connected nodes say that they hear this one late, which points to its outbound link.
+func (s *Server) IsLateAtMostPeers() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	lateCount := 0
+	for conn := range s.conns {
+		if conn.GetPeerStaleness() > link.StalenessLimit {
+			lateCount++
+		}
+	}
+	return 2*lateCount > len(s.conns)
 }
 
 // GetRatesByStream returns the promised rate of each stream that has remote subscribers.

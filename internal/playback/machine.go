@@ -27,8 +27,8 @@ const (
 	lateWakeGrace = 100 * time.Millisecond
 )
 
-// ErrSilence is the cause of a disconnect after wire.SilenceTimeout without a byte.
-var ErrSilence = fmt.Errorf("no byte for %v", wire.SilenceTimeout)
+// ErrSilence is the cause of a disconnect after too long without a byte.
+var ErrSilence = fmt.Errorf("no byte for %v, or for %v within a record", wire.SilenceTimeout, wire.RecordSilenceTimeout)
 
 var errNoAnswer = errors.New("no answer")
 
@@ -110,6 +110,8 @@ func (m *Machine) getTimeout() time.Duration {
 	switch {
 	case m.isInHandoff():
 		timeout = m.attempts[0].openedAt + HandoffTimeout
+	case m.active != nil && m.active.parser.isInBody:
+		timeout = m.lastByteAt + wire.RecordSilenceTimeout
 	case m.active != nil:
 		timeout = m.lastByteAt + wire.SilenceTimeout
 	case len(m.attempts) > 0:

@@ -77,7 +77,7 @@ func TestRedirects(t *testing.T) {
 func TestSilenceResumesFromTheLastWholeRecord(t *testing.T) {
 	h := startPlaying(t)
 	h.send("http://a", encodeGap(8, 9), encodeSegment(10, 100)[:60])
-	h.advanceBy(wire.SilenceTimeout - 1)
+	h.advanceBy(wire.RecordSilenceTimeout - 1)
 	h.expectEvents("gap 8-9")
 	h.advanceBy(1 + 2*HedgeDelay)
 	h.expectOpen("http://f", "http://g", "http://a")

@@ -16,7 +16,12 @@ const (
 	delayTicks   = 8
 )
 
-const pacingHeadroom = 1.15
+// While the link is thought to be slower than configured, pacing allows for
+// catching up, and for refusals and handshakes, which do not shrink with it.
+const (
+	pacingHeadroom = 1.1
+	controlShare   = 0.08
+)
 
 // controlLoop is the one goroutine that acts on the directory's news and on admission's advice.
 type controlLoop struct {
@@ -92,13 +97,12 @@ func (l *controlLoop) tick(now time.Time) {
 		l.worstDelay = 0
 	}
 	parentRate := l.parent.GetLoad().LeasedRate
+	isolated := l.upstream.IsIsolated() || l.parent.IsLateAtMostPeers()
 
 	var report topology.Report
 	l.admission.Lock()
 	l.admission.SetParentRate(parentRate)
-	if l.self.Tier != topology.TierCentral {
-		l.estimator.ObserveIsolation(now, l.upstream.IsIsolated(), l.admission.GetReserved())
-	}
+	l.estimator.ObserveIsolation(now, isolated, l.admission.GetReserved())
 	linkRate := l.estimator.Observe(now, delivery, l.admission.GetReserved())
 	l.admission.SetLinkRate(linkRate)
 	l.admission.Tick(now)
@@ -113,8 +117,9 @@ func (l *controlLoop) tick(now time.Time) {
 		l.logger.Warn("link delivers less than is reserved", "mbps", linkRate*8/1e6, "delivery", delivery)
 	}
 	l.linkRate = linkRate
+	reserved := report.ViewerRate + report.GatewayRate + report.ParentRate
 	// Whoever cannot be moved is still served, so pacing stays above what is reserved.
-	l.limiter.SetRate(admission.PaceShare * min(max(linkRate, pacingHeadroom*(report.ViewerRate+report.GatewayRate+report.ParentRate)), l.self.EgressRate))
+	l.limiter.SetRate(admission.PaceShare * min(pacingHeadroom*max(linkRate, reserved)+controlShare*l.self.EgressRate, l.self.EgressRate))
 
 	switch {
 	case overload > 0:

@@ -22,6 +22,8 @@ const (
 const (
 	HeartbeatInterval = 1200 * time.Millisecond // the relay's longest silence
 	SilenceTimeout    = 1500 * time.Millisecond // after which the viewer resumes elsewhere
+	// RecordSilenceTimeout applies in the middle of a record, whose rest is overdue after two retransmissions.
+	RecordSilenceTimeout = 800 * time.Millisecond
 )
 
 // Session is the first record of a connection, and is repeated when its contents change.

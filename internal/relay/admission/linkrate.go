@@ -77,8 +77,8 @@ func NewLinkEstimator(configuredRate float64) *LinkEstimator {
 	return &LinkEstimator{configuredRate: configuredRate, rate: configuredRate}
 }
 
-// ObserveIsolation notices a slow inbound link. Such a relay loses its upstreams,
-// hands its viewers off, and then looks healthy because it is idle; it must
+// ObserveIsolation notices a link so slow that the relay is cut off from its
+// upstreams or subscribers. It loses its load, and then looks healthy because it is idle; it must
 // refill slowly. A relay whose viewers had nowhere to go is not at fault.
 func (e *LinkEstimator) ObserveIsolation(now time.Time, isolated bool, reserved float64) {
 	if now.Sub(e.isolatedAt) > cutSettleTime {

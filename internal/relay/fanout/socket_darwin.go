@@ -2,6 +2,8 @@ package fanout
 
 import "golang.org/x/sys/unix"
 
+func (s *socket) tuneForLongPath() {}
+
 // getBacklog returns the bytes that the kernel holds unacknowledged.
 func (s *socket) getBacklog() int {
 	backlog, _ := unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_NWRITE) // an error shows at the next write

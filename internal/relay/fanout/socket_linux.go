@@ -10,6 +10,18 @@ import (
 // vanishTimeout is how long a peer may leave data or window probes unanswered.
 const vanishTimeout = 5 * time.Second
 
+// longPathRoundTrip is where loss-based congestion control starts to limit video: at 40 ms and
+// 0.5% loss it carries about 5 Mbit/s, too little for a viewer to catch up after a failover.
+const longPathRoundTrip = 10 * time.Millisecond
+
+// tuneForLongPath selects BBR on a long path. Elsewhere its pacing timers would only cost CPU.
+func (s *socket) tuneForLongPath() {
+	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err == nil && time.Duration(info.Min_rtt)*time.Microsecond > longPathRoundTrip {
+		unix.SetsockoptString(s.descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") // the system's default stays if BBR is not allowed
+	}
+}
+
 // getBacklog returns the bytes that the kernel holds unacknowledged.
 func (s *socket) getBacklog() int {
 	var backlog int32

@@ -13,6 +13,8 @@ const (
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = 320 * time.Millisecond
 	holePollDelay = 100 * time.Millisecond
+	// largeSegmentSize needs several round trips, so that congestion control matters.
+	largeSegmentSize = 64 << 10
 )
 
 // Session is the owner's state of one viewer. Its methods run on the worker's goroutine.
@@ -39,7 +41,8 @@ type Viewer struct {
 
 	records   []byte // control records not yet written
 	scheduled bool   // in Worker.urgent
-	deferred  bool   // in Worker.deferred
+	isTuned   bool
+	deferred  bool // in Worker.deferred
 
 	retryAt    time.Time
 	retryDelay time.Duration
@@ -132,6 +135,10 @@ func (w *Worker) serve(v *Viewer, now time.Time) {
 			w.gapRecord = append(wire.AppendGap(w.gapRecord[:0], next.gap), record...)
 			record, shared = w.gapRecord, false
 			w.totals.GapCount++
+		}
+		if !v.isTuned && len(record) >= largeSegmentSize {
+			v.isTuned = true
+			v.socket.tuneForLongPath()
 		}
 		v.cursor.advance(next.entry)
 		v.probe.recordSegment(len(record), now)
