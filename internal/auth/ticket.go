@@ -18,6 +18,7 @@ const (
 	TicketQueue           TicketKind = 1 // a position in the queue
 	TicketResume          TicketKind = 2 // an admitted viewer's right to the failover reserve
 	TicketBroadcastResume TicketKind = 3 // the same for an admitted broadcaster; Session is its epoch
+	TicketHLS             TicketKind = 4 // an HLS session; package hls defines Session
 )
 
 // TicketLifetime is how long a ticket stays valid after Ticket.NotBefore.

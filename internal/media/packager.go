@@ -32,6 +32,9 @@ type Chunk struct {
 // frames where segment.Chunk.EndsSegment cuts. Its output depends on the samples alone.
 // It uses every video track and the first audio track.
 type Packager struct {
+	// NextNumber is the Payload.Number of the next segment. It may be set before the first Add.
+	NextNumber uint64
+
 	timeline   timeline
 	tracks     []*track
 	queuedSize int
@@ -243,6 +246,9 @@ func (p *Packager) buildChunk(end time.Duration, cut bool) Chunk {
 	for index := range p.layout.tracks {
 		chunk.Parts = append(chunk.Parts, p.buildPart(index, &chunk))
 	}
+	if chunk.Offset == 0 {
+		p.NextNumber++
+	}
 	p.start = end
 	_, p.offset = chunk.GetNextPosition()
 	return chunk
@@ -261,5 +267,5 @@ func (p *Packager) buildPart(renditionIndex int, chunk *Chunk) []byte {
 	if chunk.Offset > 0 {
 		return AppendFragment(make([]byte, 0, size), p.fragmentNumber, runs)
 	}
-	return AppendFragment(appendPayloadHeader(make([]byte, 0, len(init)+size), init, chunk.StartTime), p.fragmentNumber, runs)
+	return AppendFragment(appendPayloadHeader(make([]byte, 0, len(init)+size), init, chunk.StartTime, p.NextNumber), p.fragmentNumber, runs)
 }

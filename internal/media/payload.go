@@ -26,16 +26,25 @@ const segmentBoxID = "vokalo.live/segm"
 type Payload struct {
 	Init      []byte        // ftyp and moov: an HLS EXT-X-MAP resource or a MediaSource initialization segment
 	StartTime time.Duration // on the decode timeline, equal in all renditions; an epoch need not start at 0
+	Number    uint64        // the HLS media sequence number; unlike a segment's index, it continues across epochs
 	Fragments []byte        // moof and mdat pairs; empty if no frame starts within the segment
 }
 
+// ComputeFirstNumber returns the Payload.Number of the first segment of an input that connects at now. It counts
+// half seconds, the shortest segment, so that it is above every number of the stream's earlier inputs.
+func ComputeFirstNumber(now time.Time) uint64 {
+	origin := time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC) // keeps numbers below 2^31 until 2059
+	return uint64(max(now.Sub(origin), 0) / (time.Second / 2))
+}
+
 // appendPayloadHeader appends everything that precedes a segment's first fragment.
-func appendPayloadHeader(buffer, init []byte, startTime time.Duration) []byte {
+func appendPayloadHeader(buffer, init []byte, startTime time.Duration, number uint64) []byte {
 	w := boxWriter{append(buffer, init...)}
 	w.putBox("uuid", func() {
 		w.putString(segmentBoxID)
 		w.putUint32(PayloadVersion << 24)
 		w.putUint64(uint64(startTime.Microseconds()))
+		w.putUint64(number)
 	})
 	return w.buffer
 }
@@ -53,14 +62,14 @@ func ParsePayload(data []byte) (Payload, error) {
 		body, rest = boxBody, next
 	}
 	fields := fieldReader{rest: body}
-	boxID, version, startTime := fields.getBytes(len(segmentBoxID)), fields.getUint32()>>24, fields.getUint(8)
+	boxID, version, startTime, number := fields.getBytes(len(segmentBoxID)), fields.getUint32()>>24, fields.getUint(8), fields.getUint(8)
 	switch {
 	case fields.truncated || string(boxID) != segmentBoxID:
 		return Payload{}, errors.New("fmp4 payload has a malformed segment box")
 	case version != PayloadVersion:
 		return Payload{}, fmt.Errorf("fmp4 payload has version %d, expected %d", version, PayloadVersion)
 	}
-	return Payload{Init: data[:initSize], StartTime: time.Duration(startTime) * time.Microsecond, Fragments: rest}, nil
+	return Payload{Init: data[:initSize], StartTime: time.Duration(startTime) * time.Microsecond, Number: number, Fragments: rest}, nil
 }
 
 // ReadAllSamples returns the samples of a whole fragmented MP4, such as a

@@ -92,6 +92,8 @@ func getOwnState(view *topology.View, self *topology.Node, activated bool) topol
 func (l *controlLoop) tick(now time.Time) {
 	l.tickCount++
 	delivery, delay := l.edge.TakeObservations()
+	delivery.WriteLag = max(delivery.WriteLag, l.hls.TakeWriteLag())
+	l.hls.Tick(l.state == topology.StateDraining)
 	if l.worstDelay = max(l.worstDelay, delay); l.tickCount%delayTicks == 0 {
 		l.deliveryDelay.Store(int64(l.worstDelay))
 		l.worstDelay = 0
@@ -123,7 +125,7 @@ func (l *controlLoop) tick(now time.Time) {
 
 	switch {
 	case overload > 0:
-		l.handOffBroadcasters(wire.HandoffOverload, l.edge.HandOff(wire.HandoffOverload, overload))
+		l.handOffBroadcasters(wire.HandoffOverload, l.hls.Evict(l.edge.HandOff(wire.HandoffOverload, overload)))
 	case l.state == topology.StateDraining || l.state == topology.StateSealed:
 		l.advanceDrain(&report)
 	case l.state == topology.StateActive:

@@ -29,7 +29,7 @@ func (r *relay) advanceDrain(report *topology.Report) {
 		// Viewers that were asked and have not left count against the rate, and may never leave.
 		r.edge.HandOff(wire.HandoffDrain, 4*drainShare*r.self.EgressRate)
 	}
-	if r.parent.GetLoad().Subscriptions == 0 && r.seal() {
+	if r.parent.GetLoad().Subscriptions == 0 && !r.hls.IsSteering() && r.seal() {
 		r.logger.Info("relay sealed")
 		r.directory.ReportNow()
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
+	"github.com/vokalo-live/vokalo/internal/hls"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/pace"
@@ -44,6 +45,7 @@ type relay struct {
 	parent    *live.Server
 	edge      *edge.Edge
 	gateway   *gateway.Gateway
+	hls       *hls.Server
 
 	sealed        bool // guarded by admission's mutex
 	encoderCount  int  // likewise
@@ -84,6 +86,8 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	server := newPublicServer(mux, node.Relay, logger)
 	defer server.Close()
 	player.AddRoutes(mux)
+	r.addPlaybackRoutes(mux, keys, registerer)
+	defer r.hls.Close()
 	if err := r.serveEncoders(serving, node.Relay, keys, mux, server); err != nil {
 		return err
 	}
@@ -168,7 +172,9 @@ func (r *relay) getReport(includeStreams bool) topology.Report {
 	}
 	if includeStreams {
 		parentRates := r.parent.GetRatesByStream()
-		for stream, viewerCount := range r.edge.CountViewers() {
+		viewerCounts := r.edge.CountViewers()
+		r.hls.AddViewerCounts(viewerCounts)
+		for stream, viewerCount := range viewerCounts {
 			report.Streams = append(report.Streams, topology.StreamReport{Stream: stream, Viewers: viewerCount, ParentRate: parentRates[stream]})
 			delete(parentRates, stream)
 		}

@@ -13,6 +13,7 @@ const (
 	CodeBadRequest    = "bad_request"    // 400; do not retry
 	CodeUnauthorized  = "unauthorized"   // 401; do not retry with the same token
 	CodeUnknownStream = "unknown_stream" // 404; nobody is broadcasting now
+	CodeNotFound      = "not_found"      // 404; an HLS or replay resource is not here
 	CodeSuperseded    = "superseded"     // 409; a newer broadcast took over
 	CodeEnded         = "ended"          // 410; the broadcast being resumed is over
 	CodeQueued        = "queued"         // 503; no capacity
@@ -21,7 +22,7 @@ const (
 
 var statusByCode = map[string]int{
 	CodeBadRequest: http.StatusBadRequest, CodeUnauthorized: http.StatusUnauthorized, CodeUnknownStream: http.StatusNotFound,
-	CodeSuperseded: http.StatusConflict, CodeEnded: http.StatusGone,
+	CodeNotFound: http.StatusNotFound, CodeSuperseded: http.StatusConflict, CodeEnded: http.StatusGone,
 	CodeQueued: http.StatusServiceUnavailable, CodeUnavailable: http.StatusServiceUnavailable,
 }
 

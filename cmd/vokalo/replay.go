@@ -1,0 +1,141 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vokalo-live/vokalo/internal/replay"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+func newReplayCommand() *cobra.Command {
+	var relays []string
+	var token, rendition, outputPath string
+	var epoch, first, last uint32
+	var isPlaylist, isJSON bool
+	command := &cobra.Command{
+		Use:   "replay STREAM --relay URL[,URL...] [--output FILE]",
+		Short: "List a stream's stored broadcasts, or save one as an MP4 file or a playlist",
+		Long: "Without --output, list the stored broadcasts. With it, save a range of one. A segment lasts about\n" +
+			"a second, and a range is extended back to the keyframe that its first picture needs.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := segment.ValidateStreamName(arguments[0]); err != nil {
+				return err
+			}
+			token = cmp.Or(token, os.Getenv("VOKALO_PLAY_TOKEN"))
+			path, query := replay.FormatListPath(arguments[0]), url.Values{}
+			if outputPath == "" {
+				query.Set("highest_epoch", fmt.Sprint(epoch))
+			} else {
+				epochName, name := replay.LatestEpoch, replay.FileName
+				if epoch != 0 {
+					epochName = fmt.Sprint(epoch)
+				}
+				if isPlaylist {
+					name = replay.PlaylistName
+				}
+				path, query = path+"/"+epochName+"/"+name, url.Values{"rendition": {rendition}, "first": {fmt.Sprint(first)}}
+				if command.Flags().Changed("last") {
+					query.Set("last", fmt.Sprint(last))
+				}
+			}
+			body, err := openReplay(command.Context(), relays, path+"?"+query.Encode(), token)
+			if err != nil {
+				return err
+			}
+			defer body.Close()
+			if outputPath != "" {
+				return saveReplay(command.OutOrStdout(), outputPath, body)
+			}
+			var listing replay.Listing
+			if err := json.NewDecoder(body).Decode(&listing); err != nil {
+				return fmt.Errorf("read the list of broadcasts: %w", err)
+			}
+			return printResult(command, isJSON, listing, printBroadcasts)
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&relays, "relay", nil, "base URLs of relays, tried in order")
+	flags.StringVar(&token, "token", "", "playback token (variable VOKALO_PLAY_TOKEN)")
+	flags.StringVarP(&outputPath, "output", "o", "", "write to this file, or to standard output with -")
+	flags.BoolVar(&isPlaylist, "playlist", false, "write an HLS playlist, which contains the token, instead of an MP4 file")
+	flags.Uint32Var(&epoch, "epoch", 0, "the broadcast to save, or the newest to list (default: the latest)")
+	flags.Uint32Var(&first, "first", 0, "index of the first segment")
+	flags.Uint32Var(&last, "last", 0, "index of the last segment (default: the last stored)")
+	flags.StringVar(&rendition, "rendition", "", "name of the rendition (default: the highest)")
+	flags.BoolVar(&isJSON, "json", false, "print the list as JSON")
+	command.MarkFlagRequired("relay")
+	return command
+}
+
+// openReplay returns the body from the first relay that can serve target.
+func openReplay(ctx context.Context, relays []string, target, token string) (io.ReadCloser, error) {
+	var failures []error
+	for _, relay := range relays {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(relay, "/")+target, nil)
+		if err != nil {
+			return nil, err
+		}
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			failures = append(failures, err)
+			continue
+		}
+		if response.StatusCode == http.StatusOK {
+			return response.Body, nil
+		}
+		refusal := &wire.Refusal{Code: response.Status}
+		json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(refusal) // another server's error keeps its status
+		response.Body.Close()
+		if failures = append(failures, fmt.Errorf("%s: %w", relay, refusal)); response.StatusCode < http.StatusInternalServerError {
+			break
+		}
+	}
+	return nil, cmp.Or(errors.Join(failures...), errors.New("--relay lists no URL"))
+}
+
+// saveReplay creates path only once the download is complete.
+func saveReplay(standardOutput io.Writer, path string, body io.Reader) error {
+	if path == "-" {
+		_, err := io.Copy(standardOutput, body)
+		return err
+	}
+	file, err := os.Create(path + ".partial")
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, body)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("the download is incomplete; what arrived is in %s: %w", file.Name(), err)
+	}
+	return os.Rename(file.Name(), path)
+}
+
+func printBroadcasts(output io.Writer, listing replay.Listing) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	fmt.Fprintln(table, "EPOCH\tSTART\tFIRST\tLAST\tSEGMENTS\tENDED\tRENDITIONS")
+	for _, info := range listing.Broadcasts {
+		var names []string
+		for _, rendition := range info.Broadcast.Renditions {
+			names = append(names, rendition.Name)
+		}
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%t\t%s\n", info.Broadcast.Epoch, info.StartTime.UTC().Format(time.RFC3339),
+			info.FirstIndex, info.LastIndex, info.SegmentCount, info.Ended, strings.Join(names, ","))
+	}
+}

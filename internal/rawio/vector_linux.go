@@ -1,0 +1,23 @@
+package rawio
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// writePair sends a prefix of head followed by body in one call. It returns EAGAIN instead of blocking.
+func writePair(descriptor int, head, body []byte) (int, error) {
+	vectors := [2]unix.Iovec{{Base: unsafe.SliceData(head)}, {Base: unsafe.SliceData(body)}}
+	vectors[0].SetLen(len(head))
+	vectors[1].SetLen(len(body))
+	message := unix.Msghdr{Iov: &vectors[0], Iovlen: 2}
+	for {
+		size, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT)
+		if errno == 0 {
+			return int(size), nil
+		} else if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+}

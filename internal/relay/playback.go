@@ -1,0 +1,44 @@
+package relay
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/hls"
+	"github.com/vokalo-live/vokalo/internal/replay"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+const (
+	// steeringDescriptorShare of the descriptor limit may go to the kept connections of other relays' HLS viewers.
+	steeringDescriptorShare = 0.02
+	// Replay gets what is unreserved below replayFillShare of the link, up to maxReplayShare.
+	replayFillShare = 0.85
+	maxReplayShare  = 0.25
+)
+
+// addPlaybackRoutes serves HLS and replay. It must be called before the control loop starts.
+func (r *relay) addPlaybackRoutes(mux *http.ServeMux, keys *auth.Keys, registerer prometheus.Registerer) {
+	r.hls = hls.NewServer(hls.Options{
+		Self: r.self, Keys: keys, Table: r.upstream.Table, Admit: r.edge.Admit, IsLost: r.upstream.IsLost,
+		Admission: r.admission, Limiter: r.limiter, GetView: r.directory.GetView,
+		SpareConnectionCount: int(steeringDescriptorShare * getDescriptorLimit()), Registerer: registerer,
+	})
+	r.hls.AddRoutes(mux)
+	replay.NewServer(replay.Options{
+		PublicURL: r.self.PublicURL, Keys: keys, GetView: r.directory.GetView,
+		Limiter: r.limiter, GetSpareRate: r.getReplayRate, Logger: r.logger,
+	}).AddRoutes(mux)
+}
+
+// getReplayRate returns 0 on a relay that is full or not accepting.
+func (r *relay) getReplayRate() float64 {
+	var report topology.Report
+	r.admission.Lock()
+	defer r.admission.Unlock()
+	r.admission.FillReport(&report)
+	// The free rate follows a link that is slower than configured.
+	return max(min(replayFillShare*r.self.EgressRate-r.admission.GetReserved(), maxReplayShare*r.self.EgressRate, report.ReserveFree), 0)
+}

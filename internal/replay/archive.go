@@ -1,0 +1,137 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// A reader holds one batch in memory, so a slow client never blocks an origin.
+	payloadBatchSize = 4
+	headerBatchSize  = 64
+	// secondListingTimeout is how long a listing waits for the other hall once it has a complete one.
+	secondListingTimeout = 500 * time.Millisecond
+)
+
+var errNoHall = errors.New("no hall that has caught up with its peer answered")
+
+// archive reads one stream from its halls, on behalf of one request.
+type archive struct {
+	stream string
+	halls  []hall // in order of preference
+}
+
+// listBroadcasts returns the union of the halls' newest broadcasts up to highestEpoch (0 for no limit), newest first.
+func (a *archive) listBroadcasts(ctx context.Context, highestEpoch uint32) ([]history.BroadcastInfo, error) {
+	type answer struct {
+		history.Listing
+		err error
+	}
+	answers := make(chan answer, len(a.halls))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, h := range a.halls {
+		go func() {
+			listing, err := h.listBroadcasts(ctx, a.stream, highestEpoch)
+			answers <- answer{listing, err}
+		}()
+	}
+	byEpoch, failure, answerCount := map[uint32]history.BroadcastInfo{}, errNoHall, 0
+	for range a.halls {
+		next := <-answers
+		if next.err != nil {
+			continue
+		}
+		for _, info := range next.Broadcasts {
+			byEpoch[info.Broadcast.Epoch] = mergeInfo(info, byEpoch[info.Broadcast.Epoch])
+		}
+		// Two halls that are both repairing still have every acknowledged segment between them.
+		if answerCount++; next.CaughtUp || answerCount == 2 {
+			failure = nil
+			defer time.AfterFunc(secondListingTimeout, cancel).Stop()
+		}
+	}
+	broadcasts := slices.SortedFunc(maps.Values(byEpoch), func(a, b history.BroadcastInfo) int { return cmp.Compare(b.Broadcast.Epoch, a.Broadcast.Epoch) })
+	return broadcasts[:min(len(broadcasts), history.MaxListedBroadcasts)], failure
+}
+
+// mergeInfo widens info by the other hall's, which may be the zero value.
+func mergeInfo(info, other history.BroadcastInfo) history.BroadcastInfo {
+	if other.SegmentCount == 0 {
+		return info
+	}
+	if other.FirstIndex < info.FirstIndex {
+		info.FirstIndex, info.StartTime = other.FirstIndex, other.StartTime
+	}
+	if len(info.Broadcast.Renditions) == 0 {
+		info.Broadcast = other.Broadcast
+	}
+	info.LastIndex, info.SegmentCount, info.Ended = max(info.LastIndex, other.LastIndex), max(info.SegmentCount, other.SegmentCount), info.Ended || other.Ended
+	return info
+}
+
+// readBatch returns the stored segments from first to last, in order. A segment is left out only if a hall
+// vouches for its absence; if it may exist and no hall can deliver it, that is an error.
+func (a *archive) readBatch(ctx context.Context, first, last segment.Sequence, renditions history.Renditions) ([]segment.Set, error) {
+	sets := make([]segment.Set, last-first+1)
+	isAbsent := make([]bool, len(sets))
+	failure := errNoHall
+	for _, h := range slices.Clone(a.halls) {
+		results, err := h.readSegments(ctx, a.stream, first, last, renditions)
+		if err != nil {
+			failure, a.halls = err, append(slices.DeleteFunc(a.halls, func(other hall) bool { return other == h }), h)
+			continue
+		}
+		for _, result := range results {
+			for sequence := max(result.First, first); sequence <= min(result.Last, last); sequence++ {
+				switch result.Availability {
+				case history.Present:
+					sets[sequence-first] = result.Set
+				case history.NotYet, history.Gone:
+					isAbsent[sequence-first] = true
+				}
+			}
+		}
+		if !slices.ContainsFunc(sets, func(set segment.Set) bool { return set == nil }) {
+			return sets, nil
+		}
+	}
+	for index, set := range sets {
+		if set == nil && !isAbsent[index] {
+			return nil, fmt.Errorf("segment %v of stream %q cannot be read: %w", first+segment.Sequence(index), a.stream, failure)
+		}
+	}
+	return slices.DeleteFunc(sets, func(set segment.Set) bool { return set == nil }), nil
+}
+
+// readRange passes the selected rendition of each stored segment to handle, in order.
+func (a *archive) readRange(ctx context.Context, r selection, withPayloads bool, handle func(*segment.Segment) error) error {
+	batchSize, renditions := segment.Sequence(headerBatchSize), history.NoRenditions
+	if withPayloads {
+		batchSize, renditions = payloadBatchSize, 1<<r.rendition
+	}
+	for first := r.first; first <= r.last; first += batchSize {
+		sets, err := a.readBatch(ctx, first, min(first+batchSize-1, r.last), renditions)
+		if err != nil {
+			return err
+		}
+		for _, set := range sets {
+			if r.rendition >= len(set) {
+				return newRefusal(wire.CodeNotFound, "segment %v has no rendition %d", set[0].Sequence, r.rendition)
+			}
+			if err := handle(&set[r.rendition]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

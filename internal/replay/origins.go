@@ -1,0 +1,131 @@
+package replay
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+const (
+	// callTimeout bounds one request to one origin, after which the other hall is asked.
+	callTimeout = 10 * time.Second
+	dialTimeout = 2 * time.Second
+	// idleTimeout is how long a connection is kept for the next request.
+	idleTimeout = 5 * time.Second
+	// avoidTime is how long an origin that failed is asked second.
+	avoidTime = 30 * time.Second
+)
+
+// hall is one copy of a stream's history.
+type hall interface {
+	readSegments(ctx context.Context, stream string, first, last segment.Sequence, renditions history.Renditions) ([]history.Result, error)
+	listBroadcasts(ctx context.Context, stream string, highestEpoch uint32) (history.Listing, error)
+}
+
+// originPool finds a stream's origins, and keeps the connections to them.
+type originPool struct {
+	keys    *auth.Keys
+	getView func() *topology.View
+
+	mutex     sync.Mutex
+	byAddress map[string]*origin
+}
+
+// listHalls returns the stream's origins in random order, except that one which seems to be down comes last.
+func (p *originPool) listHalls(stream string) []hall {
+	view := p.getView()
+	if view == nil {
+		return nil
+	}
+	nodes := view.FindOrigins(topology.GetShard(stream, view.ShardCount))
+	if rand.IntN(2) == 0 {
+		slices.Reverse(nodes[:])
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var healthy, suspect []hall
+	for _, node := range nodes {
+		if node == nil {
+			continue
+		}
+		o := p.byAddress[node.Address]
+		if o == nil {
+			o = &origin{address: node.Address, keys: p.keys, idle: make(chan *history.Client)}
+			p.byAddress[node.Address] = o
+		}
+		if failedAt := o.failedAt.Load(); node.Alive && (failedAt == nil || time.Since(*failedAt) > avoidTime) {
+			healthy = append(healthy, o)
+		} else {
+			suspect = append(suspect, o)
+		}
+	}
+	return append(healthy, suspect...)
+}
+
+// origin implements hall.
+type origin struct {
+	address  string
+	keys     *auth.Keys
+	idle     chan *history.Client // each sender is a goroutine that holds an idle connection
+	failedAt atomic.Pointer[time.Time]
+}
+
+// call runs request on an idle connection. If there is none, or that has broken meanwhile, it uses a new one.
+func (o *origin) call(parent context.Context, request func(context.Context, *history.Client) error) (err error) {
+	ctx, cancel := context.WithTimeout(parent, callTimeout)
+	defer cancel()
+	var client *history.Client
+	select {
+	case client = <-o.idle:
+		err = request(ctx, client)
+	default:
+	}
+	if client == nil || err != nil {
+		dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
+		defer cancelDial()
+		if client, err = history.Dial(dialContext, o.address, o.keys); err == nil {
+			err = request(ctx, client)
+		}
+	}
+	if err != nil { // an error has closed the client
+		if parent.Err() == nil {
+			o.failedAt.Store(new(time.Now()))
+		}
+		return err
+	}
+	go func() {
+		select {
+		case o.idle <- client:
+		case <-time.After(idleTimeout):
+			client.Close()
+		}
+	}()
+	return nil
+}
+
+func (o *origin) readSegments(ctx context.Context, stream string, first, last segment.Sequence, renditions history.Renditions) (results []history.Result, err error) {
+	err = o.call(ctx, func(ctx context.Context, client *history.Client) error {
+		results = nil
+		return client.ReadSegments(ctx, stream, first, last, renditions, func(result history.Result) error {
+			results = append(results, result)
+			return nil
+		})
+	})
+	return results, err
+}
+
+func (o *origin) listBroadcasts(ctx context.Context, stream string, highestEpoch uint32) (listing history.Listing, err error) {
+	err = o.call(ctx, func(ctx context.Context, client *history.Client) (err error) {
+		listing, err = client.ListBroadcasts(ctx, stream, highestEpoch)
+		return err
+	})
+	return listing, err
+}

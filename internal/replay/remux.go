@@ -1,0 +1,80 @@
+package replay
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/segment"
+)
+
+// remuxer joins segments into one fragmented MP4 that starts at time 0 and has no frame that cannot be decoded.
+// It keeps every coded frame unchanged, and the time that a hole lasted.
+type remuxer struct {
+	// start is on the broadcast's timeline. Earlier samples are dropped. If negative, it becomes the first segment's start.
+	start time.Duration
+
+	previous       segment.Sequence // 0 before the first segment
+	hasKeyframe    bool             // since the start or the last hole
+	fragmentNumber uint32
+}
+
+func readSamples(stored *segment.Segment) (payload media.Payload, samples []media.Sample, err error) {
+	if payload, err = media.ParsePayload(stored.Payload); err == nil {
+		samples, err = media.ReadAllSamples(stored.Payload)
+	}
+	if err != nil {
+		err = fmt.Errorf("segment %v: %w", stored.Sequence, err)
+	}
+	return payload, samples, err
+}
+
+// appendSegment appends the next segment as one fragment, preceded by the file's header if it is the first.
+func (m *remuxer) appendSegment(buffer []byte, stored *segment.Segment) ([]byte, error) {
+	const maxTrackCount = 2
+	payload, samples, err := readSamples(stored)
+	if err != nil {
+		return nil, err
+	}
+	if m.previous == 0 {
+		if buffer = append(buffer, payload.Init...); m.start < 0 {
+			m.start = payload.StartTime
+		}
+	}
+	m.hasKeyframe, m.previous = m.hasKeyframe && stored.Sequence == m.previous+1, stored.Sequence
+	var runs [maxTrackCount][]media.Sample
+	for _, sample := range samples {
+		if sample.Track < 1 || sample.Track > maxTrackCount {
+			return nil, fmt.Errorf("segment %v has track %d, expected 1 to %d", stored.Sequence, sample.Track, maxTrackCount)
+		}
+		// Ticks are rounded, so a sample at the very start may read as slightly earlier.
+		if sample.DecodeTime < m.start-time.Millisecond {
+			continue
+		}
+		if sample.Config.Kind == media.Video {
+			if m.hasKeyframe = m.hasKeyframe || sample.Keyframe; !m.hasKeyframe {
+				continue
+			}
+		}
+		sample.DecodeTime = max(sample.DecodeTime-m.start, 0)
+		run := runs[sample.Track-1]
+		if count := len(run); count > 0 { // the fragments being merged may have a pause between them
+			run[count-1].Duration = sample.DecodeTime - run[count-1].DecodeTime
+		}
+		runs[sample.Track-1] = append(run, sample)
+	}
+	m.fragmentNumber++
+	return media.AppendFragment(buffer, m.fragmentNumber, runs[:]), nil
+}
+
+// findKeyframe returns the time of the last keyframe in a segment.
+func findKeyframe(stored *segment.Segment) (decodeTime time.Duration, found bool, err error) {
+	_, samples, err := readSamples(stored)
+	for _, sample := range slices.Backward(samples) {
+		if sample.Config.Kind == media.Video && sample.Keyframe {
+			return sample.DecodeTime, true, nil
+		}
+	}
+	return 0, false, err
+}
