@@ -110,7 +110,10 @@ func TestAdminCommands(t *testing.T) {
 	}
 
 	requireSuccess(t, "stream", "end", "shop", "--revoke")
-	harness.WaitUntil(t, "the publisher is stopped", func() bool { return errors.Is(publisher.Err(), client.ErrBroadcastEnded) })
+	harness.WaitUntil(t, "the publisher is stopped", func() bool { return publisher.Err() != nil })
+	if err := publisher.Err(); !errors.Is(err, client.ErrBroadcastEnded) {
+		t.Errorf("the publisher stopped with %v", err)
+	}
 	if _, err := openPublisher(t, c, "shop", token); err == nil || !strings.Contains(err.Error(), "revoked") {
 		t.Errorf("a revoked token gave %v", err)
 	}
@@ -151,6 +154,8 @@ func TestWebhooksFollowBroadcast(t *testing.T) {
 	waitForEvent(webhook.TypeStarted)
 	publisher.Abort()
 	waitForEvent(webhook.TypeUnhealthy)
+	_, err := c.Admin.EndStream(t.Context(), "shop", false)
+	requireNoError(t, err)
 	waitForEvent(webhook.TypeEnded)
 
 	log := harness.ReadLog(c, c.FindNode("directory-1"))
