@@ -153,6 +153,9 @@ func (s *ingestSession) handleOpen(request wire.Open) {
 	attached := decision.attachment
 	s.mutex.Lock()
 	outcome, message := s.table.open(decision, now)
+	if outcome == wire.OpenSuperseded {
+		outcome = s.classifyFence(attached)
+	}
 	// Sent under the mutex, so that it cannot overtake the result of a concurrent takeover.
 	s.conn.Send(wire.OpenResult{ID: request.ID, Outcome: outcome, Message: message})
 	s.mutex.Unlock()

@@ -91,7 +91,7 @@ func TestTerminationFencesEpochDurably(t *testing.T) {
 	parent := hall.subscribe("shop")
 	parent.requireState(wire.StateLive, 3)
 	shard.UpdateView(func(view *topology.View) { view.Terminated = map[string]uint32{"shop": 3} })
-	broadcast.requireOutcome(wire.OpenSuperseded)
+	broadcast.requireOutcome(wire.OpenTerminated)
 	parent.requireState(wire.StateEnded, 3)
 	requireNoError(t, hall.Stop())
 	shard.UpdateView(func(view *topology.View) { view.Terminated = nil })

@@ -53,6 +53,7 @@ func newMetrics(o *Origin, registerer prometheus.Registerer) *metrics {
 
 var outcomeLabels = map[wire.OpenOutcome]string{
 	wire.OpenAccepted: "accepted", wire.OpenFull: "full", wire.OpenSuperseded: "superseded", wire.OpenInvalid: "invalid",
+	wire.OpenTerminated: "terminated",
 }
 
 func (m *metrics) countOpen(outcome wire.OpenOutcome) {

@@ -243,7 +243,15 @@ func (o *Origin) setStatus(stream string, status wire.Status) {
 // fence implements tableListener.
 func (o *Origin) fence(fenced *attachment, reason string) {
 	o.logger.Info("broadcast fenced", "stream", fenced.stream, "epoch", fenced.broadcast.Epoch, "gateway", fenced.conn.PeerID)
-	fenced.refuse(wire.OpenSuperseded, reason)
+	fenced.refuse(o.classifyFence(fenced), reason)
+}
+
+// classifyFence tells an operator's order from a takeover. The gateway cannot: its view may be older than this one.
+func (o *Origin) classifyFence(fenced *attachment) wire.OpenOutcome {
+	if view := o.directory.GetView(); view != nil && fenced.broadcast.Epoch <= view.Terminated[fenced.stream] {
+		return wire.OpenTerminated
+	}
+	return wire.OpenSuperseded
 }
 
 func (o *Origin) getHistoryStatus() history.Status {

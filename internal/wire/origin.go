@@ -50,8 +50,9 @@ type OpenOutcome uint8
 const (
 	OpenAccepted   OpenOutcome = iota
 	OpenFull                   // no link or disk capacity for a new broadcast
-	OpenSuperseded             // the origin has seen a higher epoch, or an operator ended this one
+	OpenSuperseded             // the origin has seen a higher epoch
 	OpenInvalid                // bad grant or chunk, or different bytes under a stored key
+	OpenTerminated             // an operator ended this epoch
 )
 
 // OpenResult answers an Open. It is sent again, unasked, if the broadcast is later fenced or invalid.
@@ -73,7 +74,7 @@ func (m OpenResult) AppendFrame(buffer []byte) []byte {
 // ParseOpenResult decodes an OpenResult.
 func ParseOpenResult(frame Frame) (OpenResult, error) {
 	d := NewDecoder(frame)
-	return OpenResult{ID: d.GetUint(), Outcome: OpenOutcome(d.GetBoundedUint(uint64(OpenInvalid))), Message: d.GetString()}, d.Err()
+	return OpenResult{ID: d.GetUint(), Outcome: OpenOutcome(d.GetBoundedUint(uint64(OpenTerminated))), Message: d.GetString()}, d.Err()
 }
 
 // ChunkPrefix precedes an encoded chunk (Encoder.PutChunk) in a TypeChunk frame,

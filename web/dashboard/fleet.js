@@ -74,7 +74,7 @@ function createHallState(origins, shardCount) {
   if (downCount > 0) {
     return createElement("span", "bad", `${downCount} of ${shardCount} down`);
   }
-  return repairingCount > 0 ? createElement("span", "warning", `${repairingCount} of ${shardCount} repairing`) : createElement("span", "good", `${shardCount} in sync`);
+  return repairingCount > 0 ? createElement("span", "warning", `${repairingCount} of ${shardCount} not in sync`) : createElement("span", "good", `${shardCount} in sync`);
 }
 
 /** @param {ClusterNode[]} nodes @param {number} shardCount */

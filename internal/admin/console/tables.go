@@ -59,7 +59,7 @@ func PrintNodes(output io.Writer, nodes []admin.Node) {
 		if !node.Live && (node.State == admin.StateActive || node.State == admin.StateDraining) {
 			states = append(states, "silent")
 		} else if report.Repairing {
-			states = append(states, "repairing")
+			states = append(states, "not in sync")
 		}
 		rows.addRow(node.ID, node.Tier, location, strings.Join(states, ", "), report.ViewerCount, report.BroadcasterCount, node.SlotCount,
 			formatRate(report.Limit), formatShare(report.Reserved, report.Limit), diskFree)

@@ -96,6 +96,10 @@ func checkTermination(view *topology.View, stream string, epoch uint32) *wire.Re
 	if epoch > view.Terminated[stream] {
 		return nil
 	}
+	return newTerminationRefusal(stream, epoch)
+}
+
+func newTerminationRefusal(stream string, epoch uint32) *wire.Refusal {
 	return &wire.Refusal{Code: wire.CodeEnded, Message: fmt.Sprintf("an operator ended epoch %d of stream %q", epoch, stream)}
 }
 

@@ -103,6 +103,8 @@ func (s *session) handleOpenResult(hall int, result wire.OpenResult) {
 		}
 	case wire.OpenSuperseded:
 		s.failLocked(s.shard.gateway.explainFencing(s.stream, s.broadcast.Epoch, result.Message))
+	case wire.OpenTerminated:
+		s.failLocked(newTerminationRefusal(s.stream, s.broadcast.Epoch))
 	case wire.OpenInvalid:
 		s.failLocked(&wire.Refusal{Code: wire.CodeBadRequest, Message: result.Message})
 	}
