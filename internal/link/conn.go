@@ -40,7 +40,8 @@ const (
 	// StalenessLimit allows one heartbeat interval and one TCP retransmission.
 	StalenessLimit = 550 * time.Millisecond
 
-	defaultTimeout = 3 * time.Second
+	defaultTimeout    = 3 * time.Second
+	lateTimeoutFactor = 3
 	// clockDriftLimit is how fast two monotonic clocks may diverge.
 	clockDriftLimit = 0.001
 )
@@ -54,7 +55,7 @@ type Options struct {
 	Bulk    bool
 	// HeartbeatInterval defaults to DefaultHeartbeatInterval, and must be well below the peer's Timeout.
 	HeartbeatInterval time.Duration
-	// Timeout closes a connection that is this stale, or whose queue has waited this long. Default 3 s.
+	// Timeout closes a connection that is silent this long, or whose queue has waited this long. Default 3 s.
 	Timeout time.Duration
 	// BatchReads saves a wake-up per arrival: small frames wait for the next Conn.Poll, which the owner must keep calling.
 	BatchReads bool
@@ -85,6 +86,7 @@ type Conn struct {
 	clockOffsetAt time.Duration
 	// freshAt is when, since openedAt, the latest heartbeat would have arrived on an idle path.
 	freshAt       atomic.Int64
+	heardAt       atomic.Int64 // when it really arrived
 	peerStatus    atomic.Uint64
 	peerStaleness atomic.Int64
 }
@@ -106,6 +108,7 @@ func (c *Conn) start(options Options, peerClock time.Duration) {
 	c.clockOffsetAt = time.Since(c.openedAt)
 	c.clockOffset = c.clockOffsetAt - peerClock
 	c.freshAt.Store(int64(c.clockOffsetAt))
+	c.heardAt.Store(int64(c.clockOffsetAt))
 	c.socket.SetDeadline(time.Time{})
 	c.socket.BeginCoalescing()
 	if socket, ok := c.socket.Conn.(*rawio.Conn); ok && options.BatchReads {
@@ -120,7 +123,9 @@ func (c *Conn) start(options Options, peerClock time.Duration) {
 
 // sendHeartbeat also enforces Options.Timeout. All of a process's links send theirs in one wake-up.
 func (c *Conn) sendHeartbeat() {
-	if staleness := c.GetStaleness(); staleness > c.options.Timeout {
+	// A path that is late but moving gets longer than a silent one: on a machine that is short of CPU, redialling makes things worse.
+	silence := time.Since(c.openedAt) - time.Duration(c.heardAt.Load())
+	if staleness := c.GetStaleness(); silence > c.options.Timeout || staleness > lateTimeoutFactor*c.options.Timeout {
 		c.closeWithError(fmt.Errorf("peer %s is %v behind", c.PeerID, staleness.Round(time.Millisecond)))
 	} else if c.GetQueueDelay() > c.options.Timeout {
 		c.closeWithError(fmt.Errorf("peer %s has not read its queue for %v", c.PeerID, c.options.Timeout))
@@ -169,6 +174,7 @@ func (c *Conn) handleHeartbeat(frame wire.Frame) error {
 	drift := time.Duration(float64(now-c.clockOffsetAt) * clockDriftLimit)
 	c.clockOffset, c.clockOffsetAt = min(c.clockOffset+drift, now-peerClock), now
 	c.freshAt.Store(int64(peerClock + c.clockOffset))
+	c.heardAt.Store(int64(now))
 	return d.Err()
 }
 

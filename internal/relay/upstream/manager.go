@@ -67,6 +67,8 @@ type Manager struct {
 	sources     map[string]*source       // by node ID
 	routes      map[string]*route
 	lastPathID  uint64
+	tickedAt    time.Time
+	isDelayed   bool
 }
 
 // NewManager returns a manager that works until ctx ends.
@@ -164,9 +166,12 @@ func (m *Manager) tick() (lost []string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
+	// After a delay of its own, the relay cannot tell a late peer from heartbeats that it has yet to read.
+	m.isDelayed = now.Sub(m.tickedAt) > 3*tickInterval && !m.isDelayed
+	m.tickedAt = now
 	changed := false
 	for id, s := range m.sources {
-		if s.updateHealth(now) {
+		if !m.isDelayed && s.updateHealth(now) {
 			changed = true
 			m.logger.Info("upstream health changed", "peer", id, "healthy", s.healthy, "unreachable_shards", s.unreachableShards)
 		}
