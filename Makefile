@@ -33,3 +33,6 @@ chaos: build ## Run COUNT random fault schedules from SEED
 
 bench-origin: ## Measure acknowledged ingest beside the raw disk
 	go run ./bench/origin
+
+bench-edge: build ## Measure viewers per core beside nginx; ARGS selects other measurements
+	go run ./bench/edge $(ARGS)

@@ -1,0 +1,107 @@
+//go:build linux
+
+// Command edge measures a real relay, fed through a real origin and publisher, beside nginx serving HLS.
+// It runs in a private network namespace and verifies every byte. See docs/performance.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/cluster/network"
+)
+
+// options are the command's flags.
+type options struct {
+	executable               string
+	segmentSize              int
+	viewerCount, streamCount int
+	runCount, mtu            int
+	firstCore, coreCount     int
+	duration                 time.Duration
+	transport, server        string
+	staticFiles              bool
+}
+
+var modes = map[string]func(context.Context, *testbed) error{
+	"cpu": compareCPU, "memory": measureMemory, "joins": measureJoins, "delay": measureDelay, "overload": compareOverload,
+}
+
+func main() {
+	var o options
+	mode := flag.String("mode", "cpu", "cpu, memory, joins, delay or overload")
+	flag.StringVar(&o.executable, "binary", "bin/vokalo", "the vokalo binary")
+	flag.IntVar(&o.segmentSize, "size", 0, "bytes per one-second segment (default: by mode)")
+	flag.IntVar(&o.viewerCount, "viewers", 0, "number of viewers (default: by mode)")
+	flag.DurationVar(&o.duration, "duration", 0, "length of one measurement (default: by mode)")
+	flag.IntVar(&o.streamCount, "streams", 1, "cpu: number of streams, with Zipf-distributed audiences")
+	flag.IntVar(&o.runCount, "runs", 3, "runs of each case")
+	flag.IntVar(&o.mtu, "mtu", 65536, "MTU of the loopback device")
+	flag.IntVar(&o.coreCount, "cores", 8, "cores to use: 2 for the server and the rest for clients and upstream nodes")
+	flag.IntVar(&o.firstCore, "first-core", 0, "index of the first of those cores")
+	flag.StringVar(&o.transport, "transport", "both", "cpu and memory: plain, tls or both")
+	flag.StringVar(&o.server, "server", "both", "cpu: vokalo, nginx or both")
+	flag.BoolVar(&o.staticFiles, "static", false, "cpu: nginx serves files that are written for it, and does not proxy")
+	flag.Parse()
+
+	var err error
+	switch {
+	case modes[*mode] == nil:
+		err = fmt.Errorf("-mode is %q, expected cpu, memory, joins, delay or overload", *mode)
+	case o.coreCount <= serverCoreCount || o.firstCore < 0 || o.firstCore+o.coreCount > runtime.NumCPU():
+		err = fmt.Errorf("-cores is %d from %d, expected at least %d of this machine's %d", o.coreCount, o.firstCore, serverCoreCount+1, runtime.NumCPU())
+	case o.runCount < 1 || o.streamCount < 1 || len(o.listTransports()) == 0:
+		err = errors.New("-runs and -streams must be positive, and -transport must be plain, tls or both")
+	case network.IsIsolated():
+		err = runMode(modes[*mode], o)
+	default:
+		var exitCode int
+		if exitCode, err = network.RunIsolated(os.Args[1:]); err == nil {
+			os.Exit(exitCode)
+		}
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "bench-edge:", err)
+		os.Exit(1)
+	}
+}
+
+func runMode(run func(context.Context, *testbed) error, o options) error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	t, err := newTestbed(o)
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(t.directory)
+	return run(ctx, t)
+}
+
+// listTransports returns whether each transport to measure uses TLS.
+func (o *options) listTransports() []bool {
+	return map[string][]bool{"plain": {false}, "tls": {true}, "both": {false, true}}[o.transport]
+}
+
+func formatTransport(secure bool) string {
+	if secure {
+		return "tls"
+	}
+	return "plain"
+}
+
+// sleep waits for duration, or returns why ctx ended.
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(duration):
+		return nil
+	}
+}
