@@ -18,6 +18,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/replay"
 	"github.com/vokalo-live/vokalo/internal/scenario"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -88,6 +89,8 @@ func (c *securedCluster) testTokens(t *testing.T) {
 	endpoints := []endpoint{
 		{http.MethodGet, c.edgeURL + "/v1/streams/shop/live", stream, auth.ScopePlay},
 		{http.MethodGet, c.centralURL + "/v1/streams/shop/live", stream, auth.ScopePlay},
+		{http.MethodGet, c.edgeURL + "/v1/streams/shop/index.m3u8", stream, auth.ScopePlay},
+		{http.MethodGet, c.centralURL + replay.FormatListPath(stream), stream, auth.ScopePlay},
 		{http.MethodPost, c.centralURL + "/v1/streams/new/ingest", "new", auth.ScopePublish},
 		{http.MethodPost, c.centralURL + "/v1/streams/new/fmp4", "new", auth.ScopePublish},
 		{http.MethodPost, c.ListAdminURLs()[0] + "/v1/streams/absent/end", "", auth.ScopeAdmin},
@@ -123,8 +126,10 @@ func (c *securedCluster) testViewerTickets(t *testing.T) {
 		"queue":         relayKeys.SignTicket(auth.Ticket{Kind: auth.TicketQueue, NotBefore: now}, stream), // it does not replace the token
 	} {
 		c.secrets = append(c.secrets, ticket)
-		if response, body := fetchURL(t, http.MethodGet, c.edgeURL+"/v1/streams/shop/live?ticket="+ticket); response.StatusCode != http.StatusUnauthorized {
-			t.Errorf("%s ticket: %s %s", name, response.Status, body)
+		for _, path := range []string{"live?ticket=" + ticket, "hls/" + ticket + "/0/live.m3u8"} {
+			if response, body := fetchURL(t, http.MethodGet, c.edgeURL+"/v1/streams/shop/"+path); response.StatusCode != http.StatusUnauthorized {
+				t.Errorf("%s ticket in %s: %s %s", name, path, response.Status, body)
+			}
 		}
 	}
 	c.secrets = append(c.secrets, valid)
@@ -232,7 +237,9 @@ func (c *securedCluster) testStreamNames(t *testing.T) {
 		}
 		for _, request := range [][2]string{
 			{http.MethodGet, c.edgeURL + "/v1/streams/" + escaped + "/live" + query(auth.ScopePlay)},
+			{http.MethodGet, c.edgeURL + "/v1/streams/" + escaped + "/index.m3u8" + query(auth.ScopePlay)},
 			{http.MethodGet, c.edgeURL + "/watch/" + escaped},
+			{http.MethodGet, c.centralURL + replay.FormatListPath(escaped) + query(auth.ScopePlay)},
 			{http.MethodPost, c.centralURL + "/v1/streams/" + escaped + "/ingest" + query(auth.ScopePublish)},
 			{http.MethodPost, c.centralURL + "/v1/streams/" + escaped + "/fmp4" + query(auth.ScopePublish)},
 			{http.MethodGet, c.ListAdminURLs()[0] + "/v1/streams/" + escaped + query(auth.ScopeAdmin)},
