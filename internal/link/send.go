@@ -19,12 +19,21 @@ const (
 	minReferencedSize = 1024
 )
 
+// urgency says when a queued message is written at the latest.
+type urgency uint8
+
+const (
+	urgencyDeferred  urgency = iota // with the next heartbeat
+	urgencyLazy                     // at the next pace.AlignWake
+	urgencyImmediate                // the writer has been woken
+)
+
 // batch is a run of frames: copied bytes, with referenced payloads inserted at offsets.
 type batch struct {
 	copied     []byte
 	references []reference
 	queuedAt   time.Time
-	isUrgent   bool // the writer has been woken for it
+	urgency    urgency // the highest of its messages
 }
 
 type reference struct {
@@ -34,7 +43,7 @@ type reference struct {
 
 type sendQueue struct {
 	wake     chan struct{}
-	lazyWake *alarm.Timer // runs while the pending batch holds only lazy messages
+	lazyWake *alarm.Timer // runs while the pending batch has urgencyLazy
 
 	mutex     sync.Mutex
 	pending   batch
@@ -44,15 +53,42 @@ type sendQueue struct {
 }
 
 // Send queues message. It never blocks, and drops the message if the connection is closed.
-func (c *Conn) Send(message wire.Message) { c.enqueue(message, nil, nil, false) }
+func (c *Conn) Send(message wire.Message) { c.enqueue(message, nil, nil, urgencyImmediate) }
 
 // SendLazily is Send, but message may wait up to pace.WakeInterval, so that many share one write.
-func (c *Conn) SendLazily(message wire.Message) { c.enqueue(message, nil, nil, true) }
+func (c *Conn) SendLazily(message wire.Message) { c.enqueue(message, nil, nil, urgencyLazy) }
+
+// SendDeferred is Send, but message causes no write of its own: it may wait for the next heartbeat.
+func (c *Conn) SendDeferred(message wire.Message) { c.enqueue(message, nil, nil, urgencyDeferred) }
+
+// FlushLazy starts the write of what SendLazily has queued, if anything.
+func (c *Conn) FlushLazy() {
+	q := &c.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.pending.urgency == urgencyLazy {
+		q.raiseUrgencyLocked(urgencyImmediate)
+	}
+}
+
+func (q *sendQueue) raiseUrgencyLocked(next urgency) {
+	if next <= q.pending.urgency {
+		return
+	}
+	if q.pending.urgency == urgencyLazy {
+		q.lazyWake.Stop()
+	}
+	if q.pending.urgency = next; next == urgencyLazy {
+		q.lazyWake.Reset(pace.AlignWake(time.Now()))
+	} else {
+		alarm.Signal(q.wake)
+	}
+}
 
 // SendParts queues the bytes of prefix, which it copies, and then payload, which must never change.
-func (c *Conn) SendParts(prefix, payload []byte) { c.enqueue(nil, prefix, payload, false) }
+func (c *Conn) SendParts(prefix, payload []byte) { c.enqueue(nil, prefix, payload, urgencyImmediate) }
 
-func (c *Conn) enqueue(message wire.Message, prefix, payload []byte, isLazy bool) {
+func (c *Conn) enqueue(message wire.Message, prefix, payload []byte, urgency urgency) {
 	if c.isClosed() {
 		return
 	}
@@ -60,12 +96,8 @@ func (c *Conn) enqueue(message wire.Message, prefix, payload []byte, isLazy bool
 	q.mutex.Lock()
 	pending := &q.pending
 	if pending.queuedAt.IsZero() {
-		if pending.queuedAt = time.Now(); isLazy {
-			q.lazyWake.Reset(pace.AlignWake(pending.queuedAt))
-		}
+		pending.queuedAt = time.Now()
 	}
-	mustWake := !isLazy && !pending.isUrgent
-	pending.isUrgent = pending.isUrgent || mustWake
 	q.size -= len(pending.copied)
 	if message != nil {
 		pending.copied = message.AppendFrame(pending.copied)
@@ -78,12 +110,14 @@ func (c *Conn) enqueue(message wire.Message, prefix, payload []byte, isLazy bool
 		q.size += len(payload)
 	}
 	q.size += len(pending.copied)
+	if len(pending.copied) >= maxWriteSize {
+		urgency = urgencyImmediate // waiting would save no write
+	}
+	q.raiseUrgencyLocked(urgency)
 	overflowed := q.size > maxQueueSize
 	q.mutex.Unlock()
 	if overflowed {
 		c.closeWithError(fmt.Errorf("queue for peer %s exceeds %d bytes", c.PeerID, maxQueueSize))
-	} else if mustWake {
-		alarm.Signal(q.wake)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"sync"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/alarm"
 )
 
 const (
@@ -14,6 +16,10 @@ const (
 	batchBytes = 64 << 20
 	// largeBatchBytes is the size from which a batch does not wait for Options.CommitInterval.
 	largeBatchBytes = 4 << 20
+	// From backlogBytes or backlogRecords in the queue, the batcher reads it during Options.CommitInterval.
+	// Below, that would cost a wake-up for each record and gain nothing.
+	backlogBytes   = largeBatchBytes / 2
+	backlogRecords = 1024
 	// parallelCopyBytes is the size from which a record is copied on its own goroutine. One core
 	// copies more slowly than a fast disk writes.
 	parallelCopyBytes = 128 << 10
@@ -41,9 +47,12 @@ func (s *Store) Append(record *Record, done func(error)) error {
 		return ErrClosed
 	}
 	size := record.Size()
-	if s.queuedBytes.Add(int64(size)) <= maxQueuedBytes {
+	if queuedBytes := s.queuedBytes.Add(int64(size)); queuedBytes <= maxQueuedBytes {
 		select {
 		case s.queue <- appendRequest{record: record, size: size, done: done}:
+			if queuedBytes >= backlogBytes || len(s.queue) >= backlogRecords {
+				notify(s.backlogSignal)
+			}
 			return nil
 		default:
 		}
@@ -109,27 +118,34 @@ func (s *Store) startWriters(nextFileNumber uint32) error {
 
 func (b *batcher) run(batches chan<- *batch) {
 	defer close(batches)
-	intervalTimer := time.NewTimer(0)
+	intervalEnd := make(chan struct{}, 1)
+	intervalTimer := alarm.NewTimer(func() { notify(intervalEnd) })
 	defer intervalTimer.Stop()
-	isIntervalOver := true
+	isIntervalOver, hasBacklog := true, false
 	swapBatches := func() {
 		b.filling, b.writing = b.writing, b.filling
 		b.filling.length, b.filling.entries, b.filling.requests = 0, b.filling.entries[:0], b.filling.requests[:0]
 		clear(b.filling.positions)
-		isIntervalOver = false
-		intervalTimer.Reset(b.store.options.CommitInterval)
+		isIntervalOver, hasBacklog = false, len(b.store.queue) > 0
+		intervalTimer.Reset(alarm.Align(time.Now(), b.store.options.CommitInterval))
 	}
 	for {
 		var ready chan<- *batch
-		if b.filling.length > 0 && (isIntervalOver || b.filling.length >= largeBatchBytes) {
+		var queue <-chan appendRequest
+		if isIntervalOver || hasBacklog {
+			queue = b.store.queue
+		}
+		if b.filling.length > 0 && (isIntervalOver && len(queue) == 0 || b.filling.length >= largeBatchBytes) {
 			ready = batches
 		}
 		select {
 		case ready <- b.filling:
 			swapBatches()
-		case <-intervalTimer.C:
+		case <-intervalEnd:
 			isIntervalOver = true
-		case request, isOpen := <-b.store.queue:
+		case <-b.store.backlogSignal:
+			hasBacklog = true
+		case request, isOpen := <-queue:
 			isFull := b.filling.length+frameHeaderSize+request.size > batchBytes || len(b.filling.requests) >= maxBatchRecords
 			if b.filling.length > 0 && (isFull || !isOpen) {
 				batches <- b.filling

@@ -46,8 +46,8 @@ type Options struct {
 	// Open scans. The defaults are 256 MiB and 32,768.
 	FileBytes   int64
 	FileRecords int
-	// CommitInterval is the minimum time between the starts of two small commits. It bounds the
-	// fdatasync rate and the block padding. The default is 10 ms.
+	// CommitInterval is the period in which at most one small commit starts. It bounds the
+	// fdatasync rate and the block padding. The default is 50 ms.
 	CommitInterval time.Duration
 	// OnDamage is called when a read finds a damaged record. It must not block.
 	OnDamage func(Key)
@@ -67,12 +67,13 @@ type Store struct {
 	queue       chan appendRequest
 	queuedBytes atomic.Int64 // accepted by Append and not yet completed
 
-	flushSignal chan struct{}
-	mergeSignal chan struct{}
-	stopping    chan struct{}
-	writers     sync.WaitGroup // the batcher and the log writer
-	maintainers sync.WaitGroup // the index flusher and merger
-	closeOnce   sync.Once
+	backlogSignal chan struct{} // the queue should not wait for the end of Options.CommitInterval
+	flushSignal   chan struct{}
+	mergeSignal   chan struct{}
+	stopping      chan struct{}
+	writers       sync.WaitGroup // the batcher and the log writer
+	maintainers   sync.WaitGroup // the index flusher and merger
+	closeOnce     sync.Once
 
 	failOnce sync.Once
 	failed   chan struct{}
@@ -83,19 +84,20 @@ type Store struct {
 func Open(fileSystem FileSystem, options Options, logger *slog.Logger) (*Store, error) {
 	options.FileBytes = min(cmp.Or(options.FileBytes, 256<<20), 1<<30)
 	options.FileRecords = cmp.Or(options.FileRecords, 32768)
-	options.CommitInterval = cmp.Or(options.CommitInterval, 10*time.Millisecond)
+	options.CommitInterval = cmp.Or(options.CommitInterval, 50*time.Millisecond)
 	s := &Store{
-		fileSystem:  fileSystem,
-		options:     options,
-		logger:      logger,
-		files:       newLogFiles(),
-		index:       &index{},
-		space:       spaceMonitor{fileSystem: fileSystem, reserveBytes: options.ReserveBytes, logger: logger},
-		queue:       make(chan appendRequest, maxQueuedRecords),
-		flushSignal: make(chan struct{}, 1),
-		mergeSignal: make(chan struct{}, 1),
-		stopping:    make(chan struct{}),
-		failed:      make(chan struct{}),
+		fileSystem:    fileSystem,
+		options:       options,
+		logger:        logger,
+		files:         newLogFiles(),
+		index:         &index{},
+		space:         spaceMonitor{fileSystem: fileSystem, reserveBytes: options.ReserveBytes, logger: logger},
+		queue:         make(chan appendRequest, maxQueuedRecords),
+		backlogSignal: make(chan struct{}, 1),
+		flushSignal:   make(chan struct{}, 1),
+		mergeSignal:   make(chan struct{}, 1),
+		stopping:      make(chan struct{}),
+		failed:        make(chan struct{}),
 	}
 	nextFileNumber, err := s.recoverState()
 	if err == nil {

@@ -3,13 +3,16 @@ package gateway
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/alarm"
+	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/rawio"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -23,9 +26,26 @@ const (
 	maxControlSize = 16 << 10
 	// maxSkipsPerSecond, beyond the first wire.MaxPendingSegments, bounds the queries that a connection can cause.
 	maxSkipsPerSecond = 4
+	// Up to unpolledSessionCount broadcasters cause fewer wake-ups than a poller's timer.
+	unpolledSessionCount = 8
 )
 
 const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + wire.IngestProtocol + "\r\n\r\n"
+
+// prepareSocket moves a hijacked connection to the gateway's poller, if that saves wake-ups.
+func (g *Gateway) prepareSocket(socket net.Conn) net.Conn {
+	adopt := rawio.Wrap
+	if g.sessionCount.Load() > unpolledSessionCount {
+		adopt = g.poller.Adopt
+	}
+	if secure, isSecure := socket.(*tls.Conn); isSecure {
+		if transport, isReplaceable := secure.NetConn().(*link.CoalescingConn); isReplaceable {
+			transport.Conn = adopt(transport.Conn)
+		}
+		return socket
+	}
+	return adopt(socket)
+}
 
 // serve runs an upgraded connection until it ends, and reports whether the broadcaster ended its broadcast.
 func (s *session) serve(ctx context.Context, socket net.Conn) (isEnded bool) {
@@ -196,7 +216,7 @@ func (r *receiver) handleChunkLocked(frame wire.Frame, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	r.forwarded = forwardedChunk{prefix: wire.ChunkPrefix{ID: s.id, Age: prefix.Age}, encoded: encoded}
+	r.forwarded = forwardedChunk{prefix: wire.ChunkPrefix{ID: s.id, Age: prefix.Age}, encoded: encoded, endsSegment: chunk.EndsSegment()}
 	if prefix.Requested {
 		return r.forwardRequestedLocked(now)
 	}

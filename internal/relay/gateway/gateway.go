@@ -19,6 +19,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/rawio"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -45,6 +46,7 @@ type Options struct {
 type Gateway struct {
 	options Options
 	metrics metrics
+	poller  *rawio.Poller // of broadcasters' sockets
 
 	lifetime context.Context // ends when Run does
 	stop     context.CancelFunc
@@ -52,6 +54,7 @@ type Gateway struct {
 
 	directoryFailedAt atomic.Pointer[time.Time]
 	originQueue       queueEstimate
+	sessionCount      atomic.Int64
 
 	mutex  sync.Mutex
 	shards map[int]*shard // only those in use, so an edge without broadcasters has no links
@@ -62,6 +65,7 @@ type Gateway struct {
 func New(options Options) *Gateway {
 	g := &Gateway{options: options, shards: map[int]*shard{}}
 	g.lifetime, g.stop = context.WithCancel(context.Background())
+	g.poller = rawio.NewPoller(pace.WakeInterval, g.flushLinks)
 	g.originQueue.origin = time.Now()
 	g.metrics = newMetrics(options.Registerer, g.GetCounts)
 	return g
@@ -150,11 +154,21 @@ func (g *Gateway) HandOff(reason wire.HandoffReason, pickTarget func(cost float6
 	return askedCount
 }
 
-func (g *Gateway) listSessions() (sessions []*session) {
+func (g *Gateway) listShards() []*shard {
 	g.mutex.Lock()
-	shards := slices.Collect(maps.Values(g.shards))
-	g.mutex.Unlock()
-	for _, shard := range shards {
+	defer g.mutex.Unlock()
+	return slices.Collect(maps.Values(g.shards))
+}
+
+// flushLinks forwards the chunks of one poll, which have already waited for the grid in their sockets.
+func (g *Gateway) flushLinks() {
+	for _, shard := range g.listShards() {
+		shard.flushLinks()
+	}
+}
+
+func (g *Gateway) listSessions() (sessions []*session) {
+	for _, shard := range g.listShards() {
 		sessions = append(sessions, shard.listSessions()...)
 	}
 	return sessions
@@ -179,12 +193,14 @@ func (g *Gateway) startSession(s *session, shardIndex int) error {
 	s.id = g.lastID
 	s.shard.addSession(s)
 	g.workers.Add(1)
+	g.sessionCount.Add(1)
 	return nil
 }
 
 func (g *Gateway) finishSession(s *session, isEnded bool) {
 	s.shard.removeSession(s, isEnded)
 	g.options.Capacity.Release(s.cost)
+	g.sessionCount.Add(-1)
 	g.workers.Done()
 }
 

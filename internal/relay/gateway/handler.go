@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/rawio"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -229,6 +228,6 @@ func (g *Gateway) serveAttachment(ctx context.Context, w http.ResponseWriter, a 
 	}
 	g.metrics.accepts.WithLabelValues(kind).Inc()
 	// Returning frees the HTTP server's buffers and the stack that signature checks have grown.
-	go func() { g.finishSession(s, s.serve(g.lifetime, rawio.Wrap(socket))) }()
+	go func() { g.finishSession(s, s.serve(g.lifetime, g.prepareSocket(socket))) }()
 	return nil
 }

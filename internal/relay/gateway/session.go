@@ -208,8 +208,9 @@ func (s *session) decideAdmission(elapsed time.Duration) (isDecided bool, err er
 
 // forwardedChunk is a chunk on its way to the halls. Links copy it when it is sent.
 type forwardedChunk struct {
-	prefix  wire.ChunkPrefix
-	encoded []byte
+	prefix      wire.ChunkPrefix
+	encoded     []byte
+	endsSegment bool
 }
 
 // AppendFrame implements wire.Message.
@@ -223,7 +224,12 @@ func (s *session) forwardLocked(message *forwardedChunk, skip [hallCount]bool) {
 		if state.conn == nil || skip[hall] || getLag(state.conn) > maxForwardLag && isReachable(s.halls[1-hall].conn) {
 			continue
 		}
-		state.conn.SendLazily(message)
+		// An origin can do nothing with a segment before its last chunk.
+		if message.endsSegment {
+			state.conn.SendLazily(message)
+		} else {
+			state.conn.SendDeferred(message)
+		}
 	}
 }
 

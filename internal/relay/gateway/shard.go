@@ -158,6 +158,16 @@ func (s *shard) removeSession(session *session, isEnded bool) {
 	}
 }
 
+func (s *shard) flushLinks() {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, conn := range s.links {
+		if conn != nil {
+			conn.FlushLazy()
+		}
+	}
+}
+
 func (s *shard) findSession(id uint64) *session {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

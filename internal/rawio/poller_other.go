@@ -1,0 +1,17 @@
+//go:build !linux
+
+package rawio
+
+import (
+	"net"
+	"time"
+)
+
+// Poller batches the wake-ups of readers on Linux. On this system the runtime's poller wakes each one.
+type Poller struct{}
+
+// NewPoller returns a poller that never calls onIdle.
+func NewPoller(interval time.Duration, onIdle func()) *Poller { return &Poller{} }
+
+// Adopt returns Wrap(conn).
+func (p *Poller) Adopt(conn net.Conn) net.Conn { return Wrap(conn) }
