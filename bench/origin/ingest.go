@@ -8,7 +8,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vokalo-live/vokalo/internal/origin"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
@@ -82,8 +85,8 @@ func (b *benchmark) reportIngest() (ingestRate, diskRate float64, err error) {
 	return getMedian(ingestRates), getMedian(diskRates), nil
 }
 
-// reportLatency runs latencyLoad of ingestRate into a hall whose link carries ingestRate: alone, and
-// then while it refills from a peer, whose reads come from the same disk.
+// reportLatency runs latencyLoad of ingestRate into a hall whose link carries ingestRate: alone,
+// while a peer backfills from it, and while it backfills from a peer that shares its disk.
 func (b *benchmark) reportLatency(ingestRate float64) error {
 	return b.runHall("b", 0, func(_ *origintest.Shard, peer *origintest.Hall) error {
 		oldTraffic := load{address: peer.Address, streamPrefix: "old", duration: time.Minute, segmentLimit: int(backfillBytes / segmentBytes / gatewayCount)}
@@ -95,15 +98,20 @@ func (b *benchmark) reportLatency(ingestRate float64) error {
 				return err
 			}
 			traffic := load{address: hall.Address, streamPrefix: "live", rate: latencyLoad * ingestRate, duration: latencyTime}
-			for round := range 2 * roundCount {
-				if round == roundCount {
+			for round := range 3 * roundCount {
+				label, readRate := "alone", 0.0
+				switch {
+				case round >= 2*roundCount:
+					label = "refilling from a peer on the same disk"
 					// The peer does not learn of this hall, so only one of them writes to the disk.
 					shard.UpdateView(func(view *topology.View) {
 						view.Nodes["origin-b"] = &topology.Node{ID: "origin-b", Role: topology.RoleOrigin, Hall: "b", Address: peer.Address}
 					})
+				case round%2 == 1:
+					label, readRate = "serving the peer's backfill", ingestRate-traffic.rate
 				}
 				traffic.firstIndex += indexStride
-				if err := b.reportLatencyRound(traffic); err != nil {
+				if err := b.reportLatencyRound(label, traffic, readRate); err != nil {
 					return err
 				}
 			}
@@ -112,7 +120,7 @@ func (b *benchmark) reportLatency(ingestRate float64) error {
 	})
 }
 
-func (b *benchmark) reportLatencyRound(traffic load) error {
+func (b *benchmark) reportLatencyRound(label string, traffic load, readRate float64) error {
 	ctx := context.Background()
 	client, err := history.Dial(ctx, traffic.address, b.keys.Relay)
 	if err != nil {
@@ -121,15 +129,43 @@ func (b *benchmark) reportLatencyRound(traffic load) error {
 	defer client.Close()
 	start := time.Now()
 	before, beforeErr := client.GetStatus(ctx)
+	var fetchedCount uint64
+	var fetcher errgroup.Group
+	if readRate > 0 {
+		fetcher.Go(func() (err error) {
+			fetchedCount, err = fetchInventory(client, readRate, start.Add(traffic.duration))
+			return err
+		})
+	}
 	latencies, loadErr := b.runLoad(traffic)
+	fetchErr := fetcher.Wait()
 	after, afterErr := client.GetStatus(ctx)
-	if err := errors.Join(beforeErr, loadErr, afterErr); err != nil {
+	if err := errors.Join(beforeErr, loadErr, fetchErr, afterErr); err != nil {
 		return err
 	}
-	// The count includes the peer's descriptions, which are one record in nine.
-	repairRate := float64(after.RepairedRecords-before.RepairedRecords) / time.Since(start).Seconds()
+	// Counts include descriptions, which are up to one record in nine.
+	repairRate := float64(fetchedCount+after.RepairedRecords-before.RepairedRecords) / time.Since(start).Seconds()
 	getPercentile := func(percent int) int64 { return latencies[(len(latencies)-1)*percent/100].Milliseconds() }
-	fmt.Printf("ack at %.0f MB/s while backfilling %.0f records/s: p50 %d ms, p99 %d ms, max %d ms\n",
-		traffic.rate/1e6, repairRate, getPercentile(50), getPercentile(99), getPercentile(100))
+	fmt.Printf("ack at %.0f MB/s, %s (%.0f records/s): p50 %d ms, p99 %d ms, max %d ms\n",
+		traffic.rate/1e6, label, repairRate, getPercentile(50), getPercentile(99), getPercentile(100))
 	return nil
+}
+
+// fetchInventory reads records as a peer with an empty disk does, and discards them.
+func fetchInventory(client *history.Client, rate float64, deadline time.Time) (recordCount uint64, err error) {
+	for {
+		ranges, err := client.GetInventory(context.Background())
+		if len(ranges) == 0 {
+			return recordCount, err
+		}
+		for request := range slices.Chunk(ranges, 32) {
+			err := client.FetchRecords(context.Background(), request, rate, func(*store.Record) error {
+				recordCount++
+				return nil
+			})
+			if err != nil || time.Now().After(deadline) {
+				return recordCount, err
+			}
+		}
+	}
 }
