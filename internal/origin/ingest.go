@@ -162,7 +162,7 @@ func (s *ingestSession) handleOpen(request wire.Open) {
 	s.metrics.countOpen(outcome)
 	if outcome == wire.OpenAccepted {
 		s.attachments[attached.id], attached.liveStream = attached, s.liveTable.Acquire(attached.stream)
-		s.budget.AddBroadcast(decision.rate)
+		s.budget.AddBroadcast(decision.rate, now)
 		s.appendDescription(attached)
 	}
 }

@@ -12,9 +12,20 @@ import (
 	"github.com/vokalo-live/vokalo/internal/store"
 )
 
-// fetchRecordCount is the size of one request. The rate is recomputed, and new changes get their
-// turn, between requests.
-const fetchRecordCount = 48
+// A request is paced at one rate throughout, and new changes wait for it to end, so it must be short.
+const (
+	fetchDuration   = 250 * time.Millisecond
+	maxFetchRecords = 48
+)
+
+// getFetchRecordCount returns how many records of recordSize take fetchDuration at rate. A
+// recordSize of 0 means unknown.
+func getFetchRecordCount(rate float64, recordSize int) int {
+	if recordSize == 0 {
+		return 1
+	}
+	return int(min(max(rate*fetchDuration.Seconds()/float64(recordSize), 1), maxFetchRecords))
+}
 
 // session is the repair over one connection.
 type session struct {
@@ -73,22 +84,26 @@ func (s *session) followChanges(ctx context.Context) error {
 func (s *session) copyMissing(ctx context.Context, ranges []store.Range, onMissing func()) error {
 	appends := appendGroup{Repairer: s.Repairer}
 	var request []store.Range
-	recordCount := 0
+	recordCount, recordLimit, largestSize := 0, 1, 0
 	fetch := func() error {
 		if recordCount == 0 {
 			return nil
 		}
 		onMissing()
 		err := s.peer.FetchRecords(ctx, request, s.Budget.GetSpareRate(time.Now()), func(record *store.Record) error {
+			largestSize = max(largestSize, record.Size())
 			return appends.add(ctx, record)
 		})
 		request, recordCount = request[:0], 0
+		// Requests grow gradually, since the first records may be metadata and so understate the size.
+		recordLimit = min(2*recordLimit, getFetchRecordCount(s.Budget.GetSpareRate(time.Now()), largestSize))
+		largestSize = largestSize * 7 / 8
 		return err
 	}
 	for _, keys := range ranges {
 		err := visitMissing(s.Store, keys, func(key store.Key) error {
 			request = store.AppendToRanges(request, key)
-			if recordCount++; recordCount < fetchRecordCount {
+			if recordCount++; recordCount < recordLimit {
 				return nil
 			}
 			return fetch()
