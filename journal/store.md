@@ -59,17 +59,33 @@ except during the sync.
 - An open-loop run at 1,750 MB/s into a cold process lost acknowledgements, most likely because bursts after such stalls
   overflowed the 512 MiB write queue. The benchmark now counts an unacknowledged segment with the time that it waited.
 
+## Acknowledgement latency during backfill
+
+The target is a p99 under 130 ms at 70% load. Alone, the median round meets it and single rounds do not. With backfill it
+is marginal, and missed when the peer's reads share the disk. Two changes were tried and reverted. Each ran once, beside
+the unchanged program, at 1,470 MB/s; the figures are each round's p99 in ms.
+
+| Change | Unchanged | Changed | Verdict |
+| --- | --- | --- | --- |
+| Read large records with `O_DIRECT` (refilling from a peer on the same disk) | 143, 188, 152 | 242, 289, 119 | No gain |
+| Delay history reads while over 32 MiB wait to be written (serving the peer) | 222, 117, 101 | 159, 118, 244 | No gain, and a third of the backfill rate |
+
+Rounds without any backfill, which neither change affects, varied from 62 to 327 ms in the same runs. Both deserve
+another measurement on a quiet machine.
+
 ## Repair
 
 Repair is a client of the history protocol, so there is one server and one record encoding. The receiver computes its
-spare ingress and sends it with each request of 48 records, and the sender paces to it below its own live traffic.
+spare ingress and sends it with each request, and the sender paces to it below its own live traffic.
 Admission stops at 85% and repair fills to 96%.
 
 On a shaped 64 Mbit/s ingress with 607 broadcasters (full), a hall that was down for 5 s copied 3,661 records in 55.7 s,
 about 9% of the link. Its queue dropped 3 packets in the whole run. Acknowledgement p99 of untouched segments was 78 ms.
 
 A measured live rate is zero just when a hall returns, while its gateways are reconnecting, so the budget adds each
-attaching broadcast's declared rate until a whole window has measured it.
+attaching broadcast's declared rate until a whole window has measured it. The first version of that counted those broadcasts
+twice for a window, and a request of 48 records kept the rate of its first instant: a catch-up of 748 records took 25 s in
+place of 9 s. The budget now adds only the part of the window that it did not see, and a request is sized to last 250 ms.
 
 A clean end was first meant to be final for its epoch. But a gateway also closes with "ended" when the other hall has
 refused a newcomer, who then opens the same epoch again. An end is now recorded only for an attachment that resumed or
