@@ -26,6 +26,8 @@ const (
 	recoveryDelay    = 10 * time.Second
 	recoverySpeed    = 0.04 // of the configured rate, per second
 	minLinkRateShare = 0.05
+	// minIsolatedShare of the link must have been in use for an isolation to say anything about its rate.
+	minIsolatedShare = 0.15
 	// A longer interval between observations means that the process was paused, and that they are void.
 	maxObservationGap = time.Second
 )
@@ -87,7 +89,7 @@ func (e *LinkEstimator) ObserveIsolation(now time.Time, isolated bool, reserved 
 	if isolated {
 		e.isolatedAt, e.reservedAtIsolation = now, max(e.reservedAtIsolation, reserved)
 	}
-	if reserved < e.reservedAtIsolation/2 {
+	if reserved < e.reservedAtIsolation/2 && e.reservedAtIsolation > minIsolatedShare*e.rate {
 		e.reservedAtIsolation = 0
 		e.cut(now, congestedKept, reserved)
 	}
