@@ -45,6 +45,7 @@ type attachment struct {
 	// Owned by the connection's goroutine.
 	cutter     *segment.Cutter
 	liveStream *live.Stream
+	limiter    *sharedLimiter
 	// isAdmitted is false until a resume or a chunk shows that the other hall has not refused it.
 	isAdmitted bool
 
@@ -57,6 +58,24 @@ func (a *attachment) refuse(outcome wire.OpenOutcome, message string) {
 	if !a.isRefused.Swap(true) {
 		a.conn.Send(wire.OpenResult{ID: a.id, Outcome: outcome, Message: message})
 	}
+}
+
+// sharedLimiter is used by every attachment of one stream, each on its connection's goroutine.
+type sharedLimiter struct {
+	mutex sync.Mutex
+	wire.StreamLimiter
+}
+
+// publishSet shows set to relays. It returns false if that would exceed what viewers have reserved for the stream.
+func (a *attachment) publishSet(set segment.Set, age time.Duration) bool {
+	a.limiter.mutex.Lock()
+	defer a.limiter.mutex.Unlock()
+	// A repeat, as after a resume, is not forwarded and so costs nothing.
+	if a.liveStream.IsNew(set[0].Sequence, 0) && !a.limiter.Charge(set, a.broadcast.Renditions, time.Now()) {
+		return false
+	}
+	a.liveStream.Publish(set, age)
+	return true
 }
 
 // ingestSession is the state of one gateway connection.
@@ -152,15 +171,16 @@ func (s *ingestSession) handleOpen(request wire.Open) {
 	}
 	attached := decision.attachment
 	s.mutex.Lock()
-	outcome, message := s.table.open(decision, now)
-	if outcome == wire.OpenSuperseded {
-		outcome = s.classifyFence(attached)
+	result := s.table.open(decision, now)
+	result.ID = request.ID
+	if result.Outcome == wire.OpenSuperseded {
+		result.Outcome = s.classifyFence(attached)
 	}
 	// Sent under the mutex, so that it cannot overtake the result of a concurrent takeover.
-	s.conn.Send(wire.OpenResult{ID: request.ID, Outcome: outcome, Message: message})
+	s.conn.Send(result)
 	s.mutex.Unlock()
-	s.metrics.countOpen(outcome)
-	if outcome == wire.OpenAccepted {
+	s.metrics.countOpen(result.Outcome)
+	if result.Outcome == wire.OpenAccepted {
 		s.attachments[attached.id], attached.liveStream = attached, s.liveTable.Acquire(attached.stream)
 		s.budget.AddBroadcast(decision.rate, now)
 		s.appendDescription(attached)
@@ -186,7 +206,7 @@ func (s *ingestSession) prepareOpen(request wire.Open) (decision openRequest, er
 			cutter: segment.NewCutter(request.Broadcast), isAdmitted: request.Resume, writing: map[uint32]struct{}{},
 		},
 		rate:     pace.GetWireRate(request.Broadcast.SumBitrates(), nominalChunkRate, chunkOverhead),
-		isResume: request.Resume,
+		isResume: request.Resume, arrivedAt: request.ArrivedAt,
 	}
 	if view := s.directory.GetView(); view != nil {
 		if shard := topology.GetShard(grant.Stream, max(view.ShardCount, 1)); shard != s.node.Shard {
@@ -236,8 +256,8 @@ func (s *ingestSession) handleChunk(attached *attachment, prefix wire.ChunkPrefi
 	}
 	// Time spent in the gateway's queue, in socket buffers or in a pause of this process shows as staleness.
 	age := prefix.Age + max(s.conn.GetStaleness()-link.DefaultHeartbeatInterval, 0)
-	if !prefix.Backfill && age < live.Retention {
-		attached.liveStream.Publish(set, age)
+	if !prefix.Backfill && age < live.Retention && !attached.publishSet(set, age) {
+		s.metrics.throttledSegments.Inc()
 	}
 	if attached.needsDescription.Swap(false) || set[0].Sequence.Index()%descriptionInterval == descriptionInterval-1 {
 		s.appendDescription(attached)

@@ -252,3 +252,31 @@ func TestViewFencesSubscription(t *testing.T) {
 		t.Fatalf("received %+v", rejection)
 	}
 }
+
+func TestRateLimitSpansConnectionsAndEpochs(t *testing.T) {
+	const connectionCount, segmentsPerConnection = 20, 5
+	hall := newShard(t).startHall("a", storetest.NewDisk())
+	startedAt := time.Now()
+	hall.dialIngest().open("shop", 1, wire.OpenAccepted)
+	parent := hall.subscribe("shop")
+	parent.requireState(wire.StateLive, 1)
+	var last testBroadcast
+	for connection := range uint32(connectionCount) {
+		last = hall.dialIngest().open("shop", 1+connection/2, wire.OpenAccepted)
+		last.storeSegments(connection*segmentsPerConnection, (connection+1)*segmentsPerConnection)
+	}
+	limit := 11 + int(1.01*time.Since(startedAt).Seconds())
+	last.Send(wire.Close{ID: last.id, Ended: true})
+	shownCount := 0
+	for isEnded := false; !isEnded; {
+		switch message := receive[any](parent).(type) {
+		case wire.Delivery:
+			shownCount++
+		case wire.StreamStatus:
+			isEnded = message.State == wire.StateEnded
+		}
+	}
+	if shownCount < 10 || shownCount > limit {
+		t.Errorf("%d of %d segments were shown, expected 10 to %d", shownCount, connectionCount*segmentsPerConnection, limit)
+	}
+}

@@ -12,10 +12,11 @@ import (
 )
 
 type metrics struct {
-	opens        *prometheus.CounterVec
-	segments     *prometheus.CounterVec
-	storeSeconds prometheus.Histogram
-	repairRate   prometheus.Gauge
+	opens             *prometheus.CounterVec
+	segments          *prometheus.CounterVec
+	throttledSegments prometheus.Counter
+	storeSeconds      prometheus.Histogram
+	repairRate        prometheus.Gauge
 }
 
 // newMetrics accepts a nil registerer.
@@ -42,9 +43,10 @@ func newMetrics(o *Origin, registerer prometheus.Registerer) *metrics {
 	factory.NewCounterFunc(prometheus.CounterOpts(describe("repaired_records_total", "Records copied from the peer hall.")),
 		func() float64 { return float64(o.repairer.GetRepairedCount()) })
 	return &metrics{
-		opens:      factory.NewCounterVec(prometheus.CounterOpts(describe("opens_total", "Requests to attach a broadcast.")), []string{"outcome"}),
-		segments:   factory.NewCounterVec(prometheus.CounterOpts(describe("segments_total", "Segments cut, by the result of the write.")), []string{"result"}),
-		repairRate: factory.NewGauge(prometheus.GaugeOpts(describe("spare_ingress_bytes_per_second", "Ingress that is left for repair."))),
+		opens:             factory.NewCounterVec(prometheus.CounterOpts(describe("opens_total", "Requests to attach a broadcast.")), []string{"outcome"}),
+		segments:          factory.NewCounterVec(prometheus.CounterOpts(describe("segments_total", "Segments cut, by the result of the write.")), []string{"result"}),
+		throttledSegments: factory.NewCounter(prometheus.CounterOpts(describe("throttled_segments_total", "Segments stored but not shown, because their stream exceeds real time or its bitrates."))),
+		repairRate:        factory.NewGauge(prometheus.GaugeOpts(describe("spare_ingress_bytes_per_second", "Ingress that is left for repair."))),
 		storeSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "vokalo_origin_store_seconds", Help: "Time from the cut of a segment until it is durable.", Buckets: prometheus.ExponentialBuckets(0.002, 2, 12),
 		}),

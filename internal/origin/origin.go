@@ -31,6 +31,8 @@ import (
 const (
 	// ingestShare of the ingress is open to new broadcasts. The rest lets a returning hall catch up.
 	ingestShare = 0.85
+	// takeoverShare lets a broadcaster on a full origin reopen with higher bitrates.
+	takeoverShare = 0.9
 	// egressShare is the rate at which writes are paced and up to which subscriptions are admitted.
 	egressShare = 0.96
 	// directShare of the egress is open to edges that pull without a parent, while the egress is
@@ -97,7 +99,10 @@ func Open(options Options) (*Origin, error) {
 		liveTable:   live.NewOriginTable(),
 		liveStreams: map[string]*live.Stream{},
 	}
-	o.table = table{listener: o, limit: ingestShare * options.Node.IngressRate, streams: map[string]*broadcastState{}}
+	o.table = table{
+		listener: o, streams: map[string]*broadcastState{},
+		limit: ingestShare * options.Node.IngressRate, takeoverLimit: takeoverShare * options.Node.IngressRate,
+	}
 	o.repairer = repair.New(repair.Options{Store: opened, Budget: o.budget, Damage: damage, OnRepaired: o.applyRepairedRecord, Logger: o.logger})
 	o.liveServer = live.NewServer(o.liveTable, live.ServerOptions{Admit: func(request wire.Subscribe, load live.Load) bool {
 		return admitSubscription(request, load, o.node.EgressRate)

@@ -18,9 +18,10 @@ const (
 // broadcastState is the highest epoch of one stream.
 type broadcastState struct {
 	wire.Status
-	rate        float64       // reserved while the state is on air
-	changedAt   time.Time     // of State
-	attachments []*attachment // several while a broadcaster moves between gateways
+	rate        float64        // reserved while the state is on air
+	changedAt   time.Time      // of State
+	attachments []*attachment  // several while a broadcaster moves between gateways
+	limiter     *sharedLimiter // passed on from epoch to epoch
 }
 
 // tableListener receives the table's actions.
@@ -33,10 +34,12 @@ type tableListener interface {
 
 // table decides fencing, admission and stream status. It performs no I/O and is not synchronised.
 type table struct {
-	listener     tableListener
-	limit        float64 // ingest rate up to which new broadcasts are admitted
-	reservedRate float64
-	streams      map[string]*broadcastState
+	listener      tableListener
+	limit         float64 // ingest rate up to which new broadcasts are admitted
+	takeoverLimit float64 // the same for a takeover that declares higher bitrates
+	reservedRate  float64
+	queue         waitingQueue
+	streams       map[string]*broadcastState
 }
 
 // openRequest is a verified wire.Open with the facts that the decision needs.
@@ -44,42 +47,68 @@ type openRequest struct {
 	attachment *attachment
 	rate       float64
 	isResume   bool
+	arrivedAt  time.Time
 	// lowestEpoch is the lowest epoch that neither the disk nor an operator has fenced.
 	lowestEpoch uint32
 	// diskProblem, if not empty, says why the disk takes no new broadcast.
 	diskProblem string
 }
 
-// open attaches request.attachment unless the outcome says otherwise. A refusal changes nothing.
-func (t *table) open(request openRequest, now time.Time) (wire.OpenOutcome, string) {
+// open attaches request.attachment unless the outcome says otherwise. A refusal changes only the queue.
+// The result has no ID.
+func (t *table) open(request openRequest, now time.Time) wire.OpenResult {
 	stream, broadcast := request.attachment.stream, request.attachment.broadcast
 	state, lowestEpoch := t.streams[stream], request.lowestEpoch
 	if state != nil {
 		lowestEpoch = max(lowestEpoch, state.Broadcast.Epoch)
 	}
 	isSameEpoch := state != nil && state.Broadcast.Epoch == broadcast.Epoch
-	isNewcomer := !request.isResume && (state == nil || !state.State.IsOnAir())
 	switch {
 	case broadcast.Epoch < lowestEpoch:
-		return wire.OpenSuperseded, describeFence(stream, broadcast.Epoch, lowestEpoch)
+		return wire.OpenResult{Outcome: wire.OpenSuperseded, Message: describeFence(stream, broadcast.Epoch, lowestEpoch)}
 	case isSameEpoch && (state.Broadcast.Format != broadcast.Format || !slices.Equal(state.Broadcast.Renditions, broadcast.Renditions)):
-		return wire.OpenInvalid, fmt.Sprintf("epoch %d of stream %q was opened with other renditions or another format", broadcast.Epoch, stream)
-	case isNewcomer && request.diskProblem != "":
-		return wire.OpenFull, request.diskProblem
-	case isNewcomer && t.reservedRate+request.rate > t.limit:
-		return wire.OpenFull, fmt.Sprintf("the origin has reserved %.0f of %.0f bytes/s, and the broadcast needs %.0f", t.reservedRate, t.limit, request.rate)
+		return wire.OpenResult{Outcome: wire.OpenInvalid, Message: fmt.Sprintf("epoch %d of stream %q was opened with other renditions or another format", broadcast.Epoch, stream)}
 	}
+	if message, retryAfter := t.checkCapacity(request, state, now); message != "" {
+		return wire.OpenResult{Outcome: wire.OpenFull, Message: message, RetryAfter: retryAfter}
+	}
+	t.queue.remove(stream)
 	if !isSameEpoch {
+		limiter := new(sharedLimiter)
 		if state != nil {
+			limiter = state.limiter
 			t.fenceAttachments(stream, state, broadcast.Epoch)
 			t.updateReservation(state, -1)
 		}
-		state = &broadcastState{Status: wire.Status{Broadcast: broadcast}, rate: request.rate}
+		state = &broadcastState{Status: wire.Status{Broadcast: broadcast}, rate: request.rate, limiter: limiter}
 		t.streams[stream] = state
 	}
+	request.attachment.limiter = state.limiter
 	state.attachments = append(state.attachments, request.attachment)
 	t.setState(stream, state, wire.StateLive, now)
-	return wire.OpenAccepted, ""
+	return wire.OpenResult{Outcome: wire.OpenAccepted}
+}
+
+// checkCapacity returns why request must wait, and queues it, or returns "". state may be nil.
+func (t *table) checkCapacity(request openRequest, state *broadcastState, now time.Time) (message string, retryAfter time.Duration) {
+	describeShortage := func(limit float64) string {
+		return fmt.Sprintf("the origin has reserved %.0f of %.0f bytes/s and has %d streams queued, and the broadcast needs %.0f", t.reservedRate, limit, len(t.queue.waiters), request.rate)
+	}
+	candidate := &waiter{stream: request.attachment.stream, arrivedAt: request.arrivedAt, rate: request.rate}
+	switch {
+	case request.isResume:
+	case state != nil && state.State.IsOnAir():
+		if increase := request.rate - state.rate; increase > 0 && t.reservedRate+increase > t.takeoverLimit {
+			return describeShortage(t.takeoverLimit), minRetryHint
+		}
+	case request.rate > t.limit: // it can never fit, so it must not block the queue
+		return describeShortage(t.limit), maxRetryHint
+	case request.diskProblem != "":
+		return request.diskProblem, t.queue.add(candidate, now)
+	case !t.queue.hasRoom(candidate, t.limit-t.reservedRate):
+		return describeShortage(t.limit), t.queue.add(candidate, now)
+	}
+	return "", 0
 }
 
 // detach removes an attachment, and reports whether its broadcast has ended cleanly.
@@ -125,8 +154,9 @@ func (t *table) fenceBelow(stream string, lowestEpoch uint32, next wire.StreamSt
 	return state.Broadcast.Epoch
 }
 
-// expire ends grace periods and forgets finished broadcasts.
+// expire ends grace periods, and forgets finished broadcasts and absent waiters.
 func (t *table) expire(now time.Time) {
+	t.queue.expire(now)
 	for stream, state := range t.streams {
 		switch elapsed := now.Sub(state.changedAt); {
 		case state.State == wire.StateInterrupted && elapsed >= gracePeriod:

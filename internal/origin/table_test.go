@@ -52,7 +52,7 @@ func TestTableKeepsInvariantsUnderRandomEvents(t *testing.T) {
 		broadcasts, observer := newObservedTable(limit)
 		highestEpochs := map[string]uint32{}
 		var attachments []*attachment
-		for range 100 {
+		for step := range 100 {
 			stream := fmt.Sprint("stream", random.IntN(6))
 			switch random.IntN(8) {
 			case 0, 1, 2:
@@ -61,15 +61,17 @@ func TestTableKeepsInvariantsUnderRandomEvents(t *testing.T) {
 				if broadcasts.streams[stream] == nil {
 					request.lowestEpoch = highestEpochs[stream]
 				}
+				// Each request is the oldest, so the queue never precedes it; see queue_test.go.
+				request.arrivedAt = time.Unix(-int64(step), 0)
 				expected := wire.OpenAccepted
 				if epoch < highestEpochs[stream] {
 					expected = wire.OpenSuperseded
 				} else if !request.isResume && !observer.statuses[stream].State.IsOnAir() && broadcasts.reservedRate >= limit {
 					expected = wire.OpenFull
 				}
-				if outcome, message := broadcasts.open(request, now); outcome != expected {
-					t.Fatalf("seed %d: outcome %d (%s), expected %d", seed, outcome, message, expected)
-				} else if outcome == wire.OpenAccepted {
+				if result := broadcasts.open(request, now); result.Outcome != expected {
+					t.Fatalf("seed %d: result %+v, expected outcome %d", seed, result, expected)
+				} else if result.Outcome == wire.OpenAccepted {
 					highestEpochs[stream], observer.attached[request.attachment] = epoch, true
 					attachments = append(attachments, request.attachment)
 				}

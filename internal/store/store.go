@@ -47,7 +47,7 @@ type Options struct {
 	FileBytes   int64
 	FileRecords int
 	// CommitInterval is the period in which at most one small commit starts. It bounds the
-	// fdatasync rate and the block padding. The default is 50 ms.
+	// fdatasync rate and the block padding. The default is 60 ms.
 	CommitInterval time.Duration
 	// OnDamage is called when a read finds a damaged record. It must not block.
 	OnDamage func(Key)
@@ -84,7 +84,7 @@ type Store struct {
 func Open(fileSystem FileSystem, options Options, logger *slog.Logger) (*Store, error) {
 	options.FileBytes = min(cmp.Or(options.FileBytes, 256<<20), 1<<30)
 	options.FileRecords = cmp.Or(options.FileRecords, 32768)
-	options.CommitInterval = cmp.Or(options.CommitInterval, 50*time.Millisecond)
+	options.CommitInterval = cmp.Or(options.CommitInterval, 60*time.Millisecond)
 	s := &Store{
 		fileSystem:    fileSystem,
 		options:       options,

@@ -7,7 +7,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
-// Limits that a gateway enforces on one connection.
+// Limits that a gateway enforces on one connection; see StreamLimiter for those of a stream.
 const (
 	// IngestBurst is how much media, at the declared bitrate, a rendition may exceed its declaration by.
 	IngestBurst = 2 * time.Second
@@ -85,4 +85,43 @@ func (c *MediaClock) Charge(chunk *segment.Chunk, now time.Time) (isLive bool, e
 	}
 	c.burst += duration
 	return true, nil
+}
+
+// StreamLimiter bounds the rate at which a stream's segments are shown, over all its connections and
+// epochs. Its allowances exceed a gateway's, so that a single connection never reaches them. It reads no clock.
+type StreamLimiter struct {
+	updatedAt time.Time
+	// debts are in seconds: one for each rendition's bytes at its declared bitrate, and the last for media time.
+	debts [segment.MaxRenditions + 1]float64
+}
+
+const (
+	maxStreamDebt = IngestMaxLead + IngestBurst + 2*time.Second
+	// After a segment that is not shown, the next is shown only if hiddenShare of its duration has passed.
+	// Relays merge both halls, so each must hide a stream that is too fast entirely, and not every other segment.
+	hiddenShare = 0.9
+)
+
+// Charge accounts for a segment that arrives at now for the first time, and reports whether it may be shown.
+func (l *StreamLimiter) Charge(set segment.Set, renditions []segment.Rendition, now time.Time) (isShown bool) {
+	elapsed := now.Sub(l.updatedAt).Seconds() * clockRateTolerance
+	l.updatedAt = now
+	var costs, limits [len(l.debts)]float64
+	costs[segment.MaxRenditions] = max(set[0].Duration, minChargedSegment).Seconds()
+	for index, rendition := range renditions {
+		rate := float64(rendition.Bitrate) / 8 * bitrateTolerance
+		costs[index], limits[index] = float64(len(set[index].Payload))/rate, burstAllowanceSize/rate
+	}
+	isShown = true
+	for index := range l.debts {
+		limits[index] += maxStreamDebt.Seconds()
+		l.debts[index] = max(l.debts[index]-elapsed, 0)
+		if costs[index] > 0 && l.debts[index] > limits[index] {
+			isShown, l.debts[index] = false, max(l.debts[index], limits[index]+hiddenShare*costs[index])
+		}
+	}
+	for index := 0; isShown && index < len(costs); index++ {
+		l.debts[index] += costs[index]
+	}
+	return isShown
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -25,6 +26,8 @@ type Open struct {
 	Grant     string // names the stream and epoch; see auth.Grant
 	Broadcast segment.Broadcast
 	Resume    bool // the broadcaster is already admitted: never refuse for capacity
+	// ArrivedAt is the broadcaster's first arrival, by the gateway's wall clock and the queue ticket. It orders the origin's queue.
+	ArrivedAt time.Time
 }
 
 // AppendFrame implements Message.
@@ -34,13 +37,17 @@ func (m Open) AppendFrame(buffer []byte) []byte {
 	e.PutString(m.Grant)
 	e.PutBroadcast(&m.Broadcast)
 	e.PutBool(m.Resume)
+	e.PutUint(uint64(max(m.ArrivedAt.UnixMicro(), 0)))
 	return e.EndFrame()
 }
 
 // ParseOpen decodes an Open.
 func ParseOpen(frame Frame) (Open, error) {
 	d := NewDecoder(frame)
-	return Open{ID: d.GetUint(), Grant: d.GetString(), Broadcast: d.GetBroadcast(), Resume: d.GetBool()}, d.Err()
+	return Open{
+		ID: d.GetUint(), Grant: d.GetString(), Broadcast: d.GetBroadcast(), Resume: d.GetBool(),
+		ArrivedAt: time.UnixMicro(int64(d.GetBoundedUint(math.MaxInt64))),
+	}, d.Err()
 }
 
 // OpenOutcome is an origin's verdict on a broadcast.
@@ -60,6 +67,8 @@ type OpenResult struct {
 	ID      uint64
 	Outcome OpenOutcome
 	Message string
+	// RetryAfter is set with OpenFull. The origin keeps the position in its queue for a retry that is up to a third later.
+	RetryAfter time.Duration
 }
 
 // AppendFrame implements Message.
@@ -68,13 +77,14 @@ func (m OpenResult) AppendFrame(buffer []byte) []byte {
 	e.PutUint(m.ID)
 	e.PutUint(uint64(m.Outcome))
 	e.PutString(m.Message)
+	e.PutDuration(m.RetryAfter)
 	return e.EndFrame()
 }
 
 // ParseOpenResult decodes an OpenResult.
 func ParseOpenResult(frame Frame) (OpenResult, error) {
 	d := NewDecoder(frame)
-	return OpenResult{ID: d.GetUint(), Outcome: OpenOutcome(d.GetBoundedUint(uint64(OpenTerminated))), Message: d.GetString()}, d.Err()
+	return OpenResult{ID: d.GetUint(), Outcome: OpenOutcome(d.GetBoundedUint(uint64(OpenTerminated))), Message: d.GetString(), RetryAfter: d.GetDuration()}, d.Err()
 }
 
 // ChunkPrefix precedes an encoded chunk (Encoder.PutChunk) in a TypeChunk frame,

@@ -4,38 +4,22 @@ package video
 
 import (
 	"bytes"
-	"crypto/x509"
-	"encoding/pem"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/vokalo-live/vokalo/internal/cluster"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/scenario"
+	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
-
-// writeCertificate saves the self-signed certificate that package httptest has for 127.0.0.1.
-func writeCertificate(t *testing.T) config.TLS {
-	server := httptest.NewTLSServer(nil)
-	server.Close()
-	certificate, directory := server.TLS.Certificates[0], t.TempDir()
-	key, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
-	requireNoError(t, err)
-	files := config.TLS{CertificateFile: filepath.Join(directory, "certificate.pem"), KeyFile: filepath.Join(directory, "key.pem")}
-	requireNoError(t, os.WriteFile(files.CertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]}), 0o600))
-	requireNoError(t, os.WriteFile(files.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
-	return files
-}
 
 func TestRTMPS(t *testing.T) {
 	t.Parallel()
 	const stream = "secure"
-	files := writeCertificate(t)
+	files := harness.WriteCertificate(t)
 	c := startCluster(t, 1, func(options *cluster.Options) {
 		options.Configure = func(node *config.Node) {
 			if relay := &node.Relay; node.ID == "central-1" {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"strings"
@@ -221,4 +222,50 @@ func TestOpenPassesSilentEntryAndFollowsRedirect(t *testing.T) {
 	if relay := b.waitForEvent(client.PublisherConnected).Relay; relay != c.gateways[1].url {
 		t.Errorf("the broadcaster is at %s, expected %s", relay, c.gateways[1].url)
 	}
+}
+
+func TestFullOriginServesOldestTicketAndReturningSeller(t *testing.T) {
+	c := startCluster(t, 18_000) // room for one broadcast
+	interrupted := c.openBroadcaster("shop")
+	interrupted.Abort()
+	queued, opened := map[string]*testBroadcaster{}, make(chan string, 2)
+	for _, stream := range []string{"older", "newer"} {
+		b := c.newBroadcaster(stream)
+		queued[stream] = b
+		go func() {
+			if b.open() == nil {
+				opened <- stream
+			}
+		}()
+		b.waitForEvent(client.PublisherQueued)
+	}
+	returned := c.openBroadcaster("shop")
+	if events := returned.listEvents(client.PublisherQueued); len(events) > 0 {
+		t.Errorf("the returning seller was queued: %v", events[0].Err)
+	}
+	requireNoError(t, returned.Close(t.Context()))
+	for _, expected := range []string{"older", "newer"} {
+		waitUntil(t, "a queued seller is admitted", func() bool { return len(opened) > 0 })
+		if stream := <-opened; stream != expected {
+			t.Fatalf("stream %q was admitted, expected %q", stream, expected)
+		}
+		queued[expected].writeChunks(2, 0)
+		requireNoError(t, queued[expected].Close(t.Context()))
+	}
+}
+
+func TestManyBroadcastersShareOnePoller(t *testing.T) {
+	c := startCluster(t, testLinkRate)
+	var broadcasters []*testBroadcaster
+	for index := range 20 {
+		broadcasters = append(broadcasters, c.openBroadcaster(fmt.Sprint("shop", index)))
+	}
+	for _, b := range broadcasters {
+		b.writeChunks(4, 0)
+	}
+	for _, b := range broadcasters {
+		b.checkComplete()
+		requireNoError(t, b.Close(t.Context()))
+	}
+	waitUntil(t, "every connection is closed", func() bool { return c.gateways[0].GetCounts().Broadcasters == 0 })
 }

@@ -19,6 +19,9 @@ const (
 	// directoryFailureMemory is how long after a failed grant others are refused without waiting.
 	directoryFailureMemory = 500 * time.Millisecond
 
+	// earlyTolerance covers the difference between two gateways' clocks.
+	earlyTolerance = 100 * time.Millisecond
+
 	unavailableHint       = time.Second
 	unavailableResumeHint = 300 * time.Millisecond
 )
@@ -29,7 +32,6 @@ type arrival struct {
 	now        time.Time
 	shardIndex int
 	isResume   bool
-	isQueued   bool // it carries a queue ticket
 	waited     time.Duration
 	early      time.Duration
 }
@@ -80,9 +82,9 @@ func (g *Gateway) serveRequest(w http.ResponseWriter, request *http.Request) *wi
 		return a.refuseAsUnavailable("this relay has not heard from the directory yet")
 	}
 	a.shardIndex = topology.GetShard(a.Stream, view.ShardCount)
-	// Queued broadcasters ask the origins, which is how a freed reservation is found and why they go first.
-	if !a.isResume && (!a.isQueued || a.early > 0) && g.wasShardFull(a.shardIndex) {
-		return g.queueForOrigin(a)
+	// Every other request asks the origins: only they know the queue's order, and whose stream is still on air.
+	if a.early > 0 && g.wasShardFull(a.shardIndex) {
+		return g.queue(a, errShardFull.Error(), min(a.early, maxOriginHint), 0)
 	}
 	if a.Grant == "" {
 		return g.serveGrant(request.Context(), w, a, tokenIssuedAt)
@@ -114,7 +116,10 @@ func (g *Gateway) authenticate(a *arrival, token string) (tokenIssuedAt time.Tim
 	a.Handoff = ""
 	if ticket, err := keys.VerifyTicket(a.Ticket, getQueueSubject(a.Stream), a.now); err == nil && ticket.Kind == auth.TicketQueue {
 		late := a.now.Sub(ticket.NotBefore)
-		a.isQueued, a.waited, a.early = true, max(ticket.Waited+late, 0), max(-late, 0)
+		a.waited = max(ticket.Waited+late, 0)
+		if -late > earlyTolerance {
+			a.early = -late
+		}
 	}
 	return keys.VerifyToken(token, auth.ScopePublish, a.Stream)
 }
@@ -140,11 +145,13 @@ func (g *Gateway) queue(a *arrival, message string, hint, estimatedWait time.Dur
 	return refusal
 }
 
-func (g *Gateway) queueForOrigin(a *arrival) *wire.Refusal {
+func (g *Gateway) queueForOrigin(a *arrival, hint time.Duration) *wire.Refusal {
 	if a.early > 0 {
-		return g.queue(a, errShardFull.Error(), min(a.early, maxOriginHint), 0)
+		return g.queue(a, errShardFull.Error(), min(a.early, hint), 0)
 	}
-	return g.queue(a, errShardFull.Error(), g.originQueue.add(a.now), 0)
+	hint = addJitter(hint)
+	g.originQueue.add(a.now.Add(hint))
+	return g.queue(a, errShardFull.Error(), hint, 0)
 }
 
 // serveGrant commits the stream's next epoch. The grant fences nobody until it is attached.
@@ -181,7 +188,7 @@ func (g *Gateway) serveAttachment(ctx context.Context, w http.ResponseWriter, a 
 		return a.refuseAsUnavailable("the broadcaster has left") // it lost a race, or this relay was paused
 	}
 	s := &session{
-		stream: a.Stream, grant: a.Grant, broadcast: a.Broadcast, cost: ComputeCost(&a.Broadcast),
+		stream: a.Stream, grant: a.Grant, broadcast: a.Broadcast, cost: ComputeCost(&a.Broadcast), arrivedAt: a.now.Add(-a.waited),
 		isAdmitted: a.isResume, hasNoAlternative: a.isResume && a.Handoff == "", wake: make(chan struct{}, 1),
 	}
 	if a.Handoff == wire.HandoffUpstreamLost {
@@ -207,12 +214,13 @@ func (g *Gateway) serveAttachment(ctx context.Context, w http.ResponseWriter, a 
 		return a.refuseAsUnavailable(err.Error())
 	}
 	if err := s.waitForHalls(ctx); err != nil {
+		hint := s.getRetryHint()
 		g.finishSession(s, err == errShardFull)
 		if refusal, isRefusal := errors.AsType[*wire.Refusal](err); isRefusal {
 			return refusal
 		} else if err == errShardFull {
 			s.shard.fullAt.Store(new(time.Now()))
-			return g.queueForOrigin(a)
+			return g.queueForOrigin(a, hint)
 		}
 		return a.refuseAsUnavailable(err.Error())
 	}

@@ -7,13 +7,12 @@ import (
 )
 
 const (
-	// fullMemory is how long after an origin's refusal first arrivals are queued without asking it again.
+	// fullMemory is how long after an origin's refusal early retries are queued without asking it again.
 	fullMemory = time.Second
 
-	// The hint for a full origin grows with the queue, which bounds the rate of retries.
-	minOriginHint       = 2 * time.Second
-	maxOriginHint       = 10 * time.Second
-	originHintPerQueued = 10 * time.Millisecond
+	// Bounds for the hint of a full origin.
+	minOriginHint = 2 * time.Second
+	maxOriginHint = 10 * time.Second
 
 	queueBucketWidth = 250 * time.Millisecond
 	queueBucketCount = int(2 * maxOriginHint / queueBucketWidth)
@@ -45,10 +44,9 @@ func (q *queueEstimate) getLength(now time.Time) (length int) {
 	return length
 }
 
-// add counts one more broadcaster, and returns its retry hint.
-func (q *queueEstimate) add(now time.Time) time.Duration {
-	hint := addJitter(min(minOriginHint+time.Duration(q.getLength(now))*originHintPerQueued, maxOriginHint))
-	tick := q.getTick(now.Add(hint))
+// add counts one more broadcaster until retryAt.
+func (q *queueEstimate) add(retryAt time.Time) {
+	tick := q.getTick(retryAt)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	bucket := &q.buckets[tick%queueBucketCount]
@@ -56,5 +54,4 @@ func (q *queueEstimate) add(now time.Time) time.Duration {
 		bucket.tick, bucket.count = tick, 0
 	}
 	bucket.count++
-	return hint
 }

@@ -44,6 +44,7 @@ type hallState struct {
 	isResume   bool       // of the latest Open
 	isAccepted bool
 	isFull     bool
+	retryAfter time.Duration // the hall's hint, if isFull
 }
 
 // session is one broadcaster's connection, and its attachment to both halls.
@@ -54,6 +55,7 @@ type session struct {
 	grant     string
 	broadcast segment.Broadcast
 	cost      float64
+	arrivedAt time.Time // of the first request, by the queue ticket
 	// hasNoAlternative: a resume that follows no handoff, which is never refused for want of a hall.
 	hasNoAlternative bool
 	escape           escapeSchedule // owned by the shard's monitor
@@ -86,7 +88,7 @@ func (s *session) setLink(hall int, conn *link.Conn) {
 func (s *session) openLocked(hall int, conn *link.Conn) {
 	s.halls[hall] = hallState{conn: conn, isResume: s.isAdmitted}
 	if conn != nil {
-		conn.Send(wire.Open{ID: s.id, Grant: s.grant, Broadcast: s.broadcast, Resume: s.isAdmitted})
+		conn.Send(wire.Open{ID: s.id, Grant: s.grant, Broadcast: s.broadcast, Resume: s.isAdmitted, ArrivedAt: s.arrivedAt})
 	}
 }
 
@@ -97,7 +99,7 @@ func (s *session) handleOpenResult(hall int, result wire.OpenResult) {
 	state.isAccepted = result.Outcome == wire.OpenAccepted
 	switch result.Outcome {
 	case wire.OpenFull:
-		state.isFull = true
+		state.isFull, state.retryAfter = true, result.RetryAfter
 		if s.isAdmitted && !state.isResume { // the other hall admitted it while this one was slow
 			s.openLocked(hall, state.conn)
 		}
@@ -204,6 +206,19 @@ func (s *session) decideAdmission(elapsed time.Duration) (isDecided bool, err er
 	}
 	s.isAdmitted = true
 	return true, nil
+}
+
+// getRetryHint returns the shortest hint of a full hall, so that no hall drops the broadcaster from its queue.
+func (s *session) getRetryHint() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hint := maxOriginHint
+	for _, state := range s.halls {
+		if state.isFull {
+			hint = min(hint, state.retryAfter)
+		}
+	}
+	return max(hint, minOriginHint)
 }
 
 // forwardedChunk is a chunk on its way to the halls. Links copy it when it is sent.
