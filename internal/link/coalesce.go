@@ -4,12 +4,17 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+
+	"github.com/vokalo-live/vokalo/internal/tlsrecord"
 )
 
 // CoalescingConn sits beneath a TLS connection and collects its records, so
 // that many records cost one system call. Writes pass through until BeginCoalescing.
 type CoalescingConn struct {
 	net.Conn
+	// Secret is filled only if it is made the TLS connection's key log.
+	Secret tlsrecord.Secret
+
 	coalescing bool
 	mutex      sync.Mutex // TLS also writes alerts from its reading goroutine
 	buffer     []byte

@@ -36,3 +36,12 @@ func isReadable(descriptor uintptr) bool {
 	_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, descriptor, unix.SIOCINQ, uintptr(unsafe.Pointer(&size)))
 	return size > 0 || errno != 0
 }
+
+// DiscardOnClose makes closing the socket reset its connection.
+func DiscardOnClose(descriptor int) {
+	linger := unix.Linger{Onoff: 1}
+	unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, unix.SO_LINGER, uintptr(unsafe.Pointer(&linger)), unsafe.Sizeof(linger), 0)
+}
+
+// Close closes a socket.
+func Close(descriptor int) { unix.RawSyscall(unix.SYS_CLOSE, uintptr(descriptor), 0, 0) }

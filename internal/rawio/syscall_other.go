@@ -25,3 +25,11 @@ func callSocket(call func(int, []byte) (int, error), descriptor int, data []byte
 // Reads are not batched here.
 func setReadThreshold(uintptr, int) bool { return false }
 func isReadable(uintptr) bool            { return true }
+
+// DiscardOnClose makes closing the socket reset its connection.
+func DiscardOnClose(descriptor int) {
+	syscall.SetsockoptLinger(descriptor, syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
+}
+
+// Close closes a socket.
+func Close(descriptor int) { syscall.Close(descriptor) }

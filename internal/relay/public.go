@@ -39,6 +39,13 @@ func listenPublic(settings config.Relay, logger *slog.Logger) (net.Listener, err
 		return listener, nil
 	}
 	tlsConfig.NextProtos = []string{"http/1.1"}
+	// The fan-out encrypts a viewer's records itself, and so needs each connection's secret.
+	template := tlsConfig.Clone()
+	tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		perConnection := template.Clone()
+		perConnection.KeyLogWriter = &hello.Conn.(*link.CoalescingConn).Secret
+		return perConnection, nil
+	}
 	return tls.NewListener(coalescingListener{listener}, tlsConfig), nil
 }
 

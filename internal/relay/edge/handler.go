@@ -12,7 +12,6 @@ import (
 const (
 	responseHead = "HTTP/1.1 200 OK\r\nContent-Type: application/vnd.vokalo.live\r\nCache-Control: no-store\r\n" +
 		"Access-Control-Allow-Origin: *\r\nConnection: close\r\n\r\n"
-	responseHeadTimeout = time.Second
 
 	// Egress that a request costs besides its body: SYN-ACK, acknowledgements and FIN; and a short response.
 	connectionWireSize    = 4 * pace.AckCost
@@ -56,16 +55,14 @@ func (e *Edge) attach(w http.ResponseWriter, request *wire.WatchRequest, grant *
 	}
 	head := s.newRecord(grant.Rendition, now).AppendFrame([]byte(responseHead))
 	e.Limiter.Charge(now, connectionWireSize+len(head))
-	conn.SetWriteDeadline(now.Add(responseHeadTimeout))
-	if _, err := conn.Write(head); err != nil {
-		conn.Close()
+	socket, err := fanout.OpenConn(conn, head)
+	if err != nil {
 		s.Release()
 		return
 	}
-	conn.SetDeadline(time.Time{})
 	worker := e.workers[grant.SessionID%uint64(len(e.workers))]
 	attachment := fanout.Attachment{
-		Conn: conn, ID: grant.SessionID, Session: s, Stream: s.stream,
+		Socket: socket, ID: grant.SessionID, Session: s, Stream: s.stream,
 		Rendition: uint8(grant.Rendition), After: request.After, Resumed: grant.Resumed,
 	}
 	worker.Post(func() {

@@ -24,6 +24,7 @@ type feed struct {
 type group struct {
 	rendition  uint8
 	window     live.Window
+	mirror     mirror
 	next       *Viewer // nil if the ring is empty
 	userCount  int     // viewers in the ring, or waiting to be upgraded into it
 	generation uint32  // counts segments; a pass ends at a viewer that has seen the current one

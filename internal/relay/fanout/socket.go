@@ -11,43 +11,79 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/rawio"
+	"github.com/vokalo-live/vokalo/internal/tlsrecord"
 )
 
-// socket writes to a hijacked connection without blocking and without a goroutine.
-type socket struct {
-	conn       net.Conn // the TCP connection; owns descriptor
+// Socket writes to a viewer's connection without blocking and without a goroutine.
+type Socket struct {
 	descriptor int
-	secure     *tls.Conn // nil without TLS
-	unsent     []byte    // the rest of a partial write; never modified
+	owner      net.Conn // of descriptor; nil if that is this Socket
+	// With TLS, one of these is set.
+	sealer *tlsrecord.Sealer
+	secure *tls.Conn
+	unsent []byte // the rest of a partial write; never modified
 }
 
-// newSocket takes over conn: a TCP connection, or TLS on a link.CoalescingConn on one.
-func newSocket(conn net.Conn) (s socket, err error) {
-	if secure, ok := conn.(*tls.Conn); ok {
+// OpenDescriptor takes over a non-blocking TCP socket and begins to write head. It closes the socket if that fails.
+func OpenDescriptor(descriptor int, head []byte) (Socket, error) {
+	s := Socket{descriptor: descriptor, unsent: head}
+	_, err := s.flush()
+	if err != nil {
+		s.close(true)
+	}
+	return s, err
+}
+
+// OpenConn is OpenDescriptor for a TCP connection, or TLS on a link.CoalescingConn on one.
+func OpenConn(conn net.Conn, head []byte) (Socket, error) {
+	s := Socket{owner: conn, unsent: head}
+	err := s.adoptOwner()
+	if err == nil {
+		_, err = s.flush()
+	}
+	if err != nil {
+		s.owner.Close()
+	}
+	return s, err
+}
+
+// adoptOwner finds the TCP connection beneath s.owner, and encrypts s.unsent if TLS lies between.
+func (s *Socket) adoptOwner() (err error) {
+	if secure, ok := s.owner.(*tls.Conn); ok {
 		coalescing, ok := secure.NetConn().(*link.CoalescingConn)
 		if !ok {
-			return s, fmt.Errorf("TLS runs on %T, expected a coalescing connection", secure.NetConn())
+			return fmt.Errorf("TLS runs on %T, expected a coalescing connection", secure.NetConn())
 		}
 		coalescing.BeginCoalescing()
-		s.secure, conn = secure, coalescing.Conn
+		s.owner = coalescing.Conn
+		if s.unsent, err = coalescing.Collect(nil, secure, s.unsent); err != nil {
+			return err
+		}
+		if s.sealer = tlsrecord.TakeOver(&coalescing.Secret, s.unsent); s.sealer == nil {
+			s.secure = secure
+		}
 	}
-	tcp, ok := conn.(syscall.Conn)
+	tcp, ok := s.owner.(syscall.Conn)
 	if !ok {
-		return s, fmt.Errorf("connection is %T, expected TCP", conn)
+		return fmt.Errorf("connection is %T, expected TCP", s.owner)
 	}
 	raw, err := tcp.SyscallConn()
 	if err != nil {
-		return s, err
+		return err
 	}
-	s.conn = conn
-	return s, raw.Control(func(descriptor uintptr) { s.descriptor = int(descriptor) })
+	return raw.Control(func(descriptor uintptr) { s.descriptor = int(descriptor) })
 }
+
+func (s *Socket) isEncrypted() bool { return s.sealer != nil || s.secure != nil }
 
 // write sends data, and keeps what the kernel does not take. It must not be
 // called while s.unsent is set. Unless shared, data may be reused afterwards.
 // It returns the bytes written now.
-func (s *socket) write(data []byte, shared bool, scratch *[]byte) (written int, err error) {
-	if s.secure != nil {
+func (s *Socket) write(data []byte, shared bool, scratch *[]byte) (written int, err error) {
+	if s.sealer != nil {
+		*scratch = s.sealer.AppendRecords((*scratch)[:0], data)
+		data, shared = *scratch, false
+	} else if s.secure != nil {
 		if *scratch, err = s.secure.NetConn().(*link.CoalescingConn).Collect((*scratch)[:0], s.secure, data); err != nil {
 			return 0, err
 		}
@@ -61,8 +97,17 @@ func (s *socket) write(data []byte, shared bool, scratch *[]byte) (written int, 
 	return written, err
 }
 
+// writeMirror is write for a record that has a copy in a page file.
+func (s *Socket) writeMirror(m *mirror) int {
+	written := m.send(s.descriptor)
+	if written < len(m.entry.Record) {
+		s.unsent = m.entry.Record[written:]
+	}
+	return written
+}
+
 // flush retries a partial write.
-func (s *socket) flush() (int, error) {
+func (s *Socket) flush() (int, error) {
 	written, err := rawio.Write(s.descriptor, s.unsent)
 	if errors.Is(err, unix.EAGAIN) {
 		return 0, nil
@@ -76,9 +121,13 @@ func (s *socket) flush() (int, error) {
 }
 
 // close ends the connection. With abort, it also discards what the kernel has not delivered.
-func (s *socket) close(abort bool) {
-	if tcp, ok := s.conn.(*net.TCPConn); ok && abort {
-		tcp.SetLinger(0)
+func (s *Socket) close(abort bool) {
+	if abort {
+		rawio.DiscardOnClose(s.descriptor)
 	}
-	s.conn.Close()
+	if s.owner != nil {
+		s.owner.Close()
+	} else {
+		rawio.Close(s.descriptor)
+	}
 }

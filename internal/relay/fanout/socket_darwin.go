@@ -2,19 +2,19 @@ package fanout
 
 import "golang.org/x/sys/unix"
 
-func (s *socket) tuneForLongPath() {}
+func (s *Socket) tuneForLongPath() {}
 
 // getBacklog returns the bytes that the kernel holds unacknowledged.
-func (s *socket) getBacklog() int {
+func (s *Socket) getBacklog() int {
 	backlog, _ := unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_NWRITE) // an error shows at the next write
 	return backlog
 }
 
 // hasVanished is false here: a vanished peer is closed by stallTimeout.
-func (s *socket) hasVanished() bool { return false }
+func (s *Socket) hasVanished() bool { return false }
 
 // isReceiverFull is false here: slow readers count as signs of a slow link.
-func (s *socket) isReceiverFull() bool { return false }
+func (s *Socket) isReceiverFull() bool { return false }
 
 // closeWatcher watches nothing here: a closed peer is noticed by a failing write.
 type closeWatcher struct{}

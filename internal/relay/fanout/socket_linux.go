@@ -15,7 +15,7 @@ const vanishTimeout = 5 * time.Second
 const longPathRoundTrip = 10 * time.Millisecond
 
 // tuneForLongPath selects BBR on a long path. Elsewhere its pacing timers would only cost CPU.
-func (s *socket) tuneForLongPath() {
+func (s *Socket) tuneForLongPath() {
 	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err == nil && time.Duration(info.Min_rtt)*time.Microsecond > longPathRoundTrip {
 		unix.SetsockoptString(s.descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") // the system's default stays if BBR is not allowed
@@ -23,13 +23,13 @@ func (s *socket) tuneForLongPath() {
 }
 
 // getBacklog returns the bytes that the kernel holds unacknowledged.
-func (s *socket) getBacklog() int {
+func (s *Socket) getBacklog() int {
 	var backlog int32
 	unix.RawSyscall(unix.SYS_IOCTL, uintptr(s.descriptor), unix.SIOCOUTQ, uintptr(unsafe.Pointer(&backlog))) // an error shows at the next write
 	return int(backlog)
 }
 
-func (s *socket) getInfo() (info unix.TCPInfo, err error) {
+func (s *Socket) getInfo() (info unix.TCPInfo, err error) {
 	size := uint32(unsafe.Sizeof(info))
 	if _, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.descriptor), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0); errno != 0 {
 		return info, errno
@@ -38,7 +38,7 @@ func (s *socket) getInfo() (info unix.TCPInfo, err error) {
 }
 
 // hasVanished tells a peer that is gone from one that only does not read: the latter still answers.
-func (s *socket) hasVanished() bool {
+func (s *Socket) hasVanished() bool {
 	info, err := s.getInfo()
 	if err != nil {
 		return true
@@ -48,7 +48,7 @@ func (s *socket) hasVanished() bool {
 }
 
 // isReceiverFull reports whether the peer's own window, and not the path, holds the backlog back.
-func (s *socket) isReceiverFull() bool {
+func (s *Socket) isReceiverFull() bool {
 	info, err := s.getInfo()
 	return err != nil || info.Snd_wnd < (info.Unacked+1)*info.Snd_mss
 }

@@ -28,7 +28,7 @@ type Session interface {
 // Viewer is one attached connection. It costs a cursor, not a queue. Its
 // methods may be called only on its worker's goroutine.
 type Viewer struct {
-	socket  socket
+	socket  Socket
 	cursor  cursor
 	session Session
 	id      uint64
@@ -143,7 +143,11 @@ func (w *Worker) serve(v *Viewer, now time.Time) {
 		v.cursor.advance(next.entry)
 		v.probe.recordSegment(len(record), now)
 		w.totals.SegmentCount++
-		if !w.write(v, record, shared, now) {
+		if copied := w.findMirror(v, next.entry, now); copied != nil && shared {
+			if !w.finishWrite(v, v.socket.writeMirror(copied), nil, now) {
+				return
+			}
+		} else if !w.write(v, record, shared, now) {
 			return
 		}
 	}

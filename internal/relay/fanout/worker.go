@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -28,9 +27,10 @@ const (
 
 // Worker owns a set of viewers. Only Post is safe to call from other goroutines.
 type Worker struct {
-	table   *live.Table
-	limiter *pace.Limiter
-	watcher *closeWatcher
+	table     *live.Table
+	limiter   *pace.Limiter
+	watcher   *closeWatcher
+	pageFiles pageFiles
 
 	inboxMutex sync.Mutex
 	inbox      []message
@@ -91,6 +91,7 @@ func (w *Worker) post(m message) {
 // Run serves viewers until ctx ends, and then closes them.
 func (w *Worker) Run(ctx context.Context) {
 	defer w.watcher.close()
+	defer w.pageFiles.closeAll()
 	timer := alarm.NewTimer(func() { alarm.Signal(w.wake) })
 	defer timer.Stop()
 	var messages []message
@@ -114,7 +115,7 @@ func (w *Worker) Run(ctx context.Context) {
 			timer.Reset(now)
 		case len(w.deferred) > 0 && w.retryAt.Before(sweepAt):
 			timer.Reset(pace.AlignWake(w.retryAt))
-		case len(w.viewers) > 0:
+		case len(w.viewers) > 0 || len(w.pageFiles.open) > 0:
 			timer.Reset(sweepAt)
 		}
 		select {
@@ -215,7 +216,7 @@ func (w *Worker) scheduleDeferred(now time.Time) {
 
 // Attachment describes a viewer whose response has begun.
 type Attachment struct {
-	Conn      net.Conn
+	Socket    Socket
 	ID        uint64 // of the session; a second connection replaces the first
 	Session   Session
 	Stream    string
@@ -226,12 +227,9 @@ type Attachment struct {
 
 // Attach takes over a connection. It calls Session.Release when that ends, also if it fails now.
 func (w *Worker) Attach(a Attachment) error {
-	s, err := newSocket(a.Conn)
-	if err == nil {
-		err = w.watcher.add(s.descriptor)
-	}
-	if err != nil {
-		a.Conn.Close()
+	s := a.Socket
+	if err := w.watcher.add(s.descriptor); err != nil {
+		s.close(true)
 		a.Session.Release()
 		return err
 	}

@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package tlsrecord
+
+func newCipher(key *[keySize]byte) recordCipher { return newStandardCipher(key) }
