@@ -37,7 +37,7 @@ func newRootCommand() *cobra.Command {
 	addGroup("Try it", newDemoCommand(), newUpCommand())
 	addGroup("Broadcast and watch", newPublishCommand(), newWatchCommand(), newReplayCommand())
 	addGroup("Run a cluster", newInitCommand(), newDirectoryCommand(), newOriginCommand(), newRelayCommand(), newRotateKeysCommand())
-	addGroup("Operate a cluster", newStatusCommand(), newNodeGroupCommand(), newStreamCommand(), newSaleCommand(), newTokenCommand(), newDashboardCommand())
+	addGroup("Operate a cluster", newStatusCommand(), newNodeGroupCommand(), newStreamCommand(), newSaleCommand(), newExportCommand(), newTokenCommand(), newDashboardCommand())
 	addGroup("Test and plan", newSimulateCommand(), newChaosCommand(), newVerifyCommand(), newPlanCommand())
 	root.AddCommand(newVersionCommand(), newLoadWorkerCommand())
 	return root

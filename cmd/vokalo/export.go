@@ -1,0 +1,63 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+func newExportCommand() *cobra.Command {
+	var originAddress, keyDirectory string
+	var epoch uint32
+	command := &cobra.Command{
+		Use:   "export STREAM --epoch N --origin HOST:PORT",
+		Short: "Write what one hall has stored of a broadcast to standard output, as viewer segment records",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := segment.ValidateStreamName(arguments[0]); err != nil {
+				return err
+			}
+			if originAddress == "" || epoch == 0 {
+				return errors.New("set --origin and an --epoch of at least 1")
+			}
+			keys, err := auth.LoadRoleKeys(keyDirectory, topology.RoleAdmin)
+			if err != nil {
+				return err
+			}
+			hall, err := history.Dial(command.Context(), originAddress, keys)
+			if err != nil {
+				return fmt.Errorf("--origin %s: %w", originAddress, err)
+			}
+			defer hall.Close()
+			output := bufio.NewWriter(command.OutOrStdout())
+			first, last := segment.NewSequence(epoch, 0), segment.NewSequence(epoch, history.MaxSegmentIndex)
+			err = hall.ReadSegments(command.Context(), arguments[0], first, last, history.AllRenditions, func(result history.Result) error {
+				if result.Availability != history.Present {
+					command.PrintErrf("segments %d to %d: %s\n", result.First.Index(), result.Last.Index(), result.Availability)
+				}
+				for i := range result.Set {
+					if _, err := output.Write(append(wire.AppendSegmentHeader(nil, &result.Set[i]), result.Set[i].Payload...)); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+			return errors.Join(err, output.Flush())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&originAddress, "origin", "", "the origin's advertise `address`")
+	flags.Uint32Var(&epoch, "epoch", 0, "the broadcast's epoch")
+	flags.StringVar(&keyDirectory, "keys", cmp.Or(os.Getenv("VOKALO_KEYS"), "keys"), "directory written by vokalo init (variable VOKALO_KEYS)")
+	return command
+}

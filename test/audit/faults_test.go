@@ -1,0 +1,230 @@
+package audit
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// fault injects one failure and returns when its node has recovered.
+type fault struct {
+	name   string
+	inject func(random *rand.Rand)
+}
+
+type diskState string
+
+const diskKept, diskEmpty, diskOld diskState = "kept", "empty", "old"
+
+// listFaultGroups returns the faults of each set of nodes. Faults of one group never overlap, so no more disks are
+// lost at once than the promises allow.
+func (w *workload) listFaultGroups(isOverlapping bool) [][]fault {
+	pickFrom := func(nodes []*node) func(*rand.Rand) *node {
+		return func(random *rand.Rand) *node { return nodes[random.IntN(len(nodes))] }
+	}
+	pickReplica := func(random *rand.Rand) *node {
+		if follower := pickFrom(w.replicas)(random); random.IntN(3) == 0 {
+			return follower
+		}
+		return w.findLeader()
+	}
+	listNodeFaults := func(group string, pick func(*rand.Rand) *node, disks ...diskState) []fault {
+		faults := []fault{
+			{"pause " + group, func(random *rand.Rand) { w.pauseNode(pick(random), random) }},
+			{"partition " + group, func(random *rand.Rand) { w.partitionNode(pick(random), w.nodes, random) }},
+		}
+		for _, disk := range disks {
+			faults = append(faults, fault{"kill " + group + ", disk " + string(disk), func(random *rand.Rand) { w.restartNodes(disk, random, pick(random)) }})
+		}
+		return faults
+	}
+	origins := listNodeFaults("origin", pickFrom(w.origins), diskKept, diskEmpty, diskOld)
+	replicas := listNodeFaults("replica", pickReplica, diskKept, diskEmpty, diskOld)
+	if isOverlapping {
+		origins = append(origins, fault{"kill both origins", func(random *rand.Rand) { w.restartNodes(diskKept, random, w.origins...) }})
+		replicas = append(replicas, fault{"kill all replicas", func(random *rand.Rand) { w.restartNodes(diskKept, random, w.replicas...) }})
+	}
+	pickCentral, pickEdge := pickFrom(w.centrals), pickFrom(w.edges)
+	centrals := append(listNodeFaults("central", pickCentral, diskOld),
+		fault{"partition central from the directory", func(random *rand.Rand) { w.partitionNode(pickCentral(random), w.replicas, random) }},
+		fault{"partition central from the origins", func(random *rand.Rand) { w.partitionNode(pickCentral(random), w.origins, random) }},
+		fault{"SIGTERM central", func(random *rand.Rand) { w.terminateRelay(pickCentral(random)) }})
+	edges := append(listNodeFaults("edge", pickEdge),
+		fault{"drain edge", func(random *rand.Rand) { w.drainRelay(pickEdge(random)) }},
+		fault{"overload, then kill edge", func(random *rand.Rand) {
+			ctx, cancel := context.WithCancel(w.clientContext)
+			defer cancel()
+			w.startCrowd(ctx, random)
+			time.Sleep(2 * time.Second)
+			w.restartNodes(diskEmpty, random, pickEdge(random))
+			time.Sleep(2 * time.Second)
+		}})
+	clients := []fault{
+		{"takeover", w.takeOverStream}, {"operator ends a stream", w.endStreamAsOperator},
+		{"bad requests", w.sendBadRequests}, {"bad records", w.sendBadRecords},
+	}
+	return [][]fault{origins, replicas, centrals, edges, clients}
+}
+
+// injectFaults runs every fault once, in an order that the seed determines.
+func (w *workload) injectFaults(isOverlapping bool) {
+	for _, n := range slices.Concat(w.origins, w.replicas, w.centrals) {
+		w.saveOldDisk(n)
+	}
+	groups, interval := w.listFaultGroups(isOverlapping), time.Second
+	if !isOverlapping {
+		groups, interval = [][]fault{slices.Concat(groups...)}, 4*time.Second
+	}
+	var running sync.WaitGroup
+	for _, faults := range groups {
+		random := w.newRandom(faults[0].name)
+		running.Go(func() {
+			for _, index := range random.Perm(len(faults)) {
+				if w.t.Failed() {
+					return
+				}
+				w.addEvent(event{Kind: kindFault, Detail: faults[index].name})
+				faults[index].inject(w.newRandom(faults[index].name))
+				time.Sleep(interval + time.Duration(random.Int64N(int64(time.Second))))
+			}
+		})
+	}
+	running.Wait()
+}
+
+// pickOutage returns 2 to 4.5 s: on both sides of the 3 s after which links close and leases move.
+func pickOutage(random *rand.Rand) time.Duration {
+	return time.Duration(2000+random.IntN(2500)) * time.Millisecond
+}
+
+// stopProcess returns once the process has stopped running.
+func (c *cluster) stopProcess(n *node) (resume func()) {
+	c.requireNoError(n.process.Signal(syscall.SIGSTOP))
+	_, err := syscall.Wait4(n.process.Pid, nil, syscall.WUNTRACED, nil)
+	c.requireNoError(err)
+	c.recordHallState(n, kindHallDown)
+	return func() {
+		c.recordHallState(n, kindHallUp)
+		c.requireNoError(n.process.Signal(syscall.SIGCONT))
+	}
+}
+
+// saveOldDisk copies the data directory as a crash would leave it.
+func (c *cluster) saveOldDisk(n *node) {
+	defer c.stopProcess(n)()
+	c.requireNoError(os.CopyFS(n.dataDirectory+".old", os.DirFS(n.dataDirectory)))
+}
+
+func (c *cluster) pauseNode(n *node, random *rand.Rand) {
+	c.addEvent(event{Kind: kindFault, Node: n.id, Detail: "SIGSTOP"})
+	defer c.stopProcess(n)()
+	time.Sleep(pickOutage(random))
+}
+
+// partitionNode blocks the connections between n and peers. Clients still reach n.
+func (c *cluster) partitionNode(n *node, peers []*node, random *rand.Rand) {
+	c.addEvent(event{Kind: kindFault, Node: n.id, Detail: "partition"})
+	isTotal := len(peers) == len(c.nodes)
+	defer c.network.addPartition(func(source, target *node) bool {
+		return source == n && slices.Contains(peers, target) || target == n && (isTotal || slices.Contains(peers, source))
+	})()
+	c.recordHallState(n, kindHallDown)
+	time.Sleep(pickOutage(random))
+	c.recordHallState(n, kindHallUp)
+}
+
+func (c *cluster) restartNodes(disk diskState, random *rand.Rand, nodes ...*node) {
+	c.killNodes(nodes...)
+	time.Sleep(pickOutage(random))
+	for _, n := range nodes {
+		if disk != diskKept {
+			c.requireNoError(os.RemoveAll(n.dataDirectory))
+		}
+		if disk == diskOld {
+			c.requireNoError(os.Rename(n.dataDirectory+".old", n.dataDirectory))
+		}
+		c.startNode(n)
+	}
+	for _, n := range nodes {
+		c.waitUntilCaughtUp(n)
+	}
+}
+
+func (c *cluster) terminateRelay(relay *node) {
+	c.addEvent(event{Kind: kindFault, Node: relay.id, Detail: "SIGTERM"})
+	relay.isExitExpected.Store(true)
+	c.requireNoError(relay.process.Signal(syscall.SIGTERM))
+	c.waitUntil(relay.id+" exits after SIGTERM", func() bool {
+		select {
+		case <-relay.exited:
+			return true
+		default:
+			return false
+		}
+	})
+	c.addEvent(event{Kind: kindRemovable, Node: relay.id})
+	c.startNode(relay)
+	c.waitUntilActive(relay)
+}
+
+// drainRelay drains a relay that has a viewer and a publisher that ignore handoffs and leave one after the other.
+// It kills the relay as soon as the directory calls it sealed.
+func (w *workload) drainRelay(relay *node) {
+	viewerContext, stopViewer := context.WithCancel(w.clientContext)
+	publisherContext, stopPublisher := context.WithCancel(w.clientContext)
+	defer stopViewer()
+	defer stopPublisher()
+	v := w.startViewer(viewerContext, "stream-0", classPinned, 0, relay.publicURL, 0)
+	p := w.startPublisher(publisherContext, "pinned", relay.publicURL)
+	// A full relay may queue them, and the drain is still checked with its other clients.
+	for deadline := time.Now().Add(8 * time.Second); time.Now().Before(deadline) && (v.cursor.Load() == 0 || p.epoch.Load() == 0); {
+		time.Sleep(100 * time.Millisecond)
+	}
+	w.waitUntil("the drain of "+relay.id+" starts", func() bool {
+		return w.callAdmin("POST", "/v1/nodes/"+relay.id+"/drain", nil) || w.getNodeState(relay) == "sealed"
+	})
+	w.addEvent(event{Kind: kindFault, Node: relay.id, Detail: "drain"})
+	if w.seed%2 == 0 {
+		stopViewer, stopPublisher = stopPublisher, stopViewer
+	}
+	time.AfterFunc(2*time.Second, stopViewer)
+	time.AfterFunc(6*time.Second, stopPublisher)
+	w.waitUntil(relay.id+" is sealed", func() bool { return w.getNodeState(relay) == "sealed" })
+	w.addEvent(event{Kind: kindRemovable, Node: relay.id})
+	w.killNodes(relay)
+	w.startNode(relay)
+	w.waitUntilActive(relay)
+}
+
+func (w *workload) takeOverStream(random *rand.Rand) {
+	previous := w.publishers[takeoverStreamName]
+	w.publishers[takeoverStreamName] = w.startPublisher(w.clientContext, takeoverStreamName, "")
+	w.waitForOutcome(previous, "superseded")
+	w.waitUntilAcked(w.publishers[takeoverStreamName])
+	w.probeAttach("superseded grant", previous.stream, previous.grant, "superseded", random)
+}
+
+func (w *workload) endStreamAsOperator(random *rand.Rand) {
+	p := w.startPublisher(w.clientContext, "moderated", "")
+	w.waitUntilAcked(p)
+	v := w.startViewer(w.clientContext, p.stream, classNormal, 2, "", 0)
+	w.waitUntil(v.name+" has a segment", func() bool { return v.cursor.Load() != 0 })
+	w.addEvent(event{Kind: kindEndSent, Stream: p.stream, Sequence: p.epoch.Load() << 32, Detail: "operator"})
+	w.waitUntil("the operator has ended "+p.stream, func() bool { return w.callAdmin("POST", "/v1/streams/"+p.stream+"/end", nil) })
+	w.waitForOutcome(p, "ended")
+	w.waitUntil(v.name+" is told of the end", v.isFinished.Load)
+	w.probeAttach("ended grant", p.stream, p.grant, "ended", random)
+}
+
+// requestGrantsContinuously gives the epoch check a history that spans every directory fault. The stream is on air,
+// and must stay so, because a grant has no effect until it is attached.
+func (w *workload) requestGrantsContinuously(name string) {
+	random := w.newRandom(name)
+	for waitForDuration(w.clientContext, 300*time.Millisecond) {
+		w.requestGrant(w.clientContext, random, name, "stream-2")
+	}
+}

@@ -1,0 +1,184 @@
+package audit
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const attemptTimeout = 3 * time.Second
+
+// request is one client request, which may be tried at several relays.
+type request struct {
+	client, method, target string // target is the path and query
+	header                 http.Header
+	isResume               bool
+	hasSmallReceiveBuffer  bool
+}
+
+// response is the answer at the end of a redirect chain. Only an open stream of records has a connection.
+type response struct {
+	status       int
+	relayURL     string
+	relayID      string
+	connection   net.Conn
+	reader       *bufio.Reader
+	Code         string `json:"code"`
+	RetryAfterMS int64  `json:"retry_after_ms"`
+	Ticket       string `json:"ticket"`
+	Epoch        uint64 `json:"epoch"`
+	Grant        string `json:"grant"`
+}
+
+func (r *response) isAccepted() bool { return r != nil && (r.status == 200 || r.status == 101) }
+
+// getRetryDelay returns the hint, or a short delay if no relay answered.
+func (r *response) getRetryDelay() time.Duration {
+	if r == nil {
+		return 100 * time.Millisecond
+	}
+	return max(100*time.Millisecond, time.Duration(r.RetryAfterMS)*time.Millisecond)
+}
+
+// sendRequest follows redirects, and returns nil if a relay does not answer. It dials only this cluster's relays.
+func (c *cluster) sendRequest(ctx context.Context, r request, relayURL string) *response {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	url := relayURL + r.target
+	for range 6 {
+		answer, location := c.exchangeHeaders(ctx, r, url)
+		if location == "" {
+			return answer
+		}
+		url = location
+	}
+	c.addEvent(event{Kind: kindMalformed, Client: r.client, Detail: "more than 5 redirects, the last to " + url})
+	return nil
+}
+
+func (c *cluster) exchangeHeaders(ctx context.Context, r request, url string) (answer *response, location string) {
+	httpRequest, err := http.NewRequest(r.method, url, nil)
+	if err != nil || c.relayIDs["http://"+httpRequest.Host] == "" {
+		c.addEvent(event{Kind: kindMalformed, Client: r.client, Detail: "URL of no relay: " + url})
+		return nil, ""
+	}
+	httpRequest.Header = r.header
+	answer = &response{relayURL: "http://" + httpRequest.Host, relayID: c.relayIDs["http://"+httpRequest.Host]}
+	var dialer net.Dialer
+	if r.hasSmallReceiveBuffer {
+		dialer.Control = func(_, _ string, socket syscall.RawConn) (err error) {
+			if controlErr := socket.Control(func(fd uintptr) { err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4096) }); controlErr != nil {
+				return controlErr
+			}
+			return err
+		}
+	}
+	connection, err := dialer.DialContext(ctx, "tcp", httpRequest.Host)
+	if err != nil {
+		return nil, ""
+	}
+	stopClosing := context.AfterFunc(ctx, func() { connection.Close() })
+	reader := bufio.NewReader(connection)
+	var httpResponse *http.Response
+	if err = httpRequest.Write(connection); err == nil {
+		httpResponse, err = http.ReadResponse(reader, httpRequest)
+	}
+	isStream := err == nil && r.method == "GET" && (httpResponse.StatusCode == 200 || httpResponse.StatusCode == 101)
+	if isStream && stopClosing() {
+		answer.status, answer.connection, answer.reader = httpResponse.StatusCode, connection, reader
+		return answer, ""
+	}
+	defer connection.Close()
+	if err != nil || isStream {
+		c.addEvent(event{Kind: kindAbandoned, Client: r.client, Node: answer.relayID})
+		return nil, ""
+	}
+	if answer.status = httpResponse.StatusCode; answer.status == http.StatusTemporaryRedirect {
+		return nil, httpResponse.Header.Get("Location")
+	}
+	body, err := io.ReadAll(httpResponse.Body)
+	if err != nil {
+		return nil, ""
+	}
+	hintSeconds, _ := strconv.ParseInt(httpResponse.Header.Get("Retry-After"), 10, 64)
+	if json.Unmarshal(body, answer) != nil || hintSeconds != (answer.RetryAfterMS+999)/1000 || (answer.Code == "queued" && answer.Ticket == "") {
+		c.addEvent(event{Kind: kindMalformed, Client: r.client, Node: answer.relayID, Detail: fmt.Sprintf("status %d, Retry-After %d, body %s", answer.status, hintSeconds, body)})
+	}
+	if !answer.isAccepted() {
+		c.addEvent(event{Kind: kindRefused, Client: r.client, Node: answer.relayID, Detail: answer.Code, IsResume: r.isResume, Duration: time.Duration(answer.RetryAfterMS) * time.Millisecond})
+	}
+	return answer, ""
+}
+
+// raceRequests starts the next candidate whenever an attempt fails or delay passes. It returns the first acceptance
+// or final refusal, else the last refusal, else nil.
+func (c *cluster) raceRequests(ctx context.Context, r request, candidateURLs []string, delay time.Duration) (result *response) {
+	ctx, cancel := context.WithCancel(ctx)
+	answers := make(chan *response, len(candidateURLs))
+	runningCount := 0
+	defer func() {
+		cancel()
+		for range runningCount {
+			if answer := <-answers; answer != nil && answer.connection != nil {
+				c.addEvent(event{Kind: kindAbandoned, Client: r.client, Node: answer.relayID})
+				answer.connection.Close()
+			}
+		}
+	}()
+	for len(candidateURLs) > 0 || runningCount > 0 {
+		var nextStart <-chan time.Time
+		if len(candidateURLs) > 0 {
+			relayURL := candidateURLs[0]
+			go func() { answers <- c.sendRequest(ctx, r, relayURL) }()
+			candidateURLs, nextStart = candidateURLs[1:], time.After(delay)
+			runningCount++
+		}
+		select {
+		case <-nextStart:
+		case answer := <-answers:
+			runningCount--
+			if answer == nil {
+				continue
+			}
+			result = answer
+			if answer.Code != "unavailable" && (!r.isResume || answer.Code != "queued" && answer.Code != "unknown_stream") {
+				return result
+			}
+		}
+	}
+	return result
+}
+
+// listCandidates returns the preferred URLs and then the entry relays in random order, each once.
+func (c *cluster) listCandidates(random *rand.Rand, preferredURLs ...string) (urls []string) {
+	preferredURLs = slices.Clone(preferredURLs)
+	for _, index := range random.Perm(len(c.entryURLs)) {
+		preferredURLs = append(preferredURLs, c.entryURLs[index])
+	}
+	for _, url := range preferredURLs {
+		if url = strings.TrimSuffix(url, "/"); url != "" && !slices.Contains(urls, url) {
+			urls = append(urls, url)
+		}
+	}
+	return urls
+}
+
+// sessionRecord and handoffRecord hold the keys that both protocols share.
+type sessionRecord struct {
+	Ticket    string
+	Fallbacks []string
+}
+
+type handoffRecord struct{ URL, Reason string }
+
+const handoffTimeout = 700 * time.Millisecond

@@ -1,0 +1,207 @@
+package audit
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"os"
+	"sync/atomic"
+	"time"
+)
+
+type viewerClass string
+
+const (
+	classNormal   viewerClass = "normal"
+	classFlexible viewerClass = "flexible" // sends lower=1
+	classSlow     viewerClass = "slow"     // reads one segment per 2.5 s
+	classStalling viewerClass = "stalling" // stops reading for 9 s after every 8 segments
+	classPinned   viewerClass = "pinned"   // joins one relay and ignores handoffs
+)
+
+const viewerSilenceTimeout = 1500 * time.Millisecond
+
+var gapReasons = map[byte]string{1: "source", 2: "restart", 3: "slow_consumer", 4: "unavailable"}
+
+// viewer implements docs/viewer-protocol.md. It filters nothing: every record goes into the history.
+type viewer struct {
+	*cluster
+	name, stream       string
+	class              viewerClass
+	requestedRendition int
+	pinnedURL          string
+	random             *rand.Rand
+
+	session          sessionRecord // its Ticket is a queue ticket until the first session record
+	isAdmitted       bool
+	currentRendition int
+	segmentCount     int
+	cursor           atomic.Uint64
+	isFinished       atomic.Bool
+}
+
+func (v *viewer) addOwnEvent(e event, current *response) {
+	e.Client, e.Class, e.Stream, e.Node = v.name, v.class, v.stream, current.relayID
+	v.addEvent(e)
+}
+
+func (v *viewer) buildRequest(handoffReason string) request {
+	query := url.Values{"rendition": {renditionNames[v.requestedRendition]}}
+	if v.class == classFlexible {
+		query.Set("lower", "1")
+	}
+	if v.session.Ticket != "" {
+		query.Set("ticket", v.session.Ticket)
+	}
+	if v.isAdmitted {
+		query.Set("current", fmt.Sprint(v.currentRendition))
+	} else {
+		query.Set("token", v.playToken)
+	}
+	if cursor := v.cursor.Load(); cursor != 0 {
+		query.Set("after", fmt.Sprint(cursor))
+	}
+	if handoffReason != "" {
+		query.Set("handoff", handoffReason)
+	}
+	if v.class == classPinned {
+		query.Set("pin", "1")
+	}
+	return request{
+		client: v.name, method: "GET", target: "/v1/streams/" + v.stream + "/live?" + query.Encode(),
+		isResume: v.isAdmitted && handoffReason == "", hasSmallReceiveBuffer: v.class == classSlow || v.class == classStalling,
+	}
+}
+
+// watchStream returns when ctx or the broadcast ends.
+func (v *viewer) watchStream(ctx context.Context) {
+	defer v.isFinished.Store(true)
+	previousURL := ""
+	for ctx.Err() == nil {
+		candidateURLs := v.listCandidates(v.random, append(v.session.Fallbacks, previousURL)...)
+		if v.class == classPinned {
+			candidateURLs = []string{v.pinnedURL}
+		}
+		answer := v.raceRequests(ctx, v.buildRequest(""), candidateURLs, 250*time.Millisecond)
+		switch {
+		case answer.isAccepted():
+			detail := map[bool]string{false: "join", true: "resume"}[v.isAdmitted]
+			for answer != nil {
+				previousURL = answer.relayURL
+				v.addOwnEvent(event{Kind: kindAccepted, Detail: detail, Rendition: v.requestedRendition}, answer)
+				var isEnded bool
+				if answer, detail, isEnded = v.readConnection(ctx, answer); isEnded {
+					return
+				}
+			}
+			continue
+		case answer == nil:
+		case answer.status == http.StatusGone:
+			v.addOwnEvent(event{Kind: kindEnded, Detail: "410"}, answer)
+			return
+		case answer.status == http.StatusBadRequest || answer.status == http.StatusUnauthorized:
+			v.addOwnEvent(event{Kind: kindMalformed, Detail: "a valid request got " + answer.Code}, answer)
+			return
+		case answer.Ticket != "":
+			v.session.Ticket = answer.Ticket
+		}
+		waitForDuration(ctx, answer.getRetryDelay())
+	}
+}
+
+// silenceReader fails a read after viewerSilenceTimeout without a byte.
+type silenceReader struct{ *response }
+
+func (r silenceReader) Read(buffer []byte) (int, error) {
+	if err := r.connection.SetReadDeadline(time.Now().Add(viewerSilenceTimeout)); err != nil {
+		return 0, err
+	}
+	return r.reader.Read(buffer)
+}
+
+// readConnection reads until the connection is over, and closes it. After a handoff it returns the next connection.
+func (v *viewer) readConnection(ctx context.Context, current *response) (next *response, reason string, isEnded bool) {
+	outcome := event{Kind: kindLeft, Detail: "finished"}
+	defer func() {
+		v.addOwnEvent(outcome, current)
+		current.connection.Close()
+	}()
+	for recordCount := 0; ctx.Err() == nil; recordCount++ {
+		recordType, body, err := readRecord(silenceReader{current})
+		if err == nil && recordCount == 0 && recordType != viewerSession {
+			err = fmt.Errorf("%w: the first record has type %d", errMalformed, recordType)
+		}
+		var handoff handoffRecord
+		if err == nil {
+			handoff, err = v.handleRecord(ctx, current, recordType, body)
+		}
+		switch {
+		case errors.Is(err, errMalformed):
+			outcome = event{Kind: kindMalformed, Detail: err.Error()}
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			outcome.Detail = "silence"
+		case err != nil:
+			outcome = event{Kind: kindClosedByNode, Detail: err.Error()}
+		case recordType == viewerEnd:
+			outcome = event{Kind: kindEnded}
+			return nil, "", true
+		case handoff.URL != "" && v.class != classPinned:
+			attemptContext, cancel := context.WithTimeout(ctx, handoffTimeout)
+			next = v.sendRequest(attemptContext, v.buildRequest(handoff.Reason), handoff.URL)
+			cancel()
+			if next.isAccepted() {
+				outcome.Detail = handoff.Reason
+				return next, handoff.Reason, false
+			}
+		}
+		if err != nil {
+			break
+		}
+	}
+	return nil, "", false
+}
+
+func (v *viewer) handleRecord(ctx context.Context, current *response, recordType byte, body []byte) (handoff handoffRecord, err error) {
+	switch recordType {
+	case viewerSession:
+		var session struct {
+			sessionRecord
+			Rendition int
+		}
+		if err = json.Unmarshal(body, &session); err == nil {
+			v.session, v.currentRendition, v.isAdmitted = session.sessionRecord, session.Rendition, true
+		}
+	case viewerHandoff:
+		err = json.Unmarshal(body, &handoff)
+	case viewerGap:
+		if len(body) < 17 || gapReasons[body[16]] == "" {
+			return handoff, fmt.Errorf("%w: gap %x", errMalformed, body)
+		}
+		gap := event{Kind: kindGap, Sequence: binary.BigEndian.Uint64(body), Last: binary.BigEndian.Uint64(body[8:]), Detail: gapReasons[body[16]]}
+		v.addOwnEvent(gap, current)
+		v.cursor.Store(gap.Last)
+	case viewerSegment:
+		received, err := parseSegment(body)
+		if err != nil {
+			return handoff, err
+		}
+		received.Kind = kindSegment
+		v.addOwnEvent(received, current)
+		v.cursor.Store(received.Sequence)
+		v.currentRendition = received.Rendition
+		if v.segmentCount++; v.class == classSlow {
+			waitForDuration(ctx, 2500*time.Millisecond)
+		} else if v.class == classStalling && v.segmentCount%8 == 0 {
+			waitForDuration(ctx, 9*time.Second)
+		}
+	}
+	if err != nil {
+		err = fmt.Errorf("%w: type %d: %v", errMalformed, recordType, err)
+	}
+	return handoff, err
+}

@@ -1,0 +1,175 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	streamCount        = 8
+	baseViewerCount    = 110 // about a third of the capacity at scale 1
+	crowdViewerCount   = 350
+	relayMbpsPerScale  = 5
+	takeoverStreamName = "stream-1"
+)
+
+// workload is the clients of one run.
+type workload struct {
+	*cluster
+	seed          uint64
+	scale         int
+	clientContext context.Context
+	clients       sync.WaitGroup
+	viewers       []*viewer // those that stay for the whole run
+
+	mutex       sync.Mutex
+	clientCount int
+	publishers  map[string]*publisher // the latest of each stream that is on air for the whole run
+}
+
+// newRandom returns the generator that the seed determines for one name.
+func (w *workload) newRandom(name string) *rand.Rand {
+	hash := fnv.New64a()
+	hash.Write([]byte(name))
+	return rand.New(rand.NewPCG(w.seed, hash.Sum64()))
+}
+
+func (w *workload) createClientName(prefix string) string {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.clientCount++
+	return fmt.Sprintf("%s-%d", prefix, w.clientCount)
+}
+
+func (w *workload) startPublisher(ctx context.Context, stream, pinnedURL string) *publisher {
+	name := w.createClientName("publisher")
+	p := &publisher{cluster: w.cluster, name: name, stream: stream, random: w.newRandom(name), pinnedURL: pinnedURL}
+	w.clients.Go(func() { p.publishStream(ctx) })
+	return p
+}
+
+func (w *workload) waitUntilAcked(p *publisher) {
+	segmentCount := p.capturedCount.Load() + 1
+	w.waitUntil(fmt.Sprintf("%s has acks for %d segments", p.name, segmentCount), func() bool { return p.ackedCount.Load() >= segmentCount })
+}
+
+func (w *workload) waitForOutcome(p *publisher, expected string) {
+	w.waitUntil(p.name+" is told "+expected, func() bool { return p.outcome.Load() != nil })
+	w.addExpectation(p.name+" outcome", *p.outcome.Load(), expected)
+}
+
+func (w *workload) startViewer(ctx context.Context, stream string, class viewerClass, rendition int, pinnedURL string, delay time.Duration) *viewer {
+	name := w.createClientName("viewer")
+	v := &viewer{cluster: w.cluster, name: name, stream: stream, class: class, requestedRendition: rendition, pinnedURL: pinnedURL, random: w.newRandom(name)}
+	w.clients.Go(func() {
+		waitForDuration(ctx, delay)
+		v.watchStream(ctx)
+	})
+	return v
+}
+
+// startClients starts the publishers, and viewers of whom half watch stream-0, a quarter stream-1, and so on.
+func (w *workload) startClients() {
+	for index := range streamCount {
+		stream := fmt.Sprintf("stream-%d", index)
+		w.publishers[stream] = w.startPublisher(w.clientContext, stream, "")
+	}
+	for _, p := range w.publishers {
+		w.waitUntilAcked(p)
+	}
+	random := w.newRandom("viewers")
+	for index := range baseViewerCount * w.scale {
+		streamIndex, class, rendition := 0, classNormal, 2
+		for streamIndex < streamCount-1 && random.IntN(2) == 0 {
+			streamIndex++
+		}
+		switch index % 20 {
+		case 0:
+			class = classSlow
+		case 1:
+			class = classStalling
+		case 2, 3, 4:
+			class = classFlexible
+		case 5, 6:
+			rendition = random.IntN(2)
+		}
+		delay := time.Duration(random.Int64N(int64(time.Second)))
+		w.viewers = append(w.viewers, w.startViewer(w.clientContext, fmt.Sprintf("stream-%d", streamIndex), class, rendition, "", delay))
+	}
+	w.waitUntil("all base viewers have a segment", func() bool {
+		return !slices.ContainsFunc(w.viewers, func(v *viewer) bool { return v.cursor.Load() == 0 })
+	})
+}
+
+// startCrowd adds viewers of stream-0 until newcomers are queued. They leave when ctx ends.
+func (w *workload) startCrowd(ctx context.Context, random *rand.Rand) {
+	startIndex := len(w.getEvents())
+	addViewers := func(count int, spread time.Duration) {
+		for index := range count {
+			class := classNormal
+			if index%4 == 0 {
+				class = classFlexible
+			}
+			w.startViewer(ctx, "stream-0", class, 2, "", time.Duration(random.Int64N(int64(spread))))
+		}
+	}
+	addViewers(crowdViewerCount*w.scale, 3*time.Second)
+	time.Sleep(4 * time.Second)
+	w.waitUntil("a newcomer is queued", func() bool {
+		addViewers(1, time.Millisecond)
+		return slices.ContainsFunc(w.getEvents()[startIndex:], func(e event) bool { return e.Kind == kindRefused && e.Detail == "queued" })
+	})
+}
+
+// waitUntilRecovered requires, after the last fault, acks for everything captured and progress of every base viewer.
+// It then ends every second broadcast, whose viewers must be told.
+func (w *workload) waitUntilRecovered() {
+	liveSequences := map[string]uint64{}
+	for stream, p := range w.publishers {
+		liveSequences[stream] = p.epoch.Load()<<32 | p.capturedCount.Load()
+	}
+	for _, p := range w.publishers {
+		w.waitUntilAcked(p)
+	}
+	for _, v := range w.viewers {
+		if v.class == classNormal || v.class == classFlexible {
+			w.waitUntil(v.name+" is at the live edge", func() bool { return v.cursor.Load() >= liveSequences[v.stream] })
+		}
+	}
+	for index := 1; index < streamCount; index += 2 {
+		w.publishers[fmt.Sprintf("stream-%d", index)].shouldEnd.Store(true)
+	}
+	for _, p := range w.publishers {
+		if p.shouldEnd.Load() {
+			w.waitForOutcome(p, "finished")
+		}
+	}
+	for _, v := range w.viewers {
+		if w.publishers[v.stream].shouldEnd.Load() {
+			w.waitUntil(v.name+" is told of the end", v.isFinished.Load)
+		}
+	}
+}
+
+// readEachHallAlone starts each origin while its peer is down, so that repair cannot hide a missing segment.
+func (w *workload) readEachHallAlone() {
+	broadcasts := map[segmentKey]bool{}
+	for _, e := range w.getEvents() {
+		if e.Kind == kindSent {
+			broadcasts[segmentKey{stream: e.Stream, sequence: e.Sequence >> 32}] = true
+		}
+	}
+	for _, origin := range w.origins {
+		w.startNode(origin)
+		w.waitUntil(origin.id+" answers", func() bool { return w.canExport(origin) })
+		for broadcast := range broadcasts {
+			w.recordStoredSegments(origin, broadcast.stream, broadcast.sequence)
+		}
+		w.killNodes(origin)
+	}
+}
