@@ -54,6 +54,11 @@ func (w *workload) listFaultGroups(isOverlapping bool) [][]fault {
 		fault{"partition central from the origins", func(random *rand.Rand) { w.partitionNode(pickCentral(random), w.origins, random) }},
 		fault{"SIGTERM central", func(random *rand.Rand) { w.terminateRelay(pickCentral(random)) }})
 	edges := append(listNodeFaults("edge", pickEdge),
+		fault{"SIGTERM edge, cut off from the directory for 7 s", func(random *rand.Rand) {
+			edge := pickEdge(random)
+			time.AfterFunc(7*time.Second, w.network.addPartition(func(source, target *node) bool { return source == edge && target.role == "directory" }))
+			w.terminateRelay(edge)
+		}},
 		fault{"drain edge", func(random *rand.Rand) { w.drainRelay(pickEdge(random)) }},
 		fault{"overload, then kill edge", func(random *rand.Rand) {
 			ctx, cancel := context.WithCancel(w.clientContext)
@@ -65,9 +70,10 @@ func (w *workload) listFaultGroups(isOverlapping bool) [][]fault {
 		}})
 	clients := []fault{
 		{"takeover", w.takeOverStream}, {"operator ends a stream", w.endStreamAsOperator},
-		{"bad requests", w.sendBadRequests}, {"bad records", w.sendBadRecords},
+		{"late end", w.endStreamLate},
 	}
-	return [][]fault{origins, replicas, centrals, edges, clients}
+	badClients := []fault{{"bad requests", w.sendBadRequests}, {"bad records", w.sendBadRecords}, {"future cursor", w.sendFutureCursor}}
+	return [][]fault{origins, replicas, centrals, edges, clients, badClients}
 }
 
 // injectFaults runs every fault once, in an order that the seed determines.
@@ -218,6 +224,19 @@ func (w *workload) endStreamAsOperator(random *rand.Rand) {
 	w.waitForOutcome(p, "ended")
 	w.waitUntil(v.name+" is told of the end", v.isFinished.Load)
 	w.probeAttach("ended grant", p.stream, p.grant, "ended", random)
+}
+
+// endStreamLate ends a broadcast whose last segments are acked, but too old to be shown.
+func (w *workload) endStreamLate(*rand.Rand) {
+	p := w.startPublisher(w.clientContext, "late-end", "")
+	w.waitUntilAcked(p)
+	v := w.startViewer(w.clientContext, p.stream, classSlow, 0, "", 0)
+	w.waitUntil(v.name+" has a segment", func() bool { return v.cursor.Load() != 0 })
+	p.isLate.Store(true)
+	w.waitUntilAcked(p)
+	p.shouldEnd.Store(true)
+	w.waitForOutcome(p, "finished")
+	w.waitUntil(v.name+" is told of the end", v.isFinished.Load)
 }
 
 // requestGrantsContinuously gives the epoch check a history that spans every directory fault. The stream is on air,

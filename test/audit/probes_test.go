@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -117,6 +118,30 @@ func (w *workload) sendBadRequests(random *rand.Rand) {
 		}
 		return status != 0 && status != 503
 	})
+}
+
+// sendFutureCursor makes a client with a cursor that the stream will never reach the first viewer of a new stream.
+// Ordinary viewers that join after it must still get segments.
+func (w *workload) sendFutureCursor(random *rand.Rand) {
+	ctx, cancel := context.WithCancel(w.clientContext)
+	defer cancel()
+	p := w.startPublisher(ctx, "future-cursor", "")
+	w.waitUntilAcked(p)
+	startViewer := func(cursor uint64) *viewer {
+		name := w.createClientName("viewer")
+		v := &viewer{cluster: w.cluster, name: name, stream: p.stream, class: classNormal, requestedRendition: 2, random: w.newRandom(name)}
+		v.cursor.Store(cursor)
+		w.clients.Go(func() { v.watchStream(ctx) })
+		return v
+	}
+	first := startViewer(p.epoch.Load()<<32 | 1<<uint(20+random.IntN(12)))
+	w.waitUntil(first.name+" is accepted", func() bool {
+		return slices.ContainsFunc(w.getEvents(), func(e event) bool { return e.Kind == kindAccepted && e.Client == first.name })
+	})
+	time.Sleep(time.Second)
+	for _, v := range []*viewer{startViewer(0), startViewer(0), startViewer(0), startViewer(0)} {
+		w.waitUntil(v.name+" has a segment although "+first.name+" sent a future cursor", func() bool { return v.cursor.Load() != 0 })
+	}
 }
 
 // encodeProbeSegment returns the chunk records of segment 0, whose parts hold partSize times the byte filler.

@@ -37,6 +37,7 @@ type publisher struct {
 	epoch         atomic.Uint64 // set once the grant is attached
 	capturedCount atomic.Uint64 // complete segments
 	ackedCount    atomic.Uint64 // all segments below this index are acked
+	isLate        atomic.Bool   // new chunks are too old to be shown
 	shouldEnd     atomic.Bool
 	outcome       atomic.Pointer[string] // "finished" after a clean end, else the code that ended the broadcast
 }
@@ -168,6 +169,9 @@ func (p *publisher) captureChunks() {
 	for time.Since(p.captureStart) >= time.Duration(p.chunkCount+1)*chunkDuration && !p.isCaptureOver() {
 		next := chunk{index: uint64(p.chunkCount / chunksPerSegment), number: p.chunkCount % chunksPerSegment}
 		next.captureTime = p.captureStart.Add(time.Duration(next.index) * segmentDuration)
+		if p.isLate.Load() {
+			next.extraAge = 10 * time.Second
+		}
 		for _, bitrate := range renditionBitrates {
 			part := make([]byte, bitrate/8/chunksPerSegment-p.random.IntN(32))
 			for i := range part {

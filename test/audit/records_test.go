@@ -78,6 +78,7 @@ type chunk struct {
 	captureTime time.Time // of the segment
 	number      int       // within the segment
 	parts       [][]byte
+	extraAge    time.Duration // as if it had waited in a stalled uplink
 }
 
 func (c chunk) encodeRecord(isRequested bool) []byte {
@@ -92,7 +93,7 @@ func (c chunk) encodeRecord(isRequested bool) []byte {
 		flags = 2
 	}
 	offset := time.Duration(c.number) * chunkDuration
-	age := max(0, time.Since(c.captureTime.Add(offset+chunkDuration)))
+	age := c.extraAge + max(0, time.Since(c.captureTime.Add(offset+chunkDuration)))
 	body := appendUints(nil, requested, uint64(age.Microseconds()), c.index, uint64(c.captureTime.UnixMicro()),
 		uint64(offset.Microseconds()), uint64(chunkDuration.Microseconds()), flags, uint64(len(c.parts)))
 	for _, part := range c.parts {
