@@ -105,8 +105,8 @@ func (s *Server) handleFrame(conn *link.Conn, peers map[uint64]*subscriber, fram
 		if err != nil {
 			return err
 		}
-		if peers[request.ID] != nil || len(peers) >= maxSubscriptionsPerLink {
-			return fmt.Errorf("subscription %d repeats an ID or exceeds the limit of %d", request.ID, maxSubscriptionsPerLink)
+		if peers[request.ID] != nil {
+			return fmt.Errorf("subscription %d repeats an ID", request.ID)
 		}
 		s.subscribeLocked(conn, peers, request)
 	case wire.TypeRequest:
@@ -135,7 +135,9 @@ func (s *Server) subscribeLocked(conn *link.Conn, peers map[uint64]*subscriber, 
 		conn.Send(wire.Rejection{ID: request.ID, Token: slot.Token, Holder: slot.Holder})
 		return
 	}
-	if segment.ValidateStreamName(request.Stream) != nil || !s.options.Admit(request, s.getLoadLocked()) {
+	// Requests for unknown names can reach the limit, so it must not end the link's other subscriptions.
+	isOverLimit := len(peers) >= maxSubscriptionsPerLink || len(peers) >= maxSubscriptionsPerLink/2 && !request.Urgent
+	if isOverLimit || segment.ValidateStreamName(request.Stream) != nil || !s.options.Admit(request, s.getLoadLocked()) {
 		conn.Send(wire.Rejection{ID: request.ID})
 		return
 	}

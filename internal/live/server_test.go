@@ -115,6 +115,18 @@ func TestSubscriptionDeliversOnceAndRewinds(t *testing.T) {
 	}
 }
 
+// All viewers of a worker, and all edges of a parent, share one subscription with the client that sent the cursor.
+func TestFutureCursorDoesNotBlockSubscription(t *testing.T) {
+	table, sink := NewOriginTable(), &recordingSink{}
+	stream := table.Acquire("star")
+	table.Subscribe("star", Lease{}, sink).Request(0, segment.NewSequence(2, 1000))
+	stream.Publish(segment.Set{{Sequence: segment.NewSequence(2, 0)}}, time.Second)  // captured before the request
+	stream.Publish(segment.Set{{Sequence: segment.NewSequence(2, 1)}}, -time.Second) // and after it
+	if expected := []uint32{1}; !slices.Equal(sink.indexes, expected) {
+		t.Fatalf("delivered %v, expected %v", sink.indexes, expected)
+	}
+}
+
 func TestMissStormIsOneDemandAndLeavesNoState(t *testing.T) {
 	demandCount := 0
 	table := NewRelayTable(func(string) { demandCount++ })

@@ -29,8 +29,9 @@ type Subscription struct {
 	lease  Lease
 
 	// Guarded by stream.mutex.
-	requested [segment.MaxRenditions]bool
-	after     [segment.MaxRenditions]segment.Sequence // every cached entry above it has been delivered
+	requested   [segment.MaxRenditions]bool
+	after       [segment.MaxRenditions]segment.Sequence // every cached entry above it has been delivered
+	requestedAt [segment.MaxRenditions]time.Time
 }
 
 // Subscribe reports the stream's status to sink, now and at each change. The caller must Close the result.
@@ -65,7 +66,7 @@ func (s *Subscription) Request(rendition uint8, after segment.Sequence) {
 		r.activeSince = time.Now()
 	}
 	if !s.requested[rendition] {
-		s.requested[rendition] = true
+		s.requested[rendition], s.requestedAt[rendition] = true, time.Now()
 		r.requestCount++
 	}
 	if after == 0 && len(r.window) > 0 {
@@ -85,7 +86,9 @@ func (s *Subscription) Request(rendition uint8, after segment.Sequence) {
 
 func (s *Subscription) offer(entry *Entry) {
 	after := &s.after[entry.Rendition]
-	if !s.requested[entry.Rendition] || entry.Sequence <= *after {
+	// A cursor comes from a client. It cannot cover what was captured after the request, and if it
+	// claims to, obeying it would starve everyone who shares this subscription.
+	if !s.requested[entry.Rendition] || entry.Sequence <= *after && !entry.EndedAt.After(s.requestedAt[entry.Rendition]) {
 		return
 	}
 	if *after == 0 {

@@ -240,9 +240,16 @@ func (o *Origin) setStatus(stream string, status wire.Status) {
 	if status.State == wire.StateUnknown {
 		o.liveStreams[stream].Release()
 		delete(o.liveStreams, stream)
-	} else {
-		o.liveStreams[stream].SetStatus(status)
+		return
 	}
+	if !status.State.IsOnAir() {
+		// The last segments may have come too late to be shown. An index error fails the store by itself.
+		last, _, _ := o.store.FindFloor(history.NewKey(store.HashStream(stream), status.Broadcast.Epoch, history.MaxSegmentIndex))
+		if segment.Sequence(last).Epoch() == status.Broadcast.Epoch {
+			status.LastSequence = segment.Sequence(last)
+		}
+	}
+	o.liveStreams[stream].SetStatus(status)
 }
 
 // fence implements tableListener.

@@ -15,7 +15,7 @@ const (
 	drainShare = 0.1
 	// shutdownTimeout bounds the drain after a signal. Clients left then resume elsewhere by themselves.
 	shutdownTimeout = 60 * time.Second
-	// drainRequestTimeout is how long a shutdown waits for a directory that is down.
+	// drainRequestTimeout is how long a relay without clients waits for a directory that is down.
 	drainRequestTimeout = 5 * time.Second
 )
 
@@ -48,17 +48,32 @@ func (r *relay) seal() bool {
 	return true
 }
 
+// requestDrain repeats the request while the relay has clients, which it keeps serving meanwhile.
+func (r *relay) requestDrain(ctx context.Context) error {
+	for {
+		requestContext, cancel := context.WithTimeout(ctx, drainRequestTimeout)
+		err := r.directory.RequestDrain(requestContext)
+		r.admission.Lock()
+		hasClients := r.admission.CountClients() > 0 || r.encoderCount > 0
+		r.admission.Unlock()
+		if err == nil || !hasClients || ctx.Err() != nil {
+			cancel()
+			return err
+		}
+		<-requestContext.Done() // a refusal can come at once
+		cancel()
+	}
+}
+
 // drainForShutdown returns once the relay is sealed, or cannot be.
 func (r *relay) drainForShutdown(serving context.Context) {
 	r.logger.Info("draining before shutdown")
-	requestContext, cancelRequest := context.WithTimeout(serving, drainRequestTimeout)
-	defer cancelRequest()
-	if err := r.directory.RequestDrain(requestContext); err != nil {
+	ctx, cancel := context.WithTimeout(serving, shutdownTimeout)
+	defer cancel()
+	if err := r.requestDrain(ctx); err != nil {
 		r.logger.Warn("stopping without a drain; clients will resume elsewhere", "error", err)
 		return
 	}
-	ctx, cancel := context.WithTimeout(serving, shutdownTimeout)
-	defer cancel()
 	for {
 		if view := r.directory.GetView(); view != nil && (view.Nodes[r.self.ID] == nil || view.Nodes[r.self.ID].State == topology.StateSealed) {
 			return

@@ -112,6 +112,8 @@ func (s StreamState) IsOnAir() bool { return s == StateLive || s == StateInterru
 type Status struct {
 	State     StreamState
 	Broadcast segment.Broadcast
+	// LastSequence is the highest stored segment of a broadcast that has ended or expired, and otherwise 0.
+	LastSequence segment.Sequence
 }
 
 // StreamStatus reports a subscription's Status.
@@ -126,6 +128,7 @@ func (m StreamStatus) AppendFrame(buffer []byte) []byte {
 	e.PutUint(m.ID)
 	e.PutUint(uint64(m.State))
 	e.PutBroadcast(&m.Broadcast)
+	e.PutUint(uint64(m.LastSequence))
 	return e.EndFrame()
 }
 
@@ -133,6 +136,7 @@ func (m StreamStatus) AppendFrame(buffer []byte) []byte {
 func ParseStreamStatus(frame Frame) (StreamStatus, error) {
 	d := NewDecoder(frame)
 	m := StreamStatus{ID: d.GetUint(), Status: Status{State: StreamState(d.GetBoundedUint(uint64(StateEnded))), Broadcast: d.GetBroadcast()}}
+	m.LastSequence = segment.Sequence(d.GetUint())
 	if err := d.Err(); err != nil || m.State <= StateUnknown {
 		return m, err
 	}

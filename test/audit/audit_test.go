@@ -85,6 +85,7 @@ func runWorkload(c *cluster, seed uint64) bool {
 	defer w.clients.Wait()
 	defer stopClients()
 	w.startClients()
+	w.sendFutureCursor() // before the faults, because a failover would hide its effect
 	for _, name := range []string{"grants-0", "grants-1"} {
 		w.clients.Go(func() { w.requestGrantsContinuously(name) })
 	}

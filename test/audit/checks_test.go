@@ -188,7 +188,7 @@ func checkHint(history []event, report reportFunc) {
 // that they leave before they close, so the order of the history decides.
 func checkRemoval(history []event, report reportFunc) {
 	attachments, isRemovable := map[string]event{}, map[string]bool{}
-	for _, e := range history {
+	for index, e := range history {
 		switch e.Kind {
 		case kindAccepted:
 			if attachments[e.Client] = e; isRemovable[e.Node] {
@@ -207,12 +207,22 @@ func checkRemoval(history []event, report reportFunc) {
 		case kindRemovable:
 			isRemovable[e.Node] = true
 			for client, attachment := range attachments {
-				if attachment.Node == e.Node {
+				if attachment.Node == e.Node && !wasSentEnd(history[index:], client) {
 					report(e, "%s is attached since %v", client, attachment.At)
 				}
 			}
 		}
 	}
+}
+
+// wasSentEnd reports whether the client's connection finishes with an end record, which it had only not read yet.
+func wasSentEnd(rest []event, client string) bool {
+	for _, e := range rest {
+		if e.Client == client && slices.Contains([]eventKind{kindAccepted, kindLeft, kindClosedByNode, kindEnded}, e.Kind) {
+			return e.Kind == kindEnded
+		}
+	}
+	return false
 }
 
 // checkEpoch requires that no epoch is granted twice, and that a grant exceeds all that were answered before its request.

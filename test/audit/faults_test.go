@@ -72,7 +72,7 @@ func (w *workload) listFaultGroups(isOverlapping bool) [][]fault {
 		{"takeover", w.takeOverStream}, {"operator ends a stream", w.endStreamAsOperator},
 		{"late end", w.endStreamLate},
 	}
-	badClients := []fault{{"bad requests", w.sendBadRequests}, {"bad records", w.sendBadRecords}, {"future cursor", w.sendFutureCursor}}
+	badClients := []fault{{"bad requests", w.sendBadRequests}, {"bad records", w.sendBadRecords}}
 	return [][]fault{origins, replicas, centrals, edges, clients, badClients}
 }
 

@@ -122,7 +122,7 @@ func (w *workload) sendBadRequests(random *rand.Rand) {
 
 // sendFutureCursor makes a client with a cursor that the stream will never reach the first viewer of a new stream.
 // Ordinary viewers that join after it must still get segments.
-func (w *workload) sendFutureCursor(random *rand.Rand) {
+func (w *workload) sendFutureCursor() {
 	ctx, cancel := context.WithCancel(w.clientContext)
 	defer cancel()
 	p := w.startPublisher(ctx, "future-cursor", "")
@@ -134,7 +134,7 @@ func (w *workload) sendFutureCursor(random *rand.Rand) {
 		w.clients.Go(func() { v.watchStream(ctx) })
 		return v
 	}
-	first := startViewer(p.epoch.Load()<<32 | 1<<uint(20+random.IntN(12)))
+	first := startViewer(p.epoch.Load()<<32 | 1<<30)
 	w.waitUntil(first.name+" is accepted", func() bool {
 		return slices.ContainsFunc(w.getEvents(), func(e event) bool { return e.Kind == kindAccepted && e.Client == first.name })
 	})

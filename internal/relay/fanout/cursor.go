@@ -85,6 +85,14 @@ func (c *cursor) selectNext(window live.Window, now time.Time) step {
 	return step{entry: entry, gap: segment.Gap{First: c.sequence + 1, Last: entry.Sequence - 1, Reason: reason}}
 }
 
+// skipTo returns the gap up to the last sequence of a broadcast that is over. Its Reason is 0 if nothing is owed.
+func (c *cursor) skipTo(last segment.Sequence) (gap segment.Gap) {
+	if c.sequence != 0 && c.sequence < last {
+		gap, c.sequence = segment.Gap{First: c.sequence + 1, Last: last, Reason: segment.GapSource}, last
+	}
+	return gap
+}
+
 func (c *cursor) advance(entry *live.Entry) {
 	c.sequence, c.slow, c.started = entry.Sequence, false, true
 }

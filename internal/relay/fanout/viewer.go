@@ -115,7 +115,12 @@ func (w *Worker) serve(v *Viewer, now time.Time) {
 			if !next.retryAt.IsZero() {
 				w.deferViewer(v, now.Add(holePollDelay))
 			} else if state := v.feed.status.State; state == wire.StateEnded || state == wire.StateExpired {
-				if w.write(v, wire.End{}.AppendFrame(nil), true, now) {
+				var records []byte
+				if gap := v.cursor.skipTo(v.feed.status.LastSequence); gap.Reason != 0 {
+					records = wire.AppendGap(nil, gap)
+					w.totals.GapCount++
+				}
+				if w.write(v, wire.End{}.AppendFrame(records), true, now) {
 					w.closeViewer(v, false)
 				}
 			}

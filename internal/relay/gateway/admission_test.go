@@ -269,3 +269,38 @@ func TestManyBroadcastersShareOnePoller(t *testing.T) {
 	}
 	waitUntil(t, "every connection is closed", func() bool { return c.gateways[0].GetCounts().Broadcasters == 0 })
 }
+
+// A broadcaster announces a short chunk, and answers the request for its segment with ten seconds of bytes.
+func TestOversizedResendDelaysTheNextRequest(t *testing.T) {
+	c := startCluster(t, testLinkRate)
+	raw, refusal := c.attach(t, c.makeRequest("shop"))
+	if refusal != nil {
+		t.Fatal(refusal)
+	}
+	sendChunk := func(isRequested bool, chunk segment.Chunk) {
+		chunk.Anchor.CaptureTime = time.Unix(1000, 0)
+		_, err := raw.Write(wire.IngestChunkPrefix{Requested: isRequested}.AppendChunk(nil, wire.EncodeChunk(&chunk)))
+		requireNoError(t, err)
+	}
+	waitForRequest := func() uint32 {
+		for {
+			frame, err := raw.frames.ReadFrame()
+			requireNoError(t, err)
+			_, err = raw.Write(wire.IngestPending{}.AppendFrame(nil))
+			requireNoError(t, err)
+			if status, _ := wire.ParseIngestStatus(frame); frame.Type == wire.TypeIngestStatus && len(status.Resend) > 0 {
+				return status.Resend[0].First
+			}
+		}
+	}
+	start := time.Now()
+	for index := range uint32(2) {
+		sendChunk(false, segment.Chunk{Anchor: segment.Anchor{Index: index}, Offset: 980 * time.Millisecond, Duration: 10 * time.Millisecond, Parts: [][]byte{nil, nil}})
+	}
+	parts := [][]byte{make([]byte, 10*testRenditions[0].Bitrate/8), make([]byte, 10*testRenditions[1].Bitrate/8)}
+	sendChunk(true, segment.Chunk{Anchor: segment.Anchor{Index: waitForRequest()}, Duration: 10 * time.Second, Parts: parts})
+	waitForRequest()
+	if elapsed := time.Since(start); elapsed < 3*time.Second {
+		t.Errorf("the next request came after %v, expected at least 3 s for 10 s of bytes at three times the bitrate", elapsed)
+	}
+}

@@ -129,6 +129,7 @@ type receiver struct {
 
 	clock                      wire.MediaClock
 	liveBitrate, resendBitrate wire.BitrateLimiter
+	resendSize                 int // of the requested segment so far
 	skippedCount               int
 
 	chunk     segment.Chunk
@@ -249,7 +250,7 @@ func (r *receiver) forwardRequestedLocked(now time.Time) error {
 	pending.resendOffset += chunk.Duration
 	// Requested segments need not be consecutive, so each has its own burst allowance.
 	if chunk.Offset == 0 {
-		r.resendBitrate = wire.NewBitrateLimiter(s.broadcast.Renditions)
+		r.resendBitrate, r.resendSize = wire.NewBitrateLimiter(s.broadcast.Renditions), 0
 	}
 	if err := r.resendBitrate.Charge(chunk); err != nil {
 		return err
@@ -257,6 +258,14 @@ func (r *receiver) forwardRequestedLocked(now time.Time) error {
 	var isStored [hallCount]bool
 	for hall, report := range pending.reports {
 		isStored[hall] = report.state == reportStored
+	}
+	// A request is budgeted as one second of the declared bitrate, but its answer can hold over ten.
+	rate, previousSize := float64(s.broadcast.SumBitrates())/8, r.resendSize
+	for _, part := range chunk.Parts {
+		r.resendSize += len(part)
+	}
+	if excessSize := float64(r.resendSize) - max(float64(previousSize), rate); excessSize > 0 {
+		s.resendAt = s.resendAt.Add(time.Duration(excessSize / rate * float64(minResendInterval)))
 	}
 	r.forwarded.prefix.Backfill = pending.resend == resendBackfill
 	s.forwardLocked(&r.forwarded, isStored)

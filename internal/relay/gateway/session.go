@@ -72,7 +72,7 @@ type session struct {
 
 	receivedCount uint64
 	heardAt       time.Time
-	resendAt      time.Time // of the latest request
+	resendAt      time.Time // of the latest request, plus the delay for an oversized answer
 }
 
 func (s *session) signal() { alarm.Signal(s.wake) }
