@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: help build release test-restart test lint test-video chaos scenarios bench-edge bench-origin
+.PHONY: audit help build release test-restart test lint test-video chaos scenarios bench-edge bench-origin
 
 SEED ?= $(shell date +%s)
 COUNT ?= 1
@@ -15,6 +15,10 @@ release: ## Build static binaries and checksums in dist/
 
 test: ## Run the Go tests; needs only Go
 	go test ./...
+
+audit: ## Check the promises from outside with SEED: overlapping faults on a -race build, then the 4 s at five times the load
+	go test ./test/audit -count 1 -v -timeout 20m -seed $(SEED) -race-nodes
+	go test ./test/audit -count 1 -v -timeout 20m -seed $(SEED) -timeliness -scale 5
 
 lint: ## Run gofmt, go vet and staticcheck on all Go code
 	@unformatted=$$(gofmt -l $$(go list -tags video -f '{{.Dir}}' ./...)); test -z "$$unformatted" || { echo "gofmt: $$unformatted"; exit 1; }
