@@ -45,3 +45,4 @@ faults:
 expect:
   # Every newcomer gets an accept or a refusal with a hint.
   join_answer_p99_s: 4.0
+  acked_share_min: 0.95

@@ -44,4 +44,5 @@ faults:
 expect:
   # Every newcomer gets an accept or a refusal with a hint, and rented nodes are returned.
   join_answer_p99_s: 4.0
+  acked_share_min: 0.95
   cloud_nodes_at_end_max: 0

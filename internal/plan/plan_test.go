@@ -107,6 +107,10 @@ func TestReserveTradesReachForFailover(t *testing.T) {
 	if small.Reach[0].Value <= large.Reach[0].Value {
 		t.Errorf("reach is %v with the small reserve and %v with the large one, expected more", small.Reach, large.Reach)
 	}
+	s.Faults[0].Target.Count = 3
+	if result := runScenario(t, s, Options{ReserveFactor: 4}); result.DroppedCount > 0 {
+		t.Errorf("three failures dropped %d sessions with a reserve of 4, expected none", result.DroppedCount)
+	}
 }
 
 func TestScalingDownKeepsThePrediction(t *testing.T) {

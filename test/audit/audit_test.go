@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 )
@@ -16,6 +17,7 @@ var (
 	seedFlag       = flag.Uint64("seed", 0, "seed of the faults and the clients (default: random)")
 	scaleFlag      = flag.Int("scale", 1, "multiplier of the viewers and the relays' link rates")
 	timelinessFlag = flag.Bool("timeliness", false, "inject one fault at a time and judge the 4 s promise; needs an idle machine")
+	faultsFlag     = flag.String("faults", "", "inject only the faults whose name matches this regular expression")
 	raceNodesFlag  = flag.Bool("race-nodes", false, "build the nodes with the race detector")
 )
 
@@ -64,6 +66,9 @@ func TestAudit(t *testing.T) {
 		delete(checks, "durability")
 		delete(checks, "coverage")
 	}
+	if *faultsFlag != "" {
+		delete(checks, "coverage")
+	}
 	if *timelinessFlag {
 		checks["timeliness"] = checkTimeliness
 	}
@@ -89,7 +94,7 @@ func runWorkload(c *cluster, seed uint64) bool {
 	for _, name := range []string{"grants-0", "grants-1"} {
 		w.clients.Go(func() { w.requestGrantsContinuously(name) })
 	}
-	if w.injectFaults(!*timelinessFlag); c.t.Failed() {
+	if w.injectFaults(regexp.MustCompile(*faultsFlag), !*timelinessFlag); c.t.Failed() {
 		return false
 	}
 	w.waitUntilRecovered()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"slices"
 	"sync"
 	"syscall"
@@ -76,8 +77,8 @@ func (w *workload) listFaultGroups(isOverlapping bool) [][]fault {
 	return [][]fault{origins, replicas, centrals, edges, clients, badClients}
 }
 
-// injectFaults runs every fault once, in an order that the seed determines.
-func (w *workload) injectFaults(isOverlapping bool) {
+// injectFaults runs every fault that matches filter once, in an order that the seed determines.
+func (w *workload) injectFaults(filter *regexp.Regexp, isOverlapping bool) {
 	for _, n := range slices.Concat(w.origins, w.replicas, w.centrals) {
 		w.saveOldDisk(n)
 	}
@@ -90,8 +91,8 @@ func (w *workload) injectFaults(isOverlapping bool) {
 		random := w.newRandom(faults[0].name)
 		running.Go(func() {
 			for _, index := range random.Perm(len(faults)) {
-				if w.t.Failed() {
-					return
+				if w.t.Failed() || !filter.MatchString(faults[index].name) {
+					continue
 				}
 				w.addEvent(event{Kind: kindFault, Detail: faults[index].name})
 				faults[index].inject(w.newRandom(faults[index].name))
