@@ -121,7 +121,7 @@ func (w *workload) sendBadRequests(random *rand.Rand) {
 }
 
 // sendFutureCursor makes a client with a cursor that the stream will never reach the first viewer of a new stream.
-// Ordinary viewers that join after it must still get segments.
+// A viewer that joins the same relay after it must still get segments.
 func (w *workload) sendFutureCursor() {
 	ctx, cancel := context.WithCancel(w.clientContext)
 	defer cancel()
@@ -129,7 +129,7 @@ func (w *workload) sendFutureCursor() {
 	w.waitUntilAcked(p)
 	startViewer := func(cursor uint64) *viewer {
 		name := w.createClientName("viewer")
-		v := &viewer{cluster: w.cluster, name: name, stream: p.stream, class: classNormal, requestedRendition: 2, random: w.newRandom(name)}
+		v := &viewer{cluster: w.cluster, name: name, stream: p.stream, class: classPinned, pinnedURL: w.entryURLs[0], requestedRendition: 2, random: w.newRandom(name)}
 		v.cursor.Store(cursor)
 		w.clients.Go(func() { v.watchStream(ctx) })
 		return v
@@ -139,9 +139,8 @@ func (w *workload) sendFutureCursor() {
 		return slices.ContainsFunc(w.getEvents(), func(e event) bool { return e.Kind == kindAccepted && e.Client == first.name })
 	})
 	time.Sleep(time.Second)
-	for _, v := range []*viewer{startViewer(0), startViewer(0), startViewer(0), startViewer(0)} {
-		w.waitUntil(v.name+" has a segment although "+first.name+" sent a future cursor", func() bool { return v.cursor.Load() != 0 })
-	}
+	second := startViewer(0)
+	w.waitUntil(second.name+" has a segment although "+first.name+" sent a future cursor", func() bool { return second.cursor.Load() != 0 })
 }
 
 // encodeProbeSegment returns the chunk records of segment 0, whose parts hold partSize times the byte filler.
