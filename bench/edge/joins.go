@@ -67,6 +67,7 @@ func runStorm(a *audience, name string, requestCount, streamIndex int, expected 
 	if err != nil {
 		return err
 	}
+	// The cost includes every segment that a joiner receives before the storm ends.
 	count := float64(expectedCount.Load())
 	cost := (during.cpuTime.Seconds() - before.cpuTime.Seconds()*during.elapsed.Seconds()/before.elapsed.Seconds()) / count
 	fmt.Printf("%-8s %.0f of %d at %.0f/s; %.1f µs each, %.0f/s per core; %d gaps\n  admitted viewers before: %s\n  admitted viewers during: %s\n",

@@ -25,7 +25,7 @@ var adminLimits = httpserver.Limits{MaxWaitingCount: 1024, MaxRequestRate: 5000}
 
 // serveOperators serves handler on the admin listener until ctx ends.
 func (s *server) serveOperators(ctx context.Context, handler http.Handler) (err error) {
-	httpServer := httpserver.New(handler, adminLimits, s.logger)
+	httpServer := httpserver.New(handler, adminLimits, s.logger).Server
 	if httpServer.TLSConfig, err = httpserver.NewTLSConfig(s.settings.Directory.TLS, s.logger); err != nil {
 		return fmt.Errorf("directory.tls: %w", err)
 	}

@@ -18,19 +18,19 @@ const (
 // Addresses with the same seeded hash share a bucket.
 type rateLimiter struct {
 	seed     maphash.Seed
+	start    time.Time // origin of the monotonic times
 	interval time.Duration
 	// buckets hold the time at which each bucket is full again.
 	buckets [bucketCount]atomic.Int64
 }
 
 func newRateLimiter(rate int) *rateLimiter {
-	return &rateLimiter{seed: maphash.MakeSeed(), interval: time.Second / time.Duration(rate)}
+	return &rateLimiter{seed: maphash.MakeSeed(), start: time.Now(), interval: time.Second / time.Duration(rate)}
 }
 
-func (l *rateLimiter) getBucket(remoteAddress string) *atomic.Int64 {
-	parsed, _ := netip.ParseAddrPort(remoteAddress) // anything but TCP shares the zero address
-	key := parsed.Addr().As16()
-	if parsed.Addr().Unmap().Is6() {
+func (l *rateLimiter) getBucket(address netip.Addr) *atomic.Int64 {
+	key := address.As16()
+	if address.Unmap().Is6() {
 		clear(key[ipv6PrefixBytes:])
 	}
 	return &l.buckets[maphash.Bytes(l.seed, key[:])%bucketCount]
@@ -38,7 +38,12 @@ func (l *rateLimiter) getBucket(remoteAddress string) *atomic.Int64 {
 
 // allowRequest charges one request at the monotonic time now. A refused request is not charged.
 func (l *rateLimiter) allowRequest(remoteAddress string, now time.Duration) bool {
-	bucket := l.getBucket(remoteAddress)
+	parsed, _ := netip.ParseAddrPort(remoteAddress) // anything but TCP shares the zero address
+	return l.allowAddress(parsed.Addr(), now)
+}
+
+func (l *rateLimiter) allowAddress(address netip.Addr, now time.Duration) bool {
+	bucket := l.getBucket(address)
 	for {
 		previous := bucket.Load()
 		fullAt := max(time.Duration(previous), now) + l.interval

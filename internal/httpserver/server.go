@@ -5,6 +5,7 @@ package httpserver
 import (
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"time"
 
@@ -29,16 +30,31 @@ type Limits struct {
 	MaxRequestRate int
 }
 
-// New returns an HTTP/1.1 server for handler. HTTP/2 is not offered, because its streams cannot be hijacked.
-func New(handler http.Handler, limits Limits, logger *slog.Logger) *http.Server {
-	limiter, start := newRateLimiter(limits.MaxRequestRate), time.Now()
+// Server is an HTTP/1.1 server. HTTP/2 is not offered, because its streams cannot be hijacked.
+type Server struct {
+	*http.Server
+	limiter *rateLimiter
+}
+
+// AddShortcut returns the listener to serve in place of listener. Without TLS, it offers each connection's
+// first request to shortcut, within the server's rate limit.
+func (s Server) AddShortcut(listener net.Listener, shortcut Shortcut) (net.Listener, error) {
+	if tcp, ok := listener.(*net.TCPListener); ok {
+		return newShortcutListener(tcp, shortcut, s.limiter)
+	}
+	return listener, nil
+}
+
+// New returns a server for handler.
+func New(handler http.Handler, limits Limits, logger *slog.Logger) Server {
+	limiter := newRateLimiter(limits.MaxRequestRate)
 	refusal := wire.Refusal{
 		Code: wire.CodeUnavailable, RetryAfterMillis: 1000,
 		Message: fmt.Sprintf("this address exceeds the limit of %d requests per second", limits.MaxRequestRate),
 	}
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if limiter.allowRequest(request.RemoteAddr, time.Since(start)) {
+			if limiter.allowRequest(request.RemoteAddr, time.Since(limiter.start)) {
 				handler.ServeHTTP(writer, request)
 				return
 			}
@@ -50,5 +66,5 @@ func New(handler http.Handler, limits Limits, logger *slog.Logger) *http.Server 
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug), Protocols: new(http.Protocols),
 	}
 	server.Protocols.SetHTTP1(true)
-	return server
+	return Server{server, limiter}
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -96,7 +97,7 @@ func TestRateLimiterAllowsBurstAndRefills(t *testing.T) {
 	if countAllowed("192.0.2.2:1", time.Second)+countAllowed("192.0.2.3:1", time.Second) == 0 {
 		t.Error("other addresses are refused")
 	}
-	if limiter.getBucket("[2001:db8::1]:1") != limiter.getBucket("[2001:db8::2]:1") {
+	if limiter.getBucket(netip.MustParseAddr("2001:db8::1")) != limiter.getBucket(netip.MustParseAddr("2001:db8::2")) {
 		t.Error("addresses of one /64 have different buckets")
 	}
 }

@@ -45,3 +45,14 @@ func DiscardOnClose(descriptor int) {
 
 // Close closes a socket.
 func Close(descriptor int) { unix.RawSyscall(unix.SYS_CLOSE, uintptr(descriptor), 0, 0) }
+
+// Peek is Read, but leaves the data to be read again.
+func Peek(descriptor int, data []byte) (int, error) {
+	return callSocket(unix.SYS_RECVFROM, descriptor, data, unix.MSG_PEEK)
+}
+
+// WriteAndClose sends as much of data as the socket takes at once, in one packet with the end of the stream.
+func WriteAndClose(descriptor int, data []byte) {
+	callSocket(unix.SYS_SENDTO, descriptor, data, unix.MSG_NOSIGNAL|unix.MSG_MORE)
+	Close(descriptor)
+}

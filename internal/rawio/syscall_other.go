@@ -33,3 +33,9 @@ func DiscardOnClose(descriptor int) {
 
 // Close closes a socket.
 func Close(descriptor int) { syscall.Close(descriptor) }
+
+// WriteAndClose sends as much of data as the socket takes at once, and closes it.
+func WriteAndClose(descriptor int, data []byte) {
+	Write(descriptor, data)
+	Close(descriptor)
+}

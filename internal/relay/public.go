@@ -60,7 +60,7 @@ func (l coalescingListener) Accept() (net.Conn, error) {
 	return &link.CoalescingConn{Conn: conn}, nil
 }
 
-func newPublicServer(handler http.Handler, settings config.Relay, logger *slog.Logger) *http.Server {
+func newPublicServer(handler http.Handler, settings config.Relay, logger *slog.Logger) httpserver.Server {
 	server := httpserver.New(handler, httpserver.Limits{
 		MaxWaitingCount: min(int(waitingDescriptorShare*getDescriptorLimit()), maxWaitingCount),
 		MaxRequestRate:  cmp.Or(settings.MaxRequestRate, defaultMaxRequestRate),

@@ -88,7 +88,10 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	player.AddRoutes(mux)
 	r.addPlaybackRoutes(mux, keys, registerer)
 	defer r.hls.Close()
-	if err := r.serveEncoders(serving, node.Relay, keys, mux, server); err != nil {
+	if err := r.serveEncoders(serving, node.Relay, keys, mux, server.Server); err != nil {
+		return err
+	}
+	if publicListener, err = server.AddShortcut(publicListener, r.edge.FindShortcut); err != nil {
 		return err
 	}
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/url"
 	"strconv"
+	"strings"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
@@ -45,6 +46,18 @@ func (r *WatchRequest) FormatTarget() string {
 	appendParameter("handoff", string(r.Handoff), r.Handoff != "")
 	appendParameter("hops", strconv.Itoa(r.Hops), r.Hops != 0)
 	return string(target)
+}
+
+// ParseWatchTarget reverses FormatTarget. ok is false unless target is a valid viewer request.
+func ParseWatchTarget(target string) (request WatchRequest, ok bool) {
+	path, rawQuery, _ := strings.Cut(target, "?")
+	stream, hasPrefix := strings.CutPrefix(path, "/v1/streams/")
+	stream, hasSuffix := strings.CutSuffix(stream, "/live")
+	if !hasPrefix || !hasSuffix {
+		return request, false
+	}
+	request, err := ParseWatchRequest(stream, rawQuery)
+	return request, err == nil
 }
 
 // ParseWatchRequest validates the stream name and decodes rawQuery. Unknown parameters are ignored.

@@ -49,13 +49,17 @@ func refuse(code string, retryAfter time.Duration, format string, arguments ...a
 // Admit authenticates a viewer and decides its request, whichever protocol it
 // speaks. A refusal for lack of capacity needs no other node.
 func (e *Edge) Admit(ctx context.Context, request *wire.WatchRequest) Outcome {
+	return e.admitWithStatus(ctx, request, e.Table.PeekStatus(request.Stream))
+}
+
+// admitWithStatus blocks only if status is pending.
+func (e *Edge) admitWithStatus(ctx context.Context, request *wire.WatchRequest, status wire.Status) Outcome {
 	now := time.Now()
 	client, sessionID, err := e.authenticate(request, now)
 	if err != nil {
 		return refuse(wire.CodeUnauthorized, 0, "%v", err)
 	}
 	query := admission.ViewerRequest{Client: client, Stream: request.Stream, AcceptLower: request.AcceptLower, Current: request.Current}
-	status := e.Table.PeekStatus(request.Stream)
 	for {
 		if status.State != wire.StatePending {
 			if outcome := e.checkStatus(request, &query, &status); outcome.Refusal != nil {

@@ -1,9 +1,11 @@
 package edge
 
 import (
+	"context"
 	"net/http"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -12,6 +14,7 @@ import (
 const (
 	responseHead = "HTTP/1.1 200 OK\r\nContent-Type: application/vnd.vokalo.live\r\nCache-Control: no-store\r\n" +
 		"Access-Control-Allow-Origin: *\r\nConnection: close\r\n\r\n"
+	typicalHeadSize = 640
 
 	// Egress that a request costs besides its body: SYN-ACK, acknowledgements and FIN; and a short response.
 	connectionWireSize    = 4 * pace.AckCost
@@ -27,13 +30,46 @@ func (e *Edge) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else {
 		outcome = e.Admit(r.Context(), &request)
 	}
-	if outcome.Grant != nil {
-		e.attach(w, &request, outcome.Grant)
+	if outcome.Grant == nil {
+		e.writeShortResponse(w, &request, outcome)
 		return
 	}
+	e.attach(&request, outcome.Grant, func(head []byte) (fanout.Socket, error) {
+		conn, _, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			refuse(wire.CodeBadRequest, 0, "the viewer protocol needs HTTP/1.1").Refusal.WriteResponse(w)
+			return fanout.Socket{}, err
+		}
+		return fanout.OpenConn(conn, head)
+	})
+}
+
+// FindShortcut is an httpserver.Shortcut that answers valid viewer requests as ServeHTTP does.
+func (e *Edge) FindShortcut(target string) func(descriptor int) {
+	request, ok := wire.ParseWatchTarget(target)
+	if !ok {
+		return nil
+	}
+	status := e.Table.PeekStatus(request.Stream)
+	respond := func(descriptor int) {
+		if outcome := e.admitWithStatus(context.Background(), &request, status); outcome.Grant == nil {
+			httpserver.RespondAndClose(descriptor, func(w http.ResponseWriter) { e.writeShortResponse(w, &request, outcome) })
+		} else {
+			e.attach(&request, outcome.Grant, func(head []byte) (fanout.Socket, error) { return fanout.OpenDescriptor(descriptor, head) })
+		}
+	}
+	if status.State == wire.StatePending {
+		return func(descriptor int) { go respond(descriptor) }
+	}
+	return respond
+}
+
+// writeShortResponse refuses or redirects a viewer.
+func (e *Edge) writeShortResponse(w http.ResponseWriter, request *wire.WatchRequest, outcome Outcome) {
 	e.Limiter.Charge(time.Now(), connectionWireSize+shortResponseWireSize)
 	header := w.Header()
 	header["Date"] = nil
+	header.Set("Access-Control-Allow-Origin", "*")
 	header.Set("Connection", "close") // the next attempt goes to another relay
 	if outcome.Refusal != nil {
 		outcome.Refusal.WriteResponse(w)
@@ -44,18 +80,13 @@ func (e *Edge) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.WriteHeader(http.StatusTemporaryRedirect)
 }
 
-func (e *Edge) attach(w http.ResponseWriter, request *wire.WatchRequest, grant *Grant) {
+// attach begins an admitted viewer's response on the socket that open returns, and passes that to a worker.
+func (e *Edge) attach(request *wire.WatchRequest, grant *Grant, open func(head []byte) (fanout.Socket, error)) {
 	now := time.Now()
 	s := newSession(e, request, grant)
-	conn, _, err := http.NewResponseController(w).Hijack()
-	if err != nil {
-		s.Release()
-		refuse(wire.CodeBadRequest, 0, "the viewer protocol needs HTTP/1.1").Refusal.WriteResponse(w)
-		return
-	}
-	head := s.newRecord(grant.Rendition, now).AppendFrame([]byte(responseHead))
+	head := s.newRecord(grant.Rendition, now).AppendFrame(append(make([]byte, 0, typicalHeadSize), responseHead...))
 	e.Limiter.Charge(now, connectionWireSize+len(head))
-	socket, err := fanout.OpenConn(conn, head)
+	socket, err := open(head)
 	if err != nil {
 		s.Release()
 		return

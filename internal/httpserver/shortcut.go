@@ -1,0 +1,70 @@
+package httpserver
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/vokalo-live/vokalo/internal/rawio"
+)
+
+// Shortcut serves a frequent GET request without net/http, at under half the cost of a connection. It returns
+// nil to leave target to the server's handler, and has no side effects. Otherwise respond may be called
+// with the connection's non-blocking socket, which it must close. Neither function may block.
+type Shortcut func(target string) (respond func(descriptor int))
+
+// parseSimpleGet returns the target if head is exactly one well-formed HTTP/1.1 GET request without a body.
+// It may reject what net/http accepts, but never the reverse.
+func parseSimpleGet(head string) (target string, ok bool) {
+	head, isComplete := strings.CutSuffix(head, "\r\n\r\n")
+	requestLine, fields, _ := strings.Cut(head, "\r\n")
+	target, isGet := strings.CutPrefix(requestLine, "GET ")
+	target, isVersion1 := strings.CutSuffix(target, " HTTP/1.1")
+	path, query, _ := strings.Cut(target, "?")
+	if !isComplete || !isGet || !isVersion1 || !strings.HasPrefix(path, "/") || !isWord(path, "/-_.") || !isWord(query, "-_.=&%+") {
+		return "", false
+	}
+	hostCount := 0
+	for field := range strings.SplitSeq(fields, "\r\n") {
+		name, value, hasColon := strings.Cut(field, ":")
+		isHost := strings.EqualFold(name, "Host")
+		if !hasColon || name == "" || !isWord(name, "-") || strings.ContainsFunc(value, func(r rune) bool { return r < ' ' || r > '~' }) ||
+			strings.EqualFold(name, "Content-Length") || strings.EqualFold(name, "Transfer-Encoding") || isHost && !isWord(strings.TrimSpace(value), "-.:[]") {
+			return "", false
+		}
+		if isHost {
+			hostCount++
+		}
+	}
+	return target, hostCount == 1
+}
+
+// isWord reports whether text has only ASCII letters, digits and punctuation's characters.
+func isWord(text, punctuation string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool {
+		return (r|0x20 < 'a' || r|0x20 > 'z') && (r < '0' || r > '9') && !strings.ContainsRune(punctuation, r)
+	})
+}
+
+// shortResponse is an http.ResponseWriter that collects a response.
+type shortResponse struct {
+	bytes.Buffer
+	header     http.Header
+	statusCode int
+}
+
+func (r *shortResponse) Header() http.Header        { return r.header }
+func (r *shortResponse) WriteHeader(statusCode int) { r.statusCode = statusCode }
+
+// RespondAndClose sends what write produces to a Shortcut's socket. It must fit the socket's buffer.
+func RespondAndClose(descriptor int, write func(http.ResponseWriter)) {
+	response := &shortResponse{header: http.Header{}, statusCode: http.StatusOK}
+	write(response)
+	message := bytes.NewBuffer(make([]byte, 0, 512))
+	fmt.Fprintf(message, "HTTP/1.1 %d %s\r\nContent-Length: %d\r\n", response.statusCode, http.StatusText(response.statusCode), response.Len())
+	response.header.Write(message)
+	message.WriteString("\r\n")
+	message.Write(response.Bytes())
+	rawio.WriteAndClose(descriptor, message.Bytes())
+}
