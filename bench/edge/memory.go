@@ -21,6 +21,10 @@ const (
 // measureMemory reports the growth of the relay's resident size per viewer, under churn and with stalled viewers.
 func measureMemory(ctx context.Context, t *testbed) error {
 	viewerCount, size := cmp.Or(t.viewerCount, 15_000), cmp.Or(t.segmentSize, 4000)
+	// A viewer that stops reading then fills its buffer within seconds.
+	if err := setReceiveBufferSize(8 * size); err != nil {
+		return err
+	}
 	for _, secure := range t.listTransports() {
 		s := setup{secure: secure, coreCount: serverCoreCount, linkMbps: 2 * float64(viewerCount*size) * 8 / 1e6, segmentSizes: []int{size}}
 		if err := t.runWithAudience(ctx, t.startRelay, s, func(a *audience) error {

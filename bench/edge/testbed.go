@@ -68,7 +68,7 @@ func newTestbed(o options) (t *testbed, err error) {
 		netlink.LinkSetMTU(device, o.mtu),
 		os.WriteFile("/proc/sys/net/ipv4/ip_local_port_range", []byte("32768 65535"), 0),
 		// A whole segment fits the receive window, so it is transmitted on the server's time and not on the client's.
-		os.WriteFile("/proc/sys/net/ipv4/tcp_rmem", []byte("4096 1048576 6291456"), 0),
+		setReceiveBufferSize(1<<20),
 		exec.Command("taskset", "-a", "-c", "-p", formatCores(o.firstCore+serverCoreCount, o.coreCount-serverCoreCount), strconv.Itoa(os.Getpid())).Run(),
 	); err != nil {
 		return nil, fmt.Errorf("configure the namespace and the CPU affinity: %w", err)
@@ -80,6 +80,10 @@ func newTestbed(o options) (t *testbed, err error) {
 		return nil, err
 	}
 	return t, t.createCertificate()
+}
+
+func setReceiveBufferSize(size int) error {
+	return os.WriteFile("/proc/sys/net/ipv4/tcp_rmem", fmt.Appendf(nil, "4096 %d %d", size, 4*size), 0)
 }
 
 func formatCores(first, count int) string { return fmt.Sprintf("%d-%d", first, first+count-1) }
