@@ -2,6 +2,7 @@ package live
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -145,4 +146,19 @@ func TestMissStormIsOneDemandAndLeavesNoState(t *testing.T) {
 	if len(table.streams) != 0 {
 		t.Fatalf("table keeps %d streams", len(table.streams))
 	}
+}
+
+func TestSubscriptionLimitKeepsTheLink(t *testing.T) {
+	_, connect := startOrigin(t)
+	conn := connect("parent")
+	const limit = maxSubscriptionsPerLink / 2
+	for id := range uint64(limit + 1) {
+		conn.Send(wire.Subscribe{ID: id, Stream: fmt.Sprint("unknown", id)})
+	}
+	conn.Send(wire.Subscribe{ID: limit + 1, Stream: "star", Urgent: true})
+	for range limit {
+		expectFrame(t, conn, wire.TypeStreamStatus)
+	}
+	expectFrame(t, conn, wire.TypeRejection)
+	expectFrame(t, conn, wire.TypeStreamStatus)
 }

@@ -32,21 +32,30 @@ func (c *testCluster) makeRequest(stream string) wire.IngestRequest {
 	return wire.IngestRequest{Stream: stream, Token: c.signToken(stream), Grant: grant, Broadcast: segment.Broadcast{Format: "raw", Renditions: testRenditions}}
 }
 
+func (c *testCluster) attachOnce(t *testing.T, request wire.IngestRequest) (socket net.Conn, reader *bufio.Reader, refusal *wire.Refusal) {
+	t.Helper()
+	socket, err := net.Dial("tcp", c.gateways[0].public.address)
+	requireNoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	socket.SetDeadline(time.Now().Add(testTimeout))
+	httpRequest, err := request.NewHTTPRequest(c.gateways[0].url + request.FormatTarget())
+	requireNoError(t, errors.Join(err, httpRequest.Write(socket)))
+	reader = bufio.NewReader(socket)
+	response, err := http.ReadResponse(reader, httpRequest)
+	requireNoError(t, err)
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		requireNoError(t, json.NewDecoder(response.Body).Decode(&refusal))
+	}
+	return socket, reader, refusal
+}
+
 // attach returns a connection or a refusal. It retries while the links to the halls are opening.
 func (c *testCluster) attach(t *testing.T, request wire.IngestRequest) (raw *rawConnection, refusal *wire.Refusal) {
 	t.Helper()
 	waitUntil(t, "the gateway is available", func() bool {
-		socket, err := net.Dial("tcp", c.gateways[0].public.address)
-		requireNoError(t, err)
-		t.Cleanup(func() { socket.Close() })
-		socket.SetDeadline(time.Now().Add(testTimeout))
-		httpRequest, err := request.NewHTTPRequest(c.gateways[0].url + request.FormatTarget())
-		requireNoError(t, errors.Join(err, httpRequest.Write(socket)))
-		reader := bufio.NewReader(socket)
-		response, err := http.ReadResponse(reader, httpRequest)
-		requireNoError(t, err)
-		if refusal = nil; response.StatusCode != http.StatusSwitchingProtocols {
-			requireNoError(t, json.NewDecoder(response.Body).Decode(&refusal))
+		var socket net.Conn
+		var reader *bufio.Reader
+		if socket, reader, refusal = c.attachOnce(t, request); refusal != nil {
 			return refusal.Code != wire.CodeUnavailable
 		}
 		raw = &rawConnection{Conn: socket, frames: wire.NewFrameReader(reader)}
@@ -302,5 +311,34 @@ func TestOversizedResendDelaysTheNextRequest(t *testing.T) {
 	waitForRequest()
 	if elapsed := time.Since(start); elapsed < 3*time.Second {
 		t.Errorf("the next request came after %v, expected at least 3 s for 10 s of bytes at three times the bitrate", elapsed)
+	}
+}
+
+// A resume ticket gives access to the failover reserve, which one broadcaster must not be able to fill.
+func TestConnectionsOfOneStreamAreLimited(t *testing.T) {
+	c := startCluster(t, testLinkRate)
+	request := c.makeRequest("shop")
+	first, refusal := c.attach(t, request)
+	if refusal != nil {
+		t.Fatal(refusal)
+	}
+	request.Ticket = first.session.Ticket
+	var connections []net.Conn
+	waitUntil(t, "a connection is refused", func() bool {
+		if len(connections) == 50 {
+			t.Fatalf("%d connections were accepted", len(connections))
+		}
+		var socket net.Conn
+		socket, _, refusal = c.attachOnce(t, request)
+		if refusal == nil {
+			connections = append(connections, socket)
+		}
+		return refusal != nil && strings.Contains(refusal.Message, "connections at this relay")
+	})
+	for _, socket := range connections {
+		socket.Close()
+	}
+	if _, refusal := c.attach(t, request); refusal != nil {
+		t.Errorf("refusal is %v after the connections were closed, expected none", refusal)
 	}
 }

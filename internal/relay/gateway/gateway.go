@@ -30,6 +30,9 @@ const Pattern = wire.IngestPattern
 // handoffRetryInterval exceeds the time that a broadcaster spends on one handoff.
 const handoffRetryInterval = time.Second
 
+// maxSessionsPerStream leaves room for the attempts of a race, and for dead connections until their timeout.
+const maxSessionsPerStream = 8
+
 // Options configures a Gateway.
 type Options struct {
 	NodeID     string
@@ -56,14 +59,15 @@ type Gateway struct {
 	originQueue       queueEstimate
 	sessionCount      atomic.Int64
 
-	mutex  sync.Mutex
-	shards map[int]*shard // only those in use, so an edge without broadcasters has no links
-	lastID uint64
+	mutex         sync.Mutex
+	shards        map[int]*shard // only those in use, so an edge without broadcasters has no links
+	sessionCounts map[string]int // by stream
+	lastID        uint64
 }
 
 // New returns a gateway. Call Run as well.
 func New(options Options) *Gateway {
-	g := &Gateway{options: options, shards: map[int]*shard{}}
+	g := &Gateway{options: options, shards: map[int]*shard{}, sessionCounts: map[string]int{}}
 	g.lifetime, g.stop = context.WithCancel(context.Background())
 	g.poller = rawio.NewPoller(pace.WakeInterval, g.flushLinks)
 	g.originQueue.origin = time.Now()
@@ -181,6 +185,10 @@ func (g *Gateway) startSession(s *session, shardIndex int) error {
 	if g.lifetime.Err() != nil {
 		return errShuttingDown
 	}
+	if g.sessionCounts[s.stream] >= maxSessionsPerStream {
+		return errTooManySessions
+	}
+	g.sessionCounts[s.stream]++
 	if s.shard = g.shards[shardIndex]; s.shard == nil {
 		created := &shard{
 			gateway: g, index: shardIndex, createdAt: time.Now(), sessions: map[uint64]*session{},
@@ -199,6 +207,11 @@ func (g *Gateway) startSession(s *session, shardIndex int) error {
 
 func (g *Gateway) finishSession(s *session, isEnded bool) {
 	s.shard.removeSession(s, isEnded)
+	g.mutex.Lock()
+	if g.sessionCounts[s.stream]--; g.sessionCounts[s.stream] == 0 {
+		delete(g.sessionCounts, s.stream)
+	}
+	g.mutex.Unlock()
 	g.options.Capacity.Release(s.cost)
 	g.sessionCount.Add(-1)
 	g.workers.Done()

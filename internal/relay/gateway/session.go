@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"time"
@@ -33,9 +34,10 @@ const (
 )
 
 var (
-	errShardFull    = errors.New("the stream's origin shard is full")
-	errNoHall       = errors.New("this relay reaches neither hall of the stream's origin shard")
-	errShuttingDown = errors.New("this relay is shutting down")
+	errShardFull       = errors.New("the stream's origin shard is full")
+	errNoHall          = errors.New("this relay reaches neither hall of the stream's origin shard")
+	errTooManySessions = fmt.Errorf("the stream has reached the limit of %d connections at this relay", maxSessionsPerStream)
+	errShuttingDown    = errors.New("this relay is shutting down")
 )
 
 // hallState is a session's standing on one hall's current link.
