@@ -2,7 +2,7 @@
 //
 //	go test -v -tags video ./test/video/...
 //
-// A missing tool fails the run. The multitrack test needs ffmpeg 7.1 or later:
+// A missing tool fails the run. The multitrack test needs ffmpeg 8 or later:
 // it uses $VOKALO_MULTITRACK_FFMPEG, else the ffmpeg on PATH if that is new enough,
 // else one that it installs with micromamba into the user's cache directory.
 package video

@@ -67,8 +67,8 @@ func findMultitrackFFmpeg(t *testing.T) string {
 	prefix := filepath.Join(cacheDirectory, "vokalo", "ffmpeg")
 	path := filepath.Join(prefix, "bin", "ffmpeg")
 	if _, err := os.Stat(path); err != nil {
-		if output, err := exec.Command("micromamba", "create", "-y", "-q", "-p", prefix, "-c", "conda-forge", "ffmpeg>=7.1").CombinedOutput(); err != nil {
-			t.Fatalf("multitrack needs ffmpeg 7.1 or later; set VOKALO_MULTITRACK_FFMPEG or install micromamba: %v\n%s", err, output)
+		if output, err := exec.Command("micromamba", "create", "-y", "-q", "-p", prefix, "-c", "conda-forge", "ffmpeg>=8").CombinedOutput(); err != nil {
+			t.Fatalf("multitrack needs ffmpeg 8 or later; set VOKALO_MULTITRACK_FFMPEG or install micromamba: %v\n%s", err, output)
 		}
 	}
 	return path

@@ -135,18 +135,29 @@ func TestInputs(t *testing.T) {
 			epochs := c.readEndedStream(t, test.name)
 			checkStored(t, test, epochs, paths)
 
-			played := browser.waitForPlayback(t, 3)
-			if test.renditions[0] != "audio" && played.FrameCount < 30 {
-				t.Errorf("the browser decoded %d frames in %.1f s", played.FrameCount, played.PlayedSeconds)
-			}
-			if test.heights != nil {
-				waitUntil(t, "the browser has shown each size", func() bool { return slices.Equal(browser.getMeasurement(t).Heights, test.heights) })
-			}
 			waitForStatus(t, browser, "The broadcast has ended.")
-			t.Logf("%d segments in the last of %d epochs, declared %+v; the browser decoded %d frames with %d stalls",
+			played := browser.getMeasurement(t)
+			checkBufferDecodes(t, browser, test)
+			t.Logf("%d segments in the last of %d epochs, declared %+v; live, the browser decoded %d frames with %d stalls",
 				len(epochs[len(epochs)-1].sets), len(epochs), epochs[len(epochs)-1].broadcast.Renditions, played.FrameCount, played.StallCount)
 		})
 	}
+}
+
+// checkBufferDecodes plays again what the player has buffered. Live, a browser that
+// is short of CPU skips forward, so how much it shows of a short broadcast depends on the machine's load.
+func checkBufferDecodes(t *testing.T, browser *page, test inputCase) {
+	t.Helper()
+	evaluateScript[bool](t, browser, `new Promise((resolve) => {
+		const video = document.querySelector("video");
+		video.addEventListener("seeked", () => { resetMeasurement(); resolve(true); }, { once: true });
+		video.currentTime = video.buffered.start(0);
+	})`)
+	browser.waitForPlayback(t, 3)
+	waitUntil(t, "the browser has decoded 30 frames and shown each size", func() bool {
+		m := browser.getMeasurement(t)
+		return (test.renditions[0] == "audio" || m.FrameCount >= 30) && (test.heights == nil || slices.Equal(m.Heights, test.heights))
+	})
 }
 
 func checkStored(t *testing.T, test inputCase, epochs []storedEpoch, paths []string) {
