@@ -267,5 +267,5 @@ func (p *Packager) buildPart(renditionIndex int, chunk *Chunk) []byte {
 	if chunk.Offset > 0 {
 		return AppendFragment(make([]byte, 0, size), p.fragmentNumber, runs)
 	}
-	return AppendFragment(appendPayloadHeader(make([]byte, 0, len(init)+size), init, chunk.StartTime, p.NextNumber), p.fragmentNumber, runs)
+	return AppendFragment(AppendPayloadHeader(make([]byte, 0, len(init)+size), init, chunk.StartTime, p.NextNumber), p.fragmentNumber, runs)
 }

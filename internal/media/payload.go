@@ -37,8 +37,8 @@ func ComputeFirstNumber(now time.Time) uint64 {
 	return uint64(max(now.Sub(origin), 0) / (time.Second / 2))
 }
 
-// appendPayloadHeader appends everything that precedes a segment's first fragment.
-func appendPayloadHeader(buffer, init []byte, startTime time.Duration, number uint64) []byte {
+// AppendPayloadHeader appends everything that precedes a segment's first fragment.
+func AppendPayloadHeader(buffer, init []byte, startTime time.Duration, number uint64) []byte {
 	w := boxWriter{append(buffer, init...)}
 	w.putBox("uuid", func() {
 		w.putString(segmentBoxID)

@@ -1,0 +1,68 @@
+package hls
+
+import (
+	"bufio"
+	"bytes"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+)
+
+func TestParseTarget(t *testing.T) {
+	for suffix, expected := range map[string]request{
+		"2/live.m3u8":                         {kind: resourcePlaylist, variantIndex: 2},
+		"0/live.m3u8?a=b&_HLS_msn=17":         {kind: resourcePlaylist, number: 17},
+		"1/42.m4s":                            {kind: resourceSegment, variantIndex: 1, number: 42},
+		"1/3.mp4?x":                           {kind: resourceInit, variantIndex: 1, number: 3},
+		"steering.json?_HLS_pathway=a.b&_x=1": {kind: resourceSteering, pathwayID: "a.b"},
+	} {
+		expected.stream, expected.ticket = "shop", "T"
+		if actual, err := parseTarget("/v1/streams/shop/hls/T/" + suffix); err != nil || actual != expected {
+			t.Errorf("%s: got %+v and error %v, expected %+v", suffix, actual, err, expected)
+		}
+	}
+	for _, suffix := range []string{"", "8/live.m3u8", "-1/live.m3u8", "0/live.m3u8?_HLS_msn=x", "0/.m4s", "0/1.ts", "0/1/2.m4s"} {
+		if _, err := parseTarget("/v1/streams/shop/hls/T/" + suffix); err == nil || err == errForeignTarget {
+			t.Errorf("%q: got error %v, expected a description of the fault", suffix, err)
+		}
+	}
+}
+
+func FuzzParseTarget(f *testing.F) {
+	f.Add("/v1/streams/shop/hls/T/0/live.m3u8?_HLS_msn=17")
+	f.Add("/v1/streams/shop/hls/T/steering.json?_HLS_pathway=a")
+	f.Fuzz(func(t *testing.T, target string) {
+		r, err := parseTarget(target)
+		if err == nil && (r.kind == 0 || r.variantIndex < 0 || r.variantIndex >= segment.MaxRenditions || segment.ValidateStreamName(r.stream) != nil) {
+			t.Fatalf("%q gave %+v", target, r)
+		}
+	})
+}
+
+// A connection that stays open must agree with net/http on where the next request starts.
+func FuzzParseHead(f *testing.F) {
+	f.Add([]byte("GET /a?b HTTP/1.1\r\nHost: x\r\nConnection: keep-alive\r\n\r\nGET"))
+	f.Add([]byte("GET /a HTTP/1.1\nHost: x\ncontent-LENGTH: 3\n\nabc"))
+	f.Add([]byte("GET /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"))
+	f.Add([]byte("GET //other.example/ HTTP/1.1\r\n\r\n"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		h, size, err := parseHead(data)
+		if err != nil || size == 0 {
+			return
+		}
+		if strings.ContainsAny(h.target, "\r\n \\") || strings.HasPrefix(h.target, "//") {
+			t.Fatalf("target %q cannot go into a Location header", h.target)
+		}
+		source := bytes.NewReader(data)
+		reader := bufio.NewReader(source)
+		reference, err := http.ReadRequest(reader)
+		if err != nil || h.isLast {
+			return
+		}
+		if referenceSize := len(data) - source.Len() - reader.Buffered(); referenceSize != size || reference.ContentLength != 0 || reference.RequestURI != h.target {
+			t.Fatalf("got %+v of %d bytes, but net/http read %d bytes: %+v", h, size, referenceSize, reference)
+		}
+	})
+}

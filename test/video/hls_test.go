@@ -1,0 +1,262 @@
+//go:build video
+
+package video
+
+import (
+	"context"
+	_ "embed"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/cluster"
+	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/hls"
+	"github.com/vokalo-live/vokalo/test/internal/harness"
+)
+
+//go:embed hlspage.js
+var hlsPageScript string
+
+// loadHLSLibrary returns hls.js in the version that web/package-lock.json pins.
+var loadHLSLibrary = sync.OnceValues(func() ([]byte, error) {
+	const webDirectory = "../../web"
+	path := filepath.Join(webDirectory, "node_modules/hls.js/dist/hls.min.js")
+	if _, err := os.Stat(path); err != nil {
+		if output, err := exec.Command("npm", "--prefix", webDirectory, "ci", "--ignore-scripts").CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("the HLS tests need npm, to install hls.js: %w\n%s", err, output)
+		}
+	}
+	return os.ReadFile(path)
+})
+
+// hlsObservation is what hlspage.js has seen of hls.js.
+type hlsObservation struct {
+	Relay, SteeringRelay string // base URLs of the latest segment and steering manifest
+	Errors               []string
+	FatalError           string
+}
+
+// openHLSPlayer plays url with hls.js, on a page of another origin.
+func openHLSPlayer(t *testing.T, url string) *page {
+	t.Helper()
+	library, err := loadHLSLibrary()
+	requireNoError(t, err)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/hls.min.js" {
+			w.Write(library)
+		} else {
+			fmt.Fprintf(w, `<!doctype html><video playsinline></video><script src="hls.min.js"></script><script>%s</script>`, hlsPageScript)
+		}
+	}))
+	t.Cleanup(server.Close)
+	browser := openPage(t, server.URL)
+	evaluateScript[bool](t, browser, fmt.Sprintf("startPlayer(%q), true", url))
+	t.Cleanup(func() {
+		observed := observeHLS(t, browser)
+		if t.Logf("hls.js reported %q", slices.Compact(observed.Errors)); observed.FatalError != "" {
+			t.Errorf("hls.js failed: %s", observed.FatalError)
+		}
+	})
+	return browser
+}
+
+func observeHLS(t *testing.T, browser *page) hlsObservation {
+	return evaluateScript[hlsObservation](t, browser, "observed")
+}
+
+func (c *testCluster) signPlayToken(t *testing.T, stream string) string {
+	token, err := c.SignToken(auth.ScopePlay, stream)
+	requireNoError(t, err)
+	return token
+}
+
+func requirePlaybackToken(options *cluster.Options) {
+	options.Configure = func(node *config.Node) { node.Relay.RequirePlaybackToken = node.Relay.Tier != "" }
+}
+
+// fetchURL requires the CORS header on every response.
+func fetchURL(t *testing.T, url string) (status int, body string) {
+	t.Helper()
+	response, err := http.Get(url)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	requireNoError(t, err)
+	if response.Header.Get("Access-Control-Allow-Origin") != "*" {
+		t.Errorf("a response with status %d has no CORS header", response.StatusCode)
+	}
+	return response.StatusCode, string(data)
+}
+
+// startFFmpegPlayer plays the first variant from its oldest segment, once the stream is on air, and saves what it receives.
+func startFFmpegPlayer(t *testing.T, url string) (player *process, path string) {
+	path = filepath.Join(filepath.Dir(harness.GetBinary()), strings.ReplaceAll(t.Name(), "/", "-")+".nut")
+	const retry = "-reconnect 1 -reconnect_on_http_error 404 -reconnect_delay_max 30 "
+	return startProcess(t, newFFmpeg(retry+"-live_start_index 0 -i "+url+" -map 0:p:0 -c copy -y", path)), path
+}
+
+// checkSuffix requires that actual is the end of expected, and at least half of it.
+func checkSuffix(t *testing.T, description string, actual, expected []frame) {
+	t.Helper()
+	if len(actual) < len(expected)/2 || len(actual) > len(expected) {
+		t.Fatalf("%s: got %d frames, expected the last %d to %d", description, len(actual), len(expected)/2, len(expected))
+	}
+	checkFrames(t, description, actual, expected[len(expected)-len(actual):], false)
+}
+
+// TestHLSInputs plays each kind of input with hls.js and ffmpeg, with a playback token, and then replays it.
+func TestHLSInputs(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, requirePlaybackToken)
+	kinds := []string{"post-ladder", "obs-defaults", "29.97-fps", "variable-frame-rate", "audio-only", "video-only",
+		"timestamp-jump", "timestamp-wrap", "resolution-in-band", "outgrown-override"}
+	cases := listInputCases()
+	for _, kind := range kinds {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			test := cases[slices.IndexFunc(cases, func(test inputCase) bool { return test.name == kind })]
+			var paths []string
+			for _, arguments := range test.inputs {
+				paths = append(paths, encodeFile(t, "input.mp4", arguments))
+			}
+			url := c.edgeURLs[0] + hls.FormatEntryPath(kind) + "?token=" + c.signPlayToken(t, kind)
+			browser := openHLSPlayer(t, url+"&steering=1")
+			player, playedPath := startFFmpegPlayer(t, url)
+			test.publish(t, c, kind, paths...)
+
+			requireNoError(t, player.waitForExit(t))
+			var expectedPictures, expectedAudio []frame
+			for _, path := range paths {
+				pictures, audio := decodeFrames(t, path, 0)
+				expectedPictures, expectedAudio = append(expectedPictures, pictures...), append(expectedAudio, audio...)
+			}
+			pictures, audio := decodeFrames(t, playedPath, 0)
+			t.Logf("ffmpeg played %d of %d pictures and %d of %d audio frames", len(pictures), len(expectedPictures), len(audio), len(expectedAudio))
+			checkSuffix(t, "pictures", pictures, expectedPictures)
+			checkSuffix(t, "audio", audio, expectedAudio)
+
+			waitUntil(t, "hls.js has played to the end", func() bool {
+				return evaluateScript[bool](t, browser, `document.querySelector("video").ended`) || observeHLS(t, browser).FatalError != ""
+			})
+			played := browser.getMeasurement(t)
+			t.Logf("hls.js decoded %d frames in %.1f s with %d stalls, heights %v", played.FrameCount, played.PlayedSeconds, played.StallCount, played.Heights)
+			if played.PlayedSeconds < 3 || len(expectedPictures) > 0 && played.FrameCount < 30 || test.heights != nil && !slices.Equal(played.Heights, test.heights) {
+				t.Errorf("expected 3 s, 30 frames of any video, and the heights %v", test.heights)
+			}
+			checkReplay(t, c, test, paths)
+		})
+	}
+}
+
+// It measures time, so it does not run in parallel with other tests.
+func TestHLSThroughFaults(t *testing.T) {
+	const stream, phaseSeconds = "faults", 5
+	c := startCluster(t, 6)
+	browser := openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream)+"?steering=1")
+	c.startPipeline(t, stream, newCamera(t, lowLatency+fmp4Output, "-"))
+	browser.waitForPlayback(t, 2)
+	browser.resetMeasurement(t)
+	checkSmoothPlayback(t, browser, "no fault", 3)
+
+	for _, fault := range []struct {
+		name  string
+		apply func(*cluster.Node)
+	}{
+		{"drain", func(node *cluster.Node) { c.drainNode(t, node) }},
+		{"killed edge", func(node *cluster.Node) { node.Kill() }},
+	} {
+		before := observeHLS(t, browser)
+		node := c.findRelay(t, before.Relay)
+		fault.apply(node)
+		checkSmoothPlayback(t, browser, fault.name+" "+node.ID, phaseSeconds)
+		after := observeHLS(t, browser)
+		if after.Relay == before.Relay {
+			t.Errorf("%s: the player is still at %s", fault.name, node.ID)
+		}
+		if errors := after.Errors[len(before.Errors):]; fault.name == "drain" && len(errors) > 0 {
+			t.Errorf("drain: hls.js reported %q, expected steering to move it before any request fails", errors)
+		}
+	}
+	c.FindNode("origin-a0").Kill()
+	checkSmoothPlayback(t, browser, "lost hall", phaseSeconds)
+}
+
+func TestHLSSurvivesAnEncoderThatRestarts(t *testing.T) {
+	t.Parallel()
+	const stream = "restart"
+	c := startCluster(t, 2)
+	path := encodeFile(t, "input.mp4", standardInput+"-s 640x360")
+	url := c.edgeURLs[0] + hls.FormatEntryPath(stream)
+	browser := openHLSPlayer(t, url)
+	encoder := startProcess(t, newCamera(t, lowLatency+"-f flv", c.formatRTMPURL(t, stream)))
+	browser.waitForPlayback(t, 1)
+	encoder.kill()
+	waitUntil(t, "the player has run dry", func() bool { return slices.Contains(observeHLS(t, browser).Errors, "bufferStalledError") })
+	publishRTMP("")(t, c, stream, path)
+	waitUntil(t, "the browser has shown both encoders", func() bool { return slices.Equal(browser.getMeasurement(t).Heights, []int{180, 360}) })
+}
+
+// ffmpeg cannot move, so its relay stays until it leaves.
+func TestHLSDrainWaitsForFFmpeg(t *testing.T) {
+	t.Parallel()
+	const stream, playedSeconds = "clip", 16 // longer than it takes for players that can move to be refused
+	c := startCluster(t, 1)
+	startProcess(t, c.newPublishCommand(t, stream, "--clip"))
+	var progress process
+	command := newFFmpeg(fmt.Sprintf("-reconnect 1 -reconnect_on_http_error 404 -i %s%s -t %d -an -f framecrc -flush_packets 1", c.edgeURLs[0], hls.FormatEntryPath(stream), playedSeconds), "-")
+	command.Stdout = &progress
+	player := startProcess(t, command)
+	countFrames := func() int { return strings.Count(progress.getOutput(), "\n0,") }
+	waitUntil(t, "ffmpeg plays", func() bool { return countFrames() > 0 })
+	c.drainNode(t, c.findRelay(t, c.edgeURLs[0]))
+	requireNoError(t, player.waitForExit(t))
+	if countFrames() != playedSeconds*cameraFPS {
+		t.Errorf("ffmpeg decoded %d frames, expected %d", countFrames(), playedSeconds*cameraFPS)
+	}
+}
+
+func TestHLSWaitsInTheQueue(t *testing.T) {
+	t.Parallel()
+	const stream, linkMbps, viewerCount = "crowded", 4, 25
+	c := startCluster(t, 1, func(options *cluster.Options) {
+		options.Scenario.Topology.Edges.Mbps, options.Scenario.Topology.Central.Mbps = []float64{linkMbps}, linkMbps
+	})
+	startProcess(t, c.newPublishCommand(t, stream, "--clip", "--bitrate", "600k"))
+	crowd, dismissCrowd := context.WithCancel(t.Context())
+	defer dismissCrowd()
+	for range viewerCount {
+		joinViewer(t, crowd, client.ViewerOptions{Entries: c.edgeURLs, Stream: stream})
+	}
+	browser := openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream)+"?steering=1")
+	waitUntil(t, "hls.js is refused", func() bool { return slices.Contains(observeHLS(t, browser).Errors, "manifestLoadError 503") })
+	dismissCrowd()
+	browser.waitForPlayback(t, 2)
+}
+
+func TestHLSRefusesWithoutAToken(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, requirePlaybackToken)
+	for path, expected := range map[string]int{
+		"index.m3u8": http.StatusUnauthorized,
+		"index.m3u8?token=" + c.signPlayToken(t, "other"):                 http.StatusUnauthorized,
+		"index.m3u8?token=" + c.signPlayToken(t, "shop"):                  http.StatusNotFound,
+		"hls/unsigned/0/live.m3u8":                                        http.StatusUnauthorized,
+		"broadcasts":                                                      http.StatusUnauthorized,
+		"broadcasts/latest/video.mp4?token=" + c.signPlayToken(t, "shop"): http.StatusNotFound,
+	} {
+		if status, body := fetchURL(t, c.edgeURLs[0]+"/v1/streams/shop/"+path); status != expected || !strings.Contains(body, `"code"`) {
+			t.Errorf("%.40s: got status %d and body %s, expected %d", path, status, body, expected)
+		}
+	}
+}
