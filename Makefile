@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: audit help build release test-restart test lint test-video chaos scenarios bench-edge bench-origin
+.PHONY: audit help build release test-restart test lint test-video chaos scenarios bench-edge bench-hls bench-origin
 
 SEED ?= $(shell date +%s)
 COUNT ?= 1
@@ -40,3 +40,6 @@ bench-origin: ## Measure acknowledged ingest beside the raw disk
 
 bench-edge: build ## Measure viewers per core beside nginx; ARGS selects other measurements
 	go run ./bench/edge $(ARGS)
+
+bench-hls: build ## Measure HLS viewers per core beside nginx
+	go run ./bench/edge -hls $(ARGS)

@@ -27,7 +27,7 @@ type options struct {
 	firstCore, coreCount     int
 	duration                 time.Duration
 	transport, server        string
-	staticFiles              bool
+	staticFiles, hls         bool
 }
 
 var modes = map[string]func(context.Context, *testbed) error{
@@ -49,6 +49,7 @@ func main() {
 	flag.StringVar(&o.transport, "transport", "both", "cpu and memory: plain, tls or both")
 	flag.StringVar(&o.server, "server", "both", "cpu: vokalo, nginx or both")
 	flag.BoolVar(&o.staticFiles, "static", false, "cpu: nginx serves files that are written for it, and does not proxy")
+	flag.BoolVar(&o.hls, "hls", false, "cpu: the relay's viewers use HLS too")
 	flag.Parse()
 
 	var err error

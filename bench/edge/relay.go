@@ -21,6 +21,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/scenario"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -89,6 +90,10 @@ func (t *testbed) startRelay(ctx context.Context, s setup) (_ *server, err error
 		return nil, err
 	}
 	edge := &server{setup: s, watch: watchPush}
+	firstSegmentDelay := 1200 * time.Millisecond
+	if s.hls {
+		edge.watch, firstSegmentDelay = watchHLS, firstSegmentDelay+firstPlaylistDelay
+	}
 	local, err := cluster.New(cluster.Options{
 		Scenario: description, Layout: layout, Logger: slog.Default(), Executable: t.executable, DataParent: t.directory,
 		Network: &clusterNetwork{Network: t.getNetwork(s), testbed: t, server: edge, edgeIndex: len(layout.Nodes) - 1},
@@ -116,10 +121,10 @@ func (t *testbed) startRelay(ctx context.Context, s setup) (_ *server, err error
 		err = local.WaitUntilReady(startContext)
 	}
 	if err == nil {
-		err = startPublishers(startContext, local, s.segmentSizes, publishers)
+		err = startPublishers(startContext, local, s, publishers)
 	}
 	if err == nil {
-		err = sleep(ctx, 1200*time.Millisecond) // until the first segment
+		err = sleep(ctx, firstSegmentDelay)
 	}
 	if err != nil {
 		edge.stop()
@@ -128,20 +133,26 @@ func (t *testbed) startRelay(ctx context.Context, s setup) (_ *server, err error
 	return edge, nil
 }
 
-func startPublishers(ctx context.Context, local *cluster.Cluster, segmentSizes []int, publishers []*client.Publisher) error {
+func startPublishers(ctx context.Context, local *cluster.Cluster, s setup, publishers []*client.Publisher) error {
+	format := client.FormatSynthetic
+	if s.hls {
+		format = segment.FormatFMP4
+	}
 	var group errgroup.Group
-	for index, size := range segmentSizes {
+	for index, size := range s.segmentSizes {
 		group.Go(func() error {
-			time.Sleep(getPhase(index, len(segmentSizes)))
+			time.Sleep(getPhase(index, len(s.segmentSizes)))
 			token, err := local.SignToken(auth.ScopePublish, formatStream(index))
 			if err != nil {
 				return err
 			}
 			publishers[index], err = client.OpenPublisher(ctx, client.PublisherOptions{
 				Entries: local.ListAddresses(scenario.TierCentral, cluster.GetPublicURL), Stream: formatStream(index), Token: token,
-				Format: client.FormatSynthetic, Renditions: []client.Rendition{{Name: "main", Bitrate: uint64(8 * size)}}, Pinned: true,
+				Format: format, Renditions: []client.Rendition{{Name: "main", Bitrate: uint64(8 * size)}}, Pinned: true,
 			})
-			if err == nil {
+			if err == nil && s.hls {
+				go writeFragmentedMP4(publishers[index], index, size)
+			} else if err == nil {
 				go publishers[index].WriteSynthetic(context.Background(), nil) // until Abort
 			}
 			return err

@@ -23,12 +23,12 @@ type loopback struct {
 	nextBlock int
 }
 
+// sharedLoopback keeps the clusters of one process from probing the same free ports. Its random start keeps processes apart.
+var sharedLoopback = &loopback{nextBlock: rand.IntN(loopbackBlockCount)}
+
 // NewLoopback returns a network on 127.0.0.1 that needs no privileges. It
 // ignores the rates given to Attach.
-func NewLoopback() Network {
-	// A random start keeps simultaneous clusters apart.
-	return &loopback{nextBlock: rand.IntN(loopbackBlockCount)}
-}
+func NewLoopback() Network { return sharedLoopback }
 
 func (l *loopback) Attach(index int, _ Rates) (Link, error) {
 	l.mutex.Lock()
