@@ -33,7 +33,7 @@ func writeFragmentedMP4(publisher *client.Publisher, streamIndex, size int) {
 	start := time.Now()
 	err := publisher.RestartTimeline(start)
 	for number := uint64(0); err == nil; number++ {
-		payload := media.AppendPayloadHeader(nil, media.AppendInit(nil, nil), time.Duration(number)*time.Second, number)
+		payload := media.AppendPayloadHeader(nil, media.AppendInit(nil, nil), time.Duration(number)*time.Second, media.Numbers{Sequence: number})
 		payload = append(payload, make([]byte, size)...)
 		newPayloadKey(streamIndex, segment.Sequence(number)).Fill(payload[len(payload)-size:], 0)
 		time.Sleep(time.Until(start.Add(time.Duration(number+1) * time.Second)))

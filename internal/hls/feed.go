@@ -101,7 +101,8 @@ func (f *feed) HandleSegment(entry *live.Entry) {
 	defer f.mutex.Unlock()
 	now, broadcast := getInstant(), f.broadcast.Load()
 	added := item{
-		sequence: entry.Sequence, number: payload.Number, captureTime: entry.CaptureTime, duration: entry.Duration,
+		sequence: entry.Sequence, number: payload.Numbers.Sequence, discontinuityNumber: payload.Numbers.Discontinuity,
+		captureTime: entry.CaptureTime, duration: entry.Duration,
 		endedAt: entry.EndedAt.Sub(clockOrigin), arrivedAt: now,
 		init: newResponse(MediaType, payload.Init), media: newResponse(MediaType, payload.Fragments),
 	}

@@ -27,13 +27,13 @@ func AppendSegmentTags(buffer []byte, captureTime time.Time, duration time.Durat
 // renderMediaPlaylist needs at least one item.
 func renderMediaPlaylist(items []*item, isEnded bool) []byte {
 	buffer := fmt.Appendf(nil, "%s#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
-		PlaylistHeader, items[0].number, items[0].sequence.Epoch())
+		PlaylistHeader, items[0].number, items[0].discontinuityNumber)
 	for index, i := range items {
-		if epoch := i.sequence.Epoch(); index == 0 || epoch != items[index-1].sequence.Epoch() {
+		if index == 0 || i.discontinuityNumber != items[index-1].discontinuityNumber {
 			if index > 0 {
 				buffer = append(buffer, "#EXT-X-DISCONTINUITY\n"...)
 			}
-			buffer = fmt.Appendf(buffer, "#EXT-X-MAP:URI=\"%d%s\"\n", epoch, initSuffix)
+			buffer = fmt.Appendf(buffer, "#EXT-X-MAP:URI=\"%d%s\"\n", i.discontinuityNumber, initSuffix)
 		}
 		buffer = fmt.Appendf(AppendSegmentTags(buffer, i.captureTime, i.duration), "%d%s\n", i.number, segmentSuffix)
 	}

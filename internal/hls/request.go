@@ -16,7 +16,7 @@ import (
 //	index.m3u8
 //	hls/TICKET/steering.json
 //	hls/TICKET/VARIANT/live.m3u8
-//	hls/TICKET/VARIANT/EPOCH.mp4
+//	hls/TICKET/VARIANT/DISCONTINUITY.mp4
 //	hls/TICKET/VARIANT/NUMBER.m4s
 const (
 	streamPrefix     = "/v1/streams/"
@@ -54,7 +54,7 @@ type request struct {
 	kind           resourceKind
 	stream, ticket string
 	variantIndex   int
-	number         uint64 // the epoch, the media sequence number, or the one to block for (0 if none)
+	number         uint64 // from the name of a segment, or of the segment to block for (0 if none)
 	pathwayID      string
 }
 

@@ -133,7 +133,7 @@ func findMedia(current *snapshot, request *request) *response {
 	for _, i := range slices.Backward(current.items) {
 		if request.kind == resourceSegment && i.number == request.number {
 			return i.media
-		} else if request.kind == resourceInit && uint64(i.sequence.Epoch()) == request.number {
+		} else if request.kind == resourceInit && i.discontinuityNumber == request.number {
 			return i.init
 		}
 	}

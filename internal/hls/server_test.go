@@ -117,7 +117,7 @@ func buildFragments(number uint64, rendition int) []byte {
 func (r *testRelay) publish(epoch, index uint32, number uint64) {
 	var set segment.Set
 	for rendition := range r.stream.GetStatus().Broadcast.Renditions {
-		payload := append(media.AppendPayloadHeader(nil, media.AppendInit(nil, nil), 0, number), buildFragments(number, rendition)...)
+		payload := append(media.AppendPayloadHeader(nil, media.AppendInit(nil, nil), 0, media.Numbers{Sequence: number, Discontinuity: uint64(epoch)}), buildFragments(number, rendition)...)
 		set = append(set, segment.Segment{Sequence: segment.NewSequence(epoch, index), Rendition: uint8(rendition), Duration: time.Second, Payload: payload})
 	}
 	r.stream.Publish(set, 0)

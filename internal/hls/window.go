@@ -18,6 +18,10 @@ const (
 	// maxItemCount bounds each list of a window, against a broadcaster that sends very short segments.
 	maxItemCount = 64
 
+	// minLastDuration is the shortest segment that may be last. hls.js never reaches the end of a
+	// playlist whose last segment has only an audio frame, so a shorter one waits for a successor.
+	minLastDuration = 100 * time.Millisecond
+
 	// holeTimeout is how long the other hall has to fill a hole.
 	holeTimeout = 800 * time.Millisecond
 	// rewindTimeout is how long the first playlist waits for the rest of upstream's cache.
@@ -30,26 +34,31 @@ const (
 
 // item is one segment of a media playlist.
 type item struct {
-	sequence    segment.Sequence
-	number      uint64 // media sequence number
-	captureTime time.Time
-	duration    time.Duration
-	endedAt     instant
-	arrivedAt   instant
-	removedAt   instant
+	sequence            segment.Sequence
+	number              uint64 // media sequence number
+	discontinuityNumber uint64
+	captureTime         time.Time
+	duration            time.Duration
+	endedAt             instant
+	arrivedAt           instant
+	removedAt           instant
 
 	init, media *response // their bodies alias the live cache's entry
 }
 
 // isFollowedBy reports whether next can be listed directly after i.
 func (i *item) isFollowedBy(next *item) bool {
-	return next.number == i.number+1 && (next.sequence == i.sequence+1 || next.sequence.Epoch() == i.sequence.Epoch()+1)
+	return next.number == i.number+1 && next.discontinuityNumber-i.discontinuityNumber <= 1
+}
+
+func (i *item) isBefore(later *item) bool {
+	return i.number < later.number && i.discontinuityNumber <= later.discontinuityNumber
 }
 
 // window decides what one media playlist lists. It is pure.
 //
-// A segment's media sequence number is in its payload and its discontinuity
-// number is its epoch, so every relay agrees on both with no history. A playlist
+// A segment's media sequence number and discontinuity number are in its
+// payload, so every relay agrees on both with no history. A playlist
 // cannot skip a number, and EXT-X-GAP makes hls.js abandon a healthy relay. So
 // after a hole the playlist stands still until the segments beyond it make a
 // playlist of their own. To a player, that is a playlist that slid between two reloads.
@@ -77,12 +86,16 @@ func (w *window) advance(now instant, isFinal bool) (changed bool) {
 	if w.isEnded {
 		return false
 	}
+	var held []*item
+	if last := len(w.pending) - 1; last >= 0 && w.pending[last].duration < minLastDuration {
+		w.pending, held = w.pending[:last], []*item{w.pending[last]}
+	}
 	for len(w.listed) > 0 && len(w.pending) > 0 && w.listed[len(w.listed)-1].isFollowedBy(w.pending[0]) {
 		w.listed, w.pending, changed = append(w.listed, w.pending[0]), slices.Delete(w.pending, 0, 1), true
 	}
 	switch run := w.getLastRun(); {
 	case len(run) == 0:
-	case len(w.listed) > 0 && run[0].number <= w.listed[len(w.listed)-1].number:
+	case len(w.listed) > 0 && !w.listed[len(w.listed)-1].isBefore(run[0]):
 		isFinal = true // numbers never fall, so an input whose clock is behind its predecessor's needs a new playlist
 	case isFinal || w.isReady(run, now):
 		w.retire(len(w.listed), now)
@@ -91,7 +104,7 @@ func (w *window) advance(now instant, isFinal bool) (changed bool) {
 	for len(w.listed) > maxItemCount || len(w.listed) > 0 && sumDurations(w.listed[1:]) >= listedDuration {
 		w.retire(1, now)
 	}
-	w.isEnded = isFinal
+	w.pending, w.isEnded = append(w.pending, held...), isFinal
 	return changed || isFinal
 }
 

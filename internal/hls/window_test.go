@@ -13,7 +13,7 @@ import (
 
 func newItem(epoch, index uint32, number uint64, now instant) *item {
 	return &item{
-		sequence: segment.NewSequence(epoch, index), number: number, duration: time.Second,
+		sequence: segment.NewSequence(epoch, index), number: number, discontinuityNumber: uint64(epoch), duration: time.Second,
 		captureTime: time.Unix(int64(number), 0), endedAt: now, arrivedAt: now,
 	}
 }
@@ -70,6 +70,22 @@ func TestHoleIsFilledOrSlidPast(t *testing.T) {
 	checkListed(t, &w, 109, 111)
 }
 
+func TestVeryShortSegmentIsNeverLast(t *testing.T) {
+	var w window
+	var now instant
+	addShortItem := func(index uint32) {
+		short := newItem(1, index, 100+uint64(index), now)
+		short.duration = 20 * time.Millisecond
+		w.insert(short)
+	}
+	addItems(&w, &now, 1, 0, 100, 3)
+	addShortItem(3)
+	addItems(&w, &now, 1, 4, 104, 1)
+	addShortItem(5)
+	w.advance(now, true)
+	checkListed(t, &w, 100, 104)
+}
+
 func TestFallingNumberEndsThePlaylist(t *testing.T) {
 	var w window
 	var now instant
@@ -91,7 +107,10 @@ func generateBroadcasts(random *rand.Rand, count int) (items []item) {
 		next.sequence, next.number, next.captureTime = next.sequence+1, next.number+1, next.captureTime.Add(next.duration)
 		if event := random.IntN(40); event < 3 {
 			next.sequence = segment.NewSequence(next.sequence.Epoch()+1+uint32(event/2), 0)
-			next.number += uint64(event % 2 * random.IntN(100))
+			next.discontinuityNumber += uint64(random.IntN(2))
+			if event == 1 {
+				next.number, next.discontinuityNumber = next.number+uint64(random.IntN(100)), next.discontinuityNumber+uint64(random.IntN(100))
+			}
 		}
 	}
 	return items
@@ -103,9 +122,9 @@ func TestPlaylistsAgreeAndOnlySlide(t *testing.T) {
 	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		published := generateBroadcasts(random, 120)
-		epochByNumber := map[int]int{}
+		discontinuityByNumber := map[int]int{}
 		for _, i := range published {
-			epochByNumber[int(i.number)] = int(i.sequence.Epoch())
+			discontinuityByNumber[int(i.number)] = int(i.discontinuityNumber)
 		}
 		published = published[random.IntN(60):]
 		for index := range published {
@@ -152,7 +171,7 @@ func TestPlaylistsAgreeAndOnlySlide(t *testing.T) {
 				if listed.Discontinuity {
 					discontinuityNumber++
 				}
-				if number := current.MediaSequence + index; epochByNumber[number] != discontinuityNumber || uint64(number) != w.listed[index].number {
+				if number := current.MediaSequence + index; discontinuityByNumber[number] != discontinuityNumber || uint64(number) != w.listed[index].number {
 					t.Fatalf("seed %d: segment %d has the wrong numbers in\n%s", seed, index, text)
 				}
 			}

@@ -26,25 +26,33 @@ const segmentBoxID = "vokalo.live/segm"
 type Payload struct {
 	Init      []byte        // ftyp and moov: an HLS EXT-X-MAP resource or a MediaSource initialization segment
 	StartTime time.Duration // on the decode timeline, equal in all renditions; an epoch need not start at 0
-	Number    uint64        // the HLS media sequence number; unlike a segment's index, it continues across epochs
-	Fragments []byte        // moof and mdat pairs; empty if no frame starts within the segment
+	Numbers   Numbers
+	Fragments []byte // moof and mdat pairs; empty if no frame starts within the segment
 }
 
-// ComputeFirstNumber returns the Payload.Number of the first segment of an input that connects at now. It counts
-// half seconds, the shortest segment, so that it is above every number of the stream's earlier inputs.
-func ComputeFirstNumber(now time.Time) uint64 {
+// Numbers are a segment's HLS numbers. Unlike its index, they continue across the epochs of one input.
+type Numbers struct {
+	Sequence      uint64 // rises by one with each segment
+	Discontinuity uint64 // rises by one with each Layout
+}
+
+// ComputeFirstNumbers returns the numbers of an input that connects at now. They count half
+// seconds, the shortest segment, so that they are above those of the stream's earlier inputs.
+func ComputeFirstNumbers(now time.Time) Numbers {
 	origin := time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC) // keeps numbers below 2^31 until 2059
-	return uint64(max(now.Sub(origin), 0) / (time.Second / 2))
+	count := uint64(max(now.Sub(origin), 0) / (time.Second / 2))
+	return Numbers{Sequence: count, Discontinuity: count}
 }
 
 // AppendPayloadHeader appends everything that precedes a segment's first fragment.
-func AppendPayloadHeader(buffer, init []byte, startTime time.Duration, number uint64) []byte {
+func AppendPayloadHeader(buffer, init []byte, startTime time.Duration, numbers Numbers) []byte {
 	w := boxWriter{append(buffer, init...)}
 	w.putBox("uuid", func() {
 		w.putString(segmentBoxID)
 		w.putUint32(PayloadVersion << 24)
 		w.putUint64(uint64(startTime.Microseconds()))
-		w.putUint64(number)
+		w.putUint64(numbers.Sequence)
+		w.putUint64(numbers.Discontinuity)
 	})
 	return w.buffer
 }
@@ -62,14 +70,15 @@ func ParsePayload(data []byte) (Payload, error) {
 		body, rest = boxBody, next
 	}
 	fields := fieldReader{rest: body}
-	boxID, version, startTime, number := fields.getBytes(len(segmentBoxID)), fields.getUint32()>>24, fields.getUint(8), fields.getUint(8)
+	boxID, version, startTime := fields.getBytes(len(segmentBoxID)), fields.getUint32()>>24, fields.getUint(8)
+	numbers := Numbers{Sequence: fields.getUint(8), Discontinuity: fields.getUint(8)}
 	switch {
 	case fields.truncated || string(boxID) != segmentBoxID:
 		return Payload{}, errors.New("fmp4 payload has a malformed segment box")
 	case version != PayloadVersion:
 		return Payload{}, fmt.Errorf("fmp4 payload has version %d, expected %d", version, PayloadVersion)
 	}
-	return Payload{Init: data[:initSize], StartTime: time.Duration(startTime) * time.Microsecond, Number: number, Fragments: rest}, nil
+	return Payload{Init: data[:initSize], StartTime: time.Duration(startTime) * time.Microsecond, Numbers: numbers, Fragments: rest}, nil
 }
 
 // ReadAllSamples returns the samples of a whole fragmented MP4, such as a

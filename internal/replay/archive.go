@@ -113,7 +113,16 @@ func (a *archive) readBatch(ctx context.Context, first, last segment.Sequence, r
 	return slices.DeleteFunc(sets, func(set segment.Set) bool { return set == nil }), nil
 }
 
-// readRange passes the selected rendition of each stored segment to handle, in order.
+// readRanges passes the selected rendition of each stored segment to handle, in order.
+func (a *archive) readRanges(ctx context.Context, ranges []selection, withPayloads bool, handle func(*segment.Segment) error) error {
+	for _, r := range ranges {
+		if err := a.readRange(ctx, r, withPayloads, handle); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (a *archive) readRange(ctx context.Context, r selection, withPayloads bool, handle func(*segment.Segment) error) error {
 	batchSize, renditions := segment.Sequence(headerBatchSize), history.NoRenditions
 	if withPayloads {

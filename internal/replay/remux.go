@@ -2,7 +2,6 @@ package replay
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media"
@@ -15,8 +14,8 @@ type remuxer struct {
 	// start is on the broadcast's timeline. Earlier samples are dropped. If negative, it becomes the first segment's start.
 	start time.Duration
 
-	previous       segment.Sequence // 0 before the first segment
-	hasKeyframe    bool             // since the start or the last hole
+	nextNumber     uint64 // of the segment that would follow without a hole
+	hasKeyframe    bool   // since the start or the last hole
 	fragmentNumber uint32
 }
 
@@ -37,12 +36,12 @@ func (m *remuxer) appendSegment(buffer []byte, stored *segment.Segment) ([]byte,
 	if err != nil {
 		return nil, err
 	}
-	if m.previous == 0 {
+	if m.fragmentNumber == 0 {
 		if buffer = append(buffer, payload.Init...); m.start < 0 {
 			m.start = payload.StartTime
 		}
 	}
-	m.hasKeyframe, m.previous = m.hasKeyframe && stored.Sequence == m.previous+1, stored.Sequence
+	m.hasKeyframe, m.nextNumber = m.hasKeyframe && payload.Numbers.Sequence == m.nextNumber, payload.Numbers.Sequence+1
 	var runs [maxTrackCount][]media.Sample
 	for _, sample := range samples {
 		if sample.Track < 1 || sample.Track > maxTrackCount {
@@ -66,15 +65,4 @@ func (m *remuxer) appendSegment(buffer []byte, stored *segment.Segment) ([]byte,
 	}
 	m.fragmentNumber++
 	return media.AppendFragment(buffer, m.fragmentNumber, runs[:]), nil
-}
-
-// findKeyframe returns the time of the last keyframe in a segment.
-func findKeyframe(stored *segment.Segment) (decodeTime time.Duration, found bool, err error) {
-	_, samples, err := readSamples(stored)
-	for _, sample := range slices.Backward(samples) {
-		if sample.Config.Kind == media.Video && sample.Keyframe {
-			return sample.DecodeTime, true, nil
-		}
-	}
-	return 0, false, err
 }

@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/hls"
@@ -23,8 +22,6 @@ const (
 	maxFileSegmentCount = 172_800
 	// maxPlaylistSegmentCount is about two hours. A hall reads every segment of a playlist in order to state its duration.
 	maxPlaylistSegmentCount = 7200
-	// maxLookBackCount is how many segments before a range are searched for its keyframe.
-	maxLookBackCount = 30
 
 	initSuffix    = ".mp4"
 	segmentSuffix = ".m4s"
@@ -51,31 +48,11 @@ func serveListing(e *exchange) error {
 
 // readSegment returns nil for a segment that is not stored.
 func (e *exchange) readSegment(sequence segment.Sequence, rendition int) (stored *segment.Segment, err error) {
-	err = e.archive.readRange(e.Context(), selection{sequence, sequence, rendition}, true, func(s *segment.Segment) error {
+	err = e.archive.readRanges(e.Context(), []selection{{sequence, sequence, rendition}}, true, func(s *segment.Segment) error {
 		stored = s
 		return nil
 	})
 	return stored, err
-}
-
-// extendToKeyframe moves the start of r back to the keyframe that its first picture depends on, if that is stored.
-// It returns the time at which the replay starts, or a negative one for the start of its first stored segment.
-func (e *exchange) extendToKeyframe(r *selection) (start time.Duration, err error) {
-	first, err := e.readSegment(r.first, r.rendition)
-	if first == nil || first.Independent {
-		return -1, err
-	}
-	for distance := range min(r.first.Index(), maxLookBackCount) {
-		earlier, err := e.readSegment(r.first-segment.Sequence(distance)-1, r.rendition)
-		if earlier == nil {
-			return -1, err
-		}
-		if start, found, err := findKeyframe(earlier); found || err != nil {
-			r.first = earlier.Sequence
-			return start, err
-		}
-	}
-	return -1, nil
 }
 
 func newEmptyRangeRefusal(r selection) error {
@@ -90,12 +67,13 @@ func serveFile(e *exchange) error {
 	if e.output.setContentType(hls.MediaType); e.Method == http.MethodHead {
 		return nil
 	}
-	var m remuxer
-	if m.start, err = e.extendToKeyframe(&r); err != nil {
+	ranges, start, err := e.extendToKeyframe(r)
+	if err != nil {
 		return err
 	}
+	m := remuxer{start: start}
 	var buffer []byte
-	err = e.archive.readRange(e.Context(), r, true, func(stored *segment.Segment) (err error) {
+	err = e.archive.readRanges(e.Context(), ranges, true, func(stored *segment.Segment) (err error) {
 		if buffer, err = m.appendSegment(buffer[:0], stored); err == nil {
 			_, err = e.output.Write(buffer)
 		}
@@ -113,18 +91,18 @@ func servePlaylist(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	if _, err := e.extendToKeyframe(&r); err != nil {
+	ranges, _, err := e.extendToKeyframe(r)
+	if err != nil {
 		return err
 	}
-	base := fmt.Sprintf("%s%s/%d/%d/", e.publicURL, FormatListPath(e.archive.stream), r.first.Epoch(), r.rendition)
 	query := "?token=" + url.QueryEscape(auth.GetRequestToken(e.Request))
 	buffer := []byte(hls.PlaylistHeader + "#EXT-X-PLAYLIST-TYPE:VOD\n")
 	var previous segment.Sequence
-	err = e.archive.readRange(e.Context(), r, false, func(stored *segment.Segment) error {
-		index := stored.Sequence.Index()
+	err = e.archive.readRanges(e.Context(), ranges, false, func(stored *segment.Segment) error {
+		base, index := fmt.Sprintf("%s%s/%d/%d/", e.publicURL, FormatListPath(e.archive.stream), stored.Sequence.Epoch(), r.rendition), stored.Sequence.Index()
 		if previous == 0 {
 			buffer = fmt.Appendf(buffer, "#EXT-X-MAP:URI=\"%s%d%s%s\"\n", base, index, initSuffix, query)
-		} else if stored.Sequence != previous+1 {
+		} else if stored.Sequence.Epoch() == previous.Epoch() && stored.Sequence != previous+1 {
 			buffer = append(buffer, "#EXT-X-DISCONTINUITY\n"...)
 		}
 		previous = stored.Sequence

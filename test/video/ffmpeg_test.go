@@ -84,7 +84,7 @@ type frame struct {
 // audio frames. It decodes the audio too, but hashes it coded, since decoders trim its start by container.
 func decodeFrames(t *testing.T, path string, videoIndex int) (pictures, audio []frame) {
 	t.Helper()
-	arguments := fmt.Sprintf("-xerror -i %s -f null -map 0 - -map 0:v:%d? -map 0:a? -fps_mode passthrough -enc_time_base:v 1/1000 -c:a copy -f framemd5", path, videoIndex)
+	arguments := fmt.Sprintf("-xerror -i %s -f null -map 0 - -map 0:v:%d? -map 0:a? -autoscale 0 -fps_mode passthrough -enc_time_base:v 1/1000 -c:a copy -f framemd5", path, videoIndex)
 	hasVideo := false
 	for line := range strings.Lines(string(runFFmpeg(t, newFFmpeg(arguments, "-")))) {
 		fields := strings.Fields(strings.ReplaceAll(line, ",", " "))

@@ -106,13 +106,16 @@ func startFFmpegPlayer(t *testing.T, url string) (player *process, path string) 
 	return startProcess(t, newFFmpeg(retry+"-live_start_index 0 -i "+url+" -map 0:p:0 -c copy -y", path)), path
 }
 
-// checkSuffix requires that actual is the end of expected, and at least half of it.
-func checkSuffix(t *testing.T, description string, actual, expected []frame) {
+// checkPlayed requires that actual is a run of at least half of expected. A player may join late, and a last segment of under 100 ms is not listed.
+func checkPlayed(t *testing.T, description string, actual, expected []frame) {
 	t.Helper()
-	if len(actual) < len(expected)/2 || len(actual) > len(expected) {
-		t.Fatalf("%s: got %d frames, expected the last %d to %d", description, len(actual), len(expected)/2, len(expected))
+	const maxUnlistedCount = 5
+	for end := len(expected); end >= max(len(expected)-maxUnlistedCount, len(actual)) && len(actual) >= len(expected)/2; end-- {
+		if slices.EqualFunc(actual, expected[end-len(actual):end], func(a, b frame) bool { return a.hash == b.hash }) {
+			return
+		}
 	}
-	checkFrames(t, description, actual, expected[len(expected)-len(actual):], false)
+	t.Fatalf("%s: the %d frames that ffmpeg played are not the end of the %d that were published", description, len(actual), len(expected))
 }
 
 // TestHLSInputs plays each kind of input with hls.js and ffmpeg, with a playback token, and then replays it.
@@ -120,7 +123,7 @@ func TestHLSInputs(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2, requirePlaybackToken)
 	kinds := []string{"post-ladder", "obs-defaults", "29.97-fps", "variable-frame-rate", "audio-only", "video-only",
-		"timestamp-jump", "timestamp-wrap", "resolution-in-band", "outgrown-override"}
+		"timestamp-jump", "timestamp-wrap", "resolution-in-band", "resolution-new-moov", "outgrown-override"}
 	cases := listInputCases()
 	for _, kind := range kinds {
 		t.Run(kind, func(t *testing.T) {
@@ -143,8 +146,8 @@ func TestHLSInputs(t *testing.T) {
 			}
 			pictures, audio := decodeFrames(t, playedPath, 0)
 			t.Logf("ffmpeg played %d of %d pictures and %d of %d audio frames", len(pictures), len(expectedPictures), len(audio), len(expectedAudio))
-			checkSuffix(t, "pictures", pictures, expectedPictures)
-			checkSuffix(t, "audio", audio, expectedAudio)
+			checkPlayed(t, "pictures", pictures, expectedPictures)
+			checkPlayed(t, "audio", audio, expectedAudio)
 
 			waitUntil(t, "hls.js has played to the end", func() bool {
 				return evaluateScript[bool](t, browser, `document.querySelector("video").ended`) || observeHLS(t, browser).FatalError != ""

@@ -53,11 +53,24 @@ func checkReplay(t *testing.T, c *testCluster, test inputCase, paths []string) {
 		for _, info := range slices.Backward(listing.Broadcasts) {
 			path := c.saveReplay(t, test.name, "--epoch", fmt.Sprint(info.Broadcast.Epoch), "--rendition", info.Broadcast.Renditions[index].Name)
 			filePictures, fileAudio := decodeFrames(t, path, 0)
+			if len(pictures) > 0 && test.heights == nil {
+				filePictures, fileAudio = dropOverlap(pictures, filePictures), dropOverlap(audio, fileAudio)
+			}
 			pictures, audio = append(pictures, filePictures...), append(audio, fileAudio...)
 		}
 		checkFrames(t, "replayed pictures", pictures, expectedPictures, len(listing.Broadcasts) == 1)
 		checkFrames(t, "replayed audio", audio, expectedAudio, false)
 	}
+}
+
+// dropOverlap returns next without the end of previous that it repeats: an epoch that starts between keyframes is replayed from the last one.
+func dropOverlap(previous, next []frame) []frame {
+	for count := min(len(previous), len(next)); count > 0; count-- {
+		if slices.EqualFunc(previous[len(previous)-count:], next[:count], func(a, b frame) bool { return a.hash == b.hash }) {
+			return next[count:]
+		}
+	}
+	return next
 }
 
 func TestReplayOfARangeFromEitherHall(t *testing.T) {
