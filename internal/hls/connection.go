@@ -1,195 +1,188 @@
 package hls
 
 import (
-	"crypto/tls"
 	"fmt"
-	"net"
 	"net/http"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/link"
-	"github.com/vokalo-live/vokalo/internal/pace"
-	"github.com/vokalo-live/vokalo/internal/rawio"
+	"golang.org/x/sys/unix"
+
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const (
-	// connectionTimeout closes a connection that is idle, or whose peer does not read.
-	connectionTimeout = 3 * steeringTTL
 	// connectionsPerSession are kept open on average: one each for playlists, segments and steering.
 	connectionsPerSession = 3
 	// minSteeringInterval on one connection; a faster client is sent back to the listener's rate limit.
 	minSteeringInterval = 100 * time.Millisecond
+	// maxUnqueuedSize is one packet. Such a response skips the queue: a late playlist would delay its segment twice.
+	maxUnqueuedSize = 1400
 
-	initialBufferSize = 1 << 10
+	initialBufferSize = 512
 	maxHeadSize       = 16 << 10
 )
 
-// connection is a keep-alive connection taken over from net/http, which costs
-// more per request than the kernel does; see journal/hls.md. Its goroutine uses
-// no timer: Server.Tick closes it when it has been idle for too long.
-type connection struct {
-	server   *Server
-	socket   net.Conn  // beneath any TLS
-	secure   *tls.Conn // nil without TLS
-	activeAt atomic.Int64
+type phase uint8
 
-	buffer    []byte // received and not yet parsed
-	turn      chan struct{}
+const (
+	phaseReading  phase = iota
+	phaseResuming       // its session is being admitted
+	phaseBlocked        // in worker.blocked
+	phaseQueued         // in worker.queue
+	phaseFull           // its socket has no room
+	phaseClosed
+)
+
+// connection is a keep-alive connection that was taken over from net/http. Only its worker uses it.
+type connection struct {
+	socket
+	phase    phase
+	activeAt instant // of the latest request or write
+	received []byte  // not yet parsed
+
+	head      head
+	media     mediaRequest // its session is kept for the next request
 	steeredAt instant
+
+	unsent   response
+	queuedAt instant
 }
 
-// takeOverConnection answers r, and every later request of its connection.
+// takeOverConnection has a worker answer r and every later request of its connection.
 func (s *Server) takeOverConnection(w http.ResponseWriter, r *http.Request) {
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		(&wire.Refusal{Code: wire.CodeBadRequest, Message: "HLS needs HTTP/1.1"}).WriteResponse(w)
 		return
 	}
-	conn.SetDeadline(time.Time{})
-	c := &connection{server: s, socket: conn, turn: make(chan struct{}, 1)}
-	if secure, ok := conn.(*tls.Conn); ok {
-		c.secure, c.socket = secure, secure.NetConn()
-		if coalescing, ok := c.socket.(*link.CoalescingConn); ok {
-			coalescing.BeginCoalescing()
-			c.socket = coalescing.Conn
-		}
-	}
-	c.socket = rawio.Wrap(c.socket)
 	pipelined, _ := buffered.Peek(buffered.Reader.Buffered())
-	c.buffer = append(make([]byte, 0, initialBufferSize), pipelined...)
-	c.activeAt.Store(int64(getInstant()))
-
-	s.mutex.Lock()
-	s.connections[c] = struct{}{}
-	isSurplus := len(s.connections) > connectionsPerSession*len(s.sessionsByID)+s.SpareConnectionCount
-	s.mutex.Unlock()
-	// A new goroutine has a small stack, and lets net/http's buffers go.
-	go c.serve(head{method: r.Method, target: r.URL.RequestURI(), isLast: r.Close || r.ContentLength != 0 || isSurplus})
+	c := &connection{received: append(make([]byte, 0, initialBufferSize), pipelined...)}
+	if err := c.adopt(conn); err != nil {
+		s.Logger.Warn("HLS connection could not be taken over", "error", err)
+		return
+	}
+	s.mutex.RLock()
+	isSurplus := s.connectionCount.Add(1) > int64(connectionsPerSession*len(s.sessionsByID)+s.SpareConnectionCount)
+	s.mutex.RUnlock()
+	c.head = head{method: r.Method, target: r.URL.RequestURI(), isLast: r.Close || r.ContentLength != 0 || isSurplus}
+	worker := s.workers[s.acceptedCount.Add(1)%uint64(len(s.workers))]
+	worker.post(func() { worker.addConnection(c) })
 }
 
-func (c *connection) serve(next head) {
-	defer func() {
-		c.socket.Close()
-		c.server.mutex.Lock()
-		defer c.server.mutex.Unlock()
-		delete(c.server.connections, c)
-	}()
-	for isOpen := true; isOpen; next, isOpen = c.readHead() {
-		answer := c.answerRequest(next)
-		if next.isLast {
-			answer = answer.cloneAsLast()
+// readRequests handles c's requests until one has to wait or none is left.
+func (w *worker) readRequests(c *connection) {
+	for c.phase == phaseReading {
+		var size int
+		var err error
+		if c.head, size, err = parseHead(c.received); size > 0 {
+			c.received = c.received[:copy(c.received, c.received[size:])]
+			w.handleRequest(c)
+			continue
 		}
-		body := answer.body
-		if next.method == http.MethodHead {
-			body = nil
-		}
-		if c.writeResponse(answer.head, body) != nil || answer.isLast {
-			return
-		}
-	}
-}
-
-func (c *connection) answerRequest(h head) *response {
-	now := getInstant()
-	c.activeAt.Store(int64(now))
-	request, err := parseTarget(h.target)
-	switch {
-	case err == errForeignTarget || h.method != http.MethodGet && h.method != http.MethodHead:
-		return newSelfRedirect(h.target)
-	case err != nil:
-		return newBadRequestResponse(err)
-	case request.kind != resourceSteering:
-		return c.server.answerMedia(&request, now)
-	}
-	answer := c.server.answerSteering(&request, now)
-	if now-c.steeredAt < minSteeringInterval {
-		answer = answer.cloneAsLast()
-	}
-	c.steeredAt = now
-	return answer
-}
-
-// readHead answers a malformed request itself.
-func (c *connection) readHead() (h head, isOpen bool) {
-	reader := c.socket
-	if c.secure != nil {
-		reader = c.secure
-	}
-	for {
-		h, size, err := parseHead(c.buffer)
-		if size > 0 {
-			c.buffer = c.buffer[:copy(c.buffer, c.buffer[size:])]
-			return h, true
-		}
-		if err == nil && len(c.buffer) >= maxHeadSize {
+		if err == nil && len(c.received) >= maxHeadSize {
 			err = fmt.Errorf("request head exceeds %d bytes", maxHeadSize)
 		}
 		if err != nil {
-			answer := newBadRequestResponse(err)
-			c.writeResponse(answer.head, answer.body) // the connection closes in any case
-			return h, false
+			w.sendResponse(c, newBadRequestResponse(err))
+			return
 		}
-		c.buffer = slices.Grow(c.buffer, 1)
-		size, err = reader.Read(c.buffer[len(c.buffer):cap(c.buffer)])
-		if c.buffer = c.buffer[:len(c.buffer)+size]; size == 0 && err != nil {
-			return h, false
+		c.received = slices.Grow(c.received, 1)
+		size, err = c.readPlaintext(c.received[len(c.received):cap(c.received)])
+		if c.received = c.received[:len(c.received)+size]; size == 0 && err == unix.EAGAIN {
+			return
+		} else if size == 0 {
+			w.closeConnection(c)
 		}
 	}
 }
 
-// writeResponse writes in pieces of at most the limiter's batch size, each in its turn. A response
-// of one packet skips the queue: a late playlist would delay the request for its segment too.
-func (c *connection) writeResponse(head, body []byte) error {
-	const packetSize = 1400
-	pacer := c.server.pacer
-	if size := len(head) + len(body); size <= packetSize {
-		pacer.limiter.Charge(time.Now(), pace.GetWireSize(size))
-		return c.writePair(head, body)
-	}
-	for batchSize := pacer.limiter.GetBatchSize(); len(head)+len(body) > 0; head = nil {
-		piece := body[:min(len(body), batchSize)]
-		pacer.awaitTurn(pace.GetWireSize(len(head)+len(piece)), c.turn)
-		if err := c.writePair(head, piece); err != nil {
-			return err
+func (w *worker) handleRequest(c *connection) {
+	c.activeAt = w.now
+	request, err := parseTarget(c.head.target)
+	switch {
+	case err == errForeignTarget || c.head.method != http.MethodGet && c.head.method != http.MethodHead:
+		w.sendResponse(c, newSelfRedirect(c.head.target))
+	case err != nil:
+		w.sendResponse(c, newBadRequestResponse(err))
+	case request.kind == resourceSteering:
+		c.head.isLast, c.steeredAt = c.head.isLast || w.now-c.steeredAt < minSteeringInterval, w.now
+		w.sendResponse(c, w.server.answerSteering(&request, w.now))
+	default:
+		current := c.media.session
+		if current == nil || current.isEvicted.Load() || request.ticket != c.media.ticket || request.stream != c.media.stream {
+			current = w.server.findSession(&request)
 		}
-		if body = body[len(piece):]; len(body) > 0 {
-			c.activeAt.Store(int64(getInstant()))
+		if c.media = (mediaRequest{request: request, session: current, receivedAt: w.now}); current == nil {
+			w.resumeSession(c)
+		} else {
+			w.handleMediaRequest(c)
 		}
 	}
-	return nil
 }
 
-var ciphertextPool = sync.Pool{New: func() any { return new([]byte) }}
-
-func (c *connection) writePair(head, body []byte) (err error) {
-	var writer net.Conn = c.socket
-	if c.secure != nil {
-		if coalescing, ok := c.secure.NetConn().(*link.CoalescingConn); ok {
-			return c.writeEncrypted(coalescing, head, body)
-		}
-		writer = c.secure
-	}
-	if raw, ok := writer.(*rawio.Conn); ok {
-		return raw.WritePair(head, body)
-	}
-	_, err = (&net.Buffers{head, body}).WriteTo(writer)
-	return err
+// resumeSession admits the session of c's request on another goroutine, and then continues with that request.
+func (w *worker) resumeSession(c *connection) {
+	c.phase = phaseResuming
+	go func(request request) {
+		current, refusal := w.server.resumeSession(&request)
+		w.post(func() {
+			if c.phase == phaseClosed {
+				return
+			}
+			if c.media.session = current; refusal != nil {
+				w.sendResponse(c, refusal)
+			} else {
+				w.handleMediaRequest(c)
+			}
+			w.readRequests(c)
+		})
+	}(c.media.request)
 }
 
-// writeEncrypted sends all the TLS records of head and body in one system call.
-func (c *connection) writeEncrypted(coalescing *link.CoalescingConn, head, body []byte) (err error) {
-	ciphertext := ciphertextPool.Get().(*[]byte)
-	defer ciphertextPool.Put(ciphertext)
-	*ciphertext = (*ciphertext)[:0]
-	for _, plaintext := range [...][]byte{head, body} {
-		if *ciphertext, err = coalescing.Collect(*ciphertext, c.secure, plaintext); err != nil {
-			return err
+func (w *worker) handleMediaRequest(c *connection) {
+	answer := w.server.checkMediaRequest(&c.media)
+	if answer == nil {
+		current := c.media.variant.current.Load()
+		if answer = w.server.answerMediaRequest(&c.media, current, w.now); answer == nil {
+			w.blockConnection(c, current)
+			return
 		}
 	}
-	_, err = c.socket.Write(*ciphertext)
-	return err
+	w.sendResponse(c, answer)
+}
+
+func (w *worker) sendResponse(c *connection, answer *response) {
+	if c.head.isLast {
+		answer = answer.cloneAsLast()
+	}
+	if c.unsent, c.media.variant = *answer, nil; c.head.method == http.MethodHead {
+		c.unsent.body = nil
+	}
+	if len(c.unsent.head)+len(c.unsent.body) > maxUnqueuedSize {
+		w.enqueueConnection(c)
+	} else {
+		w.writePiece(c, maxUnqueuedSize)
+	}
+}
+
+// writePiece sends the rest of the head and up to limit bytes of the body, and sets the next phase.
+func (w *worker) writePiece(c *connection, limit int) {
+	u := &c.unsent
+	size, err := c.writePlaintext(u.head, u.body[:min(len(u.body), limit)], &w.scratch)
+	if w.chargeWrite(size); size > 0 {
+		c.activeAt = w.now
+	}
+	headSize := min(size, len(u.head))
+	u.head, u.body = u.head[headSize:], u.body[size-headSize:]
+	switch {
+	case err == unix.EAGAIN:
+		c.phase = phaseFull
+	case err == nil && len(u.head)+len(u.body) > 0:
+		w.enqueueConnection(c)
+	case err != nil || u.isLast:
+		w.closeConnection(c)
+	default:
+		c.phase, c.unsent = phaseReading, response{}
+	}
 }

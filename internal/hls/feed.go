@@ -17,8 +17,6 @@ const (
 	endDelay = 500 * time.Millisecond
 	// variantTimeout without a request stops pulling a rendition.
 	variantTimeout = 2 * sessionTimeout
-	// quietTime without a new segment makes every tick wake the blocked requests, which then need no timers.
-	quietTime = 1500 * time.Millisecond
 )
 
 // snapshot is one immutable version of a media playlist.
@@ -26,8 +24,7 @@ type snapshot struct {
 	playlist   *response // nil until the first version
 	lastNumber uint64
 	isEnded    bool
-	items      []*item       // all that can be downloaded, oldest first
-	superseded chan struct{} // closed when there is a newer snapshot
+	items      []*item // all that can be downloaded, oldest first
 }
 
 // variant is one media playlist. Variant i carries rendition i, or the highest of a broadcast that has fewer.
@@ -35,25 +32,16 @@ type variant struct {
 	current  atomic.Pointer[snapshot]
 	activeAt atomic.Int64 // instant
 
-	// Guarded by feed.mutex.
-	window    window
-	changedAt instant
+	window window // guarded by feed.mutex
 }
 
-// publishSnapshot wakes the variant's blocked requests.
-func (v *variant) publishSnapshot(changed bool, now instant) {
-	previous := v.current.Load()
-	next := *previous
-	next.superseded = make(chan struct{})
-	if w := &v.window; changed {
-		v.changedAt, next.isEnded = now, w.isEnded
-		if len(w.listed) > 0 {
-			next.playlist = newResponse(PlaylistType, renderMediaPlaylist(w.listed, w.isEnded))
-			next.lastNumber, next.items = w.listed[len(w.listed)-1].number, slices.Concat(w.retired, w.listed)
-		}
+func (v *variant) publishSnapshot() {
+	w := &v.window
+	next := &snapshot{isEnded: w.isEnded, items: slices.Concat(w.retired, w.listed)}
+	if len(w.listed) > 0 {
+		next.playlist, next.lastNumber = newResponse(PlaylistType, renderMediaPlaylist(w.listed, w.isEnded)), w.listed[len(w.listed)-1].number
 	}
-	v.current.Store(&next)
-	close(previous.superseded)
+	v.current.Store(next)
 }
 
 // feed is one stream's subscription to the live cache, and its media playlists.
@@ -124,7 +112,7 @@ func getSourceRendition(broadcast *segment.Broadcast, variantIndex int) int {
 
 func (f *feed) advanceVariant(v *variant, now instant) {
 	if v.window.advance(now, f.isEnded) {
-		v.publishSnapshot(true, now)
+		v.publishSnapshot()
 	}
 	f.isEnded = f.isEnded || v.window.isEnded
 }
@@ -154,9 +142,9 @@ func (f *feed) startVariant(index int, now instant) *variant {
 	if v := f.variants[index].Load(); v != nil {
 		return v
 	}
-	v := &variant{changedAt: now}
+	v := &variant{}
 	v.activeAt.Store(int64(now))
-	v.current.Store(&snapshot{superseded: make(chan struct{}), isEnded: f.subscription == nil})
+	v.current.Store(&snapshot{isEnded: f.subscription == nil})
 	if f.subscription == nil {
 		return v
 	}
@@ -198,8 +186,6 @@ func (f *feed) tick(now instant) {
 			f.advanceVariant(v, now)
 			if now-instant(v.activeAt.Load()) > variantTimeout {
 				f.stopVariant(index)
-			} else if now-v.changedAt > quietTime {
-				v.publishSnapshot(false, now)
 			}
 		}
 	}
@@ -210,7 +196,7 @@ func (f *feed) tick(now instant) {
 // stopVariant releases any request that is still blocked, with no playlist.
 func (f *feed) stopVariant(index int) {
 	if v := f.variants[index].Swap(nil); v != nil {
-		close(v.current.Swap(&snapshot{isEnded: true}).superseded)
+		v.current.Store(&snapshot{isEnded: true})
 	}
 }
 

@@ -74,59 +74,56 @@ func newBadRequestResponse(err error) *response {
 	return newRefusalResponse(&wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()})
 }
 
-// answerMedia answers a request for a playlist or a segment. It may block for blockTimeout.
-func (s *Server) answerMedia(request *request, now instant) *response {
-	current, refusal := s.findSession(request)
-	if refusal != nil {
-		return refusal
-	}
-	if current.isEvicted.Load() {
+// mediaRequest is a request for a playlist or a segment, from a known session.
+type mediaRequest struct {
+	request
+	session    *session
+	variant    *variant
+	receivedAt instant
+}
+
+// checkMediaRequest returns a refusal, or sets r.variant.
+func (s *Server) checkMediaRequest(r *mediaRequest) *response {
+	if r.session.isEvicted.Load() {
 		return newNotFoundResponse("the session must move to another relay")
 	}
-	if request.variantIndex > current.claim.ceiling {
-		return newNotFoundResponse("variant %d is above the highest that the session reserved, %d", request.variantIndex, current.claim.ceiling)
+	if ceiling := r.session.claim.ceiling; r.variantIndex > ceiling {
+		return newNotFoundResponse("variant %d is above the highest that the session reserved, %d", r.variantIndex, ceiling)
 	}
-	current.activeAt.Store(int64(now))
-	v := s.getVariant(current.feed, request.variantIndex, now)
-	var answer *response
-	if request.kind == resourcePlaylist {
-		answer = answerPlaylist(v, request.number, now)
-	} else if answer = findMedia(awaitSnapshot(v, 0, now), request); request.kind == resourceSegment && !answer.isLast {
-		s.segmentCount.Inc()
+	r.session.activeAt.Store(int64(r.receivedAt))
+	r.variant = s.getVariant(r.session.feed, r.variantIndex, r.receivedAt)
+	if current := r.variant.current.Load(); r.kind == resourcePlaylist && current.playlist != nil && !current.isEnded && r.number > current.lastNumber+maxBlockAhead {
+		return newBadRequestResponse(fmt.Errorf("_HLS_msn is %d, more than %d beyond the last segment, %d", r.number, maxBlockAhead, current.lastNumber))
 	}
-	if !current.chargeBudget(now, answer.getWireSize()) {
+	return nil
+}
+
+// answerMediaRequest returns nil if r must wait for a later snapshot. A reload that times out gets the unchanged
+// playlist: with the 503 that the specification suggests, hls.js would give up while the broadcaster is reconnecting.
+func (s *Server) answerMediaRequest(r *mediaRequest, current *snapshot, now instant) (answer *response) {
+	isSatisfied := current.playlist != nil && (r.kind != resourcePlaylist || r.number <= current.lastNumber)
+	switch {
+	case !isSatisfied && !current.isEnded && now-r.receivedAt < blockTimeout:
+		return nil
+	case r.kind != resourcePlaylist:
+		answer = findMedia(current, &r.request)
+	case current.playlist != nil:
+		answer = current.playlist
+	case current.isEnded:
+		return newNotFoundResponse("the playlist has ended")
+	default:
+		return newRefusalResponse(&wire.Refusal{Code: wire.CodeUnavailable, Message: "the broadcast has no segment yet", RetryAfterMillis: 1000})
+	}
+	if !r.session.chargeBudget(now, answer.getWireSize()) {
 		return newRefusalResponse(&wire.Refusal{
 			Code: wire.CodeUnavailable, RetryAfterMillis: 1000,
 			Message: "the session downloads more than it reserved; each player needs a session of its own, from " + entryName,
 		})
 	}
+	if r.kind == resourceSegment && !answer.isLast {
+		s.segmentCount.Inc()
+	}
 	return answer
-}
-
-// awaitSnapshot returns the first snapshot that lists number, or the current one after blockTimeout.
-func awaitSnapshot(v *variant, number uint64, start instant) *snapshot {
-	for {
-		current := v.current.Load()
-		if current.isEnded || current.playlist != nil && current.lastNumber >= number || getInstant()-start >= blockTimeout {
-			return current
-		}
-		<-current.superseded
-	}
-}
-
-// answerPlaylist answers a blocked reload that times out with the unchanged playlist. With the 503
-// that the specification suggests, hls.js would give up while the broadcaster is reconnecting.
-func answerPlaylist(v *variant, number uint64, now instant) *response {
-	if current := v.current.Load(); current.playlist != nil && !current.isEnded && number > current.lastNumber+maxBlockAhead {
-		return newBadRequestResponse(fmt.Errorf("_HLS_msn is %d, more than %d beyond the last segment, %d", number, maxBlockAhead, current.lastNumber))
-	}
-	switch current := awaitSnapshot(v, number, now); {
-	case current.playlist != nil:
-		return current.playlist
-	case current.isEnded:
-		return newNotFoundResponse("the playlist has ended")
-	}
-	return newRefusalResponse(&wire.Refusal{Code: wire.CodeUnavailable, Message: "the broadcast has no segment yet", RetryAfterMillis: 1000})
 }
 
 func findMedia(current *snapshot, request *request) *response {

@@ -9,7 +9,9 @@ package hls
 
 import (
 	"context"
+	"log/slog"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +30,8 @@ import (
 
 const (
 	sweepInterval = time.Second
+	// workerRate is the link rate, in bytes per second, that one worker is given. A core can write about twice that.
+	workerRate = 1e9
 	// steeringGrace is the time within which every steered player has reloaded its steering manifest.
 	steeringGrace = steeringTTL + 2*time.Second
 )
@@ -47,23 +51,27 @@ type Options struct {
 	GetView func() *topology.View
 	// SpareConnectionCount connections are kept open in addition to those of this relay's own sessions.
 	SpareConnectionCount int
+	Logger               *slog.Logger
 	Registerer           prometheus.Registerer
 }
 
 // Server is one relay's HLS duty. Locks are taken in the order Server, live.Stream, feed.
 type Server struct {
 	Options
-	pacer        *pacer
-	roster       atomic.Pointer[roster]
-	steeredAt    atomic.Int64 // instant of the latest steering request
-	segmentCount prometheus.Counter
+	workers         []*worker
+	connectionCount atomic.Int64
+	acceptedCount   atomic.Uint64
+	writeLag        atomic.Int64
+	isClosed        atomic.Bool
+	roster          atomic.Pointer[roster]
+	steeredAt       atomic.Int64 // instant of the latest steering request
+	segmentCount    prometheus.Counter
 
 	mutex            sync.RWMutex
 	sessionsByTicket map[string]*session
 	sessionsByID     map[uint64]*session
 	feedsByStream    map[string]*feed // those that new sessions join
 	feeds            map[*feed]struct{}
-	connections      map[*connection]struct{}
 	sweptAt          instant
 	drainingSince    instant // 0 while not draining
 }
@@ -78,9 +86,12 @@ func getInstant() instant { return time.Since(clockOrigin) }
 // NewServer returns a server whose owner calls Tick every admission.TickInterval.
 func NewServer(options Options) *Server {
 	s := &Server{
-		Options: options, pacer: newPacer(options.Limiter),
+		Options:          options,
 		sessionsByTicket: map[string]*session{}, sessionsByID: map[uint64]*session{},
-		feedsByStream: map[string]*feed{}, feeds: map[*feed]struct{}{}, connections: map[*connection]struct{}{},
+		feedsByStream: map[string]*feed{}, feeds: map[*feed]struct{}{},
+	}
+	for range min(1+int(options.Self.EgressRate/workerRate), runtime.GOMAXPROCS(0)) {
+		s.workers = append(s.workers, &worker{server: s})
 	}
 	factory := promauto.With(options.Registerer)
 	s.segmentCount = factory.NewCounter(prometheus.CounterOpts{Name: "vokalo_hls_segments_total", Help: "Segments served to HLS viewers."})
@@ -98,7 +109,7 @@ func (s *Server) AddRoutes(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+streamPrefix+"{stream}/"+sessionDirectory, s.takeOverConnection)
 }
 
-// Tick advances playlists that wait for a timeout, and expires sessions and connections.
+// Tick advances playlists that wait for a timeout, and expires sessions.
 func (s *Server) Tick(isDraining bool) {
 	now := getInstant()
 	s.mutex.Lock()
@@ -131,11 +142,6 @@ func (s *Server) Tick(isDraining bool) {
 			s.repriceSession(current)
 		}
 	}
-	for c := range s.connections {
-		if now-instant(c.activeAt.Load()) > connectionTimeout {
-			c.socket.Close()
-		}
-	}
 }
 
 // Evict refuses sessions that can move, up to rate wire bytes per second, and returns the rate that is left.
@@ -161,7 +167,7 @@ func (s *Server) IsSteering() bool {
 }
 
 // TakeWriteLag returns and resets the longest time that a write has waited for its turn on the link.
-func (s *Server) TakeWriteLag() time.Duration { return s.pacer.takeLag() }
+func (s *Server) TakeWriteLag() time.Duration { return time.Duration(s.writeLag.Swap(0)) }
 
 // AddViewerCounts adds each stream's number of sessions to counts.
 func (s *Server) AddViewerCounts(counts map[string]int) {
@@ -176,9 +182,7 @@ func (s *Server) AddViewerCounts(counts map[string]int) {
 func (s *Server) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for c := range s.connections {
-		c.socket.Close()
-	}
+	s.isClosed.Store(true)
 	for _, current := range s.sessionsByID {
 		s.removeSession(current)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -45,11 +46,21 @@ type connectedUpstream struct{}
 func (connectedUpstream) IsIsolated() bool   { return false }
 func (connectedUpstream) IsLost(string) bool { return false }
 
-type coalescingListener struct{ net.Listener }
+// testListener gives connections a send buffer below testSegmentSize, so that writes are partial.
+type testListener struct {
+	net.Listener
+	isSecure bool
+}
 
-func (l coalescingListener) Accept() (net.Conn, error) {
+func (l testListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return &link.CoalescingConn{Conn: conn}, err
+	if err != nil {
+		return nil, err
+	}
+	if err := conn.(*net.TCPConn).SetWriteBuffer(testSegmentSize / 8); err != nil || !l.isSecure {
+		return conn, err
+	}
+	return &link.CoalescingConn{Conn: conn}, nil
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -71,8 +82,7 @@ func createKeys(t *testing.T) *auth.Keys {
 func startRelay(t *testing.T, keys *auth.Keys, nodeID string, isSecure bool) *testRelay {
 	view, mux, table := newView(), http.NewServeMux(), live.NewOriginTable()
 	listener := httptest.NewUnstartedServer(mux)
-	if isSecure {
-		listener.Listener = coalescingListener{listener.Listener}
+	if listener.Listener = (testListener{listener.Listener, isSecure}); isSecure {
 		listener.StartTLS()
 	} else {
 		listener.Start()
@@ -86,7 +96,7 @@ func startRelay(t *testing.T, keys *auth.Keys, nodeID string, isSecure bool) *te
 	requireNoError(t, err)
 	r := &testRelay{listener: listener, stream: table.Acquire("shop"), Server: NewServer(Options{
 		Self: *self, Keys: keys, Table: table, Admit: viewers.Admit, IsLost: connectedUpstream{}.IsLost, Admission: shared,
-		Limiter: limiter, GetView: func() *topology.View { return view }, Registerer: registry,
+		Limiter: limiter, GetView: func() *topology.View { return view }, Logger: slog.New(slog.DiscardHandler), Registerer: registry,
 	})}
 	r.AddRoutes(mux)
 	mux.HandleFunc("/other", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "other") })

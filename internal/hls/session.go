@@ -92,14 +92,18 @@ func (s *session) chargeBudget(now instant, wireSize int) bool {
 	}
 }
 
-// findSession returns the session of a request, which it admits as a resume if it comes from another relay.
-func (s *Server) findSession(request *request) (*session, *response) {
+// findSession returns nil if the request's session is not at this relay.
+func (s *Server) findSession(request *request) *session {
 	s.mutex.RLock()
-	current := s.sessionsByTicket[request.ticket]
-	s.mutex.RUnlock()
-	if current != nil && current.feed.stream == request.stream {
-		return current, nil
+	defer s.mutex.RUnlock()
+	if current := s.sessionsByTicket[request.ticket]; current != nil && current.feed.stream == request.stream {
+		return current
 	}
+	return nil
+}
+
+// resumeSession admits a session that comes from another relay, or returns a refusal. It may wait for upstream.
+func (s *Server) resumeSession(request *request) (*session, *response) {
 	claim, err := verifyClaim(s.Keys, request.ticket, request.stream)
 	if err != nil {
 		return nil, newRefusalResponse(&wire.Refusal{Code: wire.CodeUnauthorized, Message: err.Error()})

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -65,6 +66,8 @@ type broadcaster struct {
 	backlog         []media.Chunk   // starts with the first chunk of the oldest segment that is not sent whole
 	sentCount       int             // chunks of backlog that the current epoch has taken
 	droppedDuration time.Duration
+
+	discontinuityNumber uint64 // media.Numbers.Discontinuity of current; 0 until the first epoch is open
 }
 
 func getEndTime(chunk *media.Chunk) time.Duration { return chunk.StartTime + chunk.Duration }
@@ -142,6 +145,11 @@ func (b *broadcaster) writeChunk(chunk *media.Chunk) error {
 			return err
 		}
 	}
+	for index := 0; chunk.Offset == 0 && index < len(chunk.Parts); index++ {
+		if err := media.SetDiscontinuityNumber(chunk.Parts[index], b.discontinuityNumber); err != nil {
+			return err
+		}
+	}
 	err := publisher.Write(client.Chunk{
 		Duration: chunk.Duration, Keyframe: chunk.Keyframe, BeforeKeyframe: chunk.BeforeKeyframe, Last: chunk.Last, Parts: chunk.Parts,
 	})
@@ -166,6 +174,9 @@ func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 	}
 	if previous.publisher != nil {
 		b.logger.Info("reopening the broadcast", "reason", reason)
+		if previous.layout != next.layout {
+			b.discontinuityNumber++
+		}
 	}
 	options, opening := b.options.Publisher, make(chan openResult, 1)
 	options.Renditions = next.renditions
@@ -208,6 +219,7 @@ func (b *broadcaster) awaitEpoch(wait time.Duration) (opened bool, err error) {
 	}
 	now, end := time.Now(), getEndTime(&b.backlog[len(b.backlog)-1])
 	b.current.publisher, b.needsAnchor = result.publisher, true
+	b.discontinuityNumber = cmp.Or(b.discontinuityNumber, uint64(result.publisher.Epoch()))
 	b.current.limiter = wire.NewBitrateLimiter(b.current.renditions)
 	if b.options.Recorded {
 		b.clock = captureClock{origin: now.Add(-end)}

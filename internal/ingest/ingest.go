@@ -69,7 +69,7 @@ func publishThrough(ctx context.Context, source media.Source, options Options, o
 
 // readSource returns the error that ended the input or the broadcast.
 func (b *broadcaster) readSource(ctx context.Context, source media.Source) error {
-	packager := media.Packager{Numbers: media.ComputeFirstNumbers(time.Now())}
+	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now())}
 	lastOutput := time.Now()
 	for {
 		var chunks []media.Chunk

@@ -32,8 +32,8 @@ type Chunk struct {
 // frames where segment.Chunk.EndsSegment cuts. Its output depends on the samples alone.
 // It uses every video track and the first audio track.
 type Packager struct {
-	// Numbers are those of the next segment. They may be set before the first Add.
-	Numbers Numbers
+	// SequenceNumber is Numbers.Sequence of the next segment. It may be set before the first Add.
+	SequenceNumber uint64
 
 	timeline   timeline
 	tracks     []*track
@@ -162,9 +162,6 @@ func (p *Packager) updateLayout() {
 			t.layoutConfig = nil
 		}
 	}
-	if p.layout != nil {
-		p.Numbers.Discontinuity++
-	}
 	p.layout = newLayout(p.tracks)
 }
 
@@ -250,7 +247,7 @@ func (p *Packager) buildChunk(end time.Duration, cut bool) Chunk {
 		chunk.Parts = append(chunk.Parts, p.buildPart(index, &chunk))
 	}
 	if chunk.Offset == 0 {
-		p.Numbers.Sequence++
+		p.SequenceNumber++
 	}
 	p.start = end
 	_, p.offset = chunk.GetNextPosition()
@@ -270,5 +267,5 @@ func (p *Packager) buildPart(renditionIndex int, chunk *Chunk) []byte {
 	if chunk.Offset > 0 {
 		return AppendFragment(make([]byte, 0, size), p.fragmentNumber, runs)
 	}
-	return AppendFragment(AppendPayloadHeader(make([]byte, 0, len(init)+size), init, chunk.StartTime, p.Numbers), p.fragmentNumber, runs)
+	return AppendFragment(AppendPayloadHeader(make([]byte, 0, len(init)+size), init, chunk.StartTime, Numbers{Sequence: p.SequenceNumber}), p.fragmentNumber, runs)
 }

@@ -2,6 +2,7 @@ package media
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -32,16 +33,27 @@ type Payload struct {
 
 // Numbers are a segment's HLS numbers. Unlike its index, they continue across the epochs of one input.
 type Numbers struct {
-	Sequence      uint64 // rises by one with each segment
-	Discontinuity uint64 // rises by one with each Layout
+	Sequence uint64 // rises by one with each segment
+	// Discontinuity starts at the input's first epoch and rises by one with each Layout.
+	// It must stay small, because hls.js walks an array of that length.
+	Discontinuity uint64
 }
 
-// ComputeFirstNumbers returns the numbers of an input that connects at now. They count half
-// seconds, the shortest segment, so that they are above those of the stream's earlier inputs.
-func ComputeFirstNumbers(now time.Time) Numbers {
+// ComputeFirstSequenceNumber returns Numbers.Sequence for an input that connects at now. It counts
+// half seconds, the shortest segment, so that it is above every number of the stream's earlier inputs.
+func ComputeFirstSequenceNumber(now time.Time) uint64 {
 	origin := time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC) // keeps numbers below 2^31 until 2059
-	count := uint64(max(now.Sub(origin), 0) / (time.Second / 2))
-	return Numbers{Sequence: count, Discontinuity: count}
+	return uint64(max(now.Sub(origin), 0) / (time.Second / 2))
+}
+
+// SetDiscontinuityNumber overwrites Numbers.Discontinuity in the first part of a packaged segment.
+// The packager leaves it 0, since it knows no epoch.
+func SetDiscontinuityNumber(part []byte, number uint64) error {
+	payload, err := ParsePayload(part)
+	if err == nil {
+		binary.BigEndian.PutUint64(part[len(part)-len(payload.Fragments)-8:], number)
+	}
+	return err
 }
 
 // AppendPayloadHeader appends everything that precedes a segment's first fragment.

@@ -26,7 +26,6 @@ type Conn struct {
 
 // transfer is the state of one call. Its closure is allocated once.
 type transfer struct {
-	head    []byte // written before data
 	data    []byte
 	size    int
 	err     error
@@ -53,12 +52,7 @@ func (c *Conn) attemptRead(descriptor uintptr) bool {
 
 func (c *Conn) attemptWrite(descriptor uintptr) bool {
 	t := &c.writing
-	for t.err = nil; t.err == nil && len(t.head) > 0; {
-		var written int
-		written, t.err = writePair(int(descriptor), t.head, t.data)
-		t.head, t.size = t.head[min(written, len(t.head)):], max(written-len(t.head), 0)
-	}
-	for t.err == nil && t.size < len(t.data) {
+	for t.err = nil; t.err == nil && t.size < len(t.data); {
 		var written int
 		written, t.err = Write(int(descriptor), t.data[t.size:])
 		t.size += written
@@ -102,17 +96,6 @@ func (c *Conn) WriteTo(destination io.Writer) (int64, error) {
 
 func (c *Conn) Write(data []byte) (int, error) {
 	return c.runTransfer("write", &c.writing, c.raw.Write, data)
-}
-
-// WritePair writes head and then body, in one system call if the socket has room.
-func (c *Conn) WritePair(head, body []byte) error {
-	if len(body) == 0 {
-		head, body = nil, head
-	}
-	c.writing.head = head
-	_, err := c.Write(body)
-	c.writing.head = nil
-	return err
 }
 
 func (c *Conn) runTransfer(operation string, t *transfer, poll func(func(uintptr) bool) error, data []byte) (int, error) {

@@ -24,7 +24,7 @@ func (r *relay) addPlaybackRoutes(mux *http.ServeMux, keys *auth.Keys, registere
 	r.hls = hls.NewServer(hls.Options{
 		Self: r.self, Keys: keys, Table: r.upstream.Table, Admit: r.edge.Admit, IsLost: r.upstream.IsLost,
 		Admission: r.admission, Limiter: r.limiter, GetView: r.directory.GetView,
-		SpareConnectionCount: int(steeringDescriptorShare * getDescriptorLimit()), Registerer: registerer,
+		SpareConnectionCount: int(steeringDescriptorShare * getDescriptorLimit()), Logger: r.logger, Registerer: registerer,
 	})
 	r.hls.AddRoutes(mux)
 	replay.NewServer(replay.Options{

@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// writePair sends a prefix of head followed by body in one call. It returns EAGAIN instead of blocking.
-func writePair(descriptor int, head, body []byte) (int, error) {
+// WritePair sends a prefix of head followed by body in one call. It returns EAGAIN instead of blocking.
+func WritePair(descriptor int, head, body []byte) (int, error) {
 	vectors := [2]unix.Iovec{{Base: unsafe.SliceData(head)}, {Base: unsafe.SliceData(body)}}
 	vectors[0].SetLen(len(head))
 	vectors[1].SetLen(len(body))
