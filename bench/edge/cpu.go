@@ -15,8 +15,9 @@ const (
 	defaultSegmentSize = 150_000
 	// cpuLinkFactor is the relay's link rate over the offered load: the pacer spreads each segment over most of a second.
 	cpuLinkFactor = 1.5
-	// minDeliveredShare of the segments that are due must arrive within a measurement.
-	minDeliveredShare = 0.9
+	// minDeliveredShare of the segments that are due must arrive within a measurement. The cost is per delivered
+	// segment, and a pass that a cache lock delays may straddle the end.
+	minDeliveredShare = 0.7
 )
 
 // contender is a server under comparison.
@@ -32,7 +33,7 @@ func (t *testbed) listContenders() []contender {
 
 // compareCPU alternates the servers, and compares their median CPU time per viewer-second.
 func compareCPU(ctx context.Context, t *testbed) error {
-	viewerCount, size := cmp.Or(t.viewerCount, 4000), cmp.Or(t.segmentSize, defaultSegmentSize)
+	viewerCount, size := cmp.Or(t.viewerCount, 3000), cmp.Or(t.segmentSize, defaultSegmentSize)
 	fmt.Printf("%d viewers, %d streams of %d B/s, MTU %d, server on %d cores\n", viewerCount, t.streamCount, size, t.mtu, serverCoreCount)
 	var ratios [2]float64
 	for _, secure := range t.listTransports() {

@@ -171,6 +171,9 @@ func (c *Conn) handleHeartbeat(frame wire.Frame) error {
 	if len(d.GetRest()) > 0 {
 		c.peerStatus.Store(d.GetUint())
 	}
+	if socket, ok := c.socket.Conn.(*rawio.Conn); ok {
+		now -= socket.GetBatchingDelay() // or the wait for Poll would pass for the path's own delay
+	}
 	drift := time.Duration(float64(now-c.clockOffsetAt) * clockDriftLimit)
 	c.clockOffset, c.clockOffsetAt = min(c.clockOffset+drift, now-peerClock), now
 	c.freshAt.Store(int64(peerClock + c.clockOffset))

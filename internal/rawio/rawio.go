@@ -89,6 +89,14 @@ func (c *Conn) Poll() {
 	}
 }
 
+// GetBatchingDelay returns the least time for which BatchReads has held back the data that was last read.
+func (c *Conn) GetBatchingDelay() (delay time.Duration) {
+	if c.batched {
+		c.raw.Control(func(descriptor uintptr) { delay = getTimeSinceData(descriptor) })
+	}
+	return delay
+}
+
 // WriteTo hides that of net.TCPConn, with which io.Copy would bypass Read.
 func (c *Conn) WriteTo(destination io.Writer) (int64, error) {
 	return io.Copy(destination, struct{ io.Reader }{c})

@@ -1,6 +1,7 @@
 package rawio
 
 import (
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -29,6 +30,20 @@ func callSocket(number uintptr, descriptor int, data []byte, flags uintptr) (int
 
 func setReadThreshold(descriptor uintptr, size int) bool {
 	return unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, size) == nil
+}
+
+// GetTCPInfo returns the kernel's state of a TCP connection.
+func GetTCPInfo(descriptor int) (info unix.TCPInfo, err error) {
+	size := uint32(unsafe.Sizeof(info))
+	if _, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0); errno != 0 {
+		return info, errno
+	}
+	return info, nil
+}
+
+func getTimeSinceData(descriptor uintptr) time.Duration {
+	info, _ := GetTCPInfo(int(descriptor)) // zero on an error
+	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
 func isReadable(descriptor uintptr) bool {

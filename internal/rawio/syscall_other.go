@@ -2,7 +2,10 @@
 
 package rawio
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 // Read receives into data. It returns EAGAIN instead of blocking, and 0 at the end of the stream.
 func Read(descriptor int, data []byte) (int, error) {
@@ -23,8 +26,9 @@ func callSocket(call func(int, []byte) (int, error), descriptor int, data []byte
 }
 
 // Reads are not batched here.
-func setReadThreshold(uintptr, int) bool { return false }
-func isReadable(uintptr) bool            { return true }
+func setReadThreshold(uintptr, int) bool     { return false }
+func getTimeSinceData(uintptr) time.Duration { return 0 }
+func isReadable(uintptr) bool                { return true }
 
 // DiscardOnClose makes closing the socket reset its connection.
 func DiscardOnClose(descriptor int) {

@@ -1,11 +1,13 @@
 package protocol
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/rawio"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -17,11 +19,16 @@ func NewHTTPClient(keys *auth.Keys) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		Protocols:           &protocols,
 		TLSClientConfig:     keys.NewClientConfig(topology.RoleDirectory),
-		DialContext:         (&net.Dialer{Timeout: 1500 * time.Millisecond}).DialContext,
+		DialContext:         dialReplica,
 		TLSHandshakeTimeout: 4 * time.Second,
 		MaxConnsPerHost:     1,
 		IdleConnTimeout:     10 * time.Second,
 		DisableCompression:  true,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: 1500 * time.Millisecond, PingTimeout: 1500 * time.Millisecond},
 	}}
+}
+
+func dialReplica(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: 1500 * time.Millisecond}).DialContext(ctx, network, address)
+	return rawio.Wrap(conn), err
 }

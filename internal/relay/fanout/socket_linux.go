@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/vokalo-live/vokalo/internal/rawio"
 )
 
 // vanishTimeout is how long a peer may leave data or window probes unanswered.
@@ -29,17 +31,9 @@ func (s *Socket) getBacklog() int {
 	return int(backlog)
 }
 
-func (s *Socket) getInfo() (info unix.TCPInfo, err error) {
-	size := uint32(unsafe.Sizeof(info))
-	if _, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.descriptor), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0); errno != 0 {
-		return info, errno
-	}
-	return info, nil
-}
-
 // hasVanished tells a peer that is gone from one that only does not read: the latter still answers.
 func (s *Socket) hasVanished() bool {
-	info, err := s.getInfo()
+	info, err := rawio.GetTCPInfo(s.descriptor)
 	if err != nil {
 		return true
 	}
@@ -49,7 +43,7 @@ func (s *Socket) hasVanished() bool {
 
 // isReceiverFull reports whether the peer's own window, and not the path, holds the backlog back.
 func (s *Socket) isReceiverFull() bool {
-	info, err := s.getInfo()
+	info, err := rawio.GetTCPInfo(s.descriptor)
 	return err != nil || info.Snd_wnd < (info.Unacked+1)*info.Snd_mss
 }
 

@@ -19,7 +19,14 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-const tickInterval = 100 * time.Millisecond
+const (
+	tickInterval = 100 * time.Millisecond
+	// With BatchReads, sources are read at each tick. They are read once per pace.WakeInterval for answerPollTime
+	// after a request, and for largePollTime after a segment of largeSegmentSize, whose bytes cost more than wake-ups.
+	answerPollTime   = 50 * time.Millisecond
+	largePollTime    = 2 * time.Second
+	largeSegmentSize = 16 << 10
+)
 
 // Options configures a Manager.
 type Options struct {
@@ -27,7 +34,7 @@ type Options struct {
 	Keys    *auth.Keys
 	Limiter *pace.Limiter
 	Logger  *slog.Logger
-	// BatchReads reads all sources once per pace.WakeInterval, which delays small segments by as much and saves wake-ups.
+	// BatchReads reads all sources together, which delays small segments by up to tickInterval and saves wake-ups.
 	BatchReads bool
 	// Fence passes on a newer grant that a source reported, so that this relay's own subscribers learn of it.
 	Fence func(topology.Slot)
@@ -67,6 +74,7 @@ type Manager struct {
 	sources     map[string]*source       // by node ID
 	routes      map[string]*route
 	lastPathID  uint64
+	pollUntil   time.Time
 	tickedAt    time.Time
 	isDelayed   bool
 }
@@ -126,7 +134,13 @@ func (m *Manager) run() {
 	}
 }
 
-// pollSources reads batched links, and sets next while there are routes. Without routes, the tick suffices.
+func (m *Manager) extendPolling(until time.Time) {
+	if until.After(m.pollUntil) {
+		m.pollUntil = until
+	}
+}
+
+// pollSources reads batched links, and sets next if they are due again before the tick.
 func (m *Manager) pollSources(next *alarm.Timer) {
 	if !m.batchReads {
 		return
@@ -138,8 +152,8 @@ func (m *Manager) pollSources(next *alarm.Timer) {
 			s.conn.Poll()
 		}
 	}
-	if len(m.routes) > 0 {
-		next.Reset(pace.AlignWake(time.Now()))
+	if now := time.Now(); now.Before(m.pollUntil) {
+		next.Reset(pace.AlignWake(now))
 	}
 }
 
@@ -147,6 +161,7 @@ func (m *Manager) reviewStreams(streams map[string]struct{}) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
+	m.extendPolling(now.Add(answerPollTime))
 	for name := range streams {
 		if m.routes[name] == nil {
 			m.routes[name] = &route{stream: m.Table.Acquire(name), hash: topology.HashString(name)}

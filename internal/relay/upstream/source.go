@@ -157,6 +157,9 @@ func (m *Manager) handleDelivery(s *source, frame wire.Frame) error {
 	m.mutex.Lock()
 	p := s.paths[delivery.ID]
 	isNew := p != nil && p.route.stream.IsNew(delivery.Segment.Sequence, delivery.Segment.Rendition)
+	if len(frame.Body) >= largeSegmentSize {
+		m.extendPolling(now.Add(largePollTime))
+	}
 	if isNew {
 		p.route.progressAt = now
 	}
