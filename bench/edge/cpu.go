@@ -38,7 +38,7 @@ func compareCPU(ctx context.Context, t *testbed) error {
 	var ratios [2]float64
 	for _, secure := range t.listTransports() {
 		s := setup{
-			secure: secure, hls: t.hls, coreCount: serverCoreCount, linkMbps: cpuLinkFactor * float64(viewerCount*size) * 8 / 1e6,
+			secure: secure, coreCount: serverCoreCount, linkMbps: cpuLinkFactor * float64(viewerCount*size) * 8 / 1e6,
 			segmentSizes: slices.Repeat([]int{size}, t.streamCount),
 		}
 		costs := map[string][]float64{}

@@ -49,7 +49,7 @@ func main() {
 	flag.StringVar(&o.transport, "transport", "both", "cpu and memory: plain, tls or both")
 	flag.StringVar(&o.server, "server", "both", "cpu: vokalo, nginx or both")
 	flag.BoolVar(&o.staticFiles, "static", false, "cpu: nginx serves files that are written for it, and does not proxy")
-	flag.BoolVar(&o.hls, "hls", false, "cpu: the relay's viewers use HLS too")
+	flag.BoolVar(&o.hls, "hls", false, "cpu and overload: the relay's viewers use HLS too")
 	flag.Parse()
 
 	var err error

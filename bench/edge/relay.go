@@ -91,7 +91,7 @@ func (t *testbed) startRelay(ctx context.Context, s setup) (_ *server, err error
 	}
 	edge := &server{setup: s, watch: watchPush}
 	firstSegmentDelay := 1200 * time.Millisecond
-	if s.hls {
+	if t.hls {
 		edge.watch, firstSegmentDelay = watchHLS, firstSegmentDelay+firstPlaylistDelay
 	}
 	local, err := cluster.New(cluster.Options{
@@ -121,7 +121,7 @@ func (t *testbed) startRelay(ctx context.Context, s setup) (_ *server, err error
 		err = local.WaitUntilReady(startContext)
 	}
 	if err == nil {
-		err = startPublishers(startContext, local, s, publishers)
+		err = t.startPublishers(startContext, local, s, publishers)
 	}
 	if err == nil {
 		err = sleep(ctx, firstSegmentDelay)
@@ -133,9 +133,9 @@ func (t *testbed) startRelay(ctx context.Context, s setup) (_ *server, err error
 	return edge, nil
 }
 
-func startPublishers(ctx context.Context, local *cluster.Cluster, s setup, publishers []*client.Publisher) error {
+func (t *testbed) startPublishers(ctx context.Context, local *cluster.Cluster, s setup, publishers []*client.Publisher) error {
 	format := client.FormatSynthetic
-	if s.hls {
+	if t.hls {
 		format = segment.FormatFMP4
 	}
 	var group errgroup.Group
@@ -150,7 +150,7 @@ func startPublishers(ctx context.Context, local *cluster.Cluster, s setup, publi
 				Entries: local.ListAddresses(scenario.TierCentral, cluster.GetPublicURL), Stream: formatStream(index), Token: token,
 				Format: format, Renditions: []client.Rendition{{Name: "main", Bitrate: uint64(8 * size)}}, Pinned: true,
 			})
-			if err == nil && s.hls {
+			if err == nil && t.hls {
 				go writeFragmentedMP4(publishers[index], index, size)
 			} else if err == nil {
 				go publishers[index].WriteSynthetic(context.Background(), nil) // until Abort

@@ -45,7 +45,6 @@ type testbed struct {
 // setup describes the server of one run.
 type setup struct {
 	secure    bool
-	hls       bool // the relay's viewers use HLS instead of the viewer protocol
 	shaped    bool // behind a link of linkMbps; otherwise on loopback
 	linkMbps  float64
 	coreCount int

@@ -14,6 +14,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/cluster"
 	"github.com/vokalo-live/vokalo/internal/cluster/network"
+	"github.com/vokalo-live/vokalo/internal/hls"
 	"github.com/vokalo-live/vokalo/internal/scenario"
 	"github.com/vokalo-live/vokalo/web/player"
 )
@@ -94,6 +95,7 @@ func printInstructions(output io.Writer, local *cluster.Cluster, watchURL string
 	fmt.Fprintf(output, "Video plays now at\n  %s\n\n", watchURL)
 	fmt.Fprintf(output, "Publish:\n  %s publish %s --relay %s --token %s\n\n", program, stream, relays, token)
 	fmt.Fprintf(output, "Watch:\n  %s watch %s --relay %s\n\n", program, stream, relays)
+	fmt.Fprintf(output, "HLS, for real video:\n  %s%s\n\n", edges[0], hls.FormatEntryPath(stream))
 	fmt.Fprintf(output, "OBS or ffmpeg:\n  Server:     rtmp://%s/live\n  Stream key: %s?token=%s\n  Watch page: %s%s\n\n",
 		local.ListAddresses(scenario.TierCentral, cluster.GetRTMPAddress)[0], stream, token, edges[0], player.FormatWatchPath(stream))
 	fmt.Fprintf(output, "Operate:\n  %s status --admin %s --keys %s\n\n", program, local.ListAdminURLs()[0], quoteWord(local.KeyDirectory))

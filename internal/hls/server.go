@@ -136,22 +136,21 @@ func (s *Server) Tick(isDraining bool) {
 		switch {
 		case now-instant(current.activeAt.Load()) > sessionTimeout:
 			s.removeSession(current)
-		case current.claim.isMovable && (isOverdue || lost[current.feed]):
-			s.evictSession(current)
+		case lost[current.feed] && s.tryHandOff(current, wire.HandoffUpstreamLost):
+		case isOverdue && s.tryHandOff(current, wire.HandoffDrain):
 		default:
 			s.repriceSession(current)
 		}
 	}
 }
 
-// Evict refuses sessions that can move, up to rate wire bytes per second, and returns the rate that is left.
+// Evict moves sessions worth rate wire bytes per second, as far as there is room elsewhere, and returns the rate that is left.
 func (s *Server) Evict(rate float64) (remaining float64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, current := range s.sessionsByID {
-		if rate > 0 && current.claim.isMovable && !current.isEvicted.Load() {
+		if rate > 0 && s.tryHandOff(current, wire.HandoffOverload) {
 			rate -= current.reservation.Cost
-			s.evictSession(current)
 		}
 	}
 	return max(rate, 0)

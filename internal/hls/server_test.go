@@ -241,6 +241,13 @@ func TestSessionMovesToAnotherRelay(t *testing.T) {
 	if second.fetch(t, movable+"1/"+playlistName, http.StatusOK) != first.fetch(t, movable+"1/"+playlistName, http.StatusOK) || second.getReport().Viewers != 1 {
 		t.Fatal("the relays' playlists differ, or the second holds no reservation")
 	}
+	if first.Evict(testLinkRate) != testLinkRate {
+		t.Fatal("a session was evicted although no other relay is known to have room")
+	}
+	first.Admission.Lock()
+	first.Admission.SetView(first.GetView())
+	first.Admission.SetLoads(&topology.Loads{Relays: []topology.RelayLoad{{NodeID: "edge-1", ReserveFree: testLinkRate}}})
+	first.Admission.Unlock()
 	if remaining := first.Evict(testLinkRate); remaining == testLinkRate || first.getReport().Viewers != 1 {
 		t.Fatalf("%d viewers are left, expected the one that cannot move", first.getReport().Viewers)
 	}

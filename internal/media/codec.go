@@ -5,21 +5,23 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 )
 
 const (
-	maxRecordSize   = 4096
-	maxPictureSide  = 8192
-	maxSampleRate   = 96_000
-	nalTypeIDR      = 5
-	nalTypeSPS      = 7
-	nalTypePPS      = 8
-	videoCodecHint  = "set the encoder to H.264, 8-bit 4:2:0 (OBS: x264 or a hardware H.264 encoder with color format NV12; ffmpeg: -c:v libx264 -pix_fmt yuv420p)"
-	audioCodecHint  = "set the encoder to AAC-LC (OBS: an AAC audio encoder; ffmpeg: -c:a aac)"
-	avcHeaderLength = 6
+	maxRecordSize    = 4096
+	maxPictureSide   = 8192
+	maxSampleRate    = 96_000
+	nalTypeIDR       = 5
+	nalTypeSPS       = 7
+	nalTypePPS       = 8
+	nalTypeDelimiter = 9
+	videoCodecHint   = "set the encoder to H.264, 8-bit 4:2:0 (OBS: x264 or a hardware H.264 encoder with color format NV12; ffmpeg: -c:v libx264 -pix_fmt yuv420p)"
+	audioCodecHint   = "set the encoder to AAC-LC (OBS: an AAC audio encoder; ffmpeg: -c:a aac)"
+	avcHeaderLength  = 6
 )
 
 // InputError is a fault in what an encoder sends. Its text tells the seller
@@ -135,4 +137,25 @@ func applyParameterSets(config *Config, frame []byte) (*Config, error) {
 	record := []byte{1, sps[1], sps[2], sps[3], config.Record[4], 0xe1}
 	record = append(binary.BigEndian.AppendUint16(record, uint16(len(sps))), sps...)
 	return ParseVideoConfig(append(append(record, ppsCount), ppsList...), config.Bitrate)
+}
+
+// insertParameterSets returns a copy of a keyframe that carries the parameter sets of config, after any access unit delimiter.
+func insertParameterSets(config *Config, frame []byte) []byte {
+	lengthSize := int(config.Record[4]&3) + 1
+	var sets []byte
+	fields := fieldReader{rest: config.Record[avcHeaderLength-1:]}
+	for _, countMask := range [...]uint64{0x1f, 0xff} { // sequence, then picture parameter sets
+		for range fields.getUint(1) & countMask {
+			set := fields.getBytes(int(fields.getUint(2)))
+			if fields.truncated || len(set)>>(8*lengthSize) > 0 {
+				return frame
+			}
+			sets = append(append(sets, binary.BigEndian.AppendUint32(nil, uint32(len(set)))[4-lengthSize:]...), set...)
+		}
+	}
+	position := 0
+	if delimiterSize := lengthSize + 2; len(frame) >= delimiterSize && frame[lengthSize]&0x1f == nalTypeDelimiter {
+		position = delimiterSize
+	}
+	return slices.Concat(frame[:position], sets, frame[position:])
 }

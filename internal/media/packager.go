@@ -239,6 +239,9 @@ func (p *Packager) buildChunk(end time.Duration, cut bool) Chunk {
 			t.run[index].DecodeTime -= p.origin
 			p.queuedSize -= len(t.run[index].Data)
 		}
+		if t.kind == Video && len(t.run) > 0 && t.run[0].Keyframe && !t.layoutConfig.IsEqual(t.inBandConfig) {
+			t.run[0].Data, t.inBandConfig = insertParameterSets(t.layoutConfig, t.run[0].Data), t.layoutConfig
+		}
 	}
 	// Every audio frame is a keyframe; saying so would halve the segments of an audio-only broadcast.
 	chunk.BeforeKeyframe = p.layout.tracks[0][0].kind == Video && p.startsWithKeyframe()

@@ -38,6 +38,13 @@ func newVideoConfig(t testingT, spsHex string) *media.Config {
 	return config
 }
 
+// isSameFrame reports whether data is that of expected, which as a keyframe may have gained parameter sets.
+func isSameFrame(data []byte, expected media.Sample) bool {
+	const nalTypeSPS = 7
+	prefix, found := bytes.CutSuffix(data, expected.Data)
+	return found && (len(prefix) == 0 || expected.Keyframe && len(prefix) > 4 && prefix[4]&0x1f == nalTypeSPS)
+}
+
 // newFrameData returns one slice NAL unit that holds serial.
 func newFrameData(serial int) []byte {
 	return binary.BigEndian.AppendUint32([]byte{0, 0, 0, 5, 0x41}, uint32(serial))
@@ -150,7 +157,7 @@ func checkTrack(t testingT, actual, expected []media.Sample) {
 		t.Fatalf("track has %d frames, expected %d", len(actual), len(expected))
 	}
 	for index, sample := range actual {
-		if !bytes.Equal(sample.Data, expected[index].Data) || sample.Keyframe != expected[index].Keyframe || (sample.CompositionOffset-expected[index].CompositionOffset).Abs() > 20*time.Microsecond {
+		if !isSameFrame(sample.Data, expected[index]) || sample.Keyframe != expected[index].Keyframe || (sample.CompositionOffset-expected[index].CompositionOffset).Abs() > 20*time.Microsecond {
 			t.Fatalf("frame %d is %+v, expected %+v", index, sample, expected[index])
 		}
 		if index+1 < len(actual) && (sample.DecodeTime+sample.Duration-actual[index+1].DecodeTime).Abs() > 30*time.Microsecond {
@@ -322,7 +329,7 @@ func TestPayloadDecodesWithAnotherLibrary(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, sample := range samples {
-			if expected := video[index]; !bytes.Equal(sample.Data, expected.Data) || sample.DecodeTime != 90*uint64(expected.DecodeTime.Milliseconds()) || sample.IsSync() != expected.Keyframe {
+			if expected := video[index]; !isSameFrame(sample.Data, expected) || sample.DecodeTime != 90*uint64(expected.DecodeTime.Milliseconds()) || sample.IsSync() != expected.Keyframe {
 				t.Fatalf("frame %d is %+v, expected %+v", index, sample, expected)
 			}
 			index++

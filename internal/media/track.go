@@ -20,6 +20,9 @@ type track struct {
 	inputConfig  *Config // of the latest sample, as the source gave it
 	frameConfig  *Config // of the latest keyframe, with in-band parameter sets applied; nil until there is one
 	layoutConfig *Config // in the current layout; nil if the track is not part of it
+	// inBandConfig is the latest that a packaged keyframe carried. ffmpeg ignores every
+	// initialization segment of an HLS stream but the first, so it needs a change in band.
+	inBandConfig *Config
 }
 
 // applyConfig sets sample.Config to the configuration that decodes it. It

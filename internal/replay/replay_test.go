@@ -159,7 +159,8 @@ func TestFileHasExactlyTheDecodablePictures(t *testing.T) {
 					actual = append(actual, string(sample.Data))
 				}
 			}
-			if !slices.Equal(actual, test.expected) || samples[0].DecodeTime > 50*time.Millisecond {
+			// The first keyframe has gained the parameter sets.
+			if !slices.EqualFunc(actual, test.expected, strings.HasSuffix) || samples[0].DecodeTime > 50*time.Millisecond {
 				t.Errorf("got %d pictures from %v, expected %d from time 0", len(actual), samples[0].DecodeTime, len(test.expected))
 			}
 			if server.Limiter.GetTotal() < float64(len(file)) {

@@ -166,8 +166,8 @@ func TestHLSInputs(t *testing.T) {
 func TestHLSThroughFaults(t *testing.T) {
 	const stream, phaseSeconds = "faults", 5
 	c := startCluster(t, 6)
-	browser := openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream)+"?steering=1")
-	c.startPipeline(t, stream, newCamera(t, lowLatency+fmp4Output, "-"))
+	browser := openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream))
+	c.startPipeline(t, stream, newCamera(t, "-map 0 -map 0 -map 0 -map 1 -s:v:0 160x90 -s:v:1 240x136 "+lowLatency+fmp4Output, "-"))
 	browser.waitForPlayback(t, 2)
 	browser.resetMeasurement(t)
 	checkSmoothPlayback(t, browser, "no fault", 3)
@@ -202,12 +202,18 @@ func TestHLSSurvivesAnEncoderThatRestarts(t *testing.T) {
 	path := encodeFile(t, "input.mp4", standardInput+"-s 640x360")
 	url := c.edgeURLs[0] + hls.FormatEntryPath(stream)
 	browser := openHLSPlayer(t, url)
+	player, playedPath := startFFmpegPlayer(t, url)
 	encoder := startProcess(t, newCamera(t, lowLatency+"-f flv", c.formatRTMPURL(t, stream)))
 	browser.waitForPlayback(t, 1)
 	encoder.kill()
 	waitUntil(t, "the player has run dry", func() bool { return slices.Contains(observeHLS(t, browser).Errors, "bufferStalledError") })
 	publishRTMP("")(t, c, stream, path)
 	waitUntil(t, "the browser has shown both encoders", func() bool { return slices.Equal(browser.getMeasurement(t).Heights, []int{180, 360}) })
+	requireNoError(t, player.waitForExit(t))
+	pictures, _ := decodeFrames(t, playedPath, 0)
+	expected, _ := decodeFrames(t, path, 0)
+	t.Logf("ffmpeg played %d pictures; the second encoder sent %d", len(pictures), len(expected))
+	checkPlayed(t, "the second encoder", pictures[max(len(pictures)-len(expected)/2, 0):], expected)
 }
 
 // ffmpeg cannot move, so its relay stays until it leaves.
