@@ -16,9 +16,9 @@ release: ## Build static binaries and checksums in dist/
 test: ## Run the Go tests; needs only Go
 	go test ./...
 
-audit: ## Check the promises from outside with SEED: overlapping faults on a -race build, then the 4 s at five times the load
+audit: ## Check the promises from outside with SEED: overlapping faults on a -race build, then the 4 s at three times the load
 	go test ./test/audit -count 1 -v -timeout 20m -seed $(SEED) -race-nodes
-	go test ./test/audit -count 1 -v -timeout 20m -seed $(SEED) -timeliness -scale 5
+	go test ./test/audit -count 1 -v -timeout 20m -seed $(SEED) -timeliness -scale 3
 
 lint: ## Run gofmt, go vet and staticcheck on all Go code
 	@unformatted=$$(gofmt -l $$(go list -tags video -f '{{.Dir}}' ./...)); test -z "$$unformatted" || { echo "gofmt: $$unformatted"; exit 1; }

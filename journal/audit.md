@@ -1,0 +1,57 @@
+# The independent audit
+
+## Problem
+
+The simulator's clients and its verifier share packages with the server, so a shared misreading of a promise would pass.
+`test/audit` was written by someone who had not written the system, from `docs/` alone, with only the standard library. Its
+viewer and publisher worked on their first run. The server's source was read only after that run.
+
+## Findings
+
+| | Finding | Found by | Fix |
+| --- | --- | --- | --- |
+| 1 | One viewer with `after` ahead of the stream starved every later viewer of that rendition at its relay: they share one subscription, which took the first cursor as its filter. They got heartbeats, so they did not fail over. | Reading; then reproduced from outside (no segment in 90 s) | A cursor cannot filter what was captured after the request |
+| 2 | A broadcast whose last segments were acked but too late to be shown ended with no gap. One viewer had index 1 of 7, then the end record. | Reading; reproduced by `end` | The final status carries the last stored sequence, and a gap precedes the end record |
+| 3 | On SIGTERM with the directory unreachable for 5 s, a relay exited with its clients attached (9 and 20 connections in two runs). The manual said 60 s. | Reading; reproduced by `session` and `removal` | The request is repeated for the 60 s while there are clients |
+| 4 | An operator's end reached the broadcaster as `superseded`, in 5 of 5 runs: the origin's view is newer than the gateway's. | The first run | Fixed independently at the same time, by `OpenTerminated` |
+| 5 | One resume ticket opened any number of ingest connections (the test stopped at 50), each from the failover reserve. | Reading; package test | 8 per stream and relay |
+| 6 | A resend was budgeted as one second, and its answer could hold ten seconds of bytes, with the next request 320 ms later. | Reading; package test | Bytes over one second delay the next request |
+| 7 | The 200,001st subscription closed the whole link, and requests for unknown names count. | Reading only | That subscription is rejected; half of the limit is kept for streams with viewers |
+| 8 | No documented interface read opaque segments back, or read one hall alone. | Writing the test | `vokalo export` |
+| 9 | The protocols did not state the `message` key, the index limit, the answer to a bad grant or an unknown rendition, or whether resends count as media time. | Writing the clients | Documented |
+
+No run showed a lost or early ack, wrong bytes, a duplicate, a repeated epoch, a crash or a data race.
+
+Left as they are, and documented: a resume that arrives after the end gets 410, with no gap for the segments after its cursor; and
+SIGTERM gives up after 60 s.
+
+## Wrong guesses
+
+- For finding 1 the first probe passed with the bug present. Its viewers joined another edge, where the stall timeout added a second
+  source after 1.5 s, and any failover also clears the filter. The probe now pins both viewers to one relay, before the faults.
+- Clamping the cursor to the window fails when the window is empty, and forwarding every newest segment would send duplicates to all
+  edges during a failover. The capture time has neither problem.
+- Suspected and found sound by reading: overflow of a chunk's `age`, the lock order in the relay, and the ack tracker after a hall's restart.
+
+## Two test changes that were made after seeing results
+
+- **b89b11f, `TestReserveTradesReachForFailover`.** Raising the fault from three edges to six was right: three drop nobody even with
+  the small reserve, so the test no longer told the reserves apart. But "no drop" became "50 times fewer", which allows 10 (measured:
+  533 and 1). The original assertion, no drop with three failures and a reserve of 4, holds and is restored beside the new one.
+- **`acked_share_min: 0.95`, removed from channel-jump, second-wave and wrong-calendar.** Not as strict: with no limit on acks, these
+  scenarios would pass if nothing were ever acked. The model predicts 1.0 for all three. Restored, but not confirmed by a real run.
+
+## Runs after the fixes
+
+All on one shared 32-core machine. The last ten seeds ran on the final code; the others preceded the fix of finding 5.
+
+| Run | Seeds | Result |
+| --- | --- | --- |
+| Default, 74 to 136 s | 7, 8, 9, 14; 1 to 5, 21 to 25 | Passed |
+| On 2 cores; the last two together with 12 busy loops, 116 s | 10, 12; 16, 17 | Passed |
+| `-race-nodes` | 13 | Passed |
+| `-timeliness -scale 3`, edge and central faults with overload | 11 | Passed; longest delay 2.04 s |
+| `-timeliness -scale 3`, origin faults, drains, takeover, a paused replica | 15 | Passed; longest delay 2.02 s |
+
+With overlapping faults the longest delay was 3.5 to 5.5 s; promise 3 does not cover those. One `-timeliness` run before the fixes,
+at a load average of up to 700 and with 125 stalls of the audit itself, had delays of up to 13 s. It was not analysed further.
