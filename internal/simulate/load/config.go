@@ -116,6 +116,14 @@ func (c Config) countHostWorkers(host int) int {
 			burst = max(burst, (after-before)*viewerShare)
 		}
 	}
+	// When the long tail's top channel ends, all its viewers are replaced at one instant.
+	if tail := s.LongTail; tail != nil {
+		weights := 0.0
+		for rank := 1.0; rank <= max(s.Broadcasters.Count.FindPeak(), 1); rank++ {
+			weights += math.Pow(rank, -tail.Zipf)
+		}
+		burst = max(burst, tail.Viewers.FindPeak()/weights*viewerShare)
+	}
 	return int(math.Ceil(max(1, peak/viewersPerWorker, min(maxBurstWorkers, burst/joinsPerBurst))))
 }
 
