@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -51,10 +52,11 @@ func (a *ingestAnswer) isFinal() bool {
 
 // ingestRace says how one request is tried at several relays.
 type ingestRace struct {
-	relays      []string
-	stagger     time.Duration // until the next relay is tried in parallel
-	timeout     time.Duration // of each attempt
-	stopOnQueue bool          // a queued refusal is an answer; otherwise the other relays are tried first
+	relays       []string
+	stagger      time.Duration // until the next relay is tried in parallel
+	timeout      time.Duration // of each attempt
+	refusalDelay time.Duration // mean delay from a refusal until the next relay is tried
+	stopOnQueue  bool          // a queued refusal is an answer; otherwise the other relays are tried first
 }
 
 // raceRelays returns the first acceptance or final refusal. Failing that, it
@@ -82,8 +84,8 @@ func (o *PublisherOptions) raceRelays(ctx context.Context, race ingestRace, requ
 	best := ingestAnswer{err: errors.New("no other relay is known")}
 	stagger := time.NewTimer(race.stagger)
 	defer stagger.Stop()
-	for runningCount := 0; runningCount > 0 || len(relays) > 0; {
-		if len(relays) > 0 {
+	for runningCount, isDue := 0, true; runningCount > 0 || len(relays) > 0; {
+		if isDue && len(relays) > 0 {
 			go attempt(relays[0])
 			relays, runningCount = relays[1:], runningCount+1
 			stagger.Reset(race.stagger)
@@ -92,6 +94,7 @@ func (o *PublisherOptions) raceRelays(ctx context.Context, race ingestRace, requ
 		case <-ctx.Done():
 			return ingestAnswer{err: ctx.Err()}
 		case <-stagger.C:
+			isDue = true
 		case answer := <-answers:
 			runningCount--
 			if answer.err == nil || answer.isFinal() || race.stopOnQueue && answer.hasCode(wire.CodeQueued) {
@@ -99,6 +102,9 @@ func (o *PublisherOptions) raceRelays(ctx context.Context, race ingestRace, requ
 			}
 			if best.getRefusal() == nil || answer.hasCode(wire.CodeQueued) {
 				best = answer
+			}
+			if isDue = race.refusalDelay == 0 || answer.getRefusal() == nil; !isDue {
+				stagger.Reset(race.refusalDelay/2 + rand.N(race.refusalDelay))
 			}
 		}
 	}

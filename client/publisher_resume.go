@@ -21,6 +21,8 @@ const (
 	ingestRetryDelay    = 250 * time.Millisecond // when no relay gave a hint
 
 	upstreamLostRepeatWindow = 8 * time.Second
+	// When both halls are down, every broadcaster asks every candidate in vain. This delay spreads those requests.
+	upstreamLostRefusalDelay = 120 * time.Millisecond
 
 	// If a connection stalls soon after it replaced one that stalled (within stallRepeatWindow plus two timeouts),
 	// the gateways are probably not the cause. Each further move, which only adds load, then waits twice as long.
@@ -263,7 +265,7 @@ func (p *Publisher) followHandoff(ctx context.Context, c *ingestConnection, hand
 		c.upstreamLostAt = time.Now()
 	}
 	if isWide {
-		race.relays = slices.Insert(race.relays, 0, handoff.URL)
+		race.relays, race.refusalDelay = slices.Insert(race.relays, 0, handoff.URL), upstreamLostRefusalDelay
 	} else {
 		race.relays, race.timeout = []string{handoff.URL}, wire.IngestSilenceTimeout
 	}

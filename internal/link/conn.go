@@ -111,8 +111,8 @@ func (c *Conn) start(options Options, peerClock time.Duration) {
 	c.heardAt.Store(int64(c.clockOffsetAt))
 	c.socket.SetDeadline(time.Time{})
 	c.socket.BeginCoalescing()
-	if socket, ok := c.socket.Conn.(*rawio.Conn); ok && options.BatchReads {
-		socket.BatchReads()
+	if options.BatchReads {
+		c.SetReadBatching(true)
 	}
 	heartbeats := alarm.StartPeriodic(options.HeartbeatInterval, c.sendHeartbeat)
 	go func() {
@@ -154,6 +154,13 @@ func (c *Conn) Receive() (wire.Frame, error) {
 			c.closeWithError(err)
 			return wire.Frame{}, c.closeErr
 		}
+	}
+}
+
+// SetReadBatching changes Options.BatchReads for an open connection.
+func (c *Conn) SetReadBatching(isEnabled bool) {
+	if socket, ok := c.socket.Conn.(*rawio.Conn); ok {
+		socket.SetReadBatching(isEnabled)
 	}
 }
 

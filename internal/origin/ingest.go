@@ -89,6 +89,8 @@ type ingestSession struct {
 
 func (o *Origin) serveIngest(conn *link.Conn) {
 	s := &ingestSession{Origin: o, conn: conn, attachments: map[uint64]*attachment{}}
+	o.readBatcher.addConn(conn)
+	defer o.readBatcher.removeConn(conn)
 	for {
 		frame, err := conn.Receive()
 		if err == nil {

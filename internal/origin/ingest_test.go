@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"net"
@@ -279,4 +280,17 @@ func TestRateLimitSpansConnectionsAndEpochs(t *testing.T) {
 	if shownCount < 10 || shownCount > limit {
 		t.Errorf("%d of %d segments were shown, expected 10 to %d", shownCount, connectionCount*segmentsPerConnection, limit)
 	}
+}
+
+func TestBusyOriginReadsOldAndNewLinks(t *testing.T) {
+	const streamCount = 250 // enough for read batching
+	hall := newShard(t).startHall("a", storetest.NewDisk(), func(options *origin.Options) { options.Node.IngressRate = 1e9 })
+	gateway := hall.dialIngest()
+	first := gateway.open("first", 1, wire.OpenAccepted)
+	for index := range streamCount {
+		gateway.open(fmt.Sprint("shop", index), 1, wire.OpenAccepted)
+	}
+	time.Sleep(time.Second / 2) // two periods of the control loop
+	first.storeSegments(0, 2)
+	hall.dialIngest().open("last", 1, wire.OpenAccepted).storeSegments(0, 2)
 }

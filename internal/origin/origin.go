@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
@@ -77,6 +78,7 @@ type Origin struct {
 	liveTable  *live.Table
 	liveServer *live.Server
 
+	readBatcher   readBatcher
 	unsyncedCount atomic.Int64
 
 	mutex       sync.Mutex
@@ -98,6 +100,7 @@ func Open(options Options) (*Origin, error) {
 		egress:      pace.NewLimiter(egressShare * options.Node.EgressRate),
 		liveTable:   live.NewOriginTable(),
 		liveStreams: map[string]*live.Stream{},
+		readBatcher: readBatcher{conns: map[*link.Conn]struct{}{}},
 	}
 	o.table = table{
 		listener: o, streams: map[string]*broadcastState{},
@@ -177,8 +180,9 @@ func (o *Origin) findPeer() topology.Node {
 
 // runControlLoop applies views and timeouts until ctx ends or the store fails.
 func (o *Origin) runControlLoop(ctx context.Context) {
-	ticker := time.NewTicker(250 * time.Millisecond)
+	ticker := alarm.NewTicker(240 * time.Millisecond)
 	defer ticker.Stop()
+	defer o.readBatcher.setStreamCount(0)
 	var appliedView *topology.View
 	var countedEgress float64
 	for {
@@ -200,7 +204,9 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 			o.metrics.repairRate.Set(o.budget.GetSpareRate(time.Now()))
 			o.mutex.Lock()
 			o.table.expire(time.Now())
+			streamCount := len(o.table.streams)
 			o.mutex.Unlock()
+			o.readBatcher.setStreamCount(streamCount)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -21,7 +22,7 @@ type Conn struct {
 	*net.TCPConn
 	raw              syscall.RawConn
 	reading, writing transfer
-	batched          bool
+	batched          atomic.Bool // has been, at any time
 }
 
 // transfer is the state of one call. Its closure is allocated once.
@@ -62,7 +63,7 @@ func (c *Conn) attemptWrite(descriptor uintptr) bool {
 
 func (c *Conn) Read(data []byte) (int, error) {
 	size, err := c.runTransfer("read", &c.reading, c.raw.Read, data)
-	for c.batched && errors.Is(err, os.ErrDeadlineExceeded) {
+	for c.batched.Load() && errors.Is(err, os.ErrDeadlineExceeded) {
 		c.SetReadDeadline(time.Time{})
 		size, err = c.runTransfer("read", &c.reading, c.raw.Read, data)
 	}
@@ -72,16 +73,25 @@ func (c *Conn) Read(data []byte) (int, error) {
 	return size, err
 }
 
-// BatchReads stops arrivals of less than batchThreshold bytes from waking the process: a blocked Read sees
-// them at the next Poll. Call it before Read runs on another goroutine, and set no read deadline afterwards.
-func (c *Conn) BatchReads() {
-	c.raw.Control(func(descriptor uintptr) { c.batched = setReadThreshold(descriptor, batchThreshold) })
+// SetReadBatching, while enabled, stops arrivals of less than batchThreshold bytes from waking the process:
+// a blocked Read sees them at the next Poll. Set no read deadline afterwards.
+func (c *Conn) SetReadBatching(isEnabled bool) {
+	threshold := 1
+	if isEnabled {
+		threshold = batchThreshold
+	}
+	c.raw.Control(func(descriptor uintptr) {
+		if setReadThreshold(descriptor, threshold) {
+			c.batched.Store(true)
+		}
+	})
+	c.Poll()
 }
 
-// Poll wakes a blocked Read if BatchReads is in effect and data has arrived.
+// Poll wakes a blocked Read if read batching is in effect and data has arrived.
 func (c *Conn) Poll() {
 	readable := false
-	if c.batched {
+	if c.batched.Load() {
 		c.raw.Control(func(descriptor uintptr) { readable = isReadable(descriptor) })
 	}
 	if readable {
@@ -89,9 +99,9 @@ func (c *Conn) Poll() {
 	}
 }
 
-// GetBatchingDelay returns the least time for which BatchReads has held back the data that was last read.
+// GetBatchingDelay returns the least time for which read batching has held back the data that was last read.
 func (c *Conn) GetBatchingDelay() (delay time.Duration) {
-	if c.batched {
+	if c.batched.Load() {
 		c.raw.Control(func(descriptor uintptr) { delay = getTimeSinceData(descriptor) })
 	}
 	return delay

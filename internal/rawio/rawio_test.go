@@ -60,7 +60,7 @@ func TestDeadlineAndCloseEndRead(t *testing.T) {
 func TestBatchedReadsReceiveEverything(t *testing.T) {
 	client, server := connectPair(t)
 	receiver := server.(*Conn)
-	receiver.BatchReads()
+	receiver.SetReadBatching(true)
 	poller := alarm.StartPeriodic(time.Millisecond, receiver.Poll)
 	defer poller.Stop()
 	go io.Copy(receiver, receiver)
