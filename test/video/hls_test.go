@@ -3,7 +3,6 @@
 package video
 
 import (
-	"context"
 	_ "embed"
 	"fmt"
 	"io"
@@ -17,7 +16,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/cluster"
 	"github.com/vokalo-live/vokalo/internal/config"
@@ -162,7 +160,7 @@ func TestHLSInputs(t *testing.T) {
 	}
 }
 
-// It measures time, so it does not run in parallel with other tests.
+// The player has three renditions, and learns of other relays from steering alone. The test measures time, so it does not run in parallel with other tests.
 func TestHLSThroughFaults(t *testing.T) {
 	const stream, phaseSeconds = "faults", 5
 	c := startCluster(t, 6)
@@ -237,16 +235,8 @@ func TestHLSDrainWaitsForFFmpeg(t *testing.T) {
 
 func TestHLSWaitsInTheQueue(t *testing.T) {
 	t.Parallel()
-	const stream, linkMbps, viewerCount = "crowded", 4, 25
-	c := startCluster(t, 1, func(options *cluster.Options) {
-		options.Scenario.Topology.Edges.Mbps, options.Scenario.Topology.Central.Mbps = []float64{linkMbps}, linkMbps
-	})
-	startProcess(t, c.newPublishCommand(t, stream, "--clip", "--bitrate", "600k"))
-	crowd, dismissCrowd := context.WithCancel(t.Context())
-	defer dismissCrowd()
-	for range viewerCount {
-		joinViewer(t, crowd, client.ViewerOptions{Entries: c.edgeURLs, Stream: stream})
-	}
+	const stream = "crowded"
+	c, dismissCrowd := startFullCluster(t, stream)
 	browser := openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream)+"?steering=1")
 	waitUntil(t, "hls.js is refused", func() bool { return slices.Contains(observeHLS(t, browser).Errors, "manifestLoadError 503") })
 	dismissCrowd()

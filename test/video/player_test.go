@@ -142,21 +142,28 @@ func TestNativePlayerStepsDownAndUpgrades(t *testing.T) {
 
 func TestNativePlayerShowsTheQueue(t *testing.T) {
 	t.Parallel()
-	const stream, linkMbps, viewerCount = "crowded", 4, 25
+	const stream = "crowded"
+	c, dismissCrowd := startFullCluster(t, stream)
+	browser := openPage(t, c.edgeURLs[0]+"/watch/"+stream)
+	waitForStatus(t, browser, "You are in the queue. Estimated wait: ")
+	dismissCrowd()
+	browser.waitForPlayback(t, 2)
+}
+
+// startFullCluster publishes stream and fills the cluster and its queue with viewers, who leave when the result is called.
+func startFullCluster(t *testing.T, stream string) (*testCluster, context.CancelFunc) {
+	const linkMbps, viewerCount = 4, 25
 	c := startCluster(t, 1, func(options *cluster.Options) {
 		options.Scenario.Topology.Edges.Mbps, options.Scenario.Topology.Central.Mbps = []float64{linkMbps}, linkMbps
 	})
 	startProcess(t, c.newPublishCommand(t, stream, "--clip", "--bitrate", "600k"))
 	crowd, dismissCrowd := context.WithCancel(t.Context())
-	defer dismissCrowd()
+	t.Cleanup(dismissCrowd)
 	// The links carry fewer than 20 of these viewers, and those left over are ahead of the browser in the queue.
 	for range viewerCount {
 		joinViewer(t, crowd, client.ViewerOptions{Entries: c.edgeURLs, Stream: stream})
 	}
-	browser := openPage(t, c.edgeURLs[0]+"/watch/"+stream)
-	waitForStatus(t, browser, "You are in the queue. Estimated wait: ")
-	dismissCrowd()
-	browser.waitForPlayback(t, 2)
+	return c, dismissCrowd
 }
 
 // joinViewer starts a viewer that stays until ctx ends, and returns once it is admitted or queued.
