@@ -46,6 +46,7 @@ type connection struct {
 	steeredAt instant
 
 	unsent   response
+	source   *response // of unsent, until its first write
 	queuedAt instant
 }
 
@@ -156,7 +157,7 @@ func (w *worker) sendResponse(c *connection, answer *response) {
 	if c.head.isLast {
 		answer = answer.cloneAsLast()
 	}
-	if c.unsent, c.media.variant = *answer, nil; c.head.method == http.MethodHead {
+	if c.unsent, c.source, c.media.variant = *answer, answer, nil; c.head.method == http.MethodHead {
 		c.unsent.body = nil
 	}
 	if len(c.unsent.head)+len(c.unsent.body) > maxUnqueuedSize {
@@ -169,7 +170,11 @@ func (w *worker) sendResponse(c *connection, answer *response) {
 // writePiece sends the rest of the head and up to limit bytes of the body, and sets the next phase.
 func (w *worker) writePiece(c *connection, limit int) {
 	u := &c.unsent
-	size, err := c.writePlaintext(u.head, u.body[:min(len(u.body), limit)], &w.scratch)
+	var err error
+	size := w.sendMirror(c, limit)
+	if size == 0 {
+		size, err = c.writePlaintext(u.head, u.body[:min(len(u.body), limit)], &w.scratch)
+	}
 	if w.chargeWrite(size); size > 0 {
 		c.activeAt = w.now
 	}

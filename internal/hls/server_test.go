@@ -219,7 +219,7 @@ func TestSessionIsBoundByItsReservation(t *testing.T) {
 	r.fetch(t, session+"1/"+playlistName, http.StatusNotFound)
 	r.fetch(t, strings.Replace(session, "shop", "other", 1)+"0/"+playlistName, http.StatusUnauthorized)
 	downloadCount := 0
-	for len(r.fetch(t, session+"0/100.m4s", 0)) == testSegmentSize {
+	for r.fetch(t, session+"0/100.m4s", 0) == string(buildFragments(100, 0)) {
 		if downloadCount++; downloadCount > 1000 {
 			t.Fatal("the session has no budget")
 		}

@@ -8,12 +8,13 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/pagefile"
 )
 
 const (
 	// pollInterval is the worker's only wake-up. It adds half its length to a request, and is
 	// short enough to keep the limiter's queue from running empty.
-	pollInterval = 10 * time.Millisecond
+	pollInterval = 20 * time.Millisecond
 	// connectionTimeout closes a connection that is idle, or whose peer does not read.
 	connectionTimeout = 3 * steeringTTL
 	// maxBatchCount bounds the queued writes between two looks at the sockets and the clock.
@@ -37,6 +38,8 @@ type worker struct {
 	queue         []*connection
 	unchargedSize int // wire bytes
 	scratch       []byte
+	pageFiles     pagefile.Pool
+	mirrors       map[*response]*mirror // emptied at each sweep
 	now, sweptAt  instant
 }
 
@@ -66,7 +69,8 @@ func (w *worker) takeInbox() (calls []func(), isRunning bool) {
 		if w.poller != nil {
 			unix.Close(w.poller.descriptor)
 		}
-		w.poller, w.blocked, w.queue, w.scratch = nil, nil, nil, nil
+		w.pageFiles.CloseAll()
+		w.poller, w.blocked, w.mirrors, w.queue, w.scratch = nil, nil, nil, nil, nil
 	}
 	return calls, w.isRunning
 }
@@ -82,7 +86,7 @@ func (w *worker) run() {
 		hasEvents := w.poller != nil && w.poller.poll(w.handleEvent)
 		w.releaseBlocked()
 		mayWriteMore := w.serveQueue()
-		w.sweepConnections()
+		w.sweepState()
 		if !hasEvents && !mayWriteMore {
 			<-ticker.C
 		}
@@ -92,7 +96,7 @@ func (w *worker) run() {
 func (w *worker) addConnection(c *connection) {
 	var err error
 	if w.poller == nil {
-		w.connections, w.blocked = map[int]*connection{}, map[*variant]*blockedSet{}
+		w.connections, w.blocked, w.mirrors = map[int]*connection{}, map[*variant]*blockedSet{}, map[*response]*mirror{}
 		if w.poller, err = newPoller(); err != nil {
 			w.poller = nil
 		}
@@ -190,13 +194,15 @@ func (w *worker) serveQueue() (mayWriteMore bool) {
 	return count == maxBatchCount
 }
 
-func (w *worker) sweepConnections() {
+func (w *worker) sweepState() {
 	const interval = connectionTimeout / 6
 	isClosed := w.server.isClosed.Load()
 	if w.now-w.sweptAt < interval && !isClosed {
 		return
 	}
 	w.sweptAt = w.now
+	clear(w.mirrors)
+	w.pageFiles.CloseExpired(time.Now())
 	for _, c := range w.connections {
 		if isClosed || w.now-c.activeAt > connectionTimeout {
 			w.closeConnection(c)

@@ -99,7 +99,7 @@ func (s *Socket) write(data []byte, shared bool, scratch *[]byte) (written int, 
 
 // writeMirror is write for a record that has a copy in a page file.
 func (s *Socket) writeMirror(m *mirror) int {
-	written := m.send(s.descriptor)
+	written := m.Send(s.descriptor)
 	if written < len(m.entry.Record) {
 		s.unsent = m.entry.Record[written:]
 	}

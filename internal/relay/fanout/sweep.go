@@ -51,7 +51,7 @@ func (w *Worker) sweep(now time.Time) {
 			w.closeViewer(v, true)
 		}
 	})
-	w.pageFiles.closeExpired(now)
+	w.pageFiles.CloseExpired(now)
 	heartbeatBefore := now.Add(sweepInterval - wire.HeartbeatInterval)
 	for index := len(w.viewers) - 1; index >= 0; index-- {
 		v := w.viewers[index]

@@ -14,6 +14,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/pagefile"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
@@ -30,7 +31,7 @@ type Worker struct {
 	table     *live.Table
 	limiter   *pace.Limiter
 	watcher   *closeWatcher
-	pageFiles pageFiles
+	pageFiles pagefile.Pool
 
 	inboxMutex sync.Mutex
 	inbox      []message
@@ -91,7 +92,7 @@ func (w *Worker) post(m message) {
 // Run serves viewers until ctx ends, and then closes them.
 func (w *Worker) Run(ctx context.Context) {
 	defer w.watcher.close()
-	defer w.pageFiles.closeAll()
+	defer w.pageFiles.CloseAll()
 	timer := alarm.NewTimer(func() { alarm.Signal(w.wake) })
 	defer timer.Stop()
 	var messages []message
@@ -115,7 +116,7 @@ func (w *Worker) Run(ctx context.Context) {
 			timer.Reset(now)
 		case len(w.deferred) > 0 && w.retryAt.Before(sweepAt):
 			timer.Reset(pace.AlignWake(w.retryAt))
-		case len(w.viewers) > 0 || len(w.pageFiles.open) > 0:
+		case len(w.viewers) > 0 || !w.pageFiles.IsEmpty():
 			timer.Reset(sweepAt)
 		}
 		select {

@@ -1,4 +1,4 @@
-package fanout
+package pagefile
 
 import (
 	"unsafe"
@@ -13,7 +13,7 @@ func createPageFile() *pageFile {
 		return nil
 	}
 	file := &pageFile{descriptor: descriptor}
-	if unix.Ftruncate(descriptor, pageFileSize) != nil || !file.writeAt([]byte{0}, 0) || file.collapse() != nil {
+	if unix.Ftruncate(descriptor, FileSize) != nil || !file.writeAt([]byte{0}, 0) || file.collapse() != nil {
 		file.close()
 		return nil
 	}
@@ -22,13 +22,13 @@ func createPageFile() *pageFile {
 
 // collapse moves the file to a huge page, which needs Linux 6.1 and an aligned mapping.
 func (f *pageFile) collapse() error {
-	reserved, err := unix.Mmap(-1, 0, 2*pageFileSize, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	reserved, err := unix.Mmap(-1, 0, 2*FileSize, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return err
 	}
 	defer unix.Munmap(reserved)
-	aligned := reserved[-uintptr(unsafe.Pointer(&reserved[0]))%pageFileSize:][:pageFileSize]
-	if _, err := unix.MmapPtr(f.descriptor, 0, unsafe.Pointer(&aligned[0]), pageFileSize, unix.PROT_READ, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
+	aligned := reserved[-uintptr(unsafe.Pointer(&reserved[0]))%FileSize:][:FileSize]
+	if _, err := unix.MmapPtr(f.descriptor, 0, unsafe.Pointer(&aligned[0]), FileSize, unix.PROT_READ, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
 		return err
 	}
 	return unix.Madvise(aligned, unix.MADV_COLLAPSE)
@@ -44,9 +44,9 @@ func (f *pageFile) close() {
 	f.descriptor = -1
 }
 
-// send writes a prefix of the record to a socket, and returns its size. An error shows at the next write.
-func (m *mirror) send(descriptor int) int {
-	offset := int64(m.offset)
-	written, _, _ := unix.RawSyscall6(unix.SYS_SENDFILE, uintptr(descriptor), uintptr(m.file.descriptor), uintptr(unsafe.Pointer(&offset)), uintptr(len(m.entry.Record)), 0, 0)
+// Send writes a prefix of the data to a socket, and returns its size. An error shows at the next write.
+func (c *Copy) Send(descriptor int) int {
+	offset := int64(c.offset)
+	written, _, _ := unix.RawSyscall6(unix.SYS_SENDFILE, uintptr(descriptor), uintptr(c.file.descriptor), uintptr(unsafe.Pointer(&offset)), uintptr(c.size), 0, 0)
 	return max(int(written), 0)
 }
