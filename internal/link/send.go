@@ -17,6 +17,8 @@ const (
 	maxWriteSize = 256 << 10
 	// Payloads below this size are copied, which is cheaper than tracking them.
 	minReferencedSize = 1024
+	// maxRetainedSize is the capacity that a batch keeps for reuse after a burst.
+	maxRetainedSize = 2 * maxWriteSize
 )
 
 // urgency says when a queued message is written at the latest.
@@ -34,6 +36,16 @@ type batch struct {
 	references []reference
 	queuedAt   time.Time
 	urgency    urgency // the highest of its messages
+}
+
+// recycle returns an empty batch that reuses b's buffers. It releases a buffer
+// above maxRetainedSize once a batch leaves most of it unused.
+func (b *batch) recycle() batch {
+	if cap(b.copied) > max(maxRetainedSize, 4*len(b.copied)) {
+		return batch{}
+	}
+	clear(b.references)
+	return batch{copied: b.copied[:0], references: b.references[:0]}
 }
 
 type reference struct {
@@ -173,14 +185,14 @@ func (c *Conn) runWriter() {
 		case <-q.wake:
 		}
 		q.mutex.Lock()
-		current, q.pending = q.pending, batch{copied: current.copied[:0], references: current.references[:0]}
+		current, q.pending = q.pending, current
 		q.writingAt = current.queuedAt
 		q.mutex.Unlock()
 		if err := c.writeBatch(&current); err != nil {
 			c.closeWithError(err)
 			return
 		}
-		clear(current.references)
+		current = current.recycle()
 		q.mutex.Lock()
 		q.writingAt = time.Time{}
 		q.mutex.Unlock()
