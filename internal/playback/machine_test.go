@@ -91,6 +91,15 @@ func TestSilenceResumesFromTheLastWholeRecord(t *testing.T) {
 	h.expectOpen("http://g")
 }
 
+func TestSilenceBetweenRecordsHasTheLongerTimeout(t *testing.T) {
+	h := startPlaying(t)
+	h.send("http://a", encodeGap(8, 9))
+	h.advanceBy(wire.SilenceTimeout - 1)
+	h.expectEvents("gap 8-9")
+	h.advanceBy(1)
+	h.expectEvents("disconnect no byte f")
+}
+
 func TestLateWakeUpIsNotSilence(t *testing.T) {
 	h := startPlaying(t)
 	h.now += time.Minute

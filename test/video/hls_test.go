@@ -236,10 +236,10 @@ func TestHLSDrainWaitsForFFmpeg(t *testing.T) {
 func TestHLSWaitsInTheQueue(t *testing.T) {
 	t.Parallel()
 	const stream = "crowded"
-	c, dismissCrowd := startFullCluster(t, stream)
+	c, closeViewers := startFullCluster(t, stream)
 	browser := openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream)+"?steering=1")
 	waitUntil(t, "hls.js is refused", func() bool { return slices.Contains(observeHLS(t, browser).Errors, "manifestLoadError 503") })
-	dismissCrowd()
+	closeViewers()
 	browser.waitForPlayback(t, 2)
 }
 

@@ -136,7 +136,12 @@ func TestInputs(t *testing.T) {
 			checkStored(t, test, epochs, paths)
 
 			waitForStatus(t, browser, "The broadcast has ended.")
-			played := browser.getMeasurement(t)
+			// However far it has skipped, the player must start by itself, before checkBufferDecodes seeks.
+			var played measurement
+			waitUntil(t, "the player has started", func() bool {
+				played = browser.getMeasurement(t)
+				return played.PlayedSeconds > 0 && (test.renditions[0] == "audio" || played.FrameCount > 0)
+			})
 			checkBufferDecodes(t, browser, test)
 			t.Logf("%d segments in the last of %d epochs, declared %+v; live, the browser decoded %d frames with %d stalls",
 				len(epochs[len(epochs)-1].sets), len(epochs), epochs[len(epochs)-1].broadcast.Renditions, played.FrameCount, played.StallCount)

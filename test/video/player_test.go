@@ -143,10 +143,10 @@ func TestNativePlayerStepsDownAndUpgrades(t *testing.T) {
 func TestNativePlayerShowsTheQueue(t *testing.T) {
 	t.Parallel()
 	const stream = "crowded"
-	c, dismissCrowd := startFullCluster(t, stream)
+	c, closeViewers := startFullCluster(t, stream)
 	browser := openPage(t, c.edgeURLs[0]+"/watch/"+stream)
 	waitForStatus(t, browser, "You are in the queue. Estimated wait: ")
-	dismissCrowd()
+	closeViewers()
 	browser.waitForPlayback(t, 2)
 }
 
@@ -157,13 +157,13 @@ func startFullCluster(t *testing.T, stream string) (*testCluster, context.Cancel
 		options.Scenario.Topology.Edges.Mbps, options.Scenario.Topology.Central.Mbps = []float64{linkMbps}, linkMbps
 	})
 	startProcess(t, c.newPublishCommand(t, stream, "--clip", "--bitrate", "600k"))
-	crowd, dismissCrowd := context.WithCancel(t.Context())
-	t.Cleanup(dismissCrowd)
+	ctx, closeViewers := context.WithCancel(t.Context())
+	t.Cleanup(closeViewers)
 	// The links carry fewer than 20 of these viewers, and those left over are ahead of the browser in the queue.
 	for range viewerCount {
-		joinViewer(t, crowd, client.ViewerOptions{Entries: c.edgeURLs, Stream: stream})
+		joinViewer(t, ctx, client.ViewerOptions{Entries: c.edgeURLs, Stream: stream})
 	}
-	return c, dismissCrowd
+	return c, closeViewers
 }
 
 // joinViewer starts a viewer that stays until ctx ends, and returns once it is admitted or queued.
