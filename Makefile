@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: audit help build release test-restart test lint test-video chaos scenarios bench-edge bench-hls bench-origin
+.PHONY: audit help build release test-restart test lint test-video chaos bench-edge bench-hls bench-origin
 
 SEED ?= $(shell date +%s)
 COUNT ?= 1
@@ -21,9 +21,11 @@ audit: ## Check the promises from outside with SEED: overlapping faults on a -ra
 	go test ./test/audit -count 1 -v -timeout 20m -seed $(SEED) -timeliness -scale 3
 
 lint: ## Run gofmt, go vet and staticcheck on all Go code
-	@unformatted=$$(gofmt -l $$(go list -tags video -f '{{.Dir}}' ./...)); test -z "$$unformatted" || { echo "gofmt: $$unformatted"; exit 1; }
+	@unformatted=$$(gofmt -l bench client cmd internal test web/*/*.go); test -z "$$unformatted" || { echo "gofmt: $$unformatted"; exit 1; }
 	go vet -tags video,slow ./...
 	go tool staticcheck -tags video,slow ./...
+	go vet -tags purego,vokalo_no_admission ./...
+	go tool staticcheck -tags purego,vokalo_no_admission ./...
 	GOOS=darwin go vet ./...
 
 test-video: ## Test real encoders, players and the dashboard; needs ffmpeg, Chromium and npm

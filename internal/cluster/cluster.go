@@ -77,7 +77,7 @@ type Cluster struct {
 	BeforeCloudStart func(*Node) error
 
 	directory string
-	guardian  *guardian
+	watchdog  *watchdog
 	keys      *auth.Keys
 	server    *http.Server
 	// serviceURLs and endpoints follow Layout.Hosts and Layout.Nodes.
@@ -124,7 +124,7 @@ func (c *Cluster) createDirectories() (err error) {
 	if c.directory, err = os.MkdirTemp(c.DataParent, "vokalo-data-"); err != nil {
 		return err
 	}
-	if c.guardian, err = startGuardian(c.directory); err != nil {
+	if c.watchdog, err = startWatchdog(c.directory); err != nil {
 		return errors.Join(err, os.Remove(c.directory))
 	}
 	c.LogDirectory = cmp.Or(c.LogDirectory, filepath.Join(c.directory, "logs"))
@@ -214,7 +214,7 @@ func (c *Cluster) addNode(spec Spec, link network.Link) (*Node, error) {
 // NewCommand returns a command whose process ends with the cluster at the latest.
 func (c *Cluster) NewCommand(executable string, arguments ...string) *exec.Cmd {
 	command := exec.Command(executable, arguments...)
-	c.guardian.adoptCommand(command)
+	c.watchdog.adoptCommand(command)
 	return command
 }
 
@@ -283,8 +283,8 @@ func (c *Cluster) Close() error {
 	}
 	c.StopNodes()
 	err := c.Network.Close()
-	if c.guardian != nil {
-		err = errors.Join(err, c.guardian.cleanUp())
+	if c.watchdog != nil {
+		err = errors.Join(err, c.watchdog.cleanUp())
 	}
 	return err
 }

@@ -18,13 +18,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/tlsrecord"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -60,7 +60,7 @@ func (l testListener) Accept() (net.Conn, error) {
 	if err := conn.(*net.TCPConn).SetWriteBuffer(testSegmentSize / 8); err != nil || !l.isSecure {
 		return conn, err
 	}
-	return &link.CoalescingConn{Conn: conn}, nil
+	return &tlsrecord.CoalescingConn{Conn: conn}, nil
 }
 
 func requireNoError(t *testing.T, err error) {

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/rawio"
+	"github.com/vokalo-live/vokalo/internal/tlsrecord"
 )
 
 // socket reads and writes a connection without blocking. Its methods return unix.EAGAIN instead,
@@ -24,15 +24,15 @@ type socket struct {
 	isReadable, isHungUp bool
 
 	secure     *tls.Conn // nil without TLS
-	coalescing *link.CoalescingConn
+	coalescing *tlsrecord.CoalescingConn
 	ciphertext []byte // the rest of a partial write
 }
 
 // adopt takes conn's descriptor away from the Go runtime, which would otherwise wake for every request.
-// conn is a TCP connection, or TLS on a link.CoalescingConn on one. It is closed in any case.
+// conn is a TCP connection, or TLS on a tlsrecord.CoalescingConn on one. It is closed in any case.
 func (s *socket) adopt(conn net.Conn) error {
 	if secure, ok := conn.(*tls.Conn); ok {
-		if s.coalescing, ok = secure.NetConn().(*link.CoalescingConn); ok {
+		if s.coalescing, ok = secure.NetConn().(*tlsrecord.CoalescingConn); ok {
 			s.coalescing.BeginCoalescing()
 			s.secure, conn, s.coalescing.Conn = secure, s.coalescing.Conn, s
 		}

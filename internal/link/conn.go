@@ -19,6 +19,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/rawio"
+	"github.com/vokalo-live/vokalo/internal/tlsrecord"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -69,7 +70,7 @@ type Conn struct {
 	PeerRole topology.Role
 
 	options  Options
-	socket   *CoalescingConn
+	socket   *tlsrecord.CoalescingConn
 	secure   *tls.Conn
 	reader   *wire.FrameReader
 	openedAt time.Time
@@ -92,7 +93,7 @@ type Conn struct {
 }
 
 func newConn(socket net.Conn, wrap func(net.Conn) *tls.Conn) *Conn {
-	c := &Conn{socket: &CoalescingConn{Conn: rawio.Wrap(socket)}, openedAt: time.Now(), closed: make(chan struct{})}
+	c := &Conn{socket: &tlsrecord.CoalescingConn{Conn: rawio.Wrap(socket)}, openedAt: time.Now(), closed: make(chan struct{})}
 	c.secure = wrap(c.socket)
 	c.reader = wire.NewFrameReader(bufio.NewReaderSize(c.secure, 512))
 	c.queue.wake = make(chan struct{}, 1)

@@ -18,7 +18,7 @@ import (
 
 var onAir = wire.Status{State: wire.StateLive, Broadcast: segment.Broadcast{Epoch: 1, Format: "test", Renditions: []segment.Rendition{{Name: "only", Bitrate: 8000}}}}
 
-func publish(stream *Stream, epoch, index uint32) {
+func publishSegment(stream *Stream, epoch, index uint32) {
 	stream.Publish(segment.Set{{Sequence: segment.NewSequence(epoch, index), Payload: make([]byte, 2000)}}, 0)
 }
 
@@ -68,7 +68,7 @@ func expectFrame(t *testing.T, conn *link.Conn, expected wire.Type) wire.Frame {
 
 func TestNewerTokenFencesTheOldHolder(t *testing.T) {
 	stream, dial := startOrigin(t)
-	publish(stream, 1, 0)
+	publishSegment(stream, 1, 0)
 	subscribe := func(conn *link.Conn, token uint64) {
 		conn.Send(wire.Subscribe{ID: 1, Stream: "star", Slot: "7.0", Token: token})
 		conn.Send(wire.Request{ID: 1})
@@ -78,7 +78,7 @@ func TestNewerTokenFencesTheOldHolder(t *testing.T) {
 	old, successor := dial("old"), dial("successor")
 	subscribe(old, 5)
 	subscribe(successor, 6)
-	publish(stream, 1, 1)
+	publishSegment(stream, 1, 1)
 	expectFrame(t, successor, wire.TypeDelivery)
 
 	// The running subscription ends before the new segment, and a repeat is refused.
@@ -102,13 +102,13 @@ func TestSubscriptionDeliversOnceAndRewinds(t *testing.T) {
 	table, sink := NewOriginTable(), &recordingSink{}
 	stream := table.Acquire("star")
 	for index := range uint32(4) {
-		publish(stream, 2, index)
+		publishSegment(stream, 2, index)
 	}
 	subscription := table.Subscribe("star", Lease{}, sink)
 	subscription.Request(0, 0)
-	publish(stream, 2, 4)
-	publish(stream, 2, 4) // the other hall's copy
-	publish(stream, 1, 9) // a superseded broadcaster
+	publishSegment(stream, 2, 4)
+	publishSegment(stream, 2, 4) // the other hall's copy
+	publishSegment(stream, 1, 9) // a superseded broadcaster
 	subscription.Request(0, segment.NewSequence(2, 0))
 	subscription.Request(0, segment.NewSequence(2, 1))
 	if expected := []uint32{3, 4, 1, 2}; !slices.Equal(sink.indexes, expected) {

@@ -12,7 +12,7 @@ type track struct {
 	clock trackClock
 
 	// horizon is the time before which no further sample will start. It also
-	// advances with frames that are dropped for want of a keyframe.
+	// advances with frames that are dropped because their keyframe is missing.
 	horizon time.Duration
 	queue   []Sample // retimed and not yet packaged
 	run     []Sample // the samples of the chunk being built

@@ -221,10 +221,10 @@ func TestAcknowledgedSegmentsSurviveRandomFailures(t *testing.T) {
 				}
 				ackedCount = end
 				disks := []*storetest.Disk{halls[0].disk.CopyAfterPowerLoss(random), halls[1].disk.CopyAfterPowerLoss(random)}
-				victim := random.IntN(2)
-				nextOldDisk := disks[victim].CopyAfterPowerLoss(nil)
-				disks[victim] = []*storetest.Disk{disks[victim], oldDisks[victim], storetest.NewDisk()}[random.IntN(3)]
-				oldDisks[victim] = nextOldDisk
+				failedHall := random.IntN(2)
+				nextOldDisk := disks[failedHall].CopyAfterPowerLoss(nil)
+				disks[failedHall] = []*storetest.Disk{disks[failedHall], oldDisks[failedHall], storetest.NewDisk()}[random.IntN(3)]
+				oldDisks[failedHall] = nextOldDisk
 				halls[0].Stop()
 				halls[1].Stop()
 				halls = []*testHall{shard.startHall("a", disks[0]), shard.startHall("b", disks[1])}

@@ -200,8 +200,8 @@ func decodeMessage(frame wire.Frame) (message any) {
 	return message
 }
 
-// receive returns the next message, which must have type T.
-func receive[T any](l *testLink) (message T) {
+// receiveMessage returns the next message, which must have type T.
+func receiveMessage[T any](l *testLink) (message T) {
 	l.shard.t.Helper()
 	select {
 	case next := <-l.messages:
@@ -218,14 +218,14 @@ func receive[T any](l *testLink) (message T) {
 
 func (l *testLink) requireState(expected wire.StreamState, epoch uint32) {
 	l.shard.t.Helper()
-	if status := receive[wire.StreamStatus](l); status.State != expected || status.Broadcast.Epoch != epoch {
+	if status := receiveMessage[wire.StreamStatus](l); status.State != expected || status.Broadcast.Epoch != epoch {
 		l.shard.t.Fatalf("stream has state %d in epoch %d, expected %d in epoch %d", status.State, status.Broadcast.Epoch, expected, epoch)
 	}
 }
 
 func (l *testLink) requireDelivery(expected segment.Sequence) wire.Delivery {
 	l.shard.t.Helper()
-	delivery := receive[wire.Delivery](l)
+	delivery := receiveMessage[wire.Delivery](l)
 	if delivery.Segment.Sequence != expected {
 		l.shard.t.Fatalf("received segment %v, expected %v", delivery.Segment.Sequence, expected)
 	}
@@ -258,7 +258,7 @@ func setResume(request *wire.Open) { request.Resume = true }
 
 func (b testBroadcast) requireOutcome(expected wire.OpenOutcome) {
 	b.shard.t.Helper()
-	if result := receive[wire.OpenResult](b.testLink); result.ID != b.id || result.Outcome != expected {
+	if result := receiveMessage[wire.OpenResult](b.testLink); result.ID != b.id || result.Outcome != expected {
 		b.shard.t.Fatalf("%s epoch %d (ID %d): got %+v, expected outcome %d", b.stream, b.epoch, b.id, result, expected)
 	}
 }
@@ -285,7 +285,7 @@ func (b testBroadcast) sendSegment(index uint32) {
 func (b testBroadcast) requireStored(index uint32) {
 	b.shard.t.Helper()
 	expected := wire.Stored{ID: b.id, Index: index, Digest: makeSet(b.stream, b.epoch, index).ComputeDigest()}
-	if stored := receive[wire.Stored](b.testLink); stored != expected {
+	if stored := receiveMessage[wire.Stored](b.testLink); stored != expected {
 		b.shard.t.Fatalf("received %+v, expected %+v", stored, expected)
 	}
 }
@@ -305,7 +305,7 @@ func (b testBroadcast) storeSegments(first, end uint32) {
 func (b testBroadcast) requireMissing(first, count uint32) wire.Missing {
 	b.shard.t.Helper()
 	b.Send(wire.Query{ID: b.id, First: first, Count: count})
-	missing := receive[wire.Missing](b.testLink)
+	missing := receiveMessage[wire.Missing](b.testLink)
 	if missing.First != first || missing.Count != count {
 		b.shard.t.Fatalf("received %+v, expected %d segments from %d", missing, count, first)
 	}

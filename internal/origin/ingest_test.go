@@ -37,7 +37,7 @@ func TestSegmentIsVisibleBeforeSyncAndReportedAfter(t *testing.T) {
 	parent.requireDelivery(segment.NewSequence(1, 0))
 	// Segment 0 is neither stored nor missing while it waits for the sync.
 	broadcast.Send(wire.Query{ID: broadcast.id, First: 0, Count: 3})
-	if missing := receive[wire.Missing](broadcast.testLink); missing != (wire.Missing{ID: broadcast.id, First: 1, Count: 2}) {
+	if missing := receiveMessage[wire.Missing](broadcast.testLink); missing != (wire.Missing{ID: broadcast.id, First: 1, Count: 2}) {
 		t.Fatalf("received %+v", missing)
 	}
 	releaseDisk()
@@ -236,7 +236,7 @@ func TestFailedSyncStopsOriginWithoutReport(t *testing.T) {
 	broadcast.storeSegments(0, 1)
 	hall.disk.SetHook(func(operation, _ string) error { return map[string]error{"sync": syscall.EIO}[operation] })
 	broadcast.sendSegment(1)
-	receive[error](broadcast.testLink)
+	receiveMessage[error](broadcast.testLink)
 	if err := hall.Stop(); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("Serve returned %v", err)
 	}
@@ -249,7 +249,7 @@ func TestViewFencesSubscription(t *testing.T) {
 	shard.UpdateView(func(view *topology.View) {
 		view.Groups[1] = []topology.Slot{{ID: "1.0", Holder: "successor", Token: 2}}
 	})
-	if rejection := receive[wire.Rejection](parent); rejection.Token != 2 {
+	if rejection := receiveMessage[wire.Rejection](parent); rejection.Token != 2 {
 		t.Fatalf("received %+v", rejection)
 	}
 }
@@ -270,7 +270,7 @@ func TestRateLimitSpansConnectionsAndEpochs(t *testing.T) {
 	last.Send(wire.Close{ID: last.id, Ended: true})
 	shownCount := 0
 	for isEnded := false; !isEnded; {
-		switch message := receive[any](parent).(type) {
+		switch message := receiveMessage[any](parent).(type) {
 		case wire.Delivery:
 			shownCount++
 		case wire.StreamStatus:

@@ -44,8 +44,8 @@ func applyRound(t *testing.T, input *Input) int {
 	return len(moves)
 }
 
-// converge applies plans until none is left and returns the slot count of each holder.
-func converge(t *testing.T, input *Input) map[string]int {
+// planUntilStable applies plans until none is left and returns the slot count of each holder.
+func planUntilStable(t *testing.T, input *Input) map[string]int {
 	t.Helper()
 	for round := 0; applyRound(t, input) > 0; round++ {
 		if round == 100 {
@@ -75,7 +75,7 @@ func TestSharesFollowLinkRatesAfterRandomChanges(t *testing.T) {
 		for index := range input.Relays {
 			input.Relays[index].Condition = Usable
 		}
-		counts := converge(t, input)
+		counts := planUntilStable(t, input)
 		for _, relay := range input.Relays[3:] {
 			if share := 512 * relay.LinkRate / totalRate; math.Abs(float64(counts[relay.ID])-share) > 2 {
 				t.Fatalf("seed %d: %s has %d slots, expected %.1f", seed, relay.ID, counts[relay.ID], share)
@@ -90,7 +90,7 @@ func TestSharesFollowLinkRatesAfterRandomChanges(t *testing.T) {
 func TestMoveRatesDependOnCondition(t *testing.T) {
 	for condition, expected := range map[Condition]int{Removed: 128, Draining: 128, Expired: 10, Unconfirmed: 0} {
 		input := makeInput(Central, 1, 1, 1, 1)
-		converge(t, input)
+		planUntilStable(t, input)
 		input.Relays[0].Condition, input.ExpiryLimit, input.RebalanceLimit = condition, 10, 0
 		if moveCount := applyRound(t, input); moveCount != expected {
 			t.Errorf("condition %d: %d moves, expected %d", condition, moveCount, expected)
@@ -100,7 +100,7 @@ func TestMoveRatesDependOnCondition(t *testing.T) {
 
 func TestSilenceOfAllRelaysMovesNothing(t *testing.T) {
 	input := makeInput(Central, 1, 1, 1)
-	converge(t, input)
+	planUntilStable(t, input)
 	for index := range input.Relays {
 		input.Relays[index].Condition = Expired
 	}
@@ -112,18 +112,18 @@ func TestSilenceOfAllRelaysMovesNothing(t *testing.T) {
 func TestFallbackUsesFewRelaysOfTheNextTier(t *testing.T) {
 	input := makeInput(Central, 1)
 	addRelays(input, Edge, slices.Repeat([]float64{5}, 600)...)
-	if counts := converge(t, input); counts["r0"] != 256 || len(counts) != 1+fallbackCount {
+	if counts := planUntilStable(t, input); counts["r0"] != 256 || len(counts) != 1+fallbackCount {
 		t.Fatalf("slot counts %v, expected 256 on the central relay and the rest on %d edges", counts, fallbackCount)
 	}
 	addRelays(input, Cloud, 2)
-	if counts := converge(t, input); counts["r0"] != 256 || counts["r601"] != 256 {
+	if counts := planUntilStable(t, input); counts["r0"] != 256 || counts["r601"] != 256 {
 		t.Fatalf("slot counts %v, expected only the central and the cloud relay", counts)
 	}
 }
 
 func TestPartnersAreSpread(t *testing.T) {
 	input := makeInput(Central, 1, 1, 1, 1)
-	converge(t, input)
+	planUntilStable(t, input)
 	pairCounts := map[[2]string]int{}
 	for _, holders := range input.Groups {
 		pairCounts[[2]string{min(holders[0], holders[1]), max(holders[0], holders[1])}]++
@@ -144,7 +144,7 @@ func TestExtraSlotsFollowFanOut(t *testing.T) {
 		expected   int
 	}{{29, 0}, {31, 1}, {20, 1}, {190, 2}, {240, 3}, {1000, 4}, {12, 1}, {0, 0}} {
 		input.HotStreams[0].FanOutRate = step.fanOutRate
-		converge(t, input)
+		planUntilStable(t, input)
 		holders := slices.Concat(input.Groups[7][:], input.HotStreams[0].Holders)
 		holders = slices.Compact(slices.Sorted(slices.Values(append(holders, ""))))
 		if extraCount := len(holders) - 3; extraCount != step.expected {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
-	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/tlsrecord"
 )
 
 const (
@@ -43,7 +43,7 @@ func listenPublic(settings config.Relay, logger *slog.Logger) (net.Listener, err
 	template := tlsConfig.Clone()
 	tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		perConnection := template.Clone()
-		perConnection.KeyLogWriter = &hello.Conn.(*link.CoalescingConn).Secret
+		perConnection.KeyLogWriter = &hello.Conn.(*tlsrecord.CoalescingConn).Secret
 		return perConnection, nil
 	}
 	return tls.NewListener(coalescingListener{listener}, tlsConfig), nil
@@ -57,7 +57,7 @@ func (l coalescingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &link.CoalescingConn{Conn: conn}, nil
+	return &tlsrecord.CoalescingConn{Conn: conn}, nil
 }
 
 func newPublicServer(handler http.Handler, settings config.Relay, logger *slog.Logger) httpserver.Server {

@@ -214,13 +214,3 @@ func (c *Cloud) GetBoot(launchIndex int) Boot {
 	}
 	return c.BootS[launchIndex%len(c.BootS)]
 }
-
-// IsRefusing reports whether a launch at the given second gets an error.
-func (c *Cloud) IsRefusing(second float64) bool {
-	for _, interval := range c.Refuses {
-		if interval[0] <= second && second < interval[1] {
-			return true
-		}
-	}
-	return false
-}

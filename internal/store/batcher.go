@@ -51,7 +51,7 @@ func (s *Store) Append(record *Record, done func(error)) error {
 		select {
 		case s.queue <- appendRequest{record: record, size: size, done: done}:
 			if queuedBytes >= backlogBytes || len(s.queue) >= backlogRecords {
-				notify(s.backlogSignal)
+				alarm.Signal(s.backlogSignal)
 			}
 			return nil
 		default:
@@ -119,7 +119,7 @@ func (s *Store) startWriters(nextFileNumber uint32) error {
 func (b *batcher) run(batches chan<- *batch) {
 	defer close(batches)
 	intervalEnd := make(chan struct{}, 1)
-	intervalTimer := alarm.NewTimer(func() { notify(intervalEnd) })
+	intervalTimer := alarm.NewTimer(func() { alarm.Signal(intervalEnd) })
 	defer intervalTimer.Stop()
 	isIntervalOver, hasBacklog := true, false
 	swapBatches := func() {

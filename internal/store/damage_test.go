@@ -80,7 +80,7 @@ func TestScanLosesOnlyTheRecordWithAFlippedBit(t *testing.T) {
 }
 
 func TestScanIgnoresFrameInsidePayload(t *testing.T) {
-	embedded, container := makeRecord("victim", 7), makeRecord("container", 1)
+	embedded, container := makeRecord("embedded", 7), makeRecord("container", 1)
 	createFilledDisk(t, smallFiles, []*store.Record{embedded}).ModifyFiles(func(name string, data []byte) []byte {
 		if strings.HasSuffix(name, ".log") {
 			container.Parts[0] = data

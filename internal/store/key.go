@@ -12,9 +12,6 @@ import (
 // of the broadcast instead of a segment. Metadata records may use the reserved disk space.
 const FirstMetadataIndex = math.MaxUint32 - 15
 
-// KeySize is the length of an encoded Key.
-const KeySize = 24
-
 // StreamID is a truncated SHA-256 of a stream name. It gives index entries a fixed size.
 type StreamID [16]byte
 
@@ -30,12 +27,12 @@ type Key struct {
 	Sequence uint64
 }
 
-// AppendKey appends the KeySize bytes that encode key.
+// AppendKey appends the 24 bytes that encode key.
 func AppendKey(buffer []byte, key Key) []byte {
 	return binary.BigEndian.AppendUint64(append(buffer, key.Stream[:]...), key.Sequence)
 }
 
-// DecodeKey decodes the first KeySize bytes of data.
+// DecodeKey decodes the first 24 bytes of data.
 func DecodeKey(data []byte) Key {
 	return Key{Stream: StreamID(data[:16]), Sequence: binary.BigEndian.Uint64(data[16:])}
 }

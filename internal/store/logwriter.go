@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/alarm"
 )
 
 // logWriter commits batches to the newest log file. It runs on one goroutine.
@@ -97,5 +99,5 @@ func (w *logWriter) sealFile() {
 	w.handle.Close()
 	w.handle = nil
 	w.store.index.seal()
-	notify(w.store.flushSignal)
+	alarm.Signal(w.store.flushSignal)
 }

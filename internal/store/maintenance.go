@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/alarm"
 )
 
 const (
@@ -28,7 +30,7 @@ func (s *Store) runFlusher() {
 		}
 		s.handleMaintenanceError(s.flushMemtables())
 		s.handleMaintenanceError(s.applyRetention(time.Now()))
-		notify(s.mergeSignal)
+		alarm.Signal(s.mergeSignal)
 	}
 }
 

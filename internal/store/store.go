@@ -15,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/alarm"
 )
 
 // Errors that a caller acts on.
@@ -109,7 +111,7 @@ func Open(fileSystem FileSystem, options Options, logger *slog.Logger) (*Store, 
 	}
 	s.maintainers.Go(s.runFlusher)
 	s.maintainers.Go(s.runMerger)
-	notify(s.flushSignal)
+	alarm.Signal(s.flushSignal)
 	return s, nil
 }
 
@@ -161,11 +163,4 @@ func (s *Store) fail(err error) {
 		s.failure = err
 		close(s.failed)
 	})
-}
-
-func notify(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }

@@ -2,6 +2,7 @@
 // peer has nothing more to say. crypto/tls does the handshake. A Sealer then
 // needs a sixth of the memory, and encrypts from shared data straight into the
 // buffer that is written; see journal/edge-fan-out.md.
+// CoalescingConn collects the records of a connection that stays with crypto/tls.
 package tlsrecord
 
 import (

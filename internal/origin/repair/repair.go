@@ -108,11 +108,11 @@ func (r *Repairer) Serve(ctx context.Context, conn *link.Conn) {
 	if ctx.Err() == nil {
 		r.Logger.Info("repair interrupted", "peer", conn.PeerID, "error", err)
 	}
-	for errors.Is(err, store.ErrFull) && sleep(ctx, time.Second) == nil && r.Store.IsSpaceLow() {
+	for errors.Is(err, store.ErrFull) && sleepContext(ctx, time.Second) == nil && r.Store.IsSpaceLow() {
 	}
 }
 
-func sleep(ctx context.Context, duration time.Duration) error {
+func sleepContext(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-ctx.Done():
 		return ctx.Err()

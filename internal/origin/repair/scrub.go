@@ -16,7 +16,7 @@ const scrubPause = time.Hour
 // store reports a damaged record as it does for any read, so that it is repaired while the peer's copy
 // still exists.
 func RunScrubber(ctx context.Context, local *store.Store, rate float64, logger *slog.Logger) {
-	for sleep(ctx, scrubPause) == nil {
+	for sleepContext(ctx, scrubPause) == nil {
 		recordCount, damagedCount, err := scrubRecords(ctx, local, rate)
 		if ctx.Err() == nil {
 			logger.Info("scrub pass ended", "records", recordCount, "damaged", damagedCount, "error", err)
@@ -39,7 +39,7 @@ func scrubRecords(ctx context.Context, local *store.Store, rate float64) (record
 			} else if err != nil && !errors.Is(err, store.ErrExpired) {
 				return recordCount, damagedCount, err
 			}
-			if err := sleep(ctx, time.Duration(float64(max(listed.Size, store.BlockSize))/rate*float64(time.Second))); err != nil {
+			if err := sleepContext(ctx, time.Duration(float64(max(listed.Size, store.BlockSize))/rate*float64(time.Second))); err != nil {
 				return recordCount, damagedCount, err
 			}
 		}

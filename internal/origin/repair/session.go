@@ -72,7 +72,7 @@ func (s *session) followChanges(ctx context.Context) error {
 		}
 		if isLastPage {
 			s.hasBacklog.Store(false)
-			if err := sleep(ctx, pollInterval); err != nil {
+			if err := sleepContext(ctx, pollInterval); err != nil {
 				return err
 			}
 		}

@@ -11,7 +11,7 @@ const (
 	crowdShare        = 0.2 // of this relay's requests
 )
 
-// popularity counts recent requests per stream at this relay alone, so it reacts within a herd's first requests.
+// popularity counts recent requests per stream at this relay alone, so it reacts within a burst's first requests.
 type popularity struct {
 	counts  map[uint64]float64 // by stream hash
 	total   float64

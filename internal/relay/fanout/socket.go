@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/rawio"
 	"github.com/vokalo-live/vokalo/internal/tlsrecord"
 )
@@ -34,7 +33,7 @@ func OpenDescriptor(descriptor int, head []byte) (Socket, error) {
 	return s, err
 }
 
-// OpenConn is OpenDescriptor for a TCP connection, or TLS on a link.CoalescingConn on one.
+// OpenConn is OpenDescriptor for a TCP connection, or TLS on a tlsrecord.CoalescingConn on one.
 func OpenConn(conn net.Conn, head []byte) (Socket, error) {
 	s := Socket{owner: conn, unsent: head}
 	err := s.adoptOwner()
@@ -50,7 +49,7 @@ func OpenConn(conn net.Conn, head []byte) (Socket, error) {
 // adoptOwner finds the TCP connection beneath s.owner, and encrypts s.unsent if TLS lies between.
 func (s *Socket) adoptOwner() (err error) {
 	if secure, ok := s.owner.(*tls.Conn); ok {
-		coalescing, ok := secure.NetConn().(*link.CoalescingConn)
+		coalescing, ok := secure.NetConn().(*tlsrecord.CoalescingConn)
 		if !ok {
 			return fmt.Errorf("TLS runs on %T, expected a coalescing connection", secure.NetConn())
 		}
@@ -84,7 +83,7 @@ func (s *Socket) write(data []byte, shared bool, scratch *[]byte) (written int, 
 		*scratch = s.sealer.AppendRecords((*scratch)[:0], data)
 		data, shared = *scratch, false
 	} else if s.secure != nil {
-		if *scratch, err = s.secure.NetConn().(*link.CoalescingConn).Collect((*scratch)[:0], s.secure, data); err != nil {
+		if *scratch, err = s.secure.NetConn().(*tlsrecord.CoalescingConn).Collect((*scratch)[:0], s.secure, data); err != nil {
 			return 0, err
 		}
 		data, shared = *scratch, false

@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/pagefile"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/synthetic"
+	"github.com/vokalo-live/vokalo/internal/tlsrecord"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -121,7 +121,7 @@ func (f *fixture) attachSession(id uint64, tlsVersion uint16) *testViewer {
 	if tlsVersion != 0 {
 		certified := httptest.NewTLSServer(nil)
 		certified.Close()
-		coalescing := &link.CoalescingConn{Conn: server}
+		coalescing := &tlsrecord.CoalescingConn{Conn: server}
 		secureClient := tls.Client(client, &tls.Config{InsecureSkipVerify: true, MaxVersion: tlsVersion})
 		secureServer := tls.Server(coalescing, &tls.Config{Certificates: certified.TLS.Certificates, KeyLogWriter: &coalescing.Secret})
 		go secureClient.Handshake() // an error repeats at the first read

@@ -71,7 +71,7 @@ func computeResendRate(ownRate, spareRate, ingressRate, egressRate float64) floa
 	return max(min(resendSpareShare*spareRate*share, resendEgressShare*egressRate/float64(hallCount)), minResendShare*egressRate)
 }
 
-// escapeSchedule decides when one broadcaster is offered a handoff for want of a hall. It reads no clock.
+// escapeSchedule decides when one broadcaster is offered a handoff because a hall is unreachable. It reads no clock.
 type escapeSchedule struct {
 	movedAt  time.Time // when it arrived by such a handoff, or was last offered one at once
 	repeatAt time.Time // zero while the path is usable

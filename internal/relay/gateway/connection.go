@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/alarm"
-	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/rawio"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/tlsrecord"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -39,7 +39,7 @@ func (g *Gateway) prepareSocket(socket net.Conn) net.Conn {
 		adopt = g.poller.Adopt
 	}
 	if secure, isSecure := socket.(*tls.Conn); isSecure {
-		if transport, isReplaceable := secure.NetConn().(*link.CoalescingConn); isReplaceable {
+		if transport, isReplaceable := secure.NetConn().(*tlsrecord.CoalescingConn); isReplaceable {
 			transport.Conn = adopt(transport.Conn)
 		}
 		return socket

@@ -58,7 +58,7 @@ type session struct {
 	broadcast segment.Broadcast
 	cost      float64
 	arrivedAt time.Time // of the first request, by the queue ticket
-	// hasNoAlternative: a resume that follows no handoff, which is never refused for want of a hall.
+	// hasNoAlternative: a resume that follows no handoff, which is never refused because a hall is unreachable.
 	hasNoAlternative bool
 	escape           escapeSchedule // owned by the shard's monitor
 	wake             chan struct{}  // to the admitting handler, and then to the status writer

@@ -30,8 +30,8 @@ func newRandom(seed int64, domain, index uint64) *rand.Rand {
 	return rand.New(source)
 }
 
-// accumulate returns the running totals of the elements' weights.
-func accumulate[T any](elements []T, getWeight func(T) float64) []float64 {
+// accumulateWeights returns the running totals of the elements' weights.
+func accumulateWeights[T any](elements []T, getWeight func(T) float64) []float64 {
 	totals, total := make([]float64, len(elements)), 0.0
 	for index, element := range elements {
 		total += getWeight(element)
@@ -72,9 +72,9 @@ func newAttributeSampler(s *scenario.Scenario) *attributeSampler {
 	regions := s.Topology.Edges.PerRegion
 	sampler := &attributeSampler{
 		scenario:        s,
-		edgeShares:      accumulate(regions, func(r scenario.Region) float64 { return float64(r.EdgeCount) }),
-		renditionShares: accumulate(s.Renditions, func(r scenario.Rendition) float64 { return r.Share }),
-		classShares:     accumulate(s.Viewers.Classes, func(c scenario.Class) float64 { return c.Share }),
+		edgeShares:      accumulateWeights(regions, func(r scenario.Region) float64 { return float64(r.EdgeCount) }),
+		renditionShares: accumulateWeights(s.Renditions, func(r scenario.Rendition) float64 { return r.Share }),
+		classShares:     accumulateWeights(s.Viewers.Classes, func(c scenario.Class) float64 { return c.Share }),
 	}
 	sampler.random = rand.New(&sampler.source)
 	for _, edge := range s.ListEdges() {
@@ -83,7 +83,7 @@ func newAttributeSampler(s *scenario.Scenario) *attributeSampler {
 		}
 	}
 	for _, channel := range s.Channels {
-		sampler.channelRegionShares = append(sampler.channelRegionShares, accumulate(regions, func(r scenario.Region) float64 {
+		sampler.channelRegionShares = append(sampler.channelRegionShares, accumulateWeights(regions, func(r scenario.Region) float64 {
 			if weight, found := channel.RegionWeights[r.Name]; found {
 				return weight * float64(r.EdgeCount)
 			}

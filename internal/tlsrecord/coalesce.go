@@ -1,11 +1,9 @@
-package link
+package tlsrecord
 
 import (
 	"crypto/tls"
 	"net"
 	"sync"
-
-	"github.com/vokalo-live/vokalo/internal/tlsrecord"
 )
 
 // CoalescingConn sits beneath a TLS connection and collects its records, so
@@ -13,7 +11,7 @@ import (
 type CoalescingConn struct {
 	net.Conn
 	// Secret is filled only if it is made the TLS connection's key log.
-	Secret tlsrecord.Secret
+	Secret Secret
 
 	coalescing bool
 	mutex      sync.Mutex // TLS also writes alerts from its reading goroutine

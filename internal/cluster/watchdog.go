@@ -14,10 +14,10 @@ import (
 // created during the first.
 const cleanupScript = `trap '' INT TERM HUP; read _; kill -s KILL -- "-$1"; rm -rf -- "$2" || { sleep 1; rm -rf -- "$2"; }`
 
-// guardian ends a cluster's processes and removes its directory when the
+// watchdog ends a cluster's processes and removes its directory when the
 // launcher exits, for any reason. It relies only on a pipe and /bin/sh, so it
 // works on macOS, and unlike a check inside each node it also ends paused ones.
-type guardian struct {
+type watchdog struct {
 	// groupLeader keeps the process group's ID reserved while no node runs.
 	groupLeader *exec.Cmd
 	cleaner     *exec.Cmd
@@ -25,7 +25,7 @@ type guardian struct {
 	pipe *os.File
 }
 
-func startGuardian(directory string) (*guardian, error) {
+func startWatchdog(directory string) (*watchdog, error) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -38,26 +38,26 @@ func startGuardian(directory string) (*guardian, error) {
 		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 		return command, command.Start()
 	}
-	g := &guardian{pipe: writer}
-	if g.groupLeader, err = startShell("read _"); err == nil {
-		g.cleaner, err = startShell(cleanupScript, "vokalo-cleanup", strconv.Itoa(g.groupLeader.Process.Pid), directory)
+	w := &watchdog{pipe: writer}
+	if w.groupLeader, err = startShell("read _"); err == nil {
+		w.cleaner, err = startShell(cleanupScript, "vokalo-cleanup", strconv.Itoa(w.groupLeader.Process.Pid), directory)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start the cleanup process: %w", err), writer.Close())
 	}
-	return g, nil
+	return w, nil
 }
 
-// adoptCommand makes command, which has not started, one of the guarded processes.
-func (g *guardian) adoptCommand(command *exec.Cmd) {
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: g.groupLeader.Process.Pid}
+// adoptCommand makes command, which has not started, a member of the process group.
+func (w *watchdog) adoptCommand(command *exec.Cmd) {
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: w.groupLeader.Process.Pid}
 }
 
 // cleanUp performs the cleanup now and waits for it.
-func (g *guardian) cleanUp() error {
-	g.pipe.Close()
-	err := g.cleaner.Wait()
-	g.groupLeader.Wait()
+func (w *watchdog) cleanUp() error {
+	w.pipe.Close()
+	err := w.cleaner.Wait()
+	w.groupLeader.Wait()
 	if err != nil {
 		return fmt.Errorf("remove the cluster's data directory: %w", err)
 	}
