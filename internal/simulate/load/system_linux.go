@@ -54,7 +54,7 @@ func openSocket(family int) (int, error) {
 }
 
 func readSocket(descriptor int, buffer []byte) (int, error) {
-	return callWithoutBlocking(unix.SYS_READ, descriptor, unsafe.Pointer(&buffer[0]), len(buffer))
+	return callWithoutBlocking(unix.SYS_RECVFROM, descriptor, unsafe.Pointer(&buffer[0]), len(buffer))
 }
 
 // callWithoutBlocking makes a system call whose other arguments are zero, without
