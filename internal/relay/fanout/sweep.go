@@ -1,8 +1,10 @@
 package fanout
 
 import (
+	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -15,7 +17,7 @@ const (
 	// backlogFloor ignores a heartbeat that is still in flight.
 	backlogFloor = 64
 	// A worker with this many viewers probes only every second segment.
-	sparseProbeViewerCount = 500
+	sparseProbeViewerCount = 200
 	// stallTimeout closes a viewer that is reachable but has read nothing for this long. It can resume.
 	stallTimeout = time.Minute
 )
@@ -44,7 +46,7 @@ func (p *probe) recordSegment(size int, now time.Time) {
 	}
 }
 
-// sweep does what is due by time alone: heartbeats, probes, and closing dead viewers.
+// sweep does what is due by time alone: probes, closing dead viewers, and listing those for sendHeartbeats.
 func (w *Worker) sweep(now time.Time) {
 	w.watcher.poll(func(descriptor int) {
 		if v := w.byDescriptor[descriptor]; v != nil {
@@ -52,20 +54,46 @@ func (w *Worker) sweep(now time.Time) {
 		}
 	})
 	w.pageFiles.CloseExpired(now)
-	heartbeatBefore := now.Add(sweepInterval - wire.HeartbeatInterval)
+	silentBefore := now.Add(sweepInterval - wire.HeartbeatInterval)
+	clear(w.silent)
+	w.silent = w.silent[:0]
 	for index := len(w.viewers) - 1; index >= 0; index-- {
 		v := w.viewers[index]
 		if !v.probe.dueAt.IsZero() && !now.Before(v.probe.dueAt) && !w.probeViewer(v, now) {
 			continue
 		}
-		if v.wroteAt.Before(heartbeatBefore) && v.socket.unsent == nil && v.probe.backlog == 0 {
-			w.gapRecord = wire.Heartbeat{Interrupted: v.feed.status.State == wire.StateInterrupted}.AppendFrame(w.gapRecord[:0])
-			// Heartbeats are too small to leave a backlog, so an idle viewer is checked here.
-			if w.write(v, w.gapRecord, false, now) && now.Sub(v.probe.segmentAt) > 2*wire.HeartbeatInterval && v.socket.hasVanished() {
-				w.closeViewer(v, true)
-			}
+		if v.wroteAt.Before(silentBefore) && v.canSendHeartbeat() {
+			w.silent = append(w.silent, v)
 		}
 	}
+}
+
+func (v *Viewer) canSendHeartbeat() bool {
+	return v.index >= 0 && v.socket.unsent == nil && v.probe.backlog == 0
+}
+
+// sendHeartbeats writes to the silent viewers that cannot wait for another wake-up, and returns when to call it
+// again, or the zero time. A segment that is slightly late thus saves a packet and its acknowledgement.
+func (w *Worker) sendHeartbeats(now time.Time) (nextAt time.Time) {
+	w.silent = slices.DeleteFunc(w.silent, func(v *Viewer) bool {
+		dueAt := v.wroteAt.Add(wire.HeartbeatInterval - pace.WakeInterval)
+		if !v.canSendHeartbeat() || dueAt.Sub(now) > sweepInterval {
+			return true
+		}
+		if dueAt.After(now) {
+			if nextAt.IsZero() || dueAt.Before(nextAt) {
+				nextAt = dueAt
+			}
+			return false
+		}
+		w.gapRecord = wire.Heartbeat{Interrupted: v.feed.status.State == wire.StateInterrupted}.AppendFrame(w.gapRecord[:0])
+		// Heartbeats are too small to leave a backlog, so an idle viewer is checked here.
+		if w.write(v, w.gapRecord, false, now) && now.Sub(v.probe.segmentAt) > 2*wire.HeartbeatInterval && v.socket.hasVanished() {
+			w.closeViewer(v, true)
+		}
+		return true
+	})
+	return nextAt
 }
 
 // probeViewer reports whether v is still open.

@@ -46,6 +46,7 @@ type Worker struct {
 	urgent   fifo[*Viewer] // joins, control records and retries
 	deferred []*Viewer     // waiting for retryAt
 	retryAt  time.Time     // the earliest among deferred
+	silent   []*Viewer     // due for a heartbeat before the next sweep
 
 	unchargedBytes        int
 	ciphertext, gapRecord []byte
@@ -106,7 +107,12 @@ func (w *Worker) Run(ctx context.Context) {
 			sweepAt = alarm.Align(now, sweepInterval)
 		}
 		w.scheduleDeferred(now)
+		heartbeatAt := w.sendHeartbeats(now)
 		limited := w.serveBatch(now)
+		wakeAt := heartbeatAt
+		if len(w.deferred) > 0 && (wakeAt.IsZero() || w.retryAt.Before(wakeAt)) {
+			wakeAt = w.retryAt
+		}
 		switch {
 		case limited:
 			timer.Reset(pace.AlignWake(now))
@@ -114,8 +120,8 @@ func (w *Worker) Run(ctx context.Context) {
 			continue
 		case w.hasWork():
 			timer.Reset(now)
-		case len(w.deferred) > 0 && w.retryAt.Before(sweepAt):
-			timer.Reset(pace.AlignWake(w.retryAt))
+		case !wakeAt.IsZero() && wakeAt.Before(sweepAt):
+			timer.Reset(pace.AlignWake(wakeAt))
 		case len(w.viewers) > 0 || !w.pageFiles.IsEmpty():
 			timer.Reset(sweepAt)
 		}
