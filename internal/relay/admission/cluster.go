@@ -93,12 +93,12 @@ const (
 
 // cluster is what a relay knows of the others.
 type cluster struct {
-	shares      shares
-	largestRate float64 // of an edge or cloud relay
-	peers       []*peer
-	peersByID   map[string]*peer
-	usableURLs  map[string]bool
-	regionEdges []*peer
+	shares          shares
+	largestRate     float64 // of an edge or cloud relay
+	peers           []*peer
+	peersByID       map[string]*peer
+	peerCountsByURL map[string]int
+	regionEdges     []*peer
 
 	fallbacks, regionFallbacks pool // by size of reserve
 
@@ -116,7 +116,8 @@ type cluster struct {
 // SetView updates the peers and the reserve. Call SetLoads afterwards.
 func (c *Controller) SetView(view *topology.View) {
 	k := &c.cluster
-	k.peers, k.regionEdges, k.peersByID, k.usableURLs = nil, nil, map[string]*peer{}, map[string]bool{}
+	k.removeChangedPeers(view)
+	k.regionEdges = nil
 	totalRate, largestRate, centralCount := 0.0, 0.0, 0
 	for _, node := range view.Nodes {
 		if node.Role != topology.RoleRelay || !node.IsUsable() {
@@ -127,8 +128,10 @@ func (c *Controller) SetView(view *topology.View) {
 		} else {
 			totalRate, largestRate = totalRate+node.EgressRate, max(largestRate, node.EgressRate)
 		}
-		if node.ID != c.self.ID {
-			k.peers = append(k.peers, &peer{Node: node, hash: topology.HashString(node.ID)})
+		if node.ID != c.self.ID && k.peersByID[node.ID] == nil {
+			added := &peer{Node: node, hash: topology.HashString(node.ID)}
+			k.peers, k.peersByID[node.ID] = append(k.peers, added), added
+			k.peerCountsByURL[node.PublicURL]++
 		}
 	}
 	slices.SortFunc(k.peers, func(a, b *peer) int { return cmp.Compare(a.ID, b.ID) })
@@ -137,8 +140,7 @@ func (c *Controller) SetView(view *topology.View) {
 	k.fallbacks.reset()
 	k.regionFallbacks.reset()
 	for _, p := range k.peers {
-		p.limits = k.shares.getLimits(p.Tier, p.EgressRate)
-		k.peersByID[p.ID], k.usableURLs[p.PublicURL] = p, true
+		p.limits, p.hasLoad = k.shares.getLimits(p.Tier, p.EgressRate), false
 		k.fallbacks.add(p, p.EgressRate*k.shares.reserve)
 		if p.Tier == topology.TierEdge && p.Region == c.self.Region {
 			k.regionEdges = append(k.regionEdges, p)
@@ -146,6 +148,24 @@ func (c *Controller) SetView(view *topology.View) {
 		}
 	}
 	c.SetLinkRate(c.linkRate)
+}
+
+// removeChangedPeers keeps the peers whose entry view shares with the previous view. Every relay applies
+// every change, so rebuilding all peers would cost the square of the fleet for each node that joins.
+func (k *cluster) removeChangedPeers(view *topology.View) {
+	if k.peersByID == nil {
+		k.peersByID, k.peerCountsByURL = map[string]*peer{}, map[string]int{}
+	}
+	k.peers = slices.DeleteFunc(k.peers, func(p *peer) bool {
+		if view.Nodes[p.ID] == p.Node && p.IsUsable() {
+			return false
+		}
+		delete(k.peersByID, p.ID)
+		if k.peerCountsByURL[p.PublicURL]--; k.peerCountsByURL[p.PublicURL] == 0 {
+			delete(k.peerCountsByURL, p.PublicURL)
+		}
+		return true
+	})
 }
 
 // SetLoads renews the redirect budgets from the directory's latest hint.
@@ -282,5 +302,5 @@ func (c *Controller) AreFallbacksUsable(urls []string) bool {
 	if len(urls) == 0 {
 		return len(c.cluster.peers) == 0
 	}
-	return c.cluster.usableURLs[urls[0]]
+	return c.cluster.peerCountsByURL[urls[0]] > 0
 }
