@@ -188,7 +188,12 @@ func (m *Manager) tick() (lost []string) {
 	for id, s := range m.sources {
 		if !m.isDelayed && s.updateHealth(now) {
 			changed = true
-			m.logger.Info("upstream health changed", "peer", id, "healthy", s.healthy, "unreachable_shards", s.unreachableShards)
+			s.unloggedChangeCount++
+		}
+		if s.unloggedChangeCount > 0 && now.Sub(s.loggedAt) >= healthLogInterval {
+			m.logger.Info("upstream health changed", "peer", id, "healthy", s.healthy, "unreachable_shards", s.unreachableShards,
+				"change_count", s.unloggedChangeCount)
+			s.unloggedChangeCount, s.loggedAt = 0, now
 		}
 		if len(s.paths) == 0 && now.Sub(s.usedAt) > sourceIdleTimeout {
 			s.disconnect()

@@ -17,6 +17,8 @@ const (
 	leaseRenewalInterval = time.Second
 	failbackDelay        = 5 * time.Second
 	sourceIdleTimeout    = 10 * time.Second
+	// healthLogInterval bounds the log of a source whose health flaps, as all do on an overloaded machine.
+	healthLogInterval = 5 * time.Second
 )
 
 // source is a parent or origin, and the one connection to it. All fields are guarded by Manager.mutex.
@@ -32,6 +34,9 @@ type source struct {
 	healthy           bool
 	healthySince      time.Time
 	unreachableShards uint64
+
+	loggedAt            time.Time
+	unloggedChangeCount int
 }
 
 // getSource returns the source for node and keeps it connected. It returns nil for this relay or no node.
