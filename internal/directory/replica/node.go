@@ -16,7 +16,7 @@ const TickInterval = 100 * time.Millisecond
 const (
 	// batchInterval is the least time between two batches of requests. It bounds the rate of disk syncs in a surge,
 	// and does not delay a request that finds the replica idle.
-	batchInterval = 10 * time.Millisecond
+	batchInterval = 30 * time.Millisecond
 	queueLength   = 4096
 	requestIDSize = 8
 )
