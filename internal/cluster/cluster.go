@@ -55,7 +55,7 @@ type Options struct {
 	DataParent string
 	// LogDirectory receives one log per node; empty means a temporary one.
 	LogDirectory string
-	// LowerRelayPriority runs edges and cloud relays at nice 5, so that on a saturated
+	// LowerRelayPriority runs edges and cloud relays at nice 15, so that on a saturated
 	// machine their hundreds of threads do not starve the load workers and the directory.
 	LowerRelayPriority bool
 	// EnableRTMP gives owned relays an RTMP listener.
@@ -198,7 +198,7 @@ func (c *Cluster) addNode(spec Spec, link network.Link) (*Node, error) {
 		arguments := []string{c.Executable, string(getRole(spec.Tier)), "--config", configPath}
 		if c.LowerRelayPriority && isNumerous(spec.Tier) {
 			// Only the nice program sets the priority before the first thread exists.
-			arguments = append([]string{"nice", "-n", "5"}, arguments...)
+			arguments = append([]string{"nice", "-n", "15"}, arguments...)
 		}
 		command := c.NewCommand(arguments[0], arguments[1:]...)
 		// An explicit GOMAXPROCS in the environment comes later, and so prevails.
