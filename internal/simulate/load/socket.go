@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vokalo-live/vokalo/internal/playback"
+	"github.com/vokalo-live/vokalo/internal/rawio"
 )
 
 // socket is one of a viewer's connections, outside Go's network poller.
@@ -80,9 +81,9 @@ func (v *viewer) SetReading(connection *playback.Connection, isReading bool) {
 // and redirects would otherwise use up the ports, which all viewers share.
 func closeSocket(descriptor int, isReset bool) {
 	if isReset {
-		unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+		rawio.DiscardOnClose(descriptor)
 	}
-	unix.Close(descriptor)
+	rawio.Close(descriptor)
 }
 
 func (s *socket) connect() error {
@@ -105,7 +106,7 @@ func (s *socket) connect() error {
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, max(2048, int(rate/8)))
 	}
 	// Without a bind, the kernel may use one source port towards every relay.
-	err = unix.Connect(descriptor, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())})
+	err = connectSocket(descriptor, address)
 	if err == unix.EADDRNOTAVAIL {
 		return loop.recordError(fmt.Errorf("no source port is free for %s: %w", host, err))
 	} else if err != nil && err != unix.EINPROGRESS && err != unix.EINTR {
@@ -121,7 +122,7 @@ func isTransient(err error) bool {
 }
 
 func (s *socket) sendRequest() error {
-	count, err := unix.Write(s.descriptor, s.unsent)
+	count, err := rawio.Write(s.descriptor, s.unsent)
 	if err != nil && !isTransient(err) {
 		return err
 	}
@@ -177,7 +178,7 @@ func (s *socket) receive(now time.Duration) error {
 	if isLimited {
 		buffer = buffer[:min(len(buffer), max(1, v.link.getAvailable(now)))]
 	}
-	count, err := readSocket(s.descriptor, buffer)
+	count, err := rawio.Read(s.descriptor, buffer)
 	if isTransient(err) {
 		return nil
 	} else if err != nil {

@@ -1,6 +1,8 @@
 package load
 
 import (
+	"encoding/binary"
+	"net/netip"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -53,8 +55,12 @@ func openSocket(family int) (int, error) {
 	return unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 }
 
-func readSocket(descriptor int, buffer []byte) (int, error) {
-	return callWithoutBlocking(unix.SYS_RECVFROM, descriptor, unsafe.Pointer(&buffer[0]), len(buffer))
+// connectSocket starts a connection. On one machine the call runs both ends of the handshake.
+func connectSocket(descriptor int, address netip.AddrPort) error {
+	raw := unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: address.Addr().As4()}
+	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&raw.Port))[:], address.Port())
+	_, err := callWithoutBlocking(unix.SYS_CONNECT, descriptor, unsafe.Pointer(&raw), unix.SizeofSockaddrInet4)
+	return err
 }
 
 // callWithoutBlocking makes a system call whose other arguments are zero, without

@@ -3,6 +3,7 @@
 package load
 
 import (
+	"net/netip"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -32,7 +33,9 @@ func openSocket(family int) (int, error) {
 	return descriptor, nil
 }
 
-func readSocket(descriptor int, buffer []byte) (int, error) { return unix.Read(descriptor, buffer) }
+func connectSocket(descriptor int, address netip.AddrPort) error {
+	return unix.Connect(descriptor, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())})
+}
 
 // setDropping does nothing without socket filters. Such a socket is merely not
 // read, so its peer sees acknowledgments until the receive window closes.
