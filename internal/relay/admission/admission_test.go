@@ -218,3 +218,19 @@ func TestLinkEstimatorTellsCongestionFromLossyPaths(t *testing.T) {
 		t.Fatalf("rate recovered to %.0f, expected %.0f", rate, testRate)
 	}
 }
+
+func TestPeersFollowTheView(t *testing.T) {
+	c := newTestCluster(4, 1)
+	relay := c.relays["edge-0"]
+	moved, dead := *c.view.Nodes["edge-1"], *c.view.Nodes["edge-2"]
+	moved.PublicURL, dead.Alive = "moved", false
+	relay.SetView(&topology.View{Nodes: map[string]*topology.Node{"edge-1": &moved, "edge-2": &dead, "edge-3": c.view.Nodes["edge-3"]}})
+	for url, expected := range map[string]bool{"edge-1": false, "moved": true, "edge-2": false, "edge-3": true} {
+		if usable := relay.AreFallbacksUsable([]string{url}); usable != expected {
+			t.Errorf("fallback %q is usable: %v, expected %v", url, usable, expected)
+		}
+	}
+	if relay.SetView(c.view); len(relay.cluster.peers) != 3 || relay.AreFallbacksUsable([]string{"moved"}) {
+		t.Errorf("the first view again gives %d peers, expected 3 without the moved one", len(relay.cluster.peers))
+	}
+}

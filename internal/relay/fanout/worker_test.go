@@ -329,3 +329,20 @@ func TestPageFileServesItsRecordUntilItExpires(t *testing.T) {
 	}
 	v.expectSegment(copied.entry)
 }
+
+func TestHeartbeatWaitsForTheLastWakeUp(t *testing.T) {
+	f := newFixture(t, nil)
+	v := f.attachViewer(0).viewer
+	f.runOnWorker(func() {
+		wroteAt := v.wroteAt
+		sweptAt := wroteAt.Add(wire.HeartbeatInterval - sweepInterval + time.Millisecond)
+		f.worker.sweep(sweptAt)
+		dueAt := f.worker.sendHeartbeats(sweptAt)
+		if silence := dueAt.Sub(wroteAt); v.wroteAt != wroteAt || silence != wire.HeartbeatInterval-pace.WakeInterval {
+			t.Errorf("the heartbeat is due after %v, expected one wake interval before %v", silence, wire.HeartbeatInterval)
+		}
+		if nextAt := f.worker.sendHeartbeats(dueAt); v.wroteAt != dueAt || !nextAt.IsZero() {
+			t.Errorf("the last write is at %v and the next call at %v, expected a write at %v and no call", v.wroteAt, nextAt, dueAt)
+		}
+	})
+}
