@@ -70,14 +70,78 @@ A run with uplinks of twice the bitrate, with paused, throttled and superseded b
 | Also `alarm` and `rawio` | 35.7, 34.4, 37.8 | 47.0, 45.8, 51.6 | 21.1, 19.4, 21.5 |
 
 The grid adds up to 25 ms to a chunk and again to an ack. `alarm` and `rawio` gained nothing measurable in the gateways, and the generator's
-gain coincides with a change of its own. A gateway still spends about 45% in the Go scheduler and its monitor thread, because each arriving chunk wakes a
-goroutine. Reading all broadcasters' sockets from one loop on the grid is the next step.
+gain coincides with a change of its own. A gateway then still spent about 45% in the Go scheduler and its monitor thread, because each arriving chunk woke a
+goroutine.
 
 In one run the machine stalled for 6 s, and racing resumes then took much of the CPU. Since then a resume checks no signature at the gateway, a publisher
 whose own timer was late first reads its socket, a race ends when the old connection recovers, and repeated stalls double the timeout. Their effect was not measured.
 
+### Fewer wake-ups
+
+The same load (8 gateways, 8 origins, 300 viewers) on 8 pinned cores, with the grid now at 20 ms. Each row adds one change to the row above, and
+the three ran alternately. Four of the nine runs were void, by generator stalls of 0.27 to 0.55 s during the joins.
+
+| Version | Gateways | Origins | Load generator | Ack p99 |
+| --- | --- | --- | --- | --- |
+| Before | 37.4, 38.2, 37.8 | 58.0, 57.0, 59.0 | 19.8, 20.0, 20.3 | 0.12, 0.18, 0.17 s |
+| Broadcasters' sockets polled on the grid; a segment's earlier chunks cause no write | 35.4, 33.4, 34.1 | 61.8, 57.5, 57.8 | 20.1, 19.0, 18.5 | 0.51, 0.16, 0.14 s |
+| Commits every 60 ms (was 10), and the batcher sleeps in between | 32.3, 30.4, 33.5 | 42.4, 41.4, 42.2 | 18.8, 18.0, 19.0 | 0.15, 0.17, 0.13 s |
+
+I expected the poller to be the large gain, and it was 9%. The sockets leave the runtime's poller, because that wakes a thread for every packet even
+when no goroutine waits. What remains in a gateway is 23% `sendto`, half of it status records, and 28% scheduler. The commit interval
+gave origins 29%: every `fdatasync` also wakes the runtime's monitor thread, and causes a write to every gateway.
+
+With 60 broadcasters, ack p99 rose from 0.06 to 0.11 s. Delivery p99, measured in steps of 20 ms, was at most 60 ms in every second before, and at most
+40 or 60 ms after, of which a small edge adds up to 20. The median fell by one step, for a reason that I did not trace.
+
+An origin with 200 streams or more also reads its gateways' links on the grid, which batches its writes to parents too. It costs up to 20 ms
+of delivery, so an origin with fewer does not. Half of `seller-surge.yaml` (2,000 broadcasters, 7,500 viewers, 4 origins, 35 s):
+
+| Version | Origins | Central relays |
+| --- | --- | --- |
+| Without | 49.8, 50.5, 50.4 | 29.2, 30.1, 28.9 |
+| With | 46.3, 40.4 | 26.3, 26.7 |
+
+Four more runs, two of each version, are left out: the generator stalled for 9 to 26 s while other jobs filled the machine. Of the five
+shown, only the last of each row was not void. All processes together took about 4 cores without the change, so the whole scenario is near 8.
+
+Not done: `GOMAXPROCS=1` saved gateways 23% and origins 2% in one run, but a real gateway needs its cores. Polling the origins' reports on the grid
+would add 20 ms to every ack. The packets between a broadcaster and its gateway are unchanged: 4 chunks and 3 to 4 status records a second, each with a TCP acknowledgement.
+
+### A burst of connections when both halls fail
+
+`hall-faults.yaml` was void three times in a row at 48.5 s, by stalls of 0.26 to 0.33 s. I first blamed the machine. A profile of that second showed 54% in
+the publishers' search for a gateway: all 400 asked every candidate at once, and each refusal started the next. With about 120 ms between a refusal and the next
+candidate, the longest stall of a cut with only that fault fell from 0.23 s to 0.08 and 0.11 s, and that of the whole scenario to 0.05 s. `gateway-faults.yaml`
+then had a worst delivery of 1.66 s (1.74 s before).
+
+## Limits for a whole stream
+
+The gateway's limits are per connection, so reconnecting renewed them. Origins see every connection, and now keep one set of leaky buckets per stream
+(`wire.StreamLimiter`), on their monotonic clocks. Per epoch would not do, since a takeover is as cheap as a reconnect.
+
+- Only the first copy of a segment that would be shown is charged, so resends and backfill cost nothing.
+- The excess is stored and acked, but not shown. A refusal would end an honest broadcast after a false alarm.
+- Parents merge both halls. If each hall hid every second segment of a stream at twice its rate, their union could be all of them. So a hidden
+  segment also delays the next by 90% of its duration, and such a stream is hidden entirely.
+
+## The queue of a full origin
+
+Gateways used to queue first arrivals for a second after any refusal, without asking. That also queued a seller who returned to her own stream,
+and ticket holders won by luck. Now every punctual request asks both halls. Each keeps a list of those it refused, ordered by the first arrival that the
+gateway derives from the ticket, and holds free capacity for the oldest. The list is soft state: a retry restores its entry. Hints grow with the position,
+from 2 s at the head, so held capacity is soon used.
+
+With 1,000 sellers for 604 reservations and sessions of 60 s, 581 to 596 were on air, against 604 without the order (acked share 0.588 against 0.602, one run each).
+
+## A takeover at higher bitrates
+
+It used to pass the origin's admission at any size. It is now admitted up to 90% of the ingress, where newcomers stop at 85%. For relays I found no small
+and safe rule. Refusing every increase stops encoders that reopen with a higher declaration. Closing the viewers that no longer fit moves them into the
+failover reserve, and does nothing for the parents' links. A correct rule has to reserve the increase along the whole tree before the new epoch is shown.
+
 ## Known limits
 
-- The allowance for media ahead of real time is per connection, so a broadcaster with a valid token that keeps reconnecting can exceed it.
-- In a full shard, a returning seller can be queued once before the origin sees that she replaces her own broadcast.
-- The queue for a full origin puts ticket holders before first arrivals, but does not order them by age.
+- A takeover at higher bitrates can overload full relays, as above.
+- The stream limit protects viewers. Several connections of one broadcast can still send an origin more than it reserved.
+- A returning seller is queued if one hall is full and has restarted since her interruption, because that hall no longer has her reservation.
