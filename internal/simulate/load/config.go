@@ -35,8 +35,8 @@ type Config struct {
 	// EdgeURLs holds the base URL, http://IP:PORT, of each of Scenario.ListEdges.
 	// Clients record and count relays by IP:PORT.
 	EdgeURLs []string
-	// PublishToken must permit every stream. PlaybackToken is optional.
-	PublishToken, PlaybackToken string
+	// PublishToken must permit every stream.
+	PublishToken string
 	// OutputDirectory receives one verify record for each of this host's workers.
 	OutputDirectory string
 	// BroadcasterAddress, if set, is the source address of broadcasters, so that a

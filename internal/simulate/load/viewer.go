@@ -156,7 +156,7 @@ func (v *viewer) startSession(now time.Duration) {
 		Region: int(session.Region), Rendition: int(session.Rendition), Class: int(session.Class),
 	})
 	config := playback.Config{Entries: w.listEntries(session.Entries), Seed: seed, Request: wire.WatchRequest{
-		Stream: stream, Rendition: w.scenario.Renditions[session.Rendition].Name, Token: w.config.PlaybackToken,
+		Stream: stream, Rendition: w.scenario.Renditions[session.Rendition].Name,
 		AcceptLower: session.AcceptLower, Pinned: w.scenario.Viewers.PinToEntry,
 	}}
 	if session.IgnoreHint {
