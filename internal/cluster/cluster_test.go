@@ -61,7 +61,7 @@ func expectState(t *testing.T, node *Node, expected State) {
 	}
 }
 
-func TestPausesOverlapAndDoNotOutliveTheirProcess(t *testing.T) {
+func TestPausesOverlapAndOutliveTheirProcess(t *testing.T) {
 	c := startScriptCluster(t, t.TempDir(), "exec sleep 300")
 	node := c.FindNode("edge-1-1")
 	resumeFirst, resumeSecond := node.Pause(), node.Pause()
@@ -70,6 +70,7 @@ func TestPausesOverlapAndDoNotOutliveTheirProcess(t *testing.T) {
 	node.Kill()
 	expectState(t, node, StateStopped)
 	requireNoError(t, node.Start())
+	expectState(t, node, StatePaused)
 	resumeThird := node.Pause()
 	resumeSecond()
 	expectState(t, node, StatePaused)
@@ -82,6 +83,21 @@ func TestPausesOverlapAndDoNotOutliveTheirProcess(t *testing.T) {
 	if crashes := c.ListCrashes(); len(crashes) > 0 {
 		t.Errorf("kills were reported as crashes: %v", crashes)
 	}
+}
+
+func TestProcessThatStartsDuringPauseIsStopped(t *testing.T) {
+	node := startScriptCluster(t, t.TempDir(), "exec sleep 300").FindNode("origin-a0")
+	node.Kill()
+	resume := node.Pause()
+	requireNoError(t, node.Start())
+	isStopped := func() bool {
+		state, err := exec.Command("ps", "-o", "stat=", "-p", fmt.Sprint(node.process.command.Process.Pid)).Output()
+		requireNoError(t, err)
+		return bytes.ContainsRune(state, 'T')
+	}
+	waitUntil(t, "the new process is stopped", isStopped)
+	resume()
+	waitUntil(t, "the new process runs", func() bool { return !isStopped() })
 }
 
 func TestWaitUntilReadyReportsACrashWithItsLog(t *testing.T) {

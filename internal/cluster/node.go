@@ -67,13 +67,13 @@ type Node struct {
 	process   *process // nil unless running or paused
 	isRemoved bool
 	usage     Usage
+	// pauseCount is the number of overlapping pauses, which outlive a process.
+	pauseCount int
 }
 
 type process struct {
 	command *exec.Cmd
 	exited  chan struct{}
-	// pauseCount is the number of overlapping pauses; Node.mutex guards it.
-	pauseCount int
 }
 
 // GetState returns the node's present state.
@@ -85,7 +85,7 @@ func (n *Node) GetState() State {
 		return StateRemoved
 	case n.process == nil:
 		return StateStopped
-	case n.process.pauseCount > 0:
+	case n.pauseCount > 0:
 		return StatePaused
 	}
 	return StateRunning
@@ -119,6 +119,9 @@ func (n *Node) Start() error {
 		return fmt.Errorf("start %s: %w", n.ID, err)
 	}
 	n.process = started
+	if n.pauseCount > 0 {
+		n.sendSignal(syscall.SIGSTOP)
+	}
 	go n.watchProcess(started)
 	return nil
 }
@@ -186,23 +189,25 @@ func (n *Node) Remove() {
 	n.Kill()
 }
 
-// Pause stops the present process, if any, until resume is called. Pauses may
-// overlap. A process that starts later is not affected.
+// Pause stops the node's process, and any that starts meanwhile, until resume is called. Pauses may overlap.
 func (n *Node) Pause() (resume func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	paused := n.process
-	if paused == nil {
-		return func() {}
-	}
-	paused.pauseCount++
-	paused.command.Process.Signal(syscall.SIGSTOP)
+	n.pauseCount++
+	n.sendSignal(syscall.SIGSTOP)
 	return func() {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
-		if paused.pauseCount--; paused.pauseCount == 0 {
-			paused.command.Process.Signal(syscall.SIGCONT)
+		if n.pauseCount--; n.pauseCount == 0 {
+			n.sendSignal(syscall.SIGCONT)
 		}
+	}
+}
+
+// sendSignal does nothing if the node has no process. It requires n.mutex.
+func (n *Node) sendSignal(signal syscall.Signal) {
+	if n.process != nil {
+		n.process.command.Process.Signal(signal)
 	}
 }
 
