@@ -61,6 +61,9 @@ func GenerateScenario(seed int64, size Size) *scenario.Scenario {
 			if fault.AtS+lengthS > size.durationS-quietS && fault.Action != scenario.ActionDrain {
 				continue
 			}
+			if mayLackTarget(fault, s.Faults) {
+				continue
+			}
 			if fault.Action == scenario.ActionDrain {
 				fault.WithinS = roundToTenth(size.durationS - 1 - fault.AtS)
 			}

@@ -75,6 +75,23 @@ func TestOneCopyOfAllDataSurvives(t *testing.T) {
 	})
 }
 
+func TestKilledBroadcasterIsNeverTheOnlyTarget(t *testing.T) {
+	forEachScenario(t, func(s *scenario.Scenario) {
+		restartS := 0.0
+		for _, fault := range s.Faults {
+			if fault.Target.Tier != scenario.TierBroadcaster {
+				continue
+			}
+			if fault.Target.Channel != "" && fault.AtS <= restartS {
+				t.Errorf("%s at %v s targets a broadcaster that may be killed until %v s", fault.Action, fault.AtS, restartS)
+			}
+			if fault.Action == scenario.ActionKill {
+				restartS = max(restartS, fault.AtS+*fault.RestartAfterS)
+			}
+		}
+	})
+}
+
 func TestOnlyOverlappingRunsMayMissSegments(t *testing.T) {
 	for _, test := range []struct {
 		seed         int64

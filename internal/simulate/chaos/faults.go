@@ -3,6 +3,7 @@ package chaos
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/vokalo-live/vokalo/internal/scenario"
 )
@@ -12,6 +13,8 @@ const (
 	// disruptionMaxMissed is what the acceptance scenarios allow a takeover and
 	// a silently halved link.
 	disruptionMaxMissed = 3
+	// reopenS is the time that a restarted broadcaster gets to become a target again.
+	reopenS = 1
 )
 
 type generator struct {
@@ -75,6 +78,13 @@ func (g *generator) drawFault(atS float64) (fault scenario.Fault, lengthS float6
 		fault.MaxMissed, fault.MayShed = int(math.Ceil(lengthS))+10, true
 	}
 	return fault, lengthS
+}
+
+// mayLackTarget reports whether fault targets the named channel's broadcaster while an earlier fault may keep it killed.
+func mayLackTarget(fault scenario.Fault, earlier []scenario.Fault) bool {
+	return fault.Target.Tier == scenario.TierBroadcaster && fault.Target.Channel != "" && slices.ContainsFunc(earlier, func(kill scenario.Fault) bool {
+		return kill.Action == scenario.ActionKill && kill.Target.Tier == scenario.TierBroadcaster && fault.AtS < kill.AtS+*kill.RestartAfterS+reopenS
+	})
 }
 
 func (g *generator) drawRelay() scenario.Target {
