@@ -94,6 +94,7 @@ func (l *controlLoop) tick(now time.Time) {
 	delivery, delay := l.edge.TakeObservations()
 	delivery.WriteLag = max(delivery.WriteLag, l.hls.TakeWriteLag())
 	l.hls.Tick(l.state == topology.StateDraining)
+	l.timedOut.update(now, l.state == topology.StateDraining)
 	if l.worstDelay = max(l.worstDelay, delay); l.tickCount%delayTicks == 0 {
 		l.deliveryDelay.Store(int64(l.worstDelay))
 		l.worstDelay = 0

@@ -40,7 +40,7 @@ func (r *relay) advanceDrain(report *topology.Report) {
 func (r *relay) seal() bool {
 	r.admission.Lock()
 	defer r.admission.Unlock()
-	if r.sealed || r.admission.CountClients() > 0 || r.encoderCount > 0 {
+	if r.sealed || r.admission.CountClients() > 0 || r.encoderCount > 0 || !r.timedOut.isEmpty() {
 		return false
 	}
 	r.sealed = true

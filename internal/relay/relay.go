@@ -46,6 +46,7 @@ type relay struct {
 	edge      *edge.Edge
 	gateway   *gateway.Gateway
 	hls       *hls.Server
+	timedOut  *timedOutBroadcasters
 
 	sealed        bool // guarded by admission's mutex
 	encoderCount  int  // likewise
@@ -141,9 +142,11 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 		HandleLost: func(streams []string) { r.edge.HandOffStreams(streams) },
 	})
 	r.parent = live.NewServer(r.upstream.Table, live.ServerOptions{NodeID: node.ID, Admit: r.admitSubscription})
+	r.timedOut = newTimedOutBroadcasters(r.upstream.Table)
 	r.gateway = gateway.New(gateway.Options{
 		NodeID: node.ID, Keys: keys, Directory: r.directory, Capacity: gatewayCapacity{r.admission},
 		Limiter: r.limiter, EgressRate: self.EgressRate, Logger: logger, Registerer: registerer,
+		HandleTimeout: func(stream string) { r.timedOut.add(stream, time.Now()) },
 	})
 	r.edge, err = edge.Start(ctx, edge.Options{
 		Keys: keys, Table: r.upstream.Table, Upstream: r.upstream, Admission: r.admission, Limiter: r.limiter,

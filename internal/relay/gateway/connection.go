@@ -103,7 +103,11 @@ func (s *session) runWriter(readerDone <-chan struct{}) {
 			gateway.metrics.refusals.WithLabelValues(failure.Code).Inc()
 			output = wire.AppendJSONFrame(output, wire.TypeIngestError, failure)
 		}
-		if _, err := s.socket.Write(output); err != nil || now.Sub(heardAt) > wire.IngestIdleTimeout {
+		isTimedOut := now.Sub(heardAt) > wire.IngestIdleTimeout
+		if isTimedOut && gateway.options.HandleTimeout != nil {
+			gateway.options.HandleTimeout(s.stream)
+		}
+		if _, err := s.socket.Write(output); err != nil || isTimedOut {
 			return
 		}
 		if failure != nil {

@@ -43,6 +43,8 @@ type Options struct {
 	EgressRate float64       // of the relay's link, in wire bytes per second; it sizes the budget for resends
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer // nil for none
+	// HandleTimeout, unless nil, is called when a silent broadcaster's connection is closed, before its capacity is released.
+	HandleTimeout func(stream string)
 }
 
 // Gateway serves broadcasters. It is an http.Handler for Pattern.
