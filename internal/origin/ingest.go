@@ -45,7 +45,9 @@ type attachment struct {
 	// Owned by the connection's goroutine.
 	cutter     *segment.Cutter
 	liveStream *live.Stream
-	limiter    *sharedLimiter
+	filter     *liveFilter
+	// lastStored is the epoch's highest segment on the disk at the open. The filter knows every later one.
+	lastStored segment.Sequence
 	// isAdmitted is false until a resume or a chunk shows that the other hall has not refused it.
 	isAdmitted bool
 
@@ -60,22 +62,8 @@ func (a *attachment) refuse(outcome wire.OpenOutcome, message string) {
 	}
 }
 
-// sharedLimiter is used by every attachment of one stream, each on its connection's goroutine.
-type sharedLimiter struct {
-	mutex sync.Mutex
-	wire.StreamLimiter
-}
-
-// publishSet shows set to relays. It returns false if that would exceed what viewers have reserved for the stream.
-func (a *attachment) publishSet(set segment.Set, age time.Duration) bool {
-	a.limiter.mutex.Lock()
-	defer a.limiter.mutex.Unlock()
-	// A repeat, as after a resume, is not forwarded and so costs nothing.
-	if a.liveStream.IsNew(set[0].Sequence, 0) && !a.limiter.Charge(set, a.broadcast.Renditions, time.Now()) {
-		return false
-	}
-	a.liveStream.Publish(set, age)
-	return true
+func (a *attachment) newConflictError(sequence segment.Sequence) error {
+	return fmt.Errorf("segment %v of stream %q is stored with different bytes", sequence, a.stream)
 }
 
 // ingestSession is the state of one gateway connection.
@@ -224,6 +212,11 @@ func (s *ingestSession) prepareOpen(request wire.Open) (decision openRequest, er
 	// An index error fails the store and the process, so the gateway must not be told that its grant is invalid.
 	highest, _, floorErr := s.store.FindFloor(store.Key{Stream: streamID, Sequence: math.MaxUint64})
 	terminations, listErr := s.store.List(history.NewKey(streamID, grant.Epoch, history.TerminationIndex).Range(), 1)
+	if floorErr == nil && segment.Sequence(highest).Epoch() == grant.Epoch {
+		var last uint64
+		last, _, floorErr = s.store.FindFloor(history.NewKey(streamID, grant.Epoch, history.MaxSegmentIndex))
+		decision.attachment.lastStored = segment.Sequence(last)
+	}
 	if err := errors.Join(floorErr, listErr); err != nil {
 		s.conn.Close()
 		return decision, err
@@ -258,17 +251,44 @@ func (s *ingestSession) handleChunk(attached *attachment, prefix wire.ChunkPrefi
 	}
 	// Time spent in the gateway's queue, in socket buffers or in a pause of this process shows as staleness.
 	age := prefix.Age + max(s.conn.GetStaleness()-link.DefaultHeartbeatInterval, 0)
-	if !prefix.Backfill && age < live.Retention && !attached.publishSet(set, age) {
-		s.metrics.throttledSegments.Inc()
-	}
-	if attached.needsDescription.Swap(false) || set[0].Sequence.Index()%descriptionInterval == descriptionInterval-1 {
-		s.appendDescription(attached)
-	}
 	record := history.EncodeSegment(attached.stream, set)
 	if size := record.Size(); size > store.MaxRecordBytes {
 		return fmt.Errorf("segment %v has %d bytes in all renditions, limit %d", set[0].Sequence, size, store.MaxRecordBytes)
 	}
+	if err := s.publishSet(attached, set, record.Digest, age, !prefix.Backfill && age < live.Retention); err != nil {
+		return err
+	}
+	if attached.needsDescription.Swap(false) || set[0].Sequence.Index()%descriptionInterval == descriptionInterval-1 {
+		s.appendDescription(attached)
+	}
 	s.appendSegment(attached, record)
+	return nil
+}
+
+// publishSet returns an error if this hall has other bytes under set's sequence. Otherwise it shows set to relays, if
+// isLive and if that stays within what viewers have reserved for the stream.
+func (s *ingestSession) publishSet(attached *attachment, set segment.Set, digest uint64, age time.Duration, isLive bool) error {
+	sequence, filter := set[0].Sequence, attached.filter
+	if sequence <= attached.lastStored {
+		entries, err := s.store.List(history.NewKey(attached.streamID, sequence.Epoch(), sequence.Index()).Range(), 1)
+		if err != nil {
+			return nil // an index error fails the store and the process
+		} else if len(entries) > 0 && entries[0].Digest != digest {
+			return attached.newConflictError(sequence)
+		}
+	}
+	filter.mutex.Lock()
+	defer filter.mutex.Unlock()
+	switch result := filter.recordDigestLocked(sequence, digest); {
+	case result == comparisonConflict:
+		return attached.newConflictError(sequence)
+	case result == comparisonUnknown || !isLive:
+	// A repeat, as after a resume, is not forwarded and so costs nothing.
+	case attached.liveStream.IsNew(sequence, 0) && !filter.limiter.Charge(set, attached.broadcast.Renditions, time.Now()):
+		s.metrics.throttledSegments.Inc()
+	default:
+		attached.liveStream.Publish(set, age)
+	}
 	return nil
 }
 
@@ -297,7 +317,7 @@ func (o *Origin) appendSegment(attached *attachment, record *store.Record) {
 		attached.mutex.Unlock()
 		o.metrics.countSegment(err, time.Since(cutAt))
 		if errors.Is(err, store.ErrConflict) {
-			attached.refuse(wire.OpenInvalid, fmt.Sprintf("segment %v of stream %q is stored with different bytes", sequence, attached.stream))
+			attached.refuse(wire.OpenInvalid, attached.newConflictError(sequence).Error())
 		} else if err == nil && !attached.isRefused.Load() {
 			attached.conn.SendLazily(wire.Stored{ID: attached.id, Index: sequence.Index(), Digest: digest})
 		}

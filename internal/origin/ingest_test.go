@@ -113,6 +113,48 @@ func TestRepeatIsReportedAndDifferentBytesAreRefused(t *testing.T) {
 	hall.requireSegments("shop", 1, 1)
 }
 
+func TestDifferentBytesAreNeverShown(t *testing.T) {
+	// Each case leaves segment 0 on the disk of the returned hall, and not in its live cache.
+	backfill := func(hall *testHall, count uint32) {
+		broadcast := hall.dialIngest().open("shop", 1, wire.OpenAccepted)
+		for index := range count {
+			broadcast.sendSet(makeSet("shop", 1, index), wire.ChunkPrefix{Backfill: true})
+			broadcast.requireStored(index)
+		}
+	}
+	for name, prepare := range map[string]func(*testHall) *testHall{
+		"recent": func(hall *testHall) *testHall { backfill(hall, 1); return hall },
+		"old":    func(hall *testHall) *testHall { backfill(hall, 40); return hall },
+		"restarted": func(hall *testHall) *testHall {
+			backfill(hall, 1)
+			return hall.shard.startHall("a", hall.cutPower())
+		},
+		"repaired": func(hall *testHall) *testHall {
+			backfill(hall.shard.startHall("b", storetest.NewDisk()), 1)
+			waitUntil(hall.shard.t, "segment 0 is repaired", func() bool { return hall.hasSegments("shop", 1, 1) })
+			return hall
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			first := newShard(t).startHall("a", storetest.NewDisk())
+			broadcast := first.dialIngest().open("shop", 1, wire.OpenAccepted)
+			hall := prepare(first)
+			if hall != first {
+				broadcast = hall.dialIngest().open("shop", 1, wire.OpenAccepted, setResume)
+			}
+			healthy := hall.dialIngest().open("shop", 1, wire.OpenAccepted, setResume)
+			parent := hall.subscribe("shop")
+			parent.requireState(wire.StateLive, 1)
+			different := makeSet("shop", 1, 0)
+			different[0].Payload[100]++
+			broadcast.sendSet(different, wire.ChunkPrefix{})
+			broadcast.requireOutcome(wire.OpenInvalid)
+			healthy.sendSegment(40)
+			parent.requireDelivery(segment.NewSequence(1, 40))
+		})
+	}
+}
+
 func TestInvalidBroadcastDoesNotDisturbOthers(t *testing.T) {
 	shard := newShard(t)
 	gateway := shard.startHall("a", storetest.NewDisk()).dialIngest()

@@ -223,7 +223,7 @@ func (o *Origin) applyView(view *topology.View) {
 	}
 }
 
-// applyRepairedRecord applies a takeover or an end that only the peer hall was told of.
+// applyRepairedRecord applies a takeover, an end or a segment that only the peer hall was told of.
 func (o *Origin) applyRepairedRecord(record *store.Record) {
 	sequence := segment.Sequence(record.Sequence)
 	o.mutex.Lock()
@@ -234,6 +234,11 @@ func (o *Origin) applyRepairedRecord(record *store.Record) {
 		o.table.endBroadcast(record.Stream, sequence.Epoch(), time.Now())
 	case history.TerminationIndex:
 		o.table.fenceBelow(record.Stream, sequence.Epoch()+1, wire.StateEnded, time.Now())
+	}
+	if state := o.table.streams[record.Stream]; state != nil && sequence.Index() <= history.MaxSegmentIndex {
+		state.filter.mutex.Lock()
+		defer state.filter.mutex.Unlock()
+		state.filter.recordDigestLocked(sequence, record.Digest)
 	}
 }
 

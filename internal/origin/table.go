@@ -18,10 +18,10 @@ const (
 // broadcastState is the highest epoch of one stream.
 type broadcastState struct {
 	wire.Status
-	rate        float64        // reserved while the state is on air
-	changedAt   time.Time      // of State
-	attachments []*attachment  // several while a broadcaster moves between gateways
-	limiter     *sharedLimiter // passed on from epoch to epoch
+	rate        float64       // reserved while the state is on air
+	changedAt   time.Time     // of State
+	attachments []*attachment // several while a broadcaster moves between gateways
+	filter      *liveFilter   // passed on from epoch to epoch
 }
 
 // tableListener receives the table's actions.
@@ -74,16 +74,16 @@ func (t *table) open(request openRequest, now time.Time) wire.OpenResult {
 	}
 	t.queue.remove(stream)
 	if !isSameEpoch {
-		limiter := new(sharedLimiter)
+		filter := new(liveFilter)
 		if state != nil {
-			limiter = state.limiter
+			filter = state.filter
 			t.fenceAttachments(stream, state, broadcast.Epoch)
 			t.updateReservation(state, -1)
 		}
-		state = &broadcastState{Status: wire.Status{Broadcast: broadcast}, rate: request.rate, limiter: limiter}
+		state = &broadcastState{Status: wire.Status{Broadcast: broadcast}, rate: request.rate, filter: filter}
 		t.streams[stream] = state
 	}
-	request.attachment.limiter = state.limiter
+	request.attachment.filter = state.filter
 	state.attachments = append(state.attachments, request.attachment)
 	t.setState(stream, state, wire.StateLive, now)
 	return wire.OpenResult{Outcome: wire.OpenAccepted}
