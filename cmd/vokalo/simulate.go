@@ -68,6 +68,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.StringSliceVar(&hosts.hosts, "hosts", nil, "all hosts of the run, each HOST or HOST=TIER+TIER (see docs/simulation.md)")
 	flags.IntVar(&options.HostIndex, "host-index", 0, "index of this host in --hosts, from 0")
 	flags.StringVar(&hosts.startTime, "start-time", "", "time of the first client on all hosts, in Unix seconds or RFC 3339")
+	flags.DurationVar(&options.BatchInterval, "batch-interval", 0, "pack the packets between hosts into one datagram per host and interval (default: off)")
 	flags.StringVar(&options.KeyDirectory, "keys", "", "directory written by vokalo init, the same on all hosts (default: temporary keys)")
 	return command
 }
@@ -78,7 +79,7 @@ func addNodeFlags(command *cobra.Command, options *simulate.Options) {
 }
 
 func (h hostFlags) fillOptions(command *cobra.Command, options *simulate.Options) (err error) {
-	if h.hosts == nil && h.startTime == "" && !command.Flags().Changed("host-index") {
+	if h.hosts == nil && h.startTime == "" && options.BatchInterval == 0 && !command.Flags().Changed("host-index") {
 		return nil
 	}
 	if len(h.hosts) < 2 || h.startTime == "" || options.KeyDirectory == "" || !command.Flags().Changed("host-index") || options.UseLoopback {
@@ -86,6 +87,9 @@ func (h hostFlags) fillOptions(command *cobra.Command, options *simulate.Options
 	}
 	if options.HostIndex < 0 || options.HostIndex >= len(h.hosts) {
 		return fmt.Errorf("--host-index is %d, expected 0 to %d", options.HostIndex, len(h.hosts)-1)
+	}
+	if options.BatchInterval < 0 || options.BatchInterval > network.QueueDelay {
+		return fmt.Errorf("--batch-interval is %s, expected 0 to %s", options.BatchInterval, network.QueueDelay)
 	}
 	if seconds, err := strconv.ParseInt(h.startTime, 10, 64); err == nil {
 		options.StartTime = time.Unix(seconds, 0)

@@ -3,12 +3,14 @@ package simulate
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"slices"
 	"strings"
 
 	"github.com/vokalo-live/vokalo/internal/cluster"
+	"github.com/vokalo-live/vokalo/internal/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/scenario"
 )
 
@@ -48,4 +50,14 @@ func ParseHosts(ctx context.Context, entries []string) ([]cluster.Host, error) {
 		hosts = append(hosts, host)
 	}
 	return hosts, nil
+}
+
+func startBatching(options Options) (io.Closer, error) {
+	var peers []netip.Addr
+	for index, host := range options.Hosts {
+		if index != options.HostIndex {
+			peers = append(peers, host.Address)
+		}
+	}
+	return network.StartBatching(options.Hosts[options.HostIndex].Address, peers, options.BatchInterval)
 }

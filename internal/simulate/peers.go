@@ -33,7 +33,7 @@ const (
 
 // hostStatus is what a host publishes about itself.
 type hostStatus struct {
-	// RunID identifies the scenario, seed, host list and start time.
+	// RunID identifies the scenario, seed, host list, start time and batch interval.
 	RunID string    `json:"run_id"`
 	Time  time.Time `json:"time"`
 	// IsFinished means that the host no longer needs the other hosts' nodes.
@@ -176,7 +176,7 @@ func (e *exchange) waitForPeers(ctx context.Context) error {
 			}
 		}
 		if status.RunID != e.runID {
-			return fmt.Errorf("host %d was started with another scenario, seed, host list or start time", hostIndex)
+			return fmt.Errorf("host %d was started with another scenario, seed, host list, start time or batch interval", hostIndex)
 		}
 		return nil
 	})

@@ -52,6 +52,9 @@ type Options struct {
 	HostIndex    int
 	KeyDirectory string
 	StartTime    time.Time
+	// BatchInterval, if positive, packs the packets between hosts; see network.StartBatching. It is off by default
+	// because it adds delay. Turn it on where the hosts' packet rate is the limit (journal/multi-machine.md).
+	BatchInterval time.Duration
 
 	// Progress receives a line every ProgressInterval, and one for each event.
 	Progress         io.Writer
@@ -86,6 +89,13 @@ func Run(ctx context.Context, options Options) (err error) {
 	r := &run{Options: options, progress: &progressWriter{output: options.Progress}}
 	r.logger = r.progress.newLogger()
 	r.record.HostIndex = r.HostIndex
+	if r.BatchInterval > 0 {
+		batcher, err := startBatching(r.Options)
+		if err != nil {
+			return err
+		}
+		defer batcher.Close()
+	}
 	if err := r.createCluster(); err != nil {
 		return err
 	}
@@ -152,7 +162,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	runID := fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(file, "%v %d", r.Hosts, r.StartTime.UnixMilli())))
+	runID := fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(file, "%v %d %d", r.Hosts, r.StartTime.UnixMilli(), r.BatchInterval)))
 	r.exchange = newExchange(r.HostIndex, r.cluster.ListServiceURLs(), r.cluster.Secret, runID, len(r.Scenario.Faults), r.logger)
 	r.exchange.getOnAir = r.load.GetOnAir
 	r.exchange.registerHandlers(r.cluster.Mux)

@@ -4,7 +4,9 @@ package network
 
 import (
 	"errors"
+	"io"
 	"net/netip"
+	"time"
 )
 
 var errNeedsLinux = errors.New("link shaping needs Linux network namespaces; `vokalo demo` and `vokalo up` run without them")
@@ -20,3 +22,8 @@ func NewPrivate() (Network, error) { return nil, errNeedsLinux }
 
 // NewShared fails outside Linux.
 func NewShared(netip.Addr) (Network, error) { return nil, errNeedsLinux }
+
+// StartBatching fails outside Linux.
+func StartBatching(netip.Addr, []netip.Addr, time.Duration) (io.Closer, error) {
+	return nil, errNeedsLinux
+}

@@ -29,11 +29,11 @@ const (
 // forwarding on the address's device; Close, or else the next NewShared,
 // removes the devices and rules.
 func NewShared(address netip.Addr) (Network, error) {
-	deviceName, err := findDeviceName(address)
+	device, err := findDevice(address)
 	if err != nil {
 		return nil, err
 	}
-	forwarding := sysctl{path: "ipv4/conf/" + deviceName + "/forwarding"}
+	forwarding := sysctl{path: "ipv4/conf/" + device.Attrs().Name + "/forwarding"}
 	if forwarding.value, err = readSysctl(forwarding.path); err != nil {
 		return nil, err
 	}
@@ -47,20 +47,16 @@ func NewShared(address netip.Addr) (Network, error) {
 	return &shaped{launcherAddress: address, addressing: shared}, nil
 }
 
-func findDeviceName(address netip.Addr) (string, error) {
+func findDevice(address netip.Addr) (netlink.Link, error) {
 	addresses, err := netlink.AddrList(nil, netlink.FAMILY_V4)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	index := slices.IndexFunc(addresses, func(a netlink.Addr) bool { return a.IP.Equal(address.AsSlice()) })
 	if index < 0 || address.IsLoopback() {
-		return "", fmt.Errorf("%s is not an IPv4 address of a network device of this host", address)
+		return nil, fmt.Errorf("%s is not an IPv4 address of a network device of this host", address)
 	}
-	device, err := netlink.LinkByIndex(addresses[index].LinkIndex)
-	if err != nil {
-		return "", err
-	}
-	return device.Attrs().Name, nil
+	return netlink.LinkByIndex(addresses[index].LinkIndex)
 }
 
 func newRule(priority, table int) *netlink.Rule {
