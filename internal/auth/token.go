@@ -32,6 +32,7 @@ const clockTolerance = time.Minute
 type claims struct {
 	jwt.RegisteredClaims
 	Epoch uint32 `json:"epoch,omitempty"`
+	Headroom
 }
 
 func signClaims(key ed25519.PrivateKey, scope Scope, stream string, c claims) (string, error) {
@@ -90,11 +91,21 @@ func GetRequestToken(request *http.Request) string {
 type Grant struct {
 	Stream string
 	Epoch  uint32
+	Headroom
+}
+
+// Headroom is how far a grant's bitrates may exceed those of the broadcast that it replaces, given the stream's audience
+// and the relays' loads when it was issued. Zero means no limit.
+type Headroom struct {
+	// ViewerBitrate is the increase, in bit/s, that the relays can carry for each viewer.
+	ViewerBitrate uint64 `json:"viewer_headroom,omitempty"`
+	// FanOutPercent is the increase that the stream's parents can carry.
+	FanOutPercent uint64 `json:"fan_out_headroom,omitempty"`
 }
 
 // SignGrant encodes grant. It needs the directory's keys.
 func (k *Keys) SignGrant(grant Grant) (string, error) {
-	return signClaims(k.grantPrivate, scopeGrant, grant.Stream, claims{Epoch: grant.Epoch})
+	return signClaims(k.grantPrivate, scopeGrant, grant.Stream, claims{Epoch: grant.Epoch, Headroom: grant.Headroom})
 }
 
 // VerifyGrant decodes a grant signed by the directory.
@@ -106,5 +117,5 @@ func (k *Keys) VerifyGrant(encoded string) (Grant, error) {
 	if err != nil {
 		return Grant{}, fmt.Errorf("invalid grant: %w", err)
 	}
-	return Grant{Stream: c.Subject, Epoch: c.Epoch}, nil
+	return Grant{Stream: c.Subject, Epoch: c.Epoch, Headroom: c.Headroom}, nil
 }

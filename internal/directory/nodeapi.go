@@ -88,7 +88,10 @@ func (t *term) handleOpen(ctx context.Context, _ topology.Role, request *protoco
 		return nil, err
 	}
 	t.metrics.opens.Inc()
-	grant, err := t.keys.SignGrant(auth.Grant{Stream: request.Stream, Epoch: result.Epoch})
+	t.mutex.Lock()
+	headroom := t.tracker.ComputeHeadroom(t.state, request.Stream)
+	t.mutex.Unlock()
+	grant, err := t.keys.SignGrant(auth.Grant{Stream: request.Stream, Epoch: result.Epoch, Headroom: headroom})
 	return protocol.OpenReply{Grant: grant}, err
 }
 

@@ -291,3 +291,18 @@ func TestConnectionAnswersPipelinedAndMalformedRequests(t *testing.T) {
 		}
 	}
 }
+
+func TestHigherBitratesEvictOnlySessionsThatDoNotFit(t *testing.T) {
+	r := startRelay(t, createKeys(t), "edge-0", false)
+	for range 3 {
+		outcome := r.Admit(t.Context(), &wire.WatchRequest{Stream: "shop"})
+		r.addSession("shop", fmt.Sprint(outcome.Grant.SessionID), claim{id: outcome.Grant.SessionID}, outcome.Grant)
+	}
+	r.stream.SetStatus(wire.Status{State: wire.StateLive, Broadcast: segment.Broadcast{
+		Epoch: 2, Format: segment.FormatFMP4, Renditions: []segment.Rendition{{Name: "low", Bitrate: 8 * 0.4 * testLinkRate}},
+	}})
+	r.tickUntil(t, false, func() bool { return r.Admission.GetReserved() > testLinkRate/2 })
+	if count, reserved := r.Admission.CountClients(), r.Admission.GetReserved(); count != 2 || reserved > testLinkRate {
+		t.Errorf("%d sessions reserve %.0f bytes/s, expected the 2 that fit in %.0f", count, reserved, testLinkRate)
+	}
+}

@@ -130,7 +130,7 @@ func (s *Server) addSession(stream, ticket string, claim claim, grant *edge.Gran
 	}
 	added := &session{claim: claim, ticket: ticket, feed: s.acquireFeed(stream), reservation: grant.Reservation}
 	added.activeAt.Store(int64(getInstant()))
-	s.priceSession(added, &grant.Broadcast)
+	s.priceSession(added, &grant.Broadcast, false)
 	if previous != nil {
 		added.budgetFullAt.Store(previous.budgetFullAt.Load())
 		s.removeSession(previous)
@@ -140,11 +140,17 @@ func (s *Server) addSession(stream, ticket string, claim claim, grant *edge.Gran
 }
 
 // priceSession reserves the session's highest rendition. It reserves no upgrade, since a player never reloads its list of variants.
-func (s *Server) priceSession(current *session, broadcast *segment.Broadcast) {
+// With mustFit, it evicts a session whose higher cost would overfill the link.
+func (s *Server) priceSession(current *session, broadcast *segment.Broadcast, mustFit bool) {
 	rendition := broadcast.Renditions[min(current.claim.ceiling, len(broadcast.Renditions)-1)]
 	cost := pace.GetWireRate(rendition.Bitrate, 1, 0) + pollRate
 	next := admission.Reservation{Cost: cost, RequestedCost: cost}
 	s.Admission.Lock()
+	if _, fits := s.Admission.FitRendition(current.reservation, []float64{cost}, 0, 0); mustFit && !fits {
+		s.Admission.Unlock()
+		s.evictSession(current)
+		return
+	}
 	s.Admission.ChangeReservation(current.reservation, next)
 	s.Admission.Unlock()
 	current.reservation, current.pricedEpoch = next, broadcast.Epoch
@@ -153,7 +159,7 @@ func (s *Server) priceSession(current *session, broadcast *segment.Broadcast) {
 
 func (s *Server) repriceSession(current *session) {
 	if broadcast := current.feed.broadcast.Load(); broadcast != nil && broadcast.Epoch > current.pricedEpoch && !current.isEvicted.Load() {
-		s.priceSession(current, broadcast)
+		s.priceSession(current, broadcast, true)
 	}
 }
 

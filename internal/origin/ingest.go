@@ -196,7 +196,7 @@ func (s *ingestSession) prepareOpen(request wire.Open) (decision openRequest, er
 			cutter: segment.NewCutter(request.Broadcast), isAdmitted: request.Resume, writing: map[uint32]struct{}{},
 		},
 		rate:     pace.GetWireRate(request.Broadcast.SumBitrates(), nominalChunkRate, chunkOverhead),
-		isResume: request.Resume, arrivedAt: request.ArrivedAt,
+		isResume: request.Resume, arrivedAt: request.ArrivedAt, headroom: grant.Headroom,
 	}
 	if view := s.directory.GetView(); view != nil {
 		if shard := topology.GetShard(grant.Stream, max(view.ShardCount, 1)); shard != s.node.Shard {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -48,6 +49,7 @@ type openRequest struct {
 	rate       float64
 	isResume   bool
 	arrivedAt  time.Time
+	headroom   auth.Headroom
 	// lowestEpoch is the lowest epoch that neither the disk nor an operator has fenced.
 	lowestEpoch uint32
 	// diskProblem, if not empty, says why the disk takes no new broadcast.
@@ -101,6 +103,7 @@ func (t *table) checkCapacity(request openRequest, state *broadcastState, now ti
 		if increase := request.rate - state.rate; increase > 0 && t.reservedRate+increase > t.takeoverLimit {
 			return describeShortage(t.takeoverLimit), minRetryHint
 		}
+		return checkHeadroom(state.Status, &request.attachment.broadcast, request.headroom), minRetryHint
 	case request.rate > t.limit: // it can never fit, so it must not block the queue
 		return describeShortage(t.limit), maxRetryHint
 	case request.diskProblem != "":

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -133,6 +134,38 @@ func TestDirectPullsRankBelowLeaseHolders(t *testing.T) {
 	} {
 		if actual := admitSubscription(test.request, test.load, 100); actual != test.expected {
 			t.Errorf("%+v: got %v", test, actual)
+		}
+	}
+}
+
+func TestTakeoverMustFitItsGrantsHeadroom(t *testing.T) {
+	newBroadcast := func(epoch uint32, lowName string, low, high uint64) segment.Broadcast {
+		return segment.Broadcast{Epoch: epoch, Renditions: []segment.Rendition{{Name: lowName, Bitrate: low}, {Name: "high", Bitrate: high}}}
+	}
+	for name, test := range map[string]struct {
+		next          segment.Broadcast
+		headroom      auth.Headroom
+		isInterrupted bool
+		expected      wire.OpenOutcome
+	}{
+		"no audience":             {newBroadcast(2, "low", 900, 9000), auth.Headroom{}, false, wire.OpenAccepted},
+		"same bitrates":           {newBroadcast(2, "low", 100, 900), auth.Headroom{ViewerBitrate: 1, FanOutPercent: 1}, false, wire.OpenAccepted},
+		"at both limits":          {newBroadcast(2, "low", 150, 950), auth.Headroom{ViewerBitrate: 50, FanOutPercent: 10}, false, wire.OpenAccepted},
+		"low exceeds":             {newBroadcast(2, "low", 151, 800), auth.Headroom{ViewerBitrate: 50}, false, wire.OpenFull},
+		"high exceeds":            {newBroadcast(2, "low", 100, 951), auth.Headroom{ViewerBitrate: 50}, false, wire.OpenFull},
+		"low is gone":             {newBroadcast(2, "other", 100, 900), auth.Headroom{ViewerBitrate: 50}, false, wire.OpenFull},
+		"reopen":                  {newBroadcast(2, "low", 200, 1800), auth.Headroom{ViewerBitrate: 1}, true, wire.OpenAccepted},
+		"reopen beyond a fan-out": {newBroadcast(2, "low", 200, 1800), auth.Headroom{FanOutPercent: 99}, true, wire.OpenFull},
+	} {
+		broadcasts, observer := newObservedTable(1)
+		first, now := &attachment{stream: "shop", broadcast: newBroadcast(1, "low", 100, 900)}, time.Unix(0, 0)
+		broadcasts.open(openRequest{attachment: first, rate: 1}, now)
+		if test.isInterrupted {
+			broadcasts.detach(first, false, now)
+		}
+		result := broadcasts.open(openRequest{attachment: &attachment{stream: "shop", broadcast: test.next}, rate: 1, headroom: test.headroom}, now)
+		if isReplaced := observer.statuses["shop"].Broadcast.Epoch == 2; result.Outcome != test.expected || isReplaced != (test.expected == wire.OpenAccepted) {
+			t.Errorf("%s: got %+v and status %+v, expected outcome %d", name, result, observer.statuses["shop"], test.expected)
 		}
 	}
 }

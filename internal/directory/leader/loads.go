@@ -24,6 +24,7 @@ type loadIndex struct {
 	all, central, freeCloud []*Session
 	regions                 map[string][]*Session
 	queuedRate              float64
+	free, reserve           float64 // summed over all; reserve excludes free
 }
 
 func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
@@ -38,6 +39,8 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 			continue
 		}
 		index.all = append(index.all, session)
+		index.free += session.Report.Free
+		index.reserve += max(session.Report.ReserveFree-session.Report.Free, 0)
 		index.regions[node.Region] = append(index.regions[node.Region], session)
 		if node.Tier == topology.TierCentral {
 			index.central = append(index.central, session)

@@ -3,8 +3,37 @@ package leader
 import (
 	"slices"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
+
+// The shares of the relays' room that one stream's higher bitrates may take.
+const (
+	takeoverFreeShare    = 0.5 // the reports are up to a second old
+	takeoverReserveShare = 0.2 // the reserve's slack beyond the largest relay
+	takeoverHolderShare  = 0.95
+)
+
+// ComputeHeadroom returns the limits for a grant of stream. There are none for a stream without an audience.
+func (t *Tracker) ComputeHeadroom(replicated *state.State, stream string) (headroom auth.Headroom) {
+	total := t.streams[stream]
+	if total.ViewerCount > 0 {
+		rate := takeoverFreeShare*t.loads.free + takeoverReserveShare*t.loads.reserve
+		headroom.ViewerBitrate = uint64(max(8*rate/float64(total.ViewerCount), 1))
+	}
+	if total.ParentRate > 0 {
+		rate := 0.0
+		for _, slot := range slices.Concat(replicated.Groups[topology.GetGroup(stream)][:], replicated.HotStreams[stream]) {
+			if session := t.sessions[slot.Holder]; session != nil {
+				reserved := session.Report.ViewerRate + session.Report.GatewayRate + session.Report.ParentRate
+				rate += max(takeoverHolderShare*session.node.EgressRate-reserved, 0)
+			}
+		}
+		headroom.FanOutPercent = uint64(max(100*rate/float64(total.ParentRate), 1))
+	}
+	return headroom
+}
 
 // FindStream returns the node's latest report about stream. It scans all of the node's streams.
 func (s *Session) FindStream(stream string) (topology.StreamReport, bool) {

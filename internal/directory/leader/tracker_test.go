@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -117,5 +118,18 @@ func TestStreamTotalsFollowReportsAndExpiry(t *testing.T) {
 	f.runFor(time.Second, f.ids)
 	if totals := f.tracker.GetStreamTotals(); len(totals) != 0 {
 		t.Fatalf("totals %+v, expected none", totals)
+	}
+}
+
+func TestHeadroomDividesRoomByAudience(t *testing.T) {
+	f := newFleet(4)
+	f.report = topology.Report{Free: 1000, ReserveFree: 6000, ParentRate: 750_000, Streams: []topology.StreamReport{{Stream: "star", Viewers: 10, ParentRate: 25_000}}}
+	f.runFor(time.Second, f.ids)
+	// Each relay offers 500 + 1,000 bytes/s to its 10 viewers, and each of two holders 200,000 bytes/s.
+	if headroom := f.tracker.ComputeHeadroom(f.state, "star"); headroom != (auth.Headroom{ViewerBitrate: 1200, FanOutPercent: 400}) {
+		t.Errorf("headroom = %+v, expected 1200 bit/s and 400%%", headroom)
+	}
+	if headroom := f.tracker.ComputeHeadroom(f.state, "unwatched"); headroom != (auth.Headroom{}) {
+		t.Errorf("headroom = %+v, expected no limit", headroom)
 	}
 }

@@ -192,6 +192,22 @@ func (c *Controller) ChangeReservation(previous, next Reservation) {
 	c.deficit += (next.RequestedCost - next.Cost) - (previous.RequestedCost - previous.Cost)
 }
 
+// FitRendition returns what a running viewer gets when a new broadcast changes the costs: the highest rendition from
+// lowest to highest for which its reservation, plus room on the link, is enough. fits is false if there is none.
+// Only the lowest may take more than half of the reserve, because the viewer would otherwise resume into another's.
+func (c *Controller) FitRendition(current Reservation, costs []float64, lowest, highest int) (rendition int, fits bool) {
+	for rendition = highest; rendition >= lowest; rendition-- {
+		limit := c.limits.drain
+		if rendition == lowest {
+			limit = c.limits.resume
+		}
+		if costs[rendition]-current.Cost <= max(limit-c.GetReserved(), 0) || isAdmissionDisabled {
+			return rendition, true
+		}
+	}
+	return 0, false
+}
+
 // ReleaseViewer frees an admitted viewer's reservation.
 func (c *Controller) ReleaseViewer(reservation Reservation) {
 	c.ChangeReservation(reservation, Reservation{})

@@ -146,10 +146,7 @@ func (e *Edge) checkStatus(request *wire.WatchRequest, query *admission.ViewerRe
 		return refuse(wire.CodeBadRequest, 0, "stream %q has no rendition %q, only %q", request.Stream, request.Rendition, names)
 	}
 	query.Requested = resolveRendition(&status.Broadcast, request.Rendition)
-	query.Costs = make([]float64, len(renditions))
-	for index, rendition := range renditions {
-		query.Costs[index] = computeCost(rendition)
-	}
+	query.Costs = computeCosts(renditions)
 	return Outcome{}
 }
 
@@ -163,6 +160,14 @@ func resolveRendition(broadcast *segment.Broadcast, name string) int {
 
 func computeCost(rendition segment.Rendition) float64 {
 	return pace.GetWireRate(rendition.Bitrate, 1, wire.SegmentOverhead)
+}
+
+func computeCosts(renditions []segment.Rendition) []float64 {
+	costs := make([]float64, len(renditions))
+	for index, rendition := range renditions {
+		costs[index] = computeCost(rendition)
+	}
+	return costs
 }
 
 func (e *Edge) newQueueRefusal(request *wire.WatchRequest, client admission.Client, decision admission.Decision, now time.Time) *wire.Refusal {

@@ -18,6 +18,7 @@ type session struct {
 	id            uint64
 	stream        string
 	requestedName string
+	acceptsLower  bool
 
 	broadcast            segment.Broadcast
 	rendition, requested int
@@ -33,7 +34,7 @@ func newSession(e *Edge, request *wire.WatchRequest, grant *Grant) *session {
 		// The request's strings are cloned so that they do not keep its whole line in memory.
 		edge: e, id: grant.SessionID, stream: strings.Clone(request.Stream), requestedName: strings.Clone(request.Rendition),
 		broadcast: grant.Broadcast, rendition: grant.Rendition, requested: grant.Requested,
-		reservation: grant.Reservation, fallbacks: grant.Fallbacks,
+		reservation: grant.Reservation, fallbacks: grant.Fallbacks, acceptsLower: request.AcceptLower,
 	}
 }
 
@@ -54,20 +55,31 @@ func (s *session) Release() {
 	s.edge.Admission.ReleaseViewer(s.reservation)
 }
 
-// HandleBroadcast implements fanout.Session. A new broadcast may have other renditions and bitrates.
+// HandleBroadcast implements fanout.Session. A new broadcast may have other renditions and bitrates, which must not
+// overfill the link: a viewer for which no rendition fits is closed, and resumes at a fallback.
 func (s *session) HandleBroadcast(v *fanout.Viewer, broadcast *segment.Broadcast) {
 	if broadcast.Epoch <= s.broadcast.Epoch {
 		return
 	}
 	previous, lowered := s.rendition, s.rendition < s.requested
 	s.broadcast, s.requested = *broadcast, resolveRendition(broadcast, s.requestedName)
-	rendition := s.requested
+	lowest, highest := s.requested, s.requested
 	if lowered {
-		rendition = min(previous, s.requested)
+		highest = min(previous, s.requested)
+	}
+	if lowered || s.acceptsLower {
+		lowest = 0
 	}
 	s.edge.Admission.Lock()
-	s.setRendition(rendition)
+	rendition, fits := s.edge.Admission.FitRendition(s.reservation, computeCosts(broadcast.Renditions), lowest, highest)
+	if fits {
+		s.setRendition(rendition)
+	}
 	s.edge.Admission.Unlock()
+	if !fits {
+		v.Close()
+		return
+	}
 	if rendition != previous {
 		v.Move(uint8(rendition))
 	}

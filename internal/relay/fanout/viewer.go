@@ -82,6 +82,9 @@ func (v *Viewer) Move(rendition uint8) {
 	v.feed.worker.schedule(v)
 }
 
+// Close resets v's connection. Its session is released at once.
+func (v *Viewer) Close() { v.feed.worker.closeViewer(v, true) }
+
 func (v *Viewer) completeUpgrade(now time.Time) {
 	previous := v.group
 	previous.remove(v)

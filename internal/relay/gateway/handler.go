@@ -145,13 +145,13 @@ func (g *Gateway) queue(a *arrival, message string, hint, estimatedWait time.Dur
 	return refusal
 }
 
-func (g *Gateway) queueForOrigin(a *arrival, hint time.Duration) *wire.Refusal {
+func (g *Gateway) queueForOrigin(a *arrival, hint time.Duration, reason string) *wire.Refusal {
 	if a.early > 0 {
-		return g.queue(a, errShardFull.Error(), min(a.early, hint), 0)
+		return g.queue(a, reason, min(a.early, hint), 0)
 	}
 	hint = addJitter(hint)
 	g.originQueue.add(a.now.Add(hint))
-	return g.queue(a, errShardFull.Error(), hint, 0)
+	return g.queue(a, reason, hint, 0)
 }
 
 // serveGrant commits the stream's next epoch. The grant fences nobody until it is attached.
@@ -214,13 +214,13 @@ func (g *Gateway) serveAttachment(ctx context.Context, w http.ResponseWriter, a 
 		return a.refuseAsUnavailable(err.Error())
 	}
 	if err := s.waitForHalls(ctx); err != nil {
-		hint := s.getRetryHint()
+		hint, reason := s.getRetryHint()
 		g.finishSession(s, err == errShardFull)
 		if refusal, isRefusal := errors.AsType[*wire.Refusal](err); isRefusal {
 			return refusal
 		} else if err == errShardFull {
 			s.shard.fullAt.Store(new(time.Now()))
-			return g.queueForOrigin(a, hint)
+			return g.queueForOrigin(a, hint, reason)
 		}
 		return a.refuseAsUnavailable(err.Error())
 	}

@@ -47,6 +47,7 @@ type hallState struct {
 	isAccepted bool
 	isFull     bool
 	retryAfter time.Duration // the hall's hint, if isFull
+	reason     string        // likewise
 }
 
 // session is one broadcaster's connection, and its attachment to both halls.
@@ -101,7 +102,7 @@ func (s *session) handleOpenResult(hall int, result wire.OpenResult) {
 	state.isAccepted = result.Outcome == wire.OpenAccepted
 	switch result.Outcome {
 	case wire.OpenFull:
-		state.isFull, state.retryAfter = true, result.RetryAfter
+		state.isFull, state.retryAfter, state.reason = true, result.RetryAfter, result.Message
 		if s.isAdmitted && !state.isResume { // the other hall admitted it while this one was slow
 			s.openLocked(hall, state.conn)
 		}
@@ -210,17 +211,17 @@ func (s *session) decideAdmission(elapsed time.Duration) (isDecided bool, err er
 	return true, nil
 }
 
-// getRetryHint returns the shortest hint of a full hall, so that no hall drops the broadcaster from its queue.
-func (s *session) getRetryHint() time.Duration {
+// getRetryHint returns the shortest hint of a full hall, so that no hall drops the broadcaster from its queue, and a hall's reason.
+func (s *session) getRetryHint() (hint time.Duration, reason string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	hint := maxOriginHint
+	hint = maxOriginHint
 	for _, state := range s.halls {
 		if state.isFull {
-			hint = min(hint, state.retryAfter)
+			hint, reason = min(hint, state.retryAfter), state.reason
 		}
 	}
-	return max(hint, minOriginHint)
+	return max(hint, minOriginHint), reason
 }
 
 // forwardedChunk is a chunk on its way to the halls. Links copy it when it is sent.

@@ -1,0 +1,108 @@
+package edge_test
+
+import (
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/edge"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const linkRate = 1e6
+
+type connectedUpstream struct{}
+
+func (connectedUpstream) IsIsolated() bool   { return false }
+func (connectedUpstream) IsLost(string) bool { return false }
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// startEdge returns a single relay and its URL.
+func startEdge(t *testing.T) (*edge.Edge, string) {
+	keyDirectory := t.TempDir()
+	requireNoError(t, auth.CreateKeys(keyDirectory))
+	keys, err := auth.LoadRoleKeys(keyDirectory, topology.RoleRelay)
+	requireNoError(t, err)
+	shared := &admission.Shared{Controller: admission.NewController(topology.Node{Tier: topology.TierEdge, EgressRate: linkRate}, admission.Settings{DisableAdmitLow: true}, 1)}
+	shared.SetAccepting(true)
+	started, err := edge.Start(t.Context(), edge.Options{
+		Keys: keys, Table: live.NewOriginTable(), Upstream: connectedUpstream{}, Admission: shared, Limiter: pace.NewLimiter(linkRate),
+		Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
+	})
+	requireNoError(t, err)
+	mux := http.NewServeMux()
+	mux.Handle(wire.WatchPattern, started)
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return started, server.URL
+}
+
+// setBroadcast gives the stream two renditions that take the given shares of the link.
+func setBroadcast(e *edge.Edge, stream string, epoch uint32, lowShare, highShare float64) {
+	e.Table.Acquire(stream).SetStatus(wire.Status{State: wire.StateLive, Broadcast: segment.Broadcast{
+		Epoch: epoch, Format: segment.FormatSynthetic,
+		Renditions: []segment.Rendition{{Name: "low", Bitrate: uint64(8 * lowShare * linkRate)}, {Name: "high", Bitrate: uint64(8 * highShare * linkRate)}},
+	}})
+}
+
+func attachViewers(t *testing.T, url, stream string, count int, acceptsLower bool) {
+	for range count {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url+(&wire.WatchRequest{Stream: stream, AcceptLower: acceptsLower}).FormatTarget(), nil)
+		requireNoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		requireNoError(t, err)
+		t.Cleanup(func() { response.Body.Close() })
+		if response.StatusCode != http.StatusOK {
+			t.Fatalf("status = %d, expected 200", response.StatusCode)
+		}
+	}
+}
+
+func TestHigherBitratesNeverOverfillTheLink(t *testing.T) {
+	for name, test := range map[string]struct {
+		highShare           float64
+		acceptsLower        bool
+		expectedViewerCount int
+		expectsDeficit      bool
+	}{
+		"room for all":     {0.07, true, 10, false},
+		"some are lowered": {0.2, true, 10, true},
+		"some are closed":  {0.2, false, 3, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e, url := startEdge(t)
+			setBroadcast(e, "other", 1, 0.01, 0.03)
+			setBroadcast(e, "star", 1, 0.01, 0.03)
+			attachViewers(t, url, "other", 5, false)
+			attachViewers(t, url, "star", 10, test.acceptsLower)
+			for counts := e.CountViewers(); counts["star"]+counts["other"] < 15; counts = e.CountViewers() {
+				runtime.Gosched() // a response begins before its connection reaches the worker
+			}
+			setBroadcast(e, "star", 2, 0.02, test.highShare)
+			counts := e.CountViewers() // the worker applies the status first
+			var report topology.Report
+			e.Admission.Lock()
+			e.Admission.FillReport(&report)
+			e.Admission.Unlock()
+			if report.ViewerRate > 0.95*linkRate || report.Deficit > 0 != test.expectsDeficit || counts["other"] != 5 || counts["star"] != test.expectedViewerCount {
+				t.Errorf("viewers = %v and report = %+v, expected %+v within the link, and 5 viewers of the other stream", counts, report, test)
+			}
+		})
+	}
+}
