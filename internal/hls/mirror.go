@@ -1,21 +1,22 @@
 package hls
 
 import (
+	"slices"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/pagefile"
+	"github.com/vokalo-live/vokalo/internal/sharedpipe"
 )
 
-// mirror is a large response's copy in a page file, made once it has proved popular.
+// mirror is a large response's copy in a shared pipe, made once it has proved popular.
 type mirror struct {
-	pagefile.Copy
+	*sharedpipe.Copy
 	readerCount int
 }
 
 // sendMirror tries to send all of c's response by reference, and returns the size that it sent.
 func (w *worker) sendMirror(c *connection, limit int) (size int) {
 	source := c.source
-	if c.source = nil; source == nil || c.secure != nil || len(c.unsent.body) < pagefile.MinSize || len(c.unsent.body) > limit {
+	if c.source = nil; source == nil || c.secure != nil || len(c.unsent.body) < sharedpipe.MinSize || len(c.unsent.body) > limit {
 		return 0
 	}
 	m := w.mirrors[source]
@@ -23,8 +24,8 @@ func (w *worker) sendMirror(c *connection, limit int) (size int) {
 		m = &mirror{}
 		w.mirrors[source] = m
 	}
-	if m.readerCount++; m.readerCount%pagefile.MinReaderCount == 0 && !m.IsUsable() {
-		m.Copy = w.pageFiles.Add(time.Now(), source.head, source.body)
+	if m.readerCount++; m.readerCount%sharedpipe.MinReaderCount == 0 && !m.IsUsable() {
+		m.Copy = w.pipes.Add(time.Now(), slices.Concat(source.head, source.body))
 	}
 	if !m.IsUsable() {
 		return 0

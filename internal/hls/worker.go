@@ -8,7 +8,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/pace"
-	"github.com/vokalo-live/vokalo/internal/pagefile"
+	"github.com/vokalo-live/vokalo/internal/sharedpipe"
 )
 
 const (
@@ -38,7 +38,7 @@ type worker struct {
 	queue         []*connection
 	unchargedSize int // wire bytes
 	scratch       []byte
-	pageFiles     pagefile.Pool
+	pipes         sharedpipe.Pool
 	mirrors       map[*response]*mirror // emptied at each sweep
 	now, sweptAt  instant
 }
@@ -69,7 +69,7 @@ func (w *worker) takeInbox() (calls []func(), isRunning bool) {
 		if w.poller != nil {
 			unix.Close(w.poller.descriptor)
 		}
-		w.pageFiles.CloseAll()
+		w.pipes.CloseAll()
 		w.poller, w.blocked, w.mirrors, w.queue, w.scratch = nil, nil, nil, nil, nil
 	}
 	return calls, w.isRunning
@@ -202,7 +202,7 @@ func (w *worker) sweepState() {
 	}
 	w.sweptAt = w.now
 	clear(w.mirrors)
-	w.pageFiles.CloseExpired(time.Now())
+	w.pipes.CloseExpired(time.Now())
 	for _, c := range w.connections {
 		if isClosed || w.now-c.activeAt > connectionTimeout {
 			w.closeConnection(c)

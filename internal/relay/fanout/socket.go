@@ -96,7 +96,7 @@ func (s *Socket) write(data []byte, shared bool, scratch *[]byte) (written int, 
 	return written, err
 }
 
-// writeMirror is write for a record that has a copy in a page file.
+// writeMirror is write for a record that has a copy in a shared pipe.
 func (s *Socket) writeMirror(m *mirror) int {
 	written := m.Send(s.descriptor)
 	if written < len(m.entry.Record) {

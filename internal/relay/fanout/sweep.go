@@ -53,7 +53,7 @@ func (w *Worker) sweep(now time.Time) {
 			w.closeViewer(v, true)
 		}
 	})
-	w.pageFiles.CloseExpired(now)
+	w.pipes.CloseExpired(now)
 	silentBefore := now.Add(sweepInterval - wire.HeartbeatInterval)
 	clear(w.silent)
 	w.silent = w.silent[:0]

@@ -14,9 +14,9 @@ import (
 	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/pace"
-	"github.com/vokalo-live/vokalo/internal/pagefile"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/sharedpipe"
 )
 
 const (
@@ -28,10 +28,10 @@ const (
 
 // Worker owns a set of viewers. Only Post is safe to call from other goroutines.
 type Worker struct {
-	table     *live.Table
-	limiter   *pace.Limiter
-	watcher   *closeWatcher
-	pageFiles pagefile.Pool
+	table   *live.Table
+	limiter *pace.Limiter
+	watcher *closeWatcher
+	pipes   sharedpipe.Pool
 
 	inboxMutex sync.Mutex
 	inbox      []message
@@ -93,7 +93,7 @@ func (w *Worker) post(m message) {
 // Run serves viewers until ctx ends, and then closes them.
 func (w *Worker) Run(ctx context.Context) {
 	defer w.watcher.close()
-	defer w.pageFiles.CloseAll()
+	defer w.pipes.CloseAll()
 	timer := alarm.NewTimer(func() { alarm.Signal(w.wake) })
 	defer timer.Stop()
 	var messages []message
@@ -122,7 +122,7 @@ func (w *Worker) Run(ctx context.Context) {
 			timer.Reset(now)
 		case !wakeAt.IsZero() && wakeAt.Before(sweepAt):
 			timer.Reset(pace.AlignWake(wakeAt))
-		case len(w.viewers) > 0 || !w.pageFiles.IsEmpty():
+		case len(w.viewers) > 0 || !w.pipes.IsEmpty():
 			timer.Reset(sweepAt)
 		}
 		select {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/pace"
-	"github.com/vokalo-live/vokalo/internal/pagefile"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/sharedpipe"
 	"github.com/vokalo-live/vokalo/internal/synthetic"
 	"github.com/vokalo-live/vokalo/internal/tlsrecord"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -178,13 +178,13 @@ func runOnTransports(t *testing.T, run func(f *fixture, tlsVersion uint16)) {
 func TestCrowdReceivesEveryByteAndTheEnd(t *testing.T) {
 	runOnTransports(t, func(f *fixture, tlsVersion uint16) {
 		var viewers []*testViewer
-		for range pagefile.MinReaderCount {
+		for range sharedpipe.MinReaderCount {
 			viewers = append(viewers, f.attachViewer(tlsVersion))
 		}
 		if hasSealer := viewers[0].viewer.socket.sealer != nil; hasSealer != (tlsVersion == tls.VersionTLS13) {
 			f.Errorf("a sealer is in use: %v; expected one only with TLS 1.3", hasSealer)
 		}
-		for index, size := range []int{1, 40_000, largeSize, 16_384, largeSize, largeSize, largeSize, 40_000, pagefile.FileSize + 1} {
+		for index, size := range []int{1, 40_000, largeSize, 16_384, largeSize, largeSize, largeSize, 40_000, sharedpipe.MaxSize + 1} {
 			entry := newEntry(index, 0, size)
 			f.stream.Insert(entry)
 			for _, v := range viewers {
@@ -306,28 +306,6 @@ func TestPacedPassesKeepOrderAndRate(t *testing.T) {
 	if elapsed, least := time.Since(begin), time.Second*(viewerCount*segmentCount-2)*size/rate; elapsed < least {
 		t.Errorf("the writes took %v, expected at least %v at the limiter's rate", elapsed, least)
 	}
-}
-
-func TestPageFileServesItsRecordUntilItExpires(t *testing.T) {
-	var files pagefile.Pool
-	defer files.CloseAll()
-	now := time.Now()
-	// The first file is created in the background.
-	for first := files.Add(now, make([]byte, 1001)); !first.IsUsable(); first = files.Add(now, make([]byte, 1001)) {
-		if time.Sleep(10 * time.Millisecond); time.Since(now) > 2*time.Second {
-			t.Skip("this system gives no huge page")
-		}
-	}
-	entry := newEntry(1, 0, 1000)
-	copied := mirror{files.Add(now, entry.Record[:10], entry.Record[10:]), entry}
-	f := newFixture(t, nil)
-	v := f.attachViewer(0)
-	f.runOnWorker(func() { v.viewer.socket.writeMirror(&copied) })
-	// The socket still refers to the page after the file is closed.
-	if files.CloseExpired(now.Add(2 * pagefile.Lifetime)); copied.IsUsable() {
-		t.Error("the mirror is usable after its file expired")
-	}
-	v.expectSegment(copied.entry)
 }
 
 func TestHeartbeatWaitsForTheLastWakeUp(t *testing.T) {
