@@ -17,6 +17,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/admin"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/cluster"
 	"github.com/vokalo-live/vokalo/internal/config"
@@ -159,11 +160,34 @@ func startFullCluster(t *testing.T, stream string) (*testCluster, context.Cancel
 	startProcess(t, c.newPublishCommand(t, stream, "--clip", "--bitrate", "600k"))
 	ctx, closeViewers := context.WithCancel(t.Context())
 	t.Cleanup(closeViewers)
-	// The links carry fewer than 20 of these viewers, and those left over are ahead of the browser in the queue.
+	// The links carry fewer than 20 of these viewers.
 	for range viewerCount {
 		joinViewer(t, ctx, client.ViewerOptions{Entries: c.edgeURLs, Stream: stream})
 	}
+	// A relay also queues a burst of joins while it has free capacity, so a queued viewer does not show that it is full.
+	waitUntil(t, "no relay has capacity for another viewer", func() bool {
+		nodes, err := c.Admin.ListNodes(t.Context())
+		return err == nil && isClusterFull(nodes)
+	})
 	return c, closeViewers
+}
+
+// isClusterFull reports whether the only edge has a queue, and every relay has less free capacity than one of its viewers reserves.
+func isClusterFull(nodes []admin.Node) bool {
+	var viewerCost, maxFreeRate float64
+	for _, node := range nodes {
+		report := node.LastReport
+		if report == nil {
+			return false
+		}
+		if scenario.Tier(node.Tier).IsRelay() {
+			maxFreeRate = max(maxFreeRate, report.Limit-report.Reserved)
+		}
+		if scenario.Tier(node.Tier) == scenario.TierEdge && report.ViewerCount > 0 && report.Queued > 0 {
+			viewerCost = report.Reserved / float64(report.ViewerCount)
+		}
+	}
+	return maxFreeRate < viewerCost
 }
 
 // joinViewer starts a viewer that stays until ctx ends, and returns once it is admitted or queued.
