@@ -47,9 +47,7 @@ func runFFmpeg(t *testing.T, command *exec.Cmd) []byte {
 // encodeFile returns the path of a temporary file called name.
 func encodeFile(t *testing.T, name, arguments string) string {
 	t.Helper()
-	directory, err := os.MkdirTemp(filepath.Dir(harness.GetBinary()), "") // unlike a test's name, this path needs no quoting
-	requireNoError(t, err)
-	path := filepath.Join(directory, name)
+	path := filepath.Join(harness.CreateDirectory(t), name)
 	runFFmpeg(t, newFFmpeg(arguments, path))
 	return path
 }
@@ -118,11 +116,9 @@ func decodeStored(t *testing.T, epochs []storedEpoch, renditionIndex int) (pictu
 		}
 	}
 	for _, content := range files {
-		file, err := os.CreateTemp(filepath.Dir(harness.GetBinary()), "*.mp4")
-		requireNoError(t, err)
-		file.Close()
-		requireNoError(t, os.WriteFile(file.Name(), content, 0o600))
-		filePictures, fileAudio := decodeFrames(t, file.Name(), 0)
+		path := filepath.Join(harness.CreateDirectory(t), "stored.mp4")
+		requireNoError(t, os.WriteFile(path, content, 0o600))
+		filePictures, fileAudio := decodeFrames(t, path, 0)
 		pictures, audio = append(pictures, filePictures...), append(audio, fileAudio...)
 	}
 	return pictures, audio

@@ -99,7 +99,7 @@ func fetchURL(t *testing.T, url string) (status int, body string) {
 
 // startFFmpegPlayer plays the first variant from its oldest segment, once the stream is on air, and saves what it receives.
 func startFFmpegPlayer(t *testing.T, url string) (player *process, path string) {
-	path = filepath.Join(filepath.Dir(harness.GetBinary()), strings.ReplaceAll(t.Name(), "/", "-")+".nut")
+	path = filepath.Join(harness.CreateDirectory(t), "played.nut")
 	const retry = "-reconnect 1 -reconnect_on_http_error 404 -reconnect_delay_max 30 "
 	return startProcess(t, newFFmpeg(retry+"-live_start_index 0 -i "+url+" -map 0:p:0 -c copy -y", path)), path
 }

@@ -5,7 +5,6 @@ package video
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -28,9 +27,7 @@ func (c *testCluster) runReplay(t *testing.T, stream string, arguments ...string
 // saveReplay returns the path of a new MP4 file.
 func (c *testCluster) saveReplay(t *testing.T, stream string, arguments ...string) string {
 	t.Helper()
-	directory, err := os.MkdirTemp(filepath.Dir(harness.GetBinary()), "")
-	requireNoError(t, err)
-	path := filepath.Join(directory, "replay.mp4")
+	path := filepath.Join(harness.CreateDirectory(t), "replay.mp4")
 	c.runReplay(t, stream, append(arguments, "--output", path)...)
 	return path
 }

@@ -15,7 +15,10 @@ import (
 // OpenTab starts a Chromium of its own with one tab, and returns the tab's context. An uncaught exception fails the test.
 func OpenTab(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) context.Context {
 	t.Helper()
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.Flag("autoplay-policy", "no-user-gesture-required"), chromedp.WSURLReadTimeout(harness.WaitTimeout))
+	// A killed Chromium leaves directories in TMPDIR. The path of t.TempDir can be too long for the Unix socket in them.
+	directory := harness.CreateDirectory(t)
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.Env("TMPDIR="+directory), chromedp.UserDataDir(directory),
+		chromedp.Flag("autoplay-policy", "no-user-gesture-required"), chromedp.WSURLReadTimeout(harness.WaitTimeout))
 	allocator, stopBrowser := chromedp.NewExecAllocator(context.Background(), append(options, extraOptions...)...)
 	ctx, closeTab := chromedp.NewContext(allocator)
 	t.Cleanup(func() {

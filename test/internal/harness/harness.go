@@ -26,6 +26,16 @@ const binaryVariable = "VOKALO_TEST_BINARY"
 // GetBinary returns the path of the binary that RunTests built.
 func GetBinary() string { return os.Getenv(binaryVariable) }
 
+// CreateDirectory returns a new directory whose path, unlike that of t.TempDir, is short and needs no quoting. It is
+// removed when the test ends, and RunTests removes what a child process wrote after that.
+func CreateDirectory(t *testing.T) string {
+	t.Helper()
+	directory, err := os.MkdirTemp(filepath.Dir(GetBinary()), "")
+	RequireNoError(t, err)
+	t.Cleanup(func() { os.RemoveAll(directory) })
+	return directory
+}
+
 // RunTests is the body of a TestMain. A simulation starts its own executable as load workers, which RunTests passes on
 // to the vokalo binary.
 func RunTests(m *testing.M) {
