@@ -42,3 +42,15 @@ occurs when the parent is killed), first segment p99 50 ms, join answer p99 72 m
 - **Data from both halls, not data from one and watermarks from the other.** The second halves origin egress, but makes a hall's failure
   cost a detection time. It was not built: origin egress is under a third used in every scenario.
 - **A hole waits 800 ms, not 3 s.** Waiting 3 s would make the segments behind the hole late as well.
+
+## A segment 12 s late
+
+One early run delivered one segment 12 s late, with a gap record, 43 s after its only fault. The records were not kept, so the cause
+is inferred. A window keeps its newest entry for ever, as a cursor, and replayed it to every new request. Two paths led there:
+
+| Path | Fix | Test |
+| --- | --- | --- |
+| A copy in flight when a relay cancelled its rendition | Not cached; this was added after that run | `TestCopyOfCancelledRenditionIsNotCached` |
+| A hall that no longer receives a stream which the other hall has | An entry that arrived over 4 s ago is not replayed | `TestExpiredNewestSegmentIsNotReplayed` |
+
+The test is on the arrival and not on the capture, so that a tree that is over 4 s late still delivers video.

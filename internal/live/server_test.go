@@ -162,3 +162,28 @@ func TestSubscriptionLimitKeepsTheLink(t *testing.T) {
 	expectFrame(t, conn, wire.TypeRejection)
 	expectFrame(t, conn, wire.TypeStreamStatus)
 }
+
+func TestExpiredNewestSegmentIsNotReplayed(t *testing.T) {
+	for _, after := range []segment.Sequence{0, OldestCursor} {
+		table, sink, arrivedAt := NewOriginTable(), &recordingSink{}, time.Now().Add(-3*Retention)
+		stream := table.Acquire("star")
+		stream.Insert(&Entry{Segment: segment.Segment{Sequence: segment.NewSequence(1, 7)}, EndedAt: arrivedAt, ArrivedAt: arrivedAt})
+		table.Subscribe("star", Lease{}, sink).Request(0, after)
+		publishSegment(stream, 1, 19)
+		if expected := []uint32{19}; !slices.Equal(sink.indexes, expected) {
+			t.Errorf("after %v: delivered %v, expected %v", after, sink.indexes, expected)
+		}
+	}
+}
+
+func TestCopyOfCancelledRenditionIsNotCached(t *testing.T) {
+	table, sink := NewRelayTable(func(string) {}), &recordingSink{}
+	subscription, stream := table.Subscribe("star", Lease{}, sink), table.Acquire("star")
+	subscription.Request(0, 0)
+	subscription.Cancel(0)
+	stream.TakeDemand(time.Now(), 0)
+	publishSegment(stream, 1, 7)
+	if subscription.Request(0, OldestCursor); len(sink.indexes) > 0 {
+		t.Errorf("delivered %v, expected nothing", sink.indexes)
+	}
+}

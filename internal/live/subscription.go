@@ -77,7 +77,10 @@ func (s *Subscription) Request(rendition uint8, after segment.Sequence) {
 		r.rewind, changed = after, true
 	}
 	for _, entry := range r.window[r.window.FindAfter(after):end] {
-		s.sink.HandleSegment(entry)
+		// The newest entry outlives Retention as a cursor only. This source may have lost the stream while another has it.
+		if time.Since(entry.ArrivedAt) <= Retention {
+			s.sink.HandleSegment(entry)
+		}
 	}
 	if changed {
 		stream.table.onDemand(stream.Name)
