@@ -62,3 +62,10 @@ for disk syncs and CPU time that origins on the same machine need. Alternating r
 
 We expected to need a batch request from each gateway as well. One HTTP/2 request and one log entry per open proved
 enough, so it was not built. The remaining profile is flat: socket writes and JSON lead.
+
+## The last extra slot
+
+Vacating a hot stream's last extra slot deleted its slots from the view, and the new token with them, so no origin fenced the holder.
+A partitioned holder kept its subscriptions at the origins. Vacant slots could stay in the view, but they would need their own limit,
+and edges spread over parents whenever a stream has extra slots. Instead the view carries the highest token issued, and a slot that it
+lacks is fenced below that. This also lets origins and parents forget such slots (`TestViewWithoutSlotFencesItsLastHolder`).

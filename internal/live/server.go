@@ -46,12 +46,14 @@ type Server struct {
 
 	mutex             sync.Mutex
 	slots             map[string]*slotState // by slot ID; "" holds the direct pulls
+	lastToken         uint64                // of the latest view
 	subscriptionCount int
 	conns             map[*link.Conn]struct{}
 }
 
 type slotState struct {
 	topology.Slot
+	viewToken   uint64 // the LastToken of the latest view that had the slot
 	subscribers map[*subscriber]struct{}
 }
 
@@ -163,18 +165,29 @@ func (s *Server) Fence(slot topology.Slot) topology.Slot {
 	return s.fenceLocked(slot).Slot
 }
 
-// FenceView calls Fence for every slot of view.
+// FenceView calls Fence for every slot of view. A hot stream's slots leave the view when the last is vacated, so it
+// also fences every other slot below view.LastToken.
 func (s *Server) FenceView(view *topology.View) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	fenceAll := func(slots []topology.Slot) {
 		for _, slot := range slots {
-			s.Fence(slot)
+			s.fenceLocked(slot).viewToken = view.LastToken
 		}
 	}
+	s.lastToken = 0 // a slot of the view has its own token
 	for _, slots := range view.Groups {
 		fenceAll(slots)
 	}
 	for _, slots := range view.HotStreams {
 		fenceAll(slots)
+	}
+	s.lastToken = view.LastToken
+	for id, slot := range s.slots {
+		if id != "" && slot.viewToken != view.LastToken && slot.Token < view.LastToken {
+			s.fenceLocked(topology.Slot{ID: id, Token: view.LastToken})
+			delete(s.slots, id)
+		}
 	}
 }
 
@@ -182,7 +195,9 @@ func (s *Server) fenceLocked(grant topology.Slot) *slotState {
 	slot := s.slots[grant.ID]
 	if slot == nil {
 		slot = &slotState{subscribers: map[*subscriber]struct{}{}}
-		slot.ID = grant.ID
+		if slot.ID = grant.ID; grant.ID != "" {
+			slot.Token = s.lastToken
+		}
 		s.slots[grant.ID] = slot
 	}
 	if grant.ID != "" && grant.Token > slot.Token {

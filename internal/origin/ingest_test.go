@@ -296,6 +296,24 @@ func TestViewFencesSubscription(t *testing.T) {
 	}
 }
 
+func TestViewWithoutSlotFencesItsLastHolder(t *testing.T) {
+	shard := newShard(t)
+	shard.UpdateView(func(view *topology.View) {
+		view.LastToken, view.HotStreams = 3, map[string][]topology.Slot{"shop": {{ID: "1.0", Holder: "relay", Token: 1}}}
+	})
+	parent := shard.startHall("a", storetest.NewDisk()).subscribe("shop")
+	parent.requireState(wire.StateUnknown, 0)
+	shard.UpdateView(func(view *topology.View) { view.LastToken, view.HotStreams = 4, nil })
+	for id := range uint64(2) {
+		if rejection := receiveMessage[wire.Rejection](parent); rejection != (wire.Rejection{ID: id + 1, Token: 4}) {
+			t.Fatalf("received %+v, expected token 4 and no holder for subscription %d", rejection, id+1)
+		}
+		// The second of these has a grant that is newer than the origin's view.
+		parent.Send(wire.Subscribe{ID: id + 2, Stream: "shop", Slot: "1.0", Token: 1 + 4*id})
+	}
+	parent.requireState(wire.StateUnknown, 0)
+}
+
 func TestRateLimitSpansConnectionsAndEpochs(t *testing.T) {
 	const connectionCount, segmentsPerConnection = 20, 5
 	hall := newShard(t).startHall("a", storetest.NewDisk())

@@ -76,6 +76,7 @@ type Slot struct {
 type View struct {
 	Revision   uint64
 	ShardCount int
+	LastToken  uint64 // the highest issued; a slot that the view lacks has no valid token below it
 	Nodes      map[string]*Node
 	Groups     [GroupCount][]Slot
 	HotStreams map[string][]Slot // slots in addition to those of the stream's group

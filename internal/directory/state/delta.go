@@ -43,6 +43,7 @@ func (s *State) ComputeDelta(base uint64) *protocol.Delta {
 		base, changes = 0, s.listItems()
 	}
 	delta := protocol.NewDelta(base, s.Revision, s.ShardCount)
+	delta.LastToken = s.LastToken
 	for _, item := range changes {
 		switch item.kind {
 		case changedNode:

@@ -108,6 +108,9 @@ func TestExtraSlotTokenRisesAfterDeletion(t *testing.T) {
 	if slots := moveSlot(""); slots != nil {
 		t.Fatalf("slots %+v, expected none", slots)
 	}
+	if view, err := s.ComputeDelta(0).ApplyTo(nil); err != nil || view.LastToken <= first.Token {
+		t.Fatalf("view %+v (error %v) does not fence token %d", view, err, first.Token)
+	}
 	if second := moveSlot("c0")[0]; second.ID != first.ID || second.Token <= first.Token {
 		t.Fatalf("slot %+v followed %+v", second, first)
 	}
