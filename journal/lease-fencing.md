@@ -69,3 +69,10 @@ Vacating a hot stream's last extra slot deleted its slots from the view, and the
 A partitioned holder kept its subscriptions at the origins. Vacant slots could stay in the view, but they would need their own limit,
 and edges spread over parents whenever a stream has extra slots. Instead the view carries the highest token issued, and a slot that it
 lacks is fenced below that. This also lets origins and parents forget such slots (`TestViewWithoutSlotFencesItsLastHolder`).
+
+## Forgetting streams
+
+Stream records grew with every name ever opened. Deleting one alone would issue its epochs again. One cluster-wide counter would need no
+records for epochs, but it spends the 32 bits at the cluster's rate of opens and makes every epoch a large number. Expiry by age needs
+wall clocks and sets no bound. So above 100,000 records the leader forgets idle ones, and the state keeps the highest forgotten epoch as the floor for all
+streams without a record (`TestStreamRecordsAreBoundedAndNoEpochRepeats`). Revocations stay, since the directory does not know when tokens expire.

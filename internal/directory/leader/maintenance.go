@@ -71,6 +71,7 @@ func (t *Tracker) PlanMaintenance(replicated *state.State, now time.Duration) st
 	maintenance.Moves = placement.PlanMoves(input)
 	t.settled = maintenance.IsEmpty()
 	t.indexLoads(nodes, now)
+	maintenance.IdleStreams = t.listIdleStreams(replicated, now)
 	return maintenance
 }
 

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"slices"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
@@ -42,4 +43,29 @@ func (s *Session) FindStream(stream string) (topology.StreamReport, bool) {
 		return topology.StreamReport{}, false
 	}
 	return s.streams[index], true
+}
+
+// The limits of one PlanMaintenance. The scan starts at a random record.
+const (
+	idleStreamLimit = 200
+	streamScanLimit = 2000
+)
+
+// listIdleStreams returns records to forget while there are too many. Only the origins know which streams are on air,
+// so it waits until all of them have reported.
+func (t *Tracker) listIdleStreams(replicated *state.State, now time.Duration) (names []string) {
+	limit := min(len(replicated.Streams)-state.MaxStreamCount, idleStreamLimit)
+	if limit <= 0 || now < warmUpDuration || t.CheckReadiness(replicated, now) != nil {
+		return nil
+	}
+	scannedCount := 0
+	for name := range replicated.Streams {
+		if _, isReported := t.streams[name]; !isReported && replicated.CanForgetStream(name) {
+			names = append(names, name)
+		}
+		if scannedCount++; len(names) == limit || scannedCount == streamScanLimit {
+			break
+		}
+	}
+	return names
 }

@@ -133,3 +133,53 @@ func TestHeadroomDividesRoomByAudience(t *testing.T) {
 		t.Errorf("headroom = %+v, expected no limit", headroom)
 	}
 }
+
+func TestStreamRecordsAreBoundedAndNoEpochRepeats(t *testing.T) {
+	const streamCount = state.MaxStreamCount + 3000
+	f := newFleet(4)
+	epochs := map[string]uint32{}
+	openStream := func(name string) {
+		result := f.state.Apply(state.Command{Open: &state.Open{Stream: name, TokenIssuedAt: 9}})
+		if result.Err != nil || result.Epoch <= epochs[name] {
+			t.Fatalf("stream %s got %+v after epoch %d", name, result, epochs[name])
+		}
+		epochs[name] = result.Epoch
+	}
+	for index := range streamCount {
+		for range 1 + index%3 {
+			openStream(fmt.Sprint("s", index))
+		}
+	}
+	for index := range 500 {
+		f.state.Apply(state.Command{End: &state.End{Stream: fmt.Sprint("s", index), RevokeAt: 1}})
+		f.report.Streams = append(f.report.Streams, topology.StreamReport{Stream: fmt.Sprint("s", 500+index), Epoch: 1})
+	}
+	if f.runFor(10*time.Second, f.ids); len(f.state.Streams) != streamCount {
+		t.Fatalf("%d of %d records remain, although no origin has reported", len(f.state.Streams), streamCount)
+	}
+	for _, hall := range topology.Halls {
+		f.state.Apply(state.Command{Activate: &state.Activation{Node: topology.Node{ID: hall, Role: topology.RoleOrigin, Hall: hall, Address: "host:1"}, BootID: 1}})
+		f.ids = append(f.ids, hall)
+	}
+	if f.runFor(20*time.Second, f.ids); len(f.state.Streams) != state.MaxStreamCount {
+		t.Fatalf("%d records remain, expected %d", len(f.state.Streams), state.MaxStreamCount)
+	}
+	snapshot, err := f.state.EncodeSnapshot()
+	if err == nil {
+		f.state, err = state.DecodeSnapshot(snapshot)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index := range streamCount {
+		name := fmt.Sprint("s", index)
+		if _, found := f.state.Streams[name]; !found && (index < 1000 || index >= streamCount-1000) {
+			t.Fatalf("stream %s is revoked, on air or recent, and was forgotten", name)
+		} else if !found && index%2 == 0 {
+			f.state.Apply(state.Command{End: &state.End{Stream: name, RevokeAt: 1}}) // this creates a record too
+		}
+		if index >= 500 {
+			openStream(name)
+		}
+	}
+}

@@ -71,11 +71,13 @@ type Maintenance struct {
 	Silent []Process        `json:"silent,omitempty"`
 	Sealed []Process        `json:"sealed,omitempty"`
 	Moves  []placement.Move `json:"moves,omitempty"`
+	// IdleStreams are forgotten.
+	IdleStreams []string `json:"idle_streams,omitempty"`
 }
 
 // IsEmpty reports whether m has nothing to commit.
 func (m *Maintenance) IsEmpty() bool {
-	return len(m.Alive)+len(m.Silent)+len(m.Sealed)+len(m.Moves) == 0
+	return len(m.Alive)+len(m.Silent)+len(m.Sealed)+len(m.Moves)+len(m.IdleStreams) == 0
 }
 
 // Open issues a stream's next epoch. A repeated request uses up another epoch, which is harmless.

@@ -171,6 +171,7 @@ func (s *State) findProcess(process Process) *Node {
 func (s *State) applyMaintenance(maintenance *Maintenance) {
 	s.setAlive(maintenance.Alive, true)
 	s.setAlive(maintenance.Silent, false)
+	s.forgetStreams(maintenance.IdleStreams)
 	for _, process := range maintenance.Sealed {
 		// The seal also applies to an active relay: it may have sealed itself just before its drain was cancelled.
 		if node := s.findProcess(process); node != nil && node.State != topology.StateSealed {

@@ -41,13 +41,15 @@ type Node struct {
 // IsActivated reports whether any process of the node has ever activated.
 func (n *Node) IsActivated() bool { return n.Incarnation != 0 }
 
-// Stream is what the directory keeps of a stream for ever. Times are Unix seconds.
+// Stream is what the directory keeps of a stream until it is forgotten. Times are Unix seconds.
 type Stream struct {
 	Epoch uint32 `json:"e"`
 	// TokenIssuedAt is the latest issue time among the publish tokens that opened the stream.
 	TokenIssuedAt int64 `json:"t,omitempty"`
 	// RevokedAt invalidates the publish tokens issued up to and including it.
 	RevokedAt int64 `json:"r,omitempty"`
+	// OpenNumber is State.OpenCount as of the stream's latest open.
+	OpenNumber uint64 `json:"n,omitempty"`
 }
 
 // Termination is an operator's order to end a stream's epochs up to Epoch.
@@ -74,6 +76,9 @@ type State struct {
 	// LastToken and LastIncarnation are cluster-wide, so a record that is deleted and created again never repeats one.
 	LastToken       uint64 `json:"last_token"`
 	LastIncarnation uint64 `json:"last_incarnation"`
+	// EpochFloor is the highest epoch of any forgotten stream. A stream without a record continues above it.
+	EpochFloor uint32 `json:"epoch_floor,omitempty"`
+	OpenCount  uint64 `json:"open_count,omitempty"`
 
 	Nodes      map[string]*Node                      `json:"nodes"`
 	Groups     [topology.GroupCount][2]topology.Slot `json:"groups"`

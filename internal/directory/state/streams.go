@@ -19,8 +19,34 @@ const (
 	saleRetention       = 24 * time.Hour
 )
 
+// MaxStreamCount is the number of stream records above which the leader forgets idle ones.
+const MaxStreamCount = 100_000
+
+// findStream returns the record of a stream, or else one that covers every epoch that it can have had.
+func (s *State) findStream(name string) (stream Stream, found bool) {
+	if stream, found = s.Streams[name]; !found {
+		stream.Epoch = s.EpochFloor
+	}
+	return stream, found
+}
+
+// CanForgetStream reports whether a stream has a record that is not revoked, and whose latest grant is too old to be in a queue.
+func (s *State) CanForgetStream(name string) bool {
+	stream, found := s.Streams[name]
+	return found && stream.RevokedAt == 0 && s.OpenCount-stream.OpenNumber >= MaxStreamCount/2
+}
+
+func (s *State) forgetStreams(names []string) {
+	for _, name := range names {
+		if s.CanForgetStream(name) {
+			s.EpochFloor = max(s.EpochFloor, s.Streams[name].Epoch)
+			delete(s.Streams, name)
+		}
+	}
+}
+
 func (s *State) openStream(open Open) (uint32, error) {
-	stream := s.Streams[open.Stream]
+	stream, _ := s.findStream(open.Stream)
 	switch err := segment.ValidateStreamName(open.Stream); {
 	case err != nil:
 		return 0, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -29,7 +55,8 @@ func (s *State) openStream(open Open) (uint32, error) {
 	case stream.Epoch == math.MaxUint32:
 		return 0, fmt.Errorf("%w: stream %q has used all epochs", ErrInvalid, open.Stream)
 	}
-	stream.Epoch++
+	s.OpenCount++
+	stream.Epoch, stream.OpenNumber = stream.Epoch+1, s.OpenCount
 	stream.TokenIssuedAt = max(stream.TokenIssuedAt, open.TokenIssuedAt)
 	s.Streams[open.Stream] = stream
 	return stream.Epoch, nil
@@ -39,7 +66,7 @@ func (s *State) endStream(end End) (uint32, error) {
 	if err := segment.ValidateStreamName(end.Stream); err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	stream, found := s.Streams[end.Stream]
+	stream, found := s.findStream(end.Stream)
 	if end.RevokeAt != 0 {
 		// TokenIssuedAt covers the token in use even if the leader's clock is behind the issuer's.
 		stream.RevokedAt = max(stream.RevokedAt, end.RevokeAt, stream.TokenIssuedAt)
