@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,6 +26,7 @@ type Client struct {
 	baseURLs   []string
 	secret     string
 	httpClient *http.Client
+	isDown     []atomic.Bool // by host: its latest list failed
 
 	// launchMutex serializes launches, which keeps the hosts' counts even.
 	launchMutex sync.Mutex
@@ -36,7 +38,7 @@ func NewClient(baseURLs []string, secret string) (*Client, error) {
 		return nil, errors.New("provider client needs at least one URL")
 	}
 	// The zero Transport uses no proxy, so the secret goes only to baseURLs.
-	c := &Client{secret: secret, httpClient: &http.Client{
+	c := &Client{secret: secret, isDown: make([]atomic.Bool, len(baseURLs)), httpClient: &http.Client{
 		Timeout: requestTimeout, Transport: &http.Transport{IdleConnTimeout: time.Minute},
 	}}
 	for _, baseURL := range baseURLs {
@@ -49,24 +51,23 @@ func NewClient(baseURLs []string, secret string) (*Client, error) {
 	return c, nil
 }
 
-// Launch starts id on the host with the fewest instances that accepts it. It
-// first lists every host, so that a repeated id is not started on a second one.
+// Launch starts id on the host with the fewest instances that accepts it. It first lists the hosts, so that a
+// repeated id is not started on a second one. A host that is down is left out until it answers a List.
 func (c *Client) Launch(ctx context.Context, id string) error {
 	if err := ValidateID(id); err != nil {
 		return err
 	}
 	c.launchMutex.Lock()
 	defer c.launchMutex.Unlock()
-	lists, err := c.listHosts(ctx)
-	if err != nil {
-		return err
-	}
+	lists, err := c.listHosts(ctx, true)
 	var hostIndexes []int
 	for hostIndex, instances := range lists {
 		if slices.ContainsFunc(instances, func(instance Instance) bool { return instance.ID == id }) {
 			return nil
 		}
-		hostIndexes = append(hostIndexes, hostIndex)
+		if instances != nil {
+			hostIndexes = append(hostIndexes, hostIndex)
+		}
 	}
 	slices.SortStableFunc(hostIndexes, func(a, b int) int { return len(lists[a]) - len(lists[b]) })
 	for _, hostIndex := range hostIndexes {
@@ -80,7 +81,7 @@ func (c *Client) Launch(ctx context.Context, id string) error {
 
 // List implements Provider. It fails if any host fails.
 func (c *Client) List(ctx context.Context) ([]Instance, error) {
-	lists, err := c.listHosts(ctx)
+	lists, err := c.listHosts(ctx, false)
 	if err != nil {
 		return nil, err
 	}
@@ -98,24 +99,36 @@ func (c *Client) Terminate(ctx context.Context, id string) error {
 	})
 }
 
-func (c *Client) listHosts(ctx context.Context) ([][]Instance, error) {
+// listHosts returns a nil list for each host that failed or was skipped, and their errors.
+func (c *Client) listHosts(ctx context.Context, skipDown bool) ([][]Instance, error) {
 	lists := make([][]Instance, len(c.baseURLs))
-	err := c.callHosts(func(hostIndex int) error {
-		body, err := c.sendRequest(ctx, http.MethodGet, c.baseURLs[hostIndex]+instancesPath)
-		if err != nil {
-			return err
+	err := c.callHosts(func(hostIndex int) (err error) {
+		if skipDown && c.isDown[hostIndex].Load() {
+			return fmt.Errorf("the latest instance list of %s failed", c.baseURLs[hostIndex])
 		}
-		var list instanceList
-		if err := json.Unmarshal(body, &list); err != nil {
-			return fmt.Errorf("decode instance list of %s: %w", c.baseURLs[hostIndex], err)
-		}
-		if list.Instances == nil {
-			return fmt.Errorf("response of %s has no instances field", c.baseURLs[hostIndex])
-		}
-		lists[hostIndex] = list.Instances
-		return validateInstances(list.Instances)
+		lists[hostIndex], err = c.listHost(ctx, c.baseURLs[hostIndex])
+		c.isDown[hostIndex].Store(err != nil)
+		return err
 	})
 	return lists, err
+}
+
+func (c *Client) listHost(ctx context.Context, baseURL string) ([]Instance, error) {
+	body, err := c.sendRequest(ctx, http.MethodGet, baseURL+instancesPath)
+	if err != nil {
+		return nil, err
+	}
+	var list instanceList
+	if err := json.Unmarshal(body, &list); err != nil {
+		return nil, fmt.Errorf("decode instance list of %s: %w", baseURL, err)
+	}
+	if list.Instances == nil {
+		return nil, fmt.Errorf("response of %s has no instances field", baseURL)
+	}
+	if err := validateInstances(list.Instances); err != nil {
+		return nil, err
+	}
+	return list.Instances, nil
 }
 
 func (c *Client) callHosts(call func(hostIndex int) error) error {

@@ -2,7 +2,9 @@ package provider
 
 import (
 	"errors"
+	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -40,6 +42,34 @@ func TestClientSpreadsInstancesOverHosts(t *testing.T) {
 	if instances, err := client.List(t.Context()); err == nil {
 		t.Errorf("list with one failing host returned %v with no error", instances)
 	}
+}
+
+func TestLaunchAvoidsHostThatIsDown(t *testing.T) {
+	healthy, healthyServer := startHost(t, 2, "secret")
+	failing, _ := startHost(t, 2, "secret")
+	var isDown atomic.Bool
+	var failureCount atomic.Int32
+	failingServer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if !isDown.Load() {
+			NewHandler(failing, "secret").ServeHTTP(w, request)
+			return
+		}
+		failureCount.Add(1)
+		w.WriteHeader(http.StatusBadGateway)
+	}))
+	defer failingServer.Close()
+	client, err := NewClient([]string{failingServer.URL, healthyServer.URL}, "secret")
+	requireNoError(t, err)
+	isDown.Store(true)
+	requireNoError(t, errors.Join(client.Launch(t.Context(), "a"), client.Launch(t.Context(), "b")))
+	requireInstances(t, healthy, Instance{"a", Booting}, Instance{"b", Booting})
+	if count := failureCount.Load(); count != 1 {
+		t.Errorf("the failing host got %d requests, expected 1", count)
+	}
+	isDown.Store(false)
+	requireInstances(t, client, Instance{"a", Booting}, Instance{"b", Booting})
+	requireNoError(t, client.Launch(t.Context(), "c"))
+	requireInstances(t, failing, Instance{"c", Booting})
 }
 
 func TestHandlerRequiresTheSecret(t *testing.T) {
