@@ -56,6 +56,7 @@ type Tier struct {
 	SealedCount            int     `json:"sealed_count"`
 	ViewerCount            int     `json:"viewer_count"`
 	BroadcasterCount       int     `json:"broadcaster_count"`
+	EncoderCount           int     `json:"encoder_count"`
 	QueuedViewerCount      int     `json:"queued_viewer_count"`
 	QueuedBroadcasterCount int     `json:"queued_broadcaster_count"`
 	Limit                  float64 `json:"limit"`
@@ -92,6 +93,7 @@ type Report struct {
 	AgeSeconds        float64 `json:"age_s"`
 	ViewerCount       int     `json:"viewer_count"`
 	BroadcasterCount  int     `json:"broadcaster_count"`
+	EncoderCount      int     `json:"encoder_count"` // RTMP and HTTP POST connections, which cannot be handed off
 	SubscriptionCount int     `json:"subscription_count"`
 	Limit             float64 `json:"limit"`
 	Reserved          float64 `json:"reserved"`

@@ -54,6 +54,7 @@ func (t *term) getStatus() admin.Status {
 			tier.LiveCount++
 			tier.ViewerCount += report.Viewers
 			tier.BroadcasterCount += report.Broadcasters
+			tier.EncoderCount += report.Encoders
 			tier.QueuedViewerCount += report.QueuedViewers
 			tier.QueuedBroadcasterCount += report.QueuedBroadcasters
 			tier.Limit += report.Limit
@@ -120,7 +121,7 @@ func (t *term) describeNode(node *state.Node, slotCount int) admin.Node {
 	if session != nil && session.Reported {
 		report := &session.Report
 		described.LastReport = &admin.Report{
-			AgeSeconds: (now - session.HeardAt).Seconds(), ViewerCount: report.Viewers, BroadcasterCount: report.Broadcasters,
+			AgeSeconds: (now - session.HeardAt).Seconds(), ViewerCount: report.Viewers, BroadcasterCount: report.Broadcasters, EncoderCount: report.Encoders,
 			SubscriptionCount: report.Subscriptions, Limit: report.Limit, Reserved: sumReserved(report), Queued: report.QueuedRate,
 			DeliveryDelaySeconds: report.DeliveryDelay.Seconds(), AckBacklog: report.AckBacklog,
 			Repairing: report.Repairing, DiskFreeBytes: report.DiskFree,

@@ -170,7 +170,7 @@ func (r *relay) getReport(includeStreams bool) topology.Report {
 	}
 	r.admission.Lock()
 	r.admission.FillReport(&report)
-	report.Sealed = r.sealed
+	report.Sealed, report.Encoders = r.sealed, r.encoderCount
 	r.admission.Unlock()
 	report.QueuedBroadcasters += counts.QueuedByOrigins
 	if r.upstream.IsIsolated() {

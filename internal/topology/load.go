@@ -27,6 +27,7 @@ type Report struct {
 
 	Viewers       int `json:"viewers,omitempty"`
 	Broadcasters  int `json:"broadcasters,omitempty"`
+	Encoders      int `json:"encoders,omitempty"`      // RTMP and HTTP POST connections; each is also one of some gateway's Broadcasters
 	Subscriptions int `json:"subscriptions,omitempty"` // held by downstream relays
 
 	DeliveryDelay time.Duration `json:"delivery_delay,omitempty"` // recent worst, from the end of capture to the write to a viewer

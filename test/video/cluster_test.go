@@ -3,12 +3,14 @@
 package video
 
 import (
+	"context"
 	"math"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
-	"github.com/vokalo-live/vokalo/internal/admin"
+	"github.com/vokalo-live/vokalo/internal/admin/console"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/cluster"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
@@ -63,16 +65,18 @@ func (c *testCluster) findRelay(t *testing.T, url string) *cluster.Node {
 	return nodes[index]
 }
 
-// drainNode orders a drain, and kills the node once it is sealed.
-func (c *testCluster) drainNode(t *testing.T, node *cluster.Node) {
+// drainNode orders a drain, and kills the node once it is sealed. It returns the progress that `vokalo node drain` prints.
+func (c *testCluster) drainNode(t *testing.T, node *cluster.Node) string {
 	t.Helper()
-	_, err := c.Admin.DrainNode(t.Context(), node.ID)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	record, err := c.Admin.DrainNode(ctx, node.ID)
 	requireNoError(t, err)
-	waitUntil(t, node.ID+" is sealed", func() bool {
-		record, err := c.Admin.GetNode(t.Context(), node.ID)
-		return err == nil && record.State == admin.StateSealed
-	})
+	var progress strings.Builder
+	_, err = console.WaitUntilSealed(ctx, c.Admin, record, &progress)
+	requireNoError(t, err)
 	node.Kill()
+	return progress.String()
 }
 
 // storedEpoch is what a hall holds of one broadcast.

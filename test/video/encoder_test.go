@@ -70,7 +70,9 @@ func TestDrainKeepsAStockEncoder(t *testing.T) {
 	encoder := startProcess(t, newFFmpeg(formatCopy(path)+"-f flv", c.formatRTMPURL(t, stream)))
 	origin := c.ListAddresses(scenario.TierOrigin, cluster.GetNodeAddress)[0]
 	waitUntil(t, "a segment is stored", func() bool { return len(c.readHall(t, origin, stream)) > 0 })
-	c.drainNode(t, c.findRelay(t, c.ingestURL))
+	if progress := c.drainNode(t, c.findRelay(t, c.ingestURL)); !strings.Contains(progress, "1 RTMP or POST encoders") {
+		t.Errorf("the drain's progress does not show the encoder:\n%s", progress)
+	}
 	requireNoError(t, encoder.waitForExit(t))
 	checkStored(t, inputCase{renditions: []string{"180p"}}, c.readEndedStream(t, stream), []string{path})
 }

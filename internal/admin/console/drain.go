@@ -21,6 +21,9 @@ func WaitUntilSealed(ctx context.Context, client *admin.Client, node admin.Node,
 		line := "the node is silent, and may still have clients"
 		if report := node.LastReport; node.Live && report != nil {
 			line = fmt.Sprintf("%d viewers, %d broadcasters, %d subscriptions, %d slots", report.ViewerCount, report.BroadcasterCount, report.SubscriptionCount, node.SlotCount)
+			if report.EncoderCount > 0 {
+				line += fmt.Sprintf(", %d RTMP or POST encoders that cannot be handed off", report.EncoderCount)
+			}
 		}
 		if line != previousLine {
 			fmt.Fprintf(progress, "%5.1f s  draining: %s\n", time.Since(start).Seconds(), line)

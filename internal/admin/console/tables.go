@@ -38,11 +38,11 @@ func PrintStatus(output io.Writer, status admin.Status) {
 	}
 	summary.Flush()
 	fmt.Fprintln(output)
-	tiers := newTable(output, "TIER", "LIVE", "BOOTING", "DRAINING", "VIEWERS", "BROADCASTERS", "QUEUED", "LIMIT", "RESERVED", "DELAY", "UNACKED")
+	tiers := newTable(output, "TIER", "LIVE", "BOOTING", "DRAINING", "VIEWERS", "BROADCASTERS", "ENCODERS", "QUEUED", "LIMIT", "RESERVED", "DELAY", "UNACKED")
 	for _, name := range Tiers {
 		tier := status.Tiers[name]
 		tiers.addRow(name, fmt.Sprintf("%d/%d", tier.LiveCount, tier.NodeCount), tier.BootingCount, tier.DrainingCount, tier.ViewerCount,
-			tier.BroadcasterCount, tier.QueuedViewerCount+tier.QueuedBroadcasterCount, formatRate(tier.Limit),
+			tier.BroadcasterCount, tier.EncoderCount, tier.QueuedViewerCount+tier.QueuedBroadcasterCount, formatRate(tier.Limit),
 			formatShare(tier.Reserved, tier.Limit), formatSeconds(tier.DeliveryDelaySeconds), tier.AckBacklog)
 	}
 	tiers.Flush()
@@ -50,7 +50,7 @@ func PrintStatus(output io.Writer, status admin.Status) {
 
 // PrintNodes prints one row per node.
 func PrintNodes(output io.Writer, nodes []admin.Node) {
-	rows := newTable(output, "ID", "TIER", "LOCATION", "STATE", "VIEWERS", "BROADCASTERS", "SLOTS", "LIMIT", "RESERVED", "DISK FREE")
+	rows := newTable(output, "ID", "TIER", "LOCATION", "STATE", "VIEWERS", "BROADCASTERS", "ENCODERS", "SLOTS", "LIMIT", "RESERVED", "DISK FREE")
 	for _, node := range nodes {
 		report, location, states, diskFree := cmp.Or(node.LastReport, &admin.Report{}), node.Region, []string{node.State}, ""
 		if node.Hall != "" {
@@ -61,7 +61,7 @@ func PrintNodes(output io.Writer, nodes []admin.Node) {
 		} else if report.Repairing {
 			states = append(states, "not in sync")
 		}
-		rows.addRow(node.ID, node.Tier, location, strings.Join(states, ", "), report.ViewerCount, report.BroadcasterCount, node.SlotCount,
+		rows.addRow(node.ID, node.Tier, location, strings.Join(states, ", "), report.ViewerCount, report.BroadcasterCount, report.EncoderCount, node.SlotCount,
 			formatRate(report.Limit), formatShare(report.Reserved, report.Limit), diskFree)
 	}
 	rows.Flush()
