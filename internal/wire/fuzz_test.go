@@ -98,3 +98,26 @@ func FuzzWatchRequest(f *testing.F) {
 		}
 	})
 }
+
+// The accept loop answers a target that ParseWatchTarget accepts, so net/http must read the same request from it.
+func FuzzWatchTarget(f *testing.F) {
+	f.Add("/v1/streams/shop/live?rendition=low&lower=1&ticket=a%2Bb")
+	f.Add("/v1/streams/a/../b/live")
+	f.Fuzz(func(t *testing.T, target string) {
+		request, ok := ParseWatchTarget(target)
+		if !ok {
+			return
+		}
+		if repeated, ok := ParseWatchTarget(request.FormatTarget()); !ok || repeated != request {
+			t.Errorf("%+v became %+v", request, repeated)
+		}
+		reference, err := url.ParseRequestURI(target)
+		if err != nil {
+			return // a control character, which the parser of the request line refuses first
+		}
+		expected, err := ParseWatchRequest(request.Stream, reference.RawQuery)
+		if err != nil || expected != request || reference.Path != "/v1/streams/"+request.Stream+"/live" {
+			t.Errorf("got %+v, but net/url reads the path %q and %+v, %v", request, reference.Path, expected, err)
+		}
+	})
+}

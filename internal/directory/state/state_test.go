@@ -159,3 +159,32 @@ func FuzzApply(f *testing.F) {
 		}
 	})
 }
+
+// FuzzDecodeSnapshot checks that the encoding of any accepted snapshot is canonical.
+func FuzzDecodeSnapshot(f *testing.F) {
+	f.Add([]byte(`{"version":1,"nodes":{"a":{"id":"a"}}}`))
+	s := newState()
+	s.Apply(makeActivation("c0", topology.TierCentral, 1, 0))
+	seed, err := s.EncodeSnapshot()
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decoded, err := state.DecodeSnapshot(data)
+		if err != nil {
+			return
+		}
+		first, err := decoded.EncodeSnapshot()
+		if err != nil {
+			return // a time that JSON cannot represent
+		}
+		restored, err := state.DecodeSnapshot(first)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if second, _ := restored.EncodeSnapshot(); !bytes.Equal(first, second) {
+			t.Fatal("the restored state has a different snapshot")
+		}
+	})
+}
