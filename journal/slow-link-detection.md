@@ -17,3 +17,7 @@ sum to zero whatever the path; only a link that cannot keep up makes the sum gro
 A slow **inbound** link showed another trap. The edge lost its upstreams and handed its viewers off, as it should. Then, idle, it looked
 healthy and empty, drew the whole queue, and failed again. It now cuts its rate after an isolation that cost it most of its viewers, and
 refills at 4% a second. The condition keeps a cluster-wide stall, where nobody can move, from cutting every edge.
+
+With that rule `wide-area.yaml` (13 machines, real sizes, 40 ms, 0.5% loss) still had 12 misses. Loss-based congestion control carries
+about 5 Mbit/s on such a path, too little to catch up after a failover. Relays now select BBR on paths over 10 ms, and a viewer gives up
+on a record that stops half-way after 0.8 s. With both, not measured apart, the run passed: delivery p99 1.07 s, worst 2.65 s.
