@@ -14,7 +14,7 @@ import (
 // A write is followed by a pause in proportion to the view's size, so that a fleet's total write rate stays bounded.
 const (
 	minimumWriteInterval = time.Second
-	writeIntervalPerNode = 10 * time.Millisecond
+	writeIntervalPerNode = 50 * time.Millisecond
 )
 
 // viewCache keeps a view for a restart during a directory outage. It is never synced: a lost file only means that the
