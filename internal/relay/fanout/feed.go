@@ -152,6 +152,8 @@ func (q *fifo[T]) push(item T) {
 	q.items = append(q.items, item)
 }
 
+func (q *fifo[T]) peek() T { return q.items[q.head] }
+
 func (q *fifo[T]) pop() (item T) {
 	item, q.items[q.head] = q.items[q.head], item
 	q.head++

@@ -22,6 +22,9 @@ import (
 const (
 	// maxBatchViewers bounds the writes between two checks of the clock and the inbox.
 	maxBatchViewers = 64
+	// A group whose segment has waited for overdueLag, the longest pass of a full link, serves overdueTurnLength viewers per turn.
+	overdueLag        = time.Second
+	overdueTurnLength = 16
 	// maxRunTime is how long a worker runs before it parks. On one processor, only that lets the runtime poll the network.
 	maxRunTime = 4 * time.Millisecond
 )
@@ -42,11 +45,12 @@ type Worker struct {
 	byDescriptor map[int]*Viewer
 	feeds        map[string]*feed
 
-	passes   fifo[*group]  // groups with a pass in progress, served in turn so that small streams do not wait for large ones
-	urgent   fifo[*Viewer] // joins, control records and retries
-	deferred []*Viewer     // waiting for retryAt
-	retryAt  time.Time     // the earliest among deferred
-	silent   []*Viewer     // due for a heartbeat before the next sweep
+	passes     fifo[*group]  // groups with a pass in progress, served in turn so that small streams do not wait for large ones
+	turnLength int           // viewers served in the turn of the first of passes
+	urgent     fifo[*Viewer] // joins, control records and retries
+	deferred   []*Viewer     // waiting for retryAt
+	retryAt    time.Time     // the earliest among deferred
+	silent     []*Viewer     // due for a heartbeat before the next sweep
 
 	unchargedBytes        int
 	ciphertext, gapRecord []byte
@@ -166,13 +170,7 @@ func (w *Worker) serveBatch(now time.Time) (limited bool) {
 			}
 		}
 		if !w.passes.isEmpty() {
-			g := w.passes.pop()
-			if v := g.takeNext(); v == nil {
-				g.scheduled = false
-			} else {
-				w.passes.push(g)
-				w.serve(v, now)
-			}
+			w.advancePass(now)
 		}
 	}
 	if w.unchargedBytes > 0 {
@@ -180,6 +178,25 @@ func (w *Worker) serveBatch(now time.Time) (limited bool) {
 		w.unchargedBytes = 0
 	}
 	return w.hasWork() && count < maxBatchViewers
+}
+
+// advancePass serves the next viewer of the group whose turn it is. With equal turns, the smaller groups
+// would keep their pace and all of a backlog would fall on the largest, so an overdue group gets longer turns.
+func (w *Worker) advancePass(now time.Time) {
+	g := w.passes.peek()
+	v := g.takeNext()
+	if v == nil {
+		w.passes.pop()
+		g.scheduled, w.turnLength = false, 0
+		return
+	}
+	index := g.window.FindAfter(v.cursor.sequence)
+	isOverdue := v.cursor.started && !v.cursor.slow && index < len(g.window) && now.Sub(g.window[index].ArrivedAt) > overdueLag
+	if w.turnLength++; !isOverdue || w.turnLength >= overdueTurnLength {
+		w.passes.push(w.passes.pop())
+		w.turnLength = 0
+	}
+	w.serve(v, now)
 }
 
 func (w *Worker) hasWork() bool { return !w.urgent.isEmpty() || !w.passes.isEmpty() }
