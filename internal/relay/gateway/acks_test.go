@@ -208,3 +208,19 @@ func TestTrackerIsBounded(t *testing.T) {
 		t.Errorf("the tracker has %d segments from index %d, expected the newest %d", count, first, wire.MaxPendingSegments)
 	}
 }
+
+func TestOnlyLiveSegmentThatNoHallHasIsUrgent(t *testing.T) {
+	var tracker ackTracker
+	now := time.Unix(1000, 0)
+	tracker.addForwarded(0, now, now.Add(time.Second))
+	tracker.addForwarded(1, now, now)
+	for step, test := range []struct {
+		hall     int
+		index    uint32
+		expected bool
+	}{{0, 0, false}, {1, 0, true}, {1, 0, false}, {0, 1, false}, {1, 1, false}} {
+		if isUrgent := tracker.recordMissing(test.hall, wire.Missing{First: test.index, Count: 1}, now); isUrgent != test.expected {
+			t.Errorf("step %d: isUrgent = %t, expected %t", step, isUrgent, test.expected)
+		}
+	}
+}

@@ -131,7 +131,9 @@ func (s *session) handleStored(hall int, stored wire.Stored) {
 func (s *session) handleMissing(hall int, missing wire.Missing) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.tracker.recordMissing(hall, missing, time.Now())
+	if s.tracker.recordMissing(hall, missing, time.Now()) {
+		s.signal()
+	}
 }
 
 // fail ends the session with an error record. The first failure stands.
