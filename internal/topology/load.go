@@ -63,9 +63,10 @@ type RelayLoad struct {
 // Loads is an immutable, always slightly stale hint for redirects and retry hints.
 type Loads struct {
 	// Relays lists every usable relay of a small cluster. In a large one it is a
-	// fresh sample: a uniform part, plus some of the receiver's region and of the central tier.
+	// fresh sample: a uniform part, plus some of the receiver's region, of the central tier and of the free cloud relays.
 	Relays         []RelayLoad
 	QueuedRate     float64       // of the whole cluster
+	FreeCloudCount int           // cloud relays with free capacity, of which Relays may list only some
 	NextCapacityIn time.Duration // until the next cloud node is expected; 0 if none is booting
 	ReceivedAt     time.Time     // by the receiver's monotonic clock
 }

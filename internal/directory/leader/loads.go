@@ -62,6 +62,7 @@ func (t *Tracker) SampleLoads(region string) *protocol.Loads {
 	}
 	loads := &protocol.Loads{
 		NodeIDs: make([]string, len(sample)), Rates: make([][3]int64, len(sample)), QueuedRate: int64(t.loads.queuedRate),
+		FreeCloudCount: len(t.loads.freeCloud),
 	}
 	for index, session := range sample {
 		loads.NodeIDs[index] = session.node.ID

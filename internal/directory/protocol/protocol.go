@@ -47,6 +47,7 @@ type Loads struct {
 	NodeIDs        []string      `json:"nodes"`
 	Rates          [][3]int64    `json:"rates"` // Free, ReserveFree and Spare, by index of NodeIDs
 	QueuedRate     int64         `json:"queued"`
+	FreeCloudCount int           `json:"free_cloud,omitempty"`
 	NextCapacityIn time.Duration `json:"next_capacity"`
 }
 
@@ -54,7 +55,7 @@ type Loads struct {
 func (l *Loads) Expand(receivedAt time.Time) *topology.Loads {
 	loads := &topology.Loads{
 		Relays:     make([]topology.RelayLoad, min(len(l.NodeIDs), len(l.Rates))),
-		QueuedRate: float64(l.QueuedRate), NextCapacityIn: l.NextCapacityIn, ReceivedAt: receivedAt,
+		QueuedRate: float64(l.QueuedRate), FreeCloudCount: l.FreeCloudCount, NextCapacityIn: l.NextCapacityIn, ReceivedAt: receivedAt,
 	}
 	for index := range loads.Relays {
 		loads.Relays[index] = topology.RelayLoad{NodeID: l.NodeIDs[index], Free: float64(l.Rates[index][0]), ReserveFree: float64(l.Rates[index][1]), Spare: float64(l.Rates[index][2])}

@@ -234,3 +234,34 @@ func TestPeersFollowTheView(t *testing.T) {
 		t.Errorf("the first view again gives %d peers, expected 3 without the moved one", len(relay.cluster.peers))
 	}
 }
+
+// countSpills returns how many newcomers of testCosts[0] a relay redirects before its next hint.
+func countSpills(relay *Controller, loads topology.Loads) (count int) {
+	relay.SetLoads(&loads)
+	for relay.drawSpillTarget(testCosts[0]) != nil {
+		count++
+	}
+	return count
+}
+
+func TestFleetDoesNotOverrunOneFreeRelay(t *testing.T) {
+	const relayCount, sampleSize = 200, 20
+	c := newTestCluster(relayCount, 1)
+	cloud := &topology.Node{ID: "cloud", PublicURL: "cloud", Role: topology.RoleRelay, Tier: topology.TierCloud, EgressRate: testRate, Alive: true, State: topology.StateActive}
+	c.view.Nodes[cloud.ID] = cloud
+	loads := topology.Loads{ReceivedAt: c.now, FreeCloudCount: 1, Relays: []topology.RelayLoad{{NodeID: cloud.ID, Free: testRate, ReserveFree: testRate}}}
+	for index := range sampleSize {
+		loads.Relays = append(loads.Relays, topology.RelayLoad{NodeID: fmt.Sprint("edge-", index)})
+	}
+	for _, test := range []struct{ queuedRate, minShare, maxShare float64 }{{0, 1.2, 1.8}, {10 * testRate, 0.1, 0.3}} {
+		loads.QueuedRate = test.queuedRate
+		share := 0.0
+		for _, relay := range c.relays {
+			relay.SetView(c.view)
+			share += float64(countSpills(relay, loads)) * testCosts[0] / testRate
+		}
+		if share < test.minShare || share > test.maxShare {
+			t.Errorf("with QueuedRate %.0f the fleet sent %.2f of the cloud relay's link, expected %.1f to %.1f", test.queuedRate, share, test.minShare, test.maxShare)
+		}
+	}
+}

@@ -18,6 +18,9 @@ const (
 	// 1, capacity still fills when only some relays overflow; the budget is what
 	// keeps a crowd from jumping onto one relay on stale news.
 	spillFactor = 1.5
+	// crowdSurcharge applies while the queue alone would fill all free capacity. Every relay then spends its whole
+	// budget at every hint, and with small segments the target's responses would put its link seconds behind.
+	crowdSurcharge = 12 * refusalSize
 	// minSpillShare of a peer's link must be free; less is churn that its own queue takes.
 	minSpillShare = 0.01
 	// Without news for staleLoadsAge, every peer is assumed to have assumedFreeShare free.
@@ -107,7 +110,8 @@ type cluster struct {
 	drain, resume      pool                 // by room below those limits
 	gateways           [3]pool              // central, cloud, edge; by room for broadcasters
 	spillSpeed         float64              // sum of the spill budgets
-	rebalance          pool                 // by room that the peer itself does not need
+	spillSurcharge     float64              // charged to those budgets for each newcomer, besides its cost
+	rebalance          pool                 // by this relay's share of the room that the peer itself does not need
 	cloudFreePerRelay  float64
 	queuedRatePerRelay float64
 	nextCapacityAt     time.Time
@@ -187,7 +191,9 @@ func (c *Controller) SetLoads(loads *topology.Loads) {
 	for _, p := range k.peers {
 		p.hasLoad = false
 	}
-	sampleCount, regionCount := 1.0, 1.0
+	relayCount := float64(len(k.peers) + 1)
+	sampleCount, cloudSenderCount := k.countSenders(loads)
+	regionCount := 1.0
 	for _, load := range loads.Relays {
 		p := k.peersByID[load.NodeID]
 		if p == nil {
@@ -204,35 +210,61 @@ func (c *Controller) SetLoads(loads *topology.Loads) {
 			spillIndex = spillRegion
 			regionCount++
 		}
-		sampleCount++
 		k.spill[spillIndex].add(p, load.Free-minSpillShare*p.EgressRate)
 		k.gateways[gatewayIndex].add(p, p.getRoom(p.limits.broadcaster))
 		k.drain.add(p, p.getRoom(p.limits.drain))
 		k.resume.add(p, load.ReserveFree)
-		if p.Tier != topology.TierCentral {
-			k.rebalance.add(p, load.Spare-minSpillShare*p.EgressRate)
+		switch spare := load.Spare - minSpillShare*p.EgressRate; p.Tier {
+		case topology.TierEdge:
+			k.rebalance.add(p, spare/sampleCount)
+		case topology.TierCloud:
+			k.rebalance.add(p, spare/cloudSenderCount)
 		}
 	}
 
-	relayCount := float64(len(k.peers) + 1)
-	k.spillSpeed = 0
+	totalFree := 0.0
+	k.spillSpeed, k.spillSurcharge = 0, 0
 	for index := range k.spill {
 		senderCount := sampleCount
 		switch index {
 		case spillRegion:
 			senderCount = regionCount
+		case spillCloud:
+			senderCount = cloudSenderCount
 		case spillCentral:
 			senderCount = relayCount // central relays are oversampled
 		}
 		k.spill[index].budget = k.spill[index].getTotal() * spillFactor / senderCount
 		k.spillSpeed += k.spill[index].budget
+		totalFree += k.spill[index].getTotal() * relayCount / max(senderCount, sampleCount)
 	}
-	k.cloudFreePerRelay = k.spill[spillCloud].getTotal() / sampleCount
+	if loads.QueuedRate > totalFree {
+		k.spillSurcharge = crowdSurcharge
+		k.spillSpeed *= c.meanCost / (c.meanCost + crowdSurcharge)
+	}
+	k.cloudFreePerRelay = k.spill[spillCloud].getTotal() / cloudSenderCount
 	k.queuedRatePerRelay = loads.QueuedRate / relayCount
-	k.rebalance.budget = min(rebalanceFactor*(k.rebalance.getTotal()/sampleCount-k.queuedRatePerRelay), maxRebalanceShare*c.linkRate)
+	k.rebalance.budget = min(rebalanceFactor*(k.rebalance.getTotal()-k.queuedRatePerRelay), maxRebalanceShare*c.linkRate)
 	k.resume.budget = k.resume.getTotal()
 	k.drain.budget = drainFactor * k.drain.getTotal()
 	k.gateways[0].budget = handBackFactor * k.gateways[0].getTotal() / relayCount
+}
+
+// countSenders returns the size of the sample with this relay, which is about how many relays hear of each listed
+// edge, and how many hear of each listed cloud relay. While few have room, that is the whole fleet.
+func (k *cluster) countSenders(loads *topology.Loads) (sampleCount, cloudSenderCount float64) {
+	sampleCount = 1
+	freeCloudCount := 0.0
+	for _, load := range loads.Relays {
+		if p := k.peersByID[load.NodeID]; p != nil {
+			sampleCount++
+			if p.Tier == topology.TierCloud && load.Free > 0 {
+				freeCloudCount++
+			}
+		}
+	}
+	listedShare := min(freeCloudCount/float64(max(loads.FreeCloudCount, 1)), 1)
+	return sampleCount, max(sampleCount, listedShare*float64(len(k.peers)+1))
 }
 
 // refreshStaleLoads keeps spilling possible, at a low rate, while the directory is down.
@@ -253,7 +285,7 @@ func (c *Controller) refreshStaleLoads(now time.Time) {
 // drawSpillTarget returns a relay with room for a newcomer or nil.
 func (c *Controller) drawSpillTarget(cost float64) *peer {
 	for index := range spillPoolCount {
-		if target := c.cluster.spill[index].drawWithinBudget(c.random, cost); target != nil {
+		if target := c.cluster.spill[index].drawWithinBudget(c.random, cost+c.cluster.spillSurcharge); target != nil {
 			return target
 		}
 	}
