@@ -14,7 +14,7 @@ release: ## Build static binaries and checksums in dist/
 	deploy/release.sh dist
 
 test: ## Run the Go tests; needs only Go
-	go test ./...
+	go test -count 1 ./...
 
 audit: ## Check the promises from outside with SEED: overlapping faults on a -race build, then the 4 s at three times the load
 	go test ./test/audit -count 1 -v -timeout 20m -seed $(SEED) -race-nodes
@@ -29,10 +29,10 @@ lint: ## Run gofmt, go vet and staticcheck on all Go code
 	GOOS=darwin go vet ./...
 
 test-video: ## Test real encoders, players and the dashboard; needs ffmpeg, Chromium and npm
-	go test -v -p 1 -parallel 4 -timeout 20m -tags video ./test/video/... ./test/dashboard/...
+	go test -v -count 1 -p 1 -parallel 4 -timeout 20m -tags video ./test/video/... ./test/dashboard/...
 
 test-restart: ## Restart every node twice under load, while rotating the keys
-	go test -v -tags slow -run RollingRestart ./test/operations
+	go test -v -count 1 -tags slow -run RollingRestart ./test/operations
 
 chaos: build ## Run COUNT random fault schedules from SEED
 	bin/vokalo chaos --seed $(SEED) --count $(COUNT)
