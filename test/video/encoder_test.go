@@ -12,6 +12,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/cluster"
 	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/hls"
 	"github.com/vokalo-live/vokalo/internal/scenario"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
@@ -28,10 +29,13 @@ func TestRTMPS(t *testing.T) {
 			}
 		}
 	})
-	path := encodeFile(t, "input.mp4", standardInput+"-t 4")
+	path := encodeFile(t, "input.mp4", standardInput)
+	browser := openPage(t, c.edgeURLs[0]+"/watch/"+stream)
 	url := strings.Replace(c.formatRTMPURL(t, stream), "rtmp:", "rtmps:", 1)
 	runFFmpeg(t, newFFmpeg(formatCopy(path)+"-f flv -tls_verify 1 -ca_file "+files.CertificateFile, url))
-	checkStored(t, inputCase{renditions: []string{"180p"}}, c.readEndedStream(t, stream), []string{path})
+	test := inputCase{renditions: []string{"180p"}}
+	checkStored(t, test, c.readEndedStream(t, stream), []string{path})
+	checkNativePlayback(t, browser, test)
 }
 
 // The encoder's relay dies and returns. ffmpeg reconnects by itself, with its timestamps continuing.
@@ -41,14 +45,18 @@ func TestEncoderReconnects(t *testing.T) {
 	const retry = "-map 0 -map 1 -flags +global_header -f fifo -fifo_format flv -attempt_recovery 1 -recover_any_error 1 -recovery_wait_time 1 -restart_with_keyframe 1 -drop_pkts_on_overflow 1"
 	c := startCluster(t, 1)
 	browser := openPage(t, c.edgeURLs[0]+"/watch/"+stream)
+	hlsBrowser := openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream))
 	encoder := startProcess(t, newCamera(t, lowLatency+retry, c.formatRTMPURL(t, stream)))
 	browser.waitForPlayback(t, 1)
+	hlsBrowser.waitForPlayback(t, 1)
 	relay := c.findRelay(t, c.ingestURL)
 	relay.Kill()
 	waitForStatus(t, browser, "Host reconnecting")
 	requireNoError(t, relay.Start())
 	browser.resetMeasurement(t)
+	hlsBrowser.resetMeasurement(t)
 	browser.waitForPlayback(t, 5) // more than was buffered
+	hlsBrowser.waitForPlayback(t, 5)
 	encoder.command.Process.Signal(os.Interrupt)
 	epochs := c.readEndedStream(t, stream)
 	if len(epochs) < 2 {

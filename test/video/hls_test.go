@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/cluster"
@@ -100,8 +101,21 @@ func fetchURL(t *testing.T, url string) (status int, body string) {
 // startFFmpegPlayer plays the first variant from its oldest segment, once the stream is on air, and saves what it receives.
 func startFFmpegPlayer(t *testing.T, url string) (player *process, path string) {
 	path = filepath.Join(harness.CreateDirectory(t), "played.nut")
-	const retry = "-reconnect 1 -reconnect_on_http_error 404 -reconnect_delay_max 30 "
-	return startProcess(t, newFFmpeg(retry+"-live_start_index 0 -i "+url+" -map 0:p:0 -c copy -y", path)), path
+	// ffmpeg's own retries back off exponentially, and could miss a short broadcast that starts late.
+	redirector := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for ; r.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+			response, err := http.Get(url)
+			if err != nil {
+				break
+			}
+			if response.Body.Close(); response.StatusCode != http.StatusNotFound {
+				break
+			}
+		}
+		http.Redirect(w, r, url, http.StatusTemporaryRedirect)
+	}))
+	t.Cleanup(redirector.Close)
+	return startProcess(t, newFFmpeg("-live_start_index 0 -i "+redirector.URL+"/index.m3u8 -map 0:p:0 -c copy -y", path)), path
 }
 
 // checkPlayed requires that actual is a run of at least half of expected. A player may join late, and a last segment of under 100 ms is not listed.
@@ -120,8 +134,8 @@ func checkPlayed(t *testing.T, description string, actual, expected []frame) {
 func TestHLSInputs(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2, requirePlaybackToken)
-	kinds := []string{"post-ladder", "obs-defaults", "29.97-fps", "variable-frame-rate", "audio-only", "video-only",
-		"timestamp-jump", "timestamp-wrap", "resolution-in-band", "resolution-new-moov", "outgrown-override"}
+	kinds := []string{"rtmp-multitrack", "post-ladder", "publish-stdin", "publish-rtmp", "obs-defaults", "29.97-fps", "variable-frame-rate",
+		"audio-only", "video-only", "timestamp-jump", "timestamp-wrap", "resolution-in-band", "resolution-new-moov", "outgrown-override"}
 	cases := listInputCases()
 	for _, kind := range kinds {
 		t.Run(kind, func(t *testing.T) {

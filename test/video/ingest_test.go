@@ -49,7 +49,9 @@ func publishWithLowOverride(t *testing.T, c *testCluster, stream string, paths .
 
 func publishMultitrack(t *testing.T, c *testCluster, stream string, paths ...string) {
 	command := newFFmpeg(formatCopy(paths[0])+"-f flv", c.formatRTMPURL(t, stream))
-	command.Path = findMultitrackFFmpeg(t)
+	var err error
+	command.Path, err = findMultitrackFFmpeg()
+	requireNoError(t, err)
 	runFFmpeg(t, command)
 }
 
@@ -134,19 +136,24 @@ func TestInputs(t *testing.T) {
 			test.publish(t, c, test.name, paths...)
 			epochs := c.readEndedStream(t, test.name)
 			checkStored(t, test, epochs, paths)
-
-			waitForStatus(t, browser, "The broadcast has ended.")
-			// However far it has skipped, the player must start by itself, before checkBufferDecodes seeks.
-			var played measurement
-			waitUntil(t, "the player has started", func() bool {
-				played = browser.getMeasurement(t)
-				return played.PlayedSeconds > 0 && (test.renditions[0] == "audio" || played.FrameCount > 0)
-			})
-			checkBufferDecodes(t, browser, test)
+			played := checkNativePlayback(t, browser, test)
 			t.Logf("%d segments in the last of %d epochs, declared %+v; live, the browser decoded %d frames with %d stalls",
 				len(epochs[len(epochs)-1].sets), len(epochs), epochs[len(epochs)-1].broadcast.Renditions, played.FrameCount, played.StallCount)
 		})
 	}
+}
+
+// checkNativePlayback requires that the watch page has played a broadcast that has ended. It returns the live measurement.
+func checkNativePlayback(t *testing.T, browser *page, test inputCase) (played measurement) {
+	t.Helper()
+	waitForStatus(t, browser, "The broadcast has ended.")
+	// However far it has skipped, the player must start by itself, before checkBufferDecodes seeks.
+	waitUntil(t, "the player has started", func() bool {
+		played = browser.getMeasurement(t)
+		return played.PlayedSeconds > 0 && (test.renditions[0] == "audio" || played.FrameCount > 0)
+	})
+	checkBufferDecodes(t, browser, test)
+	return played
 }
 
 // checkBufferDecodes plays again what the player has buffered. Live, a browser that

@@ -27,6 +27,9 @@ func TestMain(m *testing.M) {
 		fmt.Fprintln(os.Stderr, "the video tests need ffmpeg with libx264:", err)
 		os.Exit(1)
 	}
+	// An installation would take CPU time from running tests. The tests that need a result report its error.
+	findMultitrackFFmpeg()
+	loadHLSLibrary()
 	harness.RunTests(m)
 }
 
