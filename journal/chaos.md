@@ -22,3 +22,5 @@ connection until another gateway accepts it, the close cannot reach it, and it w
 
 A broadcaster that is silent for over 16 s still outlasts its gateway. Viewers need no such delay: they abandon a
 connection after 1.5 s of silence.
+
+After the three changes, each of the five seeds was run once more, and passed.

@@ -23,7 +23,7 @@ our seeded timer and call `ForgetLeader` and `Campaign`. One seed then replays e
 2. **Remove the member and add it under a new ID.** The library's supported route. It needs a live quorum, and it would
    be needed at every start, since any disk may be old. It deadlocks like the first.
 3. **Ask the peers for their term and last position, and use the highest as a floor.** This was the starting design.
-   Reasoning found four gaps in it, and the simulation later confirmed each by mutation (`guards-directory.md`):
+   Reasoning found four gaps in it, and the simulation later confirmed each by mutation (`guards.md`):
    - *A peer that answers may have lost its own disk.* Only caught-up peers count toward the small quorum (two of two
      peers, or three of four). Otherwise every peer must answer.
    - *A promise can still be in flight.* With five replicas, the leader holds the old process's acknowledgement, three
