@@ -11,8 +11,8 @@ import (
 
 // cleanupScript waits for the end of its input, then kills process group $1 and
 // removes directory $2. The second attempt covers files that a dying process
-// created during the first.
-const cleanupScript = `trap '' INT TERM HUP; read _; kill -s KILL -- "-$1"; rm -rf -- "$2" || { sleep 1; rm -rf -- "$2"; }`
+// created during the first. `command -p` finds the utilities whatever PATH is.
+const cleanupScript = `trap '' INT TERM HUP; read _; kill -s KILL -- "-$1"; command -p rm -rf -- "$2" || { command -p sleep 1; command -p rm -rf -- "$2"; }`
 
 // watchdog ends a cluster's processes and removes its directory when the
 // launcher exits, for any reason. It relies only on a pipe and /bin/sh, so it

@@ -212,7 +212,8 @@ func joinViewer(t *testing.T, ctx context.Context, options client.ViewerOptions)
 func TestUpPrintsAPageThatPlaysWithoutFFmpeg(t *testing.T) {
 	t.Parallel()
 	command := exec.Command(harness.GetBinary(), "up", "--edges", "1")
-	command.Env = append(os.Environ(), "PATH="+t.TempDir())
+	temporaryDirectory := t.TempDir()
+	command.Env = append(os.Environ(), "PATH="+t.TempDir(), "TMPDIR="+temporaryDirectory)
 	up := startProcess(t, command)
 	var url string
 	waitUntil(t, "vokalo up prints a watch page", func() bool {
@@ -225,6 +226,9 @@ func TestUpPrintsAPageThatPlaysWithoutFFmpeg(t *testing.T) {
 	}
 	command.Process.Signal(os.Interrupt)
 	requireNoError(t, up.waitForExit(t))
+	if entries, err := os.ReadDir(temporaryDirectory); err != nil || len(entries) > 0 {
+		t.Errorf("vokalo up left %v in TMPDIR, error %v", entries, err)
+	}
 }
 
 // With OBS's default of a keyframe every 8.3 s, a viewer joins between keyframes, and a gap leaves frames that lack theirs.
