@@ -19,11 +19,15 @@ const (
 	waiterSpread     = 50 * time.Millisecond
 )
 
+// waiterIdleTimes are how long the waiters' connections are open before their requests. A request that follows
+// its handshake closely is answered in the accept loop; a connection that stays idle goes to net/http.
+var waiterIdleTimes = []time.Duration{100 * time.Millisecond, 2 * time.Second}
+
 // measureDelay reports the delivery delay on an unloaded path, and what waiting for a cold stream adds.
 func measureDelay(ctx context.Context, t *testbed) error {
 	s := setup{
 		coreCount: serverCoreCount, linkMbps: unloadedLinkMbps,
-		segmentSizes: slices.Repeat([]int{cmp.Or(t.segmentSize, defaultSegmentSize)}, 1+t.runCount),
+		segmentSizes: slices.Repeat([]int{cmp.Or(t.segmentSize, defaultSegmentSize)}, 1+len(waiterIdleTimes)*t.runCount),
 	}
 	return t.runWithAudience(ctx, t.startRelay, s, func(a *audience) error {
 		if err := a.joinViewers(cmp.Or(t.viewerCount, 100), getFirstStream); err != nil {
@@ -34,9 +38,11 @@ func measureDelay(ctx context.Context, t *testbed) error {
 			return err
 		}
 		fmt.Printf("end of capture to last byte: %s\n", observed.formatDelays())
-		for streamIndex := 1; streamIndex <= t.runCount && err == nil; streamIndex++ {
+		for streamIndex := 1; streamIndex < len(s.segmentSizes) && err == nil; streamIndex++ {
 			a.closeViewers()
-			err = measureWaiters(a, streamIndex)
+			if err = sleep(a.ctx, time.Second); err == nil {
+				err = measureWaiters(a, streamIndex, waiterIdleTimes[(streamIndex-1)%len(waiterIdleTimes)])
+			}
 		}
 		return err
 	})
@@ -44,7 +50,7 @@ func measureDelay(ctx context.Context, t *testbed) error {
 
 // measureWaiters requests a stream that the edge does not carry. A waiter's added delay runs until its
 // first segment is complete, from its request or from the first waiter's segment, whichever is later.
-func measureWaiters(a *audience, streamIndex int) (err error) {
+func measureWaiters(a *audience, streamIndex int, idleTime time.Duration) (err error) {
 	waiters := make([]*viewer, waiterCount)
 	for index := range waiters {
 		if waiters[index], err = a.connectViewer(index, streamIndex); err != nil {
@@ -56,7 +62,7 @@ func measureWaiters(a *audience, streamIndex int) (err error) {
 		var group errgroup.Group
 		for index, v := range waiters {
 			group.Go(func() error {
-				time.Sleep(time.Second + waiterSpread*time.Duration(index)/waiterCount)
+				time.Sleep(idleTime + waiterSpread*time.Duration(index)/waiterCount)
 				requestTimes[index] = time.Now()
 				return a.startViewer(v)
 			})
@@ -75,7 +81,7 @@ func measureWaiters(a *audience, streamIndex int) (err error) {
 			addedDelays = append(addedDelays, min(d.receivedAt.Sub(fetchedAt), d.receivedAt.Sub(requestTimes[d.viewer.index])))
 		}
 	}
-	fmt.Printf("cold stream: first segment after %.1f ms; added delay of %d waiters: %s\n",
-		fetchedAt.Sub(requestTimes[0]).Seconds()*1e3, len(served), formatQuantiles(addedDelays))
+	fmt.Printf("cold stream, connections idle for %v: first segment after %.1f ms; added delay of %d waiters: %s\n",
+		idleTime, fetchedAt.Sub(requestTimes[0]).Seconds()*1e3, len(served), formatQuantiles(addedDelays))
 	return nil
 }
