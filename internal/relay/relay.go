@@ -62,6 +62,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	if keys.Role != topology.RoleRelay {
 		return fmt.Errorf("key_directory %s holds the keys of role %q, expected relay", node.KeyDirectory, keys.Role)
 	}
+	go growDescriptorTable()
 	linkListener, err := net.Listen("tcp", node.Listen)
 	if err != nil {
 		return err
