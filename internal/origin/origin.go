@@ -46,7 +46,7 @@ const (
 	ackShare = pace.AckCost / (2 * 1514.0)
 )
 
-// Directory is the part of topology.Directory that an origin uses.
+// Directory is the part of agent.Agent that an origin uses.
 type Directory interface {
 	GetView() *topology.View
 	WatchChanges() <-chan struct{}

@@ -11,9 +11,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/strictyaml"
 )
 
-// MaxFileBytes is the largest scenario file that is accepted.
-const MaxFileBytes = strictyaml.MaxFileBytes
-
 // Load reads and parses the scenario file at path.
 func Load(path string) (*Scenario, error) {
 	data, err := strictyaml.ReadFile(path)

@@ -1,7 +1,6 @@
 package topology
 
 import (
-	"context"
 	"errors"
 	"time"
 )
@@ -73,21 +72,3 @@ type Loads struct {
 
 // ErrRevoked reports a publish token that was issued before its stream's key was revoked.
 var ErrRevoked = errors.New("the stream key has been revoked")
-
-// Directory is a node's cached access to the directory. Only OpenBroadcast and
-// RequestDrain wait for the network.
-type Directory interface {
-	// GetView returns the latest view, or nil before the first.
-	GetView() *View
-	// GetLoads returns the latest loads, or nil before the first.
-	GetLoads() *Loads
-	// WatchChanges returns a channel that is closed when the view, the loads or the activation next change.
-	WatchChanges() <-chan struct{}
-	// IsActivated reports whether the directory has committed this process's
-	// incarnation. Until then, the view's entry for this node describes an earlier process.
-	IsActivated() bool
-	// OpenBroadcast commits the stream's next epoch and returns its signed grant.
-	OpenBroadcast(ctx context.Context, stream string, tokenIssuedAt time.Time) (grant string, err error)
-	// RequestDrain asks the directory to drain this node.
-	RequestDrain(ctx context.Context) error
-}

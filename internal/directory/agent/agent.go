@@ -34,7 +34,8 @@ const (
 	requestTimeout = 15 * time.Second
 )
 
-// Agent implements topology.Directory. It is safe for concurrent use.
+// Agent is a node's cached access to the directory. Only OpenBroadcast and RequestDrain wait for the network.
+// It is safe for concurrent use.
 type Agent struct {
 	description topology.Node
 	bootID      uint64
@@ -53,8 +54,6 @@ type Agent struct {
 	recordedIncarnation uint64
 	superseded          bool
 }
-
-var _ topology.Directory = (*Agent)(nil)
 
 // New returns the agent of the node that settings describes, in the role of keys. GetView returns the view cached in
 // settings.DataDirectory, if there is one, until Run has reached the leader.
@@ -78,16 +77,17 @@ func New(settings config.Node, keys *auth.Keys, logger *slog.Logger) (*Agent, er
 	return agent, nil
 }
 
-// GetView implements topology.Directory.
+// GetView returns the latest view, or nil before the first.
 func (a *Agent) GetView() *topology.View { return a.view.Load() }
 
-// GetLoads implements topology.Directory.
+// GetLoads returns the latest loads, or nil before the first.
 func (a *Agent) GetLoads() *topology.Loads { return a.loads.Load() }
 
-// WatchChanges implements topology.Directory.
+// WatchChanges returns a channel that is closed when the view, the loads or the activation next change.
 func (a *Agent) WatchChanges() <-chan struct{} { return a.changes.getChannel() }
 
-// IsActivated implements topology.Directory.
+// IsActivated reports whether the directory has committed this process's
+// incarnation. Until then, the view's entry for this node describes an earlier process.
 func (a *Agent) IsActivated() bool { return a.incarnation.Load() != 0 }
 
 // ReportNow sends the next heartbeat without waiting for its interval, for example after sealing.
@@ -98,7 +98,7 @@ func (a *Agent) ReportNow() {
 	}
 }
 
-// OpenBroadcast implements topology.Directory. It waits through a leader change.
+// OpenBroadcast commits the stream's next epoch and returns its signed grant. It waits through a leader change.
 func (a *Agent) OpenBroadcast(ctx context.Context, stream string, tokenIssuedAt time.Time) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -110,7 +110,7 @@ func (a *Agent) OpenBroadcast(ctx context.Context, stream string, tokenIssuedAt 
 	return reply.Grant, err
 }
 
-// RequestDrain implements topology.Directory. It first waits for the activation.
+// RequestDrain asks the directory to drain this node. It first waits for the activation.
 func (a *Agent) RequestDrain(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()

@@ -11,7 +11,6 @@ import (
 
 // Request asks the relay for egress capacity for one broadcaster's connection.
 type Request struct {
-	Stream  string
 	Cost    float64            // wire bytes per second; see ComputeCost
 	Resume  bool               // the broadcaster is admitted and has a valid resume ticket
 	Handoff wire.HandoffReason // set if the resume follows a handoff, so the broadcaster still has another connection

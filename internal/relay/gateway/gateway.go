@@ -33,11 +33,18 @@ const handoffRetryInterval = time.Second
 // maxSessionsPerStream leaves room for the attempts of a race, and for dead connections until their timeout.
 const maxSessionsPerStream = 8
 
+// Directory is the part of agent.Agent that a gateway uses.
+type Directory interface {
+	GetView() *topology.View
+	WatchChanges() <-chan struct{}
+	OpenBroadcast(ctx context.Context, stream string, tokenIssuedAt time.Time) (grant string, err error)
+}
+
 // Options configures a Gateway.
 type Options struct {
 	NodeID     string
 	Keys       *auth.Keys // of the relay role
-	Directory  topology.Directory
+	Directory  Directory
 	Capacity   Capacity
 	Limiter    *pace.Limiter // paces the links to origins; nil for none
 	EgressRate float64       // of the relay's link, in wire bytes per second; it sizes the budget for resends

@@ -195,7 +195,7 @@ func (g *Gateway) serveAttachment(ctx context.Context, w http.ResponseWriter, a 
 		s.escape.movedAt = a.now
 	}
 	decision := g.options.Capacity.Admit(Request{
-		Stream: a.Stream, Cost: s.cost, Resume: a.isResume, Handoff: a.Handoff, Pinned: a.Pinned, Hops: a.Hops, Waited: a.waited, Early: a.early,
+		Cost: s.cost, Resume: a.isResume, Handoff: a.Handoff, Pinned: a.Pinned, Hops: a.Hops, Waited: a.waited, Early: a.early,
 	})
 	switch {
 	case decision.Admit:

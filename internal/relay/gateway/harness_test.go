@@ -91,9 +91,8 @@ func (p *proxy) setBlocked(isBlocked bool) {
 
 // testDirectory shows one node the origins at the addresses that this node should use.
 type testDirectory struct {
-	topology.Directory // the methods that a gateway does not call
-	cluster            *testCluster
-	addresses          [2]string
+	cluster   *testCluster
+	addresses [2]string
 }
 
 func (d *testDirectory) GetView() *topology.View {

@@ -29,8 +29,6 @@ type Broadcaster struct {
 	Region int
 	// Entries index scenario.ListEdges. They differ unless the region has fewer edges.
 	Entries [EntryCount]int32
-	// Worker is the index of the worker that runs this broadcaster.
-	Worker int
 }
 
 // Viewer is one planned viewer session.
@@ -74,7 +72,7 @@ func NewPlan(s *scenario.Scenario, workerIndex, workerCount int) *Plan {
 // viewers for whose first entry isLocalEdge returns true.
 func NewHostPlan(s *scenario.Scenario, workerIndex, workerCount int, isLocalEdge func(edgeIndex int) bool) *Plan {
 	plan := &Plan{scenario: s, sampler: newAttributeSampler(s)}
-	plan.planBroadcasters(workerCount)
+	plan.planBroadcasters()
 	// addViewer draws attributes only for this worker's sessions.
 	addViewer := func(id int64, span session, channel int, identity identity) {
 		if id%int64(workerCount) != int64(workerIndex) {
@@ -97,14 +95,14 @@ func NewHostPlan(s *scenario.Scenario, workerIndex, workerCount int, isLocalEdge
 	return plan
 }
 
-func (p *Plan) planBroadcasters(workerCount int) {
+func (p *Plan) planBroadcasters() {
 	s := p.scenario
 	random := newRandom(s.Seed, domainBroadcasters, 0)
 	addBroadcaster := func(name string, span session) {
 		id, region := len(p.Broadcasters), drawIndex(random, p.sampler.edgeShares)
 		p.Broadcasters = append(p.Broadcasters, Broadcaster{
 			ID: id, Name: name, Start: span.start, End: span.end,
-			Region: region, Entries: p.sampler.drawEntries(random, region), Worker: id % workerCount,
+			Region: region, Entries: p.sampler.drawEntries(random, region),
 		})
 	}
 	steps := listSteps(s.Broadcasters.Count, 0, 1)
