@@ -6,6 +6,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/autoscale/provider"
 	"github.com/vokalo-live/vokalo/internal/scenario"
+	"github.com/vokalo-live/vokalo/internal/scenario/supply"
 )
 
 // startProvider starts this host's initial cloud relays and serves its provider.
@@ -15,7 +16,7 @@ func (c *Cluster) startProvider() (err error) {
 		return nil
 	}
 	settings := provider.ProcessConfig{
-		Behavior:   provider.NewBehavior(cloud),
+		Behavior:   supply.NewBehavior(cloud),
 		StartRelay: c.startCloudRelay,
 		StopRelay:  func(id string) error { c.FindNode(id).Remove(); return nil },
 	}

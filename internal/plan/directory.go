@@ -13,6 +13,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/scenario"
+	"github.com/vokalo-live/vokalo/internal/scenario/supply"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -38,7 +39,7 @@ func (sim *simulation) startCloud() {
 		sim.ledger = provider.NewLedger(provider.Behavior{})
 		return
 	}
-	sim.ledger = provider.NewLedger(provider.NewBehavior(cloud))
+	sim.ledger = provider.NewLedger(supply.NewBehavior(cloud))
 	for index := range cloud.Initial {
 		id := fmt.Sprint("initial-", index)
 		sim.ledger.AddInitial(id)

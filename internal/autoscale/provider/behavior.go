@@ -2,8 +2,6 @@ package provider
 
 import (
 	"time"
-
-	"github.com/vokalo-live/vokalo/internal/scenario"
 )
 
 // NeverBoots is the boot delay of an instance that never comes up.
@@ -21,20 +19,4 @@ type Behavior struct {
 	BootDelays []time.Duration
 	// Refusals are the intervals in which every launch is refused.
 	Refusals []Interval
-}
-
-// NewBehavior returns the behavior that a scenario describes.
-func NewBehavior(cloud *scenario.Cloud) Behavior {
-	behavior := Behavior{Quota: cloud.Quota}
-	for _, boot := range cloud.BootS {
-		delay := scenario.Seconds(boot.Seconds)
-		if boot.Fail {
-			delay = NeverBoots
-		}
-		behavior.BootDelays = append(behavior.BootDelays, delay)
-	}
-	for _, refusal := range cloud.Refuses {
-		behavior.Refusals = append(behavior.Refusals, Interval{scenario.Seconds(refusal[0]), scenario.Seconds(refusal[1])})
-	}
-	return behavior
 }
