@@ -1,12 +1,12 @@
 package hls
 
 import (
-	"bytes"
 	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -46,23 +46,14 @@ func newSelfRedirect(target string) *response {
 	return &response{head: fmt.Appendf(nil, "HTTP/1.1 307 Temporary Redirect\r\n%s%sLocation: %s\r\nContent-Length: 0\r\n\r\n", commonHeaders, closeHeader, target), isLast: true}
 }
 
-// recorder is an http.ResponseWriter in memory.
-type recorder struct {
-	bytes.Buffer
-	header http.Header
-	status int
-}
-
-func (r *recorder) Header() http.Header    { return r.header }
-func (r *recorder) WriteHeader(status int) { r.status = status }
-
 // newRefusalResponse closes the connection, so that a client that keeps failing meets the listener's rate limit.
 func newRefusalResponse(refusal *wire.Refusal) *response {
-	recorded := recorder{header: http.Header{"Access-Control-Allow-Origin": {"*"}}}
-	refusal.WriteResponse(&recorded)
-	head := bytes.NewBufferString(fmt.Sprintf("HTTP/1.1 %d %s\r\n%sContent-Length: %d\r\n", recorded.status, http.StatusText(recorded.status), closeHeader, recorded.Len()))
-	recorded.header.Write(head) // a buffer does not fail
-	return &response{head: append(head.Bytes(), "\r\n"...), body: recorded.Bytes(), isLast: true}
+	head, body := httpserver.EncodeResponse(func(w http.ResponseWriter) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Connection", "close")
+		refusal.WriteResponse(w)
+	})
+	return &response{head: head, body: body, isLast: true}
 }
 
 // newNotFoundResponse is also the answer when another relay should be tried: hls.js retries a 503 for seconds before it moves.

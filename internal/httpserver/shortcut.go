@@ -57,14 +57,19 @@ type shortResponse struct {
 func (r *shortResponse) Header() http.Header        { return r.header }
 func (r *shortResponse) WriteHeader(statusCode int) { r.statusCode = statusCode }
 
-// RespondAndClose sends what write produces to a Shortcut's socket. It must fit the socket's buffer.
-func RespondAndClose(descriptor int, write func(http.ResponseWriter)) {
+// EncodeResponse returns the HTTP/1.1 response that write produces.
+func EncodeResponse(write func(http.ResponseWriter)) (head, body []byte) {
 	response := &shortResponse{header: http.Header{}, statusCode: http.StatusOK}
 	write(response)
-	message := bytes.NewBuffer(make([]byte, 0, 512))
-	fmt.Fprintf(message, "HTTP/1.1 %d %s\r\nContent-Length: %d\r\n", response.statusCode, http.StatusText(response.statusCode), response.Len())
-	response.header.Write(message)
-	message.WriteString("\r\n")
-	message.Write(response.Bytes())
-	rawio.WriteAndClose(descriptor, message.Bytes())
+	buffer := bytes.NewBuffer(make([]byte, 0, 512))
+	fmt.Fprintf(buffer, "HTTP/1.1 %d %s\r\nContent-Length: %d\r\n", response.statusCode, http.StatusText(response.statusCode), response.Len())
+	response.header.Write(buffer) // a buffer does not fail
+	buffer.WriteString("\r\n")
+	return buffer.Bytes(), response.Bytes()
+}
+
+// RespondAndClose sends what write produces to a Shortcut's socket. It must fit the socket's buffer.
+func RespondAndClose(descriptor int, write func(http.ResponseWriter)) {
+	head, body := EncodeResponse(write)
+	rawio.WriteAndClose(descriptor, append(head, body...))
 }

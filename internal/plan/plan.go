@@ -22,7 +22,8 @@ const (
 	maxSimulatedEdges   = 150
 )
 
-// Options select what-if variants. The zero value is the system's defaults.
+// Options select what-if variants. The zero value is the system's defaults;
+// journal/predictive-scaling.md has what each variant gains and costs.
 type Options struct {
 	DisableForecast, DisableCalendar bool
 	// AdmitAsRequested treats every viewer as one that accepts no lower rendition.

@@ -32,8 +32,8 @@ type Settings struct {
 	MaxConnections int
 	// ReserveFactor is the cluster's failover reserve in multiples of its largest relay; 0 for DefaultReserveFactor.
 	ReserveFactor float64
-	// DisableAdmitLow starts every viewer at its requested rendition. It exists for
-	// comparisons: it never helps reach. See journal/admission.md.
+	// DisableAdmitLow starts every viewer at its requested rendition. It spares viewers a low start, and is off
+	// because fewer of them get in during a surge. Only `vokalo plan` sets it, for comparisons; see journal/admission.md.
 	DisableAdmitLow bool
 }
 
