@@ -3,7 +3,7 @@
 The origin must write about 520 KB per stream and second at the disk's speed, confirm only synced data, and start in
 under 2 s with 10 million segments, without memory that grows with them. `docs/storage.md` describes the result.
 
-All figures are from one 32-core virtual machine with ext4 on a virtual disk. Other jobs shared it, at load averages
+Except under "On an idle machine", all figures are from one 32-core virtual machine with ext4 on a virtual disk. Other jobs shared it, at load averages
 from 3 to 200, and raw appends alone varied from 1,900 to 4,400 MB/s. Compare only neighbouring runs.
 
 ## The index
@@ -70,8 +70,51 @@ the unchanged program, at 1,470 MB/s; the figures are each round's p99 in ms.
 | Read large records with `O_DIRECT` (refilling from a peer on the same disk) | 143, 188, 152 | 242, 289, 119 | No gain |
 | Delay history reads while over 32 MiB wait to be written (serving the peer) | 222, 117, 101 | 159, 118, 244 | No gain, and a third of the backfill rate |
 
-Rounds without any backfill, which neither change affects, varied from 62 to 327 ms in the same runs. Both deserve
-another measurement on a quiet machine.
+Rounds without any backfill, which neither change affects, varied from 62 to 327 ms in the same runs. Neither was
+measured again, since an idle machine shows little for them to gain.
+
+## On an idle machine
+
+Three runs of the benchmark, each with three rounds of each kind:
+
+| Measurement | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Raw append, MB/s | 3,991, 3,850, 3,943 | 3,450, 2,915, 2,852 | 3,497, 3,390, 3,160 |
+| Acknowledged ingest, MB/s | 2,832, 2,656, 2,709 | 2,025, 2,173, 2,293 | 2,507, 2,482, 2,628 |
+| p99 alone, ms | 56, 48, 64 | 79, 60, 55 | 73, 96, **6,457** |
+| p99 serving the peer, ms | 86, 99, 63 | 82, 70, 58 | 91, **6,402**, **6,367** |
+| p99 refilling, ms | 71, 70, 68 | 67, 75, 101 | 96, 114, 97 |
+
+The ratio is 0.69 to 0.75, under the target of 0.8. The earlier 0.84 came from a busy machine on which the raw side reached only
+2,500 MB/s. The commit interval is not the cause: batches of 4 MiB do not wait for it, and these are all 64 MiB.
+
+Timers around each step of the log writer, in six windows of 2 s at saturation:
+
+| Step | Share of the writer's time |
+| --- | --- |
+| `pwrite` | 83 to 89% |
+| `fdatasync` | 10 to 13% |
+| Creating files | 1 to 3% |
+| Index and completions | 1 to 2% |
+| Waiting for a batch or its copies | under 0.2% |
+
+So the disk is never idle, and the same system calls take longer than in the raw loop. The likely reason, not proved, is memory
+bandwidth: the virtual disk is a copy by the host, and the origin and its load generator keep about six cores copying and
+encrypting. Two changes were tried, alternately with the unchanged program:
+
+| Variant | Ingest, MB/s |
+| --- | --- |
+| Unchanged | 3,206, 3,285, 2,710 |
+| Log files of 1 GiB in place of 256 MiB | 3,229, 3,217, 2,857 |
+| 50 segments in flight per gateway in place of 28 | 2,723, 2,643, 2,562 |
+
+Neither gains. Starting the next write during the sync could gain at most the sync's 13%. It was not built: a failed write would
+then have to undo two batches, in the code that acknowledgements rest on, for a rate above 20 Gbit/s per origin.
+
+The three rounds of 6.4 s were consecutive, and one had no backfill. Their p50 was 260 to 300 ms, the length of the 512 MiB queue, so the
+queue was full and dropped segments, which the benchmark counts with the time waited. The disk does slow down for seconds at a time: in
+the runs of the last table, raw appends by themselves made 473 to 749 MB/s in seven rounds of nine. The disk was not observed
+during the bad rounds, so that is the likely cause and not a proved one.
 
 ## Repair
 
