@@ -147,10 +147,13 @@ func TestInputs(t *testing.T) {
 func checkNativePlayback(t *testing.T, browser *page, test inputCase) (played measurement) {
 	t.Helper()
 	waitForStatus(t, browser, "The broadcast has ended.")
-	// However far it has skipped, the player must start by itself, before checkBufferDecodes seeks.
-	waitUntil(t, "the player has started", func() bool {
+	// However far it has skipped, the player must start and reach the end by itself, before checkBufferDecodes seeks.
+	waitUntil(t, "the player has played to the end of its buffer", func() bool {
 		played = browser.getMeasurement(t)
-		return played.PlayedSeconds > 0 && (test.renditions[0] == "audio" || played.FrameCount > 0)
+		return played.PlayedSeconds > 0 && (test.renditions[0] == "audio" || played.FrameCount > 0) && evaluateScript[bool](t, browser, `(() => {
+			const { buffered, currentTime } = document.querySelector("video");
+			return buffered.end(buffered.length - 1) - currentTime < 1; // a decoder holds back its last frames
+		})()`)
 	})
 	checkBufferDecodes(t, browser, test)
 	return played
