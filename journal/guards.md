@@ -19,7 +19,7 @@ Every guard below was removed by itself, and the named tests failed. These six w
 | The refusal of an old token | `live.TestNewerTokenFencesTheOldHolder`, `origin.TestViewWithoutSlotFencesItsLastHolder` | A status in place of a rejection |
 | Ending the subscriptions of an old token | The same, and `origin.TestViewFencesSubscription` | The old holder gets the next segment |
 | Fencing a slot that the view lacks | `origin.TestViewWithoutSlotFencesItsLastHolder` | No rejection |
-| The reserve | `admission.TestReserveHoldsAFailedRelaysViewersInAFullCluster` (seed 0), `admission.TestCrowdDoesNotLockOutOtherStreams` | A resume is declined |
+| The reserve | `admission.TestReserveHoldsAFailedRelaysViewersInAFullCluster` (seed 0), `admission.TestDominantStreamDoesNotLockOutOthers` | A resume is declined |
 | The seal's count of clients | `relay.TestRelaySealsOnlyWhenEmptyAndThenAdmitsNobody` | Sealed with a viewer |
 | Closing admission at the seal | The same | A sealed relay admits a viewer |
 | The seal's wait for a timed-out broadcaster | The same, and `operations.TestDrainWaitsForPartitionedBroadcaster` | Sealed during the partition |

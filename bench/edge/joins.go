@@ -13,7 +13,7 @@ import (
 const (
 	// The admitted viewers watch stream 0 at full size. Joiners watch stream 1, whose segments are small.
 	admittedViewerCount = 500
-	joinerSegmentSize   = 1000
+	joinSegmentSize     = 1000
 	joinLinkMbps        = 10_000
 	refusalLinkMbps     = 2000
 	refusalCount        = 40_000
@@ -25,7 +25,7 @@ const (
 func measureJoins(ctx context.Context, t *testbed) error {
 	joinCount := cmp.Or(t.viewerCount, 15_000)
 	for range t.runCount {
-		s := setup{coreCount: 1, linkMbps: joinLinkMbps, segmentSizes: []int{defaultSegmentSize, joinerSegmentSize}}
+		s := setup{coreCount: 1, linkMbps: joinLinkMbps, segmentSizes: []int{defaultSegmentSize, joinSegmentSize}}
 		if err := t.runWithAudience(ctx, t.startRelay, s, func(a *audience) error {
 			if err := a.joinViewers(admittedViewerCount, getFirstStream); err != nil {
 				return err

@@ -33,9 +33,9 @@ func compareOverload(ctx context.Context, t *testbed) error {
 				}
 				start := time.Now().Add(warmUpTime)
 				observed, err := a.observeSteadyState(duration + maxDelay)
-				punctualCount := countPunctualViewers(observed.deliveries, start, duration)
+				onTimeCount := countOnTimeViewers(observed.deliveries, start, duration)
 				fmt.Printf("%-6s offered %d, admitted %d, on time %d (%.1f%% of the offered); delay %s\n",
-					c.name, offeredCount, admittedCount, punctualCount, 100*float64(punctualCount)/float64(offeredCount), observed.formatDelays())
+					c.name, offeredCount, admittedCount, onTimeCount, 100*float64(onTimeCount)/float64(offeredCount), observed.formatDelays())
 				return err
 			}); err != nil {
 				return fmt.Errorf("%s: %w", c.name, err)
@@ -45,8 +45,8 @@ func compareOverload(ctx context.Context, t *testbed) error {
 	return nil
 }
 
-// countPunctualViewers counts the viewers that received on time every segment that ended within duration of start.
-func countPunctualViewers(deliveries []delivery, start time.Time, duration time.Duration) (viewerCount int) {
+// countOnTimeViewers counts the viewers that received on time every segment that ended within duration of start.
+func countOnTimeViewers(deliveries []delivery, start time.Time, duration time.Duration) (viewerCount int) {
 	segmentCounts := map[*viewer]int{}
 	for _, d := range deliveries {
 		if offset := d.endedAt.Sub(start); offset >= 0 && offset < duration && d.receivedAt.Sub(d.endedAt) <= maxDelay {

@@ -36,12 +36,12 @@ func newUpCommand() *cobra.Command {
 			if edgeCount < 1 || edgeCount > maxUpEdgeCount || !(edgeMbps > 0) {
 				return fmt.Errorf("--edges is %d and --edge-mbps is %g, expected 1 to %d and a positive rate", edgeCount, edgeMbps, maxUpEdgeCount)
 			}
-			options.Scenario = cluster.NewStandingTopology(edgeCount, edgeMbps)
+			options.Scenario = cluster.NewLocalTopology(edgeCount, edgeMbps)
 			if options.Layout, err = cluster.NewLayout(options.Scenario, []cluster.Host{{}}); err != nil {
 				return err
 			}
 			options.Network, options.Logger = network.NewLoopback(), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-			return runStandingCluster(command.Context(), command.OutOrStdout(), options)
+			return runLocalCluster(command.Context(), command.OutOrStdout(), options)
 		},
 	}
 	command.Flags().IntVar(&edgeCount, "edges", 3, "number of edge relays")
@@ -50,7 +50,7 @@ func newUpCommand() *cobra.Command {
 	return command
 }
 
-func runStandingCluster(ctx context.Context, output io.Writer, options cluster.Options) error {
+func runLocalCluster(ctx context.Context, output io.Writer, options cluster.Options) error {
 	local, err := cluster.New(options)
 	if err != nil {
 		return err

@@ -85,7 +85,7 @@ func (t totals) estimateInstanceLimit(instanceRate float64) float64 {
 }
 
 // countInstances returns how many instances serve demand. Once any are needed,
-// it adds room for the viewers of the largest relay: the failover reserve
+// it adds capacity for the viewers of the largest relay: the failover reserve
 // absorbs a failure or a drain, but newcomers wait until it is free again.
 func (t totals) countInstances(demand, instanceLimit float64) int {
 	shortfall := demand - t.fixedCapacity

@@ -81,7 +81,7 @@ func TestFailoverIsNotABurst(t *testing.T) {
 	c.silent["edge-0"] = true
 	c.runFor(30, c.demand)
 	if count := c.actionCounts[autoscale.Launch]; count > 0 {
-		t.Errorf("%d instances were launched although the remaining edges have room", count)
+		t.Errorf("%d instances were launched although the remaining edges have capacity", count)
 	}
 }
 

@@ -196,7 +196,7 @@ func (c *Cluster) addNode(spec Spec, link network.Link) (*Node, error) {
 	}
 	node.newCommand = func() *exec.Cmd {
 		arguments := []string{c.Executable, string(getRole(spec.Tier)), "--config", configPath}
-		if c.LowerRelayPriority && isNumerous(spec.Tier) {
+		if c.LowerRelayPriority && isEdgeOrCloud(spec.Tier) {
 			// Only the nice program sets the priority before the first thread exists.
 			arguments = append([]string{"nice", "-n", "15"}, arguments...)
 		}

@@ -41,7 +41,7 @@ func startScriptCluster(t *testing.T, directory, script string) *Cluster {
 	t.Helper()
 	executable := filepath.Join(directory, "node.sh")
 	requireNoError(t, os.WriteFile(executable, []byte("#!/bin/sh\n[ x$4 = x--bootstrap ] && exit\n"+script+"\n"), 0o755))
-	s := NewStandingTopology(1, 100)
+	s := NewLocalTopology(1, 100)
 	layout, err := NewLayout(s, []Host{{}})
 	requireNoError(t, err)
 	c, err := New(Options{

@@ -109,8 +109,8 @@ func getRole(tier scenario.Tier) topology.Role {
 	return topology.Role(tier)
 }
 
-// isNumerous reports whether a cluster may have hundreds of nodes of tier.
-func isNumerous(tier scenario.Tier) bool {
+// isEdgeOrCloud reports whether a cluster may have hundreds of nodes of tier.
+func isEdgeOrCloud(tier scenario.Tier) bool {
 	return tier == scenario.TierEdge || tier == scenario.TierCloud
 }
 
@@ -120,7 +120,7 @@ func getMaxProcs(tier scenario.Tier, settings *config.Node) int {
 	if settings.IsSmallRelay() {
 		return 1 // what the relay would choose, without first starting threads for every core
 	}
-	if isNumerous(tier) {
+	if isEdgeOrCloud(tier) {
 		return min(2, runtime.NumCPU())
 	}
 	return min(4, runtime.NumCPU())

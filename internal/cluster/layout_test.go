@@ -19,7 +19,7 @@ func loadScenario(t *testing.T, name string) *scenario.Scenario {
 
 func newHost(tiers ...scenario.Tier) Host { return Host{Tiers: tiers} }
 
-func TestLayoutSeparatesHallsAndSeatsViewersWithTheirEdges(t *testing.T) {
+func TestLayoutSeparatesHallsAndColocatesViewersWithTheirEdges(t *testing.T) {
 	s := loadScenario(t, "full-scale")
 	hosts := []Host{newHost(scenario.TierOrigin), newHost(scenario.TierOrigin), newHost(scenario.TierDirectory, scenario.TierBroadcaster)}
 	for range 20 {

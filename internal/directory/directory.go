@@ -32,7 +32,7 @@ import (
 const (
 	pathRaft         = "/raft/v1/envelopes"
 	snapshotInterval = 20_000 // entries
-	// maxCommandBytes has room for a maintenance batch that names every node of the largest cluster.
+	// maxCommandBytes fits a maintenance batch that names every node of the largest cluster.
 	maxCommandBytes = 8 << 20
 	// requestTimeout bounds the wait for a commit.
 	requestTimeout = 10 * time.Second

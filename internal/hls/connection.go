@@ -30,7 +30,7 @@ const (
 	phaseResuming       // its session is being admitted
 	phaseBlocked        // in worker.blocked
 	phaseQueued         // in worker.queue
-	phaseFull           // its socket has no room
+	phaseFull           // its socket buffer is full
 	phaseClosed
 )
 

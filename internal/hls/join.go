@@ -30,10 +30,10 @@ func (s *Server) handleJoin(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	request.Token = auth.GetRequestToken(r)
-	isMovable, roster := r.URL.Query().Get("steering") == "1", s.getRoster()
+	isMovable, relayIndex := r.URL.Query().Get("steering") == "1", s.getRelayIndex()
 	if s.Self.Tier == topology.TierCloud && !isMovable {
 		// The player may be one that reloads from its first address for ever, so that must not be a rented node.
-		if target := roster.drawOwned(uint64(getInstant())); target != nil {
+		if target := relayIndex.drawOwned(uint64(getInstant())); target != nil {
 			redirectJoin(w, r, target.PublicURL, request.Hops)
 		} else {
 			(&wire.Refusal{Code: wire.CodeUnavailable, Message: "no owned relay is usable", RetryAfterMillis: 1000}).WriteResponse(w)
@@ -55,7 +55,7 @@ func (s *Server) handleJoin(w http.ResponseWriter, r *http.Request) {
 		claim := claim{id: grant.SessionID >> claimIDShift, ceiling: grant.Rendition, isMovable: isMovable, issuedAt: time.Now()}
 		ticket := claim.signTicket(s.Keys, request.Stream)
 		s.addSession(strings.Clone(request.Stream), ticket, claim, grant)
-		body := roster.renderMultivariant(&s.Self, request.Stream, ticket, claim, grant.Broadcast.Renditions)
+		body := relayIndex.renderMultivariant(&s.Self, request.Stream, ticket, claim, grant.Broadcast.Renditions)
 		s.Limiter.Charge(time.Now(), pace.GetWireSize(len(body)))
 		w.Header().Set("Content-Type", PlaylistType)
 		w.Header().Set("Cache-Control", "no-store")

@@ -45,7 +45,7 @@ func renderMediaPlaylist(items []*item, isEnded bool) []byte {
 
 // renderMultivariant lists the renditions up to the claim's ceiling. Only a movable player is given other
 // relays here, because ffmpeg opens every variant. Other players learn of them from the steering manifest.
-func (r *roster) renderMultivariant(self *topology.Node, stream, ticket string, c claim, renditions []segment.Rendition) []byte {
+func (r *relayIndex) renderMultivariant(self *topology.Node, stream, ticket string, c claim, renditions []segment.Rendition) []byte {
 	buffer := []byte("#EXTM3U\n#EXT-X-VERSION:7\n")
 	if server := r.drawSteeringServer(c.id, self); server != nil {
 		buffer = fmt.Appendf(buffer, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=\"%s\"\n", formatSteeringURL(server, stream, ticket), formatPathwayID(self, c))

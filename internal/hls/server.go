@@ -63,7 +63,7 @@ type Server struct {
 	acceptedCount   atomic.Uint64
 	writeLag        atomic.Int64
 	isClosed        atomic.Bool
-	roster          atomic.Pointer[roster]
+	relayIndex      atomic.Pointer[relayIndex]
 	steeredAt       atomic.Int64 // instant of the latest steering request
 	segmentCount    prometheus.Counter
 
@@ -144,7 +144,7 @@ func (s *Server) Tick(isDraining bool) {
 	}
 }
 
-// Evict moves sessions worth rate wire bytes per second, as far as there is room elsewhere, and returns the rate that is left.
+// Evict moves sessions worth rate wire bytes per second, as far as there is capacity elsewhere, and returns the rate that is left.
 func (s *Server) Evict(rate float64) (remaining float64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

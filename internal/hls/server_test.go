@@ -242,7 +242,7 @@ func TestSessionMovesToAnotherRelay(t *testing.T) {
 		t.Fatal("the relays' playlists differ, or the second holds no reservation")
 	}
 	if first.Evict(testLinkRate) != testLinkRate {
-		t.Fatal("a session was evicted although no other relay is known to have room")
+		t.Fatal("a session was evicted although no other relay is known to have capacity")
 	}
 	first.Admission.Lock()
 	first.Admission.SetView(first.GetView())

@@ -169,18 +169,18 @@ func (s *Server) releaseReservation(reservation admission.Reservation) {
 	s.Admission.ReleaseViewer(reservation)
 }
 
-// tryHandOff evicts a session if its player can move and other relays have room. The player chooses among its own pathways.
+// tryHandOff evicts a session if its player can move and other relays have capacity. The player chooses among its own pathways.
 func (s *Server) tryHandOff(current *session, reason wire.HandoffReason) bool {
 	if !current.claim.isMovable || current.isEvicted.Load() {
 		return false
 	}
 	s.Admission.Lock()
-	_, hasRoom := s.Admission.PickViewerTarget(reason, current.reservation.Cost)
+	_, hasCapacity := s.Admission.PickViewerTarget(reason, current.reservation.Cost)
 	s.Admission.Unlock()
-	if hasRoom {
+	if hasCapacity {
 		s.evictSession(current)
 	}
-	return hasRoom
+	return hasCapacity
 }
 
 // evictSession frees all that the session holds. Its requests get 404, on which a player tries its next pathway at once.

@@ -51,12 +51,12 @@ func (s *Server) answerSteering(request *request, now instant) *response {
 		c.isMovable, c.issuedAt = true, time.Now()
 		ticket = c.signTicket(s.Keys, request.stream)
 	}
-	body, _ := json.Marshal(s.getRoster().buildManifest(&s.Self, request.stream, ticket, c, request.pathwayID)) // it has only strings and integers
+	body, _ := json.Marshal(s.getRelayIndex().buildManifest(&s.Self, request.stream, ticket, c, request.pathwayID)) // it has only strings and integers
 	return newResponse("application/json", body)
 }
 
 // buildManifest keeps a player on its pathway while that relay is usable, and steering on a usable relay other than that one.
-func (r *roster) buildManifest(self *topology.Node, stream, ticket string, c claim, pathwayID string) steeringManifest {
+func (r *relayIndex) buildManifest(self *topology.Node, stream, ticket string, c claim, pathwayID string) steeringManifest {
 	manifest := steeringManifest{Version: 1, TTL: int(steeringTTL.Seconds()), Priority: []string{}}
 	current := r.findPathwayNode(pathwayID)
 	fallbacks := r.drawFallbacks(c.id, current)

@@ -34,7 +34,7 @@ func TestSteeringLeavesOnlyARelayThatIsNotUsable(t *testing.T) {
 		view := newView()
 		current := view.Nodes["edge-0"]
 		change(current)
-		r := newRoster(view)
+		r := newRelayIndex(view)
 		for id := range uint64(50) {
 			c := claim{id: id, ceiling: 1, isMovable: true, issuedAt: time.Unix(1000, 0)}
 			pathwayID := formatPathwayID(current, c)
@@ -62,7 +62,7 @@ func TestMultivariantPlaylist(t *testing.T) {
 	view := newView()
 	renditions := []segment.Rendition{{Bitrate: 1, Codecs: "a\",X=\"\n#EXT-X-ENDLIST\na"}, {Bitrate: 2, Codecs: "avc1.64001f,mp4a.40.2"}, {Bitrate: 3}}
 	for isMovable, pathwayCount := range map[bool]int{false: 1, true: 1 + fallbackCount} {
-		text := string(newRoster(view).renderMultivariant(view.Nodes["edge-0"], "shop", "T", claim{ceiling: 1, isMovable: isMovable}, renditions))
+		text := string(newRelayIndex(view).renderMultivariant(view.Nodes["edge-0"], "shop", "T", claim{ceiling: 1, isMovable: isMovable}, renditions))
 		if strings.Count(text, "live.m3u8") != 2*pathwayCount || strings.Count(text, "CODECS=") != pathwayCount || strings.Contains(text, "ENDLIST") ||
 			!strings.Contains(text, "steering.json") || strings.Contains(text, `SERVER-URI="http://edge-0`) || strings.Contains(text, `SERVER-URI="http://cloud`) {
 			t.Errorf("got, for a claim with isMovable %t:\n%s", isMovable, text)

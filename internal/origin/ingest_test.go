@@ -177,7 +177,7 @@ func TestInvalidBroadcastDoesNotDisturbOthers(t *testing.T) {
 }
 
 func TestFullLinkRefusesOnlyNewBroadcasts(t *testing.T) {
-	// 85% of the ingress has room for two broadcasts of 4,532 bytes/s.
+	// 85% of the ingress has capacity for two broadcasts of 4,532 bytes/s.
 	hall := newShard(t).startHall("a", storetest.NewDisk(), func(options *origin.Options) { options.Node.IngressRate = 15000 })
 	gateway := hall.dialIngest()
 	first := gateway.open("first", 1, wire.OpenAccepted)

@@ -35,8 +35,8 @@ type waitingQueue struct {
 	byStream map[string]*waiter
 }
 
-// hasRoom reports whether freeRate suffices for candidate and every older waiter.
-func (q *waitingQueue) hasRoom(candidate *waiter, freeRate float64) bool {
+// hasCapacity reports whether freeRate suffices for candidate and every older waiter.
+func (q *waitingQueue) hasCapacity(candidate *waiter, freeRate float64) bool {
 	freeRate -= candidate.rate
 	for _, older := range q.waiters {
 		if freeRate < 0 || compareWaiters(older, candidate) >= 0 {

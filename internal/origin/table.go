@@ -108,7 +108,7 @@ func (t *table) checkCapacity(request openRequest, state *broadcastState, now ti
 		return describeShortage(t.limit), maxRetryHint
 	case request.diskProblem != "":
 		return request.diskProblem, t.queue.add(candidate, now)
-	case !t.queue.hasRoom(candidate, t.limit-t.reservedRate):
+	case !t.queue.hasCapacity(candidate, t.limit-t.reservedRate):
 		return describeShortage(t.limit), t.queue.add(candidate, now)
 	}
 	return "", 0

@@ -177,7 +177,7 @@ func (r *relay) findLoweredViewer() *client {
 func (sim *simulation) upgradeViewers(r *relay) {
 	for c := r.findLoweredViewer(); c != nil; c = r.findLoweredViewer() {
 		previous := sim.getReservation(c)
-		if r.admission.GetUpgradeRoom() < previous.RequestedCost-previous.Cost {
+		if r.admission.GetUpgradeCapacity() < previous.RequestedCost-previous.Cost {
 			return
 		}
 		r.countRoute(c, -1)

@@ -35,7 +35,7 @@ type Result struct {
 	WaitWorstS        float64 `json:"wait_worst_s"`
 	// RequestsPerViewer counts first attempts, redirects and retries.
 	RequestsPerViewer float64 `json:"requests_per_viewer"`
-	// DroppedCount is how many clients of a failed relay found no room to resume.
+	// DroppedCount is how many clients of a failed relay found no capacity to resume.
 	DroppedCount int `json:"dropped_sessions"`
 	// GroupFairness is defined as in a run's report.
 	GroupFairness           float64 `json:"group_fairness"`

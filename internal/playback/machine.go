@@ -20,7 +20,7 @@ const (
 	HedgeDelay = 250 * time.Millisecond
 	// HandoffTimeout bounds the time for which a viewer stops reading.
 	HandoffTimeout = 700 * time.Millisecond
-	// AttemptTimeout leaves room for a retransmitted SYN and a TLS handshake.
+	// AttemptTimeout allows for a retransmitted SYN and a TLS handshake.
 	AttemptTimeout = 3 * time.Second
 	// lateWakeGrace is how late Advance may be before the machine suspects its own
 	// process, and also how long it then lets the driver read before a timeout.

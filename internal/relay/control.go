@@ -23,7 +23,7 @@ const (
 	controlShare   = 0.08
 )
 
-// controlLoop is the one goroutine that acts on the directory's news and on admission's advice.
+// controlLoop is the one goroutine that acts on the directory's updates and on admission's decisions.
 type controlLoop struct {
 	*relay
 	estimator *admission.LinkEstimator
@@ -113,7 +113,7 @@ func (l *controlLoop) tick(now time.Time) {
 		l.admission.SuspendJoins()
 	}
 	l.admission.FillReport(&report)
-	overload, upgradeRoom := l.admission.GetOverload(), l.admission.GetUpgradeRoom()
+	overload, upgradeCapacity := l.admission.GetOverload(), l.admission.GetUpgradeCapacity()
 	l.admission.Unlock()
 
 	if linkRate < l.linkRate {
@@ -130,7 +130,7 @@ func (l *controlLoop) tick(now time.Time) {
 	case l.state == topology.StateDraining || l.state == topology.StateSealed:
 		l.advanceDrain(&report)
 	case l.state == topology.StateActive:
-		if report.Deficit > 0 && upgradeRoom > 0 && delivery.WriteLag <= admission.MaxWriteLag {
+		if report.Deficit > 0 && upgradeCapacity > 0 && delivery.WriteLag <= admission.MaxWriteLag {
 			l.edge.UpgradeViewers()
 		}
 		l.rebalance(&report)
@@ -140,7 +140,7 @@ func (l *controlLoop) tick(now time.Time) {
 	}
 }
 
-// rebalance moves clients to where there is room: viewers that wait for an
+// rebalance moves clients to where there is capacity: viewers that wait for an
 // upgrade or sit in the reserve, and broadcasters back to the central tier.
 func (l *controlLoop) rebalance(report *topology.Report) {
 	l.admission.Lock()

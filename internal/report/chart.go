@@ -145,7 +145,7 @@ func (c *canvas) drawLegend(traces []trace) {
 }
 
 // drawFaults marks each fault's start with a line and its length with a bar. The
-// label is the fault's index, followed by its action where there is room.
+// label is the fault's index, followed by its action where it fits.
 func (c *canvas) drawFaults(faults []verify.FaultMark) {
 	for _, fault := range faults {
 		x, label := c.scaleX(fault.StartS), fmt.Sprintf("#%d %s", fault.Index, fault.Action)

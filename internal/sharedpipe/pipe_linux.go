@@ -10,7 +10,7 @@ import (
 // bufferSize is the largest write that a Unix socket stores in one compound page.
 const bufferSize = 32 << 10
 
-// createPipe returns the read and write ends of a pipe with room for size bytes in buffers of bufferSize.
+// createPipe returns the read and write ends of a pipe that holds size bytes in buffers of bufferSize.
 func createPipe(size int) (ends [2]int, ok bool) {
 	if unix.Pipe2(ends[:], unix.O_NONBLOCK|unix.O_CLOEXEC) != nil {
 		return ends, false

@@ -33,7 +33,7 @@ func newTestInjector(t *testing.T, handler http.HandlerFunc, faults ...scenario.
 	t.Helper()
 	executable := filepath.Join(t.TempDir(), "node.sh")
 	requireNoError(t, os.WriteFile(executable, []byte("#!/bin/sh\n[ x$4 = x--bootstrap ] && exit\nexec sleep 300\n"), 0o755))
-	s := cluster.NewStandingTopology(1, 100)
+	s := cluster.NewLocalTopology(1, 100)
 	s.Faults = faults
 	layout, err := cluster.NewLayout(s, []cluster.Host{{}})
 	requireNoError(t, err)

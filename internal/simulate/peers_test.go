@@ -52,8 +52,8 @@ func TestHostsMustRunTheSameSimulation(t *testing.T) {
 
 func TestExchangeNeedsTheSecret(t *testing.T) {
 	e := newTestExchanges(t, "run")[0]
-	stranger := newExchange(1, e.urls, "other secret", "run", 1, e.logger)
-	if err := stranger.fetchValue(t.Context(), 0, "/v1/host", &hostStatus{}); err == nil || !strings.Contains(err.Error(), "401") {
+	unauthenticated := newExchange(1, e.urls, "other secret", "run", 1, e.logger)
+	if err := unauthenticated.fetchValue(t.Context(), 0, "/v1/host", &hostStatus{}); err == nil || !strings.Contains(err.Error(), "401") {
 		t.Errorf("error = %v, expected status 401", err)
 	}
 }

@@ -29,8 +29,8 @@ type relay struct {
 	heardAt             time.Duration
 }
 
-// world is a fleet, a leader and a log. Commands can be committed late, in any order and twice; so can terminations.
-type world struct {
+// simulatedCluster is a fleet, a leader and a log. Commands can be committed late, in any order and twice; so can terminations.
+type simulatedCluster struct {
 	random         *rand.Rand
 	state          *state.State
 	tracker        *leader.Tracker
@@ -44,8 +44,8 @@ type world struct {
 	terminationCount               int
 }
 
-func newWorld(seed uint64) *world {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), state: state.New(), faulty: true, usedTokens: map[uint64]bool{}}
+func newSimulatedCluster(seed uint64) *simulatedCluster {
+	w := &simulatedCluster{random: rand.New(rand.NewPCG(seed, 0)), state: state.New(), faulty: true, usedTokens: map[uint64]bool{}}
 	w.state.Apply(state.Command{Initialize: 1})
 	w.changeLeader()
 	for index := range 7 {
@@ -63,14 +63,16 @@ func newWorld(seed uint64) *world {
 	return w
 }
 
-func (w *world) changeLeader() { w.tracker, w.termStart = leader.NewTracker(w.random), w.now }
+func (w *simulatedCluster) changeLeader() {
+	w.tracker, w.termStart = leader.NewTracker(w.random), w.now
+}
 
-func (w *world) restartRelay(r *relay) {
+func (w *simulatedCluster) restartRelay(r *relay) {
 	*r = relay{description: r.description, terminated: r.terminated, running: !r.terminated, bootID: w.random.Uint64(), heardAt: r.heardAt}
 }
 
 // submitCommand commits command now or later, and sometimes again.
-func (w *world) submitCommand(command state.Command) {
+func (w *simulatedCluster) submitCommand(command state.Command) {
 	if w.faulty && w.random.IntN(3) == 0 {
 		w.delayed = append(w.delayed, func() { w.applyCommand(command) })
 		if w.random.IntN(2) == 0 {
@@ -80,7 +82,7 @@ func (w *world) submitCommand(command state.Command) {
 	w.applyCommand(command)
 }
 
-func (w *world) applyCommand(command state.Command) {
+func (w *simulatedCluster) applyCommand(command state.Command) {
 	before := w.state.Groups
 	w.state.Apply(command)
 	for group, slots := range w.state.Groups {
@@ -99,7 +101,7 @@ func (w *world) applyCommand(command state.Command) {
 	}
 }
 
-func (w *world) injectEvent() {
+func (w *simulatedCluster) injectEvent() {
 	r := w.relays[w.random.IntN(len(w.relays))]
 	id := r.description.ID
 	switch w.random.IntN(14) {
@@ -128,7 +130,7 @@ func (w *world) injectEvent() {
 	}
 }
 
-func (w *world) terminateRelay(r *relay) {
+func (w *simulatedCluster) terminateRelay(r *relay) {
 	if r.clientCount > 0 {
 		w.terminationErrors = append(w.terminationErrors, fmt.Sprintf("%s was terminated with %d clients", r.description.ID, r.clientCount))
 	}
@@ -138,7 +140,7 @@ func (w *world) terminateRelay(r *relay) {
 }
 
 // stepRelay admits clients while the relay's view says active, hands them off while it says draining, and reports.
-func (w *world) stepRelay(r *relay) {
+func (w *simulatedCluster) stepRelay(r *relay) {
 	id := r.description.ID
 	if r.incarnation != 0 && !r.sealed {
 		switch self := r.view.Nodes[id]; {
@@ -178,7 +180,7 @@ func (w *world) stepRelay(r *relay) {
 	}
 }
 
-func (w *world) runStep() {
+func (w *simulatedCluster) runStep() {
 	w.now += stepDuration
 	for _, r := range w.relays {
 		if r.running {
@@ -203,8 +205,8 @@ func (w *world) runStep() {
 	}
 }
 
-func runFaults(seed uint64) *world {
-	w := newWorld(seed)
+func runFaults(seed uint64) *simulatedCluster {
+	w := newSimulatedCluster(seed)
 	for range 50 {
 		for range w.random.IntN(3) {
 			w.injectEvent()

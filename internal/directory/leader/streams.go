@@ -9,7 +9,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// The shares of the relays' room that one stream's higher bitrates may take.
+// The shares of the relays' capacity that one stream's higher bitrates may take.
 const (
 	takeoverFreeShare    = 0.5 // the reports are up to a second old
 	takeoverReserveShare = 0.2 // the reserve's slack beyond the largest relay

@@ -132,7 +132,7 @@ func TestQueueServesOldestFirstAndIgnoresEarlyRetries(t *testing.T) {
 	}
 }
 
-func TestCrowdDoesNotLockOutOtherStreams(t *testing.T) {
+func TestDominantStreamDoesNotLockOutOthers(t *testing.T) {
 	c := newTestCluster(12, 1)
 	c.fill()
 	if _, decision := c.join("edge-1", ViewerRequest{Stream: "star", Costs: testCosts}); decision.Action != Queue {
@@ -158,8 +158,8 @@ func TestOnlyASurgeAdmitsLowAndOnlyWithConsent(t *testing.T) {
 		}
 		c.tick()
 	}
-	if willing, unwilling := getRendition(true), getRendition(false); willing != 0 || unwilling != 2 {
-		t.Fatalf("surge admitted at renditions %d and %d, expected 0 and 2", willing, unwilling)
+	if acceptsLower, rejectsLower := getRendition(true), getRendition(false); acceptsLower != 0 || rejectsLower != 2 {
+		t.Fatalf("surge admitted at renditions %d and %d, expected 0 and 2", acceptsLower, rejectsLower)
 	}
 }
 

@@ -20,8 +20,8 @@ func (c *Controller) AdmitBroadcaster(now time.Time, client Client, cost float64
 	if client.Early > 0 {
 		return c.repeatRefusal(now, client)
 	}
-	fits := c.accepting && c.getRoom(c.limits.broadcaster) > 0 && c.GetReserved()+cost <= c.limits.resume
-	if !client.Pinned && client.Hops < maxNewcomerHops {
+	fits := c.accepting && c.getFreeCapacity(c.limits.broadcaster) > 0 && c.GetReserved()+cost <= c.limits.resume
+	if !client.Pinned && client.Hops < maxJoinHops {
 		// Try the tiers in order of preference. A redirected broadcaster stays wherever it fits.
 		for index, tier := range [...]topology.Tier{topology.TierCentral, topology.TierCloud, topology.TierEdge} {
 			if fits && (tier == c.self.Tier || client.Hops > 0) {
@@ -37,7 +37,7 @@ func (c *Controller) AdmitBroadcaster(now time.Time, client Client, cost float64
 	case fits:
 		return c.reserveBroadcaster(cost)
 	case !c.accepting:
-		return c.sendElsewhere(client, maxNewcomerHops)
+		return c.redirectOrDecline(client, maxJoinHops)
 	}
 	return c.enqueue(now, entry, client.Waited)
 }
@@ -58,7 +58,7 @@ func (c *Controller) ReleaseBroadcaster(cost float64) {
 
 // AdmitSubscription reports whether another relay may subscribe while the parent
 // duty costs parentRate. That duty outranks the others, which are moved away to
-// make room, so only a link that is nearly full refuses.
+// free capacity, so only a link that is nearly full refuses.
 func (c *Controller) AdmitSubscription(parentRate float64, urgent bool) bool {
 	c.parentRate = parentRate
 	if urgent {

@@ -16,11 +16,11 @@ const (
 
 	// spillFactor scales a relay's even share of the free capacity elsewhere. Above
 	// 1, capacity still fills when only some relays overflow; the budget is what
-	// keeps a crowd from jumping onto one relay on stale news.
+	// keeps many relays from overloading one peer on stale loads.
 	spillFactor = 1.5
-	// crowdSurcharge applies while the queue alone would fill all free capacity. Every relay then spends its whole
+	// contendedSpillSurcharge applies while the queue alone would fill all free capacity. Every relay then spends its whole
 	// budget at every hint, and with small segments the target's responses would put its link seconds behind.
-	crowdSurcharge = 12 * refusalSize
+	contendedSpillSurcharge = 12 * refusalSize
 	// minSpillShare of a peer's link must be free; less is churn that its own queue takes.
 	minSpillShare = 0.01
 	// Without news for staleLoadsAge, every peer is assumed to have assumedFreeShare free.
@@ -40,8 +40,10 @@ type peer struct {
 	hasLoad     bool
 }
 
-// getRoom estimates the peer's room below one of its limits.
-func (p *peer) getRoom(limit float64) float64 { return p.reserveFree - (p.limits.resume - limit) }
+// getFreeCapacity estimates the peer's capacity below one of its limits.
+func (p *peer) getFreeCapacity(limit float64) float64 {
+	return p.reserveFree - (p.limits.resume - limit)
+}
 
 // pool draws peers at random in proportion to a weight.
 type pool struct {
@@ -106,12 +108,12 @@ type cluster struct {
 	fallbacks, regionFallbacks pool // by size of reserve
 
 	loadsAt            time.Time
-	spill              [spillPoolCount]pool // by room for newcomers
-	drain, resume      pool                 // by room below those limits
-	gateways           [3]pool              // central, cloud, edge; by room for broadcasters
+	spill              [spillPoolCount]pool // by capacity for newcomers
+	drain, resume      pool                 // by capacity below those limits
+	gateways           [3]pool              // central, cloud, edge; by capacity for broadcasters
 	spillSpeed         float64              // sum of the spill budgets
 	spillSurcharge     float64              // charged to those budgets for each newcomer, besides its cost
-	rebalance          pool                 // by this relay's share of the room that the peer itself does not need
+	rebalance          pool                 // by this relay's share of the capacity that the peer itself does not need
 	cloudFreePerRelay  float64
 	queuedRatePerRelay float64
 	nextCapacityAt     time.Time
@@ -211,8 +213,8 @@ func (c *Controller) SetLoads(loads *topology.Loads) {
 			regionCount++
 		}
 		k.spill[spillIndex].add(p, load.Free-minSpillShare*p.EgressRate)
-		k.gateways[gatewayIndex].add(p, p.getRoom(p.limits.broadcaster))
-		k.drain.add(p, p.getRoom(p.limits.drain))
+		k.gateways[gatewayIndex].add(p, p.getFreeCapacity(p.limits.broadcaster))
+		k.drain.add(p, p.getFreeCapacity(p.limits.drain))
 		k.resume.add(p, load.ReserveFree)
 		switch spare := load.Spare - minSpillShare*p.EgressRate; p.Tier {
 		case topology.TierEdge:
@@ -239,8 +241,8 @@ func (c *Controller) SetLoads(loads *topology.Loads) {
 		totalFree += k.spill[index].getTotal() * relayCount / max(senderCount, sampleCount)
 	}
 	if loads.QueuedRate > totalFree {
-		k.spillSurcharge = crowdSurcharge
-		k.spillSpeed *= c.meanCost / (c.meanCost + crowdSurcharge)
+		k.spillSurcharge = contendedSpillSurcharge
+		k.spillSpeed *= c.meanCost / (c.meanCost + contendedSpillSurcharge)
 	}
 	k.cloudFreePerRelay = k.spill[spillCloud].getTotal() / cloudSenderCount
 	k.queuedRatePerRelay = loads.QueuedRate / relayCount
@@ -251,7 +253,7 @@ func (c *Controller) SetLoads(loads *topology.Loads) {
 }
 
 // countSenders returns the size of the sample with this relay, which is about how many relays hear of each listed
-// edge, and how many hear of each listed cloud relay. While few have room, that is the whole fleet.
+// edge, and how many hear of each listed cloud relay. While few have capacity, that is the whole fleet.
 func (k *cluster) countSenders(loads *topology.Loads) (sampleCount, cloudSenderCount float64) {
 	sampleCount = 1
 	freeCloudCount := 0.0
@@ -282,7 +284,7 @@ func (c *Controller) refreshStaleLoads(now time.Time) {
 	c.cluster.gateways[0].budget = 0
 }
 
-// drawSpillTarget returns a relay with room for a newcomer or nil.
+// drawSpillTarget returns a relay with capacity for a newcomer or nil.
 func (c *Controller) drawSpillTarget(cost float64) *peer {
 	for index := range spillPoolCount {
 		if target := c.cluster.spill[index].drawWithinBudget(c.random, cost+c.cluster.spillSurcharge); target != nil {
@@ -300,12 +302,12 @@ func (c *Controller) drawResumeTarget() *peer {
 // findGatherTarget returns the edge of this region that gathers a cold stream, or nil if that is this relay.
 func (c *Controller) findGatherTarget(streamHash uint64, cost float64) (target *peer) {
 	var bestScore uint64
-	if c.getRoom(c.limits.smallStream) >= cost {
+	if c.getFreeCapacity(c.limits.smallStream) >= cost {
 		bestScore = topology.MixHash(streamHash ^ topology.HashString(c.self.ID))
 	}
 	for _, p := range c.cluster.regionEdges {
-		hasRoom := !p.hasLoad || p.getRoom(p.limits.smallStream) >= cost
-		if score := topology.MixHash(streamHash ^ p.hash); score > bestScore && hasRoom {
+		hasCapacity := !p.hasLoad || p.getFreeCapacity(p.limits.smallStream) >= cost
+		if score := topology.MixHash(streamHash ^ p.hash); score > bestScore && hasCapacity {
 			target, bestScore = p, score
 		}
 	}

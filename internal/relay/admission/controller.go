@@ -125,27 +125,27 @@ func (c *Controller) GetReserved() float64 { return c.viewerRate + c.gatewayRate
 // CountClients returns the number of viewers and broadcasters that hold a reservation.
 func (c *Controller) CountClients() int { return c.viewerCount + c.broadcasterCount }
 
-// getRoom returns the rate left below limit, or less if connections are scarcer than bandwidth.
-func (c *Controller) getRoom(limit float64) float64 {
-	room := limit - c.GetReserved()
+// getFreeCapacity returns the rate left below limit, or less if connections are scarcer than bandwidth.
+func (c *Controller) getFreeCapacity(limit float64) float64 {
+	capacity := limit - c.GetReserved()
 	if c.settings.MaxConnections > 0 && c.limits.resume > 0 {
 		connections := float64(c.settings.MaxConnections)*min(limit/c.limits.resume, 1) - float64(c.CountClients())
 		if connections < 1 || c.meanCost > 0 {
-			room = min(room, max(math.Floor(connections), 0)*c.meanCost)
+			capacity = min(capacity, max(math.Floor(connections), 0)*c.meanCost)
 		}
 	}
-	return room
+	return capacity
 }
 
-// getNewcomerRoom returns the rate open to new viewers.
-func (c *Controller) getNewcomerRoom() float64 {
-	room := c.getRoom(c.limits.viewer)
+// getJoinCapacity returns the rate open to new viewers.
+func (c *Controller) getJoinCapacity() float64 {
+	capacity := c.getFreeCapacity(c.limits.viewer)
 	if c.self.Tier == topology.TierCentral && c.cluster.largestRate > 0 {
 		// Viewers get only what the other duties will not grow into, and the
 		// reserve is sized for the viewers of the largest edge or cloud relay.
-		room = min(room-max(c.dutyGrowth, 0)*dutyHorizon.Seconds(), c.cluster.largestRate*fillShare-c.viewerRate)
+		capacity = min(capacity-max(c.dutyGrowth, 0)*dutyHorizon.Seconds(), c.cluster.largestRate*fillShare-c.viewerRate)
 	}
-	return room
+	return capacity
 }
 
 // Tick advances the estimates and the queue.
@@ -172,18 +172,18 @@ func (c *Controller) Tick(now time.Time) {
 	// A first segment is, on average, half a segment more than the steady rate.
 	spare := max(c.linkRate*PaceShare-c.GetReserved(), 0)
 	c.joinTokens = min(c.joinTokens+2*spare*seconds, joinBurst.Seconds()*c.linkRate)
-	c.queue.setMinimumWait(max(c.getNewcomerRoom(), 0) + c.releaseSpeed + c.cluster.spillSpeed)
+	c.queue.setMinimumWait(max(c.getJoinCapacity(), 0) + c.releaseSpeed + c.cluster.spillSpeed)
 }
 
 func getSmoothingWeight(elapsed, timeConstant time.Duration) float64 {
 	return 1 - math.Exp(-elapsed.Seconds()/timeConstant.Seconds())
 }
 
-// GetUpgradeRoom returns the rate that upgrades may take now: what is left
+// GetUpgradeCapacity returns the rate that upgrades may take now: what is left
 // after the queue and after the newcomers expected within surgeHorizon.
-func (c *Controller) GetUpgradeRoom() float64 {
+func (c *Controller) GetUpgradeCapacity() float64 {
 	expected := max(c.growth, 0)*surgeHorizon.Seconds() + max(c.queue.total.rate, c.cluster.queuedRatePerRelay)
-	return c.getNewcomerRoom() - c.limits.upgradeMargin - max(expected-c.cluster.cloudFreePerRelay, 0)
+	return c.getJoinCapacity() - c.limits.upgradeMargin - max(expected-c.cluster.cloudFreePerRelay, 0)
 }
 
 // ChangeReservation replaces a viewer's reservation, for an upgrade or a new broadcast.
@@ -193,7 +193,7 @@ func (c *Controller) ChangeReservation(previous, next Reservation) {
 }
 
 // FitRendition returns what a running viewer gets when a new broadcast changes the costs: the highest rendition from
-// lowest to highest for which its reservation, plus room on the link, is enough. fits is false if there is none.
+// lowest to highest for which its reservation, plus capacity on the link, is enough. fits is false if there is none.
 // Only the lowest may take more than half of the reserve, because the viewer would otherwise resume into another's.
 func (c *Controller) FitRendition(current Reservation, costs []float64, lowest, highest int) (rendition int, fits bool) {
 	for rendition = highest; rendition >= lowest; rendition-- {
@@ -226,7 +226,7 @@ func (c *Controller) FillReport(report *topology.Report) {
 	report.QueuedRate = c.queue.total.rate
 	report.QueuedViewers, report.QueuedBroadcasters = c.queue.total.viewerCount, c.queue.total.broadcasterCount
 	if c.accepting {
-		report.Free, report.ReserveFree = max(c.getNewcomerRoom(), 0), max(c.getRoom(c.limits.resume), 0)
-		report.Spare = min(max(c.GetUpgradeRoom()-c.deficit, 0), report.Free)
+		report.Free, report.ReserveFree = max(c.getJoinCapacity(), 0), max(c.getFreeCapacity(c.limits.resume), 0)
+		report.Spare = min(max(c.GetUpgradeCapacity()-c.deficit, 0), report.Free)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// Shares of the room elsewhere that a relay may use between two load hints.
+// Shares of the capacity elsewhere that a relay may use between two load hints.
 const (
 	rebalanceFactor = 0.5
 	drainFactor     = 0.25
@@ -27,14 +27,14 @@ func (c *Controller) GetOverload() float64 {
 }
 
 // GetViewerSurplus returns the requested rate of the viewers that should move,
-// if there is room elsewhere: to restore the reserve, and to be upgraded.
+// if there is capacity elsewhere: to restore the reserve, and to be upgraded.
 func (c *Controller) GetViewerSurplus() float64 {
 	if c.cluster.rebalance.budget <= 0 {
 		return 0
 	}
 	surplus := c.GetReserved() + c.deficit - c.limits.smallStream
 	if c.deficit > 0 {
-		surplus = c.deficit - c.getNewcomerRoom() + c.limits.upgradeMargin
+		surplus = c.deficit - c.getJoinCapacity() + c.limits.upgradeMargin
 	}
 	return min(surplus, c.viewerRate+c.deficit)
 }
@@ -49,7 +49,7 @@ func (c *Controller) GetCentralViewerExcess() float64 {
 	return min(c.GetReserved()-c.limits.broadcaster, c.viewerRate, maxRebalanceShare*c.linkRate)
 }
 
-// GetBroadcasterSurplus returns the rate of the broadcasters that should move when there is room elsewhere.
+// GetBroadcasterSurplus returns the rate of the broadcasters that should move when there is capacity elsewhere.
 func (c *Controller) GetBroadcasterSurplus() float64 {
 	if c.self.Tier != topology.TierCentral {
 		return c.gatewayRate
@@ -58,7 +58,7 @@ func (c *Controller) GetBroadcasterSurplus() float64 {
 }
 
 // PickViewerTarget returns the base URL to hand off a viewer of the given cost
-// to. It returns false once the room elsewhere is used up until the next hint.
+// to. It returns false once the capacity elsewhere is used up until the next hint.
 func (c *Controller) PickViewerTarget(reason wire.HandoffReason, cost float64) (string, bool) {
 	k := &c.cluster
 	var target *peer
@@ -88,7 +88,7 @@ func (c *Controller) PickBroadcasterTarget(reason wire.HandoffReason, cost float
 	case c.self.Tier == topology.TierCentral:
 		target = cmp.Or(central.drawWithinBudget(c.random, cost), c.drawDrainTarget(cost, cloud, edge))
 	default:
-		if target = central.drawWithinBudget(c.random, cost); target != nil && target.getRoom(target.limits.broadcaster) < handBackMinShare*target.EgressRate {
+		if target = central.drawWithinBudget(c.random, cost); target != nil && target.getFreeCapacity(target.limits.broadcaster) < handBackMinShare*target.EgressRate {
 			target = nil
 		}
 	}
@@ -96,7 +96,7 @@ func (c *Controller) PickBroadcasterTarget(reason wire.HandoffReason, cost float
 }
 
 // drawDrainTarget prefers the first of preferred that could take all of this
-// relay's clients twice over, and otherwise spreads them over all room.
+// relay's clients twice over, and otherwise spreads them over all free capacity.
 func (c *Controller) drawDrainTarget(cost float64, preferred ...*pool) *peer {
 	target := c.cluster.drain.drawWithinBudget(c.random, cost)
 	for _, candidates := range preferred {

@@ -14,7 +14,7 @@ const (
 
 	minReserveShare = 0.015
 	maxReserveShare = 0.5
-	// smallStreamShare of the reserve is open to streams other than the one that has the crowd.
+	// smallStreamShare of the reserve is open to streams other than the dominant one.
 	smallStreamShare = 0.01
 	// upgradeMarginShare is left to newcomers, so that upgrades do not queue ordinary churn.
 	upgradeMarginShare = 0.015

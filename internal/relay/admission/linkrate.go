@@ -67,7 +67,7 @@ type LinkEstimator struct {
 	configuredRate, rate float64
 	accumulated          Delivery
 	observedAt, cutAt    time.Time
-	punctualAt           time.Time // when the lag was last below overloadedLag
+	onTimeAt             time.Time // when the lag was last below overloadedLag
 	ignoreUntil          time.Time
 
 	isolatedAt          time.Time
@@ -109,14 +109,14 @@ func (e *LinkEstimator) Observe(now time.Time, delivery Delivery, reserved float
 	}
 	ignored := isAdmissionDisabled || now.Before(e.ignoreUntil)
 	if ignored || delivery.WriteLag < overloadedLag {
-		e.punctualAt = now
+		e.onTimeAt = now
 	}
 	if ignored {
 		e.accumulated = Delivery{}
 		return e.rate
 	}
 	kept := 1.0
-	if now.Sub(e.punctualAt) > overloadedTime {
+	if now.Sub(e.onTimeAt) > overloadedTime {
 		kept = overloadedKept
 	}
 	if e.accumulated.Add(delivery); e.accumulated.SampleCount >= minSampleCount {

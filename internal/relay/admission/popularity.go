@@ -6,9 +6,9 @@ const (
 	popularitySmoothing = 10 * time.Second
 	maxTrackedStreams   = 8192
 
-	hotRequestCount   = 2.5 // within about popularitySmoothing, at this relay
-	crowdRequestCount = 10
-	crowdShare        = 0.2 // of this relay's requests
+	hotRequestCount      = 2.5 // within about popularitySmoothing, at this relay
+	dominantRequestCount = 10
+	dominantShare        = 0.2 // of this relay's requests
 )
 
 // popularity counts recent requests per stream at this relay alone, so it reacts within a burst's first requests.
@@ -28,9 +28,9 @@ func (p *popularity) record(streamHash uint64) {
 // isHot reports whether the stream has enough viewers here to be worth its own upstream pull.
 func (p *popularity) isHot(streamHash uint64) bool { return p.counts[streamHash] >= hotRequestCount }
 
-// isCrowd reports whether the stream could lock the others out.
-func (p *popularity) isCrowd(streamHash uint64) bool {
-	return p.counts[streamHash] >= max(crowdRequestCount, crowdShare*p.total)
+// isDominant reports whether the stream could lock the others out.
+func (p *popularity) isDominant(streamHash uint64) bool {
+	return p.counts[streamHash] >= max(dominantRequestCount, dominantShare*p.total)
 }
 
 func (p *popularity) decay(elapsed time.Duration) {

@@ -9,8 +9,8 @@ import (
 
 // Redirect chains are bounded. A resume may search longer, since its alternative is a dropped session.
 const (
-	maxNewcomerHops = 3
-	maxResumeHops   = 5
+	maxJoinHops   = 3
+	maxResumeHops = 5
 )
 
 // declineRetryAfter is the hint for a client that should try another relay first.
@@ -55,7 +55,7 @@ func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision
 	if request.Costs != nil {
 		requestedCost = request.Costs[rendition]
 		c.recordRequestedCost(requestedCost)
-		if request.AcceptLower && !c.settings.DisableAdmitLow && c.GetUpgradeRoom() < requestedCost+c.deficit {
+		if request.AcceptLower && !c.settings.DisableAdmitLow && c.GetUpgradeCapacity() < requestedCost+c.deficit {
 			rendition = 0
 		}
 		cost = request.Costs[rendition]
@@ -64,21 +64,21 @@ func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision
 		c.popularity.record(streamHash)
 		c.queue.recordArrival(request.Waited, cost)
 	}
-	mayRedirect := !request.Pinned && request.Hops < maxNewcomerHops
+	mayRedirect := !request.Pinned && request.Hops < maxJoinHops
 	if request.Costs == nil && mayRedirect && request.Hops == 0 && !c.popularity.isHot(streamHash) && c.self.Tier == topology.TierEdge {
 		if target := c.findGatherTarget(streamHash, cost); target != nil {
 			return Decision{Action: Redirect, URL: target.PublicURL}
 		}
 	}
 
-	// The queue orders the crowd. Other streams pass it, and have a little room of their own.
-	room, isTurn := c.getNewcomerRoom(), c.queue.isTurnOf(request.Waited)
-	if !c.popularity.isCrowd(streamHash) {
-		room, isTurn = room+c.limits.smallStream-c.limits.viewer, true
-		room = min(room, c.getRoom(c.limits.smallStream))
+	// The queue orders the viewers of dominant streams. Other streams pass it, and have a little capacity of their own.
+	capacity, isTurn := c.getJoinCapacity(), c.queue.isTurnOf(request.Waited)
+	if !c.popularity.isDominant(streamHash) {
+		capacity, isTurn = capacity+c.limits.smallStream-c.limits.viewer, true
+		capacity = min(capacity, c.getFreeCapacity(c.limits.smallStream))
 	}
-	// The same room is asked of every rendition, or cheap ones would always overtake expensive ones.
-	fits := room > 0 && room >= max(c.meanCost, cost/2) && c.getRoom(c.limits.resume) >= min(cost, c.meanCost) &&
+	// The same capacity is asked of every rendition, or cheap ones would always overtake expensive ones.
+	fits := capacity > 0 && capacity >= max(c.meanCost, cost/2) && c.getFreeCapacity(c.limits.resume) >= min(cost, c.meanCost) &&
 		c.GetReserved()+cost <= c.limits.resume && c.joinTokens > 0
 	switch {
 	case c.accepting && (isAdmissionDisabled || isTurn && fits):
@@ -94,7 +94,7 @@ func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision
 		}
 	}
 	if !c.accepting {
-		return c.sendElsewhere(request.Client, maxNewcomerHops)
+		return c.redirectOrDecline(request.Client, maxJoinHops)
 	}
 	return c.enqueue(now, queueSize{rate: requestedCost, viewerCount: 1}, request.Waited)
 }
@@ -125,31 +125,31 @@ func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) 
 }
 
 // decideResume reports whether an admitted client fits here, and otherwise what
-// it should do. A rebalancing handoff may fill the link only up to newcomerLimit.
-func (c *Controller) decideResume(now time.Time, client Client, entry queueSize, newcomerLimit float64) (decision Decision, fits bool) {
+// it should do. A rebalancing handoff may fill the link only up to joinLimit.
+func (c *Controller) decideResume(now time.Time, client Client, entry queueSize, joinLimit float64) (decision Decision, fits bool) {
 	limit := c.limits.resume
 	lastResort := client.Pinned || client.Hops >= maxResumeHops || len(c.cluster.peers) == 0
 	switch {
 	case client.Handoff == wire.HandoffRebalance:
-		limit = newcomerLimit
+		limit = joinLimit
 	case client.Handoff == wire.HandoffDrain:
 		limit = c.limits.drain
 	case lastResort:
 		limit = lastResortShare * c.linkRate
 	}
 	switch {
-	case c.accepting && c.getRoom(limit) >= min(entry.rate, c.meanCost) && c.GetReserved()+entry.rate <= limit:
+	case c.accepting && c.getFreeCapacity(limit) >= min(entry.rate, c.meanCost) && c.GetReserved()+entry.rate <= limit:
 		return Decision{}, true
 	case client.Handoff == wire.HandoffRebalance || client.Handoff == wire.HandoffDrain:
 		return Decision{Action: Decline, RetryAfter: declineRetryAfter}, false
 	case lastResort && c.accepting && client.Handoff == "":
 		return c.enqueue(now, entry, 0), false
 	}
-	return c.sendElsewhere(client, maxResumeHops), false
+	return c.redirectOrDecline(client, maxResumeHops), false
 }
 
-// sendElsewhere redirects a client that this relay cannot take, or declines it at the end of its chain.
-func (c *Controller) sendElsewhere(client Client, maxHops int) Decision {
+// redirectOrDecline redirects a client that this relay cannot take, or declines it at the end of its chain.
+func (c *Controller) redirectOrDecline(client Client, maxHops int) Decision {
 	if target := c.drawResumeTarget(); target != nil && !client.Pinned && client.Hops < maxHops {
 		return Decision{Action: Redirect, URL: target.PublicURL}
 	}

@@ -15,21 +15,21 @@ const (
 	maxRefreshCount = 500
 )
 
-// UpgradeViewers raises viewers to their requested rendition, as far as admission has room.
+// UpgradeViewers raises viewers to their requested rendition, as far as admission has capacity.
 func (e *Edge) UpgradeViewers() {
 	e.runOnWorkers(func(worker *fanout.Worker) {
 		var upgraded []*fanout.Viewer
 		now := time.Now()
 		e.Admission.Lock()
-		room := e.Admission.GetUpgradeRoom()
+		capacity := e.Admission.GetUpgradeCapacity()
 		worker.VisitAll(func(v *fanout.Viewer) bool {
 			s := getSession(v)
-			if step := s.reservation.RequestedCost - s.reservation.Cost; s.rendition < s.requested && step <= room && !s.isLeaving(now) {
-				room -= step
+			if step := s.reservation.RequestedCost - s.reservation.Cost; s.rendition < s.requested && step <= capacity && !s.isLeaving(now) {
+				capacity -= step
 				s.setRendition(s.requested)
 				upgraded = append(upgraded, v)
 			}
-			return room > 0
+			return capacity > 0
 		})
 		e.Admission.Unlock()
 		for _, v := range upgraded {
@@ -47,7 +47,7 @@ func (e *Edge) RefreshSessions() {
 		defer e.Admission.Unlock()
 		worker.VisitAll(func(v *fanout.Viewer) bool {
 			s := getSession(v)
-			// Renewals are spread by session, so that a crowd that joined together is not renewed together.
+			// Renewals are spread by session, so that viewers that joined together are not renewed together.
 			renewAfter := auth.TicketLifetime/4 + time.Duration(s.id>>8)%(auth.TicketLifetime/4)
 			if !v.HasUnsentRecords() && (now.Sub(s.recordAt) > renewAfter || !e.Admission.AreFallbacksUsable(s.fallbacks)) {
 				s.fallbacks = e.Admission.PickFallbacks()
@@ -61,7 +61,7 @@ func (e *Edge) RefreshSessions() {
 
 func (s *session) isLeaving(now time.Time) bool { return now.Sub(s.handedOffAt) < handoffInterval }
 
-// HandOff asks viewers worth rate to move, as far as there is room elsewhere,
+// HandOff asks viewers worth rate to move, as far as there is capacity elsewhere,
 // and returns the rate that is left. Viewers that were just asked count as moving.
 func (e *Edge) HandOff(reason wire.HandoffReason, rate float64) (remaining float64) {
 	for _, skipRecent := range [...]bool{true, false} {

@@ -81,7 +81,7 @@ func TestHigherBitratesNeverOverfillTheLink(t *testing.T) {
 		expectedViewerCount int
 		expectsDeficit      bool
 	}{
-		"room for all":     {0.07, true, 10, false},
+		"capacity for all": {0.07, true, 10, false},
 		"some are lowered": {0.2, true, 10, true},
 		"some are closed":  {0.2, false, 3, false},
 	} {

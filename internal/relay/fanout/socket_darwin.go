@@ -10,8 +10,8 @@ func (s *Socket) getBacklog() int {
 	return backlog
 }
 
-// hasVanished is false here: a vanished peer is closed by stallTimeout.
-func (s *Socket) hasVanished() bool { return false }
+// isPeerUnreachable is false here: a vanished peer is closed by stallTimeout.
+func (s *Socket) isPeerUnreachable() bool { return false }
 
 // isReceiverFull is false here: slow readers count as signs of a slow link.
 func (s *Socket) isReceiverFull() bool { return false }

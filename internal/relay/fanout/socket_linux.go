@@ -9,8 +9,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/rawio"
 )
 
-// vanishTimeout is how long a peer may leave data or window probes unanswered.
-const vanishTimeout = 5 * time.Second
+// reachabilityTimeout is how long a peer may leave data or window probes unanswered.
+const reachabilityTimeout = 5 * time.Second
 
 // longPathRoundTrip is where loss-based congestion control starts to limit video: at 40 ms and
 // 0.5% loss it carries about 5 Mbit/s, too little for a viewer to catch up after a failover.
@@ -31,14 +31,14 @@ func (s *Socket) getBacklog() int {
 	return int(backlog)
 }
 
-// hasVanished tells a peer that is gone from one that only does not read: the latter still answers.
-func (s *Socket) hasVanished() bool {
+// isPeerUnreachable tells a peer that is gone from one that only does not read: the latter still answers.
+func (s *Socket) isPeerUnreachable() bool {
 	info, err := rawio.GetTCPInfo(s.descriptor)
 	if err != nil {
 		return true
 	}
 	awaitingAnswer := info.Unacked > 0 && info.Snd_wnd > 0 || info.Probes >= 2
-	return awaitingAnswer && time.Duration(info.Last_ack_recv)*time.Millisecond > vanishTimeout
+	return awaitingAnswer && time.Duration(info.Last_ack_recv)*time.Millisecond > reachabilityTimeout
 }
 
 // isReceiverFull reports whether the peer's own window, and not the path, holds the backlog back.

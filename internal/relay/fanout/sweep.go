@@ -11,9 +11,9 @@ import (
 const (
 	sweepInterval = 100 * time.Millisecond
 	// probeDelay after a write, a healthy path has delivered the segment.
-	probeDelay           = 500 * time.Millisecond
-	backlogProbeInterval = 200 * time.Millisecond
-	vanishCheckDelay     = 2 * time.Second
+	probeDelay             = 500 * time.Millisecond
+	backlogProbeInterval   = 200 * time.Millisecond
+	reachabilityCheckDelay = 2 * time.Second
 	// backlogFloor ignores a heartbeat that is still in flight.
 	backlogFloor = 64
 	// A worker with this many viewers probes only every second segment.
@@ -88,7 +88,7 @@ func (w *Worker) sendHeartbeats(now time.Time) (nextAt time.Time) {
 		}
 		w.gapRecord = wire.Heartbeat{Interrupted: v.feed.status.State == wire.StateInterrupted}.AppendFrame(w.gapRecord[:0])
 		// Heartbeats are too small to leave a backlog, so an idle viewer is checked here.
-		if w.write(v, w.gapRecord, false, now) && now.Sub(v.probe.segmentAt) > 2*wire.HeartbeatInterval && v.socket.hasVanished() {
+		if w.write(v, w.gapRecord, false, now) && now.Sub(v.probe.segmentAt) > 2*wire.HeartbeatInterval && v.socket.isPeerUnreachable() {
 			w.closeViewer(v, true)
 		}
 		return true
@@ -118,7 +118,7 @@ func (w *Worker) probeViewer(v *Viewer, now time.Time) bool {
 		}
 		return true
 	}
-	if stalled := now.Sub(p.progressAt); stalled > stallTimeout || stalled > vanishCheckDelay && v.socket.hasVanished() {
+	if stalled := now.Sub(p.progressAt); stalled > stallTimeout || stalled > reachabilityCheckDelay && v.socket.isPeerUnreachable() {
 		w.closeViewer(v, true)
 		return false
 	}

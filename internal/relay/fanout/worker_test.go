@@ -175,7 +175,7 @@ func runOnTransports(t *testing.T, run func(f *fixture, tlsVersion uint16)) {
 }
 
 // Enough viewers and bytes to fill several page files where there are huge pages, with partial writes.
-func TestCrowdReceivesEveryByteAndTheEnd(t *testing.T) {
+func TestAllViewersReceiveEveryByteAndTheEnd(t *testing.T) {
 	runOnTransports(t, func(f *fixture, tlsVersion uint16) {
 		var viewers []*testViewer
 		for range sharedpipe.MinReaderCount {

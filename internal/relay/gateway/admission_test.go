@@ -128,7 +128,7 @@ func encodeSeconds(count, size int) (records []byte) {
 
 func TestBadRecordsStopOnlyTheirSender(t *testing.T) {
 	c := startCluster(t, testLinkRate)
-	bystander := c.openBroadcaster("bystander")
+	otherBroadcaster := c.openBroadcaster("bystander")
 	manySkips := wire.IngestPending{Skipped: wire.IndexRanges{{Count: wire.MaxPendingSegments}}}
 	for text, records := range map[string][]byte{
 		"truncated":            append(wire.AppendFrameHeader(nil, wire.TypeIngestChunk, 2), 0, 0),
@@ -149,8 +149,8 @@ func TestBadRecordsStopOnlyTheirSender(t *testing.T) {
 		checkRefusal(t, new(readJSONRecord[wire.Refusal](t, raw, wire.TypeIngestError)), wire.CodeBadRequest, text)
 		raw.Close()
 	}
-	bystander.writeChunks(2, 0)
-	bystander.checkComplete()
+	otherBroadcaster.writeChunks(2, 0)
+	otherBroadcaster.checkComplete()
 }
 
 func TestOnlyResumeTicketSkipsQueue(t *testing.T) {
@@ -186,7 +186,7 @@ func TestOnlyResumeTicketSkipsQueue(t *testing.T) {
 }
 
 func TestFullOriginQueuesUntilBroadcasterLeaves(t *testing.T) {
-	c := startCluster(t, 18_000) // room for one broadcast
+	c := startCluster(t, 18_000) // capacity for one broadcast
 	first := c.openBroadcaster("first")
 	second := c.newBroadcaster("second")
 	opened := make(chan error, 1)
@@ -234,7 +234,7 @@ func TestOpenPassesSilentEntryAndFollowsRedirect(t *testing.T) {
 }
 
 func TestFullOriginServesOldestTicketAndReturningSeller(t *testing.T) {
-	c := startCluster(t, 18_000) // room for one broadcast
+	c := startCluster(t, 18_000) // capacity for one broadcast
 	interrupted := c.openBroadcaster("shop")
 	interrupted.Abort()
 	queued, opened := map[string]*testBroadcaster{}, make(chan string, 2)

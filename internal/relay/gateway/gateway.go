@@ -30,7 +30,7 @@ const Pattern = wire.IngestPattern
 // handoffRetryInterval exceeds the time that a broadcaster spends on one handoff.
 const handoffRetryInterval = time.Second
 
-// maxSessionsPerStream leaves room for the attempts of a race, and for dead connections until their timeout.
+// maxSessionsPerStream allows for the attempts of a race, and for dead connections until their timeout.
 const maxSessionsPerStream = 8
 
 // Directory is the part of agent.Agent that a gateway uses.

@@ -119,7 +119,7 @@ func TestLongTailIsZipfWithHomeRegions(t *testing.T) {
 	}
 }
 
-func TestSwitchFromKeepsTheLeaversAttributes(t *testing.T) {
+func TestSwitchFromKeepsTheDepartedViewersAttributes(t *testing.T) {
 	s := loadScenario(t, "miss-storm")
 	s.Broadcasters.Count = scenario.Curve{{0, 2}}
 	s.Channels = []scenario.Channel{

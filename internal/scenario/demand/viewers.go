@@ -72,22 +72,22 @@ func matchSwitches(s *scenario.Scenario, sessions [][]session) map[sessionRef]se
 		if source < 0 {
 			continue
 		}
-		var leavers []sessionRef
+		var departures []sessionRef
 		for index, span := range sessions[source] {
-			if leaver := (sessionRef{source, index}); span.end < s.Duration() && !hasSwitched[leaver] {
-				leavers = append(leavers, leaver)
+			if departed := (sessionRef{source, index}); span.end < s.Duration() && !hasSwitched[departed] {
+				departures = append(departures, departed)
 			}
 		}
-		getSession := func(leaver sessionRef) session { return sessions[source][leaver.index] }
-		slices.SortStableFunc(leavers, func(a, b sessionRef) int { return cmp.Compare(getSession(a).end, getSession(b).end) })
+		getSession := func(departed sessionRef) session { return sessions[source][departed.index] }
+		slices.SortStableFunc(departures, func(a, b sessionRef) int { return cmp.Compare(getSession(a).end, getSession(b).end) })
 		for index, arrival := range sessions[channel] {
-			for len(leavers) > 0 && getSession(leavers[0]).end < arrival.start-switchWindow {
-				leavers = leavers[1:]
+			for len(departures) > 0 && getSession(departures[0]).end < arrival.start-switchWindow {
+				departures = departures[1:]
 			}
 			// A predecessor starts strictly earlier, so a chain of switches has no cycle.
-			if len(leavers) > 0 && getSession(leavers[0]).end <= arrival.start+switchWindow && getSession(leavers[0]).start < arrival.start {
-				predecessors[sessionRef{channel, index}], hasSwitched[leavers[0]] = leavers[0], true
-				leavers = leavers[1:]
+			if len(departures) > 0 && getSession(departures[0]).end <= arrival.start+switchWindow && getSession(departures[0]).start < arrival.start {
+				predecessors[sessionRef{channel, index}], hasSwitched[departures[0]] = departures[0], true
+				departures = departures[1:]
 			}
 		}
 	}

@@ -36,7 +36,7 @@ const (
 	// quietS is free of faults at the end of an overlapping schedule, so that
 	// every drain can finish.
 	quietS = 15
-	// edgeUtilisation leaves room for the viewers of any one edge.
+	// edgeUtilisation leaves capacity for the viewers of any one edge.
 	edgeUtilisation = 0.6
 )
 

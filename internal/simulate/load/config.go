@@ -18,7 +18,7 @@ import (
 // A worker is one thread. Its size depends on the scenario alone, so that every
 // host knows the others' worker counts.
 const (
-	// viewersPerWorker keeps a worker below 20,000 descriptors, with room for racing
+	// viewersPerWorker keeps a worker below 20,000 descriptors, with a margin for racing
 	// attempts and for the sockets of viewers that left uncleanly.
 	viewersPerWorker = 10000
 	// broadcasterWeight is the number of viewers that a broadcaster displaces.

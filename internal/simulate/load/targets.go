@@ -83,18 +83,18 @@ func (w *worker) countOwnViewerTargets(target scenario.Target, candidateCount in
 	if target.Select == "" {
 		return candidateCount
 	}
-	seatsViewers := make([]bool, w.config.HostCount)
+	hasViewers := make([]bool, w.config.HostCount)
 	for index, edge := range w.scenario.ListEdges() {
 		if target.Region == "" || target.Region == edge.Region {
-			seatsViewers[w.config.EdgeHosts[index]] = true
+			hasViewers[w.config.EdgeHosts[index]] = true
 		}
 	}
 	position, workerCount := w.localIndex, 0
-	for host := range seatsViewers {
+	for host := range hasViewers {
 		if host == w.config.HostIndex {
 			position += workerCount
 		}
-		if seatsViewers[host] {
+		if hasViewers[host] {
 			workerCount += w.config.countHostWorkers(host)
 		}
 	}

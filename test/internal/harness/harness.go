@@ -88,7 +88,7 @@ func RequireNoError(t *testing.T, err error) {
 func StartCluster(t *testing.T, edgeCount int, modifiers ...func(*cluster.Options)) *cluster.Cluster {
 	t.Helper()
 	options := cluster.Options{
-		Scenario: cluster.NewStandingTopology(edgeCount, 1000), Network: network.NewLoopback(),
+		Scenario: cluster.NewLocalTopology(edgeCount, 1000), Network: network.NewLoopback(),
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), Executable: GetBinary(), EnableRTMP: true,
 	}
 	options.Scenario.Topology.Cloud = nil

@@ -43,9 +43,9 @@ func (p *pool) draw(seed uint64, excluded ...*topology.Node) *topology.Node {
 	return nil
 }
 
-// roster is one view's relays, arranged for steering. Its draws depend only on the view and the
+// relayIndex is one view's relays, arranged for steering. Its draws depend only on the view and the
 // session, so every relay gives a player the same pathways until the view changes.
-type roster struct {
+type relayIndex struct {
 	view        *topology.View
 	nodesByHash map[string]*topology.Node // every relay, by formatNodeHash
 
@@ -54,8 +54,8 @@ type roster struct {
 	regions                  map[string]*pool
 }
 
-func newRoster(view *topology.View) *roster {
-	r := &roster{view: view, nodesByHash: map[string]*topology.Node{}, regions: map[string]*pool{}}
+func newRelayIndex(view *topology.View) *relayIndex {
+	r := &relayIndex{view: view, nodesByHash: map[string]*topology.Node{}, regions: map[string]*pool{}}
 	if view == nil {
 		return r
 	}
@@ -82,12 +82,12 @@ func newRoster(view *topology.View) *roster {
 	return r
 }
 
-// getRoster builds a roster only on relays that have HLS requests.
-func (s *Server) getRoster() *roster {
-	view, current := s.GetView(), s.roster.Load()
+// getRelayIndex builds a relayIndex only on relays that have HLS requests.
+func (s *Server) getRelayIndex() *relayIndex {
+	view, current := s.GetView(), s.relayIndex.Load()
 	if current == nil || current.view != view {
-		current = newRoster(view)
-		s.roster.Store(current)
+		current = newRelayIndex(view)
+		s.relayIndex.Store(current)
 	}
 	return current
 }
@@ -102,20 +102,20 @@ func formatPathwayID(node *topology.Node, c claim) string {
 }
 
 // findPathwayNode returns nil for a relay that the view lacks.
-func (r *roster) findPathwayNode(pathwayID string) *topology.Node {
+func (r *relayIndex) findPathwayNode(pathwayID string) *topology.Node {
 	hash, _, _ := strings.Cut(pathwayID, ".")
 	return r.nodesByHash[hash]
 }
 
-func (r *roster) drawOwned(seed uint64) *topology.Node { return r.owned.draw(seed) }
+func (r *relayIndex) drawOwned(seed uint64) *topology.Node { return r.owned.draw(seed) }
 
 // drawSteeringServer returns an owned relay other than current, or nil.
-func (r *roster) drawSteeringServer(sessionID uint64, current *topology.Node) *topology.Node {
+func (r *relayIndex) drawSteeringServer(sessionID uint64, current *topology.Node) *topology.Node {
 	return r.owned.draw(^sessionID, current)
 }
 
 // drawFallbacks returns relays other than current, which may be nil: first one in its region, and central relays last.
-func (r *roster) drawFallbacks(sessionID uint64, current *topology.Node) []*topology.Node {
+func (r *relayIndex) drawFallbacks(sessionID uint64, current *topology.Node) []*topology.Node {
 	drawn := append(make([]*topology.Node, 0, 1+fallbackCount), current)
 	for index := range uint64(fallbackCount) {
 		var node *topology.Node

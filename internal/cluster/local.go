@@ -2,9 +2,9 @@ package cluster
 
 import "github.com/vokalo-live/vokalo/internal/scenario"
 
-// NewStandingTopology returns the topology of `vokalo up`, at real bitrates. It
+// NewLocalTopology returns the topology of `vokalo up`, at real bitrates. It
 // has no demand, and a cloud that stays empty until the edges fill.
-func NewStandingTopology(edgeCount int, edgeMbps float64) *scenario.Scenario {
+func NewLocalTopology(edgeCount int, edgeMbps float64) *scenario.Scenario {
 	const centralMbps = 1000
 	return &scenario.Scenario{ByteDivisor: 1, Topology: scenario.Topology{
 		Edges:     scenario.Edges{PerRegion: scenario.Regions{{Name: "local", EdgeCount: edgeCount}}, Mbps: []float64{edgeMbps}},
