@@ -179,6 +179,13 @@ func TestFinalRefusals(t *testing.T) {
 	h.expectEvents("disconnect EOF", "finish <nil>")
 }
 
+func TestResumeAfterTheEndReportsTheGap(t *testing.T) {
+	h := startPlaying(t)
+	h.machine.HandleFailure(h.now, h.open[0], io.EOF)
+	h.refuse(h.open[0], wire.Refusal{Code: wire.CodeEnded, Gap: &wire.FinalGap{First: 8, Last: 9}})
+	h.expectEvents("disconnect EOF", "gap 8-9", "finish <nil>")
+}
+
 func TestExpiredTicketIsDropped(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.advanceBy(0)

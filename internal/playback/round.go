@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -171,6 +172,9 @@ func (m *Machine) handleRefusal(now time.Duration, attempt *Connection, response
 		refusal = &wire.Refusal{Code: wire.CodeUnavailable, Message: fmt.Sprintf("HTTP status %d without a refusal body", response.Status)}
 	}
 	if refusal.Code == wire.CodeEnded && m.previousRelay != "" {
+		if gap := refusal.Gap; gap != nil {
+			m.observer.OnGap(segment.Gap{First: gap.First, Last: gap.Last, Reason: segment.GapUnavailable})
+		}
 		m.finish(nil)
 		return
 	}

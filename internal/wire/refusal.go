@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"strconv"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
 // Stable codes of a Refusal.
@@ -33,6 +35,14 @@ type Refusal struct {
 	RetryAfterMillis    int64  `json:"retry_after_ms,omitempty"`
 	EstimatedWaitMillis int64  `json:"estimated_wait_ms,omitempty"`
 	Ticket              string `json:"ticket,omitempty"` // queue ticket
+	// Gap, with CodeEnded, marks the stored segments after the viewer's cursor. It is nil if there are none.
+	Gap *FinalGap `json:"gap,omitempty"`
+}
+
+// FinalGap is an inclusive range of sequences. They are decimal strings in JSON, whose numbers may lose bits above 2^53.
+type FinalGap struct {
+	First segment.Sequence `json:"first,string"`
+	Last  segment.Sequence `json:"last,string"`
 }
 
 func (r *Refusal) Error() string {

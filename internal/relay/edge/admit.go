@@ -134,7 +134,11 @@ func (e *Edge) checkStatus(request *wire.WatchRequest, query *admission.ViewerRe
 	case status.State == wire.StateUnknown || status.Broadcast.Epoch < request.After.Epoch():
 		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "the origins do not know stream %q at present", request.Stream)
 	default:
-		return refuse(wire.CodeEnded, 0, "the broadcast of stream %q is over", request.Stream)
+		outcome := refuse(wire.CodeEnded, 0, "the broadcast of stream %q is over", request.Stream)
+		if request.After != 0 && request.After < status.LastSequence {
+			outcome.Refusal.Gap = &wire.FinalGap{First: request.After + 1, Last: status.LastSequence}
+		}
+		return outcome
 	}
 	renditions := status.Broadcast.Renditions
 	// A resuming viewer's rendition may have gone with an earlier broadcast.
