@@ -5,7 +5,7 @@ import "golang.org/x/sys/unix"
 // descriptorTableSize costs 128 KiB of kernel memory.
 const descriptorTableSize = 16384
 
-// growDescriptorTable enlarges the process's descriptor table ahead of the first crowd. Linux doubles the table
+// growDescriptorTable enlarges the process's descriptor table ahead of the first burst of joins. Linux doubles the table
 // on demand, and each time accept waits for an RCU grace period; see journal/edge-fan-out.md. A failure is harmless.
 func growDescriptorTable() {
 	var limit unix.Rlimit
