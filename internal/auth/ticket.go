@@ -24,6 +24,9 @@ const (
 // TicketLifetime is how long a ticket stays valid after Ticket.NotBefore.
 const TicketLifetime = 10 * time.Minute
 
+// earlyTolerance absorbs clock differences between the relay that issued a ticket and the one that reads it.
+const earlyTolerance = 100 * time.Millisecond
+
 const (
 	ticketBodySize = 17
 	ticketMACSize  = 13 // the total of 30 bytes needs no base64 padding
@@ -35,6 +38,21 @@ type Ticket struct {
 	NotBefore time.Time     // a queue ticket's earliest retry, or a resume ticket's time of issue; milliseconds
 	Waited    time.Duration // queue only: from the first arrival until NotBefore; milliseconds
 	Session   uint64        // resume only
+}
+
+// NewQueueTicket returns the ticket of a client that has waited until now, and may retry after retryAfter.
+func NewQueueTicket(now time.Time, waited, retryAfter time.Duration) Ticket {
+	return Ticket{Kind: TicketQueue, NotBefore: now.Add(retryAfter), Waited: waited + retryAfter}
+}
+
+// GetQueueTimes returns the time since the first arrival of a queue ticket's bearer, and the time until its
+// earliest retry, which is 0 if that is within earlyTolerance.
+func (t Ticket) GetQueueTimes(now time.Time) (waited, early time.Duration) {
+	late := now.Sub(t.NotBefore)
+	if -late > earlyTolerance {
+		early = -late
+	}
+	return max(t.Waited+late, 0), early
 }
 
 // SignTicket encodes ticket for stream. It needs a relay's keys.

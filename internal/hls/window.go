@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
@@ -22,8 +23,6 @@ const (
 	// playlist whose last segment has only an audio frame, so a shorter one waits for a successor.
 	minLastDuration = 100 * time.Millisecond
 
-	// holeTimeout is how long the other hall has to fill a hole.
-	holeTimeout = 800 * time.Millisecond
 	// rewindTimeout is how long the first playlist waits for the rest of upstream's cache.
 	rewindTimeout = 200 * time.Millisecond
 	// freshAge is the age below which a segment is taken to be the newest.
@@ -121,7 +120,7 @@ func (w *window) isReady(run []*item, now instant) bool {
 	waited := now - slices.MinFunc(run, func(a, b *item) int { return cmp.Compare(a.arrivedAt, b.arrivedAt) }).arrivedAt
 	isLong := sumDurations(run) >= minListedDuration || len(run) == maxItemCount
 	if len(w.listed) > 0 {
-		return isLong && waited >= holeTimeout
+		return isLong && waited >= live.HoleTimeout
 	}
 	return isLong && (now-run[len(run)-1].endedAt < freshAge || waited >= rewindTimeout) || waited >= shortStartTimeout
 }

@@ -17,6 +17,9 @@ import (
 // Retention is how long after its capture a segment is kept. Anything older is too late for any viewer.
 const Retention = 4 * time.Second
 
+// HoleTimeout is how long the other hall, or a rewind, has to fill a hole before it becomes a gap.
+const HoleTimeout = 800 * time.Millisecond
+
 // OldestCursor asks for every cached segment, where the zero cursor asks for the newest only.
 const OldestCursor segment.Sequence = 1
 

@@ -17,8 +17,6 @@ import (
 const (
 	// statusTimeout leaves time to fail over once from a silent parent.
 	statusTimeout = 900 * time.Millisecond
-	// earlyTolerance absorbs clock differences between the relay that issued a ticket and the one that reads it.
-	earlyTolerance = 100 * time.Millisecond
 
 	unavailableRetryAfter   = 500 * time.Millisecond
 	unknownStreamRetryAfter = time.Second
@@ -112,10 +110,8 @@ func (e *Edge) authenticate(request *wire.WatchRequest, now time.Time) (client a
 		case ticket.Kind != auth.TicketQueue:
 			return client, 0, fmt.Errorf("ticket of kind %d is not a viewer's", ticket.Kind)
 		}
-		client.Waited = max(ticket.Waited+now.Sub(ticket.NotBefore), time.Millisecond)
-		if early := ticket.NotBefore.Sub(now); early > earlyTolerance {
-			client.Early = early
-		}
+		waited, early := ticket.GetQueueTimes(now)
+		client.Waited, client.Early = max(waited, time.Millisecond), early
 	}
 	if e.RequirePlaybackToken {
 		_, err = e.Keys.VerifyToken(request.Token, auth.ScopePlay, request.Stream)
@@ -178,7 +174,7 @@ func (e *Edge) newQueueRefusal(request *wire.WatchRequest, client admission.Clie
 	// An early retry keeps its ticket, and a displaced viewer keeps its right to resume.
 	ticket := request.Ticket
 	if client.Early == 0 && !client.Resume {
-		ticket = e.Keys.SignTicket(auth.Ticket{Kind: auth.TicketQueue, NotBefore: now.Add(decision.RetryAfter), Waited: client.Waited + decision.RetryAfter}, request.Stream)
+		ticket = e.Keys.SignTicket(auth.NewQueueTicket(now, client.Waited, decision.RetryAfter), request.Stream)
 	}
 	return &wire.Refusal{
 		Code: wire.CodeQueued, Ticket: ticket,

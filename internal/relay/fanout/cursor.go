@@ -12,8 +12,6 @@ const (
 	maxSegmentAge = 2900 * time.Millisecond
 	// maxFirstSegmentAge keeps a newcomer from starting on a segment left from before an interruption.
 	maxFirstSegmentAge = 2 * time.Second
-	// holeTimeout is how long the other hall, or a rewind, has to fill a hole before it becomes a gap.
-	holeTimeout = 800 * time.Millisecond
 	// rewindTimeout is how long a viewer without a cursor waits for older segments from upstream.
 	rewindTimeout = 200 * time.Millisecond
 )
@@ -78,8 +76,8 @@ func (c *cursor) selectNext(window live.Window, now time.Time) step {
 	if deadline.Before(c.joinedAt) {
 		deadline = c.joinedAt
 	}
-	deadline = deadline.Add(holeTimeout)
-	if missingPredecessor && !c.slow && now.Before(deadline) && now.Sub(entry.EndedAt) < maxSegmentAge-holeTimeout {
+	deadline = deadline.Add(live.HoleTimeout)
+	if missingPredecessor && !c.slow && now.Before(deadline) && now.Sub(entry.EndedAt) < maxSegmentAge-live.HoleTimeout {
 		return step{retryAt: deadline}
 	}
 	return step{entry: entry, gap: segment.Gap{First: c.sequence + 1, Last: entry.Sequence - 1, Reason: reason}}

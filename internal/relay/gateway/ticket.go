@@ -9,9 +9,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// earlyTolerance covers the difference between two gateways' clocks.
-const earlyTolerance = 100 * time.Millisecond
-
 // A ticket's subject contains a byte that no stream name does, so viewers' tickets are not valid here.
 func getQueueSubject(stream string) string { return stream + "/ingest" }
 
@@ -54,11 +51,7 @@ func (g *Gateway) authenticate(a *arrival, token string) (tokenIssuedAt time.Tim
 	}
 	a.Handoff = ""
 	if ticket, err := keys.VerifyTicket(a.Ticket, getQueueSubject(a.Stream), a.now); err == nil && ticket.Kind == auth.TicketQueue {
-		late := a.now.Sub(ticket.NotBefore)
-		a.waited = max(ticket.Waited+late, 0)
-		if -late > earlyTolerance {
-			a.early = -late
-		}
+		a.waited, a.early = ticket.GetQueueTimes(a.now)
 	}
 	return keys.VerifyToken(token, auth.ScopePublish, a.Stream)
 }
@@ -70,8 +63,7 @@ func (g *Gateway) queue(a *arrival, message string, hint, estimatedWait time.Dur
 		RetryAfterMillis: max((hint + time.Millisecond - 1).Milliseconds(), 1), EstimatedWaitMillis: estimatedWait.Milliseconds(),
 	}
 	if !a.isResume && a.early == 0 {
-		ticket := auth.Ticket{Kind: auth.TicketQueue, NotBefore: a.now.Add(hint), Waited: a.waited + hint}
-		refusal.Ticket = g.options.Keys.SignTicket(ticket, getQueueSubject(a.Stream))
+		refusal.Ticket = g.options.Keys.SignTicket(auth.NewQueueTicket(a.now, a.waited, hint), getQueueSubject(a.Stream))
 	}
 	return refusal
 }
