@@ -27,7 +27,7 @@ needs its own path through the store, the tree, repair and the viewer protocol.
 
 The directory already makes epochs rise, so the epoch is the discontinuity number, a broadcast's declared size and codecs
 stay true, and a replay of one epoch is one plain MP4. The price: a change of resolution needs the directory, and pauses
-the stream while the directory is down.
+the stream while the directory is down. The discontinuity number later became a field of the payload; see [hls](hls.md).
 
 A jump or a pause in the timestamps is removed instead, since it changes nothing for a decoder. Removing a real outage
 leaves capture times behind for good, so they move forward once media has been over 1 s late for 2 s. The 2 s keep a
