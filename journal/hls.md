@@ -7,6 +7,7 @@ told to move, and require numbers and playlists on which every relay agrees. The
 same stream.
 
 This entry was written after the code, from its history, the logs and profiles that were kept, and one new measurement.
+The logs were matched to their fixes by time and content.
 The players' behaviour in the next two tables comes from trials made before the project, with hls.js 1.7.5 and ffmpeg 5.1
 and 9.0. They were not repeated.
 
@@ -54,7 +55,17 @@ A viewer makes two requests a second, and blocking reload releases all viewers o
 are relative, so one rendered playlist serves every session. The server takes the connection over from `net/http` and parses
 later requests itself.
 
-BENCH
+Each step was measured afterwards at its own commit, with `bench/edge -hls -transport plain -server vokalo -duration 5s`, in
+three alternating rounds on 2 cores:
+
+| Step | Commit | Viewers | µs per viewer-second, in the order run |
+| --- | --- | --- | --- |
+| A goroutine for each connection | 13b312a | 4,000 | 78.0, 86.2, 121.8 |
+| One goroutine that polls every 20 ms | 00c094e | 4,000 | 72.9, 70.6, 74.2 |
+| Popular segments by `sendfile` from huge pages | 14ee7fd | 3,000 | 70.3, 66.3, 72.8 |
+
+Polling saved 15% at the median, and added about 30 ms to the median delay. A profile of the first design had 10% of its samples
+in the scheduler. The gain of `sendfile` is within the spread, and the benchmark's viewer count changed with it.
 
 Beside nginx, after the last of those steps: 3,000 viewers of 150 kB/s, a server on 2 cores, alternating runs, and a load
 average of 149 to 388 on the shared 32 cores.
@@ -70,7 +81,7 @@ Shared pipes have since replaced it; see [edge-fan-out](edge-fan-out.md), and `d
 ## The queue tests
 
 Both browser tests of the queue failed intermittently: the player was admitted to a cluster that was supposed to be full. The
-setup joined 25 viewers, and assumed that a queued viewer implies a full relay. The edge's reports showed otherwise:
+setup joined 25 viewers, and assumed that a queued viewer implies a full relay. The edge's reports, up to 1 s old, showed otherwise:
 
 | Seconds after the last join | Edge's viewers, of 5 that fit | Queued |
 | --- | --- | --- |
@@ -78,6 +89,6 @@ setup joined 25 viewers, and assumed that a queued viewer implies a full relay. 
 | 2.0 and later | 5 | 15 to 18 |
 
 The limit on the rate of joins had queued the burst, and the last reservation stayed free until the first retry. A browser that
-started within that second took it, so the tests failed on an idle machine and passed on a busy one. The setup now waits until
+started within that second took it, so the tests could fail on an idle machine and pass on a busy one. The setup now waits until
 every relay reports less free capacity than one viewer. The product is unchanged: the queue holds no state, so it orders only
 tickets that have come back.

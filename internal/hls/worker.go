@@ -22,7 +22,7 @@ const (
 )
 
 // worker serves any number of connections from one goroutine, which runs only while it has some.
-// With a goroutine for each connection, the scheduler took a third of the CPU time; see journal/hls.md.
+// That takes about 15% less CPU time than a goroutine for each connection; see journal/hls.md.
 type worker struct {
 	server *Server
 
