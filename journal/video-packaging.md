@@ -60,6 +60,9 @@ One relay, 100 ffmpeg publishers of 2.66 Mbit/s, 8 s profiles, on a shared machi
 That is two runs of each. `read` is still 30%: one wake-up or more for each frame. Reading only every 40 ms should remove
 most of it, but was not tried, since it has to sit beneath TLS and ingest is not the bottleneck of a sale.
 
+`TestRTMPPublishersPerCore` (40 publishers, the relay's start included) gave 167 to 188 then. Two runs on the finished relay gave
+102 and 134, on the same shared machine. The versions were not run alternately, so it is not known whether the code or the load differs.
+
 The chunk reader is our own. The library's rejects extended chunk stream IDs, has no ModEx, and allows 10 MB on each of 62
 chunk streams before authentication. Only its AMF0 codec is used.
 
