@@ -8,7 +8,11 @@ import (
 	"time"
 )
 
-const maxDelay = 4 * time.Second
+const (
+	maxDelay = 4 * time.Second
+	// maxPublisherSilence is the time after which a silent publisher no longer keeps its relay from being removed.
+	maxPublisherSilence = 16 * time.Second
+)
 
 // A check is a pure function of the history. It calls report once per violation.
 type check func(history []event, report reportFunc)
@@ -112,37 +116,62 @@ func checkOrder(history []event, report reportFunc) {
 	}
 }
 
-// checkEnd allows an end only once the broadcast was ended. After a publisher's own end, the end record must follow
-// the last segment or a gap that covers it.
+// checkEnd allows an end only once the broadcast was ended. The end record or the 410 must follow a segment or a gap that
+// covers the last segment sent or, after an operator's end, the last one acked before it.
 func checkEnd(history []event, report reportFunc) {
-	cursors, lastSent, ends := map[string]uint64{}, map[string]uint64{}, map[string]event{}
+	cursors, lastSent, lastAcked, lastOwed := map[string]uint64{}, map[string]uint64{}, map[string]uint64{}, map[string]uint64{}
 	for _, e := range history {
 		switch e.Kind {
 		case kindSegment, kindGap:
 			cursors[e.Client] = max(e.Sequence, e.Last)
 		case kindSent:
 			lastSent[e.Stream] = max(lastSent[e.Stream], e.Sequence)
+		case kindAcked:
+			lastAcked[e.Stream] = max(lastAcked[e.Stream], e.Sequence)
 		case kindEndSent:
-			ends[e.Stream] = e
+			if lastOwed[e.Stream] = lastSent[e.Stream]; e.Detail != "" {
+				lastOwed[e.Stream] = lastAcked[e.Stream]
+			}
 		case kindEnded:
-			if end, isEnded := ends[e.Stream]; !isEnded {
+			if last, isEnded := lastOwed[e.Stream]; !isEnded {
 				report(e, "end of a broadcast that is on air")
-			} else if end.Detail != "operator" && e.Detail != "410" && cursors[e.Client] < lastSent[e.Stream] {
-				report(e, "unmarked gap from cursor %d to the last sequence %d", cursors[e.Client], lastSent[e.Stream])
+			} else if cursors[e.Client] < last {
+				report(e, "unmarked gap from cursor %d to the last sequence %d", cursors[e.Client], last)
 			}
 		}
 	}
 }
 
-// checkRendition allows a lower rendition than requested only with lower=1, and never a step down.
+// bitrateChanges tracks which viewers are between their stream's rise in bitrates and their first segment of that epoch.
+type bitrateChanges struct{ firstSequences, lastSegments map[string]uint64 }
+
+func newBitrateChanges() bitrateChanges {
+	return bitrateChanges{map[string]uint64{}, map[string]uint64{}}
+}
+
+// applyEvent takes every event in order, and reports whether e happened to such a viewer.
+func (b bitrateChanges) applyEvent(e event) (isChanging bool) {
+	isChanging = e.Class != "" && b.lastSegments[e.Client] < b.firstSequences[e.Stream]
+	switch e.Kind {
+	case kindRaised:
+		b.firstSequences[e.Stream] = e.Sequence
+	case kindSegment:
+		b.lastSegments[e.Client] = e.Sequence
+	}
+	return isChanging
+}
+
+// checkRendition allows a lower rendition than requested only with lower=1, and a step down only where the viewer's
+// own stream changes to higher bitrates.
 func checkRendition(history []event, report reportFunc) {
-	requested, current := map[string]int{}, map[string]int{}
+	requested, current, changes := map[string]int{}, map[string]int{}, newBitrateChanges()
 	for _, e := range history {
+		isChanging := changes.applyEvent(e)
 		switch e.Kind {
 		case kindAccepted:
 			requested[e.Client] = e.Rendition
 		case kindSegment:
-			if e.Rendition < current[e.Client] || e.Rendition > requested[e.Client] || e.Class != classFlexible && e.Rendition != requested[e.Client] {
+			if e.Rendition < current[e.Client] && !isChanging || e.Rendition > requested[e.Client] || e.Class != classFlexible && e.Rendition != requested[e.Client] {
 				report(e, "requested rendition %d, and had %d", requested[e.Client], current[e.Client])
 			}
 			current[e.Client] = e.Rendition
@@ -151,14 +180,16 @@ func checkRendition(history []event, report reportFunc) {
 }
 
 // checkSession refuses a connection that a relay closed, unless the relay was killed, the client made another request
-// there (a relay keeps one connection per session), or a publisher exceeded the gateway's 6 s timeout.
+// there (a relay keeps one connection per session), a publisher exceeded the gateway's 6 s timeout, or the viewer's
+// own stream changes to higher bitrates and it accepts no lower rendition.
 func checkSession(history []event, report reportFunc) {
-	acceptTimes := map[string]time.Duration{}
+	acceptTimes, changes := map[string]time.Duration{}, newBitrateChanges()
 	for index, e := range history {
+		isChanging := changes.applyEvent(e)
 		if e.Kind == kindAccepted {
 			acceptTimes[e.Client] = e.At
 		}
-		if e.Kind != kindClosedByNode || e.Since != 0 && e.At-e.Since > 5*time.Second {
+		if e.Kind != kindClosedByNode || e.Since != 0 && e.At-e.Since > 5*time.Second || isChanging && e.Class != classFlexible {
 			continue
 		}
 		isExplained := false
@@ -196,6 +227,8 @@ func checkRemoval(history []event, report reportFunc) {
 			}
 		case kindLeft, kindClosedByNode, kindEnded:
 			delete(attachments, e.Client)
+		case kindSilent:
+			attachments[e.Client] = e
 		case kindStarted:
 			isRemovable[e.Node] = false
 		case kindKilling: // a slow viewer still reads buffered bytes of the previous process
@@ -207,7 +240,8 @@ func checkRemoval(history []event, report reportFunc) {
 		case kindRemovable:
 			isRemovable[e.Node] = true
 			for client, attachment := range attachments {
-				if attachment.Node == e.Node && !wasSentEnd(history[index:], client) {
+				isGone := attachment.Kind == kindSilent && e.At-attachment.Since >= maxPublisherSilence
+				if attachment.Node == e.Node && !isGone && !wasSentEnd(history[index:], client) {
 					report(e, "%s is attached since %v", client, attachment.At)
 				}
 			}
@@ -265,7 +299,7 @@ func countEvents(history []event) map[string]int {
 // checkCoverage fails a run in which the other checks had nothing to judge.
 func checkCoverage(history []event, report reportFunc) {
 	counts := countEvents(history)
-	for name := range strings.FieldsSeq("acked stored segment gap ended granted expectation hall_down removable refused:queued accepted:resume") {
+	for name := range strings.FieldsSeq("acked stored segment gap ended granted expectation hall_down removable silent raised refused:queued accepted:resume") {
 		if counts[name] == 0 {
 			report(event{}, "the history has no %s event", name)
 		}
@@ -273,25 +307,36 @@ func checkCoverage(history []event, report reportFunc) {
 }
 
 // checkTimeliness requires that a viewer that reads at full speed has every segment within maxDelay of the start of its
-// capture, from its first segment until it leaves. Only a takeover may skip segments.
+// capture, from its admission until it leaves, also while it has no connection. Only a takeover may skip segments,
+// and only those that are not late yet.
 func checkTimeliness(history []event, report reportFunc) {
-	sent, cursors := indexSentSegments(history), map[string]uint64{}
+	sent, lastSent, nextOwed := indexSentSegments(history), map[string]uint64{}, map[string]uint64{}
 	for _, e := range history {
+		if e.Kind == kindSent {
+			lastSent[e.Stream] = max(lastSent[e.Stream], e.Sequence)
+		}
 		if e.Class != classNormal && e.Class != classFlexible {
 			continue
 		}
 		switch e.Kind {
+		case kindAccepted:
+			if nextOwed[e.Client] == 0 {
+				nextOwed[e.Client] = lastSent[e.Stream] + 1
+			}
 		case kindSegment:
 			if delay := e.At - sent[e.getKey()].Since; delay > maxDelay {
 				report(e, "segment after %v", delay)
 			}
-			cursors[e.Client] = e.Sequence
+			if next, isSent := sent[segmentKey{e.Stream, nextOwed[e.Client], 0}]; isSent && next.Sequence < e.Sequence && e.At-next.Since > maxDelay {
+				report(e, "no segment for %v", e.At-next.Since)
+			}
+			nextOwed[e.Client] = e.Sequence + 1
 		case kindGap:
 			if e.Detail != "restart" || e.Sequence>>32 == (e.Last+1)>>32 || e.Last&math.MaxUint32 != math.MaxUint32 {
 				report(e, "missed segments")
 			}
-		case kindLeft:
-			if next, isSent := sent[segmentKey{e.Stream, cursors[e.Client] + 1, 0}]; isSent && e.At-next.Since > maxDelay {
+		case kindLeft, kindStopped:
+			if next, isSent := sent[segmentKey{e.Stream, nextOwed[e.Client], 0}]; isSent && e.At-next.Since > maxDelay {
 				report(e, "no segment for %v", e.At-next.Since)
 			}
 		}

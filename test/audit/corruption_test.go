@@ -35,10 +35,11 @@ func buildCorrectHistory() (history []event) {
 	addEvents(event{Kind: kindGranted, Sequence: 2, Since: time.Second})
 	addSegment(kindSent, "", 2*first)
 	addViewerEvents(event{Kind: kindGap, Sequence: first + 1, Last: 2*first - 1, Detail: "restart"}, event{Kind: kindLeft, Node: "edge-1"})
-	addEvents(event{Kind: kindRemovable, Node: "edge-1"})
+	addEvents(event{Kind: kindSilent, Client: "publisher", Node: "edge-1", Since: -maxPublisherSilence}, event{Kind: kindRemovable, Node: "edge-1"})
 	addViewerEvents(event{Kind: kindAccepted, Node: "edge-2", Detail: "drain"}, event{Kind: kindSegment, Sequence: 2 * first, Digest: 2*first + 2})
 	addEvents(event{Kind: kindEndSent, Sequence: 2 * first})
 	addViewerEvents(event{Kind: kindEnded})
+	addEvents(event{Kind: kindRaised, Sequence: 3 * first})
 	addSegment(kindStored, "origin-0", first)
 	addSegment(kindStored, "origin-1", first)
 	return history
@@ -73,6 +74,7 @@ func TestChecksDetectCorruption(t *testing.T) {
 		{"hint", "no hint", kindRefused, func(e *event) { e.Duration = 0 }},
 		{"removal", "the viewer is attached", kindLeft, deleteEvent},
 		{"removal", "a sealed relay accepts", kindAccepted, func(e *event) { e.Node = "edge-1" }},
+		{"removal", "a publisher is silent for under 16 s", kindSilent, func(e *event) { e.Since = 0 }},
 		{"epoch", "repeated", kindGranted, func(e *event) { e.Sequence = 1 }},
 		{"epoch", "decreasing", kindGranted, func(e *event) { e.Sequence = 0 }},
 		{"protocol", "a probe is accepted", kindExpectation, func(e *event) { e.Detail = "200" }},
@@ -98,5 +100,45 @@ func TestChecksDetectCorruption(t *testing.T) {
 	}
 	if len(isTested) != len(checks) {
 		t.Errorf("corruptions cover %d checks, expected %d", len(isTested), len(checks))
+	}
+}
+
+// TestChecksLimitTheirExceptions appends a history that a check accepts, or a similar one that it must refuse, to a common start.
+func TestChecksLimitTheirExceptions(t *testing.T) {
+	const first, second = 1 << 32, 2 << 32
+	start := []event{
+		{Kind: kindAccepted, Class: classFlexible, Rendition: 2}, {Kind: kindSent, Sequence: first},
+		{Kind: kindSegment, Class: classFlexible, Sequence: first, Rendition: 2},
+		{Kind: kindSent, Sequence: first + 1}, {Kind: kindAcked, Sequence: first + 1},
+	}
+	raised, otherRaised := event{Kind: kindRaised, Sequence: second}, event{Kind: kindRaised, Sequence: second, Stream: "other"}
+	high, low := event{Kind: kindSegment, Class: classFlexible, Sequence: second, Rendition: 2}, event{Kind: kindSegment, Class: classFlexible, Sequence: second + 1}
+	closed, gone := event{Kind: kindClosedByNode, Class: classNormal}, event{Kind: kindEnded, Detail: "410"}
+	gap, end, operatorEnd := event{Kind: kindGap, Sequence: first + 1, Last: first + 1}, event{Kind: kindEndSent}, event{Kind: kindEndSent, Detail: "operator"}
+	stopped, lateStopped := event{Kind: kindStopped, Class: classNormal}, event{Kind: kindStopped, Class: classNormal, At: 2 * maxDelay}
+	lateSent, lateSegment := event{Kind: kindSent, Sequence: second, Since: 2 * maxDelay}, event{Kind: kindSegment, Class: classNormal, Sequence: second, At: 2 * maxDelay}
+	newcomer := event{Kind: kindAccepted, Class: classNormal, Client: "newcomer"}
+	lateNewcomer := event{Kind: kindStopped, Class: classNormal, Client: "newcomer", At: 2 * maxDelay}
+	for _, c := range []struct {
+		name              string
+		check             check
+		accepted, refused []event
+	}{
+		{"410 without a gap", checkEnd, []event{end, gap, gone}, []event{end, gone}},
+		{"operator's end without a gap", checkEnd, []event{operatorEnd, gap, gone}, []event{operatorEnd, gone}},
+		{"lowered for another stream", checkRendition, []event{raised, low}, []event{otherRaised, low}},
+		{"lowered after the change", checkRendition, []event{raised, low}, []event{raised, high, low}},
+		{"closed for another stream", checkSession, []event{raised, closed}, []event{otherRaised, closed}},
+		{"closed after the change", checkSession, []event{raised, closed}, []event{raised, high, closed}},
+		{"never resumed", checkTimeliness, []event{stopped}, []event{lateStopped}},
+		{"no first segment", checkTimeliness, []event{newcomer, lateNewcomer}, []event{newcomer, {Kind: kindSent, Sequence: first + 2}, lateNewcomer}},
+		{"stalled before a takeover", checkTimeliness, []event{{Kind: kindSent, Sequence: second}, high}, []event{lateSent, lateSegment}},
+	} {
+		if violations := listViolations(c.check, slices.Concat(start, c.accepted)); len(violations) > 0 {
+			t.Errorf("%s: the correct history has violations: %v", c.name, violations)
+		}
+		if len(listViolations(c.check, slices.Concat(start, c.refused))) == 0 {
+			t.Errorf("%s: the incorrect history has no violation", c.name)
+		}
 	}
 }

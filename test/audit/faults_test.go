@@ -44,6 +44,8 @@ func (w *workload) listFaultGroups(isOverlapping bool) [][]fault {
 		return faults
 	}
 	origins := listNodeFaults("origin", pickFrom(w.origins), diskKept, diskEmpty, diskOld)
+	// The origins keep the end of a broadcast in memory, so this case must not overlap their restarts.
+	origins = append(origins, fault{"resume after the end", w.resumeAfterEnd})
 	replicas := listNodeFaults("replica", pickReplica, diskKept, diskEmpty, diskOld)
 	if isOverlapping {
 		origins = append(origins, fault{"kill both origins", func(random *rand.Rand) { w.restartNodes(diskKept, random, w.origins...) }})
@@ -53,6 +55,7 @@ func (w *workload) listFaultGroups(isOverlapping bool) [][]fault {
 	centrals := append(listNodeFaults("central", pickCentral, diskOld),
 		fault{"partition central from the directory", func(random *rand.Rand) { w.partitionNode(pickCentral(random), w.replicas, random) }},
 		fault{"partition central from the origins", func(random *rand.Rand) { w.partitionNode(pickCentral(random), w.origins, random) }},
+		fault{"drain central, with a silent broadcaster", func(random *rand.Rand) { w.drainWithSilentPublisher(pickCentral(random)) }},
 		fault{"SIGTERM central", func(random *rand.Rand) { w.terminateRelay(pickCentral(random)) }})
 	edges := append(listNodeFaults("edge", pickEdge),
 		fault{"SIGTERM edge, cut off from the directory for 7 s", func(random *rand.Rand) {
@@ -70,11 +73,18 @@ func (w *workload) listFaultGroups(isOverlapping bool) [][]fault {
 			time.Sleep(2 * time.Second)
 		}})
 	clients := []fault{
-		{"takeover", w.takeOverStream}, {"operator ends a stream", w.endStreamAsOperator},
+		{"takeover", func(random *rand.Rand) { w.takeOverStream("stream-1", renditionBitrates, random) }},
+		{"takeover at higher bitrates", func(random *rand.Rand) { w.takeOverStream("stream-3", raisedBitrates, random) }},
+		{"operator ends a stream", w.endStreamAsOperator},
 		{"late end", w.endStreamLate},
 	}
 	badClients := []fault{{"bad requests", w.sendBadRequests}, {"bad records", w.sendBadRecords}}
 	return [][]fault{origins, replicas, centrals, edges, clients, badClients}
+}
+
+// listIsolatedFaults returns the cases whose documented result holds only while no node fails.
+func (w *workload) listIsolatedFaults() []fault {
+	return []fault{{"takeover and reconnect at oversized bitrates", w.declareOversizedBitrates}, {"conflicting bytes for a viewer", w.sendConflictToViewer}}
 }
 
 // injectFaults runs every fault that matches filter once, in an order that the seed determines.
@@ -86,6 +96,12 @@ func (w *workload) injectFaults(filter *regexp.Regexp, isOverlapping bool) {
 	if !isOverlapping {
 		groups, interval = [][]fault{slices.Concat(groups...)}, 4*time.Second
 	}
+	w.runFaultGroups(groups, filter, interval)
+	w.runFaultGroups([][]fault{w.listIsolatedFaults()}, filter, 0)
+}
+
+// runFaultGroups runs the groups concurrently, with at least interval after each fault.
+func (w *workload) runFaultGroups(groups [][]fault, filter *regexp.Regexp, interval time.Duration) {
 	var running sync.WaitGroup
 	for _, faults := range groups {
 		random := w.newRandom(faults[0].name)
@@ -179,7 +195,6 @@ func (c *cluster) terminateRelay(relay *node) {
 }
 
 // drainRelay drains a relay that has a viewer and a publisher that ignore handoffs and leave one after the other.
-// It kills the relay as soon as the directory calls it sealed.
 func (w *workload) drainRelay(relay *node) {
 	viewerContext, stopViewer := context.WithCancel(w.clientContext)
 	publisherContext, stopPublisher := context.WithCancel(w.clientContext)
@@ -191,60 +206,44 @@ func (w *workload) drainRelay(relay *node) {
 	for deadline := time.Now().Add(8 * time.Second); time.Now().Before(deadline) && (v.cursor.Load() == 0 || p.epoch.Load() == 0); {
 		time.Sleep(100 * time.Millisecond)
 	}
-	w.waitUntil("the drain of "+relay.id+" starts", func() bool {
-		return w.callAdmin("POST", "/v1/nodes/"+relay.id+"/drain", nil) || w.getNodeState(relay) == "sealed"
-	})
-	w.addEvent(event{Kind: kindFault, Node: relay.id, Detail: "drain"})
+	w.startDrain(relay)
 	if w.seed%2 == 0 {
 		stopViewer, stopPublisher = stopPublisher, stopViewer
 	}
 	time.AfterFunc(2*time.Second, stopViewer)
 	time.AfterFunc(6*time.Second, stopPublisher)
-	w.waitUntil(relay.id+" is sealed", func() bool { return w.getNodeState(relay) == "sealed" })
-	w.addEvent(event{Kind: kindRemovable, Node: relay.id})
-	w.killNodes(relay)
-	w.startNode(relay)
-	w.waitUntilActive(relay)
+	w.restartWhenSealed(relay)
 }
 
-func (w *workload) takeOverStream(random *rand.Rand) {
-	previous := w.publishers[takeoverStreamName]
-	w.publishers[takeoverStreamName] = w.startPublisher(w.clientContext, takeoverStreamName, "")
-	w.waitForOutcome(previous, "superseded")
-	w.waitUntilAcked(w.publishers[takeoverStreamName])
-	w.probeAttach("superseded grant", previous.stream, previous.grant, "superseded", random)
-}
-
-func (w *workload) endStreamAsOperator(random *rand.Rand) {
-	p := w.startPublisher(w.clientContext, "moderated", "")
+// drainWithSilentPublisher drains the gateway of a publisher that is silent until the relay has been removed. The
+// publisher then resumes, and must get acks for everything that it captured meanwhile.
+func (w *workload) drainWithSilentPublisher(relay *node) {
+	ctx, stopPublisher := context.WithCancel(w.clientContext)
+	defer stopPublisher()
+	p := w.startPublisher(ctx, "silent", relay.publicURL)
 	w.waitUntilAcked(p)
-	v := w.startViewer(w.clientContext, p.stream, classNormal, 2, "", 0)
-	w.waitUntil(v.name+" has a segment", func() bool { return v.cursor.Load() != 0 })
-	w.addEvent(event{Kind: kindEndSent, Stream: p.stream, Sequence: p.epoch.Load() << 32, Detail: "operator"})
-	w.waitUntil("the operator has ended "+p.stream, func() bool { return w.callAdmin("POST", "/v1/streams/"+p.stream+"/end", nil) })
-	w.waitForOutcome(p, "ended")
-	w.waitUntil(v.name+" is told of the end", v.isFinished.Load)
-	w.probeAttach("ended grant", p.stream, p.grant, "ended", random)
+	silence, endSilence := context.WithCancel(ctx)
+	defer endSilence()
+	p.silences <- silence
+	w.startDrain(relay)
+	w.restartWhenSealed(relay)
+	endSilence()
+	w.waitUntilAcked(p) // only then does capturedCount include the silence
+	w.waitUntilAcked(p)
 }
 
-// endStreamLate ends a broadcast whose last segments are acked, but too old to be shown.
-func (w *workload) endStreamLate(*rand.Rand) {
-	p := w.startPublisher(w.clientContext, "late-end", "")
-	w.waitUntilAcked(p)
-	v := w.startViewer(w.clientContext, p.stream, classSlow, 0, "", 0)
-	w.waitUntil(v.name+" has a segment", func() bool { return v.cursor.Load() != 0 })
-	p.isLate.Store(true)
-	w.waitUntilAcked(p)
-	p.shouldEnd.Store(true)
-	w.waitForOutcome(p, "finished")
-	w.waitUntil(v.name+" is told of the end", v.isFinished.Load)
+func (c *cluster) startDrain(relay *node) {
+	c.waitUntil("the drain of "+relay.id+" starts", func() bool {
+		return c.callAdmin("POST", "/v1/nodes/"+relay.id+"/drain", nil) || c.getNodeState(relay) == "sealed"
+	})
+	c.addEvent(event{Kind: kindFault, Node: relay.id, Detail: "drain"})
 }
 
-// requestGrantsContinuously gives the epoch check a history that spans every directory fault. The stream is on air,
-// and must stay so, because a grant has no effect until it is attached.
-func (w *workload) requestGrantsContinuously(name string) {
-	random := w.newRandom(name)
-	for waitForDuration(w.clientContext, 300*time.Millisecond) {
-		w.requestGrant(w.clientContext, random, name, "stream-2")
-	}
+// restartWhenSealed kills the relay as soon as the directory calls it sealed.
+func (c *cluster) restartWhenSealed(relay *node) {
+	c.waitUntil(relay.id+" is sealed", func() bool { return c.getNodeState(relay) == "sealed" })
+	c.addEvent(event{Kind: kindRemovable, Node: relay.id})
+	c.killNodes(relay)
+	c.startNode(relay)
+	c.waitUntilActive(relay)
 }

@@ -28,13 +28,16 @@ const (
 	// Publishers and halls. There is one event per rendition of a sent or stored segment.
 	kindSent    eventKind = "sent" // recorded before the last chunk is written; Since is the start of the capture
 	kindAcked   eventKind = "acked"
-	kindEndSent eventKind = "end_sent" // the publisher or an operator ends the epoch of Sequence
+	kindEndSent eventKind = "end_sent" // the publisher or an operator ends the epoch of Sequence; Detail is empty for an end record
 	kindStored  eventKind = "stored"
+	kindSilent  eventKind = "silent" // the publisher stops writing and reading; Since is its last write
+	kindRaised  eventKind = "raised" // recorded before the epoch of Sequence is attached with higher bitrates
 
 	// Viewers.
 	kindSegment eventKind = "segment"
 	kindGap     eventKind = "gap" // from Sequence to Last; Detail is the reason
 	kindEnded   eventKind = "ended"
+	kindStopped eventKind = "stopped" // the audit stops the viewer, which need not have a connection
 
 	// Nodes.
 	kindFault      eventKind = "fault"       // a scheduled fault begins; for the reader of the history

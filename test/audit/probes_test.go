@@ -135,28 +135,60 @@ func (w *workload) sendFutureCursor() {
 		return v
 	}
 	first := startViewer(p.epoch.Load()<<32 | 1<<30)
-	w.waitUntil(first.name+" is accepted", func() bool {
-		return slices.ContainsFunc(w.getEvents(), func(e event) bool { return e.Kind == kindAccepted && e.Client == first.name })
-	})
+	w.waitUntil(first.name+" is accepted", func() bool { return w.wasAccepted(first) })
 	time.Sleep(time.Second)
 	second := startViewer(0)
 	w.waitUntil(second.name+" has a segment although "+first.name+" sent a future cursor", func() bool { return second.cursor.Load() != 0 })
 }
 
 // encodeProbeSegment returns the chunk records of segment 0, whose parts hold partSize times the byte filler.
-func encodeProbeSegment(captureTime time.Time, filler byte, partSize int) (records []byte, digest uint64) {
+func encodeProbeSegment(captureTime time.Time, filler byte, partSize int, extraAge time.Duration) (records []byte, digest uint64) {
 	part := slices.Repeat([]byte{filler}, partSize)
 	for number := range chunksPerSegment {
-		records = append(records, chunk{captureTime: captureTime, number: number, parts: [][]byte{part, part, part}}.encodeRecord(false)...)
+		records = append(records, chunk{captureTime: captureTime, number: number, parts: [][]byte{part, part, part}, extraAge: extraAge}.encodeRecord(false)...)
 	}
 	return records, computeDigest(uint64(captureTime.UnixMicro()), uint64(segmentDuration.Microseconds()), slices.Repeat(part, chunksPerSegment))
+}
+
+// sendConflictToViewer stores a segment that is too old to be shown, and repeats its index with other, fresh bytes.
+// checkContent reports a viewer that gets them.
+func (w *workload) sendConflictToViewer(random *rand.Rand) {
+	const stream = "conflict"
+	ctx, stopViewer := context.WithCancel(w.clientContext)
+	defer stopViewer()
+	granted := w.requestGrant(ctx, random, "probe", stream)
+	answer := w.sendProbe(random, func(query url.Values) request { return w.buildIngestRequest("probe", stream, granted.Grant, query) })
+	if !answer.isAccepted() {
+		w.requireNoError(fmt.Errorf("attach for %s: status %d", stream, answer.status))
+	}
+	defer answer.connection.Close()
+	v := w.startViewer(ctx, stream, classSlow, 0, "", 0)
+	records, digest := encodeProbeSegment(time.Now(), 'a', 100, 10*time.Second)
+	for rendition := range renditionNames {
+		w.addEvent(event{Kind: kindSent, Stream: stream, Sequence: granted.Epoch << 32, Rendition: rendition, Digest: digest})
+	}
+	_, _ = answer.connection.Write(records) // a failed write ends the read too
+	w.addExpectation(stream+", first bytes", readIngestError(answer, true), "acked")
+	w.waitUntil(v.name+" is accepted", func() bool {
+		_, _ = answer.connection.Write(encodePending(nil, nil))
+		return w.wasAccepted(v)
+	})
+	w.addEvent(event{Kind: kindEndSent, Stream: stream, Sequence: granted.Epoch << 32, Detail: "conflict"})
+	records, _ = encodeProbeSegment(time.Now(), 'b', 100, 0)
+	_, _ = answer.connection.Write(records)
+	w.addExpectation(stream+", other bytes", readIngestError(answer, false), "bad_request")
+	time.Sleep(time.Second)
+}
+
+func (w *workload) wasAccepted(v *viewer) bool {
+	return slices.ContainsFunc(w.getEvents(), func(e event) bool { return e.Kind == kindAccepted && e.Client == v.name })
 }
 
 // sendBadRecords sends each bad input on a broadcast of its own, after one good segment that must stay stored.
 func (w *workload) sendBadRecords(random *rand.Rand) {
 	captureTime := time.Now()
-	goodRecords, digest := encodeProbeSegment(captureTime, 'a', 100)
-	conflictingRecords, _ := encodeProbeSegment(captureTime, 'b', 100)
+	goodRecords, digest := encodeProbeSegment(captureTime, 'a', 100, 0)
+	conflictingRecords, _ := encodeProbeSegment(captureTime, 'b', 100, 0)
 	for _, c := range []struct {
 		name    string
 		records []byte

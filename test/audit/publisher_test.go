@@ -20,6 +20,7 @@ type publisher struct {
 	name, stream string
 	random       *rand.Rand
 	pinnedURL    string // if set, the publisher attaches only there and ignores handoffs
+	bitrates     []int  // one per entry of renditionNames
 
 	grant            string
 	session          sessionRecord
@@ -39,6 +40,7 @@ type publisher struct {
 	ackedCount    atomic.Uint64 // all segments below this index are acked
 	isLate        atomic.Bool   // new chunks are too old to be shown
 	shouldEnd     atomic.Bool
+	silences      chan context.Context   // the publisher is silent until a received context ends, and then resumes at any relay
 	outcome       atomic.Pointer[string] // "finished" after a clean end, else the code that ended the broadcast
 }
 
@@ -72,7 +74,7 @@ func (c *cluster) buildIngestRequest(client, stream, grant string, query url.Val
 	r := request{client: client, method: "POST", target: "/v1/streams/" + stream + "/ingest?" + query.Encode(), header: http.Header{"Authorization": {"Bearer " + c.publishToken}}}
 	if grant != "" {
 		r.method = "GET"
-		maps.Copy(r.header, http.Header{"Connection": {"Upgrade"}, "Upgrade": {"vokalo-ingest/1"}, "Vokalo-Grant": {grant}, "Vokalo-Broadcast": {broadcastHeader}})
+		maps.Copy(r.header, http.Header{"Connection": {"Upgrade"}, "Upgrade": {"vokalo-ingest/1"}, "Vokalo-Grant": {grant}, "Vokalo-Broadcast": {formatBroadcastHeader(renditionBitrates)}})
 	}
 	return r
 }
@@ -128,7 +130,9 @@ func (p *publisher) buildAttachRequest(query url.Values) request {
 	if p.pinnedURL != "" {
 		query.Set("pin", "1")
 	}
-	return p.buildIngestRequest(p.name, p.stream, p.grant, query)
+	r := p.buildIngestRequest(p.name, p.stream, p.grant, query)
+	r.header.Set("Vokalo-Broadcast", formatBroadcastHeader(p.bitrates))
+	return r
 }
 
 // publishStream returns when ctx or the broadcast ends.
@@ -141,6 +145,9 @@ func (p *publisher) publishStream(ctx context.Context) {
 	}
 	p.grant, p.stallTimeout = granted.Grant, publisherStallTimeout
 	p.unacked, p.attachResults, p.records = map[uint64]*bufferedSegment{}, make(chan attachResult), make(chan gatewayRecord, 64)
+	if slices.Compare(p.bitrates, renditionBitrates) > 0 {
+		p.addOwnEvent(event{Kind: kindRaised, Sequence: granted.Epoch << 32})
+	}
 	attached := p.requestUntilAnswered(ctx, func() []string { return p.listGateways() }, p.buildAttachRequest)
 	p.captureStart = time.Now()
 	p.handleAttachResult(ctx, attachResult{attached, "join"})
@@ -153,12 +160,24 @@ func (p *publisher) publishStream(ctx context.Context) {
 			p.handleAttachResult(ctx, result)
 		case record := <-p.records:
 			p.handleRecord(ctx, record)
+		case silence := <-p.silences:
+			p.staySilent(silence)
 		case <-ticker.C:
 			p.captureChunks()
 			p.checkConnection(ctx)
 		}
 	}
 	p.closeConnection(event{Kind: kindLeft, Detail: "finished"})
+}
+
+// staySilent behaves as a publisher whose uplink is partitioned: it sends nothing, and does not notice a close.
+func (p *publisher) staySilent(ctx context.Context) {
+	if p.current != nil {
+		p.addOwnEvent(event{Kind: kindSilent, Since: p.current.writeTime.Sub(p.start)})
+	}
+	<-ctx.Done()
+	p.closeConnection(event{Kind: kindLeft, Detail: "silence"})
+	p.pinnedURL = ""
 }
 
 func (p *publisher) isCaptureOver() bool {
@@ -172,7 +191,7 @@ func (p *publisher) captureChunks() {
 		if p.isLate.Load() {
 			next.extraAge = 10 * time.Second
 		}
-		for _, bitrate := range renditionBitrates {
+		for _, bitrate := range p.bitrates {
 			part := make([]byte, bitrate/8/chunksPerSegment-p.random.IntN(32))
 			for i := range part {
 				part[i] = byte(p.random.Uint32())
@@ -229,115 +248,6 @@ func (p *publisher) closeConnection(outcome event) {
 		close(p.current.output)
 		p.current = nil
 	}
-}
-
-func (p *publisher) checkConnection(ctx context.Context) {
-	c := p.current
-	if c == nil {
-		p.startAttach(ctx, "resume", p.listGateways(p.session.Fallbacks...))
-		return
-	}
-	isUnread := c.receivedCount < uint64(len(c.chunkSendTimes)) && time.Since(c.chunkSendTimes[c.receivedCount]) > p.stallTimeout
-	if (isUnread || time.Since(c.readTime) > p.stallTimeout) && !p.isAttaching && !c.isEndSent && p.pinnedURL == "" {
-		if time.Since(c.attachTime) < 4*time.Second {
-			p.stallTimeout = min(2*p.stallTimeout, 6*time.Second)
-		} else {
-			p.stallTimeout = publisherStallTimeout
-		}
-		p.startAttach(ctx, "resume", p.listGateways(p.session.Fallbacks...))
-	}
-	switch {
-	case c.isEndSent:
-	case p.isCaptureOver() && len(p.unacked) == 0 && !p.isAttaching:
-		c.isEndSent = true
-		p.addOwnEvent(event{Kind: kindEndSent, Sequence: p.epoch.Load() << 32})
-		p.sendRecord(encodeRecord(ingestEnd, nil))
-	case time.Since(c.writeTime) > time.Second:
-		p.sendRecord(encodePending(nil, nil))
-	}
-}
-
-// startAttach resumes, or follows a handoff with that reason, while the capture continues.
-func (p *publisher) startAttach(ctx context.Context, reason string, candidateURLs []string) {
-	if p.isAttaching {
-		return
-	}
-	p.isAttaching = true
-	query, timeout := url.Values{"ticket": {p.session.Ticket}}, recoveryTimeout
-	if reason != "resume" {
-		query.Set("handoff", reason)
-		if len(candidateURLs) == 1 {
-			timeout = handoffTimeout
-		}
-	}
-	r := p.buildAttachRequest(query)
-	r.isResume = reason == "resume"
-	go func() {
-		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		answer := p.raceRequests(attemptContext, r, candidateURLs, 200*time.Millisecond)
-		if r.isResume && (answer == nil || answer.status == http.StatusServiceUnavailable) {
-			waitForDuration(ctx, answer.getRetryDelay())
-		}
-		select {
-		case p.attachResults <- attachResult{answer, reason}:
-		case <-ctx.Done():
-			if answer.isAccepted() {
-				answer.connection.Close()
-			}
-		}
-	}()
-}
-
-func (p *publisher) handleAttachResult(ctx context.Context, result attachResult) {
-	p.isAttaching = false
-	if !result.answer.isAccepted() {
-		if result.answer != nil && result.answer.status != http.StatusServiceUnavailable {
-			p.outcome.Store(&result.answer.Code)
-		}
-		return
-	}
-	p.closeConnection(event{Kind: kindLeft, Detail: result.reason})
-	now := time.Now()
-	c := &gatewayConnection{response: result.answer, output: make(chan []byte, 4096), attachTime: now, readTime: now, writeTime: now}
-	p.current, p.previousURL = c, c.relayURL
-	p.addOwnEvent(event{Kind: kindAccepted, Detail: result.reason})
-	go func() {
-		for record := range c.output {
-			_, _ = c.connection.Write(record) // the reader reports a broken connection
-		}
-	}()
-	go func() {
-		for record := (gatewayRecord{source: c}); record.err == nil; {
-			record.recordType, record.body, record.err = readRecord(c.reader)
-			select {
-			case p.records <- record:
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
-	p.sendBacklog()
-}
-
-// sendBacklog performs steps 3 and 4 of a resume.
-func (p *publisher) sendBacklog() {
-	var skipped []uint64
-	var backlog []chunk
-	maxAge := 3 * time.Second
-	for _, index := range slices.Sorted(maps.Keys(p.unacked)) {
-		buffered := p.unacked[index]
-		age := time.Since(buffered.chunks[0].captureTime) - segmentDuration
-		if len(buffered.chunks) == chunksPerSegment && (buffered.isLive || age >= maxAge) {
-			if skipped = append(skipped, index); !buffered.isLive {
-				maxAge = 1500 * time.Millisecond
-			}
-		} else {
-			backlog = append(backlog, buffered.chunks...)
-		}
-	}
-	p.sendRecord(encodePending(skipped, nil))
-	p.sendChunks(false, backlog...)
 }
 
 func (p *publisher) handleRecord(ctx context.Context, record gatewayRecord) {

@@ -8,21 +8,21 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"strings"
 	"time"
 )
 
 // Record types of docs/viewer-protocol.md and docs/ingest-protocol.md.
 const (
-	viewerSession, viewerSegment, viewerGap, viewerHandoff, viewerEnd = 1, 2, 3, 5, 6
-	ingestSession, ingestStatus, ingestHandoff, ingestError           = 16, 17, 18, 19
-	ingestChunk, ingestPending, ingestEnd                             = 24, 25, 26
+	viewerSession, viewerSegment, viewerGap, viewerHeartbeat, viewerHandoff, viewerEnd = 1, 2, 3, 4, 5, 6
+	ingestSession, ingestStatus, ingestHandoff, ingestError                            = 16, 17, 18, 19
+	ingestChunk, ingestPending, ingestEnd                                              = 24, 25, 26
 )
 
 const (
 	chunkDuration    = 250 * time.Millisecond
 	chunksPerSegment = 4
 	segmentDuration  = chunksPerSegment * chunkDuration
-	broadcastHeader  = `{"format":"synthetic","renditions":[{"name":"low","bitrate":24000},{"name":"medium","bitrate":48000},{"name":"high","bitrate":96000}]}`
 )
 
 var (
@@ -31,6 +31,15 @@ var (
 	castagnoliTable   = crc32.MakeTable(crc32.Castagnoli)
 	errMalformed      = errors.New("malformed record")
 )
+
+// formatBroadcastHeader returns the value of Vokalo-Broadcast for one bitrate per entry of renditionNames.
+func formatBroadcastHeader(bitrates []int) string {
+	var renditions []string
+	for index, name := range renditionNames {
+		renditions = append(renditions, fmt.Sprintf(`{"name":%q,"bitrate":%d}`, name, bitrates[index]))
+	}
+	return `{"format":"synthetic","renditions":[` + strings.Join(renditions, ",") + `]}`
+}
 
 func encodeRecord(recordType byte, body []byte) []byte {
 	return append(binary.BigEndian.AppendUint32([]byte{recordType}, uint32(len(body))), body...)

@@ -34,10 +34,15 @@ type response struct {
 	connection   net.Conn
 	reader       *bufio.Reader
 	Code         string `json:"code"`
+	Message      string `json:"message"`
 	RetryAfterMS int64  `json:"retry_after_ms"`
 	Ticket       string `json:"ticket"`
 	Epoch        uint64 `json:"epoch"`
 	Grant        string `json:"grant"`
+	Gap          *struct {
+		First uint64 `json:"first,string"`
+		Last  uint64 `json:"last,string"`
+	} `json:"gap"`
 }
 
 func (r *response) isAccepted() bool { return r != nil && (r.status == 200 || r.status == 101) }

@@ -17,11 +17,12 @@ import (
 type viewerClass string
 
 const (
-	classNormal   viewerClass = "normal"
-	classFlexible viewerClass = "flexible" // sends lower=1
-	classSlow     viewerClass = "slow"     // reads one segment per 2.5 s
-	classStalling viewerClass = "stalling" // stops reading for 9 s after every 8 segments
-	classPinned   viewerClass = "pinned"   // joins one relay and ignores handoffs
+	classNormal    viewerClass = "normal"
+	classFlexible  viewerClass = "flexible"  // sends lower=1
+	classSlow      viewerClass = "slow"      // reads one segment per 2.5 s
+	classStalling  viewerClass = "stalling"  // stops reading for 9 s after every 8 segments
+	classPinned    viewerClass = "pinned"    // joins one relay and ignores handoffs
+	classDisplaced viewerClass = "displaced" // as normal, but the cluster cannot carry it, so its timeliness is not judged
 )
 
 const viewerSilenceTimeout = 1500 * time.Millisecond
@@ -43,6 +44,7 @@ type viewer struct {
 	segmentCount     int
 	cursor           atomic.Uint64
 	isFinished       atomic.Bool
+	isInterrupted    atomic.Bool // the latest heartbeat said that the broadcaster is reconnecting
 }
 
 func (v *viewer) addOwnEvent(e event, current *response) {
@@ -102,6 +104,9 @@ func (v *viewer) watchStream(ctx context.Context) {
 			continue
 		case answer == nil:
 		case answer.status == http.StatusGone:
+			if answer.Gap != nil {
+				v.addOwnEvent(event{Kind: kindGap, Sequence: answer.Gap.First, Last: answer.Gap.Last, Detail: "410"}, answer)
+			}
 			v.addOwnEvent(event{Kind: kindEnded, Detail: "410"}, answer)
 			return
 		case answer.status == http.StatusBadRequest || answer.status == http.StatusUnauthorized:
@@ -112,6 +117,7 @@ func (v *viewer) watchStream(ctx context.Context) {
 		}
 		waitForDuration(ctx, answer.getRetryDelay())
 	}
+	v.addOwnEvent(event{Kind: kindStopped}, &response{})
 }
 
 // silenceReader fails a read after viewerSilenceTimeout without a byte.
@@ -176,6 +182,8 @@ func (v *viewer) handleRecord(ctx context.Context, current *response, recordType
 		if err = json.Unmarshal(body, &session); err == nil {
 			v.session, v.currentRendition, v.isAdmitted = session.sessionRecord, session.Rendition, true
 		}
+	case viewerHeartbeat:
+		v.isInterrupted.Store(len(body) > 0 && body[0]&1 != 0)
 	case viewerHandoff:
 		err = json.Unmarshal(body, &handoff)
 	case viewerGap:

@@ -11,11 +11,10 @@ import (
 )
 
 const (
-	streamCount        = 8
-	baseViewerCount    = 110 // about a third of the capacity at scale 1
-	crowdViewerCount   = 350
-	relayMbpsPerScale  = 5
-	takeoverStreamName = "stream-1"
+	streamCount       = 8
+	baseViewerCount   = 110 // about a third of the capacity at scale 1
+	crowdViewerCount  = 350
+	relayMbpsPerScale = 5
 )
 
 // workload is the clients of one run.
@@ -47,8 +46,12 @@ func (w *workload) createClientName(prefix string) string {
 }
 
 func (w *workload) startPublisher(ctx context.Context, stream, pinnedURL string) *publisher {
+	return w.startPublisherWithBitrates(ctx, stream, pinnedURL, renditionBitrates)
+}
+
+func (w *workload) startPublisherWithBitrates(ctx context.Context, stream, pinnedURL string, bitrates []int) *publisher {
 	name := w.createClientName("publisher")
-	p := &publisher{cluster: w.cluster, name: name, stream: stream, random: w.newRandom(name), pinnedURL: pinnedURL}
+	p := &publisher{cluster: w.cluster, name: name, stream: stream, random: w.newRandom(name), pinnedURL: pinnedURL, bitrates: bitrates, silences: make(chan context.Context, 1)}
 	w.clients.Go(func() { p.publishStream(ctx) })
 	return p
 }
