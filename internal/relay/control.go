@@ -106,7 +106,7 @@ func (l *controlLoop) tick(now time.Time) {
 	l.admission.Lock()
 	l.admission.SetParentRate(parentRate)
 	l.estimator.ObserveIsolation(now, isolated, l.admission.GetReserved())
-	linkRate := l.estimator.Observe(now, delivery, l.admission.GetReserved())
+	linkRate := l.estimator.Observe(now, l.admission.SelectLinkEvidence(delivery, isolated), l.admission.GetReserved())
 	l.admission.SetLinkRate(linkRate)
 	l.admission.Tick(now)
 	if delivery.WriteLag > admission.MaxWriteLag {

@@ -219,6 +219,25 @@ func TestLinkEstimatorTellsCongestionFromLossyPaths(t *testing.T) {
 	}
 }
 
+func TestLateViewersAloneDoNotCutAParentsLink(t *testing.T) {
+	for _, test := range []struct {
+		parentRate                 float64
+		nodeLinksLate, expectedCut bool
+	}{{0, false, true}, {0.6 * testRate, false, false}, {0.6 * testRate, true, true}} {
+		relay, estimator := newTestCluster(2, 1).relays["edge-0"], NewLinkEstimator(testRate)
+		relay.SetParentRate(test.parentRate)
+		relay.ChangeReservation(Reservation{}, Reservation{Cost: 0.2 * testRate, RequestedCost: 0.2 * testRate})
+		allLate, rate := Delivery{SampleCount: 100, Lateness: 100}, 0.0
+		for tick := range 20 {
+			now := time.Unix(1000, 0).Add(time.Duration(tick) * TickInterval)
+			rate = estimator.Observe(now, relay.SelectLinkEvidence(allLate, test.nodeLinksLate), relay.GetReserved())
+		}
+		if isCut := rate < testRate; isCut != test.expectedCut {
+			t.Errorf("%+v: rate is %.0f of %.0f", test, rate, float64(testRate))
+		}
+	}
+}
+
 func TestPeersFollowTheView(t *testing.T) {
 	c := newTestCluster(4, 1)
 	relay := c.relays["edge-0"]

@@ -61,6 +61,16 @@ func (d *Delivery) Add(other Delivery) {
 	d.WriteLag = max(d.WriteLag, other.WriteLag)
 }
 
+// SelectLinkEvidence returns the part of delivery that says something about this relay's link. Node links carry more
+// per connection than viewers do, and so suffer first. Where they are most of the load and nodeLinksLate is false,
+// late viewers have slow paths of their own.
+func (c *Controller) SelectLinkEvidence(delivery Delivery, nodeLinksLate bool) Delivery {
+	if !nodeLinksLate && c.viewerRate < c.GetReserved()/2 {
+		return Delivery{WriteLag: delivery.WriteLag}
+	}
+	return delivery
+}
+
 // LinkEstimator notices a link or CPU that carries less than is configured. It
 // cuts the rate at once and restores it slowly.
 type LinkEstimator struct {
