@@ -21,3 +21,7 @@ refills at 4% a second. The condition keeps a cluster-wide stall, where nobody c
 With that rule `wide-area.yaml` (13 machines, real sizes, 40 ms, 0.5% loss) still had 12 misses. Loss-based congestion control carries
 about 5 Mbit/s on such a path, too little to catch up after a failover. Relays now select BBR on paths over 10 ms, and a viewer gives up
 on a record that stops half-way after 0.8 s. With both, not measured apart, the run passed: delivery p99 1.07 s, worst 2.65 s.
+
+In a run of `many-edges.yaml` on 20 machines, one machine with viewers lost half its CPU. All eight central relays served a few of those
+viewers, took their lateness for their own link, and cut from 140 to as little as 10 Mbit/s; origin reads per segment rose to 91. A
+congested access network would do the same. Where viewers are under half of the load, their lateness now counts only while subscribers are late too.
