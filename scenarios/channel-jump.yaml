@@ -46,3 +46,6 @@ expect:
   # Every newcomer gets an accept or a refusal with a hint.
   join_answer_p99_s: 4.0
   acked_share_min: 0.95
+  # Reported against demand, with no limit.
+  goodput: [{from_s: 40, to_s: 130, min: 0}]
+  reach: [{from_s: 40, to_s: 130, min: 0}]

@@ -44,3 +44,6 @@ expect:
   # Every newcomer gets an accept or a refusal with a hint.
   join_answer_p99_s: 4.0
   acked_share_min: 0.95
+  # Reported against demand, with no limit.
+  goodput: [{from_s: 12, to_s: 240, min: 0}]
+  reach: [{from_s: 12, to_s: 240, min: 0}]

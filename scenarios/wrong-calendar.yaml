@@ -46,3 +46,6 @@ expect:
   join_answer_p99_s: 4.0
   acked_share_min: 0.95
   cloud_nodes_at_end_max: 0
+  # Reported against demand, with no limit.
+  goodput: [{from_s: 80, to_s: 175, min: 0}]
+  reach: [{from_s: 80, to_s: 175, min: 0}]
