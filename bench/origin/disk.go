@@ -16,7 +16,7 @@ const rawFileBytes = 1 << 30
 
 // measureRawAppend returns the bytes per second of O_DIRECT appends with one fdatasync per batch.
 // The buffer is on huge pages, which is the disk's best case and up to twice as fast.
-func measureRawAppend(directory string, batchBytes int, warmUp, duration time.Duration) (float64, error) {
+func measureRawAppend(directory string, batchBytes, warmUpBytes int, duration time.Duration) (float64, error) {
 	buffer, err := unix.Mmap(-1, 0, batchBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		return 0, err
@@ -42,9 +42,9 @@ func measureRawAppend(directory string, batchBytes int, warmUp, duration time.Du
 	}()
 	var file *os.File
 	var measuredFrom time.Time
-	start, measuredBytes := time.Now(), 0
+	measuredBytes := 0
 	for writtenBytes := 0; measuredFrom.IsZero() || time.Since(measuredFrom) < duration; writtenBytes += batchBytes {
-		if measuredFrom.IsZero() && time.Since(start) >= warmUp {
+		if measuredFrom.IsZero() && writtenBytes >= warmUpBytes {
 			measuredFrom, measuredBytes = time.Now(), 0
 		}
 		if writtenBytes%rawFileBytes == 0 {

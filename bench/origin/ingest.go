@@ -67,7 +67,7 @@ func (b *benchmark) reportIngest() (ingestRate, diskRate float64, err error) {
 		fmt.Printf("first %v of a new process: acknowledged ingest %.0f MB/s\n", coldStartTime, coldRate/1e6)
 		traffic.warmUp, traffic.duration = warmUpTime, measuredTime
 		for round := range roundCount {
-			diskRate, diskErr := measureRawAppend(b.directory, batchBytes, warmUpTime, measuredTime)
+			diskRate, diskErr := measureRawAppend(b.directory, batchBytes, preconditionBytes, measuredTime)
 			ingestRate, ingestErr := measureIngest()
 			if err := errors.Join(diskErr, ingestErr); err != nil {
 				return err
@@ -94,8 +94,13 @@ func (b *benchmark) reportLatency(ingestRate float64) error {
 			return err
 		}
 		return b.runHall("a", ingestRate, func(shard *origintest.Shard, hall *origintest.Hall) error {
-			if _, err := b.runLoad(load{address: hall.Address, streamPrefix: "live", duration: coldStartTime}); err != nil {
-				return err
+			for _, warmUp := range []load{
+				{address: hall.Address, streamPrefix: "precondition", duration: time.Minute, segmentLimit: int(preconditionBytes / segmentBytes / gatewayCount)},
+				{address: hall.Address, streamPrefix: "live", duration: coldStartTime / 2},
+			} {
+				if _, err := b.runLoad(warmUp); err != nil {
+					return err
+				}
 			}
 			traffic := load{address: hall.Address, streamPrefix: "live", rate: latencyLoad * ingestRate, duration: latencyTime}
 			for round := range 3 * roundCount {
