@@ -59,6 +59,9 @@ packets for nine segments without it and 28 with it. The guess behind one worker
 What remains is TCP: 75% in `tcp_sendmsg`, 48% in loopback's receive path, 4% in the scheduler and 4% in the sweep. nginx pays
 the same per byte, so the lead shrinks as segments grow, and three times nginx is out of reach at 150 KB on loopback.
 
+Three more runs with nothing beside them gave 31.7, 32.3, 29.3 against nginx's 72.1, 66.6, 69.4, and with TLS 82.0, 124.3, 84.7 against
+217.9, 227.2, 206.1. nginx serving static files, with no upstream, cost 58.5, 58.9, 53.7: twice that rate is not reached.
+
 ## TLS
 
 Every viewer has its own key, so the bytes cannot be shared. Idle machine, 150 KB:

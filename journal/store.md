@@ -85,7 +85,7 @@ Three runs of the benchmark, each with three rounds of each kind:
 | p99 serving the peer, ms | 86, 99, 63 | 82, 70, 58 | 91, **6,402**, **6,367** |
 | p99 refilling, ms | 71, 70, 68 | 67, 75, 101 | 96, 114, 97 |
 
-The ratio is 0.69 to 0.75, under the target of 0.8. The earlier 0.84 came from a busy machine on which the raw side reached only
+The ratio of medians is 0.69 to 0.75, under the target of 0.8. The earlier 0.84 came from a busy machine on which the raw side reached only
 2,500 MB/s. The commit interval is not the cause: batches of 4 MiB do not wait for it, and these are all 64 MiB.
 
 Timers around each step of the log writer, in six windows of 2 s at saturation:
@@ -108,13 +108,34 @@ encrypting. Two changes were tried, alternately with the unchanged program:
 | Log files of 1 GiB in place of 256 MiB | 3,229, 3,217, 2,857 |
 | 50 segments in flight per gateway in place of 28 | 2,723, 2,643, 2,562 |
 
-Neither gains. Starting the next write during the sync could gain at most the sync's 13%. It was not built: a failed write would
-then have to undo two batches, in the code that acknowledgements rest on, for a rate above 20 Gbit/s per origin.
+Neither gains. Starting the next write during the sync could gain at most what leaving out the sync does: 2,576, 2,627 and 1,159 MB/s
+became 2,616, 2,830 and 1,239. It was not built: for 2 to 8%, a failed write would have to undo two batches, in the code that
+acknowledgements rest on.
+
+### A disk with two speeds
 
 The three rounds of 6.4 s were consecutive, and one had no backfill. Their p50 was 260 to 300 ms, the length of the 512 MiB queue, so the
-queue was full and dropped segments, which the benchmark counts with the time waited. The disk does slow down for seconds at a time: in
-the runs of the last table, raw appends by themselves made 473 to 749 MB/s in seven rounds of nine. The disk was not observed
-during the bad rounds, so that is the likely cause and not a proved one.
+queue was full and dropped segments, which the benchmark counts with the time waited.
+
+Six more runs, on two other machines, sampled `/proc/diskstats`. In each the disk was at times fully busy at about 460 MB/s, mostly
+while the used space grew from 8 to 16 GB.
+
+| Run | Raw append, MB/s | Ingest, MB/s | p99 alone, ms | Serving | Refilling |
+| --- | --- | --- | --- | --- | --- |
+| 4 | 567, 592, 3,362 | 2,722, 2,503, 2,950 | **7,403**, 66, 52 | 107, 172, 81 | 84, 103, 82 |
+| 5 | 952, 801, 710 | 2,147, 2,331, 2,223 | **7,517**, 138, 112 | 198, 77, 170 | 262, **5,530**, 127 |
+| 6 | 581, 801, 3,664 | 2,764, 2,539, 2,762 | **7,401**, 70, 51 | 99, 86, 66 | 61, 93, 84 |
+| 7 | 731, 3,198, 671 | 2,649, 2,985, 2,910 | **7,475**, 56, 54 | 269, **6,503**, 72 | 71, 83, 186 |
+| 8 | 3,448, 1,117, 1,143 | 3,153, 2,799, 2,829 | 65, 58, 53 | 184, 72, 66 | 75, 63, 80 |
+| 9 | 3,257, 890, 3,172 | 2,643, 2,777, 2,709 | 53, 51, 48 | 66, 58, 59 | 72, 69, 70 |
+
+The four bad first rounds fall at the end of such a period, as far as the times can be matched. The two later ones do not, and are
+unexplained, like those of run 3. With medians on both sides the benchmark printed ratios of 2.5 to 4.6 for runs 4 to 8, which mean
+nothing. The guess was that a block's first write is slow, so runs 7 to 9 wrote 10 GiB before each measurement. That did not
+help, and was reverted. The ratio now uses the best raw round, or the initial probe if every round was under half of it. By that rule
+the nine runs give 0.68, 0.63, 0.72, 0.81, 0.91, 0.75, 0.91, 0.82 and 0.83.
+
+A control for the memory bandwidth explanation, raw appends beside two copying threads, fell into the slow periods and showed nothing.
 
 ## Repair
 

@@ -16,7 +16,7 @@ const rawFileBytes = 1 << 30
 
 // measureRawAppend returns the bytes per second of O_DIRECT appends with one fdatasync per batch.
 // The buffer is on huge pages, which is the disk's best case and up to twice as fast.
-func measureRawAppend(directory string, batchBytes, warmUpBytes int, duration time.Duration) (float64, error) {
+func measureRawAppend(directory string, batchBytes int, warmUp, duration time.Duration) (float64, error) {
 	buffer, err := unix.Mmap(-1, 0, batchBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		return 0, err
@@ -42,9 +42,9 @@ func measureRawAppend(directory string, batchBytes, warmUpBytes int, duration ti
 	}()
 	var file *os.File
 	var measuredFrom time.Time
-	measuredBytes := 0
+	start, measuredBytes := time.Now(), 0
 	for writtenBytes := 0; measuredFrom.IsZero() || time.Since(measuredFrom) < duration; writtenBytes += batchBytes {
-		if measuredFrom.IsZero() && writtenBytes >= warmUpBytes {
+		if measuredFrom.IsZero() && time.Since(start) >= warmUp {
 			measuredFrom, measuredBytes = time.Now(), 0
 		}
 		if writtenBytes%rawFileBytes == 0 {
@@ -65,18 +65,17 @@ func measureRawAppend(directory string, batchBytes, warmUpBytes int, duration ti
 	return float64(measuredBytes) / time.Since(measuredFrom).Seconds(), nil
 }
 
-// findBestBatch returns the batch size with which raw appends are fastest.
-func findBestBatch(directory string) (bestBytes int, err error) {
-	bestRate := 0.0
+// findBestBatch returns the batch size with which raw appends are fastest, and their rate in a short probe.
+func findBestBatch(directory string) (bestBytes int, bestRate float64, err error) {
 	for _, batchBytes := range []int{4 << 20, 16 << 20, 64 << 20} {
 		rate, err := measureRawAppend(directory, batchBytes, 0, 1500*time.Millisecond)
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		fmt.Printf("raw append, %d MiB batches: %.0f MB/s\n", batchBytes>>20, rate/1e6)
 		if rate > bestRate {
 			bestBytes, bestRate = batchBytes, rate
 		}
 	}
-	return bestBytes, nil
+	return bestBytes, bestRate, nil
 }

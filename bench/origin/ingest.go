@@ -46,9 +46,10 @@ func (b *benchmark) runHall(name string, linkRate float64, use func(*origintest.
 	return errors.Join(use(shard, hall), hall.Stop())
 }
 
-// reportIngest returns the median payload rates of the origin and of raw appends, run alternately.
+// reportIngest returns the origin's median payload rate and the best rate of raw appends, run alternately.
+// A virtual disk can be several times slower for whole rounds, which must not count in the origin's favour.
 func (b *benchmark) reportIngest() (ingestRate, diskRate float64, err error) {
-	batchBytes, err := findBestBatch(b.directory)
+	batchBytes, probeRate, err := findBestBatch(b.directory)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -67,7 +68,7 @@ func (b *benchmark) reportIngest() (ingestRate, diskRate float64, err error) {
 		fmt.Printf("first %v of a new process: acknowledged ingest %.0f MB/s\n", coldStartTime, coldRate/1e6)
 		traffic.warmUp, traffic.duration = warmUpTime, measuredTime
 		for round := range roundCount {
-			diskRate, diskErr := measureRawAppend(b.directory, batchBytes, preconditionBytes, measuredTime)
+			diskRate, diskErr := measureRawAppend(b.directory, batchBytes, warmUpTime, measuredTime)
 			ingestRate, ingestErr := measureIngest()
 			if err := errors.Join(diskErr, ingestErr); err != nil {
 				return err
@@ -82,7 +83,11 @@ func (b *benchmark) reportIngest() (ingestRate, diskRate float64, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
-	return getMedian(ingestRates), getMedian(diskRates), nil
+	if diskRate = slices.Max(diskRates); diskRate < probeRate/2 {
+		fmt.Printf("every raw round was under half of the probe's %.0f MB/s, so the ratio uses the probe\n", probeRate/1e6)
+		diskRate = probeRate
+	}
+	return getMedian(ingestRates), diskRate, nil
 }
 
 // reportLatency runs latencyLoad of ingestRate into a hall whose link carries ingestRate: alone,
@@ -94,13 +99,8 @@ func (b *benchmark) reportLatency(ingestRate float64) error {
 			return err
 		}
 		return b.runHall("a", ingestRate, func(shard *origintest.Shard, hall *origintest.Hall) error {
-			for _, warmUp := range []load{
-				{address: hall.Address, streamPrefix: "precondition", duration: time.Minute, segmentLimit: int(preconditionBytes / segmentBytes / gatewayCount)},
-				{address: hall.Address, streamPrefix: "live", duration: coldStartTime / 2},
-			} {
-				if _, err := b.runLoad(warmUp); err != nil {
-					return err
-				}
+			if _, err := b.runLoad(load{address: hall.Address, streamPrefix: "live", duration: coldStartTime}); err != nil {
+				return err
 			}
 			traffic := load{address: hall.Address, streamPrefix: "live", rate: latencyLoad * ingestRate, duration: latencyTime}
 			for round := range 3 * roundCount {

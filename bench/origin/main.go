@@ -27,9 +27,6 @@ const (
 	roundCount = 3
 	// retainedBytes bounds disk use: both sides delete their oldest files beyond it.
 	retainedBytes = 8 << 30
-	// preconditionBytes are written before a measurement, which then reuses blocks as a disk in service does.
-	// A thinly provisioned disk can be several times slower at a block's first write.
-	preconditionBytes = retainedBytes + 2<<30
 	// coldStartTime lets the heap, which holds four seconds of segments, grow to its full size.
 	coldStartTime = 14 * time.Second
 	warmUpTime    = time.Second
