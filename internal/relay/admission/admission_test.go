@@ -284,3 +284,22 @@ func TestFleetDoesNotOverrunOneFreeRelay(t *testing.T) {
 		}
 	}
 }
+
+func TestIsolationCutsTheLinkUnlessTheProcessWasPaused(t *testing.T) {
+	for gap, expectedCut := range map[time.Duration]bool{TickInterval: true, 4 * time.Second: false} {
+		estimator, now, rate := NewLinkEstimator(testRate), time.Unix(1000, 0), 0.0
+		observe := func(elapsed time.Duration, isolated bool, reserved float64) {
+			now = now.Add(elapsed)
+			estimator.ObserveIsolation(now, isolated, reserved)
+			rate = estimator.Observe(now, Delivery{}, reserved)
+		}
+		for range 20 {
+			observe(TickInterval, false, 0.8*testRate)
+		}
+		observe(gap, true, 0.8*testRate)
+		observe(TickInterval, false, 0)
+		if isCut := rate < testRate; isCut != expectedCut {
+			t.Errorf("after a gap of %v the rate is %.0f of %.0f", gap, rate, float64(testRate))
+		}
+	}
+}

@@ -80,6 +80,7 @@ type LinkEstimator struct {
 	onTimeAt             time.Time // when the lag was last below overloadedLag
 	ignoreUntil          time.Time
 
+	resumedAt           time.Time // from the latest pause
 	isolatedAt          time.Time
 	reservedAtIsolation float64
 }
@@ -93,6 +94,14 @@ func NewLinkEstimator(configuredRate float64) *LinkEstimator {
 // upstreams or subscribers. It loses its load, and then looks healthy because it is idle; it must
 // refill slowly. A relay whose viewers had nowhere to go is not at fault.
 func (e *LinkEstimator) ObserveIsolation(now time.Time, isolated bool, reserved float64) {
+	// A process that was paused has lost its peers and its load too, whatever its link can carry.
+	if now.Sub(e.observedAt) > maxObservationGap {
+		e.resumedAt = now
+	}
+	if now.Sub(e.resumedAt) < cutSettleTime {
+		e.reservedAtIsolation = 0
+		return
+	}
 	if now.Sub(e.isolatedAt) > cutSettleTime {
 		e.reservedAtIsolation = 0
 	}

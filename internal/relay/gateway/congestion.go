@@ -30,6 +30,8 @@ const (
 
 	// moveHoldoff is how long a broadcaster that has escaped one gateway is not urged to leave the next.
 	moveHoldoff = 4 * time.Second
+	// heldOfferDelay replaces the rest of moveHoldoff once no hall is heard, so that the segment in flight is still on time.
+	heldOfferDelay = 400 * time.Millisecond
 	// While the path stays bad, offers are repeated after between one and three times this.
 	repeatedOfferDelay = 2 * time.Second
 
@@ -91,6 +93,9 @@ func (e *escapeSchedule) isDue(path pathState, now time.Time) bool {
 	if now.Sub(e.movedAt) >= moveHoldoff && (isFirst || path == pathSlow) {
 		e.movedAt = now
 		return true
+	}
+	if isFirst && path == pathLost {
+		e.repeatAt = now.Add(heldOfferDelay)
 	}
 	return !isFirst && path == pathLost
 }

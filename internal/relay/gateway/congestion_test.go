@@ -45,3 +45,12 @@ func TestResendsOfAllGatewaysFitSpareIngress(t *testing.T) {
 		}
 	}
 }
+
+func TestRecentMoveDelaysEscapeFromLostPathOnlyBriefly(t *testing.T) {
+	movedAt := time.Unix(0, 0)
+	schedule := escapeSchedule{movedAt: movedAt}
+	lostAt := movedAt.Add(moveHoldoff / 2)
+	if schedule.isDue(pathLost, lostAt) || !schedule.isDue(pathLost, lostAt.Add(heldOfferDelay)) {
+		t.Errorf("expected no offer at once, and one after %v", heldOfferDelay)
+	}
+}
