@@ -23,4 +23,7 @@ connection until another gateway accepts it, the close cannot reach it, and it w
 A broadcaster that is silent for over 16 s still outlasts its gateway. Viewers need no such delay: they abandon a
 connection after 1.5 s of silence.
 
+The generator change removes 99 of the 13,638 faults of seeds 0 to 999; 90 of them are takeovers. It cannot know which
+broadcasters a random kill hits, so it also omits some takeovers that would have had a target.
+
 After the three changes, each of the five seeds was run once more, and passed.

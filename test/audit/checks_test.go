@@ -143,6 +143,7 @@ func checkEnd(history []event, report reportFunc) {
 }
 
 // bitrateChanges tracks which viewers are between their stream's rise in bitrates and their first segment of that epoch.
+// A viewer that joined that epoch is not among them.
 type bitrateChanges struct{ firstSequences, lastSegments map[string]uint64 }
 
 func newBitrateChanges() bitrateChanges {
@@ -155,7 +156,7 @@ func (b bitrateChanges) applyEvent(e event) (isChanging bool) {
 	switch e.Kind {
 	case kindRaised:
 		b.firstSequences[e.Stream] = e.Sequence
-	case kindSegment:
+	case kindJoined, kindSegment:
 		b.lastSegments[e.Client] = e.Sequence
 	}
 	return isChanging

@@ -130,6 +130,8 @@ func TestChecksLimitTheirExceptions(t *testing.T) {
 		{"lowered after the change", checkRendition, []event{raised, low}, []event{raised, high, low}},
 		{"closed for another stream", checkSession, []event{raised, closed}, []event{otherRaised, closed}},
 		{"closed after the change", checkSession, []event{raised, closed}, []event{raised, high, closed}},
+		{"closed after joining the raised epoch", checkSession,
+			[]event{raised, {Kind: kindJoined, Sequence: first}, closed}, []event{raised, {Kind: kindJoined, Sequence: second}, closed}},
 		{"never resumed", checkTimeliness, []event{stopped}, []event{lateStopped}},
 		{"no first segment", checkTimeliness, []event{newcomer, lateNewcomer}, []event{newcomer, {Kind: kindSent, Sequence: first + 2}, lateNewcomer}},
 		{"stalled before a takeover", checkTimeliness, []event{{Kind: kindSent, Sequence: second}, high}, []event{lateSent, lateSegment}},

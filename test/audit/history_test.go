@@ -34,6 +34,7 @@ const (
 	kindRaised  eventKind = "raised" // recorded before the epoch of Sequence is attached with higher bitrates
 
 	// Viewers.
+	kindJoined  eventKind = "joined" // the first session record; Sequence is the first of its epoch
 	kindSegment eventKind = "segment"
 	kindGap     eventKind = "gap" // from Sequence to Last; Detail is the reason
 	kindEnded   eventKind = "ended"

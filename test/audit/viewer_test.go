@@ -178,8 +178,12 @@ func (v *viewer) handleRecord(ctx context.Context, current *response, recordType
 		var session struct {
 			sessionRecord
 			Rendition int
+			Broadcast struct{ Epoch uint64 }
 		}
 		if err = json.Unmarshal(body, &session); err == nil {
+			if !v.isAdmitted {
+				v.addOwnEvent(event{Kind: kindJoined, Sequence: session.Broadcast.Epoch << 32}, current)
+			}
 			v.session, v.currentRendition, v.isAdmitted = session.sessionRecord, session.Rendition, true
 		}
 	case viewerHeartbeat:
