@@ -19,6 +19,7 @@ const (
 	TicketResume          TicketKind = 2 // an admitted viewer's right to the failover reserve
 	TicketBroadcastResume TicketKind = 3 // the same for an admitted broadcaster; Session is its epoch
 	TicketHLS             TicketKind = 4 // an HLS session; package hls defines Session
+	TicketDisplaced       TicketKind = 5 // as TicketResume, for a viewer whose stream outgrew its relay; valid for only part of the reserve
 )
 
 // TicketLifetime is how long a ticket stays valid after Ticket.NotBefore.

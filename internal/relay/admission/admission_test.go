@@ -109,6 +109,23 @@ func TestReserveHoldsAFailedRelaysViewersInAFullCluster(t *testing.T) {
 	}
 }
 
+func TestViewersOfHigherBitratesLeaveHalfOfTheReserve(t *testing.T) {
+	c := newTestCluster(6, 1)
+	c.fill()
+	admittedCount := 0
+	for index := range 1000 {
+		request := ViewerRequest{Client: Client{Resume: true, Displaced: true}, Stream: "star", Costs: testCosts, Requested: 2, Current: 2}
+		if _, decision := c.join(fmt.Sprint("edge-", index%6), request); decision.Action == Admit {
+			admittedCount++
+		}
+	}
+	for id, relay := range c.relays {
+		if reserved := relay.GetReserved(); admittedCount == 0 || reserved > relay.limits.drain {
+			t.Errorf("%s has reserved %.0f after %d admissions, expected some admissions and at most %.0f", id, reserved, admittedCount, relay.limits.drain)
+		}
+	}
+}
+
 func TestQueueServesOldestFirstAndIgnoresEarlyRetries(t *testing.T) {
 	c := newTestCluster(1, 1)
 	relay := c.relays["edge-0"]

@@ -194,12 +194,12 @@ func (c *Controller) ChangeReservation(previous, next Reservation) {
 
 // FitRendition returns what a running viewer gets when a new broadcast changes the costs: the highest rendition from
 // lowest to highest for which its reservation, plus capacity on the link, is enough. fits is false if there is none.
-// Only the lowest may take more than half of the reserve, because the viewer would otherwise resume into another's.
+// The rest of the reserve stays free, because the other streams need it for failover.
 func (c *Controller) FitRendition(current Reservation, costs []float64, lowest, highest int) (rendition int, fits bool) {
 	for rendition = highest; rendition >= lowest; rendition-- {
 		limit := c.limits.drain
 		if rendition == lowest {
-			limit = c.limits.resume
+			limit = c.limits.displaced
 		}
 		if costs[rendition]-current.Cost <= max(limit-c.GetReserved(), 0) || isAdmissionDisabled {
 			return rendition, true

@@ -37,7 +37,7 @@ type shares struct {
 
 // limits are the reserved rates up to which each kind of request is admitted, in ascending order.
 type limits struct {
-	viewer, smallStream, broadcaster, drain, resume float64
+	viewer, smallStream, broadcaster, drain, displaced, resume float64
 
 	upgradeMargin float64
 }
@@ -61,13 +61,15 @@ func (s shares) getLimits(tier topology.Tier, rate float64) limits {
 		drain:       viewer + s.reserve/2,
 		resume:      fillShare,
 	}
+	// The quarter of the reserve lets a small audience follow higher bitrates on a relay that is full.
+	l.displaced = max(l.drain, l.smallStream+s.reserve/4)
 	if tier == topology.TierCentral {
 		broadcaster := centralBroadcasterShare
 		if s.centralCount > 1 {
 			broadcaster = min(broadcaster, fillShare*float64(s.centralCount-1)/float64(s.centralCount))
 		}
 		viewer = min(viewer, broadcaster*centralViewerShare/centralBroadcasterShare)
-		l = limits{viewer: viewer, smallStream: viewer, broadcaster: broadcaster, drain: broadcaster, resume: centralResumeShare}
+		l = limits{viewer: viewer, smallStream: viewer, broadcaster: broadcaster, drain: broadcaster, displaced: broadcaster, resume: centralResumeShare}
 	}
-	return limits{l.viewer * rate, l.smallStream * rate, l.broadcaster * rate, l.drain * rate, l.resume * rate, upgradeMarginShare * rate}
+	return limits{l.viewer * rate, l.smallStream * rate, l.broadcaster * rate, l.drain * rate, l.displaced * rate, l.resume * rate, upgradeMarginShare * rate}
 }

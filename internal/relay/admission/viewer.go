@@ -18,12 +18,13 @@ const declineRetryAfter = 500 * time.Millisecond
 
 // Client is what viewers' and broadcasters' requests have in common.
 type Client struct {
-	Resume  bool               // holds a valid resume ticket
-	Handoff wire.HandoffReason // with Resume: it is following a handoff, and can stay where it is
-	Pinned  bool
-	Hops    int
-	Waited  time.Duration // since its first arrival, by its queue ticket
-	Early   time.Duration // until the retry time of its queue ticket; 0 if punctual
+	Resume    bool               // holds a valid resume ticket
+	Handoff   wire.HandoffReason // with Resume: it is following a handoff, and can stay where it is
+	Displaced bool               // with Resume: its relay closed it because its stream changed to higher bitrates
+	Pinned    bool
+	Hops      int
+	Waited    time.Duration // since its first arrival, by its queue ticket
+	Early     time.Duration // until the retry time of its queue ticket; 0 if punctual
 }
 
 // ViewerRequest is a viewer's request to attach.
@@ -134,6 +135,8 @@ func (c *Controller) decideResume(now time.Time, client Client, entry queueSize,
 		limit = joinLimit
 	case client.Handoff == wire.HandoffDrain:
 		limit = c.limits.drain
+	case client.Displaced:
+		limit = c.limits.displaced
 	case lastResort:
 		limit = lastResortShare * c.linkRate
 	}

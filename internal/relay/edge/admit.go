@@ -104,8 +104,8 @@ func (e *Edge) authenticate(request *wire.WatchRequest, now time.Time) (client a
 		switch {
 		case err != nil:
 			return client, 0, err
-		case ticket.Kind == auth.TicketResume:
-			client.Resume, client.Handoff = true, request.Handoff
+		case ticket.Kind == auth.TicketResume || ticket.Kind == auth.TicketDisplaced:
+			client.Resume, client.Displaced, client.Handoff = true, ticket.Kind == auth.TicketDisplaced, request.Handoff
 			return client, ticket.Session, nil
 		case ticket.Kind != auth.TicketQueue:
 			return client, 0, fmt.Errorf("ticket of kind %d is not a viewer's", ticket.Kind)

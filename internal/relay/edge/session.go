@@ -41,10 +41,14 @@ func newSession(e *Edge, request *wire.WatchRequest, grant *Grant) *session {
 func getSession(v *fanout.Viewer) *session { return v.GetSession().(*session) }
 
 func (s *session) newRecord(rendition int, now time.Time) wire.Session {
+	return s.newRecordWithTicket(auth.TicketResume, rendition, now)
+}
+
+func (s *session) newRecordWithTicket(kind auth.TicketKind, rendition int, now time.Time) wire.Session {
 	s.recordAt = now
 	return wire.Session{
 		ID: strconv.FormatUint(s.id, 16), Broadcast: s.broadcast, Rendition: rendition, Fallbacks: s.fallbacks,
-		Ticket: s.edge.Keys.SignTicket(auth.Ticket{Kind: auth.TicketResume, NotBefore: now, Session: s.id}, s.stream),
+		Ticket: s.edge.Keys.SignTicket(auth.Ticket{Kind: kind, NotBefore: now, Session: s.id}, s.stream),
 	}
 }
 
@@ -56,12 +60,13 @@ func (s *session) Release() {
 }
 
 // HandleBroadcast implements fanout.Session. A new broadcast may have other renditions and bitrates, which must not
-// overfill the link: a viewer for which no rendition fits is closed, and resumes at a fallback.
+// overfill the link: a viewer for which no rendition fits is closed, and resumes at a fallback with a ticket
+// that leaves the failover reserve to other streams.
 func (s *session) HandleBroadcast(v *fanout.Viewer, broadcast *segment.Broadcast) {
 	if broadcast.Epoch <= s.broadcast.Epoch {
 		return
 	}
-	previous, lowered := s.rendition, s.rendition < s.requested
+	previous, previousBroadcast, lowered := s.rendition, s.broadcast, s.rendition < s.requested
 	s.broadcast, s.requested = *broadcast, resolveRendition(broadcast, s.requestedName)
 	lowest, highest := s.requested, s.requested
 	if lowered {
@@ -77,7 +82,8 @@ func (s *session) HandleBroadcast(v *fanout.Viewer, broadcast *segment.Broadcast
 	}
 	s.edge.Admission.Unlock()
 	if !fits {
-		v.Close()
+		s.broadcast = previousBroadcast // the record's rendition is an index into it
+		v.CloseWithRecord(s.newRecordWithTicket(auth.TicketDisplaced, previous, time.Now()))
 		return
 	}
 	if rendition != previous {

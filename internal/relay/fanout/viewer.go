@@ -82,8 +82,17 @@ func (v *Viewer) Move(rendition uint8) {
 	v.feed.worker.schedule(v)
 }
 
-// Close resets v's connection. Its session is released at once.
-func (v *Viewer) Close() { v.feed.worker.closeViewer(v, true) }
+// CloseWithRecord writes a last control record and closes v's connection, or resets it if its socket is full.
+// Its session is released at once.
+func (v *Viewer) CloseWithRecord(record wire.Message) {
+	w, isWritten := v.feed.worker, false
+	if v.socket.unsent == nil {
+		written, err := v.socket.write(record.AppendFrame(nil), true, &w.ciphertext)
+		w.unchargedBytes += pace.GetWireSize(written)
+		isWritten = err == nil && v.socket.unsent == nil
+	}
+	w.closeViewer(v, !isWritten)
+}
 
 func (v *Viewer) completeUpgrade(now time.Time) {
 	previous := v.group
