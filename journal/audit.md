@@ -22,8 +22,7 @@ viewer and publisher worked on their first run. The server's source was read onl
 
 No run showed a lost or early ack, wrong bytes, a duplicate, a repeated epoch, a crash or a data race.
 
-Left as they are, and documented: a resume that arrives after the end gets 410, with no gap for the segments after its cursor; and
-SIGTERM gives up after 60 s.
+Two were left as they are at first: a resume after the end got 410 with no gap, and SIGTERM gives up after 60 s. See the second audit.
 
 ## Wrong guesses
 
@@ -55,3 +54,46 @@ All on one shared 32-core machine. The last ten seeds ran on the final code; the
 
 With overlapping faults the longest delay was 3.5 to 5.5 s; promise 3 does not cover those. One `-timeliness` run before the fixes,
 at a load average of up to 700 and with 125 stalls of the audit itself, had delays of up to 13 s. It was not analysed further.
+
+## The second audit
+
+A second reader listed the promises from the README and `docs/` again, and compared them with the checks. New cases: higher bitrates
+that fit, that are queued and that displace viewers; a drain with a silent broadcaster; a resume after the end; conflicting bytes with a
+viewer attached. Three checks could not fail where they should: `end` excused every 410 and every operator's end, and `timeliness` missed
+a viewer that never got a first segment, never resumed, or stalled until a takeover.
+
+| | Finding | Found by | State |
+| --- | --- | --- | --- |
+| 10 | A viewer that resumed after the end got 410, and finished as if it had everything. That is a silent gap | Seed 101 | Fixed: the 410 carries the gap |
+| 11 | After a reconnect at bitrates that did not fit, the displaced viewers resumed up to 97% of every link, and the parent duty grew on top | A 40 s version of the case, reading the relays' metrics | Fixed at `-scale 3`: their ticket is valid for about half of the reserve |
+| 12 | The same at `-scale 1`, where one rendition is an eighth of a central link: other streams miss segments | Seeds 105, 107, 108 | **Open**, and documented |
+| 13 | Both halls were killed as a broadcast ended. The relay's own expiry then sent the end record with no gap for an acked segment | Seed 403 | **Open**, and documented |
+| 14 | Promise 4 did not say that a takeover can lower or move its own viewers, or when a takeover counts as a reconnect | Reading | Documented |
+
+SIGTERM's 60 s break no promise. The autoscaler terminates only an instance that is sealed, never activated or reported dead, and
+`vokalo node drain` has no such timeout. A service manager kills the process in any case.
+
+### Findings 11 and 12
+
+The 40 s version, with `-timeliness`. A relay's delay is its `delivery_delay_seconds` after 40 s.
+
+| Code | `-scale 3`, 3 seeds: central links reserved; their delay | `-scale 1`: runs that broke the 4 s |
+| --- | --- | --- |
+| Before | 95 to 103%; 0.9 to 2.8 s | 1 of 3 |
+| Displaced tickets (chosen) | 60 to 75%; 0.5 to 0.7 s | 2 of 3 |
+| Also only a newcomer's room on a central relay | Not run | 4 of 4, and `TestViewersFollowReopenThatExceedsTheirEdge` fails |
+
+Wrong guess: that the displaced viewers alone overbook the parents. At `-scale 1` the parent duty does it by itself. A subscription is
+admitted without its own cost. The grant's headroom adds up both holders although the preferred one takes the edges first, and it compares
+sums of bitrates (7.6 times) although the watched rendition grew 12.5 times. Correcting these is the next thing to try.
+
+### Runs
+
+Several ran side by side on the 32-core machine. No run in this table recorded a stall of the audit itself.
+
+| Commit | Run | Seeds | Result |
+| --- | --- | --- | --- |
+| c078d8c | Default | 102 to 104 | Passed |
+| With the fix of 11, before f96d8be | Default; `-race-nodes` | 301 to 305; 306 | Passed |
+| 5457748 | `-timeliness -scale 3`, all faults, split by `-faults` into five runs | 306 | Passed; longest delay 2.12 s |
+| c16efad, the same product code | Default, 112 to 141 s; `-race-nodes` | 401 to 405; 406 | **403 failed** (finding 13); the others passed |
