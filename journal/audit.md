@@ -67,7 +67,7 @@ a viewer that never got a first segment, never resumed, or stalled until a takeo
 | 10 | A viewer that resumed after the end got 410, and finished as if it had everything. That is a silent gap | Seed 101 | Fixed: the 410 carries the gap |
 | 11 | After a reconnect at bitrates that did not fit, the displaced viewers resumed up to 97% of every link, and the parent duty grew on top | A 40 s version of the case, reading the relays' metrics | Fixed at `-scale 3`: their ticket is valid for about half of the reserve |
 | 12 | The same at `-scale 1`, where one rendition is an eighth of a central link: other streams miss segments | Seeds 105, 107, 108 | **Open**, and documented |
-| 13 | Both halls were killed as a broadcast ended. The relay's own expiry then sent the end record with no gap for an acked segment | Seed 403 | **Open**, and documented |
+| 13 | Both halls were killed as a broadcast ended. The relay's own expiry then sent the end record with no gap for an acked segment | Seed 403; then `-faults forgotten` | Fixed: a gap covers the rest of the epoch |
 | 14 | Promise 4 did not say that a takeover can lower or move its own viewers, or when a takeover counts as a reconnect | Reading | Documented |
 
 SIGTERM's 60 s break no promise. The autoscaler terminates only an instance that is sealed, never activated or reported dead, and
@@ -97,3 +97,5 @@ Several ran side by side on the 32-core machine. No run in this table recorded a
 | With the fix of 11, before f96d8be | Default; `-race-nodes` | 301 to 305; 306 | Passed |
 | 5457748 | `-timeliness -scale 3`, all faults, split by `-faults` into five runs | 306 | Passed; longest delay 2.12 s |
 | c16efad, the same product code | Default, 112 to 141 s; `-race-nodes` | 401 to 405; 406 | **403 failed** (finding 13); the others passed |
+| Before and after the fix of 13 | `-faults forgotten` | 500 | Failed before, passed after |
+| With the fix of 13 | Default, 106 to 127 s | 403, 501 to 505 | Passed |

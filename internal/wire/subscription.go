@@ -113,6 +113,7 @@ type Status struct {
 	State     StreamState
 	Broadcast segment.Broadcast
 	// LastSequence is the highest stored segment of a broadcast that has ended or expired, and otherwise 0.
+	// It is the end of the epoch if a relay has expired a broadcast that both halls forgot.
 	LastSequence segment.Sequence
 }
 

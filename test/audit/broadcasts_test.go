@@ -105,6 +105,23 @@ func (w *workload) endStreamLate(*rand.Rand) {
 	w.waitUntil(v.name+" is told of the end", v.isFinished.Load)
 }
 
+// restartHallsAfterLastAck restarts both halls after a broadcaster has left for good, so that only the relays can end
+// the broadcast. Its last segments are acked, but too old to be shown.
+func (w *workload) restartHallsAfterLastAck(random *rand.Rand) {
+	ctx, stopPublisher := context.WithCancel(w.clientContext)
+	defer stopPublisher()
+	p := w.startPublisher(ctx, "forgotten", "")
+	v := w.startViewer(w.clientContext, p.stream, classSlow, 0, "", 0)
+	w.waitUntil(v.name+" has a segment", func() bool { return v.cursor.Load() != 0 })
+	p.isLate.Store(true)
+	w.waitUntilAcked(p)
+	w.waitUntilAcked(p)
+	stopPublisher()
+	w.addEvent(event{Kind: kindEndSent, Stream: p.stream, Sequence: p.epoch.Load() << 32, Detail: "abandoned"})
+	w.restartNodes(diskKept, random, w.origins...)
+	w.waitUntil(v.name+" is told of the end", v.isFinished.Load)
+}
+
 // resumeAfterEnd disconnects a viewer, and resumes it after the broadcast has continued and ended.
 func (w *workload) resumeAfterEnd(*rand.Rand) {
 	p := w.startPublisher(w.clientContext, "resume-after-end", "")

@@ -47,6 +47,9 @@ func (w *workload) listFaultGroups(isOverlapping bool) [][]fault {
 	// The origins keep the end of a broadcast in memory, so this case must not overlap their restarts.
 	origins = append(origins, fault{"resume after the end", w.resumeAfterEnd})
 	replicas := listNodeFaults("replica", pickReplica, diskKept, diskEmpty, diskOld)
+	if isOverlapping && *faultsFlag != "" { // it takes up to a minute, so it runs only when -faults selects it
+		origins = append(origins, fault{"forgotten broadcast", w.restartHallsAfterLastAck})
+	}
 	if isOverlapping {
 		origins = append(origins, fault{"kill both origins", func(random *rand.Rand) { w.restartNodes(diskKept, random, w.origins...) }})
 		replicas = append(replicas, fault{"kill all replicas", func(random *rand.Rand) { w.restartNodes(diskKept, random, w.replicas...) }})

@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -226,7 +227,8 @@ func (r *route) updateStatus(now time.Time) {
 	}
 	current.State = wire.StateInterrupted
 	if now.Sub(r.unknownSince) > unknownGrace {
-		current.State = wire.StateExpired
+		// No hall names the last stored segment, so the viewers' final gap covers the rest of the epoch.
+		current.State, current.LastSequence = wire.StateExpired, segment.NewSequence(current.Broadcast.Epoch, math.MaxUint32)
 	}
 	r.stream.SetStatus(current)
 }
