@@ -61,6 +61,7 @@ the same per byte, so the lead shrinks as segments grow, and three times nginx i
 
 Three more runs with nothing beside them gave 31.7, 32.3, 29.3 against nginx's 72.1, 66.6, 69.4, and with TLS 82.0, 124.3, 84.7 against
 217.9, 227.2, 206.1. nginx serving static files, with no upstream, cost 58.5, 58.9, 53.7: twice that rate is not reached.
+Three at commit b429e17 gave 32.2, 31.1, 33.0 against 64.7, 66.9, 64.1, and with TLS 94.5, 97.2, 108.6 against 233.2, 217.6, 226.2.
 
 ## TLS
 

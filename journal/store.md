@@ -133,7 +133,8 @@ The four bad first rounds fall at the end of such a period, as far as the times 
 unexplained, like those of run 3. With medians on both sides the benchmark printed ratios of 2.5 to 4.6 for runs 4 to 8, which mean
 nothing. The guess was that a block's first write is slow, so runs 7 to 9 wrote 10 GiB before each measurement. That did not
 help, and was reverted. The ratio now uses the best raw round, or the initial probe if every round was under half of it. By that rule
-the nine runs give 0.68, 0.63, 0.72, 0.81, 0.91, 0.75, 0.91, 0.82 and 0.83.
+the nine runs give 0.68, 0.63, 0.72, 0.81, 0.91, 0.75, 0.91, 0.82 and 0.83. Three more on a fourth machine, with eight of nine raw
+rounds slow, gave 0.88, 0.69 and 0.58.
 
 A control for the memory bandwidth explanation, raw appends beside two copying threads, fell into the slow periods and showed nothing.
 
