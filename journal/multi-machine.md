@@ -76,26 +76,51 @@ was 178. Edges run at a lower priority than the load generator, and a full link 
 With 7 edges on each of 86 hosts no relay cut its rate, and the run passed. That build also grew a relay's descriptor table at start,
 so the two runs differ in more than the layout.
 
+I took that layout for enough. A third run on it, with seed 901, was void. From 96 s to 112 s the hypervisor took 3 cores from each of
+two hosts, the load generator stalled for 0.36 s, and there were 33,691 misses. Only relays on those two hosts cut their rate. With 86
+edge hosts, one bad quarter of a minute on any of them fails the run. Shedding sooner than after 3 s of lag was not tried.
+
 The first run of `many-edges.yaml`, on 20 hosts, was void. From 130 s the hypervisor took up to 4.5 cores from one host, whose load
 generator stalled for 1.1 s. There were 132,834 misses and 420 dropped sessions.
 
-That run showed a weakness that remains. Within 4 s all eight central relays, which had cores to spare, found their viewers late, took
+That run showed a weakness. Within 4 s all eight central relays, which had cores to spare, found their viewers late, took
 it for a slow link, and cut their rate; one went from 140 to 10 Mbit/s in three steps. The likely cause is that those viewers ran on
 the starved host. The most reads of one segment from the origins rose from the usual 4 to 91. A relay whose load is mostly
-subscribers should not judge its link by a few viewers.
+node links now ignores late viewers unless those links are late too. That has a unit test; the starved host was not reproduced.
+
+On 29 hosts the scenario passed. Its worst delivery stayed near 3 s from 152 s to 207 s, though no relay cut its rate. The cause was not found.
+
+`seller-surge.yaml` passes on 9 hosts, but was void and collapsed on one 8-core host and on five. On five, the host with half of the central
+relays fell silent for over half a second at 46 s, just as the broadcasters peaked. Hosts then ran at 7 cores and more, and the ack p99 reached
+115 s. Whether the system would recover from that stall with CPU to spare is not known.
 
 ## 5. Delay and loss
 
 `wide-area.yaml` ran on 13 hosts with real segment sizes, 40 ms between sites, 0.5% loss towards viewers, and an edge's machine cut off
 for 15 s at the peak. The first attempt failed through false congestion cuts. The second had 12 misses. The third, with BBR on long
 paths and a 0.8 s timeout inside a record, passed: delivery p99 1.07 s, worst 2.65 s, 422 viewers at the peak, clock offsets up to
-49 ms. `slow-link-detection.md` has the detector's side.
+49 ms. `slow-link-detection.md` has the detector's side. A later run on 14 hosts, with the loss in both directions, passed with a
+worst delivery of 1.75 s.
 
 ## 6. Power loss and clock steps
 
 These found nothing. Power was cut to both halls at once (twice) and to all core nodes (once), and each hall returned 928 of 928
 acknowledged segments. With the clocks of all 11 nodes stepped by 30 s forwards or back, there was no gap, the worst delay was 2.12 s,
 and both halls returned 1,448 of 1,448.
+
+## 7. A rare failure that many machines found
+
+Running one scenario per machine made repeats cheap. `gateway-faults.yaml` failed once with 324 misses, and then passed 18 times on the
+same code. The logs showed two faults of the system in a row:
+
+1. A paused central relay resumed, found its peers gone and its load too, and cut its link to 5%. The other three overloaded, and
+   broadcasters moved between them.
+2. The next partition hit broadcasters that had moved within the last 4 s. Their first handoff offer was held back, and the next came
+   2 to 6 s later.
+
+A relay now ignores isolation for 2.5 s after a pause, and a held offer follows after 400 ms when no hall is heard. Repeats could not
+judge that: each change alone and both together also passed 18 of 18. `gateway-chain.yaml` forces the second fault. On three seeds it had
+290, 451 and 450 misses before, and none after, with a worst delivery of 1.45 s. The first change has only a unit test.
 
 ## What did not become a bottleneck
 
