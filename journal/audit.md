@@ -66,7 +66,7 @@ a viewer that never got a first segment, never resumed, or stalled until a takeo
 | --- | --- | --- | --- |
 | 10 | A viewer that resumed after the end got 410, and finished as if it had everything. That is a silent gap | Seed 101 | Fixed: the 410 carries the gap |
 | 11 | After a reconnect at bitrates that did not fit, the displaced viewers resumed up to 97% of every link, and the parent duty grew on top | A 40 s version of the case, reading the relays' metrics | Fixed at `-scale 3`: their ticket is valid for about half of the reserve |
-| 12 | The same at `-scale 1`, where one rendition is an eighth of a central link: other streams miss segments | Seeds 105, 107, 108 | **Open**, and documented |
+| 12 | The same at `-scale 1`, where one rendition is an eighth of a central link: other streams miss segments | Seeds 105, 107, 108 | Fixed: parents admit a subscription with its cost, and shed those that outgrow the link |
 | 13 | Both halls were killed as a broadcast ended. The relay's own expiry then sent the end record with no gap for an acked segment | Seed 403; then `-faults forgotten` | Fixed: a gap covers the rest of the epoch |
 | 14 | Promise 4 did not say that a takeover can lower or move its own viewers, or when a takeover counts as a reconnect | Reading | Documented |
 
@@ -85,7 +85,17 @@ The 40 s version, with `-timeliness`. A relay's delay is its `delivery_delay_sec
 
 Wrong guess: that the displaced viewers alone overbook the parents. At `-scale 1` the parent duty does it by itself. A subscription is
 admitted without its own cost. The grant's headroom adds up both holders although the preferred one takes the edges first, and it compares
-sums of bitrates (7.6 times) although the watched rendition grew 12.5 times. Correcting these is the next thing to try.
+sums of bitrates (7.6 times) although the watched rendition grew 12.5 times. The parent now has a limit of its own, in place of a better estimate:
+
+| Code, side by side on seeds from 105 | Runs that broke the 4 s | Violations in them |
+| --- | --- | --- |
+| Before | 3 of 4 | 54, 21, 6 |
+| Admit with the stream's cost, and shed what a new broadcast made more expensive | 1 of 4 | 8 |
+| Also shed a subscription that grows by 5% of the link in any way (chosen) | 0 of 8 | |
+
+The middle step is inferred to have failed because the shed relays all reached the second parent before it knew the stream's bitrates. The
+margin is thin: the longest delays of the eight runs were 2.0 to 3.95 s. One rendition is a quarter of an edge's link in this case.
+`-timeliness` now always runs the 40 s version.
 
 ### Runs
 

@@ -20,6 +20,8 @@ type ServerOptions struct {
 	NodeID string
 	// Admit decides whether there is capacity for a subscription that passed the fence.
 	Admit func(request wire.Subscribe, load Load) bool
+	// LargeRate, unless 0, is the growth of one subscription, in bytes per second, above which ShedIncreases may end it.
+	LargeRate float64
 }
 
 // Load is what a Server has promised, in wire bytes per second.
@@ -27,6 +29,8 @@ type Load struct {
 	Subscriptions int
 	LeasedRate    float64
 	DirectRate    float64 // of pulls that name no slot
+	// StreamRate is set only for ServerOptions.Admit: the most that the subscription can add, or 0 if that is not known yet.
+	StreamRate float64
 }
 
 // Server serves a Table to other nodes, and is the resource at which fencing
@@ -37,6 +41,7 @@ type Server struct {
 
 	leasedRate, directRate atomic.Int64
 	maxSendCount           atomic.Int64
+	hasIncreases           atomic.Bool
 
 	mutex             sync.Mutex
 	slots             map[string]*slotState // by slot ID; "" holds the direct pulls
@@ -117,7 +122,7 @@ func (s *Server) subscribeLocked(conn *link.Conn, peers map[uint64]*subscriber, 
 	}
 	// Requests for unknown names can reach the limit, so it must not end the link's other subscriptions.
 	isOverLimit := len(peers) >= maxSubscriptionsPerLink || len(peers) >= maxSubscriptionsPerLink/2 && !request.Urgent
-	if isOverLimit || segment.ValidateStreamName(request.Stream) != nil || !s.options.Admit(request, s.getLoadLocked()) {
+	if isOverLimit || segment.ValidateStreamName(request.Stream) != nil || !s.admitLocked(request) {
 		conn.Send(wire.Rejection{ID: request.ID})
 		return
 	}
@@ -125,6 +130,32 @@ func (s *Server) subscribeLocked(conn *link.Conn, peers map[uint64]*subscriber, 
 	peer.subscription = s.table.Subscribe(request.Stream, Lease{Slot: request.Slot, Token: request.Token, Urgent: request.Urgent}, peer)
 	peers[peer.id], slot.subscribers[peer] = peer, struct{}{}
 	s.subscriptionCount++
+}
+
+func (s *Server) admitLocked(request wire.Subscribe) bool {
+	load := s.getLoadLocked()
+	for _, rendition := range s.table.PeekStatus(request.Stream).Broadcast.Renditions {
+		load.StreamRate += computeDeliveryRate(rendition)
+	}
+	return s.options.Admit(request, load)
+}
+
+// ShedIncreases ends subscriptions that have grown since the last call, by higher bitrates or by over LargeRate, while
+// getExcess is positive. Those subscribers continue at another source, and other streams keep their rate.
+func (s *Server) ShedIncreases(getExcess func(Load) float64) {
+	if !s.hasIncreases.Swap(false) {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, slot := range s.slots {
+		for peer := range slot.subscribers {
+			if peer.takeIncrease() && getExcess(s.getLoadLocked()) > 0 {
+				peer.conn.Send(wire.Rejection{ID: peer.id})
+				s.removeLocked(peer)
+			}
+		}
+	}
 }
 
 func (s *Server) removeLocked(peer *subscriber) {

@@ -24,6 +24,11 @@ func publishSegment(stream *Stream, epoch, index uint32) {
 
 // startOrigin serves stream "star", and returns a function that connects as a relay.
 func startOrigin(t *testing.T) (*Stream, func(nodeID string) *link.Conn) {
+	_, stream, dial := startServer(t, func(wire.Subscribe, Load) bool { return true })
+	return stream, dial
+}
+
+func startServer(t *testing.T, admit func(wire.Subscribe, Load) bool) (*Server, *Stream, func(nodeID string) *link.Conn) {
 	directory := t.TempDir()
 	if err := auth.CreateKeys(directory); err != nil {
 		t.Fatal(err)
@@ -40,12 +45,12 @@ func startOrigin(t *testing.T) (*Stream, func(nodeID string) *link.Conn) {
 		t.Fatal(err)
 	}
 	table, options := NewOriginTable(), getOptions(topology.RoleOrigin, "origin")
-	server := NewServer(table, ServerOptions{Admit: func(wire.Subscribe, Load) bool { return true }})
+	server := NewServer(table, ServerOptions{Admit: admit})
 	handler := link.Handler{Options: options, Roles: []topology.Role{topology.RoleRelay}, Serve: server.Serve}
 	go link.Serve(t.Context(), listener, options.Keys, map[link.Service]link.Handler{link.ServiceLive: handler}, slog.New(slog.DiscardHandler))
 	stream := table.Acquire("star")
 	stream.SetStatus(onAir)
-	return stream, func(nodeID string) *link.Conn {
+	return server, stream, func(nodeID string) *link.Conn {
 		conn, err := link.Dial(t.Context(), listener.Addr().String(), topology.RoleOrigin, link.ServiceLive, getOptions(topology.RoleRelay, nodeID))
 		if err != nil {
 			t.Fatal(err)
@@ -88,6 +93,35 @@ func TestNewerTokenFencesTheOldHolder(t *testing.T) {
 		if expected := (wire.Rejection{ID: id + 1, Token: 6, Holder: "successor"}); rejection != expected {
 			t.Fatalf("received %+v, expected %+v", rejection, expected)
 		}
+	}
+}
+
+func TestHigherBitratesNeverOverbookAParent(t *testing.T) {
+	const subscriberCount, limit = 5, 25000.0 // bytes per second: all five at first, and two after the rise
+	server, stream, dial := startServer(t, func(_ wire.Subscribe, load Load) bool { return load.LeasedRate+load.StreamRate < limit })
+	conn := dial("edge")
+	for id := range uint64(subscriberCount) {
+		conn.Send(wire.Subscribe{ID: id + 1, Stream: "star", Slot: "7.0", Token: 1})
+		expectFrame(t, conn, wire.TypeStreamStatus)
+	}
+	server.ShedIncreases(func(Load) float64 { return 1 })
+	if count := server.GetLoad().Subscriptions; count != subscriberCount {
+		t.Fatalf("%d subscriptions are left although no bitrate rose, expected %d", count, subscriberCount)
+	}
+
+	raised := onAir
+	raised.Broadcast.Epoch, raised.Broadcast.Renditions = 2, []segment.Rendition{{Name: "only", Bitrate: 80000}}
+	stream.SetStatus(raised)
+	server.ShedIncreases(func(load Load) float64 { return load.LeasedRate - limit })
+	conn.Send(wire.Subscribe{ID: 100, Stream: "star", Slot: "7.0", Token: 1})
+	for range subscriberCount {
+		expectFrame(t, conn, wire.TypeStreamStatus)
+	}
+	for range 3 + 1 { // those that were shed, and the new one
+		expectFrame(t, conn, wire.TypeRejection)
+	}
+	if load := server.GetLoad(); load.Subscriptions != 2 || load.LeasedRate > limit {
+		t.Errorf("load is %+v, expected 2 subscriptions within %.0f B/s", load, limit)
 	}
 }
 

@@ -22,10 +22,11 @@ type subscriber struct {
 	subscription *Subscription
 
 	// Guarded by the stream's mutex.
-	renditions []segment.Rendition
-	requested  [segment.MaxRenditions]bool
-	rate       int64
-	prefix     []byte
+	renditions  []segment.Rendition
+	requested   [segment.MaxRenditions]bool
+	rate        int64
+	hasIncrease bool // see Server.ShedIncreases
+	prefix      []byte
 }
 
 func (p *subscriber) handleRequest(request wire.Request) {
@@ -47,10 +48,14 @@ func (p *subscriber) updateRate() {
 	rate := 0.0
 	for index, rendition := range p.renditions {
 		if p.requested[index] || index == 0 && p.requested == [segment.MaxRenditions]bool{} {
-			rate += pace.GetWireRate(rendition.Bitrate, 1, deliveryOverhead)
+			rate += computeDeliveryRate(rendition)
 		}
 	}
 	p.setRate(int64(rate))
+}
+
+func computeDeliveryRate(rendition segment.Rendition) float64 {
+	return pace.GetWireRate(rendition.Bitrate, 1, deliveryOverhead)
 }
 
 func (p *subscriber) setRate(rate int64) {
@@ -58,8 +63,24 @@ func (p *subscriber) setRate(rate int64) {
 	if p.slot.ID == "" {
 		total = &p.server.directRate
 	}
+	if large := p.server.options.LargeRate; large > 0 && float64(rate-p.rate) > large {
+		p.markIncrease()
+	}
 	total.Add(rate - p.rate)
 	p.rate = rate
+}
+
+func (p *subscriber) markIncrease() {
+	p.hasIncrease = true
+	p.server.hasIncreases.Store(true)
+}
+
+func (p *subscriber) takeIncrease() (hadIncrease bool) {
+	stream := p.subscription.stream
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	hadIncrease, p.hasIncrease = p.hasIncrease, false
+	return hadIncrease
 }
 
 // HandleStatus implements Sink.
@@ -68,7 +89,10 @@ func (p *subscriber) HandleStatus(status wire.Status) {
 	if status.State.IsOnAir() {
 		p.renditions = status.Broadcast.Renditions
 	}
-	p.updateRate()
+	previous := p.rate
+	if p.updateRate(); previous > 0 && p.rate > previous {
+		p.markIncrease()
+	}
 	p.conn.Send(wire.StreamStatus{ID: p.id, Status: status})
 }
 

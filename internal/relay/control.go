@@ -99,6 +99,7 @@ func (l *controlLoop) tick(now time.Time) {
 		l.deliveryDelay.Store(int64(l.worstDelay))
 		l.worstDelay = 0
 	}
+	l.parent.ShedIncreases(l.getIncreaseExcess)
 	parentRate := l.parent.GetLoad().LeasedRate
 	isolated := l.upstream.IsIsolated() || l.parent.IsLateAtMostPeers()
 

@@ -142,7 +142,7 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 		Fence:      func(slot topology.Slot) { r.parent.Fence(slot) },
 		HandleLost: func(streams []string) { r.edge.HandOffStreams(streams) },
 	})
-	r.parent = live.NewServer(r.upstream.Table, live.ServerOptions{NodeID: node.ID, Admit: r.admitSubscription})
+	r.parent = live.NewServer(r.upstream.Table, live.ServerOptions{NodeID: node.ID, Admit: r.admitSubscription, LargeRate: admission.LargeSubscriptionShare * self.EgressRate})
 	r.timedOut = newTimedOutBroadcasters(r.upstream.Table)
 	r.gateway = gateway.New(gateway.Options{
 		NodeID: node.ID, Keys: keys, Directory: r.directory, Capacity: gatewayCapacity{r.admission},
@@ -159,7 +159,14 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 func (r *relay) admitSubscription(request wire.Subscribe, load live.Load) bool {
 	r.admission.Lock()
 	defer r.admission.Unlock()
-	return !r.sealed && request.Slot != "" && r.admission.AdmitSubscription(load.LeasedRate, request.Urgent)
+	return !r.sealed && request.Slot != "" && r.admission.AdmitSubscription(load.LeasedRate, load.StreamRate, request.Urgent)
+}
+
+func (r *relay) getIncreaseExcess(load live.Load) float64 {
+	r.admission.Lock()
+	defer r.admission.Unlock()
+	r.admission.SetParentRate(load.LeasedRate)
+	return r.admission.GetIncreaseExcess()
 }
 
 // getReport implements topology.Reporter.

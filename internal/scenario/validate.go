@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
 // Limits on a scenario's size. They bound the memory of the plan and the records.
@@ -15,7 +17,7 @@ const (
 	MaxDurationS   = 86400
 	MaxClientCount = 20_000_000
 	MaxNodeCount   = 10_000
-	MaxListLength  = 255 // renditions, regions, channels, classes and give_up entries
+	MaxListLength  = 255 // regions, channels, classes and give_up entries
 )
 
 // UnnamedPrefix starts the stream name of every unnamed channel.
@@ -79,7 +81,7 @@ func (s *Scenario) Validate() error {
 }
 
 func (v *validator) checkRenditions() {
-	v.checkLength("renditions", len(v.Renditions), 1)
+	v.require(len(v.Renditions) >= 1 && len(v.Renditions) <= segment.MaxRenditions, "renditions", "has %d entries; expected 1 to %d", len(v.Renditions), segment.MaxRenditions)
 	names, totalShare := map[string]bool{}, 0.0
 	for index, rendition := range v.Renditions {
 		key := fmt.Sprintf("renditions[%s]", rendition.Name)

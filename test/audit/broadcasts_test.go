@@ -73,9 +73,13 @@ func (w *workload) declareOversizedBitrates(random *rand.Rand) {
 	})
 	second := w.startPublisherWithBitrates(ctx, stream, "", oversizedBitrates)
 	w.waitUntilAcked(second)
+	lastIndex := uint64(4)
+	if *timelinessFlag {
+		lastIndex = 40 // an overbooked link takes that long to fall 4 s behind
+	}
 	for _, v := range viewers {
 		if v.class == classFlexible {
-			w.waitUntil(v.name+" has the fifth oversized segment", func() bool { return v.cursor.Load() >= second.epoch.Load()<<32|4 })
+			w.waitUntil(v.name+" has its last oversized segment", func() bool { return v.cursor.Load() >= second.epoch.Load()<<32|lastIndex })
 		}
 	}
 }

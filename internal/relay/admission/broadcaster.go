@@ -58,14 +58,21 @@ func (c *Controller) ReleaseBroadcaster(cost float64) {
 
 // AdmitSubscription reports whether another relay may subscribe while the parent
 // duty costs parentRate. That duty outranks the others, which are moved away to
-// free capacity, so only a link that is nearly full refuses.
-func (c *Controller) AdmitSubscription(parentRate float64, urgent bool) bool {
+// free capacity, so only a link that is nearly full refuses. The subscription may add
+// up to streamRate, and as much again stays free for one whose cost is not known yet.
+func (c *Controller) AdmitSubscription(parentRate, streamRate float64, urgent bool) bool {
 	c.parentRate = parentRate
 	if urgent {
-		return c.GetReserved() < PaceShare*c.self.EgressRate
+		return c.GetReserved()+2*streamRate < PaceShare*c.self.EgressRate
 	}
-	return c.GetReserved() < fillShare*c.linkRate
+	return c.GetReserved()+2*streamRate < fillShare*c.linkRate
 }
+
+// LargeSubscriptionShare of the link is the rate from which a few subscriptions that are admitted together could overbook it.
+const LargeSubscriptionShare = 0.05
+
+// GetIncreaseExcess returns how far the reserved rate is above what higher bitrates may take; it is negative below that.
+func (c *Controller) GetIncreaseExcess() float64 { return c.GetReserved() - c.limits.displaced }
 
 // PickGatewayFallbacks is PickFallbacks for a broadcaster, which should first try another central relay.
 func (c *Controller) PickGatewayFallbacks() []string {
