@@ -23,6 +23,7 @@ func (s *server) newNodeHandler() http.Handler {
 	mux.Handle("/v1/", requireRole(s.requireAdminToken(s.newLeaderAdminHandler()), topology.RoleDirectory))
 	mux.Handle("POST "+protocol.PathHeartbeat, requireRole(adaptNodeCall(s, (*term).handleHeartbeat), topology.RoleRelay, topology.RoleOrigin))
 	mux.Handle("POST "+protocol.PathOpen, requireRole(adaptNodeCall(s, (*term).handleOpen), topology.RoleRelay))
+	mux.Handle("POST "+protocol.PathRenew, requireRole(adaptNodeCall(s, (*term).handleRenew), topology.RoleRelay))
 	mux.Handle("POST "+protocol.PathDrain, requireRole(adaptNodeCall(s, (*term).handleDrain), topology.RoleRelay))
 	return mux
 }
@@ -88,10 +89,22 @@ func (t *term) handleOpen(ctx context.Context, _ topology.Role, request *protoco
 		return nil, err
 	}
 	t.metrics.opens.Inc()
+	return t.signGrant(request.Stream, result.Epoch)
+}
+
+func (t *term) handleRenew(_ context.Context, _ topology.Role, request *protocol.RenewRequest) (any, error) {
+	grant, err := t.keys.VerifyGrant(request.Grant)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
+	}
+	return t.signGrant(grant.Stream, grant.Epoch)
+}
+
+func (t *term) signGrant(stream string, epoch uint32) (protocol.OpenReply, error) {
 	t.mutex.Lock()
-	headroom := t.tracker.ComputeHeadroom(t.state, request.Stream)
+	headroom := t.tracker.ComputeHeadroom(t.state, stream)
 	t.mutex.Unlock()
-	grant, err := t.keys.SignGrant(auth.Grant{Stream: request.Stream, Epoch: result.Epoch, Headroom: headroom})
+	grant, err := t.keys.SignGrant(auth.Grant{Stream: stream, Epoch: epoch, Headroom: headroom})
 	return protocol.OpenReply{Grant: grant}, err
 }
 

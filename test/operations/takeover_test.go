@@ -46,12 +46,12 @@ func (c takeoverCluster) publish(ctx context.Context, lowFactor, highFactor floa
 }
 
 // startAudience returns once the directory counts it. Each element is the epoch of one viewer's latest segment.
-func (c takeoverCluster) startAudience(acceptsLower bool) []atomic.Uint32 {
+func (c takeoverCluster) startAudience(ctx context.Context, acceptsLower bool) []atomic.Uint32 {
 	epochs := make([]atomic.Uint32, takeoverViewerCount)
 	for index := range epochs {
 		viewer, err := client.NewViewer(client.ViewerOptions{Entries: c.ListAddresses(scenario.TierEdge, cluster.GetPublicURL), Stream: "star", AcceptLower: acceptsLower})
 		requireNoError(c.t, err)
-		c.t.Cleanup(viewer.Close)
+		context.AfterFunc(ctx, viewer.Close)
 		go func() {
 			for {
 				event, err := viewer.ReadEvent(c.t.Context())
@@ -84,7 +84,7 @@ func TestTakeoverWaitsIfItsAudienceWouldNotFit(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*harness.WaitTimeout)
 	defer cancel()
 	first := c.publish(ctx, 0.5, 1, nil)
-	epochs := c.startAudience(false)
+	epochs := c.startAudience(t.Context(), false)
 	refusedContext, stopRefused := context.WithCancel(ctx)
 	defer stopRefused()
 	refused := c.publish(refusedContext, 0.5, 25, func(event client.PublisherEvent) {
@@ -99,6 +99,24 @@ func TestTakeoverWaitsIfItsAudienceWouldNotFit(t *testing.T) {
 	harness.WaitUntil(t, "every viewer has the second broadcast", func() bool { return countViewers(epochs, second) == takeoverViewerCount })
 }
 
+func TestQueuedTakeoverOpensOnceItsAudienceFits(t *testing.T) {
+	c := startTakeoverCluster(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*harness.WaitTimeout)
+	defer cancel()
+	c.publish(ctx, 0.5, 1, nil)
+	audienceContext, stopAudience := context.WithCancel(ctx)
+	defer stopAudience()
+	c.startAudience(audienceContext, false)
+	second := c.publish(ctx, 0.5, 25, func(event client.PublisherEvent) {
+		if event.Kind == client.PublisherQueued {
+			stopAudience()
+		}
+	})
+	if second == nil || audienceContext.Err() == nil {
+		t.Fatalf("accepted: %t, queued first: %t; expected both", second != nil, audienceContext.Err() != nil)
+	}
+}
+
 func TestViewersFollowReopenThatExceedsTheirEdge(t *testing.T) {
 	for name, acceptsLower := range map[string]bool{"lowered": true, "moved": false} {
 		t.Run(name, func(t *testing.T) {
@@ -106,7 +124,7 @@ func TestViewersFollowReopenThatExceedsTheirEdge(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*harness.WaitTimeout)
 			defer cancel()
 			first := c.publish(ctx, 0.5, 1, nil)
-			epochs := c.startAudience(acceptsLower)
+			epochs := c.startAudience(t.Context(), acceptsLower)
 			first.Abort()
 			second := c.publish(ctx, 1, 12, nil)
 			harness.WaitUntil(t, "every viewer has the second broadcast", func() bool { return countViewers(epochs, second) == takeoverViewerCount })

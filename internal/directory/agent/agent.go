@@ -30,11 +30,11 @@ const (
 	drainHeartbeatInterval = 250 * time.Millisecond
 	// heartbeatsPerStreamReport spaces out the large part of a report.
 	heartbeatsPerStreamReport = 4
-	// requestTimeout bounds OpenBroadcast and RequestDrain, whatever their context allows.
+	// requestTimeout bounds OpenBroadcast, RenewGrant and RequestDrain, whatever their context allows.
 	requestTimeout = 15 * time.Second
 )
 
-// Agent is a node's cached access to the directory. Only OpenBroadcast and RequestDrain wait for the network.
+// Agent is a node's cached access to the directory. Only OpenBroadcast, RenewGrant and RequestDrain wait for the network.
 // It is safe for concurrent use.
 type Agent struct {
 	description topology.Node
@@ -107,6 +107,15 @@ func (a *Agent) OpenBroadcast(ctx context.Context, stream string, tokenIssuedAt 
 	if refusal, ok := errors.AsType[*refusalError](err); ok && refusal.statusCode == http.StatusGone {
 		return "", topology.ErrRevoked
 	}
+	return reply.Grant, err
+}
+
+// RenewGrant returns grant with the stream's present headroom.
+func (a *Agent) RenewGrant(ctx context.Context, grant string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var reply protocol.OpenReply
+	err := a.client.callLeader(ctx, protocol.PathRenew, protocol.RenewRequest{Grant: grant}, &reply)
 	return reply.Grant, err
 }
 

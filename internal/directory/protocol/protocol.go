@@ -12,6 +12,7 @@ import (
 // The endpoints. A replica that is not the leader answers 503.
 const (
 	PathHeartbeat = "/node/v1/heartbeat" // Heartbeat -> HeartbeatReply
+	PathRenew     = "/node/v1/renew"     // RenewRequest -> OpenReply
 	PathOpen      = "/node/v1/open"      // OpenRequest -> OpenReply; 410 if the token is revoked
 	PathDrain     = "/node/v1/drain"     // DrainRequest -> an empty object
 )
@@ -67,6 +68,11 @@ func (l *Loads) Expand(receivedAt time.Time) *topology.Loads {
 type OpenRequest struct {
 	Stream        string `json:"stream"`
 	TokenIssuedAt int64  `json:"issued"` // Unix seconds
+}
+
+// RenewRequest asks for the same grant with the stream's present headroom.
+type RenewRequest struct {
+	Grant string `json:"grant"`
 }
 
 // OpenReply carries the signed grant.

@@ -38,6 +38,7 @@ type Directory interface {
 	GetView() *topology.View
 	WatchChanges() <-chan struct{}
 	OpenBroadcast(ctx context.Context, stream string, tokenIssuedAt time.Time) (grant string, err error)
+	RenewGrant(ctx context.Context, grant string) (string, error)
 }
 
 // Options configures a Gateway.

@@ -14,6 +14,7 @@ import (
 
 const (
 	grantTimeout = 1500 * time.Millisecond
+	renewTimeout = 200 * time.Millisecond
 	// directoryFailureMemory is how long after a failed grant others are refused without waiting.
 	directoryFailureMemory = 500 * time.Millisecond
 
@@ -24,11 +25,12 @@ const (
 // arrival is one request, and what its ticket proves.
 type arrival struct {
 	wire.IngestRequest
-	now        time.Time
-	shardIndex int
-	isResume   bool
-	waited     time.Duration
-	early      time.Duration
+	now         time.Time
+	shardIndex  int
+	isResume    bool
+	hasHeadroom bool // the grant limits the bitrates
+	waited      time.Duration
+	early       time.Duration
 }
 
 // ServeHTTP answers a request for a grant, or attaches a broadcast.
@@ -104,13 +106,27 @@ func (g *Gateway) serveGrant(ctx context.Context, w http.ResponseWriter, a *arri
 	return nil
 }
 
+// renewGrant returns the grant to show the halls. A queued takeover gets the present headroom, since the one in its
+// grant would keep it queued after the load has fallen. Without the directory, the earlier one applies.
+func (g *Gateway) renewGrant(ctx context.Context, a *arrival) string {
+	if !a.hasHeadroom || a.isResume || a.waited == 0 {
+		return a.Grant
+	}
+	ctx, cancel := context.WithTimeout(ctx, renewTimeout)
+	defer cancel()
+	if renewed, err := g.options.Directory.RenewGrant(ctx, a.Grant); err == nil {
+		return renewed
+	}
+	return a.Grant
+}
+
 // serveAttachment reserves capacity at this relay and then at the halls, and upgrades the connection.
 func (g *Gateway) serveAttachment(ctx context.Context, w http.ResponseWriter, a *arrival) *wire.Refusal {
 	if ctx.Err() != nil {
 		return a.refuseAsUnavailable("the broadcaster has left") // it lost a race, or this relay was paused
 	}
 	s := &session{
-		stream: a.Stream, grant: a.Grant, broadcast: a.Broadcast, cost: ComputeCost(&a.Broadcast), arrivedAt: a.now.Add(-a.waited),
+		stream: a.Stream, grant: a.Grant, originGrant: g.renewGrant(ctx, a), broadcast: a.Broadcast, cost: ComputeCost(&a.Broadcast), arrivedAt: a.now.Add(-a.waited),
 		isAdmitted: a.isResume, hasNoAlternative: a.isResume && a.Handoff == "", wake: make(chan struct{}, 1),
 	}
 	if a.Handoff == wire.HandoffUpstreamLost {

@@ -52,13 +52,14 @@ type hallState struct {
 
 // session is one broadcaster's connection, and its attachment to both halls.
 type session struct {
-	shard     *shard
-	id        uint64
-	stream    string
-	grant     string
-	broadcast segment.Broadcast
-	cost      float64
-	arrivedAt time.Time // of the first request, by the queue ticket
+	shard       *shard
+	id          uint64
+	stream      string
+	grant       string
+	originGrant string // grant, or its renewal
+	broadcast   segment.Broadcast
+	cost        float64
+	arrivedAt   time.Time // of the first request, by the queue ticket
 	// hasNoAlternative: a resume that follows no handoff, which is never refused because a hall is unreachable.
 	hasNoAlternative bool
 	escape           escapeSchedule // owned by the shard's monitor
@@ -91,7 +92,7 @@ func (s *session) setLink(hall int, conn *link.Conn) {
 func (s *session) openLocked(hall int, conn *link.Conn) {
 	s.halls[hall] = hallState{conn: conn, isResume: s.isAdmitted}
 	if conn != nil {
-		conn.Send(wire.Open{ID: s.id, Grant: s.grant, Broadcast: s.broadcast, Resume: s.isAdmitted, ArrivedAt: s.arrivedAt})
+		conn.Send(wire.Open{ID: s.id, Grant: s.originGrant, Broadcast: s.broadcast, Resume: s.isAdmitted, ArrivedAt: s.arrivedAt})
 	}
 }
 

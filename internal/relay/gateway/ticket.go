@@ -47,7 +47,7 @@ func (g *Gateway) authenticate(a *arrival, token string) (tokenIssuedAt time.Tim
 		if grant.Stream != a.Stream {
 			return time.Time{}, fmt.Errorf("the grant is for stream %q, not %q", grant.Stream, a.Stream)
 		}
-		a.Broadcast.Epoch = grant.Epoch
+		a.Broadcast.Epoch, a.hasHeadroom = grant.Epoch, grant.Headroom != auth.Headroom{}
 	}
 	a.Handoff = ""
 	if ticket, err := keys.VerifyTicket(a.Ticket, getQueueSubject(a.Stream), a.now); err == nil && ticket.Kind == auth.TicketQueue {
