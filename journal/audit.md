@@ -69,6 +69,7 @@ a viewer that never got a first segment, never resumed, or stalled until a takeo
 | 12 | The same at `-scale 1`, where one rendition is an eighth of a central link: other streams miss segments | Seeds 105, 107, 108 | Fixed: parents admit a subscription with its cost, and shed those that outgrow the link |
 | 13 | Both halls were killed as a broadcast ended. The relay's own expiry then sent the end record with no gap for an acked segment | Seed 403; then `-faults forgotten` | Fixed: a gap covers the rest of the epoch |
 | 14 | Promise 4 did not say that a takeover can lower or move its own viewers, or when a takeover counts as a reconnect | Reading | Documented |
+| 15 | A takeover at higher bitrates stayed queued for ever: its grant kept the headroom of a busy moment | Seed 794664308 | Fixed: the gateway renews the headroom at each retry (`TestQueuedTakeoverOpensOnceItsAudienceFits`) |
 
 SIGTERM's 60 s break no promise. The autoscaler terminates only an instance that is sealed, never activated or reported dead, and
 `vokalo node drain` has no such timeout. A service manager kills the process in any case.
@@ -109,3 +110,5 @@ Several ran side by side on the 32-core machine. No run in this table recorded a
 | c16efad, the same product code | Default, 112 to 141 s; `-race-nodes` | 401 to 405; 406 | **403 failed** (finding 13); the others passed |
 | Before and after the fix of 13 | `-faults forgotten` | 500 | Failed before, passed after |
 | With the fix of 13 | Default, 106 to 127 s | 403, 501 to 505 | Passed |
+| c89b53e, one machine per run | Default; `-race-nodes`; `-timeliness -scale 3` | 601 to 605, 794664308; 606; 606 | **794664308 failed** (finding 15); the others passed, longest timed delay 2.08 s |
+| 7840019, one machine per run | Default; `-race-nodes`; `-timeliness -scale 3` with the origin, central, drain and takeover faults | 794664308, 701 to 719; 721; 720 | Passed |

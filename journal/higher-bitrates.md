@@ -19,7 +19,7 @@ Only the directory knows the audience, and only the origin knows both sets of bi
 to the other, signed, so it carries the headroom: half of the free rate plus a fifth of the reserve (its slack), divided by the viewers;
 and the room of the stream's parents. Both halls decide alike, and nothing is added per segment.
 
-The headroom is a few seconds old, and absent just after a leader change. The relay's own limit covers viewers then. A parent at first had
+A queued takeover keeps its grant, so the gateway has the directory sign it again at each retry. The headroom is a few seconds old, and absent just after a leader change. The relay's own limit covers viewers then. A parent at first had
 no such second limit, which the audit exposed; see finding 12 in `audit.md`.
 
 A viewer that does not fit is closed and not handed off, because it would be sent the larger segments until it had moved. The new

@@ -47,3 +47,8 @@ failure detection), polling every 20 ms in the generator (1.3). Together with th
 At half size one run was at about 25 cores when the directory's leader paused. 700 relays opened four TLS connections each to find the new one.
 Edges fell behind, and each shed a tenth of its viewers to peers that had no more CPU than itself: 331,091 handoffs against 103,684 in the run
 before, and no recovery until the crowd left. Shedding assumes that relays do not share processors, which holds in a deployment and not here.
+
+## The largest size that passes
+
+With all 600 edges, half of the clients was void twice (7,677 misses from the overrun above, then the saturation), and 40% once (2,714 misses,
+while other jobs ran). A quarter passed, and is `scenarios/many-edges-quarter.yaml`. `scenario-runs.md` has the figures.
