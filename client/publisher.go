@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/alarm"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )

@@ -5,7 +5,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/alarm"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/alarm"
-	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -150,7 +150,7 @@ func (p *Publisher) supervise(ctx context.Context, c *ingestConnection) error {
 		if time.Since(c.connectedAt) > stallRepeatWindow+2*c.progress.timeout {
 			c.progress.timeout, c.replacesStalled = wire.IngestSilenceTimeout, false
 		}
-		checkAt = pace.AlignWake(c.progress.getDeadline())
+		checkAt = budget.AlignWake(c.progress.getDeadline())
 		p.mutex.Unlock()
 		timer.Reset(checkAt)
 	}

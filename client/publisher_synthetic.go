@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/alarm"
-	"github.com/vokalo-live/vokalo/internal/pace"
-	"github.com/vokalo-live/vokalo/internal/synthetic"
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/lab/synthetic"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -23,7 +23,7 @@ const (
 // onCapture, if not nil, is called when a segment's capture has ended, before its
 // last chunk is written. captureTime is that of its first frame.
 func (p *Publisher) WriteSynthetic(ctx context.Context, onCapture func(sequence Sequence, captureTime time.Time)) error {
-	start := pace.AlignWake(time.Now()) // all sources in a process then share their wake-ups
+	start := budget.AlignWake(time.Now()) // all sources in a process then share their wake-ups
 	if err := p.RestartTimeline(start); err != nil {
 		return err
 	}

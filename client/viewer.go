@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/playback"
+	"github.com/vokalo-live/vokalo/internal/clientcore/playback"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 

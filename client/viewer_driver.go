@@ -8,8 +8,8 @@ import (
 	"net/url"
 	"sync"
 
-	"github.com/vokalo-live/vokalo/internal/alarm"
-	"github.com/vokalo-live/vokalo/internal/playback"
+	"github.com/vokalo-live/vokalo/internal/clientcore/playback"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 )
 
 const viewerReadSize = 32 << 10

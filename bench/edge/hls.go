@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
-	"github.com/vokalo-live/vokalo/internal/hls"
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 

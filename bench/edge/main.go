@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/cluster/network"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 )
 
 // options are the command's flags.

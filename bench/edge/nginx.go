@@ -21,8 +21,8 @@ import (
 	"text/template"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/config"
-	"github.com/vokalo-live/vokalo/internal/pace"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 // compareOverload offers a shaped link more than it carries, and counts the viewers that get every segment on time.
 func compareOverload(ctx context.Context, t *testbed) error {
 	size, duration := cmp.Or(t.segmentSize, defaultSegmentSize), cmp.Or(t.duration, 15*time.Second)
-	offeredCount := int(offeredShare * config.ConvertMbps(overloadLinkMbps) / float64(pace.GetWireSize(size)))
+	offeredCount := int(offeredShare * config.ConvertMbps(overloadLinkMbps) / float64(budget.GetWireSize(size)))
 	s := setup{shaped: true, linkMbps: overloadLinkMbps, coreCount: serverCoreCount, segmentSizes: []int{size}}
 	for range t.runCount {
 		for _, c := range t.listContenders() {

@@ -22,7 +22,7 @@ import (
 
 	"github.com/vishvananda/netlink"
 
-	"github.com/vokalo-live/vokalo/internal/cluster/network"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 )
 
 const (

@@ -16,9 +16,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokalo-live/vokalo/internal/admin"
-	"github.com/vokalo-live/vokalo/internal/admin/console"
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/admin/console"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokalo-live/vokalo/internal/admin"
-	"github.com/vokalo-live/vokalo/internal/admin/console"
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/admin/console"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokalo-live/vokalo/internal/cluster/network"
-	"github.com/vokalo-live/vokalo/internal/report"
-	"github.com/vokalo-live/vokalo/internal/simulate"
-	"github.com/vokalo-live/vokalo/internal/simulate/chaos"
-	"github.com/vokalo-live/vokalo/internal/verify"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
+	"github.com/vokalo-live/vokalo/internal/lab/report"
+	"github.com/vokalo-live/vokalo/internal/lab/simulate"
+	"github.com/vokalo-live/vokalo/internal/lab/simulate/chaos"
+	"github.com/vokalo-live/vokalo/internal/lab/verify"
 )
 
 func newChaosCommand() *cobra.Command {

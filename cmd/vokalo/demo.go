@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokalo-live/vokalo/internal/report"
-	"github.com/vokalo-live/vokalo/internal/simulate"
+	"github.com/vokalo-live/vokalo/internal/lab/report"
+	"github.com/vokalo-live/vokalo/internal/lab/simulate"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/vokalo-live/vokalo/internal/simulate/load"
+	"github.com/vokalo-live/vokalo/internal/lab/simulate/load"
 )
 
 func newLoadWorkerCommand() *cobra.Command {

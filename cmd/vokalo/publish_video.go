@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vokalo-live/vokalo/client"
-	"github.com/vokalo-live/vokalo/internal/ingest"
+	"github.com/vokalo-live/vokalo/internal/relay/encoder"
 )
 
 // videoFlags are the flags of `vokalo publish` that select real video.
@@ -30,8 +30,8 @@ func (f *videoFlags) addFlags(command *cobra.Command) {
 func (f *videoFlags) isSet() bool { return f.input != "" || f.rtmpListen != "" || f.clip }
 
 func (f *videoFlags) publish(command *cobra.Command, publisher client.PublisherOptions, duration, ackTimeout time.Duration) (err error) {
-	options := ingest.Options{Publisher: publisher, EndOnCancel: true, FinishTimeout: ackTimeout, Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))}
-	if options.Bitrates, err = ingest.ParseBitrates(f.bitrates); err != nil {
+	options := encoder.Options{Publisher: publisher, EndOnCancel: true, FinishTimeout: ackTimeout, Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))}
+	if options.Bitrates, err = encoder.ParseBitrates(f.bitrates); err != nil {
 		return err
 	}
 	ctx := command.Context()
@@ -42,11 +42,11 @@ func (f *videoFlags) publish(command *cobra.Command, publisher client.PublisherO
 	}
 	switch {
 	case f.clip:
-		return ingest.PublishClip(ctx, options)
+		return encoder.PublishClip(ctx, options)
 	case f.rtmpListen != "":
-		return ingest.PublishLocalRTMP(ctx, f.rtmpListen, options)
+		return encoder.PublishLocalRTMP(ctx, f.rtmpListen, options)
 	case f.input == "-":
-		return ingest.PublishPipe(ctx, command.InOrStdin(), options)
+		return encoder.PublishPipe(ctx, command.InOrStdin(), options)
 	}
-	return ingest.PublishFile(ctx, f.input, options)
+	return encoder.PublishFile(ctx, f.input, options)
 }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokalo-live/vokalo/internal/cluster/network"
-	"github.com/vokalo-live/vokalo/internal/scenario"
-	"github.com/vokalo-live/vokalo/internal/simulate"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/simulate"
 )
 
 const simulateProgressInterval = 5 * time.Second

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/vokalo-live/vokalo/internal/report"
-	"github.com/vokalo-live/vokalo/internal/verify"
+	"github.com/vokalo-live/vokalo/internal/lab/report"
+	"github.com/vokalo-live/vokalo/internal/lab/verify"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/vokalo-live/vokalo/internal/report"
-	"github.com/vokalo-live/vokalo/internal/scenario"
-	"github.com/vokalo-live/vokalo/internal/verify"
+	"github.com/vokalo-live/vokalo/internal/lab/report"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/verify"
 )
 
 // saveIdleRun writes the records of a run with no demand.

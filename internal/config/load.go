@@ -11,7 +11,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
-	"github.com/vokalo-live/vokalo/internal/strictyaml"
+	"github.com/vokalo-live/vokalo/internal/config/strictyaml"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 

@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"strings"
 
-	"github.com/vokalo-live/vokalo/internal/strictyaml"
+	"github.com/vokalo-live/vokalo/internal/config/strictyaml"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 

@@ -11,8 +11,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/admin"
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/web/dashboard"
 )

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/vokalo-live/vokalo/internal/autoscale"
-	"github.com/vokalo-live/vokalo/internal/autoscale/observe"
-	"github.com/vokalo-live/vokalo/internal/autoscale/provider"
 	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
+	"github.com/vokalo-live/vokalo/internal/directory/autoscale/observe"
+	"github.com/vokalo-live/vokalo/internal/directory/autoscale/provider"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 )
 

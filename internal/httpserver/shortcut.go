@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/vokalo-live/vokalo/internal/rawio"
+	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 )
 
 // Shortcut serves a frequent GET request without net/http, at under half the cost of a connection. It returns

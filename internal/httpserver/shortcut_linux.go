@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/vokalo-live/vokalo/internal/alarm"
-	"github.com/vokalo-live/vokalo/internal/rawio"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 )
 
 const (

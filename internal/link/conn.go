@@ -15,11 +15,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/pace"
-	"github.com/vokalo-live/vokalo/internal/rawio"
-	"github.com/vokalo-live/vokalo/internal/tlsrecord"
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+	"github.com/vokalo-live/vokalo/internal/platform/rawio"
+	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -52,7 +52,7 @@ type Options struct {
 	Keys   *auth.Keys
 	NodeID string
 	// Limiter paces writes; nil for none. Bulk makes them yield to every other writer of that limiter.
-	Limiter *pace.Limiter
+	Limiter *budget.Limiter
 	Bulk    bool
 	// HeartbeatInterval defaults to DefaultHeartbeatInterval, and must be well below the peer's Timeout.
 	HeartbeatInterval time.Duration

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/alarm"
-	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -26,7 +26,7 @@ type urgency uint8
 
 const (
 	urgencyDeferred  urgency = iota // with the next heartbeat
-	urgencyLazy                     // at the next pace.AlignWake
+	urgencyLazy                     // at the next budget.AlignWake
 	urgencyImmediate                // the writer has been woken
 )
 
@@ -67,7 +67,7 @@ type sendQueue struct {
 // Send queues message. It never blocks, and drops the message if the connection is closed.
 func (c *Conn) Send(message wire.Message) { c.enqueue(message, nil, nil, urgencyImmediate) }
 
-// SendLazily is Send, but message may wait up to pace.WakeInterval, so that many share one write.
+// SendLazily is Send, but message may wait up to budget.WakeInterval, so that many share one write.
 func (c *Conn) SendLazily(message wire.Message) { c.enqueue(message, nil, nil, urgencyLazy) }
 
 // SendDeferred is Send, but message causes no write of its own: it may wait for the next heartbeat.
@@ -91,7 +91,7 @@ func (q *sendQueue) raiseUrgencyLocked(next urgency) {
 		q.lazyWake.Stop()
 	}
 	if q.pending.urgency = next; next == urgencyLazy {
-		q.lazyWake.Reset(pace.AlignWake(time.Now()))
+		q.lazyWake.Reset(budget.AlignWake(time.Now()))
 	} else {
 		alarm.Signal(q.wake)
 	}
@@ -238,7 +238,7 @@ func (c *Conn) flush(buffers *writeBuffers) (err error) {
 		}
 		time.Sleep(delay)
 	}
-	time.Sleep(limiter.Charge(time.Now(), pace.GetWireSize(len(buffers.ciphertext))))
+	time.Sleep(limiter.Charge(time.Now(), budget.GetWireSize(len(buffers.ciphertext))))
 	_, err = c.socket.Conn.Write(buffers.ciphertext)
 
 	q := &c.queue

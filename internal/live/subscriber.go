@@ -3,8 +3,8 @@ package live
 import (
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/link"
-	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -55,7 +55,7 @@ func (p *subscriber) updateRate() {
 }
 
 func computeDeliveryRate(rendition segment.Rendition) float64 {
-	return pace.GetWireRate(rendition.Bitrate, 1, deliveryOverhead)
+	return budget.GetWireRate(rendition.Bitrate, 1, deliveryOverhead)
 }
 
 func (p *subscriber) setRate(rate int64) {

@@ -3,7 +3,7 @@ package monitor
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vokalo-live/vokalo/internal/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
 )
 
 // RegisterClusterStatus exports the totals of the whole cluster while getStatus succeeds, which it does on the

@@ -3,19 +3,19 @@ package origin
 import (
 	"sync"
 
-	"github.com/vokalo-live/vokalo/internal/alarm"
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/link"
-	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 )
 
 // Read batching starts at batchingStartCount streams, and stops below batchingStopCount. It delays a segment by up to
-// pace.WakeInterval, and saves wake-ups here and at every parent; see journal/ingest-acks.md.
+// budget.WakeInterval, and saves wake-ups here and at every parent; see journal/ingest-acks.md.
 const (
 	batchingStartCount = 200
 	batchingStopCount  = 150
 )
 
-// readBatcher reads all gateways' links in one wake-up per pace.WakeInterval while the origin is busy.
+// readBatcher reads all gateways' links in one wake-up per budget.WakeInterval while the origin is busy.
 type readBatcher struct {
 	mutex sync.Mutex
 	conns map[*link.Conn]struct{}
@@ -43,7 +43,7 @@ func (b *readBatcher) setStreamCount(count int) {
 	defer b.mutex.Unlock()
 	switch {
 	case b.timer == nil && count >= batchingStartCount:
-		b.timer = alarm.StartPeriodic(pace.WakeInterval, b.pollConns)
+		b.timer = alarm.StartPeriodic(budget.WakeInterval, b.pollConns)
 	case b.timer != nil && count < batchingStopCount:
 		b.timer.Stop()
 		b.timer = nil

@@ -8,12 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
-	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/store"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -79,7 +79,7 @@ func (o *Origin) serveIngest(conn *link.Conn) {
 	for {
 		frame, err := conn.Receive()
 		if err == nil {
-			o.budget.AddLiveBytes(pace.GetWireSize(wire.FrameHeaderSize + len(frame.Body) + tlsRecordOverhead))
+			o.budget.AddLiveBytes(budget.GetWireSize(wire.FrameHeaderSize + len(frame.Body) + tlsRecordOverhead))
 			err = s.handleFrame(frame)
 		}
 		if err != nil {
@@ -192,7 +192,7 @@ func (s *ingestSession) prepareOpen(request wire.Open) (decision openRequest, er
 			id: request.ID, conn: s.conn, stream: grant.Stream, streamID: streamID, broadcast: request.Broadcast,
 			cutter: segment.NewCutter(request.Broadcast), isAdmitted: request.Resume, writing: map[uint32]struct{}{},
 		},
-		rate:     pace.GetWireRate(request.Broadcast.SumBitrates(), nominalChunkRate, chunkOverhead),
+		rate:     budget.GetWireRate(request.Broadcast.SumBitrates(), nominalChunkRate, chunkOverhead),
 		isResume: request.Resume, arrivedAt: request.ArrivedAt, headroom: grant.Headroom,
 	}
 	if view := s.directory.GetView(); view != nil {

@@ -15,15 +15,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/repair"
-	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/store"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -43,7 +43,7 @@ const (
 	// scrubShare of the ingress rate is the rate at which stored records are read and verified.
 	scrubShare = 0.02
 	// ackShare is the ingress that TCP acknowledgements take, relative to the egress that they answer.
-	ackShare = pace.AckCost / (2 * 1514.0)
+	ackShare = budget.AckCost / (2 * 1514.0)
 )
 
 // Directory is the part of agent.Agent that an origin uses.
@@ -74,7 +74,7 @@ type Origin struct {
 	changes    history.ChangeLog
 	budget     *repair.Budget
 	repairer   *repair.Repairer
-	egress     *pace.Limiter
+	egress     *budget.Limiter
 	liveTable  *live.Table
 	liveServer *live.Server
 
@@ -97,7 +97,7 @@ func Open(options Options) (*Origin, error) {
 	o := &Origin{
 		node: options.Node, keys: options.Keys, logger: options.Logger, store: opened,
 		budget:      repair.NewBudget(options.Node.IngressRate, time.Now()),
-		egress:      pace.NewLimiter(egressShare * options.Node.EgressRate),
+		egress:      budget.NewLimiter(egressShare * options.Node.EgressRate),
 		liveTable:   live.NewOriginTable(),
 		liveStreams: map[string]*live.Stream{},
 		readBatcher: readBatcher{conns: map[*link.Conn]struct{}{}},

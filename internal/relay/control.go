@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/alarm"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"

@@ -10,8 +10,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
-	"github.com/vokalo-live/vokalo/internal/ingest"
-	"github.com/vokalo-live/vokalo/internal/rtmp"
+	"github.com/vokalo-live/vokalo/internal/media/rtmp"
+	"github.com/vokalo-live/vokalo/internal/relay/encoder"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -19,10 +19,10 @@ import (
 // serveEncoders takes stock encoders until ctx ends, and publishes them through
 // this relay's own gateway. They cannot be handed off, so only owned relays take them.
 func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *auth.Keys, mux *http.ServeMux, server *http.Server) error {
-	gateway := ingest.NewLocalListener()
+	gateway := encoder.NewLocalListener()
 	go server.Serve(gateway) // ends when the server closes
-	adapter := &ingest.Adapter{
-		Publisher: client.PublisherOptions{Entries: []string{ingest.LocalURL}, Dial: gateway.Dial, Pinned: true},
+	adapter := &encoder.Adapter{
+		Publisher: client.PublisherOptions{Entries: []string{encoder.LocalURL}, Dial: gateway.Dial, Pinned: true},
 		Admit: func(stream, token string) (func(), error) {
 			if _, err := keys.VerifyToken(token, auth.ScopePublish, stream); err != nil {
 				return nil, &wire.Refusal{Code: wire.CodeUnauthorized, Message: err.Error()}
@@ -31,8 +31,8 @@ func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *
 		},
 		Logger: r.logger,
 	}
-	mux.Handle("POST "+ingest.PostPath, adapter)
-	mux.Handle("PUT "+ingest.PostPath, adapter)
+	mux.Handle("POST "+encoder.PostPath, adapter)
+	mux.Handle("PUT "+encoder.PostPath, adapter)
 	for _, endpoint := range []struct {
 		address string
 		secure  bool

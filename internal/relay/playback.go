@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/hls"
-	"github.com/vokalo-live/vokalo/internal/replay"
+	"github.com/vokalo-live/vokalo/internal/relay/hls"
+	"github.com/vokalo-live/vokalo/internal/relay/replay"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
-	"github.com/vokalo-live/vokalo/internal/tlsrecord"
+	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
 )
 
 const (

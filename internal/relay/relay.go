@@ -17,15 +17,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
-	"github.com/vokalo-live/vokalo/internal/hls"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
-	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway"
+	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/relay/upstream"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -39,7 +39,7 @@ type relay struct {
 	self      topology.Node
 	logger    *slog.Logger
 	directory *agent.Agent
-	limiter   *pace.Limiter
+	limiter   *budget.Limiter
 	admission *admission.Shared
 	upstream  *upstream.Manager
 	parent    *live.Server
@@ -130,7 +130,7 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 	self := node.Describe(topology.RoleRelay)
 	settings := admission.Settings{MaxConnections: int(clientDescriptorShare * getDescriptorLimit())}
 	r = &relay{
-		self: self, logger: logger, limiter: pace.NewLimiter(self.EgressRate * admission.PaceShare),
+		self: self, logger: logger, limiter: budget.NewLimiter(self.EgressRate * admission.PaceShare),
 		admission: &admission.Shared{Controller: admission.NewController(self, settings, rand.Uint64())},
 	}
 	if r.directory, err = agent.New(node, keys, logger); err != nil {

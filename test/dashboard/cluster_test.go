@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/admin"
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/cluster"
-	"github.com/vokalo-live/vokalo/internal/scenario"
-	"github.com/vokalo-live/vokalo/internal/simulate"
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/simulate"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/admin"
-	"github.com/vokalo-live/vokalo/internal/autoscale"
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
 	"github.com/vokalo-live/vokalo/web/dashboard"
 )
 

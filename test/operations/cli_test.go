@@ -13,14 +13,14 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
-	"github.com/vokalo-live/vokalo/internal/admin"
-	"github.com/vokalo-live/vokalo/internal/admin/console"
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/cluster"
 	"github.com/vokalo-live/vokalo/internal/config"
-	"github.com/vokalo-live/vokalo/internal/scenario"
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/admin/console"
+	"github.com/vokalo-live/vokalo/internal/directory/webhook"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/topology"
-	"github.com/vokalo-live/vokalo/internal/webhook"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 

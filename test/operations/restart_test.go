@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/cluster"
-	"github.com/vokalo-live/vokalo/internal/report"
-	"github.com/vokalo-live/vokalo/internal/scenario"
-	"github.com/vokalo-live/vokalo/internal/simulate"
-	"github.com/vokalo-live/vokalo/internal/verify"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster"
+	"github.com/vokalo-live/vokalo/internal/lab/report"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/simulate"
+	"github.com/vokalo-live/vokalo/internal/lab/verify"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 

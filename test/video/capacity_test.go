@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vokalo-live/vokalo/internal/cluster"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
-	"github.com/vokalo-live/vokalo/internal/scenario"
 )
 
 // TestRTMPPublishersPerCore reports the CPU that one relay uses for RTMP publishers at OBS's default

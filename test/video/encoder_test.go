@@ -10,10 +10,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vokalo-live/vokalo/internal/cluster"
 	"github.com/vokalo-live/vokalo/internal/config"
-	"github.com/vokalo-live/vokalo/internal/hls"
-	"github.com/vokalo-live/vokalo/internal/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vokalo-live/vokalo/internal/cluster"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
-	"github.com/vokalo-live/vokalo/internal/replay"
+	"github.com/vokalo-live/vokalo/internal/relay/replay"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/directory/placement"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
-	"github.com/vokalo-live/vokalo/internal/placement"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/placement"
+	"github.com/vokalo-live/vokalo/internal/directory/placement"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/vokalo-live/vokalo/internal/autoscale"
-	"github.com/vokalo-live/vokalo/internal/placement"
+	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
+	"github.com/vokalo-live/vokalo/internal/directory/placement"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/autoscale"
+	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 

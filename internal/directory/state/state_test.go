@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/vokalo-live/vokalo/internal/directory/placement"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
-	"github.com/vokalo-live/vokalo/internal/placement"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 

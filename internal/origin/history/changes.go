@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/store"
+	"github.com/vokalo-live/vokalo/internal/origin/store"
 )
 
 const (

@@ -3,8 +3,8 @@ package history
 import (
 	"errors"
 
+	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/store"
 )
 
 func (s *Server) listBroadcasts(request listRequest) (Listing, error) {

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/pace"
-	"github.com/vokalo-live/vokalo/internal/store"
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -113,7 +113,7 @@ func (s *session) sendRecord(record *store.Record, request readRequest) error {
 			s.sendAfter = earliest
 		}
 		time.Sleep(time.Until(s.sendAfter))
-		s.sendAfter = s.sendAfter.Add(time.Duration(pace.GetWireSize(record.Size())) * time.Second / time.Duration(request.rate))
+		s.sendAfter = s.sendAfter.Add(time.Duration(budget.GetWireSize(record.Size())) * time.Second / time.Duration(request.rate))
 	}
 	s.frameBuffer = appendRecordFrame(s.frameBuffer[:0], record)
 	s.conn.SendParts(s.frameBuffer, nil)

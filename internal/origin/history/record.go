@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/store"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 

@@ -17,7 +17,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
-	"github.com/vokalo-live/vokalo/internal/store"
+	"github.com/vokalo-live/vokalo/internal/origin/store"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"log/slog"
 	"testing"
 
-	"github.com/vokalo-live/vokalo/internal/store"
-	"github.com/vokalo-live/vokalo/internal/store/storetest"
+	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/origin/store/storetest"
 )
 
 func TestScrubReportsDamageThatNobodyReads(t *testing.T) {

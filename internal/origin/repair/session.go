@@ -9,7 +9,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
-	"github.com/vokalo-live/vokalo/internal/store"
+	"github.com/vokalo-live/vokalo/internal/origin/store"
 )
 
 // A request is paced at one rate throughout, and new changes wait for it to end, so it must be short.

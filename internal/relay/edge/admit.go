@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/live"
-	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -159,7 +159,7 @@ func resolveRendition(broadcast *segment.Broadcast, name string) int {
 }
 
 func computeCost(rendition segment.Rendition) float64 {
-	return pace.GetWireRate(rendition.Bitrate, 1, wire.SegmentOverhead)
+	return budget.GetWireRate(rendition.Bitrate, 1, wire.SegmentOverhead)
 }
 
 func computeCosts(renditions []segment.Rendition) []float64 {

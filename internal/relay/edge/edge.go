@@ -14,8 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/live"
-	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
 )
@@ -37,7 +37,7 @@ type Options struct {
 	Table                *live.Table
 	Upstream             Upstream
 	Admission            *admission.Shared
-	Limiter              *pace.Limiter
+	Limiter              *budget.Limiter
 	EgressRate           float64
 	RequirePlaybackToken bool
 	Logger               *slog.Logger

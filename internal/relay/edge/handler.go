@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
-	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -17,7 +17,7 @@ const (
 	typicalHeadSize = 640
 
 	// Egress that a request costs besides its body: SYN-ACK, acknowledgements and FIN; and a short response.
-	connectionWireSize    = 4 * pace.AckCost
+	connectionWireSize    = 4 * budget.AckCost
 	shortResponseWireSize = 380
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/live"
-	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -42,7 +42,7 @@ func startEdge(t *testing.T) (*edge.Edge, string) {
 	shared := &admission.Shared{Controller: admission.NewController(topology.Node{Tier: topology.TierEdge, EgressRate: linkRate}, admission.Settings{DisableAdmitLow: true}, 1)}
 	shared.SetAccepting(true)
 	started, err := edge.Start(t.Context(), edge.Options{
-		Keys: keys, Table: live.NewOriginTable(), Upstream: connectedUpstream{}, Admission: shared, Limiter: pace.NewLimiter(linkRate),
+		Keys: keys, Table: live.NewOriginTable(), Upstream: connectedUpstream{}, Admission: shared, Limiter: budget.NewLimiter(linkRate),
 		Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 	})
 	requireNoError(t, err)

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/live"
-	"github.com/vokalo-live/vokalo/internal/sharedpipe"
+	"github.com/vokalo-live/vokalo/internal/platform/sharedpipe"
 )
 
 // mirror is the copy of an entry's record in a shared pipe.

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/vokalo-live/vokalo/internal/rawio"
-	"github.com/vokalo-live/vokalo/internal/tlsrecord"
+	"github.com/vokalo-live/vokalo/internal/platform/rawio"
+	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
 )
 
 // Socket writes to a viewer's connection without blocking and without a goroutine.

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/vokalo-live/vokalo/internal/rawio"
+	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 )
 
 // reachabilityTimeout is how long a peer may leave data or window probes unanswered.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -76,7 +76,7 @@ func (v *Viewer) canSendHeartbeat() bool {
 // again, or the zero time. A segment that is slightly late thus saves a packet and its acknowledgement.
 func (w *Worker) sendHeartbeats(now time.Time) (nextAt time.Time) {
 	w.silent = slices.DeleteFunc(w.silent, func(v *Viewer) bool {
-		dueAt := v.wroteAt.Add(wire.HeartbeatInterval - pace.WakeInterval)
+		dueAt := v.wroteAt.Add(wire.HeartbeatInterval - budget.WakeInterval)
 		if !v.canSendHeartbeat() || dueAt.Sub(now) > sweepInterval {
 			return true
 		}

@@ -3,7 +3,7 @@ package fanout
 import (
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -88,7 +88,7 @@ func (v *Viewer) CloseWithRecord(record wire.Message) {
 	w, isWritten := v.feed.worker, false
 	if v.socket.unsent == nil {
 		written, err := v.socket.write(record.AppendFrame(nil), true, &w.ciphertext)
-		w.unchargedBytes += pace.GetWireSize(written)
+		w.unchargedBytes += budget.GetWireSize(written)
 		isWritten = err == nil && v.socket.unsent == nil
 	}
 	w.closeViewer(v, !isWritten)
@@ -182,7 +182,7 @@ func (w *Worker) finishWrite(v *Viewer, written int, err error, now time.Time) b
 		return false
 	}
 	if written > 0 {
-		w.unchargedBytes += pace.GetWireSize(written)
+		w.unchargedBytes += budget.GetWireSize(written)
 		v.wroteAt = now
 	}
 	if v.socket.unsent != nil {

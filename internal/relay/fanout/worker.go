@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/alarm"
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/live"
-	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+	"github.com/vokalo-live/vokalo/internal/platform/sharedpipe"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
-	"github.com/vokalo-live/vokalo/internal/sharedpipe"
 )
 
 const (
@@ -29,7 +29,7 @@ const (
 // Worker owns a set of viewers. Only Post is safe to call from other goroutines.
 type Worker struct {
 	table   *live.Table
-	limiter *pace.Limiter
+	limiter *budget.Limiter
 	watcher *closeWatcher
 	pipes   sharedpipe.Pool
 
@@ -67,7 +67,7 @@ type message struct {
 type Totals struct{ SegmentCount, GapCount int }
 
 // NewWorker returns a worker that serves table's streams.
-func NewWorker(table *live.Table, limiter *pace.Limiter) (*Worker, error) {
+func NewWorker(table *live.Table, limiter *budget.Limiter) (*Worker, error) {
 	watcher, err := newCloseWatcher()
 	if err != nil {
 		return nil, err
@@ -116,13 +116,13 @@ func (w *Worker) Run(ctx context.Context) {
 		}
 		switch {
 		case limited:
-			timer.Reset(pace.AlignWake(now))
+			timer.Reset(budget.AlignWake(now))
 		case w.hasWork() && now.Sub(wokeAt) < maxRunTime:
 			continue
 		case w.hasWork():
 			timer.Reset(now)
 		case !wakeAt.IsZero() && wakeAt.Before(sweepAt):
-			timer.Reset(pace.AlignWake(wakeAt))
+			timer.Reset(budget.AlignWake(wakeAt))
 		case len(w.viewers) > 0 || !w.pipes.IsEmpty():
 			timer.Reset(sweepAt)
 		}

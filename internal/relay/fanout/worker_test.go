@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/lab/synthetic"
 	"github.com/vokalo-live/vokalo/internal/live"
-	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/platform/sharedpipe"
+	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
 	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/sharedpipe"
-	"github.com/vokalo-live/vokalo/internal/synthetic"
-	"github.com/vokalo-live/vokalo/internal/tlsrecord"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -37,7 +37,7 @@ type fixture struct {
 	viewerCount uint64
 }
 
-func newFixture(t *testing.T, limiter *pace.Limiter) *fixture {
+func newFixture(t *testing.T, limiter *budget.Limiter) *fixture {
 	table := live.NewRelayTable(func(string) {})
 	worker, err := NewWorker(table, limiter)
 	if err != nil {
@@ -281,7 +281,7 @@ func TestUpgradeWaitsForKeyframe(t *testing.T) {
 
 func TestPacedPassesKeepOrderAndRate(t *testing.T) {
 	const viewerCount, size, segmentCount, rate = 10, 10_000, 3, 200_000
-	f := newFixture(t, pace.NewLimiter(rate))
+	f := newFixture(t, budget.NewLimiter(rate))
 	var viewers []*testViewer
 	for range viewerCount {
 		viewers = append(viewers, f.attachViewer(0))
@@ -316,7 +316,7 @@ func TestHeartbeatWaitsForTheLastWakeUp(t *testing.T) {
 		sweptAt := wroteAt.Add(wire.HeartbeatInterval - sweepInterval + time.Millisecond)
 		f.worker.sweep(sweptAt)
 		dueAt := f.worker.sendHeartbeats(sweptAt)
-		if silence := dueAt.Sub(wroteAt); v.wroteAt != wroteAt || silence != wire.HeartbeatInterval-pace.WakeInterval {
+		if silence := dueAt.Sub(wroteAt); v.wroteAt != wroteAt || silence != wire.HeartbeatInterval-budget.WakeInterval {
 			t.Errorf("the heartbeat is due after %v, expected one wake interval before %v", silence, wire.HeartbeatInterval)
 		}
 		if nextAt := f.worker.sendHeartbeats(dueAt); v.wroteAt != dueAt || !nextAt.IsZero() {

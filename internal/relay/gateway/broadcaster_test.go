@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/lab/synthetic"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/synthetic"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 

@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -52,8 +52,8 @@ const (
 // ComputeCost returns the egress that a broadcast takes at its gateway, in wire bytes
 // per second: a copy for each hall, and status records and TCP acknowledgements to the broadcaster.
 func ComputeCost(broadcast *segment.Broadcast) float64 {
-	copyRate := pace.GetWireRate(broadcast.SumBitrates(), chunksPerSecond, chunkOverhead+partOverhead*len(broadcast.Renditions))
+	copyRate := budget.GetWireRate(broadcast.SumBitrates(), chunksPerSecond, chunkOverhead+partOverhead*len(broadcast.Renditions))
 	tcpAcksPerSecond := max(copyRate/bytesPerTCPAck, chunksPerSecond)
-	return float64(len(topology.Halls))*(copyRate+reportAcksPerSecond*pace.AckCost) +
-		tcpAcksPerSecond*pace.AckCost + statusesPerSecond*float64(pace.GetWireSize(statusSize))
+	return float64(len(topology.Halls))*(copyRate+reportAcksPerSecond*budget.AckCost) +
+		tcpAcksPerSecond*budget.AckCost + statusesPerSecond*float64(budget.GetWireSize(statusSize))
 }

@@ -8,10 +8,10 @@ import (
 	"net"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/alarm"
-	"github.com/vokalo-live/vokalo/internal/pace"
-	"github.com/vokalo-live/vokalo/internal/rawio"
-	"github.com/vokalo-live/vokalo/internal/tlsrecord"
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+	"github.com/vokalo-live/vokalo/internal/platform/rawio"
+	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -91,7 +91,7 @@ func (s *session) runWriter(readerDone <-chan struct{}) {
 		if handoff != nil {
 			output = wire.AppendJSONFrame(output, wire.TypeIngestHandoff, handoff)
 		}
-		timer.Reset(pace.AlignWake(now.Add(wire.IngestStatusInterval - pace.WakeInterval)))
+		timer.Reset(budget.AlignWake(now.Add(wire.IngestStatusInterval - budget.WakeInterval)))
 		if failure != nil {
 			gateway.options.Logger.Info("broadcast stopped", "stream", s.stream, "epoch", s.broadcast.Epoch, "code", failure.Code, "reason", failure.Message)
 			gateway.metrics.refusals.WithLabelValues(failure.Code).Inc()

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/origin/store/storetest"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway"
-	"github.com/vokalo-live/vokalo/internal/store/storetest"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 

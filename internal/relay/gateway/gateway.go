@@ -18,8 +18,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/pace"
-	"github.com/vokalo-live/vokalo/internal/rawio"
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -47,8 +47,8 @@ type Options struct {
 	Keys       *auth.Keys // of the relay role
 	Directory  Directory
 	Capacity   Capacity
-	Limiter    *pace.Limiter // paces the links to origins; nil for none
-	EgressRate float64       // of the relay's link, in wire bytes per second; it sizes the budget for resends
+	Limiter    *budget.Limiter // paces the links to origins; nil for none
+	EgressRate float64         // of the relay's link, in wire bytes per second; it sizes the budget for resends
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer // nil for none
 	// HandleTimeout, unless nil, is called when a silent broadcaster's connection is closed, before its capacity is released.
@@ -79,7 +79,7 @@ type Gateway struct {
 func New(options Options) *Gateway {
 	g := &Gateway{options: options, shards: map[int]*shard{}, sessionCounts: map[string]int{}}
 	g.lifetime, g.stop = context.WithCancel(context.Background())
-	g.poller = rawio.NewPoller(pace.WakeInterval, g.flushLinks)
+	g.poller = rawio.NewPoller(budget.WakeInterval, g.flushLinks)
 	g.originQueue.origin = time.Now()
 	g.metrics = newMetrics(options.Registerer, g.GetCounts)
 	return g
@@ -202,7 +202,7 @@ func (g *Gateway) startSession(s *session, shardIndex int) error {
 	if s.shard = g.shards[shardIndex]; s.shard == nil {
 		created := &shard{
 			gateway: g, index: shardIndex, createdAt: time.Now(), sessions: map[uint64]*session{},
-			resendBudget: pace.NewLimiter(computeResendRate(0, 0, 0, g.options.EgressRate)),
+			resendBudget: budget.NewLimiter(computeResendRate(0, 0, 0, g.options.EgressRate)),
 		}
 		s.shard, g.shards[shardIndex] = created, created
 		g.workers.Go(func() { created.run(g.lifetime) })

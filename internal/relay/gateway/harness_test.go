@@ -15,8 +15,8 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/origin"
+	"github.com/vokalo-live/vokalo/internal/origin/store/storetest"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway"
-	"github.com/vokalo-live/vokalo/internal/store/storetest"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 

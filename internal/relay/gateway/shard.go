@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/alarm"
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/link"
-	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -26,7 +26,7 @@ type shard struct {
 	gateway      *Gateway
 	index        int
 	createdAt    time.Time
-	resendBudget *pace.Limiter // wire bytes to one hall
+	resendBudget *budget.Limiter // wire bytes to one hall
 	fullAt       atomic.Pointer[time.Time]
 
 	mutex        sync.RWMutex // taken after Gateway.mutex and before session.mutex

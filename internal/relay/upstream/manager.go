@@ -12,16 +12,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/alarm"
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/live"
-	"github.com/vokalo-live/vokalo/internal/pace"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 const (
 	tickInterval = 100 * time.Millisecond
-	// With BatchReads, sources are read at each tick. They are read once per pace.WakeInterval for answerPollTime
+	// With BatchReads, sources are read at each tick. They are read once per budget.WakeInterval for answerPollTime
 	// after a request, and for largePollTime after a segment of largeSegmentSize, whose bytes cost more than wake-ups.
 	answerPollTime   = 50 * time.Millisecond
 	largePollTime    = 2 * time.Second
@@ -32,7 +32,7 @@ const (
 type Options struct {
 	Self    topology.Node
 	Keys    *auth.Keys
-	Limiter *pace.Limiter
+	Limiter *budget.Limiter
 	Logger  *slog.Logger
 	// BatchReads reads all sources together, which delays small segments by up to tickInterval and saves wake-ups.
 	BatchReads bool
@@ -51,7 +51,7 @@ type Manager struct {
 	self       topology.Node
 	selfHash   uint64
 	keys       *auth.Keys
-	limiter    *pace.Limiter
+	limiter    *budget.Limiter
 	logger     *slog.Logger
 	fence      func(topology.Slot)
 	handleLost func([]string)
@@ -153,7 +153,7 @@ func (m *Manager) pollSources(next *alarm.Timer) {
 		}
 	}
 	if now := time.Now(); now.Before(m.pollUntil) {
-		next.Reset(pace.AlignWake(now))
+		next.Reset(budget.AlignWake(now))
 	}
 }
 

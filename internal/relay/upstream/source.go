@@ -5,9 +5,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
-	"github.com/vokalo-live/vokalo/internal/pace"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -158,7 +158,7 @@ func (m *Manager) handleDelivery(s *source, frame wire.Frame) error {
 	}
 	now := time.Now()
 	// The kernel acknowledges about every second packet, on this relay's egress.
-	m.limiter.Charge(now, pace.AckCost*(1+len(frame.Body)/8192))
+	m.limiter.Charge(now, budget.AckCost*(1+len(frame.Body)/8192))
 	m.mutex.Lock()
 	p := s.paths[delivery.ID]
 	isNew := p != nil && p.route.stream.IsNew(delivery.Segment.Sequence, delivery.Segment.Rendition)

@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/cluster"
-	"github.com/vokalo-live/vokalo/internal/cluster/network"
-	"github.com/vokalo-live/vokalo/internal/simulate/load"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
+	"github.com/vokalo-live/vokalo/internal/lab/simulate/load"
 )
 
 // WaitTimeout bounds every wait for a condition. It is generous, since no test asserts a time with it.

@@ -1,0 +1,103 @@
+// Package budget spreads a node's writes over time so that its link's queue stays
+// short, and converts payload sizes to their cost on the wire.
+package budget
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+// Packet geometry at an MTU of 1,500 with Ethernet, IPv4, TCP and timestamp headers.
+const (
+	packetPayload  = 1448
+	packetOverhead = 66
+)
+
+// AckCost is the wire size of a bare TCP acknowledgement.
+const AckCost = packetOverhead
+
+// GetWireSize returns the bytes on the wire for one write of size bytes.
+func GetWireSize(size int) int {
+	return size + (size+packetPayload-1)/packetPayload*packetOverhead
+}
+
+// GetWireRate returns the bytes per second on the wire of a stream that carries
+// bitrate bit/s in writeCount writes a second, each with recordOverhead more bytes.
+func GetWireRate(bitrate uint64, writeCount, recordOverhead int) float64 {
+	size := int(math.Ceil(float64(bitrate)/8/float64(writeCount))) + recordOverhead
+	return float64(writeCount * GetWireSize(size))
+}
+
+// How far ahead of the link each class may write. A shaped link queues about 50 ms.
+const (
+	priorityLead = 46 * time.Millisecond
+	bulkLead     = 40 * time.Millisecond
+	// batchTime is the link time of one write to a node link. The fan-out refills the queue once per
+	// WakeInterval, and so may wake bulkLead - WakeInterval late without idling the link.
+	batchTime = 12 * time.Millisecond
+)
+
+// Limiter models one link as a queue that empties at a fixed rate. Priority
+// traffic (node links) takes its turn at once; bulk traffic (viewers, repair)
+// writes only while the queue is short, so it never delays priority traffic by
+// more than bulkLead. A nil Limiter imposes no limit.
+type Limiter struct {
+	mutex     sync.Mutex
+	rate      float64
+	busyUntil time.Time
+	total     float64
+}
+
+// NewLimiter returns a limiter of rate wire bytes per second.
+func NewLimiter(rate float64) *Limiter { return &Limiter{rate: rate} }
+
+// SetRate changes the rate of later writes.
+func (l *Limiter) SetRate(rate float64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.rate = rate
+}
+
+// GetTotal returns the wire bytes charged so far.
+func (l *Limiter) GetTotal() float64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.total
+}
+
+// Charge accounts for wireSize bytes, and returns how long a priority writer
+// should wait before it writes them. Bulk writers charge what they have written.
+func (l *Limiter) Charge(now time.Time, wireSize int) time.Duration {
+	if l == nil {
+		return 0
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	backlog := max(l.busyUntil.Sub(now), 0)
+	l.busyUntil = now.Add(backlog + time.Duration(float64(wireSize)/l.rate*float64(time.Second)))
+	l.total += float64(wireSize)
+	return max(backlog-priorityLead, 0)
+}
+
+// GetAllowance returns the wire bytes that bulk writers may write now. When that
+// is 0 or less, delay is the time until a whole batch is allowed.
+func (l *Limiter) GetAllowance(now time.Time) (wireSize int, delay time.Duration) {
+	if l == nil {
+		return math.MaxInt32, 0
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	backlog := max(l.busyUntil.Sub(now), 0)
+	return int((bulkLead - backlog).Seconds() * l.rate), max(backlog-(bulkLead-batchTime), 0)
+}
+
+// GetBatchSize returns the bytes that the link carries in batchTime: the largest write that keeps pacing smooth.
+func (l *Limiter) GetBatchSize() int {
+	if l == nil {
+		return math.MaxInt32
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return max(int(l.rate*batchTime.Seconds()), 2*packetPayload)
+}

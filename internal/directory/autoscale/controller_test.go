@@ -1,0 +1,70 @@
+package autoscale_test
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
+	"github.com/vokalo-live/vokalo/internal/directory/autoscale/memorystate"
+	"github.com/vokalo-live/vokalo/internal/directory/autoscale/provider"
+)
+
+func TestControllerRentsAndReturnsInstances(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var state memorystate.State
+		reportLoad := func(id string, load autoscale.Load) {
+			state.UpdateRelay(id, func(relay *autoscale.Relay) { relay.Reported, relay.Load = true, load })
+		}
+		startRelay := func(id string) error {
+			defer reportLoad(id, autoscale.Load{Limit: relayLimit})
+			return state.Activate(id, id != "edge")
+		}
+		behavior := makeBehavior(3, 40)
+		behavior.Refusals = []provider.Interval{{From: 0, To: 10 * time.Second}}
+		cloud, err := provider.NewProcess(provider.ProcessConfig{
+			Behavior: behavior, StartRelay: startRelay,
+			StopRelay: func(id string) error {
+				if phase := state.GetPhase(id); phase != autoscale.Sealed {
+					t.Errorf("relay %s was stopped in phase %q", id, phase)
+				}
+				return nil
+			},
+		})
+		if err != nil || startRelay("edge") != nil {
+			t.Fatal("setup failed: ", err)
+		}
+		cloud.StartClock(time.Now())
+		reportLoad("edge", autoscale.Load{Limit: relayLimit, Reserved: relayLimit, Queued: 5 * relayLimit})
+
+		controller := autoscale.NewController(autoscale.Settings{InstanceRate: 1000, Quota: 3}, &state, cloud, slog.New(slog.DiscardHandler))
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go controller.Run(ctx)
+
+		time.Sleep(9 * time.Second)
+		if status := controller.Status(); !strings.Contains(status.ProviderError, "refused") {
+			t.Errorf("status is %+v, expected a refusal", status)
+		}
+		time.Sleep(20 * time.Second)
+		if status := controller.Status(); status.ProviderError != "" || len(status.Booting) != 3 {
+			t.Errorf("status is %+v, expected 3 booting instances and no error", status)
+		}
+		time.Sleep(60 * time.Second)
+		reportLoad("edge", autoscale.Load{Limit: relayLimit})
+		time.Sleep(60 * time.Second)
+		for _, relay := range state.Observe().Relays[1:] {
+			if err := state.Seal(relay.ID); err != nil {
+				t.Error(err)
+			}
+		}
+		time.Sleep(10 * time.Second)
+		_, remainingCount := provider.SumUsage(cloud.Entries(), time.Hour)
+		if relays := state.Observe().Relays; len(cloud.Entries()) != 3 || remainingCount != 0 || len(relays) != 1 {
+			t.Errorf("ledger is %+v and relays are %+v, expected 3 terminated instances and only the edge", cloud.Entries(), relays)
+		}
+	})
+}

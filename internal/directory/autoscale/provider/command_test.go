@@ -1,0 +1,84 @@
+package provider
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestEC2ExampleFollowsTheProtocol(t *testing.T) {
+	stateDirectory := t.TempDir()
+	mockPath, err := filepath.Abs("testdata/mock-aws.sh")
+	requireNoError(t, err)
+	t.Setenv("AWS_COMMAND", mockPath)
+	t.Setenv("MOCK_STATE", stateDirectory)
+	writeState := func(name, content string) {
+		requireNoError(t, os.WriteFile(filepath.Join(stateDirectory, name), []byte(content), 0o600))
+	}
+	hook, err := NewCommand([]string{"sh", "../../../../deploy/provider-ec2.sh", "production", "relay-template"})
+	requireNoError(t, err)
+
+	requireInstances(t, hook)
+	for _, id := range []string{"a", "a", "b", "c", "d"} {
+		requireNoError(t, hook.Launch(t.Context(), id))
+	}
+	writeState("b", "running")
+	writeState("c", "shutting-down")
+	writeState("d", "stopped")
+	requireInstances(t, hook, Instance{"a", Booting}, Instance{"b", Running}, Instance{"c", Dead}, Instance{"d", Running})
+	for _, id := range []string{"a", "a", "c", "d"} {
+		requireNoError(t, hook.Terminate(t.Context(), id))
+	}
+	requireInstances(t, hook, Instance{"b", Running})
+
+	writeState(".error", "An error occurred (InsufficientInstanceCapacity)")
+	if err := hook.Launch(t.Context(), "e"); !errors.Is(err, ErrRefused) {
+		t.Errorf("launch without capacity returned %v, expected ErrRefused", err)
+	}
+	writeState(".error", "connection timeout")
+	if err := hook.Launch(t.Context(), "e"); err == nil || errors.Is(err, ErrRefused) {
+		t.Errorf("launch with an unknown outcome returned %v, expected an error other than ErrRefused", err)
+	}
+	if instances, err := hook.List(t.Context()); err == nil {
+		t.Errorf("failed list returned %v with no error", instances)
+	}
+	if err := hook.Terminate(t.Context(), "b"); err == nil {
+		t.Error("failed termination returned no error")
+	}
+}
+
+func TestCommandRejectsInvalidInput(t *testing.T) {
+	if _, err := NewCommand([]string{filepath.Join(t.TempDir(), "missing")}); err == nil {
+		t.Error("a missing executable was accepted")
+	}
+	for script, expected := range map[string]string{
+		"echo a":                         `is not "ID STATE"`,
+		"echo a stopped":                 `state "stopped"`,
+		"echo a running; echo a running": "listed twice",
+		"head -c 1100000 /dev/zero":      "exceeds",
+	} {
+		hook, err := NewCommand([]string{"sh", "-c", script})
+		requireNoError(t, err)
+		if _, err := hook.List(t.Context()); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("script %q returned %v, expected an error containing %q", script, err, expected)
+		}
+		for _, id := range []string{"", "--help", "a b", "../a"} {
+			if err := hook.Launch(t.Context(), id); !errors.Is(err, ErrInvalidID) {
+				t.Errorf("launch of %q returned %v, expected ErrInvalidID", id, err)
+			}
+		}
+	}
+}
+
+func FuzzParseInstanceLines(f *testing.F) {
+	f.Add("a running\r\n\nb\tbooting")
+	f.Add("a dead extra")
+	f.Fuzz(func(t *testing.T, output string) {
+		instances, err := parseInstanceLines(output)
+		if fieldCount := len(strings.Fields(output)); err == nil && fieldCount != 2*len(instances) {
+			t.Fatalf("%d fields gave %d instances", fieldCount, len(instances))
+		}
+	})
+}

@@ -1,0 +1,41 @@
+package cluster
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/relay/encoder"
+	"github.com/vokalo-live/vokalo/web/player"
+)
+
+const (
+	clipStream        = "clip"
+	clipFinishTimeout = 200 * time.Millisecond
+)
+
+// StartClip loops the built-in video clip as a stream of its own, and returns
+// the address of the page that plays it. Call stop before the nodes are stopped.
+func (c *Cluster) StartClip() (watchURL string, stop func(), err error) {
+	token, err := c.SignToken(auth.ScopePublish, clipStream)
+	if err != nil {
+		return "", nil, err
+	}
+	relays := append(c.ListAddresses(scenario.TierCentral, GetPublicURL), c.ListAddresses(scenario.TierEdge, GetPublicURL)...)
+	options := encoder.Options{
+		Publisher: client.PublisherOptions{Entries: relays, Stream: clipStream, Token: token},
+		Logger:    slog.New(slog.DiscardHandler), EndOnCancel: true, FinishTimeout: clipFinishTimeout,
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		if err := encoder.PublishClip(ctx, options); ctx.Err() == nil {
+			c.Logger.Warn("the video clip stopped", "error", err)
+		}
+	}()
+	return relays[0] + player.FormatWatchPath(clipStream), func() { cancel(); <-stopped }, nil
+}

@@ -1,0 +1,101 @@
+package report
+
+import (
+	"encoding/json"
+	"encoding/xml"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/verify"
+)
+
+func newVerdict(secondCount int) *verify.Report {
+	makeRamp := func(peak float64) []float64 {
+		values := make([]float64, secondCount)
+		for second := range values {
+			values[second] = peak * math.Min(1, float64(second)/50)
+		}
+		return values
+	}
+	return &verify.Report{
+		Scenario:   "<script>sale</script>",
+		Violations: map[verify.Violation]int64{verify.MissedSegment: 3, verify.OutOfOrder: 0},
+		Examples: map[verify.Violation][]verify.Example{
+			verify.MissedSegment: {{AtS: 57.2, Subject: "viewer 7", Stream: "star", Detail: "missed <3> segments", Relays: []string{"edge-1 from 3.000"}}},
+		},
+		Metrics: verify.Metrics{Goodput: []float64{0.85}, CloudNodeS: 120},
+		Limits:  []verify.LimitResult{{Name: "goodput 40-160 s", Value: 0.85, Limit: 0.9, IsMinimum: true}},
+		Faults:  []verify.FaultMark{{Action: scenario.ActionKill, Targets: []string{"edge-1"}, StartS: 57, EndS: 87}},
+		Timeline: verify.Timeline{
+			Demand: makeRamp(115000), Admitted: makeRamp(100000), Queued: makeRamp(15000),
+			Capacity:     []verify.Series{{Name: "edge", Values: makeRamp(80000)}, {Name: "cloud", Values: makeRamp(30000)}},
+			Renditions:   []verify.Series{{Name: "low", Values: makeRamp(0)}},
+			DeliveryP99S: makeRamp(0.9), CloudRunning: makeRamp(10), CloudBooting: makeRamp(2),
+		},
+	}
+}
+
+func TestFilesAreSelfContainedAndEscaped(t *testing.T) {
+	for _, secondCount := range []int{1, 290} {
+		directory := t.TempDir()
+		if err := WriteFiles(directory, newVerdict(secondCount)); err != nil {
+			t.Fatal(err)
+		}
+		readFile := func(name string) []byte {
+			data, err := os.ReadFile(filepath.Join(directory, name))
+			if err != nil {
+				t.Fatal(err)
+			}
+			return data
+		}
+		page := string(readFile(HTMLFile))
+		for _, forbidden := range []string{"<script", "src=", "href=", "NaN", "Inf"} {
+			if strings.Contains(page, forbidden) {
+				t.Errorf("%s contains %q", HTMLFile, forbidden)
+			}
+		}
+		for _, expected := range []string{"FAILED", "capacity: cloud", "queued", "missed &lt;3&gt; segments", "edge-1 from 3.000", "Cloud nodes"} {
+			if !strings.Contains(page, expected) {
+				t.Errorf("%s lacks %q", HTMLFile, expected)
+			}
+		}
+		var plot struct {
+			Lines []struct{} `xml:"polyline"`
+			Areas []struct{} `xml:"polygon"`
+		}
+		if err := xml.Unmarshal(readFile(PlotFile), &plot); err != nil || len(plot.Lines) != 3 || len(plot.Areas) != 2 {
+			t.Errorf("%s has %d lines and %d areas, error %v", PlotFile, len(plot.Lines), len(plot.Areas), err)
+		}
+		var decoded struct {
+			Passed     *bool
+			Violations map[string]int
+			Metrics    map[string]any
+		}
+		if err := json.Unmarshal(readFile(JSONFile), &decoded); err != nil || decoded.Passed == nil || decoded.Violations["missed_segment"] != 3 {
+			t.Errorf("%s decodes to %+v, error %v", JSONFile, decoded, err)
+		}
+		for _, metric := range (verify.Metrics{}).ListScalars() {
+			if decoded.Metrics[metric.Name] == nil {
+				t.Errorf("%s lacks the metric %s", JSONFile, metric.Name)
+			}
+		}
+	}
+}
+
+func TestSummaryGivesAVerdictPerPromise(t *testing.T) {
+	var output strings.Builder
+	PrintSummary(&output, newVerdict(1))
+	text := strings.Join(strings.Fields(output.String()), " ")
+	for _, expected := range []string{
+		"ok Sequences rise strictly", "FAIL Admitted viewers stay within 4 s of live missed_segment 3",
+		"FAIL goodput 40-160 s 0.85 at least 0.9", "cloud_node_s 120", "First missed_segment, at 57.200 s: viewer 7 star", "FAILED: ",
+	} {
+		if !strings.Contains(text, expected) {
+			t.Errorf("summary lacks %q:\n%s", expected, output.String())
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package scenario
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+const minimalFile = `name: minimal
+duration_s: 30
+renditions: [{name: high, kbps: 2560, share: 0.5}, {name: low, kbps: 400, share: 0.5}]
+topology:
+  edges: {per_region: {west: 2, east: 2}, mbps: [100, 200, 300]}
+  origins: {ingress_mbps: 100, egress_mbps: 100}
+broadcasters: {count: [[0, 2]]}
+channels: [{name: star, viewers: [[0, 0], [10, 100]]}]
+`
+
+func parseText(t *testing.T, text string) *Scenario {
+	t.Helper()
+	scenario, err := Parse("test.yaml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return scenario
+}
+
+func TestBundledFilesSurviveMarshalAndWindowsEncoding(t *testing.T) {
+	paths, _ := filepath.Glob("../../../scenarios/*.yaml")
+	if len(paths) == 0 {
+		t.Fatal("no scenario files found")
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			data, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			expected := parseText(t, string(data))
+			marshalled, err := expected.Marshal()
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, text := range []string{string(marshalled), "\ufeff" + strings.ReplaceAll(string(data), "\n", "\r\n")} {
+				if actual := parseText(t, text); !reflect.DeepEqual(actual, expected) {
+					t.Errorf("scenario changed:\n%s", text)
+				}
+			}
+		})
+	}
+}
+
+func TestDefaultsAndOrder(t *testing.T) {
+	s := parseText(t, minimalFile+"faults:\n- {at_s: 1, action: throttle, target: {tier: edge}, factor: 0.5, for_s: 1}\nsales:\n")
+	actual := []any{s.ByteDivisor, s.Broadcasters.ResendBufferS, s.Broadcasters.UplinkXBitrate, s.Topology.Directory.Replicas,
+		s.Renditions[0].Name, s.GetSegmentBytes(0), len(s.Viewers.Classes), s.Faults[0].Direction, s.ListEdges()[3]}
+	expected := []any{1.0, 90.0, 4.0, 3, "low", 50000, 1, DirectionOutbound, Edge{Index: 3, IndexInRegion: 1, Region: "east", RegionIndex: 1, Mbps: 100}}
+	if !reflect.DeepEqual(actual, expected) {
+		t.Errorf("got %v, expected %v", actual, expected)
+	}
+}
+
+func TestErrorsNameFileKeyAndCause(t *testing.T) {
+	for suffix, expected := range map[string]string{
+		"viewers: {accept_lower: 1}":             "line 9: viewers.accept_lower: unknown key",
+		"name: again":                            "line 9: name: duplicate key",
+		"seed: 1.7":                              "seed: expected an integer, got 1.7",
+		"seed: 010":                              "seed: 010 has a leading zero",
+		"seed:":                                  "seed: expected an integer, got no value",
+		"byte_divisor: .nan":                     "byte_divisor: expected a finite number",
+		"byte_divisor: 0":                        "byte_divisor: 0 is outside",
+		"long_tail: {zipf: 1}":                   "long_tail.viewers: required key is missing",
+		"long_tail: {viewers: [[1]]}":            "long_tail.viewers[0]: expected a list of 2",
+		"expect: {acked_shar_min: 1}":            "expect.acked_shar_min: unknown key",
+		"---\nname: second":                      "more than one YAML document",
+		"viewers: {unclean_exit_share: 2}":       "viewers.unclean_exit_share: 2 is outside",
+		"long_tail: {viewers: [[5, 1], [4, 1]]}": "long_tail.viewers[1]: second 4 is before 5",
+		"faults: [{at_s: 1, action: kill, target: {same_as: x}}]":                 `faults[0].target.same_as: "x" is not the id`,
+		"faults: [{at_s: 1, action: kill, target: {tier: edge}, for_s: 1}]":       "faults[0].for_s: does not apply",
+		"faults: [{at_s: 1, action: pause, target: {tier: edges}, for_s: 1}]":     `faults[0].target.tier: "edges" is not one of`,
+		"faults: [{at_s: 1, action: drain, target: {tier: origin}, within_s: 1}]": "drain needs a relay",
+	} {
+		_, err := Parse("test.yaml", []byte(minimalFile+suffix))
+		if err == nil || !strings.HasPrefix(err.Error(), "test.yaml: ") || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q: got error %v, expected %q", suffix, err, expected)
+		}
+	}
+}
+
+func TestCurveEvaluateAndIntegrate(t *testing.T) {
+	curve := Curve{{2, 10}, {4, 30}, {4, 50}, {6, 50}}
+	for second, expected := range map[float64]float64{0: 10, 3: 20, 4: 50, 9: 50} {
+		if actual := curve.Evaluate(second); actual != expected {
+			t.Errorf("Evaluate(%g) = %g, expected %g", second, actual, expected)
+		}
+	}
+	if actual := curve.Integrate(1, 7); math.Abs(actual-200) > 1e-9 {
+		t.Errorf("Integrate(1, 7) = %g, expected 200", actual)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(minimalFile)
+	f.Add("a: &a [*a]")
+	f.Fuzz(func(t *testing.T, text string) {
+		scenario, err := Parse("fuzz.yaml", []byte(text))
+		if err != nil {
+			return
+		}
+		data, err := scenario.Marshal()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !reflect.DeepEqual(parseText(t, string(data)), scenario) {
+			t.Errorf("scenario changed:\n%s", data)
+		}
+	})
+}

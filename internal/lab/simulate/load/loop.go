@@ -1,0 +1,214 @@
+package load
+
+import (
+	"container/heap"
+	"context"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
+)
+
+const (
+	// pollInterval batches wake-ups. A loop never blocks in the poller: on one
+	// machine the relay would pay for waking it, which no remote viewer causes.
+	pollInterval = 10 * time.Millisecond
+	// maxArrivalsPerPoll keeps a burst of joins from delaying reads.
+	maxArrivalsPerPoll = 64
+	// Closing a socket costs half as much as a join, and can wait. Beyond
+	// minClosesPerPoll it uses only the time left until the next poll.
+	minClosesPerPoll = 16
+	// maxClosingSockets is the backlog above which closes keep up with arrivals.
+	maxClosingSockets = 2000
+	readBufferSize    = 256 << 10
+	// abandonedLifetime is how long a vanished viewer's socket stays silent.
+	abandonedLifetime = 20 * time.Second
+	// maxAbandonedSockets bounds those sockets in one worker; the oldest is then reset early.
+	maxAbandonedSockets = 5000
+)
+
+// loop runs a worker's viewers on one goroutine. Other goroutines reach
+// its state only through call.
+type loop struct {
+	*worker
+	poller poller
+	ticker *ticker
+	// arrivals lists the viewers yet to arrive, by Arrival.
+	arrivals []demand.Viewer
+	// timers holds every viewer that has arrived and not left.
+	timers timerHeap
+	// sockets is indexed by descriptor.
+	sockets []*socket
+	// failures holds the errors of Open, which must not call the machine.
+	failures []socketFailure
+	// closing lists the descriptors of viewers that have left cleanly.
+	closing []int
+	// abandoned lists silent sockets by closeAt.
+	abandoned  []abandonedSocket
+	readBuffer []byte
+	calls      chan func()
+	stopped    chan struct{}
+}
+
+type socketFailure struct {
+	socket *socket
+	err    error
+}
+
+type abandonedSocket struct {
+	descriptor int
+	closeAt    time.Duration
+}
+
+func newLoop(w *worker, p poller, t *ticker) *loop {
+	return &loop{
+		worker: w, poller: p, ticker: t, arrivals: w.plan.Viewers,
+		readBuffer: make([]byte, readBufferSize), calls: make(chan func()), stopped: make(chan struct{}),
+	}
+}
+
+// call runs function on the loop's goroutine and waits for it. It does nothing if
+// the loop has stopped.
+func (l *loop) call(function func()) {
+	done := make(chan struct{})
+	select {
+	case l.calls <- func() { function(); close(done) }:
+		<-done
+	case <-l.stopped:
+	}
+}
+
+// run serves the viewers until the scenario or ctx ends.
+func (l *loop) run(ctx context.Context) {
+	defer close(l.stopped)
+	var ready []int
+	for previousPollAt := time.Duration(0); ctx.Err() == nil; {
+		// Timers run up to the instant before the poll, so that a viewer times out
+		// only after it has read whatever had arrived by then.
+		pollAt := l.getNow()
+		if pollAt >= l.scenario.Duration() {
+			l.recordDelay(previousPollAt, pollAt)
+			if len(l.arrivals) > 0 {
+				l.recordDelay(l.arrivals[0].Arrival, pollAt)
+			}
+			return
+		}
+		var err error
+		if ready, err = l.poller.appendReady(ready[:0]); l.recordError(err) != nil {
+			return
+		}
+		for _, descriptor := range ready {
+			if socket := l.sockets[descriptor]; socket != nil {
+				socket.viewer.handleReady(socket)
+			}
+		}
+		for len(l.timers) > 0 && l.timers[0].at <= pollAt {
+			l.timers[0].viewer.handleTimer(pollAt)
+		}
+		// Input that just missed the previous poll may have waited until now.
+		l.recordDelay(previousPollAt, l.getNow())
+		previousPollAt = max(0, pollAt)
+
+		nextPollAt := l.findNextPoll(pollAt)
+		arrivalCount := l.startArrivals(pollAt)
+		if arrivalCount == maxArrivalsPerPoll {
+			nextPollAt = pollAt
+		}
+		l.reportFailures()
+		select {
+		case function := <-l.calls:
+			function()
+		default:
+		}
+		l.closeDeparted(arrivalCount, nextPollAt)
+		l.recordError(l.ticker.waitUntil(l.start.Add(nextPollAt)))
+	}
+}
+
+// findNextPoll returns the first poll after instant. A host's workers take turns.
+func (l *loop) findNextPoll(instant time.Duration) time.Duration {
+	phase := pollInterval * time.Duration(l.localIndex) / time.Duration(l.localCount)
+	return instant + pollInterval - ((instant-phase)%pollInterval+pollInterval)%pollInterval
+}
+
+// startArrivals starts a batch of the viewers that are due.
+func (l *loop) startArrivals(now time.Duration) (count int) {
+	for ; count < maxArrivalsPerPoll && len(l.arrivals) > 0 && l.arrivals[0].Arrival <= now; count++ {
+		arrived := &viewer{loop: l, planned: &l.arrivals[0]}
+		l.arrivals = l.arrivals[1:]
+		l.recordDelay(arrived.planned.Arrival, l.getNow())
+		heap.Push(&l.timers, arrived)
+		arrived.handleTimer(now)
+	}
+	return count
+}
+
+func (l *loop) reportFailures() {
+	// A failure may open the next candidate, whose own failure is appended.
+	for index := 0; index < len(l.failures); index++ {
+		failure := l.failures[index]
+		if failed := failure.socket.viewer; failed.machine != nil {
+			now := l.getNow()
+			failed.observer.now = now
+			failed.machine.HandleFailure(now, failure.socket.connection, failure.err)
+			failed.finishEvent(now)
+		}
+	}
+	clear(l.failures)
+	l.failures = l.failures[:0]
+}
+
+// abandonSocket keeps a dropping socket open, since closing it would tell the relay.
+func (l *loop) abandonSocket(descriptor int) {
+	l.abandoned = append(l.abandoned, abandonedSocket{descriptor, l.getNow() + abandonedLifetime})
+}
+
+// closeDeparted closes a batch of the sockets of viewers that have left, and more until deadline.
+func (l *loop) closeDeparted(arrivalCount int, deadline time.Duration) {
+	minCount := minClosesPerPoll
+	if len(l.closing) > maxClosingSockets {
+		minCount += arrivalCount
+	}
+	for count := 0; count < minCount || l.getNow() < deadline || len(l.abandoned) > maxAbandonedSockets; count++ {
+		switch {
+		case len(l.abandoned) > maxAbandonedSockets || len(l.abandoned) > 0 && l.abandoned[0].closeAt <= deadline:
+			closeSocket(l.abandoned[0].descriptor, true)
+			l.abandoned = l.abandoned[1:]
+		case len(l.closing) > 0:
+			closeSocket(l.closing[0], false)
+			l.closing = l.closing[1:]
+		default:
+			return
+		}
+	}
+}
+
+// timerHeap orders viewers by their next timer. A timer may be early, never late,
+// so that receiving a segment does not have to move it.
+type timerHeap []timer
+
+type timer struct {
+	at     time.Duration
+	viewer *viewer
+}
+
+func (h timerHeap) Len() int           { return len(h) }
+func (h timerHeap) Less(i, j int) bool { return h[i].at < h[j].at }
+
+func (h timerHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].viewer.timerIndex, h[j].viewer.timerIndex = i, j
+}
+
+func (h *timerHeap) Push(element any) {
+	added := element.(*viewer)
+	added.timerIndex = len(*h)
+	*h = append(*h, timer{viewer: added})
+}
+
+func (h *timerHeap) Pop() any {
+	last := &(*h)[len(*h)-1]
+	removed := last.viewer
+	*last, removed.timerIndex = timer{}, -1
+	*h = (*h)[:len(*h)-1]
+	return removed
+}

@@ -1,0 +1,243 @@
+package load
+
+import (
+	"container/heap"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/clientcore/playback"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
+	"github.com/vokalo-live/vokalo/internal/lab/verify"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// resolveInterval is how often a long-tail viewer looks for a channel while none is on air.
+	resolveInterval = 200 * time.Millisecond
+	// rejoinDelay is how long a viewer whose broadcast ended early waits to join again.
+	rejoinDelay = time.Second
+	// nominalLinkXBitrate is the link that a throttle divides when the class sets none.
+	nominalLinkXBitrate = 4
+)
+
+// viewer is one planned viewer. It runs one session, or several in turn if its
+// channel leaves early or a fault kills it. It belongs to its loop's goroutine.
+type viewer struct {
+	loop    *loop
+	planned *demand.Viewer
+	// timerIndex is the position in loop.timers, or -1 after the departure.
+	timerIndex int
+	// startAt is the start of the next session, while machine is nil.
+	startAt time.Duration
+	faults  activeFaults
+
+	// The fields below describe the running session.
+	machine  *playback.Machine
+	observer viewerObserver
+	channel  int32
+	sockets  []*socket
+	link     tokenBucket
+	// A suspended viewer neither reads nor acts until resumeAt. After that, its
+	// machine does not advance before the loop's next poll.
+	isSuspended                                bool
+	departure, giveUpAt, nextStallAt, resumeAt time.Duration
+}
+
+// handleReady serves one of the viewer's sockets.
+func (v *viewer) handleReady(ready *socket) {
+	// Whatever arrives after the departure is not for this viewer.
+	if now := v.loop.getNow(); now < v.departure {
+		v.observer.now = now
+		ready.handleReady(now)
+		v.finishEvent(now)
+	}
+}
+
+// handleTimer acts on the deadlines up to pollAt, and sets the next timer.
+func (v *viewer) handleTimer(pollAt time.Duration) {
+	now := v.loop.getNow()
+	v.observer.now = now
+	if v.machine != nil && v.departure <= pollAt {
+		v.endSession(v.departure, v.planned.UncleanExit)
+		v.startAt = v.departure
+	} else if v.machine != nil && v.getGiveUpTime() <= pollAt {
+		v.endSession(v.departure, false)
+		v.startAt = v.departure
+	}
+	if v.machine == nil && v.planned.Departure <= now {
+		heap.Remove(&v.loop.timers, v.timerIndex)
+		return
+	}
+	if v.machine == nil && v.startAt <= pollAt {
+		v.startSession(now)
+	} else if v.machine != nil {
+		v.advanceSession(pollAt, now)
+	}
+	v.setTimer(max(v.getDeadline(), pollAt+1))
+}
+
+func (v *viewer) advanceSession(pollAt, now time.Duration) {
+	if v.nextStallAt <= pollAt {
+		stalls := v.getClass().Stalls
+		if v.observer.isAdmitted {
+			v.suspend(v.nextStallAt + scenario.Seconds(stalls.ForS))
+		}
+		v.nextStallAt += scenario.Seconds(stalls.EveryS)
+	}
+	switch {
+	case pollAt < v.resumeAt:
+	case v.isSuspended:
+		v.resumeAt = now
+		v.setSuspended(false)
+	case v.machine.GetDeadline() <= pollAt:
+		v.machine.Advance(now)
+		v.finishEvent(now)
+	}
+}
+
+// finishEvent follows every call to the machine.
+func (v *viewer) finishEvent(now time.Duration) {
+	if v.observer.hasEnded {
+		v.endSession(now, false)
+		v.startAt = now + rejoinDelay
+	}
+	if deadline := v.getDeadline(); deadline < v.loop.timers[v.timerIndex].at {
+		v.setTimer(deadline)
+	}
+}
+
+func (v *viewer) setTimer(at time.Duration) {
+	v.loop.timers[v.timerIndex].at = at
+	heap.Fix(&v.loop.timers, v.timerIndex)
+}
+
+func (v *viewer) getDeadline() time.Duration {
+	if v.machine == nil {
+		return min(v.startAt, v.planned.Departure)
+	}
+	deadline := v.resumeAt
+	if !v.isSuspended {
+		deadline = max(deadline, v.machine.GetDeadline())
+	}
+	return min(deadline, v.departure, v.getGiveUpTime(), v.nextStallAt)
+}
+
+func (v *viewer) getGiveUpTime() time.Duration {
+	if v.observer.isAdmitted {
+		return playback.Never
+	}
+	return v.giveUpAt
+}
+
+func (v *viewer) getClass() *scenario.Class {
+	return &v.loop.scenario.Viewers.Classes[v.planned.Class]
+}
+
+func (v *viewer) startSession(now time.Duration) {
+	w := v.loop.worker
+	session, isResolved := w.plan.Resolve(*v.planned, now, w.isOnAir)
+	if !isResolved || session.Departure <= now {
+		v.startAt = now + resolveInterval
+		return
+	}
+	stream, seed := w.plan.Broadcasters[session.Channel].Name, topology.MixHash(uint64(w.scenario.Seed)^topology.MixHash(uint64(session.ID)))
+	v.channel, v.departure = session.Channel, session.Departure
+	v.isSuspended, v.resumeAt, v.giveUpAt, v.nextStallAt = false, 0, playback.Never, playback.Never
+	if session.GiveUpAfter > 0 {
+		v.giveUpAt = now + session.GiveUpAfter
+	}
+	if stalls := v.getClass().Stalls; stalls != nil {
+		v.nextStallAt = now + time.Duration(seed%uint64(scenario.Seconds(stalls.EveryS)))
+	}
+	v.observer = viewerObserver{worker: w, now: now, streamHash: topology.HashString(stream)}
+	v.observer.record = w.recorder.NewViewer(now, verify.ViewerInfo{
+		ID: session.ID, Stream: stream, AcceptLower: session.AcceptLower,
+		Region: int(session.Region), Rendition: int(session.Rendition), Class: int(session.Class),
+	})
+	config := playback.Config{Entries: w.listEntries(session.Entries), Seed: seed, Request: wire.WatchRequest{
+		Stream: stream, Rendition: w.scenario.Renditions[session.Rendition].Name,
+		AcceptLower: session.AcceptLower, Pinned: w.scenario.Viewers.PinToEntry,
+	}}
+	if session.IgnoreHint {
+		config.RetryInterval = scenario.Seconds(w.scenario.Viewers.IgnoreHint.RetryS)
+	}
+	v.machine = playback.NewMachine(config, v, &v.observer)
+	v.applyFaults()
+	v.machine.Advance(now)
+}
+
+// endSession records the departure, if a session is running, and closes its sockets.
+func (v *viewer) endSession(departure time.Duration, isUnclean bool) {
+	if v.machine == nil {
+		return
+	}
+	v.observer.record.Finish(departure)
+	for _, open := range v.sockets {
+		if isUnclean && open.isStreaming {
+			open.setDropping(true)
+		}
+	}
+	stopped := v.machine
+	v.machine, v.observer = nil, viewerObserver{}
+	stopped.Stop()
+}
+
+// suspend stops the viewer's reading and its protocol timers until the given instant.
+func (v *viewer) suspend(until time.Duration) {
+	v.resumeAt = max(v.resumeAt, until)
+	v.setSuspended(true)
+}
+
+func (v *viewer) setSuspended(isSuspended bool) {
+	v.isSuspended = isSuspended
+	for _, open := range v.sockets {
+		open.updateInterest()
+	}
+}
+
+// applyFaults makes the running session obey v.faults.
+func (v *viewer) applyFaults() {
+	if v.machine == nil {
+		return
+	}
+	linkXBitrate := v.getClass().LinkXBitrate
+	factor := v.faults.getThrottleFactor()
+	if linkXBitrate == 0 && factor < 1 {
+		linkXBitrate = nominalLinkXBitrate
+	}
+	v.link.rate = factor * linkXBitrate * float64(v.loop.scenario.GetSegmentBytes(int(v.planned.Rendition)))
+	if end := v.faults.getPauseEnd(); end > 0 {
+		v.suspend(end)
+	}
+	for _, open := range v.sockets {
+		open.setDropping(v.isPartitionedFrom(open.connection.Relay))
+	}
+}
+
+// isPartitionedFrom ignores the direction: without acknowledgments, data stops too.
+func (v *viewer) isPartitionedFrom(relayURL string) bool {
+	return v.faults.isPartitionedFrom(getAddress(relayURL), scenario.DirectionBoth)
+}
+
+// startFault applies a fault that has just fired, if the viewer has a session.
+func (v *viewer) startFault(fault *activeFault) {
+	if v.machine == nil {
+		return
+	}
+	now := v.loop.getNow()
+	v.observer.record.MarkTargeted(now, fault.index)
+	if fault.Action == scenario.ActionKill {
+		v.endSession(now, false)
+		v.startAt = fault.end
+	} else {
+		v.faults = append(v.faults, fault)
+		v.applyFaults()
+	}
+	v.finishEvent(now)
+}
+
+func (v *viewer) endFault(fault *activeFault) {
+	v.faults = v.faults.remove(fault)
+	v.applyFaults()
+}

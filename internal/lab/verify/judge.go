@@ -1,0 +1,177 @@
+package verify
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+)
+
+// minOfferedShare is the least share of the demanded viewer-seconds that must be
+// in the records. It keeps a run with a missing load from passing.
+const minOfferedShare = 0.8
+
+// Report is the verdict on a run and the content of report.json.
+type Report struct {
+	Scenario string `json:"scenario"`
+	Seed     int64  `json:"seed"`
+	// Passed is true if the run is not void, has no violation and no problem, and
+	// meets every limit.
+	Passed bool `json:"passed"`
+	// Void is true if the measurement itself was faulty; Problems says why.
+	Void bool `json:"void"`
+	// Violations has a count for every violation.
+	Violations map[Violation]int64 `json:"violations"`
+	Metrics    Metrics             `json:"metrics"`
+	Limits     []LimitResult       `json:"limits"`
+	// Problems lists the other reasons for a failure, such as a fault with no target.
+	Problems []string                `json:"problems"`
+	Examples map[Violation][]Example `json:"examples"`
+	Details  Details                 `json:"details"`
+	Faults   []FaultMark             `json:"faults"`
+	Timeline Timeline                `json:"timeline"`
+}
+
+// LimitResult is one entry of the scenario's expect section and its outcome.
+type LimitResult struct {
+	Name      string  `json:"name"`
+	Value     float64 `json:"value"`
+	Limit     float64 `json:"limit"`
+	IsMinimum bool    `json:"is_minimum"`
+	Passed    bool    `json:"passed"`
+}
+
+// Details describes the run and its measurement. It decides nothing by itself.
+type Details struct {
+	Counters
+	// AllowedMisses and AllowedSheds were permitted by max_missed and may_shed.
+	AllowedMisses       int64 `json:"allowed_misses"`
+	AllowedSheds        int64 `json:"allowed_sheds"`
+	BroadcasterSessions int   `json:"broadcaster_sessions"`
+	SegmentsCaptured    int64 `json:"segments_captured"`
+	SegmentsAcked       int64 `json:"segments_acked"`
+	// SegmentsReadBack is the number of acked segments requested from each hall.
+	SegmentsReadBack int64 `json:"segments_read_back"`
+	// ViewerSecondsByTier is the time that viewers were attached to each relay tier.
+	ViewerSecondsByTier    map[scenario.Tier]float64 `json:"viewer_s_by_tier"`
+	LongestGeneratorStallS float64                   `json:"longest_generator_stall_s"`
+	// ClockOffsetsS has each host's offset from host 0.
+	ClockOffsetsS []float64 `json:"clock_offsets_s"`
+	WorkerCount   int       `json:"worker_count"`
+	ByteDivisor   float64   `json:"byte_divisor"`
+	LinksShaped   bool      `json:"links_shaped"`
+}
+
+// Judge merges the records of one run, from one directory or from one per host,
+// and returns the verdict. An error means that the run cannot be judged.
+func Judge(directories ...string) (*Report, error) {
+	r, err := loadRun(directories)
+	if err != nil {
+		return nil, err
+	}
+	report := &Report{Scenario: r.scenario.Name, Seed: r.scenario.Seed, Details: r.describeRun()}
+	r.checkViewers(&report.Details)
+	r.checkSightings()
+	r.checkBroadcasterDrops()
+	r.checkEarlyAcks()
+	r.checkReadBack(&report.Details)
+	r.checkRemovals()
+	report.Timeline, report.Faults = r.buildTimeline(), r.listFaultMarks()
+	report.Metrics = r.computeMetrics(&report.Details)
+	report.Limits = checkLimits(r.scenario.Expect, report.Metrics)
+	r.checkCompleteness(report.Timeline)
+	report.Void = r.checkMeasurement()
+
+	report.Problems = append([]string{}, r.problems...)
+	report.Passed = len(report.Problems) == 0 && !slices.ContainsFunc(report.Limits, func(limit LimitResult) bool { return !limit.Passed })
+	report.Violations, report.Examples = map[Violation]int64{}, map[Violation][]Example{}
+	maps.Copy(report.Examples, r.clients.Findings.Examples)
+	for _, promise := range ListPromises() {
+		for _, violation := range promise.Violations {
+			report.Violations[violation] = r.clients.Findings.Counts[violation]
+			report.Passed = report.Passed && report.Violations[violation] == 0
+		}
+	}
+	return report, nil
+}
+
+func (r *run) describeRun() Details {
+	details := Details{
+		Counters:               r.clients.Counters,
+		BroadcasterSessions:    len(r.clients.Broadcasters),
+		ViewerSecondsByTier:    map[scenario.Tier]float64{},
+		LongestGeneratorStallS: r.clients.LongestStall.Seconds(),
+		WorkerCount:            r.manifest.WorkerCount,
+		ByteDivisor:            r.scenario.ByteDivisor,
+		LinksShaped:            r.manifest.LinksShaped,
+	}
+	for _, host := range r.hosts {
+		details.ClockOffsetsS = append(details.ClockOffsetsS, host.ClockOffset.Seconds())
+	}
+	for _, relay := range slices.Sorted(maps.Keys(r.clients.Relays)) {
+		if node := r.nodes[relay]; node != nil {
+			details.ViewerSecondsByTier[node.Tier] += r.clients.Relays[relay].ViewerTime.Seconds()
+		}
+	}
+	return details
+}
+
+func checkLimits(expect scenario.Expect, metrics Metrics) []LimitResult {
+	results := []LimitResult{}
+	addResult := func(name string, value, limit float64, isMinimum bool) {
+		results = append(results, LimitResult{name, value, limit, isMinimum, value == limit || value > limit == isMinimum})
+	}
+	for index, window := range expect.Goodput {
+		addResult(fmt.Sprintf("goodput %g-%g s", window.FromS, window.ToS), metrics.Goodput[index], window.Min, true)
+	}
+	for index, window := range expect.Reach {
+		addResult(fmt.Sprintf("reach %g-%g s", window.FromS, window.ToS), metrics.Reach[index], window.Min, true)
+	}
+	for _, limit := range expect.ListLimits() {
+		for _, metric := range metrics.ListScalars() {
+			if metric.Name == limit.Metric {
+				addResult(metric.Name, metric.Value, limit.Value, limit.IsMinimum)
+			}
+		}
+	}
+	return results
+}
+
+// checkCompleteness reports records that are missing something that a check needs.
+func (r *run) checkCompleteness(timeline Timeline) {
+	unknownRelays := slices.DeleteFunc(slices.Sorted(maps.Keys(r.clients.Relays)), func(relay string) bool { return r.nodes[relay] != nil })
+	if len(unknownRelays) > 0 {
+		r.addProblem("clients were attached to %d relays that are in no host record, such as %q", len(unknownRelays), unknownRelays[0])
+	}
+	hasReadLimit := slices.ContainsFunc(r.scenario.Expect.ListLimits(), func(limit scenario.Limit) bool { return limit.Metric == "origin_reads_per_segment" })
+	if hasReadLimit && r.countOriginReads() == 0 {
+		r.addProblem("origin_reads_per_segment has a limit, but no origin reported a read")
+	}
+	for index, fault := range r.scenario.Faults {
+		if fault.Action == scenario.ActionKill && r.scenario.ResolveTarget(index).Tier == scenario.TierViewer {
+			return // Killed viewers are not replaced, so less than the demand is recorded.
+		}
+	}
+	var demanded, recorded float64
+	for second, demand := range timeline.Demand {
+		demanded += demand
+		recorded += timeline.Admitted[second] + timeline.Queued[second]
+	}
+	if recorded < minOfferedShare*demanded {
+		r.addProblem("the records hold %.0f of %.0f demanded viewer-seconds", recorded, demanded)
+	}
+}
+
+// checkMeasurement reports whether the run is void, and adds the reason as a problem.
+func (r *run) checkMeasurement() (isVoid bool) {
+	if r.clients.LongestStall > MaxGeneratorStall {
+		r.addProblem("void: the load generator stalled for %v at %s s; the limit is %v", r.clients.LongestStall, formatTime(r.clients.LongestStallAt), MaxGeneratorStall)
+		isVoid = true
+	}
+	if r.maxClockSkew > MaxGeneratorStall {
+		r.addProblem("void: the hosts' clocks may differ by %v; the limit is %v", r.maxClockSkew, MaxGeneratorStall)
+		isVoid = true
+	}
+	return isVoid
+}

@@ -1,0 +1,103 @@
+package store
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+)
+
+// logWriter commits batches to the newest log file. It runs on one goroutine.
+type logWriter struct {
+	store       *Store
+	nextNumber  uint32
+	handle      File // nil until the first batch and after a seal
+	file        logFile
+	recordCount int
+}
+
+func (w *logWriter) run(batches <-chan *batch) {
+	for next := range batches {
+		next.encoders.Wait()
+		err := w.store.Err()
+		if err == nil {
+			err = w.commitBatch(next)
+		}
+		if err != nil && err != ErrFull {
+			w.store.fail(err)
+		}
+		for _, request := range next.requests {
+			w.store.completeRequest(request, err)
+		}
+		clear(next.requests)
+		if w.file.size >= w.store.options.FileBytes || w.recordCount >= w.store.options.FileRecords {
+			w.sealFile()
+		}
+	}
+	w.sealFile()
+}
+
+// commitBatch returns nil, ErrFull or a fatal error.
+func (w *logWriter) commitBatch(next *batch) error {
+	if w.handle == nil {
+		if err := w.createFile(); err != nil {
+			return err
+		}
+	}
+	for i := range next.entries {
+		added := &next.entries[i]
+		setHeaderChecksum(next.buffer[added.offset:], w.file.salt)
+		added.location = location{file: w.file.number, offset: uint32(w.file.size) + added.offset}
+	}
+	padded := next.buffer[:(next.length+BlockSize-1)/BlockSize*BlockSize]
+	clear(padded[next.length:])
+	if _, err := w.handle.WriteAt(padded, w.file.size); err != nil {
+		// Frames of a partial write must not reappear at recovery: their keys are free again.
+		if isOutOfSpace(err) && w.handle.Truncate(w.file.size) == nil && w.handle.Sync() == nil {
+			return ErrFull
+		}
+		return fmt.Errorf("write %d bytes to %s: %w", len(padded), w.file.getName(), err)
+	}
+	if err := w.handle.Sync(); err != nil {
+		// The page cache may hold data that the disk does not. Keep the next Open from reading it.
+		return errors.Join(fmt.Errorf("sync %s: %w", w.file.getName(), err), w.handle.Truncate(w.file.size))
+	}
+	w.file.size, w.file.modifiedAt = w.file.size+int64(len(padded)), time.Now()
+	w.recordCount += len(next.entries)
+	// The file grows first, so that no entry ever points past its end.
+	w.store.files.update(w.file)
+	w.store.index.insert(w.file.number, next.entries)
+	w.store.files.clearDamage(next.entries)
+	return nil
+}
+
+func (w *logWriter) createFile() error {
+	var salt [4]byte
+	rand.Read(salt[:])
+	file := logFile{number: w.nextNumber, salt: binary.BigEndian.Uint32(salt[:]), modifiedAt: time.Now()}
+	w.nextNumber++
+	handle, err := w.store.fileSystem.CreateFile(file.getName(), true)
+	if isOutOfSpace(err) {
+		return ErrFull
+	} else if err != nil {
+		return fmt.Errorf("create a log file: %w", err)
+	}
+	w.handle, w.file, w.recordCount = handle, file, 0
+	if err := w.store.fileSystem.SyncDirectory(); err != nil {
+		return fmt.Errorf("sync the directory after creating %s: %w", file.getName(), err)
+	}
+	return nil
+}
+
+func (w *logWriter) sealFile() {
+	if w.handle == nil {
+		return
+	}
+	w.handle.Close()
+	w.handle = nil
+	w.store.index.seal()
+	alarm.Signal(w.store.flushSignal)
+}

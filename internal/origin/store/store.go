@@ -1,0 +1,166 @@
+// Package store is an origin's durable storage: one append-only, checksummed log shared by all
+// streams, with group commit, and an on-disk index derived from it.
+//
+// A record is immutable and is written once. Append reports success only after fdatasync, and
+// every read method sees durable records only. The log is the only source of truth: a missing or
+// damaged index file is rebuilt from it. Memory use and the time that Open takes are bounded by
+// the size of one log file, not by the stored history. docs/storage.md describes the formats.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+)
+
+// Errors that a caller acts on.
+var (
+	// ErrConflict means that the key already names different bytes.
+	ErrConflict = errors.New("different bytes are stored under the same key")
+	// ErrFull means that the disk has no free space. Appends succeed again once it has.
+	ErrFull = errors.New("disk is full")
+	// ErrBusy means that the write queue is at its limit: the disk is slower than the ingest.
+	ErrBusy = errors.New("write queue is full")
+	// ErrClosed means that the store was closed or has failed.
+	ErrClosed = errors.New("store is closed")
+	// ErrDamaged means that a record is indexed but unreadable. It can be appended again.
+	ErrDamaged = errors.New("record is damaged")
+	// ErrExpired means that retention deleted the record.
+	ErrExpired = errors.New("record was deleted by retention")
+)
+
+// Options configures a Store. The zero value is the production default and deletes nothing.
+type Options struct {
+	// RetainFor deletes log files last written longer ago than this. Zero disables the limit.
+	RetainFor time.Duration
+	// RetainBytes deletes the oldest log files while the log is larger. Zero disables the limit.
+	RetainBytes int64
+	// ReserveBytes is the free space below which segments are refused with ErrFull; IsSpaceLow
+	// reports true below twice as much. The default is 2% of the disk, at most 2 GiB.
+	ReserveBytes int64
+	// FileBytes and FileRecords seal a log file when either is reached. They bound the log that
+	// Open scans. The defaults are 256 MiB and 32,768.
+	FileBytes   int64
+	FileRecords int
+	// CommitInterval is the period in which at most one small commit starts. It bounds the
+	// fdatasync rate and the block padding. The default is 60 ms.
+	CommitInterval time.Duration
+	// OnDamage is called when a read finds a damaged record. It must not block.
+	OnDamage func(Key)
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	fileSystem FileSystem
+	options    Options
+	logger     *slog.Logger
+	files      *logFiles
+	index      *index
+	space      spaceMonitor
+
+	queueMutex  sync.RWMutex // held for writing to close queue
+	queueClosed bool
+	queue       chan appendRequest
+	queuedBytes atomic.Int64 // accepted by Append and not yet completed
+
+	backlogSignal chan struct{} // the queue should not wait for the end of Options.CommitInterval
+	flushSignal   chan struct{}
+	mergeSignal   chan struct{}
+	stopping      chan struct{}
+	writers       sync.WaitGroup // the batcher and the log writer
+	maintainers   sync.WaitGroup // the index flusher and merger
+	closeOnce     sync.Once
+
+	failOnce sync.Once
+	failed   chan struct{}
+	failure  error // written before failed is closed
+}
+
+// Open recovers the store in fileSystem, which may be empty, and starts its goroutines.
+func Open(fileSystem FileSystem, options Options, logger *slog.Logger) (*Store, error) {
+	options.FileBytes = min(cmp.Or(options.FileBytes, 256<<20), 1<<30)
+	options.FileRecords = cmp.Or(options.FileRecords, 32768)
+	options.CommitInterval = cmp.Or(options.CommitInterval, 60*time.Millisecond)
+	s := &Store{
+		fileSystem:    fileSystem,
+		options:       options,
+		logger:        logger,
+		files:         newLogFiles(),
+		index:         &index{},
+		space:         spaceMonitor{fileSystem: fileSystem, reserveBytes: options.ReserveBytes, logger: logger},
+		queue:         make(chan appendRequest, maxQueuedRecords),
+		backlogSignal: make(chan struct{}, 1),
+		flushSignal:   make(chan struct{}, 1),
+		mergeSignal:   make(chan struct{}, 1),
+		stopping:      make(chan struct{}),
+		failed:        make(chan struct{}),
+	}
+	nextFileNumber, err := s.recoverState()
+	if err == nil {
+		err = s.startWriters(nextFileNumber)
+	}
+	if err != nil {
+		s.index.close()
+		return nil, fmt.Errorf("open store: %w", err)
+	}
+	s.maintainers.Go(s.runFlusher)
+	s.maintainers.Go(s.runMerger)
+	alarm.Signal(s.flushSignal)
+	return s, nil
+}
+
+// Close completes the queued appends and stops the store. It returns the failure, if any.
+func (s *Store) Close() error {
+	s.closeOnce.Do(func() {
+		s.queueMutex.Lock()
+		s.queueClosed = true
+		close(s.queue)
+		s.queueMutex.Unlock()
+		s.writers.Wait()
+		close(s.stopping)
+		s.maintainers.Wait()
+		s.index.close()
+	})
+	return s.Err()
+}
+
+// Failed is closed after an unrecoverable error, such as a failed fdatasync. The store then
+// confirms no further append, and the process must exit: a retried sync can report success for
+// data that the kernel has dropped.
+func (s *Store) Failed() <-chan struct{} { return s.failed }
+
+// Err returns the unrecoverable error, or nil.
+func (s *Store) Err() error {
+	select {
+	case <-s.failed:
+		return s.failure
+	default:
+		return nil
+	}
+}
+
+// IsSpaceLow reports whether the disk is nearly full, so that new broadcasts should be refused.
+func (s *Store) IsSpaceLow() bool { return s.space.getLevel() != spaceAvailable }
+
+// GetFreeBytes returns the free space of the disk.
+func (s *Store) GetFreeBytes() int64 { return s.space.getFreeBytes() }
+
+// GetQueuedBytes returns the size of the appends that are not yet complete.
+func (s *Store) GetQueuedBytes() int64 { return s.queuedBytes.Load() }
+
+// GetLogBytes returns the total size of the log files.
+func (s *Store) GetLogBytes() int64 { return s.files.getTotalBytes() }
+
+func (s *Store) fail(err error) {
+	s.failOnce.Do(func() {
+		s.logger.Error("store failed", "error", err)
+		s.failure = err
+		close(s.failed)
+	})
+}

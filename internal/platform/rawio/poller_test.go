@@ -1,0 +1,90 @@
+package rawio_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+	"github.com/vokalo-live/vokalo/internal/platform/rawio"
+)
+
+// connectToPoller returns both ends of a loopback connection.
+func connectToPoller(t *testing.T, poller *rawio.Poller) (polled, peer net.Conn) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	if peer, err = net.Dial("tcp", listener.Addr().String()); err != nil {
+		t.Fatal(err)
+	}
+	accepted, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	polled = poller.Adopt(accepted)
+	t.Cleanup(func() {
+		polled.Close()
+		peer.Close()
+	})
+	return polled, peer
+}
+
+func TestPollerDeliversEachSocketsBytesAndEnd(t *testing.T) {
+	poller := rawio.NewPoller(time.Millisecond, func() {})
+	for range 2 { // the second round restarts a poller that has become empty
+		var transfers sync.WaitGroup
+		for seed := range byte(20) {
+			polled, peer := connectToPoller(t, poller)
+			expected := make([]byte, int(seed)*50_000)
+			rand.NewChaCha8([32]byte{seed}).Read(expected)
+			transfers.Go(func() {
+				defer peer.Close()
+				peer.Write(expected) // a failure shows at the reader
+			})
+			transfers.Go(func() {
+				defer polled.Close()
+				if actual, err := io.ReadAll(polled); err != nil || !bytes.Equal(actual, expected) {
+					t.Errorf("socket %d: read %d bytes and error %v, expected the %d written", seed, len(actual), err, len(expected))
+				}
+			})
+		}
+		transfers.Wait()
+	}
+}
+
+func TestPollerReportsIdleAfterInputAndCloseEndsRead(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("sockets are polled only on Linux")
+	}
+	idle, received, result := make(chan struct{}, 1), make(chan struct{}), make(chan error, 1)
+	polled, peer := connectToPoller(t, rawio.NewPoller(time.Millisecond, func() { alarm.Signal(idle) }))
+	go func() {
+		_, err := polled.Read(make([]byte, 8))
+		for len(idle) > 0 {
+			<-idle
+		}
+		close(received)
+		if err == nil {
+			_, err = polled.Read(make([]byte, 8))
+		}
+		result <- err
+	}()
+	if _, err := peer.Write([]byte("x")); err != nil {
+		t.Fatal(err)
+	}
+	<-received
+	<-idle
+	polled.Close()
+	if err := <-result; !errors.Is(err, net.ErrClosed) {
+		t.Errorf("Read returned %v after Close, expected %v", err, net.ErrClosed)
+	}
+}

@@ -1,0 +1,111 @@
+package encoder
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// PostPath is the net/http path pattern to which encoders POST or PUT fragmented MP4.
+const PostPath = "/v1/streams/{stream}/fmp4"
+
+// postIdleTimeout is above the fragment duration of an encoder that fragments at every 250th frame.
+const postIdleTimeout = 15 * time.Second
+
+// Adapter takes stock encoders on a relay. It is an http.Handler for PostPath, and HandleRTMP is an rtmp.Handler.
+type Adapter struct {
+	// Publisher says how to reach the relay's own gateway. The adapter sets the stream and token.
+	Publisher client.PublisherOptions
+	// Admit checks a publish token and the relay's state. It returns a release
+	// function for an accepted encoder, or else a *wire.Refusal.
+	Admit  func(stream, token string) (release func(), err error)
+	Logger *slog.Logger
+}
+
+// HandleRTMP publishes an encoder whose stream key is "STREAM?token=TOKEN", with an optional bitrate parameter.
+func (a *Adapter) HandleRTMP(ctx context.Context, streamKey string, source media.Source) error {
+	stream, rawQuery, _ := strings.Cut(strings.TrimSpace(streamKey), "?")
+	query, _ := url.ParseQuery(rawQuery) // a malformed pair is left out
+	return a.publishSource(ctx, "rtmp", stream, query.Get("token"), query.Get("bitrate"), source)
+}
+
+// ServeHTTP publishes the request's body, and answers 204 once all of it is stored.
+// A client that sends "Expect: 100-continue" learns of a bad token before it sends media.
+func (a *Adapter) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	// A client that closes after its last byte cancels the request while media still waits for its time.
+	ctx, controller := context.WithoutCancel(request.Context()), http.NewResponseController(w)
+	controller.SetWriteDeadline(time.Time{})
+	source := media.NewReader(bufio.NewReader(&idleBody{body: request.Body, controller: controller}))
+	err := a.publishSource(ctx, "http", request.PathValue("stream"), auth.GetRequestToken(request), request.URL.Query().Get("bitrate"), source)
+	controller.SetWriteDeadline(time.Now().Add(postIdleTimeout))
+	if err == nil {
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	w.Header().Set("Connection", "close") // ffmpeg ignores the response, and notices only this
+	convertToRefusal(err).WriteResponse(w)
+}
+
+func convertToRefusal(err error) *wire.Refusal {
+	if refusal, ok := errors.AsType[*wire.Refusal](err); ok {
+		return refusal
+	}
+	code := wire.CodeUnavailable
+	switch _, badInput := errors.AsType[*media.InputError](err); {
+	case badInput, errors.Is(err, io.ErrUnexpectedEOF):
+		code = wire.CodeBadRequest
+	case errors.Is(err, client.ErrSuperseded):
+		code = wire.CodeSuperseded
+	case errors.Is(err, client.ErrBroadcastEnded):
+		code = wire.CodeEnded
+	}
+	return &wire.Refusal{Code: code, Message: err.Error()}
+}
+
+// idleBody fails when a request's body is silent for postIdleTimeout.
+type idleBody struct {
+	body       io.Reader
+	controller *http.ResponseController
+}
+
+func (b *idleBody) Read(buffer []byte) (int, error) {
+	b.controller.SetReadDeadline(time.Now().Add(postIdleTimeout))
+	size, err := b.body.Read(buffer)
+	if err == io.EOF {
+		b.controller.SetReadDeadline(time.Time{})
+	}
+	return size, err
+}
+
+// publishSource logs and quotes nothing of a request until its token is verified:
+// a seller may have pasted the token in place of the stream name.
+func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token, bitrates string, source media.Source) error {
+	if segment.ValidateStreamName(stream) != nil || token == "" {
+		return &wire.Refusal{Code: wire.CodeUnauthorized, Message: "expected a stream name and a publish token, as in STREAM?token=TOKEN"}
+	}
+	release, err := a.Admit(stream, token)
+	if err != nil {
+		a.Logger.Debug("encoder refused", "protocol", protocol, "code", convertToRefusal(err).Code)
+		return err
+	}
+	defer release()
+	options := Options{Publisher: a.Publisher, Logger: a.Logger.With("protocol", protocol)}
+	options.Publisher.Stream, options.Publisher.Token = stream, token
+	if options.Bitrates, err = ParseBitrates(bitrates); err == nil {
+		err = Publish(ctx, source, options)
+	}
+	options.Logger.Info("encoder left", "stream", stream, "error", err)
+	return err
+}

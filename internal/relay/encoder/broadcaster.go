@@ -1,0 +1,249 @@
+package encoder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// openWait is how long a live input is left unread for an epoch to open. After that it is read and dropped.
+	openWait = 1500 * time.Millisecond
+	// maxBacklog is the media kept while no epoch is open. Anything older is too late to show.
+	maxBacklog = 2 * time.Second
+	// suspendTimeout bounds the wait for an epoch's last acknowledgements, which never come while a hall is down.
+	suspendTimeout = 600 * time.Millisecond
+)
+
+// epochPublisher is the part of client.Publisher that a broadcaster uses.
+type epochPublisher interface {
+	Epoch() uint32
+	Write(client.Chunk) error
+	RestartTimeline(captureTime time.Time) error
+	Suspend(context.Context) error
+	Close(context.Context) error
+}
+
+type openFunc func(context.Context, client.PublisherOptions) (epochPublisher, error)
+
+// epoch is one client.Publisher and what it declared.
+type epoch struct {
+	layout     *media.Layout
+	renditions []segment.Rendition
+	outgrown   bool
+
+	publisher epochPublisher // nil unless the epoch is open
+	limiter   wire.BitrateLimiter
+}
+
+type openResult struct {
+	publisher epochPublisher
+	err       error
+}
+
+// broadcaster sends one input's chunks, in as many epochs as they need.
+type broadcaster struct {
+	options     Options
+	logger      *slog.Logger
+	open        openFunc
+	openContext context.Context
+	// inputLost forbids a new epoch, which could supersede the same encoder's next connection.
+	inputLost bool
+
+	clock           captureClock
+	needsAnchor     bool // the next segment must state its capture time
+	current         epoch
+	opening         chan openResult // non-nil while current is being opened
+	backlog         []media.Chunk   // starts with the first chunk of the oldest segment that is not sent whole
+	sentCount       int             // chunks of backlog that the current epoch has taken
+	droppedDuration time.Duration
+
+	discontinuityNumber uint64 // media.Numbers.Discontinuity of current; 0 until the first epoch is open
+}
+
+func getEndTime(chunk *media.Chunk) time.Duration { return chunk.StartTime + chunk.Duration }
+
+func (b *broadcaster) addChunk(ctx context.Context, chunk media.Chunk) error {
+	end := getEndTime(&chunk)
+	if delay := b.clock.getDelay(end, time.Now(), b.options.Recorded); delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	now := time.Now()
+	b.needsAnchor = b.clock.addArrival(end, now) || b.needsAnchor
+	if b.clock.paceOrigin.IsZero() && chunk.EndsSegment() {
+		b.clock.startPacing(end, now)
+	}
+	b.backlog = append(b.backlog, chunk)
+	for b.opening != nil && getEndTime(&chunk)-b.backlog[0].StartTime > maxBacklog {
+		first := b.getFirstSegment()
+		b.droppedDuration += getEndTime(&first[len(first)-1]) - first[0].StartTime
+		b.backlog = slices.Delete(b.backlog, 0, len(first))
+	}
+	switch {
+	case b.options.Recorded:
+		return b.sendBacklog(math.MaxInt64)
+	case b.opening == nil:
+		return b.sendBacklog(openWait)
+	}
+	return b.sendBacklog(0)
+}
+
+// getFirstSegment returns the chunks of the backlog's first segment, or nil if it is incomplete.
+func (b *broadcaster) getFirstSegment() []media.Chunk {
+	if index := slices.IndexFunc(b.backlog, func(chunk media.Chunk) bool { return chunk.EndsSegment() }); index >= 0 {
+		return b.backlog[:index+1]
+	}
+	return nil
+}
+
+// sendBacklog sends all that it can, and waits up to wait for an epoch to open.
+func (b *broadcaster) sendBacklog(wait time.Duration) error {
+	for b.sentCount < len(b.backlog) {
+		chunk := &b.backlog[b.sentCount]
+		if b.opening != nil {
+			if opened, err := b.awaitEpoch(wait); !opened {
+				return err
+			}
+		}
+		if b.current.layout == chunk.Layout && !b.current.outgrown {
+			b.current.outgrown = b.current.limiter.Charge(&chunk.Chunk) != nil
+		}
+		if b.current.layout != chunk.Layout || b.current.outgrown {
+			// A segment is of no use until it is complete, so measuring it whole costs no latency.
+			first := b.getFirstSegment()
+			if first == nil || b.inputLost {
+				return nil
+			}
+			if err := b.startEpoch(first); err != nil {
+				return err
+			}
+		} else if err := b.writeChunk(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *broadcaster) writeChunk(chunk *media.Chunk) error {
+	publisher := b.current.publisher
+	if b.needsAnchor && chunk.Offset == 0 {
+		b.needsAnchor = false
+		if err := publisher.RestartTimeline(b.clock.getCaptureTime(chunk.StartTime, time.Now())); err != nil {
+			return err
+		}
+	}
+	for index := 0; chunk.Offset == 0 && index < len(chunk.Parts); index++ {
+		if err := media.SetDiscontinuityNumber(chunk.Parts[index], b.discontinuityNumber); err != nil {
+			return err
+		}
+	}
+	err := publisher.Write(client.Chunk{
+		Duration: chunk.Duration, Keyframe: chunk.Keyframe, BeforeKeyframe: chunk.BeforeKeyframe, Last: chunk.Last, Parts: chunk.Parts,
+	})
+	if b.sentCount++; chunk.EndsSegment() {
+		b.backlog, b.sentCount = slices.Delete(b.backlog, 0, b.sentCount), 0
+	}
+	return err
+}
+
+// startEpoch begins to replace the current epoch with one that fits firstSegment.
+// The old epoch's incomplete segment is never cut, so the new one repeats its chunks.
+func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
+	previous, next, reason := b.current, epoch{layout: firstSegment[0].Layout}, "new codec parameters"
+	if previous.layout == next.layout {
+		reason = "the stream outgrew its declared bitrate"
+		next.renditions, err = raiseRenditions(firstSegment, previous.renditions)
+	} else {
+		next.renditions, err = declareRenditions(firstSegment, b.options.Bitrates)
+	}
+	if err != nil {
+		return err
+	}
+	if previous.publisher != nil {
+		b.logger.Info("reopening the broadcast", "reason", reason)
+		if previous.layout != next.layout {
+			b.discontinuityNumber++
+		}
+	}
+	options, opening := b.options.Publisher, make(chan openResult, 1)
+	options.Renditions = next.renditions
+	b.current, b.opening, b.sentCount = next, opening, 0
+	go func() {
+		if previous.publisher != nil {
+			ctx, cancel := context.WithTimeout(b.openContext, suspendTimeout)
+			defer cancel()
+			if err := previous.publisher.Suspend(ctx); isFenced(err) {
+				opening <- openResult{err: err} // reopening would undo a takeover or an operator's decision
+				return
+			} else if err != nil {
+				b.logger.Warn("left an epoch before it was stored", "epoch", previous.publisher.Epoch(), "error", err)
+			}
+		}
+		publisher, err := b.open(b.openContext, options)
+		opening <- openResult{publisher, err}
+	}()
+	return nil
+}
+
+func isFenced(err error) bool {
+	return errors.Is(err, client.ErrSuperseded) || errors.Is(err, client.ErrBroadcastEnded)
+}
+
+// awaitEpoch reports whether the epoch being opened is open within wait.
+func (b *broadcaster) awaitEpoch(wait time.Duration) (opened bool, err error) {
+	var result openResult
+	select {
+	case result = <-b.opening:
+	default:
+		select {
+		case result = <-b.opening:
+		case <-time.After(wait):
+			return false, nil
+		}
+	}
+	if b.opening = nil; result.err != nil {
+		return false, result.err
+	}
+	now, end := time.Now(), getEndTime(&b.backlog[len(b.backlog)-1])
+	b.current.publisher, b.needsAnchor = result.publisher, true
+	b.discontinuityNumber = cmp.Or(b.discontinuityNumber, uint64(result.publisher.Epoch()))
+	b.current.limiter = wire.NewBitrateLimiter(b.current.renditions)
+	if b.options.Recorded {
+		b.clock = captureClock{origin: now.Add(-end)}
+	}
+	b.clock.startPacing(end, now) // the gateway counts media time from here
+	b.logger.Info("broadcast opened", "epoch", result.publisher.Epoch(), "renditions", b.current.renditions, "dropped", b.droppedDuration)
+	b.droppedDuration = 0
+	return true, nil
+}
+
+// finish closes the current epoch. openContext must have ended.
+func (b *broadcaster) finish(ctx context.Context, endBroadcast bool) error {
+	publisher := b.current.publisher
+	if b.opening != nil {
+		publisher = (<-b.opening).publisher
+	}
+	switch {
+	case publisher == nil:
+		return nil
+	case endBroadcast:
+		return publisher.Close(ctx)
+	}
+	// The encoder's error is reported after this, and should not wait for a hall that is down.
+	ctx, cancel := context.WithTimeout(ctx, suspendTimeout)
+	defer cancel()
+	return publisher.Suspend(ctx)
+}

@@ -1,0 +1,109 @@
+// Package encoder publishes a stock encoder's output through client.Publisher.
+// It packages the samples, declares a peak bitrate, estimates capture times, and
+// opens a new epoch when the codec parameters change or the declaration is outgrown.
+package encoder
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/media"
+)
+
+const (
+	defaultFinishTimeout = 10 * time.Second
+	// keyframeTimeout is above the longest keyframe interval that encoders use by default.
+	keyframeTimeout = 30 * time.Second
+)
+
+// Options configures Publish.
+type Options struct {
+	// Publisher says where and what to publish. Publish sets its Format and Renditions.
+	Publisher client.PublisherOptions
+	// Bitrates, if set, replace the first declaration of peak bit/s; see ParseBitrates.
+	Bitrates []uint64
+	// Recorded marks an input that can wait, such as a file. It is sent in real
+	// time and none of it is dropped in the queue.
+	Recorded bool
+	// EndOnCancel makes the end of the context end the broadcast. Otherwise viewers wait for the host to return.
+	EndOnCancel bool
+	// FinishTimeout bounds the wait for admission, and then for acknowledgements, when the input ends. 0 means 10 s.
+	FinishTimeout time.Duration
+	Logger        *slog.Logger
+}
+
+// Publish broadcasts source until it ends or fails, the cluster stops the
+// broadcast, or ctx ends. The caller must make a blocked source fail when ctx
+// ends. It returns nil if source returned io.EOF and every segment was stored.
+func Publish(ctx context.Context, source media.Source, options Options) error {
+	return publishThrough(ctx, source, options, func(ctx context.Context, options client.PublisherOptions) (epochPublisher, error) {
+		publisher, err := client.OpenPublisher(ctx, options)
+		if err != nil {
+			return nil, err
+		}
+		return publisher, nil
+	})
+}
+
+func publishThrough(ctx context.Context, source media.Source, options Options, open openFunc) error {
+	options.Publisher.Format = client.FormatFMP4
+	options.FinishTimeout = cmp.Or(options.FinishTimeout, defaultFinishTimeout)
+	openContext, cancelOpen := context.WithCancel(ctx)
+	defer cancelOpen()
+	b := &broadcaster{options: options, open: open, openContext: openContext, logger: options.Logger.With("stream", options.Publisher.Stream)}
+	err := b.readSource(ctx, source)
+	ended := err == io.EOF || ctx.Err() != nil && options.EndOnCancel
+	cancelOpen()
+	finishContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), options.FinishTimeout)
+	defer cancel()
+	if finishErr := b.finish(finishContext, ended); ended {
+		return finishErr
+	}
+	return err
+}
+
+// readSource returns the error that ended the input or the broadcast.
+func (b *broadcaster) readSource(ctx context.Context, source media.Source) error {
+	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now())}
+	lastOutput := time.Now()
+	for {
+		var chunks []media.Chunk
+		sample, err := source.ReadSample()
+		if err == nil {
+			chunks, err = packager.Add(sample)
+		}
+		if err == nil && len(chunks) == 0 && time.Since(lastOutput) > keyframeTimeout {
+			err = media.NewInputError("no keyframe arrived in %v: set the keyframe interval to 1 or 2 s", keyframeTimeout)
+		}
+		if err != nil {
+			chunks, b.inputLost = packager.Flush(), err != io.EOF
+		}
+		for index := range chunks {
+			if sendErr := b.addChunk(ctx, chunks[index]); sendErr != nil {
+				return sendErr
+			}
+			lastOutput = time.Now()
+		}
+		if err == io.EOF {
+			return cmp.Or(b.sendRemainder(), err)
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// sendRemainder sends what is held back when the input ends.
+func (b *broadcaster) sendRemainder() error {
+	if b.clock.origin.IsZero() {
+		return media.NewInputError("the input ended before its first keyframe or audio frame")
+	}
+	if err := b.sendBacklog(b.options.FinishTimeout); err != nil || b.opening == nil {
+		return err
+	}
+	return fmt.Errorf("the input ended, and the cluster did not admit the broadcast within another %v", b.options.FinishTimeout)
+}

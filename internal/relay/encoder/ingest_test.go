@@ -1,0 +1,251 @@
+package encoder
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/media/clip"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// fakeEpoch applies a gateway's limits, and keeps the complete segments.
+type fakeEpoch struct {
+	renditions []segment.Rendition
+	limiter    wire.BitrateLimiter
+	clock      wire.MediaClock
+	next       segment.Chunk
+	cutter     *segment.Cutter
+	segments   []segment.Segment
+	worstAge   time.Duration // of a segment's end when it was written
+	lastAge    time.Duration
+	ended      bool
+	suspendErr error
+}
+
+func (e *fakeEpoch) Epoch() uint32                 { return 1 }
+func (e *fakeEpoch) Suspend(context.Context) error { return e.suspendErr }
+
+func (e *fakeEpoch) Close(context.Context) error {
+	e.ended = true
+	return nil
+}
+
+func (e *fakeEpoch) RestartTimeline(captureTime time.Time) error {
+	e.next.Anchor.CaptureTime = captureTime
+	return nil
+}
+
+func (e *fakeEpoch) Write(c client.Chunk) error {
+	chunk := e.next
+	chunk.Duration, chunk.BeforeKeyframe, chunk.Last, chunk.Parts = c.Duration, c.BeforeKeyframe, c.Last, c.Parts
+	e.next.Anchor, e.next.Offset = chunk.GetNextPosition()
+	_, clockErr := e.clock.Charge(&chunk, time.Now())
+	set, cutErr := e.cutter.Add(&chunk)
+	if set != nil {
+		e.segments = append(e.segments, set[0])
+		e.lastAge = time.Since(e.next.Anchor.CaptureTime)
+		e.worstAge = max(e.worstAge, e.lastAge)
+	}
+	return errors.Join(e.limiter.Charge(&chunk), clockErr, cutErr)
+}
+
+// testRun publishes 20 s of the clip in simulated time.
+type testRun struct {
+	options    Options
+	openDelay  time.Duration
+	suspendErr error
+	// modify may change each sample, and returns when it arrives, counted from the start.
+	modify func(*media.Sample) (arrival time.Duration, err error)
+
+	loop    *clip.Loop
+	start   time.Time
+	elapsed time.Duration
+	epochs  []*fakeEpoch
+}
+
+const runDuration = 20 * time.Second
+
+func (r *testRun) ReadSample() (media.Sample, error) {
+	sample, _ := r.loop.ReadSample()
+	if sample.DecodeTime >= runDuration {
+		return sample, io.EOF
+	}
+	arrival, err := sample.DecodeTime, error(nil)
+	if r.modify != nil {
+		arrival, err = r.modify(&sample)
+	}
+	time.Sleep(time.Until(r.start.Add(arrival)))
+	return sample, err
+}
+
+func (r *testRun) publish(t *testing.T) (err error) {
+	synctest.Test(t, func(t *testing.T) {
+		r.loop, _ = clip.NewLoop()
+		r.start, r.options.Logger = time.Now(), slog.New(slog.DiscardHandler)
+		err = publishThrough(t.Context(), r, r.options, func(ctx context.Context, options client.PublisherOptions) (epochPublisher, error) {
+			select {
+			case <-time.After(r.openDelay):
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+			broadcast := segment.Broadcast{Format: options.Format, Renditions: options.Renditions}
+			r.epochs = append(r.epochs, &fakeEpoch{
+				renditions: options.Renditions, limiter: wire.NewBitrateLimiter(options.Renditions),
+				clock: wire.NewMediaClock(time.Now()), cutter: segment.NewCutter(broadcast), suspendErr: r.suspendErr,
+			})
+			return r.epochs[len(r.epochs)-1], broadcast.Validate()
+		})
+		r.elapsed = time.Since(r.start)
+	})
+	return err
+}
+
+// requireContinuity returns the decode time at which the stored segments start. They must reach the input's end.
+func (r *testRun) requireContinuity(t *testing.T, expectedEpochCount int) (start time.Duration) {
+	t.Helper()
+	if err := r.publish(t); err != nil || len(r.epochs) != expectedEpochCount {
+		t.Fatalf("got %d epochs and error %v, expected %d and none", len(r.epochs), err, expectedEpochCount)
+	}
+	var end time.Duration
+	for index, epoch := range r.epochs {
+		if epoch.ended != (index == len(r.epochs)-1) {
+			t.Errorf("epoch %d of %d has ended %v", index, len(r.epochs), epoch.ended)
+		}
+		for _, s := range epoch.segments {
+			payload, _ := media.ParsePayload(s.Payload)
+			if end == 0 {
+				start = payload.StartTime
+			} else if payload.StartTime != end {
+				t.Fatalf("a segment starts at %v, expected %v", payload.StartTime, end)
+			}
+			end = payload.StartTime + s.Duration
+		}
+	}
+	if (end - runDuration).Abs() > 50*time.Millisecond {
+		t.Fatalf("the segments end at %v, expected %v", end, runDuration)
+	}
+	return start
+}
+
+// padVideo makes the video from decode time start reach bitrate.
+func padVideo(start time.Duration, bitrate int) func(*media.Sample) (time.Duration, error) {
+	padding := make([]byte, bitrate/8/30)
+	return func(sample *media.Sample) (time.Duration, error) {
+		if sample.Config.Kind == media.Video && sample.DecodeTime >= start {
+			sample.Data = slices.Concat(sample.Data, padding)
+		}
+		return sample.DecodeTime, nil
+	}
+}
+
+func arriveAtOnce(*media.Sample) (time.Duration, error) { return 0, nil }
+
+func TestLiveInputIsNotDelayed(t *testing.T) {
+	run := testRun{}
+	if start := run.requireContinuity(t, 1); start != 0 || run.epochs[0].worstAge > 50*time.Millisecond {
+		t.Errorf("the broadcast starts at %v and segments waited up to %v", start, run.epochs[0].worstAge)
+	}
+}
+
+func TestOutgrownDeclarationIsRaisedWithNothingLost(t *testing.T) {
+	run := testRun{modify: padVideo(5500*time.Millisecond, 2_000_000), openDelay: 100 * time.Millisecond}
+	// The first raise measures a segment that is only half at the new bitrate.
+	run.requireContinuity(t, 3)
+	if first, last := run.epochs[0].renditions[0].Bitrate, run.epochs[2].renditions[0].Bitrate; first > 200_000 || last < 2_000_000 {
+		t.Errorf("the epochs declared from %d to %d bit/s", first, last)
+	}
+}
+
+func TestBitrateOverTheLimitIsRefused(t *testing.T) {
+	run := testRun{modify: padVideo(0, 40_000_000)}
+	if err := run.publish(t); err == nil || !strings.Contains(err.Error(), "lower the encoder's bitrate") {
+		t.Errorf("error is %v, expected advice on the bitrate", err)
+	}
+}
+
+func TestSupersededBroadcastIsNotReopened(t *testing.T) {
+	run := testRun{modify: padVideo(5*time.Second, 2_000_000), suspendErr: client.ErrSuperseded}
+	if err := run.publish(t); !errors.Is(err, client.ErrSuperseded) || len(run.epochs) != 1 {
+		t.Errorf("got %d epochs and error %v, expected 1 and %v", len(run.epochs), err, client.ErrSuperseded)
+	}
+}
+
+func TestLostInputNeitherEndsNorOpensABroadcast(t *testing.T) {
+	for lostAt, expectedEpochCount := range map[time.Duration]int{500 * time.Millisecond: 0, 3 * time.Second: 1} {
+		run := testRun{modify: func(sample *media.Sample) (time.Duration, error) {
+			if sample.DecodeTime > lostAt {
+				return 15 * time.Second, io.ErrUnexpectedEOF
+			}
+			return sample.DecodeTime, nil
+		}}
+		if err := run.publish(t); err != io.ErrUnexpectedEOF || len(run.epochs) != expectedEpochCount || expectedEpochCount > 0 && run.epochs[0].ended {
+			t.Errorf("lost at %v: got %d epochs and error %v, expected %d that did not end", lostAt, len(run.epochs), err, expectedEpochCount)
+		}
+	}
+}
+
+func TestQueuedLiveInputStartsAtThePresent(t *testing.T) {
+	run := testRun{openDelay: 10 * time.Second}
+	if start := run.requireContinuity(t, 1); start < 9*time.Second || run.epochs[0].lastAge > 50*time.Millisecond {
+		t.Errorf("the broadcast starts at %v and ends %v late, expected about 10 s and on time", start, run.epochs[0].lastAge)
+	}
+}
+
+func TestQueuedRecordingLosesNothingAndPlaysInRealTime(t *testing.T) {
+	run := testRun{openDelay: time.Minute, options: Options{Recorded: true}, modify: arriveAtOnce}
+	expected := time.Minute + runDuration - time.Second
+	if start := run.requireContinuity(t, 1); start != 0 || (run.elapsed-expected).Abs() > 50*time.Millisecond || run.epochs[0].worstAge > time.Millisecond {
+		t.Errorf("the broadcast starts at %v and took %v, expected 0 and %v", start, run.elapsed, expected)
+	}
+}
+
+func TestFastInputIsSlowedToWhatAGatewayAllows(t *testing.T) {
+	run := testRun{modify: arriveAtOnce}
+	if start := run.requireContinuity(t, 1); start != 0 {
+		t.Errorf("the broadcast starts at %v, expected 0", start)
+	}
+}
+
+func TestCaptureTimeFollowsAnOutageButNotABacklog(t *testing.T) {
+	const start, length = 5 * time.Second, 6 * time.Second
+	for name, modify := range map[string]func(*media.Sample) (time.Duration, error){
+		"outage": func(sample *media.Sample) (time.Duration, error) {
+			if sample.DecodeTime >= start {
+				sample.DecodeTime += length
+			}
+			return sample.DecodeTime, nil
+		},
+		"backlog": func(sample *media.Sample) (time.Duration, error) {
+			if sample.DecodeTime >= start {
+				return max(sample.DecodeTime, start+length), nil
+			}
+			return sample.DecodeTime, nil
+		},
+	} {
+		run := testRun{modify: modify}
+		if run.requireContinuity(t, 1); run.epochs[0].lastAge.Abs() > 100*time.Millisecond {
+			t.Errorf("%s: the last segment's capture time is off by %v", name, run.epochs[0].lastAge)
+		}
+	}
+}
+
+func TestParseBitrates(t *testing.T) {
+	if actual, err := ParseBitrates("700k,1.5M,3000000"); err != nil || !slices.Equal(actual, []uint64{700_000, 1_500_000, 3_000_000}) {
+		t.Errorf("got %v and error %v", actual, err)
+	}
+	for _, text := range []string{"3000", "33M", "NaN", "1M,", "-1M", strings.Repeat("1M,", 8) + "1M"} {
+		if _, err := ParseBitrates(text); err == nil {
+			t.Errorf("%q was accepted", text)
+		}
+	}
+}

@@ -1,0 +1,211 @@
+package hls
+
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+	"github.com/vokalo-live/vokalo/internal/platform/sharedpipe"
+)
+
+const (
+	// pollInterval is the worker's only wake-up. It adds half its length to a request, and is
+	// short enough to keep the limiter's queue from running empty.
+	pollInterval = 20 * time.Millisecond
+	// connectionTimeout closes a connection that is idle, or whose peer does not read.
+	connectionTimeout = 3 * steeringTTL
+	// maxBatchCount bounds the queued writes between two looks at the sockets and the clock.
+	maxBatchCount = 64
+)
+
+// worker serves any number of connections from one goroutine, which runs only while it has some.
+// That takes about 15% less CPU time than a goroutine for each connection; see journal/hls.md.
+type worker struct {
+	server *Server
+
+	mutex     sync.Mutex
+	inbox     []func() // at most one for each connection
+	isRunning bool
+
+	poller      *poller
+	connections map[int]*connection // by descriptor
+	blocked     map[*variant]*blockedSet
+	// queue waits for the link, in order of arrival. Blocking reload releases all the viewers
+	// of a stream at once, so unpaced, their segments would overflow the link's queue.
+	queue         []*connection
+	unchargedSize int // wire bytes
+	scratch       []byte
+	pipes         sharedpipe.Pool
+	mirrors       map[*response]*mirror // emptied at each sweep
+	now, sweptAt  instant
+}
+
+// blockedSet is the requests that wait for one variant to change.
+type blockedSet struct {
+	connections []*connection
+	checked     *snapshot // satisfies none of them
+	deadline    instant   // the earliest
+}
+
+// post runs call on the worker's goroutine within pollInterval.
+func (w *worker) post(call func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.inbox = append(w.inbox, call); !w.isRunning {
+		w.isRunning = true
+		go w.run()
+	}
+}
+
+// takeInbox returns false, and gives up the worker, if there is nothing left to do.
+func (w *worker) takeInbox() (calls []func(), isRunning bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	calls, w.inbox = w.inbox, nil
+	if w.isRunning = len(calls) > 0 || len(w.connections) > 0; !w.isRunning {
+		if w.poller != nil {
+			unix.Close(w.poller.descriptor)
+		}
+		w.pipes.CloseAll()
+		w.poller, w.blocked, w.mirrors, w.queue, w.scratch = nil, nil, nil, nil, nil
+	}
+	return calls, w.isRunning
+}
+
+func (w *worker) run() {
+	ticker := alarm.NewTicker(pollInterval)
+	defer ticker.Stop()
+	for calls, isRunning := w.takeInbox(); isRunning; calls, isRunning = w.takeInbox() {
+		w.now = getInstant()
+		for _, call := range calls {
+			call()
+		}
+		hasEvents := w.poller != nil && w.poller.poll(w.handleEvent)
+		w.releaseBlocked()
+		mayWriteMore := w.serveQueue()
+		w.sweepState()
+		if !hasEvents && !mayWriteMore {
+			<-ticker.C
+		}
+	}
+}
+
+func (w *worker) addConnection(c *connection) {
+	var err error
+	if w.poller == nil {
+		w.connections, w.blocked, w.mirrors = map[int]*connection{}, map[*variant]*blockedSet{}, map[*response]*mirror{}
+		if w.poller, err = newPoller(); err != nil {
+			w.poller = nil
+		}
+	}
+	if err == nil {
+		err = w.poller.add(c.descriptor)
+	}
+	if err != nil {
+		w.server.Logger.Warn("HLS connection could not be watched", "error", err)
+		w.closeConnection(c)
+		return
+	}
+	w.connections[c.descriptor] = c
+	w.handleRequest(c)
+	w.readRequests(c)
+}
+
+// closeConnection leaves c in any list, whose reader skips it.
+func (w *worker) closeConnection(c *connection) {
+	c.phase = phaseClosed
+	delete(w.connections, c.descriptor)
+	unix.Close(c.descriptor)
+	w.server.connectionCount.Add(-1)
+}
+
+func (w *worker) handleEvent(descriptor int, isReadable, isHungUp bool) {
+	c := w.connections[descriptor]
+	if c == nil {
+		return
+	}
+	c.isReadable, c.isHungUp = c.isReadable || isReadable, c.isHungUp || isHungUp
+	if c.phase == phaseFull {
+		w.enqueueConnection(c)
+	}
+	w.readRequests(c)
+}
+
+func (w *worker) blockConnection(c *connection, checked *snapshot) {
+	set := w.blocked[c.media.variant]
+	if set == nil {
+		set = &blockedSet{checked: checked, deadline: c.media.receivedAt + blockTimeout}
+		w.blocked[c.media.variant] = set
+	}
+	c.phase, set.connections, set.deadline = phaseBlocked, append(set.connections, c), min(set.deadline, c.media.receivedAt+blockTimeout)
+}
+
+func (w *worker) releaseBlocked() {
+	for v, set := range w.blocked {
+		current := v.current.Load()
+		if current == set.checked && w.now < set.deadline {
+			continue
+		}
+		delete(w.blocked, v)
+		for _, c := range set.connections {
+			if c.phase == phaseClosed {
+				continue
+			}
+			if answer := w.server.answerMediaRequest(&c.media, current, w.now); answer == nil {
+				w.blockConnection(c, current)
+			} else {
+				w.sendResponse(c, answer)
+				w.readRequests(c)
+			}
+		}
+	}
+}
+
+func (w *worker) enqueueConnection(c *connection) {
+	c.phase, c.queuedAt, w.queue = phaseQueued, w.now, append(w.queue, c)
+}
+
+func (w *worker) chargeWrite(size int) { w.unchargedSize += budget.GetWireSize(size) }
+
+// serveQueue writes as far as the limiter allows, and reports whether it stopped short of that.
+func (w *worker) serveQueue() (mayWriteMore bool) {
+	limiter, now := w.server.Limiter, time.Now()
+	allowance, _ := limiter.GetAllowance(now)
+	pieceSize, count := limiter.GetBatchSize(), 0
+	for ; len(w.queue) > 0 && w.unchargedSize < allowance && count < maxBatchCount; count++ {
+		c := w.queue[0]
+		if w.queue[0], w.queue = nil, w.queue[1:]; c.phase == phaseClosed {
+			continue
+		}
+		// A lost race between workers drops one sample.
+		if lag := int64(w.now - c.queuedAt); lag > w.server.writeLag.Load() {
+			w.server.writeLag.Store(lag)
+		}
+		w.writePiece(c, pieceSize)
+		w.readRequests(c)
+	}
+	if w.unchargedSize > 0 {
+		limiter.Charge(now, w.unchargedSize)
+		w.unchargedSize = 0
+	}
+	return count == maxBatchCount
+}
+
+func (w *worker) sweepState() {
+	const interval = connectionTimeout / 6
+	isClosed := w.server.isClosed.Load()
+	if w.now-w.sweptAt < interval && !isClosed {
+		return
+	}
+	w.sweptAt = w.now
+	clear(w.mirrors)
+	w.pipes.CloseExpired(time.Now())
+	for _, c := range w.connections {
+		if isClosed || w.now-c.activeAt > connectionTimeout {
+			w.closeConnection(c)
+		}
+	}
+}

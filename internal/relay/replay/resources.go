@@ -1,0 +1,154 @@
+package replay
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/relay/hls"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// maxFileSegmentCount is about two days.
+	maxFileSegmentCount = 172_800
+	// maxPlaylistSegmentCount is about two hours. A hall reads every segment of a playlist in order to state its duration.
+	maxPlaylistSegmentCount = 7200
+
+	initSuffix    = ".mp4"
+	segmentSuffix = ".m4s"
+)
+
+// Listing is the answer to a request for FormatListPath.
+type Listing struct {
+	// Broadcasts are the newest history.MaxListedBroadcasts at most, newest first.
+	Broadcasts []history.BroadcastInfo `json:"broadcasts"`
+}
+
+func serveListing(e *exchange) error {
+	highestEpoch, err := parseNumber("highest_epoch", e.URL.Query().Get("highest_epoch"), 0, math.MaxUint32)
+	if err != nil {
+		return err
+	}
+	broadcasts, err := e.archive.listBroadcasts(e.Context(), highestEpoch)
+	if err != nil {
+		return err
+	}
+	e.output.setContentType("application/json")
+	return json.NewEncoder(e.output).Encode(Listing{Broadcasts: append([]history.BroadcastInfo{}, broadcasts...)})
+}
+
+// readSegment returns nil for a segment that is not stored.
+func (e *exchange) readSegment(sequence segment.Sequence, rendition int) (stored *segment.Segment, err error) {
+	err = e.archive.readRanges(e.Context(), []selection{{sequence, sequence, rendition}}, true, func(s *segment.Segment) error {
+		stored = s
+		return nil
+	})
+	return stored, err
+}
+
+func newEmptyRangeRefusal(r selection) error {
+	return newRefusal(wire.CodeNotFound, "no segment from %v to %v is stored", r.first, r.last)
+}
+
+func serveFile(e *exchange) error {
+	r, err := e.resolveSelection(maxFileSegmentCount)
+	if err != nil {
+		return err
+	}
+	if e.output.setContentType(hls.MediaType); e.Method == http.MethodHead {
+		return nil
+	}
+	ranges, start, err := e.extendToKeyframe(r)
+	if err != nil {
+		return err
+	}
+	m := remuxer{start: start}
+	var buffer []byte
+	err = e.archive.readRanges(e.Context(), ranges, true, func(stored *segment.Segment) (err error) {
+		if buffer, err = m.appendSegment(buffer[:0], stored); err == nil {
+			_, err = e.output.Write(buffer)
+		}
+		return err
+	})
+	if err == nil && !e.output.hasStarted {
+		return newEmptyRangeRefusal(r)
+	}
+	return err
+}
+
+// servePlaylist answers with absolute URLs that carry the request's token, so that the playlist can be saved and played.
+func servePlaylist(e *exchange) error {
+	r, err := e.resolveSelection(maxPlaylistSegmentCount)
+	if err != nil {
+		return err
+	}
+	ranges, _, err := e.extendToKeyframe(r)
+	if err != nil {
+		return err
+	}
+	query := "?token=" + url.QueryEscape(auth.GetRequestToken(e.Request))
+	buffer := []byte(hls.PlaylistHeader + "#EXT-X-PLAYLIST-TYPE:VOD\n")
+	var previous segment.Sequence
+	err = e.archive.readRanges(e.Context(), ranges, false, func(stored *segment.Segment) error {
+		base, index := fmt.Sprintf("%s%s/%d/%d/", e.publicURL, FormatListPath(e.archive.stream), stored.Sequence.Epoch(), r.rendition), stored.Sequence.Index()
+		if previous == 0 {
+			buffer = fmt.Appendf(buffer, "#EXT-X-MAP:URI=\"%s%d%s%s\"\n", base, index, initSuffix, query)
+		} else if stored.Sequence.Epoch() == previous.Epoch() && stored.Sequence != previous+1 {
+			buffer = append(buffer, "#EXT-X-DISCONTINUITY\n"...)
+		}
+		previous = stored.Sequence
+		buffer = fmt.Appendf(hls.AppendSegmentTags(buffer, stored.CaptureTime, stored.Duration), "%s%d%s%s\n", base, index, segmentSuffix, query)
+		return nil
+	})
+	if err != nil {
+		return err
+	} else if previous == 0 {
+		return newEmptyRangeRefusal(r)
+	}
+	e.output.setContentType(hls.PlaylistType)
+	_, err = e.output.Write(append(buffer, "#EXT-X-ENDLIST\n"...))
+	return err
+}
+
+// serveSegment serves INDEX.m4s, a segment's fragments, and INDEX.mp4, the initialization boxes of that segment.
+func serveSegment(e *exchange) error {
+	name := e.PathValue("name")
+	digits, isInit := strings.CutSuffix(name, initSuffix)
+	if !isInit {
+		digits = strings.TrimSuffix(name, segmentSuffix)
+	}
+	index, indexErr := strconv.ParseUint(digits, 10, 32)
+	epoch, epochErr := strconv.ParseUint(e.PathValue("epoch"), 10, 32)
+	rendition, renditionErr := strconv.ParseUint(e.PathValue("rendition"), 10, 8)
+	if digits == name || indexErr != nil || epochErr != nil || renditionErr != nil || index > history.MaxSegmentIndex || rendition >= segment.MaxRenditions {
+		return newRefusal(wire.CodeBadRequest, "the path does not end in EPOCH/RENDITION/INDEX%s or %s, as in a replay playlist", segmentSuffix, initSuffix)
+	}
+	sequence := segment.NewSequence(uint32(epoch), uint32(index))
+	stored, err := e.readSegment(sequence, int(rendition))
+	if err != nil {
+		return err
+	} else if stored == nil {
+		return newRefusal(wire.CodeNotFound, "segment %v is not stored", sequence)
+	}
+	payload, err := media.ParsePayload(stored.Payload)
+	if err != nil {
+		return newRefusal(wire.CodeBadRequest, "segment %v: %v", sequence, err)
+	}
+	body := payload.Fragments
+	if isInit {
+		body = payload.Init
+	}
+	e.output.setContentType(hls.MediaType)
+	e.output.response.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	_, err = e.output.Write(body)
+	return err
+}

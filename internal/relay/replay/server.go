@@ -1,0 +1,137 @@
+// Package replay serves stored broadcasts as MP4 files and VOD playlists. It
+// reads from whichever hall has a segment, and writes only with the part of the
+// relay's link that live traffic has not reserved. See docs/hls.md.
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// Requests beyond these counts wait for slotTimeout and are then refused. Downloads and
+	// playlists are counted apart, so that long ones cannot lock out the segments of VOD players.
+	maxLongRequestCount  = 8
+	maxShortRequestCount = 16
+	slotTimeout          = time.Second
+	busyRetryAfter       = 2 * time.Second
+)
+
+// Options configures a Server. Every field is required.
+type Options struct {
+	PublicURL string
+	Keys      *auth.Keys
+	// GetView returns nil until the relay knows the cluster.
+	GetView func() *topology.View
+	// Limiter is the node's.
+	Limiter *budget.Limiter
+	// GetSpareRate returns the wire bytes per second that all replays together may use. At 0, new ones are refused.
+	GetSpareRate func() float64
+	Logger       *slog.Logger
+}
+
+// Server is one relay's replay duty.
+type Server struct {
+	Options
+	limiter               *budget.Limiter
+	longSlots, shortSlots chan struct{}
+	// listHalls returns the halls that store stream, in order of preference.
+	listHalls func(stream string) []hall
+}
+
+// NewServer returns a server that connects to origins on demand.
+func NewServer(options Options) *Server {
+	origins := &originPool{keys: options.Keys, getView: options.GetView, byAddress: map[string]*origin{}}
+	return &Server{
+		Options: options, limiter: budget.NewLimiter(minRate), listHalls: origins.listHalls,
+		longSlots: make(chan struct{}, maxLongRequestCount), shortSlots: make(chan struct{}, maxShortRequestCount),
+	}
+}
+
+// FormatListPath returns the path of a stream's list of broadcasts. Each broadcast's resources are below it, under its epoch.
+func FormatListPath(stream string) string { return "/v1/streams/" + stream + "/broadcasts" }
+
+// Resources of a broadcast, and the name that stands for the newest epoch.
+const (
+	FileName     = "video.mp4"
+	PlaylistName = "index.m3u8"
+	LatestEpoch  = "latest"
+)
+
+// AddRoutes registers the replay endpoints.
+func (s *Server) AddRoutes(mux *http.ServeMux) {
+	prefix := "GET " + FormatListPath("{stream}")
+	mux.Handle(prefix, s.newHandler(s.shortSlots, serveListing))
+	mux.Handle(prefix+"/{epoch}/"+FileName, s.newHandler(s.longSlots, serveFile))
+	mux.Handle(prefix+"/{epoch}/"+PlaylistName, s.newHandler(s.longSlots, servePlaylist))
+	mux.Handle(prefix+"/{epoch}/{rendition}/{name}", s.newHandler(s.shortSlots, serveSegment))
+}
+
+// exchange is one authorised request.
+type exchange struct {
+	*http.Request
+	archive   *archive
+	output    *pacedWriter
+	publicURL string
+}
+
+func newRefusal(code, format string, arguments ...any) *wire.Refusal {
+	return &wire.Refusal{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (s *Server) newHandler(slots chan struct{}, serve func(*exchange) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		stream := r.PathValue("stream")
+		output := &pacedWriter{server: s, ctx: r.Context(), response: w}
+		w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
+		w.Header().Set("Cache-Control", "no-store")
+		err := s.admitRequest(r, stream, slots)
+		if err == nil {
+			defer func() { <-slots }()
+			err = serve(&exchange{Request: r, archive: &archive{stream: stream, halls: s.listHalls(stream)}, output: output, publicURL: s.PublicURL})
+		}
+		var refusal *wire.Refusal
+		switch {
+		case err == nil:
+			return
+		case output.hasStarted:
+			s.Logger.Info("replay aborted", "stream", stream, "error", err)
+			panic(http.ErrAbortHandler) // the client must not take the body for a complete one
+		case !errors.As(err, &refusal):
+			refusal = &wire.Refusal{Code: wire.CodeUnavailable, Message: err.Error(), RetryAfterMillis: busyRetryAfter.Milliseconds()}
+		}
+		output.extendDeadline()
+		refusal.WriteResponse(w)
+	})
+}
+
+// admitRequest takes one of slots. It needs a playback token even where live streams are public.
+func (s *Server) admitRequest(r *http.Request, stream string, slots chan struct{}) error {
+	if err := segment.ValidateStreamName(stream); err != nil {
+		return newRefusal(wire.CodeBadRequest, "%v", err)
+	}
+	if _, err := s.Keys.VerifyToken(auth.GetRequestToken(r), auth.ScopePlay, stream); err != nil {
+		return newRefusal(wire.CodeUnauthorized, "%v", err)
+	}
+	if s.GetSpareRate() < minRate {
+		return errors.New("this relay is starting, draining or full of live traffic")
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), slotTimeout)
+	defer cancel()
+	select {
+	case slots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("this relay is at its limit of %d such replay requests", cap(slots))
+	}
+}
