@@ -56,6 +56,7 @@ func newTokenCommand() *cobra.Command {
 	var keyDirectory string
 	var lifetime time.Duration
 	var isJSON bool
+	var publishFlags publishTokenFlags
 	command := &cobra.Command{
 		Use:       "token (publish STREAM | play STREAM | admin)",
 		Short:     "Print a signed token; STREAM may be '*' for all streams",
@@ -81,7 +82,15 @@ func newTokenCommand() *cobra.Command {
 				return fmt.Errorf("--lifetime is %v, expected a positive duration", lifetime)
 			}
 			now := time.Now().UTC().Truncate(time.Second)
-			token, err := keys.SignToken(scope, stream, now, lifetime)
+			var token string
+			switch {
+			case scope == auth.ScopePublish:
+				token, err = publishFlags.signToken(keyDirectory, stream, now, lifetime)
+			case publishFlags.bitrate != "":
+				err = fmt.Errorf("--bitrate applies to publish tokens, not to a %s token", arguments[0])
+			default:
+				token, err = keys.SignToken(scope, stream, now, lifetime)
+			}
 			if err != nil {
 				return err
 			}
@@ -93,5 +102,6 @@ func newTokenCommand() *cobra.Command {
 	command.Flags().StringVar(&keyDirectory, "keys", cmp.Or(os.Getenv("VOKALO_KEYS"), "keys"), "directory written by vokalo init (variable VOKALO_KEYS)")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	command.Flags().DurationVar(&lifetime, "lifetime", 24*time.Hour, "time until the token expires")
+	publishFlags.addFlags(command)
 	return command
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
@@ -79,7 +78,8 @@ func runLocalCluster(ctx context.Context, output io.Writer, options cluster.Opti
 
 func printInstructions(output io.Writer, local *cluster.Cluster, watchURL string) error {
 	const stream = "demo"
-	token, err := local.SignToken(auth.ScopePublish, stream)
+	const tokenLifetime = 7 * 24 * time.Hour
+	token, err := new(publishTokenFlags).signToken(local.KeyDirectory, stream, time.Now(), tokenLifetime)
 	if err != nil {
 		return err
 	}

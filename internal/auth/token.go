@@ -31,7 +31,8 @@ const clockTolerance = time.Minute
 
 type claims struct {
 	jwt.RegisteredClaims
-	Epoch uint32 `json:"epoch,omitempty"`
+	Epoch   uint32 `json:"epoch,omitempty"`
+	Bitrate uint64 `json:"bitrate,omitempty"` // see PublishRight
 	Headroom
 }
 

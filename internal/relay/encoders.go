@@ -24,7 +24,7 @@ func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *
 	adapter := &encoder.Adapter{
 		Publisher: client.PublisherOptions{Entries: []string{encoder.LocalURL}, Dial: gateway.Dial, Pinned: true},
 		Admit: func(stream, token string) (func(), error) {
-			if _, err := keys.VerifyToken(token, auth.ScopePublish, stream); err != nil {
+			if _, err := keys.VerifyPublishToken(token, stream); err != nil {
 				return nil, &wire.Refusal{Code: wire.CodeUnauthorized, Message: err.Error()}
 			}
 			return r.admitEncoder()

@@ -91,6 +91,8 @@ func TestBadRequestsAreRefused(t *testing.T) {
 	requireNoError(t, err)
 	expiredToken, err := c.keys[topology.RoleAdmin].SignToken(auth.ScopePublish, "shop", time.Now().Add(-2*time.Hour), time.Hour)
 	requireNoError(t, err)
+	cappedToken, err := c.keys[topology.RoleRelay].SignCompactToken("shop", auth.PublishRight{IssuedAt: time.Now(), ExpiresAt: time.Now().Add(time.Hour), Bitrate: 1000})
+	requireNoError(t, err)
 	for _, test := range []struct {
 		modify     func(*wire.IngestRequest)
 		code, text string
@@ -99,6 +101,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		{func(r *wire.IngestRequest) { r.Token, r.Grant = "nonsense", "" }, wire.CodeUnauthorized, "invalid publish.v1 token"},
 		{func(r *wire.IngestRequest) { r.Token = playToken }, wire.CodeUnauthorized, "audience"},
 		{func(r *wire.IngestRequest) { r.Token = expiredToken }, wire.CodeUnauthorized, "expired"},
+		{func(r *wire.IngestRequest) { r.Token = cappedToken }, wire.CodeUnauthorized, "the publish token permits 1000"},
 		{func(r *wire.IngestRequest) { r.Token = c.signToken("other") }, wire.CodeUnauthorized, `stream "other"`},
 		{func(r *wire.IngestRequest) { r.Grant = c.makeRequest("other").Grant }, wire.CodeUnauthorized, `grant is for stream "other"`},
 		{func(r *wire.IngestRequest) { r.Grant = r.Token }, wire.CodeUnauthorized, "invalid grant"},

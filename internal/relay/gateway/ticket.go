@@ -53,7 +53,13 @@ func (g *Gateway) authenticate(a *arrival, token string) (tokenIssuedAt time.Tim
 	if ticket, err := keys.VerifyTicket(a.Ticket, getQueueSubject(a.Stream), a.now); err == nil && ticket.Kind == auth.TicketQueue {
 		a.waited, a.early = ticket.GetQueueTimes(a.now)
 	}
-	return keys.VerifyToken(token, auth.ScopePublish, a.Stream)
+	right, err := keys.VerifyPublishToken(token, a.Stream)
+	for _, rendition := range a.Broadcast.Renditions {
+		if right.Bitrate > 0 && rendition.Bitrate > right.Bitrate {
+			return time.Time{}, fmt.Errorf("rendition %q declares %d bit/s, but the publish token permits %d", rendition.Name, rendition.Bitrate, right.Bitrate)
+		}
+	}
+	return right.IssuedAt, err
 }
 
 // queue returns a refusal with a hint. A resume keeps its resume ticket, and an early retry its queue ticket.

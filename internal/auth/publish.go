@@ -1,0 +1,111 @@
+package auth
+
+import (
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// A compact publish token fits a camera's stream key field, which a JWT does not. It is the base64url of:
+//
+//	u8 version, u32 issue time, u32 expiry (Unix seconds), u32 bitrate (bit/s), 16 bytes of HMAC-SHA256
+//
+// The MAC also covers the stream name, which the token does not contain. See journal/stock-encoders.md.
+const (
+	compactVersion    = 2
+	compactHeaderSize = 13
+	compactMACSize    = 16
+)
+
+// PublishRight is what a publish token permits on its stream.
+type PublishRight struct {
+	IssuedAt, ExpiresAt time.Time // in whole seconds
+	// Bitrate is the peak bit/s of the broadcast's highest rendition, and the limit of each. 0 means no limit.
+	Bitrate uint64
+}
+
+// SignPublishJWT returns right as a JWT. It needs the admin keys.
+func (k *Keys) SignPublishJWT(stream string, right PublishRight) (string, error) {
+	return signClaims(k.tokenPrivate, ScopePublish, stream, claims{Bitrate: right.Bitrate, RegisteredClaims: jwt.RegisteredClaims{
+		IssuedAt: jwt.NewNumericDate(right.IssuedAt), ExpiresAt: jwt.NewNumericDate(right.ExpiresAt),
+	}})
+}
+
+// SignCompactToken returns right as a publish token of 39 characters. It needs the relays' keys.
+func (k *Keys) SignCompactToken(stream string, right PublishRight) (string, error) {
+	if len(k.ticketSecrets) == 0 {
+		return "", errors.New("these keys cannot sign a compact token; use the relays' key directory")
+	}
+	header := []byte{compactVersion}
+	for _, field := range []uint64{uint64(right.IssuedAt.Unix()), uint64(right.ExpiresAt.Unix()), right.Bitrate} {
+		if field > math.MaxUint32 {
+			return "", fmt.Errorf("a token from %v to %v with bitrate %d is out of range: times must be from 1970 to 2105", right.IssuedAt, right.ExpiresAt, right.Bitrate)
+		}
+		header = binary.BigEndian.AppendUint32(header, uint32(field))
+	}
+	return base64.RawURLEncoding.EncodeToString(append(header, computeCompactMAC(k.ticketSecrets[0], header, stream)...)), nil
+}
+
+func computeCompactMAC(ticketSecret, header []byte, stream string) []byte {
+	key, err := hkdf.Key(sha256.New, ticketSecret, nil, "vokalo compact publish token", sha256.Size)
+	if err != nil {
+		panic(err) // only a key length above 255 hash sizes fails
+	}
+	mac := hmac.New(sha256.New, key)
+	mac.Write(slices.Concat(header, []byte(stream)))
+	return mac.Sum(nil)[:compactMACSize]
+}
+
+// decodeCompactToken returns a nil header unless token has the compact format. It verifies nothing.
+func decodeCompactToken(token string) (right PublishRight, header, mac []byte) {
+	data, err := base64.RawURLEncoding.Strict().DecodeString(token)
+	if err != nil || len(data) != compactHeaderSize+compactMACSize || data[0] != compactVersion {
+		return right, nil, nil
+	}
+	getField := func(index int) int64 { return int64(binary.BigEndian.Uint32(data[1+4*index:])) }
+	right = PublishRight{IssuedAt: time.Unix(getField(0), 0), ExpiresAt: time.Unix(getField(1), 0), Bitrate: uint64(getField(2))}
+	return right, data[:compactHeaderSize], data[compactHeaderSize:]
+}
+
+// VerifyPublishToken checks that token, in either format, permits publishing stream. Errors never contain the token.
+func (k *Keys) VerifyPublishToken(token, stream string) (PublishRight, error) {
+	right, header, mac := decodeCompactToken(token)
+	if header == nil {
+		if _, err := k.VerifyToken(token, ScopePublish, stream); err != nil {
+			return right, err
+		}
+		return PeekPublishRight(token), nil
+	}
+	switch isSigned := slices.ContainsFunc(k.ticketSecrets, func(secret []byte) bool {
+		return hmac.Equal(mac, computeCompactMAC(secret, header, stream)) || hmac.Equal(mac, computeCompactMAC(secret, header, AnyStream))
+	}); {
+	case !isSigned:
+		return PublishRight{}, fmt.Errorf("invalid %s token: it was not issued by this cluster for stream %q", ScopePublish, stream)
+	case time.Since(right.ExpiresAt) >= clockTolerance:
+		return PublishRight{}, fmt.Errorf("invalid %s token: it expired at %s", ScopePublish, right.ExpiresAt.UTC().Format(time.RFC3339))
+	}
+	return right, nil
+}
+
+// PeekPublishRight returns what token states, without verifying it. A malformed token states nothing.
+func PeekPublishRight(token string) PublishRight {
+	if !strings.Contains(token, ".") {
+		right, _, _ := decodeCompactToken(token)
+		return right
+	}
+	var c claims
+	if _, _, err := jwt.NewParser().ParseUnverified(token, &c); err != nil || c.IssuedAt == nil || c.ExpiresAt == nil {
+		return PublishRight{}
+	}
+	return PublishRight{IssuedAt: c.IssuedAt.Time, ExpiresAt: c.ExpiresAt.Time, Bitrate: c.Bitrate}
+}
