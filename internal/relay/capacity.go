@@ -8,11 +8,9 @@ import (
 )
 
 // gatewayCapacity puts the gateway duty under the relay's one budget.
-type gatewayCapacity struct{ admission *admission.Shared }
+type gatewayCapacity struct{ admission *admission.Controller }
 
 func (c gatewayCapacity) Admit(request gateway.Request) gateway.Decision {
-	c.admission.Lock()
-	defer c.admission.Unlock()
 	decision := c.admission.AdmitBroadcaster(time.Now(), admission.Client{
 		Resume: request.Resume, Handoff: request.Handoff, Pinned: request.Pinned, Hops: request.Hops, Waited: request.Waited, Early: request.Early,
 	}, request.Cost)
@@ -23,13 +21,9 @@ func (c gatewayCapacity) Admit(request gateway.Request) gateway.Decision {
 }
 
 func (c gatewayCapacity) Release(cost float64) {
-	c.admission.Lock()
-	defer c.admission.Unlock()
 	c.admission.ReleaseBroadcaster(cost)
 }
 
 func (c gatewayCapacity) PickFallbacks() []string {
-	c.admission.Lock()
-	defer c.admission.Unlock()
 	return c.admission.PickGatewayFallbacks()
 }

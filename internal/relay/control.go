@@ -66,9 +66,7 @@ func (l *controlLoop) applyDirectory() {
 		l.logger.Info("relay state changed", "state", state)
 		l.state = state
 	}
-	l.admission.Lock()
-	defer l.admission.Unlock()
-	l.admission.SetAccepting(l.state == topology.StateActive && !l.sealed)
+	l.admission.SetAccepting(l.state == topology.StateActive)
 	if view != l.view {
 		l.admission.SetView(view)
 	}
@@ -104,7 +102,6 @@ func (l *controlLoop) tick(now time.Time) {
 	isolated := l.upstream.IsIsolated() || l.parent.IsLateAtMostPeers()
 
 	var report topology.Report
-	l.admission.Lock()
 	l.admission.SetParentRate(parentRate)
 	l.estimator.ObserveIsolation(now, isolated, l.admission.GetReserved())
 	linkRate := l.estimator.Observe(now, l.admission.SelectLinkEvidence(delivery, isolated), l.admission.GetReserved())
@@ -115,7 +112,6 @@ func (l *controlLoop) tick(now time.Time) {
 	}
 	l.admission.FillReport(&report)
 	overload, upgradeCapacity := l.admission.GetOverload(), l.admission.GetUpgradeCapacity()
-	l.admission.Unlock()
 
 	if linkRate < l.linkRate {
 		l.logger.Warn("link delivers less than is reserved", "mbps", linkRate*8/1e6, "delivery", delivery)
@@ -144,10 +140,8 @@ func (l *controlLoop) tick(now time.Time) {
 // rebalance moves clients to where there is capacity: viewers that wait for an
 // upgrade or sit in the reserve, and broadcasters back to the central tier.
 func (l *controlLoop) rebalance(report *topology.Report) {
-	l.admission.Lock()
 	viewerSurplus, broadcasterSurplus := l.admission.GetViewerSurplus(), l.admission.GetBroadcasterSurplus()
 	excess := l.admission.GetCentralViewerExcess()
-	l.admission.Unlock()
 	if excess > 0 {
 		l.edge.HandOff(wire.HandoffDrain, excess)
 	} else if viewerSurplus > 0 && report.Viewers > 0 {
@@ -167,8 +161,6 @@ func (r *relay) handOffBroadcasters(reason wire.HandoffReason, rate float64) {
 			return "", false
 		}
 		rate -= cost
-		r.admission.Lock()
-		defer r.admission.Unlock()
 		return r.admission.PickBroadcasterTarget(reason, cost)
 	})
 }

@@ -35,17 +35,10 @@ func (r *relay) advanceDrain(report *topology.Report) {
 	}
 }
 
-// seal reports whether the relay has just become empty for good. Every client
-// reserves under the same mutex before it attaches, so none can slip in.
+// seal reports whether the relay has just become empty for good.
 func (r *relay) seal() bool {
-	r.admission.Lock()
-	defer r.admission.Unlock()
-	if r.sealed || r.admission.CountClients() > 0 || r.encoderCount > 0 || !r.timedOut.isEmpty() {
-		return false
-	}
-	r.sealed = true
-	r.admission.SetAccepting(false)
-	return true
+	// A broadcaster is added to timedOut before its reservation is released, so this order misses none.
+	return !r.admission.HasClients() && r.timedOut.isEmpty() && r.admission.Seal()
 }
 
 // requestDrain repeats the request while the relay has clients, which it keeps serving meanwhile.
@@ -53,9 +46,7 @@ func (r *relay) requestDrain(ctx context.Context) error {
 	for {
 		requestContext, cancel := context.WithTimeout(ctx, drainRequestTimeout)
 		err := r.directory.RequestDrain(requestContext)
-		r.admission.Lock()
-		hasClients := r.admission.CountClients() > 0 || r.encoderCount > 0
-		r.admission.Unlock()
+		hasClients := r.admission.HasClients()
 		if err == nil || !hasClients || ctx.Err() != nil {
 			cancel()
 			return err

@@ -12,11 +12,11 @@ import (
 
 func TestRelaySealsOnlyWhenEmptyAndThenAdmitsNobody(t *testing.T) {
 	controller := admission.NewController(topology.Node{Tier: topology.TierEdge, EgressRate: 1e6}, admission.Settings{}, 1)
-	r := &relay{admission: &admission.Shared{Controller: controller}, timedOut: newTimedOutBroadcasters(nil)}
+	r := &relay{admission: controller, timedOut: newTimedOutBroadcasters(nil)}
 	now, request := time.Unix(1000, 0), &admission.ViewerRequest{Stream: "shop", Costs: []float64{1000}}
 	controller.SetAccepting(true)
 	if decision := controller.AdmitViewer(now, request); decision.Action != admission.Admit || r.seal() {
-		t.Fatalf("decision = %+v and sealed = %t, expected an admitted viewer and no seal", decision, r.sealed)
+		t.Fatalf("decision = %+v and sealed = %t, expected an admitted viewer and no seal", decision, !controller.IsAccepting())
 	}
 	controller.ReleaseViewer(request.GetReservation(0))
 	if r.timedOut.add("shop", now); r.seal() {

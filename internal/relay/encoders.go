@@ -12,7 +12,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/media/rtmp"
 	"github.com/vokalo-live/vokalo/internal/relay/encoder"
-	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -57,18 +56,9 @@ func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *
 	return nil
 }
 
-// admitEncoder counts an encoder as a client, which keeps the relay from sealing
-// even after its publisher has moved to another gateway.
 func (r *relay) admitEncoder() (release func(), err error) {
-	r.admission.Lock()
-	defer r.admission.Unlock()
-	if r.self.Tier == topology.TierCloud || !r.admission.IsAccepting() {
+	if !r.admission.AdmitEncoder() {
 		return nil, &wire.Refusal{Code: wire.CodeUnavailable, Message: "this relay is rented, starting or draining: point the encoder at another owned relay"}
 	}
-	r.encoderCount++
-	return func() {
-		r.admission.Lock()
-		defer r.admission.Unlock()
-		r.encoderCount--
-	}, nil
+	return r.admission.ReleaseEncoder, nil
 }

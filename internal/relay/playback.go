@@ -36,8 +36,6 @@ func (r *relay) addPlaybackRoutes(mux *http.ServeMux, keys *auth.Keys, registere
 // getReplayRate returns 0 on a relay that is full or not accepting.
 func (r *relay) getReplayRate() float64 {
 	var report topology.Report
-	r.admission.Lock()
-	defer r.admission.Unlock()
 	r.admission.FillReport(&report)
 	// The free rate follows a link that is slower than configured.
 	return max(min(replayFillShare*r.self.EgressRate-r.admission.GetReserved(), maxReplayShare*r.self.EgressRate, report.ReserveFree), 0)

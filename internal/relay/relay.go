@@ -40,7 +40,7 @@ type relay struct {
 	logger    *slog.Logger
 	directory *agent.Agent
 	limiter   *budget.Limiter
-	admission *admission.Shared
+	admission *admission.Controller
 	upstream  *upstream.Manager
 	parent    *live.Server
 	edge      *edge.Edge
@@ -48,8 +48,6 @@ type relay struct {
 	hls       *hls.Server
 	timedOut  *timedOutBroadcasters
 
-	sealed        bool // guarded by admission's mutex
-	encoderCount  int  // likewise
 	deliveryDelay atomic.Int64
 }
 
@@ -131,7 +129,7 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 	settings := admission.Settings{MaxConnections: int(clientDescriptorShare * getDescriptorLimit())}
 	r = &relay{
 		self: self, logger: logger, limiter: budget.NewLimiter(self.EgressRate * admission.PaceShare),
-		admission: &admission.Shared{Controller: admission.NewController(self, settings, rand.Uint64())},
+		admission: admission.NewController(self, settings, rand.Uint64()),
 	}
 	if r.directory, err = agent.New(node, keys, logger); err != nil {
 		return nil, err
@@ -157,14 +155,10 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 }
 
 func (r *relay) admitSubscription(request wire.Subscribe, load live.Load) bool {
-	r.admission.Lock()
-	defer r.admission.Unlock()
-	return !r.sealed && request.Slot != "" && r.admission.AdmitSubscription(load.LeasedRate, load.StreamRate, request.Urgent)
+	return request.Slot != "" && r.admission.AdmitSubscription(load.LeasedRate, load.StreamRate, request.Urgent)
 }
 
 func (r *relay) getIncreaseExcess(load live.Load) float64 {
-	r.admission.Lock()
-	defer r.admission.Unlock()
 	r.admission.SetParentRate(load.LeasedRate)
 	return r.admission.GetIncreaseExcess()
 }
@@ -176,10 +170,7 @@ func (r *relay) getReport(includeStreams bool) topology.Report {
 		Subscriptions: r.parent.GetLoad().Subscriptions, AckBacklog: counts.AckBacklog,
 		DeliveryDelay: time.Duration(r.deliveryDelay.Load()),
 	}
-	r.admission.Lock()
 	r.admission.FillReport(&report)
-	report.Sealed, report.Encoders = r.sealed, r.encoderCount
-	r.admission.Unlock()
 	report.QueuedBroadcasters += counts.QueuedByOrigins
 	if r.upstream.IsIsolated() {
 		report.Free, report.ReserveFree, report.Spare = 0, 0, 0

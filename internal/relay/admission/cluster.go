@@ -121,6 +121,8 @@ type cluster struct {
 
 // SetView updates the peers and the reserve. Call SetLoads afterwards.
 func (c *Controller) SetView(view *topology.View) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	k := &c.cluster
 	k.removeChangedPeers(view)
 	k.regionEdges = nil
@@ -153,7 +155,7 @@ func (c *Controller) SetView(view *topology.View) {
 			k.regionFallbacks.add(p, p.EgressRate*k.shares.reserve)
 		}
 	}
-	c.SetLinkRate(c.linkRate)
+	c.setLinkRate(c.linkRate)
 }
 
 // removeChangedPeers keeps the peers whose entry view shares with the previous view. Every relay applies
@@ -176,6 +178,12 @@ func (k *cluster) removeChangedPeers(view *topology.View) {
 
 // SetLoads renews the redirect budgets from the directory's latest hint.
 func (c *Controller) SetLoads(loads *topology.Loads) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.setLoads(loads)
+}
+
+func (c *Controller) setLoads(loads *topology.Loads) {
 	k := &c.cluster
 	k.loadsAt, k.nextCapacityAt = loads.ReceivedAt, time.Time{}
 	if loads.NextCapacityIn > 0 {
@@ -280,7 +288,7 @@ func (c *Controller) refreshStaleLoads(now time.Time) {
 		free := assumedFreeShare * p.EgressRate
 		loads.Relays = append(loads.Relays, topology.RelayLoad{NodeID: p.ID, Free: free, ReserveFree: free + p.limits.resume - p.limits.viewer})
 	}
-	c.SetLoads(&loads)
+	c.setLoads(&loads)
 	c.cluster.gateways[0].budget = 0
 }
 
@@ -317,6 +325,12 @@ func (c *Controller) findGatherTarget(streamHash uint64, cost float64) (target *
 // PickFallbacks deals a client's fallbacks in proportion to the other relays'
 // reserves, within the region as far as its reserves suffice.
 func (c *Controller) PickFallbacks() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.pickFallbacks()
+}
+
+func (c *Controller) pickFallbacks() []string {
 	k := &c.cluster
 	urls := make([]string, 0, FallbackCount)
 	for attempt := 0; attempt < 4*FallbackCount && len(urls) < min(FallbackCount, len(k.peers)); attempt++ {
@@ -333,6 +347,8 @@ func (c *Controller) PickFallbacks() []string {
 
 // AreFallbacksUsable reports whether urls is still as good as what PickFallbacks would return.
 func (c *Controller) AreFallbacksUsable(urls []string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if len(urls) == 0 {
 		return len(c.cluster.peers) == 0
 	}

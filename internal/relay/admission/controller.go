@@ -1,11 +1,12 @@
 // Package admission decides whom a relay serves. It is pure: callers pass the
 // time and the cluster's state, and act on the returned decisions. Rates are
-// wire bytes per second. A Controller is not safe for concurrent use.
+// wire bytes per second. A Controller is safe for concurrent use: each method is atomic.
 package admission
 
 import (
 	"math"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -64,20 +65,28 @@ type Reservation struct {
 	RequestedCost float64 // of the requested rendition; never below Cost
 }
 
+// NewReservation returns what a viewer holds that is sent rendition and has requested another, both indexes into costs.
+func NewReservation(costs []float64, rendition, requested int) Reservation {
+	return Reservation{Cost: costs[rendition], RequestedCost: costs[max(rendition, requested)]}
+}
+
 // Controller is one relay's admission state.
 type Controller struct {
 	self     topology.Node
 	settings Settings
-	random   *rand.Rand
+
+	mutex  sync.Mutex // guards all fields below; only exported methods lock it
+	random *rand.Rand
 
 	cluster cluster
 	limits  limits
 	// linkRate is the configured egress rate, or less while the link is found to be slower.
 	linkRate  float64
 	accepting bool
+	sealed    bool // the relay is empty, and admits nothing again
 
 	viewerRate, gatewayRate, parentRate, deficit float64
-	viewerCount, broadcasterCount                int
+	viewerCount, broadcasterCount, encoderCount  int
 	meanCost                                     float64 // of recently requested renditions; 0 until one is known
 
 	queue      queue
@@ -96,40 +105,97 @@ func NewController(self topology.Node, settings Settings, seed uint64) *Controll
 		settings.ReserveFactor = DefaultReserveFactor
 	}
 	c := &Controller{self: self, settings: settings, random: rand.New(rand.NewPCG(seed, 0)), popularity: popularity{counts: map[uint64]float64{}}}
-	c.SetLinkRate(self.EgressRate)
+	c.setLinkRate(self.EgressRate)
 	c.joinTokens = joinBurst.Seconds() * c.linkRate
 	return c
 }
 
 // SetAccepting opens or closes the relay. A closed relay redirects everyone.
-func (c *Controller) SetAccepting(accepting bool) { c.accepting = accepting }
+func (c *Controller) SetAccepting(accepting bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.accepting = accepting && !c.sealed
+}
 
 // IsAccepting reports whether the relay is open.
-func (c *Controller) IsAccepting() bool { return c.accepting }
+func (c *Controller) IsAccepting() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.accepting
+}
+
+// Seal closes the relay for good if it has no client, and reports whether this call did so.
+// Every client reserves before it attaches, so none can attach afterwards.
+func (c *Controller) Seal() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sealed || c.countClients()+c.encoderCount > 0 {
+		return false
+	}
+	c.sealed, c.accepting = true, false
+	return true
+}
+
+// HasClients reports whether a viewer, a broadcaster or an encoder is attached.
+func (c *Controller) HasClients() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.countClients()+c.encoderCount > 0
+}
 
 // SetLinkRate sets the rate that the link really carries.
 func (c *Controller) SetLinkRate(rate float64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.setLinkRate(rate)
+}
+
+func (c *Controller) setLinkRate(rate float64) {
 	c.linkRate = rate
 	c.limits = c.cluster.shares.getLimits(c.self.Tier, rate)
 }
 
 // SuspendJoins admits no newcomer until the next Tick, so that a late fan-out can catch up.
-func (c *Controller) SuspendJoins() { c.joinTokens = min(c.joinTokens, 0) }
+func (c *Controller) SuspendJoins() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.joinTokens = min(c.joinTokens, 0)
+}
 
 // SetParentRate sets the rate promised to subscribing relays.
-func (c *Controller) SetParentRate(rate float64) { c.parentRate = rate }
+func (c *Controller) SetParentRate(rate float64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.parentRate = rate
+}
 
 // GetReserved returns the rate reserved for all duties.
-func (c *Controller) GetReserved() float64 { return c.viewerRate + c.gatewayRate + c.parentRate }
+func (c *Controller) GetReserved() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getReserved()
+}
+
+func (c *Controller) getReserved() float64 {
+	return c.viewerRate + c.gatewayRate + c.parentRate
+}
 
 // CountClients returns the number of viewers and broadcasters that hold a reservation.
-func (c *Controller) CountClients() int { return c.viewerCount + c.broadcasterCount }
+func (c *Controller) CountClients() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.countClients()
+}
+
+func (c *Controller) countClients() int {
+	return c.viewerCount + c.broadcasterCount
+}
 
 // getFreeCapacity returns the rate left below limit, or less if connections are scarcer than bandwidth.
 func (c *Controller) getFreeCapacity(limit float64) float64 {
-	capacity := limit - c.GetReserved()
+	capacity := limit - c.getReserved()
 	if c.settings.MaxConnections > 0 && c.limits.resume > 0 {
-		connections := float64(c.settings.MaxConnections)*min(limit/c.limits.resume, 1) - float64(c.CountClients())
+		connections := float64(c.settings.MaxConnections)*min(limit/c.limits.resume, 1) - float64(c.countClients())
 		if connections < 1 || c.meanCost > 0 {
 			capacity = min(capacity, max(math.Floor(connections), 0)*c.meanCost)
 		}
@@ -150,6 +216,8 @@ func (c *Controller) getJoinCapacity() float64 {
 
 // Tick advances the estimates and the queue.
 func (c *Controller) Tick(now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	elapsed := now.Sub(c.tickedAt)
 	if c.tickedAt.IsZero() {
 		elapsed = TickInterval
@@ -170,7 +238,7 @@ func (c *Controller) Tick(now time.Time) {
 	c.lastDemand, c.lastDutyRate, c.spilled, c.released = demand, dutyRate, 0, 0
 
 	// A first segment is, on average, half a segment more than the steady rate.
-	spare := max(c.linkRate*PaceShare-c.GetReserved(), 0)
+	spare := max(c.linkRate*PaceShare-c.getReserved(), 0)
 	c.joinTokens = min(c.joinTokens+2*spare*seconds, joinBurst.Seconds()*c.linkRate)
 	c.queue.setMinimumWait(max(c.getJoinCapacity(), 0) + c.releaseSpeed + c.cluster.spillSpeed)
 }
@@ -182,26 +250,52 @@ func getSmoothingWeight(elapsed, timeConstant time.Duration) float64 {
 // GetUpgradeCapacity returns the rate that upgrades may take now: what is left
 // after the queue and after the newcomers expected within surgeHorizon.
 func (c *Controller) GetUpgradeCapacity() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getUpgradeCapacity()
+}
+
+func (c *Controller) getUpgradeCapacity() float64 {
 	expected := max(c.growth, 0)*surgeHorizon.Seconds() + max(c.queue.total.rate, c.cluster.queuedRatePerRelay)
 	return c.getJoinCapacity() - c.limits.upgradeMargin - max(expected-c.cluster.cloudFreePerRelay, 0)
 }
 
+// UpgradeViewer raises a reservation to its requested cost, and reports whether the upgrade capacity allowed that.
+func (c *Controller) UpgradeViewer(current Reservation) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if current.RequestedCost-current.Cost > c.getUpgradeCapacity() {
+		return false
+	}
+	c.changeReservation(current, Reservation{Cost: current.RequestedCost, RequestedCost: current.RequestedCost})
+	return true
+}
+
 // ChangeReservation replaces a viewer's reservation, for an upgrade or a new broadcast.
 func (c *Controller) ChangeReservation(previous, next Reservation) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.changeReservation(previous, next)
+}
+
+func (c *Controller) changeReservation(previous, next Reservation) {
 	c.viewerRate += next.Cost - previous.Cost
 	c.deficit += (next.RequestedCost - next.Cost) - (previous.RequestedCost - previous.Cost)
 }
 
-// FitRendition returns what a running viewer gets when a new broadcast changes the costs: the highest rendition from
-// lowest to highest for which its reservation, plus capacity on the link, is enough. fits is false if there is none.
+// RepriceViewer moves a running viewer to a new broadcast's costs, at the highest rendition from lowest to highest for
+// which current, plus the free capacity, is enough. If there is none, fits is false and the viewer still holds current.
 // The rest of the reserve stays free, because the other streams need it for failover.
-func (c *Controller) FitRendition(current Reservation, costs []float64, lowest, highest int) (rendition int, fits bool) {
+func (c *Controller) RepriceViewer(current Reservation, costs []float64, lowest, highest, requested int) (rendition int, fits bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for rendition = highest; rendition >= lowest; rendition-- {
 		limit := c.limits.drain
 		if rendition == lowest {
 			limit = c.limits.displaced
 		}
-		if costs[rendition]-current.Cost <= max(limit-c.GetReserved(), 0) || isAdmissionDisabled {
+		if costs[rendition]-current.Cost <= max(limit-c.getReserved(), 0) || isAdmissionDisabled {
+			c.changeReservation(current, NewReservation(costs, rendition, requested))
 			return rendition, true
 		}
 	}
@@ -210,7 +304,9 @@ func (c *Controller) FitRendition(current Reservation, costs []float64, lowest, 
 
 // ReleaseViewer frees an admitted viewer's reservation.
 func (c *Controller) ReleaseViewer(reservation Reservation) {
-	c.ChangeReservation(reservation, Reservation{})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.changeReservation(reservation, Reservation{})
 	c.released += reservation.Cost
 	if c.viewerCount--; c.viewerCount == 0 {
 		c.viewerRate, c.deficit = 0, 0 // discard rounding errors
@@ -219,6 +315,9 @@ func (c *Controller) ReleaseViewer(reservation Reservation) {
 
 // FillReport sets the fields of report that admission owns.
 func (c *Controller) FillReport(report *topology.Report) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	report.Sealed, report.Encoders = c.sealed, c.encoderCount
 	report.Limit = c.limits.viewer
 	report.ViewerRate, report.GatewayRate, report.ParentRate = c.viewerRate, c.gatewayRate, c.parentRate
 	report.Deficit = max(c.deficit, 0)
@@ -227,6 +326,6 @@ func (c *Controller) FillReport(report *topology.Report) {
 	report.QueuedViewers, report.QueuedBroadcasters = c.queue.total.viewerCount, c.queue.total.broadcasterCount
 	if c.accepting {
 		report.Free, report.ReserveFree = max(c.getJoinCapacity(), 0), max(c.getFreeCapacity(c.limits.resume), 0)
-		report.Spare = min(max(c.GetUpgradeCapacity()-c.deficit, 0), report.Free)
+		report.Spare = min(max(c.getUpgradeCapacity()-c.deficit, 0), report.Free)
 	}
 }

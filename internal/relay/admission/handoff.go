@@ -20,19 +20,23 @@ const (
 
 // GetOverload returns the rate that must leave at once for the link to carry the rest.
 func (c *Controller) GetOverload() float64 {
-	if isAdmissionDisabled || c.GetReserved() <= lastResortShare*c.linkRate {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isAdmissionDisabled || c.getReserved() <= lastResortShare*c.linkRate {
 		return 0
 	}
-	return c.GetReserved() - c.limits.drain
+	return c.getReserved() - c.limits.drain
 }
 
 // GetViewerSurplus returns the requested rate of the viewers that should move,
 // if there is capacity elsewhere: to restore the reserve, and to be upgraded.
 func (c *Controller) GetViewerSurplus() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.cluster.rebalance.budget <= 0 {
 		return 0
 	}
-	surplus := c.GetReserved() + c.deficit - c.limits.smallStream
+	surplus := c.getReserved() + c.deficit - c.limits.smallStream
 	if c.deficit > 0 {
 		surplus = c.deficit - c.getJoinCapacity() + c.limits.upgradeMargin
 	}
@@ -43,14 +47,18 @@ func (c *Controller) GetViewerSurplus() float64 {
 // relay's headroom. They move into the others' reserves, ahead of the queue,
 // because nothing else can absorb the failure of another central relay.
 func (c *Controller) GetCentralViewerExcess() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.self.Tier != topology.TierCentral {
 		return 0
 	}
-	return min(c.GetReserved()-c.limits.broadcaster, c.viewerRate, maxRebalanceShare*c.linkRate)
+	return min(c.getReserved()-c.limits.broadcaster, c.viewerRate, maxRebalanceShare*c.linkRate)
 }
 
 // GetBroadcasterSurplus returns the rate of the broadcasters that should move when there is capacity elsewhere.
 func (c *Controller) GetBroadcasterSurplus() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.self.Tier != topology.TierCentral {
 		return c.gatewayRate
 	}
@@ -60,6 +68,8 @@ func (c *Controller) GetBroadcasterSurplus() float64 {
 // PickViewerTarget returns the base URL to hand off a viewer of the given cost
 // to. It returns false once the capacity elsewhere is used up until the next hint.
 func (c *Controller) PickViewerTarget(reason wire.HandoffReason, cost float64) (string, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	k := &c.cluster
 	var target *peer
 	switch reason {
@@ -77,6 +87,8 @@ func (c *Controller) PickViewerTarget(reason wire.HandoffReason, cost float64) (
 
 // PickBroadcasterTarget is PickViewerTarget for a broadcaster.
 func (c *Controller) PickBroadcasterTarget(reason wire.HandoffReason, cost float64) (string, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	k := &c.cluster
 	central, cloud, edge := &k.gateways[0], &k.gateways[1], &k.gateways[2]
 	var target *peer

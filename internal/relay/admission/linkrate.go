@@ -65,7 +65,9 @@ func (d *Delivery) Add(other Delivery) {
 // per connection than viewers do, and so suffer first. Where they are most of the load and nodeLinksLate is false,
 // late viewers have slow paths of their own.
 func (c *Controller) SelectLinkEvidence(delivery Delivery, nodeLinksLate bool) Delivery {
-	if !nodeLinksLate && c.viewerRate < c.GetReserved()/2 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !nodeLinksLate && c.viewerRate < c.getReserved()/2 {
 		return Delivery{WriteLag: delivery.WriteLag}
 	}
 	return delivery

@@ -40,11 +40,13 @@ type ViewerRequest struct {
 
 // GetReservation returns what the viewer holds once admitted at rendition.
 func (r *ViewerRequest) GetReservation(rendition int) Reservation {
-	return Reservation{Cost: r.Costs[rendition], RequestedCost: r.Costs[max(rendition, r.Requested)]}
+	return NewReservation(r.Costs, rendition, r.Requested)
 }
 
 // AdmitViewer decides a viewer's request. After Admit, the caller must call ReleaseViewer.
 func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if request.Resume {
 		return c.admitResumingViewer(now, request)
 	}
@@ -56,7 +58,7 @@ func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision
 	if request.Costs != nil {
 		requestedCost = request.Costs[rendition]
 		c.recordRequestedCost(requestedCost)
-		if request.AcceptLower && !c.settings.DisableAdmitLow && c.GetUpgradeCapacity() < requestedCost+c.deficit {
+		if request.AcceptLower && !c.settings.DisableAdmitLow && c.getUpgradeCapacity() < requestedCost+c.deficit {
 			rendition = 0
 		}
 		cost = request.Costs[rendition]
@@ -80,7 +82,7 @@ func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision
 	}
 	// The same capacity is asked of every rendition, or cheap ones would always overtake expensive ones.
 	fits := capacity > 0 && capacity >= max(c.meanCost, cost/2) && c.getFreeCapacity(c.limits.resume) >= min(cost, c.meanCost) &&
-		c.GetReserved()+cost <= c.limits.resume && c.joinTokens > 0
+		c.getReserved()+cost <= c.limits.resume && c.joinTokens > 0
 	switch {
 	case c.accepting && (isAdmissionDisabled || isTurn && fits):
 		if request.Costs == nil {
@@ -141,7 +143,7 @@ func (c *Controller) decideResume(now time.Time, client Client, entry queueSize,
 		limit = lastResortShare * c.linkRate
 	}
 	switch {
-	case c.accepting && c.getFreeCapacity(limit) >= min(entry.rate, c.meanCost) && c.GetReserved()+entry.rate <= limit:
+	case c.accepting && c.getFreeCapacity(limit) >= min(entry.rate, c.meanCost) && c.getReserved()+entry.rate <= limit:
 		return Decision{}, true
 	case client.Handoff == wire.HandoffRebalance || client.Handoff == wire.HandoffDrain:
 		return Decision{Action: Decline, RetryAfter: declineRetryAfter}, false
@@ -166,7 +168,7 @@ func (c *Controller) repeatRefusal(now time.Time, client Client) Decision {
 }
 
 func (c *Controller) reserveViewer(request *ViewerRequest, rendition int) Decision {
-	c.ChangeReservation(Reservation{}, request.GetReservation(rendition))
+	c.changeReservation(Reservation{}, request.GetReservation(rendition))
 	c.viewerCount++
 	return Decision{Action: Admit, Rendition: rendition}
 }

@@ -66,13 +66,11 @@ func (e *Edge) admitWithStatus(ctx context.Context, request *wire.WatchRequest, 
 		} else if e.Upstream.IsIsolated() {
 			return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay reaches no upstream")
 		}
-		e.Admission.Lock()
 		decision := e.Admission.AdmitViewer(now, &query)
 		var fallbacks []string
 		if decision.Action == admission.Admit {
 			fallbacks = e.Admission.PickFallbacks()
 		}
-		e.Admission.Unlock()
 
 		if decision.Action != admission.Subscribe {
 			e.metrics.decisions[decision.Action].Inc()

@@ -36,7 +36,7 @@ type Options struct {
 	Keys                 *auth.Keys
 	Table                *live.Table
 	Upstream             Upstream
-	Admission            *admission.Shared
+	Admission            *admission.Controller
 	Limiter              *budget.Limiter
 	EgressRate           float64
 	RequirePlaybackToken bool

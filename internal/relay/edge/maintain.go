@@ -18,24 +18,15 @@ const (
 // UpgradeViewers raises viewers to their requested rendition, as far as admission has capacity.
 func (e *Edge) UpgradeViewers() {
 	e.runOnWorkers(func(worker *fanout.Worker) {
-		var upgraded []*fanout.Viewer
 		now := time.Now()
-		e.Admission.Lock()
-		capacity := e.Admission.GetUpgradeCapacity()
 		worker.VisitAll(func(v *fanout.Viewer) bool {
-			s := getSession(v)
-			if step := s.reservation.RequestedCost - s.reservation.Cost; s.rendition < s.requested && step <= capacity && !s.isLeaving(now) {
-				capacity -= step
-				s.setRendition(s.requested)
-				upgraded = append(upgraded, v)
+			if s := getSession(v); s.rendition < s.requested && !s.isLeaving(now) && e.Admission.UpgradeViewer(s.reservation) {
+				s.rendition, s.reservation.Cost = s.requested, s.reservation.RequestedCost
+				v.Upgrade(uint8(s.rendition))
+				e.metrics.upgrades.Inc()
 			}
-			return capacity > 0
+			return true
 		})
-		e.Admission.Unlock()
-		for _, v := range upgraded {
-			v.Upgrade(uint8(getSession(v).rendition))
-		}
-		e.metrics.upgrades.Add(float64(len(upgraded)))
 	})
 }
 
@@ -43,8 +34,6 @@ func (e *Edge) UpgradeViewers() {
 func (e *Edge) RefreshSessions() {
 	e.runOnWorkers(func(worker *fanout.Worker) {
 		now, count := time.Now(), 0
-		e.Admission.Lock()
-		defer e.Admission.Unlock()
 		worker.VisitAll(func(v *fanout.Viewer) bool {
 			s := getSession(v)
 			// Renewals are spread by session, so that viewers that joined together are not renewed together.
@@ -114,9 +103,7 @@ func (e *Edge) HandOffStreams(streams []string) {
 }
 
 func (e *Edge) handOffViewer(v *fanout.Viewer, reason wire.HandoffReason, cost float64, now time.Time) bool {
-	e.Admission.Lock()
 	url, found := e.Admission.PickViewerTarget(reason, cost)
-	e.Admission.Unlock()
 	if found {
 		getSession(v).handedOffAt = now
 		v.SendRecord(wire.Handoff{URL: url, Reason: reason})

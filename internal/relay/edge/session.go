@@ -54,8 +54,6 @@ func (s *session) newRecordWithTicket(kind auth.TicketKind, rendition int, now t
 
 // Release implements fanout.Session.
 func (s *session) Release() {
-	s.edge.Admission.Lock()
-	defer s.edge.Admission.Unlock()
 	s.edge.Admission.ReleaseViewer(s.reservation)
 }
 
@@ -75,27 +73,16 @@ func (s *session) HandleBroadcast(v *fanout.Viewer, broadcast *segment.Broadcast
 	if lowered || s.acceptsLower {
 		lowest = 0
 	}
-	s.edge.Admission.Lock()
-	rendition, fits := s.edge.Admission.FitRendition(s.reservation, computeCosts(broadcast.Renditions), lowest, highest)
-	if fits {
-		s.setRendition(rendition)
-	}
-	s.edge.Admission.Unlock()
+	costs := computeCosts(broadcast.Renditions)
+	rendition, fits := s.edge.Admission.RepriceViewer(s.reservation, costs, lowest, highest, s.requested)
 	if !fits {
 		s.broadcast = previousBroadcast // the record's rendition is an index into it
 		v.CloseWithRecord(s.newRecordWithTicket(auth.TicketDisplaced, previous, time.Now()))
 		return
 	}
+	s.rendition, s.reservation = rendition, admission.NewReservation(costs, rendition, s.requested)
 	if rendition != previous {
 		v.Move(uint8(rendition))
 	}
 	v.SendRecord(s.newRecord(rendition, time.Now()))
-}
-
-// setRendition reprices the reservation. The caller holds the admission mutex.
-func (s *session) setRendition(rendition int) {
-	renditions := s.broadcast.Renditions
-	next := admission.Reservation{Cost: computeCost(renditions[rendition]), RequestedCost: computeCost(renditions[s.requested])}
-	s.edge.Admission.ChangeReservation(s.reservation, next)
-	s.rendition, s.reservation = rendition, next
 }

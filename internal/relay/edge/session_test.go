@@ -39,7 +39,7 @@ func startEdge(t *testing.T) (*edge.Edge, string) {
 	requireNoError(t, auth.CreateKeys(keyDirectory))
 	keys, err := auth.LoadRoleKeys(keyDirectory, topology.RoleRelay)
 	requireNoError(t, err)
-	shared := &admission.Shared{Controller: admission.NewController(topology.Node{Tier: topology.TierEdge, EgressRate: linkRate}, admission.Settings{DisableAdmitLow: true}, 1)}
+	shared := admission.NewController(topology.Node{Tier: topology.TierEdge, EgressRate: linkRate}, admission.Settings{DisableAdmitLow: true}, 1)
 	shared.SetAccepting(true)
 	started, err := edge.Start(t.Context(), edge.Options{
 		Keys: keys, Table: live.NewOriginTable(), Upstream: connectedUpstream{}, Admission: shared, Limiter: budget.NewLimiter(linkRate),
@@ -97,9 +97,7 @@ func TestHigherBitratesNeverOverfillTheLink(t *testing.T) {
 			setBroadcast(e, "star", 2, 0.02, test.highShare)
 			counts := e.CountViewers() // the worker applies the status first
 			var report topology.Report
-			e.Admission.Lock()
 			e.Admission.FillReport(&report)
-			e.Admission.Unlock()
 			if report.ViewerRate > 0.95*linkRate || report.Deficit > 0 != test.expectsDeficit || counts["other"] != 5 || counts["star"] != test.expectedViewerCount {
 				t.Errorf("viewers = %v and report = %+v, expected %+v within the link, and 5 viewers of the other stream", counts, report, test)
 			}

@@ -45,7 +45,7 @@ type Options struct {
 	Admit func(context.Context, *wire.WatchRequest) edge.Outcome
 	// IsLost reports whether a stream has no source at this relay.
 	IsLost    func(stream string) bool
-	Admission *admission.Shared
+	Admission *admission.Controller
 	Limiter   *budget.Limiter
 	// GetView returns nil until the relay knows the cluster.
 	GetView func() *topology.View

@@ -89,7 +89,7 @@ func startRelay(t *testing.T, keys *auth.Keys, nodeID string, isSecure bool) *te
 	}
 	self := view.Nodes[nodeID]
 	self.PublicURL, self.EgressRate = listener.URL, testLinkRate
-	shared := &admission.Shared{Controller: admission.NewController(*self, admission.Settings{}, 1)}
+	shared := admission.NewController(*self, admission.Settings{}, 1)
 	shared.SetAccepting(true)
 	limiter, registry := budget.NewLimiter(testLinkRate), prometheus.NewRegistry()
 	viewers, err := edge.Start(t.Context(), edge.Options{Keys: keys, Table: table, Upstream: connectedUpstream{}, Admission: shared, Limiter: limiter, Registerer: registry})
@@ -166,8 +166,6 @@ func (r *testRelay) join(t *testing.T, query string) string {
 }
 
 func (r *testRelay) getReport() (report topology.Report) {
-	r.Admission.Lock()
-	defer r.Admission.Unlock()
 	r.Admission.FillReport(&report)
 	return report
 }
@@ -244,10 +242,8 @@ func TestSessionMovesToAnotherRelay(t *testing.T) {
 	if first.Evict(testLinkRate) != testLinkRate {
 		t.Fatal("a session was evicted although no other relay is known to have capacity")
 	}
-	first.Admission.Lock()
 	first.Admission.SetView(first.GetView())
 	first.Admission.SetLoads(&topology.Loads{Relays: []topology.RelayLoad{{NodeID: "edge-1", ReserveFree: testLinkRate}}})
-	first.Admission.Unlock()
 	if remaining := first.Evict(testLinkRate); remaining == testLinkRate || first.getReport().Viewers != 1 {
 		t.Fatalf("%d viewers are left, expected the one that cannot move", first.getReport().Viewers)
 	}
@@ -255,9 +251,7 @@ func TestSessionMovesToAnotherRelay(t *testing.T) {
 	first.fetch(t, fixed+"1/"+playlistName, http.StatusOK)
 
 	second.fetch(t, FormatEntryPath("shop"), http.StatusTemporaryRedirect)
-	second.Admission.Lock()
 	second.Admission.SetAccepting(false)
-	second.Admission.Unlock()
 	second.fetch(t, fixed+"1/"+playlistName, http.StatusNotFound)
 	if manifest := second.fetch(t, fixed+steeringName+"?_HLS_pathway=p", http.StatusOK); strings.Contains(manifest, fixed) || !second.IsSteering() {
 		t.Errorf("a player that follows steering did not get a ticket that says so: %s", manifest)

@@ -145,14 +145,12 @@ func (s *Server) priceSession(current *session, broadcast *segment.Broadcast, mu
 	rendition := broadcast.Renditions[min(current.claim.ceiling, len(broadcast.Renditions)-1)]
 	cost := budget.GetWireRate(rendition.Bitrate, 1, 0) + pollRate
 	next := admission.Reservation{Cost: cost, RequestedCost: cost}
-	s.Admission.Lock()
-	if _, fits := s.Admission.FitRendition(current.reservation, []float64{cost}, 0, 0); mustFit && !fits {
-		s.Admission.Unlock()
+	if !mustFit {
+		s.Admission.ChangeReservation(current.reservation, next)
+	} else if _, fits := s.Admission.RepriceViewer(current.reservation, []float64{cost}, 0, 0, 0); !fits {
 		s.evictSession(current)
 		return
 	}
-	s.Admission.ChangeReservation(current.reservation, next)
-	s.Admission.Unlock()
 	current.reservation, current.pricedEpoch = next, broadcast.Epoch
 	current.budgetRate.Store(int64(budgetFactor * cost))
 }
@@ -164,8 +162,6 @@ func (s *Server) repriceSession(current *session) {
 }
 
 func (s *Server) releaseReservation(reservation admission.Reservation) {
-	s.Admission.Lock()
-	defer s.Admission.Unlock()
 	s.Admission.ReleaseViewer(reservation)
 }
 
@@ -174,9 +170,7 @@ func (s *Server) tryHandOff(current *session, reason wire.HandoffReason) bool {
 	if !current.claim.isMovable || current.isEvicted.Load() {
 		return false
 	}
-	s.Admission.Lock()
 	_, hasCapacity := s.Admission.PickViewerTarget(reason, current.reservation.Cost)
-	s.Admission.Unlock()
 	if hasCapacity {
 		s.evictSession(current)
 	}
