@@ -39,7 +39,7 @@ func newRootCommand() *cobra.Command {
 	addGroup("Run a cluster", newInitCommand(), newDirectoryCommand(), newOriginCommand(), newRelayCommand(), newRotateKeysCommand())
 	addGroup("Operate a cluster", newStatusCommand(), newNodeGroupCommand(), newStreamCommand(), newSaleCommand(), newExportCommand(), newTokenCommand(), newDashboardCommand())
 	addGroup("Test and plan", newSimulateCommand(), newChaosCommand(), newVerifyCommand(), newPlanCommand())
-	root.AddCommand(newVersionCommand(), newLoadWorkerCommand())
+	root.AddCommand(newVersionCommand(), newLoadWorkerCommand(), newFloodWorkerCommand())
 	return root
 }
 

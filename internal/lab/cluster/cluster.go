@@ -38,7 +38,7 @@ const (
 
 // Options configures a Cluster. Scenario, Layout, Network and Logger are required.
 type Options struct {
-	// Scenario supplies the topology and byte_divisor; nothing else of it is read.
+	// Scenario supplies the topology, byte_divisor and the tiers that a cpu_limit fault targets.
 	Scenario  *scenario.Scenario
 	Layout    *Layout
 	HostIndex int
@@ -79,7 +79,11 @@ type Cluster struct {
 	directory string
 	watchdog  *watchdog
 	keys      *auth.Keys
-	server    *http.Server
+	// cgroups is nil if no node needs a CPU quota.
+	cgroups *cgroupHierarchy
+	// certificate is empty if clients use plaintext.
+	certificate config.TLS
+	server      *http.Server
 	// serviceURLs and endpoints follow Layout.Hosts and Layout.Nodes.
 	serviceURLs []string
 	endpoints   []network.Endpoint
@@ -100,7 +104,7 @@ func New(options Options) (_ *Cluster, err error) {
 			c.Close()
 		}
 	}()
-	for _, step := range []func() error{c.createDirectories, c.loadKeys, c.startService, c.addOwnedNodes} {
+	for _, step := range []func() error{c.createDirectories, c.loadKeys, c.createCertificate, c.startService, c.addOwnedNodes} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -121,10 +125,15 @@ func (c *Cluster) createDirectories() (err error) {
 	if err != nil {
 		return fmt.Errorf("find the node binary: %w", err)
 	}
+	if needsCgroups(c.Scenario) {
+		if c.cgroups, err = findCgroupHierarchy(); err != nil {
+			return err
+		}
+	}
 	if c.directory, err = os.MkdirTemp(c.DataParent, "vokalo-data-"); err != nil {
 		return err
 	}
-	if c.watchdog, err = startWatchdog(c.directory); err != nil {
+	if c.watchdog, err = startWatchdog(c.directory, c.getCgroupPrefix()); err != nil {
 		return errors.Join(err, os.Remove(c.directory))
 	}
 	c.LogDirectory = cmp.Or(c.LogDirectory, filepath.Join(c.directory, "logs"))
@@ -194,15 +203,26 @@ func (c *Cluster) addNode(spec Spec, link network.Link) (*Node, error) {
 	if err := c.prepareDisk(settings, configPath, spec.Tier); err != nil {
 		return nil, fmt.Errorf("prepare node %s: %w", spec.ID, err)
 	}
+	if needsCgroup(c.Scenario, spec) {
+		var err error
+		if node.cgroup, err = c.cgroups.createGroup(c.getCgroupPrefix()+spec.ID, spec.CPUCores); err != nil {
+			return nil, fmt.Errorf("prepare node %s: %w", spec.ID, err)
+		}
+	}
 	node.newCommand = func() *exec.Cmd {
 		arguments := []string{c.Executable, string(getRole(spec.Tier)), "--config", configPath}
 		if c.LowerRelayPriority && isEdgeOrCloud(spec.Tier) {
 			// Only the nice program sets the priority before the first thread exists.
 			arguments = append([]string{"nice", "-n", "15"}, arguments...)
 		}
+		if node.cgroup != nil {
+			arguments = node.cgroup.wrapCommand(arguments)
+		}
 		command := c.NewCommand(arguments[0], arguments[1:]...)
-		// An explicit GOMAXPROCS in the environment comes later, and so prevails.
-		command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", getMaxProcs(spec.Tier, &settings))}, os.Environ()...)
+		// A node with a quota derives GOMAXPROCS from it. An explicit value in the environment comes later, and so prevails.
+		if spec.CPUCores == 0 {
+			command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", getMaxProcs(spec.Tier, &settings))}, os.Environ()...)
+		}
 		return command
 	}
 	c.mutex.Lock()

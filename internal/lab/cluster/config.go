@@ -19,11 +19,11 @@ import (
 
 // A node's listeners, as offsets from its first port.
 const (
-	nodePortOffset = iota
-	// publicPortOffset is a relay's client port, and a directory replica's admin port.
-	publicPortOffset
-	monitorPortOffset
-	rtmpPortOffset
+	nodePortOffset = 0
+	// publicPortOffset is a relay's entry port, and a directory replica's admin port.
+	publicPortOffset  = network.PublicPortOffset
+	monitorPortOffset = 2
+	rtmpPortOffset    = 3
 )
 
 const tokenLifetime = 7 * 24 * time.Hour
@@ -40,6 +40,14 @@ func GetPublicAddress(endpoint network.Endpoint) string {
 
 // GetPublicURL returns the base URL of a relay, or of a directory replica's admin API.
 func GetPublicURL(endpoint network.Endpoint) string { return "http://" + GetPublicAddress(endpoint) }
+
+// GetRelayURL is GetPublicURL for a relay of a cluster that may use TLS.
+func (c *Cluster) GetRelayURL(endpoint network.Endpoint) string {
+	if c.certificate.CertificateFile != "" {
+		return "https://" + GetPublicAddress(endpoint)
+	}
+	return GetPublicURL(endpoint)
+}
 
 // GetMonitorURL returns the base URL of a node's metrics.
 func GetMonitorURL(endpoint network.Endpoint) string {
@@ -161,7 +169,7 @@ func (c *Cluster) buildConfig(node *Node) config.Node {
 	default:
 		settings.Relay = config.Relay{
 			Tier: topology.Tier(node.Tier), Region: node.Region,
-			PublicListen: getListenAddress(publicPortOffset), PublicURL: GetPublicURL(endpoint),
+			PublicListen: getListenAddress(publicPortOffset), PublicURL: c.GetRelayURL(endpoint), TLS: c.certificate,
 		}
 		if c.EnableRTMP && node.Tier != scenario.TierCloud {
 			settings.Relay.RTMPListen = getListenAddress(rtmpPortOffset)

@@ -59,8 +59,10 @@ type Node struct {
 
 	dataDirectory string
 	logPath       string
-	newCommand    func() *exec.Cmd
-	reportCrash   func(error)
+	// cgroup is nil if the node never has a CPU quota.
+	cgroup      *cgroup
+	newCommand  func() *exec.Cmd
+	reportCrash func(error)
 
 	// mutex is held for the whole of each operation.
 	mutex     sync.Mutex

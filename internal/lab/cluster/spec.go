@@ -20,6 +20,8 @@ type Spec struct {
 	// IngressMbps and EgressMbps are real link rates; 0 is unlimited.
 	IngressMbps float64 `json:"ingress_mbps,omitempty"`
 	EgressMbps  float64 `json:"egress_mbps,omitempty"`
+	// CPUCores is the CPU quota; 0 is unlimited.
+	CPUCores float64 `json:"cpu_cores,omitempty"`
 }
 
 // GetRates returns the limits of the node's link.
@@ -40,25 +42,25 @@ func ListOwnedSpecs(s *scenario.Scenario) []Spec {
 		for _, hall := range topology.Halls {
 			specs = append(specs, Spec{
 				ID: fmt.Sprintf("origin-%s%d", hall, shard), Tier: scenario.TierOrigin, Hall: hall, Shard: shard,
-				IngressMbps: s.ScaleMbps(origins.IngressMbps), EgressMbps: s.ScaleMbps(origins.EgressMbps),
+				IngressMbps: s.ScaleMbps(origins.IngressMbps), EgressMbps: s.ScaleMbps(origins.EgressMbps), CPUCores: origins.CPUCores,
 			})
 		}
 	}
 	for index := range s.Topology.Central.Count {
-		specs = append(specs, newRelaySpec(fmt.Sprintf("central-%d", index+1), scenario.TierCentral, "", s.ScaleMbps(s.Topology.Central.Mbps)))
+		specs = append(specs, newRelaySpec(fmt.Sprintf("central-%d", index+1), scenario.TierCentral, "", s.ScaleMbps(s.Topology.Central.Mbps), s.Topology.Central.CPUCores))
 	}
 	for _, edge := range s.ListEdges() {
 		id := fmt.Sprintf("edge-%d-%d", edge.RegionIndex+1, edge.IndexInRegion+1)
-		specs = append(specs, newRelaySpec(id, scenario.TierEdge, edge.Region, s.ScaleMbps(edge.Mbps)))
+		specs = append(specs, newRelaySpec(id, scenario.TierEdge, edge.Region, s.ScaleMbps(edge.Mbps), s.Topology.Edges.CPUCores))
 	}
 	return specs
 }
 
 // NewCloudSpec returns the relay of the cloud instance id.
 func NewCloudSpec(s *scenario.Scenario, id string) Spec {
-	return newRelaySpec(id, scenario.TierCloud, "", s.ScaleMbps(s.Topology.Cloud.Mbps))
+	return newRelaySpec(id, scenario.TierCloud, "", s.ScaleMbps(s.Topology.Cloud.Mbps), s.Topology.Cloud.CPUCores)
 }
 
-func newRelaySpec(id string, tier scenario.Tier, region string, mbps float64) Spec {
-	return Spec{ID: id, Tier: tier, Region: region, IngressMbps: mbps, EgressMbps: mbps}
+func newRelaySpec(id string, tier scenario.Tier, region string, mbps, cpuCores float64) Spec {
+	return Spec{ID: id, Tier: tier, Region: region, IngressMbps: mbps, EgressMbps: mbps, CPUCores: cpuCores}
 }

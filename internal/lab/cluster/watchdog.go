@@ -10,9 +10,11 @@ import (
 )
 
 // cleanupScript waits for the end of its input, then kills process group $1 and
-// removes directory $2. The second attempt covers files that a dying process
-// created during the first. `command -p` finds the utilities whatever PATH is.
-const cleanupScript = `trap '' INT TERM HUP; read _; kill -s KILL -- "-$1"; command -p rm -rf -- "$2" || { command -p sleep 1; command -p rm -rf -- "$2"; }`
+// removes directory $2 and the cgroups whose path starts with $3, if that is set. The second attempt covers files that
+// a dying process created during the first, and a cgroup that it still occupied. `command -p` finds the utilities whatever PATH is.
+const cleanupScript = `trap '' INT TERM HUP; read _; kill -s KILL -- "-$1"; 
+remove() { for group in ${3:+"$3"*}; do [ ! -d "$group" ] || command -p rmdir -- "$group" || return; done; command -p rm -rf -- "$2"; }
+remove "$@" || { command -p sleep 1; remove "$@"; } || { command -p rm -rf -- "$2"; exit 1; }`
 
 // watchdog ends a cluster's processes and removes its directory when the
 // launcher exits, for any reason. It relies only on a pipe and /bin/sh, so it
@@ -25,7 +27,7 @@ type watchdog struct {
 	pipe *os.File
 }
 
-func startWatchdog(directory string) (*watchdog, error) {
+func startWatchdog(directory, cgroupPrefix string) (*watchdog, error) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -40,7 +42,7 @@ func startWatchdog(directory string) (*watchdog, error) {
 	}
 	w := &watchdog{pipe: writer}
 	if w.groupLeader, err = startShell("read _"); err == nil {
-		w.cleaner, err = startShell(cleanupScript, "vokalo-cleanup", strconv.Itoa(w.groupLeader.Process.Pid), directory)
+		w.cleaner, err = startShell(cleanupScript, "vokalo-cleanup", strconv.Itoa(w.groupLeader.Process.Pid), directory, cgroupPrefix)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start the cleanup process: %w", err), writer.Close())
@@ -59,7 +61,7 @@ func (w *watchdog) cleanUp() error {
 	err := w.cleaner.Wait()
 	w.groupLeader.Wait()
 	if err != nil {
-		return fmt.Errorf("remove the cluster's data directory: %w", err)
+		return fmt.Errorf("remove the cluster's data directory and cgroups: %w", err)
 	}
 	return nil
 }

@@ -36,6 +36,7 @@ type Limit struct {
 // without a suffix is a lower bound.
 var isMinimumByDefault = map[string]bool{
 	"join_answer_p99_s":        false,
+	"unanswered_joins":         false,
 	"wait_p99_s":               false,
 	"first_segment_p99_s":      false,
 	"delivery_p99_s":           false,

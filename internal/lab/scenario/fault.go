@@ -11,7 +11,12 @@ const (
 	ActionThrottle  Action = "throttle"
 	ActionDrain     Action = "drain"
 	ActionTakeover  Action = "takeover"
+	ActionCPULimit  Action = "cpu_limit"
+	ActionFlood     Action = "flood"
 )
+
+// UnknownStream is the Fault.Stream of a flood that asks for a new name each time.
+const UnknownStream = "unknown"
 
 // Tier is a kind of node or client.
 type Tier string
@@ -94,6 +99,12 @@ type Fault struct {
 	From      []Tier    `yaml:"from,flow,omitempty"`
 	Direction Direction `yaml:"direction,omitempty"`
 	Factor    float64   `yaml:"factor,omitempty"`
+
+	CPUCores float64 `yaml:"cpu_cores,omitempty"`
+
+	// RequestsPerS is a flood's rate at each target. Stream is a named channel, or UnknownStream.
+	RequestsPerS float64 `yaml:"requests_per_s,omitempty"`
+	Stream       string  `yaml:"stream,omitempty"`
 
 	WithinS float64 `yaml:"within_s,omitempty"`
 	// RejoinAfterS is nil when a drained node never rejoins.

@@ -35,6 +35,8 @@ type Rendition struct {
 
 // Topology lists the nodes of the cluster.
 type Topology struct {
+	// TLS is nil when clients use plaintext.
+	TLS       *TLS      `yaml:"tls,flow,omitempty"`
 	Edges     Edges     `yaml:"edges" required:"true"`
 	Central   Central   `yaml:"central,omitempty"`
 	Origins   Origins   `yaml:"origins" required:"true"`
@@ -43,10 +45,26 @@ type Topology struct {
 	Cloud *Cloud `yaml:"cloud,omitempty"`
 }
 
+// TLS describes the relays' certificate.
+type TLS struct {
+	Key KeyType `yaml:"key" required:"true"`
+}
+
+// KeyType is the algorithm of a certificate's key.
+type KeyType string
+
+// The key types.
+const (
+	KeyECDSA   KeyType = "ecdsa"
+	KeyRSA2048 KeyType = "rsa2048"
+)
+
 // Edges describes the edge relays. Mbps is cycled over all edges in file order.
 type Edges struct {
 	PerRegion Regions   `yaml:"per_region" required:"true"`
 	Mbps      []float64 `yaml:"mbps,flow" required:"true"`
+	// CPUCores is each node's CPU quota; 0 is unlimited.
+	CPUCores float64 `yaml:"cpu_cores,omitempty"`
 }
 
 // Regions is the per_region mapping in file order.
@@ -62,6 +80,8 @@ type Region struct {
 type Central struct {
 	Count int     `yaml:"count" required:"true"`
 	Mbps  float64 `yaml:"mbps"`
+	// CPUCores is each node's CPU quota; 0 is unlimited.
+	CPUCores float64 `yaml:"cpu_cores,omitempty"`
 }
 
 // Origins describes the shards of each hall. Rates are per shard.
@@ -69,6 +89,8 @@ type Origins struct {
 	Shards      int     `yaml:"shards" default:"1"`
 	IngressMbps float64 `yaml:"ingress_mbps" required:"true"`
 	EgressMbps  float64 `yaml:"egress_mbps" required:"true"`
+	// CPUCores is each node's CPU quota; 0 is unlimited.
+	CPUCores float64 `yaml:"cpu_cores,omitempty"`
 }
 
 // Directory describes the replicated directory.
@@ -83,6 +105,8 @@ type Cloud struct {
 	Initial int        `yaml:"initial,omitempty"`
 	BootS   []Boot     `yaml:"boot_s,flow,omitempty"`
 	Refuses []Interval `yaml:"refuses,flow,omitempty"`
+	// CPUCores is each node's CPU quota; 0 is unlimited.
+	CPUCores float64 `yaml:"cpu_cores,omitempty"`
 }
 
 // Boot is the outcome of one launch: a delay, or an instance that never starts.

@@ -27,6 +27,9 @@ const (
 	shareTolerance = 0.011
 	minPeriodS     = 0.01
 	maxRate        = 1e9
+	maxFloodRate   = 100_000
+	// minCPUCores is the kernel's least quota, 1 ms, in its longest period, 1 s.
+	minCPUCores, maxCPUCores = 0.001, 1024
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
@@ -48,6 +51,13 @@ func (v *validator) checkRange(key string, value, minimum, maximum float64) {
 }
 
 func (v *validator) checkRate(key string, value float64) { v.checkRange(key, value, 0.001, maxRate) }
+
+// checkCPUCores accepts 0, which is no quota.
+func (v *validator) checkCPUCores(key string, cores float64) {
+	if cores != 0 {
+		v.checkRange(key, cores, minCPUCores, maxCPUCores)
+	}
+}
 
 func (v *validator) checkName(key, name string, seen map[string]bool) {
 	v.require(namePattern.MatchString(name), key, "%q must be 1 to 64 letters, digits, '_', '.' or '-', and start with a letter or digit", name)
@@ -115,11 +125,18 @@ func (v *validator) checkTopology() {
 	v.checkRate("topology.origins.ingress_mbps", topology.Origins.IngressMbps)
 	v.checkRate("topology.origins.egress_mbps", topology.Origins.EgressMbps)
 	v.checkRange("topology.directory.replicas", float64(topology.Directory.Replicas), 1, 9)
+	if topology.TLS != nil {
+		checkChoice(v, "topology.tls.key", topology.TLS.Key, KeyECDSA, KeyRSA2048)
+	}
+	v.checkCPUCores("topology.edges.cpu_cores", topology.Edges.CPUCores)
+	v.checkCPUCores("topology.central.cpu_cores", topology.Central.CPUCores)
+	v.checkCPUCores("topology.origins.cpu_cores", topology.Origins.CPUCores)
 	cloud := topology.Cloud
 	if cloud == nil {
 		return
 	}
 	v.checkRate("topology.cloud.mbps", cloud.Mbps)
+	v.checkCPUCores("topology.cloud.cpu_cores", cloud.CPUCores)
 	v.checkRange("topology.cloud.quota", float64(cloud.Quota), 0, MaxNodeCount)
 	v.checkRange("topology.cloud.initial", float64(cloud.Initial), 0, float64(cloud.Quota))
 	for index, boot := range cloud.BootS {

@@ -17,7 +17,7 @@ func (v *validator) checkFaults() {
 	for index, fault := range v.Faults {
 		key := fmt.Sprintf("faults[%d]", index)
 		v.checkRange(key+".at_s", fault.AtS, 0, v.DurationS)
-		checkChoice(v, key+".action", fault.Action, ActionKill, ActionPause, ActionPartition, ActionThrottle, ActionDrain, ActionTakeover)
+		checkChoice(v, key+".action", fault.Action, ActionKill, ActionPause, ActionPartition, ActionThrottle, ActionDrain, ActionTakeover, ActionCPULimit, ActionFlood)
 		v.checkRange(key+".max_missed", float64(fault.MaxMissed), 0, MaxDurationS)
 		tier := fault.Target.Tier
 		if id := fault.Target.SameAs; id != "" {
@@ -29,7 +29,8 @@ func (v *validator) checkFaults() {
 			v.checkTarget(key+".target", fault.Target)
 		}
 		v.checkFaultOptions(key, fault)
-		v.require(fault.Action != ActionDrain || tier.IsRelay(), key+".target.tier", "drain needs a relay, got %q", tier)
+		v.require(fault.Action != ActionDrain && fault.Action != ActionFlood || tier.IsRelay(), key+".target.tier", "%s needs a relay, got %q", fault.Action, tier)
+		v.require(fault.Action != ActionCPULimit || !tier.IsClient(), key+".target.tier", "cpu_limit needs a node, got %q", tier)
 		v.require(fault.Action != ActionTakeover || tier == TierBroadcaster, key+".target.tier", "takeover needs a broadcaster, got %q", tier)
 		if fault.ID != "" {
 			_, isDuplicate := tiersByID[fault.ID]
@@ -71,7 +72,7 @@ func (v *validator) checkFaultOptions(key string, fault Fault) {
 	}
 	v.require(fault.Disk == DiskOld || fault.SnapshotAtS == 0, key+".snapshot_at_s", "applies only with disk: old")
 	v.checkRange(key+".snapshot_at_s", fault.SnapshotAtS, 0, max(0, fault.AtS))
-	if isApplicable("for_s", fault.ForS != 0, ActionPause, ActionPartition, ActionThrottle) {
+	if isApplicable("for_s", fault.ForS != 0, ActionPause, ActionPartition, ActionThrottle, ActionCPULimit, ActionFlood) {
 		v.checkRange(key+".for_s", fault.ForS, 0.001, MaxDurationS)
 	}
 	if isApplicable("from", len(fault.From) > 0, ActionPartition) {
@@ -85,6 +86,16 @@ func (v *validator) checkFaultOptions(key string, fault Fault) {
 	}
 	if isApplicable("factor", fault.Factor != 0, ActionThrottle) {
 		v.checkRange(key+".factor", fault.Factor, 1e-6, 1)
+	}
+	if isApplicable("cpu_cores", fault.CPUCores != 0, ActionCPULimit) {
+		v.checkRange(key+".cpu_cores", fault.CPUCores, minCPUCores, maxCPUCores)
+	}
+	if isApplicable("requests_per_s", fault.RequestsPerS != 0, ActionFlood) {
+		v.checkRange(key+".requests_per_s", fault.RequestsPerS, 0.001, maxFloodRate)
+		v.require(fault.MaxMissed == 0 && !fault.MayShed, key, "a flood allows no miss, so max_missed and may_shed do not apply")
+	}
+	if isApplicable("stream", fault.Stream != "", ActionFlood) {
+		v.require(fault.Stream == UnknownStream || v.FindChannel(fault.Stream) >= 0, key+".stream", "%q is neither a named channel nor %q", fault.Stream, UnknownStream)
 	}
 	if isApplicable("within_s", fault.WithinS != 0, ActionDrain) {
 		v.checkRange(key+".within_s", fault.WithinS, 0.001, MaxDurationS)

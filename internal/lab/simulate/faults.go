@@ -44,6 +44,8 @@ type nodeFaults struct {
 	snapshots map[int]*cluster.DiskSnapshot
 	// linkFaults holds the partitions and throttles by fault index.
 	linkFaults map[int]linkFault
+	// cpuLimits holds the cores of each cpu_limit by fault index.
+	cpuLimits map[int]float64
 }
 
 // resolution publishes a fault's targets to later same_as faults.
@@ -56,7 +58,7 @@ func (i *injector) getNodeFaults(node *cluster.Node) *nodeFaults {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.nodes[node.ID] == nil {
-		i.nodes[node.ID] = &nodeFaults{Node: node, snapshots: map[int]*cluster.DiskSnapshot{}, linkFaults: map[int]linkFault{}}
+		i.nodes[node.ID] = &nodeFaults{Node: node, snapshots: map[int]*cluster.DiskSnapshot{}, linkFaults: map[int]linkFault{}, cpuLimits: map[int]float64{}}
 	}
 	return i.nodes[node.ID]
 }
@@ -173,6 +175,13 @@ func (i *injector) applyFault(ctx context.Context, faultIndex int, node *nodeFau
 			i.holdFault(ctx, &event)
 		}
 		err = errors.Join(err, i.setLinkFault(node, faultIndex, nil))
+	case scenario.ActionCPULimit:
+		if err = node.setCPULimit(faultIndex, fault.CPUCores); err == nil {
+			i.holdFault(ctx, &event)
+		}
+		err = errors.Join(err, node.setCPULimit(faultIndex, 0))
+	case scenario.ActionFlood:
+		err = i.floodNode(ctx, node.Node, &event)
 	case scenario.ActionDrain:
 		err = i.drainNode(ctx, node, &event)
 	default:
@@ -221,6 +230,20 @@ func (i *injector) killNode(ctx context.Context, node *nodeFaults, event *verify
 		return diskErr
 	}
 	return errors.Join(diskErr, node.restartProcess())
+}
+
+// setCPULimit adds a cpu_limit, or removes it if cores is 0. The lowest quota applies.
+func (n *nodeFaults) setCPULimit(faultIndex int, cores float64) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.cpuLimits[faultIndex] = cores
+	quota := n.CPUCores
+	for _, limit := range n.cpuLimits {
+		if limit > 0 && (quota == 0 || limit < quota) {
+			quota = limit
+		}
+	}
+	return n.SetCPUQuota(quota)
 }
 
 // stopProcess kills the node and keeps it stopped until restartProcess.

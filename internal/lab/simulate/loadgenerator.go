@@ -42,7 +42,7 @@ func startLoad(ctx context.Context, c *cluster.Cluster, options Options) (*loadG
 	}
 	defer log.Close()
 	generator := &loadGenerator{config: load.Config{
-		Scenario: c.Scenario, EdgeURLs: c.ListAddresses(scenario.TierEdge, cluster.GetPublicURL),
+		Scenario: c.Scenario, EdgeURLs: c.ListAddresses(scenario.TierEdge, c.GetRelayURL),
 		PublishToken: token, OutputDirectory: options.OutputDirectory,
 		HostIndex: c.HostIndex, HostCount: len(c.Layout.Hosts),
 		EdgeHosts: c.Layout.ViewerHosts, BroadcasterHosts: c.Layout.ListHosts(scenario.TierBroadcaster),

@@ -21,6 +21,7 @@ type Metrics struct {
 	Goodput               []float64 `json:"goodput"`
 	Reach                 []float64 `json:"reach"`
 	JoinAnswerP99S        float64   `json:"join_answer_p99_s"`
+	UnansweredJoins       int64     `json:"unanswered_joins"`
 	WaitP99S              float64   `json:"wait_p99_s"`
 	FirstSegmentP99S      float64   `json:"first_segment_p99_s"`
 	DeliveryP99S          float64   `json:"delivery_p99_s"`
@@ -45,6 +46,7 @@ type Scalar struct {
 func (m Metrics) ListScalars() []Scalar {
 	return []Scalar{
 		{"join_answer_p99_s", m.JoinAnswerP99S},
+		{"unanswered_joins", float64(m.UnansweredJoins)},
 		{"wait_p99_s", m.WaitP99S},
 		{"first_segment_p99_s", m.FirstSegmentP99S},
 		{"delivery_p99_s", m.DeliveryP99S},
@@ -64,6 +66,7 @@ func (r *run) computeMetrics(details *Details) Metrics {
 	getP99 := func(h *histogram) float64 { return float64(h.getPercentile(99)) / 1000 }
 	metrics := Metrics{
 		JoinAnswerP99S:        getP99(&r.clients.JoinAnswer),
+		UnansweredJoins:       r.clients.Counters.UnansweredJoins,
 		WaitP99S:              getP99(&r.clients.Wait),
 		FirstSegmentP99S:      getP99(&r.clients.FirstSegment),
 		DeliveryP99S:          getP99(&r.clients.Delivery),

@@ -45,6 +45,8 @@ type Counters struct {
 	Handoffs         int64 `json:"handoffs"`
 	HandoffsDeclined int64 `json:"handoffs_declined"`
 	ConnectionsLost  int64 `json:"connections_lost"`
+	// UnansweredJoins counts the connections that a relay closed before the TLS handshake.
+	UnansweredJoins int64 `json:"unanswered_joins"`
 }
 
 func (c *Counters) merge(other Counters) {
@@ -57,6 +59,7 @@ func (c *Counters) merge(other Counters) {
 	c.Handoffs += other.Handoffs
 	c.HandoffsDeclined += other.HandoffsDeclined
 	c.ConnectionsLost += other.ConnectionsLost
+	c.UnansweredJoins += other.UnansweredJoins
 }
 
 // secondTally aggregates the viewers' events of one second of the run.

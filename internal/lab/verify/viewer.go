@@ -125,6 +125,14 @@ func (v *Viewer) RecordRefusal(now time.Duration, relay string, hasHint bool) {
 	v.refuse(now, relay, hasHint)
 }
 
+// RecordUnanswered records a connection that a relay closed before the TLS handshake. That is no refusal.
+func (v *Viewer) RecordUnanswered() {
+	if v.lockIfRunning() {
+		defer v.unlock()
+		v.shard.tally.Counters.UnansweredJoins++
+	}
+}
+
 // RecordEnd records an end record. It is a dropped session if the stream is live.
 func (v *Viewer) RecordEnd(now time.Duration) {
 	if v.lockIfRunning() {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os/exec"
+	"runtime"
 	"sync"
 )
 
@@ -54,6 +55,14 @@ func probePorts(endpoint Endpoint) error {
 		listener.Close()
 	}
 	return nil
+}
+
+// AddFloodAddresses relies on Linux, where all of 127.0.0.0/8 is local.
+func (*loopback) AddFloodAddresses() (netip.Prefix, error) {
+	if runtime.GOOS != "linux" {
+		return netip.Prefix{}, fmt.Errorf("a flood needs the loopback addresses of Linux, but the system is %s", runtime.GOOS)
+	}
+	return netip.MustParsePrefix("127.1.0.0/22"), nil
 }
 
 func (*loopback) GetLauncherAddress() netip.Addr { return loopbackAddress }

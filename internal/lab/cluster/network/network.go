@@ -21,8 +21,16 @@ const (
 )
 
 // ListenPortCount is the number of consecutive ports, from
-// Endpoint.FirstPort, on which a node may listen.
-const ListenPortCount = 4
+// Endpoint.FirstPort, on which a node may listen. FirstPort is a multiple of it.
+const ListenPortCount = 8
+
+// PublicPortOffset is the listener by which clients identify a node.
+const PublicPortOffset = 1
+
+// GetPublicAddress returns the public listener of the node that has a listener at address.
+func GetPublicAddress(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr(), address.Port()/ListenPortCount*ListenPortCount+PublicPortOffset)
+}
 
 // ErrUnshaped is returned by links that cannot be throttled or partitioned.
 var ErrUnshaped = errors.New("loopback links cannot be throttled or partitioned")
@@ -70,6 +78,8 @@ type Network interface {
 	Attach(index int, rates Rates) (Link, error)
 	// GetLauncherAddress returns the address at which nodes reach the caller.
 	GetLauncherAddress() netip.Addr
+	// AddFloodAddresses gives the caller 1,024 further source addresses, which this host's nodes can reach.
+	AddFloodAddresses() (netip.Prefix, error)
 	// Close removes every link.
 	Close() error
 }

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -46,9 +47,32 @@ type shaped struct {
 
 	mutex sync.Mutex
 	links []*shapedLink
+	// floodDevice is nil until it holds floodPrefix.
+	floodDevice netlink.Link
 }
 
 func (s *shaped) GetLauncherAddress() netip.Addr { return s.launcherAddress }
+
+// floodPrefix is on the loopback device, which makes each of its addresses local.
+var floodPrefix = netip.MustParsePrefix("10.202.0.0/22")
+
+func newFloodAddress() *netlink.Addr {
+	return &netlink.Addr{IPNet: &net.IPNet{IP: floodPrefix.Addr().AsSlice(), Mask: net.CIDRMask(floodPrefix.Bits(), 32)}}
+}
+
+func (s *shaped) AddFloodAddresses() (netip.Prefix, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	device, err := activateLoopback()
+	if err == nil {
+		err = netlink.AddrReplace(device, newFloodAddress())
+	}
+	if err != nil {
+		return netip.Prefix{}, fmt.Errorf("add addresses %s: %w", floodPrefix, err)
+	}
+	s.floodDevice = device
+	return floodPrefix, nil
+}
 
 func (s *shaped) Attach(index int, rates Rates) (Link, error) {
 	endpoint, err := s.addressing.getEndpoint(index)
@@ -118,6 +142,10 @@ func (s *shaped) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	err := s.addressing.restore()
+	if s.floodDevice != nil {
+		err = errors.Join(err, netlink.AddrDel(s.floodDevice, newFloodAddress()))
+		s.floodDevice = nil
+	}
 	for _, link := range s.links {
 		link.namespace.Close()
 	}

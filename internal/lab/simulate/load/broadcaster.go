@@ -119,6 +119,11 @@ func (s *broadcastSession) buildOptions() client.PublisherOptions {
 		ResendBuffer: max(time.Nanosecond, scenario.Seconds(w.scenario.Broadcasters.ResendBufferS)),
 		Dial:         s.uplink.dial, OnEvent: s.recordEvent,
 	}
+	if w.scenario.Topology.TLS != nil {
+		// Relays may share an IP address, under which the publisher would keep one session for all of them.
+		options.TLSConfig = newTLSConfig()
+		options.TLSConfig.ClientSessionCache = nil
+	}
 	for index, rendition := range w.scenario.Renditions {
 		options.Renditions = append(options.Renditions, client.Rendition{Name: rendition.Name, Bitrate: uint64(w.scenario.GetBitrate(index))})
 	}

@@ -21,6 +21,8 @@ const (
 	// viewersPerWorker keeps a worker below 20,000 descriptors, with a margin for racing
 	// attempts and for the sockets of viewers that left uncleanly.
 	viewersPerWorker = 10000
+	// tlsViewersPerWorker keeps the handshakes of a failover or a surge well within the limit on stalls.
+	tlsViewersPerWorker = 3000
 	// broadcasterWeight is the number of viewers that a broadcaster displaces.
 	broadcasterWeight = 12
 	// A worker is given about joinsPerBurst joins within burstWindowS, unless that
@@ -32,7 +34,7 @@ const (
 // differ between the hosts of a run. Its zero host fields mean a single host.
 type Config struct {
 	Scenario *scenario.Scenario
-	// EdgeURLs holds the base URL, http://IP:PORT, of each of Scenario.ListEdges.
+	// EdgeURLs holds the base URL, SCHEME://IP:PORT, of each of Scenario.ListEdges.
 	// Clients record and count relays by IP:PORT.
 	EdgeURLs []string
 	// PublishToken must permit every stream.
@@ -124,7 +126,11 @@ func (c Config) countHostWorkers(host int) int {
 		}
 		burst = max(burst, tail.Viewers.FindPeak()/weights*viewerShare)
 	}
-	return int(math.Ceil(max(1, peak/viewersPerWorker, min(maxBurstWorkers, burst/joinsPerBurst))))
+	capacity := float64(viewersPerWorker)
+	if s.Topology.TLS != nil {
+		capacity = tlsViewersPerWorker
+	}
+	return int(math.Ceil(max(1, peak/capacity, min(maxBurstWorkers, burst/joinsPerBurst))))
 }
 
 // getShare returns the fraction of hosts that equal host.

@@ -20,6 +20,8 @@ const (
 	// maxClosingSockets is the backlog above which closes keep up with arrivals.
 	maxClosingSockets = 2000
 	readBufferSize    = 256 << 10
+	// maxTLSRecordSize is the plaintext that earlier reads can add to one read.
+	maxTLSRecordSize = 16 << 10
 	// abandonedLifetime is how long a vanished viewer's socket stays silent.
 	abandonedLifetime = 20 * time.Second
 	// maxAbandonedSockets bounds those sockets in one worker; the oldest is then reset early.
@@ -38,15 +40,15 @@ type loop struct {
 	timers timerHeap
 	// sockets is indexed by descriptor.
 	sockets []*socket
-	// failures holds the errors of Open, which must not call the machine.
+	// failures holds the errors of new requests, which must not call the player that makes them.
 	failures []socketFailure
 	// closing lists the descriptors of viewers that have left cleanly.
 	closing []int
 	// abandoned lists silent sockets by closeAt.
-	abandoned  []abandonedSocket
-	readBuffer []byte
-	calls      chan func()
-	stopped    chan struct{}
+	abandoned                   []abandonedSocket
+	readBuffer, plaintextBuffer []byte
+	calls                       chan func()
+	stopped                     chan struct{}
 }
 
 type socketFailure struct {
@@ -62,7 +64,8 @@ type abandonedSocket struct {
 func newLoop(w *worker, p poller, t *ticker) *loop {
 	return &loop{
 		worker: w, poller: p, ticker: t, arrivals: w.plan.Viewers,
-		readBuffer: make([]byte, readBufferSize), calls: make(chan func()), stopped: make(chan struct{}),
+		readBuffer: make([]byte, readBufferSize), plaintextBuffer: make([]byte, readBufferSize+maxTLSRecordSize),
+		calls: make(chan func()), stopped: make(chan struct{}),
 	}
 }
 
@@ -146,11 +149,10 @@ func (l *loop) reportFailures() {
 	// A failure may open the next candidate, whose own failure is appended.
 	for index := 0; index < len(l.failures); index++ {
 		failure := l.failures[index]
-		if failed := failure.socket.viewer; failed.machine != nil {
-			now := l.getNow()
-			failed.observer.now = now
-			failed.machine.HandleFailure(now, failure.socket.connection, failure.err)
-			failed.finishEvent(now)
+		if failed := failure.socket.viewer; !failure.socket.isClosed {
+			failed.now = l.getNow()
+			failure.socket.handleFailure(failed.now, failure.err)
+			failed.finishEvent(failed.now)
 		}
 	}
 	clear(l.failures)

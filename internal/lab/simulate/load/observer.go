@@ -14,18 +14,15 @@ import (
 // viewerObserver implements playback.Observer. It compares every payload byte with
 // the broadcaster's, and passes what was read to the session's record.
 type viewerObserver struct {
-	worker     *worker
-	record     *verify.Viewer
-	streamHash uint64
-	// now is the time of the event being handled.
-	now time.Duration
+	*viewer
 	// key and isPayloadCorrect describe the segment being read.
-	key                                    synthetic.Key
-	isPayloadCorrect, isAdmitted, hasEnded bool
+	key              synthetic.Key
+	isPayloadCorrect bool
 }
 
 func (o *viewerObserver) OnAccept(relay string, session *wire.Session) {
 	o.isAdmitted = true
+	o.closeIdleSockets(0)
 	o.record.RecordAccept(o.now, getAddress(relay), session.Rendition)
 }
 
@@ -54,9 +51,9 @@ func (o *viewerObserver) OnPayload(header *segment.Segment, offset int, data []b
 }
 
 func (o *viewerObserver) OnSegment(header *segment.Segment, size int) {
-	rendition, s := int(header.Rendition), o.worker.scenario
+	rendition, s := int(header.Rendition), o.loop.scenario
 	o.record.RecordSegment(o.now, verify.Segment{
-		Sequence: uint64(header.Sequence), Rendition: rendition, CapturedAt: o.worker.convertWallTime(header.CaptureTime),
+		Sequence: uint64(header.Sequence), Rendition: rendition, CapturedAt: o.loop.convertWallTime(header.CaptureTime),
 		Correct: o.isPayloadCorrect && rendition < len(s.Renditions) && size == s.GetSegmentBytes(rendition),
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,7 +59,12 @@ long_tail: {viewers: [[0, 0], [1, 20]]}
 `
 
 func parseScenario(t *testing.T, extra string) *scenario.Scenario {
-	s, err := scenario.Parse("test.yaml", []byte(baseScenario+extra))
+	// A line of extra that is indented belongs to the topology.
+	file := baseScenario + extra
+	if topologyLine, rest, _ := strings.Cut(extra, "\n"); strings.HasPrefix(topologyLine, " ") {
+		file = strings.Replace(baseScenario, "topology:\n", "topology:\n"+topologyLine+"\n", 1) + rest
+	}
+	s, err := scenario.Parse("test.yaml", []byte(file))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -69,8 +75,9 @@ func parseScenario(t *testing.T, extra string) *scenario.Scenario {
 // status with the most admitted clients.
 func runLoad(t *testing.T, pollerName, extra string, alter func(*segment.Segment)) (report *verify.Report, busiest Status) {
 	t.Parallel()
-	cluster := startMockCluster(t, alter)
-	config := Config{Scenario: parseScenario(t, extra), EdgeURLs: cluster.urls, OutputDirectory: t.TempDir()}
+	s := parseScenario(t, extra)
+	cluster := startMockCluster(t, s.Topology.TLS != nil, alter)
+	config := Config{Scenario: s, EdgeURLs: cluster.urls, OutputDirectory: t.TempDir()}
 	pool, err := StartPool(t.Context(), config, func() *exec.Cmd {
 		command := exec.Command(os.Args[0])
 		command.Env, command.Stderr = append(os.Environ(), pollerVariable+"="+pollerName), os.Stderr
@@ -118,9 +125,11 @@ func expectNoWrongRecord(t *testing.T, report *verify.Report) {
 
 func TestClientsJoinWatchAndLeave(t *testing.T) {
 	t.Parallel()
-	for _, pollerName := range []string{"system", "portable"} {
-		t.Run(pollerName, func(t *testing.T) {
-			report, status := runLoad(t, pollerName, "viewers: {unclean_exit_share: 0.5, ignore_hint: {share: 0.2, retry_s: 0.5}}", nil)
+	for _, test := range []struct{ name, pollerName, topology string }{
+		{"system", "system", ""}, {"portable", "portable", ""}, {"TLS", "system", "  tls: {key: ecdsa}\n"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			report, status := runLoad(t, test.pollerName, test.topology+"viewers: {unclean_exit_share: 0.5, ignore_hint: {share: 0.2, retry_s: 0.5}}", nil)
 			expectNoWrongRecord(t, report)
 			if d := report.Details; d.ViewersAdmitted != 50 || d.ViewerRefusals == 0 || d.Handoffs == 0 || d.HandoffsDeclined == 0 || d.SegmentsOnTime < 50 || d.BroadcasterSessions != 5 || d.SegmentsAcked < 5 {
 				t.Errorf("details are %+v, expected 50 viewers with refusals, handoffs and segments, and 5 broadcasters with acks", d)

@@ -3,6 +3,7 @@ package load
 import (
 	"encoding/json"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -33,19 +35,33 @@ type mockStream struct {
 	sets  []segment.Set
 }
 
-func startMockCluster(t *testing.T, alter func(*segment.Segment)) *mockCluster {
-	c := &mockCluster{alter: alter, streams: map[string]*mockStream{}}
-	silent, err := net.Listen("tcp", "127.0.0.1:0")
+// listenAsRelay listens on a public port of its own block, by which the clients tell relays apart.
+func listenAsRelay(t *testing.T) net.Listener {
+	link, err := network.NewLoopback().Attach(0, network.Rates{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { silent.Close() })
-	c.urls = []string{"http://" + silent.Addr().String()}
+	listener, err := net.Listen("tcp", link.GetEndpoint().GetListenAddress(network.PublicPortOffset))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+func startMockCluster(t *testing.T, useTLS bool, alter func(*segment.Segment)) *mockCluster {
+	c := &mockCluster{alter: alter, streams: map[string]*mockStream{}}
+	scheme, startServer := "http://", (*httptest.Server).Start
+	if useTLS {
+		scheme, startServer = "https://", (*httptest.Server).StartTLS
+	}
+	c.urls = []string{scheme + listenAsRelay(t).Addr().String()}
 	for _, serveViewer := range []http.HandlerFunc{c.deferViewer, c.serveViewer} {
 		mux := http.NewServeMux()
 		mux.HandleFunc(wire.WatchPattern, serveViewer)
 		mux.HandleFunc(wire.IngestPattern, c.serveBroadcaster)
-		server := httptest.NewServer(mux)
+		server := &httptest.Server{Listener: listenAsRelay(t), Config: &http.Server{Handler: mux, ErrorLog: log.New(io.Discard, "", 0)}}
+		startServer(server)
 		t.Cleanup(server.Close)
 		c.urls = append(c.urls, server.URL)
 	}

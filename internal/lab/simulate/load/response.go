@@ -12,45 +12,64 @@ import (
 // maxResponseSize bounds a response's head together with a refusal's body.
 const maxResponseSize = 2 * playback.MaxRefusalSize
 
+// response is the head of an HTTP response, with the body unless the status is 200.
+type response struct {
+	playback.Response
+	// contentLength is -1 if the close ends the body.
+	contentLength int
+	isKeptAlive   bool
+}
+
 // parseResponse decodes the start of an HTTP/1.1 response, without the allocations
-// of net/http. response.Status is 0 if more input is needed. For a 200, rest is
-// the start of the records. isAtEnd says that the relay has closed the connection.
-func parseResponse(input []byte, isAtEnd bool) (response playback.Response, rest []byte, err error) {
+// of net/http. result.Status is 0 if more input is needed. For a 200, rest is
+// the start of the body. isAtEnd says that the relay has closed the connection.
+func parseResponse(input []byte, isAtEnd bool) (result response, rest []byte, err error) {
 	head, body, isComplete := bytes.Cut(input, []byte("\r\n\r\n"))
-	status, contentLength := 0, -1
-	if isComplete {
-		if len(head) < 12 || !bytes.HasPrefix(head, []byte("HTTP/1.")) {
-			return response, nil, fmt.Errorf("response starts with %.16q, expected an HTTP status line", head)
-		}
-		if status, err = strconv.Atoi(string(head[9:12])); err != nil || status < http.StatusOK {
-			return response, nil, fmt.Errorf("response has status %q, expected 200 to 999", head[9:12])
-		}
-		for line := range bytes.Lines(head) {
-			name, value, _ := bytes.Cut(line, []byte(":"))
-			switch value = bytes.TrimSpace(value); {
-			case bytes.EqualFold(name, []byte("Location")):
-				response.Location = string(value)
-			case bytes.EqualFold(name, []byte("Transfer-Encoding")):
-				return playback.Response{}, nil, fmt.Errorf("response has Transfer-Encoding %q, expected none", value)
-			case bytes.EqualFold(name, []byte("Content-Length")):
-				if contentLength, err = strconv.Atoi(string(value)); err != nil || contentLength < 0 {
-					return playback.Response{}, nil, fmt.Errorf("response has Content-Length %q", value)
-				}
-			}
+	if result.contentLength = -1; isComplete {
+		if result, err = parseHead(head); err != nil {
+			return response{}, nil, err
 		}
 	}
 	switch {
-	case status == http.StatusOK || status == http.StatusTemporaryRedirect:
-		rest = body
-	case contentLength >= 0 && len(body) >= contentLength:
-		response.Body = body[:contentLength]
-	case isComplete && isAtEnd && contentLength < 0:
-		response.Body = body
+	case result.Status == http.StatusOK:
+		return result, body, nil
+	case result.contentLength >= 0 && len(body) >= result.contentLength:
+		result.Body = body[:result.contentLength]
+		return result, body[result.contentLength:], nil
+	case result.Status == http.StatusTemporaryRedirect && result.contentLength < 0:
+		return result, nil, nil
+	case isComplete && result.contentLength < 0 && isAtEnd:
+		result.Body = body
+		return result, nil, nil
 	case len(input) > maxResponseSize:
-		return playback.Response{}, nil, fmt.Errorf("response exceeds %d bytes", maxResponseSize)
-	default:
-		return playback.Response{}, nil, nil
+		return response{}, nil, fmt.Errorf("response exceeds %d bytes", maxResponseSize)
 	}
-	response.Status = status
-	return response, rest, nil
+	return response{}, nil, nil
+}
+
+func parseHead(head []byte) (result response, err error) {
+	if len(head) < 12 || !bytes.HasPrefix(head, []byte("HTTP/1.")) {
+		return result, fmt.Errorf("response starts with %.16q, expected an HTTP status line", head)
+	}
+	if result.Status, err = strconv.Atoi(string(head[9:12])); err != nil || result.Status < http.StatusOK {
+		return result, fmt.Errorf("response has status %q, expected 200 to 999", head[9:12])
+	}
+	result.contentLength, result.isKeptAlive = -1, true
+	for line := range bytes.Lines(head) {
+		name, value, _ := bytes.Cut(line, []byte(":"))
+		switch value = bytes.TrimSpace(value); {
+		case bytes.EqualFold(name, []byte("Location")):
+			result.Location = string(value)
+		case bytes.EqualFold(name, []byte("Connection")):
+			result.isKeptAlive = !bytes.EqualFold(value, []byte("close"))
+		case bytes.EqualFold(name, []byte("Transfer-Encoding")):
+			return result, fmt.Errorf("response has Transfer-Encoding %q, expected none", value)
+		case bytes.EqualFold(name, []byte("Content-Length")):
+			if result.contentLength, err = strconv.Atoi(string(value)); err != nil || result.contentLength < 0 {
+				return result, fmt.Errorf("response has Content-Length %q", value)
+			}
+		}
+	}
+	result.isKeptAlive = result.isKeptAlive && result.contentLength >= 0
+	return result, nil
 }

@@ -3,78 +3,108 @@ package load
 import (
 	"fmt"
 	"io"
-	"net/http"
 	"net/netip"
-	"strings"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/vokalo-live/vokalo/internal/clientcore/playback"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 )
 
-// socket is one of a viewer's connections, outside Go's network poller.
+// socket is one of a viewer's connections, with or without TLS, outside Go's network poller.
 type socket struct {
-	viewer     *viewer
-	connection *playback.Connection
+	viewer *viewer
+	// relay is the base URL.
+	relay string
 	// descriptor is -1 if the connection was never started, or is closed.
 	descriptor int
-	// unsent is the rest of the request, and head the part of the response read so far.
-	unsent, head []byte
-	interest     interest
-	// isStreaming is true after a 200. isHeld is true during a handoff.
-	isStreaming, isHeld, isDropping bool
+	tls        *tlsClient
+	// exchange is nil while the connection is idle.
+	exchange *exchange
+	// unsent is what the kernel has yet to take. deferred is a request that waits for the handshake.
+	unsent, deferred []byte
+	interest         interest
+	// isHeld is true during a handoff. isReused is true from the second request on.
+	isHeld, isDropping, isReused, isClosed bool
 }
 
-// getAddress returns the IP:PORT of a relay's base URL.
-func getAddress(relayURL string) string { return strings.TrimPrefix(relayURL, "http://") }
-
-// Open implements playback.Driver.
-func (v *viewer) Open(connection *playback.Connection) {
-	opened := &socket{viewer: v, connection: connection, descriptor: -1}
-	connection.Handle = opened
+// openSocket starts a connection. A failure is reported to the socket's exchange by the loop.
+func (v *viewer) openSocket(relay string) *socket {
+	opened := &socket{viewer: v, relay: relay, descriptor: -1}
 	v.sockets = append(v.sockets, opened)
-	if v.isPartitionedFrom(connection.Relay) {
-		return // the SYN is lost, and the attempt times out
+	// In a partition the SYN is lost, and the request times out.
+	if !v.isPartitionedFrom(relay) {
+		opened.deferFailure(opened.connect())
 	}
-	if err := opened.connect(); err != nil {
-		v.loop.failures = append(v.loop.failures, socketFailure{opened, err})
+	return opened
+}
+
+// deferFailure reports err, unless it is nil, after the running event.
+func (s *socket) deferFailure(err error) {
+	if err != nil {
+		s.viewer.loop.failures = append(s.viewer.loop.failures, socketFailure{s, err})
 	}
 }
 
-// Close implements playback.Driver.
-func (v *viewer) Close(connection *playback.Connection) {
-	closed := connection.Handle.(*socket)
-	for index, candidate := range v.sockets {
-		if candidate == closed {
-			v.sockets = append(v.sockets[:index], v.sockets[index+1:]...)
-			break
-		}
+func (s *socket) connect() error {
+	v, loop := s.viewer, s.viewer.loop
+	address, err := netip.ParseAddrPort(getHost(s.relay))
+	if err != nil || !address.Addr().Is4() || isTLS(s.relay) != (v.tlsConfig != nil) {
+		return loop.recordError(fmt.Errorf("relay URL is %q, expected the scenario's scheme and IPV4:PORT", s.relay))
 	}
-	if closed.descriptor < 0 {
+	descriptor, err := openSocket(unix.AF_INET)
+	if err != nil {
+		return loop.recordError(fmt.Errorf("open a socket: %w", err))
+	}
+	s.descriptor = descriptor
+	for descriptor >= len(loop.sockets) {
+		loop.sockets = append(loop.sockets, nil)
+	}
+	loop.sockets[descriptor] = s
+	if rate := v.link.rate; rate > 0 {
+		// The kernel doubles this, and has a minimum of about 2 KB.
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, max(2048, int(rate/8)))
+	}
+	// Without a bind, the kernel may use one source port towards every relay.
+	err = connectSocket(descriptor, address)
+	if err == unix.EADDRNOTAVAIL {
+		return loop.recordError(fmt.Errorf("no source port is free for %s: %w", address, err))
+	} else if err != nil && err != unix.EINPROGRESS && err != unix.EINTR {
+		return err
+	}
+	if v.tlsConfig != nil {
+		s.tls = startTLS(v.tlsConfig, getHostName(network.GetPublicAddress(address)), &s.unsent)
+	}
+	return nil
+}
+
+// close ends the connection. One that is not streaming is reset.
+func (s *socket) close(isStreaming bool) {
+	if s.isClosed {
 		return
 	}
-	v.loop.sockets[closed.descriptor] = nil
-	v.loop.poller.forget(closed.descriptor)
+	v := s.viewer
+	s.isClosed, s.exchange = true, nil
+	v.sockets = slices.DeleteFunc(v.sockets, func(other *socket) bool { return other == s })
+	if s.tls != nil {
+		s.tls.stop()
+	}
+	if s.descriptor < 0 {
+		return
+	}
+	v.loop.sockets[s.descriptor] = nil
+	v.loop.poller.forget(s.descriptor)
 	switch {
-	case closed.isDropping:
-		v.loop.abandonSocket(closed.descriptor)
-	case closed.isStreaming && v.machine == nil:
-		v.loop.closing = append(v.loop.closing, closed.descriptor)
+	case s.isDropping:
+		v.loop.abandonSocket(s.descriptor)
+	case isStreaming && v.player == nil:
+		v.loop.closing = append(v.loop.closing, s.descriptor)
 	default:
-		closeSocket(closed.descriptor, !closed.isStreaming)
+		closeSocket(s.descriptor, !isStreaming)
 	}
-	closed.descriptor = -1
-}
-
-// SetReading implements playback.Driver. Most handoffs end before more input
-// arrives, so a held socket leaves the poller only when it becomes ready.
-func (v *viewer) SetReading(connection *playback.Connection, isReading bool) {
-	held := connection.Handle.(*socket)
-	if held.isHeld = !isReading; isReading {
-		held.updateInterest()
-	}
+	s.descriptor = -1
 }
 
 // closeSocket sends a FIN or a reset. A reset leaves no TIME_WAIT entry: refusals
@@ -86,48 +116,38 @@ func closeSocket(descriptor int, isReset bool) {
 	rawio.Close(descriptor)
 }
 
-func (s *socket) connect() error {
-	loop, host := s.viewer.loop, getAddress(s.connection.Relay)
-	address, err := netip.ParseAddrPort(host)
-	if err != nil || !address.Addr().Is4() {
-		return loop.recordError(fmt.Errorf("relay URL is %q, expected http://IPV4:PORT", s.connection.Relay))
-	}
-	descriptor, err := openSocket(unix.AF_INET)
-	if err != nil {
-		return loop.recordError(fmt.Errorf("open a socket: %w", err))
-	}
-	s.descriptor = descriptor
-	for descriptor >= len(loop.sockets) {
-		loop.sockets = append(loop.sockets, nil)
-	}
-	loop.sockets[descriptor] = s
-	if rate := s.viewer.link.rate; rate > 0 {
-		// The kernel doubles this, and has a minimum of about 2 KB.
-		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, max(2048, int(rate/8)))
-	}
-	// Without a bind, the kernel may use one source port towards every relay.
-	err = connectSocket(descriptor, address)
-	if err == unix.EADDRNOTAVAIL {
-		return loop.recordError(fmt.Errorf("no source port is free for %s: %w", host, err))
-	} else if err != nil && err != unix.EINPROGRESS && err != unix.EINTR {
-		return err
-	}
-	s.unsent = []byte("GET " + s.connection.Target + " HTTP/1.1\r\nHost: " + host + "\r\nConnection: close\r\n\r\n")
-	// On one machine the handshake is usually complete already.
-	return s.sendRequest()
-}
-
 func isTransient(err error) bool {
 	return err == unix.EAGAIN || err == unix.EINTR || err == unix.ENOTCONN
 }
 
-func (s *socket) sendRequest() error {
-	count, err := rawio.Write(s.descriptor, s.unsent)
-	if err != nil && !isTransient(err) {
-		return err
+func (s *socket) isInHandshake() bool { return s.tls != nil && !s.tls.isEstablished() }
+
+// send writes plaintext as soon as the connection allows. On one machine TCP's handshake is usually complete already.
+func (s *socket) send(plaintext []byte) error {
+	switch {
+	case s.descriptor < 0:
+		return nil
+	case s.tls == nil:
+		s.unsent = append(s.unsent, plaintext...)
+	case s.isInHandshake():
+		s.deferred = plaintext
+	default:
+		if _, err := s.tls.session.Write(plaintext); err != nil {
+			return err
+		}
 	}
-	if s.unsent = s.unsent[max(0, count):]; len(s.unsent) == 0 {
-		s.unsent = nil
+	return s.flush()
+}
+
+func (s *socket) flush() error {
+	if len(s.unsent) > 0 {
+		count, err := rawio.Write(s.descriptor, s.unsent)
+		if err != nil && !isTransient(err) {
+			return err
+		}
+		if s.unsent = s.unsent[max(0, count):]; len(s.unsent) == 0 {
+			s.unsent = nil
+		}
 	}
 	s.updateInterest()
 	return nil
@@ -162,19 +182,30 @@ func (s *socket) handleReady(now time.Duration) {
 	case s.isHeld:
 		s.updateInterest()
 	case s.interest == interestWrite:
-		err = s.sendRequest()
+		err = s.flush()
 	case s.interest == interestRead:
 		err = s.receive(now)
 	}
-	if err != nil && s.viewer.machine != nil {
-		s.viewer.machine.HandleFailure(now, s.connection, err)
+	if err != nil {
+		s.handleFailure(now, err)
+	}
+}
+
+func (s *socket) handleFailure(now time.Duration, err error) {
+	if s.isInHandshake() && !s.isClosed && err != unix.ECONNREFUSED {
+		s.viewer.record.RecordUnanswered()
+	}
+	if s.exchange == nil {
+		s.close(false)
+	} else {
+		s.exchange.handleFailure(now, err)
 	}
 }
 
 func (s *socket) receive(now time.Duration) error {
 	v := s.viewer
 	buffer := v.loop.readBuffer
-	isLimited := v.link.rate > 0 && s.isStreaming
+	isLimited := v.link.rate > 0 && s.exchange != nil && s.exchange.isStreaming
 	if isLimited {
 		buffer = buffer[:min(len(buffer), max(1, v.link.getAvailable(now)))]
 	}
@@ -183,37 +214,44 @@ func (s *socket) receive(now time.Duration) error {
 		return nil
 	} else if err != nil {
 		return err
-	}
-	data := buffer[:count]
-	if !s.isStreaming {
-		if data, err = s.receiveHead(now, data); err != nil {
-			return err
-		}
-	}
-	if count == 0 {
+	} else if count == 0 {
 		return io.EOF
 	}
 	v.link.consume(count)
-	v.machine.HandleData(now, s.connection, data)
-	if isLimited && count == len(buffer) {
+	data := buffer[:count]
+	if s.tls != nil {
+		data, err = s.decrypt(data)
+	}
+	if len(data) > 0 && s.exchange == nil {
+		return fmt.Errorf("%d bytes arrived on an idle connection", len(data))
+	} else if len(data) > 0 {
+		s.exchange.handleInput(now, data)
+	}
+	if isLimited && count == len(buffer) && v.player != nil {
 		v.suspend(now + linkInterval)
 	}
-	return nil
+	return err
 }
 
-// receiveHead adds data, which is empty at the end of the input, to the response's
-// head. It returns the bytes that follow the head of a 200.
-func (s *socket) receiveHead(now time.Duration, data []byte) ([]byte, error) {
-	input := data
-	if s.head != nil {
-		input = append(s.head, data...)
+// decrypt returns the plaintext that ciphertext completes, also with an error.
+func (s *socket) decrypt(ciphertext []byte) ([]byte, error) {
+	s.tls.input = ciphertext
+	if s.isInHandshake() {
+		if err := s.tls.continueHandshake(); err != nil {
+			return nil, err
+		} else if s.isInHandshake() {
+			return nil, s.flush()
+		}
+		request := s.deferred
+		s.deferred = nil
+		if err := s.send(request); err != nil {
+			return nil, err
+		}
 	}
-	response, rest, err := parseResponse(input, len(data) == 0)
-	if err != nil || response.Status == 0 {
-		s.head = append(s.head, data...)
-		return nil, err
+	plaintext := s.viewer.loop.plaintextBuffer
+	count, err := s.tls.decrypt(plaintext)
+	if err == nil && s.unsent != nil {
+		err = s.flush() // the answer to a KeyUpdate
 	}
-	s.head, s.isStreaming = nil, response.Status == http.StatusOK
-	s.viewer.machine.HandleResponse(now, s.connection, response)
-	return rest, nil
+	return plaintext[:count], err
 }

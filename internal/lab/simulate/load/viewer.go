@@ -2,6 +2,7 @@ package load
 
 import (
 	"container/heap"
+	"crypto/tls"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/playback"
@@ -21,6 +22,18 @@ const (
 	nominalLinkXBitrate = 4
 )
 
+// player is the protocol side of a viewer's session.
+type player interface {
+	// Advance acts on the deadlines up to now.
+	Advance(now time.Duration)
+	// GetDeadline returns when to call Advance.
+	GetDeadline() time.Duration
+	// GetRelay returns the base URL of the relay that delivers the media, or "".
+	GetRelay() string
+	// Stop closes every exchange.
+	Stop()
+}
+
 // viewer is one planned viewer. It runs one session, or several in turn if its
 // channel leaves early or a fault kills it. It belongs to its loop's goroutine.
 type viewer struct {
@@ -28,18 +41,24 @@ type viewer struct {
 	planned *demand.Viewer
 	// timerIndex is the position in loop.timers, or -1 after the departure.
 	timerIndex int
-	// startAt is the start of the next session, while machine is nil.
+	// startAt is the start of the next session, while player is nil.
 	startAt time.Duration
 	faults  activeFaults
 
 	// The fields below describe the running session.
-	machine  *playback.Machine
-	observer viewerObserver
-	channel  int32
-	sockets  []*socket
-	link     tokenBucket
+	player     player
+	record     *verify.Viewer
+	streamHash uint64
+	// tlsConfig holds the TLS sessions, and is nil for plaintext.
+	tlsConfig *tls.Config
+	// now is the time of the event being handled.
+	now                  time.Duration
+	isAdmitted, hasEnded bool
+	channel              int32
+	sockets              []*socket
+	link                 tokenBucket
 	// A suspended viewer neither reads nor acts until resumeAt. After that, its
-	// machine does not advance before the loop's next poll.
+	// player does not advance before the loop's next poll.
 	isSuspended                                bool
 	departure, giveUpAt, nextStallAt, resumeAt time.Duration
 }
@@ -48,7 +67,7 @@ type viewer struct {
 func (v *viewer) handleReady(ready *socket) {
 	// Whatever arrives after the departure is not for this viewer.
 	if now := v.loop.getNow(); now < v.departure {
-		v.observer.now = now
+		v.now = now
 		ready.handleReady(now)
 		v.finishEvent(now)
 	}
@@ -57,21 +76,21 @@ func (v *viewer) handleReady(ready *socket) {
 // handleTimer acts on the deadlines up to pollAt, and sets the next timer.
 func (v *viewer) handleTimer(pollAt time.Duration) {
 	now := v.loop.getNow()
-	v.observer.now = now
-	if v.machine != nil && v.departure <= pollAt {
+	v.now = now
+	if v.player != nil && v.departure <= pollAt {
 		v.endSession(v.departure, v.planned.UncleanExit)
 		v.startAt = v.departure
-	} else if v.machine != nil && v.getGiveUpTime() <= pollAt {
+	} else if v.player != nil && v.getGiveUpTime() <= pollAt {
 		v.endSession(v.departure, false)
 		v.startAt = v.departure
 	}
-	if v.machine == nil && v.planned.Departure <= now {
+	if v.player == nil && v.planned.Departure <= now {
 		heap.Remove(&v.loop.timers, v.timerIndex)
 		return
 	}
-	if v.machine == nil && v.startAt <= pollAt {
+	if v.player == nil && v.startAt <= pollAt {
 		v.startSession(now)
-	} else if v.machine != nil {
+	} else if v.player != nil {
 		v.advanceSession(pollAt, now)
 	}
 	v.setTimer(max(v.getDeadline(), pollAt+1))
@@ -80,7 +99,7 @@ func (v *viewer) handleTimer(pollAt time.Duration) {
 func (v *viewer) advanceSession(pollAt, now time.Duration) {
 	if v.nextStallAt <= pollAt {
 		stalls := v.getClass().Stalls
-		if v.observer.isAdmitted {
+		if v.isAdmitted {
 			v.suspend(v.nextStallAt + scenario.Seconds(stalls.ForS))
 		}
 		v.nextStallAt += scenario.Seconds(stalls.EveryS)
@@ -90,15 +109,15 @@ func (v *viewer) advanceSession(pollAt, now time.Duration) {
 	case v.isSuspended:
 		v.resumeAt = now
 		v.setSuspended(false)
-	case v.machine.GetDeadline() <= pollAt:
-		v.machine.Advance(now)
+	case v.player.GetDeadline() <= pollAt:
+		v.player.Advance(now)
 		v.finishEvent(now)
 	}
 }
 
-// finishEvent follows every call to the machine.
+// finishEvent follows every call to the player.
 func (v *viewer) finishEvent(now time.Duration) {
-	if v.observer.hasEnded {
+	if v.hasEnded {
 		v.endSession(now, false)
 		v.startAt = now + rejoinDelay
 	}
@@ -113,18 +132,18 @@ func (v *viewer) setTimer(at time.Duration) {
 }
 
 func (v *viewer) getDeadline() time.Duration {
-	if v.machine == nil {
+	if v.player == nil {
 		return min(v.startAt, v.planned.Departure)
 	}
 	deadline := v.resumeAt
 	if !v.isSuspended {
-		deadline = max(deadline, v.machine.GetDeadline())
+		deadline = max(deadline, v.player.GetDeadline())
 	}
 	return min(deadline, v.departure, v.getGiveUpTime(), v.nextStallAt)
 }
 
 func (v *viewer) getGiveUpTime() time.Duration {
-	if v.observer.isAdmitted {
+	if v.isAdmitted {
 		return playback.Never
 	}
 	return v.giveUpAt
@@ -150,8 +169,11 @@ func (v *viewer) startSession(now time.Duration) {
 	if stalls := v.getClass().Stalls; stalls != nil {
 		v.nextStallAt = now + time.Duration(seed%uint64(scenario.Seconds(stalls.EveryS)))
 	}
-	v.observer = viewerObserver{worker: w, now: now, streamHash: topology.HashString(stream)}
-	v.observer.record = w.recorder.NewViewer(now, verify.ViewerInfo{
+	v.now, v.streamHash = now, topology.HashString(stream)
+	if w.scenario.Topology.TLS != nil {
+		v.tlsConfig = newTLSConfig()
+	}
+	v.record = w.recorder.NewViewer(now, verify.ViewerInfo{
 		ID: session.ID, Stream: stream, AcceptLower: session.AcceptLower,
 		Region: int(session.Region), Rendition: int(session.Rendition), Class: int(session.Class),
 	})
@@ -162,25 +184,27 @@ func (v *viewer) startSession(now time.Duration) {
 	if session.IgnoreHint {
 		config.RetryInterval = scenario.Seconds(w.scenario.Viewers.IgnoreHint.RetryS)
 	}
-	v.machine = playback.NewMachine(config, v, &v.observer)
+	v.player = newNativePlayer(v, config)
 	v.applyFaults()
-	v.machine.Advance(now)
+	v.player.Advance(now)
 }
 
 // endSession records the departure, if a session is running, and closes its sockets.
 func (v *viewer) endSession(departure time.Duration, isUnclean bool) {
-	if v.machine == nil {
+	if v.player == nil {
 		return
 	}
-	v.observer.record.Finish(departure)
+	v.record.Finish(departure)
 	for _, open := range v.sockets {
-		if isUnclean && open.isStreaming {
+		if isUnclean && (open.exchange == nil || open.exchange.isStreaming) {
 			open.setDropping(true)
 		}
 	}
-	stopped := v.machine
-	v.machine, v.observer = nil, viewerObserver{}
+	stopped := v.player
+	v.player = nil
 	stopped.Stop()
+	v.closeIdleSockets(0)
+	v.record, v.tlsConfig, v.isAdmitted, v.hasEnded = nil, nil, false, false
 }
 
 // suspend stops the viewer's reading and its protocol timers until the given instant.
@@ -198,7 +222,7 @@ func (v *viewer) setSuspended(isSuspended bool) {
 
 // applyFaults makes the running session obey v.faults.
 func (v *viewer) applyFaults() {
-	if v.machine == nil {
+	if v.player == nil {
 		return
 	}
 	linkXBitrate := v.getClass().LinkXBitrate
@@ -211,7 +235,7 @@ func (v *viewer) applyFaults() {
 		v.suspend(end)
 	}
 	for _, open := range v.sockets {
-		open.setDropping(v.isPartitionedFrom(open.connection.Relay))
+		open.setDropping(v.isPartitionedFrom(open.relay))
 	}
 }
 
@@ -222,11 +246,11 @@ func (v *viewer) isPartitionedFrom(relayURL string) bool {
 
 // startFault applies a fault that has just fired, if the viewer has a session.
 func (v *viewer) startFault(fault *activeFault) {
-	if v.machine == nil {
+	if v.player == nil {
 		return
 	}
 	now := v.loop.getNow()
-	v.observer.record.MarkTargeted(now, fault.index)
+	v.record.MarkTargeted(now, fault.index)
 	if fault.Action == scenario.ActionKill {
 		v.endSession(now, false)
 		v.startAt = fault.end

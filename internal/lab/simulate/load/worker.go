@@ -185,7 +185,7 @@ func (w *worker) getStatus(channel string) *Status {
 			addCounts(status.ChannelRelays, getAddress(relayURL), counts)
 		}
 	}
-	w.visitViewers(func(v *viewer) { addClient(v.machine.GetRelay(), int(v.channel), ClientCounts{Viewers: 1}) })
+	w.visitViewers(func(v *viewer) { addClient(v.player.GetRelay(), int(v.channel), ClientCounts{Viewers: 1}) })
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for id, sessions := range w.broadcasts {
@@ -205,7 +205,7 @@ func (w *worker) getStatus(channel string) *Status {
 func (w *worker) visitViewers(visit func(*viewer)) {
 	w.viewerLoop.call(func() {
 		for _, entry := range w.viewerLoop.timers {
-			if entry.viewer.machine != nil {
+			if entry.viewer.player != nil {
 				visit(entry.viewer)
 			}
 		}

@@ -1,0 +1,62 @@
+package load
+
+import (
+	"io"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/clientcore/playback"
+)
+
+// nativePlayer drives a playback.Machine, the state machine of client.Viewer, with a viewer's sockets.
+type nativePlayer struct {
+	*playback.Machine
+	viewer *viewer
+}
+
+func newNativePlayer(v *viewer, config playback.Config) *nativePlayer {
+	player := &nativePlayer{viewer: v}
+	player.Machine = playback.NewMachine(config, player, &viewerObserver{viewer: v})
+	return player
+}
+
+// nativeRequest is the Handle of a playback.Connection.
+type nativeRequest struct {
+	machine    *playback.Machine
+	connection *playback.Connection
+	exchange   *exchange
+}
+
+// Open implements playback.Driver.
+func (p *nativePlayer) Open(connection *playback.Connection) {
+	request := &nativeRequest{machine: p.Machine, connection: connection}
+	connection.Handle = request
+	request.exchange = p.viewer.startExchange(connection.Relay, connection.Target, request)
+}
+
+// Close implements playback.Driver.
+func (p *nativePlayer) Close(connection *playback.Connection) {
+	connection.Handle.(*nativeRequest).exchange.close()
+}
+
+// SetReading implements playback.Driver. Most handoffs end before more input
+// arrives, so a held socket leaves the poller only when it becomes ready.
+func (p *nativePlayer) SetReading(connection *playback.Connection, isReading bool) {
+	held := connection.Handle.(*nativeRequest).exchange.socket
+	if held.isHeld = !isReading; isReading {
+		held.updateInterest()
+	}
+}
+
+func (r *nativeRequest) handleResponse(now time.Duration, head *response) {
+	r.machine.HandleResponse(now, r.connection, head.Response)
+}
+
+func (r *nativeRequest) handleBody(now time.Duration, data []byte, isLast bool) {
+	if r.machine.HandleData(now, r.connection, data); isLast {
+		r.handleFailure(now, io.EOF)
+	}
+}
+
+func (r *nativeRequest) handleFailure(now time.Duration, err error) {
+	r.machine.HandleFailure(now, r.connection, err)
+}
