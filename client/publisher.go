@@ -4,37 +4,45 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/clientcore/publishing"
+	"github.com/vokalo-live/vokalo/internal/clientcore/race"
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
+// endTimeout bounds the wait for the gateway to close the connection after the end record.
+const endTimeout = 500 * time.Millisecond
+
 // Publisher sends one broadcast, that is one epoch of a stream. It keeps every
 // segment until both halls have stored it, and moves between gateways by itself.
 // Its methods are safe for concurrent use.
 type Publisher struct {
-	options PublisherOptions
-	request wire.IngestRequest // constant once the broadcast is open
-	epoch   uint32
+	options   PublisherOptions
+	startedAt time.Time       // the origin of the machine's instants
+	values    context.Context // OpenPublisher's, without its deadline; for options.Dial
 
-	stop    context.CancelCauseFunc
-	workers sync.WaitGroup // the readers and writers of all connections
-	settled chan struct{}  // a segment has left the buffer
-	done    chan struct{}  // closed after err is set
+	opened  chan struct{} // closed after the first PublisherConnected
+	settled chan struct{} // a segment has left the buffer
+	done    chan struct{} // closed after err is set and the last event is delivered
 	err     error
 
+	// eventMutex is taken before mutex, and is held while effects run, which keeps them in order.
 	eventMutex sync.Mutex
 
-	mutex      sync.Mutex
-	buffer     resendBuffer
-	connection *ingestConnection
-	anchor     segment.Anchor // of the next chunk; CaptureTime is zero until the timeline starts
-	offset     time.Duration  // of the next chunk
-	isClosing  bool           // Write fails
-	isEnding   bool           // the writer sends the end record
+	mutex   sync.Mutex
+	machine *publishing.Machine
+	// effects are events and closes, which run without mutex so that OnEvent may call Write.
+	effects     []func()
+	timer       *time.Timer
+	timerAt     time.Duration // race.Never unless timer is armed
+	lastFailure error         // of the latest round without an acceptance
+	isClosing   bool          // Write fails
+	isStopped   bool
 }
 
 // OpenPublisher starts a new broadcast, which supersedes any earlier one of the
@@ -46,46 +54,101 @@ func OpenPublisher(ctx context.Context, options PublisherOptions) (*Publisher, e
 		return nil, err
 	}
 	p := &Publisher{
-		options: options,
-		request: wire.IngestRequest{
+		options: options, startedAt: time.Now(), values: context.WithoutCancel(ctx), timerAt: race.Never,
+		opened: make(chan struct{}), settled: make(chan struct{}, 1), done: make(chan struct{}),
+	}
+	p.machine = publishing.NewMachine(publishing.Config{
+		Entries: options.Entries, Retention: options.ResendBuffer, Seed: rand.Uint64(),
+		Request: wire.IngestRequest{
 			Stream: options.Stream, Token: options.Token, Pinned: options.Pinned,
 			Broadcast: segment.Broadcast{Format: options.Format, Renditions: options.Renditions},
 		},
-		buffer:  resendBuffer{retention: options.ResendBuffer},
-		settled: make(chan struct{}, 1),
-		done:    make(chan struct{}),
+	}, publisherDriver{p}, publisherObserver{p})
+	if ctx.Err() == nil {
+		p.advanceMachine()
 	}
-	answer, err := p.openBroadcast(ctx)
-	if err != nil {
-		return nil, err
+	select {
+	case <-p.opened:
+	case <-p.done:
+	case <-ctx.Done():
+		p.Abort()
+		return nil, errors.Join(fmt.Errorf("opening stream %q: %w", options.Stream, ctx.Err()), p.lastFailure)
 	}
-	ctx, p.stop = context.WithCancelCause(context.WithoutCancel(ctx))
-	connection := p.startConnection(answer, PublisherCauseOpen, wire.IngestSilenceTimeout)
-	go func() {
-		p.err = p.supervise(ctx, connection)
-		p.workers.Wait()
-		if p.err != ErrPublisherClosed {
-			p.emit(PublisherEvent{Kind: PublisherStopped, Relay: p.connection.relay, Err: p.err})
-		}
-		close(p.done)
-	}()
+	if !isClosed(p.opened) {
+		return nil, p.err
+	}
 	return p, nil
 }
 
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+// callQuietly runs a call to the machine that causes no effects. OnEvent may use it.
+func (p *Publisher) callQuietly(call func(now time.Duration)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Since(p.startedAt)
+	call(now)
+	// A deadline that moves later leaves the timer as it is, which costs one early Advance.
+	if deadline := p.machine.GetDeadline(); deadline < p.timerAt {
+		if p.timerAt = deadline; p.timer == nil {
+			p.timer = time.AfterFunc(deadline-now, p.advanceMachine)
+		} else {
+			p.timer.Reset(deadline - now)
+		}
+	}
+}
+
+// callMachine runs any call to the machine, and then its effects.
+func (p *Publisher) callMachine(call func(now time.Duration)) {
+	p.eventMutex.Lock()
+	defer p.eventMutex.Unlock()
+	var effects []func()
+	p.callQuietly(func(now time.Duration) {
+		call(now)
+		effects, p.effects = p.effects, nil
+	})
+	for _, effect := range effects {
+		effect()
+	}
+}
+
+func (p *Publisher) advanceMachine() {
+	p.callMachine(func(now time.Duration) {
+		p.timerAt = race.Never
+		p.machine.Advance(now)
+	})
+}
+
+// stopLocked follows the machine's end. Only the first err stands.
+func (p *Publisher) stopLocked(err error) {
+	if p.isStopped {
+		return
+	}
+	if p.isStopped, p.err = true, err; p.timer != nil {
+		p.timer.Stop()
+	}
+	p.effects = append(p.effects, func() { close(p.done) })
+}
+
 // Epoch returns the high half of every Sequence of this broadcast.
-func (p *Publisher) Epoch() uint32 { return p.epoch }
+func (p *Publisher) Epoch() uint32 { return p.machine.GetEpoch() } // constant once the broadcast is open
 
 // Done returns a channel that is closed when the publisher has stopped. No event follows.
 func (p *Publisher) Done() <-chan struct{} { return p.done }
 
 // Err returns why the publisher stopped, or nil while it runs.
 func (p *Publisher) Err() error {
-	select {
-	case <-p.done:
+	if isClosed(p.done) {
 		return p.err
-	default:
-		return nil
 	}
+	return nil
 }
 
 // GetPosition returns the segment that the next chunk belongs to, and the capture
@@ -93,76 +156,53 @@ func (p *Publisher) Err() error {
 func (p *Publisher) GetPosition() (sequence Sequence, captureTime time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return segment.NewSequence(p.epoch, p.anchor.Index), p.anchor.CaptureTime
+	return p.machine.GetPosition()
 }
 
 // Write sends the chunk that follows the previous one. It copies the parts and
 // never waits for the network. Media time must not run ahead of real time.
 // Unless RestartTimeline was called, the first chunk's capture is taken to have just ended.
 func (p *Publisher) Write(chunk Chunk) error {
-	if err := p.Err(); err != nil {
-		return err
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.writeLocked(&chunk)
-}
-
-func (p *Publisher) writeLocked(chunk *Chunk) error {
-	if p.isClosing {
-		return ErrPublisherClosed
-	}
-	captureEnd := time.Now().Add(-max(chunk.Delay, 0))
-	positioned := segment.Chunk{
-		Anchor: p.anchor, Offset: p.offset, Duration: chunk.Duration.Truncate(time.Microsecond),
-		Keyframe: chunk.Keyframe, BeforeKeyframe: chunk.BeforeKeyframe, Last: chunk.Last, Parts: chunk.Parts,
-	}
-	if p.anchor.CaptureTime.IsZero() {
-		positioned.Anchor.CaptureTime = time.UnixMicro(captureEnd.Add(-chunk.Duration).UnixMicro())
-	}
-	if err := positioned.Validate(len(p.options.Renditions)); err != nil {
-		return err
-	}
-	encoded := wire.EncodeChunk(&positioned)
-	if len(encoded) > segment.MaxPayloadSize {
-		return fmt.Errorf("chunk has %d bytes, limit %d", len(encoded), segment.MaxPayloadSize)
-	}
-	p.buffer.addChunk(p.anchor.Index, bufferedChunk{encoded: encoded, duration: positioned.Duration, captureEnd: captureEnd}, positioned.EndsSegment())
-	p.anchor, p.offset = positioned.GetNextPosition()
-	alarm.Signal(p.connection.wake)
-	return nil
+	delay := max(chunk.Delay, 0)
+	return p.extendTimeline(func(now time.Duration) error {
+		return p.machine.Write(now-delay, segment.Chunk{
+			Anchor: segment.Anchor{CaptureTime: time.Now().Add(-delay - chunk.Duration)}, Duration: chunk.Duration,
+			Keyframe: chunk.Keyframe, BeforeKeyframe: chunk.BeforeKeyframe, Last: chunk.Last, Parts: chunk.Parts,
+		})
+	})
 }
 
 // RestartTimeline makes the next chunk start a segment whose first frame was
 // captured at captureTime. Use it to set the first capture time, or after the
 // source has paused. An incomplete segment is ended as it is.
 func (p *Publisher) RestartTimeline(captureTime time.Time) error {
-	if captureTime.UnixMicro() <= 0 {
-		return fmt.Errorf("capture time is %v, expected a time after 1970", captureTime)
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.offset > 0 {
-		if err := p.writeLocked(&Chunk{Duration: time.Microsecond, Last: true, Parts: make([][]byte, len(p.options.Renditions))}); err != nil {
-			return err
+	return p.extendTimeline(func(now time.Duration) error { return p.machine.RestartTimeline(now, captureTime) })
+}
+
+func (p *Publisher) extendTimeline(extend func(now time.Duration) error) (err error) {
+	p.callQuietly(func(now time.Duration) {
+		switch {
+		case p.isStopped:
+			err = p.err
+		case p.isClosing:
+			err = ErrPublisherClosed
+		default:
+			err = extend(now)
 		}
-	}
-	p.anchor.CaptureTime = time.UnixMicro(captureTime.UnixMicro())
-	return nil
+	})
+	return err
 }
 
 // Close waits until every complete segment is acknowledged or lost, or ctx ends,
 // and then ends the broadcast. An incomplete segment is discarded; see Chunk.Last.
 // It returns an error if segments remain unacknowledged, or if the cluster ended the broadcast first.
 func (p *Publisher) Close(ctx context.Context) error {
-	const endTimeout = 500 * time.Millisecond
 	unackedCount := p.waitForAcks(ctx)
-	p.mutex.Lock()
-	p.isEnding = true
-	connection := p.connection
-	p.mutex.Unlock()
-	alarm.Signal(connection.wake)
-	sleepUnlessClosed(context.Background(), endTimeout, connection.closed)
+	p.callMachine(func(time.Duration) { p.machine.End() })
+	select {
+	case <-p.done:
+	case <-time.After(endTimeout):
+	}
 	return p.finish(ctx, unackedCount)
 }
 
@@ -185,7 +225,7 @@ func (p *Publisher) waitForAcks(ctx context.Context) (unackedCount int) {
 	for {
 		p.mutex.Lock()
 		p.isClosing = true
-		unackedCount = p.buffer.countComplete()
+		unackedCount = p.machine.CountUnacked()
 		p.mutex.Unlock()
 		if unackedCount == 0 || ctx.Err() != nil || p.Err() != nil {
 			return unackedCount
@@ -200,27 +240,8 @@ func (p *Publisher) waitForAcks(ctx context.Context) (unackedCount int) {
 
 // Abort stops at once and does not end the broadcast, so viewers see an interruption.
 func (p *Publisher) Abort() {
-	p.stop(ErrPublisherClosed)
-	<-p.done
-}
-
-func (p *Publisher) isFinishing() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.isEnding
-}
-
-func (p *Publisher) emit(event PublisherEvent) {
-	if p.options.OnEvent != nil {
-		p.eventMutex.Lock()
-		defer p.eventMutex.Unlock()
-		p.options.OnEvent(event)
-	}
-}
-
-func (p *Publisher) emitRanges(kind PublisherEventKind, relay string, ranges wire.IndexRanges) {
-	for _, span := range ranges {
-		first := segment.NewSequence(p.epoch, span.First)
-		p.emit(PublisherEvent{Kind: kind, Relay: relay, First: first, Last: first + Sequence(span.Count-1)})
-	}
+	p.callMachine(func(time.Duration) {
+		p.machine.Stop()
+		p.stopLocked(ErrPublisherClosed)
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/clientcore/publishing"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
@@ -98,8 +99,8 @@ const (
 
 // Causes of PublisherConnected. After a handoff, Cause is the relay's reason, such as "drain".
 const (
-	PublisherCauseOpen   = "open"
-	PublisherCauseResume = "resume"
+	PublisherCauseOpen   = publishing.CauseOpen
+	PublisherCauseResume = publishing.CauseResume
 )
 
 // PublisherEvent reports progress or a change of connection.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/lab/synthetic"
-	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -33,18 +32,17 @@ func (p *Publisher) WriteSynthetic(ctx context.Context, onCapture func(sequence 
 	for index, rendition := range p.options.Renditions {
 		parts[index] = make([]byte, rendition.Bitrate/8/syntheticChunkCount+1)
 	}
-	isDue := make(chan struct{}, 1)
-	timer := alarm.NewTimer(func() { alarm.Signal(isDue) })
+	timer := time.NewTimer(syntheticChunkDuration)
 	defer timer.Stop()
 	for chunkIndex := 0; ; chunkIndex++ {
 		captureEnd := start.Add(time.Duration(chunkIndex+1) * syntheticChunkDuration)
-		timer.Reset(captureEnd)
+		timer.Reset(time.Until(captureEnd))
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-p.done:
 			return p.err
-		case <-isDue:
+		case <-timer.C:
 		}
 		position := chunkIndex % syntheticChunkCount
 		for index, rendition := range p.options.Renditions {

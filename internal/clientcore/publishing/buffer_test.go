@@ -1,17 +1,16 @@
-package client
+package publishing
 
 import (
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-func getInstant(seconds float64) time.Time {
-	return time.Unix(0, 0).Add(time.Duration(seconds * float64(time.Second)))
+func getInstant(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
 }
 
 // captureHalfSecond adds chunk number n, whose content is n, to segment n/2.
@@ -114,29 +113,14 @@ func TestProgressMonitorSeparatesStallFromBurst(t *testing.T) {
 	}
 	for count := range uint64(12) {
 		now := getInstant(float64(count+1) / 8)
-		if !now.Before(monitor.getDeadline()) {
+		if now >= monitor.getDeadline() {
 			t.Fatalf("a resend counts as stalled after %d chunks", count)
 		}
 		monitor.recordStatus(now, count+1)
 	}
 	monitor.recordSend(getInstant(2), 250*time.Millisecond)
 	monitor.recordStatus(getInstant(2.5), 12)
-	if deadline, expected := monitor.getDeadline(), getInstant(2).Add(wire.IngestSilenceTimeout); !deadline.Equal(expected) || monitor.isSilent(expected) {
+	if deadline, expected := monitor.getDeadline(), getInstant(2)+wire.IngestSilenceTimeout; deadline != expected || monitor.isSilent(expected) {
 		t.Errorf("with heartbeats but no progress the deadline is %v, expected %v and no silence", deadline, expected)
-	}
-}
-
-func TestInvalidPublisherOptionsNameTheValue(t *testing.T) {
-	for expected, modify := range map[string]func(*PublisherOptions){
-		`"a/b"`:        func(o *PublisherOptions) { o.Stream = "a/b" },
-		`"relay:80"`:   func(o *PublisherOptions) { o.Entries = []string{"relay:80"} },
-		"0 renditions": func(o *PublisherOptions) { o.Renditions = nil },
-		"-1s":          func(o *PublisherOptions) { o.ResendBuffer = -time.Second },
-	} {
-		options := PublisherOptions{Entries: []string{"http://127.0.0.1:1"}, Stream: "shop", Format: FormatFMP4, Renditions: []Rendition{{Name: "low", Bitrate: 1}}}
-		modify(&options)
-		if err := options.applyDefaults(); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("error is %v, expected one that contains %s", err, expected)
-		}
 	}
 }

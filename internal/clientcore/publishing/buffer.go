@@ -1,4 +1,4 @@
-package client
+package publishing
 
 import (
 	"cmp"
@@ -15,13 +15,13 @@ const catchUpWindow = 1500 * time.Millisecond
 type bufferedChunk struct {
 	encoded    []byte // immutable
 	duration   time.Duration
-	captureEnd time.Time // monotonic
+	captureEnd time.Duration
 }
 
 type bufferedSegment struct {
 	index      uint32
 	chunks     []bufferedChunk // nil once expired; the segment can still be acknowledged
-	captureEnd time.Time       // of the latest chunk
+	captureEnd time.Duration   // of the latest chunk
 	isComplete bool
 	isSkipped  bool // never send it live again: a hall has it, or it is too old
 }
@@ -62,7 +62,7 @@ func (b *resendBuffer) addChunk(index uint32, chunk bufferedChunk, endsSegment b
 	}
 	last := &b.segments[len(b.segments)-1]
 	last.chunks, last.captureEnd, last.isComplete = append(last.chunks, chunk), chunk.captureEnd, endsSegment
-	for position := 0; chunk.captureEnd.Sub(b.segments[position].captureEnd) > b.retention; position++ {
+	for position := 0; chunk.captureEnd-b.segments[position].captureEnd > b.retention; position++ {
 		b.segments[position].chunks, b.segments[position].isSkipped = nil, true
 	}
 }
@@ -99,7 +99,7 @@ func (b *resendBuffer) applyStatus(status *wire.IngestStatus, cursor *sendCursor
 
 // collect advances cursor and appends to chunks what it passes: live chunks in
 // order, then requested ones. pending names the segments that it passes over.
-func (b *resendBuffer) collect(cursor *sendCursor, now time.Time, chunks []outgoingChunk) (_ []outgoingChunk, pending wire.IngestPending) {
+func (b *resendBuffer) collect(cursor *sendCursor, now time.Duration, chunks []outgoingChunk) (_ []outgoingChunk, pending wire.IngestPending) {
 	window := wire.IngestLiveWindow
 	start, _ := b.findSegment(cursor.index)
 	for position := start; position < len(b.segments); position++ {
@@ -107,7 +107,7 @@ func (b *resendBuffer) collect(cursor *sendCursor, now time.Time, chunks []outgo
 		if s.index != cursor.index {
 			cursor.index, cursor.chunkCount = s.index, 0
 		}
-		if s.isComplete && !s.isSkipped && now.Sub(s.captureEnd) >= window {
+		if s.isComplete && !s.isSkipped && now-s.captureEnd >= window {
 			s.isSkipped, window = true, catchUpWindow
 		}
 		if s.isSkipped {

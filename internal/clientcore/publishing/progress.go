@@ -1,4 +1,4 @@
-package client
+package publishing
 
 import "time"
 
@@ -6,25 +6,22 @@ import "time"
 // or it does not confirm the chunks sent to it. It reads no clock.
 type progressMonitor struct {
 	timeout        time.Duration // for silence, and for a chunk's confirmation
-	lastHeard      time.Time
+	lastHeard      time.Duration
 	confirmedCount uint64
-	sendTimes      []time.Time // when each unconfirmed chunk is expected to have left
-	uplinkFreeAt   time.Time
+	sendTimes      []time.Duration // when each unconfirmed chunk is expected to have left
+	uplinkFreeAt   time.Duration
 }
 
 // recordSend notes a chunk of the given duration. A burst leaves at an assumed
 // twice the bitrate, so that a resend over a narrow uplink is no stall.
-func (m *progressMonitor) recordSend(now time.Time, duration time.Duration) {
+func (m *progressMonitor) recordSend(now, duration time.Duration) {
 	const transmitTimeInTimeout = 125 * time.Millisecond
-	if m.uplinkFreeAt.Before(now) {
-		m.uplinkFreeAt = now
-	}
-	m.uplinkFreeAt = m.uplinkFreeAt.Add(duration / 2)
-	m.sendTimes = append(m.sendTimes, m.uplinkFreeAt.Add(-min(duration/2, transmitTimeInTimeout)))
+	m.uplinkFreeAt = max(m.uplinkFreeAt, now) + duration/2
+	m.sendTimes = append(m.sendTimes, m.uplinkFreeAt-min(duration/2, transmitTimeInTimeout))
 }
 
 // recordStatus notes a status that confirms the connection's first receivedCount chunks.
-func (m *progressMonitor) recordStatus(now time.Time, receivedCount uint64) {
+func (m *progressMonitor) recordStatus(now time.Duration, receivedCount uint64) {
 	m.lastHeard = now
 	if receivedCount <= m.confirmedCount {
 		return
@@ -38,15 +35,14 @@ func (m *progressMonitor) recordStatus(now time.Time, receivedCount uint64) {
 }
 
 // isSilent reports whether the gateway has sent nothing for the silence timeout.
-func (m *progressMonitor) isSilent(now time.Time) bool {
-	return now.Sub(m.lastHeard) >= m.timeout
+func (m *progressMonitor) isSilent(now time.Duration) bool {
+	return now-m.lastHeard >= m.timeout
 }
 
 // getDeadline returns when the connection counts as stalled unless a status arrives first.
-func (m *progressMonitor) getDeadline() time.Time {
-	deadline := m.lastHeard.Add(m.timeout)
-	if len(m.sendTimes) > 0 && m.sendTimes[0].Add(m.timeout).Before(deadline) {
-		return m.sendTimes[0].Add(m.timeout)
+func (m *progressMonitor) getDeadline() time.Duration {
+	if len(m.sendTimes) > 0 {
+		return min(m.lastHeard, m.sendTimes[0]) + m.timeout
 	}
-	return deadline
+	return m.lastHeard + m.timeout
 }

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/clientcore/publishing"
+	"github.com/vokalo-live/vokalo/internal/clientcore/race"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const maxIngestResponseSize = 64 << 10
+
+// publisherDriver implements publishing.Driver with a reading goroutine for each connection, and a writing one
+// once it is upgraded. Both end with the connection.
+type publisherDriver struct{ *Publisher }
+
+type publisherConnection struct {
+	cancel    context.CancelFunc // closes the socket
+	hasOutput chan struct{}
+}
+
+func (d publisherDriver) Open(connection *publishing.Connection) {
+	ctx, cancel := context.WithCancel(d.values)
+	connection.Handle = &publisherConnection{cancel: cancel, hasOutput: make(chan struct{}, 1)}
+	go func() {
+		if err := d.serveConnection(ctx, connection); err != nil {
+			d.callMachine(func(now time.Duration) { d.machine.HandleFailure(now, connection, err) })
+		}
+	}()
+}
+
+func (d publisherDriver) Close(connection *publishing.Connection) {
+	d.effects = append(d.effects, connection.Handle.(*publisherConnection).cancel)
+}
+
+func (d publisherDriver) RequestOutput(connection *publishing.Connection) {
+	alarm.Signal(connection.Handle.(*publisherConnection).hasOutput)
+}
+
+// dialRelay returns a socket that is closed when ctx ends.
+func (d publisherDriver) dialRelay(ctx context.Context, request *http.Request) (net.Conn, error) {
+	port := request.URL.Port()
+	if port == "" {
+		port = request.URL.Scheme
+	}
+	socket, err := d.options.Dial(ctx, "tcp", net.JoinHostPort(request.URL.Hostname(), port))
+	if err != nil {
+		return nil, err
+	}
+	// This skips TLS's closing alert, whose write can block on a stalled link.
+	context.AfterFunc(ctx, func() { socket.Close() })
+	if request.URL.Scheme != "https" {
+		return socket, nil
+	}
+	config := &tls.Config{}
+	if d.options.TLSConfig != nil {
+		config = d.options.TLSConfig.Clone()
+	}
+	if config.ServerName == "" {
+		config.ServerName = request.URL.Hostname()
+	}
+	return tls.Client(socket, config), nil
+}
+
+// serveConnection makes the request, and passes the response or the records to the machine.
+func (d publisherDriver) serveConnection(ctx context.Context, connection *publishing.Connection) error {
+	request, err := connection.Request.NewHTTPRequest(connection.Relay + connection.Target)
+	if err != nil {
+		return err
+	}
+	socket, err := d.dialRelay(ctx, request)
+	if err != nil {
+		return err
+	}
+	if err := request.Write(socket); err != nil {
+		return err
+	}
+	limited := &io.LimitedReader{R: socket, N: maxIngestResponseSize}
+	reader := bufio.NewReaderSize(limited, 1024)
+	response, err := http.ReadResponse(reader, request)
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		head := race.Response{Status: response.StatusCode}
+		if location, err := response.Location(); err == nil {
+			head.Location = location.String()
+		}
+		if head.Body, err = io.ReadAll(io.LimitReader(response.Body, race.MaxResponseSize)); err == nil {
+			d.callMachine(func(now time.Duration) { d.machine.HandleResponse(now, connection, head) })
+		}
+		return err
+	}
+	limited.N = math.MaxInt64
+	go d.writeOutput(ctx, connection, socket)
+	for frames := wire.NewFrameReader(reader); ; {
+		frame, err := frames.ReadFrame()
+		if err != nil {
+			return err
+		}
+		d.callMachine(func(now time.Duration) { d.machine.HandleFrame(now, connection, frame) })
+	}
+}
+
+// writeOutput leaves a failure to the reader, which may still find the gateway's error record in the socket.
+func (d publisherDriver) writeOutput(ctx context.Context, connection *publishing.Connection, socket net.Conn) {
+	var output []byte
+	for {
+		d.callQuietly(func(now time.Duration) { output = d.machine.AppendOutput(now, connection, output[:0]) })
+		if len(output) > 0 {
+			if _, err := socket.Write(output); err != nil {
+				return
+			}
+			continue
+		}
+		select {
+		case <-connection.Handle.(*publisherConnection).hasOutput:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

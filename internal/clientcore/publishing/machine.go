@@ -1,0 +1,242 @@
+package publishing
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/clientcore/race"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// If a connection stalls soon after it replaced one that stalled (within stallRepeatWindow plus two timeouts),
+// the gateways are probably not the cause. Each further move, which only adds load, then waits twice as long.
+const (
+	stallRepeatWindow  = 5 * time.Second
+	maxProgressTimeout = 8 * wire.IngestSilenceTimeout
+)
+
+// Config describes one broadcast.
+type Config struct {
+	// Entries holds one or more base URLs without a trailing slash.
+	Entries []string
+	// Request is the first request. The machine maintains its Grant, Ticket and Handoff.
+	Request wire.IngestRequest
+	// Retention is how long unacknowledged media is kept.
+	Retention time.Duration
+	// Seed determines the jitter and the order of entries on retries.
+	Seed uint64
+}
+
+type state uint8
+
+const (
+	// stateOpening gets a grant and attaches it. Only one grant is ever attached, so racing requests cannot supersede each other.
+	stateOpening state = iota
+	// stateAttached has a healthy connection and no attempts.
+	stateAttached
+	// stateResuming replaces a connection that has closed or stalled. A stalled one stays open, and may recover.
+	stateResuming
+	// stateHandingOff follows a handoff record, and keeps sending on the connection that brought it.
+	stateHandingOff
+	stateFinished
+)
+
+// Machine is one broadcast, that is one epoch of a stream, across all its connections. It is not safe for concurrent use.
+type Machine struct {
+	driver   Driver
+	observer Observer
+	config   Config
+	random   rand.PCG
+	pause    race.PauseGuard
+
+	state state
+	epoch uint32
+	// current is the latest accepted connection. It is nil only in stateOpening, and may be closed in stateResuming.
+	current *Connection
+
+	race          race.Race[*Connection]
+	pacing        roundPacing
+	handoffReason wire.HandoffReason // in stateHandingOff
+	failureCount  int                // consecutive rounds that brought neither an acceptance nor a hint
+
+	buffer   resendBuffer
+	anchor   segment.Anchor // of the next chunk; CaptureTime is zero until the timeline starts
+	offset   time.Duration  // of the next chunk
+	isEnding bool
+}
+
+// NewMachine returns a machine that makes its first attempt in the first Advance.
+func NewMachine(config Config, driver Driver, observer Observer) *Machine {
+	m := &Machine{driver: driver, observer: observer, config: config, pacing: openPacing, buffer: resendBuffer{retention: config.Retention}}
+	m.random.Seed(config.Seed, 0x9e3779b97f4a7c15)
+	m.race.ScheduleRound(0, config.Entries)
+	return m
+}
+
+// GetEpoch returns the granted epoch, or 0.
+func (m *Machine) GetEpoch() uint32 { return m.epoch }
+
+// GetRelay returns the base URL of the latest accepted connection, or "".
+func (m *Machine) GetRelay() string {
+	if m.current == nil {
+		return ""
+	}
+	return m.current.Relay
+}
+
+// GetDeadline returns when to call Advance, or race.Never. Any other call may change it.
+func (m *Machine) GetDeadline() time.Duration {
+	if m.state == stateFinished {
+		return race.Never
+	}
+	deadline := m.pause.Postpone(m.getTimeout())
+	if m.race.HasCandidates() {
+		deadline = min(deadline, m.race.NextStepAt)
+	}
+	if c := m.current; c != nil && !c.isClosed {
+		deadline = min(deadline, c.keepaliveAt)
+	}
+	return deadline
+}
+
+// getTimeout returns when the healthy connection, or else the oldest attempt, times out.
+func (m *Machine) getTimeout() time.Duration {
+	if m.state == stateAttached {
+		return m.current.progress.getDeadline()
+	}
+	return m.race.GetTimeout(m.pacing.timeout)
+}
+
+// Advance acts on the deadlines up to now.
+func (m *Machine) Advance(now time.Duration) {
+	if m.state == stateFinished {
+		return
+	}
+	if c := m.current; c != nil && !c.isClosed && c.keepaliveAt <= now {
+		c.keepaliveAt, c.isIdle = race.Never, true
+		m.driver.RequestOutput(c)
+	}
+	switch {
+	case !m.pause.IsExpired(now, m.getTimeout()):
+	case m.state == stateAttached:
+		m.scheduleResume(now, now)
+	default:
+		m.failAttempt(now, m.race.Attempts[0], race.ErrNoAnswer)
+	}
+	m.advanceRound(now)
+}
+
+// findFault returns why the current connection should be replaced, or nil if it is healthy.
+func (m *Machine) findFault(now time.Duration) error {
+	switch c := m.current; {
+	case c.isClosed:
+		return c.failure
+	case c.progress.isSilent(now):
+		return ErrGatewaySilent
+	case now >= c.progress.getDeadline():
+		return ErrGatewaySlow
+	}
+	return nil
+}
+
+// HandleFailure reports that connection failed with cause, which is not nil, or that the relay closed it.
+func (m *Machine) HandleFailure(now time.Duration, connection *Connection, cause error) {
+	switch {
+	case connection.isClosed:
+		return
+	case connection != m.current:
+		m.failAttempt(now, connection, cause)
+	case m.isEnding:
+		m.finish(nil)
+	default:
+		m.disconnect(now, cause)
+	}
+	m.advanceRound(now)
+}
+
+// disconnect drops the current connection. A resume may use any relay, so it replaces a handoff.
+func (m *Machine) disconnect(now time.Duration, cause error) {
+	c := m.current
+	c.failure = cause
+	m.closeConnection(c)
+	if m.state == stateHandingOff {
+		m.observer.OnHandoffDeclined(c.Relay, m.handoffReason, race.Outcome{Failure: cause})
+		m.closeAttempts()
+	}
+	m.observer.OnDisconnect(c.Relay, cause)
+	if len(m.race.Attempts) == 0 {
+		// A gateway that accepts and closes at once must not cause a busy loop.
+		m.scheduleResume(now, max(now, c.connectedAt+minBackoff))
+	}
+}
+
+// accept makes connection the current one, and then closes its predecessor.
+func (m *Machine) accept(now time.Duration, connection *Connection) {
+	previous, cause, timeout := m.current, CauseOpen, wire.IngestSilenceTimeout
+	switch m.state {
+	case stateHandingOff:
+		cause = string(m.handoffReason)
+	case stateResuming:
+		if cause = CauseResume; !previous.isClosed {
+			m.observer.OnDisconnect(previous.Relay, m.findFault(now))
+			if connection.replacesStalled = true; previous.replacesStalled {
+				timeout = min(2*previous.progress.timeout, maxProgressTimeout)
+			}
+		}
+	}
+	connection.connectedAt, connection.keepaliveAt = now, now+wire.IngestKeepaliveInterval
+	connection.progress = progressMonitor{timeout: timeout, lastHeard: now}
+	m.observer.OnConnect(connection.Relay, cause)
+	m.race.Remove(connection)
+	m.current = connection
+	m.stopRacing()
+	if previous != nil {
+		m.closeConnection(previous)
+	}
+	m.driver.RequestOutput(connection)
+}
+
+// stopRacing keeps the current connection.
+func (m *Machine) stopRacing() {
+	m.closeAttempts()
+	m.state, m.race, m.handoffReason, m.failureCount = stateAttached, race.Race[*Connection]{}, "", 0
+}
+
+// End sends the end record after the buffered chunks. The machine finishes when the gateway closes the connection.
+func (m *Machine) End() {
+	m.isEnding = true
+	if c := m.current; m.state != stateFinished && (c == nil || c.isClosed) {
+		m.finish(nil)
+	} else {
+		m.requestOutput()
+	}
+}
+
+// Stop closes every connection. No event follows.
+func (m *Machine) Stop() {
+	m.state = stateFinished
+	m.closeAttempts()
+	if m.current != nil {
+		m.closeConnection(m.current)
+	}
+}
+
+func (m *Machine) finish(refusal *wire.Refusal) {
+	m.Stop()
+	m.observer.OnFinish(m.GetRelay(), refusal)
+}
+
+func (m *Machine) closeConnection(connection *Connection) {
+	if !connection.isClosed {
+		connection.isClosed, connection.unsent = true, nil
+		m.race.Remove(connection)
+		m.driver.Close(connection)
+	}
+}
+
+func (m *Machine) closeAttempts() {
+	for len(m.race.Attempts) > 0 {
+		m.closeConnection(m.race.Attempts[0])
+	}
+}

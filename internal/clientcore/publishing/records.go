@@ -1,0 +1,121 @@
+package publishing
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/clientcore/race"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// maxOutputSize ends an output, so that later chunks of a burst carry a fresh age.
+const maxOutputSize = 64 << 10
+
+// HandleFrame passes on a record that followed status 101. It does not retain frame.
+func (m *Machine) HandleFrame(now time.Duration, connection *Connection, frame wire.Frame) {
+	if connection.isClosed {
+		return
+	}
+	if err := m.applyFrame(now, connection, frame); err != nil {
+		m.HandleFailure(now, connection, err)
+	}
+	m.advanceRound(now)
+}
+
+func (m *Machine) applyFrame(now time.Duration, c *Connection, frame wire.Frame) error {
+	if c != m.current && (frame.Type != wire.TypeIngestSession || c.Request.Grant == "") {
+		return fmt.Errorf("the first record has type %d, expected a session record for a grant", frame.Type)
+	}
+	switch frame.Type {
+	case wire.TypeIngestSession:
+		session, err := wire.ParseJSONFrame[wire.IngestSession](frame)
+		if err != nil {
+			return err
+		}
+		session.Fallbacks = race.FilterAllowedURLs(session.Fallbacks, m.config.Entries[0])
+		if c.session = session; c != m.current {
+			m.accept(now, c)
+		}
+	case wire.TypeIngestStatus:
+		status, err := wire.ParseIngestStatus(frame)
+		if err != nil {
+			return err
+		}
+		m.applyStatus(now, &status)
+	case wire.TypeIngestHandoff:
+		handoff, err := wire.ParseJSONFrame[wire.Handoff](frame)
+		if err != nil {
+			return err
+		}
+		c.handoff = &handoff
+	case wire.TypeIngestError:
+		refusal, err := wire.ParseJSONFrame[wire.Refusal](frame)
+		if err != nil {
+			return err
+		} else if !isFinal(&refusal) {
+			return &refusal
+		}
+		m.finish(&refusal)
+	}
+	return nil
+}
+
+func (m *Machine) applyStatus(now time.Duration, status *wire.IngestStatus) {
+	c := m.current
+	m.pause.RecordInput()
+	c.progress.recordStatus(now, status.ReceivedCount)
+	if m.state == stateResuming && m.findFault(now) == nil {
+		m.stopRacing() // a false alarm
+	}
+	if m.state == stateAttached && now-c.connectedAt > stallRepeatWindow+2*c.progress.timeout {
+		c.progress.timeout, c.replacesStalled = wire.IngestSilenceTimeout, false
+	}
+	if acked := m.buffer.applyStatus(status, &c.cursor); len(acked) > 0 {
+		m.observer.OnAck(c.Relay, acked)
+	}
+	if lost := m.buffer.lost; len(lost) > 0 {
+		m.buffer.lost = nil
+		m.observer.OnLoss(c.Relay, lost)
+	}
+	if len(status.Resend) > 0 {
+		m.requestOutput()
+	}
+}
+
+func (m *Machine) requestOutput() {
+	if c := m.current; c != nil && !c.isClosed {
+		m.driver.RequestOutput(c)
+	}
+}
+
+// AppendOutput appends the whole records to write to c now.
+func (m *Machine) AppendOutput(now time.Duration, c *Connection, output []byte) []byte {
+	if c != m.current || c.isClosed || c.isEndSent {
+		return output
+	}
+	start := len(output)
+	if len(c.unsent) == 0 {
+		var pending wire.IngestPending
+		c.unsent, pending = m.buffer.collect(&c.cursor, now, c.unsent)
+		for _, chunk := range c.unsent {
+			c.progress.recordSend(now, chunk.duration)
+		}
+		if c.isIdle || len(pending.Skipped)+len(pending.Abandoned) > 0 {
+			output = pending.AppendFrame(output)
+		}
+	}
+	count := 0
+	for ; count < len(c.unsent) && len(output)-start < maxOutputSize; count++ {
+		chunk := &c.unsent[count]
+		output = wire.IngestChunkPrefix{Requested: chunk.isRequested, Age: now - chunk.captureEnd}.AppendChunk(output, chunk.encoded)
+	}
+	c.unsent = slices.Delete(c.unsent, 0, count)
+	if len(output) == start && m.isEnding {
+		output, c.isEndSent = wire.AppendFrameHeader(output, wire.TypeIngestEnd, 0), true
+	}
+	if len(output) > start {
+		c.keepaliveAt, c.isIdle = now+wire.IngestKeepaliveInterval, false
+	}
+	return output
+}

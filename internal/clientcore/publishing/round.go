@@ -1,0 +1,183 @@
+package publishing
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/clientcore/race"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// The backoff applies when no relay gave a hint.
+	minBackoff, maxBackoff = 250 * time.Millisecond, time.Second
+	// wideRaceInterval is the least time between upstream_lost handoffs for the later one to try every candidate.
+	wideRaceInterval = 8 * time.Second
+)
+
+// roundPacing is the timing of one round's attempts.
+type roundPacing struct {
+	stagger      time.Duration // until the next relay is tried in parallel
+	timeout      time.Duration // of each attempt
+	refusalDelay time.Duration // mean delay from a refusal until the next relay is tried
+}
+
+var (
+	openPacing    = roundPacing{stagger: 400 * time.Millisecond, timeout: 3 * time.Second}
+	resumePacing  = roundPacing{stagger: 200 * time.Millisecond, timeout: 1500 * time.Millisecond}
+	handoffPacing = roundPacing{timeout: wire.IngestSilenceTimeout}
+	// When both halls are down, every broadcaster asks every candidate in vain. refusalDelay spreads those requests.
+	wideHandoffPacing = roundPacing{stagger: resumePacing.stagger, timeout: resumePacing.timeout, refusalDelay: 120 * time.Millisecond}
+)
+
+var errNoGrant = errors.New("the response has status 200 and no grant")
+
+// listAlternatives returns the fallbacks and entries, without the current relay.
+func (m *Machine) listAlternatives() []string {
+	return slices.DeleteFunc(slices.Concat(m.current.session.Fallbacks, m.config.Entries), func(relay string) bool { return relay == m.current.Relay })
+}
+
+// scheduleResume starts a round at start. It includes the current relay last, unless that is alive and slow
+// and there is another.
+func (m *Machine) scheduleResume(now, start time.Duration) {
+	relays := m.listAlternatives()
+	if m.findFault(now) != ErrGatewaySlow || len(relays) == 0 {
+		relays = append(relays, m.current.Relay)
+	}
+	m.state, m.pacing, m.handoffReason = stateResuming, resumePacing, ""
+	m.race.ScheduleRound(start, relays)
+}
+
+// followHandoff starts a round for the current connection's handoff.
+func (m *Machine) followHandoff(now time.Duration) {
+	c := m.current
+	handoff := *c.handoff
+	c.handoff, m.state, m.pacing, m.handoffReason = nil, stateHandingOff, handoffPacing, handoff.Reason
+	relays := race.FilterAllowedURLs([]string{handoff.URL}, m.config.Entries[0])
+	if handoff.Reason == wire.HandoffUpstreamLost {
+		// If no relay could help a moment ago, the halls are probably down. A wide race would then
+		// move most broadcasters, each with its resend, at the instant at which the halls return.
+		if now >= c.nextWideRaceAt {
+			relays, m.pacing = append(relays, m.listAlternatives()...), wideHandoffPacing
+		}
+		c.nextWideRaceAt = now + wideRaceInterval
+	}
+	m.race.ScheduleRound(now, relays)
+}
+
+// advanceRound starts the attempts that are due, and ends a round that has neither attempts nor candidates.
+func (m *Machine) advanceRound(now time.Duration) {
+	for m.state != stateFinished {
+		if m.state == stateAttached {
+			if m.current.handoff == nil {
+				return
+			}
+			m.followHandoff(now)
+		}
+		if relay, isDue := m.race.TakeCandidate(now, m.pacing.stagger); isDue {
+			request := m.config.Request
+			if request.Handoff = m.handoffReason; m.current != nil {
+				request.Ticket = m.current.session.Ticket
+			}
+			m.openAttempt(race.Attempt{Relay: relay, Target: request.FormatTarget(), OpenedAt: now}, request)
+		} else if m.race.HasCandidates() || len(m.race.Attempts) > 0 {
+			return
+		} else {
+			m.endRound(now)
+		}
+	}
+}
+
+func (m *Machine) openAttempt(attempt race.Attempt, request wire.IngestRequest) {
+	connection := &Connection{Attempt: attempt, Request: request}
+	m.race.Attempts = append(m.race.Attempts, connection)
+	m.driver.Open(connection)
+}
+
+// endRound gives up a handoff, or schedules the next round after the hint or a backoff.
+func (m *Machine) endRound(now time.Duration) {
+	outcome := m.race.Outcome
+	if m.state == stateHandingOff {
+		m.observer.OnHandoffDeclined(m.current.Relay, m.handoffReason, outcome)
+		m.stopRacing()
+		return
+	}
+	delay := outcome.GetHint()
+	if delay == 0 {
+		delay = race.DrawBackoff(&m.random, minBackoff, maxBackoff, m.failureCount)
+		m.failureCount++
+	}
+	m.observer.OnWait(delay, outcome)
+	if m.state == stateResuming {
+		m.scheduleResume(now, now+delay)
+		return
+	}
+	if refusal := outcome.Refusal; refusal != nil && refusal.Ticket != "" {
+		m.config.Request.Ticket = refusal.Ticket
+	}
+	m.race.ScheduleRound(now+delay, race.ShuffleRelays(&m.random, m.config.Entries))
+}
+
+// failAttempt closes an attempt and lets the next candidate start at once. cause may be nil.
+func (m *Machine) failAttempt(now time.Duration, attempt *Connection, cause error) {
+	m.closeConnection(attempt)
+	m.race.RecordFailure(now, attempt.Relay, cause)
+}
+
+// HandleResponse reports an answer other than status 101.
+func (m *Machine) HandleResponse(now time.Duration, attempt *Connection, response race.Response) {
+	switch {
+	case attempt.isClosed || attempt == m.current:
+		return
+	case response.Status == http.StatusTemporaryRedirect:
+		if next, isValid, err := m.race.ResolveRedirect(now, attempt, response.Location, m.config.Entries[0]); isValid {
+			m.closeConnection(attempt)
+			m.openAttempt(next, attempt.Request)
+		} else {
+			m.failAttempt(now, attempt, err)
+		}
+	case response.Status == http.StatusOK && attempt.Request.Grant == "":
+		m.handleGrant(now, attempt, response.Body)
+	default:
+		m.handleRefusal(now, attempt, response.ParseRefusal())
+	}
+	m.advanceRound(now)
+}
+
+func (m *Machine) handleGrant(now time.Duration, attempt *Connection, body []byte) {
+	var grant wire.IngestGrant
+	if err := json.Unmarshal(body, &grant); err != nil || grant.Grant == "" {
+		m.failAttempt(now, attempt, errNoGrant)
+		return
+	}
+	m.config.Request.Grant, m.epoch = grant.Grant, grant.Epoch
+	m.closeAttempts()
+	m.race.ScheduleRound(now, []string{attempt.Relay}, m.config.Entries) // that relay is known to be up
+}
+
+// isFinal reports whether no retry and no other relay would change refusal.
+func isFinal(refusal *wire.Refusal) bool {
+	return refusal.Code != wire.CodeQueued && refusal.Code != wire.CodeUnavailable
+}
+
+func (m *Machine) handleRefusal(now time.Duration, attempt *Connection, refusal *wire.Refusal) {
+	if isFinal(refusal) && m.state != stateHandingOff {
+		m.finish(refusal)
+		return
+	}
+	// Every relay would queue a newcomer. After a handoff, the current gateway reports what is final.
+	isDecisive := isFinal(refusal) || m.state == stateOpening && refusal.Code == wire.CodeQueued
+	m.race.RecordRefusal(attempt.Relay, refusal, isDecisive)
+	if isDecisive {
+		m.closeAttempts()
+		m.endRound(now)
+		return
+	}
+	if delay := m.pacing.refusalDelay; delay > 0 {
+		now += delay/2 + time.Duration(m.random.Uint64()%uint64(delay))
+	}
+	m.failAttempt(now, attempt, nil)
+}
