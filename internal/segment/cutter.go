@@ -2,7 +2,10 @@ package segment
 
 import (
 	"fmt"
+	"slices"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
 // A segment ends with the first chunk that reaches fullDuration, or that
@@ -64,68 +67,79 @@ func (c *Chunk) Validate(renditionCount int) error {
 	return nil
 }
 
-// Cutter assembles one broadcast's chunks into segments. A segment's bytes
-// depend only on its chunks: no clock or node state enters them.
+// Cutter assembles one broadcast's chunks into parts and segments. Their bytes and
+// boundaries depend only on the segment's chunks: no clock or node state enters them.
 type Cutter struct {
 	broadcast Broadcast
-	open      []Set // incomplete segments, least recently started first
+	open      []openSegment // least recently started first
+}
+
+// openSegment is an incomplete segment. The payloads and durations of its prefixes include the part in progress.
+type openSegment struct {
+	prefixes          PrefixSet
+	isPartOpen        bool
+	isPartIndependent bool
 }
 
 // NewCutter returns a cutter for broadcast.
 func NewCutter(broadcast Broadcast) *Cutter { return &Cutter{broadcast: broadcast} }
 
-// Add copies chunk, and returns the set that it completes, or nil. A chunk at
-// offset 0 restarts its segment. A chunk that does not continue an open
-// segment is ignored: it is a repeat, or its predecessor will be resent.
+// Add is Cut for a caller that needs only complete segments.
 func (c *Cutter) Add(chunk *Chunk) (Set, error) {
+	prefixes, err := c.Cut(chunk)
+	return prefixes.GetSet(), err
+}
+
+// Cut copies chunk. If that ends a part, it returns the segment's parts so far, which never change afterwards.
+// A chunk at offset 0 restarts its segment. A chunk that does not continue an open segment is ignored:
+// it is a repeat, or its predecessor will be resent.
+func (c *Cutter) Cut(chunk *Chunk) (PrefixSet, error) {
 	if err := chunk.Validate(len(c.broadcast.Renditions)); err != nil {
 		return nil, err
 	}
 	sequence := NewSequence(c.broadcast.Epoch, chunk.Anchor.Index)
-	position := c.findOpen(sequence)
+	position := slices.IndexFunc(c.open, func(open openSegment) bool { return open.prefixes[0].Sequence == sequence })
 	if chunk.Offset == 0 {
 		position = c.startSegment(position, sequence, chunk)
 	}
 	if position < 0 {
 		return nil, nil
 	}
-	set := c.open[position]
-	if set[0].Duration != chunk.Offset || !set[0].CaptureTime.Equal(chunk.Anchor.CaptureTime) {
+	open := &c.open[position]
+	prefixes := open.prefixes
+	if prefixes[0].Duration != chunk.Offset || !prefixes[0].CaptureTime.Equal(chunk.Anchor.CaptureTime) {
 		return nil, nil
 	}
-	for index, part := range chunk.Parts {
-		if size := len(set[index].Payload) + len(part); size > MaxPayloadSize {
+	for index, data := range chunk.Parts {
+		prefix := &prefixes[index]
+		if size := len(prefix.Payload) + len(data); size > MaxPayloadSize {
 			c.removeOpen(position)
 			return nil, fmt.Errorf("segment %v rendition %d has %d bytes, limit %d", sequence, index, size, MaxPayloadSize)
 		}
-		set[index].Payload = append(set[index].Payload, part...)
-		set[index].Duration += chunk.Duration
+		prefix.Payload, prefix.Checksum = append(prefix.Payload, data...), ExtendChecksum(prefix.Checksum, data)
+		prefix.Duration += chunk.Duration
 	}
-	if !chunk.EndsSegment() {
+	if !open.isPartOpen {
+		open.isPartOpen, open.isPartIndependent = true, chunk.Keyframe
+	}
+	isComplete, partStart := chunk.EndsSegment(), prefixes[0].GetStart(len(prefixes[0].Boundaries))
+	if !isComplete && prefixes[0].Duration-partStart.Duration < timing.MinPartDuration {
 		return nil, nil
 	}
-	c.removeOpen(position)
-	for index := range set {
-		set[index].Checksum = ComputeChecksum(set[index].Payload)
+	open.isPartOpen = false
+	for index := range prefixes {
+		prefix := &prefixes[index]
+		end := Boundary{Size: len(prefix.Payload), Duration: prefix.Duration, Checksum: prefix.Checksum, Independent: open.isPartIndependent}
+		prefix.Boundaries, prefix.IsComplete = append(prefix.Boundaries, end), isComplete
 	}
-	return set, nil
+	if isComplete {
+		c.removeOpen(position)
+		return prefixes, nil
+	}
+	return slices.Clone(prefixes), nil
 }
 
-func (c *Cutter) findOpen(sequence Sequence) int {
-	for position, set := range c.open {
-		if set[0].Sequence == sequence {
-			return position
-		}
-	}
-	return -1
-}
-
-func (c *Cutter) removeOpen(position int) {
-	last := len(c.open) - 1
-	copy(c.open[position:], c.open[position+1:])
-	c.open[last] = nil
-	c.open = c.open[:last]
-}
+func (c *Cutter) removeOpen(position int) { c.open = slices.Delete(c.open, position, position+1) }
 
 func (c *Cutter) startSegment(previous int, sequence Sequence, chunk *Chunk) int {
 	if previous >= 0 {
@@ -133,13 +147,14 @@ func (c *Cutter) startSegment(previous int, sequence Sequence, chunk *Chunk) int
 	} else if len(c.open) == maxOpenSegments {
 		c.removeOpen(0)
 	}
-	set := make(Set, len(chunk.Parts))
-	for index := range set {
-		set[index] = Segment{
+	prefixes := make(PrefixSet, len(chunk.Parts))
+	partCount := min(int(fullDuration/chunk.Duration)+1, MaxPartCount)
+	for index := range prefixes {
+		prefixes[index] = Prefix{Boundaries: make([]Boundary, 0, partCount), Segment: Segment{
 			Sequence: sequence, Rendition: uint8(index), Independent: chunk.Keyframe, CaptureTime: chunk.Anchor.CaptureTime,
 			Payload: make([]byte, 0, c.broadcast.Renditions[index].Bitrate/8),
-		}
+		}}
 	}
-	c.open = append(c.open, set)
+	c.open = append(c.open, openSegment{prefixes: prefixes})
 	return len(c.open) - 1
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
 // Records of the ingest protocol; see docs/ingest-protocol.md.
@@ -20,11 +21,11 @@ const (
 
 // Timing that both ends of an ingest connection rely on.
 const (
-	IngestStatusInterval    = 350 * time.Millisecond  // the gateway's longest silence
-	IngestSilenceTimeout    = 700 * time.Millisecond  // after which the broadcaster resumes elsewhere
-	IngestKeepaliveInterval = 1500 * time.Millisecond // the broadcaster's longest silence
-	IngestIdleTimeout       = 6 * time.Second         // after which the gateway closes the connection
-	IngestLiveWindow        = 3 * time.Second         // an older segment is stored, but not shown
+	IngestStatusInterval    = timing.IngestStatusInterval
+	IngestSilenceTimeout    = timing.IngestSilenceTimeout
+	IngestKeepaliveInterval = timing.IngestKeepaliveInterval
+	IngestIdleTimeout       = timing.IngestIdleTimeout
+	IngestLiveWindow        = timing.IngestLiveWindow
 )
 
 // MaxPendingSegments bounds the unacknowledged segments that either end tracks for one broadcast.

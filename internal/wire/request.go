@@ -14,16 +14,19 @@ const WatchPattern = "GET /v1/streams/{stream}/live"
 
 // WatchRequest is a viewer's request to join, resume or follow a handoff.
 type WatchRequest struct {
-	Stream      string
-	Rendition   string           // requested name; empty for the highest
-	AcceptLower bool             // the viewer may be started lower and upgraded later
-	Pinned      bool             // do not redirect
-	Token       string           // playback token, if the cluster requires one
-	Ticket      string           // the latest queue or resume ticket
-	After       segment.Sequence // cursor; 0 starts at the live edge
-	Current     int              // index of the rendition last received; a resume is never served lower
-	Handoff     HandoffReason    // set when following a handoff
-	Hops        int              // redirects so far; set by relays
+	Stream       string
+	Rendition    string           // requested name; empty for the highest
+	AcceptLower  bool             // the viewer may be started lower and upgraded later
+	Pinned       bool             // do not redirect
+	Token        string           // playback token, if the cluster requires one
+	Ticket       string           // the latest queue or resume ticket
+	After        segment.Sequence // cursor; 0 starts at the live edge
+	Parts        bool             // the viewer reads part records
+	PartCount    int              // parts of segment After+1 already received
+	PartChecksum uint32           // the Checksum of the last of those parts
+	Current      int              // index of the rendition last received; a resume is never served lower
+	Handoff      HandoffReason    // set when following a handoff
+	Hops         int              // redirects so far; set by relays
 }
 
 // FormatTarget returns the request's path and query.
@@ -42,6 +45,9 @@ func (r *WatchRequest) FormatTarget() string {
 	appendParameter("token", r.Token, r.Token != "")
 	appendParameter("ticket", r.Ticket, r.Ticket != "")
 	appendParameter("after", strconv.FormatUint(uint64(r.After), 10), r.After != 0)
+	appendParameter("parts", "1", r.Parts)
+	appendParameter("part", strconv.Itoa(r.PartCount), r.PartCount != 0)
+	appendParameter("checksum", strconv.FormatUint(uint64(r.PartChecksum), 10), r.PartCount != 0)
 	appendParameter("current", strconv.Itoa(r.Current), r.Current != 0)
 	appendParameter("handoff", string(r.Handoff), r.Handoff != "")
 	appendParameter("hops", strconv.Itoa(r.Hops), r.Hops != 0)
@@ -87,9 +93,17 @@ func ParseWatchRequest(stream, rawQuery string) (WatchRequest, error) {
 		Token:       query.Get("token"),
 		Ticket:      query.Get("ticket"),
 		After:       segment.Sequence(parseNumber("after", 64)),
+		Parts:       parseNumber("parts", 1) == 1,
+		PartCount:   int(parseNumber("part", 8)),
 		Current:     int(parseNumber("current", 8)),
 		Handoff:     HandoffReason(query.Get("handoff")),
 		Hops:        int(parseNumber("hops", 8)),
+	}
+	if request.PartCount > 0 {
+		request.PartChecksum = uint32(parseNumber("checksum", 32))
+		if err == nil && (!request.Parts || request.After == 0 || !query.Has("checksum")) {
+			err = fmt.Errorf("parameter part is %d, which also requires parts=1, after and checksum", request.PartCount)
+		}
 	}
 	return request, err
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
 // Records of the viewer protocol; see docs/viewer-protocol.md.
@@ -16,23 +17,24 @@ const (
 	TypeHeartbeat Type = 4
 	TypeHandoff   Type = 5
 	TypeEnd       Type = 6
+	TypePart      Type = 7
 )
 
 // Timing that both ends of a viewer connection rely on.
 const (
-	HeartbeatInterval = 1200 * time.Millisecond // the relay's longest silence
-	SilenceTimeout    = 1500 * time.Millisecond // after which the viewer resumes elsewhere
-	// RecordSilenceTimeout applies in the middle of a record, whose rest is overdue after two retransmissions.
-	RecordSilenceTimeout = 800 * time.Millisecond
+	HeartbeatInterval    = timing.ViewerHeartbeatInterval
+	SilenceTimeout       = timing.ViewerSilenceTimeout
+	RecordSilenceTimeout = timing.RecordSilenceTimeout
 )
 
 // Session is the first record of a connection, and is repeated when its contents change.
 type Session struct {
 	ID        string            `json:"id"`
 	Broadcast segment.Broadcast `json:"broadcast"`
-	Rendition int               `json:"rendition"` // index of the rendition being sent
-	Ticket    string            `json:"ticket"`    // resume ticket
-	Fallbacks []string          `json:"fallbacks"` // base URLs, in the order to try them
+	Rendition int               `json:"rendition"`       // index of the rendition being sent
+	Ticket    string            `json:"ticket"`          // resume ticket
+	Fallbacks []string          `json:"fallbacks"`       // base URLs, in the order to try them
+	Parts     bool              `json:"parts,omitempty"` // the relay sends parts, and a record at least every timing.PartHeartbeatInterval
 }
 
 // AppendFrame implements Message.
@@ -88,8 +90,12 @@ const SegmentOverhead = FrameHeaderSize + SegmentHeaderSize
 // AppendSegmentHeader appends a segment record up to, but without, s.Payload.
 func AppendSegmentHeader(buffer []byte, s *segment.Segment) []byte {
 	buffer = AppendFrameHeader(buffer, TypeSegment, SegmentHeaderSize+len(s.Payload))
+	return appendMediaFields(buffer, s, getBit(s.Independent, 0))
+}
+
+func appendMediaFields(buffer []byte, s *segment.Segment, flags byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(s.Sequence))
-	buffer = append(buffer, s.Rendition, getBit(s.Independent, 0))
+	buffer = append(buffer, s.Rendition, flags)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(s.CaptureTime.UnixMicro()))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(s.Duration.Microseconds()))
 	return binary.BigEndian.AppendUint32(buffer, s.Checksum)
@@ -109,6 +115,32 @@ func ParseSegment(body []byte) (segment.Segment, error) {
 		Checksum:    binary.BigEndian.Uint32(body[22:]),
 		Payload:     body[SegmentHeaderSize:],
 	}, nil
+}
+
+// PartHeaderSize is the size of a part record's body before the payload: the fields of a segment record, and the index.
+const PartHeaderSize = SegmentHeaderSize + 1
+
+// PartOverhead is the size of a part record less its payload.
+const PartOverhead = FrameHeaderSize + PartHeaderSize
+
+// AppendPart appends a part record.
+func AppendPart(buffer []byte, p *segment.Part) []byte {
+	buffer = AppendFrameHeader(buffer, TypePart, PartHeaderSize+len(p.Payload))
+	fields := segment.Segment{Sequence: p.Sequence, Rendition: p.Rendition, CaptureTime: p.CaptureTime, Duration: p.Duration, Checksum: p.Checksum}
+	buffer = appendMediaFields(buffer, &fields, getBit(p.Independent, 0)|getBit(p.Last, 1))
+	return append(append(buffer, p.Index), p.Payload...)
+}
+
+// ParsePart decodes a part record's body. Payload aliases body, and is not verified.
+func ParsePart(body []byte) (segment.Part, error) {
+	if len(body) < PartHeaderSize {
+		return segment.Part{}, fmt.Errorf("part record has %d bytes, expected at least %d", len(body), PartHeaderSize)
+	}
+	s, err := ParseSegment(body)
+	return segment.Part{
+		Sequence: s.Sequence, Rendition: s.Rendition, Index: s.Payload[0], Independent: s.Independent, Last: body[9]&2 != 0,
+		CaptureTime: s.CaptureTime, Duration: s.Duration, Checksum: s.Checksum, Payload: s.Payload[1:],
+	}, err
 }
 
 const gapBodySize = 17

@@ -24,6 +24,7 @@ type Connection struct {
 	openedAt      time.Duration
 	redirectCount int
 	isClosed      bool
+	sendsParts    bool // as its latest session record says
 	parser        parser
 }
 
@@ -64,8 +65,9 @@ type Observer interface {
 	// delay. refusal is relay's decisive answer, or nil if none answered; cause is
 	// then the last failure.
 	OnWait(delay time.Duration, relay string, refusal *wire.Refusal, cause error)
-	// OnPayload delivers the bytes at offset of the segment being read. A segment
-	// that OnSegment does not complete is discarded, and restarts at offset 0.
+	// OnPayload delivers the bytes at offset of the segment being read, whose header so far
+	// ends with the record being read. The bytes of a record that neither OnSegment nor
+	// PartObserver.OnPart completes are discarded, and are delivered again from that record's offset.
 	OnPayload(header *segment.Segment, offset int, data []byte)
 	// OnSegment completes a segment of size bytes whose checksum matches. The
 	// header has no Payload.
@@ -83,4 +85,11 @@ type Observer interface {
 	// OnFinish is the last event. err is nil if the broadcast ended, and otherwise
 	// the *wire.Refusal that no retry can cure.
 	OnFinish(err error)
+}
+
+// PartObserver is implemented by an Observer that needs each part record.
+type PartObserver interface {
+	// OnPart completes a part of size bytes that continues its segment with a matching
+	// checksum. The header has no Payload. OnSegment follows if header.Last is set.
+	OnPart(header *segment.Part, size int)
 }

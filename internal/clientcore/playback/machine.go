@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -17,9 +18,9 @@ const Never = time.Duration(math.MaxInt64)
 const (
 	// HedgeDelay is the time after which the next candidate joins the race. Two
 	// silent entry relays then cost a join half a second.
-	HedgeDelay = 250 * time.Millisecond
+	HedgeDelay = timing.ResumeHedgeDelay
 	// HandoffTimeout bounds the time for which a viewer stops reading.
-	HandoffTimeout = 700 * time.Millisecond
+	HandoffTimeout = timing.HandoffTimeout
 	// AttemptTimeout allows for a retransmitted SYN and a TLS handshake.
 	AttemptTimeout = 3 * time.Second
 	// lateWakeGrace is how late Advance may be before the machine suspects its own
@@ -28,7 +29,7 @@ const (
 )
 
 // ErrSilence is the cause of a disconnect after too long without a byte.
-var ErrSilence = fmt.Errorf("no byte for %v, or for %v within a record", wire.SilenceTimeout, wire.RecordSilenceTimeout)
+var ErrSilence = fmt.Errorf("no byte for %v, or for %v within a record or between parts", wire.SilenceTimeout, wire.RecordSilenceTimeout)
 
 var errNoAnswer = errors.New("no answer")
 
@@ -37,7 +38,7 @@ type Config struct {
 	// Entries holds one or more base URLs without a trailing slash.
 	Entries []string
 	// Request is the first request. The machine maintains its Ticket, After,
-	// Current and Handoff.
+	// PartCount, PartChecksum, Current and Handoff.
 	Request wire.WatchRequest
 	// RetryInterval, if positive, replaces every retry hint.
 	RetryInterval time.Duration
@@ -69,6 +70,8 @@ type Machine struct {
 	// fallbacks and previousRelay come from the latest session.
 	fallbacks     []string
 	previousRelay string
+
+	media assembly
 
 	attempts []*Connection
 	round    round
@@ -112,6 +115,8 @@ func (m *Machine) getTimeout() time.Duration {
 		timeout = m.attempts[0].openedAt + HandoffTimeout
 	case m.active != nil && m.active.parser.isInBody:
 		timeout = m.lastByteAt + wire.RecordSilenceTimeout
+	case m.active != nil && m.active.sendsParts:
+		timeout = m.lastByteAt + timing.PartSilenceTimeout
 	case m.active != nil:
 		timeout = m.lastByteAt + wire.SilenceTimeout
 	case len(m.attempts) > 0:

@@ -3,7 +3,6 @@ package playback
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -12,29 +11,27 @@ import (
 // ErrMalformed marks bytes that are no valid record, a wrong checksum included.
 var ErrMalformed = errors.New("malformed record")
 
-// maxControlSize bounds the body of a known record other than a segment.
+// maxControlSize bounds the body of a known record other than a segment or a part.
 const maxControlSize = 64 << 10
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // parser splits a response body into records. It never buffers a payload, and
 // buffers another body only if it spans calls.
 type parser struct {
-	header     [wire.SegmentOverhead]byte
+	header     [wire.PartOverhead]byte
 	headerSize uint8
 	isInBody   bool
 	recordType wire.Type
-	// size and offset count the body, or a segment's payload.
+	// size and offset count the body, or the payload of a segment or a part.
 	size, offset int
-	checksum     uint32
-	segment      segment.Segment
-	body         []byte
+	// media is the header of the segment or part record being read.
+	media segment.Part
+	body  []byte
 }
 
 // piece is the result of one parse step. The zero piece means nothing new.
 type piece struct {
 	recordType wire.Type
-	// data is a whole body, or the part of a segment's payload at offset.
+	// data is a whole body, or the bytes of a payload at offset.
 	data   []byte
 	offset int
 	// isComplete is true on a record's last piece.
@@ -54,11 +51,7 @@ func (p *parser) parseNext(input []byte) (result piece, rest []byte, err error) 
 	p.offset += count
 	p.isInBody = !result.isComplete
 	switch {
-	case p.recordType == wire.TypeSegment:
-		p.checksum = crc32.Update(p.checksum, castagnoli, result.data)
-		if result.isComplete && p.checksum != p.segment.Checksum {
-			err = fmt.Errorf("%w: segment %v has CRC-32C %08x, header says %08x", ErrMalformed, p.segment.Sequence, p.checksum, p.segment.Checksum)
-		}
+	case isMediaType(p.recordType):
 	case !isKnownType(p.recordType):
 		result = piece{}
 	case !result.isComplete:
@@ -70,10 +63,14 @@ func (p *parser) parseNext(input []byte) (result piece, rest []byte, err error) 
 }
 
 func isKnownType(recordType wire.Type) bool {
-	return recordType >= wire.TypeSession && recordType <= wire.TypeEnd
+	return recordType >= wire.TypeSession && recordType <= wire.TypePart
 }
 
-// parseHeader sets isInBody once the frame's header, and a segment's, are complete.
+func isMediaType(recordType wire.Type) bool {
+	return recordType == wire.TypeSegment || recordType == wire.TypePart
+}
+
+// parseHeader sets isInBody once the frame's header, and that of a segment or a part, are complete.
 func (p *parser) parseHeader(input []byte) (rest []byte, err error) {
 	if input = p.fillHeader(input, wire.FrameHeaderSize); p.headerSize < wire.FrameHeaderSize {
 		return input, nil
@@ -81,20 +78,35 @@ func (p *parser) parseHeader(input []byte) (rest []byte, err error) {
 	if p.recordType, p.size, err = wire.ParseFrameHeader(p.header[:]); err != nil {
 		return input, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	if p.recordType == wire.TypeSegment {
-		headerSize := min(p.size, wire.SegmentHeaderSize)
+	if isMediaType(p.recordType) {
+		headerSize := min(p.size, wire.PartHeaderSize)
+		if p.recordType == wire.TypeSegment {
+			headerSize = min(p.size, wire.SegmentHeaderSize)
+		}
 		if input = p.fillHeader(input, wire.FrameHeaderSize+headerSize); int(p.headerSize) < wire.FrameHeaderSize+headerSize {
 			return input, nil
 		}
-		if p.segment, err = wire.ParseSegment(p.header[wire.FrameHeaderSize:p.headerSize]); err != nil {
+		if p.media, err = parseMediaHeader(p.recordType, p.header[wire.FrameHeaderSize:p.headerSize]); err != nil {
 			return input, fmt.Errorf("%w: %w", ErrMalformed, err)
 		}
-		p.segment.Payload, p.size, p.checksum = nil, p.size-headerSize, 0
+		p.media.Payload, p.size = nil, p.size-headerSize
 	} else if isKnownType(p.recordType) && p.size > maxControlSize {
 		return input, fmt.Errorf("%w: record of type %d has %d bytes, limit %d", ErrMalformed, p.recordType, p.size, maxControlSize)
 	}
 	p.headerSize, p.offset, p.isInBody = 0, 0, true
 	return input, nil
+}
+
+// parseMediaHeader returns the header of a segment record as that of its only part.
+func parseMediaHeader(recordType wire.Type, header []byte) (segment.Part, error) {
+	if recordType == wire.TypePart {
+		return wire.ParsePart(header)
+	}
+	s, err := wire.ParseSegment(header)
+	return segment.Part{
+		Sequence: s.Sequence, Rendition: s.Rendition, Independent: s.Independent, Last: true,
+		CaptureTime: s.CaptureTime, Duration: s.Duration, Checksum: s.Checksum,
+	}, err
 }
 
 // fillHeader moves bytes from input until the header has at least size bytes.

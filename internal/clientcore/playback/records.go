@@ -36,21 +36,16 @@ func (m *Machine) handlePiece(now time.Duration, connection *Connection, next pi
 	if connection != m.active {
 		return fmt.Errorf("%w: first record has type %d, expected a session record", ErrMalformed, next.recordType)
 	}
-	request := &m.config.Request
 	switch next.recordType {
-	case wire.TypeSegment:
-		header := &connection.parser.segment
-		m.observer.OnPayload(header, next.offset, next.data)
-		if next.isComplete {
-			request.After, request.Current, m.failureCount = max(request.After, header.Sequence), int(header.Rendition), 0
-			m.observer.OnSegment(header, connection.parser.size)
-		}
+	case wire.TypeSegment, wire.TypePart:
+		return m.handleMedia(&connection.parser, next)
 	case wire.TypeGap:
 		gap, err := wire.ParseGap(next.data)
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrMalformed, err)
 		}
-		request.After, m.failureCount = max(request.After, gap.Last), 0
+		m.advanceCursor(gap.Last)
+		m.failureCount = 0
 		m.observer.OnGap(gap)
 	case wire.TypeHeartbeat:
 		m.failureCount = 0
@@ -68,7 +63,7 @@ func (m *Machine) handleSession(now time.Duration, connection *Connection, body 
 	if err := json.Unmarshal(body, &session); err != nil {
 		return fmt.Errorf("%w: session: %w", ErrMalformed, err)
 	}
-	m.config.Request.Ticket, m.isResuming = session.Ticket, true
+	m.config.Request.Ticket, m.isResuming, connection.sendsParts = session.Ticket, true, session.Parts
 	m.fallbacks = slices.DeleteFunc(slices.Clone(session.Fallbacks), func(url string) bool { return !m.isAllowedURL(url) })
 	if connection == m.active {
 		m.observer.OnSession(&session)
