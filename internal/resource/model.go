@@ -1,0 +1,187 @@
+package resource
+
+import (
+	"math"
+	"time"
+)
+
+// MaxClassCount bounds the classes of a Model.
+const MaxClassCount = 6
+
+// Load is the amount of each class, in any unit: clients, or bytes per second. The caller defines the indexes.
+type Load [MaxClassCount]float64
+
+// Cost is what one unit of a class uses.
+type Cost struct {
+	Cores       float64 // initial estimate
+	Memory      float64 // initial estimate, in bytes
+	Buffers     float64 // bytes of kernel memory, which is not measured
+	Descriptors float64
+}
+
+// Usable shares of each limit: a utilization of 1 means that this much is in use.
+const (
+	usableCPUShare        = 0.8 // the rest absorbs bursts, and serves handshakes
+	usableMemoryShare     = 0.6 // the rest is garbage between collections, and connections that are not admitted
+	usableDescriptorShare = 0.9 // the rest serves links and refusals
+)
+
+const (
+	// Initial estimates for a process without load.
+	idleCores  = 0.004
+	idleMemory = 8 << 20
+	// learningTime is the time constant with which estimates follow measurements.
+	learningTime = 2 * time.Second
+	// maxCostFactor bounds an estimate, in both directions, relative to its initial value.
+	maxCostFactor = 50
+	// A process that is late keeps starvedKeptShare of its load per second, even if the estimates say that all fits.
+	starvedKeptShare = 0.8
+	// grantRecoveryTime is the time in which the estimate of the cores granted doubles once the process is on time.
+	grantRecoveryTime = 500 * time.Millisecond
+	// minGrantedCores keeps the estimate within 5 s of recovering to one core.
+	minGrantedCores = 0.001
+)
+
+// estimator is a linear function of a Load with positive coefficients. The last coefficient is the constant term.
+type estimator struct{ costs, initial [MaxClassCount + 1]float64 }
+
+func (e *estimator) getMarginal(load *Load) (sum float64) {
+	for class, amount := range load {
+		sum += e.costs[class] * amount
+	}
+	return sum
+}
+
+func (e *estimator) predict(load *Load) float64 { return e.costs[MaxClassCount] + e.getMarginal(load) }
+
+// learn removes weight of the prediction's error. Each coefficient changes in proportion to its share of the
+// prediction, so a class without load keeps its estimate and none becomes negative.
+func (e *estimator) learn(load *Load, measured, weight float64) {
+	predicted, squareSum := e.predict(load), 0.0
+	var shares [MaxClassCount + 1]float64
+	for class := range shares {
+		if shares[class] = e.costs[class] / predicted; class < MaxClassCount {
+			shares[class] *= load[class]
+		}
+		squareSum += shares[class] * shares[class]
+	}
+	step := weight * (min(measured/predicted, 4) - 1) / squareSum
+	for class, share := range shares {
+		cost := e.costs[class] * max(1+step*share, 0.5)
+		e.costs[class] = min(max(cost, e.initial[class]/maxCostFactor), e.initial[class]*maxCostFactor)
+	}
+}
+
+// Model learns what each class of load costs. Until its first Observe it knows no limit. It is not safe for concurrent use.
+type Model struct {
+	interval             time.Duration
+	cpu, memory          estimator
+	buffers, descriptors estimator // not learned
+
+	sample    Sample
+	condition Condition
+	// grantedCores is what the process got while it was starved and late; +Inf otherwise.
+	grantedCores float64
+}
+
+// NewModel returns a model of the classes whose initial costs are given, which expects an Observe every interval.
+func NewModel(costs []Cost, interval time.Duration) *Model {
+	m := &Model{interval: interval, grantedCores: math.Inf(1)}
+	for class, cost := range costs {
+		m.cpu.costs[class], m.memory.costs[class] = cost.Cores, cost.Memory
+		m.buffers.costs[class], m.descriptors.costs[class] = cost.Buffers, cost.Descriptors
+	}
+	m.cpu.costs[MaxClassCount], m.memory.costs[MaxClassCount] = idleCores, idleMemory
+	m.cpu.initial, m.memory.initial = m.cpu.costs, m.memory.costs
+	return m
+}
+
+// Observe learns from the interval that ends with sample, and returns its condition. isLate says that work for admitted
+// clients was behind schedule. Waiting for a core lowers the capacity only then: a busy machine that keeps up is no fault.
+func (m *Model) Observe(sample Sample, load Load, isLate bool) Condition {
+	previous := m.sample
+	m.sample = sample
+	elapsed := sample.At.Sub(previous.At)
+	if previous.At.IsZero() || elapsed <= 0 {
+		return m.condition
+	}
+	if m.condition = ClassifyInterval(previous, sample, m.interval); m.condition == Paused {
+		return Paused
+	}
+	usedCores := (sample.CPUTime - previous.CPUTime).Seconds() / elapsed.Seconds()
+	elasticCores := min((sample.ElasticTime-previous.ElasticTime).Seconds()/elapsed.Seconds(), usedCores)
+	weight := 1 - math.Exp(-elapsed.Seconds()/learningTime.Seconds())
+	if sample.Memory > 0 {
+		m.memory.learn(&load, sample.Memory, weight)
+	}
+	if m.condition == Starved && isLate {
+		// The use shows the supply and not the demand, so the costs stay as they are.
+		kept := math.Pow(starvedKeptShare, min(elapsed.Seconds(), 1))
+		m.grantedCores = max(min(usedCores, kept*m.cpu.predict(&load)), minGrantedCores)
+		return Starved
+	}
+	if m.grantedCores *= math.Exp2(elapsed.Seconds() / grantRecoveryTime.Seconds()); m.grantedCores > sample.CoreLimit {
+		m.grantedCores = math.Inf(1)
+	}
+	if usedCores > 0 && (m.condition == Running || usedCores-elasticCores > m.cpu.predict(&load)) {
+		// Elastic work has costs that ElasticTime omits, such as garbage collection, so its intervals count for less.
+		inelasticShare := 1 - elasticCores/usedCores
+		m.cpu.learn(&load, usedCores-elasticCores, weight*math.Pow(inelasticShare, 4))
+	}
+	return m.condition
+}
+
+// GetCondition returns the result of the latest Observe.
+func (m *Model) GetCondition() Condition { return m.condition }
+
+// GetCores returns the cores that the process can count on, or 0 before the first Observe.
+func (m *Model) GetCores() float64 { return min(m.sample.CoreLimit, m.grantedCores) }
+
+// Usage is the share of the usable amount of each resource that a load needs.
+type Usage struct{ CPU, Memory, Descriptors float64 }
+
+// GetMax returns the share of the scarcest resource.
+func (u Usage) GetMax() float64 { return max(u.CPU, u.Memory, u.Descriptors) }
+
+// GetUsage returns what the process would need under load.
+func (m *Model) GetUsage(load Load) Usage {
+	return m.divideByLimits(m.cpu.predict(&load), m.memory.predict(&load)+m.buffers.predict(&load), m.descriptors.predict(&load))
+}
+
+func (m *Model) divideByLimits(cores, memory, descriptors float64) Usage {
+	divide := func(amount, limit float64) float64 {
+		if limit <= 0 {
+			return 0
+		}
+		return amount / limit
+	}
+	return Usage{
+		CPU:         divide(cores, usableCPUShare*m.GetCores()),
+		Memory:      divide(memory, usableMemoryShare*m.sample.MemoryLimit),
+		Descriptors: divide(descriptors, usableDescriptorShare*m.sample.DescriptorLimit),
+	}
+}
+
+// GetHeadroom returns how many times unit can be added to load before some resource's usage reaches maxUsage.
+// It is negative if load is above that already, and +Inf if unit needs nothing that is limited.
+func (m *Model) GetHeadroom(load, unit Load, maxUsage float64) float64 {
+	usage := m.GetUsage(load)
+	step := m.divideByLimits(m.cpu.getMarginal(&unit), m.memory.getMarginal(&unit)+m.buffers.getMarginal(&unit), m.descriptors.getMarginal(&unit))
+	count := math.Inf(1)
+	for _, resource := range [...][2]float64{{usage.CPU, step.CPU}, {usage.Memory, step.Memory}, {usage.Descriptors, step.Descriptors}} {
+		if resource[1] > 0 {
+			count = min(count, (maxUsage-resource[0])/resource[1])
+		}
+	}
+	return count
+}
+
+// GetExcessShare returns the share of load that must leave for the CPU usage to fall to targetUsage. It is 0 unless
+// load needs more than all of GetCores. Memory and descriptors only bound admission, since a client's share is already allocated.
+func (m *Model) GetExcessShare(load Load, targetUsage float64) float64 {
+	cores, marginal := m.GetCores(), m.cpu.getMarginal(&load)
+	if cores <= 0 || marginal <= 0 || m.cpu.predict(&load) <= cores {
+		return 0
+	}
+	return min((m.cpu.predict(&load)-targetUsage*usableCPUShare*cores)/marginal, 1)
+}
