@@ -49,7 +49,7 @@ relay:
   # For stock encoders, on owned relays only. RTMPS needs tls. Default: off.
   #rtmp_listen: :1935
   #rtmps_listen: :1936
-  # Viewers need a token from `vokalo token play`. Default: false.
+  # When this relay starts, it does `vokalo policy set --playback token` for the whole cluster. false changes nothing.
   #require_playback_token: true
   # Requests per second from one address. Default: 20000.
   #max_request_rate: 20000

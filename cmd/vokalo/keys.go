@@ -11,7 +11,6 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 func newInitCommand() *cobra.Command {
@@ -23,7 +22,22 @@ func newInitCommand() *cobra.Command {
 			if err := auth.CreateKeys(arguments[0]); err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Created keys in %s.\nCopy directory/, origin/ and relay/ to the nodes of that role. Keep admin/ off the nodes: it signs tokens.\n", arguments[0])
+			fmt.Fprintf(command.OutOrStdout(), "Created keys in %s.\nCopy directory/, origin/ and relay/ to the nodes of that role. Keep admin/ off the nodes: it signs admin tokens.\nGive backend/ to the service that issues tokens to sellers and viewers.\n", arguments[0])
+			return nil
+		},
+	}
+}
+
+func newAddBackendKeyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "add-backend-key KEY_DIRECTORY",
+		Short: "Add the backend's signing key to keys that have none",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := auth.AddBackendKey(arguments[0]); err != nil {
+				return err
+			}
+			fmt.Fprintln(command.OutOrStdout(), "Copy relay/ to every relay and the cloud image, and restart the relays one at a time. Then give backend/ to your backend.")
 			return nil
 		},
 	}
@@ -33,7 +47,7 @@ func newRotateKeysCommand() *cobra.Command {
 	const distribute = "Copy each role's keys to its nodes, and restart the nodes one at a time."
 	instructions := map[auth.RotationStep]string{
 		auth.StepTrust:  distribute + " Then run the step switch.",
-		auth.StepSwitch: distribute + " Then issue new tokens.\nRun the step retire once no old token is needed and every earlier broadcast has ended.",
+		auth.StepSwitch: distribute + " Then give backend/ to your backend, and issue new tokens.\nRun the step retire once no old token is needed and every earlier broadcast has ended.",
 		auth.StepRetire: distribute + " That completes the rotation.",
 	}
 	return &cobra.Command{
@@ -52,20 +66,20 @@ func newRotateKeysCommand() *cobra.Command {
 }
 
 func newTokenCommand() *cobra.Command {
-	scopes := map[string]auth.Scope{"publish": auth.ScopePublish, "play": auth.ScopePlay, "admin": auth.ScopeAdmin}
+	scopes := map[string]auth.Scope{"publish": auth.ScopePublish, "play": auth.ScopePlay, "replay": auth.ScopeReplay, "admin": auth.ScopeAdmin}
 	var keyDirectory string
 	var lifetime time.Duration
 	var isJSON bool
 	var publishFlags publishTokenFlags
 	command := &cobra.Command{
-		Use:       "token (publish STREAM | play STREAM | admin)",
+		Use:       "token (publish STREAM | play STREAM | replay STREAM | admin)",
 		Short:     "Print a signed token; STREAM may be '*' for all streams",
 		Args:      cobra.RangeArgs(1, 2),
-		ValidArgs: []string{"publish", "play", "admin"},
+		ValidArgs: []string{"publish", "play", "replay", "admin"},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			scope, known := scopes[arguments[0]]
 			if !known || (scope == auth.ScopeAdmin) != (len(arguments) == 1) {
-				return fmt.Errorf("arguments are %q, expected `publish STREAM`, `play STREAM` or `admin`", arguments)
+				return fmt.Errorf("arguments are %q, expected `publish STREAM`, `play STREAM`, `replay STREAM` or `admin`", arguments)
 			}
 			stream := ""
 			if len(arguments) == 2 {
@@ -74,7 +88,7 @@ func newTokenCommand() *cobra.Command {
 					return err
 				}
 			}
-			keys, err := auth.LoadRoleKeys(keyDirectory, topology.RoleAdmin)
+			keys, err := auth.LoadSigningKeys(keyDirectory)
 			if err != nil {
 				return err
 			}

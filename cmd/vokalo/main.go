@@ -36,8 +36,8 @@ func newRootCommand() *cobra.Command {
 	}
 	addGroup("Try it", newDemoCommand(), newUpCommand())
 	addGroup("Broadcast and watch", newPublishCommand(), newWatchCommand(), newReplayCommand())
-	addGroup("Run a cluster", newInitCommand(), newDirectoryCommand(), newOriginCommand(), newRelayCommand(), newRotateKeysCommand())
-	addGroup("Operate a cluster", newStatusCommand(), newNodeGroupCommand(), newStreamCommand(), newSaleCommand(), newExportCommand(), newTokenCommand(), newDashboardCommand())
+	addGroup("Run a cluster", newInitCommand(), newDirectoryCommand(), newOriginCommand(), newRelayCommand(), newRotateKeysCommand(), newAddBackendKeyCommand())
+	addGroup("Operate a cluster", newStatusCommand(), newNodeGroupCommand(), newStreamCommand(), newSaleCommand(), newPolicyCommand(), newExportCommand(), newTokenCommand(), newDashboardCommand())
 	addGroup("Test and plan", newSimulateCommand(), newChaosCommand(), newVerifyCommand(), newPlanCommand())
 	root.AddCommand(newVersionCommand(), newLoadWorkerCommand(), newFloodWorkerCommand())
 	return root

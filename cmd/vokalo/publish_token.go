@@ -37,11 +37,11 @@ func (f *publishTokenFlags) signToken(keyDirectory string, stream string, now ti
 	}
 	relayKeys, err := auth.LoadRoleKeys(keyDirectory, topology.RoleRelay)
 	if f.isJWT || errors.Is(err, fs.ErrNotExist) {
-		adminKeys, err := auth.LoadRoleKeys(keyDirectory, topology.RoleAdmin)
+		signingKeys, err := auth.LoadSigningKeys(keyDirectory)
 		if err != nil {
 			return "", err
 		}
-		return adminKeys.SignPublishJWT(stream, right)
+		return signingKeys.SignPublishJWT(stream, right)
 	} else if err != nil {
 		return "", err
 	}

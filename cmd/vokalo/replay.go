@@ -36,7 +36,7 @@ func newReplayCommand() *cobra.Command {
 			if err := segment.ValidateStreamName(arguments[0]); err != nil {
 				return err
 			}
-			token = cmp.Or(token, os.Getenv("VOKALO_PLAY_TOKEN"))
+			token = cmp.Or(token, os.Getenv("VOKALO_REPLAY_TOKEN"))
 			path, query := replay.FormatListPath(arguments[0]), url.Values{}
 			if outputPath == "" {
 				query.Set("highest_epoch", fmt.Sprint(epoch))
@@ -70,7 +70,7 @@ func newReplayCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&relays, "relay", nil, "base URLs of relays, tried in order")
-	flags.StringVar(&token, "token", "", "playback token (variable VOKALO_PLAY_TOKEN)")
+	flags.StringVar(&token, "token", "", "token from vokalo token replay (variable VOKALO_REPLAY_TOKEN)")
 	flags.StringVarP(&outputPath, "output", "o", "", "write to this file, or to standard output with -")
 	flags.BoolVar(&isPlaylist, "playlist", false, "write an HLS playlist, which contains the token, instead of an MP4 file")
 	flags.Uint32Var(&epoch, "epoch", 0, "the broadcast to save, or the newest to list (default: the latest)")

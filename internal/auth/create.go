@@ -17,7 +17,10 @@ import (
 
 const certificateLifetime = 10 * 365 * 24 * time.Hour
 
-var allRoles = []topology.Role{topology.RoleAdmin, topology.RoleDirectory, topology.RoleOrigin, topology.RoleRelay}
+var (
+	certifiedRoles = []topology.Role{topology.RoleAdmin, topology.RoleDirectory, topology.RoleOrigin, topology.RoleRelay}
+	allRoles       = append([]topology.Role{roleBackend}, certifiedRoles...)
+)
 
 // CreateKeys writes a new cluster's keys below rootDirectory, in one
 // subdirectory per role. It never overwrites existing keys.
@@ -27,17 +30,19 @@ func CreateKeys(rootDirectory string) error {
 			return fmt.Errorf("%s already contains keys; choose another directory", rootDirectory)
 		}
 	}
-	authorityKey, tokenKey, grantKey := generateKey(), generateKey(), generateKey()
+	authorityKey, tokenKey, backendKey, grantKey := generateKey(), generateKey(), generateKey(), generateKey()
 	authority := newCertificateTemplate(pkix.Name{CommonName: "vokalo cluster " + rand.Text()})
 	authority.IsCA, authority.BasicConstraintsValid, authority.KeyUsage = true, true, x509.KeyUsageCertSign
 	files := map[string][]byte{
-		authorityFile:    encodeCertificate(authority, authority, authorityKey, authorityKey),
-		authorityKeyFile: encodePrivateKey(authorityKey),
-		tokenPublicFile:  encodePublicKey(tokenKey),
-		tokenPrivateFile: encodePrivateKey(tokenKey),
-		grantPublicFile:  encodePublicKey(grantKey),
-		grantPrivateFile: encodePrivateKey(grantKey),
-		ticketSecretFile: encodePEM("VOKALO TICKET SECRET", generateKey().Seed(), nil),
+		authorityFile:      encodeCertificate(authority, authority, authorityKey, authorityKey),
+		authorityKeyFile:   encodePrivateKey(authorityKey),
+		tokenPublicFile:    encodePublicKey(tokenKey),
+		tokenPrivateFile:   encodePrivateKey(tokenKey),
+		backendPublicFile:  encodePublicKey(backendKey),
+		backendPrivateFile: encodePrivateKey(backendKey),
+		grantPublicFile:    encodePublicKey(grantKey),
+		grantPrivateFile:   encodePrivateKey(grantKey),
+		ticketSecretFile:   encodePEM("VOKALO TICKET SECRET", generateKey().Seed(), nil),
 	}
 	for _, role := range allRoles {
 		nodeKey := generateKey()
@@ -57,13 +62,18 @@ func CreateKeys(rootDirectory string) error {
 func writeRoleFiles(directory string, role topology.Role, files map[string][]byte) error {
 	err := os.MkdirAll(directory, 0o700)
 	for _, name := range listRoleFiles(role) {
-		err = errors.Join(err, replaceFile(filepath.Join(directory, name), files[name]))
+		if data := files[name]; data != nil {
+			err = errors.Join(err, replaceFile(filepath.Join(directory, name), data))
+		}
 	}
 	return err
 }
 
 func listRoleFiles(role topology.Role) []string {
-	names := []string{authorityFile, certificateFile, privateKeyFile, tokenPublicFile, grantPublicFile}
+	if role == roleBackend {
+		return []string{backendPrivateFile}
+	}
+	names := []string{authorityFile, certificateFile, privateKeyFile, tokenPublicFile, backendPublicFile, grantPublicFile}
 	for name, owner := range privateFileOwners {
 		if owner == role {
 			names = append(names, name)

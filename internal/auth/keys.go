@@ -20,15 +20,17 @@ import (
 // Files of a role's key directory. All are PEM. A file of trusted keys may hold
 // several blocks, so that keys can be rotated; the first ticket secret signs.
 const (
-	authorityFile    = "ca.crt"
-	authorityKeyFile = "ca.key" // admin only
-	certificateFile  = "node.crt"
-	privateKeyFile   = "node.key"
-	tokenPublicFile  = "token.pub"
-	tokenPrivateFile = "token.key" // admin only
-	grantPublicFile  = "grant.pub"
-	grantPrivateFile = "grant.key"  // directory only
-	ticketSecretFile = "ticket.key" // relay only
+	authorityFile      = "ca.crt"
+	authorityKeyFile   = "ca.key" // admin only
+	certificateFile    = "node.crt"
+	privateKeyFile     = "node.key"
+	tokenPublicFile    = "token.pub"
+	tokenPrivateFile   = "token.key" // admin only
+	backendPublicFile  = "backend.pub"
+	backendPrivateFile = "backend.key" // backend only
+	grantPublicFile    = "grant.pub"
+	grantPrivateFile   = "grant.key"  // directory only
+	ticketSecretFile   = "ticket.key" // relay only
 )
 
 // Keys holds what one role may know.
@@ -39,6 +41,7 @@ type Keys struct {
 	certificate   tls.Certificate
 	tokenPublic   []ed25519.PublicKey
 	tokenPrivate  ed25519.PrivateKey
+	backendPublic []ed25519.PublicKey
 	grantPublic   []ed25519.PublicKey
 	grantPrivate  ed25519.PrivateKey
 	ticketSecrets [][]byte
@@ -65,10 +68,11 @@ func LoadKeys(directory string) (*Keys, error) {
 			}
 			return err
 		},
-		tokenPublicFile:  func(der []byte) error { return appendPublicKey(&keys.tokenPublic, der) },
-		grantPublicFile:  func(der []byte) error { return appendPublicKey(&keys.grantPublic, der) },
-		tokenPrivateFile: func(der []byte) error { return setPrivateKey(&keys.tokenPrivate, der) },
-		grantPrivateFile: func(der []byte) error { return setPrivateKey(&keys.grantPrivate, der) },
+		tokenPublicFile:   func(der []byte) error { return appendPublicKey(&keys.tokenPublic, der) },
+		backendPublicFile: func(der []byte) error { return appendPublicKey(&keys.backendPublic, der) },
+		grantPublicFile:   func(der []byte) error { return appendPublicKey(&keys.grantPublic, der) },
+		tokenPrivateFile:  func(der []byte) error { return setPrivateKey(&keys.tokenPrivate, der) },
+		grantPrivateFile:  func(der []byte) error { return setPrivateKey(&keys.grantPrivate, der) },
 		ticketSecretFile: func(secret []byte) error {
 			keys.ticketSecrets = append(keys.ticketSecrets, secret)
 			return nil
@@ -76,7 +80,7 @@ func LoadKeys(directory string) (*Keys, error) {
 	}
 	for name, read := range readers {
 		err := readPEMFile(filepath.Join(directory, name), read)
-		if owner, private := privateFileOwners[name]; private && owner != keys.Role && errors.Is(err, fs.ErrNotExist) {
+		if owner, private := privateFileOwners[name]; (private && owner != keys.Role || isBackendFile(name)) && errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		if err != nil {

@@ -34,7 +34,7 @@ type PublishRight struct {
 	Bitrate uint64
 }
 
-// SignPublishJWT returns right as a JWT. It needs the admin keys.
+// SignPublishJWT returns right as a JWT. It needs the keys of LoadSigningKeys.
 func (k *Keys) SignPublishJWT(stream string, right PublishRight) (string, error) {
 	return signClaims(k.tokenPrivate, ScopePublish, stream, claims{Bitrate: right.Bitrate, RegisteredClaims: jwt.RegisteredClaims{
 		IssuedAt: jwt.NewNumericDate(right.IssuedAt), ExpiresAt: jwt.NewNumericDate(right.ExpiresAt),

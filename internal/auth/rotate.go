@@ -27,12 +27,12 @@ const (
 var RotationSteps = []RotationStep{StepTrust, StepSwitch, StepRetire}
 
 // trustedFiles hold both generations during a rotation, the signing one first.
-var trustedFiles = []string{authorityFile, tokenPublicFile, grantPublicFile, ticketSecretFile}
+var trustedFiles = []string{authorityFile, tokenPublicFile, backendPublicFile, grantPublicFile, ticketSecretFile}
 
 // RotateKeys replaces every key below rootDirectory, one step at a time. Both generations are kept in admin/rotation,
 // and each step's files are derived from them, so an interrupted step can be repeated.
 func RotateKeys(rootDirectory string, step RotationStep) error {
-	workspace := filepath.Join(rootDirectory, string(topology.RoleAdmin), "rotation")
+	workspace := getRotationDirectory(rootDirectory)
 	stepPath := filepath.Join(workspace, "step")
 	recorded, err := os.ReadFile(stepPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -66,8 +66,12 @@ func RotateKeys(rootDirectory string, step RotationStep) error {
 	return os.RemoveAll(workspace)
 }
 
+func getRotationDirectory(rootDirectory string) string {
+	return filepath.Join(rootDirectory, string(topology.RoleAdmin), "rotation")
+}
+
 func createGenerations(rootDirectory, workspace string) error {
-	for _, role := range allRoles {
+	for _, role := range certifiedRoles {
 		if _, err := LoadRoleKeys(rootDirectory, role); err != nil {
 			return fmt.Errorf("a rotation needs the keys of every role: %w", err)
 		}
@@ -79,7 +83,7 @@ func createGenerations(rootDirectory, workspace string) error {
 		files := map[string][]byte{}
 		for _, name := range listRoleFiles(role) {
 			data, err := os.ReadFile(filepath.Join(rootDirectory, string(role), name))
-			if err != nil {
+			if err != nil && !(isBackendFile(name) && errors.Is(err, fs.ErrNotExist)) {
 				return err
 			}
 			files[name] = data
@@ -97,7 +101,9 @@ func writeRotatedFiles(rootDirectory, workspace string, role topology.Role, gene
 	for _, name := range listRoleFiles(role) {
 		for index, generation := range generations {
 			data, err := os.ReadFile(filepath.Join(workspace, generation, string(role), name))
-			if err != nil {
+			if isBackendFile(name) && errors.Is(err, fs.ErrNotExist) {
+				continue
+			} else if err != nil {
 				return err
 			}
 			if index == 0 || slices.Contains(trustedFiles, name) {

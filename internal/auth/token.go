@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +19,7 @@ type Scope string
 const (
 	ScopePublish Scope = "publish.v1"
 	ScopePlay    Scope = "play.v1"
+	ScopeReplay  Scope = "replay.v1"
 	ScopeAdmin   Scope = "admin.v1"
 
 	scopeGrant Scope = "grant.v1"
@@ -54,8 +56,11 @@ func parseClaims(keys []ed25519.PublicKey, scope Scope, token string, options ..
 	return c, err
 }
 
-// SignToken issues a token for stream that expires after lifetime. It needs the admin keys.
+// SignToken issues a token for stream that expires after lifetime. It needs the keys of LoadSigningKeys.
 func (k *Keys) SignToken(scope Scope, stream string, now time.Time, lifetime time.Duration) (string, error) {
+	if scope == ScopeAdmin && k.Role == roleBackend {
+		return "", fmt.Errorf("the backend key cannot sign for scope %s", scope)
+	}
 	return signClaims(k.tokenPrivate, scope, stream, claims{RegisteredClaims: jwt.RegisteredClaims{
 		IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(now.Add(lifetime)),
 	}})
@@ -67,7 +72,7 @@ func (k *Keys) VerifyToken(token string, scope Scope, stream string) (issuedAt t
 	if token == "" {
 		return time.Time{}, fmt.Errorf("a %s token is required", scope)
 	}
-	c, err := parseClaims(k.tokenPublic, scope, token, jwt.WithExpirationRequired())
+	c, err := parseClaims(k.getTokenKeys(scope), scope, token, jwt.WithExpirationRequired())
 	switch {
 	case err != nil:
 		return time.Time{}, fmt.Errorf("invalid %s token: %w", scope, err)
@@ -77,6 +82,14 @@ func (k *Keys) VerifyToken(token string, scope Scope, stream string) (issuedAt t
 		return time.Time{}, fmt.Errorf("the %s token is for stream %q, not %q", scope, c.Subject, stream)
 	}
 	return c.IssuedAt.Time, nil
+}
+
+// getTokenKeys returns the keys that may sign for scope. Each key that is tried costs a verification, so the likelier comes first.
+func (k *Keys) getTokenKeys(scope Scope) []ed25519.PublicKey {
+	if scope == ScopeAdmin {
+		return k.tokenPublic
+	}
+	return slices.Concat(k.backendPublic, k.tokenPublic)
 }
 
 // GetRequestToken returns the bearer token of request, or else its token query parameter.

@@ -46,7 +46,7 @@ type Relay struct {
 	TLS                  TLS           `yaml:"tls,omitempty"`
 	RTMPListen           string        `yaml:"rtmp_listen,omitempty" help:"listener for stock encoders, on owned relays only (default: off)"`
 	RTMPSListen          string        `yaml:"rtmps_listen,omitempty" help:"the same with the TLS certificate (default: off)"`
-	RequirePlaybackToken bool          `yaml:"require_playback_token,omitempty" help:"refuse viewers without a play token"`
+	RequirePlaybackToken bool          `yaml:"require_playback_token,omitempty" help:"set the whole cluster's playback policy to token when this relay starts"`
 	MaxRequestRate       int           `yaml:"max_request_rate,omitempty" help:"requests per second from one address (default 20000)"`
 }
 
@@ -107,6 +107,7 @@ func (n *Node) Describe(role topology.Role) topology.Node {
 		node.Hall, node.Shard = n.Origin.Hall, n.Origin.Shard
 	} else {
 		node.Tier, node.Region, node.PublicURL = n.Relay.Tier, n.Relay.Region, n.Relay.PublicURL
+		node.RequiresPlaybackToken = n.Relay.RequirePlaybackToken
 	}
 	return node
 }

@@ -92,6 +92,8 @@ func (s *server) newLeaderAdminHandler() http.Handler {
 		"POST /v1/streams/{name}/end":   (*term).serveStreamEnd,
 		"GET /v1/streams/{name}/relays": (*term).serveStreamRelays,
 		"GET /v1/history":               (*term).serveHistory,
+		"GET /v1/policy":                (*term).servePolicy,
+		"PATCH /v1/policy":              (*term).servePolicyChange,
 		"GET /v1/sales":                 (*term).serveSaleList,
 		"POST /v1/sales":                (*term).serveSaleAddition,
 		"DELETE /v1/sales/{id}":         (*term).serveSaleRemoval,
@@ -113,6 +115,15 @@ func (s *server) newLeaderAdminHandler() http.Handler {
 		})
 	}
 	return mux
+}
+
+func decodeAdminBody(request *http.Request, value any) error {
+	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxAdminBodyBytes))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return fmt.Errorf("%w: %w", state.ErrInvalid, err)
+	}
+	return nil
 }
 
 func writeError(writer http.ResponseWriter, err error) {
@@ -165,10 +176,8 @@ func (t *term) serveStreamEnd(request *http.Request) (any, error) {
 
 func (t *term) serveSaleAddition(request *http.Request) (any, error) {
 	var sale state.Sale
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxAdminBodyBytes))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&sale); err != nil {
-		return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
+	if err := decodeAdminBody(request, &sale); err != nil {
+		return nil, err
 	}
 	if sale.ID == "" {
 		sale.ID = sale.Stream + "-" + strconv.FormatInt(sale.Opens.Unix(), 10)

@@ -149,7 +149,7 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 	})
 	r.edge, err = edge.Start(ctx, edge.Options{
 		Keys: keys, Table: r.upstream.Table, Upstream: r.upstream, Admission: r.admission, Limiter: r.limiter,
-		EgressRate: self.EgressRate, RequirePlaybackToken: node.Relay.RequirePlaybackToken, Logger: logger, Registerer: registerer,
+		EgressRate: self.EgressRate, GetPlayback: r.directory.GetPlayback, Logger: logger, Registerer: registerer,
 	})
 	return r, err
 }

@@ -60,6 +60,9 @@ type Node struct {
 	Incarnation uint64    `json:"incarnation"` // assigned by the directory; rises at each process start
 	State       NodeState `json:"state"`
 	Alive       bool      `json:"alive"` // false while its heartbeats are overdue; it may still have clients
+
+	// RequiresPlaybackToken is the relay's own setting. Its activation sets the cluster's policy to PlaybackToken.
+	RequiresPlaybackToken bool `json:"requires_playback_token,omitempty"`
 }
 
 // IsUsable reports whether clients and leases may be sent to n.
@@ -77,6 +80,7 @@ type View struct {
 	Revision   uint64
 	ShardCount int
 	LastToken  uint64 // the highest issued; a slot that the view lacks has no valid token below it
+	Policy     Policy
 	Nodes      map[string]*Node
 	Groups     [GroupCount][]Slot
 	HotStreams map[string][]Slot // slots in addition to those of the stream's group

@@ -65,7 +65,7 @@ func (c *securedCluster) signValidToken(t *testing.T, scope auth.Scope, subject 
 func (c *securedCluster) listBadTokens(t *testing.T, scope auth.Scope, subject string) map[string]string {
 	valid := strings.Split(c.signValidToken(t, scope, subject), ".")
 	wrongStream := c.signValidToken(t, scope, "other")
-	wrongScope := map[auth.Scope]auth.Scope{auth.ScopePlay: auth.ScopePublish, auth.ScopePublish: auth.ScopePlay, auth.ScopeAdmin: auth.ScopePublish}[scope]
+	wrongScope := map[auth.Scope]auth.Scope{auth.ScopeReplay: auth.ScopePlay, auth.ScopePlay: auth.ScopeReplay, auth.ScopePublish: auth.ScopePlay, auth.ScopeAdmin: auth.ScopePublish}[scope]
 	tokens := map[string]string{
 		"expired":      signToken(t, c.GetKeys(), scope, subject, time.Now().Add(-2*time.Hour)),
 		"foreign":      signToken(t, loadKeys(t, c.foreignKeyDirectory, topology.RoleAdmin), scope, subject, time.Now()),
@@ -90,14 +90,15 @@ func (c *securedCluster) testTokens(t *testing.T) {
 		{http.MethodGet, c.edgeURL + "/v1/streams/shop/live", stream, auth.ScopePlay},
 		{http.MethodGet, c.centralURL + "/v1/streams/shop/live", stream, auth.ScopePlay},
 		{http.MethodGet, c.edgeURL + "/v1/streams/shop/index.m3u8", stream, auth.ScopePlay},
-		{http.MethodGet, c.centralURL + replay.FormatListPath(stream), stream, auth.ScopePlay},
+		{http.MethodGet, c.centralURL + replay.FormatListPath(stream), stream, auth.ScopeReplay},
 		{http.MethodPost, c.centralURL + "/v1/streams/new/ingest", "new", auth.ScopePublish},
 		{http.MethodPost, c.centralURL + "/v1/streams/new/fmp4", "new", auth.ScopePublish},
 		{http.MethodPost, c.ListAdminURLs()[0] + "/v1/streams/absent/end", "", auth.ScopeAdmin},
+		{http.MethodPatch, c.ListAdminURLs()[0] + "/v1/policy", "", auth.ScopeAdmin},
 		{http.MethodPost, c.ListAdminURLs()[0] + "/v1/nodes/absent/drain", "", auth.ScopeAdmin},
 	}
 	for _, adminURL := range c.ListAdminURLs() {
-		for _, path := range []string{"replica", "status", "history", "nodes", "streams", "streams/shop/relays", "sales"} {
+		for _, path := range []string{"replica", "status", "history", "nodes", "streams", "streams/shop/relays", "sales", "policy"} {
 			endpoints = append(endpoints, endpoint{http.MethodGet, adminURL + "/v1/" + path, "", auth.ScopeAdmin})
 		}
 	}
@@ -239,7 +240,7 @@ func (c *securedCluster) testStreamNames(t *testing.T) {
 			{http.MethodGet, c.edgeURL + "/v1/streams/" + escaped + "/live" + query(auth.ScopePlay)},
 			{http.MethodGet, c.edgeURL + "/v1/streams/" + escaped + "/index.m3u8" + query(auth.ScopePlay)},
 			{http.MethodGet, c.edgeURL + "/watch/" + escaped},
-			{http.MethodGet, c.centralURL + replay.FormatListPath(escaped) + query(auth.ScopePlay)},
+			{http.MethodGet, c.centralURL + replay.FormatListPath(escaped) + query(auth.ScopeReplay)},
 			{http.MethodPost, c.centralURL + "/v1/streams/" + escaped + "/ingest" + query(auth.ScopePublish)},
 			{http.MethodPost, c.centralURL + "/v1/streams/" + escaped + "/fmp4" + query(auth.ScopePublish)},
 			{http.MethodGet, c.ListAdminURLs()[0] + "/v1/streams/" + escaped + query(auth.ScopeAdmin)},

@@ -80,6 +80,12 @@ func (c *testCluster) signPlayToken(t *testing.T, stream string) string {
 	return token
 }
 
+func (c *testCluster) signReplayToken(t *testing.T, stream string) string {
+	token, err := c.SignToken(auth.ScopeReplay, stream)
+	requireNoError(t, err)
+	return token
+}
+
 func requirePlaybackToken(options *cluster.Options) {
 	options.Configure = func(node *config.Node) { node.Relay.RequirePlaybackToken = node.Relay.Tier != "" }
 }
@@ -262,11 +268,11 @@ func TestHLSRefusesWithoutAToken(t *testing.T) {
 	c := startCluster(t, 1, requirePlaybackToken)
 	for path, expected := range map[string]int{
 		"index.m3u8": http.StatusUnauthorized,
-		"index.m3u8?token=" + c.signPlayToken(t, "other"):                 http.StatusUnauthorized,
-		"index.m3u8?token=" + c.signPlayToken(t, "shop"):                  http.StatusNotFound,
-		"hls/unsigned/0/live.m3u8":                                        http.StatusUnauthorized,
-		"broadcasts":                                                      http.StatusUnauthorized,
-		"broadcasts/latest/video.mp4?token=" + c.signPlayToken(t, "shop"): http.StatusNotFound,
+		"index.m3u8?token=" + c.signPlayToken(t, "other"):                   http.StatusUnauthorized,
+		"index.m3u8?token=" + c.signPlayToken(t, "shop"):                    http.StatusNotFound,
+		"hls/unsigned/0/live.m3u8":                                          http.StatusUnauthorized,
+		"broadcasts":                                                        http.StatusUnauthorized,
+		"broadcasts/latest/video.mp4?token=" + c.signReplayToken(t, "shop"): http.StatusNotFound,
 	} {
 		if status, body := fetchURL(t, c.edgeURLs[0]+"/v1/streams/shop/"+path); status != expected || !strings.Contains(body, `"code"`) {
 			t.Errorf("%.40s: got status %d and body %s, expected %d", path, status, body, expected)

@@ -20,7 +20,7 @@ import (
 // runReplay returns the standard output of `vokalo replay`.
 func (c *testCluster) runReplay(t *testing.T, stream string, arguments ...string) []byte {
 	t.Helper()
-	arguments = append([]string{"replay", stream, "--relay", strings.Join(c.edgeURLs, ","), "--token", c.signPlayToken(t, stream)}, arguments...)
+	arguments = append([]string{"replay", stream, "--relay", strings.Join(c.edgeURLs, ","), "--token", c.signReplayToken(t, stream)}, arguments...)
 	return runFFmpeg(t, exec.Command(harness.GetBinary(), arguments...))
 }
 
@@ -87,7 +87,7 @@ func TestReplayOfARangeFromEitherHall(t *testing.T) {
 		if expectedCount := 80 * 48000 / 1024 / cameraFPS; len(audio) < expectedCount-2 || len(audio) > expectedCount+2 {
 			t.Errorf("got %d audio frames, expected about %d", len(audio), expectedCount)
 		}
-		url := c.edgeURLs[0] + replay.FormatListPath(stream) + "/1/" + replay.PlaylistName + "?token=" + c.signPlayToken(t, stream)
+		url := c.edgeURLs[0] + replay.FormatListPath(stream) + "/1/" + replay.PlaylistName + "?token=" + c.signReplayToken(t, stream)
 		pictures, _ = decodeFrames(t, url, 0)
 		checkFrames(t, "the playlist without "+id, pictures, published, true)
 		if id == "origin-a0" {

@@ -45,6 +45,8 @@ type Agent struct {
 
 	view  atomic.Pointer[topology.View]
 	loads atomic.Pointer[topology.Loads]
+	// isViewSettled is set once the directory has answered with a view or has been found unreachable.
+	isViewSettled atomic.Bool
 	// incarnation is this process's, or 0 while it is not activated.
 	incarnation atomic.Uint64
 	changes     signal
@@ -194,6 +196,7 @@ func (a *Agent) exchangeHeartbeat(ctx context.Context, report topology.Report, h
 	}
 	reply, err := a.client.sendHeartbeat(ctx, heartbeat)
 	if err != nil {
+		a.isViewSettled.Store(true)
 		return false, err
 	}
 	if heartbeat.Activate != nil && !reply.Activated {
@@ -210,6 +213,7 @@ func (a *Agent) exchangeHeartbeat(ctx context.Context, report topology.Report, h
 			return false, fmt.Errorf("apply view revision %d: %w", reply.Revision, err)
 		}
 		a.view.Store(view)
+		a.isViewSettled.Store(true)
 	}
 	if reply.Loads != nil {
 		a.loads.Store(reply.Loads.Expand(time.Now()))

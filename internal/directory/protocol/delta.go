@@ -14,6 +14,7 @@ type Delta struct {
 	Revision   uint64                     `json:"revision"`
 	ShardCount int                        `json:"shard_count"`
 	LastToken  uint64                     `json:"last_token,omitempty"`
+	Policy     topology.Policy            `json:"policy"` // whole in every delta
 	Nodes      map[string]*topology.Node  `json:"nodes,omitempty"`
 	Groups     map[int][]topology.Slot    `json:"groups,omitempty"`
 	HotStreams map[string][]topology.Slot `json:"hot_streams,omitempty"`
@@ -32,6 +33,7 @@ func NewDelta(base, revision uint64, shardCount int) *Delta {
 func DescribeView(view *topology.View) *Delta {
 	delta := NewDelta(0, view.Revision, view.ShardCount)
 	delta.LastToken, delta.Nodes, delta.HotStreams, delta.Terminated = view.LastToken, view.Nodes, view.HotStreams, view.Terminated
+	delta.Policy = view.Policy
 	for group, slots := range view.Groups {
 		delta.Groups[group] = slots
 	}
@@ -50,7 +52,7 @@ func (d *Delta) ApplyTo(base *topology.View) (*topology.View, error) {
 	if d.ShardCount < 1 || d.ShardCount > topology.MaxShardCount {
 		return nil, fmt.Errorf("shard count %d is outside 1 to %d", d.ShardCount, topology.MaxShardCount)
 	}
-	view.Revision, view.ShardCount, view.LastToken = d.Revision, d.ShardCount, d.LastToken
+	view.Revision, view.ShardCount, view.LastToken, view.Policy = d.Revision, d.ShardCount, d.LastToken, d.Policy
 	for group, slots := range d.Groups {
 		if group < 0 || group >= topology.GroupCount {
 			return nil, fmt.Errorf("group %d is outside 0 to %d", group, topology.GroupCount-1)

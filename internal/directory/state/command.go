@@ -41,6 +41,8 @@ type Command struct {
 
 	AddSale    *SaleAddition `json:"add_sale,omitempty"`
 	RemoveSale string        `json:"remove_sale,omitempty"`
+
+	ChangePolicy *PolicyChange `json:"change_policy,omitempty"`
 }
 
 // Activation gives a process a new incarnation.
@@ -150,6 +152,8 @@ func (s *State) Apply(command Command) (result Result) {
 		result.Err = s.addSale(*command.AddSale)
 	case command.RemoveSale != "":
 		result.Err = s.removeSale(command.RemoveSale)
+	case command.ChangePolicy != nil:
+		result.Err = s.changePolicy(*command.ChangePolicy)
 	default:
 		result.Err = fmt.Errorf("%w: the command is empty", ErrInvalid)
 	}

@@ -16,6 +16,7 @@ const (
 	changedGroup
 	changedHotStream
 	changedTermination
+	changedPolicy
 )
 
 // change names the item of the view that one revision modified.
@@ -43,7 +44,7 @@ func (s *State) ComputeDelta(base uint64) *protocol.Delta {
 		base, changes = 0, s.listItems()
 	}
 	delta := protocol.NewDelta(base, s.Revision, s.ShardCount)
-	delta.LastToken = s.LastToken
+	delta.LastToken, delta.Policy = s.LastToken, s.Policy
 	for _, item := range changes {
 		switch item.kind {
 		case changedNode:

@@ -69,6 +69,7 @@ func (s *State) activateNode(activation Activation) error {
 		node.State, node.DrainCause = previous.State, previous.DrainCause
 	}
 	s.Nodes[id] = node
+	s.applyRelayPolicy(node)
 	s.recordChange(change{kind: changedNode, name: id})
 	return nil
 }

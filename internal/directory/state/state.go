@@ -80,6 +80,8 @@ type State struct {
 	EpochFloor uint32 `json:"epoch_floor,omitempty"`
 	OpenCount  uint64 `json:"open_count,omitempty"`
 
+	Policy topology.Policy `json:"policy"`
+
 	Nodes      map[string]*Node                      `json:"nodes"`
 	Groups     [topology.GroupCount][2]topology.Slot `json:"groups"`
 	HotStreams map[string][]topology.Slot            `json:"hot_streams"`
@@ -95,6 +97,7 @@ func New() *State {
 	s := &State{
 		Version: formatVersion, Nodes: map[string]*Node{}, HotStreams: map[string][]topology.Slot{},
 		Terminated: map[string]Termination{}, Streams: map[string]Stream{}, Sales: map[string]Sale{},
+		Policy: topology.Policy{Playback: topology.PlaybackPublic},
 	}
 	for group := range s.Groups {
 		for index := range s.Groups[group] {

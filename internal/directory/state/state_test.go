@@ -188,3 +188,35 @@ func FuzzDecodeSnapshot(f *testing.F) {
 		}
 	})
 }
+
+func TestRelaySettingOnlyTightensPlaybackPolicy(t *testing.T) {
+	s, err := state.DecodeSnapshot([]byte(`{"version":1,"shard_count":1}`)) // as the first release wrote it
+	if err != nil {
+		t.Fatal(err)
+	}
+	strict := makeActivation("a", topology.TierEdge, 1, 0)
+	strict.Activate.Node.RequiresPlaybackToken = true
+	setPublic := state.Command{ChangePolicy: &state.PolicyChange{Playback: new(topology.PlaybackPublic)}}
+	var view *topology.View
+	for index, step := range []struct {
+		command       state.Command
+		expectedError error
+		expected      topology.Playback
+	}{
+		{makeActivation("b", topology.TierEdge, 1, 0), nil, topology.PlaybackPublic},
+		{strict, nil, topology.PlaybackToken},
+		{makeActivation("c", topology.TierCloud, 1, 0), nil, topology.PlaybackToken},
+		{setPublic, state.ErrConflict, topology.PlaybackToken},
+		{makeActivation("a", topology.TierEdge, 2, 2), nil, topology.PlaybackToken},
+		{state.Command{ChangePolicy: &state.PolicyChange{Playback: new(topology.Playback(""))}}, state.ErrInvalid, topology.PlaybackToken},
+		{state.Command{ChangePolicy: &state.PolicyChange{CDNURL: new(`https://cdn"/`)}}, state.ErrInvalid, topology.PlaybackToken},
+		{state.Command{ChangePolicy: &state.PolicyChange{CDNURL: new("https://cdn.example.com")}}, nil, topology.PlaybackToken},
+		{setPublic, nil, topology.PlaybackPublic},
+	} {
+		base := s.Revision
+		commandErr := s.Apply(step.command).Err
+		if view, err = s.ComputeDelta(base).ApplyTo(view); err != nil || !errors.Is(commandErr, step.expectedError) || view.Policy.Playback != step.expected {
+			t.Fatalf("step %d: errors %v and %v, view %+v; expected error %v and playback %q", index, commandErr, err, view, step.expectedError, step.expected)
+		}
+	}
+}

@@ -55,7 +55,7 @@ func (e *Edge) admitWithStatus(ctx context.Context, request *wire.WatchRequest, 
 	now := time.Now()
 	client, sessionID, err := e.authenticate(request, now)
 	if err != nil {
-		return refuse(wire.CodeUnauthorized, 0, "%v", err)
+		return refuseAccess(err)
 	}
 	query := admission.ViewerRequest{Client: client, Stream: request.Stream, AcceptLower: request.AcceptLower, Current: request.Current}
 	for {
@@ -111,10 +111,7 @@ func (e *Edge) authenticate(request *wire.WatchRequest, now time.Time) (client a
 		waited, early := ticket.GetQueueTimes(now)
 		client.Waited, client.Early = max(waited, time.Millisecond), early
 	}
-	if e.RequirePlaybackToken {
-		_, err = e.Keys.VerifyToken(request.Token, auth.ScopePlay, request.Stream)
-	}
-	return client, rand.Uint64(), err
+	return client, rand.Uint64(), e.checkToken(request.Token, request.Stream)
 }
 
 // checkStatus refuses a stream that cannot be watched, and otherwise fills in query's costs.

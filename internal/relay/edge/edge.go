@@ -18,6 +18,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // workerRate is the link rate, in bytes per second, that one worker is given. A core can write several times more.
@@ -33,15 +34,15 @@ type Upstream interface {
 
 // Options configures an Edge.
 type Options struct {
-	Keys                 *auth.Keys
-	Table                *live.Table
-	Upstream             Upstream
-	Admission            *admission.Controller
-	Limiter              *budget.Limiter
-	EgressRate           float64
-	RequirePlaybackToken bool
-	Logger               *slog.Logger
-	Registerer           prometheus.Registerer
+	Keys        *auth.Keys
+	Table       *live.Table
+	Upstream    Upstream
+	Admission   *admission.Controller
+	Limiter     *budget.Limiter
+	EgressRate  float64
+	GetPlayback func() topology.Playback // returns "" while the policy is not known
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 }
 
 // Edge serves the viewer protocol.

@@ -42,7 +42,7 @@ func startEdge(t *testing.T) (*edge.Edge, string) {
 	shared := admission.NewController(topology.Node{Tier: topology.TierEdge, EgressRate: linkRate}, admission.Settings{DisableAdmitLow: true}, 1)
 	shared.SetAccepting(true)
 	started, err := edge.Start(t.Context(), edge.Options{
-		Keys: keys, Table: live.NewOriginTable(), Upstream: connectedUpstream{}, Admission: shared, Limiter: budget.NewLimiter(linkRate),
+		Keys: keys, GetPlayback: func() topology.Playback { return topology.PlaybackPublic }, Table: live.NewOriginTable(), Upstream: connectedUpstream{}, Admission: shared, Limiter: budget.NewLimiter(linkRate),
 		Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 	})
 	requireNoError(t, err)

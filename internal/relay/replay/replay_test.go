@@ -97,7 +97,7 @@ func startServer(t *testing.T, spareRate float64, halls ...hall) *testServer {
 	requireNoError(t, auth.CreateKeys(directory))
 	keys, err := auth.LoadRoleKeys(directory, topology.RoleAdmin)
 	requireNoError(t, err)
-	token, err := keys.SignToken(auth.ScopePlay, "shop", time.Now(), time.Hour)
+	token, err := keys.SignToken(auth.ScopeReplay, "shop", time.Now(), time.Hour)
 	requireNoError(t, err)
 	server := NewServer(Options{Keys: keys, Limiter: budget.NewLimiter(1e9), GetSpareRate: func() float64 { return spareRate }, Logger: slog.New(slog.DiscardHandler)})
 	server.listHalls = func(string) []hall { return slices.Clone(halls) }

@@ -115,12 +115,12 @@ func (s *Server) newHandler(slots chan struct{}, serve func(*exchange) error) ht
 	})
 }
 
-// admitRequest takes one of slots. It needs a playback token even where live streams are public.
+// admitRequest takes one of slots. It needs a replay token even where live streams are public.
 func (s *Server) admitRequest(r *http.Request, stream string, slots chan struct{}) error {
 	if err := segment.ValidateStreamName(stream); err != nil {
 		return newRefusal(wire.CodeBadRequest, "%v", err)
 	}
-	if _, err := s.Keys.VerifyToken(auth.GetRequestToken(r), auth.ScopePlay, stream); err != nil {
+	if _, err := s.Keys.VerifyToken(auth.GetRequestToken(r), auth.ScopeReplay, stream); err != nil {
 		return newRefusal(wire.CodeUnauthorized, "%v", err)
 	}
 	if s.GetSpareRate() < minRate {

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+func newPolicyCommand() *cobra.Command {
+	show := newAdminCommand(&cobra.Command{Use: "show", Short: "Show the policy"},
+		func(ctx context.Context, client *admin.Client, _ []string) (topology.Policy, error) {
+			return client.GetPolicy(ctx)
+		}, printPolicy)
+	return newParentCommand("policy", "Show and change the settings that apply to every relay", show, newPolicySetCommand())
+}
+
+func newPolicySetCommand() *cobra.Command {
+	command := &cobra.Command{Use: "set", Short: "Change the policy"}
+	flags := command.Flags()
+	flags.String("playback", "", "who may watch live streams: public, or token for viewers with a play token")
+	flags.String("cdn-url", "", "base `URL` of a CDN for HLS viewers who would be queued; empty for none")
+	names := []string{"playback", "cdn-url"}
+	command.MarkFlagsOneRequired(names...)
+	return newAdminCommand(command, func(ctx context.Context, client *admin.Client, _ []string) (topology.Policy, error) {
+		fields := map[string]string{}
+		for _, name := range names {
+			if flag := flags.Lookup(name); flag.Changed {
+				fields[strings.ReplaceAll(name, "-", "_")] = flag.Value.String()
+			}
+		}
+		return client.ChangePolicy(ctx, fields)
+	}, printPolicy)
+}
+
+func printPolicy(output io.Writer, policy topology.Policy) {
+	fmt.Fprintf(output, "Playback  %s\nCDN       %s\n", policy.Playback, cmp.Or(policy.CDNURL, "none"))
+}

@@ -1,0 +1,55 @@
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// roleBackend is the operator's own service that issues tokens to sellers and viewers. It has a signing key and no
+// certificate. No node accepts that key for ScopeAdmin.
+const roleBackend topology.Role = "backend"
+
+// isBackendFile reports whether name may be absent: keys that the first release created have no backend key.
+func isBackendFile(name string) bool { return name == backendPublicFile || name == backendPrivateFile }
+
+// AddBackendKey creates the backend key of a cluster that has none. An interrupted call can be repeated.
+func AddBackendKey(rootDirectory string) error {
+	for _, role := range certifiedRoles {
+		if _, err := LoadRoleKeys(rootDirectory, role); err != nil {
+			return fmt.Errorf("adding a backend key needs the keys of every role: %w", err)
+		}
+	}
+	if _, err := os.Stat(getRotationDirectory(rootDirectory)); err == nil {
+		return fmt.Errorf("a rotation of %s is in progress; complete it first", rootDirectory)
+	}
+	privatePath := filepath.Join(rootDirectory, string(roleBackend), backendPrivateFile)
+	if _, err := os.Stat(privatePath); err == nil {
+		return fmt.Errorf("%s exists; rotate the keys to replace it", privatePath)
+	}
+	key := generateKey()
+	for _, role := range certifiedRoles {
+		if err := replaceFile(filepath.Join(rootDirectory, string(role), backendPublicFile), encodePublicKey(key)); err != nil {
+			return err
+		}
+	}
+	return writeRoleFiles(filepath.Dir(privatePath), roleBackend, map[string][]byte{backendPrivateFile: encodePrivateKey(key)})
+}
+
+// LoadSigningKeys returns keys that sign tokens: the admin's, or the backend's if rootDirectory has only those.
+func LoadSigningKeys(rootDirectory string) (*Keys, error) {
+	keys, err := LoadRoleKeys(rootDirectory, topology.RoleAdmin)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return keys, err
+	}
+	keys = &Keys{Role: roleBackend}
+	path := filepath.Join(rootDirectory, string(roleBackend), backendPrivateFile)
+	if backendErr := readPEMFile(path, func(der []byte) error { return setPrivateKey(&keys.tokenPrivate, der) }); backendErr != nil {
+		return nil, errors.Join(err, backendErr)
+	}
+	return keys, nil
+}

@@ -1,0 +1,31 @@
+package edge
+
+import (
+	"errors"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+var errPolicyUnknown = errors.New("this relay has not received the playback policy from the directory")
+
+// checkToken applies the cluster's playback policy to a newcomer. A valid token satisfies every policy.
+func (e *Edge) checkToken(token, stream string) error {
+	playback := e.GetPlayback()
+	if playback == topology.PlaybackPublic {
+		return nil
+	}
+	_, err := e.Keys.VerifyToken(token, auth.ScopePlay, stream)
+	if err != nil && playback != topology.PlaybackToken {
+		return errPolicyUnknown
+	}
+	return err
+}
+
+func refuseAccess(err error) Outcome {
+	if errors.Is(err, errPolicyUnknown) {
+		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "%v", err)
+	}
+	return refuse(wire.CodeUnauthorized, 0, "%v", err)
+}
