@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math"
 	"time"
 )
 
@@ -31,35 +30,6 @@ const (
 	// A longer interval between observations means that the process was paused, and that they are void.
 	maxObservationGap = time.Second
 )
-
-// Delivery is what the fan-out observed since the previous observation.
-type Delivery struct {
-	// Sums over samples of viewers that were reachable and reading; see AddSample.
-	SampleCount, Lateness, Growth, SquaredGrowth float64
-
-	WriteLag time.Duration // longest wait of a segment for its turn
-}
-
-// AddSample records the share of a segment that was undelivered a fixed time
-// after its write, and how much more that is than for the viewer's previous one.
-func (d *Delivery) AddSample(lateness, growth float64) {
-	d.Add(Delivery{SampleCount: 1, Lateness: lateness, Growth: growth, SquaredGrowth: growth * growth})
-}
-
-func (d *Delivery) isCongested() bool {
-	growth := d.Growth / d.SampleCount
-	standardError := math.Sqrt(max(d.SquaredGrowth/d.SampleCount-growth*growth, 0) / d.SampleCount)
-	return growth > max(congestedGrowth, minStandardErrors*standardError) || d.Lateness > congestedLateness*d.SampleCount
-}
-
-// Add merges other into d.
-func (d *Delivery) Add(other Delivery) {
-	d.SampleCount += other.SampleCount
-	d.Lateness += other.Lateness
-	d.Growth += other.Growth
-	d.SquaredGrowth += other.SquaredGrowth
-	d.WriteLag = max(d.WriteLag, other.WriteLag)
-}
 
 // SelectLinkEvidence returns the part of delivery that says something about this relay's link. Node links carry more
 // per connection than viewers do, and so suffer first. Where they are most of the load and nodeLinksLate is false,
@@ -142,7 +112,7 @@ func (e *LinkEstimator) Observe(now time.Time, delivery Delivery, reserved float
 	}
 	if e.accumulated.Add(delivery); e.accumulated.SampleCount >= minSampleCount {
 		seen := e.accumulated
-		if seen.isCongested() {
+		if impairedShare, _ := seen.summarizePaths(); impairedShare >= 0 && seen.isCongested() {
 			kept = congestedKept
 		}
 		e.accumulated = Delivery{

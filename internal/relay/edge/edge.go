@@ -101,7 +101,9 @@ func (e *Edge) TakeObservations() (delivery admission.Delivery, delay time.Durat
 		delivery.Add(workerDelivery)
 		delay = max(delay, workerDelay)
 		e.metrics.segments.Add(float64(totals.SegmentCount))
-		e.metrics.gaps.Add(float64(totals.GapCount))
+		for _, count := range totals.GapCounts {
+			e.metrics.gaps.Add(float64(count))
+		}
 	})
 	return delivery, delay
 }

@@ -88,7 +88,7 @@ func (e *Edge) attach(request *wire.WatchRequest, grant *Grant, open func(head [
 	e.Limiter.Charge(now, connectionWireSize+len(head))
 	socket, err := open(head)
 	if err != nil {
-		s.Release()
+		s.Release(fanout.CloseWriteError)
 		return
 	}
 	worker := e.workers[grant.SessionID%uint64(len(e.workers))]

@@ -53,7 +53,7 @@ func (s *session) newRecordWithTicket(kind auth.TicketKind, rendition int, now t
 }
 
 // Release implements fanout.Session.
-func (s *session) Release() {
+func (s *session) Release(fanout.CloseReason) {
 	s.edge.Admission.ReleaseViewer(s.reservation)
 }
 
@@ -86,3 +86,7 @@ func (s *session) HandleBroadcast(v *fanout.Viewer, broadcast *segment.Broadcast
 	}
 	v.SendRecord(s.newRecord(rendition, time.Now()))
 }
+
+func (s *session) HandleAttach(*fanout.Viewer) {}
+
+func (s *session) HandleLateWrite(time.Time, bool) {}

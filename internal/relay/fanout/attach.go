@@ -26,7 +26,7 @@ func (w *Worker) Attach(a Attachment) error {
 	s := a.Socket
 	if err := w.watcher.add(s.descriptor); err != nil {
 		s.close(true)
-		a.Session.Release()
+		a.Session.Release(CloseWriteError)
 		return err
 	}
 	now := time.Now()
@@ -45,9 +45,11 @@ func (w *Worker) Attach(a Attachment) error {
 	f.viewerCount++
 	w.viewers = append(w.viewers, v)
 	if previous := w.byID[a.ID]; previous != nil {
-		w.closeViewer(previous, true)
+		w.closeViewer(previous, CloseReplaced, true)
 	}
 	w.byID[a.ID], w.byDescriptor[s.descriptor] = v, v
+	v.probe.network = s.getPeerNetwork()
+	a.Session.HandleAttach(v)
 	if f.status.State != 0 {
 		a.Session.HandleBroadcast(v, &f.status.Broadcast)
 	}
@@ -55,7 +57,7 @@ func (w *Worker) Attach(a Attachment) error {
 	return nil
 }
 
-func (w *Worker) closeViewer(v *Viewer, abort bool) {
+func (w *Worker) closeViewer(v *Viewer, reason CloseReason, abort bool) {
 	f := v.feed
 	v.group.remove(v)
 	f.releaseGroup(v.group)
@@ -73,7 +75,7 @@ func (w *Worker) closeViewer(v *Viewer, abort bool) {
 	delete(w.byID, v.id)
 	delete(w.byDescriptor, v.socket.descriptor)
 	v.socket.close(abort)
-	v.session.Release()
+	v.session.Release(reason)
 }
 
 // VisitAll calls visit for each viewer, in no particular order, until it returns false.

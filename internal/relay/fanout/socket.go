@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
 )
 
 // Socket writes to a viewer's connection without blocking and without a goroutine.
@@ -71,6 +73,18 @@ func (s *Socket) adoptOwner() (err error) {
 		return err
 	}
 	return raw.Control(func(descriptor uintptr) { s.descriptor = int(descriptor) })
+}
+
+// getPeerNetwork returns admission.HashNetwork of the viewer's address.
+func (s *Socket) getPeerNetwork() uint64 {
+	var address netip.Addr
+	switch peer, _ := unix.Getpeername(s.descriptor); peer := peer.(type) {
+	case *unix.SockaddrInet4:
+		address = netip.AddrFrom4(peer.Addr)
+	case *unix.SockaddrInet6:
+		address = netip.AddrFrom16(peer.Addr)
+	}
+	return admission.HashNetwork(address)
 }
 
 func (s *Socket) isEncrypted() bool { return s.sealer != nil || s.secure != nil }

@@ -1,6 +1,10 @@
 package fanout
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 func (s *Socket) tuneForLongPath() {}
 
@@ -23,3 +27,5 @@ func newCloseWatcher() (*closeWatcher, error) { return &closeWatcher{}, nil }
 func (*closeWatcher) add(int) error           { return nil }
 func (*closeWatcher) poll(func(int))          {}
 func (*closeWatcher) close()                  {}
+
+func (s *Socket) getBusyTime() time.Duration { return 0 }

@@ -47,6 +47,12 @@ func (s *Socket) isReceiverFull() bool {
 	return err != nil || info.Snd_wnd < (info.Unacked+1)*info.Snd_mss
 }
 
+// getBusyTime returns the total time during which the kernel has held bytes that were not acknowledged.
+func (s *Socket) getBusyTime() time.Duration {
+	info, _ := rawio.GetTCPInfo(s.descriptor) // an error shows at the next write
+	return time.Duration(info.Busy_time) * time.Microsecond
+}
+
 // closeWatcher reports sockets that the peer has closed, so that a reservation
 // is freed at once and not two writes later.
 type closeWatcher struct {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -16,6 +17,9 @@ const (
 	reachabilityCheckDelay = 2 * time.Second
 	// backlogFloor ignores a heartbeat that is still in flight.
 	backlogFloor = 64
+	// Segments that arrive less than burstSpacing apart are a catch-up, and void the samples of the next burstSettleTime.
+	burstSpacing    = 300 * time.Millisecond
+	burstSettleTime = 3 * time.Second
 	// A worker with this many viewers probes only every second segment.
 	sparseProbeViewerCount = 200
 	// stallTimeout closes a viewer that is reachable but has read nothing for this long. It can resume.
@@ -32,10 +36,25 @@ type probe struct {
 
 	lateness, heldChange  float32 // undelivered share of the last sampled segment, and its change if isHeld
 	sampled, isHeld, skip bool
+
+	network   uint64 // see admission.HashNetwork
+	path      admission.PathMonitor
+	blockedAt time.Time // when a write last followed a full socket
+	arrivedAt time.Time // of the latest segment, at this relay
+	burstAt   time.Time // when a segment was last written that had arrived right after its predecessor
+}
+
+// recordArrival notices a burst from upstream, after which a viewer is late whatever the link carries.
+func (p *probe) recordArrival(arrivedAt, now time.Time) {
+	if arrivedAt.Sub(p.arrivedAt) < burstSpacing {
+		p.burstAt = now
+	}
+	p.arrivedAt = arrivedAt
 }
 
 func (p *probe) recordSegment(size int, now time.Time) {
 	p.segmentAt, p.segmentSize = now, size
+	p.path.RecordSegment()
 	if p.backlog > 0 {
 		p.backlog += size
 	} else {
@@ -50,7 +69,7 @@ func (p *probe) recordSegment(size int, now time.Time) {
 func (w *Worker) sweep(now time.Time) {
 	w.watcher.poll(func(descriptor int) {
 		if v := w.byDescriptor[descriptor]; v != nil {
-			w.closeViewer(v, true)
+			w.closeViewer(v, CloseByPeer, true)
 		}
 	})
 	w.pipes.CloseExpired(now)
@@ -89,7 +108,7 @@ func (w *Worker) sendHeartbeats(now time.Time) (nextAt time.Time) {
 		w.gapRecord = wire.Heartbeat{Interrupted: v.feed.status.State == wire.StateInterrupted}.AppendFrame(w.gapRecord[:0])
 		// Heartbeats are too small to leave a backlog, so an idle viewer is checked here.
 		if w.write(v, w.gapRecord, false, now) && now.Sub(v.probe.segmentAt) > 2*wire.HeartbeatInterval && v.socket.isPeerUnreachable() {
-			w.closeViewer(v, true)
+			w.closeViewer(v, CloseUnreachable, true)
 		}
 		return true
 	})
@@ -110,7 +129,7 @@ func (w *Worker) probeViewer(v *Viewer, now time.Time) bool {
 	}
 	backlog := w.refreshBacklog(v, now)
 	if sampleDue {
-		w.sampleLateness(v, backlog)
+		w.sampleLateness(v, backlog, now)
 	}
 	if backlog == 0 {
 		if p.segmentSize > 0 {
@@ -118,8 +137,11 @@ func (w *Worker) probeViewer(v *Viewer, now time.Time) bool {
 		}
 		return true
 	}
-	if stalled := now.Sub(p.progressAt); stalled > stallTimeout || stalled > reachabilityCheckDelay && v.socket.isPeerUnreachable() {
-		w.closeViewer(v, true)
+	if stalled := now.Sub(p.progressAt); stalled > stallTimeout {
+		w.closeViewer(v, CloseStalled, true)
+		return false
+	} else if stalled > reachabilityCheckDelay && v.socket.isPeerUnreachable() {
+		w.closeViewer(v, CloseUnreachable, true)
 		return false
 	}
 	p.dueAt = now.Add(backlogProbeInterval)
@@ -129,15 +151,18 @@ func (w *Worker) probeViewer(v *Viewer, now time.Time) bool {
 // sampleLateness compares the undelivered share of v's latest segment with that
 // of its previous one. A long or lossy path is late by about the same each
 // second; only a link that cannot keep up makes most viewers later than before.
-func (w *Worker) sampleLateness(v *Viewer, backlog int) {
+func (w *Worker) sampleLateness(v *Viewer, backlog int, now time.Time) {
 	p := &v.probe
 	previous, isFirst := p.lateness, !p.sampled
 	p.lateness, p.segmentSize, p.sampled = min(float32(backlog)/float32(p.segmentSize), 1), 0, true
-	switch {
-	case isFirst || backlog > 0 && v.socket.isReceiverFull():
-	case backlog == 0:
+	isImpaired := p.path.Observe(now, v.socket.getBusyTime(), float64(p.lateness-previous), p.lateness == 1)
+	if isFirst || now.Sub(p.burstAt) < burstSettleTime || backlog > 0 && v.socket.isReceiverFull() {
+		return
+	}
+	w.delivery.AddPathSample(p.network, isImpaired, float64(p.lateness))
+	if backlog == 0 {
 		w.delivery.AddSample(0, float64(-previous))
-	default:
+	} else {
 		p.heldChange, p.isHeld = p.lateness-previous, true
 	}
 }

@@ -13,17 +13,39 @@ const (
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = 320 * time.Millisecond
 	holePollDelay = 100 * time.Millisecond
+	// lateWriteAge, from the end of capture, is more than the longest pass of a full link.
+	lateWriteAge = 1500 * time.Millisecond
 	// largeSegmentSize needs several round trips, so that congestion control matters.
 	largeSegmentSize = 64 << 10
 )
 
 // Session is the owner's state of one viewer. Its methods run on the worker's goroutine.
 type Session interface {
+	// HandleAttach is called first, unless the connection could not be attached.
+	HandleAttach(*Viewer)
+	// HandleLateWrite is called when a viewer whose socket was full is sent media that is lateWriteAge old or more.
+	// isReceiverFull says that the viewer's receive window, and not the path, limits the connection.
+	HandleLateWrite(now time.Time, isReceiverFull bool)
 	// HandleBroadcast is called when the stream's status changes, possibly with the same broadcast.
 	HandleBroadcast(*Viewer, *segment.Broadcast)
 	// Release is called once, when the connection has been closed.
-	Release()
+	Release(CloseReason)
 }
+
+// CloseReason says why a viewer's connection ended. It is a metric label.
+type CloseReason string
+
+// Only after CloseEnded does a viewer not need to resume.
+const (
+	CloseByPeer      CloseReason = "peer_closed"
+	CloseWriteError  CloseReason = "write_error"
+	CloseUnreachable CloseReason = "unreachable"
+	CloseStalled     CloseReason = "stalled"
+	CloseReplaced    CloseReason = "replaced"  // by a newer connection of the same session
+	CloseDisplaced   CloseReason = "displaced" // by CloseWithRecord
+	CloseEnded       CloseReason = "ended"
+	CloseShutdown    CloseReason = "shutdown"
+)
 
 // Viewer is one attached connection. It costs a cursor, not a queue. Its
 // methods may be called only on its worker's goroutine.
@@ -91,7 +113,7 @@ func (v *Viewer) CloseWithRecord(record wire.Message) {
 		w.unchargedBytes += budget.GetWireSize(written)
 		isWritten = err == nil && v.socket.unsent == nil
 	}
-	w.closeViewer(v, !isWritten)
+	w.closeViewer(v, CloseDisplaced, !isWritten)
 }
 
 func (v *Viewer) completeUpgrade(now time.Time) {
@@ -130,10 +152,10 @@ func (w *Worker) serve(v *Viewer, now time.Time) {
 				var records []byte
 				if gap := v.cursor.skipTo(v.feed.status.LastSequence); gap.Reason != 0 {
 					records = wire.AppendGap(nil, gap)
-					w.totals.GapCount++
+					w.totals.GapCounts[gap.Reason]++
 				}
 				if w.write(v, wire.End{}.AppendFrame(records), true, now) {
-					w.closeViewer(v, false)
+					w.closeViewer(v, CloseEnded, false)
 				}
 			}
 			return
@@ -143,7 +165,13 @@ func (w *Worker) serve(v *Viewer, now time.Time) {
 			w.deferBlocked(v, false, now)
 			return
 		}
-		if v.cursor.started && !v.cursor.slow && next.entry.ArrivedAt.After(v.cursor.joinedAt) {
+		if v.cursor.slow {
+			if v.probe.blockedAt = now; now.Sub(next.entry.EndedAt) >= lateWriteAge {
+				v.session.HandleLateWrite(now, v.socket.isReceiverFull())
+			}
+		}
+		// A viewer that is catching up after its own socket was full says nothing about the worker.
+		if v.cursor.started && now.Sub(v.probe.blockedAt) > maxSegmentAge && next.entry.ArrivedAt.After(v.cursor.joinedAt) {
 			w.delivery.WriteLag = max(w.delivery.WriteLag, now.Sub(next.entry.ArrivedAt))
 			w.delay = max(w.delay, now.Sub(next.entry.EndedAt))
 		}
@@ -151,13 +179,14 @@ func (w *Worker) serve(v *Viewer, now time.Time) {
 		if next.gap.Reason != 0 {
 			w.gapRecord = append(wire.AppendGap(w.gapRecord[:0], next.gap), record...)
 			record, shared = w.gapRecord, false
-			w.totals.GapCount++
+			w.totals.GapCounts[next.gap.Reason]++
 		}
 		if !v.isTuned && len(record) >= largeSegmentSize {
 			v.isTuned = true
 			v.socket.tuneForLongPath()
 		}
 		v.cursor.advance(next.entry)
+		v.probe.recordArrival(next.entry.ArrivedAt, now)
 		v.probe.recordSegment(len(record), now)
 		w.totals.SegmentCount++
 		if copied := w.findMirror(v, next.entry, now); copied != nil && shared {
@@ -178,7 +207,7 @@ func (w *Worker) write(v *Viewer, data []byte, shared bool, now time.Time) bool 
 
 func (w *Worker) finishWrite(v *Viewer, written int, err error, now time.Time) bool {
 	if err != nil {
-		w.closeViewer(v, true)
+		w.closeViewer(v, CloseWriteError, true)
 		return false
 	}
 	if written > 0 {

@@ -14,6 +14,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/platform/sharedpipe"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
 const (
@@ -64,7 +65,10 @@ type message struct {
 }
 
 // Totals counts what a worker has sent.
-type Totals struct{ SegmentCount, GapCount int }
+type Totals struct {
+	SegmentCount int
+	GapCounts    [segment.GapUnavailable + 1]int // by segment.GapReason
+}
 
 // NewWorker returns a worker that serves table's streams.
 func NewWorker(table *live.Table, limiter *budget.Limiter) (*Worker, error) {
@@ -134,7 +138,7 @@ func (w *Worker) Run(ctx context.Context) {
 	}
 	w.handleInbox(messages)
 	for len(w.viewers) > 0 {
-		w.closeViewer(w.viewers[0], true)
+		w.closeViewer(w.viewers[0], CloseShutdown, true)
 	}
 }
 

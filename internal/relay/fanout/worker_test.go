@@ -96,7 +96,9 @@ type testViewer struct {
 }
 
 func (*testViewer) HandleBroadcast(*Viewer, *segment.Broadcast) {}
-func (v *testViewer) Release()                                  { v.released++ }
+func (*testViewer) HandleAttach(*Viewer)                        {}
+func (*testViewer) HandleLateWrite(time.Time, bool)             {}
+func (v *testViewer) Release(CloseReason)                       { v.released++ }
 
 // attachViewer connects a viewer of rendition 0, with TLS of tlsVersion unless that is 0.
 func (f *fixture) attachViewer(tlsVersion uint16) *testViewer {
