@@ -20,10 +20,14 @@ const (
 	TicketBroadcastResume TicketKind = 3 // the same for an admitted broadcaster; Session is its epoch
 	TicketHLS             TicketKind = 4 // an HLS session; package hls defines Session
 	TicketDisplaced       TicketKind = 5 // as TicketResume, for a viewer whose stream outgrew its relay; valid for only part of the reserve
+	TicketCDN             TicketKind = 6 // the HLS segments of a stream, for a CDN
 )
 
 // TicketLifetime is how long a ticket stays valid after Ticket.NotBefore.
 const TicketLifetime = 10 * time.Minute
+
+// hlsTicketLifetime replaces TicketLifetime for TicketHLS: a stock player cannot renew the URLs of its redundant variants.
+const hlsTicketLifetime = 24 * time.Hour
 
 // earlyTolerance absorbs clock differences between the relay that issued a ticket and the one that reads it.
 const earlyTolerance = 100 * time.Millisecond
@@ -87,7 +91,11 @@ func (k *Keys) VerifyTicket(encoded, stream string, now time.Time) (Ticket, erro
 	} else {
 		ticket.Session = value
 	}
-	if now.Sub(ticket.NotBefore) > TicketLifetime {
+	lifetime := TicketLifetime
+	if ticket.Kind == TicketHLS {
+		lifetime = hlsTicketLifetime
+	}
+	if now.Sub(ticket.NotBefore) > lifetime {
 		return Ticket{}, errors.New("ticket has expired")
 	}
 	return ticket, nil

@@ -92,7 +92,7 @@ func startRelay(t *testing.T, keys *auth.Keys, nodeID string, isSecure bool) *te
 	shared := admission.NewController(*self, admission.Settings{}, 1)
 	shared.SetAccepting(true)
 	limiter, registry := budget.NewLimiter(testLinkRate), prometheus.NewRegistry()
-	viewers, err := edge.Start(t.Context(), edge.Options{Keys: keys, Table: table, Upstream: connectedUpstream{}, Admission: shared, Limiter: limiter, Registerer: registry})
+	viewers, err := edge.Start(t.Context(), edge.Options{GetPlayback: func() topology.Playback { return topology.PlaybackPublic }, Keys: keys, Table: table, Upstream: connectedUpstream{}, Admission: shared, Limiter: limiter, Registerer: registry})
 	requireNoError(t, err)
 	r := &testRelay{listener: listener, stream: table.Acquire("shop"), Server: NewServer(Options{
 		Self: *self, Keys: keys, Table: table, Admit: viewers.Admit, IsLost: connectedUpstream{}.IsLost, Admission: shared,
