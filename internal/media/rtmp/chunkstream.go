@@ -2,6 +2,7 @@ package rtmp
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ const (
 	typeSetChunkSize     = 1
 	typeAbort            = 2
 	typeAcknowledgement  = 3
+	typeUserControl      = 4
 	typeWindowSize       = 5
 	typeSetPeerBandwidth = 6
 	typeAudio            = 8
@@ -51,6 +53,9 @@ type messageReader struct {
 	chunkSize    int
 	streams      map[uint32]*chunkStream
 	bufferedSize int
+	// omitsExtension is set once a type 3 chunk has not repeated the extended timestamp. The 2009 specification
+	// and librtmp omit it; the 2012 specification and ffmpeg repeat it.
+	omitsExtension bool
 }
 
 func newMessageReader(source *bufio.Reader, sizeLimit int) *messageReader {
@@ -146,7 +151,11 @@ func (r *messageReader) readChunk() (*chunkStream, error) {
 	if format <= 1 {
 		stream.size, stream.messageType = int(getUint24(header[3:])), header[6]
 	}
-	if stream.extended {
+	if isContinuation := len(stream.body) > 0; stream.extended && isContinuation {
+		if err := r.skipRepeatedTimestamp(stream); err != nil {
+			return nil, err
+		}
+	} else if stream.extended && (format != 3 || !r.omitsExtension) {
 		if header, err = r.readField(4); err != nil {
 			return nil, err
 		}
@@ -169,6 +178,26 @@ func (r *messageReader) readChunk() (*chunkStream, error) {
 	r.bufferedSize += size
 	stream.body, err = media.AppendFull(stream.body, r.source, size)
 	return stream, err
+}
+
+// skipRepeatedTimestamp consumes a continuation chunk's extended timestamp, if it has one. That is the message's
+// delta or its absolute timestamp. It compares byte by byte, so as not to wait beyond the end of a short chunk.
+func (r *messageReader) skipRepeatedTimestamp(stream *chunkStream) error {
+	var delta, timestamp [4]byte
+	binary.BigEndian.PutUint32(delta[:], stream.delta)
+	binary.BigEndian.PutUint32(timestamp[:], stream.timestamp)
+	for size := 1; size <= len(delta) && !r.omitsExtension; size++ {
+		field, err := r.source.Peek(size)
+		if err != nil && err != io.EOF {
+			return err
+		}
+		r.omitsExtension = !bytes.Equal(field, delta[:size]) && !bytes.Equal(field, timestamp[:size])
+	}
+	if r.omitsExtension {
+		return nil
+	}
+	_, err := r.source.Discard(len(delta))
+	return err
 }
 
 func getUint24(field []byte) uint32 {

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/bluenviron/gortmplib/pkg/amf0"
-
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
@@ -26,14 +24,13 @@ const (
 	mediaStreamID      = 1
 )
 
-// connection is the server's side of one publisher's connection. It is a media.Source.
+// connection is the server's side of one publisher's connection.
 type connection struct {
 	transport io.ReadWriter
 	messages  *messageReader
 	demultiplexer
-	nextSample int // index into samples
-	accepted   bool
-	chunkSize  int // of outgoing messages
+	isPublishing bool
+	chunkSize    int // of outgoing messages
 
 	receivedSize, acknowledgedSize, peerWindowSize uint32
 }
@@ -80,45 +77,27 @@ func (c *connection) exchangeHandshake() error {
 
 // readStreamKey answers commands up to publish, and returns that command's stream key, which may hold a token.
 func (c *connection) readStreamKey() (string, error) {
-	if err := c.exchangeHandshake(); err != nil {
-		return "", err
-	}
 	for {
-		name, values, err := c.readCommand()
-		if err != nil {
+		switch request, err := c.handleMessage(); {
+		case err != nil:
 			return "", err
-		}
-		switch name {
-		case "connect":
-			err = c.acceptConnect(values[1])
-		case "createStream":
-			err = c.sendCommand(0, "_result", values[1], nil, float64(mediaStreamID))
-		case "play":
-			err = media.NewInputError("this server takes RTMP publishers only: watch over HTTP")
-		case "publish":
-			if len(values) > 3 {
-				if key, ok := values[3].(string); ok {
-					return key, nil
-				}
-			}
-			err = media.NewInputError("the publish command has no stream key")
-		}
-		if err != nil {
-			return "", err
+		case request.name == "play":
+			return "", media.NewInputError("this server takes RTMP publishers only: watch over HTTP")
+		case request.name == "publish":
+			return request.argument, nil
 		}
 	}
 }
 
-// readCommand handles one message. If that is a command, it returns the name and
-// all values, of which the second is the transaction ID.
-func (c *connection) readCommand() (name string, values amf0.Data, err error) {
+// handleMessage reads and answers one message, and returns it if it is a command, even if the answer failed.
+func (c *connection) handleMessage() (request command, err error) {
 	m, err := c.messages.readMessage()
 	if err != nil {
-		return "", nil, err
+		return request, err
 	}
 	switch m.messageType {
 	case typeAudio, typeVideo:
-		if c.accepted {
+		if c.isPublishing {
 			err = c.addMessage(m)
 		}
 	case typeData:
@@ -127,73 +106,53 @@ func (c *connection) readCommand() (name string, values amf0.Data, err error) {
 		if len(m.body) >= 4 {
 			c.peerWindowSize = binary.BigEndian.Uint32(m.body)
 		}
+	case typeUserControl:
+		if len(m.body) >= 6 && binary.BigEndian.Uint16(m.body) == eventPingRequest {
+			err = c.sendEvent(eventPingResponse, binary.BigEndian.Uint32(m.body[2:]))
+		}
 	case typeCommand, typeCommandAMF3:
-		if m.messageType == typeCommandAMF3 && len(m.body) > 0 {
-			m.body = m.body[1:] // a format selector precedes ordinary AMF0
+		if request, err = parseCommand(m); err == nil {
+			err = c.answerCommand(request)
 		}
-		if len(m.body) <= maxCommandSize {
-			values, _ = amf0.Unmarshal(m.body) // its errors could quote a token
-		}
-		if len(values) < 2 {
-			return "", nil, fmt.Errorf("command of %d bytes is malformed or above the limit of %d", len(m.body), maxCommandSize)
-		}
-		name, _ = values[0].(string)
 	}
-	return name, values, err
+	return request, err
 }
 
-func (c *connection) acceptConnect(transactionID any) error {
-	const limitTypeDynamic, capabilityMultitrack, capabilityModEx = 2, 2, 4
-	control := appendControl(appendControl(nil, typeWindowSize, windowSize), typeSetPeerBandwidth, windowSize, limitTypeDynamic)
-	c.chunkSize = announcedChunkSize
-	if _, err := c.transport.Write(appendControl(control, typeSetChunkSize, announcedChunkSize)); err != nil {
-		return err
-	}
-	properties := amf0.Object{{Key: "capabilities", Value: 31.0}, {Key: "capsEx", Value: float64(capabilityMultitrack | capabilityModEx)}}
-	status := append(newStatus("status", "NetConnection.Connect.Success", "Connected."), amf0.ObjectEntry{Key: "objectEncoding", Value: 0.0})
-	return c.sendCommand(0, "_result", transactionID, properties, status)
+// publication is the media of one publish command, as a media.Source. It does not use its connection after the
+// encoder has unpublished, so the connection can go on to the next publish command.
+type publication struct {
+	connection            *connection
+	onAccept, onUnpublish func()
+
+	isAccepted, isUnpublished bool
+	nextSample                int // index into connection.samples
 }
 
 // ReadSample implements media.Source. Its first call accepts the publish command.
-func (c *connection) ReadSample() (media.Sample, error) {
-	if !c.accepted {
-		c.accepted, c.messages.sizeLimit = true, segment.MaxPayloadSize
-		if err := c.sendStatus("status", "NetStream.Publish.Start", "Publishing."); err != nil {
+func (p *publication) ReadSample() (media.Sample, error) {
+	c := p.connection
+	if p.isUnpublished {
+		return media.Sample{}, io.EOF
+	}
+	if !p.isAccepted {
+		p.isAccepted, c.isPublishing, c.messages.sizeLimit = true, true, segment.MaxPayloadSize
+		p.onAccept()
+		if err := c.acceptPublish(); err != nil {
 			return media.Sample{}, err
 		}
 	}
-	for c.nextSample == len(c.samples) {
+	for p.nextSample == len(c.samples) {
 		clear(c.samples)
-		c.samples, c.nextSample = c.samples[:0], 0
-		name, _, err := c.readCommand()
-		if err != nil {
+		c.samples, p.nextSample = c.samples[:0], 0
+		request, err := c.handleMessage()
+		if request.endsPublishing() { // err may only say that the encoder closed without reading the answer
+			p.isUnpublished, c.isPublishing, c.demultiplexer = true, false, demultiplexer{}
+			p.onUnpublish()
+			return media.Sample{}, io.EOF
+		} else if err != nil {
 			return media.Sample{}, err
 		}
-		if name == "FCUnpublish" || name == "deleteStream" || name == "closeStream" {
-			return media.Sample{}, io.EOF
-		}
 	}
-	c.nextSample++
-	return c.samples[c.nextSample-1], nil
-}
-
-func (c *connection) sendStatus(level, code, description string) error {
-	return c.sendCommand(mediaStreamID, "onStatus", 0.0, nil, newStatus(level, code, description))
-}
-
-func newStatus(level, code, description string) amf0.Object {
-	return amf0.Object{{Key: "level", Value: level}, {Key: "code", Value: code}, {Key: "description", Value: description}}
-}
-
-func (c *connection) sendCommand(messageStreamID uint32, values ...any) error {
-	body, err := amf0.Data(values).Marshal()
-	if err == nil {
-		_, err = c.transport.Write(appendMessage(nil, commandChunkStream, messageStreamID, c.chunkSize, message{messageType: typeCommand, body: body}))
-	}
-	return err
-}
-
-func appendControl(buffer []byte, messageType byte, value uint32, suffix ...byte) []byte {
-	body := append(binary.BigEndian.AppendUint32(nil, value), suffix...)
-	return appendMessage(buffer, controlChunkStream, 0, defaultChunkSize, message{messageType: messageType, body: body})
+	p.nextSample++
+	return c.samples[p.nextSample-1], nil
 }

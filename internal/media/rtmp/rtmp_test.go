@@ -66,9 +66,11 @@ func readSession(input []byte) (frames []media.Sample, err error) {
 		io.Reader
 		io.Writer
 	}{bytes.NewReader(append(encodeSetup("key"), input...)), io.Discard})
+	c.exchangeHandshake()
+	source := publication{connection: c, onAccept: func() {}, onUnpublish: func() {}}
 	for _, err = c.readStreamKey(); err == nil; {
 		var sample media.Sample
-		if sample, err = c.ReadSample(); len(sample.Data) > 0 {
+		if sample, err = source.ReadSample(); len(sample.Data) > 0 {
 			frames = append(frames, sample)
 		}
 	}

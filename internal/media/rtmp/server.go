@@ -21,13 +21,25 @@ const (
 	// lingerTimeout lets an encoder read an error before the close resets its connection.
 	lingerTimeout    = 2 * time.Second
 	acceptRetryDelay = 100 * time.Millisecond
-	maxSetupCount    = 1024 // connections that have not sent a publish command
+	maxPendingCount  = 1024 // connections at each of the two stages before an encoder is accepted
 )
 
 // Handler publishes source, and returns when it ends. streamKey may contain a
 // token and must not be logged. The encoder is accepted at the first
 // source.ReadSample. The text of a returned error is sent to the encoder.
 type Handler func(ctx context.Context, streamKey string, source media.Source) error
+
+// KeyError marks a Handler's error as the fault of the stream key, so that a retry with that key is pointless.
+type KeyError struct{ Err error }
+
+func (e KeyError) Error() string { return e.Err.Error() }
+func (e KeyError) Unwrap() error { return e.Err }
+
+// server has a pool for each stage, so that connections that send nothing cannot evict one that has shaken hands.
+type server struct {
+	handler                  Handler
+	handshaking, negotiating *pendingPool
+}
 
 // Serve handles the connections of listener, which may be a TLS listener, until
 // ctx ends. It closes listener, and returns after every handler has.
@@ -36,7 +48,7 @@ func Serve(ctx context.Context, listener net.Listener, handler Handler, logger *
 	defer connections.Wait()
 	defer listener.Close()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	setupSlots := make(chan struct{}, maxSetupCount)
+	s := server{handler: handler, handshaking: newPendingPool(maxPendingCount), negotiating: newPendingPool(maxPendingCount)}
 	for {
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -46,20 +58,16 @@ func Serve(ctx context.Context, listener net.Listener, handler Handler, logger *
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		select {
-		case setupSlots <- struct{}{}:
-			connections.Go(func() {
-				if err := serveConnection(ctx, socket, handler, func() { <-setupSlots }); err != nil {
-					logger.Debug("RTMP connection closed", "peer", socket.RemoteAddr().String(), "error", err)
-				}
-			})
-		default:
-			socket.Close()
-		}
+		leavePool := s.handshaking.add(socket, getSourcePrefix(socket.RemoteAddr()))
+		connections.Go(func() {
+			if err := s.serveConnection(ctx, socket, leavePool); err != nil {
+				logger.Debug("RTMP connection closed", "peer", socket.RemoteAddr().String(), "error", err)
+			}
+		})
 	}
 }
 
-// idleConn extends the deadline at each read, once it is enabled.
+// idleConn extends the deadline at each read, while it is enabled.
 type idleConn struct {
 	net.Conn
 	enabled  bool
@@ -74,31 +82,49 @@ func (c *idleConn) Read(buffer []byte) (int, error) {
 	return c.Conn.Read(buffer)
 }
 
-func serveConnection(ctx context.Context, socket net.Conn, handler Handler, finishSetup func()) error {
+func (s *server) serveConnection(ctx context.Context, socket net.Conn, leavePool func()) error {
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	socket.SetDeadline(time.Now().Add(setupTimeout))
 	transport := &idleConn{Conn: socket}
 	c := newConnection(transport)
-	streamKey, err := c.readStreamKey()
-	finishSetup()
-	if err == nil {
-		transport.enabled = true
-		err = handler(ctx, streamKey, c)
-	} else if _, ok := errors.AsType[*media.InputError](err); !ok {
+	err := c.exchangeHandshake()
+	if leavePool(); err != nil {
 		return err
 	}
-	if err == nil {
-		return nil
+	leavePool = s.negotiating.add(socket, getSourcePrefix(socket.RemoteAddr()))
+	defer leavePool()
+	streamKey, err := c.readStreamKey()
+	for err == nil {
+		// After an unpublish the handler waits for acknowledgements, while the encoder waits for answers to its
+		// remaining commands. It may then publish again.
+		var nextKey sync.WaitGroup
+		source := &publication{connection: c}
+		source.onAccept = func() {
+			leavePool()
+			transport.enabled, transport.extended = true, time.Time{}
+		}
+		source.onUnpublish = func() {
+			transport.enabled = false
+			socket.SetDeadline(time.Now().Add(setupTimeout))
+			nextKey.Go(func() { streamKey, err = c.readStreamKey() })
+		}
+		failure := s.handler(ctx, streamKey, source)
+		if nextKey.Wait(); !source.isUnpublished {
+			return reportFailure(c, socket, failure)
+		}
 	}
-	// An encoder that is refused before it starts has a wrong stream key.
-	code := "NetStream.Publish.BadName"
-	if c.accepted {
-		code = "NetStream.Failed"
-	}
-	socket.SetDeadline(time.Now().Add(lingerTimeout))
-	if c.sendStatus("error", code, err.Error()) == nil {
-		io.Copy(io.Discard, socket) // ends with the peer's close or the deadline
+	if _, ok := errors.AsType[*media.InputError](err); ok {
+		return reportFailure(c, socket, err)
 	}
 	return err
+}
+
+// reportFailure sends failure, unless it is nil, and returns it.
+func reportFailure(c *connection, socket net.Conn, failure error) error {
+	socket.SetDeadline(time.Now().Add(lingerTimeout))
+	if failure != nil && c.sendFailure(failure) == nil {
+		io.Copy(io.Discard, socket) // ends with the peer's close or the deadline
+	}
+	return failure
 }
