@@ -14,6 +14,7 @@ import (
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/media/rtmp"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -30,15 +31,20 @@ type Adapter struct {
 	Publisher client.PublisherOptions
 	// Admit checks a publish token and the relay's state. It returns a release
 	// function for an accepted encoder, or else a *wire.Refusal.
-	Admit  func(stream, token string) (release func(), err error)
-	Logger *slog.Logger
+	Admit   func(stream, token string) (release func(), err error)
+	Logger  *slog.Logger
+	Metrics *Metrics
 }
 
 // HandleRTMP publishes an encoder whose stream key is "STREAM?token=TOKEN", with an optional bitrate parameter.
 func (a *Adapter) HandleRTMP(ctx context.Context, streamKey string, source media.Source) error {
 	stream, rawQuery, _ := strings.Cut(strings.TrimSpace(streamKey), "?")
 	query, _ := url.ParseQuery(rawQuery) // a malformed pair is left out
-	return a.publishSource(ctx, "rtmp", stream, query.Get("token"), query.Get("bitrate"), source)
+	err := a.publishSource(ctx, "rtmp", stream, query.Get("token"), query.Get("bitrate"), source)
+	if err != nil && convertToRefusal(err).Code == wire.CodeUnauthorized {
+		return rtmp.KeyError{Err: err}
+	}
+	return err
 }
 
 // ServeHTTP publishes the request's body, and answers 204 once all of it is stored.
@@ -101,7 +107,7 @@ func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token, bi
 		return err
 	}
 	defer release()
-	options := Options{Publisher: a.Publisher, Logger: a.Logger.With("protocol", protocol)}
+	options := Options{Publisher: a.Publisher, Metrics: a.Metrics, Logger: a.Logger.With("protocol", protocol)}
 	options.Publisher.Stream, options.Publisher.Token = stream, token
 	if options.Bitrates, err = ParseBitrates(bitrates); err == nil {
 		err = Publish(ctx, source, options)

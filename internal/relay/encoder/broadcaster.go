@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media"
-	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -37,9 +37,11 @@ type openFunc func(context.Context, client.PublisherOptions) (epochPublisher, er
 
 // epoch is one client.Publisher and what it declared.
 type epoch struct {
-	layout     *media.Layout
-	renditions []segment.Rendition
-	outgrown   bool
+	layout *media.Layout
+	declaration
+	outgrown bool
+	usage    usageWindow
+	progress *epochProgress
 
 	publisher epochPublisher // nil unless the epoch is open
 	limiter   wire.BitrateLimiter
@@ -58,6 +60,7 @@ type broadcaster struct {
 	openContext context.Context
 	// inputLost forbids a new epoch, which could supersede the same encoder's next connection.
 	inputLost bool
+	gate      *dialGate
 
 	clock           captureClock
 	needsAnchor     bool // the next segment must state its capture time
@@ -119,6 +122,9 @@ func (b *broadcaster) sendBacklog(wait time.Duration) error {
 			}
 		}
 		if b.current.layout == chunk.Layout && !b.current.outgrown {
+			if b.lowerDeclaration() {
+				continue
+			}
 			b.current.outgrown = b.current.limiter.Charge(&chunk.Chunk) != nil
 		}
 		if b.current.layout != chunk.Layout || b.current.outgrown {
@@ -154,6 +160,8 @@ func (b *broadcaster) writeChunk(chunk *media.Chunk) error {
 		Duration: chunk.Duration, Keyframe: chunk.Keyframe, BeforeKeyframe: chunk.BeforeKeyframe, Last: chunk.Last, Parts: chunk.Parts,
 	})
 	if b.sentCount++; chunk.EndsSegment() {
+		b.current.progress.unackedCount.Add(1)
+		b.current.usage.addSegment(b.backlog[:b.sentCount])
 		b.backlog, b.sentCount = slices.Delete(b.backlog, 0, b.sentCount), 0
 	}
 	return err
@@ -165,9 +173,9 @@ func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 	previous, next, reason := b.current, epoch{layout: firstSegment[0].Layout}, "new codec parameters"
 	if previous.layout == next.layout {
 		reason = "the stream outgrew its declared bitrate"
-		next.renditions, err = raiseRenditions(firstSegment, previous.renditions)
+		next.declaration, err = previous.raise(firstSegment)
 	} else {
-		next.renditions, err = declareRenditions(firstSegment, b.options.Bitrates)
+		next.declaration, err = newDeclaration(firstSegment, b.options.Bitrates, auth.PeekPublishRight(b.options.Publisher.Token).Bitrate)
 	}
 	if err != nil {
 		return err
@@ -178,8 +186,7 @@ func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 			b.discontinuityNumber++
 		}
 	}
-	options, opening := b.options.Publisher, make(chan openResult, 1)
-	options.Renditions = next.renditions
+	options, opening := b.prepareEpoch(&next, nil), make(chan openResult, 1)
 	b.current, b.opening, b.sentCount = next, opening, 0
 	go func() {
 		if previous.publisher != nil {
@@ -217,17 +224,22 @@ func (b *broadcaster) awaitEpoch(wait time.Duration) (opened bool, err error) {
 	if b.opening = nil; result.err != nil {
 		return false, result.err
 	}
+	b.activateEpoch(result.publisher)
+	return true, nil
+}
+
+// activateEpoch makes publisher that of the current epoch.
+func (b *broadcaster) activateEpoch(publisher epochPublisher) {
 	now, end := time.Now(), getEndTime(&b.backlog[len(b.backlog)-1])
-	b.current.publisher, b.needsAnchor = result.publisher, true
-	b.discontinuityNumber = cmp.Or(b.discontinuityNumber, uint64(result.publisher.Epoch()))
+	b.current.publisher, b.needsAnchor = publisher, true
+	b.discontinuityNumber = cmp.Or(b.discontinuityNumber, uint64(publisher.Epoch()))
 	b.current.limiter = wire.NewBitrateLimiter(b.current.renditions)
 	if b.options.Recorded {
 		b.clock = captureClock{origin: now.Add(-end)}
 	}
 	b.clock.startPacing(end, now) // the gateway counts media time from here
-	b.logger.Info("broadcast opened", "epoch", result.publisher.Epoch(), "renditions", b.current.renditions, "dropped", b.droppedDuration)
+	b.logger.Info("broadcast opened", "epoch", publisher.Epoch(), "renditions", b.current.renditions, "dropped", b.droppedDuration)
 	b.droppedDuration = 0
-	return true, nil
 }
 
 // finish closes the current epoch. openContext must have ended.
@@ -240,6 +252,7 @@ func (b *broadcaster) finish(ctx context.Context, endBroadcast bool) error {
 	case publisher == nil:
 		return nil
 	case endBroadcast:
+		b.current.progress.waitUntilAttached(ctx) // the input may end right after a silence
 		return publisher.Close(ctx)
 	}
 	// The encoder's error is reported after this, and should not wait for a hall that is down.

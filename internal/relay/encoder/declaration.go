@@ -1,6 +1,8 @@
 package encoder
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,6 +19,15 @@ const (
 	// containerBitrate covers the boxes of one segment at 60 frames per second.
 	containerBitrate = 32_000
 	minBitrate       = 96_000
+
+	// An encoder that states no bitrate is expected to need referenceBitrate for 720p at 30 frames per second.
+	// H.264's need grows more slowly than the pixel count, and than the frame rate. See journal/stock-encoders.md.
+	referenceBitrate    = 4_000_000
+	referencePixelCount = 1280 * 720
+	referenceFrameRate  = 30
+	pixelCountExponent  = 0.75
+	frameRateExponent   = 0.6
+	typicalAudioBitrate = 160_000
 )
 
 // ParseBitrates parses peak bitrates in bit/s, such as "3000k" or "700k,1.5M,3M":
@@ -48,53 +59,104 @@ func measureBitrates(chunks []media.Chunk) []float64 {
 	return bitrates
 }
 
-// declareRenditions returns the first declaration of a layout. In order of
-// preference it uses overrides, the encoder's statement, or the first segment.
-func declareRenditions(firstSegment []media.Chunk, overrides []uint64) ([]segment.Rendition, error) {
-	renditions := slices.Clone(firstSegment[0].Layout.Renditions)
-	if len(overrides) > 0 && len(overrides) != len(renditions) {
-		return nil, media.NewInputError("bitrate lists %d values, but the encoder sends %d renditions", len(overrides), len(renditions))
+// estimateBitrate returns the peak bit/s that ordinary video of this size and frameRate needs, with its audio.
+// A camera lowers its frame rate in the dark, so a rate below referenceFrameRate is not trusted.
+func estimateBitrate(rendition segment.Rendition, frameRate float64) uint64 {
+	pixelRatio := float64(rendition.Width) * float64(rendition.Height) / referencePixelCount
+	video := referenceBitrate * math.Pow(pixelRatio, pixelCountExponent) * math.Pow(max(frameRate/referenceFrameRate, 1), frameRateExponent)
+	return uint64(video) + typicalAudioBitrate + containerBitrate
+}
+
+// measureFrameRate returns the pictures per second of one rendition of a segment, or 0 if it has under two.
+func measureFrameRate(chunks []media.Chunk, renditionIndex int) float64 {
+	var payload []byte
+	for _, chunk := range chunks {
+		payload = append(payload, chunk.Parts[renditionIndex]...)
+	}
+	samples, _ := media.ReadAllSamples(payload) // the packager wrote it
+	samples = slices.DeleteFunc(samples, func(s media.Sample) bool { return s.Config.Kind != media.Video || len(s.Data) == 0 })
+	if len(samples) < 2 {
+		return 0
+	}
+	const maxFrameRate = 120 // bounds the effect of a burst of frames with close timestamps
+	return min(math.Round(float64(len(samples)-1)/(samples[len(samples)-1].DecodeTime-samples[0].DecodeTime).Seconds()), maxFrameRate)
+}
+
+// declaration is the peak bitrates of one epoch, and the bounds for those of later epochs with the same layout.
+type declaration struct {
+	renditions []segment.Rendition
+	floors     []uint64 // bit/s by rendition, below which lowering does not go
+	limit      uint64   // bit/s of any rendition
+}
+
+// newDeclaration returns the first declaration of a layout. In order of preference it uses overrides, tokenBitrate for
+// the highest rendition, the encoder's statement, or an estimate. tokenBitrate, unless it is 0, also caps every rendition.
+func newDeclaration(firstSegment []media.Chunk, overrides []uint64, tokenBitrate uint64) (declaration, error) {
+	d := declaration{renditions: slices.Clone(firstSegment[0].Layout.Renditions), limit: min(cmp.Or(tokenBitrate, segment.MaxBitrate), segment.MaxBitrate)}
+	if len(overrides) > 0 && len(overrides) != len(d.renditions) {
+		return d, media.NewInputError("bitrate lists %d values, but the encoder sends %d renditions", len(overrides), len(d.renditions))
 	}
 	for index, measured := range measureBitrates(firstSegment) {
-		switch rendition := &renditions[index]; {
+		rendition := &d.renditions[index]
+		estimate := estimateBitrate(*rendition, measureFrameRate(firstSegment, index))
+		switch {
 		case len(overrides) > 0:
 			rendition.Bitrate = overrides[index]
+		case tokenBitrate > 0 && index == len(d.renditions)-1:
+			rendition.Bitrate = tokenBitrate
 		case rendition.Bitrate > segment.MaxBitrate:
-			return nil, newBitrateError(rendition.Name, float64(rendition.Bitrate))
+			return d, newBitrateError(rendition.Name, float64(rendition.Bitrate), d.limit)
 		case rendition.Bitrate > 0:
 			rendition.Bitrate = uint64(statedMargin*float64(rendition.Bitrate)) + containerBitrate
 		default:
-			rendition.Bitrate = uint64(measuredMargin * measured)
+			rendition.Bitrate = max(estimate, uint64(measuredMargin*measured))
 		}
+		d.floors = append(d.floors, min(estimate, rendition.Bitrate))
 	}
-	return clampBitrates(renditions), nil
+	return d.clamp(), nil
 }
 
-// raiseRenditions returns the declaration that replaces outgrown, given the segment that exceeded it.
-func raiseRenditions(excessiveSegment []media.Chunk, outgrown []segment.Rendition) ([]segment.Rendition, error) {
-	renditions := slices.Clone(outgrown)
+// raise returns the declaration that replaces d, given the segment that exceeded it.
+func (d declaration) raise(excessiveSegment []media.Chunk) (declaration, error) {
+	d.renditions = slices.Clone(d.renditions)
 	for index, measured := range measureBitrates(excessiveSegment) {
-		rendition := &renditions[index]
-		if rendition.Bitrate == segment.MaxBitrate && measured > segment.MaxBitrate {
-			return nil, newBitrateError(rendition.Name, measured)
+		rendition := &d.renditions[index]
+		if rendition.Bitrate == d.limit && measured > float64(d.limit) {
+			return d, newBitrateError(rendition.Name, measured, d.limit)
 		}
 		rendition.Bitrate = max(rendition.Bitrate, uint64(measuredMargin*measured))
 	}
-	return clampBitrates(renditions), nil
+	return d.clamp(), nil
 }
 
-// clampBitrates keeps the bitrates within the limits and ascending, without reordering the renditions.
-func clampBitrates(renditions []segment.Rendition) []segment.Rendition {
-	floor := uint64(minBitrate)
-	for index := range renditions {
-		floor = min(max(renditions[index].Bitrate, floor), segment.MaxBitrate)
-		renditions[index].Bitrate = floor
+// lower returns the declaration for the measured peak bit/s of each rendition, and whether it is far enough below d to be worth an epoch.
+func (d declaration) lower(peaks []float64) (lowered declaration, isWorthwhile bool) {
+	const minRatio = 2
+	lowered, lowered.renditions = d, slices.Clone(d.renditions)
+	for index, peak := range peaks {
+		lowered.renditions[index].Bitrate = min(d.renditions[index].Bitrate, max(d.floors[index], uint64(measuredMargin*peak)))
 	}
-	return renditions
+	for index, rendition := range lowered.clamp().renditions {
+		isWorthwhile = isWorthwhile || d.renditions[index].Bitrate >= minRatio*rendition.Bitrate
+	}
+	return lowered, isWorthwhile
 }
 
-func newBitrateError(name string, bitrate float64) error {
-	const recommendedKbps = segment.MaxBitrate / 1000 * 3 / 4
-	return media.NewInputError("rendition %s has %.0f kbit/s, above the limit of %d kbit/s: lower the encoder's bitrate to %d kbit/s or less (OBS: Settings, Output, Bitrate; ffmpeg: -b:v and -maxrate)",
-		name, bitrate/1000, segment.MaxBitrate/1000, recommendedKbps)
+// clamp keeps the bitrates within the limits and ascending, in place and without reordering the renditions.
+func (d declaration) clamp() declaration {
+	floor := uint64(minBitrate)
+	for index := range d.renditions {
+		floor = min(max(d.renditions[index].Bitrate, floor), d.limit)
+		d.renditions[index].Bitrate = floor
+	}
+	return d
+}
+
+func newBitrateError(name string, bitrate float64, limit uint64) error {
+	limitName := "the limit"
+	if limit < segment.MaxBitrate {
+		limitName = "the publish token's limit"
+	}
+	return media.NewInputError("rendition %s has %.0f kbit/s, above %s of %d kbit/s: lower the encoder's bitrate to %d kbit/s or less (OBS: Settings, Output, Bitrate; ffmpeg: -b:v and -maxrate)",
+		name, bitrate/1000, limitName, limit/1000, limit/1000*3/4)
 }

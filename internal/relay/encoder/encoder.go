@@ -1,6 +1,6 @@
 // Package encoder publishes a stock encoder's output through client.Publisher.
 // It packages the samples, declares a peak bitrate, estimates capture times, and
-// opens a new epoch when the codec parameters change or the declaration is outgrown.
+// opens a new epoch when the codec parameters change or the declaration no longer fits.
 package encoder
 
 import (
@@ -35,6 +35,8 @@ type Options struct {
 	// FinishTimeout bounds the wait for admission, and then for acknowledgements, when the input ends. 0 means 10 s.
 	FinishTimeout time.Duration
 	Logger        *slog.Logger
+	// Metrics may be nil.
+	Metrics *Metrics
 }
 
 // Publish broadcasts source until it ends or fails, the cluster stops the
@@ -56,7 +58,11 @@ func publishThrough(ctx context.Context, source media.Source, options Options, o
 	openContext, cancelOpen := context.WithCancel(ctx)
 	defer cancelOpen()
 	b := &broadcaster{options: options, open: open, openContext: openContext, logger: options.Logger.With("stream", options.Publisher.Stream)}
-	err := b.readSource(ctx, source)
+	b.gate = newDialGate(options.Publisher.Dial)
+	b.options.Publisher.Dial = b.gate.dial
+	keyframes := keyframeMonitor{logger: b.logger, metrics: options.Metrics}
+	defer keyframes.close()
+	err := b.readSource(ctx, &watchedSource{source: source, gate: b.gate, keyframes: &keyframes, logger: b.logger})
 	ended := err == io.EOF || ctx.Err() != nil && options.EndOnCancel
 	cancelOpen()
 	finishContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), options.FinishTimeout)

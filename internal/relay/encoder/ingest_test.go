@@ -1,6 +1,7 @@
 package encoder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -29,6 +30,7 @@ type fakeEpoch struct {
 	worstAge   time.Duration // of a segment's end when it was written
 	lastAge    time.Duration
 	ended      bool
+	onEvent    func(client.PublisherEvent)
 	suspendErr error
 }
 
@@ -53,31 +55,36 @@ func (e *fakeEpoch) Write(c client.Chunk) error {
 	set, cutErr := e.cutter.Add(&chunk)
 	if set != nil {
 		e.segments = append(e.segments, set[0])
+		e.onEvent(client.PublisherEvent{Kind: client.PublisherAcked})
 		e.lastAge = time.Since(e.next.Anchor.CaptureTime)
 		e.worstAge = max(e.worstAge, e.lastAge)
 	}
 	return errors.Join(e.limiter.Charge(&chunk), clockErr, cutErr)
 }
 
-// testRun publishes 20 s of the clip in simulated time.
+// testRun publishes the clip in simulated time.
 type testRun struct {
 	options    Options
 	openDelay  time.Duration
+	duration   time.Duration // 0 means runDuration
+	isFull     bool          // every epoch after the first is queued
 	suspendErr error
 	// modify may change each sample, and returns when it arrives, counted from the start.
 	modify func(*media.Sample) (arrival time.Duration, err error)
 
-	loop    *clip.Loop
-	start   time.Time
-	elapsed time.Duration
-	epochs  []*fakeEpoch
+	loop        *clip.Loop
+	start       time.Time
+	elapsed     time.Duration
+	epochs      []*fakeEpoch
+	entries     []string // of the last epoch
+	queuedCount int
 }
 
 const runDuration = 20 * time.Second
 
 func (r *testRun) ReadSample() (media.Sample, error) {
 	sample, _ := r.loop.ReadSample()
-	if sample.DecodeTime >= runDuration {
+	if sample.DecodeTime >= r.duration {
 		return sample, io.EOF
 	}
 	arrival, err := sample.DecodeTime, error(nil)
@@ -91,17 +98,25 @@ func (r *testRun) ReadSample() (media.Sample, error) {
 func (r *testRun) publish(t *testing.T) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		r.loop, _ = clip.NewLoop()
-		r.start, r.options.Logger = time.Now(), slog.New(slog.DiscardHandler)
+		r.start, r.duration, r.options.Logger = time.Now(), cmp.Or(r.duration, runDuration), cmp.Or(r.options.Logger, slog.New(slog.DiscardHandler))
 		err = publishThrough(t.Context(), r, r.options, func(ctx context.Context, options client.PublisherOptions) (epochPublisher, error) {
 			select {
 			case <-time.After(r.openDelay):
 			case <-ctx.Done():
 				return nil, ctx.Err()
 			}
+			if r.isFull && len(r.epochs) > 0 {
+				r.queuedCount++
+				options.OnEvent(client.PublisherEvent{Kind: client.PublisherQueued})
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			options.OnEvent(client.PublisherEvent{Kind: client.PublisherConnected, Relay: "http://gateway"})
+			r.entries = options.Entries
 			broadcast := segment.Broadcast{Format: options.Format, Renditions: options.Renditions}
 			r.epochs = append(r.epochs, &fakeEpoch{
 				renditions: options.Renditions, limiter: wire.NewBitrateLimiter(options.Renditions),
-				clock: wire.NewMediaClock(time.Now()), cutter: segment.NewCutter(broadcast), suspendErr: r.suspendErr,
+				clock: wire.NewMediaClock(time.Now()), cutter: segment.NewCutter(broadcast), suspendErr: r.suspendErr, onEvent: options.OnEvent,
 			})
 			return r.epochs[len(r.epochs)-1], broadcast.Validate()
 		})
@@ -131,8 +146,8 @@ func (r *testRun) requireContinuity(t *testing.T, expectedEpochCount int) (start
 			end = payload.StartTime + s.Duration
 		}
 	}
-	if (end - runDuration).Abs() > 50*time.Millisecond {
-		t.Fatalf("the segments end at %v, expected %v", end, runDuration)
+	if (end - r.duration).Abs() > 50*time.Millisecond {
+		t.Fatalf("the segments end at %v, expected %v", end, r.duration)
 	}
 	return start
 }
@@ -158,7 +173,7 @@ func TestLiveInputIsNotDelayed(t *testing.T) {
 }
 
 func TestOutgrownDeclarationIsRaisedWithNothingLost(t *testing.T) {
-	run := testRun{modify: padVideo(5500*time.Millisecond, 2_000_000), openDelay: 100 * time.Millisecond}
+	run := testRun{options: Options{Bitrates: []uint64{200_000}}, modify: padVideo(5500*time.Millisecond, 2_000_000), openDelay: 100 * time.Millisecond}
 	// The first raise measures a segment that is only half at the new bitrate.
 	run.requireContinuity(t, 3)
 	if first, last := run.epochs[0].renditions[0].Bitrate, run.epochs[2].renditions[0].Bitrate; first > 200_000 || last < 2_000_000 {

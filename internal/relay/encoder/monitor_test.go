@@ -1,0 +1,93 @@
+package encoder
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/media/rtmp"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+type sourceFunc func() (media.Sample, error)
+
+func (f sourceFunc) ReadSample() (media.Sample, error) { return f() }
+
+func TestSilenceDetachesThePublisherUntilMediaReturns(t *testing.T) {
+	const lastFrameAt, outage = 24 * time.Second, 12 * time.Second
+	for _, test := range []struct{ frameInterval, burstInterval time.Duration }{
+		{40 * time.Millisecond, 40 * time.Millisecond}, {3 * time.Second, 3 * time.Second}, {40 * time.Millisecond, 8 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			start, decodeTime := time.Now(), time.Duration(0)
+			gate := newDialGate(func(context.Context, string, string) (net.Conn, error) {
+				socket, _ := net.Pipe()
+				return socket, nil
+			})
+			source := watchedSource{gate: gate, keyframes: &keyframeMonitor{}, logger: slog.New(slog.DiscardHandler), source: sourceFunc(func() (media.Sample, error) {
+				decodeTime += test.frameInterval
+				arrival := (decodeTime + test.burstInterval - 1).Truncate(test.burstInterval)
+				if decodeTime > lastFrameAt {
+					arrival = lastFrameAt + outage
+				}
+				time.Sleep(time.Until(start.Add(arrival)))
+				return media.Sample{Config: &media.Config{Kind: media.Audio}, DecodeTime: decodeTime, Data: []byte{0}}, nil
+			})}
+			go func() {
+				for decodeTime <= lastFrameAt {
+					source.ReadSample()
+				}
+			}()
+			time.Sleep(10 * time.Second)
+			socket, _ := gate.dial(t.Context(), "tcp", "gateway")
+			io.ReadAll(socket)
+			if delay := time.Since(start) - lastFrameAt; delay != test.burstInterval+silenceTimeout {
+				t.Errorf("%+v: detached %v after the last frame", test, delay)
+			}
+			if _, err := gate.dial(t.Context(), "tcp", "gateway"); err != nil || time.Since(start) != lastFrameAt+outage {
+				t.Errorf("%+v: the next dial returned %v after %v", test, err, time.Since(start))
+			}
+		})
+	}
+}
+
+func TestLongKeyframeIntervalIsReportedOnceAndWhileConnected(t *testing.T) {
+	for interval, expectedCount := range map[time.Duration]int{4 * time.Second: 0, 8 * time.Second: 1} {
+		var log bytes.Buffer
+		registry, highestCount := prometheus.NewRegistry(), 0
+		getCount := func() int {
+			families, _ := registry.Gather()
+			return int(families[0].Metric[0].Gauge.GetValue())
+		}
+		run := testRun{options: Options{Logger: slog.New(slog.NewTextHandler(&log, nil)), Metrics: NewMetrics(registry)}}
+		run.modify = func(sample *media.Sample) (time.Duration, error) {
+			sample.Keyframe = sample.Keyframe && (sample.Config.Kind == media.Audio || sample.DecodeTime.Round(time.Second)%interval == 0)
+			highestCount = max(highestCount, getCount())
+			return sample.DecodeTime, nil
+		}
+		run.requireContinuity(t, 1)
+		if count := strings.Count(log.String(), "keyframe interval is over"); count != expectedCount || highestCount != expectedCount || getCount() != 0 {
+			t.Errorf("interval %v: %d warnings, and the gauge went to %d and then %d", interval, count, highestCount, getCount())
+		}
+	}
+}
+
+func TestOnlyAnUnauthorizedEncoderGetsAKeyError(t *testing.T) {
+	for code, expected := range map[string]bool{wire.CodeUnauthorized: true, wire.CodeUnavailable: false} {
+		adapter := Adapter{Logger: slog.New(slog.DiscardHandler), Admit: func(string, string) (func(), error) { return nil, &wire.Refusal{Code: code} }}
+		err := adapter.HandleRTMP(t.Context(), "shop?token=t", nil)
+		if _, actual := errors.AsType[rtmp.KeyError](err); err == nil || actual != expected {
+			t.Errorf("refusal %s gave %#v", code, err)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package encoder
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/client"
+)
+
+// epochProgress follows the events of one epoch's publisher. It is safe for concurrent use.
+type epochProgress struct {
+	unackedCount atomic.Int64           // complete segments
+	relay        atomic.Pointer[string] // base URL of the latest gateway
+	isAttached   atomic.Bool
+}
+
+// prepareEpoch returns the options that open next. onRefusal, unless it is nil, is called when the cluster makes next wait.
+func (b *broadcaster) prepareEpoch(next *epoch, onRefusal func()) client.PublisherOptions {
+	options, progress := b.options.Publisher, new(epochProgress)
+	options.Renditions, next.progress = next.renditions, progress
+	if previous := b.current.progress; previous != nil && previous.relay.Load() != nil {
+		// After a handoff the configured entry may be draining, and would take no new epoch.
+		options.Entries = slices.Concat([]string{*previous.relay.Load()}, options.Entries)
+	}
+	forwardEvent := options.OnEvent
+	options.OnEvent = func(event client.PublisherEvent) {
+		switch event.Kind {
+		case client.PublisherAcked, client.PublisherLost:
+			progress.unackedCount.Add(-int64(event.Last - event.First + 1))
+		case client.PublisherConnected:
+			progress.relay.Store(&event.Relay)
+			progress.isAttached.Store(true)
+		case client.PublisherDisconnected:
+			progress.isAttached.Store(false)
+		case client.PublisherQueued, client.PublisherUnavailable:
+			if onRefusal != nil {
+				onRefusal()
+			}
+		}
+		if forwardEvent != nil {
+			forwardEvent(event)
+		}
+	}
+	return options
+}
+
+// waitUntilAttached gives a resume time to finish, since only an attached publisher can end its broadcast.
+func (p *epochProgress) waitUntilAttached(ctx context.Context) {
+	const pollInterval, timeout = 20 * time.Millisecond, 2 * time.Second
+	for start := time.Now(); !p.isAttached.Load() && ctx.Err() == nil && time.Since(start) < timeout; {
+		time.Sleep(pollInterval)
+	}
+}
