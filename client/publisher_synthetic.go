@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
@@ -9,19 +10,27 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-const (
-	syntheticChunkCount    = 4
-	syntheticChunkDuration = time.Second / syntheticChunkCount
-)
+const defaultSyntheticChunkDuration = 250 * time.Millisecond
+
+// SyntheticShape says how a second of test media is divided into chunks.
+type SyntheticShape = synthetic.Shape
 
 // WriteSynthetic captures test media from now until ctx ends or the publisher
 // stops, and returns the reason. Each segment lasts one second, has exactly
-// Bitrate/8 bytes per rendition, and is written in four chunks, each when its
+// Bitrate/8 bytes per rendition, and is written in chunks, each when its
 // capture ends. Viewers can check every byte. No other goroutine may write meanwhile.
 //
 // onCapture, if not nil, is called when a segment's capture has ended, before its
 // last chunk is written. captureTime is that of its first frame.
 func (p *Publisher) WriteSynthetic(ctx context.Context, onCapture func(sequence Sequence, captureTime time.Time)) error {
+	return p.WriteSyntheticShape(ctx, SyntheticShape{ChunkDuration: defaultSyntheticChunkDuration}, onCapture)
+}
+
+// WriteSyntheticShape is WriteSynthetic with chunks of the given shape.
+func (p *Publisher) WriteSyntheticShape(ctx context.Context, shape SyntheticShape, onCapture func(sequence Sequence, captureTime time.Time)) error {
+	if err := shape.Validate(); err != nil {
+		return err
+	}
 	start := budget.AlignWake(time.Now()) // all sources in a process then share their wake-ups
 	if err := p.RestartTimeline(start); err != nil {
 		return err
@@ -29,13 +38,11 @@ func (p *Publisher) WriteSynthetic(ctx context.Context, onCapture func(sequence 
 	streamHash := topology.HashString(p.options.Stream)
 	sequence, _ := p.GetPosition()
 	parts := make([][]byte, len(p.options.Renditions))
-	for index, rendition := range p.options.Renditions {
-		parts[index] = make([]byte, rendition.Bitrate/8/syntheticChunkCount+1)
-	}
-	timer := time.NewTimer(syntheticChunkDuration)
+	timer := time.NewTimer(shape.ChunkDuration)
 	defer timer.Stop()
-	for chunkIndex := 0; ; chunkIndex++ {
-		captureEnd := start.Add(time.Duration(chunkIndex+1) * syntheticChunkDuration)
+	for captureEnd, position := start, 0; ; position = (position + 1) % shape.CountChunks() {
+		duration := shape.GetStart(position+1) - shape.GetStart(position)
+		captureEnd = captureEnd.Add(duration)
 		timer.Reset(time.Until(captureEnd))
 		select {
 		case <-ctx.Done():
@@ -44,18 +51,17 @@ func (p *Publisher) WriteSynthetic(ctx context.Context, onCapture func(sequence 
 			return p.err
 		case <-timer.C:
 		}
-		position := chunkIndex % syntheticChunkCount
 		for index, rendition := range p.options.Renditions {
 			size := int(rendition.Bitrate / 8)
-			from, to := size*position/syntheticChunkCount, size*(position+1)/syntheticChunkCount
-			parts[index] = parts[index][:to-from]
+			from, to := shape.GetOffset(size, position), shape.GetOffset(size, position+1)
+			parts[index] = slices.Grow(parts[index][:0], to-from)[:to-from]
 			synthetic.NewKey(streamHash, sequence, uint8(index)).Fill(parts[index], from)
 		}
-		endsSegment := position == syntheticChunkCount-1
+		endsSegment := position == shape.CountChunks()-1
 		if endsSegment && onCapture != nil {
 			onCapture(sequence, captureEnd.Add(-time.Second))
 		}
-		chunk := Chunk{Duration: syntheticChunkDuration, Keyframe: position == 0, BeforeKeyframe: endsSegment, Parts: parts, Delay: time.Since(captureEnd)}
+		chunk := Chunk{Duration: duration, Keyframe: position == 0, BeforeKeyframe: endsSegment, Parts: parts, Delay: time.Since(captureEnd)}
 		if err := p.Write(chunk); err != nil {
 			return err
 		}

@@ -113,8 +113,18 @@ type Fault struct {
 
 	// MaxMissed is the number of segments that each touched viewer may miss.
 	MaxMissed int `yaml:"max_missed,omitempty"`
+	// MaxMissedHLS replaces MaxMissed for HLS players, if it is set.
+	MaxMissedHLS *int `yaml:"max_missed_hls,omitempty"`
 	// MayShed allows touched viewers to be sent away with a retry hint.
 	MayShed bool `yaml:"may_shed,omitempty"`
+}
+
+// GetMaxMissed returns the number of segments that a touched viewer with the given player may miss.
+func (f *Fault) GetMaxMissed(player Player) int {
+	if player.IsHLS() && f.MaxMissedHLS != nil {
+		return *f.MaxMissedHLS
+	}
+	return f.MaxMissed
 }
 
 // Target selects the nodes or clients of a fault. Either SameAs or Tier is set.

@@ -45,6 +45,9 @@ func (s *Scenario) applyDefaults() {
 	if len(s.Viewers.Classes) == 0 {
 		s.Viewers.Classes = []Class{{Name: "healthy", Share: 1}}
 	}
+	if s.Viewers.Players == (Players{}) {
+		s.Viewers.Players.Segments = 1
+	}
 	for index := range s.Faults {
 		switch fault := &s.Faults[index]; fault.Action {
 		case ActionKill:

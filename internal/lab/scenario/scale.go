@@ -1,6 +1,11 @@
 package scenario
 
-import "math"
+import (
+	"math"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/lab/synthetic"
+)
 
 // Edge is one edge relay of the topology.
 type Edge struct {
@@ -47,4 +52,9 @@ func (s *Scenario) GetMeanKbps() float64 {
 		totalShare += rendition.Share
 	}
 	return weightedKbps / totalShare
+}
+
+// GetShape returns the chunks of a segment.
+func (b Broadcasters) GetShape() synthetic.Shape {
+	return synthetic.Shape{ChunkDuration: time.Duration(b.ChunkMs) * time.Millisecond, KeyframeShare: b.KeyframeShare}
 }

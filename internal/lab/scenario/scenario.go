@@ -125,6 +125,10 @@ type Broadcasters struct {
 	MeanSessionS   float64 `yaml:"mean_session_s,omitempty"`
 	ResendBufferS  float64 `yaml:"resend_buffer_s" default:"90"`
 	UplinkXBitrate float64 `yaml:"uplink_x_bitrate" default:"4"`
+	// ChunkMs is the length of a chunk. A segment's last chunk is shorter if it does not divide a second.
+	ChunkMs int `yaml:"chunk_ms" default:"250"`
+	// KeyframeShare is the share of a segment's bytes in its first chunk; 0 spreads them evenly.
+	KeyframeShare float64 `yaml:"keyframe_share,omitempty"`
 }
 
 // Channel is a named stream that stays on air from LiveFromS to the end.
@@ -156,6 +160,8 @@ type LongTail struct {
 
 // Viewers describes the behaviour of all viewers.
 type Viewers struct {
+	// Players adds up to 1 after Parse: the default is whole segments.
+	Players          Players     `yaml:"players,flow,omitempty"`
 	AcceptLowerShare float64     `yaml:"accept_lower_share,omitempty"`
 	UncleanExitShare float64     `yaml:"unclean_exit_share,omitempty"`
 	IgnoreHint       *IgnoreHint `yaml:"ignore_hint,flow,omitempty"`
@@ -164,6 +170,33 @@ type Viewers struct {
 	// Classes is never empty after Parse: the default is one healthy class.
 	Classes []Class `yaml:"classes,omitempty"`
 }
+
+// Players holds the share of each kind of player.
+type Players struct {
+	Segments    float64 `yaml:"segments,omitempty"`
+	Parts       float64 `yaml:"parts,omitempty"`
+	HLSSteering float64 `yaml:"hls_steering,omitempty"`
+	HLSPlain    float64 `yaml:"hls_plain,omitempty"`
+}
+
+// Player is a kind of player.
+type Player uint8
+
+// The players. The first two use the native protocol.
+const (
+	PlayerSegments Player = iota
+	PlayerParts
+	PlayerHLSSteering
+	PlayerHLSPlain
+)
+
+// ListShares returns the shares, indexed by Player.
+func (p Players) ListShares() []float64 {
+	return []float64{p.Segments, p.Parts, p.HLSSteering, p.HLSPlain}
+}
+
+// IsHLS reports whether the player is a stock HLS player.
+func (p Player) IsHLS() bool { return p == PlayerHLSSteering || p == PlayerHLSPlain }
 
 // IgnoreHint is the share of viewers that retry every RetryS regardless of the hint.
 type IgnoreHint struct {

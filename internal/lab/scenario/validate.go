@@ -27,6 +27,7 @@ const (
 	shareTolerance = 0.011
 	minPeriodS     = 0.01
 	maxRate        = 1e9
+	minChunkMs     = 20
 	maxFloodRate   = 100_000
 	// minCPUCores is the kernel's least quota, 1 ms, in its longest period, 1 s.
 	minCPUCores, maxCPUCores = 0.001, 1024
@@ -173,6 +174,8 @@ func (v *validator) checkBroadcasters() {
 	}
 	v.checkRange("broadcasters.resend_buffer_s", broadcasters.ResendBufferS, 0, MaxDurationS)
 	v.checkRate("broadcasters.uplink_x_bitrate", broadcasters.UplinkXBitrate)
+	v.checkRange("broadcasters.chunk_ms", float64(broadcasters.ChunkMs), minChunkMs, 1000)
+	v.checkRange("broadcasters.keyframe_share", broadcasters.KeyframeShare, 0, 1)
 	peak := broadcasters.Count.FindPeak()
 	v.require(v.LongTail == nil || v.LongTail.Viewers.FindPeak() == 0 || peak > float64(len(v.Channels)) || slices.ContainsFunc(v.Channels, func(c Channel) bool { return c.LiveFromS > 0 }),
 		"broadcasters.count", "peaks at %g, which leaves no unnamed channel for long_tail beside the %d named channels", peak, len(v.Channels))
@@ -217,8 +220,14 @@ func (v *validator) checkViewers() {
 		v.checkRange("viewers.ignore_hint.share", ignore.Share, 0, 1)
 		v.checkRange("viewers.ignore_hint.retry_s", ignore.RetryS, minPeriodS, MaxDurationS)
 	}
-	v.checkLength("viewers.give_up", len(viewers.GiveUp), 0)
 	totalShare := 0.0
+	for _, share := range viewers.Players.ListShares() {
+		v.checkRange("viewers.players", share, 0, 1)
+		totalShare += share
+	}
+	v.checkTotalShare("viewers.players", totalShare)
+	v.checkLength("viewers.give_up", len(viewers.GiveUp), 0)
+	totalShare = 0
 	for index, giveUp := range viewers.GiveUp {
 		v.checkRange(fmt.Sprintf("viewers.give_up[%d].share", index), giveUp.Share, 0, 1)
 		v.checkRange(fmt.Sprintf("viewers.give_up[%d].after_s", index), giveUp.AfterS, minPeriodS, MaxDurationS)

@@ -19,6 +19,7 @@ func (v *validator) checkFaults() {
 		v.checkRange(key+".at_s", fault.AtS, 0, v.DurationS)
 		checkChoice(v, key+".action", fault.Action, ActionKill, ActionPause, ActionPartition, ActionThrottle, ActionDrain, ActionTakeover, ActionCPULimit, ActionFlood)
 		v.checkRange(key+".max_missed", float64(fault.MaxMissed), 0, MaxDurationS)
+		v.checkRange(key+".max_missed_hls", float64(fault.GetMaxMissed(PlayerHLSPlain)), 0, MaxDurationS)
 		tier := fault.Target.Tier
 		if id := fault.Target.SameAs; id != "" {
 			var found bool
@@ -92,7 +93,7 @@ func (v *validator) checkFaultOptions(key string, fault Fault) {
 	}
 	if isApplicable("requests_per_s", fault.RequestsPerS != 0, ActionFlood) {
 		v.checkRange(key+".requests_per_s", fault.RequestsPerS, 0.001, maxFloodRate)
-		v.require(fault.MaxMissed == 0 && !fault.MayShed, key, "a flood allows no miss, so max_missed and may_shed do not apply")
+		v.require(fault.MaxMissed == 0 && fault.MaxMissedHLS == nil && !fault.MayShed, key, "a flood allows no miss, so max_missed, max_missed_hls and may_shed do not apply")
 	}
 	if isApplicable("stream", fault.Stream != "", ActionFlood) {
 		v.require(fault.Stream == UnknownStream || v.FindChannel(fault.Stream) >= 0, key+".stream", "%q is neither a named channel nor %q", fault.Stream, UnknownStream)

@@ -91,7 +91,7 @@ func (v *Viewer) saveAnomaly(departure time.Duration) {
 func (v *Viewer) hasCertainMiss(owed interval) bool {
 	s := v.shard.recorder.scenario
 	for index, fault := range s.Faults {
-		if fault.MaxMissed > 0 || fault.MayShed || s.ResolveTarget(index).Tier == scenario.TierBroadcaster {
+		if fault.GetMaxMissed(v.history.Player) > 0 || fault.MayShed || s.ResolveTarget(index).Tier == scenario.TierBroadcaster {
 			return false
 		}
 	}
@@ -126,7 +126,7 @@ func (v *Viewer) getCaptureTime(sequence uint64) time.Duration {
 // When an origin fault makes a whole audience miss the same segments, it leaves
 // one entry instead of millions.
 func (v *Viewer) makeAnomalyKey(entry *anomaly, owed interval) string {
-	key := fmt.Appendf(nil, "%q %v %v %v", entry.History.Name.Stream, entry.Holes, entry.History.Drops, entry.History.Faults)
+	key := fmt.Appendf(nil, "%q %d %v %v %v", entry.History.Name.Stream, entry.History.Player, entry.Holes, entry.History.Drops, entry.History.Faults)
 	if len(entry.Holes) > 0 {
 		// Admission matters only for a leading hole, and departure only for a hole
 		// that is not followed by an on-time segment that was already due.
@@ -140,8 +140,8 @@ func (v *Viewer) makeAnomalyKey(entry *anomaly, owed interval) string {
 	}
 	s := v.shard.recorder.scenario
 	for index, fault := range s.Faults {
-		if (fault.MaxMissed > 0 || fault.MayShed) && s.ResolveTarget(index).Tier.IsRelay() {
-			return string(fmt.Appendf(key, " %v", entry.History.Attachments))
+		if (fault.GetMaxMissed(v.history.Player) > 0 || fault.MayShed) && s.ResolveTarget(index).Tier.IsRelay() {
+			return string(fmt.Appendf(key, " %v %v", entry.History.Attachments, entry.History.Dependencies))
 		}
 	}
 	return string(key)

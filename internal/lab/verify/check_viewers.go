@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 )
 
 // miss is an offered segment that a viewer did not receive on time.
@@ -33,7 +35,7 @@ func (r *run) checkViewers(details *Details) {
 			excused = append(excused, interval{entry.Span.From - DeliveryDeadline, entry.Span.To - SegmentDuration})
 		}
 		misses := r.listMisses(viewer, excused)
-		excess := applyAllowances(misses, contacts)
+		excess := applyAllowances(misses, contacts, viewer.History.Player)
 		details.AllowedMisses += int64(len(misses)-len(excess)) * viewer.Count
 		if len(excess) == 0 {
 			continue
@@ -90,12 +92,12 @@ func (r *run) listMisses(viewer *anomaly, excused []interval) []miss {
 // applyAllowances returns the misses that no fault allows. Each fault allows
 // max_missed per viewer, however many nodes it targets. A miss is charged to the
 // window that closes first, which leaves the most for later misses.
-func applyAllowances(misses []miss, contacts []contact) (excess []miss) {
+func applyAllowances(misses []miss, contacts []contact, player scenario.Player) (excess []miss) {
 	slices.SortStableFunc(contacts, func(a, b contact) int { return cmp.Compare(a.span.To, b.span.To) })
 	chargedCounts := map[int]int{}
 	for _, entry := range misses {
 		index := slices.IndexFunc(contacts, func(c contact) bool {
-			return chargedCounts[c.faultIndex] < c.fault.MaxMissed && c.getAllowanceWindow().contains(entry.capturedAt)
+			return chargedCounts[c.faultIndex] < c.fault.GetMaxMissed(player) && c.getAllowanceWindow().contains(entry.capturedAt)
 		})
 		if index < 0 {
 			excess = append(excess, entry)

@@ -3,6 +3,8 @@ package verify
 import (
 	"fmt"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 )
 
 // clientName identifies a viewer or broadcaster in examples.
@@ -22,7 +24,10 @@ func (n clientName) String() string {
 // history is the part of a client's record that viewers and broadcasters share.
 type history struct {
 	Name        clientName
+	Player      scenario.Player
 	Attachments []attachment
+	// Dependencies lists an HLS player's other attachments, which may overlap: see Viewer.RecordDependencies.
+	Dependencies []attachment
 	// Faults lists the faults that targeted this client.
 	Faults []clientFault
 	// Drops lists the times that the server ended or queued the admitted session.

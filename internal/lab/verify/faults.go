@@ -110,7 +110,7 @@ func (r *run) listContacts(h *history) []contact {
 		if r.isOriginOf(entry.node, h.Name.Stream) {
 			contacts = append(contacts, touched)
 		}
-		for _, connection := range h.Attachments {
+		for _, connection := range slices.Concat(h.Attachments, h.Dependencies) {
 			span := connection.Span
 			if connection.Lost {
 				span.To += faultLogDelay

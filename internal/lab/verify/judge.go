@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 )
@@ -147,6 +148,10 @@ func (r *run) checkCompleteness(timeline Timeline) {
 	hasReadLimit := slices.ContainsFunc(r.scenario.Expect.ListLimits(), func(limit scenario.Limit) bool { return limit.Metric == "origin_reads_per_segment" })
 	if hasReadLimit && r.countOriginReads() == 0 {
 		r.addProblem("origin_reads_per_segment has a limit, but no origin reported a read")
+	}
+	hasPartLimit := slices.ContainsFunc(r.scenario.Expect.ListLimits(), func(limit scenario.Limit) bool { return strings.Contains(limit.Metric, "part_") })
+	if hasPartLimit && sumCounts(r.clients.PartDelay.Counts) == 0 {
+		r.addProblem("a part metric has a limit, but no parts player received a part")
 	}
 	for index, fault := range r.scenario.Faults {
 		if fault.Action == scenario.ActionKill && r.scenario.ResolveTarget(index).Tier == scenario.TierViewer {

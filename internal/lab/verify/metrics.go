@@ -26,6 +26,10 @@ type Metrics struct {
 	FirstSegmentP99S      float64   `json:"first_segment_p99_s"`
 	DeliveryP99S          float64   `json:"delivery_p99_s"`
 	DeliveryWorstS        float64   `json:"delivery_worst_s"`
+	PartDelayP50S         float64   `json:"part_delay_p50_s"`
+	PartDelayP99S         float64   `json:"part_delay_p99_s"`
+	PartDelayWorstS       float64   `json:"part_delay_worst_s"`
+	FirstPartP99S         float64   `json:"first_part_p99_s"`
 	AckP99S               float64   `json:"ack_p99_s"`
 	AckedShare            float64   `json:"acked_share"`
 	GroupFairness         float64   `json:"group_fairness"`
@@ -51,6 +55,10 @@ func (m Metrics) ListScalars() []Scalar {
 		{"first_segment_p99_s", m.FirstSegmentP99S},
 		{"delivery_p99_s", m.DeliveryP99S},
 		{"delivery_worst_s", m.DeliveryWorstS},
+		{"part_delay_p50_s", m.PartDelayP50S},
+		{"part_delay_p99_s", m.PartDelayP99S},
+		{"part_delay_worst_s", m.PartDelayWorstS},
+		{"first_part_p99_s", m.FirstPartP99S},
 		{"ack_p99_s", m.AckP99S},
 		{"acked_share", m.AckedShare},
 		{"group_fairness", m.GroupFairness},
@@ -71,6 +79,10 @@ func (r *run) computeMetrics(details *Details) Metrics {
 		FirstSegmentP99S:      getP99(&r.clients.FirstSegment),
 		DeliveryP99S:          getP99(&r.clients.Delivery),
 		DeliveryWorstS:        float64(r.clients.Delivery.Max) / 1000,
+		PartDelayP50S:         float64(r.clients.PartDelay.getPercentile(50)) / 1000,
+		PartDelayP99S:         getP99(&r.clients.PartDelay),
+		PartDelayWorstS:       float64(r.clients.PartDelay.Max) / 1000,
+		FirstPartP99S:         getP99(&r.clients.FirstPart),
 		AckP99S:               getP99(r.measureAckDelays(details)),
 		GroupFairness:         r.computeFairness(),
 		OriginReadsPerSegment: r.countOriginReads(),

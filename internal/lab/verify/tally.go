@@ -17,7 +17,7 @@ type tally struct {
 	Counters Counters
 
 	// Latencies of viewers that are not exempt, in milliseconds.
-	JoinAnswer, Wait, FirstSegment, Delivery histogram
+	JoinAnswer, Wait, FirstSegment, Delivery, PartDelay, FirstPart histogram
 	// Windows holds the goodput windows of the scenario, then its reach windows.
 	// Each counts on-time segments by rendition.
 	Windows [][]int64
@@ -148,6 +148,8 @@ func (t *tally) merge(other *tally) {
 	t.Wait.merge(other.Wait)
 	t.FirstSegment.merge(other.FirstSegment)
 	t.Delivery.merge(other.Delivery)
+	t.PartDelay.merge(other.PartDelay)
+	t.FirstPart.merge(other.FirstPart)
 	for index, counts := range other.Windows {
 		addCounts(growToIndex(&t.Windows, index), counts)
 	}

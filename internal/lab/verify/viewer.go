@@ -3,6 +3,8 @@ package verify
 import (
 	"math"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 )
 
 // ViewerInfo describes one viewer session.
@@ -14,6 +16,7 @@ type ViewerInfo struct {
 	// Region, Rendition (the requested one) and Class index the scenario's lists.
 	Region, Rendition, Class int
 	AcceptLower              bool
+	Player                   scenario.Player
 }
 
 // Segment is a segment record whose last byte a viewer has read.
@@ -53,6 +56,7 @@ type Viewer struct {
 	sighting sighting
 	// nextReceivingSecond is the first second not yet counted in secondTally.Receiving.
 	nextReceivingSecond int
+	parts               partState
 }
 
 // NewViewer starts a session whose first attempt is now. Call Finish when it leaves.
@@ -63,7 +67,7 @@ func (r *Recorder) NewViewer(now time.Duration, info ViewerInfo) *Viewer {
 	}
 	shard := &r.shards[hashValues(uint64(info.ID))%shardCount]
 	viewer := &Viewer{
-		client:             client{shard: shard, history: history{Name: clientName{ID: info.ID, Stream: info.Stream}}},
+		client:             client{shard: shard, history: history{Name: clientName{ID: info.ID, Stream: info.Stream}, Player: info.Player}},
 		arrival:            now,
 		groups:             [2]int{info.Region, len(r.scenario.Topology.Edges.PerRegion) + channel},
 		isExempt:           r.scenario.Viewers.Classes[info.Class].Exempt,
@@ -161,6 +165,7 @@ func (v *Viewer) RecordGap(now time.Duration, first, last uint64) {
 		return
 	}
 	v.advanceCursor(now, "gap", first, last)
+	v.abandonParts(now, first, last)
 	v.pendingCause |= causeGap
 }
 
@@ -183,6 +188,7 @@ func (v *Viewer) RecordSegment(now time.Duration, segment Segment) {
 		v.addViolation(ForcedDowngrade, now, "segment %s has rendition %d; the session had %d", formatSequence(segment.Sequence), segment.Rendition, v.minRendition)
 	}
 	v.minRendition = segment.Rendition
+	v.completeParts(now, segment)
 	v.recordSighting(segment)
 	v.recordDelivery(now, segment.CapturedAt+SegmentDuration)
 	if now-segment.CapturedAt > DeliveryDeadline {
@@ -204,6 +210,8 @@ func (v *Viewer) Finish(departure time.Duration) {
 	delete(v.shard.unfinished, v)
 	departure = max(v.arrival, min(departure, v.shard.recorder.duration))
 	v.detach(departure, false)
+	v.setDependencies(departure, nil)
+	v.recordFirstPart(departure)
 	v.recordAnswer(departure)
 	v.recordService(departure)
 	v.flushSighting()

@@ -60,9 +60,9 @@ type identity struct {
 type attributeSampler struct {
 	scenario *scenario.Scenario
 	// firstEdges holds the index of each region's first edge.
-	firstEdges                               []int
-	edgeShares, renditionShares, classShares []float64
-	channelRegionShares                      [][]float64
+	firstEdges                                             []int
+	edgeShares, renditionShares, classShares, playerShares []float64
+	channelRegionShares                                    [][]float64
 	// source is the state of random, and is seeded again for every viewer.
 	source rand.PCG
 	random *rand.Rand
@@ -74,6 +74,7 @@ func newAttributeSampler(s *scenario.Scenario) *attributeSampler {
 		scenario:        s,
 		edgeShares:      accumulateWeights(regions, func(r scenario.Region) float64 { return float64(r.EdgeCount) }),
 		renditionShares: accumulateWeights(s.Renditions, func(r scenario.Rendition) float64 { return r.Share }),
+		playerShares:    accumulateWeights(s.Viewers.Players.ListShares(), func(share float64) float64 { return share }),
 		classShares:     accumulateWeights(s.Viewers.Classes, func(c scenario.Class) float64 { return c.Share }),
 	}
 	sampler.random = rand.New(&sampler.source)
@@ -113,6 +114,7 @@ func (a *attributeSampler) drawViewer(viewer *Viewer, identity identity) {
 			break
 		}
 	}
+	viewer.Player = scenario.Player(drawIndex(random, a.playerShares))
 }
 
 func (a *attributeSampler) drawEntries(random *rand.Rand, region int) (entries [EntryCount]int32) {

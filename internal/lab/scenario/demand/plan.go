@@ -44,6 +44,7 @@ type Viewer struct {
 	Entries [EntryCount]int32
 	// Region, Rendition and Class index the scenario's lists.
 	Region, Rendition, Class             uint8
+	Player                               scenario.Player
 	AcceptLower, UncleanExit, IgnoreHint bool
 }
 

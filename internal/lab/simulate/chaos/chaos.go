@@ -91,10 +91,10 @@ func newBaseScenario(seed int64, size Size) *scenario.Scenario {
 	for _, name := range regionNames {
 		s.Topology.Edges.PerRegion = append(s.Topology.Edges.PerRegion, scenario.Region{Name: name, EdgeCount: size.edgeCountPerRegion})
 	}
-	s.Broadcasters = scenario.Broadcasters{Count: scenario.Curve{{0, size.broadcasterCount}}, MeanSessionS: 90, ResendBufferS: 90, UplinkXBitrate: 4}
+	s.Broadcasters = scenario.Broadcasters{Count: scenario.Curve{{0, size.broadcasterCount}}, MeanSessionS: 90, ResendBufferS: 90, UplinkXBitrate: 4, ChunkMs: 250}
 	s.Channels = []scenario.Channel{{Name: channelName, Viewers: newRamp(size.viewerCount * 2 / 3), Session: &scenario.Session{MedianS: 60, Sigma: 1}}}
 	s.LongTail = &scenario.LongTail{Viewers: newRamp(size.viewerCount / 3), Zipf: 1, HomeRegionShare: 0.5, Session: &scenario.Session{MedianS: 30, Sigma: 1.2}}
-	s.Viewers = scenario.Viewers{AcceptLowerShare: 0.5, UncleanExitShare: 0.1, Classes: []scenario.Class{
+	s.Viewers = scenario.Viewers{Players: scenario.Players{Segments: 1}, AcceptLowerShare: 0.5, UncleanExitShare: 0.1, Classes: []scenario.Class{
 		{Name: "healthy", Share: 0.96},
 		{Name: "slow", Share: 0.02, LinkXBitrate: 0.6, Exempt: true},
 		{Name: "background", Share: 0.02, Stalls: &scenario.Stalls{ForS: 8, EveryS: 25}, Exempt: true},

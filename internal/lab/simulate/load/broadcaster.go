@@ -99,7 +99,7 @@ func (s *broadcastSession) publish(ctx context.Context) (shouldReopen bool) {
 		return false
 	}
 	defer publisher.Abort()
-	err = publisher.WriteSynthetic(liveContext, s.recordCapture)
+	err = publisher.WriteSyntheticShape(liveContext, w.scenario.Broadcasters.GetShape(), s.recordCapture)
 	if liveContext.Err() == nil {
 		return !errors.Is(err, client.ErrSuperseded)
 	}

@@ -46,6 +46,8 @@ type exchange struct {
 	socket  *socket
 	// request is nil from the first byte of the response.
 	request []byte
+	// lastInputAt is the time of the request, or of the latest bytes since, those of a handshake included.
+	lastInputAt time.Duration
 	// head is the part of the response read so far.
 	head []byte
 	// remainingSize counts the rest of a 200's body, and is negative if the close ends it.
@@ -56,7 +58,7 @@ type exchange struct {
 
 // startExchange sends a request, on an idle connection to relay if there is one. It does not call handler.
 func (v *viewer) startExchange(relay, target string, handler responseHandler) *exchange {
-	started := &exchange{handler: handler, request: []byte("GET " + target + " HTTP/1.1\r\nHost: " + getHost(relay) + "\r\n\r\n")}
+	started := &exchange{handler: handler, lastInputAt: v.now, request: []byte("GET " + target + " HTTP/1.1\r\nHost: " + getHost(relay) + "\r\n\r\n")}
 	if index := slices.IndexFunc(v.sockets, func(s *socket) bool { return s.exchange == nil && s.relay == relay }); index >= 0 {
 		v.sockets[index].isReused = true
 		started.sendOn(v.sockets[index])

@@ -15,8 +15,9 @@ import (
 // the broadcaster's, and passes what was read to the session's record.
 type viewerObserver struct {
 	*viewer
-	// key and isPayloadCorrect describe the segment being read.
+	// key, capturedAt and isPayloadCorrect describe the segment being read.
 	key              synthetic.Key
+	capturedAt       time.Time
 	isPayloadCorrect bool
 }
 
@@ -45,9 +46,21 @@ func (o *viewerObserver) OnWait(_ time.Duration, relay string, refusal *wire.Ref
 
 func (o *viewerObserver) OnPayload(header *segment.Segment, offset int, data []byte) {
 	if offset == 0 {
-		o.key, o.isPayloadCorrect = synthetic.NewKey(o.streamHash, header.Sequence, header.Rendition), true
+		o.key, o.capturedAt, o.isPayloadCorrect = synthetic.NewKey(o.streamHash, header.Sequence, header.Rendition), header.CaptureTime, true
 	}
 	o.isPayloadCorrect = o.isPayloadCorrect && o.key.Matches(data, offset)
+}
+
+// OnPart implements playback.PartObserver. A relay may merge short chunks into one part.
+func (o *viewerObserver) OnPart(header *segment.Part, _ int) {
+	if header.Last {
+		return
+	}
+	start, chunkDuration := header.CaptureTime.Sub(o.capturedAt), o.loop.scenario.Broadcasters.GetShape().ChunkDuration
+	o.record.RecordParts(o.now, verify.Parts{
+		Segment:    verify.Segment{Sequence: uint64(header.Sequence), Rendition: int(header.Rendition), CapturedAt: o.loop.convertWallTime(o.capturedAt), Correct: o.isPayloadCorrect},
+		FirstIndex: int(start / chunkDuration), LastIndex: int((start+header.Duration)/chunkDuration) - 1,
+	})
 }
 
 func (o *viewerObserver) OnSegment(header *segment.Segment, size int) {

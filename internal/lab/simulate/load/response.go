@@ -18,6 +18,8 @@ type response struct {
 	// contentLength is -1 if the close ends the body.
 	contentLength int
 	isKeptAlive   bool
+	// retryAfterS is 0 without a Retry-After in seconds.
+	retryAfterS int
 }
 
 // parseResponse decodes the start of an HTTP/1.1 response, without the allocations
@@ -60,6 +62,8 @@ func parseHead(head []byte) (result response, err error) {
 		switch value = bytes.TrimSpace(value); {
 		case bytes.EqualFold(name, []byte("Location")):
 			result.Location = string(value)
+		case bytes.EqualFold(name, []byte("Retry-After")):
+			result.retryAfterS, _ = strconv.Atoi(string(value))
 		case bytes.EqualFold(name, []byte("Connection")):
 			result.isKeptAlive = !bytes.EqualFold(value, []byte("close"))
 		case bytes.EqualFold(name, []byte("Transfer-Encoding")):

@@ -218,6 +218,9 @@ func (s *socket) receive(now time.Duration) error {
 		return io.EOF
 	}
 	v.link.consume(count)
+	if s.exchange != nil {
+		s.exchange.lastInputAt = now
+	}
 	data := buffer[:count]
 	if s.tls != nil {
 		data, err = s.decrypt(data)

@@ -174,17 +174,21 @@ func (v *viewer) startSession(now time.Duration) {
 		v.tlsConfig = newTLSConfig()
 	}
 	v.record = w.recorder.NewViewer(now, verify.ViewerInfo{
-		ID: session.ID, Stream: stream, AcceptLower: session.AcceptLower,
+		ID: session.ID, Stream: stream, AcceptLower: session.AcceptLower, Player: session.Player,
 		Region: int(session.Region), Rendition: int(session.Rendition), Class: int(session.Class),
 	})
 	config := playback.Config{Entries: w.listEntries(session.Entries), Seed: seed, Request: wire.WatchRequest{
 		Stream: stream, Rendition: w.scenario.Renditions[session.Rendition].Name,
-		AcceptLower: session.AcceptLower, Pinned: w.scenario.Viewers.PinToEntry,
+		AcceptLower: session.AcceptLower, Pinned: w.scenario.Viewers.PinToEntry, Parts: session.Player == scenario.PlayerParts,
 	}}
 	if session.IgnoreHint {
 		config.RetryInterval = scenario.Seconds(w.scenario.Viewers.IgnoreHint.RetryS)
 	}
-	v.player = newNativePlayer(v, config)
+	if session.Player.IsHLS() {
+		v.player = newHLSPlayer(v, config, session.Player == scenario.PlayerHLSSteering)
+	} else {
+		v.player = newNativePlayer(v, config)
+	}
 	v.applyFaults()
 	v.player.Advance(now)
 }
