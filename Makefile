@@ -1,11 +1,13 @@
 .DEFAULT_GOAL := help
-.PHONY: audit help build release test-restart test lint test-video chaos bench-edge bench-hls bench-origin
+.PHONY: audit help build release test-restart test test-race test-operations test-audit fuzz lint test-video chaos bench-edge bench-hls bench-origin
 
 SEED ?= $(shell date +%s)
 COUNT ?= 1
+FUZZ_TIME ?= 5s
+UNIT_PACKAGES = ./client/... ./cmd/... ./internal/...
 
 help: ## List the targets
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-16s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
 
 build: ## Build bin/vokalo
 	CGO_ENABLED=0 go build -o bin/vokalo ./cmd/vokalo
@@ -13,8 +15,20 @@ build: ## Build bin/vokalo
 release: ## Build static binaries and checksums in dist/
 	deploy/release.sh dist
 
-test: ## Run the Go tests; needs only Go
-	go test -count 1 ./...
+test: ## Run the unit tests; needs only Go
+	go test -count 1 $(UNIT_PACKAGES)
+
+test-race: ## Run the unit tests under the race detector
+	go test -count 1 -race -timeout 15m $(UNIT_PACKAGES)
+
+test-operations: ## Test commands, drains and tokens on real processes
+	go test -count 1 ./test/operations
+
+test-audit: ## Check the promises from outside under overlapping faults, with a fixed seed
+	go test -count 1 ./test/audit -seed 1
+
+fuzz: ## Run each fuzz target for FUZZ_TIME
+	.ci/fuzz $(FUZZ_TIME)
 
 audit: ## Check the promises from outside with SEED: overlapping faults on a -race build, then the 4 s at three times the load
 	go test ./test/audit -count 1 -v -timeout 20m -seed $(SEED) -race-nodes
