@@ -107,8 +107,9 @@ func (r *relay) applyView(view *topology.View) {
 }
 
 func (sim *simulation) buildReport(r *relay) topology.Report {
-	report := topology.Report{Sealed: r.sealed}
+	var report topology.Report
 	r.admission.FillReport(&report)
+	report.Sealed = r.sealed
 	if r.parentRate > 0 {
 		report.Subscriptions = 1
 	}
