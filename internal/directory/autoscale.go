@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale/observe"
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale/provider"
-	"github.com/vokalo-live/vokalo/internal/directory/state"
 )
 
 // newProvider returns nil if the autoscaler is off.
@@ -27,31 +25,8 @@ func newProvider(cloud config.Cloud) (provider.Provider, error) {
 	return provider.NewCommand(cloud.Command)
 }
 
-// autoscaleState implements autoscale.State for one term.
-type autoscaleState struct{ *term }
-
-func (a autoscaleState) Observe() autoscale.Observation {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return observe.BuildObservation(a.state, a.tracker, a.getElapsed())
-}
-
-func (a autoscaleState) RecordInstance(ctx context.Context, id string) error {
-	return a.execute(ctx, state.Command{RecordInstance: id})
-}
-
-func (a autoscaleState) BarInstance(ctx context.Context, id string) error {
-	return a.execute(ctx, state.Command{BarInstance: id})
-}
-
-func (a autoscaleState) StartDrain(ctx context.Context, id string) error {
-	return a.startDrain(ctx, state.Drain{NodeID: id, Cause: state.DrainByAutoscaler})
-}
-
-func (a autoscaleState) CancelDrain(ctx context.Context, id string) error {
-	return a.execute(ctx, state.Command{CancelDrain: &state.Drain{NodeID: id, Cause: state.DrainByAutoscaler}})
-}
-
-func (a autoscaleState) RemoveInstance(ctx context.Context, id string) error {
-	return a.execute(ctx, state.Command{RemoveInstance: id})
+func (t *term) observeCluster() autoscale.Observation {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return observe.BuildObservation(t.state, t.tracker, t.getElapsed())
 }

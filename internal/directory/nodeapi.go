@@ -2,19 +2,17 @@ package directory
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
-
-var errForbidden = errors.New("forbidden")
 
 // newNodeHandler returns the endpoints of the mutual-TLS listener.
 func (s *server) newNodeHandler() http.Handler {
@@ -43,7 +41,7 @@ func getStatusCode(err error) int {
 	switch {
 	case errors.Is(err, state.ErrInvalid):
 		return http.StatusBadRequest
-	case errors.Is(err, errForbidden):
+	case errors.Is(err, leader.ErrForbidden):
 		return http.StatusForbidden
 	case errors.Is(err, state.ErrNotFound):
 		return http.StatusNotFound
@@ -122,68 +120,18 @@ func (t *term) startDrain(ctx context.Context, drain state.Drain) error {
 
 func (t *term) handleHeartbeat(ctx context.Context, role topology.Role, heartbeat *protocol.Heartbeat) (any, error) {
 	t.metrics.heartbeats.Inc()
-	if heartbeat.Activate != nil {
-		if err := t.activateNode(ctx, role, heartbeat); err != nil {
+	if node := heartbeat.Activate; node != nil {
+		command, err := leader.MakeActivation(role, heartbeat)
+		if err == nil {
+			err = t.execute(ctx, command)
+		}
+		if err == nil {
+			t.logger.Info("node activated", "node", node.ID, "role", node.Role, "tier", node.Tier)
+		} else if !leader.IsStaleActivation(err) {
 			return nil, err
 		}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	reply := protocol.HeartbeatReply{Revision: t.state.Revision}
-	if node := t.state.Nodes[heartbeat.NodeID]; node != nil && node.IsActivated() {
-		if node.Role != role {
-			return nil, fmt.Errorf("%w: node %q has role %s, but the certificate has role %s", errForbidden, node.ID, node.Role, role)
-		}
-		reply.Incarnation, reply.Activated = node.Incarnation, node.BootID == heartbeat.BootID
-		if reply.Activated {
-			t.tracker.RecordHeartbeat(node, heartbeat.Revision, heartbeat.Report, heartbeat.HasStreams, t.getElapsed())
-		}
-		if role == topology.RoleRelay {
-			reply.Loads = t.tracker.SampleLoads(node.Region)
-			reply.Loads.NextCapacityIn = t.nextCapacityIn
-		}
-	}
-	var err error
-	if heartbeat.Revision < t.state.Revision && (reply.Activated || heartbeat.Activate == nil) {
-		reply.Delta, err = t.deltas.encodeDelta(t.state, heartbeat.Revision)
-	}
-	return reply, err
-}
-
-// activateNode returns nil also when the expected incarnation is stale; the reply then tells the node the present one.
-func (t *term) activateNode(ctx context.Context, role topology.Role, heartbeat *protocol.Heartbeat) error {
-	node := *heartbeat.Activate
-	if node.Role != role || node.ID != heartbeat.NodeID {
-		return fmt.Errorf("%w: node %q with a certificate of role %s cannot activate %s %q", errForbidden, heartbeat.NodeID, role, node.Role, node.ID)
-	}
-	err := t.execute(ctx, state.Command{Activate: &state.Activation{Node: node, BootID: heartbeat.BootID, PreviousIncarnation: node.Incarnation}})
-	if errors.Is(err, state.ErrConflict) {
-		return nil
-	}
-	if err == nil {
-		t.logger.Info("node activated", "node", node.ID, "role", node.Role, "tier", node.Tier)
-	}
-	return err
-}
-
-// deltaCache holds the encoded deltas to the current revision, by base revision. Most nodes ask for the same few.
-type deltaCache struct {
-	revision uint64
-	encoded  map[uint64]json.RawMessage
-}
-
-const maxCachedDeltas = 64
-
-func (c *deltaCache) encodeDelta(replicated *state.State, base uint64) (json.RawMessage, error) {
-	if c.revision != replicated.Revision || len(c.encoded) >= maxCachedDeltas {
-		*c = deltaCache{revision: replicated.Revision, encoded: map[uint64]json.RawMessage{}}
-	}
-	if encoded, found := c.encoded[base]; found {
-		return encoded, nil
-	}
-	encoded, err := json.Marshal(replicated.ComputeDelta(base))
-	if err == nil {
-		c.encoded[base] = encoded
-	}
-	return encoded, err
+	return t.tracker.AnswerHeartbeat(t.state, role, heartbeat, t.getElapsed())
 }

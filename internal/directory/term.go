@@ -11,6 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
+	"github.com/vokalo-live/vokalo/internal/directory/autoscale/observe"
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
@@ -26,10 +27,8 @@ type term struct {
 	autoscaler  *autoscale.Controller // nil if it is off
 
 	// server.mutex guards these.
-	tracker        *leader.Tracker
-	deltas         deltaCache
-	history        admin.History
-	nextCapacityIn time.Duration
+	tracker *leader.Tracker
+	history admin.History
 }
 
 func (s *server) newTerm(number uint64) *term {
@@ -38,7 +37,7 @@ func (s *server) newTerm(number uint64) *term {
 		t.autoscaler = autoscale.NewController(autoscale.Settings{
 			InstanceRate: config.ConvertMbps(cloud.NodeMbps), Quota: cloud.Quota,
 			DisableForecast: cloud.DisableForecast, DisableCalendar: cloud.DisableCalendar,
-		}, autoscaleState{t}, s.cloud, s.logger)
+		}, observe.State{Observer: t.observeCluster, Execute: t.execute}, s.cloud, s.logger)
 	}
 	return t
 }
@@ -124,12 +123,10 @@ func (t *term) initializeCluster(ctx context.Context) {
 func (t *term) runMaintenance(ctx context.Context) {
 	var nextCapacityIn time.Duration
 	if t.autoscaler != nil {
-		if booting := t.autoscaler.Status().Booting; len(booting) > 0 {
-			nextCapacityIn = max(booting[0].ReadyIn, time.Millisecond) // 0 would mean that none is booting
-		}
+		nextCapacityIn = t.autoscaler.Status().GetNextCapacityIn()
 	}
 	t.mutex.Lock()
-	t.nextCapacityIn = nextCapacityIn
+	t.tracker.SetNextCapacityIn(nextCapacityIn)
 	maintenance := t.tracker.PlanMaintenance(t.state, t.getElapsed())
 	t.mutex.Unlock()
 	if maintenance.IsEmpty() {

@@ -64,6 +64,9 @@ type Tracker struct {
 	// idle and settled describe the last PlanMaintenance.
 	idle, settled bool
 	loads         loadIndex
+
+	deltas         deltaCache
+	nextCapacityIn time.Duration
 }
 
 // NewTracker returns a tracker for which every node that is alive has a new lease.

@@ -15,7 +15,11 @@ import (
 var origin = time.Now()
 
 // Align returns the first instant after now that is a multiple of interval from the process's origin.
+// A time without a monotonic reading, as in simulation, is aligned to the zero time, so that the result is repeatable.
 func Align(now time.Time, interval time.Duration) time.Time {
+	if now == now.Round(0) {
+		return now.Truncate(interval).Add(interval)
+	}
 	return origin.Add((now.Sub(origin)/interval + 1) * interval)
 }
 

@@ -1,0 +1,75 @@
+package leader
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// ErrForbidden marks a request that the role of its certificate does not permit.
+var ErrForbidden = errors.New("forbidden")
+
+// MakeActivation returns the command to commit before a heartbeat with Activate is answered. role is the sender's.
+func MakeActivation(role topology.Role, heartbeat *protocol.Heartbeat) (state.Command, error) {
+	node := *heartbeat.Activate
+	if node.Role != role || node.ID != heartbeat.NodeID {
+		return state.Command{}, fmt.Errorf("%w: node %q with a certificate of role %s cannot activate %s %q", ErrForbidden, heartbeat.NodeID, role, node.Role, node.ID)
+	}
+	return state.Command{Activate: &state.Activation{Node: node, BootID: heartbeat.BootID, PreviousIncarnation: node.Incarnation}}, nil
+}
+
+// IsStaleActivation reports whether an activation failed with err only because it expected an earlier incarnation.
+// The heartbeat is then answered, and the reply tells the node the present one.
+func IsStaleActivation(err error) bool { return errors.Is(err, state.ErrConflict) }
+
+// SetNextCapacityIn sets topology.Loads.NextCapacityIn of later replies.
+func (t *Tracker) SetNextCapacityIn(delay time.Duration) { t.nextCapacityIn = delay }
+
+// AnswerHeartbeat records the heartbeat of a sender with role, and returns the reply.
+func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, heartbeat *protocol.Heartbeat, now time.Duration) (reply protocol.HeartbeatReply, err error) {
+	reply.Revision = replicated.Revision
+	if node := replicated.Nodes[heartbeat.NodeID]; node != nil && node.IsActivated() {
+		if node.Role != role {
+			return reply, fmt.Errorf("%w: node %q has role %s, but the certificate has role %s", ErrForbidden, node.ID, node.Role, role)
+		}
+		reply.Incarnation, reply.Activated = node.Incarnation, node.BootID == heartbeat.BootID
+		if reply.Activated {
+			t.RecordHeartbeat(node, heartbeat.Revision, heartbeat.Report, heartbeat.HasStreams, now)
+		}
+		if role == topology.RoleRelay {
+			reply.Loads = t.SampleLoads(node.Region)
+			reply.Loads.NextCapacityIn = t.nextCapacityIn
+		}
+	}
+	if heartbeat.Revision < replicated.Revision && (reply.Activated || heartbeat.Activate == nil) {
+		reply.Delta, err = t.deltas.encodeDelta(replicated, heartbeat.Revision)
+	}
+	return reply, err
+}
+
+// deltaCache holds the encoded deltas to the current revision, by base revision. Most nodes ask for the same few.
+type deltaCache struct {
+	revision uint64
+	encoded  map[uint64]json.RawMessage
+}
+
+const maxCachedDeltas = 64
+
+func (c *deltaCache) encodeDelta(replicated *state.State, base uint64) (json.RawMessage, error) {
+	if c.revision != replicated.Revision || len(c.encoded) >= maxCachedDeltas {
+		*c = deltaCache{revision: replicated.Revision, encoded: map[uint64]json.RawMessage{}}
+	}
+	if encoded, found := c.encoded[base]; found {
+		return encoded, nil
+	}
+	encoded, err := json.Marshal(replicated.ComputeDelta(base))
+	if err == nil {
+		c.encoded[base] = encoded
+	}
+	return encoded, err
+}
