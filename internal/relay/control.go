@@ -156,7 +156,7 @@ func (r *relay) handOffBroadcasters(reason wire.HandoffReason, rate float64) {
 	if rate <= 0 {
 		return
 	}
-	r.gateway.HandOff(reason, func(cost float64) (string, bool) {
+	r.gateway.HandOff(time.Now(), reason, func(cost float64) (string, bool) {
 		if rate <= 0 {
 			return "", false
 		}

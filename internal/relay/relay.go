@@ -25,6 +25,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway"
+	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/relay/upstream"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -142,8 +143,8 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 	})
 	r.parent = live.NewServer(r.upstream.Table, live.ServerOptions{NodeID: node.ID, Admit: r.admitSubscription, LargeRate: admission.LargeSubscriptionShare * self.EgressRate})
 	r.timedOut = newTimedOutBroadcasters(r.upstream.Table)
-	r.gateway = gateway.New(gateway.Options{
-		NodeID: node.ID, Keys: keys, Directory: r.directory, Capacity: gatewayCapacity{r.admission},
+	r.gateway = gateway.New(node.ID, r.directory, forwarding.Options{
+		Keys: keys, Capacity: gatewayCapacity{r.admission},
 		Limiter: r.limiter, EgressRate: self.EgressRate, Logger: logger, Registerer: registerer,
 		HandleTimeout: func(stream string) { r.timedOut.add(stream, time.Now()) },
 	})
@@ -165,7 +166,7 @@ func (r *relay) getIncreaseExcess(load live.Load) float64 {
 
 // getReport implements topology.Reporter.
 func (r *relay) getReport(includeStreams bool) topology.Report {
-	counts := r.gateway.GetCounts()
+	counts := r.gateway.GetCounts(time.Now())
 	report := topology.Report{
 		Subscriptions: r.parent.GetLoad().Subscriptions, AckBacklog: counts.AckBacklog,
 		DeliveryDelay: time.Duration(r.deliveryDelay.Load()),

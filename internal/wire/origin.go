@@ -53,14 +53,30 @@ func ParseOpen(frame Frame) (Open, error) {
 // OpenOutcome is an origin's verdict on a broadcast.
 type OpenOutcome uint8
 
-// After any outcome but OpenAccepted the origin has forgotten the ID.
+// After any outcome but OpenAccepted the origin ignores the ID until it is opened again. A Close must follow in any case.
 const (
 	OpenAccepted   OpenOutcome = iota
-	OpenFull                   // no link or disk capacity for a new broadcast
+	OpenFull                   // no capacity for a new broadcast; see Limit
 	OpenSuperseded             // the origin has seen a higher epoch
 	OpenInvalid                // bad grant or chunk, or different bytes under a stored key
 	OpenTerminated             // an operator ended this epoch
 )
+
+// Limit names what an origin lacks for a broadcast.
+type Limit uint8
+
+// The resources by which an origin admits broadcasts.
+const (
+	LimitLink Limit = iota
+	LimitCPU
+	LimitDiskRate
+	LimitDiskSpace
+	LimitAudience // the relays cannot carry the higher bitrates of a takeover
+)
+
+func (l Limit) String() string {
+	return [...]string{"link", "cpu", "disk_rate", "disk_space", "audience"}[l]
+}
 
 // OpenResult answers an Open. It is sent again, unasked, if the broadcast is later fenced or invalid.
 type OpenResult struct {
@@ -69,6 +85,7 @@ type OpenResult struct {
 	Message string
 	// RetryAfter is set with OpenFull. The origin keeps the position in its queue for a retry that is up to a third later.
 	RetryAfter time.Duration
+	Limit      Limit // set with OpenFull
 }
 
 // AppendFrame implements Message.
@@ -78,13 +95,17 @@ func (m OpenResult) AppendFrame(buffer []byte) []byte {
 	e.PutUint(uint64(m.Outcome))
 	e.PutString(m.Message)
 	e.PutDuration(m.RetryAfter)
+	e.PutUint(uint64(m.Limit))
 	return e.EndFrame()
 }
 
 // ParseOpenResult decodes an OpenResult.
 func ParseOpenResult(frame Frame) (OpenResult, error) {
 	d := NewDecoder(frame)
-	return OpenResult{ID: d.GetUint(), Outcome: OpenOutcome(d.GetBoundedUint(uint64(OpenTerminated))), Message: d.GetString(), RetryAfter: d.GetDuration()}, d.Err()
+	return OpenResult{
+		ID: d.GetUint(), Outcome: OpenOutcome(d.GetBoundedUint(uint64(OpenTerminated))), Message: d.GetString(),
+		RetryAfter: d.GetDuration(), Limit: Limit(d.GetBoundedUint(uint64(LimitAudience))),
+	}, d.Err()
 }
 
 // ChunkPrefix precedes an encoded chunk (Encoder.PutChunk) in a TypeChunk frame,

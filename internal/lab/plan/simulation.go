@@ -12,7 +12,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
-	"github.com/vokalo-live/vokalo/internal/relay/gateway"
+	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -79,7 +79,7 @@ func newSimulation(s *scenario.Scenario, options Options) *simulation {
 		broadcast.Renditions = append(broadcast.Renditions, segment.Rendition{Name: rendition.Name, Bitrate: bitrate})
 		sim.viewerCosts = append(sim.viewerCosts, budget.GetWireRate(bitrate, 1, wire.SegmentOverhead))
 	}
-	sim.gatewayCost = gateway.ComputeCost(&broadcast)
+	sim.gatewayCost = forwarding.ComputeCost(&broadcast)
 	sim.ingestCost = budget.GetWireRate(broadcast.SumBitrates(), chunksPerSecond, chunkOverhead)
 
 	for _, edge := range s.ListEdges() {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/relay/gateway"
+	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -160,10 +160,10 @@ func TestOnlyResumeTicketSkipsQueue(t *testing.T) {
 	c := startCluster(t, testLinkRate)
 	request := c.makeRequest("shop")
 	admitted, _ := c.attach(t, request)
-	var last gateway.Request
-	c.gateways[0].capacity.setDecide(func(r gateway.Request) gateway.Decision {
+	var last forwarding.Request
+	c.gateways[0].capacity.setDecide(func(r forwarding.Request) forwarding.Decision {
 		last = r
-		return gateway.Decision{Admit: r.Resume, RetryAfter: time.Minute}
+		return forwarding.Decision{Admit: r.Resume, RetryAfter: time.Minute}
 	})
 	_, queued := c.attach(t, request)
 	checkRefusal(t, queued, wire.CodeQueued, "no relay has capacity")
@@ -197,7 +197,7 @@ func TestFullOriginQueuesUntilBroadcasterLeaves(t *testing.T) {
 	if event := second.waitForEvent(client.PublisherQueued); event.RetryAfter <= 0 {
 		t.Errorf("retry hint is %v, expected above 0", event.RetryAfter)
 	}
-	waitUntil(t, "the queued broadcaster is counted", func() bool { return c.gateways[0].GetCounts().QueuedByOrigins == 1 })
+	waitUntil(t, "the queued broadcaster is counted", func() bool { return c.gateways[0].GetCounts(time.Now()).QueuedByOrigins == 1 })
 	requireNoError(t, first.Close(t.Context()))
 	requireNoError(t, <-opened)
 	second.writeChunks(2, 0)
@@ -224,9 +224,11 @@ func TestOpenPassesSilentEntryAndFollowsRedirect(t *testing.T) {
 	c := startCluster(t, testLinkRate)
 	silent := startProxy(t, c.gateways[0].public.address)
 	silent.setBlocked(true)
-	c.gateways[0].capacity.setDecide(func(gateway.Request) gateway.Decision { return gateway.Decision{RedirectURL: c.gateways[1].url} })
-	c.gateways[1].capacity.setDecide(func(r gateway.Request) gateway.Decision {
-		return gateway.Decision{Admit: r.Hops == 1, Unavailable: true}
+	c.gateways[0].capacity.setDecide(func(forwarding.Request) forwarding.Decision {
+		return forwarding.Decision{RedirectURL: c.gateways[1].url}
+	})
+	c.gateways[1].capacity.setDecide(func(r forwarding.Request) forwarding.Decision {
+		return forwarding.Decision{Admit: r.Hops == 1, Unavailable: true}
 	})
 	b := c.newBroadcaster("shop")
 	b.options.Entries = []string{"http://" + silent.address, c.gateways[0].url}
@@ -279,7 +281,7 @@ func TestManyBroadcastersShareOnePoller(t *testing.T) {
 		b.checkComplete()
 		requireNoError(t, b.Close(t.Context()))
 	}
-	waitUntil(t, "every connection is closed", func() bool { return c.gateways[0].GetCounts().Broadcasters == 0 })
+	waitUntil(t, "every connection is closed", func() bool { return c.gateways[0].GetCounts(time.Now()).Broadcasters == 0 })
 }
 
 // A broadcaster announces a short chunk, and answers the request for its segment with ten seconds of bytes.

@@ -12,12 +12,11 @@ import (
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
+	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const (
-	// sessionRefreshInterval renews a broadcaster's ticket and fallbacks.
-	sessionRefreshInterval = 15 * time.Second
 	// lingerTimeout lets the broadcaster read an error record before a close can reset the connection.
 	lingerTimeout = time.Second
 	// Up to unpolledSessionCount broadcasters cause fewer wake-ups than a poller's timer.
@@ -41,80 +40,74 @@ func (g *Gateway) prepareSocket(socket net.Conn) net.Conn {
 	return adopt(socket)
 }
 
-// serve runs an upgraded connection until it ends, and reports whether the broadcaster ended its broadcast.
-func (s *session) serve(ctx context.Context, socket net.Conn) (isEnded bool) {
-	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	now := time.Now()
-	s.mutex.Lock()
-	s.socket, s.heardAt = socket, now
-	s.mutex.Unlock()
+// serveSession runs an upgraded connection until it ends, and closes session.
+func (g *Gateway) serveSession(session *forwarding.Session, socket net.Conn, wake chan struct{}) {
+	g.sessionCount.Add(1)
+	defer g.sessionCount.Add(-1)
+	socket = g.prepareSocket(socket)
+	defer context.AfterFunc(g.lifetime, func() { socket.Close() })()
 	readerDone, writerDone := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(writerDone)
-		s.runWriter(readerDone)
+		runWriter(session, socket, wake, readerDone)
 	}()
-	receiver := receiver{
-		session: s, source: bufio.NewReader(socket), startedAt: now, clock: wire.NewMediaClock(now),
-		liveBitrate: wire.NewBitrateLimiter(s.broadcast.Renditions), resendBitrate: wire.NewBitrateLimiter(s.broadcast.Renditions),
-	}
-	isEnded, err := receiver.readRecords()
-	if err != nil {
-		s.fail(&wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()})
-		io.Copy(io.Discard, socket) // until the broadcaster or the writer closes it
-	}
+	readRecords(session, bufio.NewReader(socket))
 	close(readerDone)
 	socket.Close()
 	<-writerDone
-	return isEnded
+	reason := forwarding.CloseDisconnected
+	if g.lifetime.Err() != nil {
+		reason = forwarding.CloseShutdown
+	}
+	session.Close(reason)
 }
 
-// runWriter sends a status whenever there is an acknowledgement, and at least every wire.IngestStatusInterval.
-func (s *session) runWriter(readerDone <-chan struct{}) {
-	defer s.socket.Close()
-	gateway := s.shard.gateway
-	timer := alarm.NewTimer(s.signal)
-	defer timer.Stop()
-	var refreshAt time.Time
-	for output := []byte(upgradeResponse); ; output = output[:0] {
-		now := time.Now()
-		if !now.Before(refreshAt) {
-			output, refreshAt = gateway.makeSessionRecord(s, now).AppendFrame(output), now.Add(sessionRefreshInterval)
-			s.socket.SetWriteDeadline(refreshAt.Add(wire.IngestIdleTimeout))
-		}
-		s.mutex.Lock()
-		status := s.takeStatusLocked(now)
-		handoff, failure, heardAt := s.handoff, s.failure, s.heardAt
-		s.handoff = nil
-		s.mutex.Unlock()
-
-		output = status.AppendFrame(output)
-		if handoff != nil {
-			output = wire.AppendJSONFrame(output, wire.TypeIngestHandoff, handoff)
-		}
-		timer.Reset(budget.AlignWake(now.Add(wire.IngestStatusInterval - budget.WakeInterval)))
-		if failure != nil {
-			gateway.options.Logger.Info("broadcast stopped", "stream", s.stream, "epoch", s.broadcast.Epoch, "code", failure.Code, "reason", failure.Message)
-			gateway.metrics.refusals.WithLabelValues(failure.Code).Inc()
-			output = wire.AppendJSONFrame(output, wire.TypeIngestError, failure)
-		}
-		isTimedOut := now.Sub(heardAt) > wire.IngestIdleTimeout
-		if isTimedOut && gateway.options.HandleTimeout != nil {
-			gateway.options.HandleTimeout(s.stream)
-		}
-		if _, err := s.socket.Write(output); err != nil || isTimedOut {
+func readRecords(session *forwarding.Session, source *bufio.Reader) {
+	frames := wire.NewFrameReader(source)
+	for {
+		header, err := source.Peek(wire.FrameHeaderSize)
+		if err != nil {
 			return
 		}
-		if failure != nil {
+		if !session.CheckHeader(header) {
+			io.Copy(io.Discard, source) // until the broadcaster or the writer closes the socket
+			return
+		}
+		if frame, err := frames.ReadFrame(); err != nil || session.HandleFrame(time.Now(), frame) {
+			return
+		}
+	}
+}
+
+// runWriter writes the session's records whenever it has some, and closes socket after the last.
+func runWriter(session *forwarding.Session, socket net.Conn, wake chan struct{}, readerDone <-chan struct{}) {
+	defer socket.Close()
+	timer := alarm.NewTimer(func() { alarm.Signal(wake) })
+	defer timer.Stop()
+	var writeDeadline time.Time
+	for buffer := []byte(upgradeResponse); ; {
+		now := time.Now()
+		if writeDeadline.Sub(now) < wire.IngestIdleTimeout { // setting it for each write would cost a timer update
+			writeDeadline = now.Add(3 * wire.IngestIdleTimeout)
+			socket.SetWriteDeadline(writeDeadline)
+		}
+		output := session.Poll(now, buffer)
+		_, err := socket.Write(output.Records)
+		if err == nil && output.HasError {
 			select {
 			case <-readerDone:
 			case <-time.After(lingerTimeout):
 			}
+		}
+		if err != nil || output.Deadline.IsZero() {
 			return
 		}
+		buffer = output.Records[:0]
+		timer.Reset(budget.AlignWake(output.Deadline))
 		select {
 		case <-readerDone:
 			return
-		case <-s.wake:
+		case <-wake:
 		}
 	}
 }

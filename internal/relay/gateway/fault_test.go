@@ -9,7 +9,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/origin/store/storetest"
-	"github.com/vokalo-live/vokalo/internal/relay/gateway"
+	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -186,18 +186,18 @@ func TestHandoffKeepsOldConnectionUntilTargetAccepts(t *testing.T) {
 	b := c.openBroadcaster("shop")
 	source, target := b.getGateways()
 	handOff := func() int {
-		return source.HandOff(wire.HandoffDrain, func(float64) (string, bool) { return target.url, true })
+		return source.HandOff(time.Now(), wire.HandoffDrain, func(float64) (string, bool) { return target.url, true })
 	}
-	target.capacity.setDecide(func(gateway.Request) gateway.Decision { return gateway.Decision{RetryAfter: time.Second} })
+	target.capacity.setDecide(func(forwarding.Request) forwarding.Decision { return forwarding.Decision{RetryAfter: time.Second} })
 	waitUntil(t, "a handoff is sent", func() bool { return handOff() == 1 })
 	b.waitForEvent(client.PublisherHandoffDeclined)
 	b.writeChunks(3, 0)
 	b.checkComplete()
 
-	target.capacity.setDecide(func(request gateway.Request) gateway.Decision {
-		return gateway.Decision{Admit: request.Resume && request.Handoff == wire.HandoffDrain, RetryAfter: time.Second}
+	target.capacity.setDecide(func(request forwarding.Request) forwarding.Decision {
+		return forwarding.Decision{Admit: request.Resume && request.Handoff == wire.HandoffDrain, RetryAfter: time.Second}
 	})
-	waitUntil(t, "the source is empty", func() bool { handOff(); return source.GetCounts().Broadcasters == 0 })
+	waitUntil(t, "the source is empty", func() bool { handOff(); return source.GetCounts(time.Now()).Broadcasters == 0 })
 	if !slices.ContainsFunc(b.listEvents(client.PublisherConnected), func(e client.PublisherEvent) bool { return e.Relay == target.url && e.Cause == "drain" }) {
 		t.Error("the source is empty, but the target has not accepted the handoff")
 	}

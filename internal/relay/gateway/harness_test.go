@@ -17,6 +17,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/origin"
 	"github.com/vokalo-live/vokalo/internal/origin/store/storetest"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway"
+	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -129,15 +130,15 @@ func (d *testDirectory) OpenBroadcast(_ context.Context, stream string, _ time.T
 // testCapacity admits everything unless decide is set.
 type testCapacity struct {
 	mutex         sync.Mutex
-	decide        func(gateway.Request) gateway.Decision
+	decide        func(forwarding.Request) forwarding.Decision
 	fallbacks     []string
 	reservedCount int
 }
 
-func (c *testCapacity) Admit(request gateway.Request) gateway.Decision {
+func (c *testCapacity) Admit(request forwarding.Request) forwarding.Decision {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	decision := gateway.Decision{Admit: true}
+	decision := forwarding.Decision{Admit: true}
 	if c.decide != nil {
 		decision = c.decide(request)
 	}
@@ -159,7 +160,7 @@ func (c *testCapacity) PickFallbacks() []string {
 	return c.fallbacks
 }
 
-func (c *testCapacity) setDecide(decide func(gateway.Request) gateway.Decision) {
+func (c *testCapacity) setDecide(decide func(forwarding.Request) forwarding.Decision) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.decide = decide
@@ -302,8 +303,8 @@ func (c *testCluster) startGateway() *testGateway {
 		g.hallLinks[hall] = startProxy(c.t, h.listener.Addr().String())
 		directory.addresses[hall] = g.hallLinks[hall].address
 	}
-	g.Gateway = gateway.New(gateway.Options{
-		NodeID: "relay", Keys: c.keys[topology.RoleRelay], Directory: directory, Capacity: g.capacity, EgressRate: testLinkRate, Logger: discardLogger,
+	g.Gateway = gateway.New("relay", directory, forwarding.Options{
+		Keys: c.keys[topology.RoleRelay], Capacity: g.capacity, EgressRate: testLinkRate, Logger: discardLogger,
 	})
 	mux := http.NewServeMux()
 	mux.Handle(gateway.Pattern, g.Gateway)

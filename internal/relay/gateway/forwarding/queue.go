@@ -1,14 +1,13 @@
-package gateway
+package forwarding
 
 import (
-	"math/rand/v2"
 	"sync"
 	"time"
 )
 
 const (
-	// fullMemory is how long after an origin's refusal early retries are queued without asking it again.
-	fullMemory = time.Second
+	// shardFullCacheTime is how long after an origin's refusal early retries are queued without asking it again.
+	shardFullCacheTime = time.Second
 
 	// Bounds for the hint of a full origin.
 	minOriginHint = 2 * time.Second
@@ -18,19 +17,16 @@ const (
 	queueBucketCount = int(2 * maxOriginHint / queueBucketWidth)
 )
 
-// addJitter returns a uniform value between 2/3 and 4/3 of hint.
-func addJitter(hint time.Duration) time.Duration { return hint*2/3 + rand.N(hint*2/3) }
-
 // queueEstimate counts refused broadcasters until their hints expire. The queue itself holds no state.
 type queueEstimate struct {
-	origin time.Time
+	startedAt time.Time
 
 	mutex   sync.Mutex
 	buckets [queueBucketCount]struct{ tick, count int } // by the tick at which the hint expires
 }
 
 func (q *queueEstimate) getTick(instant time.Time) int {
-	return int(instant.Sub(q.origin) / queueBucketWidth)
+	return int(instant.Sub(q.startedAt) / queueBucketWidth)
 }
 
 func (q *queueEstimate) getLength(now time.Time) (length int) {

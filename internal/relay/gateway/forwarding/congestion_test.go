@@ -1,17 +1,19 @@
-package gateway
+package forwarding
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
 
 // countOffers returns the handoffs that one broadcaster is offered in a minute, and whether the first came at once.
 func countOffers(getPath func(tick int) pathState) (count int, isImmediate bool) {
+	random := rand.New(rand.NewPCG(1, 0))
 	var filter pathFilter
-	var schedule escapeSchedule
-	for tick := range int(time.Minute / monitorInterval) {
-		now := time.Unix(0, 0).Add(time.Duration(tick) * monitorInterval)
-		if schedule.isDue(filter.apply(getPath(tick), now), now) {
+	var schedule handoffSchedule
+	for tick := range int(time.Minute / TickInterval) {
+		now := time.Unix(0, 0).Add(time.Duration(tick) * TickInterval)
+		if schedule.isDue(filter.apply(getPath(tick), now), now, random) {
 			count, isImmediate = count+1, isImmediate || tick == 0
 		}
 	}
@@ -46,11 +48,11 @@ func TestResendsOfAllGatewaysFitSpareIngress(t *testing.T) {
 	}
 }
 
-func TestRecentMoveDelaysEscapeFromLostPathOnlyBriefly(t *testing.T) {
-	movedAt := time.Unix(0, 0)
-	schedule := escapeSchedule{movedAt: movedAt}
+func TestRecentMoveDelaysHandoffFromLostPathOnlyBriefly(t *testing.T) {
+	movedAt, random := time.Unix(0, 0), rand.New(rand.NewPCG(1, 0))
+	schedule := handoffSchedule{movedAt: movedAt}
 	lostAt := movedAt.Add(moveHoldoff / 2)
-	if schedule.isDue(pathLost, lostAt) || !schedule.isDue(pathLost, lostAt.Add(heldOfferDelay)) {
-		t.Errorf("expected no offer at once, and one after %v", heldOfferDelay)
+	if schedule.isDue(pathLost, lostAt, random) || !schedule.isDue(pathLost, lostAt.Add(lostPathOfferDelay), random) {
+		t.Errorf("expected no offer at once, and one after %v", lostPathOfferDelay)
 	}
 }

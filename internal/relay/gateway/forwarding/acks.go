@@ -1,4 +1,4 @@
-package gateway
+package forwarding
 
 import (
 	"cmp"
@@ -145,20 +145,20 @@ func (t *ackTracker) recordStored(hall int, index uint32, digest uint64) (isAcke
 	return true, nil
 }
 
-// recordMissing applies a hall's report that it lacks a run of segments. isUrgent is true if no hall has one of them
+// recordMissing applies a hall's report that it lacks a run of segments. needsPromptResend is true if no hall has one of them
 // and viewers can still use it, so that its resend should not wait for the next status.
-func (t *ackTracker) recordMissing(hall int, missing wire.Missing, now time.Time) (isUrgent bool) {
+func (t *ackTracker) recordMissing(hall int, missing wire.Missing, now time.Time) (needsPromptResend bool) {
 	position, _ := t.findPosition(missing.First)
 	for ; position < len(t.segments) && t.segments[position].index-missing.First < missing.Count; position++ {
 		s := &t.segments[position]
 		report := &s.reports[hall]
 		if report.state != reportMissing {
 			report.state, report.missingSince = reportMissing, now
-			isUrgent = isUrgent || s.reports[1-hall].state == reportMissing && now.Before(s.liveUntil)
+			needsPromptResend = needsPromptResend || s.reports[1-hall].state == reportMissing && now.Before(s.liveUntil)
 		}
 		report.isRepairable, report.queryAt = missing.Repairable, now.Add(queryInterval)
 	}
-	return isUrgent
+	return needsPromptResend
 }
 
 // takeQueries returns the segments to ask a reachable hall about now.

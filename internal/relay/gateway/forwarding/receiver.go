@@ -1,7 +1,6 @@
-package gateway
+package forwarding
 
 import (
-	"bufio"
 	"fmt"
 	"time"
 
@@ -14,13 +13,15 @@ const (
 	maxControlSize = 16 << 10
 	// maxSkipsPerSecond, beyond the first wire.MaxPendingSegments, bounds the queries that a connection can cause.
 	maxSkipsPerSecond = 4
+	// maxForwardLag stops a stalled link from collecting a burst, while the other hall is reachable.
+	maxForwardLag = time.Second
 )
 
-// receiver reads one broadcaster's records, enforces its declaration, and forwards its chunks.
+// receiver enforces one broadcaster's declaration, and forwards its chunks.
 type receiver struct {
-	session   *session
-	source    *bufio.Reader
-	startedAt time.Time
+	session      *Session
+	startedAt    time.Time
+	maxChunkSize int
 
 	clock                      wire.MediaClock
 	liveBitrate, resendBitrate wire.BitrateLimiter
@@ -31,56 +32,51 @@ type receiver struct {
 	forwarded forwardedChunk
 }
 
-// readRecords returns an error only for a violation of the protocol.
-func (r *receiver) readRecords() (isEnded bool, err error) {
-	frames := wire.NewFrameReader(r.source)
-	maxChunkSize := r.liveBitrate.GetMaxChunkSize()
-	for {
-		header, err := r.source.Peek(wire.FrameHeaderSize)
-		if err != nil {
-			return false, nil
-		}
-		frameType, size, err := wire.ParseFrameHeader(header)
-		if err != nil {
-			return false, err
-		}
-		limit := maxControlSize
-		if frameType == wire.TypeIngestChunk {
-			limit = maxChunkSize
-		}
-		if size > limit {
-			return false, fmt.Errorf("record of type %d has %d bytes, limit %d for the declared bitrates", frameType, size, limit)
-		}
-		frame, err := frames.ReadFrame()
-		if err != nil {
-			return false, nil
-		}
-		if frame.Type == wire.TypeIngestEnd {
-			return true, nil
-		}
-		if err := r.handleRecord(frame, time.Now()); err != nil {
-			return false, err
-		}
-	}
+func newReceiver(s *Session, now time.Time) *receiver {
+	limiter := wire.NewBitrateLimiter(s.broadcast.Renditions)
+	return &receiver{session: s, startedAt: now, maxChunkSize: limiter.GetMaxChunkSize(), clock: wire.NewMediaClock(now), liveBitrate: limiter, resendBitrate: limiter}
 }
 
-func (r *receiver) handleRecord(frame wire.Frame, now time.Time) error {
-	s := r.session
+// CheckHeader reports whether the body of a record with this frame header may be read. If not, the session has failed.
+func (s *Session) CheckHeader(header []byte) bool {
+	frameType, size, err := wire.ParseFrameHeader(header)
+	limit := maxControlSize
+	if frameType == wire.TypeIngestChunk {
+		limit = s.receiver.maxChunkSize
+	}
+	if size > limit {
+		err = fmt.Errorf("record of type %d has %d bytes, limit %d for the declared bitrates", frameType, size, limit)
+	}
+	if err != nil {
+		s.fail(&wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()})
+	}
+	return err == nil
+}
+
+// HandleFrame applies a record of the broadcaster. After an end record it returns true, and the driver calls Close.
+func (s *Session) HandleFrame(now time.Time, frame wire.Frame) (isEnded bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.failure != nil {
-		return nil
+		return false
 	}
+	var err error
 	switch frame.Type {
 	case wire.TypeIngestChunk:
 		s.heardAt = now
 		s.receivedCount++
-		return r.handleChunkLocked(frame, now)
+		err = s.receiver.handleChunkLocked(frame, now)
 	case wire.TypeIngestPending:
 		s.heardAt = now
-		return r.handlePendingLocked(frame, now)
+		err = s.receiver.handlePendingLocked(frame, now)
+	case wire.TypeIngestEnd:
+		s.closeReason = closeFinished
+		return true
 	}
-	return nil
+	if err != nil {
+		s.failLocked(&wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()})
+	}
+	return false
 }
 
 func (r *receiver) handlePendingLocked(frame wire.Frame, now time.Time) error {
@@ -95,7 +91,7 @@ func (r *receiver) handlePendingLocked(frame wire.Frame, now time.Time) error {
 			return fmt.Errorf("pending records name more than %d skipped segments on one connection", limit)
 		}
 		s.tracker.addSkipped(index)
-		s.signal()
+		s.wake()
 	}
 	for index := range pending.Abandoned.All {
 		s.tracker.removeSegment(index)
@@ -168,4 +164,31 @@ func (r *receiver) forwardRequestedLocked(now time.Time) error {
 		s.tracker.addForwarded(chunk.Anchor.Index, now, time.Time{})
 	}
 	return nil
+}
+
+// forwardedChunk is a chunk on its way to the halls. Links copy it when it is sent.
+type forwardedChunk struct {
+	prefix      wire.ChunkPrefix
+	encoded     []byte
+	endsSegment bool
+}
+
+// AppendFrame implements wire.Message.
+func (c *forwardedChunk) AppendFrame(buffer []byte) []byte {
+	return append(c.prefix.AppendPrefix(buffer, len(c.encoded)), c.encoded...)
+}
+
+// forwardLocked queues message on each hall's link, except where skip is set. It never blocks.
+func (s *Session) forwardLocked(message *forwardedChunk, skip [hallCount]bool) {
+	for hall, state := range s.halls {
+		if state.conn == nil || skip[hall] || getLag(state.conn) > maxForwardLag && isReachable(s.halls[1-hall].conn) {
+			continue
+		}
+		// An origin can do nothing with a segment before its last chunk.
+		if message.endsSegment {
+			state.conn.SendLazily(message)
+		} else {
+			state.conn.SendDeferred(message)
+		}
+	}
 }

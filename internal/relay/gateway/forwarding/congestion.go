@@ -1,4 +1,4 @@
-package gateway
+package forwarding
 
 import (
 	"math/rand/v2"
@@ -25,13 +25,13 @@ func (p pathState) String() string { return [...]string{"good", "saturated", "sl
 const (
 	// saturatedSpareShare is the spare part of a hall's ingress below which it counts as full.
 	saturatedSpareShare = 0.08
-	// saturationMemory bridges the dips in a saturated hall's measurement, and the reset of a link whose queue timed out.
-	saturationMemory = 1500 * time.Millisecond
+	// saturationHoldTime bridges the dips in a saturated hall's measurement, and the reset of a link whose queue timed out.
+	saturationHoldTime = 1500 * time.Millisecond
 
-	// moveHoldoff is how long a broadcaster that has escaped one gateway is not urged to leave the next.
+	// moveHoldoff is how long a broadcaster that was handed off is not offered the next handoff.
 	moveHoldoff = 4 * time.Second
-	// heldOfferDelay replaces the rest of moveHoldoff once no hall is heard, so that the segment in flight is still on time.
-	heldOfferDelay = 400 * time.Millisecond
+	// lostPathOfferDelay replaces the rest of moveHoldoff once no hall is heard, so that the segment in flight is still on time.
+	lostPathOfferDelay = 400 * time.Millisecond
 	// While the path stays bad, offers are repeated after between one and three times this.
 	repeatedOfferDelay = 2 * time.Second
 
@@ -59,7 +59,7 @@ type pathFilter struct{ saturatedAt time.Time }
 func (f *pathFilter) apply(path pathState, now time.Time) pathState {
 	if path == pathSaturated {
 		f.saturatedAt = now
-	} else if now.Sub(f.saturatedAt) < saturationMemory {
+	} else if now.Sub(f.saturatedAt) < saturationHoldTime {
 		return min(path, pathSaturated)
 	}
 	return path
@@ -73,14 +73,14 @@ func computeResendRate(ownRate, spareRate, ingressRate, egressRate float64) floa
 	return max(min(resendSpareShare*spareRate*share, resendEgressShare*egressRate/float64(hallCount)), minResendShare*egressRate)
 }
 
-// escapeSchedule decides when one broadcaster is offered a handoff because a hall is unreachable. It reads no clock.
-type escapeSchedule struct {
+// handoffSchedule decides when one broadcaster is offered a handoff because a hall is unreachable. It reads no clock.
+type handoffSchedule struct {
 	movedAt  time.Time // when it arrived by such a handoff, or was last offered one at once
 	repeatAt time.Time // zero while the path is usable
 }
 
 // isDue is called periodically while the path is slow or lost, and once after it has recovered.
-func (e *escapeSchedule) isDue(path pathState, now time.Time) bool {
+func (e *handoffSchedule) isDue(path pathState, now time.Time, random *rand.Rand) bool {
 	if path < pathSlow {
 		e.repeatAt = time.Time{}
 		return false
@@ -89,13 +89,13 @@ func (e *escapeSchedule) isDue(path pathState, now time.Time) bool {
 	if !isFirst && now.Before(e.repeatAt) {
 		return false
 	}
-	e.repeatAt = now.Add(repeatedOfferDelay + rand.N(2*repeatedOfferDelay))
+	e.repeatAt = now.Add(repeatedOfferDelay + time.Duration(random.Int64N(int64(2*repeatedOfferDelay))))
 	if now.Sub(e.movedAt) >= moveHoldoff && (isFirst || path == pathSlow) {
 		e.movedAt = now
 		return true
 	}
 	if isFirst && path == pathLost {
-		e.repeatAt = now.Add(heldOfferDelay)
+		e.repeatAt = now.Add(lostPathOfferDelay)
 	}
 	return !isFirst && path == pathLost
 }

@@ -1,4 +1,4 @@
-package gateway
+package forwarding
 
 import (
 	"math/rand/v2"
@@ -209,7 +209,7 @@ func TestTrackerIsBounded(t *testing.T) {
 	}
 }
 
-func TestOnlyLiveSegmentThatNoHallHasIsUrgent(t *testing.T) {
+func TestOnlyLiveSegmentThatNoHallHasIsRequestedAtOnce(t *testing.T) {
 	var tracker ackTracker
 	now := time.Unix(1000, 0)
 	tracker.addForwarded(0, now, now.Add(time.Second))
@@ -219,8 +219,8 @@ func TestOnlyLiveSegmentThatNoHallHasIsUrgent(t *testing.T) {
 		index    uint32
 		expected bool
 	}{{0, 0, false}, {1, 0, true}, {1, 0, false}, {0, 1, false}, {1, 1, false}} {
-		if isUrgent := tracker.recordMissing(test.hall, wire.Missing{First: test.index, Count: 1}, now); isUrgent != test.expected {
-			t.Errorf("step %d: isUrgent = %t, expected %t", step, isUrgent, test.expected)
+		if needsPromptResend := tracker.recordMissing(test.hall, wire.Missing{First: test.index, Count: 1}, now); needsPromptResend != test.expected {
+			t.Errorf("step %d: needsPromptResend = %t, expected %t", step, needsPromptResend, test.expected)
 		}
 	}
 }

@@ -1,0 +1,243 @@
+// Package forwarding holds every decision of a gateway: it admits broadcasters, forwards their chunks to both halls,
+// and acknowledges what both have stored. It keeps no media, so a broadcaster can resume at any gateway.
+//
+// It starts no goroutine, waits for nothing and reads no clock, and its actions do not depend on the order of a map.
+// It is safe for concurrent use. Package gateway connects it to sockets and timers.
+package forwarding
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// maxSessionsPerStream allows for the attempts of a race, and for dead connections until their timeout.
+const maxSessionsPerStream = 8
+
+// Directory is a gateway's access to the directory. No method blocks. done is called at most once, on any goroutine,
+// and need not be called after timeout.
+type Directory interface {
+	GetView() *topology.View
+	OpenBroadcast(stream string, tokenIssuedAt time.Time, timeout time.Duration, done func(grant string, err error))
+	RenewGrant(grant string, timeout time.Duration, done func(grant string, err error))
+}
+
+// Options configures a Gateway.
+type Options struct {
+	Keys       *auth.Keys // of the relay role
+	Capacity   Capacity
+	Limiter    *budget.Limiter // paces the links to origins; nil for none
+	EgressRate float64         // of the relay's link, in wire bytes per second; it sizes the budget for resends
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer // nil for none
+	// HandleTimeout, unless nil, is called when a silent broadcaster's connection is closed, before its capacity is released.
+	HandleTimeout func(stream string)
+}
+
+// Environment is what a Gateway needs from the program that drives it.
+type Environment struct {
+	Directory Directory
+	// StartShard must not block or call the Gateway. The driver then keeps a link to each hall of the shard open, and
+	// calls Shard.Tick every TickInterval until that reports the shard's removal.
+	StartShard func(*Shard)
+	Seed       uint64
+}
+
+// Gateway is the state of one relay's gateway duty.
+type Gateway struct {
+	options     Options
+	environment Environment
+	metrics     metrics
+
+	directoryFailedAt atomic.Pointer[time.Time]
+	originQueue       queueEstimate
+
+	mutex         sync.Mutex
+	random        *rand.Rand
+	shards        []*Shard       // by ascending Index; only those in use, so an edge without broadcasters has no links
+	sessionCounts map[string]int // by stream
+	lastID        uint64
+	isStopped     bool
+}
+
+// New returns a gateway without sessions.
+func New(options Options, environment Environment, now time.Time) *Gateway {
+	return &Gateway{
+		options: options, environment: environment, metrics: newMetrics(options.Registerer), originQueue: queueEstimate{startedAt: now},
+		random: rand.New(rand.NewPCG(environment.Seed, 0)), sessionCounts: map[string]int{},
+	}
+}
+
+// Stop makes the gateway refuse every later attachment. StartShard is not called after it.
+func (g *Gateway) Stop() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isStopped = true
+}
+
+// ApplyView ends the broadcasts that an operator has terminated.
+func (g *Gateway) ApplyView(view *topology.View) {
+	if len(view.Terminated) == 0 {
+		return
+	}
+	for _, session := range g.listSessions() {
+		if refusal := checkTermination(view, session.stream, session.broadcast.Epoch); refusal != nil {
+			session.fail(refusal)
+		}
+	}
+}
+
+func checkTermination(view *topology.View, stream string, epoch uint32) *wire.Refusal {
+	if epoch > view.Terminated[stream] {
+		return nil
+	}
+	return newTerminationRefusal(stream, epoch)
+}
+
+func newTerminationRefusal(stream string, epoch uint32) *wire.Refusal {
+	return &wire.Refusal{Code: wire.CodeEnded, Message: fmt.Sprintf("an operator ended epoch %d of stream %q", epoch, stream)}
+}
+
+// explainFencing returns the refusal for an epoch that an origin has fenced.
+func (g *Gateway) explainFencing(stream string, epoch uint32, message string) *wire.Refusal {
+	if refusal := checkTermination(g.environment.Directory.GetView(), stream, epoch); refusal != nil {
+		return refusal
+	}
+	return &wire.Refusal{Code: wire.CodeSuperseded, Message: message}
+}
+
+// Counts is the gateway's part of a relay's report.
+type Counts struct {
+	Broadcasters    int // connections, those being admitted included
+	AckBacklog      int // segments received or announced, and not acknowledged
+	QueuedByOrigins int // estimate of the broadcasters that wait because their origin shard is full
+}
+
+// GetCounts returns the current counts. Its cost grows with the number of broadcasters.
+func (g *Gateway) GetCounts(now time.Time) Counts {
+	sessions := g.listSessions()
+	counts := Counts{Broadcasters: len(sessions), QueuedByOrigins: g.originQueue.getLength(now)}
+	for _, session := range sessions {
+		session.mutex.Lock()
+		counts.AckBacklog += len(session.tracker.segments)
+		session.mutex.Unlock()
+	}
+	return counts
+}
+
+// HandOff asks broadcasters to move, by shard and then in order of arrival. For each it calls
+// pickTarget with the broadcaster's cost, and stops when ok is false. It skips
+// those that were asked within handoffRetryInterval, and returns how many it asked.
+// A broadcaster stays, with its cost reserved, until the target has accepted it.
+func (g *Gateway) HandOff(now time.Time, reason wire.HandoffReason, pickTarget func(cost float64) (baseURL string, ok bool)) (askedCount int) {
+	for _, session := range g.listSessions() {
+		if !session.canHandOff(now) {
+			continue
+		}
+		target, ok := pickTarget(session.cost)
+		if !ok {
+			break
+		}
+		session.requestHandoff(now, wire.Handoff{URL: target, Reason: reason})
+		askedCount++
+	}
+	return askedCount
+}
+
+func (g *Gateway) listShards() []*Shard {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.Clone(g.shards)
+}
+
+// FlushLinks starts the write of the chunks that were forwarded lazily.
+func (g *Gateway) FlushLinks() {
+	for _, shard := range g.listShards() {
+		shard.flushLinks()
+	}
+}
+
+func (g *Gateway) listSessions() (sessions []*Session) {
+	for _, shard := range g.listShards() {
+		sessions = shard.appendSessions(sessions)
+	}
+	return sessions
+}
+
+func (g *Gateway) findShardLocked(index int) (position int, isFound bool) {
+	return slices.BinarySearchFunc(g.shards, index, func(s *Shard, index int) int { return cmp.Compare(s.Index, index) })
+}
+
+// startSession opens s at the halls of its shard. On success, the caller must call finishSession.
+func (g *Gateway) startSession(now time.Time, s *Session, shardIndex int) *admissionError {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.isStopped {
+		return errShuttingDown
+	}
+	if g.sessionCounts[s.stream] >= maxSessionsPerStream {
+		return errTooManySessions
+	}
+	g.sessionCounts[s.stream]++
+	position, isFound := g.findShardLocked(shardIndex)
+	if !isFound {
+		g.shards = slices.Insert(g.shards, position, newShard(g, shardIndex, now, g.random.Uint64()))
+		g.environment.StartShard(g.shards[position])
+	}
+	g.lastID++
+	s.id, s.shard = g.lastID, g.shards[position]
+	s.shard.addSession(s)
+	return nil
+}
+
+// finishSession detaches s from the halls. isEnded releases its reservation there.
+func (g *Gateway) finishSession(s *Session, isEnded bool) {
+	s.shard.removeSession(s, isEnded)
+	g.mutex.Lock()
+	if g.sessionCounts[s.stream]--; g.sessionCounts[s.stream] == 0 {
+		delete(g.sessionCounts, s.stream)
+	}
+	g.mutex.Unlock()
+	g.options.Capacity.Release(s.cost)
+}
+
+func (g *Gateway) removeShardIfEmpty(s *Shard) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(s.appendSessions(nil)) > 0 {
+		return false
+	}
+	g.shards = slices.DeleteFunc(g.shards, func(other *Shard) bool { return other == s })
+	return true
+}
+
+// wasShardFull reports whether an origin of the shard refused a broadcast within shardFullCacheTime.
+func (g *Gateway) wasShardFull(now time.Time, shardIndex int) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	position, isFound := g.findShardLocked(shardIndex)
+	return isFound && isRecent(now, g.shards[position].fullAt.Load(), shardFullCacheTime)
+}
+
+// addJitter returns a uniform value between 2/3 and 4/3 of hint.
+func (g *Gateway) addJitter(hint time.Duration) time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return hint*2/3 + time.Duration(g.random.Int64N(int64(hint*2/3)))
+}
+
+func isRecent(now time.Time, instant *time.Time, window time.Duration) bool {
+	return instant != nil && now.Sub(*instant) < window
+}

@@ -1,0 +1,276 @@
+package forwarding
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// How long admission waits for a reachable hall's answer once the other has accepted.
+	openTimeout       = 1500 * time.Millisecond
+	resumeOpenTimeout = 50 * time.Millisecond
+	openPollInterval  = 25 * time.Millisecond
+
+	// unreachableAcceptDelay is how long a gateway that reaches no hall delays the acceptance of a resume,
+	// so that any gateway that does reach one answers first.
+	unreachableAcceptDelay = 700 * time.Millisecond
+
+	// handoffRetryInterval exceeds the time that a broadcaster spends on one handoff.
+	handoffRetryInterval = time.Second
+	// sessionRefreshInterval is the period at which a broadcaster's ticket and fallbacks are renewed.
+	sessionRefreshInterval = 15 * time.Second
+
+	// minResendInterval bounds one broadcaster's resends to about three times its bitrate.
+	minResendInterval = 320 * time.Millisecond
+	// maxResendLag pauses resends while a link has a backlog.
+	maxResendLag = link.DefaultHeartbeatInterval + 100*time.Millisecond
+)
+
+// hallState is a session's state on one hall's current link.
+type hallState struct {
+	conn       Link // nil while there is no link
+	isResume   bool // of the latest Open
+	isAccepted bool
+	refusal    *wire.OpenResult // with wire.OpenFull
+}
+
+// Session is one broadcaster's connection, and its attachment to both halls.
+type Session struct {
+	shard       *Shard
+	id          uint64
+	stream      string
+	grant       string
+	originGrant string // grant, or its renewal
+	broadcast   segment.Broadcast
+	cost        float64
+	arrivedAt   time.Time // of the first request, by the queue ticket
+	// hasNoAlternative: a resume that follows no handoff, which is never refused because a hall is unreachable.
+	hasNoAlternative bool
+	wake             func()
+	handoffs         handoffSchedule // owned by Shard.Tick
+	refreshAt        time.Time       // owned by Poll
+
+	mutex       sync.Mutex
+	isAdmitted  bool      // by the origins, on this connection or an earlier one
+	receiver    *receiver // nil until the connection is upgraded
+	halls       [hallCount]hallState
+	tracker     ackTracker
+	failure     *wire.Refusal // ends the session
+	closeReason CloseReason   // "" while the session runs
+	handoff     *wire.Handoff // not yet sent
+	handoffAt   time.Time
+
+	receivedCount uint64
+	heardAt       time.Time
+	resendAt      time.Time // of the latest request, plus the delay for an oversized answer
+}
+
+// setLink voids everything that hall has said, and opens the broadcast on conn unless it is nil.
+func (s *Session) setLink(hall int, conn Link) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.tracker.resetHall(hall)
+	s.openLocked(hall, conn)
+}
+
+func (s *Session) openLocked(hall int, conn Link) {
+	s.halls[hall] = hallState{conn: conn, isResume: s.isAdmitted}
+	if conn != nil {
+		conn.Send(wire.Open{ID: s.id, Grant: s.originGrant, Broadcast: s.broadcast, Resume: s.isAdmitted, ArrivedAt: s.arrivedAt})
+	}
+}
+
+func (s *Session) handleOpenResultLocked(_ time.Time, hall int, result wire.OpenResult) {
+	state := &s.halls[hall]
+	state.isAccepted = result.Outcome == wire.OpenAccepted
+	switch result.Outcome {
+	case wire.OpenFull:
+		state.refusal = &result
+		if s.isAdmitted && !state.isResume { // the other hall admitted it while this one was slow
+			s.openLocked(hall, state.conn)
+		}
+	case wire.OpenSuperseded:
+		s.failLocked(s.shard.gateway.explainFencing(s.stream, s.broadcast.Epoch, result.Message))
+	case wire.OpenTerminated:
+		s.failLocked(newTerminationRefusal(s.stream, s.broadcast.Epoch))
+	case wire.OpenInvalid:
+		s.failLocked(&wire.Refusal{Code: wire.CodeBadRequest, Message: result.Message})
+	}
+	s.wake()
+}
+
+func (s *Session) handleStoredLocked(_ time.Time, hall int, stored wire.Stored) {
+	isAcked, err := s.tracker.recordStored(hall, stored.Index, stored.Digest)
+	if err != nil {
+		s.failLocked(&wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()})
+	} else if isAcked {
+		s.shard.gateway.metrics.acks.Inc()
+		s.wake()
+	}
+}
+
+func (s *Session) handleMissingLocked(now time.Time, hall int, missing wire.Missing) {
+	if s.tracker.recordMissing(hall, missing, now) {
+		s.wake()
+	}
+}
+
+// fail ends the session with an error record. The first failure stands.
+func (s *Session) fail(failure *wire.Refusal) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failLocked(failure)
+}
+
+func (s *Session) failLocked(failure *wire.Refusal) {
+	if s.failure == nil {
+		s.failure = failure
+		s.wake()
+	}
+}
+
+// canHandOff reports whether s is connected and was not asked to move within handoffRetryInterval.
+func (s *Session) canHandOff(now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.receiver != nil && s.failure == nil && now.Sub(s.handoffAt) >= handoffRetryInterval
+}
+
+func (s *Session) requestHandoff(now time.Time, handoff wire.Handoff) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.receiver != nil {
+		s.handoff, s.handoffAt = &handoff, now
+		s.shard.gateway.metrics.handoffs.WithLabelValues(string(handoff.Reason)).Inc()
+		s.wake()
+	}
+}
+
+// admissionVerdict is the halls' answer to an attachment. The zero value means that it is still awaited.
+type admissionVerdict struct {
+	isAdmitted bool
+	failure    *wire.Refusal
+	err        *admissionError
+	retryAfter time.Duration // above 0 if err is a full hall's
+}
+
+// decideAdmission admits the session once every reachable hall, and at least one, has accepted the broadcast.
+func (s *Session) decideAdmission(now time.Time, elapsed time.Duration) admissionVerdict {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failure != nil {
+		return admissionVerdict{failure: s.failure}
+	}
+	isAccepted, isAwaited := false, false
+	var refusal *wire.OpenResult // the one with the shortest hint, so that no hall drops the broadcaster from its queue
+	for _, state := range s.halls {
+		switch {
+		case state.refusal != nil && !s.isAdmitted:
+			if refusal == nil || state.refusal.RetryAfter < refusal.RetryAfter {
+				refusal = state.refusal
+			}
+		case state.conn == nil:
+			isAwaited = isAwaited || now.Sub(s.shard.createdAt) < connectTimeout
+		case isReachable(state.conn):
+			isAccepted, isAwaited = isAccepted || state.isAccepted, isAwaited || !state.isAccepted
+		}
+	}
+	switch {
+	case refusal != nil:
+		return admissionVerdict{
+			err: &admissionError{"origin_" + refusal.Limit.String(), refusal.Message}, retryAfter: min(max(refusal.RetryAfter, minOriginHint), maxOriginHint),
+		}
+	case isAwaited && elapsed < openTimeout && !(isAccepted && s.isAdmitted && elapsed >= resumeOpenTimeout):
+		return admissionVerdict{}
+	case !isAccepted && !s.hasNoAlternative:
+		return admissionVerdict{err: errNoHall}
+	case !isAccepted && elapsed < unreachableAcceptDelay:
+		return admissionVerdict{}
+	}
+	s.isAdmitted, s.heardAt, s.receiver = true, now, newReceiver(s, now)
+	return admissionVerdict{isAdmitted: true}
+}
+
+// Output is the result of Session.Poll.
+type Output struct {
+	Records []byte // to write to the broadcaster
+	// Deadline is the time of the next Poll, unless wake is called earlier. If it is zero, Records are the last.
+	Deadline time.Time
+	// HasError: the last record is an error, which the broadcaster needs time to read before the connection is closed.
+	HasError bool
+}
+
+// Poll appends to buffer the records that are due, always with a status. Calls must not overlap.
+func (s *Session) Poll(now time.Time, buffer []byte) Output {
+	g := s.shard.gateway
+	if !now.Before(s.refreshAt) {
+		buffer, s.refreshAt = g.makeSessionRecord(s, now).AppendFrame(buffer), now.Add(sessionRefreshInterval)
+	}
+	s.mutex.Lock()
+	buffer = s.takeStatusLocked(now).AppendFrame(buffer)
+	handoff, failure, isTimedOut := s.handoff, s.failure, now.Sub(s.heardAt) > wire.IngestIdleTimeout
+	if s.handoff = nil; isTimedOut && failure == nil {
+		s.closeReason = cmp.Or(s.closeReason, closeIdleTimeout)
+	}
+	s.mutex.Unlock()
+
+	if handoff != nil {
+		buffer = wire.AppendJSONFrame(buffer, wire.TypeIngestHandoff, handoff)
+	}
+	if isTimedOut && g.options.HandleTimeout != nil {
+		g.options.HandleTimeout(s.stream)
+	}
+	switch {
+	case failure != nil:
+		g.options.Logger.Info("broadcast stopped", "stream", s.stream, "epoch", s.broadcast.Epoch, "code", failure.Code, "reason", failure.Message)
+		g.metrics.refusals.WithLabelValues(failure.Code, failure.Code).Inc()
+		return Output{Records: wire.AppendJSONFrame(buffer, wire.TypeIngestError, failure), HasError: true}
+	case isTimedOut:
+		return Output{Records: buffer}
+	}
+	// The driver may round the deadline up to its grid.
+	return Output{Records: buffer, Deadline: now.Add(wire.IngestStatusInterval - budget.WakeInterval)}
+}
+
+// Close detaches the session from the halls and releases its capacity. It must be called exactly once.
+func (s *Session) Close(reason CloseReason) {
+	s.mutex.Lock()
+	if s.failure != nil {
+		reason = CloseReason(s.failure.Code)
+	}
+	reason = cmp.Or(s.closeReason, reason)
+	s.mutex.Unlock()
+	s.shard.gateway.metrics.closes.WithLabelValues(string(reason)).Inc()
+	s.shard.gateway.finishSession(s, reason == closeFinished)
+}
+
+// takeStatusLocked sends the queries that are due, and returns the next status for the broadcaster.
+func (s *Session) takeStatusLocked(now time.Time) (status wire.IngestStatus) {
+	status.ReceivedCount = s.receivedCount
+	status.Acked, status.Live = s.tracker.takeReports()
+	if len(s.tracker.segments) == 0 {
+		return status
+	}
+	var reachable [hallCount]bool
+	mayResend := now.Sub(s.resendAt) >= minResendInterval
+	for hall, state := range s.halls {
+		if reachable[hall] = state.isAccepted && isReachable(state.conn); reachable[hall] {
+			mayResend = mayResend && getLag(state.conn) < maxResendLag
+			for _, span := range s.tracker.takeQueries(hall, now) {
+				state.conn.SendLazily(wire.Query{ID: s.id, First: span.First, Count: span.Count})
+			}
+		}
+	}
+	status.Resend = s.tracker.takeResend(reachable, now, func() bool { return mayResend && s.shard.reserveResend(now, int(s.cost)/hallCount) })
+	if len(status.Resend) > 0 {
+		s.resendAt = now
+		s.shard.gateway.metrics.resends.Inc()
+	}
+	return status
+}

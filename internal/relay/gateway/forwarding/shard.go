@@ -1,0 +1,251 @@
+package forwarding
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// TickInterval is the period of Shard.Tick.
+	TickInterval     = 100 * time.Millisecond
+	shardIdleTimeout = time.Minute
+	// connectTimeout is how long a new shard's links count as connecting, not as down.
+	connectTimeout = 500 * time.Millisecond
+)
+
+// Link is the part of link.Conn that a gateway uses. No method blocks, and each encodes its message before it returns.
+type Link interface {
+	Send(wire.Message)
+	SendLazily(wire.Message)
+	SendDeferred(wire.Message)
+	FlushLazy()
+	IsHealthy() bool
+	GetStaleness() time.Duration
+	GetPeerStaleness() time.Duration
+	GetQueueDelay() time.Duration
+	GetPeerStatus() uint64
+}
+
+// getLag bounds the delay of conn in its slower direction.
+func getLag(conn Link) time.Duration {
+	return max(conn.GetStaleness(), conn.GetPeerStaleness(), conn.GetQueueDelay())
+}
+
+func isReachable(conn Link) bool {
+	return conn != nil && conn.IsHealthy() && getLag(conn) < link.StalenessLimit
+}
+
+// Shard is the gateway's pair of links to one origin shard, and the sessions that use them.
+type Shard struct {
+	Index int
+
+	gateway      *Gateway
+	createdAt    time.Time
+	resendBudget *budget.Limiter // wire bytes to one hall
+	fullAt       atomic.Pointer[time.Time]
+
+	// Owned by Tick.
+	random *rand.Rand
+	filter pathFilter
+	path   pathState
+	usedAt time.Time
+
+	mutex        sync.RWMutex // taken after Gateway.mutex and before Session.mutex
+	links        [hallCount]Link
+	sessions     []*Session // by ascending id
+	cost         float64    // of all sessions
+	ingressRates [hallCount]float64
+}
+
+func newShard(g *Gateway, index int, now time.Time, seed uint64) *Shard {
+	return &Shard{
+		Index: index, gateway: g, createdAt: now, usedAt: now, random: rand.New(rand.NewPCG(seed, 0)),
+		resendBudget: budget.NewLimiter(computeResendRate(0, 0, 0, g.options.EgressRate)),
+	}
+}
+
+// GetAddress returns the address of a hall's origin, or "" while it is unknown.
+func (s *Shard) GetAddress(hall int) string {
+	if origin := s.gateway.environment.Directory.GetView().FindOrigins(s.Index)[hall]; origin != nil {
+		return origin.Address
+	}
+	return ""
+}
+
+// Tick judges the links. After it returns true, the shard has left the gateway and its links must be closed.
+func (s *Shard) Tick(now time.Time) (isRemoved bool) {
+	s.mutex.RLock()
+	links, ingressRates, cost, isUsed := s.links, s.ingressRates, s.cost, len(s.sessions) > 0
+	s.mutex.RUnlock()
+	if isUsed {
+		s.usedAt = now
+	} else if now.Sub(s.usedAt) > shardIdleTimeout && s.gateway.removeShardIfEmpty(s) {
+		return true
+	}
+	if now.Sub(s.createdAt) < connectTimeout {
+		return false
+	}
+	options := &s.gateway.options
+	path, resendRate := pathLost, math.Inf(1)
+	for hall, conn := range links {
+		if conn != nil && conn.IsHealthy() {
+			spareRate := float64(conn.GetPeerStatus())
+			path = min(path, classifyPath(getLag(conn), spareRate, ingressRates[hall]))
+			resendRate = min(resendRate, computeResendRate(cost/float64(hallCount), spareRate, ingressRates[hall],
+				options.EgressRate/float64(s.gateway.environment.Directory.GetView().ShardCount)))
+		}
+	}
+	if path != pathLost {
+		s.resendBudget.SetRate(resendRate)
+	}
+	if path = s.filter.apply(path, now); isUsed && path != s.path {
+		options.Logger.Info("path to the halls changed", "shard", s.Index, "state", path)
+	}
+	if path >= pathSlow || s.path >= pathSlow {
+		s.offerHandoffs(now, path)
+	}
+	s.path = path
+	return false
+}
+
+// offerHandoffs asks the broadcasters that are due to find a gateway that reaches a
+// hall. Only such a gateway accepts, so nobody moves while both halls are really down.
+func (s *Shard) offerHandoffs(now time.Time, path pathState) {
+	for _, session := range s.appendSessions(nil) {
+		if !session.handoffs.isDue(path, now, s.random) {
+			continue
+		}
+		if fallbacks := s.gateway.options.Capacity.PickFallbacks(); len(fallbacks) > 0 {
+			session.requestHandoff(now, wire.Handoff{URL: fallbacks[0], Reason: wire.HandoffUpstreamLost})
+		}
+	}
+}
+
+func (s *Shard) appendSessions(sessions []*Session) []*Session {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return append(sessions, s.sessions...)
+}
+
+// addSession requires that session has the highest id so far.
+func (s *Shard) addSession(session *Session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sessions, s.cost = append(s.sessions, session), s.cost+session.cost
+	for hall, conn := range s.links {
+		session.setLink(hall, conn)
+	}
+}
+
+func (s *Shard) removeSession(session *Session, isEnded bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	position, _ := s.findPositionLocked(session.id)
+	s.sessions, s.cost = slices.Delete(s.sessions, position, position+1), s.cost-session.cost
+	for hall, conn := range s.links {
+		session.setLink(hall, nil)
+		if conn != nil {
+			conn.Send(wire.Close{ID: session.id, Ended: isEnded})
+		}
+	}
+}
+
+func (s *Shard) flushLinks() {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, conn := range s.links {
+		if conn != nil {
+			conn.FlushLazy()
+		}
+	}
+}
+
+func (s *Shard) findPositionLocked(id uint64) (position int, isFound bool) {
+	return slices.BinarySearchFunc(s.sessions, id, func(session *Session, id uint64) int { return cmp.Compare(session.id, id) })
+}
+
+// findSession returns nil for a session that has ended.
+func (s *Shard) findSession(id uint64) *Session {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if position, isFound := s.findPositionLocked(id); isFound {
+		return s.sessions[position]
+	}
+	return nil
+}
+
+// AddLink opens every session on a new link to the node peerID. On an error the link must be closed; otherwise
+// RemoveLink must follow its end.
+func (s *Shard) AddLink(hall int, peerID string, conn Link) error {
+	// Two links to one origin would acknowledge a single copy.
+	peer := s.gateway.environment.Directory.GetView().Nodes[peerID]
+	if peer == nil || peer.Hall != topology.Halls[hall] || peer.Shard != s.Index {
+		return fmt.Errorf("origin %q is not hall %s of shard %d", peerID, topology.Halls[hall], s.Index)
+	}
+	s.setLink(hall, conn, peer.IngressRate)
+	return nil
+}
+
+// RemoveLink voids everything that hall has reported.
+func (s *Shard) RemoveLink(hall int) { s.setLink(hall, nil, 0) }
+
+func (s *Shard) setLink(hall int, conn Link, ingressRate float64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.links[hall], s.ingressRates[hall] = conn, ingressRate
+	for _, session := range s.sessions {
+		session.setLink(hall, conn)
+	}
+}
+
+// HandleFrame applies a frame from hall's link. It returns an error for a malformed one, which must end the link.
+func (s *Shard) HandleFrame(now time.Time, hall int, frame wire.Frame) error {
+	switch frame.Type {
+	case wire.TypeStored:
+		return dispatch(s, now, hall, frame, wire.ParseStored, (*Session).handleStoredLocked)
+	case wire.TypeMissing:
+		return dispatch(s, now, hall, frame, wire.ParseMissing, (*Session).handleMissingLocked)
+	case wire.TypeOpenResult:
+		return dispatch(s, now, hall, frame, wire.ParseOpenResult, (*Session).handleOpenResultLocked)
+	}
+	return nil
+}
+
+// dispatch passes a message to the session named by its first field, if that session still exists.
+func dispatch[T any](s *Shard, now time.Time, hall int, frame wire.Frame, parse func(wire.Frame) (T, error), handle func(*Session, time.Time, int, T)) error {
+	message, err := parse(frame)
+	if err != nil {
+		return err
+	}
+	decoder := wire.NewDecoder(frame)
+	if session := s.findSession(decoder.GetUint()); session != nil {
+		session.mutex.Lock()
+		defer session.mutex.Unlock()
+		handle(session, now, hall, message)
+	}
+	return nil
+}
+
+// reserveResend takes wireSize bytes from the budget for resends, unless that is exhausted or the relay's link is busy.
+func (s *Shard) reserveResend(now time.Time, wireSize int) bool {
+	if allowance, _ := s.gateway.options.Limiter.GetAllowance(now); allowance <= 0 {
+		return false
+	}
+	// Sessions ask about three times a second, so the budget may run that far ahead.
+	if _, delay := s.resendBudget.GetAllowance(now); delay > wire.IngestStatusInterval {
+		return false
+	}
+	s.resendBudget.Charge(now, wireSize)
+	return true
+}

@@ -1,0 +1,84 @@
+package forwarding
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// A ticket's subject contains a byte that no stream name does, so viewers' tickets are not valid here.
+func getQueueSubject(stream string) string { return stream + "/ingest" }
+
+// getResumeSubject binds a resume ticket to the grant and the declaration that were
+// admitted, so that a resume costs no signature check.
+func getResumeSubject(stream, grant string, broadcast segment.Broadcast) string {
+	e := wire.BeginFrame([]byte(getQueueSubject(stream)), wire.TypeOpen)
+	e.PutString(grant)
+	broadcast.Epoch = 0 // the ticket carries it
+	e.PutBroadcast(&broadcast)
+	return string(e.EndFrame())
+}
+
+func (g *Gateway) makeSessionRecord(s *Session, now time.Time) wire.IngestSession {
+	ticket := auth.Ticket{Kind: auth.TicketBroadcastResume, NotBefore: now, Session: uint64(s.broadcast.Epoch)}
+	return wire.IngestSession{
+		Epoch:     s.broadcast.Epoch,
+		Ticket:    g.options.Keys.SignTicket(ticket, getResumeSubject(s.stream, s.grant, s.broadcast)),
+		Fallbacks: append([]string{}, g.options.Capacity.PickFallbacks()...),
+	}
+}
+
+// authenticate checks the request's grant, ticket and token. A resume ticket replaces the token, which may have expired meanwhile.
+func (e *Exchange) authenticate() (tokenIssuedAt time.Time, err error) {
+	keys, request := e.gateway.options.Keys, &e.request
+	if request.Grant != "" {
+		ticket, err := keys.VerifyTicket(request.Ticket, getResumeSubject(request.Stream, request.Grant, request.Broadcast), e.receivedAt)
+		if err == nil && ticket.Kind == auth.TicketBroadcastResume {
+			e.isResume, request.Broadcast.Epoch = true, uint32(ticket.Session)
+			return time.Time{}, nil
+		}
+		grant, err := keys.VerifyGrant(request.Grant)
+		if err != nil {
+			return time.Time{}, err
+		}
+		if grant.Stream != request.Stream {
+			return time.Time{}, fmt.Errorf("the grant is for stream %q, not %q", grant.Stream, request.Stream)
+		}
+		request.Broadcast.Epoch, e.hasHeadroom = grant.Epoch, grant.Headroom != auth.Headroom{}
+	}
+	request.Handoff = ""
+	if ticket, err := keys.VerifyTicket(request.Ticket, getQueueSubject(request.Stream), e.receivedAt); err == nil && ticket.Kind == auth.TicketQueue {
+		e.waited, e.early = ticket.GetQueueTimes(e.receivedAt)
+	}
+	right, err := keys.VerifyPublishToken(request.Token, request.Stream)
+	for _, rendition := range request.Broadcast.Renditions {
+		if right.Bitrate > 0 && rendition.Bitrate > right.Bitrate {
+			return time.Time{}, fmt.Errorf("rendition %q declares %d bit/s, but the publish token permits %d", rendition.Name, rendition.Bitrate, right.Bitrate)
+		}
+	}
+	return right.IssuedAt, err
+}
+
+// queue returns a refusal with a hint. A resume keeps its resume ticket, and an early retry its queue ticket.
+func (e *Exchange) queue(err *admissionError, hint, estimatedWait time.Duration) *Response {
+	refusal := &wire.Refusal{
+		Code: wire.CodeQueued, Message: err.message, Ticket: e.request.Ticket,
+		RetryAfterMillis: max((hint + time.Millisecond - 1).Milliseconds(), 1), EstimatedWaitMillis: estimatedWait.Milliseconds(),
+	}
+	if !e.isResume && e.early == 0 {
+		refusal.Ticket = e.gateway.options.Keys.SignTicket(auth.NewQueueTicket(e.receivedAt, e.waited, hint), getQueueSubject(e.request.Stream))
+	}
+	return e.refuse(err.reason, refusal)
+}
+
+func (e *Exchange) queueForOrigin(err *admissionError, hint time.Duration) *Response {
+	if e.early > 0 {
+		return e.queue(err, min(e.early, hint), 0)
+	}
+	hint = e.gateway.addJitter(hint)
+	e.gateway.originQueue.add(e.receivedAt.Add(hint))
+	return e.queue(err, hint, 0)
+}
