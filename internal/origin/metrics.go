@@ -1,26 +1,14 @@
 package origin
 
 import (
-	"errors"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"github.com/vokalo-live/vokalo/internal/origin/store"
-	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-type metrics struct {
-	opens             *prometheus.CounterVec
-	segments          *prometheus.CounterVec
-	throttledSegments prometheus.Counter
-	storeSeconds      prometheus.Histogram
-	repairRate        prometheus.Gauge
-}
-
-// newMetrics accepts a nil registerer.
-func newMetrics(o *Origin, registerer prometheus.Registerer) *metrics {
+// registerMetrics accepts a nil registerer.
+func registerMetrics(o *Origin, registerer prometheus.Registerer) {
 	factory := promauto.With(registerer)
 	describe := func(name, help string) prometheus.Opts {
 		return prometheus.Opts{Namespace: "vokalo", Subsystem: "origin", Name: name, Help: help}
@@ -42,38 +30,5 @@ func newMetrics(o *Origin, registerer prometheus.Registerer) *metrics {
 	})
 	factory.NewCounterFunc(prometheus.CounterOpts(describe("repaired_records_total", "Records copied from the peer hall.")),
 		func() float64 { return float64(o.repairer.GetRepairedCount()) })
-	return &metrics{
-		opens:             factory.NewCounterVec(prometheus.CounterOpts(describe("opens_total", "Requests to attach a broadcast.")), []string{"outcome"}),
-		segments:          factory.NewCounterVec(prometheus.CounterOpts(describe("segments_total", "Segments cut, by the result of the write.")), []string{"result"}),
-		throttledSegments: factory.NewCounter(prometheus.CounterOpts(describe("throttled_segments_total", "Segments stored but not shown, because their stream exceeds real time or its bitrates."))),
-		repairRate:        factory.NewGauge(prometheus.GaugeOpts(describe("spare_ingress_bytes_per_second", "Ingress that is left for repair."))),
-		storeSeconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "vokalo_origin_store_seconds", Help: "Time from the cut of a segment until it is durable.", Buckets: prometheus.ExponentialBuckets(0.002, 2, 12),
-		}),
-	}
-}
-
-var outcomeLabels = map[wire.OpenOutcome]string{
-	wire.OpenAccepted: "accepted", wire.OpenFull: "full", wire.OpenSuperseded: "superseded", wire.OpenInvalid: "invalid",
-	wire.OpenTerminated: "terminated",
-}
-
-func (m *metrics) countOpen(outcome wire.OpenOutcome) {
-	m.opens.WithLabelValues(outcomeLabels[outcome]).Inc()
-}
-
-func (m *metrics) countSegment(err error, elapsed time.Duration) {
-	result := "failed"
-	switch {
-	case err == nil:
-		result = "stored"
-		m.storeSeconds.Observe(elapsed.Seconds())
-	case errors.Is(err, store.ErrConflict):
-		result = "conflict"
-	case errors.Is(err, store.ErrFull):
-		result = "disk_full"
-	case errors.Is(err, store.ErrBusy):
-		result = "disk_saturated"
-	}
-	m.segments.WithLabelValues(result).Inc()
+	addGauge("spare_ingress_bytes_per_second", "Ingress that is left for repair.", func() float64 { return o.budget.GetSpareRate(time.Now()) })
 }

@@ -1,7 +1,6 @@
-// Package origin is one shard of one hall. It fences and admits broadcasts, cuts their chunks into
-// segments, shows each segment to relays at once, and reports it to the gateway once it is durable.
+// Package origin is one shard of one hall. It connects the decisions of package ingest to links, timers and the store.
 //
-// Live video never waits for a disk write or for the peer hall. An origin assumes at every start
+// Live video never waits for the disk or for the peer hall. An origin assumes at every start
 // that its disk may be old or empty, and package repair fills it in the background.
 package origin
 
@@ -10,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,20 +18,17 @@ import (
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/origin/ingest"
 	"github.com/vokalo-live/vokalo/internal/origin/repair"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
-	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/resource"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // Shares of the links' wire rates.
 const (
-	// ingestShare of the ingress is open to new broadcasts. The rest lets a returning hall catch up.
-	ingestShare = 0.85
-	// takeoverShare lets a broadcaster on a full origin reopen with higher bitrates.
-	takeoverShare = 0.9
 	// egressShare is the rate at which writes are paced and up to which subscriptions are admitted.
 	egressShare = 0.96
 	// directShare of the egress is open to edges that pull without a parent, while the egress is
@@ -67,7 +62,6 @@ type Origin struct {
 	node      topology.Node
 	keys      *auth.Keys
 	logger    *slog.Logger
-	metrics   *metrics
 	directory Directory
 
 	store      *store.Store
@@ -75,15 +69,10 @@ type Origin struct {
 	budget     *repair.Budget
 	repairer   *repair.Repairer
 	egress     *budget.Limiter
-	liveTable  *live.Table
 	liveServer *live.Server
 
-	readBatcher   readBatcher
-	unsyncedCount atomic.Int64
-
-	mutex       sync.Mutex
-	table       table
-	liveStreams map[string]*live.Stream // one reference for each stream in table
+	hall        *ingest.Hall
+	readBatcher readBatcher
 }
 
 // Open recovers the store. The caller must then call Serve, which closes it.
@@ -98,24 +87,26 @@ func Open(options Options) (*Origin, error) {
 		node: options.Node, keys: options.Keys, logger: options.Logger, store: opened,
 		budget:      repair.NewBudget(options.Node.IngressRate, time.Now()),
 		egress:      budget.NewLimiter(egressShare * options.Node.EgressRate),
-		liveTable:   live.NewOriginTable(),
-		liveStreams: map[string]*live.Stream{},
 		readBatcher: readBatcher{conns: map[*link.Conn]struct{}{}},
 	}
-	o.table = table{
-		listener: o, streams: map[string]*broadcastState{},
-		limit: ingestShare * options.Node.IngressRate, takeoverLimit: takeoverShare * options.Node.IngressRate,
-	}
-	o.repairer = repair.New(repair.Options{Store: opened, Budget: o.budget, Damage: damage, OnRepaired: o.applyRepairedRecord, Logger: o.logger})
-	o.liveServer = live.NewServer(o.liveTable, live.ServerOptions{Admit: func(request wire.Subscribe, load live.Load) bool {
-		return admitSubscription(request, load, o.node.EgressRate)
+	liveTable := live.NewOriginTable()
+	o.hall = ingest.New(ingest.Options{
+		Node: o.node, Keys: o.keys, Store: newAsynchronousStore(opened), LiveTable: liveTable, Now: time.Now, Logger: o.logger, Registerer: options.Registerer,
+		GetView:         func() *topology.View { return o.directory.GetView() },
+		IsPeerReachable: func() bool { return o.repairer.IsPeerReachable() },
+		HandleAttach:    func(rate float64) { o.budget.AddBroadcast(rate, time.Now()) },
+		HandleDurable:   func(key store.Key) { o.changes.Add(key, time.Now()) },
+	})
+	o.repairer = repair.New(repair.Options{Store: opened, Budget: o.budget, Damage: damage, OnRepaired: o.hall.ApplyRepairedRecord, Logger: o.logger})
+	o.liveServer = live.NewServer(liveTable, live.ServerOptions{Admit: func(request wire.Subscribe, load live.Load) bool {
+		return AdmitSubscription(request, load, o.node.EgressRate)
 	}})
-	o.metrics = newMetrics(o, options.Registerer)
+	registerMetrics(o, options.Registerer)
 	return o, nil
 }
 
-// admitSubscription ranks lease holders above direct pulls, so that the fallback cannot crowd them out.
-func admitSubscription(request wire.Subscribe, load live.Load, egressRate float64) bool {
+// AdmitSubscription ranks lease holders above direct pulls, so that the fallback cannot crowd them out.
+func AdmitSubscription(request wire.Subscribe, load live.Load, egressRate float64) bool {
 	usedShare := (load.LeasedRate + load.DirectRate) / egressRate
 	if request.Slot == "" {
 		return usedShare < directCutoffShare && load.DirectRate < directShare*egressRate
@@ -180,16 +171,19 @@ func (o *Origin) findPeer() topology.Node {
 
 // runControlLoop applies views and timeouts until ctx ends or the store fails.
 func (o *Origin) runControlLoop(ctx context.Context) {
-	ticker := alarm.NewTicker(240 * time.Millisecond)
+	ticker := alarm.NewTicker(ingest.TickInterval)
 	defer ticker.Stop()
 	defer o.readBatcher.setStreamCount(0)
+	meter := resource.NewMeter()
+	defer meter.Close()
 	var appliedView *topology.View
 	var countedEgress float64
 	for {
 		changed := o.directory.WatchChanges()
 		if view := o.directory.GetView(); view != appliedView {
 			appliedView = view
-			o.applyView(view)
+			o.liveServer.FenceView(view)
+			o.hall.ApplyView(view)
 		}
 		select {
 		case <-ctx.Done():
@@ -201,80 +195,16 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 			totalEgress := o.egress.GetTotal()
 			o.budget.AddLiveBytes(int(ackShare * (totalEgress - countedEgress)))
 			countedEgress = totalEgress
-			o.metrics.repairRate.Set(o.budget.GetSpareRate(time.Now()))
-			o.mutex.Lock()
-			o.table.expire(time.Now())
-			streamCount := len(o.table.streams)
-			o.mutex.Unlock()
-			o.readBatcher.setStreamCount(streamCount)
+			o.budget.GetSpareRate(time.Now()) // ends the budget's measurement window when it is due
+			load := o.liveServer.GetLoad()
+			o.hall.Tick(ingest.Observations{
+				Resources: meter.Read(time.Now()), Disk: o.store.GetActivity(), Subscriptions: load.Subscriptions, EgressRate: load.LeasedRate + load.DirectRate,
+			})
+			var report topology.Report
+			o.hall.FillReport(&report, false)
+			o.readBatcher.setStreamCount(report.Broadcasters)
 		}
 	}
-}
-
-func (o *Origin) applyView(view *topology.View) {
-	o.liveServer.FenceView(view)
-	for stream, epoch := range view.Terminated {
-		o.mutex.Lock()
-		endedEpoch := o.table.fenceBelow(stream, epoch+1, wire.StateEnded, time.Now())
-		o.mutex.Unlock()
-		if endedEpoch != 0 {
-			o.appendRecord(history.EncodeMarker(stream, endedEpoch, history.TerminationIndex), func(error) {})
-		}
-	}
-}
-
-// applyRepairedRecord applies a takeover, an end or a segment that only the peer hall was told of.
-func (o *Origin) applyRepairedRecord(record *store.Record) {
-	sequence := segment.Sequence(record.Sequence)
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.table.fenceBelow(record.Stream, sequence.Epoch(), wire.StateInterrupted, time.Now())
-	switch sequence.Index() {
-	case history.EndIndex:
-		o.table.endBroadcast(record.Stream, sequence.Epoch(), time.Now())
-	case history.TerminationIndex:
-		o.table.fenceBelow(record.Stream, sequence.Epoch()+1, wire.StateEnded, time.Now())
-	}
-	if state := o.table.streams[record.Stream]; state != nil && sequence.Index() <= history.MaxSegmentIndex {
-		state.filter.mutex.Lock()
-		defer state.filter.mutex.Unlock()
-		state.filter.recordDigestLocked(sequence, record.Digest)
-	}
-}
-
-// setStatus implements tableListener.
-func (o *Origin) setStatus(stream string, status wire.Status) {
-	o.logger.Debug("broadcast changed state", "stream", stream, "epoch", status.Broadcast.Epoch, "state", status.State)
-	if o.liveStreams[stream] == nil {
-		o.liveStreams[stream] = o.liveTable.Acquire(stream)
-	}
-	if status.State == wire.StateUnknown {
-		o.liveStreams[stream].Release()
-		delete(o.liveStreams, stream)
-		return
-	}
-	if !status.State.IsOnAir() {
-		// The last segments may have come too late to be shown. An index error fails the store by itself.
-		last, _, _ := o.store.FindFloor(history.NewKey(store.HashStream(stream), status.Broadcast.Epoch, history.MaxSegmentIndex))
-		if segment.Sequence(last).Epoch() == status.Broadcast.Epoch {
-			status.LastSequence = segment.Sequence(last)
-		}
-	}
-	o.liveStreams[stream].SetStatus(status)
-}
-
-// fence implements tableListener.
-func (o *Origin) fence(fenced *attachment, reason string) {
-	o.logger.Info("broadcast fenced", "stream", fenced.stream, "epoch", fenced.broadcast.Epoch, "gateway", fenced.conn.PeerID)
-	fenced.refuse(o.classifyFence(fenced), reason)
-}
-
-// classifyFence tells an operator's order from a takeover. The gateway cannot: its view may be older than this one.
-func (o *Origin) classifyFence(fenced *attachment) wire.OpenOutcome {
-	if view := o.directory.GetView(); view != nil && fenced.broadcast.Epoch <= view.Terminated[fenced.stream] {
-		return wire.OpenTerminated
-	}
-	return wire.OpenSuperseded
 }
 
 func (o *Origin) getHistoryStatus() history.Status {
@@ -286,24 +216,8 @@ func (o *Origin) GetReport(includeStreams bool) topology.Report {
 	load := o.liveServer.GetLoad()
 	report := topology.Report{
 		ParentRate: load.LeasedRate + load.DirectRate, Subscriptions: load.Subscriptions,
-		AckBacklog: int(o.unsyncedCount.Load()), Repairing: !o.repairer.IsInSync(), DiskFree: uint64(o.store.GetFreeBytes()),
+		Repairing: !o.repairer.IsInSync(), DiskFree: uint64(o.store.GetFreeBytes()),
 	}
-	isSpaceLow := o.store.IsSpaceLow()
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	report.Limit, report.GatewayRate = o.table.limit, o.table.reservedRate
-	if !isSpaceLow {
-		report.Free = max(report.Limit-report.GatewayRate, 0)
-	}
-	report.ReserveFree = max(o.node.IngressRate-report.GatewayRate, 0)
-	for stream, state := range o.table.streams {
-		if !state.State.IsOnAir() {
-			continue
-		}
-		report.Broadcasters++
-		if includeStreams {
-			report.Streams = append(report.Streams, topology.StreamReport{Stream: stream, Epoch: state.Broadcast.Epoch, Interrupted: state.State == wire.StateInterrupted})
-		}
-	}
+	o.hall.FillReport(&report, includeStreams)
 	return report
 }

@@ -54,7 +54,9 @@ func (w *logWriter) commitBatch(next *batch) error {
 	}
 	padded := next.buffer[:(next.length+BlockSize-1)/BlockSize*BlockSize]
 	clear(padded[next.length:])
-	if _, err := w.handle.WriteAt(padded, w.file.size); err != nil {
+	startedAt := time.Now()
+	_, err := w.handle.WriteAt(padded, w.file.size)
+	if w.store.writeTime.Add(int64(time.Since(startedAt))); err != nil {
 		// Frames of a partial write must not reappear at recovery: their keys are free again.
 		if isOutOfSpace(err) && w.handle.Truncate(w.file.size) == nil && w.handle.Sync() == nil {
 			return ErrFull

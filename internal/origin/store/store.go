@@ -68,6 +68,7 @@ type Store struct {
 	queueClosed bool
 	queue       chan appendRequest
 	queuedBytes atomic.Int64 // accepted by Append and not yet completed
+	writeTime   atomic.Int64 // see Activity
 
 	backlogSignal chan struct{} // the queue should not wait for the end of Options.CommitInterval
 	flushSignal   chan struct{}
@@ -153,6 +154,21 @@ func (s *Store) GetFreeBytes() int64 { return s.space.getFreeBytes() }
 
 // GetQueuedBytes returns the size of the appends that are not yet complete.
 func (s *Store) GetQueuedBytes() int64 { return s.queuedBytes.Load() }
+
+// Activity shows how near a store is to its disk's limits.
+type Activity struct {
+	WriteTime  time.Duration // total time in writes to the log, without syncs
+	QueueShare float64       // of the write queue's limit, in bytes or records, that is in use
+	IsSpaceLow bool
+}
+
+// GetActivity returns the current values.
+func (s *Store) GetActivity() Activity {
+	return Activity{
+		WriteTime:  time.Duration(s.writeTime.Load()),
+		QueueShare: max(float64(s.queuedBytes.Load())/maxQueuedBytes, float64(len(s.queue))/maxQueuedRecords), IsSpaceLow: s.IsSpaceLow(),
+	}
+}
 
 // GetLogBytes returns the total size of the log files.
 func (s *Store) GetLogBytes() int64 { return s.files.getTotalBytes() }

@@ -1,4 +1,4 @@
-package origin
+package ingest
 
 import (
 	"fmt"
@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -18,18 +17,29 @@ type tableObserver struct {
 	attached map[*attachment]bool
 }
 
+// newObservedTable returns a table that admits new broadcasts up to limit.
 func newObservedTable(limit float64) (*table, *tableObserver) {
 	observer := &tableObserver{statuses: map[string]wire.Status{}, attached: map[*attachment]bool{}}
-	return &table{listener: observer, limit: limit, streams: map[string]*broadcastState{}}, observer
+	return &table{listener: observer, capacity: new(newCapacity(limit/ingestShare + 1e-9)), byName: map[string]*streamState{}}, observer
 }
 
-func (o *tableObserver) setStatus(stream string, status wire.Status) { o.statuses[stream] = status }
-func (o *tableObserver) fence(fenced *attachment, _ string)          { delete(o.attached, fenced) }
+func (o *tableObserver) setStatus(stream *streamState) { o.statuses[stream.name] = stream.Status }
+func (o *tableObserver) release(stream *streamState) {
+	o.statuses[stream.name] = wire.Status{State: wire.StateUnknown}
+}
+func (o *tableObserver) fence(fenced *attachment, _ string) { delete(o.attached, fenced) }
+
+func (t *table) makeRequest(name string, epoch uint32, rate float64, arrivedAt time.Time) *attachment {
+	stream := t.getStream(name, arrivedAt)
+	stream.isLoaded = true
+	return &attachment{stream: stream, broadcast: segment.Broadcast{Epoch: epoch}, isAdmitted: true, rate: rate, arrivedAt: arrivedAt}
+}
 
 func TestInterruptedBroadcastExpiresAfterGracePeriod(t *testing.T) {
 	broadcasts, observer := newObservedTable(1)
-	attached, start := &attachment{stream: "shop", broadcast: segment.Broadcast{Epoch: 1}}, time.Unix(0, 0)
-	broadcasts.open(openRequest{attachment: attached, rate: 1}, start)
+	start := time.Unix(0, 0)
+	attached := broadcasts.makeRequest("shop", 1, 1, start)
+	broadcasts.open(attached, start)
 	broadcasts.detach(attached, false, start)
 	for _, step := range []struct {
 		elapsed      time.Duration
@@ -37,8 +47,8 @@ func TestInterruptedBroadcastExpiresAfterGracePeriod(t *testing.T) {
 		reservedRate float64
 	}{{29 * time.Second, wire.StateInterrupted, 1}, {30 * time.Second, wire.StateExpired, 0}, {time.Minute, wire.StateUnknown, 0}} {
 		broadcasts.expire(start.Add(step.elapsed))
-		if state := observer.statuses["shop"].State; state != step.state || broadcasts.reservedRate != step.reservedRate {
-			t.Fatalf("got state %d and rate %v, expected %+v", state, broadcasts.reservedRate, step)
+		if state := observer.statuses["shop"].State; state != step.state || broadcasts.reserved.rate != step.reservedRate {
+			t.Fatalf("got state %d and rate %v, expected %+v", state, broadcasts.reserved.rate, step)
 		}
 	}
 	if len(broadcasts.streams) != 0 {
@@ -58,23 +68,23 @@ func TestTableKeepsInvariantsUnderRandomEvents(t *testing.T) {
 			switch random.IntN(8) {
 			case 0, 1, 2:
 				epoch := max(highestEpochs[stream], 2) - 1 + random.Uint32N(3)
-				request := openRequest{attachment: &attachment{stream: stream, broadcast: segment.Broadcast{Epoch: epoch}}, rate: 1, isResume: random.IntN(4) == 0}
-				if broadcasts.streams[stream] == nil {
-					request.lowestEpoch = highestEpochs[stream]
-				}
 				// Each request is the oldest, so the queue never precedes it; see queue_test.go.
-				request.arrivedAt = time.Unix(-int64(step), 0)
+				request := broadcasts.makeRequest(stream, epoch, 1, time.Unix(-int64(step), 0))
+				request.isResume = random.IntN(4) == 0
+				if request.stream.State == wire.StatePending { // as the index read would
+					request.stream.lowestEpoch = highestEpochs[stream]
+				}
 				expected := wire.OpenAccepted
 				if epoch < highestEpochs[stream] {
 					expected = wire.OpenSuperseded
-				} else if !request.isResume && !observer.statuses[stream].State.IsOnAir() && broadcasts.reservedRate >= limit {
+				} else if !request.isResume && !observer.statuses[stream].State.IsOnAir() && broadcasts.reserved.rate >= limit {
 					expected = wire.OpenFull
 				}
 				if result := broadcasts.open(request, now); result.Outcome != expected {
 					t.Fatalf("seed %d: result %+v, expected outcome %d", seed, result, expected)
 				} else if result.Outcome == wire.OpenAccepted {
-					highestEpochs[stream], observer.attached[request.attachment] = epoch, true
-					attachments = append(attachments, request.attachment)
+					highestEpochs[stream], observer.attached[request] = epoch, true
+					attachments = append(attachments, request)
 				}
 			case 3, 4, 5:
 				if len(attachments) > 0 {
@@ -84,7 +94,9 @@ func TestTableKeepsInvariantsUnderRandomEvents(t *testing.T) {
 					delete(observer.attached, detached)
 				}
 			case 6:
-				broadcasts.endBroadcast(stream, highestEpochs[stream], now)
+				if state := broadcasts.byName[stream]; state != nil && highestEpochs[stream] > 0 {
+					broadcasts.endBroadcast(state, highestEpochs[stream], now)
+				}
 			case 7:
 				now = now.Add(time.Duration(random.IntN(25)) * time.Second)
 				broadcasts.expire(now)
@@ -99,9 +111,9 @@ func TestTableKeepsInvariantsUnderRandomEvents(t *testing.T) {
 func checkTable(broadcasts *table, observer *tableObserver, highestEpochs map[string]uint32) error {
 	hasWriter := map[string]bool{}
 	for attached := range observer.attached {
-		hasWriter[attached.stream] = true
-		if status := observer.statuses[attached.stream]; attached.broadcast.Epoch != highestEpochs[attached.stream] || status.State < wire.StateLive {
-			return fmt.Errorf("%s has an unfenced writer of epoch %d and status %+v", attached.stream, attached.broadcast.Epoch, status)
+		hasWriter[attached.stream.name] = true
+		if status := observer.statuses[attached.stream.name]; attached.broadcast.Epoch != highestEpochs[attached.stream.name] || status.State < wire.StateLive {
+			return fmt.Errorf("%s has an unfenced writer of epoch %d and status %+v", attached.stream.name, attached.broadcast.Epoch, status)
 		}
 	}
 	onAirCount := 0.0
@@ -113,29 +125,10 @@ func checkTable(broadcasts *table, observer *tableObserver, highestEpochs map[st
 			onAirCount++
 		}
 	}
-	if onAirCount != broadcasts.reservedRate {
-		return fmt.Errorf("%v broadcasts are on air and %v are reserved", onAirCount, broadcasts.reservedRate)
+	if onAirCount != broadcasts.reserved.rate {
+		return fmt.Errorf("%v broadcasts are on air and %v are reserved", onAirCount, broadcasts.reserved.rate)
 	}
 	return nil
-}
-
-func TestDirectPullsRankBelowLeaseHolders(t *testing.T) {
-	for _, test := range []struct {
-		request  wire.Subscribe
-		load     live.Load
-		expected bool
-	}{
-		{wire.Subscribe{}, live.Load{LeasedRate: 50, DirectRate: 24}, true},
-		{wire.Subscribe{Urgent: true}, live.Load{DirectRate: 25}, false},
-		{wire.Subscribe{Urgent: true}, live.Load{LeasedRate: 90}, false},
-		{wire.Subscribe{Slot: "1.0"}, live.Load{LeasedRate: 65, DirectRate: 25}, true},
-		{wire.Subscribe{Slot: "1.0"}, live.Load{LeasedRate: 97}, false},
-		{wire.Subscribe{Slot: "1.0", Urgent: true}, live.Load{LeasedRate: 97}, true},
-	} {
-		if actual := admitSubscription(test.request, test.load, 100); actual != test.expected {
-			t.Errorf("%+v: got %v", test, actual)
-		}
-	}
 }
 
 func TestTakeoverMustFitItsGrantsHeadroom(t *testing.T) {
@@ -158,12 +151,14 @@ func TestTakeoverMustFitItsGrantsHeadroom(t *testing.T) {
 		"reopen beyond a fan-out": {newBroadcast(2, "low", 200, 1800), auth.Headroom{FanOutPercent: 99}, true, wire.OpenFull},
 	} {
 		broadcasts, observer := newObservedTable(1)
-		first, now := &attachment{stream: "shop", broadcast: newBroadcast(1, "low", 100, 900)}, time.Unix(0, 0)
-		broadcasts.open(openRequest{attachment: first, rate: 1}, now)
+		now := time.Unix(0, 0)
+		first, second := broadcasts.makeRequest("shop", 1, 1, now), broadcasts.makeRequest("shop", 2, 1, now)
+		first.broadcast, second.broadcast, second.headroom = newBroadcast(1, "low", 100, 900), test.next, test.headroom
+		broadcasts.open(first, now)
 		if test.isInterrupted {
 			broadcasts.detach(first, false, now)
 		}
-		result := broadcasts.open(openRequest{attachment: &attachment{stream: "shop", broadcast: test.next}, rate: 1, headroom: test.headroom}, now)
+		result := broadcasts.open(second, now)
 		if isReplaced := observer.statuses["shop"].Broadcast.Epoch == 2; result.Outcome != test.expected || isReplaced != (test.expected == wire.OpenAccepted) {
 			t.Errorf("%s: got %+v and status %+v, expected outcome %d", name, result, observer.statuses["shop"], test.expected)
 		}

@@ -1,8 +1,6 @@
-package origin
+package ingest
 
 import (
-	"sync"
-
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -10,13 +8,12 @@ import (
 // recentDigestCount segments span live.Retention even at the shortest duration that the rate limit allows.
 const recentDigestCount = 16
 
-// liveFilter decides which of a stream's segments are shown. Every attachment of the stream uses it, each on its
-// connection's goroutine.
+// liveFilter decides which of a stream's segments are shown, over all its attachments and epochs.
 type liveFilter struct {
-	mutex   sync.Mutex
+	newest  segment.Sequence
 	limiter wire.StreamLimiter
-	// recent holds, for each index modulo its length, the highest sequence that was cut or repaired. It covers
-	// segments that the store's index lacks because they are being written or did not fit on the disk.
+	// recent holds, for each index modulo its length, the highest sequence that was cut, repaired or found on
+	// the disk, so that a comparison needs no disk read.
 	recent [recentDigestCount]struct {
 		sequence segment.Sequence
 		digest   uint64
@@ -32,13 +29,14 @@ const (
 	comparisonUnknown // it is too old to be compared
 )
 
-// recordDigestLocked keeps the first digest of each recent sequence.
-func (f *liveFilter) recordDigestLocked(sequence segment.Sequence, digest uint64) comparison {
+// recordDigest keeps the first digest of each recent sequence.
+func (f *liveFilter) recordDigest(sequence segment.Sequence, digest uint64) comparison {
+	f.newest = max(f.newest, sequence)
 	switch entry := &f.recent[sequence.Index()%recentDigestCount]; {
+	case f.newest-sequence >= recentDigestCount:
+		return comparisonUnknown
 	case sequence > entry.sequence:
 		entry.sequence, entry.digest = sequence, digest
-	case sequence < entry.sequence:
-		return comparisonUnknown
 	case digest != entry.digest:
 		return comparisonConflict
 	}

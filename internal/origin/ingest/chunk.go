@@ -1,0 +1,144 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// descriptionInterval is the number of segments after which the description is appended again,
+	// which rewrites it if retention has deleted it.
+	descriptionInterval = 60
+	// maxHeldSegments bounds the segments that wait for a stream's index read. Repair or a resend supplies older ones.
+	maxHeldSegments = 8
+)
+
+// cutSegment is a complete segment on its way to the live table and the disk.
+type cutSegment struct {
+	set        segment.Set
+	record     *store.Record
+	endedAt    time.Time // end of capture, on the local clock
+	isBackfill bool
+}
+
+// handleChunk returns an error if the broadcast is invalid.
+func (g *Gateway) handleChunk(attached *attachment, prefix wire.ChunkPrefix) error {
+	if g.chunk.Anchor.Index > history.MaxSegmentIndex {
+		return fmt.Errorf("segment index %d exceeds the limit %d", g.chunk.Anchor.Index, uint32(history.MaxSegmentIndex))
+	}
+	set, err := attached.cutter.Add(&g.chunk)
+	cut := cutSegment{set: set, isBackfill: prefix.Backfill}
+	if set != nil {
+		// Time spent in the gateway's queue, in socket buffers or in a pause of this process shows as staleness.
+		cut.endedAt = g.hall.options.Now().Add(-prefix.Age - max(g.conn.GetStaleness()-link.DefaultHeartbeatInterval, 0))
+		cut.record = history.EncodeSegment(attached.stream.name, set)
+		if size := cut.record.Size(); size > store.MaxRecordBytes {
+			err = fmt.Errorf("segment %v has %d bytes in all renditions, limit %d", set[0].Sequence, size, store.MaxRecordBytes)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	g.hall.mutex.Lock()
+	defer g.hall.mutex.Unlock()
+	if attached.isAdmitted = true; set != nil {
+		g.hall.handleSegmentLocked(attached, cut)
+	}
+	return nil
+}
+
+// handleSegmentLocked shows cut to relays and stores it, unless this hall has other bytes under its sequence.
+func (h *Hall) handleSegmentLocked(attached *attachment, cut cutSegment) {
+	switch attached.state {
+	case attachmentOpening:
+		attached.held = append(attached.held[max(len(attached.held)+1-maxHeldSegments, 0):], cut)
+		return
+	case attachmentStopped:
+		return
+	}
+	stream, sequence, now := attached.stream, cut.set[0].Sequence, h.options.Now()
+	switch result, age := stream.filter.recordDigest(sequence, cut.record.Digest), now.Sub(cut.endedAt); {
+	case result == comparisonConflict:
+		h.refuseConflictLocked(attached, sequence)
+		return
+	case result == comparisonUnknown || cut.isBackfill || age >= live.Retention:
+	// A repeat, as after a resume, is not forwarded and so costs nothing.
+	case stream.live.IsNew(sequence, 0) && !stream.filter.limiter.Charge(cut.set, attached.broadcast.Renditions, now):
+		h.metrics.throttledSegments.Inc()
+	default:
+		stream.live.Publish(cut.set, age)
+	}
+	if attached.needsDescription || sequence.Index()%descriptionInterval == descriptionInterval-1 {
+		h.appendDescriptionLocked(attached)
+	}
+	h.appendSegmentLocked(attached, cut.record)
+}
+
+func (h *Hall) refuseConflictLocked(attached *attachment, sequence segment.Sequence) {
+	h.stopAttachmentLocked(attached, wire.OpenInvalid, fmt.Sprintf("segment %v of stream %q is stored with different bytes", sequence, attached.stream.name))
+}
+
+func (h *Hall) appendDescriptionLocked(attached *attachment) {
+	stream := attached.stream
+	attached.needsDescription = false
+	h.appendLocked(stream, history.EncodeDescription(stream.name, &attached.broadcast), func(err error) {
+		if errors.Is(err, store.ErrConflict) {
+			h.stopAttachmentLocked(attached, wire.OpenInvalid, fmt.Sprintf("epoch %d of stream %q is stored with other renditions or another format", attached.broadcast.Epoch, stream.name))
+		} else if err != nil {
+			attached.needsDescription = true
+		}
+	})
+}
+
+// appendSegmentLocked reports Stored once record is durable. If the disk is full or saturated it reports
+// nothing; the gateway's Query then finds the segment missing, and repair or a resend supplies it.
+func (h *Hall) appendSegmentLocked(attached *attachment, record *store.Record) {
+	sequence, digest, cutAt := segment.Sequence(record.Sequence), record.Digest, h.options.Now()
+	attached.writing = append(attached.writing, sequence.Index())
+	for _, query := range attached.queries {
+		query.written = append(query.written, sequence.Index())
+	}
+	h.appendLocked(attached.stream, record, func(err error) {
+		position := slices.Index(attached.writing, sequence.Index())
+		attached.writing = slices.Delete(attached.writing, position, position+1)
+		h.metrics.countSegment(err, h.options.Now().Sub(cutAt))
+		if errors.Is(err, store.ErrConflict) {
+			h.refuseConflictLocked(attached, sequence)
+		} else if err == nil {
+			attached.stream.lastStored = max(attached.stream.lastStored, sequence)
+			if attached.state == attachmentAccepted {
+				attached.gateway.conn.SendLazily(wire.Stored{ID: attached.id, Index: sequence.Index(), Digest: digest})
+			}
+		}
+	})
+}
+
+// appendLocked calls doneLocked exactly once, with the mutex held, and announces a durable record.
+func (h *Hall) appendLocked(stream *streamState, record *store.Record, doneLocked func(error)) {
+	key, startedAt := store.Key{Stream: stream.id, Sequence: record.Sequence}, h.options.Now()
+	err := h.options.Store.Append(record, func(err error) {
+		if err == nil {
+			h.options.HandleDurable(key)
+		}
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		stream.unsyncedCount--
+		h.capacity.disk.finishAppend(h.options.Now(), startedAt)
+		doneLocked(err)
+	})
+	if err != nil {
+		doneLocked(err)
+		return
+	}
+	stream.unsyncedCount++
+	h.capacity.disk.startAppend(startedAt)
+}

@@ -1,0 +1,239 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// A broadcast's reservation assumes this many chunks a second, each with this much framing.
+const (
+	nominalChunkRate = 4
+	chunkOverhead    = 67
+)
+
+// Link is the part of link.Conn that a hall uses. No method blocks.
+type Link interface {
+	Send(wire.Message)
+	SendLazily(wire.Message)
+	GetStaleness() time.Duration
+}
+
+// attachmentState only rises.
+type attachmentState uint8
+
+const (
+	attachmentOpening attachmentState = iota // the stream's index read is in progress
+	attachmentAccepted
+	attachmentStopped // refused or closed; nothing more is reported
+)
+
+// attachment is one broadcast opened on one gateway connection.
+type attachment struct {
+	id        uint64
+	gateway   *Gateway
+	stream    *streamState
+	broadcast segment.Broadcast
+	rate      float64 // declared wire bytes per second
+	isResume  bool
+	arrivedAt time.Time
+	headroom  auth.Headroom
+
+	cutter *segment.Cutter // owned by Gateway.HandleFrame
+
+	// Guarded by Hall.mutex.
+	state attachmentState
+	// isAdmitted is false until a resume or a segment shows that the other hall has not refused it.
+	isAdmitted       bool
+	needsDescription bool         // the last append of the description failed
+	held             []cutSegment // cut in attachmentOpening
+	writing          []uint32     // indexes whose append is in progress
+	queries          []*pendingQuery
+}
+
+// Gateway is the hall's end of one gateway's link. Calls of its methods must not overlap; those of different gateways
+// verify signatures and copy chunks in parallel.
+type Gateway struct {
+	hall        *Hall
+	peerID      string
+	conn        Link
+	attachments map[uint64]*attachment
+	chunk       segment.Chunk
+}
+
+// AddGateway returns the state of a new link. Close must follow the link's end.
+func (h *Hall) AddGateway(peerID string, conn Link) *Gateway {
+	g := &Gateway{hall: h, peerID: peerID, conn: conn, attachments: map[uint64]*attachment{}}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.gateways = append(h.gateways, g)
+	return g
+}
+
+// Close interrupts the broadcasts that have no other link.
+func (g *Gateway) Close() {
+	for _, id := range slices.Sorted(maps.Keys(g.attachments)) {
+		g.closeAttachment(id, false, closeLinkLost)
+	}
+	g.hall.mutex.Lock()
+	defer g.hall.mutex.Unlock()
+	g.hall.gateways = slices.DeleteFunc(g.hall.gateways, func(other *Gateway) bool { return other == g })
+}
+
+// HandleFrame returns an error only for a malformed frame, which must end the link.
+func (g *Gateway) HandleFrame(frame wire.Frame) error {
+	switch frame.Type {
+	case wire.TypeOpen:
+		request, err := wire.ParseOpen(frame)
+		if err == nil {
+			g.handleOpen(request)
+		}
+		return err
+	case wire.TypeChunk:
+		prefix, err := wire.ParseChunk(frame, &g.chunk)
+		if attached := g.attachments[prefix.ID]; attached != nil {
+			if err == nil {
+				err = g.handleChunk(attached, prefix)
+			}
+			if err != nil {
+				g.hall.mutex.Lock()
+				defer g.hall.mutex.Unlock()
+				g.hall.stopAttachmentLocked(attached, wire.OpenInvalid, err.Error())
+			}
+		}
+	case wire.TypeQuery:
+		query, err := wire.ParseQuery(frame)
+		if attached := g.attachments[query.ID]; err == nil && attached != nil {
+			g.hall.handleQuery(attached, query)
+		}
+		return err
+	case wire.TypeClose:
+		request, err := wire.ParseClose(frame)
+		if err == nil {
+			g.closeAttachment(request.ID, request.Ended, closeRequested)
+		}
+		return err
+	}
+	return nil
+}
+
+func (g *Gateway) handleOpen(request wire.Open) {
+	h := g.hall
+	g.closeAttachment(request.ID, false, closeRequested)
+	grant, err := h.verifyOpen(request)
+	if err != nil {
+		h.sendOpenResult(g, request.ID, wire.OpenResult{Outcome: wire.OpenInvalid, Message: err.Error()})
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	isKnown := h.table.byName[grant.Stream] != nil
+	if !isKnown && !request.Resume && h.loadingCount >= maxLoadingCount {
+		message := fmt.Sprintf("the index reads of %d streams wait for the origin's disk", h.loadingCount)
+		h.sendOpenResult(g, request.ID, wire.OpenResult{Outcome: wire.OpenFull, Limit: wire.LimitDiskRate, RetryAfter: minRetryHint, Message: message})
+		return
+	}
+	opened := &attachment{
+		id: request.ID, gateway: g, stream: h.table.getStream(grant.Stream, h.options.Now()), broadcast: request.Broadcast,
+		rate:     budget.GetWireRate(request.Broadcast.SumBitrates(), nominalChunkRate, chunkOverhead),
+		isResume: request.Resume, isAdmitted: request.Resume, arrivedAt: request.ArrivedAt, headroom: grant.Headroom,
+		cutter: segment.NewCutter(request.Broadcast),
+	}
+	g.attachments[opened.id] = opened
+	if opened.stream.isLoaded {
+		h.decideOpenLocked(opened)
+		return
+	}
+	opened.stream.opening = append(opened.stream.opening, opened)
+	if !isKnown {
+		h.startLoadLocked(opened.stream)
+	}
+}
+
+func (h *Hall) verifyOpen(request wire.Open) (auth.Grant, error) {
+	grant, err := h.options.Keys.VerifyGrant(request.Grant)
+	if err != nil {
+		return grant, err
+	}
+	if err := errors.Join(segment.ValidateStreamName(grant.Stream), request.Broadcast.Validate()); err != nil {
+		return grant, err
+	}
+	if request.Broadcast.Epoch != grant.Epoch {
+		return grant, fmt.Errorf("the broadcast has epoch %d, and its grant has epoch %d", request.Broadcast.Epoch, grant.Epoch)
+	}
+	if view := h.options.GetView(); view != nil {
+		if shard := topology.GetShard(grant.Stream, max(view.ShardCount, 1)); shard != h.options.Node.Shard {
+			return grant, fmt.Errorf("stream %q belongs to shard %d, and this origin is shard %d", grant.Stream, shard, h.options.Node.Shard)
+		}
+	}
+	return grant, nil
+}
+
+// decideOpenLocked answers the Open of a loaded stream. The mutex keeps the answer ahead of that of a concurrent takeover.
+func (h *Hall) decideOpenLocked(opened *attachment) {
+	stream := opened.stream
+	if view := h.options.GetView(); view != nil {
+		stream.lowestEpoch = max(stream.lowestEpoch, view.Terminated[stream.name]+1)
+	}
+	result := h.table.open(opened, h.options.Now())
+	if result.Outcome == wire.OpenSuperseded {
+		result.Outcome = h.classifyFence(opened)
+	}
+	h.sendOpenResult(opened.gateway, opened.id, result)
+	held := opened.held
+	if opened.held = nil; result.Outcome != wire.OpenAccepted {
+		opened.state = attachmentStopped
+		return
+	}
+	opened.state = attachmentAccepted
+	h.options.HandleAttach(opened.rate)
+	h.appendDescriptionLocked(opened)
+	for _, cut := range held {
+		h.handleSegmentLocked(opened, cut)
+	}
+}
+
+func (h *Hall) sendOpenResult(g *Gateway, id uint64, result wire.OpenResult) {
+	result.ID = id
+	g.conn.Send(result)
+	h.metrics.countOpen(result)
+}
+
+// stopAttachmentLocked tells the gateway, once, that the attachment is over.
+func (h *Hall) stopAttachmentLocked(stopped *attachment, outcome wire.OpenOutcome, message string) {
+	if stopped.state != attachmentStopped {
+		stopped.gateway.conn.Send(wire.OpenResult{ID: stopped.id, Outcome: outcome, Message: message})
+		h.detachLocked(stopped, false, outcomeLabels[outcome])
+	}
+}
+
+func (g *Gateway) closeAttachment(id uint64, isEnded bool, reason string) {
+	closed := g.attachments[id]
+	if closed == nil {
+		return
+	}
+	delete(g.attachments, id)
+	g.hall.mutex.Lock()
+	defer g.hall.mutex.Unlock()
+	if closed.state != attachmentStopped {
+		g.hall.detachLocked(closed, isEnded, reason)
+	}
+}
+
+func (h *Hall) detachLocked(detached *attachment, isEnded bool, reason string) {
+	detached.state, detached.held = attachmentStopped, nil
+	if h.table.detach(detached, isEnded, h.options.Now()) {
+		reason = closeFinished
+		h.appendLocked(detached.stream, history.EncodeMarker(detached.stream.name, detached.broadcast.Epoch, history.EndIndex), func(error) {})
+	}
+	h.metrics.closes.WithLabelValues(reason).Inc()
+}

@@ -1,0 +1,182 @@
+// Package ingest holds an origin's decisions about broadcasts. It fences and admits them, cuts their chunks into
+// segments, shows each segment to relays at once, and reports it to the gateway once it is durable.
+//
+// It starts no goroutine and waits for nothing, the disk included, and its actions do not depend on the order of a map.
+// It is safe for concurrent use. Package origin connects it to links, timers and the store.
+package ingest
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/resource"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// TickInterval is the period of Hall.Tick.
+const TickInterval = 240 * time.Millisecond
+
+// Index is the part of store.Store that may read the disk. After an error the store has failed, and the process exits.
+type Index interface {
+	List(keys store.Range, limit int) ([]store.Entry, error)
+	FindFloor(limit store.Key) (sequence uint64, found bool, err error)
+}
+
+// Store is a hall's access to its disk. No method blocks, or calls its argument before it returns.
+type Store interface {
+	Append(record *store.Record, done func(error)) error
+	// ReadIndex calls read later, where it may wait for the disk.
+	ReadIndex(read func(Index))
+}
+
+// Options configures a Hall. No function may block or call the Hall.
+type Options struct {
+	Node            topology.Node // Shard and IngressRate
+	Keys            *auth.Keys
+	Store           Store
+	LiveTable       *live.Table
+	Now             func() time.Time
+	GetView         func() *topology.View
+	IsPeerReachable func() bool        // the hall is copying from the other one
+	HandleAttach    func(rate float64) // a broadcast of rate wire bytes per second has attached
+	HandleDurable   func(store.Key)    // a record from a gateway is durable
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer // may be nil
+}
+
+// Hall is the state of one origin's broadcasts.
+type Hall struct {
+	options Options
+	metrics metrics
+
+	mutex        sync.Mutex
+	table        table
+	capacity     capacity
+	gateways     []*Gateway
+	loadingCount int // streams whose index read is in progress
+}
+
+// New returns a hall that knows no broadcast. It learns what the disk holds of a stream when that is first opened.
+func New(options Options) *Hall {
+	h := &Hall{options: options, metrics: newMetrics(options.Registerer), capacity: newCapacity(options.Node.IngressRate)}
+	h.table = table{listener: h, capacity: &h.capacity, byName: map[string]*streamState{}}
+	return h
+}
+
+// Observations are the measurements of one tick. A zero field sets no limit.
+type Observations struct {
+	Resources     resource.Sample
+	Subscriptions int
+	EgressRate    float64 // promised to subscriptions, in wire bytes per second
+	Disk          store.Activity
+}
+
+// Tick applies timeouts and measurements, and returns how far live work leaves resources to other work.
+func (h *Hall) Tick(observations Observations) Utilization {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	now := h.options.Now()
+	h.table.expire(now)
+	lateCount := 0
+	for _, gateway := range h.gateways {
+		if gateway.conn.GetStaleness() > lateLinkStaleness {
+			lateCount++
+		}
+	}
+	return h.capacity.observe(now, observations, h.table.attached, 2*lateCount > len(h.gateways))
+}
+
+// ApplyView ends the broadcasts that an operator has terminated.
+func (h *Hall) ApplyView(view *topology.View) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(view.Terminated)) {
+		if stream := h.table.byName[name]; stream != nil && h.table.fenceBelow(stream, view.Terminated[name]+1, wire.StateEnded, h.options.Now()) {
+			h.appendLocked(stream, history.EncodeMarker(name, stream.Broadcast.Epoch, history.TerminationIndex), func(error) {})
+		}
+	}
+}
+
+// ApplyRepairedRecord applies a takeover, an end or a segment that only the peer hall was told of, once it is durable here.
+func (h *Hall) ApplyRepairedRecord(record *store.Record) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	stream, sequence, now := h.table.byName[record.Stream], segment.Sequence(record.Sequence), h.options.Now()
+	if stream == nil {
+		return
+	}
+	h.table.fenceBelow(stream, sequence.Epoch(), wire.StateInterrupted, now)
+	switch index := sequence.Index(); {
+	case index == history.EndIndex:
+		h.table.endBroadcast(stream, sequence.Epoch(), now)
+	case index == history.TerminationIndex:
+		h.table.fenceBelow(stream, sequence.Epoch()+1, wire.StateEnded, now)
+	case index <= history.MaxSegmentIndex:
+		stream.recordStored(sequence, record.Digest)
+	}
+}
+
+// setStatus implements tableListener.
+func (h *Hall) setStatus(stream *streamState) {
+	status := stream.Status
+	h.options.Logger.Debug("broadcast changed state", "stream", stream.name, "epoch", status.Broadcast.Epoch, "state", status.State)
+	if stream.live == nil {
+		stream.live = h.options.LiveTable.Acquire(stream.name)
+	}
+	// The last segments may have come too late to be shown.
+	if !status.State.IsOnAir() && stream.lastStored.Epoch() == status.Broadcast.Epoch {
+		status.LastSequence = stream.lastStored
+	}
+	stream.live.SetStatus(status)
+}
+
+// release implements tableListener.
+func (h *Hall) release(stream *streamState) {
+	if stream.live != nil {
+		stream.live.Release()
+	}
+}
+
+// fence implements tableListener.
+func (h *Hall) fence(fenced *attachment, reason string) {
+	h.options.Logger.Info("broadcast fenced", "stream", fenced.stream.name, "epoch", fenced.broadcast.Epoch, "gateway", fenced.gateway.peerID)
+	h.stopAttachmentLocked(fenced, h.classifyFence(fenced), reason)
+}
+
+// classifyFence tells an operator's order from a takeover. The gateway cannot: its view may be older than this one.
+func (h *Hall) classifyFence(fenced *attachment) wire.OpenOutcome {
+	if view := h.options.GetView(); view != nil && fenced.broadcast.Epoch <= view.Terminated[fenced.stream.name] {
+		return wire.OpenTerminated
+	}
+	return wire.OpenSuperseded
+}
+
+// FillReport sets the fields of report that concern broadcasts.
+func (h *Hall) FillReport(report *topology.Report, includeStreams bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	reserved := h.table.reserved
+	report.Limit, report.GatewayRate, report.Broadcasters = ingestShare*h.capacity.ingressRate, reserved.rate, reserved.count
+	report.AckBacklog, report.ReserveFree = h.capacity.disk.unsyncedCount, max(h.capacity.ingressRate-reserved.rate, 0)
+	freeRate, _ := h.capacity.getFreeRate(h.options.Now(), reserved, broadcastLoad{reserved.count + 1, max(reserved.rate, 1)}, ingestShare)
+	report.Free = max(freeRate, 0)
+	if !includeStreams {
+		return
+	}
+	for _, stream := range h.table.streams {
+		if stream.State.IsOnAir() {
+			report.Streams = append(report.Streams, topology.StreamReport{Stream: stream.name, Epoch: stream.Broadcast.Epoch, Interrupted: stream.State == wire.StateInterrupted})
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package ingest
+
+import (
+	"math"
+
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/segment"
+)
+
+// maxLoadingCount bounds the index reads that new broadcasts can have waiting. Resumes are bounded by their admission.
+const maxLoadingCount = 4096
+
+// storedSummary is what a hall needs to know of a stream's stored records.
+type storedSummary struct {
+	lowestEpoch uint32
+	recent      []store.Entry // the last segments of the highest epoch
+}
+
+// startLoadLocked reads the summary of stream, and then answers the opens that wait for it. Records that repair
+// stores meanwhile reach stream through ApplyRepairedRecord.
+func (h *Hall) startLoadLocked(stream *streamState) {
+	h.loadingCount++
+	h.options.Store.ReadIndex(func(index Index) {
+		summary, err := readSummary(index, stream.id)
+		if err != nil {
+			return
+		}
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.loadingCount--
+		stream.isLoaded, stream.lowestEpoch = true, max(stream.lowestEpoch, summary.lowestEpoch)
+		for _, listed := range summary.recent {
+			stream.recordStored(segment.Sequence(listed.Key.Sequence), listed.Digest)
+		}
+		opening := stream.opening
+		stream.opening = nil
+		for _, opened := range opening {
+			h.decideOpenLocked(opened)
+		}
+	})
+}
+
+func readSummary(index Index, stream store.StreamID) (summary storedSummary, err error) {
+	highest, isFound, err := index.FindFloor(store.Key{Stream: stream, Sequence: math.MaxUint64})
+	if !isFound || err != nil {
+		return summary, err
+	}
+	epoch := segment.Sequence(highest).Epoch()
+	terminations, err := index.List(history.NewKey(stream, epoch, history.TerminationIndex).Range(), 1)
+	if summary.lowestEpoch = epoch + uint32(len(terminations)); err != nil {
+		return summary, err
+	}
+	// Lower epochs are fenced, so their segments are never compared.
+	floor, _, err := index.FindFloor(history.NewKey(stream, epoch, history.MaxSegmentIndex))
+	if last := segment.Sequence(floor); err == nil && last.Epoch() == epoch {
+		first := floor - uint64(min(last.Index(), recentDigestCount-1))
+		summary.recent, err = index.List(store.Range{Stream: stream, First: first, Last: floor}, recentDigestCount)
+	}
+	return summary, err
+}

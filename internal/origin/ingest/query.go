@@ -1,0 +1,77 @@
+package ingest
+
+import (
+	"slices"
+
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// maxPendingQueries bounds one attachment's index reads. The gateway repeats a query that gets no answer.
+const maxPendingQueries = 16
+
+// pendingQuery is a query of the indexes from first to before end.
+type pendingQuery struct {
+	first, end uint32
+	// written holds every index whose append overlaps the index read, so that one that completes in between is in either.
+	written []uint32
+}
+
+// handleQuery answers from the index, which holds durable records only.
+func (h *Hall) handleQuery(attached *attachment, request wire.Query) {
+	end := uint32(min(uint64(request.First)+uint64(request.Count), history.MaxSegmentIndex+1))
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if end <= request.First || attached.state != attachmentAccepted || len(attached.queries) >= maxPendingQueries {
+		return
+	}
+	query := &pendingQuery{first: request.First, end: end, written: slices.Clone(attached.writing)}
+	keys := history.NewKey(attached.stream.id, attached.broadcast.Epoch, query.first).Range()
+	keys.Last += uint64(end - query.first - 1)
+	if keys.First > uint64(attached.stream.lastStored) { // the segments that viewers wait for need no disk
+		h.answerQueryLocked(attached, query, nil)
+		return
+	}
+	attached.queries = append(attached.queries, query)
+	h.options.Store.ReadIndex(func(index Index) {
+		entries, err := index.List(keys, wire.MaxQueryCount)
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		attached.queries = slices.DeleteFunc(attached.queries, func(other *pendingQuery) bool { return other == query })
+		if err == nil && attached.state == attachmentAccepted {
+			h.answerQueryLocked(attached, query, entries)
+		}
+	})
+}
+
+func (h *Hall) answerQueryLocked(attached *attachment, query *pendingQuery, entries []store.Entry) {
+	conn := attached.gateway.conn
+	missing := wire.Missing{ID: attached.id, Repairable: h.options.IsPeerReachable()}
+	sendMissing := func() {
+		if missing.Count > 0 {
+			conn.Send(missing)
+			missing.Count = 0
+		}
+	}
+	for index := query.first; index < query.end; index++ {
+		var listed *store.Entry
+		if len(entries) > 0 && uint32(entries[0].Key.Sequence) == index {
+			listed, entries = &entries[0], entries[1:]
+		}
+		switch {
+		case listed != nil && listed.State != store.Damaged:
+			sendMissing()
+			conn.Send(wire.Stored{ID: attached.id, Index: index, Digest: listed.Digest})
+		// A segment that is being written gets its Stored without asking. Calling it missing would
+		// make broadcasters resend to a disk that is already behind.
+		case slices.Contains(query.written, index):
+			sendMissing()
+		case missing.Count == 0:
+			missing.First, missing.Count = index, 1
+		default:
+			missing.Count++
+		}
+	}
+	sendMissing()
+}
