@@ -1,6 +1,7 @@
 package network
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -8,6 +9,8 @@ import (
 	"os/exec"
 	"runtime"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // Loopback ports lie below the ephemeral ranges of Linux and macOS, so that no
@@ -22,14 +25,13 @@ var loopbackAddress = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 type loopback struct {
 	mutex     sync.Mutex
 	nextBlock int
+	// reservations holds a listener on the last port of each attached block, which keeps other networks from taking it.
+	reservations []net.Listener
 }
-
-// sharedLoopback keeps the clusters of one process from probing the same free ports. Its random start keeps processes apart.
-var sharedLoopback = &loopback{nextBlock: rand.IntN(loopbackBlockCount)}
 
 // NewLoopback returns a network on 127.0.0.1 that needs no privileges. It
 // ignores the rates given to Attach.
-func NewLoopback() Network { return sharedLoopback }
+func NewLoopback() Network { return &loopback{nextBlock: rand.IntN(loopbackBlockCount)} }
 
 func (l *loopback) Attach(index int, _ Rates) (Link, error) {
 	l.mutex.Lock()
@@ -39,21 +41,51 @@ func (l *loopback) Attach(index int, _ Rates) (Link, error) {
 		firstPort := uint16(firstLoopbackPort + l.nextBlock*ListenPortCount)
 		l.nextBlock = (l.nextBlock + 1) % loopbackBlockCount
 		endpoint := Endpoint{Address: loopbackAddress, FirstPort: firstPort, LastPort: firstPort + ListenPortCount - 1}
-		if err = probePorts(endpoint); err == nil {
+		var reservation net.Listener
+		if reservation, err = reservePorts(endpoint); err == nil {
+			l.reservations = append(l.reservations, reservation)
 			return loopbackLink{endpoint}, nil
 		}
 	}
 	return nil, fmt.Errorf("no free loopback ports for node %d: %w", index, err)
 }
 
-func probePorts(endpoint Endpoint) error {
-	for offset := range ListenPortCount {
-		listener, err := net.Listen("tcp", endpoint.GetListenAddress(offset))
-		if err != nil {
-			return err
-		}
-		listener.Close()
+// reservePorts listens on the endpoint's last port, and then checks that the others are free.
+func reservePorts(endpoint Endpoint) (net.Listener, error) {
+	reservation, err := net.Listen("tcp", endpoint.GetListenAddress(ListenPortCount-1))
+	if err != nil {
+		return nil, err
 	}
+	for offset := range ListenPortCount - 1 {
+		if err := probePort(int(endpoint.FirstPort) + offset); err != nil {
+			reservation.Close()
+			return nil, err
+		}
+	}
+	return reservation, nil
+}
+
+// probePort binds without listening. A child that is forked meanwhile holds a copy of the socket
+// until it executes, and a listening copy would make the node's own bind fail.
+func probePort(port int) error {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(descriptor)
+	unix.CloseOnExec(descriptor)
+	return errors.Join(
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
+		unix.Bind(descriptor, &unix.SockaddrInet4{Addr: loopbackAddress.As4(), Port: port}))
+}
+
+func (l *loopback) Close() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, reservation := range l.reservations {
+		reservation.Close()
+	}
+	l.reservations = nil
 	return nil
 }
 
@@ -66,7 +98,6 @@ func (*loopback) AddFloodAddresses() (netip.Prefix, error) {
 }
 
 func (*loopback) GetLauncherAddress() netip.Addr { return loopbackAddress }
-func (*loopback) Close() error                   { return nil }
 
 type loopbackLink struct{ endpoint Endpoint }
 

@@ -21,7 +21,7 @@ const (
 )
 
 // ListenPortCount is the number of consecutive ports, from
-// Endpoint.FirstPort, on which a node may listen. FirstPort is a multiple of it.
+// Endpoint.FirstPort, of which a node may listen on all but the last. FirstPort is a multiple of it.
 const ListenPortCount = 8
 
 // PublicPortOffset is the listener by which clients identify a node.

@@ -37,7 +37,9 @@ type mockStream struct {
 
 // listenAsRelay listens on a public port of its own block, by which the clients tell relays apart.
 func listenAsRelay(t *testing.T) net.Listener {
-	link, err := network.NewLoopback().Attach(0, network.Rates{})
+	loopback := network.NewLoopback()
+	t.Cleanup(func() { loopback.Close() })
+	link, err := loopback.Attach(0, network.Rates{})
 	if err != nil {
 		t.Fatal(err)
 	}
