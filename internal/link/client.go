@@ -26,7 +26,7 @@ type Client struct {
 
 // Run dials, serves and redials with backoff until ctx ends.
 func (c Client) Run(ctx context.Context) {
-	delay := minRedialDelay
+	failureCount := 0
 	for ctx.Err() == nil {
 		if address := c.GetAddress(); address != "" {
 			if conn, err := Dial(ctx, address, c.PeerRole, c.Service, c.Options); err == nil {
@@ -34,13 +34,19 @@ func (c Client) Run(ctx context.Context) {
 				c.Serve(conn)
 				stop()
 				conn.Close()
-				delay = minRedialDelay
+				failureCount = 0
 			}
 		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(delay/2 + rand.N(delay/2)):
+		case <-time.After(ComputeRedialDelay(failureCount, rand.Float64())):
 		}
-		delay = min(2*delay, maxRedialDelay)
+		failureCount++
 	}
+}
+
+// ComputeRedialDelay returns the delay before the next dial, after failureCount earlier delays without a
+// connection. jitter is uniform in [0, 1).
+func ComputeRedialDelay(failureCount int, jitter float64) time.Duration {
+	return time.Duration(float64(min(minRedialDelay<<min(failureCount, 8), maxRedialDelay)) * (1 + jitter) / 2)
 }

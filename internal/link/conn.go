@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
@@ -20,6 +19,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -37,14 +37,9 @@ const (
 
 const (
 	// DefaultHeartbeatInterval suits a peer that judges this end by IsHealthy.
-	DefaultHeartbeatInterval = 200 * time.Millisecond
+	DefaultHeartbeatInterval = timing.LinkHeartbeatInterval
 	// StalenessLimit allows one heartbeat interval and one TCP retransmission.
-	StalenessLimit = 550 * time.Millisecond
-
-	defaultTimeout    = 3 * time.Second
-	lateTimeoutFactor = 3
-	// clockDriftLimit is how fast two monotonic clocks may diverge.
-	clockDriftLimit = 0.001
+	StalenessLimit = timing.LinkStalenessLimit
 )
 
 // Options configures one end of a connection.
@@ -82,14 +77,7 @@ type Conn struct {
 	closed    chan struct{}
 	closeErr  error
 
-	// Owned by the receiving goroutine: the least observed (local clock - peer clock), and when it was updated.
-	clockOffset   time.Duration
-	clockOffsetAt time.Duration
-	// freshAt is when, since openedAt, the latest heartbeat would have arrived on an idle path.
-	freshAt       atomic.Int64
-	heardAt       atomic.Int64 // when it really arrived
-	peerStatus    atomic.Uint64
-	peerStaleness atomic.Int64
+	health Health
 }
 
 func newConn(socket net.Conn, wrap func(net.Conn) *tls.Conn) *Conn {
@@ -104,12 +92,9 @@ func newConn(socket net.Conn, wrap func(net.Conn) *tls.Conn) *Conn {
 // start begins heartbeats and writes, once the hello frames are exchanged.
 func (c *Conn) start(options Options, peerClock time.Duration) {
 	options.HeartbeatInterval = cmp.Or(options.HeartbeatInterval, DefaultHeartbeatInterval)
-	options.Timeout = cmp.Or(options.Timeout, defaultTimeout)
+	options.Timeout = cmp.Or(options.Timeout, timing.LinkTimeout)
 	c.options = options
-	c.clockOffsetAt = time.Since(c.openedAt)
-	c.clockOffset = c.clockOffsetAt - peerClock
-	c.freshAt.Store(int64(c.clockOffsetAt))
-	c.heardAt.Store(int64(c.clockOffsetAt))
+	c.health.Start(c.getClock(), peerClock)
 	c.socket.SetDeadline(time.Time{})
 	c.socket.BeginCoalescing()
 	if options.BatchReads {
@@ -124,20 +109,14 @@ func (c *Conn) start(options Options, peerClock time.Duration) {
 
 // sendHeartbeat also enforces Options.Timeout. All of a process's links send theirs in one wake-up.
 func (c *Conn) sendHeartbeat() {
-	// A path that is late but moving gets longer than a silent one: on a machine that is short of CPU, redialling makes things worse.
-	silence := time.Since(c.openedAt) - time.Duration(c.heardAt.Load())
-	if staleness := c.GetStaleness(); silence > c.options.Timeout || staleness > lateTimeoutFactor*c.options.Timeout {
-		c.closeWithError(fmt.Errorf("peer %s is %v behind", c.PeerID, staleness.Round(time.Millisecond)))
-	} else if c.GetQueueDelay() > c.options.Timeout {
-		c.closeWithError(fmt.Errorf("peer %s has not read its queue for %v", c.PeerID, c.options.Timeout))
+	now, status := c.getClock(), uint64(0)
+	if err := c.health.CheckTimeout(now, c.GetQueueDelay(), c.options.Timeout); err != nil {
+		c.closeWithError(fmt.Errorf("link to %s: %w", c.PeerID, err))
 	}
-	e := wire.BeginFrame(c.heartbeatFrame[:0], wire.TypeLinkHeartbeat)
-	e.PutDuration(time.Since(c.openedAt))
-	e.PutDuration(c.GetStaleness())
 	if c.options.GetStatus != nil {
-		e.PutUint(c.options.GetStatus())
+		status = c.options.GetStatus()
 	}
-	c.heartbeatFrame = e.EndFrame()
+	c.heartbeatFrame = c.health.AppendHeartbeat(c.heartbeatFrame[:0], now, status)
 	c.SendParts(c.heartbeatFrame, nil)
 }
 
@@ -172,30 +151,22 @@ func (c *Conn) Poll() {
 	}
 }
 
+// getClock returns this end's link clock.
+func (c *Conn) getClock() time.Duration { return time.Since(c.openedAt) }
+
 func (c *Conn) handleHeartbeat(frame wire.Frame) error {
-	d := wire.NewDecoder(frame)
-	peerClock, now := d.GetDuration(), time.Since(c.openedAt)
-	c.peerStaleness.Store(int64(d.GetDuration()))
-	if len(d.GetRest()) > 0 {
-		c.peerStatus.Store(d.GetUint())
-	}
+	now := c.getClock()
 	if socket, ok := c.socket.Conn.(*rawio.Conn); ok {
-		now -= socket.GetBatchingDelay() // or the wait for Poll would pass for the path's own delay
+		now -= socket.GetBatchingDelay() // or the wait for Poll would count as the path's own delay
 	}
-	drift := time.Duration(float64(now-c.clockOffsetAt) * clockDriftLimit)
-	c.clockOffset, c.clockOffsetAt = min(c.clockOffset+drift, now-peerClock), now
-	c.freshAt.Store(int64(peerClock + c.clockOffset))
-	c.heardAt.Store(int64(now))
-	return d.Err()
+	return c.health.HandleHeartbeat(now, frame)
 }
 
 // GetStaleness bounds how long ago the peer may have sent something that has not been received yet.
-func (c *Conn) GetStaleness() time.Duration {
-	return time.Since(c.openedAt) - time.Duration(c.freshAt.Load())
-}
+func (c *Conn) GetStaleness() time.Duration { return c.health.GetStaleness(c.getClock()) }
 
 // GetPeerStaleness returns the peer's GetStaleness as of its latest heartbeat, which shows a slow outbound path.
-func (c *Conn) GetPeerStaleness() time.Duration { return time.Duration(c.peerStaleness.Load()) }
+func (c *Conn) GetPeerStaleness() time.Duration { return c.health.GetPeerStaleness() }
 
 // IsHealthy reports whether c is open and within StalenessLimit. A nil Conn is not healthy.
 func (c *Conn) IsHealthy() bool {
@@ -203,7 +174,7 @@ func (c *Conn) IsHealthy() bool {
 }
 
 // GetPeerStatus returns the peer's Options.GetStatus as of its latest heartbeat.
-func (c *Conn) GetPeerStatus() uint64 { return c.peerStatus.Load() }
+func (c *Conn) GetPeerStatus() uint64 { return c.health.GetPeerStatus() }
 
 // Done returns a channel that is closed with the connection.
 func (c *Conn) Done() <-chan struct{} { return c.closed }

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	protocolName     = "vokalo-link/1"
+	protocolName     = "vokalo-link/2"
 	connectTimeout   = time.Second // a fresh SYN recovers from a healed partition sooner than TCP's backoff
 	handshakeTimeout = 3 * time.Second
 )

@@ -1,17 +1,27 @@
 package live
 
 import (
-	"fmt"
+	"cmp"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const maxSubscriptionsPerLink = 200_000
+
+// Direct pulls come from edges, whose number grows with the audience. These limits keep an origin's load independent of it.
+const (
+	// maxDirectPullCount is the number of direct pulls of one stream.
+	maxDirectPullCount = 4
+	// maxDirectReplayCount is the number of times that a cached segment is sent to direct pulls that start after its arrival.
+	maxDirectReplayCount = 8
+)
 
 // ServerOptions configures a Server.
 type ServerOptions struct {
@@ -47,7 +57,9 @@ type Server struct {
 	slots             map[string]*slotState // by slot ID; "" holds the direct pulls
 	lastToken         uint64                // of the latest view
 	subscriptionCount int
-	conns             map[*link.Conn]struct{}
+	lastSerial        uint64
+	peers             map[*Peer]struct{}
+	directPullCounts  map[string]int // by stream
 }
 
 type slotState struct {
@@ -58,84 +70,44 @@ type slotState struct {
 
 // NewServer returns a server of table.
 func NewServer(table *Table, options ServerOptions) *Server {
-	return &Server{table: table, options: options, slots: map[string]*slotState{}, conns: map[*link.Conn]struct{}{}}
+	return &Server{table: table, options: options, slots: map[string]*slotState{}, peers: map[*Peer]struct{}{}, directPullCounts: map[string]int{}}
 }
 
-// Serve handles one link.ServiceLive connection until it fails. Its subscriptions end with it.
-func (s *Server) Serve(conn *link.Conn) {
-	peers := map[uint64]*subscriber{}
-	s.mutex.Lock()
-	s.conns[conn] = struct{}{}
-	s.mutex.Unlock()
-	for {
-		frame, err := conn.Receive()
-		if err != nil || s.handleFrame(conn, peers, frame) != nil {
-			break
-		}
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.conns, conn)
-	for _, peer := range peers {
-		s.removeLocked(peer)
-	}
+// listSubscribers returns the slot's subscribers in their order of creation.
+func (s *slotState) listSubscribers() []*subscriber {
+	return slices.SortedFunc(maps.Keys(s.subscribers), compareSerials)
 }
 
-func (s *Server) handleFrame(conn *link.Conn, peers map[uint64]*subscriber, frame wire.Frame) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	switch frame.Type {
-	case wire.TypeSubscribe:
-		request, err := wire.ParseSubscribe(frame)
-		if err != nil {
-			return err
-		}
-		if peers[request.ID] != nil {
-			return fmt.Errorf("subscription %d repeats an ID", request.ID)
-		}
-		s.subscribeLocked(conn, peers, request)
-	case wire.TypeRequest:
-		request, err := wire.ParseRequest(frame)
-		if peer := peers[request.ID]; err == nil && peer != nil {
-			peer.handleRequest(request)
-		}
-		return err
-	case wire.TypeUnsubscribe:
-		request, err := wire.ParseUnsubscribe(frame)
-		if peer := peers[request.ID]; err == nil && peer != nil {
-			s.removeLocked(peer)
-		}
-		return err
-	}
-	return nil
-}
+func compareSerials(a, b *subscriber) int { return cmp.Compare(a.serial, b.serial) }
 
-func (s *Server) subscribeLocked(conn *link.Conn, peers map[uint64]*subscriber, request wire.Subscribe) {
-	holder := s.options.NodeID
-	if holder == "" {
-		holder = conn.PeerID
-	}
-	slot := s.fenceLocked(topology.Slot{ID: request.Slot, Holder: holder, Token: request.Token})
+func (s *Server) subscribeLocked(peer *Peer, request wire.Subscribe) {
+	slot := s.fenceLocked(topology.Slot{ID: request.Slot, Holder: cmp.Or(s.options.NodeID, peer.nodeID), Token: request.Token})
 	if request.Token < slot.Token {
-		conn.Send(wire.Rejection{ID: request.ID, Token: slot.Token, Holder: slot.Holder})
+		peer.link.Send(wire.Rejection{ID: request.ID, Token: slot.Token, Holder: slot.Holder})
 		return
 	}
-	// Requests for unknown names can reach the limit, so it must not end the link's other subscriptions.
-	isOverLimit := len(peers) >= maxSubscriptionsPerLink || len(peers) >= maxSubscriptionsPerLink/2 && !request.Urgent
+	// Reaching the limit must not end the link's other subscriptions.
+	count, isDirect := len(peer.subscribers), request.Slot == ""
+	isOverLimit := count >= maxSubscriptionsPerLink || count >= maxSubscriptionsPerLink/2 && !request.Urgent ||
+		isDirect && s.directPullCounts[request.Stream] >= maxDirectPullCount
 	if isOverLimit || segment.ValidateStreamName(request.Stream) != nil || !s.admitLocked(request) {
-		conn.Send(wire.Rejection{ID: request.ID})
+		peer.link.Send(wire.Rejection{ID: request.ID})
 		return
 	}
-	peer := &subscriber{server: s, conn: conn, id: request.ID, peers: peers, slot: slot}
-	peer.subscription = s.table.Subscribe(request.Stream, Lease{Slot: request.Slot, Token: request.Token, Urgent: request.Urgent}, peer)
-	peers[peer.id], slot.subscribers[peer] = peer, struct{}{}
+	if isDirect {
+		s.directPullCounts[request.Stream]++
+	}
+	s.lastSerial++
+	added := &subscriber{server: s, peer: peer, id: request.ID, serial: s.lastSerial, slot: slot}
+	added.subscription = s.table.Subscribe(request.Stream, Lease{Slot: request.Slot, Token: request.Token, Urgent: request.Urgent, isDirect: isDirect}, added)
+	peer.subscribers[added.id], slot.subscribers[added] = added, struct{}{}
 	s.subscriptionCount++
 }
 
 func (s *Server) admitLocked(request wire.Subscribe) bool {
 	load := s.getLoadLocked()
 	for _, rendition := range s.table.PeekStatus(request.Stream).Broadcast.Renditions {
-		load.StreamRate += computeDeliveryRate(rendition)
+		load.StreamRate += computeDeliveryRate(rendition, false)
 	}
 	return s.options.Admit(request, load)
 }
@@ -148,22 +120,34 @@ func (s *Server) ShedIncreases(getExcess func(Load) float64) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	var increased []*subscriber
 	for _, slot := range s.slots {
-		for peer := range slot.subscribers {
-			if peer.takeIncrease() && getExcess(s.getLoadLocked()) > 0 {
-				peer.conn.Send(wire.Rejection{ID: peer.id})
-				s.removeLocked(peer)
+		for candidate := range slot.subscribers {
+			if candidate.takeIncrease() {
+				increased = append(increased, candidate)
 			}
+		}
+	}
+	slices.SortFunc(increased, compareSerials)
+	for _, candidate := range slices.Backward(increased) {
+		if getExcess(s.getLoadLocked()) > 0 {
+			candidate.peer.link.Send(wire.Rejection{ID: candidate.id})
+			s.removeLocked(candidate)
 		}
 	}
 }
 
-func (s *Server) removeLocked(peer *subscriber) {
-	peer.subscription.Close()
-	peer.setRate(0)
-	delete(peer.peers, peer.id)
-	delete(peer.slot.subscribers, peer)
+func (s *Server) removeLocked(removed *subscriber) {
+	removed.subscription.Close()
+	removed.setRate(0)
+	delete(removed.peer.subscribers, removed.id)
+	delete(removed.slot.subscribers, removed)
 	s.subscriptionCount--
+	if name := removed.subscription.stream.Name; removed.slot.ID == "" {
+		if s.directPullCounts[name]--; s.directPullCounts[name] == 0 {
+			delete(s.directPullCounts, name)
+		}
+	}
 }
 
 // Fence records a grant of a slot, ends every subscription under an older
@@ -188,15 +172,20 @@ func (s *Server) FenceView(view *topology.View) {
 	for _, slots := range view.Groups {
 		fenceAll(slots)
 	}
-	for _, slots := range view.HotStreams {
-		fenceAll(slots)
+	for _, name := range slices.Sorted(maps.Keys(view.HotStreams)) {
+		fenceAll(view.HotStreams[name])
 	}
 	s.lastToken = view.LastToken
+	var vacatedIDs []string
 	for id, slot := range s.slots {
 		if id != "" && slot.viewToken != view.LastToken && slot.Token < view.LastToken {
-			s.fenceLocked(topology.Slot{ID: id, Token: view.LastToken})
-			delete(s.slots, id)
+			vacatedIDs = append(vacatedIDs, id)
 		}
+	}
+	slices.Sort(vacatedIDs)
+	for _, id := range vacatedIDs {
+		s.fenceLocked(topology.Slot{ID: id, Token: view.LastToken})
+		delete(s.slots, id)
 	}
 }
 
@@ -211,9 +200,9 @@ func (s *Server) fenceLocked(grant topology.Slot) *slotState {
 	}
 	if grant.ID != "" && grant.Token > slot.Token {
 		slot.Holder, slot.Token = grant.Holder, grant.Token
-		for peer := range slot.subscribers {
-			peer.conn.Send(wire.Rejection{ID: peer.id, Token: grant.Token, Holder: grant.Holder})
-			s.removeLocked(peer)
+		for _, fenced := range slot.listSubscribers() {
+			fenced.peer.link.Send(wire.Rejection{ID: fenced.id, Token: grant.Token, Holder: grant.Holder})
+			s.removeLocked(fenced)
 		}
 	}
 	return slot
@@ -235,12 +224,12 @@ func (s *Server) IsLateAtMostPeers() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	lateCount := 0
-	for conn := range s.conns {
-		if conn.GetPeerStaleness() > link.StalenessLimit {
+	for peer := range s.peers {
+		if peer.link.GetPeerStaleness() > timing.LinkStalenessLimit {
 			lateCount++
 		}
 	}
-	return 2*lateCount > len(s.conns)
+	return 2*lateCount > len(s.peers)
 }
 
 // GetRatesByStream returns the promised rate of each stream that has remote subscribers.
@@ -249,10 +238,10 @@ func (s *Server) GetRatesByStream() map[string]float64 {
 	defer s.mutex.Unlock()
 	rates := map[string]float64{}
 	for _, slot := range s.slots {
-		for peer := range slot.subscribers {
-			stream := peer.subscription.stream
+		for remote := range slot.subscribers {
+			stream := remote.subscription.stream
 			stream.mutex.Lock()
-			rates[stream.Name] += float64(peer.rate)
+			rates[stream.Name] += float64(remote.rate)
 			stream.mutex.Unlock()
 		}
 	}

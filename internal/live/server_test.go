@@ -199,9 +199,11 @@ func TestSubscriptionLimitKeepsTheLink(t *testing.T) {
 
 func TestExpiredNewestSegmentIsNotReplayed(t *testing.T) {
 	for _, after := range []segment.Sequence{0, OldestCursor} {
-		table, sink, arrivedAt := NewOriginTable(), &recordingSink{}, time.Now().Add(-3*Retention)
+		table, sink, now := NewOriginTable(), &recordingSink{}, time.Now()
+		table.Now = func() time.Time { return now }
 		stream := table.Acquire("star")
-		stream.Insert(&Entry{Segment: segment.Segment{Sequence: segment.NewSequence(1, 7)}, EndedAt: arrivedAt, ArrivedAt: arrivedAt})
+		publishSegment(stream, 1, 7)
+		now = now.Add(3 * Retention)
 		table.Subscribe("star", Lease{}, sink).Request(0, after)
 		publishSegment(stream, 1, 19)
 		if expected := []uint32{19}; !slices.Equal(sink.indexes, expected) {

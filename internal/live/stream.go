@@ -2,88 +2,47 @@ package live
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
+// firstSegmentTimeout without a segment makes a new source send its whole cache.
 const firstSegmentTimeout = 500 * time.Millisecond
-
-// Table is a node's streams. A stream exists only while it is acquired or
-// subscribed to, so an unknown name leaves no state.
-type Table struct {
-	initialState wire.StreamState
-	onDemand     func(stream string)
-
-	mutex   sync.Mutex
-	streams map[string]*Stream
-}
-
-// NewOriginTable returns a table whose streams are unknown until their status is set.
-func NewOriginTable() *Table {
-	return &Table{initialState: wire.StateUnknown, onDemand: func(string) {}, streams: map[string]*Stream{}}
-}
-
-// NewRelayTable returns a table whose streams are pending until their status is
-// set. It calls onDemand, which must not block, when Stream.TakeDemand has news.
-func NewRelayTable(onDemand func(stream string)) *Table {
-	return &Table{initialState: wire.StatePending, onDemand: onDemand, streams: map[string]*Stream{}}
-}
-
-// Acquire returns the stream called name, which stays in the table until Release.
-func (t *Table) Acquire(name string) *Stream {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	stream := t.streams[name]
-	if stream == nil {
-		stream = &Stream{Name: name, table: t, status: wire.Status{State: t.initialState}}
-		t.streams[name] = stream
-	}
-	stream.referenceCount++
-	return stream
-}
-
-// PeekStatus returns the status of a stream without creating it; it is pending if the stream is absent.
-func (t *Table) PeekStatus(name string) wire.Status {
-	t.mutex.Lock()
-	stream := t.streams[name]
-	t.mutex.Unlock()
-	if stream == nil {
-		return wire.Status{}
-	}
-	return stream.GetStatus()
-}
 
 // Stream is one stream's status, recent segments and subscriptions.
 type Stream struct {
 	Name string
 
-	table          *Table
-	referenceCount int // guarded by table.mutex
+	table                *Table
+	referenceCount       int // guarded by table.mutex
+	isConfirmed, isOnAir atomic.Bool
+	partRequestCount     atomic.Int32 // of all renditions; written under mutex
 
 	mutex         sync.Mutex
 	status        wire.Status
 	subscriptions []*Subscription
 	renditions    [segment.MaxRenditions]renditionState
 	idleSince     time.Time // when the last subscription closed
+	progress      Progress
 }
 
 type renditionState struct {
-	window       Window
-	requestCount int
-	activeSince  time.Time        // zero unless requested or lingering
-	idleSince    time.Time        // when requestCount last fell to 0
-	rewind       segment.Sequence // a requested cursor below the window, not yet passed upstream
+	window           Window
+	requestCount     int
+	partRequestCount int
+	activeSince      time.Time        // zero unless requested or lingering
+	idleSince        time.Time        // when requestCount last fell to 0
+	partsIdleSince   time.Time        // when partRequestCount last fell to 0
+	rewind           segment.Sequence // a requested cursor below the window, not yet passed upstream
 }
 
-// Release undoes one Acquire.
-func (s *Stream) Release() {
-	s.table.mutex.Lock()
-	defer s.table.mutex.Unlock()
-	if s.referenceCount--; s.referenceCount == 0 {
-		delete(s.table.streams, s.Name)
-	}
+// Progress describes a stream's latest arrivals.
+type Progress struct {
+	ArrivedAt time.Time
+	Interval  time.Duration // the media time of one arrival: a maximum that decays
 }
 
 // GetStatus returns the current status.
@@ -93,56 +52,112 @@ func (s *Stream) GetStatus() wire.Status {
 	return s.status
 }
 
+// GetProgress returns the zero Progress before the first arrival.
+func (s *Stream) GetProgress() Progress {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.progress
+}
+
+// HasPartDemand reports whether any subscriber requests parts. It takes no mutex.
+func (s *Stream) HasPartDemand() bool { return s.partRequestCount.Load() > 0 }
+
 // SetStatus tells every subscriber of a change. It ignores a status of an
 // earlier epoch. Set a broadcast's status before publishing its segments.
 func (s *Stream) SetStatus(status wire.Status) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	epoch, currentEpoch := status.Broadcast.Epoch, s.status.Broadcast.Epoch
-	if epoch < currentEpoch || epoch == currentEpoch && status.State == s.status.State {
-		return
+	if epoch, currentEpoch := status.Broadcast.Epoch, s.status.Broadcast.Epoch; epoch > currentEpoch || epoch == currentEpoch && status.State != s.status.State {
+		s.applyStatusLocked(status)
 	}
+}
+
+// BeginBroadcast is SetStatus for a broadcast that is on air and has a higher epoch, and otherwise does nothing.
+func (s *Stream) BeginBroadcast(status wire.Status) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if status.State.IsOnAir() && status.Broadcast.Epoch > s.status.Broadcast.Epoch {
+		s.applyStatusLocked(status)
+	}
+}
+
+func (s *Stream) applyStatusLocked(status wire.Status) {
 	s.status = status
+	s.isOnAir.Store(status.State.IsOnAir())
+	if status.State > wire.StateUnknown {
+		s.markConfirmed()
+	}
 	for _, subscription := range s.subscriptions {
 		subscription.sink.HandleStatus(status)
 	}
 }
 
-// Publish shows a freshly cut set, whose capture ended age ago. Its payloads must never change afterwards.
+// Publish shows set as segments of one part each; see PublishParts.
 func (s *Stream) Publish(set segment.Set, age time.Duration) {
-	now := time.Now()
-	for _, rendition := range set {
-		s.Insert(&Entry{Segment: rendition, EndedAt: now.Add(-age), ArrivedAt: now})
+	prefixes := make(segment.PrefixSet, len(set))
+	for index := range set {
+		prefixes[index] = segment.NewSinglePart(set[index])
+	}
+	s.PublishParts(prefixes, age)
+}
+
+// PublishParts shows freshly cut parts, whose capture ended age ago. Their bytes must never change afterwards.
+func (s *Stream) PublishParts(prefixes segment.PrefixSet, age time.Duration) {
+	now := s.table.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, prefix := range prefixes {
+		s.insertLocked(&Entry{Prefix: prefix, EndedAt: now.Add(-age), ArrivedAt: now})
 	}
 }
 
-// IsNew reports whether Insert would consider the segment, so that a second copy need not be verified or copied.
+// IsNew reports whether the cache lacks the complete segment.
 func (s *Stream) IsNew(sequence segment.Sequence, rendition uint8) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if int(rendition) >= len(s.renditions) {
-		return false
-	}
-	window := s.renditions[rendition].window
-	index := window.FindAfter(sequence)
-	return index == 0 || window[index-1].Sequence != sequence
+	entry := s.renditions[rendition].window.Find(sequence)
+	return entry == nil || !entry.IsComplete
 }
 
-// Insert caches entry and forwards it, unless it is a repeat or belongs to a superseded epoch.
-func (s *Stream) Insert(entry *Entry) {
+// Deliver copies, verifies and forwards the parts of delivery that the cache lacks. transitDelay is the time that
+// delivery spent on the link. It returns an error if delivery is corrupt.
+func (s *Stream) Deliver(now time.Time, delivery *wire.Delivery, transitDelay time.Duration) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	rendition, capacity := int(delivery.Segment.Rendition), 0
+	if renditions := s.status.Broadcast.Renditions; rendition < len(renditions) {
+		capacity = int(renditions[rendition].Bitrate / 8)
+	}
+	entry, err := assembleEntry(s.renditions[rendition].window.Find(delivery.Segment.Sequence), delivery, capacity)
+	if entry != nil {
+		entry.EndedAt, entry.ArrivedAt = now.Add(-delivery.Age-transitDelay), now
+		s.insertLocked(entry)
+	}
+	return err
+}
+
+// insertLocked caches entry and forwards it, unless it is a repeat or belongs to a superseded epoch.
+func (s *Stream) insertLocked(entry *Entry) {
 	r := &s.renditions[entry.Rendition]
-	// On a relay, a copy that was in flight when its rendition was cancelled would stay as a stale "newest".
-	if r.activeSince.IsZero() && s.table.initialState == wire.StatePending {
+	// On a relay, a copy that was in flight when its rendition was cancelled would stay as a stale newest entry.
+	if r.activeSince.IsZero() && !s.table.isOrigin {
 		return
 	}
-	window := &r.window
-	if entry.Sequence.Epoch() < window.GetNewest().Epoch() || !window.Insert(entry, entry.ArrivedAt) {
+	previous, firstPart := r.window.Find(entry.Sequence), 0
+	if entry.Sequence.Epoch() < r.window.GetNewest().Epoch() || !r.window.Insert(entry, entry.ArrivedAt) {
 		return
 	}
+	if previous != nil && entry.Extends(&previous.Prefix) {
+		firstPart = min(len(previous.Boundaries), len(entry.Boundaries)-1)
+		entry.inherit(previous)
+	}
+	lastPartDuration := entry.Duration - entry.GetStart(len(entry.Boundaries)-1).Duration
+	if firstPart == 0 && entry.IsComplete && r.partRequestCount == 0 {
+		lastPartDuration = entry.Duration
+	}
+	s.progress = Progress{ArrivedAt: entry.ArrivedAt, Interval: max(lastPartDuration, s.progress.Interval*7/8)}
 	for _, subscription := range s.subscriptions {
-		subscription.offer(entry)
+		subscription.offer(entry, firstPart)
 	}
 }
 
@@ -155,11 +170,12 @@ type Demand struct {
 	Renditions [segment.MaxRenditions]RenditionDemand
 }
 
-// RenditionDemand is one rendition's part of a Demand.
+// RenditionDemand is one rendition's share of a Demand.
 type RenditionDemand struct {
 	Active bool
-	Cursor segment.Sequence // where a new source should continue; 0 for the live edge
-	Rewind bool             // existing sources must be asked for Cursor too
+	Parts  bool
+	Cursor Cursor // where a new source should continue; zero for the live edge
+	Rewind bool   // existing sources must be asked for Cursor too
 }
 
 // TakeDemand returns the stream's demand, and clears its rewinds. A rendition
@@ -181,20 +197,22 @@ func (s *Stream) TakeDemand(now time.Time, linger time.Duration) (demand Demand)
 			*r = renditionState{}
 			continue
 		}
-		demand.Lingering = demand.Lingering || r.requestCount == 0
+		arePartsLingering := r.partRequestCount == 0 && now.Sub(r.partsIdleSince) < linger
+		demand.Lingering = demand.Lingering || r.requestCount == 0 || arePartsLingering
 		demand.Urgent = demand.Urgent || r.requestCount > 0
-		demand.Renditions[index] = RenditionDemand{Active: true, Cursor: r.window.GetResumeCursor()}
-		// If the first source has delivered nothing for a while, more than the newest segment is owed by now.
+		rendition := RenditionDemand{Active: true, Parts: r.partRequestCount > 0 || arePartsLingering, Cursor: r.window.GetResumeCursor()}
+		// If the first source has delivered nothing for a while, more than the newest segment is due by now.
 		if len(r.window) == 0 && now.Sub(r.activeSince) > firstSegmentTimeout {
-			demand.Renditions[index].Cursor = OldestCursor
+			rendition.Cursor.After = OldestCursor
 		}
 		if r.rewind != 0 {
-			demand.Renditions[index] = RenditionDemand{Active: true, Cursor: r.rewind, Rewind: true}
+			rendition.Cursor, rendition.Rewind = Cursor{After: r.rewind}, true
 			// An empty window yields no cursor, so a source chosen later still needs this one.
 			if len(r.window) > 0 {
 				r.rewind = 0
 			}
 		}
+		demand.Renditions[index] = rendition
 	}
 	return demand
 }

@@ -1,29 +1,29 @@
 package live
 
 import (
-	"time"
-
 	"github.com/vokalo-live/vokalo/internal/budget"
-	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// deliveryOverhead covers a Delivery's prefix and one TLS record.
-const deliveryOverhead = wire.SegmentOverhead + 35
+// Bytes of a Delivery's prefix and one TLS record, for a whole segment and for one part.
+const (
+	segmentDeliveryOverhead = 78
+	partDeliveryOverhead    = 62
+)
 
 // subscriber is the Sink of one remote subscription.
 type subscriber struct {
 	server       *Server
-	conn         *link.Conn
+	peer         *Peer
 	id           uint64
-	peers        map[uint64]*subscriber // of the same connection; guarded by server.mutex
+	serial       uint64 // order of creation on this server
 	slot         *slotState
 	subscription *Subscription
 
 	// Guarded by the stream's mutex.
 	renditions  []segment.Rendition
-	requested   [segment.MaxRenditions]bool
+	requests    [segment.MaxRenditions]struct{ isActive, hasParts bool }
 	rate        int64
 	hasIncrease bool // see Server.ShedIncreases
 	prefix      []byte
@@ -32,13 +32,15 @@ type subscriber struct {
 func (p *subscriber) handleRequest(request wire.Request) {
 	if request.Cancel {
 		p.subscription.Cancel(request.Rendition)
+	} else if request.Parts {
+		p.subscription.addRequest(request.Rendition, Cursor{After: request.After, PartCount: request.PartCount}, p)
 	} else {
 		p.subscription.Request(request.Rendition, request.After)
 	}
 	stream := p.subscription.stream
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
-	p.requested[request.Rendition] = !request.Cancel
+	p.requests[request.Rendition].isActive, p.requests[request.Rendition].hasParts = !request.Cancel, request.Parts
 	p.updateRate()
 }
 
@@ -47,15 +49,21 @@ func (p *subscriber) handleRequest(request wire.Request) {
 func (p *subscriber) updateRate() {
 	rate := 0.0
 	for index, rendition := range p.renditions {
-		if p.requested[index] || index == 0 && p.requested == [segment.MaxRenditions]bool{} {
-			rate += computeDeliveryRate(rendition)
+		if request := p.requests[index]; request.isActive {
+			rate += computeDeliveryRate(rendition, request.hasParts)
 		}
+	}
+	if rate == 0 && len(p.renditions) > 0 {
+		rate = computeDeliveryRate(p.renditions[0], false)
 	}
 	p.setRate(int64(rate))
 }
 
-func computeDeliveryRate(rendition segment.Rendition) float64 {
-	return budget.GetWireRate(rendition.Bitrate, 1, deliveryOverhead)
+func computeDeliveryRate(rendition segment.Rendition, hasParts bool) float64 {
+	if hasParts {
+		return budget.GetWireRate(rendition.Bitrate, segment.NominalPartRate, partDeliveryOverhead)
+	}
+	return budget.GetWireRate(rendition.Bitrate, 1, segmentDeliveryOverhead)
 }
 
 func (p *subscriber) setRate(rate int64) {
@@ -93,14 +101,20 @@ func (p *subscriber) HandleStatus(status wire.Status) {
 	if p.updateRate(); previous > 0 && p.rate > previous {
 		p.markIncrease()
 	}
-	p.conn.Send(wire.StreamStatus{ID: p.id, Status: status})
+	p.peer.link.Send(wire.StreamStatus{ID: p.id, Status: status})
 }
 
 // HandleSegment implements Sink.
-func (p *subscriber) HandleSegment(entry *Entry) {
-	delivery := wire.Delivery{ID: p.id, Age: time.Since(entry.EndedAt), Segment: entry.Segment}
+func (p *subscriber) HandleSegment(entry *Entry) { p.HandleParts(entry, 0) }
+
+// HandleParts implements PartSink.
+func (p *subscriber) HandleParts(entry *Entry, firstPart int) {
+	delivery := wire.NewDelivery(p.id, p.server.table.Now().Sub(entry.EndedAt), &entry.Prefix, firstPart)
 	p.prefix = delivery.AppendPrefix(p.prefix[:0])
-	p.conn.SendParts(p.prefix, entry.Payload)
+	p.peer.link.SendParts(p.prefix, delivery.Segment.Payload)
+	if !entry.IsComplete {
+		return
+	}
 	entry.sendCount++
 	for count, highest := int64(entry.sendCount), &p.server.maxSendCount; ; {
 		if previous := highest.Load(); count <= previous || highest.CompareAndSwap(previous, count) {

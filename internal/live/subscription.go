@@ -12,7 +12,16 @@ import (
 // mutex: they must not block, and must not call the stream or the subscription.
 type Sink interface {
 	HandleStatus(wire.Status)
+	// HandleSegment receives the complete segments of the renditions named in Subscription.Request.
 	HandleSegment(*Entry)
+}
+
+// PartSink is a Sink that may call Subscription.RequestParts.
+type PartSink interface {
+	Sink
+	// HandleParts receives a segment each time that it grows; the parts from firstPart on are new. firstPart is also 0
+	// if a complete segment replaces parts that it does not extend, which only a broadcaster's protocol violation causes.
+	HandleParts(entry *Entry, firstPart int)
 }
 
 // Lease is the authority under which a subscriber pulls. Slot is empty for a local subscriber or a direct pull.
@@ -20,18 +29,24 @@ type Lease struct {
 	Slot   string
 	Token  uint64
 	Urgent bool
+
+	isDirect bool // a relay pulls from an origin without a slot
 }
 
 // Subscription is one sink's interest in a stream.
 type Subscription struct {
-	stream *Stream
-	sink   Sink
-	lease  Lease
+	stream   *Stream
+	sink     Sink
+	lease    Lease
+	requests [segment.MaxRenditions]request // guarded by stream.mutex
+}
 
-	// Guarded by stream.mutex.
-	requested   [segment.MaxRenditions]bool
-	after       [segment.MaxRenditions]segment.Sequence // every cached entry above it has been delivered
-	requestedAt [segment.MaxRenditions]time.Time
+// request is a subscription's interest in one rendition.
+type request struct {
+	isActive    bool
+	partSink    PartSink         // nil if only complete segments are requested
+	after       segment.Sequence // every cached entry above it has been offered
+	requestedAt time.Time
 }
 
 // Subscribe reports the stream's status to sink, now and at each change. The caller must Close the result.
@@ -48,56 +63,127 @@ func (t *Table) Subscribe(name string, lease Lease, sink Sink) *Subscription {
 	return subscription
 }
 
-// Request delivers rendition's segments above after, cached and future. With
+// Request delivers rendition's complete segments above after, cached and future. With
 // after 0 it starts at the newest. A repeat with a lower cursor adds older segments.
 func (s *Subscription) Request(rendition uint8, after segment.Sequence) {
+	s.addRequest(rendition, Cursor{After: after}, nil)
+}
+
+// RequestParts is Request for each part as it arrives; the sink must be a PartSink. With after 0 it starts at
+// Window.FindKeyframe. The latest of Request and RequestParts applies to a rendition.
+func (s *Subscription) RequestParts(rendition uint8, after segment.Sequence) {
+	s.addRequest(rendition, Cursor{After: after}, s.sink.(PartSink))
+}
+
+func (s *Subscription) addRequest(rendition uint8, cursor Cursor, partSink PartSink) {
 	stream := s.stream
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
-	r := &stream.renditions[rendition]
-	end := len(r.window)
-	if delivered := s.after[rendition]; s.requested[rendition] && (after == 0 || delivered != 0 && after >= delivered) {
-		return
-	} else if delivered != 0 {
-		end = r.window.FindAfter(delivered)
-	}
-	changed := r.requestCount == 0
+	r, q, now := &stream.renditions[rendition], &s.requests[rendition], stream.table.Now()
+	isChanged, wasActive, hadParts := r.requestCount == 0, q.isActive, q.partSink != nil
 	if r.activeSince.IsZero() {
-		r.activeSince = time.Now()
+		r.activeSince = now
 	}
-	if !s.requested[rendition] {
-		s.requested[rendition], s.requestedAt[rendition] = true, time.Now()
+	if !wasActive {
+		q.isActive, q.requestedAt = true, now
 		r.requestCount++
 	}
-	if after == 0 && len(r.window) > 0 {
-		after = r.window.GetNewest() - 1
+	isChanged = s.setPartSinkLocked(rendition, partSink, now) || isChanged
+	offered := r.window[len(r.window):]
+	if q.after != 0 {
+		offered = r.window[r.window.FindAfter(q.after):]
 	}
-	s.after[rendition] = after
-	if after != 0 && (len(r.window) == 0 || r.window[0].Sequence > after+1) && (r.rewind == 0 || after < r.rewind) {
-		r.rewind, changed = after, true
-	}
-	for _, entry := range r.window[r.window.FindAfter(after):end] {
-		// The newest entry outlives Retention as a cursor only. This source may have lost the stream while another has it.
-		if time.Since(entry.ArrivedAt) <= Retention {
-			s.sink.HandleSegment(entry)
+	if !wasActive || cursor.After != 0 && (q.after == 0 || cursor.After < q.after) {
+		if q.after = cursor.After; q.after == 0 {
+			q.after = findStartCursor(r.window, partSink != nil, now)
+		}
+		if q.after != 0 && (len(r.window) == 0 || r.window[0].Sequence > q.after+1) && (r.rewind == 0 || q.after < r.rewind) {
+			r.rewind, isChanged = q.after, true
+		}
+		for _, entry := range r.window[r.window.FindAfter(q.after) : len(r.window)-len(offered)] {
+			s.replay(entry, cursor, now)
 		}
 	}
-	if changed {
+	for _, entry := range offered {
+		if partSink != nil && !hadParts && !entry.IsComplete {
+			s.replay(entry, cursor, now)
+		}
+	}
+	if isChanged {
 		stream.table.onDemand(stream.Name)
 	}
 }
 
-func (s *Subscription) offer(entry *Entry) {
-	after := &s.after[entry.Rendition]
-	// A cursor comes from a client. It cannot cover what was captured after the request, and if it
-	// claims to, obeying it would starve everyone who shares this subscription.
-	if !s.requested[entry.Rendition] || entry.Sequence <= *after && !entry.EndedAt.After(s.requestedAt[entry.Rendition]) {
+// findStartCursor returns the cursor for a request that names none, or 0 if window is empty.
+func findStartCursor(window Window, hasParts bool, now time.Time) segment.Sequence {
+	if len(window) == 0 {
+		return 0
+	}
+	if hasParts {
+		return window[window.FindKeyframe(now)].Sequence - 1
+	}
+	newest := window[len(window)-1]
+	if !newest.IsComplete && newest.Sequence.Index() > 0 {
+		return newest.Sequence - 2
+	}
+	return newest.Sequence - 1
+}
+
+// setPartSinkLocked reports whether the rendition got its first request for parts or lost its last.
+func (s *Subscription) setPartSinkLocked(rendition uint8, partSink PartSink, now time.Time) (isChanged bool) {
+	r, q := &s.stream.renditions[rendition], &s.requests[rendition]
+	if (partSink == nil) == (q.partSink == nil) {
+		return false
+	}
+	change := 1
+	if q.partSink = partSink; partSink == nil {
+		change, r.partsIdleSince = -1, now
+	}
+	r.partRequestCount += change
+	s.stream.table.partRequestCount.Add(int64(change))
+	if count := int(s.stream.partRequestCount.Add(int32(change))); count == max(change, 0) && s.stream.table.OnPartDemand != nil {
+		s.stream.table.OnPartDemand(s.stream.Name)
+	}
+	return r.partRequestCount == max(change, 0)
+}
+
+// replay passes on a cached entry, without the parts that cursor covers.
+func (s *Subscription) replay(entry *Entry, cursor Cursor, now time.Time) {
+	firstPart, partSink := 0, s.requests[entry.Rendition].partSink
+	if partSink != nil && entry.Sequence == cursor.After+1 {
+		firstPart = cursor.PartCount
+	}
+	// The newest entry outlives Retention as a cursor only. This source may have lost the stream while another has it.
+	if now.Sub(entry.ArrivedAt) > Retention || firstPart >= len(entry.Boundaries) || partSink == nil && !entry.IsComplete {
 		return
 	}
-	if *after == 0 {
-		*after = entry.Sequence - 1
+	if s.lease.isDirect {
+		if entry.directReplayCount++; entry.directReplayCount > maxDirectReplayCount {
+			return
+		}
 	}
-	s.sink.HandleSegment(entry)
+	s.pass(entry, firstPart)
+}
+
+func (s *Subscription) offer(entry *Entry, firstPart int) {
+	q := &s.requests[entry.Rendition]
+	// A cursor comes from a client. It cannot cover what was captured after the request, and if it
+	// claims to, obeying it would starve everyone who shares this subscription.
+	if !q.isActive || entry.Sequence <= q.after && !entry.EndedAt.After(q.requestedAt) {
+		return
+	}
+	if q.after == 0 {
+		q.after = entry.Sequence - 1
+	}
+	s.pass(entry, firstPart)
+}
+
+func (s *Subscription) pass(entry *Entry, firstPart int) {
+	if partSink := s.requests[entry.Rendition].partSink; partSink != nil {
+		partSink.HandleParts(entry, firstPart)
+	} else if entry.IsComplete {
+		s.sink.HandleSegment(entry)
+	}
 }
 
 // Cancel stops rendition.
@@ -108,13 +194,16 @@ func (s *Subscription) Cancel(rendition uint8) {
 }
 
 func (s *Subscription) cancelLocked(rendition uint8) {
-	if !s.requested[rendition] {
+	if !s.requests[rendition].isActive {
 		return
 	}
-	s.requested[rendition], s.after[rendition] = false, 0
-	r := &s.stream.renditions[rendition]
+	r, now := &s.stream.renditions[rendition], s.stream.table.Now()
+	isChanged := s.setPartSinkLocked(rendition, nil, now)
+	s.requests[rendition] = request{}
 	if r.requestCount--; r.requestCount == 0 {
-		r.idleSince = time.Now()
+		r.idleSince, isChanged = now, true
+	}
+	if isChanged {
 		s.stream.table.onDemand(s.stream.Name)
 	}
 }
@@ -129,7 +218,7 @@ func (s *Subscription) Close() {
 	index := slices.Index(stream.subscriptions, s)
 	stream.subscriptions = slices.Delete(stream.subscriptions, index, index+1)
 	if len(stream.subscriptions) == 0 {
-		stream.idleSince = time.Now()
+		stream.idleSince = stream.table.Now()
 	}
 	if len(stream.subscriptions) == 0 || s.lease.Slot != "" {
 		stream.table.onDemand(stream.Name)

@@ -3,8 +3,9 @@
 // coalesces a miss storm: any number of subscribers share one Stream, and a
 // Stream has one demand on its source.
 //
-// Segments are forwarded in arrival order, once each. Only the relay that
-// serves a viewer orders them and marks gaps.
+// A segment is cached from its first part on. A subscriber gets each part as it arrives, or
+// each segment when it is complete, in arrival order and once. Only the relay that serves
+// a viewer orders them and marks gaps.
 package live
 
 import (
@@ -12,25 +13,22 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
 // Retention is how long after its capture a segment is kept. Anything older is too late for any viewer.
-const Retention = 4 * time.Second
+const Retention = timing.Retention
 
 // HoleTimeout is how long the other hall, or a rewind, has to fill a hole before it becomes a gap.
-const HoleTimeout = 800 * time.Millisecond
+const HoleTimeout = timing.HoleTimeout
 
 // OldestCursor asks for every cached segment, where the zero cursor asks for the newest only.
 const OldestCursor segment.Sequence = 1
 
-// Entry is a cached segment. Its exported fields never change.
-type Entry struct {
-	segment.Segment
-	Record    []byte    // the viewer record, which ends with Payload; nil on an origin
-	EndedAt   time.Time // end of capture, estimated on the local monotonic clock
-	ArrivedAt time.Time
-
-	sendCount int // to other nodes; guarded by the stream's mutex
+// Cursor is a position in a rendition: after segment After, and after PartCount parts of the next.
+type Cursor struct {
+	After     segment.Sequence
+	PartCount int
 }
 
 // Window is the recent entries of one rendition, in ascending sequence. It may have holes.
@@ -45,6 +43,14 @@ func (w Window) FindAfter(cursor segment.Sequence) int {
 	return index
 }
 
+// Find returns the entry of sequence, or nil.
+func (w Window) Find(sequence segment.Sequence) *Entry {
+	if index := w.FindAfter(sequence); index > 0 && w[index-1].Sequence == sequence {
+		return w[index-1]
+	}
+	return nil
+}
+
 // GetNewest returns the highest sequence, or 0.
 func (w Window) GetNewest() segment.Sequence {
 	if len(w) == 0 {
@@ -53,11 +59,30 @@ func (w Window) GetNewest() segment.Sequence {
 	return w[len(w)-1].Sequence
 }
 
-// Insert adds entry, unless it is a repeat or has expired, and drops expired
-// entries. The newest entry never expires, so it can serve as a cursor.
+// FindKeyframe returns the index of the latest entry that starts with a keyframe and is recent enough for a
+// viewer that joins at joinedAt, or else that of the last entry.
+func (w Window) FindKeyframe(joinedAt time.Time) int {
+	for index, entry := range slices.Backward(w) {
+		if entry.Independent && joinedAt.Sub(entry.EndedAt) <= timing.MaxFirstSegmentAge {
+			return index
+		}
+	}
+	return len(w) - 1
+}
+
+// Insert adds entry, or puts it in place of an incomplete entry that it supersedes, and drops expired entries.
+// It reports false for a repeat or an expired entry. The newest entry never expires, so it can serve as a cursor.
 func (w *Window) Insert(entry *Entry, now time.Time) bool {
 	index := w.FindAfter(entry.Sequence)
-	if index > 0 && (*w)[index-1].Sequence == entry.Sequence || index < len(*w) && now.Sub(entry.EndedAt) > Retention {
+	if index > 0 && (*w)[index-1].Sequence == entry.Sequence {
+		previous := (*w)[index-1]
+		if previous.IsComplete || !entry.IsComplete && (len(entry.Boundaries) <= len(previous.Boundaries) || !entry.Extends(&previous.Prefix)) {
+			return false
+		}
+		(*w)[index-1] = entry
+		return true
+	}
+	if index < len(*w) && now.Sub(entry.EndedAt) > Retention {
 		return false
 	}
 	*w = slices.Insert(*w, index, entry)
@@ -67,11 +92,13 @@ func (w *Window) Insert(entry *Entry, now time.Time) bool {
 }
 
 // GetResumeCursor returns the cursor from which a new source would fill w: the end of its first run without a hole.
-func (w Window) GetResumeCursor() segment.Sequence {
-	for index := 1; index < len(w); index++ {
-		if previous := w[index-1].Sequence; w[index].Sequence != previous+1 {
-			return previous
+func (w Window) GetResumeCursor() Cursor {
+	for index, entry := range w {
+		if index > 0 && entry.Sequence != w[index-1].Sequence+1 {
+			return Cursor{After: w[index-1].Sequence}
+		} else if !entry.IsComplete {
+			return Cursor{After: entry.Sequence - 1, PartCount: len(entry.Boundaries)}
 		}
 	}
-	return w.GetNewest()
+	return Cursor{After: w.GetNewest()}
 }

@@ -10,6 +10,9 @@ import (
 // MaxPartCount bounds the parts of one segment: all but the last end before fullDuration.
 const MaxPartCount = int(fullDuration/timing.MinPartDuration) + 1
 
+// NominalPartRate is the number of parts per second for which capacity is reserved.
+const NominalPartRate = 10
+
 // Part is one chunk of one rendition, or several chunks that together first reach timing.MinPartDuration.
 // It is immutable: (stream, Sequence, Rendition, Index) names one byte string.
 type Part struct {

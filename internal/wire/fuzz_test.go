@@ -41,6 +41,9 @@ func FuzzNodeMessages(f *testing.F) {
 		checkStable(t, body, ParseUnsubscribe, Unsubscribe.AppendFrame)
 		checkStable(t, body, ParseStreamStatus, StreamStatus.AppendFrame)
 		checkStable(t, body, ParseRejection, Rejection.AppendFrame)
+		checkStable(t, body, ParseNamesRequest, NamesRequest.AppendFrame)
+		checkStable(t, body, ParseNames, Names.AppendFrame)
+		checkStable(t, body, ParseDelivery, func(m Delivery, buffer []byte) []byte { return append(m.AppendPrefix(buffer), m.Segment.Payload...) })
 		var chunk segment.Chunk
 		if _, err := ParseChunk(Frame{Body: body}, &chunk); err == nil && len(chunk.Parts) > segment.MaxRenditions {
 			t.Errorf("a chunk has %d parts", len(chunk.Parts))
@@ -55,6 +58,8 @@ func FuzzViewerRecords(f *testing.F) {
 	f.Add(AppendSegmentHeader(nil, &segment.Segment{Sequence: segment.NewSequence(1, 2)})[FrameHeaderSize:])
 	f.Add(AppendGap(nil, segment.Gap{First: 1, Last: 2})[FrameHeaderSize:])
 	f.Fuzz(func(t *testing.T, body []byte) {
+		checkStable(t, body, func(frame Frame) (segment.Part, error) { return ParsePart(frame.Body) },
+			func(p segment.Part, buffer []byte) []byte { return AppendPart(buffer, &p) })
 		checkStable(t, body, func(frame Frame) (segment.Segment, error) { return ParseSegment(frame.Body) },
 			func(s segment.Segment, buffer []byte) []byte {
 				return append(AppendSegmentHeader(buffer, &s), s.Payload...)

@@ -1,9 +1,10 @@
 package wire
 
 import (
-	"time"
+	"math"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // Link control frames, which package link consumes itself.
@@ -21,6 +22,8 @@ const (
 	TypeStreamStatus Type = 37
 	TypeDelivery     Type = 38
 	TypeRejection    Type = 39
+	TypeNamesRequest Type = 40 // to the source
+	TypeNames        Type = 41
 )
 
 // Subscribe leases a stream. The source answers with a Rejection, or with a
@@ -57,6 +60,8 @@ type Request struct {
 	Rendition uint8
 	After     segment.Sequence
 	Cancel    bool
+	Parts     bool // send each part as it arrives, and not only complete segments
+	PartCount int  // parts of segment After+1 that the subscriber has
 }
 
 // AppendFrame implements Message.
@@ -66,13 +71,18 @@ func (m Request) AppendFrame(buffer []byte) []byte {
 	e.PutUint(uint64(m.Rendition))
 	e.PutUint(uint64(m.After))
 	e.PutBool(m.Cancel)
+	e.PutBool(m.Parts)
+	e.PutUint(uint64(m.PartCount))
 	return e.EndFrame()
 }
 
 // ParseRequest decodes a Request.
 func ParseRequest(frame Frame) (Request, error) {
 	d := NewDecoder(frame)
-	return Request{ID: d.GetUint(), Rendition: uint8(d.GetBoundedUint(segment.MaxRenditions - 1)), After: segment.Sequence(d.GetUint()), Cancel: d.GetBool()}, d.Err()
+	return Request{
+		ID: d.GetUint(), Rendition: uint8(d.GetBoundedUint(segment.MaxRenditions - 1)), After: segment.Sequence(d.GetUint()), Cancel: d.GetBool(),
+		Parts: d.GetBool(), PartCount: int(d.GetBoundedUint(uint64(segment.MaxPartCount))),
+	}, d.Err()
 }
 
 // Unsubscribe ends a subscription.
@@ -144,35 +154,6 @@ func ParseStreamStatus(frame Frame) (StreamStatus, error) {
 	return m, m.Broadcast.Validate()
 }
 
-// Delivery carries one segment of a subscription. Its frame ends with the
-// segment's viewer record, which an edge sends on unchanged.
-type Delivery struct {
-	ID      uint64
-	Age     time.Duration // since the end of capture, summed from each hop's monotonic clock
-	Segment segment.Segment
-	Record  []byte // set by ParseDelivery
-}
-
-// AppendPrefix appends the frame up to, but without, the segment's payload.
-func (m *Delivery) AppendPrefix(buffer []byte) []byte {
-	e := BeginFrame(buffer, TypeDelivery)
-	e.PutUint(m.ID)
-	e.PutDuration(m.Age)
-	e.buffer = AppendSegmentHeader(e.buffer, &m.Segment)
-	return e.EndFrameBefore(len(m.Segment.Payload))
-}
-
-// ParseDelivery decodes a Delivery. Record and the payload alias the frame's body.
-func ParseDelivery(frame Frame) (m Delivery, err error) {
-	d := NewDecoder(frame)
-	m = Delivery{ID: d.GetUint(), Age: d.GetDuration(), Record: d.GetRest()}
-	if err := d.Err(); err != nil {
-		return m, err
-	}
-	m.Segment, err = ParseSegment(m.Record[min(FrameHeaderSize, len(m.Record)):])
-	return m, err
-}
-
 // Rejection refuses or ends a subscription.
 type Rejection struct {
 	ID     uint64
@@ -193,4 +174,52 @@ func (m Rejection) AppendFrame(buffer []byte) []byte {
 func ParseRejection(frame Frame) (Rejection, error) {
 	d := NewDecoder(frame)
 	return Rejection{ID: d.GetUint(), Token: d.GetUint(), Holder: d.GetString()}, d.Err()
+}
+
+// NamesRequest asks for the Names of one shard. A source that has no recent list does not answer.
+type NamesRequest struct{ Shard int }
+
+// AppendFrame implements Message.
+func (m NamesRequest) AppendFrame(buffer []byte) []byte {
+	e := BeginFrame(buffer, TypeNamesRequest)
+	e.PutUint(uint64(m.Shard))
+	return e.EndFrame()
+}
+
+// ParseNamesRequest decodes a NamesRequest.
+func ParseNamesRequest(frame Frame) (NamesRequest, error) {
+	d := NewDecoder(frame)
+	return NamesRequest{Shard: int(d.GetBoundedUint(topology.MaxShardCount - 1))}, d.Err()
+}
+
+// Names lists a shard's streams that are on air, by 32-bit hashes of their names in ascending order.
+type Names struct {
+	Shard  int
+	Hashes []uint32
+}
+
+// AppendFrame implements Message. It writes each hash as the difference from the previous one.
+func (m Names) AppendFrame(buffer []byte) []byte {
+	e := BeginFrame(buffer, TypeNames)
+	e.PutUint(uint64(m.Shard))
+	e.PutUint(uint64(len(m.Hashes)))
+	previous := uint32(0)
+	for _, hash := range m.Hashes {
+		e.PutUint(uint64(hash - previous))
+		previous = hash
+	}
+	return e.EndFrame()
+}
+
+// ParseNames decodes a Names.
+func ParseNames(frame Frame) (Names, error) {
+	d := NewDecoder(frame)
+	m := Names{Shard: int(d.GetBoundedUint(topology.MaxShardCount - 1))}
+	m.Hashes = make([]uint32, d.GetBoundedUint(uint64(len(frame.Body))))
+	hash := uint64(0)
+	for index := range m.Hashes {
+		hash += d.GetBoundedUint(math.MaxUint32 - hash)
+		m.Hashes[index] = uint32(hash)
+	}
+	return m, d.Err()
 }

@@ -19,7 +19,7 @@ func getTime(seconds float64) time.Time {
 func newWindow(indexes ...uint32) (window live.Window) {
 	for _, index := range indexes {
 		at := getTime(float64(index))
-		window = append(window, &live.Entry{Segment: segment.Segment{Sequence: segment.NewSequence(1, index)}, EndedAt: at, ArrivedAt: at})
+		window = append(window, &live.Entry{Prefix: segment.NewSinglePart(segment.Segment{Sequence: segment.NewSequence(1, index)}), EndedAt: at, ArrivedAt: at})
 	}
 	return window
 }
@@ -74,7 +74,7 @@ func TestCursorOrdersAndMarksAnyArrivals(t *testing.T) {
 				epoch, head = epoch+1, 3
 			}
 			sequence := segment.NewSequence(epoch-uint32(random.IntN(20)/19), uint32(head-random.IntN(4)))
-			window.Insert(&live.Entry{Segment: segment.Segment{Sequence: sequence}, EndedAt: now, ArrivedAt: now}, now)
+			window.Insert(&live.Entry{Prefix: segment.NewSinglePart(segment.Segment{Sequence: sequence}), EndedAt: now, ArrivedAt: now}, now)
 			c.slow = random.IntN(10) == 0
 			for next := c.selectNext(window, now); next.entry != nil && random.IntN(4) > 0; next = c.selectNext(window, now) {
 				expected := segment.Gap{}

@@ -65,8 +65,18 @@ func newEntry(index int, rendition uint8, size int) *live.Entry {
 	entry := &live.Entry{EndedAt: time.Now(), ArrivedAt: time.Now()}
 	entry.Segment = segment.Segment{Sequence: getSequence(index), Rendition: rendition, Independent: true, Payload: make([]byte, size)}
 	synthetic.NewKey(0, entry.Sequence, rendition).Fill(entry.Payload, 0)
+	entry.Checksum = segment.ComputeChecksum(entry.Payload)
 	entry.Record = append(wire.AppendSegmentHeader(nil, &entry.Segment), entry.Payload...)
 	return entry
+}
+
+// deliver passes the segment of entry to the stream, as an upstream link does.
+func (f *fixture) deliver(entry *live.Entry) {
+	prefix := segment.NewSinglePart(entry.Segment)
+	delivery := wire.NewDelivery(0, 0, &prefix, 0)
+	if err := f.stream.Deliver(time.Now(), &delivery, 0); err != nil {
+		f.Fatal(err)
+	}
 }
 
 // runOnWorker calls call on the worker's goroutine, after everything posted earlier.
@@ -188,7 +198,7 @@ func TestAllViewersReceiveEveryByteAndTheEnd(t *testing.T) {
 		}
 		for index, size := range []int{1, 40_000, largeSize, 16_384, largeSize, largeSize, largeSize, 40_000, sharedpipe.MaxSize + 1} {
 			entry := newEntry(index, 0, size)
-			f.stream.Insert(entry)
+			f.deliver(entry)
 			for _, v := range viewers {
 				v.expectSegment(entry)
 			}
@@ -210,7 +220,7 @@ func TestStalledViewerDelaysNobodyAndResumesAfterGap(t *testing.T) {
 		var entries []*live.Entry
 		for index := range 4 {
 			entries = append(entries, newEntry(index, 0, largeSize))
-			f.stream.Insert(entries[index])
+			f.deliver(entries[index])
 			reading.expectSegment(entries[index])
 		}
 		f.waitUntil("the segments that it missed are too old", func() bool {
@@ -231,10 +241,10 @@ func TestStalledViewerDelaysNobodyAndResumesAfterGap(t *testing.T) {
 func TestSlowViewerGetsControlRecordBetweenSegments(t *testing.T) {
 	runOnTransports(t, func(f *fixture, tlsVersion uint16) {
 		v, first, second := f.attachViewer(tlsVersion), newEntry(0, 0, largeSize), newEntry(1, 0, largeSize)
-		f.stream.Insert(first)
+		f.deliver(first)
 		f.waitUntil("the write is partial", func() bool { return v.viewer.socket.unsent != nil })
 		f.runOnWorker(func() { v.viewer.SendRecord(wire.Handoff{URL: "http://192.0.2.1"}) })
-		f.stream.Insert(second)
+		f.deliver(second)
 		v.expectSegment(first)
 		v.expectRecord(wire.TypeHandoff)
 		v.expectSegment(second)
@@ -254,7 +264,7 @@ func TestClosedViewerIsReleased(t *testing.T) {
 func TestSecondConnectionReplacesSession(t *testing.T) {
 	f := newFixture(t, nil)
 	first, second, entry := f.attachSession(7, 0), f.attachSession(7, 0), newEntry(0, 0, 100)
-	f.stream.Insert(entry)
+	f.deliver(entry)
 	second.expectSegment(entry)
 	f.waitUntil("only the first is released", func() bool { return first.released == 1 && second.released == 0 })
 }
@@ -273,8 +283,11 @@ func TestUpgradeWaitsForKeyframe(t *testing.T) {
 	for index, expectedRendition := range []int{0, 0, 1, 1} {
 		entries := []*live.Entry{newEntry(index, 0, 100), newEntry(index, 1, 200)}
 		entries[0].Independent, entries[1].Independent = index%2 == 0, index%2 == 0
-		f.stream.Insert(entries[1])
-		f.stream.Insert(entries[0])
+		for _, entry := range entries {
+			wire.AppendSegmentHeader(entry.Record[:0], &entry.Segment)
+		}
+		f.deliver(entries[1])
+		f.deliver(entries[0])
 		if v.expectSegment(entries[expectedRendition]); index == 0 {
 			f.runOnWorker(func() { v.viewer.Upgrade(1) })
 		}
@@ -292,7 +305,7 @@ func TestPacedPassesKeepOrderAndRate(t *testing.T) {
 	begin := time.Now()
 	for index := range segmentCount {
 		entry := newEntry(index, 0, size)
-		f.stream.Insert(entry)
+		f.deliver(entry)
 		for _, v := range viewers {
 			v.expectSegment(entry)
 		}

@@ -1,0 +1,92 @@
+package link
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// A path that is late but delivers gets lateTimeoutFactor times the timeout of a silent one:
+	// on a machine that is short of CPU, a new handshake adds to the delay.
+	lateTimeoutFactor = 3
+	// clockDriftLimit is how fast two monotonic clocks may diverge.
+	clockDriftLimit = 0.001
+)
+
+// Health measures from heartbeats how far behind its peer one end of a link is. It performs no I/O. Each end has
+// a link clock, which is monotonic and starts with the connection; every now is a reading of the local one.
+// One goroutine calls Start and HandleHeartbeat, and any may call the other methods.
+type Health struct {
+	// clockOffset is the least observed (local clock - peer clock), as of clockOffsetAt.
+	clockOffset, clockOffsetAt time.Duration
+
+	freshAt       atomic.Int64 // when the latest heartbeat would have arrived on an idle path
+	heardAt       atomic.Int64 // when it did arrive
+	peerStatus    atomic.Uint64
+	peerStaleness atomic.Int64
+}
+
+// Start records the peer's hello, which carried peerClock.
+func (h *Health) Start(now, peerClock time.Duration) {
+	h.clockOffset, h.clockOffsetAt = now-peerClock, now
+	h.freshAt.Store(int64(now))
+	h.heardAt.Store(int64(now))
+}
+
+// AppendHeartbeat appends this end's heartbeat frame.
+func (h *Health) AppendHeartbeat(buffer []byte, now time.Duration, status uint64) []byte {
+	e := wire.BeginFrame(buffer, wire.TypeLinkHeartbeat)
+	e.PutDuration(now)
+	e.PutDuration(h.GetStaleness(now))
+	e.PutUint(status)
+	return e.EndFrame()
+}
+
+// HandleHeartbeat records the peer's heartbeat frame.
+func (h *Health) HandleHeartbeat(now time.Duration, frame wire.Frame) error {
+	d := wire.NewDecoder(frame)
+	peerClock, peerStaleness, peerStatus := d.GetDuration(), d.GetDuration(), d.GetUint()
+	if err := d.Err(); err != nil {
+		return err
+	}
+	drift := time.Duration(float64(now-h.clockOffsetAt) * clockDriftLimit)
+	h.clockOffset, h.clockOffsetAt = min(h.clockOffset+drift, now-peerClock), now
+	h.freshAt.Store(int64(peerClock + h.clockOffset))
+	h.heardAt.Store(int64(now))
+	h.peerStaleness.Store(int64(peerStaleness))
+	h.peerStatus.Store(peerStatus)
+	return nil
+}
+
+// CheckTimeout returns an error if the link must be closed. queueDelay is the age of the oldest unwritten frame.
+func (h *Health) CheckTimeout(now, queueDelay, timeout time.Duration) error {
+	switch silence, staleness := now-time.Duration(h.heardAt.Load()), h.GetStaleness(now); {
+	case silence > timeout:
+		return fmt.Errorf("no heartbeat for %v, limit %v", silence.Round(time.Millisecond), timeout)
+	case staleness > lateTimeoutFactor*timeout:
+		return fmt.Errorf("heartbeats are %v late, limit %v", staleness.Round(time.Millisecond), lateTimeoutFactor*timeout)
+	case queueDelay > timeout:
+		return fmt.Errorf("the send queue has waited %v, limit %v", queueDelay.Round(time.Millisecond), timeout)
+	}
+	return nil
+}
+
+// GetStaleness bounds how long ago the peer may have sent something that has not been received yet.
+func (h *Health) GetStaleness(now time.Duration) time.Duration {
+	return now - time.Duration(h.freshAt.Load())
+}
+
+// GetPeerStaleness returns the peer's GetStaleness as of its latest heartbeat.
+func (h *Health) GetPeerStaleness() time.Duration { return time.Duration(h.peerStaleness.Load()) }
+
+// GetPeerStatus returns the status in the peer's latest heartbeat.
+func (h *Health) GetPeerStatus() uint64 { return h.peerStatus.Load() }
+
+// ComputeTransitDelay returns the least time that the frame being received has spent in queues, socket buffers or a
+// pause of this process, from the link's staleness. The peer's heartbeats must have DefaultHeartbeatInterval.
+func ComputeTransitDelay(staleness time.Duration) time.Duration {
+	return max(staleness-DefaultHeartbeatInterval, 0)
+}

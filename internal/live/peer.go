@@ -1,0 +1,95 @@
+package live
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// Link is the part of a link.Conn that a Server uses. Its methods must not block.
+type Link interface {
+	Send(wire.Message)
+	SendParts(prefix, payload []byte)
+	GetPeerStaleness() time.Duration
+}
+
+// Peer is one connected subscriber node. One goroutine calls its methods.
+type Peer struct {
+	server      *Server
+	link        Link
+	nodeID      string
+	subscribers map[uint64]*subscriber // by ID; guarded by server.mutex
+}
+
+// Serve handles one link.ServiceLive connection until it fails. Its subscriptions end with it.
+func (s *Server) Serve(conn *link.Conn) {
+	peer := s.AddPeer(conn.PeerID, conn)
+	defer peer.Close()
+	for {
+		if frame, err := conn.Receive(); err != nil || peer.HandleFrame(frame) != nil {
+			return
+		}
+	}
+}
+
+// AddPeer starts serving node nodeID on link. The caller must Close the result.
+func (s *Server) AddPeer(nodeID string, link Link) *Peer {
+	peer := &Peer{server: s, link: link, nodeID: nodeID, subscribers: map[uint64]*subscriber{}}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.peers[peer] = struct{}{}
+	return peer
+}
+
+// Close ends the peer's subscriptions.
+func (p *Peer) Close() {
+	s := p.server
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.peers, p)
+	for _, removed := range slices.SortedFunc(maps.Values(p.subscribers), compareSerials) {
+		s.removeLocked(removed)
+	}
+}
+
+// HandleFrame returns an error for a malformed frame, after which the link must be closed.
+func (p *Peer) HandleFrame(frame wire.Frame) error {
+	s := p.server
+	if frame.Type == wire.TypeNamesRequest {
+		request, err := wire.ParseNamesRequest(frame)
+		if hashes, hasList := s.table.getNames(request.Shard); err == nil && hasList {
+			p.link.Send(wire.Names{Shard: request.Shard, Hashes: hashes})
+		}
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch frame.Type {
+	case wire.TypeSubscribe:
+		request, err := wire.ParseSubscribe(frame)
+		if err != nil {
+			return err
+		}
+		if p.subscribers[request.ID] != nil {
+			return fmt.Errorf("subscription %d repeats an ID", request.ID)
+		}
+		s.subscribeLocked(p, request)
+	case wire.TypeRequest:
+		request, err := wire.ParseRequest(frame)
+		if remote := p.subscribers[request.ID]; err == nil && remote != nil {
+			remote.handleRequest(request)
+		}
+		return err
+	case wire.TypeUnsubscribe:
+		request, err := wire.ParseUnsubscribe(frame)
+		if remote := p.subscribers[request.ID]; err == nil && remote != nil {
+			s.removeLocked(remote)
+		}
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,231 @@
+// Package upstream keeps a relay's streams fed. However many viewers and relays
+// subscribe to a stream here, it has one route: from both halls if this relay
+// holds one of the stream's slots, else from a parent, else from an origin
+// directly. A route moves from its cursor when its source stops making progress.
+//
+// Router makes every decision, and has no clock, socket or goroutine. Manager runs it on real links.
+package upstream
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// Driver performs a Router's actions, other than sending on a Link. Its methods must not block.
+type Driver interface {
+	// Wake asks for a call of Router.ProcessEvents. Any goroutine may call it.
+	Wake()
+	// Connect keeps a link to source open until Disconnect, and passes each new one to Router.AddConnection.
+	Connect(source *Source)
+	Disconnect(source *Source)
+	// Fence passes on a newer grant that a source reported, so that this relay's own subscribers learn of it.
+	Fence(grant topology.Slot)
+	// HandOff is called at every tick with the streams that have no upstream, if there are any.
+	HandOff(streams []string)
+}
+
+// Router owns a relay's routes. One goroutine, the owner, calls ProcessEvents and Tick. Any goroutine
+// may call the other methods, which queue an event or read published values, and never wait for the owner.
+type Router struct {
+	// Table holds the streams that the router feeds.
+	Table *live.Table
+
+	self     topology.Node
+	selfHash uint64
+	driver   Driver
+	logger   *slog.Logger
+
+	// eventMutex is taken under a stream's mutex, and so guards nothing else.
+	eventMutex sync.Mutex
+	events     []func(now time.Time)
+
+	unreachableShards atomic.Uint64
+	isIsolated        atomic.Bool
+	lostStreams       atomic.Pointer[[]string] // sorted
+
+	// The remaining fields belong to the owner.
+	view         *topology.View
+	origins      [][2]*topology.Node // by shard
+	holders      []*topology.Node    // sorted by ID
+	holdsSlot    bool
+	newerGrants  map[string]topology.Slot // by slot ID; learned from rejections, ahead of the view
+	sources      []*Source                // in order of creation
+	sourcesByID  map[string]*Source
+	routes       []*route // in order of creation; a closed one stays until the next tick
+	routesByName map[string]*route
+	lastPathID   uint64
+	tickedAt     time.Time
+	wasTickLate  bool
+}
+
+// NewRouter returns the router of relay self, which has no source before SetView.
+func NewRouter(self topology.Node, driver Driver, logger *slog.Logger) *Router {
+	r := &Router{
+		self: self, selfHash: topology.HashString(self.ID), driver: driver, logger: logger,
+		newerGrants: map[string]topology.Slot{}, sourcesByID: map[string]*Source{}, routesByName: map[string]*route{},
+	}
+	r.Table = live.NewRelayTable(func(name string) { r.queueEvent(func(now time.Time) { r.handleDemand(name, now) }) })
+	r.unreachableShards.Store(^uint64(0))
+	r.isIsolated.Store(true)
+	r.lostStreams.Store(new([]string))
+	return r
+}
+
+func (r *Router) queueEvent(handle func(now time.Time)) {
+	r.eventMutex.Lock()
+	r.events = append(r.events, handle)
+	isFirst := len(r.events) == 1
+	r.eventMutex.Unlock()
+	if isFirst {
+		r.driver.Wake()
+	}
+}
+
+// ProcessEvents handles the events that were queued before the call.
+func (r *Router) ProcessEvents(now time.Time) {
+	r.eventMutex.Lock()
+	events := r.events
+	r.events = nil
+	r.eventMutex.Unlock()
+	for _, handle := range events {
+		handle(now)
+	}
+}
+
+func (r *Router) handleDemand(name string, now time.Time) {
+	demanded := r.routesByName[name]
+	if demanded == nil {
+		demanded = &route{stream: r.Table.Acquire(name), hash: topology.HashString(name)}
+		r.routes, r.routesByName[name] = append(r.routes, demanded), demanded
+	}
+	r.reconcileRoute(demanded, now)
+}
+
+func (r *Router) reconcileAllRoutes(now time.Time) {
+	r.publishHealth(now)
+	for _, each := range r.routes {
+		r.reconcileRoute(each, now)
+	}
+}
+
+// Tick acts on the sources' health and the routes' deadlines. Call it every timing.RouteTickInterval.
+func (r *Router) Tick(now time.Time) {
+	r.ProcessEvents(now)
+	// After a delay of its own, the relay cannot tell a late peer from heartbeats that it has yet to read.
+	r.wasTickLate = now.Sub(r.tickedAt) > 3*timing.RouteTickInterval && !r.wasTickLate
+	r.tickedAt = now
+	isHealthChanged := false
+	for _, source := range slices.Clone(r.sources) {
+		isHealthChanged = !r.wasTickLate && source.updateHealth(now) || isHealthChanged
+		source.logHealth(r.logger, now)
+		if source.connection.countPaths() == 0 && now.Sub(source.usedAt) > sourceIdleTimeout {
+			r.removeSource(source)
+		}
+	}
+	r.publishHealth(now)
+	var lost []string
+	for _, each := range r.routes {
+		if isHealthChanged || each.state != stateSettled || each.isOverdue(now) {
+			r.reconcileRoute(each, now)
+		}
+		if each.state == stateUnreachable && now.Sub(each.stateSince) >= timing.UpstreamLostTimeout {
+			lost = append(lost, each.stream.Name)
+		}
+	}
+	r.routes = slices.DeleteFunc(r.routes, func(each *route) bool { return each.state == stateClosed })
+	slices.Sort(lost)
+	if r.lostStreams.Store(&lost); len(lost) > 0 {
+		r.driver.HandOff(lost)
+	}
+	for _, shard := range r.Table.ListStaleNameShards(now) {
+		r.requestNames(shard, now)
+	}
+}
+
+// requestNames asks for the names of shard's streams: at both halls if this relay is a parent, and otherwise at one parent.
+func (r *Router) requestNames(shard int, now time.Time) {
+	var sources []*Source
+	if r.holdsSlot {
+		sources = r.acquireOrigins(shard, now)
+	} else {
+		for _, holder := range r.holders {
+			if parent := r.acquireSource(holder, now); parent != nil && parent.isHealthy && parent.unreachableShards&(1<<shard) == 0 {
+				sources = append(sources, parent)
+			}
+		}
+		if len(sources) > 0 {
+			sources = sources[r.selfHash%uint64(len(sources)):][:1]
+		}
+	}
+	for _, source := range sources {
+		if source.isHealthy {
+			source.connection.link.Send(wire.NamesRequest{Shard: shard})
+		}
+	}
+}
+
+// publishHealth keeps standing connections open, so that a failover needs no
+// handshake, and updates what other goroutines read.
+func (r *Router) publishHealth(now time.Time) {
+	for _, holder := range r.holders {
+		r.acquireSource(holder, now)
+	}
+	unreachable := uint64(0)
+	for shard, nodes := range r.origins {
+		if r.holdsSlot || r.self.Tier == topology.TierCentral {
+			r.acquireOrigins(shard, now)
+		}
+		if !slices.ContainsFunc(nodes[:], r.isNodeHealthy) {
+			unreachable |= 1 << shard
+		}
+	}
+	r.unreachableShards.Store(unreachable)
+	r.isIsolated.Store(!slices.ContainsFunc(r.sources, func(source *Source) bool { return source.isHealthy }))
+}
+
+func (r *Router) isNodeHealthy(node *topology.Node) bool {
+	return node != nil && r.sourcesByID[node.ID] != nil && r.sourcesByID[node.ID].isHealthy
+}
+
+// SetView routes by a new placement table.
+func (r *Router) SetView(view *topology.View) {
+	origins := make([][2]*topology.Node, view.ShardCount)
+	for shard := range origins {
+		origins[shard] = view.FindOrigins(shard)
+	}
+	holderIDs := map[string]bool{}
+	for _, slots := range view.Groups {
+		for _, slot := range slots {
+			holderIDs[slot.Holder] = true
+		}
+	}
+	r.queueEvent(func(now time.Time) {
+		r.view, r.origins, r.holdsSlot, r.holders = view, origins, holderIDs[r.self.ID], nil
+		for _, id := range slices.Sorted(maps.Keys(holderIDs)) {
+			r.holders = append(r.holders, view.Nodes[id])
+		}
+		r.Table.SetShardCount(view.ShardCount)
+		r.reconcileAllRoutes(now)
+	})
+}
+
+// GetUnreachableShards returns a bit for each shard of which this relay reaches neither hall.
+func (r *Router) GetUnreachableShards() uint64 { return r.unreachableShards.Load() }
+
+// IsIsolated reports whether no parent and no origin is reachable.
+func (r *Router) IsIsolated() bool { return r.isIsolated.Load() }
+
+// IsLost reports whether stream had no source at the latest tick, although another relay may have one.
+func (r *Router) IsLost(stream string) bool {
+	_, isLost := slices.BinarySearch(*r.lostStreams.Load(), stream)
+	return isLost
+}
