@@ -11,13 +11,11 @@ import (
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const (
-	// statusTimeout leaves time to fail over once from a silent parent.
-	statusTimeout = 900 * time.Millisecond
-
 	unavailableRetryAfter   = 500 * time.Millisecond
 	unknownStreamRetryAfter = time.Second
 )
@@ -56,6 +54,14 @@ func (e *Edge) admitWithStatus(ctx context.Context, request *wire.WatchRequest, 
 	client, sessionID, err := e.authenticate(request, now)
 	if err != nil {
 		return refuseAccess(err)
+	}
+	if status.State == wire.StatePending && !client.Resume {
+		switch e.Table.ScreenName(request.Stream) {
+		case live.VerdictUnknown:
+			status.State = wire.StateUnknown
+		case live.VerdictOverLimit:
+			return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay has its limit of subscriptions to unconfirmed stream names")
+		}
 	}
 	query := admission.ViewerRequest{Client: client, Stream: request.Stream, AcceptLower: request.AcceptLower, Current: request.Current}
 	for {
@@ -199,7 +205,7 @@ func (e *Edge) awaitStatus(ctx context.Context, stream string, urgent bool) wire
 	case status := <-sink:
 		return status
 	case <-ctx.Done():
-	case <-time.After(statusTimeout):
+	case <-time.After(timing.StatusTimeout):
 	}
 	return wire.Status{}
 }
