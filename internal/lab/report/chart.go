@@ -20,11 +20,15 @@ const (
 	characterWidth = 6.6
 )
 
+const chartStyle = `svg{color:#222;background:#fff;--fault:#a00}@media(prefers-color-scheme:dark){svg{color:#ddd;background:#16181c;--fault:#ff8a80}}`
+
 type traceStyle int
 
 const (
 	styleLine traceStyle = iota
 	styleDashed
+	// styleSamples is a line that is interrupted at each 0, which stands for no sample.
+	styleSamples
 	// styleArea is stacked on the areas before it.
 	styleArea
 )
@@ -82,7 +86,24 @@ func (t trace) formatPaint() string {
 	case styleDashed:
 		return fmt.Sprintf(`fill="none" stroke="%s" stroke-width="1.5" stroke-dasharray="5 4"`, t.color)
 	}
-	return fmt.Sprintf(`fill="none" stroke="%s" stroke-width="2" stroke-linejoin="round"`, t.color)
+	return fmt.Sprintf(`fill="none" stroke="%s" stroke-width="2" stroke-linejoin="round" stroke-linecap="round"`, t.color)
+}
+
+// splitPoints returns the runs of points that are connected.
+func (t trace) splitPoints(points []string) [][]string {
+	if t.style != styleSamples {
+		return [][]string{points}
+	}
+	var runs [][]string
+	for index, value := range t.values {
+		if value > 0 && (index == 0 || t.values[index-1] == 0) {
+			runs = append(runs, []string{points[index]}) // repeated, so that a single sample shows as a dot
+		}
+		if value > 0 {
+			runs[len(runs)-1] = append(runs[len(runs)-1], points[index])
+		}
+	}
+	return runs
 }
 
 // renderSVG returns a standalone SVG document with no script or external reference.
@@ -101,8 +122,8 @@ func (c chart) renderSVG() string {
 	}
 	valueStep := chooseStep(peak, 5)
 	output := &canvas{maxSecond: float64(max(1, c.secondCount)), maxValue: math.Ceil(peak*1.02/valueStep) * valueStep, bottom: c.height - marginBottom}
-	fmt.Fprintf(output, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %g" width="%[1]d" height="%[2]g" role="img" font-family="sans-serif" font-size="12" fill="#222">`+
-		"\n<title>%[3]s</title>\n"+`<rect width="100%%" height="100%%" fill="#fff"/>`+"\n", chartWidth, c.height, html.EscapeString(c.title))
+	fmt.Fprintf(output, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %g" width="%[1]d" height="%[2]g" role="img" font-family="sans-serif" font-size="12" fill="currentColor">`+
+		"\n<title>%[3]s</title>\n<style>%[4]s</style>\n", chartWidth, c.height, html.EscapeString(c.title), chartStyle)
 	output.drawText(marginLeft, 20, `font-size="14" font-weight="bold"`, c.title)
 	output.drawAxes(valueStep)
 	output.drawLegend(c.traces)
@@ -114,7 +135,9 @@ func (c chart) renderSVG() string {
 			slices.Reverse(returnPath)
 			points, element, lowerEdge = append(points, returnPath...), "polygon", upperEdges[index]
 		}
-		fmt.Fprintf(output, "<%s points=\"%s\" %s/>\n", element, strings.Join(points, " "), entry.formatPaint())
+		for _, run := range entry.splitPoints(points) {
+			fmt.Fprintf(output, "<%s points=\"%s\" %s/>\n", element, strings.Join(run, " "), entry.formatPaint())
+		}
 	}
 	output.drawFaults(c.faults)
 	return output.String() + "</svg>\n"
@@ -122,7 +145,7 @@ func (c chart) renderSVG() string {
 
 func (c *canvas) drawAxes(valueStep float64) {
 	for value := 0.0; value <= c.maxValue+valueStep/2; value += valueStep {
-		c.drawLine(c.scaleX(0), c.scaleY(value), c.scaleX(c.maxSecond), c.scaleY(value), `stroke="#ddd"`)
+		c.drawLine(c.scaleX(0), c.scaleY(value), c.scaleX(c.maxSecond), c.scaleY(value), `stroke="#888" stroke-opacity="0.3"`)
 		c.drawText(marginLeft-6, c.scaleY(value)+4, `text-anchor="end"`, formatTick(value))
 	}
 	for second, step := 0.0, chooseStep(c.maxSecond, 12); second <= c.maxSecond; second += step {
@@ -155,9 +178,9 @@ func (c *canvas) drawFaults(faults []verify.FaultMark) {
 		}) {
 			label = fmt.Sprintf("#%d", fault.Index)
 		}
-		c.drawLine(x, marginTop-2, x, c.bottom, `stroke="#a00" stroke-opacity="0.6" stroke-dasharray="2 3"`)
-		c.drawLine(x, marginTop-2, max(x+2, c.scaleX(fault.EndS)), marginTop-2, `stroke="#a00" stroke-opacity="0.5" stroke-width="4"`)
-		c.drawText(x-2, marginTop-8, `fill="#a00" font-size="11"`, label)
+		c.drawLine(x, marginTop-2, x, c.bottom, `style="stroke:var(--fault)" stroke-opacity="0.6" stroke-dasharray="2 3"`)
+		c.drawLine(x, marginTop-2, max(x+2, c.scaleX(fault.EndS)), marginTop-2, `style="stroke:var(--fault)" stroke-opacity="0.5" stroke-width="4"`)
+		c.drawText(x-2, marginTop-8, `style="fill:var(--fault)" font-size="11"`, label)
 	}
 }
 

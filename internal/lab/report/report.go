@@ -39,7 +39,7 @@ func WriteFiles(directory string, verdict *verify.Report) error {
 	}
 	var page bytes.Buffer
 	err = pageTemplate.Execute(&page, map[string]any{
-		"Report": verdict, "Outcome": getOutcome(verdict), "Plots": plots,
+		"Report": verdict, "Outcome": getOutcome(verdict), "Reasons": listReasons(verdict), "Plots": plots,
 		"Promises": listPromiseRows(verdict), "Metrics": listMetricRows(verdict), "Notes": listNotes(verdict),
 	})
 	if err != nil {
@@ -53,7 +53,7 @@ func WriteFiles(directory string, verdict *verify.Report) error {
 
 // The palette is Okabe and Ito's, which stays distinct under colour blindness.
 const (
-	colorBlack      = "#222222"
+	colorText       = "currentColor"
 	colorBlue       = "#0072b2"
 	colorSky        = "#56b4e9"
 	colorGreen      = "#009e73"
@@ -73,26 +73,33 @@ func stackSeries(prefix string, series []verify.Series, colors ...string) []trac
 // listCharts returns the plots of the page. The first is the main plot.
 func listCharts(verdict *verify.Report) []chart {
 	timeline := verdict.Timeline
-	deadline := make([]float64, len(timeline.Demand))
+	deadline, outage := make([]float64, len(timeline.Demand)), make([]float64, len(timeline.Demand))
 	for index := range deadline {
 		deadline[index] = (verify.DeliveryDeadline - verify.SegmentDuration).Seconds()
+	}
+	// The run ends before the segments of its last second are due.
+	for index := 1; index < len(timeline.DeliveryWorstS)-1; index++ {
+		if timeline.DeliveryWorstS[index] == 0 && timeline.Admitted[index-1] > 0 && timeline.Admitted[index] > 0 {
+			outage[index] = deadline[index]
+		}
 	}
 	charts := []chart{
 		{title: verdict.Scenario + ": viewers, and link capacity at the requested renditions", height: 380, traces: append(
 			stackSeries("capacity: ", timeline.Capacity, colorSky, colorGreen, colorOrange),
 			trace{"admitted", colorBlue, styleLine, timeline.Admitted},
 			trace{"queued", colorVermillion, styleLine, timeline.Queued},
-			trace{"demand", colorBlack, styleDashed, timeline.Demand})},
+			trace{"demand", colorText, styleDashed, timeline.Demand})},
 		{title: "Segments delivered on time per second, by rendition", height: 260,
 			traces: stackSeries("", timeline.Renditions, colorOrange, colorSky, colorBlue, colorGreen, colorPurple)},
 		{title: "Delivery delay after the end of capture, in seconds", height: 260, traces: []trace{
-			{"worst", colorVermillion, styleLine, timeline.DeliveryWorstS},
-			{"p99", colorOrange, styleLine, timeline.DeliveryP99S},
-			{"median", colorBlue, styleLine, timeline.DeliveryMedianS},
-			{"deadline", colorBlack, styleDashed, deadline}}},
+			{"nothing delivered", colorVermillion, styleArea, outage},
+			{"worst", colorVermillion, styleSamples, timeline.DeliveryWorstS},
+			{"p99", colorOrange, styleSamples, timeline.DeliveryP99S},
+			{"median", colorBlue, styleSamples, timeline.DeliveryMedianS},
+			{"deadline", colorText, styleDashed, deadline}}},
 		{title: "Broadcasters", height: 220, traces: []trace{
 			{"sending", colorBlue, styleLine, timeline.BroadcastersSending},
-			{"demand", colorBlack, styleDashed, timeline.BroadcasterDemand}}},
+			{"demand", colorText, styleDashed, timeline.BroadcasterDemand}}},
 	}
 	if verdict.Metrics.CloudNodeS > 0 {
 		charts = append(charts, chart{title: "Cloud nodes", height: 220, traces: []trace{

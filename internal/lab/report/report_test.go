@@ -3,9 +3,11 @@ package report
 import (
 	"encoding/json"
 	"encoding/xml"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -63,6 +65,9 @@ func TestFilesAreSelfContainedAndEscaped(t *testing.T) {
 				t.Errorf("%s lacks %q", HTMLFile, expected)
 			}
 		}
+		if reason := strings.Index(page, "goodput 40-160 s is 0.85, expected at least 0.9"); reason < 0 || reason > strings.Index(page, "<table") {
+			t.Errorf("%s does not state the missed limit before its first table", HTMLFile)
+		}
 		var plot struct {
 			Lines []struct{} `xml:"polyline"`
 			Areas []struct{} `xml:"polygon"`
@@ -86,13 +91,25 @@ func TestFilesAreSelfContainedAndEscaped(t *testing.T) {
 	}
 }
 
+func TestOutageIsNotPlottedAsZeroDelay(t *testing.T) {
+	verdict := newVerdict(6)
+	verdict.Timeline.DeliveryWorstS = []float64{1, 1, 0, 0, 1, 0}
+	traces := listCharts(verdict)[2].traces
+	if outage, expected := traces[0].values, []float64{0, 0, 3, 3, 0, 0}; !slices.Equal(outage, expected) {
+		t.Errorf("outage is %v, expected %v", outage, expected)
+	}
+	if runs := fmt.Sprint(traces[1].splitPoints([]string{"a", "b", "c", "d", "e", "f"})); runs != "[[a a b] [e e]]" {
+		t.Errorf("the line's runs are %s, expected [[a a b] [e e]]", runs)
+	}
+}
+
 func TestSummaryGivesAVerdictPerPromise(t *testing.T) {
 	var output strings.Builder
 	PrintSummary(&output, newVerdict(1))
 	text := strings.Join(strings.Fields(output.String()), " ")
 	for _, expected := range []string{
 		"ok Sequences rise strictly", "FAIL Admitted viewers stay within 4 s of live missed_segment 3",
-		"FAIL goodput 40-160 s 0.85 at least 0.9", "cloud_node_s 120", "First missed_segment, at 57.200 s: viewer 7 star", "FAILED: ",
+		"FAIL goodput 40-160 s 0.85 at least 0.9", "cloud_node_s 120", "3 missed_segment, first at 57.200 s: viewer 7 star", "FAILED: ",
 	} {
 		if !strings.Contains(text, expected) {
 			t.Errorf("summary lacks %q:\n%s", expected, output.String())

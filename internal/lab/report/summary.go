@@ -82,8 +82,27 @@ func listNotes(verdict *verify.Report) []string {
 	return notes
 }
 
-// PrintSummary writes the verdict on each promise, the metrics, the first example
-// of each violation, and the outcome.
+// listReasons returns why the run did not pass: problems, violations with their first example, and missed limits.
+func listReasons(verdict *verify.Report) []string {
+	reasons := slices.Clone(verdict.Problems)
+	for _, promise := range verify.ListPromises() {
+		for _, violation := range promise.Violations {
+			if examples := verdict.Examples[violation]; len(examples) > 0 {
+				first := examples[0]
+				reasons = append(reasons, fmt.Sprintf("%d %s, first at %.3f s: %s: %s",
+					verdict.Violations[violation], violation, first.AtS, strings.TrimSpace(first.Subject+" "+first.Stream), first.Detail))
+			}
+		}
+	}
+	for _, metric := range listMetricRows(verdict) {
+		if metric.Status == formatStatus(false) {
+			reasons = append(reasons, fmt.Sprintf("%s is %s, expected %s", metric.Name, metric.Value, metric.Limit))
+		}
+	}
+	return reasons
+}
+
+// PrintSummary writes the verdict on each promise, the metrics, the reasons for a failure, and the outcome.
 func PrintSummary(output io.Writer, verdict *verify.Report) {
 	table := tabwriter.NewWriter(output, 6, 0, 2, ' ', 0)
 	for _, rows := range [][]row{listPromiseRows(verdict), listMetricRows(verdict)} {
@@ -93,15 +112,7 @@ func PrintSummary(output io.Writer, verdict *verify.Report) {
 		fmt.Fprintln(table)
 	}
 	table.Flush()
-	for _, promise := range verify.ListPromises() {
-		for _, violation := range promise.Violations {
-			if examples := verdict.Examples[violation]; len(examples) > 0 {
-				first := examples[0]
-				fmt.Fprintf(output, "First %s, at %.3f s: %s: %s\n", violation, first.AtS, strings.TrimSpace(first.Subject+" "+first.Stream), first.Detail)
-			}
-		}
-	}
-	for _, line := range slices.Concat(verdict.Problems, listNotes(verdict)) {
+	for _, line := range slices.Concat(listNotes(verdict), listReasons(verdict)) {
 		fmt.Fprintln(output, line)
 	}
 	fmt.Fprintf(output, "%s: %s (seed %d)\n", getOutcome(verdict), verdict.Scenario, verdict.Seed)

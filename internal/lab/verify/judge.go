@@ -3,6 +3,7 @@ package verify
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -87,7 +88,9 @@ func Judge(directories ...string) (*Report, error) {
 	report.Problems = append([]string{}, r.problems...)
 	report.Passed = len(report.Problems) == 0 && !slices.ContainsFunc(report.Limits, func(limit LimitResult) bool { return !limit.Passed })
 	report.Violations, report.Examples = map[Violation]int64{}, map[Violation][]Example{}
-	maps.Copy(report.Examples, r.clients.Findings.Examples)
+	for violation, examples := range r.clients.Findings.Examples {
+		report.Examples[violation] = r.nameRelays(examples)
+	}
 	for _, promise := range ListPromises() {
 		for _, violation := range promise.Violations {
 			report.Violations[violation] = r.clients.Findings.Counts[violation]
@@ -95,6 +98,28 @@ func Judge(directories ...string) (*Report, error) {
 		}
 	}
 	return report, nil
+}
+
+var addressPattern = regexp.MustCompile(`\d+\.\d+\.\d+\.\d+:\d+`)
+
+// nameRelays replaces the addresses by which clients know relays with the nodes' names.
+func (r *run) nameRelays(examples []Example) []Example {
+	replaceAddresses := func(text string) string {
+		return addressPattern.ReplaceAllStringFunc(text, func(address string) string {
+			if node := r.nodes[address]; node != nil {
+				return node.Name
+			}
+			return address
+		})
+	}
+	for index := range examples {
+		example := &examples[index]
+		example.Detail = replaceAddresses(example.Detail)
+		for relayIndex, relay := range example.Relays {
+			example.Relays[relayIndex] = replaceAddresses(relay)
+		}
+	}
+	return examples
 }
 
 func (r *run) describeRun() Details {

@@ -25,7 +25,7 @@ type Timeline struct {
 	// Renditions has a series per rendition: the on-time segments whose capture
 	// ended in that second.
 	Renditions []Series `json:"renditions"`
-	// The delivery delays are by the second in which capture ended, rounded up to 20 ms.
+	// The delivery delays are by the second in which capture ended, rounded up to 20 ms. They are 0 if nothing was delivered.
 	DeliveryMedianS     []float64 `json:"delivery_median_s"`
 	DeliveryP99S        []float64 `json:"delivery_p99_s"`
 	DeliveryWorstS      []float64 `json:"delivery_worst_s"`

@@ -298,3 +298,12 @@ func TestProblemsFailTheRun(t *testing.T) {
 		}
 	}
 }
+
+func TestExamplesNameRelays(t *testing.T) {
+	f := newFixture(t, "")
+	editViewer(0, func(v *Viewer) { v.RecordRefusal(toDuration(20.5), "127.0.0.1:1000", false) })(f)
+	example := f.judgeRun().Examples[RefusalWithoutHint][0]
+	if !strings.HasPrefix(example.Detail, "edge-0 refused") || !strings.HasPrefix(example.Relays[0], "edge-0 from") {
+		t.Errorf("example is %+v, expected edge-0 in place of its address", example)
+	}
+}
