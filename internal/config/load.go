@@ -63,9 +63,9 @@ func (n *Node) applyDefaults(role topology.Role) {
 	if _, port, err := net.SplitHostPort(n.Advertise); err == nil {
 		n.Listen = cmp.Or(n.Listen, ":"+port)
 	}
-	n.Relay.PublicURL = strings.TrimRight(n.Relay.PublicURL, "/")
+	n.Relay.PublicURL, n.Relay.ResumeURL = strings.TrimRight(n.Relay.PublicURL, "/"), strings.TrimRight(n.Relay.ResumeURL, "/")
 	if parsed, err := url.Parse(n.Relay.PublicURL); err == nil && defaultPorts[parsed.Scheme] != "" {
-		n.Relay.PublicListen = cmp.Or(n.Relay.PublicListen, ":"+cmp.Or(parsed.Port(), defaultPorts[parsed.Scheme]))
+		n.Relay.PublicListen = cmp.Or(n.Relay.PublicListen, ":"+getPort(parsed))
 	}
 }
 

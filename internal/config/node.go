@@ -43,6 +43,8 @@ type Relay struct {
 	Region               string        `yaml:"region,omitempty" help:"viewers are redirected within their region first"`
 	PublicListen         string        `yaml:"public_listen,omitempty" help:"listener for clients (default: the port of the public URL, on all addresses)"`
 	PublicURL            string        `yaml:"public_url,omitempty" help:"base URL at which clients reach this relay"`
+	ResumeListen         string        `yaml:"resume_listen,omitempty" help:"listener for admitted clients that resume or follow a handoff (default: the port of the resume URL)"`
+	ResumeURL            string        `yaml:"resume_url,omitempty" help:"base URL of that listener; the public URL turns it off (default with TLS: the public URL, 1000 ports higher)"`
 	TLS                  TLS           `yaml:"tls,omitempty"`
 	RTMPListen           string        `yaml:"rtmp_listen,omitempty" help:"listener for stock encoders, on owned relays only (default: off)"`
 	RTMPSListen          string        `yaml:"rtmps_listen,omitempty" help:"the same with the TLS certificate (default: off)"`
@@ -107,6 +109,7 @@ func (n *Node) Describe(role topology.Role) topology.Node {
 		node.Hall, node.Shard = n.Origin.Hall, n.Origin.Shard
 	} else {
 		node.Tier, node.Region, node.PublicURL = n.Relay.Tier, n.Relay.Region, n.Relay.PublicURL
+		node.ResumeURL, _ = n.Relay.GetResumeEndpoint()
 		node.RequiresPlaybackToken = n.Relay.RequirePlaybackToken
 	}
 	return node

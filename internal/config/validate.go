@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -117,7 +118,13 @@ func (v *validator) checkRelay(relay Relay) {
 			v.require(relay.TLS.CertificateFile == "" || parsed.Scheme == "https", "relay.public_url", "expected https, because relay.tls is set")
 		}
 	}
+	if relay.ResumeURL != "" {
+		scheme, _, _ := strings.Cut(relay.PublicURL, "://")
+		parsed := parseHTTPURL(relay.ResumeURL)
+		v.require(parsed != nil && relay.ResumeURL == scheme+"://"+parsed.Host, "relay.resume_url", "expected HOST[:PORT] with the scheme of relay.public_url, got %q", relay.ResumeURL)
+	}
 	v.checkListener("relay.public_listen", relay.PublicListen)
+	v.checkListener("relay.resume_listen", relay.ResumeListen)
 	v.checkListener("relay.rtmp_listen", relay.RTMPListen)
 	v.checkListener("relay.rtmps_listen", relay.RTMPSListen)
 	v.checkTLS("relay.tls", relay.TLS)

@@ -55,3 +55,8 @@ func (l *rateLimiter) allowAddress(address netip.Addr, now time.Duration) bool {
 		}
 	}
 }
+
+// isOverLimit reports whether address has used more than half of its burst. It charges nothing.
+func (l *rateLimiter) isOverLimit(address netip.Addr, now time.Duration) bool {
+	return time.Duration(l.getBucket(address).Load()) > now+burstDuration/2
+}

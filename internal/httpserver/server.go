@@ -1,11 +1,10 @@
 // Package httpserver builds the HTTP servers that face clients and operators, with the limits of docs/limits.md and
-// HTTPS with certificate reload.
+// HTTPS with certificate reload. A PublicServer also keeps the work for newcomers within a budget.
 package httpserver
 
 import (
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"time"
 
@@ -34,20 +33,12 @@ type Limits struct {
 type Server struct {
 	*http.Server
 	limiter *rateLimiter
-}
-
-// AddShortcut returns the listener to serve in place of listener. Without TLS, it offers each connection's
-// first request to shortcut, within the server's rate limit.
-func (s Server) AddShortcut(listener net.Listener, shortcut Shortcut) (net.Listener, error) {
-	if tcp, ok := listener.(*net.TCPListener); ok {
-		return newShortcutListener(tcp, shortcut, s.limiter)
-	}
-	return listener, nil
+	waiting *waitingSet
 }
 
 // New returns a server for handler.
 func New(handler http.Handler, limits Limits, logger *slog.Logger) Server {
-	limiter := newRateLimiter(limits.MaxRequestRate)
+	limiter, waiting := newRateLimiter(limits.MaxRequestRate), newWaitingSet(limits.MaxWaitingCount, minEvictionAge, evictionResponse)
 	refusal := wire.Refusal{
 		Code: wire.CodeUnavailable, RetryAfterMillis: 1000,
 		Message: fmt.Sprintf("this address exceeds the limit of %d requests per second", limits.MaxRequestRate),
@@ -61,10 +52,10 @@ func New(handler http.Handler, limits Limits, logger *slog.Logger) Server {
 			writer.Header().Set("Connection", "close")
 			refusal.WriteResponse(writer)
 		}),
-		ConnState:      newWaitingSet(limits.MaxWaitingCount).recordState,
+		ConnState:      waiting.recordState,
 		MaxHeaderBytes: maxHeaderBytes, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug), Protocols: new(http.Protocols),
 	}
 	server.Protocols.SetHTTP1(true)
-	return Server{server, limiter}
+	return Server{server, limiter, waiting}
 }

@@ -104,7 +104,7 @@ func TestRateLimiterAllowsBurstAndRefills(t *testing.T) {
 
 func TestOldestSilentConnectionIsEvicted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		set := newWaitingSet(1)
+		set := newWaitingSet(1, minEvictionAge, evictionResponse)
 		addConn := func() (server net.Conn, received chan string) {
 			server, client := net.Pipe()
 			t.Cleanup(func() { server.Close() })
@@ -150,7 +150,7 @@ func TestCertificateReload(t *testing.T) {
 
 // BenchmarkJoinOverhead measures what the limits add to one connection with one request.
 func BenchmarkJoinOverhead(b *testing.B) {
-	limiter, set, start, conn := newRateLimiter(1e9), newWaitingSet(1000), time.Now(), new(net.TCPConn)
+	limiter, set, start, conn := newRateLimiter(1e9), newWaitingSet(1000, minEvictionAge, evictionResponse), time.Now(), new(net.TCPConn)
 	for b.Loop() {
 		set.recordState(conn, http.StateNew)
 		set.recordState(conn, http.StateActive)

@@ -5,14 +5,15 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 )
 
 // Shortcut serves a frequent GET request without net/http, at under half the cost of a connection. It returns
 // nil to leave target to the server's handler, and has no side effects. Otherwise respond may be called
-// with the connection's non-blocking socket, which it must close. Neither function may block.
-type Shortcut func(target string) (respond func(descriptor int))
+// with the connection's socket, which it must close. Neither function may block.
+type Shortcut func(target string) (respond func(*Socket))
 
 // parseSimpleGet returns the target if head is exactly one well-formed HTTP/1.1 GET request without a body.
 // It may reject what net/http accepts, but never the reverse.
@@ -50,6 +51,7 @@ func isWord(text, punctuation string) bool {
 // shortResponse is an http.ResponseWriter that collects a response.
 type shortResponse struct {
 	bytes.Buffer
+	refusalLabel
 	header     http.Header
 	statusCode int
 }
@@ -57,19 +59,36 @@ type shortResponse struct {
 func (r *shortResponse) Header() http.Header        { return r.header }
 func (r *shortResponse) WriteHeader(statusCode int) { r.statusCode = statusCode }
 
-// EncodeResponse returns the HTTP/1.1 response that write produces.
-func EncodeResponse(write func(http.ResponseWriter)) (head, body []byte) {
+func collectResponse(write func(http.ResponseWriter)) *shortResponse {
 	response := &shortResponse{header: http.Header{}, statusCode: http.StatusOK}
 	write(response)
-	buffer := bytes.NewBuffer(make([]byte, 0, 512))
-	fmt.Fprintf(buffer, "HTTP/1.1 %d %s\r\nContent-Length: %d\r\n", response.statusCode, http.StatusText(response.statusCode), response.Len())
-	response.header.Write(buffer) // a buffer does not fail
-	buffer.WriteString("\r\n")
-	return buffer.Bytes(), response.Bytes()
+	return response
 }
 
-// RespondAndClose sends what write produces to a Shortcut's socket. It must fit the socket's buffer.
-func RespondAndClose(descriptor int, write func(http.ResponseWriter)) {
-	head, body := EncodeResponse(write)
-	rawio.WriteAndClose(descriptor, append(head, body...))
+func (r *shortResponse) encodeHead() []byte {
+	buffer := bytes.NewBuffer(make([]byte, 0, 512))
+	fmt.Fprintf(buffer, "HTTP/1.1 %d %s\r\nContent-Length: %d\r\n", r.statusCode, http.StatusText(r.statusCode), r.Len())
+	r.header.Write(buffer) // a buffer does not fail
+	buffer.WriteString("\r\n")
+	return buffer.Bytes()
+}
+
+// EncodeResponse returns the HTTP/1.1 response that write produces.
+func EncodeResponse(write func(http.ResponseWriter)) (head, body []byte) {
+	response := collectResponse(write)
+	return response.encodeHead(), response.Bytes()
+}
+
+// Refuse sends the redirect or error that write produces, which must fit the socket's buffer, and closes the socket.
+// Without TLS a new connection costs little more than a request, so none is kept.
+func (s *Socket) Refuse(write func(http.ResponseWriter)) {
+	response := collectResponse(write)
+	response.header.Set("Access-Control-Allow-Origin", "*")
+	response.header.Set("Connection", "close")
+	data := append(response.encodeHead(), response.Bytes()...)
+	rawio.WriteAndClose(s.Descriptor, data)
+	cost := Cost{CPUTime: s.acceptTime + min(time.Since(s.startedAt), maxRefusalTime), WireSize: float64(connectionWireSize + len(data))}
+	s.server.dispatcher.chargeTask(cost)
+	s.server.dispatcher.recordRefusal(cost)
+	s.server.metrics.countRefusal(response.getReason(response.statusCode))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/relay/replay"
+	"github.com/vokalo-live/vokalo/internal/resource"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -24,7 +25,7 @@ func (r *relay) addPlaybackRoutes(mux *http.ServeMux, keys *auth.Keys, registere
 	r.hls = hls.NewServer(hls.Options{
 		Self: r.self, Keys: keys, Table: r.upstream.Table, Admit: r.edge.Admit, IsLost: r.upstream.IsLost,
 		Admission: r.admission, Limiter: r.limiter, GetView: r.directory.GetView,
-		SpareConnectionCount: int(steeringDescriptorShare * getDescriptorLimit()), Logger: r.logger, Registerer: registerer,
+		SpareConnectionCount: int(steeringDescriptorShare * resource.GetDescriptorLimit()), Logger: r.logger, Registerer: registerer,
 	})
 	r.hls.AddRoutes(mux)
 	replay.NewServer(replay.Options{

@@ -8,75 +8,130 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"syscall"
+	"net/url"
+	"runtime"
+	"strings"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
-	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
+	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/resource"
 )
 
 const (
 	// defaultMaxRequestRate is far above what the viewers behind one carrier's NAT address send to one relay.
 	defaultMaxRequestRate = 20_000
-	// waitingDescriptorShare of the descriptor limit, up to maxWaitingCount, may go to connections without a request.
-	waitingDescriptorShare = 0.08
-	maxWaitingCount        = 1 << 16
+
+	// Connections that are not admitted get what admitted clients leave of usableDescriptorShare of the descriptor
+	// limit, but at least minIntakeDescriptorShare of it. An HLS client holds up to descriptorsPerClient.
+	usableDescriptorShare    = 0.95
+	minIntakeDescriptorShare = 0.06
+	descriptorsPerClient     = 3
+	// They get at most maxIntakeCount per processor, and intakeMemoryShare of the memory limit at intakeConnectionSize bytes each.
+	maxIntakeCount       = 8192
+	intakeMemoryShare    = 0.2
+	intakeConnectionSize = 32 << 10
 )
 
-func listenPublic(settings config.Relay, logger *slog.Logger) (net.Listener, error) {
-	tlsConfig, err := httpserver.NewTLSConfig(settings.TLS, logger)
-	if err != nil {
-		return nil, fmt.Errorf("relay.tls: %w", err)
+// publicListeners are a relay's open ports for clients.
+type publicListeners struct {
+	byPort map[httpserver.Port]*net.TCPListener
+	tls    *tls.Config // nil for plain HTTP
+}
+
+func listenPublic(settings config.Relay, logger *slog.Logger) (listeners publicListeners, err error) {
+	if listeners.tls, err = httpserver.NewTLSConfig(settings.TLS, logger); err != nil {
+		return listeners, fmt.Errorf("relay.tls: %w", err)
 	}
-	// Keep-alive probes would cost system calls at every join; heartbeats do their job.
-	listenConfig := net.ListenConfig{KeepAlive: -1}
+	listeners.byPort = map[httpserver.Port]*net.TCPListener{}
+	if err := listeners.listen(httpserver.EntryPort, settings.PublicListen); err != nil {
+		return listeners, fmt.Errorf("relay.public_listen: %w", err)
+	}
+	if resumeURL, address := settings.GetResumeEndpoint(); resumeURL != "" {
+		if err := listeners.listen(httpserver.ResumePort, address); err != nil {
+			listeners.close()
+			return listeners, fmt.Errorf("relay.resume_listen, for %s: %w", resumeURL, err)
+		}
+	}
+	return listeners, nil
+}
+
+func (l publicListeners) listen(port httpserver.Port, address string) error {
+	var listenConfig net.ListenConfig
 	listenConfig.SetMultipathTCP(false)
-	listener, err := listenConfig.Listen(context.Background(), "tcp", settings.PublicListen)
-	if err != nil {
-		return nil, fmt.Errorf("relay.public_listen: %w", err)
+	listener, err := listenConfig.Listen(context.Background(), "tcp", address)
+	if err == nil {
+		l.byPort[port] = listener.(*net.TCPListener)
 	}
-	if tlsConfig == nil {
-		return listener, nil
-	}
-	tlsConfig.NextProtos = []string{"http/1.1"}
-	// The fan-out encrypts a viewer's records itself, and so needs each connection's secret.
-	template := tlsConfig.Clone()
-	tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		perConnection := template.Clone()
-		perConnection.KeyLogWriter = &hello.Conn.(*tlsrecord.CoalescingConn).Secret
-		return perConnection, nil
-	}
-	return tls.NewListener(coalescingListener{listener}, tlsConfig), nil
+	return err
 }
 
-// coalescingListener lets the fan-out send a segment's TLS records in one write.
-type coalescingListener struct{ net.Listener }
-
-func (l coalescingListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+func (l publicListeners) close() {
+	for _, listener := range l.byPort {
+		listener.Close()
 	}
-	return &tlsrecord.CoalescingConn{Conn: conn}, nil
 }
 
-func newPublicServer(handler http.Handler, settings config.Relay, logger *slog.Logger) httpserver.Server {
-	server := httpserver.New(handler, httpserver.Limits{
-		MaxWaitingCount: min(int(waitingDescriptorShare*getDescriptorLimit()), maxWaitingCount),
-		MaxRequestRate:  cmp.Or(settings.MaxRequestRate, defaultMaxRequestRate),
-	}, logger)
-	limited := server.Handler
-	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Access-Control-Allow-Origin", "*")
-		limited.ServeHTTP(w, r)
+func (r *relay) newPublicServer(handler http.Handler, listeners publicListeners, settings config.Relay, keys *auth.Keys, registerer prometheus.Registerer) *httpserver.PublicServer {
+	return httpserver.NewPublic(httpserver.PublicOptions{
+		Handler: handler, Shortcut: r.edge.FindShortcut, EntryURL: settings.PublicURL,
+		HasSession: func(target string) bool { return hasSession(keys, target, time.Now()) },
+		TLS:        listeners.tls, GetTicketKeys: keys.DeriveTLSTicketKeys,
+		MaxRequestRate: cmp.Or(settings.MaxRequestRate, defaultMaxRequestRate),
+		Headroom:       r.getIntakeHeadroom(resource.Sample{CoreLimit: 1, DescriptorLimit: resource.GetDescriptorLimit()}), Limiter: r.limiter, Logger: r.logger, Registerer: registerer,
 	})
-	return server
 }
 
-func getDescriptorLimit() float64 {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		panic(err) // it fails only for an unknown resource or a bad pointer
+// hasSession reports whether target has a valid ticket of an admitted client: in its ticket parameter, or as the path
+// element that follows hls/.
+func hasSession(keys *auth.Keys, target string, now time.Time) bool {
+	path, rawQuery, _ := strings.Cut(target, "?")
+	path, isStream := strings.CutPrefix(path, "/v1/streams/")
+	stream, path, _ := strings.Cut(path, "/")
+	encoded, isHLS := strings.CutPrefix(path, "hls/")
+	if isHLS {
+		encoded, _, _ = strings.Cut(encoded, "/")
+	} else {
+		query, _ := url.ParseQuery(rawQuery) // the handler refuses a malformed one
+		encoded = query.Get("ticket")
 	}
-	return float64(min(limit.Cur, 1<<30))
+	if !isStream || encoded == "" {
+		return false
+	}
+	ticket, err := keys.VerifyTicket(encoded, stream, now)
+	return err == nil && ticket.Kind != auth.TicketQueue
+}
+
+// runIntakeLoop keeps the server's budget at what admitted clients leave, and the queue's hints at what refusals cost.
+func (r *relay) runIntakeLoop(ctx context.Context) {
+	ticker := alarm.NewTicker(admission.TickInterval)
+	defer ticker.Stop()
+	meter := resource.NewMeter()
+	defer meter.Close()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		headroom, cost := r.getIntakeHeadroom(meter.Read(time.Now())), r.public.GetRefusalCost()
+		r.public.SetHeadroom(headroom)
+		r.admission.SetRefusalCost(cost.CPUTime.Seconds()/headroom.CoreCount, cost.WireSize)
+	}
+}
+
+func (r *relay) getIntakeHeadroom(sample resource.Sample) intake.Headroom {
+	coreCount, memoryLimit, descriptorLimit := sample.CoreLimit, sample.MemoryLimit, sample.DescriptorLimit
+	linkRate, clientCount := r.admission.GetIntakeHeadroom()
+	count := max(usableDescriptorShare*descriptorLimit-float64(descriptorsPerClient*clientCount), minIntakeDescriptorShare*descriptorLimit)
+	if memoryLimit > 0 {
+		count = min(count, intakeMemoryShare*memoryLimit/intakeConnectionSize)
+	}
+	return intake.Headroom{CoreCount: coreCount, LinkRate: linkRate, ConnectionCount: min(int(count), maxIntakeCount*runtime.GOMAXPROCS(0))}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
+	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
@@ -28,6 +29,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/relay/upstream"
+	"github.com/vokalo-live/vokalo/internal/resource"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 	"github.com/vokalo-live/vokalo/web/player"
@@ -47,6 +49,7 @@ type relay struct {
 	edge      *edge.Edge
 	gateway   *gateway.Gateway
 	hls       *hls.Server
+	public    *httpserver.PublicServer
 	timedOut  *timedOutBroadcasters
 
 	deliveryDelay atomic.Int64
@@ -67,11 +70,11 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 		return err
 	}
 	defer linkListener.Close()
-	publicListener, err := listenPublic(node.Relay, logger)
+	listeners, err := listenPublic(node.Relay, logger)
 	if err != nil {
 		return err
 	}
-	defer publicListener.Close()
+	defer listeners.close()
 
 	// The node outlives ctx by its drain.
 	serving, stop := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -84,19 +87,19 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	mux := http.NewServeMux()
 	mux.Handle(wire.WatchPattern, r.edge)
 	mux.Handle(gateway.Pattern, r.gateway)
-	server := newPublicServer(mux, node.Relay, logger)
-	defer server.Close()
+	r.public = r.newPublicServer(mux, listeners, node.Relay, keys, registerer)
+	defer r.public.Close()
 	player.AddRoutes(mux)
 	r.addPlaybackRoutes(mux, keys, registerer)
 	defer r.hls.Close()
-	if err := r.serveEncoders(serving, node.Relay, keys, mux, server.Server); err != nil {
-		return err
-	}
-	if publicListener, err = server.AddShortcut(publicListener, r.edge.FindShortcut); err != nil {
+	if err := r.serveEncoders(serving, node.Relay, keys, mux, r.public.Server.Server); err != nil {
 		return err
 	}
 
-	go func() { stop(server.Serve(publicListener)) }()
+	for port, listener := range listeners.byPort {
+		go func() { stop(r.public.ServePort(listener, port)) }()
+	}
+	go r.runIntakeLoop(serving)
 	go func() {
 		// A cloud instance whose order was cancelled is refused. Exiting would only make its host restart it.
 		if err := r.directory.Run(serving, r.getReport); err != nil && r.self.Tier == topology.TierCloud {
@@ -112,7 +115,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	}}, logger)
 	go r.gateway.Run(serving)
 	go r.runControlLoop(serving)
-	logger.Info("relay started", "tier", node.Relay.Tier, "public_url", node.Relay.PublicURL)
+	logger.Info("relay started", "tier", node.Relay.Tier, "public_url", r.self.PublicURL, "resume_url", r.self.GetResumeURL())
 
 	select {
 	case <-ctx.Done():
@@ -127,7 +130,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 
 func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.Logger, registerer prometheus.Registerer) (r *relay, err error) {
 	self := node.Describe(topology.RoleRelay)
-	settings := admission.Settings{MaxConnections: int(clientDescriptorShare * getDescriptorLimit())}
+	settings := admission.Settings{MaxConnections: int(clientDescriptorShare * resource.GetDescriptorLimit())}
 	r = &relay{
 		self: self, logger: logger, limiter: budget.NewLimiter(self.EgressRate * admission.PaceShare),
 		admission: admission.NewController(self, settings, rand.Uint64()),

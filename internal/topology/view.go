@@ -55,6 +55,7 @@ type Node struct {
 	Shard       int       `json:"shard,omitempty"`
 	Address     string    `json:"address"`              // host:port of the link listener
 	PublicURL   string    `json:"public_url,omitempty"` // base URL for clients
+	ResumeURL   string    `json:"resume_url,omitempty"` // base URL for admitted clients, if it has its own port
 	EgressRate  float64   `json:"egress_rate"`
 	IngressRate float64   `json:"ingress_rate"`
 	Incarnation uint64    `json:"incarnation"` // assigned by the directory; rises at each process start
@@ -63,6 +64,14 @@ type Node struct {
 
 	// RequiresPlaybackToken is the relay's own setting. Its activation sets the cluster's policy to PlaybackToken.
 	RequiresPlaybackToken bool `json:"requires_playback_token,omitempty"`
+}
+
+// GetResumeURL returns the base URL at which admitted clients reach n ahead of newcomers.
+func (n *Node) GetResumeURL() string {
+	if n.ResumeURL == "" {
+		return n.PublicURL
+	}
+	return n.ResumeURL
 }
 
 // IsUsable reports whether clients and leases may be sent to n.

@@ -57,8 +57,14 @@ func (r *Refusal) GetRetryAfter() time.Duration {
 	return time.Duration(r.RetryAfterMillis) * time.Millisecond
 }
 
+// RefusalRecorder is an http.ResponseWriter that counts refusals by their code.
+type RefusalRecorder interface{ RecordRefusal(code string) }
+
 // WriteResponse sends r with its status code and, if it has a hint, a Retry-After header.
 func (r *Refusal) WriteResponse(w http.ResponseWriter) {
+	if recorder, ok := w.(RefusalRecorder); ok {
+		recorder.RecordRefusal(r.Code)
+	}
 	header := w.Header()
 	header.Set("Content-Type", "application/json")
 	header.Set("Cache-Control", "no-store")

@@ -24,6 +24,7 @@ const (
 	publicPortOffset  = network.PublicPortOffset
 	monitorPortOffset = 2
 	rtmpPortOffset    = 3
+	resumePortOffset  = 4
 )
 
 const tokenLifetime = 7 * 24 * time.Hour
@@ -170,6 +171,9 @@ func (c *Cluster) buildConfig(node *Node) config.Node {
 		settings.Relay = config.Relay{
 			Tier: topology.Tier(node.Tier), Region: node.Region,
 			PublicListen: getListenAddress(publicPortOffset), PublicURL: c.GetRelayURL(endpoint), TLS: c.certificate,
+		}
+		if c.certificate != (config.TLS{}) {
+			settings.Relay.ResumeListen, settings.Relay.ResumeURL = getListenAddress(resumePortOffset), "https://"+endpoint.GetListenAddress(resumePortOffset)
 		}
 		if c.EnableRTMP && node.Tier != scenario.TierCloud {
 			settings.Relay.RTMPListen = getListenAddress(rtmpPortOffset)

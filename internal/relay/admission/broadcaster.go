@@ -111,8 +111,8 @@ func (c *Controller) PickGatewayFallbacks() []string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	urls := c.pickFallbacks()
-	if central := c.cluster.gateways[0].draw(c.random); central != nil && len(urls) > 0 && !slices.Contains(urls, central.PublicURL) {
-		urls[0] = central.PublicURL
+	if central := c.cluster.gateways[0].draw(c.random); central != nil && len(urls) > 0 && !slices.Contains(urls, central.GetResumeURL()) && !slices.Contains(urls, central.PublicURL) {
+		urls[0] = central.GetResumeURL()
 	}
 	return urls
 }

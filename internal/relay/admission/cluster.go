@@ -20,7 +20,7 @@ const (
 	spillFactor = 1.5
 	// contendedSpillSurcharge applies while the queue alone would fill all free capacity. Every relay then spends its whole
 	// budget at every hint, and with small segments the target's responses would put its link seconds behind.
-	contendedSpillSurcharge = 12 * refusalSize
+	contendedSpillSurcharge = 12 * defaultRefusalSize
 	// minSpillShare of a peer's link must be free; less is churn that its own queue takes.
 	minSpillShare = 0.01
 	// Without news for staleLoadsAge, every peer is assumed to have assumedFreeShare free.
@@ -139,7 +139,7 @@ func (c *Controller) SetView(view *topology.View) {
 		if node.ID != c.self.ID && k.peersByID[node.ID] == nil {
 			added := &peer{Node: node, hash: topology.HashString(node.ID)}
 			k.peers, k.peersByID[node.ID] = append(k.peers, added), added
-			k.peerCountsByURL[node.PublicURL]++
+			k.peerCountsByURL[node.GetResumeURL()]++
 		}
 	}
 	slices.SortFunc(k.peers, func(a, b *peer) int { return cmp.Compare(a.ID, b.ID) })
@@ -169,8 +169,8 @@ func (k *cluster) removeChangedPeers(view *topology.View) {
 			return false
 		}
 		delete(k.peersByID, p.ID)
-		if k.peerCountsByURL[p.PublicURL]--; k.peerCountsByURL[p.PublicURL] == 0 {
-			delete(k.peerCountsByURL, p.PublicURL)
+		if k.peerCountsByURL[p.GetResumeURL()]--; k.peerCountsByURL[p.GetResumeURL()] == 0 {
+			delete(k.peerCountsByURL, p.GetResumeURL())
 		}
 		return true
 	})
@@ -338,8 +338,10 @@ func (c *Controller) pickFallbacks() []string {
 		if attempt == 0 && c.random.Float64()*fallbackCoverage*c.self.EgressRate < k.regionFallbacks.getTotal() {
 			source = &k.regionFallbacks
 		}
-		if p := source.draw(c.random); p != nil && !slices.Contains(urls, p.PublicURL) {
-			urls = append(urls, p.PublicURL)
+		if p := source.draw(c.random); p != nil && !slices.Contains(urls, p.GetResumeURL()) {
+			if urls = append(urls, p.GetResumeURL()); len(urls) == FallbackCount {
+				urls[FallbackCount-1] = p.PublicURL // for a client whose network blocks the resume port
+			}
 		}
 	}
 	return urls

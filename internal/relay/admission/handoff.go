@@ -123,5 +123,5 @@ func getURL(target *peer) (string, bool) {
 	if target == nil {
 		return "", false
 	}
-	return target.PublicURL, true
+	return target.GetResumeURL(), true
 }

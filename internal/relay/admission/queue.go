@@ -8,10 +8,6 @@ import (
 const (
 	minRetryAfter = time.Second
 	maxRetryAfter = 15 * time.Second
-	// Refusals, about refusalSize wire bytes each, may use refusalShare of the link.
-	refusalSize     = 600
-	refusalShare    = 0.015
-	maxRefusalSpeed = 2000 // per second, for the CPU's sake
 
 	wheelStep = 250 * time.Millisecond
 	wheelSize = 128 // spans the longest jittered hint
@@ -44,6 +40,9 @@ type queue struct {
 	// arrivals is the smoothed cost per second of punctual requests, by how long they have waited.
 	arrivals      [waitBucketCount]float64
 	minimumBucket int
+
+	// The measured cost of one refusal, as in SetRefusalCost; 0 until then.
+	refusalTime, refusalSize float64
 }
 
 // Buckets widen with the wait: 0 is a first attempt, 4 is 1 s, 20 is 25 s.
@@ -91,8 +90,7 @@ func (q *queue) advance(now time.Time, elapsed time.Duration) {
 // enqueue refuses a client that has waited so far, and counts it until its hinted retry.
 func (c *Controller) enqueue(now time.Time, entry queueSize, waited time.Duration) Decision {
 	q := &c.queue
-	refusalSpeed := min(refusalShare*c.linkRate/refusalSize, maxRefusalSpeed)
-	hint := minRetryAfter + time.Duration(float64(q.total.viewerCount+q.total.broadcasterCount)/refusalSpeed*float64(time.Second))
+	hint := minRetryAfter + time.Duration(float64(q.total.viewerCount+q.total.broadcasterCount)/c.getRefusalSpeed()*float64(time.Second))
 	hint = min(hint, maxRetryAfter)
 	if untilCapacity := c.cluster.nextCapacityAt.Sub(now); untilCapacity > 0 {
 		// Return soon after the next node boots, but at most double the refusals for it.

@@ -156,6 +156,9 @@ func (c *Controller) decideResume(now time.Time, client Client, entry queueSize,
 // redirectOrDecline redirects a client that this relay cannot take, or declines it at the end of its chain.
 func (c *Controller) redirectOrDecline(client Client, maxHops int) Decision {
 	if target := c.drawResumeTarget(); target != nil && !client.Pinned && client.Hops < maxHops {
+		if client.Resume {
+			return Decision{Action: Redirect, URL: target.GetResumeURL()}
+		}
 		return Decision{Action: Redirect, URL: target.PublicURL}
 	}
 	return Decision{Action: Decline, RetryAfter: declineRetryAfter}

@@ -16,9 +16,8 @@ const (
 		"Access-Control-Allow-Origin: *\r\nConnection: close\r\n\r\n"
 	typicalHeadSize = 640
 
-	// Egress that a request costs besides its body: SYN-ACK, acknowledgements and FIN; and a short response.
-	connectionWireSize    = 4 * budget.AckCost
-	shortResponseWireSize = 380
+	// connectionWireSize is the egress of a connection besides its data: SYN-ACK, acknowledgements and FIN.
+	connectionWireSize = 4 * budget.AckCost
 )
 
 // ServeHTTP answers a request that matches wire.WatchPattern.
@@ -31,7 +30,7 @@ func (e *Edge) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		outcome = e.Admit(r.Context(), &request)
 	}
 	if outcome.Grant == nil {
-		e.writeShortResponse(w, &request, outcome)
+		writeShortResponse(w, &request, outcome)
 		return
 	}
 	e.attach(&request, outcome.Grant, func(head []byte) (fanout.Socket, error) {
@@ -45,32 +44,33 @@ func (e *Edge) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // FindShortcut is an httpserver.Shortcut that answers valid viewer requests as ServeHTTP does.
-func (e *Edge) FindShortcut(target string) func(descriptor int) {
+func (e *Edge) FindShortcut(target string) func(*httpserver.Socket) {
 	request, ok := wire.ParseWatchTarget(target)
 	if !ok {
 		return nil
 	}
 	status := e.Table.PeekStatus(request.Stream)
-	respond := func(descriptor int) {
+	respond := func(socket *httpserver.Socket) {
 		if outcome := e.admitWithStatus(context.Background(), &request, status); outcome.Grant == nil {
-			httpserver.RespondAndClose(descriptor, func(w http.ResponseWriter) { e.writeShortResponse(w, &request, outcome) })
+			socket.Refuse(func(w http.ResponseWriter) { writeShortResponse(w, &request, outcome) })
 		} else {
-			e.attach(&request, outcome.Grant, func(head []byte) (fanout.Socket, error) { return fanout.OpenDescriptor(descriptor, head) })
+			e.attach(&request, outcome.Grant, func(head []byte) (fanout.Socket, error) { return fanout.OpenDescriptor(socket.Descriptor, head) })
 		}
 	}
 	if status.State == wire.StatePending {
-		return func(descriptor int) { go respond(descriptor) }
+		return func(socket *httpserver.Socket) { go respond(socket) }
 	}
 	return respond
 }
 
-// writeShortResponse refuses or redirects a viewer.
-func (e *Edge) writeShortResponse(w http.ResponseWriter, request *wire.WatchRequest, outcome Outcome) {
-	e.Limiter.Charge(time.Now(), connectionWireSize+shortResponseWireSize)
+// writeShortResponse refuses or redirects a viewer. The server charges that to the link.
+func writeShortResponse(w http.ResponseWriter, request *wire.WatchRequest, outcome Outcome) {
 	header := w.Header()
 	header["Date"] = nil
-	header.Set("Access-Control-Allow-Origin", "*")
-	header.Set("Connection", "close") // the next attempt goes to another relay
+	// A viewer that has to wait retries on this connection, which spares a handshake. Any other goes elsewhere.
+	if refusal := outcome.Refusal; refusal == nil || refusal.Code != wire.CodeQueued && refusal.Code != wire.CodeUnknownStream {
+		header.Set("Connection", "close")
+	}
 	if outcome.Refusal != nil {
 		outcome.Refusal.WriteResponse(w)
 		return

@@ -1,0 +1,100 @@
+package httpserver
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
+)
+
+// ticketPeriod is how long one key encrypts session tickets. A ticket is accepted in the next period too.
+const ticketPeriod = 12 * time.Hour
+
+// droppedError ends a handshake that got no turn.
+type droppedError closeReason
+
+func (e droppedError) Error() string { return fmt.Sprintf("handshake dropped: %s", string(e)) }
+
+// newHandshakeConfig returns base for HTTP/1.1 on a clientConn. getTicketKeys may be nil.
+func newHandshakeConfig(base *tls.Config, getTicketKeys func(period int64) [][32]byte) *tls.Config {
+	template := base.Clone()
+	template.NextProtos = []string{"http/1.1"}
+	// The signature follows. After a HelloRetryRequest, the first turn is over.
+	template.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		if err := acquireTurn(hello); err != nil {
+			return nil, err
+		}
+		return base.GetCertificate(hello)
+	}
+	config := template.Clone()
+	var keyedPeriod atomic.Int64
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if err := acquireTurn(hello); err != nil {
+			return nil, err
+		}
+		if period := time.Now().Unix() / int64(ticketPeriod.Seconds()); getTicketKeys != nil && keyedPeriod.Load() != period {
+			// The next period's keys are for tickets from a relay whose clock is ahead.
+			config.SetSessionTicketKeys(slices.Concat(getTicketKeys(period), getTicketKeys(period-1), getTicketKeys(period+1)))
+			keyedPeriod.Store(period)
+		}
+		// The fan-out encrypts a viewer's records itself, and so needs each connection's secret.
+		perConnection := template.Clone()
+		perConnection.KeyLogWriter = &hello.Conn.(*tlsrecord.CoalescingConn).Secret
+		return perConnection, nil
+	}
+	return config
+}
+
+// acquireTurn waits for a turn unless the connection has one. Without it, clients that withhold the end of their
+// ClientHello could have any number of signatures computed at once.
+func acquireTurn(hello *tls.ClientHelloInfo) error {
+	c := hello.Conn.(*tlsrecord.CoalescingConn).Conn.(*clientConn)
+	if c.released != nil {
+		return nil
+	}
+	var reason closeReason
+	if c.released, reason = c.socket.server.dispatcher.awaitTurn(c.socket.class); reason != "" {
+		return droppedError(reason)
+	}
+	c.beginWork()
+	return nil
+}
+
+// runHandshake starts within a turn, and passes the connection to net/http if it succeeds.
+func (c *clientConn) runHandshake() {
+	server := c.socket.server
+	server.silent.addConn(c.TCPConn)
+	c.SetDeadline(time.Now().Add(readTimeout))
+	secure := tls.Server(&tlsrecord.CoalescingConn{Conn: c}, server.tlsConfig)
+	c.isHandshaking = true
+	err := secure.Handshake()
+	c.isHandshaking = false
+	c.endTurn()
+	server.silent.removeConn(c.TCPConn)
+	server.answered.removeConn(c.TCPConn)
+	c.mutex.Lock()
+	c.chargeLocked(0, maxRefusalTime)
+	c.mutex.Unlock()
+	if err == nil {
+		server.metrics.countHandshake(c.socket.port, secure.ConnectionState().DidResume)
+		server.ready.addConn(secure)
+		return
+	}
+	if dropped, isDropped := errors.AsType[droppedError](err); isDropped {
+		server.metrics.countClose(closeReason(dropped))
+	} else if !errors.Is(err, net.ErrClosed) { // an eviction has been counted
+		server.metrics.countClose(closeHandshakeFailed)
+		server.options.Logger.Debug("TLS handshake failed", "address", c.socket.peer, "error", err)
+	}
+	if header, isHeader := errors.AsType[tls.RecordHeaderError](err); isHeader && header.Conn != nil && isWord(string(header.RecordHeader[:3]), "") {
+		c.TCPConn.Write([]byte(plainRequestResponse)) // the connection is closed in any case
+	}
+	c.Close()
+}
+
+const plainRequestResponse = "HTTP/1.0 400 Bad Request\r\n\r\nthe request is plain HTTP, and this port expects HTTPS\n"

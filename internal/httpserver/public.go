@@ -1,0 +1,161 @@
+package httpserver
+
+import (
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
+)
+
+const (
+	// Shares of intake.Headroom.ConnectionCount. The idle set may reach twice its share for minEvictionAge.
+	queuedShare    = 0.2
+	handshakeShare = 0.05 // for each of the two sets
+	idleShare      = 0.6
+	// maxHandshakeCount per processor bounds each set of handshakes, which hold about 50 KB each. It allows 1,700 a
+	// second at a round trip of 300 ms.
+	maxHandshakeCount = 512
+	// maxMisuseRate is the rate of requests without a session, from one address to the resume port, above which that
+	// address's connections lose their priority.
+	maxMisuseRate = 5
+)
+
+// PublicOptions configures a PublicServer.
+type PublicOptions struct {
+	Handler http.Handler
+	// Shortcut, if set, is offered the first request of each connection without TLS.
+	Shortcut Shortcut
+	// HasSession reports whether a request's target proves that the cluster has admitted its client. It must not block.
+	HasSession func(target string) bool
+	// EntryURL is the base URL to which the resume port redirects any other request.
+	EntryURL string
+	// TLS is nil for plain HTTP. It must have GetCertificate.
+	TLS *tls.Config
+	// GetTicketKeys, if set, returns the keys of TLS session tickets for a period. The first encrypts.
+	GetTicketKeys func(period int64) [][32]byte
+	// MaxRequestRate is as in Limits.
+	MaxRequestRate int
+	// Headroom applies until SetHeadroom.
+	Headroom   intake.Headroom
+	Limiter    *budget.Limiter
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// PublicServer is a relay's server for clients. Its handshakes and refusals get only the CPU time, link rate and
+// connections that admitted clients leave; what exceeds them waits briefly and is then closed before it costs more.
+// A handler that hijacks gets a *net.TCPConn, or a *tls.Conn on a *tlsrecord.CoalescingConn on one.
+type PublicServer struct {
+	Server
+	options    PublicOptions
+	dispatcher *dispatcher
+	metrics    publicMetrics
+	tlsConfig  *tls.Config
+	misuse     *rateLimiter
+	// silent holds the handshakes whose ClientHello is incomplete, and answered the others, which have cost more.
+	silent, answered *waitingSet
+	ready            readyListener
+
+	mutex     sync.Mutex
+	listeners []*os.File
+}
+
+// NewPublic returns a server that runs until Close.
+func NewPublic(options PublicOptions) *PublicServer {
+	s := &PublicServer{
+		Server: New(options.Handler, Limits{MaxRequestRate: options.MaxRequestRate}, options.Logger), options: options,
+		dispatcher: newDispatcher(options.Limiter, options.Headroom), misuse: newRateLimiter(maxMisuseRate),
+		silent: newWaitingSet(0, 0, ""), answered: newWaitingSet(0, 0, ""),
+		ready: readyListener{conns: make(chan net.Conn), closed: make(chan struct{})},
+	}
+	s.metrics = newPublicMetrics(options.Registerer, s)
+	for _, set := range []*waitingSet{s.silent, s.answered, s.waiting} {
+		set.onEviction = func() { s.metrics.countClose(closeEvicted) }
+	}
+	if options.TLS != nil {
+		s.tlsConfig = newHandshakeConfig(options.TLS, options.GetTicketKeys)
+	}
+	s.Handler, s.ConnContext = s.wrapHandler(s.Handler), addClientConn
+	s.SetHeadroom(options.Headroom)
+	s.dispatcher.startWorkers(s.ready.closed)
+	go s.Serve(&s.ready) // ends at Close
+	return s
+}
+
+// SetHeadroom replaces the resources for clients that are not admitted.
+func (s *PublicServer) SetHeadroom(headroom intake.Headroom) {
+	getCount := func(share float64) int { return max(int(share*float64(headroom.ConnectionCount)), 1) }
+	s.dispatcher.setHeadroom(headroom, getCount(queuedShare))
+	handshakeCount := min(getCount(handshakeShare), maxHandshakeCount*runtime.GOMAXPROCS(0))
+	s.silent.setMaxCount(handshakeCount)
+	s.answered.setMaxCount(handshakeCount)
+	s.waiting.setMaxCount(getCount(idleShare))
+}
+
+// GetRefusalCost returns the mean cost of recent refusals, with their handshakes. It is zero before the first.
+func (s *PublicServer) GetRefusalCost() Cost {
+	s.dispatcher.mutex.Lock()
+	defer s.dispatcher.mutex.Unlock()
+	return s.dispatcher.refusalCost
+}
+
+// GetBusyTime returns the total CPU time of accepting, handshakes and refusals, without that of garbage collection.
+// This work stops when admitted work needs the CPU.
+func (s *PublicServer) GetBusyTime() time.Duration {
+	s.dispatcher.mutex.Lock()
+	defer s.dispatcher.mutex.Unlock()
+	return s.dispatcher.busyTime
+}
+
+// Close closes the listeners, and every connection that has not been hijacked.
+func (s *PublicServer) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := errors.Join(s.ready.Close(), s.Server.Close())
+	for _, file := range s.listeners {
+		file.Close() // fails only if it is closed already
+	}
+	s.dispatcher.stop()
+	return err
+}
+
+// readyListener passes connections that have had their turn to net/http.
+type readyListener struct {
+	conns     chan net.Conn
+	closed    chan struct{}
+	closeOnce sync.Once
+}
+
+func (l *readyListener) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (l *readyListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *readyListener) Close() error {
+	l.closeOnce.Do(func() { close(l.closed) })
+	return nil
+}
+
+func (l *readyListener) addConn(conn net.Conn) {
+	select {
+	case l.conns <- conn:
+	case <-l.closed:
+		conn.Close()
+	}
+}

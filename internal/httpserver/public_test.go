@@ -1,0 +1,366 @@
+package httpserver
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// ampleHeadroom never delays a task, whatever else the test process does.
+var ampleHeadroom = intake.Headroom{CoreCount: 1e6, LinkRate: 1e12, ConnectionCount: 1000}
+
+// testServer answers /queued with a refusal and anything else with "handler". Targets that contain "session" have one.
+type testServer struct {
+	*PublicServer
+	t                            *testing.T
+	addresses                    map[Port]string
+	signatureCount, requestCount atomic.Int64
+}
+
+func startPublicServer(t *testing.T, isSecure bool, configure func(*PublicOptions)) *testServer {
+	s := &testServer{t: t, addresses: map[Port]string{}}
+	options := PublicOptions{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if s.requestCount.Add(1); r.URL.Path == "/queued" {
+				(&wire.Refusal{Code: wire.CodeQueued, RetryAfterMillis: 1000}).WriteResponse(w)
+			} else {
+				io.WriteString(w, "handler")
+			}
+		}),
+		HasSession: func(target string) bool { return strings.Contains(target, "session") }, EntryURL: "https://entry.test",
+		MaxRequestRate: 1000, Headroom: ampleHeadroom, Limiter: budget.NewLimiter(1e12), Logger: logger,
+	}
+	if isSecure {
+		root := t.TempDir()
+		requireNoError(t, auth.CreateKeys(root))
+		certificate, err := tls.LoadX509KeyPair(filepath.Join(root, "relay", "node.crt"), filepath.Join(root, "relay", "node.key"))
+		requireNoError(t, err)
+		options.TLS = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			s.signatureCount.Add(1)
+			return &certificate, nil
+		}}
+	}
+	if configure != nil {
+		configure(&options)
+	}
+	s.PublicServer = NewPublic(options)
+	t.Cleanup(func() { s.Close() })
+	for _, port := range []Port{EntryPort, ResumePort} {
+		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		requireNoError(t, err)
+		s.addresses[port] = listener.Addr().String()
+		go s.ServePort(listener, port)
+	}
+	waitUntil(t, "the listeners are configured", func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return len(s.listeners) == 2
+	})
+	return s
+}
+
+// exhaustJoinBudget leaves link credit for resumes only, until the next SetHeadroom.
+func (s *testServer) exhaustJoinBudget(connectionCount int) {
+	s.SetHeadroom(intake.Headroom{CoreCount: 1e6, LinkRate: 1e5, ConnectionCount: connectionCount})
+	s.dispatcher.mutex.Lock()
+	defer s.dispatcher.mutex.Unlock()
+	// The budget's clock is ahead of the dispatcher's, so that it earns nothing.
+	s.dispatcher.budget.Observe(time.Hour, getProcessCPUTime())
+	s.dispatcher.budget.ChargeDrop(1e9)
+}
+
+func (s *testServer) restoreBudget() {
+	s.dispatcher.mutex.Lock()
+	defer s.dispatcher.mutex.Unlock()
+	s.dispatcher.budget = intake.NewBudget(0, 0, ampleHeadroom)
+}
+
+func (s *testServer) dialTCP(port Port) net.Conn {
+	conn, err := net.Dial("tcp", s.addresses[port])
+	requireNoError(s.t, err)
+	s.t.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(time.Minute))
+	return conn
+}
+
+func (s *testServer) dial(port Port) net.Conn {
+	if s.tlsConfig == nil {
+		return s.dialTCP(port)
+	}
+	return tls.Client(s.dialTCP(port), &tls.Config{InsecureSkipVerify: true})
+}
+
+func fetchResponse(conn net.Conn, target string) (response *http.Response, body string, err error) {
+	if _, err := io.WriteString(conn, "GET "+target+" HTTP/1.1\r\nHost: test\r\n\r\n"); err != nil {
+		return nil, "", err
+	}
+	if response, err = http.ReadResponse(bufio.NewReader(conn), nil); err != nil {
+		return nil, "", err
+	}
+	data, err := io.ReadAll(response.Body)
+	return response, string(data), err
+}
+
+func expectStatus(t *testing.T, conn net.Conn, target string, expected int) *http.Response {
+	t.Helper()
+	response, _, err := fetchResponse(conn, target)
+	if requireNoError(t, err); response.StatusCode != expected {
+		t.Fatalf("%s has status %d, expected %d", target, response.StatusCode, expected)
+	}
+	return response
+}
+
+func waitUntil(t *testing.T, description string, isTrue func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !isTrue(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
+}
+
+func getCount(counter prometheus.Counter) int {
+	var metric dto.Metric
+	counter.Write(&metric)
+	return int(metric.GetCounter().GetValue())
+}
+
+func (s *testServer) waitForQueue(expected int) {
+	s.t.Helper()
+	waitUntil(s.t, "the tasks are queued", func() bool {
+		s.dispatcher.mutex.Lock()
+		defer s.dispatcher.mutex.Unlock()
+		return s.dispatcher.queue.CountTasks() == expected
+	})
+}
+
+// encodeClientHello returns the first flight of a client.
+func encodeClientHello() []byte {
+	client, server := net.Pipe()
+	defer server.Close()
+	go tls.Client(client, &tls.Config{InsecureSkipVerify: true}).Handshake()
+	hello := make([]byte, 1<<14)
+	size, _ := server.Read(hello)
+	return hello[:size]
+}
+
+func skipUnlessLinux(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux defers accept until data has arrived")
+	}
+}
+
+func TestResumesPassAndJoinsAreClosedUnsignedWithoutBudget(t *testing.T) {
+	t.Parallel()
+	s := startPublicServer(t, true, nil)
+	s.exhaustJoinBudget(50) // a queue of 10
+	var joins []net.Conn
+	for hello := encodeClientHello(); len(joins) < 30; {
+		joins = append(joins, s.dialTCP(EntryPort))
+		joins[len(joins)-1].Write(hello)
+	}
+	waitUntil(t, "20 joins are evicted", func() bool { return getCount(s.metrics.closes[closeQueueFull]) == 20 })
+	expectStatus(t, s.dial(ResumePort), "/session", http.StatusOK)
+	for _, conn := range joins {
+		if size, err := conn.Read(make([]byte, 1)); size > 0 || os.IsTimeout(err) {
+			t.Fatalf("a join read %d bytes with error %v, expected a reset", size, err)
+		}
+	}
+	if count := s.signatureCount.Load(); count != 1 {
+		t.Errorf("%d signatures were computed, expected only the resume's", count)
+	}
+}
+
+func TestPlainResumeIsRecognisedByItsRequest(t *testing.T) {
+	t.Parallel()
+	skipUnlessLinux(t)
+	s := startPublicServer(t, false, nil)
+	s.exhaustJoinBudget(1000)
+	expectStatus(t, s.dial(EntryPort), "/session", http.StatusOK)
+	if _, _, err := fetchResponse(s.dial(EntryPort), "/queued"); err == nil || s.requestCount.Load() != 1 {
+		t.Error("a join was answered without link credit")
+	}
+}
+
+func TestAbandonedConnectionIsNotSigned(t *testing.T) {
+	t.Parallel()
+	skipUnlessLinux(t)
+	s := startPublicServer(t, true, nil)
+	s.exhaustJoinBudget(1000)
+	conn := s.dialTCP(EntryPort)
+	conn.Write(encodeClientHello())
+	s.waitForQueue(1)
+	conn.Close()
+	s.restoreBudget()
+	s.waitForQueue(0)
+	if expectStatus(t, s.dial(EntryPort), "/", http.StatusOK); s.signatureCount.Load() != 1 {
+		t.Error("the abandoned connection got a signature")
+	}
+}
+
+func TestDelayedClientHelloWaitsForAnotherTurn(t *testing.T) {
+	t.Parallel()
+	s := startPublicServer(t, true, nil)
+	conn, hello := s.dialTCP(EntryPort), encodeClientHello()
+	conn.Write(hello[:10])
+	waitUntil(t, "the handshake has begun", func() bool { return s.silent.countConns() == 1 })
+	expectStatus(t, s.dial(EntryPort), "/", http.StatusOK) // it holds no turn
+	s.exhaustJoinBudget(1000)
+	conn.Write(hello[10:])
+	if io.Copy(io.Discard, conn); s.signatureCount.Load() != 1 {
+		t.Error("a delayed ClientHello got a signature without budget")
+	}
+}
+
+func TestUnfinishedHandshakesAreBounded(t *testing.T) {
+	t.Parallel()
+	s := startPublicServer(t, true, func(options *PublicOptions) { options.Headroom.ConnectionCount = 200 }) // sets of 10
+	hello := encodeClientHello()
+	for range 15 {
+		s.dialTCP(EntryPort).Write(hello[:10])
+		conn := s.dialTCP(EntryPort)
+		conn.Write(hello)
+		conn.Read(make([]byte, 1))
+	}
+	if silentCount, answeredCount := s.silent.countConns(), s.answered.countConns(); silentCount > 10 || answeredCount > 10 {
+		t.Errorf("%d silent and %d answered handshakes are open, expected at most 10 each", silentCount, answeredCount)
+	}
+	expectStatus(t, s.dial(EntryPort), "/", http.StatusOK)
+}
+
+func TestResumePortRedirectsNewcomersAndDemotesTheirAddress(t *testing.T) {
+	t.Parallel()
+	s := startPublicServer(t, true, nil)
+	response := expectStatus(t, s.dial(ResumePort), "/join?a=1", http.StatusTemporaryRedirect)
+	if location := response.Header.Get("Location"); location != "https://entry.test/join?a=1" || !response.Close || s.requestCount.Load() != 0 {
+		t.Errorf("Location is %q, Close is %v, and the handler got %d requests", location, response.Close, s.requestCount.Load())
+	}
+	loopback := netip.MustParseAddr("127.0.0.1")
+	if s.misuse.getBucket(loopback).Add(int64(time.Hour)) == int64(time.Hour) { // as after many such requests
+		t.Error("the request was not charged to its address")
+	}
+	s.exhaustJoinBudget(1000)
+	if _, _, err := fetchResponse(s.dial(ResumePort), "/session"); err == nil {
+		t.Error("an address that misuses the resume port kept its priority")
+	}
+}
+
+func TestQueuedClientRetriesOnItsConnectionWithinTheBudget(t *testing.T) {
+	t.Parallel()
+	s := startPublicServer(t, true, nil)
+	conn := s.dial(EntryPort)
+	expectStatus(t, conn, "/queued", http.StatusServiceUnavailable)
+	waitUntil(t, "the refusal is recorded", func() bool { return s.GetRefusalCost().WireSize > 0 })
+	first, refusedAt := s.GetRefusalCost(), time.Now()
+	if charged := s.options.Limiter.GetTotal(); first.WireSize < 1500 || charged != first.WireSize || first.CPUTime <= 0 {
+		t.Errorf("a handshake and a refusal cost %+v, and the link was charged %.0f bytes", first, charged)
+	}
+	expectStatus(t, conn, "/queued", http.StatusServiceUnavailable)
+	expectStatus(t, conn, "/queued", http.StatusServiceUnavailable)
+	if elapsed := time.Since(refusedAt); elapsed < minRetryInterval || s.GetRefusalCost().WireSize >= first.WireSize || s.signatureCount.Load() != 1 {
+		t.Errorf("two retries took %v and %d signatures, and the mean cost is %+v", elapsed, s.signatureCount.Load()-1, s.GetRefusalCost())
+	}
+	if count := getCount(s.metrics.refusals.WithLabelValues(wire.CodeQueued)); count != 3 {
+		t.Errorf("%d refusals were counted, expected 3", count)
+	}
+	s.exhaustJoinBudget(1000)
+	if _, _, err := fetchResponse(conn, "/queued"); err == nil {
+		t.Error("a retry was answered without budget")
+	}
+}
+
+func TestRefusedConnectionIsKeptOnlyForItsHintAndWithinTheLimit(t *testing.T) {
+	t.Parallel()
+	s := startPublicServer(t, true, func(options *PublicOptions) { options.Headroom.ConnectionCount = 2 }) // 1 idle
+	conn := s.dial(EntryPort)
+	expectStatus(t, conn, "/queued", http.StatusServiceUnavailable)
+	waitUntil(t, "the connection is idle", func() bool { return s.waiting.countConns() == 1 })
+	if !expectStatus(t, s.dial(EntryPort), "/queued", http.StatusServiceUnavailable).Close {
+		t.Error("a connection beyond the limit was kept")
+	}
+	conn.SetDeadline(time.Now().Add(idleTimeout - time.Second))
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("the idle connection ended with %v, expected EOF soon after its hint", err)
+	}
+}
+
+func TestTLSSessionResumesWhereKeysOfANeighbouringPeriodAreShared(t *testing.T) {
+	t.Parallel()
+	startWithOffset := func(offset int64) *testServer {
+		return startPublicServer(t, true, func(options *PublicOptions) {
+			options.GetTicketKeys = func(period int64) [][32]byte { return [][32]byte{{1, byte(period + offset)}} }
+		})
+	}
+	for offset, expected := range map[int64]bool{-1: true, 0: true, 1: true, 3: false} {
+		config := &tls.Config{InsecureSkipVerify: true, ServerName: "edge", ClientSessionCache: tls.NewLRUClientSessionCache(1)}
+		expectStatus(t, tls.Client(startWithOffset(0).dialTCP(EntryPort), config), "/", http.StatusOK)
+		second := tls.Client(startWithOffset(offset).dialTCP(ResumePort), config)
+		if expectStatus(t, second, "/session", http.StatusOK); second.ConnectionState().DidResume != expected {
+			t.Errorf("with a clock %d periods ahead, DidResume is %v", offset, !expected)
+		}
+	}
+}
+
+func TestPlainRequestToTLSPortGetsAnExplanation(t *testing.T) {
+	t.Parallel()
+	if _, body, err := fetchResponse(startPublicServer(t, true, nil).dialTCP(EntryPort), "/"); !strings.Contains(body, "expects HTTPS") {
+		t.Errorf("the body is %q with error %v", body, err)
+	}
+}
+
+func TestShortcutSharesListenerAndRateLimit(t *testing.T) {
+	skipUnlessLinux(t)
+	s := startPublicServer(t, false, func(options *PublicOptions) {
+		options.MaxRequestRate = 1
+		options.Shortcut = func(target string) func(*Socket) {
+			if target != "/short" {
+				return nil
+			}
+			return func(socket *Socket) {
+				socket.Refuse((&wire.Refusal{Code: wire.CodeQueued, Message: "shortcut"}).WriteResponse)
+			}
+		}
+	})
+	fetchBody := func(target string) string {
+		_, body, err := fetchResponse(s.dial(EntryPort), target)
+		requireNoError(t, err)
+		return body
+	}
+	if short, other := fetchBody("/short"), fetchBody("/other"); !strings.Contains(short, "shortcut") || other != "handler" {
+		t.Errorf("bodies are %q and %q, expected shortcut and handler", short, other)
+	}
+	if s.options.Limiter.GetTotal() < connectionWireSize {
+		t.Error("the refusal was not charged to the link")
+	}
+	for range 100 {
+		if strings.Contains(fetchBody("/short"), "exceeds the limit") {
+			return
+		}
+	}
+	t.Error("100 requests passed a limit of 1 per second")
+}
+
+func (s *waitingSet) countConns() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.queue.Len()
+}

@@ -1,0 +1,39 @@
+package admission
+
+import "cmp"
+
+const (
+	// Hints are sized so that punctual retries use refusalLinkShare of the link and refusalCPUShare of the CPU.
+	refusalLinkShare = 0.015
+	refusalCPUShare  = 0.15
+	// defaultRefusalSize is that of plain HTTP, in wire bytes.
+	defaultRefusalSize = 600
+	maxRefusalSpeed    = 2000 // per second
+
+	// intakeSpareShare of the unreserved link may go to handshakes and refusals. The rest lets late viewers catch up.
+	intakeSpareShare = 0.8
+)
+
+// SetRefusalCost sets the measured cost of one refusal: the seconds for which it would occupy all of the relay's
+// CPU capacity, and its wire bytes.
+func (c *Controller) SetRefusalCost(seconds, wireSize float64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.queue.refusalTime, c.queue.refusalSize = seconds, wireSize
+}
+
+// getRefusalSpeed returns the retries per second that the relay can afford.
+func (c *Controller) getRefusalSpeed() float64 {
+	speed := min(refusalLinkShare*c.linkRate/cmp.Or(c.queue.refusalSize, defaultRefusalSize), maxRefusalSpeed)
+	if c.queue.refusalTime > 0 {
+		speed = min(speed, refusalCPUShare/c.queue.refusalTime)
+	}
+	return speed
+}
+
+// GetIntakeHeadroom returns the link rate that reservations leave for handshakes and refusals, and the number of clients.
+func (c *Controller) GetIntakeHeadroom() (linkRate float64, clientCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return max(intakeSpareShare*(PaceShare*c.linkRate-c.getReserved()), refusalLinkShare*c.linkRate), c.countClients()
+}

@@ -1,0 +1,51 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+func createRelayKeys(t *testing.T) *auth.Keys {
+	root := t.TempDir()
+	if err := auth.CreateKeys(root); err != nil {
+		t.Fatal(err)
+	}
+	keys, err := auth.LoadRoleKeys(root, topology.RoleRelay)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return keys
+}
+
+func TestOnlyAdmittedClientsHaveASession(t *testing.T) {
+	keys, now := createRelayKeys(t), time.Now()
+	sign := func(kind auth.TicketKind) string {
+		return keys.SignTicket(auth.Ticket{Kind: kind, NotBefore: now}, "shop")
+	}
+	for target, expected := range map[string]bool{
+		"/v1/streams/shop/live?after=1&ticket=" + sign(auth.TicketResume):    true,
+		"/v1/streams/shop/ingest?ticket=" + sign(auth.TicketBroadcastResume): true,
+		"/v1/streams/shop/hls/" + sign(auth.TicketHLS) + "/0/live.m3u8":      true,
+		"/v1/streams/shop/live?ticket=" + sign(auth.TicketQueue):             false,
+		"/v1/streams/other/live?ticket=" + sign(auth.TicketResume):           false,
+		"/v1/streams/shop/hls/forged/0/live.m3u8":                            false,
+		"/v1/streams/shop/live": false,
+		"*":                     false,
+	} {
+		if hasSession(keys, target, now) != expected {
+			t.Errorf("hasSession(%q) is %v", target, !expected)
+		}
+	}
+}
+
+func TestTLSTicketKeysDependOnClusterAndPeriod(t *testing.T) {
+	keys := createRelayKeys(t)
+	current := keys.DeriveTLSTicketKeys(7)
+	if !slices.Equal(current, keys.DeriveTLSTicketKeys(7)) || current[0] == keys.DeriveTLSTicketKeys(8)[0] || current[0] == createRelayKeys(t).DeriveTLSTicketKeys(7)[0] {
+		t.Error("expected equal keys only for the same cluster and period")
+	}
+}
