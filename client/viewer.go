@@ -33,8 +33,7 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{DialContext: options.Dial, TLSClientConfig: options.TLSConfig.Clone(), DisableKeepAlives: true, DisableCompression: true}
-	v := &Viewer{driver: viewerDriver{transport: transport, inputs: make(chan viewerInput)}, start: time.Now()}
+	v := &Viewer{driver: viewerDriver{dialer: newViewerDialer(options.Dial, options.TLSConfig), inputs: make(chan viewerInput)}, start: time.Now()}
 	v.machine = playback.NewMachine(playback.Config{Entries: options.Entries, Seed: rand.Uint64(), Request: wire.WatchRequest{
 		Stream: options.Stream, Rendition: options.Rendition, AcceptLower: options.AcceptLower,
 		Pinned: options.Pinned, Token: options.Token, After: options.After,
@@ -78,6 +77,9 @@ func (v *Viewer) handleInput(input viewerInput) {
 	case input.err != nil:
 		v.machine.HandleFailure(now, input.connection, input.err)
 	case input.response != nil:
+		if input.socket != nil || input.response.Status == http.StatusOK {
+			v.driver.keepSocket(input.socket)
+		}
 		v.machine.HandleResponse(now, input.connection, *input.response)
 	default:
 		v.machine.HandleData(now, input.connection, input.data)
@@ -91,6 +93,7 @@ func (v *Viewer) handleInput(input viewerInput) {
 func (v *Viewer) Close() {
 	v.machine.Stop()
 	v.driver.readers.Wait()
+	v.driver.keepSocket(nil)
 	v.queue = viewerQueue{err: ErrViewerClosed}
 }
 

@@ -16,15 +16,18 @@ const viewerReadSize = 32 << 10
 
 // viewerDriver implements playback.Driver with one reading goroutine per connection.
 type viewerDriver struct {
-	transport *http.Transport
-	inputs    chan viewerInput
-	readers   sync.WaitGroup
+	dialer  viewerDialer
+	inputs  chan viewerInput
+	readers sync.WaitGroup
+	// kept is the idle connection of the latest refusal, or nil.
+	kept *viewerSocket
 }
 
 // viewerInput is a response, data or a failure.
 type viewerInput struct {
 	connection *playback.Connection
 	response   *playback.Response
+	socket     *viewerSocket // with response, if that IsKeptAlive
 	data       []byte
 	err        error
 }
@@ -48,12 +51,17 @@ func (d *viewerDriver) Open(connection *playback.Connection) {
 	ctx, cancel := context.WithCancel(context.Background())
 	handle := &viewerConnection{cancel: cancel, proceed: make(chan struct{}, 1)}
 	connection.Handle = handle
-	location := connection.Relay + connection.Target
+	relay, target := connection.Relay, connection.Target
+	var kept *viewerSocket
+	if d.kept != nil && d.kept.relay == relay {
+		kept, d.kept = d.kept, nil
+	}
 	deliver := func(input viewerInput) bool {
 		input.connection = connection
 		select {
 		case d.inputs <- input:
 		case <-ctx.Done():
+			input.socket.close()
 			return false
 		}
 		select {
@@ -63,7 +71,7 @@ func (d *viewerDriver) Open(connection *playback.Connection) {
 		return ctx.Err() == nil
 	}
 	d.readers.Go(func() {
-		err := d.readResponse(ctx, location, deliver)
+		err := d.readResponse(ctx, relay, target, kept, deliver)
 		if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
 			err = urlError.Err // the URL may contain a token
 		} else if err == io.EOF {
@@ -73,6 +81,12 @@ func (d *viewerDriver) Open(connection *playback.Connection) {
 			deliver(viewerInput{err: err})
 		}
 	})
+}
+
+// keepSocket replaces the idle connection by socket, which may be nil.
+func (d *viewerDriver) keepSocket(socket *viewerSocket) {
+	d.kept.close()
+	d.kept = socket
 }
 
 func (d *viewerDriver) Close(connection *playback.Connection) {
@@ -85,22 +99,38 @@ func (d *viewerDriver) SetReading(connection *playback.Connection, isReading boo
 	handle.releaseReader()
 }
 
-// readResponse makes one request, and delivers its response until deliver returns false.
-func (d *viewerDriver) readResponse(ctx context.Context, location string, deliver func(viewerInput) bool) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location, nil)
+// readResponse makes one request, on kept unless that is nil or closed, and delivers its response until deliver returns false.
+func (d *viewerDriver) readResponse(ctx context.Context, relay, target string, kept *viewerSocket, deliver func(viewerInput) bool) error {
+	socket := kept
+	var response *http.Response
+	request, err := http.NewRequest(http.MethodGet, relay+target, nil)
 	if err != nil {
+		kept.close()
 		return err
 	}
-	response, err := d.transport.RoundTrip(request)
-	if err != nil {
-		return err
+	if kept != nil {
+		response, err = kept.sendRequest(ctx, request)
 	}
-	defer response.Body.Close()
-	head := playback.Response{Status: response.StatusCode, Location: response.Header.Get("Location")}
-	if head.Status != http.StatusOK {
-		if head.Body, err = io.ReadAll(io.LimitReader(response.Body, playback.MaxRefusalSize)); err != nil {
+	if kept == nil || err != nil {
+		if socket, err = d.dialer.openSocket(ctx, relay, request.URL); err != nil {
 			return err
 		}
+		if response, err = socket.sendRequest(ctx, request); err != nil {
+			return err
+		}
+	}
+	head := playback.Response{Status: response.StatusCode, Location: response.Header.Get("Location")}
+	if head.Status != http.StatusOK {
+		head.Body, err = io.ReadAll(io.LimitReader(response.Body, playback.MaxRefusalSize))
+		head.IsKeptAlive = err == nil && !response.Close && len(head.Body) < playback.MaxRefusalSize && socket.detach()
+		if head.IsKeptAlive {
+			deliver(viewerInput{response: &head, socket: socket})
+			return nil
+		}
+	}
+	defer socket.close()
+	if err != nil {
+		return err
 	}
 	if !deliver(viewerInput{response: &head}) {
 		return nil

@@ -111,3 +111,33 @@ func TestViewerErrors(t *testing.T) {
 		t.Error("an entry without a scheme was accepted")
 	}
 }
+
+func TestQueuedViewerKeepsItsConnectionAndReplacesAClosedOne(t *testing.T) {
+	var addresses []string // the viewer makes one request at a time
+	entry := startViewerRelay(t, func(w http.ResponseWriter, r *http.Request, _ wire.WatchRequest) []byte {
+		if addresses = append(addresses, r.RemoteAddr); len(addresses) == 5 {
+			if !r.TLS.DidResume {
+				t.Error("the second connection did not resume the TLS session")
+			}
+			return wire.End{}.AppendFrame(nil)
+		}
+		(&Refusal{Code: wire.CodeQueued, RetryAfterMillis: 1, Ticket: "queue"}).WriteResponse(w)
+		return nil
+	})
+	viewer := newTestViewer(t, entry)
+	for queuedCount := 0; ; {
+		event, err := viewer.ReadEvent(t.Context())
+		if err == io.EOF {
+			break
+		} else if err != nil || event.Kind == ViewerUnavailable {
+			t.Fatalf("event is %+v with error %v", event, err)
+		}
+		if queuedCount++; queuedCount == 3 {
+			entry.CloseClientConnections()
+		}
+	}
+	entry.Close() // waits for the handler
+	if count := len(slices.Compact(addresses)); count != 2 {
+		t.Errorf("5 requests used %d connections, expected 2", count)
+	}
+}

@@ -72,6 +72,10 @@ const (
 	PartSilenceTimeout    = 800 * time.Millisecond
 	// ResumeHedgeDelay is the time after which a viewer also tries its next candidate.
 	ResumeHedgeDelay = 250 * time.Millisecond
+	// AttemptTimeout is how long a viewer waits for the answer to a join or a resume.
+	AttemptTimeout = 3 * time.Second
+	// IntakeTimeout is how long a relay lets a new connection wait for its handshake or answer.
+	IntakeTimeout = 2 * time.Second
 	// HandoffTimeout bounds the time for which a client waits for the target of a handoff.
 	HandoffTimeout = 700 * time.Millisecond
 )

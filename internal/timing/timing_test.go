@@ -45,6 +45,7 @@ func TestInequalities(t *testing.T) {
 		{"nominal segments need no heartbeat", NominalSegmentDuration, ViewerHeartbeatInterval},
 		{"default parts need no heartbeat", defaultPartDuration, PartHeartbeatInterval},
 		{"a handoff survives one retransmission", connectDelay + RetransmissionDelay, HandoffTimeout},
+		{"a relay signs only for a viewer that still waits", IntakeTimeout + 2*connectDelay + RetransmissionDelay, AttemptTimeout},
 		{"a resume is not hedged on an intact path", connectDelay, ResumeHedgeDelay},
 
 		{"one retransmission does not end a broadcaster's connection", IngestStatusInterval + RetransmissionDelay, IngestSilenceTimeout},

@@ -10,41 +10,32 @@ package playback
 import (
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/clientcore/race"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // Connection is one HTTP request and its response.
 type Connection struct {
-	// Relay is the base URL, and Target the path and query, of the GET request.
-	Relay, Target string
-	// Handle belongs to the driver.
-	Handle any
-
-	openedAt      time.Duration
-	redirectCount int
-	isClosed      bool
-	sendsParts    bool // as its latest session record says
-	parser        parser
+	race.Attempt
+	isClosed   bool
+	sendsParts bool // as its latest session record says
+	parser     parser
 }
 
 // Response is the head of an HTTP response.
-type Response struct {
-	Status   int
-	Location string
-	// Body is the whole body, unless Status is 200.
-	Body []byte
-}
+type Response = race.Response
 
 // MaxRefusalSize bounds the Body that a driver reads.
-const MaxRefusalSize = 16 << 10
+const MaxRefusalSize = race.MaxResponseSize
 
 // Driver performs a Machine's I/O. Its methods must not call the Machine.
 type Driver interface {
 	// Open starts the request. The driver later calls HandleResponse, then for a
 	// 200 HandleData, and HandleFailure if the connection fails or ends.
 	Open(*Connection)
-	// Close is called exactly once for each Open. Later input is ignored.
+	// Close is called exactly once for each Open. Later input is ignored. After a response
+	// with IsKeptAlive, the driver keeps the socket for the next Open of the same Relay.
 	Close(*Connection)
 	// SetReading suspends or continues input from an accepted connection.
 	SetReading(connection *Connection, isReading bool)

@@ -1,19 +1,17 @@
 package playback
 
 import (
-	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/clientcore/race"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // Never is the deadline of a machine that has finished.
-const Never = time.Duration(math.MaxInt64)
+const Never = race.Never
 
 const (
 	// HedgeDelay is the time after which the next candidate joins the race. Two
@@ -22,16 +20,11 @@ const (
 	// HandoffTimeout bounds the time for which a viewer stops reading.
 	HandoffTimeout = timing.HandoffTimeout
 	// AttemptTimeout allows for a retransmitted SYN and a TLS handshake.
-	AttemptTimeout = 3 * time.Second
-	// lateWakeGrace is how late Advance may be before the machine suspects its own
-	// process, and also how long it then lets the driver read before a timeout.
-	lateWakeGrace = 100 * time.Millisecond
+	AttemptTimeout = timing.AttemptTimeout
 )
 
 // ErrSilence is the cause of a disconnect after too long without a byte.
 var ErrSilence = fmt.Errorf("no byte for %v, or for %v within a record or between parts", wire.SilenceTimeout, wire.RecordSilenceTimeout)
-
-var errNoAnswer = errors.New("no answer")
 
 // Config describes one viewer.
 type Config struct {
@@ -57,11 +50,9 @@ type Machine struct {
 	isFinished bool
 	// isResuming is true while config.Request.Ticket is from a session record.
 	isResuming bool
-	// hasGrace is true while timeouts are postponed to graceEnd after a late wake-up.
-	hasGrace bool
-	graceEnd time.Duration
+	pauseGuard race.PauseGuard
 
-	// active is the accepted connection. While it is set, attempts holds only the
+	// active is the accepted connection. While it is set, race holds only the
 	// attempt of a handoff.
 	active     *Connection
 	lastByteAt time.Duration
@@ -73,8 +64,12 @@ type Machine struct {
 
 	media assembly
 
-	attempts []*Connection
-	round    round
+	race   race.Race[*Connection]
+	hedges hedgeBudget
+	lag    lagMonitor
+	// keptRelay has an open connection from a refusal, and is "" if none has. keptCount counts the retries on it.
+	keptRelay string
+	keptCount int
 	// failureCount counts fruitless rounds and connections since the last media
 	// record or heartbeat.
 	failureCount int
@@ -82,9 +77,9 @@ type Machine struct {
 
 // NewMachine returns a machine that makes its first attempt in the first Advance.
 func NewMachine(config Config, driver Driver, observer Observer) *Machine {
-	machine := &Machine{driver: driver, observer: observer, config: config}
+	machine := &Machine{driver: driver, observer: observer, config: config, hedges: hedgeBudget{count: initialHedgeCount}}
 	machine.random.Seed(config.Seed, 0x9e3779b97f4a7c15)
-	machine.round = round{candidates: config.Entries}
+	machine.race.ScheduleRound(0, config.Entries)
 	return machine
 }
 
@@ -102,7 +97,7 @@ func (m *Machine) GetDeadline() time.Duration {
 	case m.isFinished:
 		return Never
 	case m.active == nil:
-		return min(m.round.nextStepAt, m.getTimeout())
+		return min(m.race.NextStepAt, m.getTimeout())
 	}
 	return m.getTimeout()
 }
@@ -112,20 +107,20 @@ func (m *Machine) getTimeout() time.Duration {
 	timeout := Never
 	switch {
 	case m.isInHandoff():
-		timeout = m.attempts[0].openedAt + HandoffTimeout
+		timeout = m.race.Attempts[0].OpenedAt + HandoffTimeout
 	case m.active != nil && m.active.parser.isInBody:
 		timeout = m.lastByteAt + wire.RecordSilenceTimeout
 	case m.active != nil && m.active.sendsParts:
 		timeout = m.lastByteAt + timing.PartSilenceTimeout
 	case m.active != nil:
 		timeout = m.lastByteAt + wire.SilenceTimeout
-	case len(m.attempts) > 0:
-		timeout = m.attempts[0].openedAt + AttemptTimeout
+	case len(m.race.Attempts) > 0:
+		timeout = m.race.Attempts[0].OpenedAt + AttemptTimeout
 	}
-	return max(timeout, m.graceEnd)
+	return m.pauseGuard.Postpone(timeout)
 }
 
-func (m *Machine) isInHandoff() bool { return m.active != nil && len(m.attempts) > 0 }
+func (m *Machine) isInHandoff() bool { return m.active != nil && len(m.race.Attempts) > 0 }
 
 // Advance acts on the deadlines up to now. The driver first passes on all input
 // that is ready, so that its own delay is not taken for the relay's silence. A
@@ -135,11 +130,9 @@ func (m *Machine) Advance(now time.Duration) {
 	if m.isFinished {
 		return
 	}
-	if timeout := m.getTimeout(); timeout <= now {
-		if m.hasGrace = !m.hasGrace && now-timeout > lateWakeGrace; m.hasGrace {
-			m.graceEnd = now + lateWakeGrace
-		} else if len(m.attempts) > 0 {
-			m.failAttempt(now, m.attempts[0], errNoAnswer)
+	if m.pauseGuard.IsExpired(now, m.getTimeout()) {
+		if len(m.race.Attempts) > 0 {
+			m.failAttempt(now, m.race.Attempts[0], race.ErrNoAnswer)
 		} else {
 			m.disconnect(now, ErrSilence)
 		}
@@ -171,21 +164,21 @@ func (m *Machine) finish(err error) {
 	m.observer.OnFinish(err)
 }
 
-func (m *Machine) openAttempt(now time.Duration, relay, target string, redirectCount int) {
-	connection := &Connection{Relay: relay, Target: target, openedAt: now, redirectCount: redirectCount}
-	m.attempts = append(m.attempts, connection)
+func (m *Machine) openAttempt(attempt race.Attempt) {
+	connection := &Connection{Attempt: attempt}
+	m.race.Attempts = append(m.race.Attempts, connection)
 	m.driver.Open(connection)
 }
 
 func (m *Machine) closeAttempt(connection *Connection) {
-	m.attempts = slices.DeleteFunc(m.attempts, func(other *Connection) bool { return other == connection })
+	m.race.Remove(connection)
 	connection.isClosed = true
 	m.driver.Close(connection)
 }
 
 func (m *Machine) closeAttempts() {
-	for len(m.attempts) > 0 {
-		m.closeAttempt(m.attempts[0])
+	for len(m.race.Attempts) > 0 {
+		m.closeAttempt(m.race.Attempts[0])
 	}
 }
 

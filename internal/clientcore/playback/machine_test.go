@@ -58,7 +58,7 @@ func TestQueuedViewerRetriesWithItsTicket(t *testing.T) {
 func TestRedirects(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.advanceBy(0)
-	for range maxRedirects {
+	for range 5 {
 		h.redirect(h.open[0], "http://x")
 		h.expectOpen("http://x")
 	}

@@ -3,16 +3,20 @@ package playback
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/clientcore/race"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // HandleData passes on bytes of a 200 response's body. It does not retain data.
 func (m *Machine) HandleData(now time.Duration, connection *Connection, data []byte) {
 	if connection == m.active {
-		m.lastByteAt, m.hasGrace = now, false
+		if connection.parser.isInBody {
+			m.lag.addTransferTime(now - m.lastByteAt)
+		}
+		m.lastByteAt = now
+		m.pauseGuard.RecordInput()
 	}
 	for len(data) > 0 && !connection.isClosed {
 		if connection == m.active && m.isInHandoff() {
@@ -38,7 +42,10 @@ func (m *Machine) handlePiece(now time.Duration, connection *Connection, next pi
 	}
 	switch next.recordType {
 	case wire.TypeSegment, wire.TypePart:
-		return m.handleMedia(&connection.parser, next)
+		if err := m.handleMedia(&connection.parser, next); err != nil {
+			return err
+		}
+		m.checkLag(now, connection.parser.media.Duration, next, connection.parser.size)
 	case wire.TypeGap:
 		gap, err := wire.ParseGap(next.data)
 		if err != nil {
@@ -64,18 +71,21 @@ func (m *Machine) handleSession(now time.Duration, connection *Connection, body 
 		return fmt.Errorf("%w: session: %w", ErrMalformed, err)
 	}
 	m.config.Request.Ticket, m.isResuming, connection.sendsParts = session.Ticket, true, session.Parts
-	m.fallbacks = slices.DeleteFunc(slices.Clone(session.Fallbacks), func(url string) bool { return !m.isAllowedURL(url) })
+	m.fallbacks = race.FilterAllowedURLs(session.Fallbacks, m.config.Entries[0])
 	if connection == m.active {
 		m.observer.OnSession(&session)
 		return nil
 	}
 	// The observer learns of the new connection before the old one closes.
 	m.observer.OnAccept(connection.Relay, &session)
-	m.attempts = slices.DeleteFunc(m.attempts, func(other *Connection) bool { return other == connection })
+	m.race.Remove(connection)
 	m.closeAttempts()
 	m.closeActive()
 	m.active, m.previousRelay, m.config.Request.Current = connection, connection.Relay, session.Rendition
-	m.attempts, m.round, m.lastByteAt, m.hasGrace, connection.Target = nil, round{}, now, false, ""
+	m.race, m.lastByteAt, m.keptRelay, connection.Target = race.Race[*Connection]{}, now, "", ""
+	m.pauseGuard.RecordInput()
+	m.lag.recordAccept(now)
+	m.hedges.count = maxHedgeCount
 	return nil
 }
 
@@ -84,15 +94,28 @@ func (m *Machine) followHandoff(now time.Duration, body []byte) error {
 	if err := json.Unmarshal(body, &handoff); err != nil {
 		return fmt.Errorf("%w: handoff: %w", ErrMalformed, err)
 	}
-	if !m.isAllowedURL(handoff.URL) {
+	if !race.IsAllowedURL(handoff.URL, m.config.Entries[0]) {
 		m.observer.OnHandoffDeclined()
 		return nil
 	}
+	m.startHandoff(now, handoff)
+	return nil
+}
+
+func (m *Machine) startHandoff(now time.Duration, handoff wire.Handoff) {
 	request := m.config.Request
 	request.Handoff = handoff.Reason
 	m.driver.SetReading(m.active, false)
-	m.openAttempt(now, handoff.URL, request.FormatTarget(), 0)
-	return nil
+	m.openAttempt(race.Attempt{Relay: handoff.URL, Target: request.FormatTarget(), OpenedAt: now})
+}
+
+// checkLag accounts for a piece of media that lasts duration, and hands the viewer off to a fallback if it is falling behind.
+func (m *Machine) checkLag(now, duration time.Duration, next piece, size int) {
+	isLate := m.lag.recordPiece(duration, next.offset+len(next.data), size)
+	if isLate && len(m.fallbacks) > 0 && m.lag.isMoveDue(now) {
+		index := m.lag.recordMove(now, &m.random)
+		m.startHandoff(now, wire.Handoff{URL: m.fallbacks[index%len(m.fallbacks)], Reason: wire.HandoffOverload})
+	}
 }
 
 // declineHandoff returns to the old connection, starting with the bytes held back.
@@ -100,6 +123,6 @@ func (m *Machine) declineHandoff(now time.Duration) {
 	m.observer.OnHandoffDeclined()
 	m.driver.SetReading(m.active, true)
 	unread := m.unread
-	m.unread = nil
+	m.unread, m.lastByteAt, m.lag.isMoving = nil, now, false
 	m.HandleData(now, m.active, unread)
 }

@@ -30,6 +30,8 @@ type Response struct {
 	Location string
 	// Body is the whole body, unless records follow.
 	Body []byte
+	// IsKeptAlive is true if the driver can send another request on the same socket.
+	IsKeptAlive bool
 }
 
 // ParseRefusal returns the refusal in r's body. A response without one, such as a proxy's, counts as unavailable.

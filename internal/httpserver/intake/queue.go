@@ -1,10 +1,14 @@
 package intake
 
-import "time"
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/timing"
+)
 
 const (
-	// MaxWait is the longest wait of a task. A client abandons an attempt after 3 s, and needs the rest for round trips.
-	MaxWait = 2 * time.Second
+	// MaxWait is the longest wait of a task. A later answer could come after its client's timeout.
+	MaxWait = timing.IntakeTimeout
 	// maxOrderedWait is the wait of a class's oldest task up to which that class runs in order of arrival. Beyond it the
 	// newest runs first: it is the most likely to have a client, which has not yet started a hedged attempt.
 	maxOrderedWait = 100 * time.Millisecond

@@ -129,9 +129,9 @@ func (e *exchange) receiveHead(now time.Duration, data []byte) []byte {
 		e.head = append(e.head, data...)
 		return nil
 	}
-	e.head, e.remainingSize, e.isKeptAlive = nil, head.contentLength, head.isKeptAlive
+	e.head, e.remainingSize, e.isKeptAlive = nil, head.contentLength, head.IsKeptAlive
 	e.isStreaming = head.Status == http.StatusOK
-	e.isReusable = !e.isStreaming && head.isKeptAlive && len(rest) == 0
+	e.isReusable = !e.isStreaming && head.IsKeptAlive && len(rest) == 0
 	e.handler.handleResponse(now, &head)
 	return rest
 }

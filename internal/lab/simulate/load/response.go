@@ -17,7 +17,6 @@ type response struct {
 	playback.Response
 	// contentLength is -1 if the close ends the body.
 	contentLength int
-	isKeptAlive   bool
 	// retryAfterS is 0 without a Retry-After in seconds.
 	retryAfterS int
 }
@@ -56,7 +55,7 @@ func parseHead(head []byte) (result response, err error) {
 	if result.Status, err = strconv.Atoi(string(head[9:12])); err != nil || result.Status < http.StatusOK {
 		return result, fmt.Errorf("response has status %q, expected 200 to 999", head[9:12])
 	}
-	result.contentLength, result.isKeptAlive = -1, true
+	result.contentLength, result.IsKeptAlive = -1, true
 	for line := range bytes.Lines(head) {
 		name, value, _ := bytes.Cut(line, []byte(":"))
 		switch value = bytes.TrimSpace(value); {
@@ -65,7 +64,7 @@ func parseHead(head []byte) (result response, err error) {
 		case bytes.EqualFold(name, []byte("Retry-After")):
 			result.retryAfterS, _ = strconv.Atoi(string(value))
 		case bytes.EqualFold(name, []byte("Connection")):
-			result.isKeptAlive = !bytes.EqualFold(value, []byte("close"))
+			result.IsKeptAlive = !bytes.EqualFold(value, []byte("close"))
 		case bytes.EqualFold(name, []byte("Transfer-Encoding")):
 			return result, fmt.Errorf("response has Transfer-Encoding %q, expected none", value)
 		case bytes.EqualFold(name, []byte("Content-Length")):
@@ -74,6 +73,6 @@ func parseHead(head []byte) (result response, err error) {
 			}
 		}
 	}
-	result.isKeptAlive = result.isKeptAlive && result.contentLength >= 0
+	result.IsKeptAlive = result.IsKeptAlive && result.contentLength >= 0
 	return result, nil
 }
