@@ -36,6 +36,8 @@ const (
 // Keys holds what one role may know.
 type Keys struct {
 	Role topology.Role
+	// TicketClock belongs to one relay, so relays that run in one process each need their own Keys.
+	TicketClock TicketClock
 
 	authorities   *x509.CertPool
 	certificate   tls.Certificate

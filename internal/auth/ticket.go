@@ -29,10 +29,14 @@ const TicketLifetime = 10 * time.Minute
 // hlsTicketLifetime replaces TicketLifetime for TicketHLS: a stock player cannot renew the URLs of its redundant variants.
 const hlsTicketLifetime = 24 * time.Hour
 
-// earlyTolerance absorbs clock differences between the relay that issued a ticket and the one that reads it.
-const earlyTolerance = 100 * time.Millisecond
+// EarlyTolerance absorbs clock differences between the relay that issued a ticket and the one that reads it.
+const EarlyTolerance = 100 * time.Millisecond
 
 const (
+	// A queue ticket has its ID above queueWaitedBits of milliseconds.
+	queueWaitedBits = 24
+	queueIDBits     = 64 - queueWaitedBits
+
 	ticketBodySize = 17
 	ticketMACSize  = 13 // the total of 30 bytes needs no base64 padding
 )
@@ -42,7 +46,7 @@ type Ticket struct {
 	Kind      TicketKind
 	NotBefore time.Time     // a queue ticket's earliest retry, or a resume ticket's time of issue; milliseconds
 	Waited    time.Duration // queue only: from the first arrival until NotBefore; milliseconds
-	Session   uint64        // resume only
+	Session   uint64        // for a queue ticket, an ID of which the low queueIDBits are kept
 }
 
 // NewQueueTicket returns the ticket of a client that has waited until now, and may retry after retryAfter.
@@ -51,10 +55,10 @@ func NewQueueTicket(now time.Time, waited, retryAfter time.Duration) Ticket {
 }
 
 // GetQueueTimes returns the time since the first arrival of a queue ticket's bearer, and the time until its
-// earliest retry, which is 0 if that is within earlyTolerance.
+// earliest retry, which is 0 if that is within EarlyTolerance.
 func (t Ticket) GetQueueTimes(now time.Time) (waited, early time.Duration) {
 	late := now.Sub(t.NotBefore)
-	if -late > earlyTolerance {
+	if -late > EarlyTolerance {
 		early = -late
 	}
 	return max(t.Waited+late, 0), early
@@ -64,7 +68,10 @@ func (t Ticket) GetQueueTimes(now time.Time) (waited, early time.Duration) {
 func (k *Keys) SignTicket(ticket Ticket, stream string) string {
 	value := ticket.Session
 	if ticket.Kind == TicketQueue {
-		value = uint64(ticket.Waited.Milliseconds())
+		value = value<<(64-queueIDBits) | min(uint64(ticket.Waited.Milliseconds()), 1<<queueWaitedBits-1)
+	}
+	if ticket.Kind != TicketCDN { // all relays must sign the same string for a CDN
+		ticket.NotBefore, _ = k.TicketClock.Read(ticket.NotBefore)
 	}
 	data := append(make([]byte, 0, ticketBodySize+sha256.Size), byte(ticket.Kind))
 	data = binary.BigEndian.AppendUint64(data, uint64(ticket.NotBefore.UnixMilli()))
@@ -87,7 +94,7 @@ func (k *Keys) VerifyTicket(encoded, stream string, now time.Time) (Ticket, erro
 	}
 	ticket := Ticket{Kind: TicketKind(data[0]), NotBefore: time.UnixMilli(int64(binary.BigEndian.Uint64(data[1:])))}
 	if value := binary.BigEndian.Uint64(data[9:]); ticket.Kind == TicketQueue {
-		ticket.Waited = time.Duration(value) * time.Millisecond
+		ticket.Session, ticket.Waited = value>>queueWaitedBits, time.Duration(value&(1<<queueWaitedBits-1))*time.Millisecond
 	} else {
 		ticket.Session = value
 	}
@@ -95,7 +102,11 @@ func (k *Keys) VerifyTicket(encoded, stream string, now time.Time) (Ticket, erro
 	if ticket.Kind == TicketHLS {
 		lifetime = hlsTicketLifetime
 	}
-	if now.Sub(ticket.NotBefore) > lifetime {
+	clusterTime, isTrusted := k.TicketClock.Read(now)
+	if ticket.Kind != TicketCDN {
+		ticket.NotBefore = now.Add(ticket.NotBefore.Sub(clusterTime))
+	}
+	if now.Sub(ticket.NotBefore) > lifetime && isTrusted {
 		return Ticket{}, errors.New("ticket has expired")
 	}
 	return ticket, nil

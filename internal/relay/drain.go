@@ -6,40 +6,14 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/topology"
-	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const (
-	// drainShare of the link may be in the middle of a handoff at once. Each moved
-	// client needs a handshake and perhaps an upstream subscription elsewhere.
-	drainShare = 0.1
 	// shutdownTimeout bounds the drain after a signal. Clients left then resume elsewhere by themselves.
 	shutdownTimeout = 60 * time.Second
 	// drainRequestTimeout is how long a relay without clients waits for a directory that is down.
 	drainRequestTimeout = 5 * time.Second
 )
-
-// advanceDrain hands off some clients, or seals the relay if none is left.
-// The directory moves the leases, which takes the subscribers away.
-func (r *relay) advanceDrain(report *topology.Report) {
-	if report.Broadcasters > 0 {
-		r.handOffBroadcasters(wire.HandoffDrain, drainShare*r.self.EgressRate)
-	}
-	if report.Viewers > 0 {
-		// Viewers that were asked and have not left count against the rate, and may never leave.
-		r.edge.HandOff(wire.HandoffDrain, 4*drainShare*r.self.EgressRate)
-	}
-	if r.parent.GetLoad().Subscriptions == 0 && !r.hls.IsSteering() && r.seal() {
-		r.logger.Info("relay sealed")
-		r.directory.ReportNow()
-	}
-}
-
-// seal reports whether the relay has just become empty for good.
-func (r *relay) seal() bool {
-	// A broadcaster is added to timedOut before its reservation is released, so this order misses none.
-	return !r.admission.HasClients() && r.timedOut.isEmpty() && r.admission.Seal()
-}
 
 // requestDrain repeats the request while the relay has clients, which it keeps serving meanwhile.
 func (r *relay) requestDrain(ctx context.Context) error {

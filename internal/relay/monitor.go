@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/vokalo-live/vokalo/internal/monitor"
+	"github.com/vokalo-live/vokalo/internal/relay/control"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -26,6 +27,7 @@ func (r *relay) registerMonitoring(registerer prometheus.Registerer) {
 		addGauge("reserved_bytes_per_second", "Reserved egress.", prometheus.Labels{"duty": duty}, getRate)
 	}
 	addGauge("limit_bytes_per_second", "Reserved egress up to which newcomers are admitted.", nil, func(report topology.Report) float64 { return report.Limit })
+	addGauge("reserve_used_bytes_per_second", "Egress of the viewers in the failover reserve.", nil, func(report topology.Report) float64 { return report.ReserveUsed })
 	addGauge("queued_bytes_per_second", "Egress that queued clients ask for.", nil, func(report topology.Report) float64 { return report.QueuedRate })
 	addGauge("viewers", "Attached viewers.", nil, func(report topology.Report) float64 { return float64(report.Viewers) })
 	addGauge("queued_viewers", "Estimated viewers in the queue.", nil, func(report topology.Report) float64 { return float64(report.QueuedViewers) })
@@ -40,7 +42,7 @@ func (r *relay) registerMonitoring(registerer prometheus.Registerer) {
 func (r *relay) checkReadiness() error {
 	var state topology.NodeState
 	if view := r.directory.GetView(); view != nil {
-		state = getOwnState(view, &r.self, r.directory.IsActivated())
+		state = control.GetOwnState(view, &r.self, r.directory.IsActivated())
 	}
 	switch {
 	case state == "":

@@ -19,8 +19,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
-	"github.com/vokalo-live/vokalo/internal/platform/alarm"
-	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/resource"
 )
 
@@ -108,22 +106,11 @@ func hasSession(keys *auth.Keys, target string, now time.Time) bool {
 	return err == nil && ticket.Kind != auth.TicketQueue
 }
 
-// runIntakeLoop keeps the server's budget at what admitted clients leave, and the queue's hints at what refusals cost.
-func (r *relay) runIntakeLoop(ctx context.Context) {
-	ticker := alarm.NewTicker(admission.TickInterval)
-	defer ticker.Stop()
-	meter := resource.NewMeter()
-	defer meter.Close()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		headroom, cost := r.getIntakeHeadroom(meter.Read(time.Now())), r.public.GetRefusalCost()
-		r.public.SetHeadroom(headroom)
-		r.admission.SetRefusalCost(cost.CPUTime.Seconds()/headroom.CoreCount, cost.WireSize)
-	}
+// updateIntake keeps the server's budget at what admitted clients leave, and the queue's hints at what refusals cost.
+func (r *relay) updateIntake(sample resource.Sample) {
+	headroom, cost := r.getIntakeHeadroom(sample), r.public.GetRefusalCost()
+	r.public.SetHeadroom(headroom)
+	r.admission.SetRefusalCost(cost.CPUTime.Seconds()/headroom.CoreCount, cost.WireSize)
 }
 
 func (r *relay) getIntakeHeadroom(sample resource.Sample) intake.Headroom {

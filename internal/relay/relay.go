@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,19 +23,16 @@ import (
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/control"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/relay/upstream"
-	"github.com/vokalo-live/vokalo/internal/resource"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 	"github.com/vokalo-live/vokalo/web/player"
 )
-
-// clientDescriptorShare of the descriptor limit may go to admitted clients. The rest serves links and refusals.
-const clientDescriptorShare = 0.9
 
 type relay struct {
 	self      topology.Node
@@ -50,9 +46,7 @@ type relay struct {
 	gateway   *gateway.Gateway
 	hls       *hls.Server
 	public    *httpserver.PublicServer
-	timedOut  *timedOutBroadcasters
-
-	deliveryDelay atomic.Int64
+	control   *control.Core
 }
 
 // Run serves until ctx ends, and then drains before it returns.
@@ -83,7 +77,6 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	if err != nil {
 		return err
 	}
-	r.registerMonitoring(registerer)
 	mux := http.NewServeMux()
 	mux.Handle(wire.WatchPattern, r.edge)
 	mux.Handle(gateway.Pattern, r.gateway)
@@ -92,6 +85,10 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	player.AddRoutes(mux)
 	r.addPlaybackRoutes(mux, keys, registerer)
 	defer r.hls.Close()
+	r.control.Duties = control.Duties{
+		Edge: r.edge, HLS: r.hls, Gateway: r.gateway, Parent: r.parent, Upstream: r.upstream, Table: r.upstream.Table, ReportNow: r.directory.ReportNow,
+	}
+	r.registerMonitoring(registerer)
 	if err := r.serveEncoders(serving, node.Relay, keys, mux, r.public.Server.Server); err != nil {
 		return err
 	}
@@ -99,7 +96,6 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	for port, listener := range listeners.byPort {
 		go func() { stop(r.public.ServePort(listener, port)) }()
 	}
-	go r.runIntakeLoop(serving)
 	go func() {
 		// A cloud instance whose order was cancelled is refused. Exiting would only make its host restart it.
 		if err := r.directory.Run(serving, r.getReport); err != nil && r.self.Tier == topology.TierCloud {
@@ -114,7 +110,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 		Serve:   r.parent.Serve,
 	}}, logger)
 	go r.gateway.Run(serving)
-	go r.runControlLoop(serving)
+	go r.runControlLoop(serving, registerer)
 	logger.Info("relay started", "tier", node.Relay.Tier, "public_url", r.self.PublicURL, "resume_url", r.self.GetResumeURL())
 
 	select {
@@ -130,11 +126,11 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 
 func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.Logger, registerer prometheus.Registerer) (r *relay, err error) {
 	self := node.Describe(topology.RoleRelay)
-	settings := admission.Settings{MaxConnections: int(clientDescriptorShare * resource.GetDescriptorLimit())}
 	r = &relay{
 		self: self, logger: logger, limiter: budget.NewLimiter(self.EgressRate * admission.PaceShare),
-		admission: admission.NewController(self, settings, rand.Uint64()),
+		admission: admission.NewController(self, admission.Settings{}, rand.Uint64()),
 	}
+	r.control = control.NewCore(time.Now(), control.Options{Self: self, Admission: r.admission, Limiter: r.limiter, Clock: &keys.TicketClock, Logger: logger})
 	if r.directory, err = agent.New(node, keys, logger); err != nil {
 		return nil, err
 	}
@@ -144,52 +140,15 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 		Fence:      func(slot topology.Slot) { r.parent.Fence(slot) },
 		HandleLost: func(streams []string) { r.edge.HandOffStreams(streams) },
 	})
-	r.parent = live.NewServer(r.upstream.Table, live.ServerOptions{NodeID: node.ID, Admit: r.admitSubscription, LargeRate: admission.LargeSubscriptionShare * self.EgressRate})
-	r.timedOut = newTimedOutBroadcasters(r.upstream.Table)
+	r.parent = live.NewServer(r.upstream.Table, live.ServerOptions{NodeID: node.ID, Admit: r.control.AdmitSubscription, LargeRate: admission.LargeSubscriptionShare * self.EgressRate})
 	r.gateway = gateway.New(node.ID, r.directory, forwarding.Options{
-		Keys: keys, Capacity: gatewayCapacity{r.admission},
+		Keys: keys, Capacity: control.GatewayCapacity{Admission: r.admission, Now: time.Now},
 		Limiter: r.limiter, EgressRate: self.EgressRate, Logger: logger, Registerer: registerer,
-		HandleTimeout: func(stream string) { r.timedOut.add(stream, time.Now()) },
+		HandleTimeout: func(stream string) { r.control.HandleBroadcasterTimeout(time.Now(), stream) },
 	})
 	r.edge, err = edge.Start(ctx, edge.Options{
 		Keys: keys, Table: r.upstream.Table, Upstream: r.upstream, Admission: r.admission, Limiter: r.limiter,
 		EgressRate: self.EgressRate, GetPlayback: r.directory.GetPlayback, Logger: logger, Registerer: registerer,
 	})
 	return r, err
-}
-
-func (r *relay) admitSubscription(request wire.Subscribe, load live.Load) bool {
-	return request.Slot != "" && r.admission.AdmitSubscription(load.LeasedRate, load.StreamRate, request.Urgent)
-}
-
-func (r *relay) getIncreaseExcess(load live.Load) float64 {
-	r.admission.SetParentRate(load.LeasedRate)
-	return r.admission.GetIncreaseExcess()
-}
-
-// getReport implements topology.Reporter.
-func (r *relay) getReport(includeStreams bool) topology.Report {
-	counts := r.gateway.GetCounts(time.Now())
-	report := topology.Report{
-		Subscriptions: r.parent.GetLoad().Subscriptions, AckBacklog: counts.AckBacklog,
-		DeliveryDelay: time.Duration(r.deliveryDelay.Load()),
-	}
-	r.admission.FillReport(&report)
-	report.QueuedBroadcasters += counts.QueuedByOrigins
-	if r.upstream.IsIsolated() {
-		report.Free, report.ReserveFree, report.Spare = 0, 0, 0
-	}
-	if includeStreams {
-		parentRates := r.parent.GetRatesByStream()
-		viewerCounts := r.edge.CountViewers()
-		r.hls.AddViewerCounts(viewerCounts)
-		for stream, viewerCount := range viewerCounts {
-			report.Streams = append(report.Streams, topology.StreamReport{Stream: stream, Viewers: viewerCount, ParentRate: parentRates[stream]})
-			delete(parentRates, stream)
-		}
-		for stream, rate := range parentRates {
-			report.Streams = append(report.Streams, topology.StreamReport{Stream: stream, ParentRate: rate})
-		}
-	}
-	return report
 }

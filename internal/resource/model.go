@@ -6,7 +6,7 @@ import (
 )
 
 // MaxClassCount bounds the classes of a Model.
-const MaxClassCount = 6
+const MaxClassCount = 8
 
 // Load is the amount of each class, in any unit: clients, or bytes per second. The caller defines the indexes.
 type Load [MaxClassCount]float64
@@ -38,6 +38,11 @@ const (
 	starvedKeptShare = 0.8
 	// grantRecoveryTime is the time in which the estimate of the cores granted doubles once the process is on time.
 	grantRecoveryTime = 500 * time.Millisecond
+	// It doubles in contendedRecoveryTime while the process waits for a core contendedWaitRatio times as long as it runs.
+	contendedRecoveryTime = 10 * time.Second
+	contendedWaitRatio    = 3
+	// A process that spends maxElasticShare of its CPU time on elastic work has enough for its admitted clients.
+	maxElasticShare = 0.25
 	// minGrantedCores keeps the estimate within 5 s of recovering to one core.
 	minGrantedCores = 0.001
 )
@@ -114,16 +119,22 @@ func (m *Model) Observe(sample Sample, load Load, isLate bool) Condition {
 	if sample.Memory > 0 {
 		m.memory.learn(&load, sample.Memory, weight)
 	}
-	if m.condition == Starved && isLate {
+	predicted := m.cpu.predict(&load)
+	if m.condition == Starved && isLate && elasticCores < maxElasticShare*usedCores {
 		// The use shows the supply and not the demand, so the costs stay as they are.
 		kept := math.Pow(starvedKeptShare, min(elapsed.Seconds(), 1))
-		m.grantedCores = max(min(usedCores, kept*m.cpu.predict(&load)), minGrantedCores)
+		m.grantedCores = max(min(usedCores, kept*predicted), minGrantedCores)
 		return Starved
 	}
-	if m.grantedCores *= math.Exp2(elapsed.Seconds() / grantRecoveryTime.Seconds()); m.grantedCores > sample.CoreLimit {
+	recoveryTime := grantRecoveryTime
+	if sample.WaitTime-previous.WaitTime > contendedWaitRatio*(sample.CPUTime-previous.CPUTime) {
+		recoveryTime = contendedRecoveryTime
+	}
+	m.grantedCores = max(m.grantedCores*math.Exp2(elapsed.Seconds()/recoveryTime.Seconds()), predicted/usableCPUShare)
+	if m.grantedCores > sample.CoreLimit {
 		m.grantedCores = math.Inf(1)
 	}
-	if usedCores > 0 && (m.condition == Running || usedCores-elasticCores > m.cpu.predict(&load)) {
+	if usedCores > 0 && (m.condition == Running || usedCores-elasticCores > predicted) {
 		// Elastic work has costs that ElasticTime omits, such as garbage collection, so its intervals count for less.
 		inelasticShare := 1 - elasticCores/usedCores
 		m.cpu.learn(&load, usedCores-elasticCores, weight*math.Pow(inelasticShare, 4))

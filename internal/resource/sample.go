@@ -37,7 +37,7 @@ const (
 	// pauseDelay beyond the expected interval is more than a process with spare CPU is ever late.
 	pauseDelay = 500 * time.Millisecond
 	// starvedWaitShare of an interval must have been spent waiting for a core. Wake-up latency on an idle machine is far below it.
-	starvedWaitShare = 0.5
+	starvedWaitShare = 0.35
 	// saturatedShare of Sample.CoreLimit in use means that more was needed.
 	saturatedShare = 0.9
 )
@@ -53,7 +53,7 @@ func ClassifyInterval(previous, current Sample, expectedInterval time.Duration) 
 		return Starved
 	case delay > pauseDelay && used+waited+throttled < delay/2:
 		return Paused
-	case delay > pauseDelay, waited.Seconds() > starvedWaitShare*elapsed.Seconds() && waited > used:
+	case delay > pauseDelay, waited.Seconds() > starvedWaitShare*elapsed.Seconds() && waited > used/2:
 		return Starved
 	}
 	return Running

@@ -18,6 +18,8 @@ type Report struct {
 	Free        float64 `json:"free,omitempty"`         // open to newcomers now
 	ReserveFree float64 `json:"reserve_free,omitempty"` // open to resumes now; includes Free
 	Spare       float64 `json:"spare,omitempty"`        // the part of Free that neither upgrades nor expected newcomers need
+	Refill      float64 `json:"refill,omitempty"`       // open to viewers that leave another relay's failover reserve; includes Free
+	ReserveUsed float64 `json:"reserve_used,omitempty"` // held by viewers in this relay's failover reserve
 	Deficit     float64 `json:"deficit,omitempty"`      // needed to raise every viewer to its requested rendition
 
 	QueuedRate         float64 `json:"queued_rate,omitempty"` // requested by clients that this relay queued for lack of relay capacity
@@ -33,6 +35,10 @@ type Report struct {
 	AckBacklog    int           `json:"ack_backlog,omitempty"`    // segments that are live but not acknowledged (relay) or not synced (origin)
 	Repairing     bool          `json:"repairing,omitempty"`      // an origin has not caught up with its peer
 	DiskFree      uint64        `json:"disk_free,omitempty"`      // bytes
+
+	// ClusterTime is the relay's reading of the clock of tickets, in Unix milliseconds. IsClockSynchronized is false until Loads has set that clock.
+	ClusterTime         int64 `json:"cluster_time,omitempty"`
+	IsClockSynchronized bool  `json:"clock_synchronized,omitempty"`
 
 	// Streams is present only when the agent asks for it, every few seconds.
 	Streams []StreamReport `json:"streams,omitempty"`
@@ -57,17 +63,20 @@ type RelayLoad struct {
 	Free        float64
 	ReserveFree float64
 	Spare       float64
+	Refill      float64
 }
 
 // Loads is an immutable, always slightly stale hint for redirects and retry hints.
 type Loads struct {
 	// Relays lists every usable relay of a small cluster. In a large one it is a
 	// fresh sample: a uniform part, plus some of the receiver's region, of the central tier and of the free cloud relays.
-	Relays         []RelayLoad
-	QueuedRate     float64       // of the whole cluster
-	FreeCloudCount int           // cloud relays with free capacity, of which Relays may list only some
-	NextCapacityIn time.Duration // until the next cloud node is expected; 0 if none is booting
-	ReceivedAt     time.Time     // by the receiver's monotonic clock
+	Relays              []RelayLoad
+	QueuedRate          float64       // of the whole cluster
+	ReserveUsed, Refill float64       // sums of the Report fields over the whole cluster
+	ClusterTime         time.Time     // the median of the relays' clocks of tickets, as of ReceivedAt; zero if unknown
+	FreeCloudCount      int           // cloud relays with free capacity, of which Relays may list only some
+	NextCapacityIn      time.Duration // until the next cloud node is expected; 0 if none is booting
+	ReceivedAt          time.Time     // by the receiver's monotonic clock
 }
 
 // ErrRevoked reports a publish token that was issued before its stream's key was revoked.

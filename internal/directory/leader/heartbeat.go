@@ -43,7 +43,7 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 		}
 		if role == topology.RoleRelay {
 			reply.Loads = t.SampleLoads(node.Region)
-			reply.Loads.NextCapacityIn = t.nextCapacityIn
+			reply.Loads.NextCapacityIn, reply.Loads.ClusterTime = t.nextCapacityIn, t.getClusterTime(now)
 		}
 	}
 	if heartbeat.Revision < replicated.Revision && (reply.Activated || heartbeat.Activate == nil) {

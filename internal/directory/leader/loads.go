@@ -21,24 +21,32 @@ const (
 
 // loadIndex lists the usable relays as of the last PlanMaintenance. Their reports stay current through the pointers.
 type loadIndex struct {
-	all, central, freeCloud []*Session
-	regions                 map[string][]*Session
-	queuedRate              float64
-	free, reserve           float64 // summed over all; reserve excludes free
+	all, central, freeCloud         []*Session
+	regions                         map[string][]*Session
+	queuedRate, reserveUsed, refill float64
+	clockOffset                     time.Duration // from the term's time to the Unix time of the relays' ticket clocks; 0 if unknown
+	free, reserve                   float64       // summed over all; reserve excludes free
 }
 
 func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 	index := loadIndex{regions: map[string][]*Session{}}
+	clockOffsets := map[bool][]time.Duration{} // by Report.IsClockSynchronized
 	for _, node := range nodes {
 		session := t.sessions[node.ID]
 		if node.Role != topology.RoleRelay || session.isOverdue(now) {
 			continue
+		}
+		if report := &session.Report; report.ClusterTime != 0 {
+			offset := time.Duration(report.ClusterTime)*time.Millisecond - session.HeardAt
+			clockOffsets[report.IsClockSynchronized] = append(clockOffsets[report.IsClockSynchronized], offset)
 		}
 		index.queuedRate += session.Report.QueuedRate
 		if node.State != topology.StateActive || session.Report.Sealed {
 			continue
 		}
 		index.all = append(index.all, session)
+		index.reserveUsed += session.Report.ReserveUsed
+		index.refill += session.Report.Refill
 		index.free += session.Report.Free
 		index.reserve += max(session.Report.ReserveFree-session.Report.Free, 0)
 		index.regions[node.Region] = append(index.regions[node.Region], session)
@@ -48,7 +56,22 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 			index.freeCloud = append(index.freeCloud, session)
 		}
 	}
+	// The wall clocks of new processes count only in a new cluster, so the time outlives any leader and any relay.
+	for _, isSynchronized := range [...]bool{false, true} {
+		if offsets := clockOffsets[isSynchronized]; len(offsets) > 0 {
+			slices.Sort(offsets)
+			index.clockOffset = offsets[len(offsets)/2]
+		}
+	}
 	t.loads = index
+}
+
+// getClusterTime returns protocol.Loads.ClusterTime.
+func (t *Tracker) getClusterTime(now time.Duration) int64 {
+	if t.loads.clockOffset == 0 {
+		return 0
+	}
+	return (now + t.loads.clockOffset).Milliseconds()
 }
 
 // SampleLoads returns a fresh sample for a relay of region, without NextCapacityIn.
@@ -61,12 +84,12 @@ func (t *Tracker) SampleLoads(region string) *protocol.Loads {
 		sample = t.appendSample(sample, t.loads.freeCloud, cloudSampleSize)
 	}
 	loads := &protocol.Loads{
-		NodeIDs: make([]string, len(sample)), Rates: make([][3]int64, len(sample)), QueuedRate: int64(t.loads.queuedRate),
-		FreeCloudCount: len(t.loads.freeCloud),
+		NodeIDs: make([]string, len(sample)), Rates: make([][4]int64, len(sample)), QueuedRate: int64(t.loads.queuedRate),
+		FreeCloudCount: len(t.loads.freeCloud), ReserveUsed: int64(t.loads.reserveUsed), Refill: int64(t.loads.refill),
 	}
 	for index, session := range sample {
 		loads.NodeIDs[index] = session.node.ID
-		loads.Rates[index] = [3]int64{int64(session.Report.Free), int64(session.Report.ReserveFree), int64(session.Report.Spare)}
+		loads.Rates[index] = [4]int64{int64(session.Report.Free), int64(session.Report.ReserveFree), int64(session.Report.Spare), int64(session.Report.Refill)}
 	}
 	return loads
 }

@@ -46,8 +46,11 @@ type HeartbeatReply struct {
 // Loads is the wire form of topology.Loads. Rates are rounded down.
 type Loads struct {
 	NodeIDs        []string      `json:"nodes"`
-	Rates          [][3]int64    `json:"rates"` // Free, ReserveFree and Spare, by index of NodeIDs
+	Rates          [][4]int64    `json:"rates"` // Free, ReserveFree, Spare and Refill, by index of NodeIDs
 	QueuedRate     int64         `json:"queued"`
+	ReserveUsed    int64         `json:"reserve_used,omitempty"`
+	Refill         int64         `json:"refill,omitempty"`
+	ClusterTime    int64         `json:"cluster_time,omitempty"` // Unix milliseconds
 	FreeCloudCount int           `json:"free_cloud,omitempty"`
 	NextCapacityIn time.Duration `json:"next_capacity"`
 }
@@ -57,9 +60,14 @@ func (l *Loads) Expand(receivedAt time.Time) *topology.Loads {
 	loads := &topology.Loads{
 		Relays:     make([]topology.RelayLoad, min(len(l.NodeIDs), len(l.Rates))),
 		QueuedRate: float64(l.QueuedRate), FreeCloudCount: l.FreeCloudCount, NextCapacityIn: l.NextCapacityIn, ReceivedAt: receivedAt,
+		ReserveUsed: float64(l.ReserveUsed), Refill: float64(l.Refill),
+	}
+	if l.ClusterTime != 0 {
+		loads.ClusterTime = time.UnixMilli(l.ClusterTime)
 	}
 	for index := range loads.Relays {
-		loads.Relays[index] = topology.RelayLoad{NodeID: l.NodeIDs[index], Free: float64(l.Rates[index][0]), ReserveFree: float64(l.Rates[index][1]), Spare: float64(l.Rates[index][2])}
+		rates := l.Rates[index]
+		loads.Relays[index] = topology.RelayLoad{NodeID: l.NodeIDs[index], Free: float64(rates[0]), ReserveFree: float64(rates[1]), Spare: float64(rates[2]), Refill: float64(rates[3])}
 	}
 	return loads
 }

@@ -33,7 +33,9 @@ func newTestCluster(count int, seed uint64) *testCluster {
 		relay.SetAccepting(true)
 		relay.SetView(c.view)
 	}
-	c.tick()
+	for range releaseHoldTicks {
+		c.tick()
+	}
 	return c
 }
 
@@ -44,7 +46,8 @@ func (c *testCluster) tick() {
 		var report topology.Report
 		id := fmt.Sprint("edge-", index)
 		c.relays[id].FillReport(&report)
-		loads.Relays = append(loads.Relays, topology.RelayLoad{NodeID: id, Free: report.Free, ReserveFree: report.ReserveFree, Spare: report.Spare})
+		loads.Relays = append(loads.Relays, topology.RelayLoad{NodeID: id, Free: report.Free, ReserveFree: report.ReserveFree, Spare: report.Spare, Refill: report.Refill})
+		loads.QueuedRate, loads.ReserveUsed, loads.Refill = loads.QueuedRate+report.QueuedRate, loads.ReserveUsed+report.ReserveUsed, loads.Refill+report.Refill
 	}
 	for _, relay := range c.relays {
 		relay.SetLoads(&loads)
@@ -205,56 +208,6 @@ func TestClosedRelayAdmitsNobody(t *testing.T) {
 	}
 }
 
-func TestLinkEstimatorTellsCongestionFromLossyPaths(t *testing.T) {
-	estimator, now, random := NewLinkEstimator(testRate), time.Unix(1000, 0), rand.New(rand.NewPCG(1, 1))
-	lateness := make([]float64, 100)
-	// observe samples a quarter of the viewers per tick, and returns the lowest and the last rate.
-	observe := func(duration time.Duration, drawLateness func() float64) (lowest, last float64) {
-		lowest = testRate
-		for tick := range int(duration / TickInterval) {
-			var delivery Delivery
-			for index := tick % 4; index < len(lateness); index += 4 {
-				next := drawLateness()
-				delivery.AddSample(next, next-lateness[index])
-				lateness[index] = next
-			}
-			now = now.Add(TickInterval)
-			last = estimator.Observe(now, delivery, 0.9*testRate)
-			lowest = min(lowest, last)
-		}
-		return lowest, last
-	}
-	lossy := func() float64 { return max(random.Float64()-0.4, 0) }
-	if lowest, _ := observe(10*time.Minute, lossy); lowest != testRate {
-		t.Fatalf("paths on which most segments are late cut the rate to %.0f", lowest)
-	}
-	if _, rate := observe(time.Second, func() float64 { return lossy() + 0.4 }); rate > testRate/2 {
-		t.Fatalf("rate is %.0f under congestion, expected half or less", rate)
-	}
-	if _, rate := observe(time.Minute, lossy); rate != testRate {
-		t.Fatalf("rate recovered to %.0f, expected %.0f", rate, testRate)
-	}
-}
-
-func TestLateViewersAloneDoNotCutAParentsLink(t *testing.T) {
-	for _, test := range []struct {
-		parentRate                 float64
-		nodeLinksLate, expectedCut bool
-	}{{0, false, true}, {0.6 * testRate, false, false}, {0.6 * testRate, true, true}} {
-		relay, estimator := newTestCluster(2, 1).relays["edge-0"], NewLinkEstimator(testRate)
-		relay.SetParentRate(test.parentRate)
-		relay.ChangeReservation(Reservation{}, Reservation{Cost: 0.2 * testRate, RequestedCost: 0.2 * testRate})
-		allLate, rate := Delivery{SampleCount: 100, Lateness: 100}, 0.0
-		for tick := range 20 {
-			now := time.Unix(1000, 0).Add(time.Duration(tick) * TickInterval)
-			rate = estimator.Observe(now, relay.SelectLinkEvidence(allLate, test.nodeLinksLate), relay.GetReserved())
-		}
-		if isCut := rate < testRate; isCut != test.expectedCut {
-			t.Errorf("%+v: rate is %.0f of %.0f", test, rate, float64(testRate))
-		}
-	}
-}
-
 func TestPeersFollowTheView(t *testing.T) {
 	c := newTestCluster(4, 1)
 	relay := c.relays["edge-0"]
@@ -298,25 +251,6 @@ func TestFleetDoesNotOverrunOneFreeRelay(t *testing.T) {
 		}
 		if share < test.minShare || share > test.maxShare {
 			t.Errorf("with QueuedRate %.0f the fleet sent %.2f of the cloud relay's link, expected %.1f to %.1f", test.queuedRate, share, test.minShare, test.maxShare)
-		}
-	}
-}
-
-func TestIsolationCutsTheLinkUnlessTheProcessWasPaused(t *testing.T) {
-	for gap, expectedCut := range map[time.Duration]bool{TickInterval: true, 4 * time.Second: false} {
-		estimator, now, rate := NewLinkEstimator(testRate), time.Unix(1000, 0), 0.0
-		observe := func(elapsed time.Duration, isolated bool, reserved float64) {
-			now = now.Add(elapsed)
-			estimator.ObserveIsolation(now, isolated, reserved)
-			rate = estimator.Observe(now, Delivery{}, reserved)
-		}
-		for range 20 {
-			observe(TickInterval, false, 0.8*testRate)
-		}
-		observe(gap, true, 0.8*testRate)
-		observe(TickInterval, false, 0)
-		if isCut := rate < testRate; isCut != expectedCut {
-			t.Errorf("after a gap of %v the rate is %.0f of %.0f", gap, rate, float64(testRate))
 		}
 	}
 }

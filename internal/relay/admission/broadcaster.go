@@ -12,6 +12,7 @@ import (
 func (c *Controller) AdmitBroadcaster(now time.Time, client Client, cost float64) Decision {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.requestCount++
 	entry := queueSize{rate: cost, broadcasterCount: 1}
 	if client.Resume {
 		if decision, fits := c.decideResume(now, client, entry, c.limits.broadcaster); !fits {
@@ -22,7 +23,7 @@ func (c *Controller) AdmitBroadcaster(now time.Time, client Client, cost float64
 	if client.Early > 0 {
 		return c.repeatRefusal(now, client)
 	}
-	fits := c.accepting && c.getFreeCapacity(c.limits.broadcaster) > 0 && c.getReserved()+cost <= c.limits.resume
+	fits := c.accepting && c.getFreeCapacity(c.limits.broadcaster) > 0 && c.hasResourcesForBroadcaster(cost) && c.getReserved()+cost <= c.limits.resume
 	if !client.Pinned && client.Hops < maxJoinHops {
 		// Try the tiers in order of preference. A redirected broadcaster stays wherever it fits.
 		for index, tier := range [...]topology.Tier{topology.TierCentral, topology.TierCloud, topology.TierEdge} {
@@ -87,7 +88,7 @@ func (c *Controller) AdmitSubscription(parentRate, streamRate float64, urgent bo
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.parentRate = parentRate
-	if c.sealed {
+	if c.sealed || c.resources.GetExcessShare(c.getLoad(), 1) > 0 && !urgent {
 		return false
 	}
 	if urgent {

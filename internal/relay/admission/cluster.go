@@ -18,9 +18,9 @@ const (
 	// 1, capacity still fills when only some relays overflow; the budget is what
 	// keeps many relays from overloading one peer on stale loads.
 	spillFactor = 1.5
-	// contendedSpillSurcharge applies while the queue alone would fill all free capacity. Every relay then spends its whole
+	// contendedRedirectOverhead applies while the queue alone would fill all free capacity. Every relay then spends its whole
 	// budget at every hint, and with small segments the target's responses would put its link seconds behind.
-	contendedSpillSurcharge = 12 * defaultRefusalSize
+	contendedRedirectOverhead = 12 * defaultRefusalSize
 	// minSpillShare of a peer's link must be free; less is churn that its own queue takes.
 	minSpillShare = 0.01
 	// Without news for staleLoadsAge, every peer is assumed to have assumedFreeShare free.
@@ -112,8 +112,10 @@ type cluster struct {
 	drain, resume      pool                 // by capacity below those limits
 	gateways           [3]pool              // central, cloud, edge; by capacity for broadcasters
 	spillSpeed         float64              // sum of the spill budgets
-	spillSurcharge     float64              // charged to those budgets for each newcomer, besides its cost
+	redirectOverhead   float64              // charged to those budgets for each newcomer, besides its cost
 	rebalance          pool                 // by this relay's share of the capacity that the peer itself does not need
+	refill             pool                 // by capacity for the viewers in this relay's reserve
+	lateMoveBudget     float64
 	cloudFreePerRelay  float64
 	queuedRatePerRelay float64
 	nextCapacityAt     time.Time
@@ -197,6 +199,7 @@ func (c *Controller) setLoads(loads *topology.Loads) {
 	}
 	k.drain.reset()
 	k.rebalance.reset()
+	k.refill.reset()
 	k.resume.reset()
 	for _, p := range k.peers {
 		p.hasLoad = false
@@ -224,6 +227,7 @@ func (c *Controller) setLoads(loads *topology.Loads) {
 		k.gateways[gatewayIndex].add(p, p.getFreeCapacity(p.limits.broadcaster))
 		k.drain.add(p, p.getFreeCapacity(p.limits.drain))
 		k.resume.add(p, load.ReserveFree)
+		k.refill.add(p, min(load.Refill-c.meanCost, maxRefillShare*p.EgressRate))
 		switch spare := load.Spare - minSpillShare*p.EgressRate; p.Tier {
 		case topology.TierEdge:
 			k.rebalance.add(p, spare/sampleCount)
@@ -233,7 +237,7 @@ func (c *Controller) setLoads(loads *topology.Loads) {
 	}
 
 	totalFree := 0.0
-	k.spillSpeed, k.spillSurcharge = 0, 0
+	k.spillSpeed, k.redirectOverhead = 0, 0
 	for index := range k.spill {
 		senderCount := sampleCount
 		switch index {
@@ -249,12 +253,14 @@ func (c *Controller) setLoads(loads *topology.Loads) {
 		totalFree += k.spill[index].getTotal() * relayCount / max(senderCount, sampleCount)
 	}
 	if loads.QueuedRate > totalFree {
-		k.spillSurcharge = contendedSpillSurcharge
-		k.spillSpeed *= c.meanCost / (c.meanCost + contendedSpillSurcharge)
+		k.redirectOverhead = contendedRedirectOverhead
+		k.spillSpeed *= c.meanCost / (c.meanCost + contendedRedirectOverhead)
 	}
 	k.cloudFreePerRelay = k.spill[spillCloud].getTotal() / cloudSenderCount
 	k.queuedRatePerRelay = loads.QueuedRate / relayCount
 	k.rebalance.budget = min(rebalanceFactor*(k.rebalance.getTotal()-k.queuedRatePerRelay), maxRebalanceShare*c.linkRate)
+	k.lateMoveBudget = maxLateMoveShare * c.linkRate
+	c.planRefill(loads, sampleCount, relayCount)
 	k.resume.budget = k.resume.getTotal()
 	k.drain.budget = drainFactor * k.drain.getTotal()
 	k.gateways[0].budget = handBackFactor * k.gateways[0].getTotal() / relayCount
@@ -295,7 +301,7 @@ func (c *Controller) refreshStaleLoads(now time.Time) {
 // drawSpillTarget returns a relay with capacity for a newcomer or nil.
 func (c *Controller) drawSpillTarget(cost float64) *peer {
 	for index := range spillPoolCount {
-		if target := c.cluster.spill[index].drawWithinBudget(c.random, cost+c.cluster.spillSurcharge); target != nil {
+		if target := c.cluster.spill[index].drawWithinBudget(c.random, cost+c.cluster.redirectOverhead); target != nil {
 			return target
 		}
 	}

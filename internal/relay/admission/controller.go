@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/resource"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -29,8 +30,6 @@ const (
 
 // Settings are a relay's fixed parameters. The zero value is the default.
 type Settings struct {
-	// MaxConnections bounds viewers plus broadcasters; 0 for no bound.
-	MaxConnections int
 	// ReserveFactor is the cluster's failover reserve in multiples of its largest relay; 0 for DefaultReserveFactor.
 	ReserveFactor float64
 	// DisableAdmitLow starts every viewer at its requested rendition. It spares viewers a low start, and is off
@@ -61,13 +60,15 @@ type Decision struct {
 
 // Reservation is what one viewer holds.
 type Reservation struct {
-	Cost          float64 // of the rendition being sent
-	RequestedCost float64 // of the requested rendition; never below Cost
+	Cost           float64 // of the rendition being sent
+	RequestedCost  float64 // of the requested rendition; never below Cost
+	ExtraWriteRate float64 // writes or requests per second beyond one, which cost CPU
 }
 
-// NewReservation returns what a viewer holds that is sent rendition and has requested another, both indexes into costs.
-func NewReservation(costs []float64, rendition, requested int) Reservation {
-	return Reservation{Cost: costs[rendition], RequestedCost: costs[max(rendition, requested)]}
+// Reprice returns r for a viewer that is sent rendition and has requested another, both indexes into costs.
+func (r Reservation) Reprice(costs []float64, rendition, requested int) Reservation {
+	r.Cost, r.RequestedCost = costs[rendition], costs[max(rendition, requested)]
+	return r
 }
 
 // Controller is one relay's admission state.
@@ -89,6 +90,14 @@ type Controller struct {
 	viewerCount, broadcasterCount, encoderCount  int
 	meanCost                                     float64 // of recently requested renditions; 0 until one is known
 
+	extraWriteRate    float64 // summed over the viewers
+	subscriptionCount int
+	resources         *resource.Model
+	requestCount      int // since the latest ObserveResources
+	observedAt        time.Time
+
+	refill     refill
+	tickets    ticketLedger
 	queue      queue
 	popularity popularity
 	joinTokens float64 // bytes of first segments that may be sent now
@@ -105,6 +114,7 @@ func NewController(self topology.Node, settings Settings, seed uint64) *Controll
 		settings.ReserveFactor = DefaultReserveFactor
 	}
 	c := &Controller{self: self, settings: settings, random: rand.New(rand.NewPCG(seed, 0)), popularity: popularity{counts: map[uint64]float64{}}}
+	c.resources = resource.NewModel(initialCosts[:], TickInterval)
 	c.setLinkRate(self.EgressRate)
 	c.joinTokens = joinBurst.Seconds() * c.linkRate
 	return c
@@ -114,6 +124,9 @@ func NewController(self topology.Node, settings Settings, seed uint64) *Controll
 func (c *Controller) SetAccepting(accepting bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if accepting && !c.accepting && !c.sealed && c.self.Tier != topology.TierCloud {
+		c.refill.recordRelease(c.linkRate) // the viewers of its previous process may be in other relays' reserves
+	}
 	c.accepting = accepting && !c.sealed
 }
 
@@ -191,20 +204,11 @@ func (c *Controller) countClients() int {
 	return c.viewerCount + c.broadcasterCount
 }
 
-// getFreeCapacity returns the rate left below limit, or less if connections are scarcer than bandwidth.
-func (c *Controller) getFreeCapacity(limit float64) float64 {
-	capacity := limit - c.getReserved()
-	if c.settings.MaxConnections > 0 && c.limits.resume > 0 {
-		connections := float64(c.settings.MaxConnections)*min(limit/c.limits.resume, 1) - float64(c.countClients())
-		if connections < 1 || c.meanCost > 0 {
-			capacity = min(capacity, max(math.Floor(connections), 0)*c.meanCost)
-		}
-	}
-	return capacity
-}
-
 // getJoinCapacity returns the rate open to new viewers.
-func (c *Controller) getJoinCapacity() float64 {
+func (c *Controller) getJoinCapacity() float64 { return c.getRefillCapacity() - c.getRefillHold() }
+
+// getRefillCapacity returns the rate open to viewers that leave another relay's reserve.
+func (c *Controller) getRefillCapacity() float64 {
 	capacity := c.getFreeCapacity(c.limits.viewer)
 	if c.self.Tier == topology.TierCentral && c.cluster.largestRate > 0 {
 		// Viewers get only what the other duties will not grow into, and the
@@ -229,6 +233,8 @@ func (c *Controller) Tick(now time.Time) {
 	c.queue.advance(now, elapsed)
 	c.popularity.decay(elapsed)
 	c.refreshStaleLoads(now)
+	c.refill.advance()
+	c.tickets.advance(now)
 
 	demand := c.viewerRate + c.deficit + c.queue.total.rate
 	c.growth += getSmoothingWeight(elapsed, growthSmoothing) * ((demand-c.lastDemand+c.spilled)/seconds - c.growth)
@@ -267,7 +273,9 @@ func (c *Controller) UpgradeViewer(current Reservation) bool {
 	if current.RequestedCost-current.Cost > c.getUpgradeCapacity() {
 		return false
 	}
-	c.changeReservation(current, Reservation{Cost: current.RequestedCost, RequestedCost: current.RequestedCost})
+	next := current
+	next.Cost = current.RequestedCost
+	c.changeReservation(current, next)
 	return true
 }
 
@@ -280,6 +288,7 @@ func (c *Controller) ChangeReservation(previous, next Reservation) {
 
 func (c *Controller) changeReservation(previous, next Reservation) {
 	c.viewerRate += next.Cost - previous.Cost
+	c.extraWriteRate += next.ExtraWriteRate - previous.ExtraWriteRate
 	c.deficit += (next.RequestedCost - next.Cost) - (previous.RequestedCost - previous.Cost)
 }
 
@@ -295,7 +304,7 @@ func (c *Controller) RepriceViewer(current Reservation, costs []float64, lowest,
 			limit = c.limits.displaced
 		}
 		if costs[rendition]-current.Cost <= max(limit-c.getReserved(), 0) || isAdmissionDisabled {
-			c.changeReservation(current, NewReservation(costs, rendition, requested))
+			c.changeReservation(current, current.Reprice(costs, rendition, requested))
 			return rendition, true
 		}
 	}
@@ -308,8 +317,9 @@ func (c *Controller) ReleaseViewer(reservation Reservation) {
 	defer c.mutex.Unlock()
 	c.changeReservation(reservation, Reservation{})
 	c.released += reservation.Cost
+	c.refill.recordRelease(reservation.Cost)
 	if c.viewerCount--; c.viewerCount == 0 {
-		c.viewerRate, c.deficit = 0, 0 // discard rounding errors
+		c.viewerRate, c.deficit, c.extraWriteRate = 0, 0, 0 // discard rounding errors
 	}
 }
 
@@ -318,7 +328,7 @@ func (c *Controller) FillReport(report *topology.Report) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	report.Sealed, report.Encoders = c.sealed, c.encoderCount
-	report.Limit = c.limits.viewer
+	report.Limit = max(c.getReserved()+c.getFreeCapacity(c.limits.viewer), 0)
 	report.ViewerRate, report.GatewayRate, report.ParentRate = c.viewerRate, c.gatewayRate, c.parentRate
 	report.Deficit = max(c.deficit, 0)
 	report.Viewers, report.Broadcasters = c.viewerCount, c.broadcasterCount
@@ -326,6 +336,7 @@ func (c *Controller) FillReport(report *topology.Report) {
 	report.QueuedViewers, report.QueuedBroadcasters = c.queue.total.viewerCount, c.queue.total.broadcasterCount
 	if c.accepting {
 		report.Free, report.ReserveFree = max(c.getJoinCapacity(), 0), max(c.getFreeCapacity(c.limits.resume), 0)
+		report.Refill, report.ReserveUsed = max(c.getRefillCapacity(), 0), c.getReserveUsed()
 		report.Spare = min(max(c.getUpgradeCapacity()-c.deficit, 0), report.Free)
 	}
 }

@@ -14,31 +14,36 @@ const (
 	handBackFactor  = 0.25
 	// maxRebalanceShare of its own link is the most that a relay rebalances between two hints.
 	maxRebalanceShare = 0.05
+	maxLateMoveShare  = 0.01
 	// handBackMinShare of its link must be free on a central relay before broadcasters return to it.
 	handBackMinShare = 0.05
 )
 
-// GetOverload returns the rate that must leave at once for the link to carry the rest.
+// GetOverload returns the rate that must leave at once for the link and the CPU to carry the rest.
 func (c *Controller) GetOverload() float64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if isAdmissionDisabled || c.getReserved() <= lastResortShare*c.linkRate {
+	if isAdmissionDisabled {
 		return 0
 	}
-	return c.getReserved() - c.limits.drain
+	overload := c.getReserved() * c.resources.GetExcessShare(c.getLoad(), c.convertLimitToUsage(c.limits.drain))
+	if c.getReserved() > lastResortShare*c.linkRate {
+		overload = max(overload, c.getReserved()-c.limits.drain)
+	}
+	return overload
 }
 
 // GetViewerSurplus returns the requested rate of the viewers that should move,
-// if there is capacity elsewhere: to restore the reserve, and to be upgraded.
+// if there is capacity elsewhere: to refill the reserve, and to be upgraded.
 func (c *Controller) GetViewerSurplus() float64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.cluster.rebalance.budget <= 0 {
-		return 0
+	surplus := 0.0
+	if c.cluster.refill.budget > 0 {
+		surplus = c.getReserveUsed()
 	}
-	surplus := c.getReserved() + c.deficit - c.limits.smallStream
-	if c.deficit > 0 {
-		surplus = c.deficit - c.getJoinCapacity() + c.limits.upgradeMargin
+	if c.cluster.rebalance.budget > 0 && c.deficit > 0 {
+		surplus = max(surplus, c.deficit-c.getRefillCapacity()+c.limits.upgradeMargin)
 	}
 	return min(surplus, c.viewerRate+c.deficit)
 }
@@ -74,7 +79,12 @@ func (c *Controller) PickViewerTarget(reason wire.HandoffReason, cost float64) (
 	var target *peer
 	switch reason {
 	case wire.HandoffRebalance:
-		target = k.rebalance.drawWithinBudget(c.random, cost)
+		if target = k.refill.drawWithinBudget(c.random, cost); target == nil {
+			target = k.rebalance.drawWithinBudget(c.random, cost)
+		}
+		if target != nil {
+			c.refill.recordRelease(-cost) // it will not be in a reserve
+		}
 	case wire.HandoffDrain:
 		target = c.drawDrainTarget(cost, &k.spill[spillRegion], &k.spill[spillEdge], &k.spill[spillCloud])
 	case wire.HandoffOverload:
@@ -83,6 +93,18 @@ func (c *Controller) PickViewerTarget(reason wire.HandoffReason, cost float64) (
 		target = c.drawResumeTarget()
 	}
 	return getURL(target)
+}
+
+// PickLateViewerTarget is PickViewerTarget for a viewer that is late while this relay is not overloaded. Many late viewers
+// have slow paths of their own, so only maxLateMoveShare of the link moves between two hints.
+func (c *Controller) PickLateViewerTarget(cost float64) (string, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.cluster.lateMoveBudget <= 0 {
+		return "", false
+	}
+	c.cluster.lateMoveBudget -= cost
+	return getURL(c.cluster.resume.drawWithinBudget(c.random, cost))
 }
 
 // PickBroadcasterTarget is PickViewerTarget for a broadcaster.
@@ -124,4 +146,16 @@ func getURL(target *peer) (string, bool) {
 		return "", false
 	}
 	return target.GetResumeURL(), true
+}
+
+// GetEntryURL returns the public URL of the relay whose resume URL is given, or resumeURL if that relay is no longer usable.
+func (c *Controller) GetEntryURL(resumeURL string) string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, p := range c.cluster.peers {
+		if p.GetResumeURL() == resumeURL {
+			return p.PublicURL
+		}
+	}
+	return resumeURL
 }

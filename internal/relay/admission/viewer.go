@@ -30,26 +30,37 @@ type Client struct {
 // ViewerRequest is a viewer's request to attach.
 type ViewerRequest struct {
 	Client
-	Stream      string
-	Costs       []float64 // of each rendition, ascending; nil while this relay does not carry the stream
-	Requested   int       // index into Costs
-	Current     int       // with Resume: the lowest rendition that it may get
-	AcceptLower bool
-	Screened    bool // an earlier call for this request returned Subscribe
+	Stream         string
+	Costs          []float64 // of each rendition, ascending; nil while this relay does not carry the stream
+	Requested      int       // index into Costs
+	Current        int       // with Resume: the lowest rendition that it may get
+	AcceptLower    bool
+	ExtraWriteRate float64 // see Reservation
+	// TicketID is that of its queue ticket, or 0. AdmitViewer clears it, and Waited, if the ticket has admitted a viewer here.
+	TicketID uint64
+	Screened bool // an earlier call for this request returned Subscribe
 }
 
 // GetReservation returns what the viewer holds once admitted at rendition.
 func (r *ViewerRequest) GetReservation(rendition int) Reservation {
-	return NewReservation(r.Costs, rendition, r.Requested)
+	return Reservation{ExtraWriteRate: r.ExtraWriteRate}.Reprice(r.Costs, rendition, r.Requested)
 }
 
 // AdmitViewer decides a viewer's request. After Admit, the caller must call ReleaseViewer.
 func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.requestCount++
 	if request.Resume {
 		return c.admitResumingViewer(now, request)
 	}
+	c.tickets.checkRequest(now, request)
+	decision := c.admitNewViewer(now, request)
+	c.tickets.recordDecision(now, request, decision)
+	return decision
+}
+
+func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decision {
 	if request.Early > 0 {
 		return c.repeatRefusal(now, request.Client)
 	}

@@ -11,12 +11,12 @@ import (
 var errPolicyUnknown = errors.New("this relay has not received the playback policy from the directory")
 
 // checkToken applies the cluster's playback policy to a newcomer. A valid token satisfies every policy.
-func (e *Edge) checkToken(token, stream string) error {
-	playback := e.GetPlayback()
+func (c *Core) checkToken(token, stream string) error {
+	playback := c.GetPlayback()
 	if playback == topology.PlaybackPublic {
 		return nil
 	}
-	_, err := e.Keys.VerifyToken(token, auth.ScopePlay, stream)
+	_, err := c.Keys.VerifyToken(token, auth.ScopePlay, stream)
 	if err != nil && playback != topology.PlaybackToken {
 		return errPolicyUnknown
 	}

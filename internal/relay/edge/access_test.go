@@ -22,7 +22,7 @@ func TestOnlyPublicPolicyAdmitsWithoutToken(t *testing.T) {
 	for playback, expectedCode := range map[topology.Playback]string{
 		topology.PlaybackPublic: "", topology.PlaybackToken: wire.CodeUnauthorized, "": wire.CodeUnavailable, "of a later release": wire.CodeUnavailable,
 	} {
-		e, code := &Edge{Options: Options{Keys: keys, GetPlayback: func() topology.Playback { return playback }}}, ""
+		e, code := &Core{Options: Options{Keys: keys, GetPlayback: func() topology.Playback { return playback }}}, ""
 		if err := e.checkToken("", "shop"); err != nil {
 			code = refuseAccess(err).Refusal.Code
 		}

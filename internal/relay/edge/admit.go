@@ -1,9 +1,8 @@
 package edge
 
 import (
-	"context"
+	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
@@ -11,7 +10,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -42,88 +40,100 @@ func refuse(code string, retryAfter time.Duration, format string, arguments ...a
 	return Outcome{Refusal: &wire.Refusal{Code: code, Message: fmt.Sprintf(format, arguments...), RetryAfterMillis: retryAfter.Milliseconds()}}
 }
 
-// Admit authenticates a viewer and decides its request, whichever protocol it
-// speaks. A refusal for lack of capacity needs no other node.
-func (e *Edge) Admit(ctx context.Context, request *wire.WatchRequest) Outcome {
-	return e.admitWithStatus(ctx, request, e.Table.PeekStatus(request.Stream))
+// Join is a viewer's request between two calls of Decide. The caller sets only Request.
+type Join struct {
+	Request   *wire.WatchRequest
+	query     admission.ViewerRequest
+	sessionID uint64
 }
 
-// admitWithStatus blocks only if status is pending.
-func (e *Edge) admitWithStatus(ctx context.Context, request *wire.WatchRequest, status wire.Status) Outcome {
-	now := time.Now()
-	client, sessionID, err := e.authenticate(request, now)
-	if err != nil {
-		return refuseAccess(err)
+// IsResume reports, after the first Decide, whether the viewer was admitted earlier.
+func (j *Join) IsResume() bool { return j.query.Resume }
+
+// Decide answers a viewer's request, given its stream's status here. The zero Outcome means that the viewer may fit, but
+// status is pending: the caller then subscribes to the stream, and calls Decide again with the first definite status,
+// or with the zero status after timing.StatusTimeout. That second call always has an answer.
+func (c *Core) Decide(join *Join, status wire.Status) Outcome {
+	outcome := c.decide(join, &status)
+	if outcome.Refusal != nil {
+		c.metrics.refusals.WithLabelValues(outcome.Refusal.Code).Inc()
 	}
-	if status.State == wire.StatePending && !client.Resume {
-		switch e.Table.ScreenName(request.Stream) {
-		case live.VerdictUnknown:
-			status.State = wire.StateUnknown
-		case live.VerdictOverLimit:
-			return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay has its limit of subscriptions to unconfirmed stream names")
+	return outcome
+}
+
+func (c *Core) decide(join *Join, status *wire.Status) Outcome {
+	now, request, query := c.now(), join.Request, &join.query
+	if !query.Screened {
+		if err := c.authenticate(join, now); err != nil {
+			return refuseAccess(err)
 		}
-	}
-	query := admission.ViewerRequest{Client: client, Stream: request.Stream, AcceptLower: request.AcceptLower, Current: request.Current}
-	for {
-		if status.State != wire.StatePending {
-			if outcome := e.checkStatus(request, &query, &status); outcome.Refusal != nil {
-				return outcome
+		if status.State == wire.StatePending && !query.Resume {
+			switch c.Table.ScreenName(request.Stream) {
+			case live.VerdictUnknown:
+				status.State = wire.StateUnknown
+			case live.VerdictOverLimit:
+				return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay has its limit of subscriptions to unconfirmed stream names")
 			}
-		} else if e.Upstream.IsIsolated() {
-			return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay reaches no upstream")
 		}
-		decision := e.Admission.AdmitViewer(now, &query)
-		var fallbacks []string
-		if decision.Action == admission.Admit {
-			fallbacks = e.Admission.PickFallbacks()
-		}
-
-		if decision.Action != admission.Subscribe {
-			e.metrics.decisions[decision.Action].Inc()
-		}
-		switch decision.Action {
-		case admission.Admit:
-			return Outcome{Grant: &Grant{
-				SessionID: sessionID, Broadcast: status.Broadcast, Rendition: decision.Rendition, Requested: query.Requested,
-				Reservation: query.GetReservation(decision.Rendition), Fallbacks: fallbacks, Resumed: client.Resume,
-			}}
-		case admission.Redirect:
-			return Outcome{RedirectURL: decision.URL}
-		case admission.Queue:
-			return Outcome{Refusal: e.newQueueRefusal(request, client, decision, now)}
-		case admission.Decline:
-			return refuse(wire.CodeUnavailable, decision.RetryAfter, "this relay has no room")
-		}
-		if status = e.awaitStatus(ctx, request.Stream, client.Resume); status.State == wire.StatePending {
-			return refuse(wire.CodeUnavailable, unavailableRetryAfter, "no upstream answered for stream %q", request.Stream)
-		}
-		query.Screened, now = true, time.Now()
 	}
+	switch {
+	case status.State != wire.StatePending:
+		if outcome := c.checkStatus(request, query, status); outcome.Refusal != nil {
+			return outcome
+		}
+	case query.Screened:
+		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "no upstream answered for stream %q", request.Stream)
+	case c.Upstream.IsIsolated():
+		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay reaches no upstream")
+	}
+	decision := c.Admission.AdmitViewer(now, query)
+	if decision.Action == admission.Subscribe {
+		query.Screened = true
+		return Outcome{}
+	}
+	c.metrics.decisions[decision.Action].Inc()
+	switch decision.Action {
+	case admission.Admit:
+		return Outcome{Grant: &Grant{
+			SessionID: join.sessionID, Broadcast: status.Broadcast, Rendition: decision.Rendition, Requested: query.Requested,
+			Reservation: query.GetReservation(decision.Rendition), Fallbacks: c.Admission.PickFallbacks(), Resumed: query.Resume,
+		}}
+	case admission.Redirect:
+		return Outcome{RedirectURL: decision.URL}
+	case admission.Queue:
+		return Outcome{Refusal: c.newQueueRefusal(join, decision, now)}
+	}
+	return refuse(wire.CodeUnavailable, decision.RetryAfter, "this relay is not accepting, or has no free capacity for stream %q", request.Stream)
 }
 
-func (e *Edge) authenticate(request *wire.WatchRequest, now time.Time) (client admission.Client, sessionID uint64, err error) {
-	client = admission.Client{Pinned: request.Pinned, Hops: request.Hops}
+// authenticate fills in join's query and session ID.
+func (c *Core) authenticate(join *Join, now time.Time) error {
+	request, query := join.Request, &join.query
+	*query = admission.ViewerRequest{
+		Client: admission.Client{Pinned: request.Pinned, Hops: request.Hops}, Stream: request.Stream, AcceptLower: request.AcceptLower, Current: request.Current,
+	}
 	if request.Ticket != "" {
-		ticket, err := e.Keys.VerifyTicket(request.Ticket, request.Stream, now)
+		ticket, err := c.Keys.VerifyTicket(request.Ticket, request.Stream, now)
 		switch {
 		case err != nil:
-			return client, 0, err
+			return err
 		case ticket.Kind == auth.TicketResume || ticket.Kind == auth.TicketDisplaced:
-			client.Resume, client.Displaced, client.Handoff = true, ticket.Kind == auth.TicketDisplaced, request.Handoff
-			return client, ticket.Session, nil
+			query.Resume, query.Displaced, query.Handoff, join.sessionID = true, ticket.Kind == auth.TicketDisplaced, request.Handoff, ticket.Session
+			return nil
 		case ticket.Kind != auth.TicketQueue:
-			return client, 0, fmt.Errorf("ticket of kind %d is not a viewer's", ticket.Kind)
+			return fmt.Errorf("ticket of kind %d is not a viewer's", ticket.Kind)
 		}
 		waited, early := ticket.GetQueueTimes(now)
-		client.Waited, client.Early = max(waited, time.Millisecond), early
+		query.Waited, query.Early, query.TicketID = max(waited, time.Millisecond), early, ticket.Session
 	}
-	return client, rand.Uint64(), e.checkToken(request.Token, request.Stream)
+	join.sessionID = c.drawID()
+	return c.checkToken(request.Token, request.Stream)
 }
 
 // checkStatus refuses a stream that cannot be watched, and otherwise fills in query's costs.
-func (e *Edge) checkStatus(request *wire.WatchRequest, query *admission.ViewerRequest, status *wire.Status) Outcome {
+func (c *Core) checkStatus(request *wire.WatchRequest, query *admission.ViewerRequest, status *wire.Status) Outcome {
 	switch {
-	case e.Upstream.IsLost(request.Stream):
+	case c.Upstream.IsLost(request.Stream):
 		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay has no upstream for stream %q", request.Stream)
 	case status.State.IsOnAir():
 	case !query.Resume:
@@ -171,41 +181,16 @@ func computeCosts(renditions []segment.Rendition) []float64 {
 	return costs
 }
 
-func (e *Edge) newQueueRefusal(request *wire.WatchRequest, client admission.Client, decision admission.Decision, now time.Time) *wire.Refusal {
+func (c *Core) newQueueRefusal(join *Join, decision admission.Decision, now time.Time) *wire.Refusal {
 	// An early retry keeps its ticket, and a displaced viewer keeps its right to resume.
-	ticket := request.Ticket
-	if client.Early == 0 && !client.Resume {
-		ticket = e.Keys.SignTicket(auth.NewQueueTicket(now, client.Waited, decision.RetryAfter), request.Stream)
+	ticket, query := join.Request.Ticket, &join.query
+	if query.Early == 0 && !query.Resume {
+		renewed := auth.NewQueueTicket(now, query.Waited, decision.RetryAfter)
+		renewed.Session = cmp.Or(query.TicketID, join.sessionID)
+		ticket = c.Keys.SignTicket(renewed, query.Stream)
 	}
 	return &wire.Refusal{
 		Code: wire.CodeQueued, Ticket: ticket,
 		RetryAfterMillis: max(decision.RetryAfter.Milliseconds(), 1), EstimatedWaitMillis: decision.EstimatedWait.Milliseconds(),
 	}
-}
-
-// statusSink passes on a stream's first definite status.
-type statusSink chan wire.Status
-
-func (s statusSink) HandleSegment(*live.Entry) {}
-
-func (s statusSink) HandleStatus(status wire.Status) {
-	if status.State != wire.StatePending {
-		select {
-		case s <- status:
-		default:
-		}
-	}
-}
-
-// awaitStatus joins the stream's one upstream subscription and is woken by its answer.
-func (e *Edge) awaitStatus(ctx context.Context, stream string, urgent bool) wire.Status {
-	sink := make(statusSink, 1)
-	defer e.Table.Subscribe(stream, live.Lease{Urgent: urgent}, sink).Close()
-	select {
-	case status := <-sink:
-		return status
-	case <-ctx.Done():
-	case <-time.After(timing.StatusTimeout):
-	}
-	return wire.Status{}
 }

@@ -1,83 +1,64 @@
-// Package edge is a relay's duty to viewers: it answers their requests by the
-// admission decision, hands admitted connections to the fan-out, and upgrades
-// and hands off running sessions.
+// Package edge is a relay's duty to viewers: it answers their requests by the admission decision, and upgrades and hands
+// off running sessions. Core decides; Edge connects it to HTTP and to the fan-out's workers.
 package edge
 
 import (
 	"context"
 	"fmt"
-	"log/slog"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
-	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // workerRate is the link rate, in bytes per second, that one worker is given. A core can write several times more.
 const workerRate = 250e6
 
-// Upstream is the edge's view of where its streams come from.
-type Upstream interface {
-	// IsIsolated reports whether no stream can be had.
-	IsIsolated() bool
-	// IsLost reports whether stream, although cached, has no source.
-	IsLost(stream string) bool
-}
-
-// Options configures an Edge.
-type Options struct {
-	Keys        *auth.Keys
-	Table       *live.Table
-	Upstream    Upstream
-	Admission   *admission.Controller
-	Limiter     *budget.Limiter
-	EgressRate  float64
-	GetPlayback func() topology.Playback // returns "" while the policy is not known
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
-}
-
-// Edge serves the viewer protocol.
+// Edge serves the viewer protocol. Each of its workers owns the partition with the same index.
 type Edge struct {
-	Options
+	*Core
 	workers []*fanout.Worker
 	stopped <-chan struct{}
-	metrics metrics
 }
 
 // Start returns an edge that serves until ctx ends.
 func Start(ctx context.Context, options Options) (*Edge, error) {
-	e := &Edge{Options: options, stopped: ctx.Done(), metrics: newMetrics(options.Registerer)}
+	e := &Edge{Core: NewCore(options, time.Now, rand.Uint64()), stopped: ctx.Done()}
+	e.partitions = nil
 	for range min(1+int(options.EgressRate/workerRate), runtime.GOMAXPROCS(0)) {
 		worker, err := fanout.NewWorker(options.Table, options.Limiter)
 		if err != nil {
 			return nil, fmt.Errorf("start fan-out: %w", err)
 		}
-		e.workers = append(e.workers, worker)
+		e.workers, e.partitions = append(e.workers, worker), append(e.partitions, newPartition())
 		go worker.Run(ctx)
+	}
+	e.runOnPartitions = func(call func(*partition)) { e.runOnWorkers(func(index int) { call(e.partitions[index]) }) }
+	e.postToPartitions = func(call func(*partition)) {
+		for index, worker := range e.workers {
+			worker.Post(func() { call(e.partitions[index]) })
+		}
 	}
 	return e, nil
 }
 
-// runOnWorkers calls call on each worker's goroutine, one at a time, and waits.
-func (e *Edge) runOnWorkers(call func(*fanout.Worker)) {
+// runOnWorkers calls call with each worker's index on its goroutine, one at a time, and waits.
+func (e *Edge) runOnWorkers(call func(index int)) {
 	var mutex sync.Mutex
 	abandoned := false
 	done := make(chan struct{}, len(e.workers))
-	for _, worker := range e.workers {
+	for index, worker := range e.workers {
 		worker.Post(func() {
 			mutex.Lock()
 			defer mutex.Unlock()
 			if !abandoned {
-				call(worker)
+				call(index)
 			}
 			done <- struct{}{}
 		})
@@ -96,21 +77,54 @@ func (e *Edge) runOnWorkers(call func(*fanout.Worker)) {
 // TakeObservations returns what the fan-out has seen since the last call: the
 // state of the link, and the worst delay from the end of capture to a write.
 func (e *Edge) TakeObservations() (delivery admission.Delivery, delay time.Duration) {
-	e.runOnWorkers(func(worker *fanout.Worker) {
-		workerDelivery, workerDelay, totals := worker.TakeObservations()
+	e.runOnWorkers(func(index int) {
+		workerDelivery, workerDelay, totals := e.workers[index].TakeObservations()
 		delivery.Add(workerDelivery)
 		delay = max(delay, workerDelay)
-		e.metrics.segments.Add(float64(totals.SegmentCount))
-		for _, count := range totals.GapCounts {
-			e.metrics.gaps.Add(float64(count))
-		}
+		e.metrics.addTotals(totals)
 	})
 	return delivery, delay
 }
 
-// CountViewers returns each stream's number of viewers.
-func (e *Edge) CountViewers() map[string]int {
-	counts := map[string]int{}
-	e.runOnWorkers(func(worker *fanout.Worker) { worker.AddViewerCounts(counts) })
-	return counts
+// Admit authenticates a viewer and decides its request, whichever protocol it
+// speaks. A refusal for lack of capacity needs no other node.
+func (e *Edge) Admit(ctx context.Context, request *wire.WatchRequest) Outcome {
+	return e.admitWithStatus(ctx, request, e.Table.PeekStatus(request.Stream))
+}
+
+// admitWithStatus blocks only if status is pending.
+func (e *Edge) admitWithStatus(ctx context.Context, request *wire.WatchRequest, status wire.Status) Outcome {
+	join := Join{Request: request}
+	outcome := e.Decide(&join, status)
+	if outcome == (Outcome{}) {
+		outcome = e.Decide(&join, e.awaitStatus(ctx, request.Stream, join.IsResume()))
+	}
+	return outcome
+}
+
+// statusSink passes on a stream's first definite status.
+type statusSink chan wire.Status
+
+func (s statusSink) HandleSegment(*live.Entry) {}
+
+func (s statusSink) HandleStatus(status wire.Status) {
+	if status.State != wire.StatePending {
+		select {
+		case s <- status:
+		default:
+		}
+	}
+}
+
+// awaitStatus joins the stream's one upstream subscription and is woken by its answer.
+func (e *Edge) awaitStatus(ctx context.Context, stream string, isResume bool) wire.Status {
+	sink := make(statusSink, 1)
+	defer e.Table.Subscribe(stream, live.Lease{Urgent: isResume}, sink).Close()
+	select {
+	case status := <-sink:
+		return status
+	case <-ctx.Done():
+	case <-time.After(timing.StatusTimeout):
+	}
+	return wire.Status{}
 }

@@ -83,15 +83,15 @@ func writeShortResponse(w http.ResponseWriter, request *wire.WatchRequest, outco
 // attach begins an admitted viewer's response on the socket that open returns, and passes that to a worker.
 func (e *Edge) attach(request *wire.WatchRequest, grant *Grant, open func(head []byte) (fanout.Socket, error)) {
 	now := time.Now()
-	s := newSession(e, request, grant)
-	head := s.newRecord(grant.Rendition, now).AppendFrame(append(make([]byte, 0, typicalHeadSize), responseHead...))
+	s, record := e.OpenSession(request, grant)
+	head := record.AppendFrame(append(make([]byte, 0, typicalHeadSize), responseHead...))
 	e.Limiter.Charge(now, connectionWireSize+len(head))
 	socket, err := open(head)
 	if err != nil {
 		s.Release(fanout.CloseWriteError)
 		return
 	}
-	worker := e.workers[grant.SessionID%uint64(len(e.workers))]
+	worker := e.workers[s.getPartitionIndex()]
 	attachment := fanout.Attachment{
 		Socket: socket, ID: grant.SessionID, Session: s, Stream: s.stream,
 		Rendition: uint8(grant.Rendition), After: request.After, Resumed: grant.Resumed,

@@ -4,110 +4,149 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/relay/fanout"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const (
 	// handoffInterval is how long a viewer has to follow a handoff before it is sent another.
 	handoffInterval = time.Second
-	// maxRefreshCount bounds the session records of one call per worker.
+	// maxRefreshCount bounds the session records of one call per partition.
 	maxRefreshCount = 500
+
+	// A viewer is late for as long as its late writes are less than lateWriteInterval apart. It is moved once that has
+	// lasted pathLateTime, or receiverLateTime if its own receive window is the limit, which another relay cures less often.
+	lateWriteInterval = 5 * time.Second
+	pathLateTime      = 1500 * time.Millisecond
+	receiverLateTime  = 8 * time.Second
+	// lateMoveInterval spaces the moves of a viewer that is late at every relay.
+	lateMoveInterval = 30 * time.Second
 )
 
 // UpgradeViewers raises viewers to their requested rendition, as far as admission has capacity.
-func (e *Edge) UpgradeViewers() {
-	e.runOnWorkers(func(worker *fanout.Worker) {
-		now := time.Now()
-		worker.VisitAll(func(v *fanout.Viewer) bool {
-			if s := getSession(v); s.rendition < s.requested && !s.isLeaving(now) && e.Admission.UpgradeViewer(s.reservation) {
+func (c *Core) UpgradeViewers() {
+	c.runOnPartitions(func(p *partition) {
+		now := c.now()
+		for _, s := range p.sessions {
+			if s.rendition < s.requested && !s.isLeaving(now) && c.Admission.UpgradeViewer(s.reservation) {
 				s.rendition, s.reservation.Cost = s.requested, s.reservation.RequestedCost
-				v.Upgrade(uint8(s.rendition))
-				e.metrics.upgrades.Inc()
+				s.connection.Upgrade(uint8(s.rendition))
+				c.metrics.upgrades.Inc()
 			}
-			return true
-		})
+		}
 	})
 }
 
 // RefreshSessions renews tickets before they expire, and fallbacks that have left the cluster.
-func (e *Edge) RefreshSessions() {
-	e.runOnWorkers(func(worker *fanout.Worker) {
-		now, count := time.Now(), 0
-		worker.VisitAll(func(v *fanout.Viewer) bool {
-			s := getSession(v)
+func (c *Core) RefreshSessions() {
+	c.runOnPartitions(func(p *partition) {
+		now, adjustedAt, count := c.now(), c.Keys.TicketClock.GetAdjustmentTime(), 0
+		for _, s := range p.sessions {
 			// Renewals are spread by session, so that viewers that joined together are not renewed together.
 			renewAfter := auth.TicketLifetime/4 + time.Duration(s.id>>8)%(auth.TicketLifetime/4)
-			if !v.HasUnsentRecords() && (now.Sub(s.recordAt) > renewAfter || !e.Admission.AreFallbacksUsable(s.fallbacks)) {
-				s.fallbacks = e.Admission.PickFallbacks()
-				v.SendRecord(s.newRecord(v.GetRendition(), now))
-				count++
+			isDue := now.Sub(s.recordAt) > renewAfter || s.recordAt.Before(adjustedAt) || !c.Admission.AreFallbacksUsable(s.fallbacks)
+			if !isDue || s.connection.HasUnsentRecords() {
+				continue
 			}
-			return count < maxRefreshCount
-		})
+			s.fallbacks = c.Admission.PickFallbacks()
+			s.connection.SendRecord(s.newRecord(auth.TicketResume, s.connection.GetRendition()))
+			if count++; count == maxRefreshCount {
+				return
+			}
+		}
 	})
 }
 
-func (s *session) isLeaving(now time.Time) bool { return now.Sub(s.handedOffAt) < handoffInterval }
+func (s *Session) isLeaving(now time.Time) bool { return now.Sub(s.handedOffAt) < handoffInterval }
+
+// getMovedCost returns what the session's departure counts for in a handoff for reason.
+func (s *Session) getMovedCost(reason wire.HandoffReason) float64 {
+	if reason == wire.HandoffRebalance {
+		return s.reservation.RequestedCost
+	}
+	return s.reservation.Cost
+}
 
 // HandOff asks viewers worth rate to move, as far as there is capacity elsewhere,
 // and returns the rate that is left. Viewers that were just asked count as moving.
-func (e *Edge) HandOff(reason wire.HandoffReason, rate float64) (remaining float64) {
-	for _, skipRecent := range [...]bool{true, false} {
-		e.runOnWorkers(func(worker *fanout.Worker) {
-			now := time.Now()
-			worker.VisitByAudience(func(v *fanout.Viewer) bool {
-				s := getSession(v)
-				cost := s.reservation.Cost
-				if reason == wire.HandoffRebalance {
-					cost = s.reservation.RequestedCost
-				}
-				switch {
-				case rate <= 0:
-					return false
-				case skipRecent:
-					if s.isLeaving(now) {
-						rate -= cost
-					}
-				// A viewer that ignored its last handoff is asked again only if everyone must go.
-				case !s.isLeaving(now) && (reason == wire.HandoffDrain || now.Sub(s.handedOffAt) > 3*handoffInterval) && !v.HasUnsentRecords():
-					if !e.handOffViewer(v, reason, cost, now) {
-						return false
-					}
-					rate -= cost
-				}
-				return true
-			})
-		})
+func (c *Core) HandOff(reason wire.HandoffReason, rate float64) (remaining float64) {
+	c.runOnPartitions(func(p *partition) {
+		now := c.now()
+		for _, s := range p.sessions {
+			if s.isLeaving(now) {
+				rate -= s.getMovedCost(reason)
+			}
+		}
+	})
+	if rate <= 0 {
+		return 0
 	}
+	c.runOnPartitions(func(p *partition) {
+		now := c.now()
+		for _, stream := range p.listStreamsByAudience() {
+			for _, s := range p.byStream[stream] {
+				// A viewer that ignored its last handoff is asked again at once only if everyone must go.
+				if s.isLeaving(now) || reason != wire.HandoffDrain && now.Sub(s.handedOffAt) <= 3*handoffInterval || s.connection.HasUnsentRecords() {
+					continue
+				}
+				if rate <= 0 || !s.handOff(reason, now) {
+					return
+				}
+				rate -= s.getMovedCost(reason)
+			}
+		}
+	})
 	return max(rate, 0)
 }
 
 // HandOffStreams moves the viewers of streams that have no upstream here. It does not block.
-func (e *Edge) HandOffStreams(streams []string) {
-	for _, worker := range e.workers {
-		worker.Post(func() {
-			now := time.Now()
-			for _, stream := range streams {
-				worker.VisitStream(stream, func(v *fanout.Viewer) bool {
-					s := getSession(v)
-					// The target may be cut off too, and there is time to try only a few.
-					if now.Sub(s.handedOffAt) < handoffInterval/2 || v.HasUnsentRecords() {
-						return true
-					}
-					return e.handOffViewer(v, wire.HandoffUpstreamLost, s.reservation.Cost, now)
-				})
+func (c *Core) HandOffStreams(streams []string) {
+	c.postToPartitions(func(p *partition) {
+		now := c.now()
+		for _, stream := range streams {
+			for _, s := range p.byStream[stream] {
+				// The target may be cut off too, and there is time to try only a few.
+				if now.Sub(s.handedOffAt) >= handoffInterval/2 && !s.connection.HasUnsentRecords() && !s.handOff(wire.HandoffUpstreamLost, now) {
+					return
+				}
 			}
-		})
+		}
+	})
+}
+
+// HandleLateWrite implements fanout.Session. It moves a viewer that stays late, since the cause may be this connection or its path.
+func (s *Session) HandleLateWrite(now time.Time, isReceiverFull bool) {
+	if now.Sub(s.lateAt) > lateWriteInterval {
+		s.lateSince = now
+	}
+	s.lateAt = now
+	lateTime := pathLateTime
+	if isReceiverFull {
+		lateTime = receiverLateTime
+	}
+	if now.Sub(s.lateSince) < lateTime || now.Sub(s.lateMovedAt) < lateMoveInterval || s.isLeaving(now) {
+		return
+	}
+	if url, found := s.core.Admission.PickLateViewerTarget(s.reservation.Cost); found {
+		s.lateMovedAt = now
+		s.sendHandoff(wire.Handoff{URL: url, Reason: wire.HandoffOverload}, lateHandoffLabel, now)
 	}
 }
 
-func (e *Edge) handOffViewer(v *fanout.Viewer, reason wire.HandoffReason, cost float64, now time.Time) bool {
-	url, found := e.Admission.PickViewerTarget(reason, cost)
+// handOff reports whether there is a target with capacity for the session.
+func (s *Session) handOff(reason wire.HandoffReason, now time.Time) bool {
+	url, found := s.core.Admission.PickViewerTarget(reason, s.getMovedCost(reason))
 	if found {
-		getSession(v).handedOffAt = now
-		v.SendRecord(wire.Handoff{URL: url, Reason: reason})
-		e.metrics.handoffs.WithLabelValues(string(reason)).Inc()
+		s.sendHandoff(wire.Handoff{URL: url, Reason: reason}, string(reason), now)
 	}
 	return found
+}
+
+func (s *Session) sendHandoff(handoff wire.Handoff, metricLabel string, now time.Time) {
+	// A viewer that has not followed a handoff may be behind a firewall that blocks the resume port.
+	if s.handoffCount++; s.handoffCount%2 == 0 {
+		handoff.URL = s.core.Admission.GetEntryURL(handoff.URL)
+	}
+	s.handedOffAt = now
+	s.connection.SendRecord(handoff)
+	s.core.metrics.handoffs.WithLabelValues(metricLabel).Inc()
 }

@@ -5,12 +5,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/fanout"
+	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
+// lateHandoffLabel tells the handoff of one late viewer from that of an overloaded relay. The viewer sees the same reason.
+const lateHandoffLabel = "late"
+
 type metrics struct {
-	decisions                map[admission.Action]prometheus.Counter
-	handoffs                 *prometheus.CounterVec
-	segments, gaps, upgrades prometheus.Counter
+	decisions                        map[admission.Action]prometheus.Counter
+	refusals, handoffs, closes, gaps *prometheus.CounterVec
+	segments, upgrades               prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -18,15 +23,29 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	decisions := factory.NewCounterVec(prometheus.CounterOpts{Name: "vokalo_viewer_requests_total", Help: "Viewer requests by admission decision."}, []string{"decision"})
-	return metrics{
+	newCounters := func(name, help, label string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
+	}
+	decisions := newCounters("vokalo_viewer_requests_total", "Viewer requests by admission decision.", "decision")
+	m := metrics{
 		decisions: map[admission.Action]prometheus.Counter{
 			admission.Admit: decisions.WithLabelValues("admitted"), admission.Redirect: decisions.WithLabelValues("redirected"),
 			admission.Queue: decisions.WithLabelValues("queued"), admission.Decline: decisions.WithLabelValues("declined"),
 		},
-		handoffs: factory.NewCounterVec(prometheus.CounterOpts{Name: "vokalo_viewer_handoffs_total", Help: "Handoff records sent to viewers."}, []string{"reason"}),
+		refusals: newCounters("vokalo_viewer_refusals_total", "Refusals of viewers.", "code"),
+		handoffs: newCounters("vokalo_viewer_handoffs_total", "Handoff records sent to viewers.", "reason"),
+		closes:   newCounters("vokalo_viewer_closes_total", "Connections of admitted viewers that ended.", "reason"),
+		gaps:     newCounters("vokalo_viewer_gaps_total", "Gap records written to viewers.", "reason"),
 		segments: newCounter("vokalo_viewer_segments_total", "Segments written to viewers."),
-		gaps:     newCounter("vokalo_viewer_gaps_total", "Gap records written to viewers."),
 		upgrades: newCounter("vokalo_viewer_upgrades_total", "Viewers raised to their requested rendition."),
+	}
+	m.addTotals(fanout.Totals{}) // each reason is exported from the start
+	return m
+}
+
+func (m *metrics) addTotals(totals fanout.Totals) {
+	m.segments.Add(float64(totals.SegmentCount))
+	for reason := segment.GapSource; int(reason) < len(totals.GapCounts); reason++ {
+		m.gaps.WithLabelValues(reason.String()).Add(float64(totals.GapCounts[reason]))
 	}
 }

@@ -12,81 +12,108 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// session is an admitted viewer's reservation and resume state. Once attached, only its worker's goroutine uses it.
-type session struct {
-	edge          *Edge
+// Connection is what a Session needs of a fanout.Viewer. Only CloseWithRecord may call Session.Release before it returns.
+type Connection interface {
+	GetRendition() int
+	HasUnsentRecords() bool
+	SendRecord(wire.Message)
+	CloseWithRecord(wire.Message)
+	Upgrade(rendition uint8)
+	Move(rendition uint8)
+}
+
+// Session is an admitted viewer's reservation and resume state. It implements fanout.Session.
+// Once attached, only its partition's goroutine uses it.
+type Session struct {
+	core          *Core
 	id            uint64
 	stream        string
 	requestedName string
 	acceptsLower  bool
 
+	connection         Connection // nil until attached
+	index, streamIndex int        // in its partition
+
 	broadcast            segment.Broadcast
 	rendition, requested int
 	reservation          admission.Reservation
 
-	fallbacks   []string
-	recordAt    time.Time // of the latest session record
-	handedOffAt time.Time
+	fallbacks    []string
+	recordAt     time.Time // of the latest session record
+	handedOffAt  time.Time
+	handoffCount int
+
+	lateSince, lateAt time.Time // first and latest of the current run of late writes
+	lateMovedAt       time.Time
 }
 
-func newSession(e *Edge, request *wire.WatchRequest, grant *Grant) *session {
-	return &session{
+// OpenSession takes over grant's reservation, and returns the session and the first record of its response.
+// The caller must call Release, whether or not it calls Attach first.
+func (c *Core) OpenSession(request *wire.WatchRequest, grant *Grant) (*Session, wire.Session) {
+	s := &Session{
 		// The request's strings are cloned so that they do not keep its whole line in memory.
-		edge: e, id: grant.SessionID, stream: strings.Clone(request.Stream), requestedName: strings.Clone(request.Rendition),
+		core: c, id: grant.SessionID, stream: strings.Clone(request.Stream), requestedName: strings.Clone(request.Rendition),
 		broadcast: grant.Broadcast, rendition: grant.Rendition, requested: grant.Requested,
 		reservation: grant.Reservation, fallbacks: grant.Fallbacks, acceptsLower: request.AcceptLower,
 	}
+	if grant.Resumed && request.Handoff == wire.HandoffOverload {
+		s.lateMovedAt = c.now()
+	}
+	return s, s.newRecord(auth.TicketResume, grant.Rendition)
 }
 
-func getSession(v *fanout.Viewer) *session { return v.GetSession().(*session) }
+func (s *Session) getPartitionIndex() int { return int(s.id % uint64(len(s.core.partitions))) }
 
-func (s *session) newRecord(rendition int, now time.Time) wire.Session {
-	return s.newRecordWithTicket(auth.TicketResume, rendition, now)
+// Attach makes the session subject to upgrades and handoffs, on connection.
+func (s *Session) Attach(connection Connection) {
+	s.connection = connection
+	s.core.partitions[s.getPartitionIndex()].add(s)
 }
 
-func (s *session) newRecordWithTicket(kind auth.TicketKind, rendition int, now time.Time) wire.Session {
-	s.recordAt = now
+// HandleAttach implements fanout.Session.
+func (s *Session) HandleAttach(v *fanout.Viewer) { s.Attach(v) }
+
+// Release implements fanout.Session.
+func (s *Session) Release(reason fanout.CloseReason) {
+	if s.connection != nil {
+		s.core.partitions[s.getPartitionIndex()].remove(s)
+	}
+	s.core.Admission.ReleaseViewer(s.reservation)
+	s.core.metrics.closes.WithLabelValues(string(reason)).Inc()
+}
+
+func (s *Session) newRecord(kind auth.TicketKind, rendition int) wire.Session {
+	s.recordAt = s.core.now()
 	return wire.Session{
 		ID: strconv.FormatUint(s.id, 16), Broadcast: s.broadcast, Rendition: rendition, Fallbacks: s.fallbacks,
-		Ticket: s.edge.Keys.SignTicket(auth.Ticket{Kind: kind, NotBefore: now, Session: s.id}, s.stream),
+		Ticket: s.core.Keys.SignTicket(auth.Ticket{Kind: kind, NotBefore: s.recordAt, Session: s.id}, s.stream),
 	}
 }
 
-// Release implements fanout.Session.
-func (s *session) Release(fanout.CloseReason) {
-	s.edge.Admission.ReleaseViewer(s.reservation)
-}
-
-// HandleBroadcast implements fanout.Session. A new broadcast may have other renditions and bitrates, which must not
-// overfill the link: a viewer for which no rendition fits is closed, and resumes at a fallback with a ticket
-// that leaves the failover reserve to other streams.
-func (s *session) HandleBroadcast(v *fanout.Viewer, broadcast *segment.Broadcast) {
+// HandleBroadcast implements fanout.Session, and ignores its first parameter. A new broadcast may have other renditions
+// and bitrates, which must not overfill the link: a viewer for which no rendition fits is closed, and resumes at a
+// fallback with a ticket that leaves the failover reserve to other streams.
+func (s *Session) HandleBroadcast(_ *fanout.Viewer, broadcast *segment.Broadcast) {
 	if broadcast.Epoch <= s.broadcast.Epoch {
 		return
 	}
-	previous, previousBroadcast, lowered := s.rendition, s.broadcast, s.rendition < s.requested
-	s.broadcast, s.requested = *broadcast, resolveRendition(broadcast, s.requestedName)
-	lowest, highest := s.requested, s.requested
+	previous, lowered, requested := s.rendition, s.rendition < s.requested, resolveRendition(broadcast, s.requestedName)
+	lowest, highest := requested, requested
 	if lowered {
-		highest = min(previous, s.requested)
+		highest = min(previous, requested)
 	}
 	if lowered || s.acceptsLower {
 		lowest = 0
 	}
 	costs := computeCosts(broadcast.Renditions)
-	rendition, fits := s.edge.Admission.RepriceViewer(s.reservation, costs, lowest, highest, s.requested)
+	rendition, fits := s.core.Admission.RepriceViewer(s.reservation, costs, lowest, highest, requested)
 	if !fits {
-		s.broadcast = previousBroadcast // the record's rendition is an index into it
-		v.CloseWithRecord(s.newRecordWithTicket(auth.TicketDisplaced, previous, time.Now()))
+		s.connection.CloseWithRecord(s.newRecord(auth.TicketDisplaced, previous))
 		return
 	}
-	s.rendition, s.reservation = rendition, admission.NewReservation(costs, rendition, s.requested)
+	s.broadcast, s.rendition, s.requested, s.reservation = *broadcast, rendition, requested, s.reservation.Reprice(costs, rendition, requested)
 	if rendition != previous {
-		v.Move(uint8(rendition))
+		s.connection.Move(uint8(rendition))
 	}
-	v.SendRecord(s.newRecord(rendition, time.Now()))
+	s.connection.SendRecord(s.newRecord(auth.TicketResume, rendition))
 }
-
-func (s *session) HandleAttach(*fanout.Viewer) {}
-
-func (s *session) HandleLateWrite(time.Time, bool) {}

@@ -1,4 +1,4 @@
-package relay
+package control
 
 import (
 	"testing"
@@ -11,17 +11,17 @@ import (
 func TestTimedOutBroadcasterCountsUntilItsStreamSettles(t *testing.T) {
 	const changeAfter = 3 * time.Second
 	for state, expected := range map[wire.StreamState]time.Duration{
-		wire.StateLive: changeAfter + statusSettleTime, wire.StateEnded: changeAfter + statusSettleTime,
+		wire.StateLive: changeAfter + statusDelay, wire.StateEnded: changeAfter + statusDelay,
 		wire.StateInterrupted: maxSealDelay, wire.StateUnknown: maxSealDelay,
 	} {
 		table := live.NewRelayTable(func(string) {})
-		stream, timedOut, start := table.Acquire("shop"), newTimedOutBroadcasters(table), time.Unix(0, 0)
+		stream, timedOut, start := table.Acquire("shop"), new(timedOutBroadcasters), time.Unix(0, 0)
 		stream.SetStatus(wire.Status{State: wire.StateLive}) // the origins have not received the close yet
 		timedOut.add("shop", start)
 		var elapsed time.Duration
 		for !timedOut.isEmpty() {
 			elapsed += 250 * time.Millisecond
-			timedOut.update(start.Add(elapsed), true)
+			timedOut.update(start.Add(elapsed), table, true)
 			if elapsed < changeAfter {
 				stream.SetStatus(wire.Status{State: wire.StateInterrupted})
 			} else {

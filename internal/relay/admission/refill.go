@@ -1,0 +1,68 @@
+package admission
+
+import "github.com/vokalo-live/vokalo/internal/topology"
+
+const (
+	// refillHoldFactor times the reserve in use is withheld from newcomers. The reports of a refill's senders and
+	// receivers differ in age, so an exact share would let newcomers take part of it.
+	refillHoldFactor = 2
+	// maxRefillShare of its link is the most that a relay is sent between two hints, which bounds its handshakes.
+	maxRefillShare = 0.25
+	// A relay that loses massReleaseShare of its link withholds that for releaseHoldTicks while a queue stands. By
+	// then the other relays' reports have come back through the directory, and show whether those viewers are in their reserves.
+	massReleaseShare = 0.08
+	releaseHoldTicks = 12
+)
+
+// refill keeps free capacity for the viewers that are in some relay's failover reserve, ahead of the queue.
+type refill struct {
+	hold           float64 // this relay's part of the cluster's reserve in use, as of the latest hint
+	isQueueWaiting bool    // in the cluster, likewise
+	// releases holds the rate released in each of the latest ticks. It counts ticks and not time, so it outlasts a pause.
+	releases [releaseHoldTicks]float64
+	position int
+}
+
+func (r *refill) recordRelease(rate float64) { r.releases[r.position] += rate }
+
+func (r *refill) advance() {
+	r.position = (r.position + 1) % releaseHoldTicks
+	r.releases[r.position] = 0
+}
+
+// getReserveUsed returns the rate of the viewers that must leave for this relay's reserve to be whole.
+func (c *Controller) getReserveUsed() float64 {
+	used := min(-c.getFreeCapacity(c.limits.smallStream), c.viewerRate)
+	if used < c.meanCost { // the last viewer admitted may extend beyond a limit
+		return 0
+	}
+	return max(used, 0)
+}
+
+// getRefillHold returns the rate that newcomers and upgrades must leave free.
+func (c *Controller) getRefillHold() float64 {
+	released := 0.0
+	for _, rate := range c.refill.releases {
+		released += rate
+	}
+	if released > massReleaseShare*c.linkRate && c.refill.isQueueWaiting && len(c.cluster.peers) > 0 {
+		return max(released, c.refill.hold)
+	}
+	return c.refill.hold
+}
+
+// planRefill sets what this relay withholds for the others' reserves, in proportion to its free capacity, and what it may
+// send from its own. loads lists sampleCount of the cluster's relayCount relays.
+func (c *Controller) planRefill(loads *topology.Loads, sampleCount, relayCount float64) {
+	share, used := 1/relayCount, c.getReserveUsed()
+	if free := c.getRefillCapacity(); free > 0 {
+		share = max(share, free/max(loads.Refill, free))
+	}
+	c.refill.hold, c.refill.isQueueWaiting = refillHoldFactor*share*loads.ReserveUsed, loads.QueuedRate > 0
+	if relayCount == 1 {
+		c.refill.hold = 0 // the hint only repeats this relay's own, older, state
+	}
+	if used > 0 {
+		c.cluster.refill.budget = min(used, c.cluster.refill.getTotal()*min(used/max(loads.ReserveUsed, used)*relayCount/sampleCount, 1))
+	}
+}

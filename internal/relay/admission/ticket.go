@@ -1,0 +1,73 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+)
+
+// maxGenerationSize bounds each generation of a ticketSet, at about 5 MB.
+const maxGenerationSize = 1 << 16
+
+// ticketSet maps ticket IDs to times. It keeps an entry for at least one generation.
+type ticketSet struct {
+	current, previous map[uint64]time.Time
+	rotatedAt         time.Time
+}
+
+func (s *ticketSet) find(id uint64) (time.Time, bool) {
+	if value, found := s.current[id]; found {
+		return value, true
+	}
+	value, found := s.previous[id]
+	return value, found
+}
+
+func (s *ticketSet) add(now time.Time, id uint64, value time.Time) {
+	if s.current == nil || len(s.current) >= maxGenerationSize {
+		s.rotate(now)
+	}
+	s.current[id] = value
+}
+
+func (s *ticketSet) rotate(now time.Time) {
+	s.previous, s.current, s.rotatedAt = s.current, map[uint64]time.Time{}, now
+}
+
+// ticketLedger makes a queue ticket one position in the queue, however many clients present it.
+// Every ticket that renews it has the same ID.
+type ticketLedger struct {
+	retries  ticketSet // the earliest retry that this relay has hinted
+	redeemed ticketSet // the time of admission
+}
+
+func (l *ticketLedger) advance(now time.Time) {
+	if now.Sub(l.retries.rotatedAt) > 2*maxRetryAfter {
+		l.retries.rotate(now)
+	}
+	if now.Sub(l.redeemed.rotatedAt) > auth.TicketLifetime {
+		l.redeemed.rotate(now)
+	}
+}
+
+// checkRequest makes the bearer of a redeemed ticket a newcomer, and a second bearer of any other ticket early.
+func (l *ticketLedger) checkRequest(now time.Time, request *ViewerRequest) {
+	if request.TicketID == 0 {
+		return
+	}
+	if _, isRedeemed := l.redeemed.find(request.TicketID); isRedeemed {
+		request.TicketID, request.Waited, request.Early = 0, 0, 0
+	} else if retryAt, found := l.retries.find(request.TicketID); found && retryAt.Sub(now) > auth.EarlyTolerance {
+		request.Early = max(request.Early, retryAt.Sub(now))
+	}
+}
+
+func (l *ticketLedger) recordDecision(now time.Time, request *ViewerRequest, decision Decision) {
+	switch {
+	case request.TicketID == 0:
+	case decision.Action == Admit:
+		l.redeemed.add(now, request.TicketID, now)
+	case decision.Action == Queue && request.Early == 0:
+		l.retries.add(now, request.TicketID, now.Add(decision.RetryAfter))
+	}
+}

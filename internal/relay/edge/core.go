@@ -1,0 +1,78 @@
+package edge
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// Upstream is the edge's view of where its streams come from.
+type Upstream interface {
+	// IsIsolated reports whether no stream can be had.
+	IsIsolated() bool
+	// IsLost reports whether stream, although cached, has no source.
+	IsLost(stream string) bool
+}
+
+// Options configures a Core or an Edge.
+type Options struct {
+	Keys        *auth.Keys
+	Table       *live.Table
+	Upstream    Upstream
+	Admission   *admission.Controller
+	Limiter     *budget.Limiter
+	EgressRate  float64
+	GetPlayback func() topology.Playback // returns "" while the policy is not known
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer // nil for none
+}
+
+// Core makes the edge's decisions, without sockets, goroutines or timers. Its sessions are divided into partitions, each
+// of which belongs to one goroutine. A Core from NewCore has one partition, which belongs to the caller.
+type Core struct {
+	Options
+	now     func() time.Time
+	metrics metrics
+
+	randomMutex sync.Mutex
+	random      *rand.Rand
+
+	partitions []*partition
+	// runOnPartitions calls call for each partition on its goroutine, one at a time, and waits.
+	// postToPartitions does the same concurrently, and does not wait.
+	runOnPartitions, postToPartitions func(call func(*partition))
+}
+
+// NewCore returns a core that reads the time from now, and draws session IDs from seed.
+func NewCore(options Options, now func() time.Time, seed uint64) *Core {
+	c := &Core{Options: options, now: now, metrics: newMetrics(options.Registerer), random: rand.New(rand.NewPCG(seed, 1)), partitions: []*partition{newPartition()}}
+	c.runOnPartitions = func(call func(*partition)) { call(c.partitions[0]) }
+	c.postToPartitions = c.runOnPartitions
+	return c
+}
+
+func (c *Core) drawID() uint64 {
+	c.randomMutex.Lock()
+	defer c.randomMutex.Unlock()
+	return c.random.Uint64()
+}
+
+// CountViewers returns each stream's number of viewers.
+func (c *Core) CountViewers() map[string]int {
+	counts := map[string]int{}
+	c.runOnPartitions(func(p *partition) {
+		for stream, sessions := range p.byStream {
+			counts[stream] += len(sessions)
+		}
+	})
+	return counts
+}
