@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/vokalo-live/vokalo/internal/origin/history"
 )
 
 // registerMetrics accepts a nil registerer.
@@ -19,6 +21,7 @@ func registerMetrics(o *Origin, registerer prometheus.Registerer) {
 	addGauge("broadcasts", "Broadcasts that are live or interrupted.", func() float64 { return float64(o.GetReport(false).Broadcasters) })
 	addGauge("reserved_ingest_bytes_per_second", "Ingress reserved for broadcasts.", func() float64 { return o.GetReport(false).GatewayRate })
 	addGauge("write_queue_bytes", "Bytes that wait for the disk.", func() float64 { return float64(o.store.GetQueuedBytes()) })
+	addGauge("replay_limit_bytes_per_second", "Rate to which reads for replay are paced.", func() float64 { return o.pacer.GetRate(time.Now(), history.ClassReplay) })
 	addGauge("log_bytes", "Size of the log files.", func() float64 { return float64(o.store.GetLogBytes()) })
 	addGauge("disk_free_bytes", "Free space on the data directory's disk.", func() float64 { return float64(o.store.GetFreeBytes()) })
 	addGauge("max_reads_per_segment", "Most sends of one rendition of one segment to relays.", func() float64 { return float64(o.liveServer.GetMaxSendCount()) })

@@ -68,6 +68,7 @@ type Origin struct {
 	changes    history.ChangeLog
 	budget     *repair.Budget
 	repairer   *repair.Repairer
+	pacer      *history.Pacer
 	egress     *budget.Limiter
 	liveServer *live.Server
 
@@ -84,7 +85,7 @@ func Open(options Options) (*Origin, error) {
 		return nil, err
 	}
 	o := &Origin{
-		node: options.Node, keys: options.Keys, logger: options.Logger, store: opened,
+		node: options.Node, keys: options.Keys, logger: options.Logger, store: opened, pacer: history.NewPacer(),
 		budget:      repair.NewBudget(options.Node.IngressRate, time.Now()),
 		egress:      budget.NewLimiter(egressShare * options.Node.EgressRate),
 		readBatcher: readBatcher{conns: map[*link.Conn]struct{}{}},
@@ -97,7 +98,7 @@ func Open(options Options) (*Origin, error) {
 		HandleAttach:    func(rate float64) { o.budget.AddBroadcast(rate, time.Now()) },
 		HandleDurable:   func(key store.Key) { o.changes.Add(key, time.Now()) },
 	})
-	o.repairer = repair.New(repair.Options{Store: opened, Budget: o.budget, Damage: damage, OnRepaired: o.hall.ApplyRepairedRecord, Logger: o.logger})
+	o.repairer = repair.New(repair.Options{Store: opened, Budget: o.budget, Pacer: o.pacer, Damage: damage, OnRepaired: o.hall.ApplyRepairedRecord, Logger: o.logger})
 	o.liveServer = live.NewServer(liveTable, live.ServerOptions{Admit: func(request wire.Subscribe, load live.Load) bool {
 		return AdmitSubscription(request, load, o.node.EgressRate)
 	}})
@@ -125,14 +126,17 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	repairOptions, historyOptions := liveOptions, liveOptions
 	repairOptions.Bulk, repairOptions.Timeout = true, repair.LinkTimeout
 	historyOptions.Bulk, historyOptions.Timeout, historyOptions.HeartbeatInterval = true, history.LinkTimeout, history.LinkHeartbeatInterval
-	historyServer := &history.Server{Store: o.store, Changes: &o.changes, HasCaughtUp: o.repairer.HasCaughtUp, GetStatus: o.getHistoryStatus}
+	historyServer := &history.Server{Store: o.store, Changes: &o.changes, Pacer: o.pacer, HasCaughtUp: o.repairer.HasCaughtUp, GetStatus: o.getHistoryStatus}
+	serveHistory := func(class history.Class) func(*link.Conn) {
+		return func(conn *link.Conn) { historyServer.Serve(conn, class) }
+	}
 	relays := []topology.Role{topology.RoleRelay}
 	handlers := map[link.Service]link.Handler{
 		link.ServiceIngest: {Options: ingestOptions, Roles: relays, Serve: o.serveIngest},
 		link.ServiceLive:   {Options: liveOptions, Roles: relays, Serve: o.liveServer.Serve},
-		link.ServiceRepair: {Options: repairOptions, Roles: []topology.Role{topology.RoleOrigin}, Serve: historyServer.Serve},
+		link.ServiceRepair: {Options: repairOptions, Roles: []topology.Role{topology.RoleOrigin}, Serve: serveHistory(history.ClassRepair)},
 		link.ServiceHistory: {
-			Options: historyOptions, Serve: historyServer.Serve,
+			Options: historyOptions, Serve: serveHistory(history.ClassReplay),
 			Roles: []topology.Role{topology.RoleRelay, topology.RoleOrigin, topology.RoleDirectory, topology.RoleAdmin},
 		},
 	}
@@ -150,7 +154,7 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	var tasks sync.WaitGroup
 	tasks.Go(func() { link.Serve(ctx, listener, o.keys, handlers, o.logger) })
 	tasks.Go(func() { peerClient.Run(ctx) })
-	tasks.Go(func() { repair.RunScrubber(ctx, o.store, scrubShare*o.node.IngressRate, o.logger) })
+	tasks.Go(func() { repair.RunScrubber(ctx, o.store, o.pacer, scrubShare*o.node.IngressRate, o.logger) })
 	o.runControlLoop(ctx)
 	cancel()
 	tasks.Wait()
@@ -176,6 +180,7 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 	defer o.readBatcher.setStreamCount(0)
 	meter := resource.NewMeter()
 	defer meter.Close()
+	resource.LimitCollector(meter.Read(time.Now()))
 	var appliedView *topology.View
 	var countedEgress float64
 	for {
@@ -196,10 +201,11 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 			o.budget.AddLiveBytes(int(ackShare * (totalEgress - countedEgress)))
 			countedEgress = totalEgress
 			o.budget.GetSpareRate(time.Now()) // ends the budget's measurement window when it is due
-			load := o.liveServer.GetLoad()
-			o.hall.Tick(ingest.Observations{
-				Resources: meter.Read(time.Now()), Disk: o.store.GetActivity(), Subscriptions: load.Subscriptions, EgressRate: load.LeasedRate + load.DirectRate,
-			})
+			load, sample := o.liveServer.GetLoad(), meter.Read(time.Now())
+			sample.ElasticTime = o.pacer.GetCPUTime()
+			o.pacer.Update(sample.At, o.hall.Tick(ingest.Observations{
+				Resources: sample, Disk: o.store.GetActivity(), Subscriptions: load.Subscriptions, EgressRate: load.LeasedRate + load.DirectRate,
+			}))
 			var report topology.Report
 			o.hall.FillReport(&report, false)
 			o.readBatcher.setStreamCount(report.Broadcasters)

@@ -61,17 +61,26 @@ type Set []Segment
 // ComputeDigest summarises the timing, sizes and checksums of set, so that two
 // halls' copies can be compared without their payloads.
 func (set Set) ComputeDigest() uint64 {
+	sizes := make([]int, 0, MaxRenditions)
+	for index := range set {
+		sizes = append(sizes, len(set[index].Payload))
+	}
+	return ComputeHeaderDigest(set, sizes)
+}
+
+// ComputeHeaderDigest is Set.ComputeDigest for a set whose payloads are absent and have sizes.
+func ComputeHeaderDigest(set Set, sizes []int) uint64 {
 	const fnvOffset, fnvPrime = 14695981039346656037, 1099511628211
 	digest := uint64(fnvOffset)
 	var field [8]byte
-	for _, s := range set {
+	for index, s := range set {
 		independent := uint64(0)
 		if s.Independent {
 			independent = 1
 		}
 		for _, value := range [...]uint64{
 			uint64(s.Sequence), uint64(s.CaptureTime.UnixMicro()), uint64(s.Duration)<<1 | independent,
-			uint64(len(s.Payload))<<32 | uint64(s.Checksum),
+			uint64(sizes[index])<<32 | uint64(s.Checksum),
 		} {
 			binary.BigEndian.PutUint64(field[:], value)
 			for _, b := range field {

@@ -2,15 +2,19 @@ package history
 
 import (
 	"errors"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
-func (s *Server) listBroadcasts(request listRequest) (Listing, error) {
+func (s *session) listBroadcasts(request listRequest) (Listing, error) {
 	listing := Listing{CaughtUp: s.HasCaughtUp()}
 	stream := store.HashStream(request.Stream)
 	for epoch := request.HighestEpoch; epoch > 0 && len(listing.Broadcasts) < MaxListedBroadcasts; epoch-- {
+		if err := s.Pacer.Wait(s.ctx, s.class, 3*operationSize); err != nil { // the index, the description and the first header
+			return listing, err
+		}
 		highest, found, err := s.Store.FindFloor(NewKey(stream, epoch, DescriptionIndex))
 		if epoch = segment.Sequence(highest).Epoch(); !found || epoch == 0 {
 			return listing, err
@@ -19,14 +23,14 @@ func (s *Server) listBroadcasts(request listRequest) (Listing, error) {
 		if err != nil {
 			return listing, err
 		}
-		if info.SegmentCount > 0 {
+		if s.Pacer.Charge(time.Now(), s.class, entrySize*info.SegmentCount); info.SegmentCount > 0 {
 			listing.Broadcasts = append(listing.Broadcasts, info)
 		}
 	}
 	return listing, nil
 }
 
-func (s *Server) describeBroadcast(stream store.StreamID, epoch uint32) (BroadcastInfo, error) {
+func (s *session) describeBroadcast(stream store.StreamID, epoch uint32) (BroadcastInfo, error) {
 	info := BroadcastInfo{Broadcast: segment.Broadcast{Epoch: epoch}}
 	keys := store.Range{Stream: stream, First: NewKey(stream, epoch, 0).Sequence, Last: NewKey(stream, epoch, DescriptionIndex).Sequence}
 	for listed, err := range s.Store.IterateEntries(keys) {
@@ -50,8 +54,8 @@ func (s *Server) describeBroadcast(stream store.StreamID, epoch uint32) (Broadca
 }
 
 // readInto sets the description or the start time of info from a record, if that is readable.
-func (s *Server) readInto(info *BroadcastInfo, listed store.Entry) error {
-	record, err := s.Store.Read(listed)
+func (s *session) readInto(info *BroadcastInfo, listed store.Entry) error {
+	record, _, err := s.readRecord(listed, HeadersOnly)
 	if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrExpired) {
 		return nil
 	} else if err != nil {

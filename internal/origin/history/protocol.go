@@ -52,12 +52,13 @@ func (a Availability) String() string {
 }
 
 // Renditions is a set of rendition indexes: bit i selects rendition i.
-type Renditions uint8
+type Renditions uint16
 
-// With NoRenditions the hall still reads and verifies every byte, and sends only sizes and checksums.
+// A hall reads and verifies the header and the selected renditions.
 const (
-	NoRenditions  Renditions = 0
+	NoRenditions  Renditions = 0 // reads and verifies every byte, and sends only sizes and checksums
 	AllRenditions Renditions = 0xff
+	HeadersOnly   Renditions = 1 << segment.MaxRenditions // selects no rendition
 )
 
 // Result is the answer for the sequences First to Last. A Present result covers one sequence.
@@ -126,7 +127,7 @@ func (m readRequest) AppendFrame(buffer []byte) []byte {
 
 func parseReadRequest(frame wire.Frame) (readRequest, error) {
 	d := wire.NewDecoder(frame)
-	request := readRequest{renditions: Renditions(d.GetBoundedUint(uint64(AllRenditions))), rate: d.GetBoundedUint(math.MaxInt64)}
+	request := readRequest{renditions: Renditions(d.GetBoundedUint(uint64(HeadersOnly))), rate: d.GetBoundedUint(math.MaxInt64)}
 	var err error
 	request.ranges, err = getRanges(&d)
 	return request, err

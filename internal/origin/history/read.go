@@ -1,12 +1,12 @@
 package history
 
 import (
-	"context"
 	"errors"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -67,7 +67,11 @@ func (s *session) sendRecords(request readRequest) error {
 			if listed.State == store.Expired {
 				addUnavailable(sequence, sequence, Gone)
 			} else {
-				pending = append(pending, s.startRead(listed))
+				item, err := s.startRead(listed, request.renditions)
+				if err != nil {
+					return err
+				}
+				pending = append(pending, item)
 			}
 			if err := sendPending(readAheadCount); err != nil {
 				return err
@@ -80,13 +84,25 @@ func (s *session) sendRecords(request readRequest) error {
 	return sendPending(0)
 }
 
-func (s *session) startRead(listed store.Entry) *readItem {
+// startRead waits for the pacer first. The size of a partial read is known only afterwards, and is charged then.
+func (s *session) startRead(listed store.Entry, renditions Renditions) (*readItem, error) {
+	prepaidSize := listed.Size
+	if renditions == HeadersOnly {
+		prepaidSize = 0
+	} else if isPartial(listed, renditions) {
+		prepaidSize /= segment.MaxRenditions
+	}
+	if err := s.Pacer.Wait(s.ctx, s.class, operationSize+prepaidSize); err != nil {
+		return nil, err
+	}
 	item := &readItem{unavailable: unavailable{first: listed.Key.Sequence, last: listed.Key.Sequence}, done: make(chan struct{})}
 	go func() {
 		defer close(item.done)
-		item.record, item.err = s.Store.Read(listed)
+		var readSize int
+		item.record, readSize, item.err = s.readRecord(listed, renditions)
+		s.Pacer.Charge(time.Now(), s.class, readSize-prepaidSize)
 	}()
-	return item
+	return item, nil
 }
 
 func (s *session) sendItem(item *readItem, request readRequest) error {
@@ -104,7 +120,7 @@ func (s *session) sendItem(item *readItem, request readRequest) error {
 		return item.err
 	}
 	s.conn.Send(item.unavailable)
-	return s.conn.WaitForQueue(context.Background(), maxQueuedBytes)
+	return s.conn.WaitForQueue(s.ctx, maxQueuedBytes)
 }
 
 func (s *session) sendRecord(record *store.Record, request readRequest) error {
@@ -123,5 +139,5 @@ func (s *session) sendRecord(record *store.Record, request readRequest) error {
 		}
 		s.conn.SendParts(wire.AppendFrameHeader(s.frameBuffer[:0], typePart, len(part)), part)
 	}
-	return s.conn.WaitForQueue(context.Background(), maxQueuedBytes)
+	return s.conn.WaitForQueue(s.ctx, maxQueuedBytes)
 }

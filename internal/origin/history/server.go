@@ -15,6 +15,7 @@ import (
 type Server struct {
 	Store   *store.Store
 	Changes *ChangeLog
+	Pacer   *Pacer
 	// HasCaughtUp reports whether the hall has compared inventories with its peer, and copied the
 	// difference, since it started. Until then its disk may be old, so absence proves nothing.
 	HasCaughtUp func() bool
@@ -25,6 +26,8 @@ type Server struct {
 type session struct {
 	*Server
 	conn          *link.Conn
+	ctx           context.Context // ends with conn
+	class         Class
 	changeCursor  uint64
 	nextInventory func() (store.Range, error, bool)
 	sendAfter     time.Time // pacing of readRequest.rate
@@ -32,8 +35,10 @@ type session struct {
 }
 
 // Serve answers the requests of conn until it fails. The link's options should set Bulk.
-func (s *Server) Serve(conn *link.Conn) {
-	current := &session{Server: s, conn: conn, changeCursor: s.Changes.getEnd()}
+func (s *Server) Serve(conn *link.Conn, class Class) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	current := &session{Server: s, conn: conn, ctx: ctx, class: class, changeCursor: s.Changes.getEnd()}
 	// The inventory's snapshot is taken at its first use, after changeCursor, so nothing falls between them.
 	next, stop := iter.Pull2(s.Store.IterateInventory())
 	defer stop()
@@ -41,6 +46,7 @@ func (s *Server) Serve(conn *link.Conn) {
 	requests := make(chan wire.Frame)
 	go func() {
 		defer close(requests)
+		defer cancel()
 		forwardFrames(conn, requests)
 	}()
 	for request := range requests {
@@ -49,7 +55,7 @@ func (s *Server) Serve(conn *link.Conn) {
 		} else {
 			conn.SendParts(wire.AppendFrameHeader(nil, typeDone, 0), nil)
 		}
-		if conn.WaitForQueue(context.Background(), maxQueuedBytes) != nil {
+		if conn.WaitForQueue(ctx, maxQueuedBytes) != nil {
 			return
 		}
 	}
@@ -88,6 +94,11 @@ func (s *session) handleRequest(frame wire.Frame) error {
 func (s *session) sendInventoryPage() error {
 	var ranges []store.Range
 	for len(ranges) < MaxRangeCount {
+		if count := len(ranges); count > 0 {
+			if err := s.Pacer.Wait(s.ctx, s.class, entrySize*int(ranges[count-1].Last-ranges[count-1].First+1)); err != nil {
+				return err
+			}
+		}
 		keys, err, isValid := s.nextInventory()
 		if err != nil {
 			return err

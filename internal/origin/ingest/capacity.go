@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/resource"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -51,12 +52,6 @@ var initialCosts = []resource.Cost{
 type broadcastLoad struct {
 	count int
 	rate  float64
-}
-
-// Utilization is the share of each resource that live work takes, where 1 leaves nothing for replay and repair.
-type Utilization struct {
-	CPU, Disk float64
-	Cores     float64 // that the process can count on; 0 if unknown
 }
 
 // diskEstimator judges from appends and the time spent in writes whether the disk can take more. It reads no clock.
@@ -124,11 +119,11 @@ func (c *capacity) makeLoad(broadcasts broadcastLoad) resource.Load {
 }
 
 // observe learns from one tick. attached is the broadcasts that are sending.
-func (c *capacity) observe(now time.Time, observations Observations, attached broadcastLoad, isLate bool) Utilization {
+func (c *capacity) observe(now time.Time, observations Observations, attached broadcastLoad, isLate bool) history.Utilization {
 	c.egressLoad = resource.Load{classSubscription: float64(observations.Subscriptions), classEgressByte: observations.EgressRate}
 	condition := c.model.Observe(observations.Resources, c.makeLoad(attached), isLate)
 	c.disk.observe(now, observations.Disk, attached.rate)
-	utilization := Utilization{CPU: c.model.GetUsage(c.makeLoad(attached)).CPU, Disk: c.disk.writeShare, Cores: c.model.GetCores()}
+	utilization := history.Utilization{CPU: c.model.GetUsage(c.makeLoad(attached)).CPU, Disk: c.disk.writeShare, Cores: c.model.GetCores()}
 	if condition == resource.Starved && isLate {
 		utilization.CPU = max(utilization.CPU, 1)
 	}

@@ -83,7 +83,7 @@ type Observations struct {
 }
 
 // Tick applies timeouts and measurements, and returns how far live work leaves resources to other work.
-func (h *Hall) Tick(observations Observations) Utilization {
+func (h *Hall) Tick(observations Observations) history.Utilization {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	now := h.options.Now()

@@ -36,6 +36,7 @@ const (
 type Options struct {
 	Store  *store.Store
 	Budget *Budget
+	Pacer  *history.Pacer
 	// Damage delivers the keys that reads have found damaged.
 	Damage *DamageQueue
 	// OnRepaired is called when a copied record is durable. It must not block.

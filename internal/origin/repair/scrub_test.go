@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"testing"
 
+	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/origin/store/storetest"
 )
@@ -27,7 +28,7 @@ func TestScrubReportsDamageThatNobodyReads(t *testing.T) {
 	disk.ModifyFiles(func(_ string, data []byte) []byte {
 		return bytes.Replace(data, []byte("payload 3"), []byte("PAYLOAD 3"), 1)
 	})
-	recordCount, damagedCount, err := scrubRecords(t.Context(), local, 1e9)
+	recordCount, damagedCount, err := scrubRecords(t.Context(), local, history.NewPacer(), 1e9)
 	if err != nil || recordCount != 5 || damagedCount != 1 || len(damage.keys) != 1 || (<-damage.keys).Sequence != 3 {
 		t.Fatalf("read %d records, %d damaged, error %v", recordCount, damagedCount, err)
 	}

@@ -36,6 +36,12 @@ type session struct {
 	hasBacklog atomic.Bool // changes are being copied
 }
 
+// getRate returns the bytes per second that live work leaves of the link, the CPU and the disk.
+func (s *session) getRate() float64 {
+	now := time.Now()
+	return min(s.Budget.GetSpareRate(now), s.Pacer.GetRate(now, history.ClassRepair))
+}
+
 func (s *session) compareInventory(ctx context.Context) error {
 	startedAt, countBefore := time.Now(), s.GetRepairedCount()
 	for {
@@ -90,13 +96,14 @@ func (s *session) copyMissing(ctx context.Context, ranges []store.Range, onMissi
 			return nil
 		}
 		onMissing()
-		err := s.peer.FetchRecords(ctx, request, s.Budget.GetSpareRate(time.Now()), func(record *store.Record) error {
+		err := s.peer.FetchRecords(ctx, request, s.getRate(), func(record *store.Record) error {
+			s.Pacer.Charge(time.Now(), history.ClassRepair, record.Size())
 			largestSize = max(largestSize, record.Size())
 			return appends.add(ctx, record)
 		})
 		request, recordCount = request[:0], 0
 		// Requests grow gradually, since the first records may be metadata and so understate the size.
-		recordLimit = min(2*recordLimit, getFetchRecordCount(s.Budget.GetSpareRate(time.Now()), largestSize))
+		recordLimit = min(2*recordLimit, getFetchRecordCount(s.getRate(), largestSize))
 		largestSize = largestSize * 7 / 8
 		return err
 	}

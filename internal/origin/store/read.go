@@ -100,19 +100,52 @@ func (s *Store) Read(listed Entry) (*Record, error) {
 }
 
 func (s *Store) readFrameBody(file logFile, indexed entry) ([]byte, error) {
+	data, err := s.readBytes(file, indexed, 0, int(indexed.length))
+	if err == nil && crc32.Checksum(data, castagnoli) != indexed.checksum {
+		return nil, ErrDamaged
+	}
+	return data, err
+}
+
+// readBytes returns size bytes from offset of an encoded record.
+func (s *Store) readBytes(file logFile, indexed entry, offset, size int) ([]byte, error) {
 	handle, err := s.fileSystem.OpenFile(file.getName())
 	if err != nil {
 		return nil, err
 	}
 	defer handle.Close()
-	data := make([]byte, indexed.length)
-	if _, err := handle.ReadAt(data, int64(indexed.offset)+frameHeaderSize); err != nil {
-		return nil, err
+	data := make([]byte, size)
+	_, err = handle.ReadAt(data, int64(indexed.offset)+frameHeaderSize+int64(offset))
+	return data, err
+}
+
+// maxHeaderReadSize covers the longest stream name and the header of a segment with the most renditions.
+const maxHeaderReadSize = 512
+
+// ReadHeader returns the record of listed without the bytes of its parts, and the offset of the first part. It verifies
+// only the key and the digest, so the caller must verify Header, and call Read after any failure.
+func (s *Store) ReadHeader(listed Entry) (record *Record, partsOffset int, err error) {
+	data, err := s.readUnverified(listed, 0, min(listed.Size, maxHeaderReadSize))
+	if err == nil {
+		record, partsOffset, err = parseHeader(data)
 	}
-	if crc32.Checksum(data, castagnoli) != indexed.checksum {
+	if err == nil && (record.Key() != listed.Key || record.Digest != listed.Digest) {
+		err = ErrDamaged
+	}
+	return record, partsOffset, err
+}
+
+// ReadPart returns the part of size bytes whose length field is at offset. The caller must verify it, as for ReadHeader.
+func (s *Store) ReadPart(listed Entry, offset, size int) ([]byte, error) {
+	return s.readUnverified(listed, offset+PartPrefixSize, size)
+}
+
+func (s *Store) readUnverified(listed Entry, offset, size int) ([]byte, error) {
+	file, state := s.files.locate(listed.indexed)
+	if state != Present || offset+size > listed.Size {
 		return nil, ErrDamaged
 	}
-	return data, nil
+	return s.readBytes(file, listed.indexed, offset, size)
 }
 
 // IterateInventory yields ranges that cover every record that was present when the iteration began,

@@ -28,6 +28,9 @@ type Record struct {
 // count u8. The stream, the header and each part (length u32, bytes) follow.
 const recordPrefixSize = 21
 
+// PartPrefixSize is the length field before each part of an encoded record.
+const PartPrefixSize = 4
+
 // Key returns the key that the record is stored under.
 func (r *Record) Key() Key { return Key{Stream: HashStream(r.Stream), Sequence: r.Sequence} }
 
@@ -35,7 +38,7 @@ func (r *Record) Key() Key { return Key{Stream: HashStream(r.Stream), Sequence: 
 func (r *Record) Size() int {
 	size := recordPrefixSize + len(r.Stream) + len(r.Header)
 	for _, part := range r.Parts {
-		size += 4 + len(part)
+		size += PartPrefixSize + len(part)
 	}
 	return size
 }
@@ -62,29 +65,44 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 	return buffer
 }
 
-// ParseRecord decodes the output of AppendRecord. Header and Parts alias data.
-func ParseRecord(data []byte) (*Record, error) {
-	errLength := errors.New("record encoding does not match its length fields")
+var errRecordLength = errors.New("record encoding does not match its length fields")
+
+// parseHeader decodes a record up to its first part, which starts at partsOffset. Parts is allocated and empty.
+func parseHeader(data []byte) (record *Record, partsOffset int, err error) {
 	if len(data) < recordPrefixSize {
-		return nil, errLength
+		return nil, 0, errRecordLength
 	}
-	record := &Record{Sequence: binary.BigEndian.Uint64(data), Digest: binary.BigEndian.Uint64(data[8:])}
 	streamEnd := recordPrefixSize + int(binary.BigEndian.Uint16(data[16:]))
 	headerEnd := streamEnd + int(binary.BigEndian.Uint16(data[18:]))
 	if len(data) < headerEnd {
-		return nil, errLength
+		return nil, 0, errRecordLength
 	}
-	record.Stream, record.Header = string(data[recordPrefixSize:streamEnd]), data[streamEnd:headerEnd]
-	rest := data[headerEnd:]
-	for range data[20] {
-		if len(rest) < 4 || uint64(len(rest)-4) < uint64(binary.BigEndian.Uint32(rest)) {
-			return nil, errLength
+	record = &Record{
+		Sequence: binary.BigEndian.Uint64(data), Digest: binary.BigEndian.Uint64(data[8:]),
+		Stream: string(data[recordPrefixSize:streamEnd]), Header: data[streamEnd:headerEnd],
+	}
+	if data[20] > 0 {
+		record.Parts = make([][]byte, data[20])
+	}
+	return record, headerEnd, nil
+}
+
+// ParseRecord decodes the output of AppendRecord. Header and Parts alias data.
+func ParseRecord(data []byte) (*Record, error) {
+	record, partsOffset, err := parseHeader(data)
+	if err != nil {
+		return nil, err
+	}
+	rest := data[partsOffset:]
+	for index := range record.Parts {
+		if len(rest) < PartPrefixSize || uint64(len(rest)-PartPrefixSize) < uint64(binary.BigEndian.Uint32(rest)) {
+			return nil, errRecordLength
 		}
-		partEnd := 4 + int(binary.BigEndian.Uint32(rest))
-		record.Parts, rest = append(record.Parts, rest[4:partEnd]), rest[partEnd:]
+		partEnd := PartPrefixSize + int(binary.BigEndian.Uint32(rest))
+		record.Parts[index], rest = rest[PartPrefixSize:partEnd], rest[partEnd:]
 	}
 	if len(rest) != 0 {
-		return nil, errLength
+		return nil, errRecordLength
 	}
 	return record, nil
 }

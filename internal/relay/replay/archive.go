@@ -124,7 +124,7 @@ func (a *archive) readRanges(ctx context.Context, ranges []selection, withPayloa
 }
 
 func (a *archive) readRange(ctx context.Context, r selection, withPayloads bool, handle func(*segment.Segment) error) error {
-	batchSize, renditions := segment.Sequence(headerBatchSize), history.NoRenditions
+	batchSize, renditions := segment.Sequence(headerBatchSize), history.HeadersOnly
 	if withPayloads {
 		batchSize, renditions = payloadBatchSize, 1<<r.rendition
 	}

@@ -15,8 +15,16 @@ const maxLookBackCount = 30
 // stored. start is the time of that keyframe, or negative if the replay starts with the first stored segment of r.
 func (e *exchange) extendToKeyframe(r selection) (ranges []selection, start time.Duration, err error) {
 	unchanged := []selection{r}
+	isDependent := false
+	err = e.archive.readRange(e.Context(), selection{r.first, r.first, r.rendition}, false, func(header *segment.Segment) error {
+		isDependent = !header.Independent
+		return nil
+	})
+	if !isDependent {
+		return unchanged, -1, err
+	}
 	current, err := e.readSegment(r.first, r.rendition)
-	if current == nil || current.Independent {
+	if current == nil {
 		return unchanged, -1, err
 	}
 	ranges = []selection{r}

@@ -20,7 +20,7 @@ import (
 const (
 	// maxFileSegmentCount is about two days.
 	maxFileSegmentCount = 172_800
-	// maxPlaylistSegmentCount is about two hours. A hall reads every segment of a playlist in order to state its duration.
+	// maxPlaylistSegmentCount is about two hours. A hall reads the header of every segment of a playlist, for its duration.
 	maxPlaylistSegmentCount = 7200
 
 	initSuffix    = ".mp4"
