@@ -19,7 +19,7 @@ type videoFlags struct {
 
 func (f *videoFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringVar(&f.input, "input", "", "fragmented MP4 with H.264 and AAC: a file, or - for standard input")
+	flags.StringVar(&f.input, "input", "", "MP4 or MOV with H.264 and AAC: a file, or - for standard input")
 	flags.StringVar(&f.rtmpListen, "rtmp-listen", "", "take an RTMP encoder at this loopback address, such as 127.0.0.1:1935")
 	flags.BoolVar(&f.clip, "clip", false, "loop the built-in test clip")
 	flags.StringVar(&f.bitrates, "bitrate", "", "peak bit/s of each video rendition with its audio, such as 700k,3M (default: derived from the input)")

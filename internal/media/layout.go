@@ -19,18 +19,9 @@ type Layout struct {
 	inits  [][]byte   // by rendition
 }
 
-// newLayout arranges the tracks that have a layoutConfig.
-func newLayout(tracks []*track) *Layout {
-	var videoTracks, audioTracks []*track
-	for _, t := range tracks {
-		switch {
-		case t.layoutConfig == nil:
-		case t.kind == Video:
-			videoTracks = append(videoTracks, t)
-		default:
-			audioTracks = append(audioTracks, t)
-		}
-	}
+// newLayout arranges audio and those of videos that have a layoutConfig.
+func newLayout(videos []*track, audio *track) *Layout {
+	videoTracks := slices.DeleteFunc(slices.Clone(videos), func(t *track) bool { return t.layoutConfig == nil })
 	slices.SortFunc(videoTracks, func(a, b *track) int {
 		x, y := a.layoutConfig, b.layoutConfig
 		return cmp.Or(cmp.Compare(x.Width*x.Height, y.Width*y.Height), cmp.Compare(x.Bitrate, y.Bitrate), cmp.Compare(a.id, b.id))
@@ -42,29 +33,22 @@ func newLayout(tracks []*track) *Layout {
 		if slices.ContainsFunc(layout.Renditions, func(r segment.Rendition) bool { return r.Name == name }) {
 			name = fmt.Sprintf("%s-%d", name, len(layout.Renditions))
 		}
-		layout.addRendition(name, append([]*track{video}, audioTracks...))
-	}
-	if len(videoTracks) == 0 {
-		layout.addRendition("audio", audioTracks)
+		layout.addRendition(name, video, audio)
 	}
 	return layout
 }
 
-func (l *Layout) addRendition(name string, tracks []*track) {
-	first := tracks[0].layoutConfig
-	rendition := segment.Rendition{Name: name, Width: uint32(first.Width), Height: uint32(first.Height)}
-	configs := make([]*Config, len(tracks))
-	for index, t := range tracks {
-		configs[index] = t.layoutConfig
-		if index > 0 {
-			rendition.Codecs += ","
-		}
-		rendition.Codecs += t.layoutConfig.Codec
-		if first.Bitrate > 0 {
-			rendition.Bitrate += t.layoutConfig.Bitrate
-		}
+func (l *Layout) addRendition(name string, videoTrack, audioTrack *track) {
+	video, audio := videoTrack.layoutConfig, audioTrack.layoutConfig
+	width, height := video.getUprightSize()
+	rendition := segment.Rendition{Name: name, Codecs: video.Codec + "," + audio.Codec, Width: uint32(width), Height: uint32(height)}
+	if video == blackConfig {
+		rendition.Name, rendition.Width, rendition.Height = "audio", 0, 0
+	}
+	if video.Bitrate > 0 && (video != blackConfig || audio.Bitrate > 0) {
+		rendition.Bitrate = video.Bitrate + audio.Bitrate
 	}
 	l.Renditions = append(l.Renditions, rendition)
-	l.tracks = append(l.tracks, tracks)
-	l.inits = append(l.inits, AppendInit(nil, configs))
+	l.tracks = append(l.tracks, []*track{videoTrack, audioTrack})
+	l.inits = append(l.inits, AppendInit(nil, []*Config{video, audio}))
 }

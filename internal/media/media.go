@@ -11,6 +11,8 @@ import (
 // Kind is the type of a track.
 type Kind uint8
 
+func (k Kind) getOpposite() Kind { return Video + Audio - k }
+
 // The supported codecs are H.264 for video and AAC for audio.
 const (
 	Video Kind = iota + 1
@@ -27,7 +29,11 @@ type Config struct {
 	Codec   string // RFC 6381
 	Bitrate uint64 // bit/s as stated by the encoder; 0 if it stated none
 
-	Width, Height int
+	Width, Height int // of the decoded picture, before PixelAspect and Transform apply
+	// PixelAspect is a pixel's width and height, in lowest terms. It is zero for square pixels.
+	PixelAspect [2]uint32
+	// Transform is a, b, c and d of an MP4 track's matrix, in 16.16 fixed point. It is zero for an upright picture.
+	Transform [4]int32
 
 	SampleRate   int // of the AAC core, which is half the output rate for HE-AAC
 	ChannelCount int
@@ -36,7 +42,23 @@ type Config struct {
 
 // IsEqual reports whether one decoder configuration serves both c and other. Either may be nil.
 func (c *Config) IsEqual(other *Config) bool {
-	return c == other || c != nil && other != nil && c.Kind == other.Kind && bytes.Equal(c.Record, other.Record)
+	switch {
+	case c == other:
+		return true
+	case c == nil || other == nil || c.Kind != other.Kind:
+		return false
+	case c.Kind == Audio:
+		return bytes.Equal(trimAudioRecord(c.Record), trimAudioRecord(other.Record))
+	}
+	return bytes.Equal(c.Record, other.Record) && c.PixelAspect == other.PixelAspect && c.Transform == other.Transform
+}
+
+// getUprightSize returns Width and Height, exchanged if Transform turns the picture by 90 or 270 degrees.
+func (c *Config) getUprightSize() (width, height int) {
+	if c.Transform[0] == 0 && c.Transform[1] != 0 {
+		return c.Height, c.Width
+	}
+	return c.Width, c.Height
 }
 
 func (c *Config) getTimescale() int64 {
@@ -46,16 +68,20 @@ func (c *Config) getTimescale() int64 {
 	return videoTimescale
 }
 
-// Sample is one coded frame. A Sample without Data only announces its track, so
-// that the packager waits for that track before it starts.
+// Sample is one coded frame. The packager also takes part of a picture, or several pictures.
+// A Sample without Data only announces its track, so that the packager waits for that track before it starts.
 type Sample struct {
 	Track             int // identifies the track among those of the same Kind
 	Config            *Config
 	DecodeTime        time.Duration
 	CompositionOffset time.Duration // presentation time minus DecodeTime; may be negative
-	Duration          time.Duration // 0 if only the next sample will tell
-	Keyframe          bool
-	Data              []byte // length-prefixed NAL units or a raw AAC frame; never modified after it is returned
+	// Duration is 0 if only the next sample will tell. Such a source sends each frame when it is
+	// encoded, so the order of its samples shows which audio and video were captured together.
+	Duration time.Duration
+	// ArrivalTime is when a live input delivered the sample, from any fixed origin. It may be 0 throughout.
+	ArrivalTime time.Duration
+	Keyframe    bool
+	Data        []byte // length-prefixed NAL units or a raw AAC frame; never modified after it is returned
 }
 
 // Source is an encoder's output, roughly in decode order across tracks.

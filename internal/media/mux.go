@@ -60,8 +60,12 @@ func (w *boxWriter) putTrack(trackID uint32, config *Config) {
 	}
 	w.putBox("tkhd", func() {
 		w.putUint32(enabledInMovie, 0, 0, trackID, 0, 0, 0, 0, 0, volume)
-		w.putUint32(identityMatrix...)
-		w.putUint32(uint32(config.Width)<<16, uint32(config.Height)<<16)
+		width, height := int64(config.Width)<<16, int64(config.Height)<<16
+		if aspect := config.PixelAspect; aspect[1] != 0 {
+			width = width * int64(aspect[0]) / int64(aspect[1])
+		}
+		w.putUint32(buildMatrix(config.Transform, width, height)...)
+		w.putUint32(uint32(width), uint32(height))
 	})
 	w.putBox("mdia", func() {
 		w.putWordBox("mdhd", 0, 0, 0, uint32(config.getTimescale()), 0, undeterminedLanguage)
@@ -87,6 +91,17 @@ func (w *boxWriter) putTrack(trackID uint32, config *Config) {
 	})
 }
 
+// buildMatrix returns the track matrix that applies transform and moves the result's top left corner
+// to the origin. width and height are in 16.16 fixed point.
+func buildMatrix(transform [4]int32, width, height int64) []uint32 {
+	if transform == [4]int32{} {
+		return identityMatrix
+	}
+	a, b, c, d := int64(transform[0]), int64(transform[1]), int64(transform[2]), int64(transform[3])
+	x, y := -(min(a, 0)*width+min(c, 0)*height)>>16, -(min(b, 0)*width+min(d, 0)*height)>>16
+	return []uint32{uint32(a), uint32(b), 0, uint32(c), uint32(d), 0, uint32(x), uint32(y), 1 << 30}
+}
+
 func (w *boxWriter) putSampleTable(config *Config) {
 	w.putBox("stsd", func() {
 		w.putUint32(0, 1)
@@ -109,6 +124,9 @@ func (w *boxWriter) putVideoEntry(config *Config) {
 	w.putZeros(32)   // compressor name
 	w.putBytes(0, 24, 0xff, 0xff)
 	w.putBox("avcC", func() { w.putBytes(config.Record...) })
+	if config.PixelAspect[1] != 0 {
+		w.putWordBox("pasp", config.PixelAspect[:]...)
+	}
 }
 
 // Tags and the object type of an esds box (ISO/IEC 14496-1).

@@ -1,6 +1,7 @@
 package media
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -9,16 +10,12 @@ import (
 )
 
 const (
-	// chunkDuration is just under 200 ms, so that timestamps rounded to 1 ms still give five chunks a second.
-	chunkDuration = 195 * time.Millisecond
-	// stallTimeout is how far a track may lag before packaging continues without it.
-	stallTimeout = 2 * time.Second
-	// audioPreroll is how much audio from before the first keyframe is kept.
-	audioPreroll = 200 * time.Millisecond
-
-	maxQueuedSize        = 96 << 20
-	maxQueuedSampleCount = 4096 // of one track
-	noTime               = time.Duration(math.MaxInt64)
+	maxQueuedSize        = 96 << 20 // of all video tracks
+	maxQueuedSampleCount = 4096     // of one track
+	maxAudioFrameSize    = 64 << 10 // AAC allows 768 bytes for each channel
+	// renditionTolerance is how far apart the renditions' timestamps of one picture may be.
+	renditionTolerance = 50 * time.Millisecond
+	noTime             = time.Duration(math.MaxInt64)
 )
 
 // Chunk is a packaged chunk. Its Anchor is unset, since it depends on the epoch and the clock.
@@ -28,223 +25,280 @@ type Chunk struct {
 	StartTime time.Duration // on the decode timeline, which starts at 0 and has no gaps
 }
 
-// Packager turns one encoder connection's samples into chunks, split at the
-// frames where segment.Chunk.EndsSegment cuts. Its output depends on the samples alone.
-// It uses every video track and the first audio track.
+// Packager turns one encoder connection's samples into chunks. Its output depends on the samples alone.
+// It uses every video track and the first audio track. Every rendition has video and audio: black frames
+// stand in for video that has not started, and silence for any audio that is missing.
 type Packager struct {
 	// SequenceNumber is Numbers.Sequence of the next segment. It may be set before the first Add.
 	SequenceNumber uint64
 
 	timeline   timeline
-	tracks     []*track
+	tracks     []*track // audio, then videos
+	audio      *track
+	videos     []*track
+	grid       audioGrid
+	black      *blackSource // non-nil while it supplies videos[0]
 	queuedSize int
 	flushing   bool
 
 	started        bool
-	layout         *Layout
 	origin         time.Duration // the timeline's value at decode time 0
-	start          time.Duration // of the next chunk
-	offset         time.Duration // of the next chunk in its segment
+	layout         *Layout
+	planner        cutPlanner
 	fragmentNumber uint32
 }
 
 // Add takes the next sample and returns the chunks that it completes.
 func (p *Packager) Add(sample Sample) ([]Chunk, error) {
 	t, err := p.getTrack(&sample)
-	if t == nil || len(sample.Data) == 0 || !p.timeline.retime(&t.clock, &sample) {
+	switch {
+	case t == nil:
 		return nil, err
+	case t.kind == Audio:
+		err = p.addAudio(&sample)
+	case len(sample.Data) > 0:
+		err = p.addVideo(t, sample)
 	}
-	t.horizon = sample.DecodeTime + sample.Duration
-	decodable, err := t.applyConfig(&sample)
+	if err == nil && (p.queuedSize > maxQueuedSize || len(t.queue) > maxQueuedSampleCount) {
+		err = NewInputError("%d bytes and %d frames arrived within %v of timestamps: check the encoder's frame rate and bitrate", p.queuedSize, len(t.queue), stallTimeout)
+	}
 	if err != nil {
 		return nil, err
-	}
-	if decodable && p.started && sample.DecodeTime < p.origin {
-		t.frameConfig, decodable = nil, false
-	}
-	if decodable {
-		t.queue = append(t.queue, sample)
-		if p.queuedSize += len(sample.Data); p.queuedSize > maxQueuedSize || len(t.queue) > maxQueuedSampleCount {
-			return nil, NewInputError("%d bytes and %d frames arrived within %v of timestamps: check the encoder's frame rate and bitrate", p.queuedSize, len(t.queue), stallTimeout)
-		}
 	}
 	return p.buildChunks(), nil
 }
 
 // Flush returns the remaining chunks, the last of which ends its segment. The Packager must not be used afterwards.
 func (p *Packager) Flush() []Chunk {
-	p.flushing = true
+	if p.flushing = true; p.tracks == nil {
+		return nil
+	}
 	return p.buildChunks()
 }
 
 // getTrack returns the track of sample, or nil if that track is ignored.
 func (p *Packager) getTrack(sample *Sample) (*track, error) {
-	kind, sameKindCount := sample.Config.Kind, 0
+	if p.tracks == nil {
+		p.tracks = []*track{{kind: Audio}, {kind: Video}}
+		p.audio, p.videos = p.tracks[0], p.tracks[1:]
+	}
+	kind := sample.Config.Kind
 	for _, t := range p.tracks {
-		if t.kind == kind && t.id == sample.Track {
+		if t.kind == kind && (!t.hasInput || t.id == sample.Track) {
+			t.id, t.hasInput = sample.Track, true
 			return t, nil
-		} else if t.kind == kind {
-			sameKindCount++
 		}
 	}
-	if kind == Audio && sameKindCount > 0 {
+	if kind == Audio {
 		return nil, nil
 	}
-	if sameKindCount == segment.MaxRenditions {
+	if len(p.videos) == segment.MaxRenditions {
 		return nil, NewInputError("the encoder sends more than %d video tracks: remove some renditions", segment.MaxRenditions)
 	}
-	t := &track{id: sample.Track, kind: kind, horizon: p.timeline.latest}
+	t := &track{kind: Video, id: sample.Track, hasInput: true, horizon: p.timeline.getLatest()}
 	p.tracks = append(p.tracks, t)
+	p.videos = p.tracks[1:]
 	return t, nil
 }
 
-func (p *Packager) isStalled(t *track) bool { return p.timeline.latest-t.horizon > stallTimeout }
+func (p *Packager) addAudio(sample *Sample) error {
+	t := p.audio
+	if t.inputConfig = sample.Config; len(sample.Data) == 0 {
+		return nil
+	} else if len(sample.Data) > maxAudioFrameSize {
+		return NewInputError("an AAC frame has %d bytes, limit %d", len(sample.Data), maxAudioFrameSize)
+	}
+	if p.timeline.retime(&t.clock, sample) {
+		p.grid.mustAlign = true
+	}
+	t.queue = p.grid.appendFrame(t.queue, sample)
+	t.horizon = min(p.grid.getEnd(), sample.DecodeTime+stallTimeout)
+	return nil
+}
+
+func (p *Packager) addVideo(t *track, sample Sample) error {
+	pieces, err := t.assembler.addSample(sample)
+	pictureCount := 0
+	for index := 0; index < len(pieces) && err == nil; index++ {
+		switch piece := &pieces[index]; {
+		case !piece.isContinuation:
+			// A sample has one timestamp, so its later pictures are taken to follow at the frame rate.
+			piece.DecodeTime += time.Duration(pictureCount) * t.clock.interval
+			pictureCount++
+			err = p.addPicture(t, &piece.Sample)
+		case t.acceptsSlices && len(t.queue) > 0:
+			// A picture stays queued until the next gives its duration, so waiting for its slices adds no delay.
+			last := &t.queue[len(t.queue)-1]
+			last.Data = append(last.Data, piece.Data...)
+			p.queuedSize += len(piece.Data)
+		}
+	}
+	return err
+}
+
+func (p *Packager) addPicture(t *track, sample *Sample) (err error) {
+	p.timeline.retime(&t.clock, sample)
+	if t.acceptsSlices, err = t.applyConfig(sample); err != nil {
+		return err
+	}
+	if t.acceptsSlices && p.started && sample.DecodeTime < p.origin {
+		t.frameConfig, t.acceptsSlices = nil, false
+	}
+	if t.acceptsSlices {
+		p.stopBlack(sample.DecodeTime)
+		t.queue = append(t.queue, *sample)
+		p.queuedSize += len(sample.Data)
+	} else if len(t.queue) == 0 {
+		t.hasDropped = true
+	}
+	// A queued picture's duration ends at the next that is queued, not at one that is dropped.
+	if t.acceptsSlices || !t.isEntering || t.frameConfig == nil {
+		t.horizon = sample.DecodeTime + sample.Duration
+	}
+	return nil
+}
+
+func (p *Packager) isStalled(t *track) bool {
+	return p.timeline.isStalled(t.kind, t.horizon) || t == p.audio && t.clock.sampleCount == 0 && p.started
+}
 
 // isWaitedFor reports whether more samples of t are expected soon.
 func (p *Packager) isWaitedFor(t *track) bool { return !p.flushing && !p.isStalled(t) }
 
 func (p *Packager) buildChunks() (chunks []Chunk) {
 	for p.started || p.tryStart() {
-		p.updateLayout()
+		if p.fillVideo(); p.needsLayout() {
+			if p.timeline.getLatest() < p.planner.start+renditionTolerance && !p.flushing {
+				break // the other renditions' frames of this time may yet arrive
+			}
+			p.updateLayout()
+		}
 		end, cut := p.findBoundary()
 		if end == noTime || slices.ContainsFunc(p.tracks, func(t *track) bool { return t.horizon < end && p.isWaitedFor(t) }) {
 			break
+		}
+		if p.isStalled(p.audio) {
+			p.fillAudio(end)
 		}
 		chunks = append(chunks, p.buildChunk(end, cut))
 	}
 	return chunks
 }
 
-// tryStart fixes the origin once every track has a decodable frame or has stalled.
-func (p *Packager) tryStart() bool {
-	if p.timeline.latest < chunkDuration && !p.flushing {
-		return false // a track that was not announced may yet appear
-	}
-	videoStart, complete := noTime, true
-	for _, t := range p.tracks {
-		if len(t.queue) == 0 {
-			complete = complete && !p.isWaitedFor(t)
-		} else if t.kind == Video {
-			videoStart = min(videoStart, t.queue[0].DecodeTime)
-		}
-	}
-	origin := videoStart
-	for _, t := range p.tracks {
-		if t.kind != Audio {
-			continue
-		}
-		if videoStart != noTime {
-			p.queuedSize -= t.dropBefore(videoStart - audioPreroll)
-		} else if !complete {
-			p.queuedSize -= t.dropBefore(p.timeline.latest - stallTimeout - audioPreroll)
-		}
-		if len(t.queue) > 0 {
-			origin = min(origin, t.queue[0].DecodeTime)
-		}
-	}
-	// A rendition that is still waiting for its first keyframe joins later, in a new layout.
-	if origin == noTime || !complete && (videoStart == noTime || p.timeline.latest-videoStart <= stallTimeout) {
-		return false
-	}
-	p.started, p.origin, p.start = true, origin, origin
-	return true
+// isDue reports whether the next sample of t belongs to a layout that starts now. Audio frames and pictures do not start together.
+func (p *Packager) isDue(t *track) bool {
+	return len(t.queue) > 0 && (p.layout == nil || t.queue[0].DecodeTime <= p.planner.start+maxChunkDuration)
 }
 
-// updateLayout makes a new layout if a segment starts with a sample that does not fit the current one.
+// needsLayout reports whether a segment starts with a sample that does not fit the current layout.
+func (p *Packager) needsLayout() bool {
+	return p.planner.offset == 0 && slices.ContainsFunc(p.tracks, func(t *track) bool { return p.isDue(t) && !t.queue[0].Config.IsEqual(t.layoutConfig) })
+}
+
 func (p *Packager) updateLayout() {
-	if p.offset > 0 || !slices.ContainsFunc(p.tracks, func(t *track) bool { return len(t.queue) > 0 && !t.queue[0].Config.IsEqual(t.layoutConfig) }) {
-		return
-	}
+	hasBlack := slices.ContainsFunc(p.videos, func(t *track) bool { return len(t.queue) > 0 && t.queue[0].Config == blackConfig })
+	var unused []*track
 	for _, t := range p.tracks {
-		if len(t.queue) > 0 {
+		switch {
+		case t.kind == Video && hasBlack && (len(t.queue) == 0 || t.queue[0].Config != blackConfig):
+			t.layoutConfig = nil
+		case p.isDue(t):
 			t.layoutConfig = t.queue[0].Config
-		} else if p.isStalled(t) {
+		case t.kind == Video && len(t.queue) == 0 && (p.isStalled(t) || t.layoutConfig == blackConfig):
+			unused = append(unused, t)
+		}
+	}
+	// A stalled rendition leaves the layout, unless that would leave no video.
+	if slices.ContainsFunc(p.videos, func(t *track) bool { return t.layoutConfig != nil && !slices.Contains(unused, t) }) {
+		for _, t := range unused {
 			t.layoutConfig = nil
 		}
 	}
-	p.layout = newLayout(p.tracks)
+	p.layout = newLayout(p.videos, p.audio)
 }
 
-// findLeadTrack returns the track at whose frames chunks are split: video if any is flowing.
+// findLeadTrack returns the video track at whose frames chunks are split: the first that is flowing, or else any in the layout.
 func (p *Packager) findLeadTrack() (lead *track) {
-	for _, t := range p.tracks {
-		if t.layoutConfig != nil && t.frameConfig != nil && !p.isStalled(t) && (lead == nil || lead.kind == Audio) {
+	for _, t := range p.videos {
+		if t.layoutConfig != nil && (lead == nil || p.isStalled(lead) && !p.isStalled(t)) {
 			lead = t
 		}
 	}
 	return lead
 }
 
-// findBoundary returns the end of the next chunk, or noTime if more samples are
-// needed to know it. cut is set if the segment must end there whatever its duration.
+// findBoundary returns the end of the next chunk, or noTime if more samples are needed to know it. cut is set if the segment ends there.
 func (p *Packager) findBoundary() (end time.Duration, cut bool) {
-	end = p.findFrameBoundary()
-	segmentStart, inputEnd := p.start-p.offset, p.start
+	planner, lead := &p.planner, p.findLeadTrack()
+	if planner.offset == 0 {
+		planner.isIndependent = p.isKeyframeAt(planner.start) || !planner.hasKeyframe
+	}
+	horizon, isExact := lead.horizon, len(lead.queue) > 0 && lead.queue[len(lead.queue)-1].Duration > 0
+	if p.flushing {
+		horizon, isExact = p.findInputEnd(), false
+	} else if p.isStalled(lead) {
+		horizon, isExact = p.timeline.getLatest(), false
+	}
+	end, cut = planner.findBoundary(lead.queue, horizon, isExact)
+	if p.flushing && end == noTime && (horizon > planner.start || planner.offset > 0) {
+		end, cut = max(horizon, planner.start+minFrameInterval), true
+	}
 	for _, t := range p.tracks {
 		if index := t.findConfigChange(); index >= 0 {
-			if change := max(t.queue[index].DecodeTime, p.start+minFrameInterval); change <= end {
+			if change := max(t.queue[index].DecodeTime, planner.start+minFrameInterval); change <= end && (end != noTime || change <= planner.start+maxChunkDuration) {
 				end, cut = change, true
 			}
 		}
-		if count := len(t.queue); count > 0 {
-			inputEnd = max(inputEnd, t.queue[count-1].DecodeTime+t.clock.interval.Round(time.Microsecond), p.start+minFrameInterval)
-		}
-	}
-	if p.flushing && end == noTime && (inputEnd > p.start || p.offset > 0) {
-		end, cut = max(inputEnd, p.start+minFrameInterval), true
-	}
-	// With no frame to cut at, cut between frames. The frame before the cut then outlasts its segment.
-	if limit := segmentStart + MaxSegmentDuration; end > limit && (end != noTime || p.timeline.latest > limit+stallTimeout) {
-		return segmentStart + time.Second, false
 	}
 	return end, cut
 }
 
-func (p *Packager) findFrameBoundary() time.Duration {
-	lead := p.findLeadTrack()
-	if lead == nil {
-		return noTime
-	}
-	endsSegment := func(end time.Duration, beforeKeyframe bool) bool {
-		chunk := segment.Chunk{Offset: p.offset, Duration: end - p.start, BeforeKeyframe: beforeKeyframe}
-		return chunk.EndsSegment()
-	}
-	for index := range lead.queue {
-		sample := &lead.queue[index]
-		end := sample.DecodeTime
-		if end > p.start && (end-p.start >= chunkDuration || endsSegment(end, sample.Keyframe && lead.kind == Video)) {
-			return end
+// findInputEnd returns the end of the last queued sample, or planner.start if there is none.
+func (p *Packager) findInputEnd() time.Duration {
+	end := p.planner.start
+	for _, t := range p.tracks {
+		if count := len(t.queue); count > 0 {
+			end = max(end, p.planner.start+minFrameInterval)
+			if last := &t.queue[count-1]; last.Config != blackConfig {
+				end = max(end, last.DecodeTime+cmp.Or(last.Duration, t.clock.interval))
+			}
 		}
 	}
-	// If the last frame's duration is known, the segment need not wait for the encoder's next fragment.
-	if len(lead.queue) > 0 && !p.flushing && endsSegment(lead.horizon, false) {
-		return lead.horizon
+	if lead := p.findLeadTrack(); lead.frameConfig != nil && !p.isStalled(lead) {
+		end = max(end, lead.clock.last+lead.clock.interval)
 	}
-	return noTime
+	return end
 }
 
-// startsWithKeyframe reports whether the next frame of every video track in the layout is a keyframe.
-func (p *Packager) startsWithKeyframe() bool {
-	return !slices.ContainsFunc(p.tracks, func(t *track) bool {
-		return t.kind == Video && t.layoutConfig != nil && (len(t.queue) == 0 || !t.queue[0].Keyframe)
+// isKeyframeAt reports whether the next frame of every video track in the layout is a keyframe that starts by decodeTime.
+func (p *Packager) isKeyframeAt(decodeTime time.Duration) bool {
+	return !slices.ContainsFunc(p.videos, func(t *track) bool {
+		return t.layoutConfig != nil && (len(t.queue) == 0 || !t.queue[0].Keyframe || t.queue[0].DecodeTime > decodeTime+renditionTolerance)
 	})
 }
 
 func (p *Packager) buildChunk(end time.Duration, cut bool) Chunk {
-	chunk := Chunk{Layout: p.layout, StartTime: p.start - p.origin}
-	chunk.Offset, chunk.Duration, chunk.Keyframe, chunk.Last = p.offset, end-p.start, p.startsWithKeyframe(), cut
+	planner, lead := &p.planner, p.findLeadTrack()
+	chunk := Chunk{Layout: p.layout, StartTime: planner.start - p.origin}
+	chunk.Offset, chunk.Duration = planner.offset, end-planner.start
+	chunk.Keyframe = chunk.StartTime == 0 || p.isKeyframeAt(end) // audio may lead, but no picture precedes the first keyframe
 	for _, t := range p.tracks {
 		t.takeRun(end, p.isStalled(t))
 		for index := range t.run {
-			t.run[index].DecodeTime -= p.origin
-			p.queuedSize -= len(t.run[index].Data)
+			sample := &t.run[index]
+			if t == lead && sample.Keyframe {
+				planner.addKeyframe(sample.DecodeTime)
+			}
+			if sample.DecodeTime -= p.origin; t.kind == Video && sample.Config != blackConfig {
+				p.queuedSize -= len(sample.Data)
+			}
 		}
 		if t.kind == Video && len(t.run) > 0 && t.run[0].Keyframe && !t.layoutConfig.IsEqual(t.inBandConfig) {
 			t.run[0].Data, t.inBandConfig = insertParameterSets(t.layoutConfig, t.run[0].Data), t.layoutConfig
 		}
 	}
-	// Every audio frame is a keyframe; saying so would halve the segments of an audio-only broadcast.
-	chunk.BeforeKeyframe = p.layout.tracks[0][0].kind == Video && p.startsWithKeyframe()
+	chunk.BeforeKeyframe = cut && p.isKeyframeAt(end)
+	chunk.Last = cut && !chunk.EndsSegment()
 	p.fragmentNumber++
 	for index := range p.layout.tracks {
 		chunk.Parts = append(chunk.Parts, p.buildPart(index, &chunk))
@@ -252,8 +306,7 @@ func (p *Packager) buildChunk(end time.Duration, cut bool) Chunk {
 	if chunk.Offset == 0 {
 		p.SequenceNumber++
 	}
-	p.start = end
-	_, p.offset = chunk.GetNextPosition()
+	planner.advance(&chunk.Chunk)
 	return chunk
 }
 

@@ -1,105 +1,171 @@
 package media
 
 import (
-	"cmp"
 	"encoding/binary"
 	"io"
+	"math"
 	"slices"
 )
 
-// Limits on a fragmented MP4 input.
+// Limits on an MP4 input.
 const (
-	maxMetadataBoxSize     = 1 << 20  // moov or moof
-	maxMediaBoxSize        = 64 << 20 // mdat: 16 s at the bitrate limit of a rendition
-	maxFragmentSampleCount = 16384
+	maxMetadataBoxSize     = 1 << 20  // moov or moof of a stream
+	maxMediaBoxSize        = 64 << 20 // mdat of a stream: 16 s at the bitrate limit of a rendition
+	maxFragmentSampleCount = 65536
+	// A file's limits allow 12 hours at 60 frames/s.
+	maxFileMetadataBoxSize = 128 << 20
+	maxFileSampleCount     = 5_000_000
 	fragmentHint           = "with ffmpeg, use -f mp4 -movflags +cmaf+frag_keyframe+empty_moov -frag_duration 200000"
 )
 
-// Reader is a Source that demultiplexes fragmented MP4 as it arrives. A new
-// moov box may appear between fragments. Sample.Track is the MP4 track ID.
+// ErrNotFragmented is the InputError for an MP4 that only NewFileReader can read.
+var ErrNotFragmented = NewInputError("the MP4 is not fragmented: %s, or send the file with vokalo publish --input", fragmentHint)
+
+// Reader is a Source that demultiplexes MP4 or QuickTime. A new moov box may appear between fragments. Sample.Track is the track ID.
 type Reader struct {
 	source   io.Reader
-	position int64 // of the next byte of source
+	file     *io.SectionReader // nil for a stream
+	position int64             // of the next box
+	base     int64             // of the latest ftyp box, from which absolute offsets count in concatenated files
 	tracks   []*inputTrack
-	pending  []Sample
+	err      error // returned once every queued sample has been
 
-	moof         []byte // waiting for its mdat
-	moofPosition int64
+	interleaver   interleaver
+	announcements []Sample
+
+	// unread waits for its mdat box: a fragment, or the samples that a stream's moov box lists.
+	unread    []trackRun
+	hasUnread bool
 }
 
-// NewReader returns a reader of source.
+// trackRun is consecutive samples of one track.
+type trackRun struct {
+	track   *inputTrack
+	samples []storedSample
+}
+
+// NewReader returns a reader of fragmented MP4 as it arrives.
 func NewReader(source io.Reader) *Reader { return &Reader{source: source} }
+
+// NewFileReader returns a reader of a whole file of size bytes, which need not be fragmented.
+func NewFileReader(file io.ReaderAt, size int64) *Reader {
+	return &Reader{file: io.NewSectionReader(file, 0, size)}
+}
 
 // ReadSample implements Source. It returns io.EOF only between fragments.
 func (r *Reader) ReadSample() (Sample, error) {
-	for len(r.pending) == 0 {
-		if err := r.readBox(); err != nil {
-			return Sample{}, err
+	for {
+		if len(r.announcements) > 0 {
+			sample := r.announcements[0]
+			r.announcements = r.announcements[1:]
+			return sample, nil
+		} else if track, stored := r.interleaver.takeSample(); track != nil {
+			return r.loadSample(track, stored)
+		} else if r.err != nil {
+			return Sample{}, r.err
+		}
+		if r.err = r.readBox(); r.err != nil {
+			r.interleaver.releaseAll()
 		}
 	}
-	sample := r.pending[0]
-	r.pending[0] = Sample{}
-	r.pending = r.pending[1:]
-	return sample, nil
+}
+
+func (r *Reader) loadSample(track *inputTrack, stored storedSample) (sample Sample, err error) {
+	sample = Sample{
+		Track: int(track.id), Config: stored.config, DecodeTime: stored.decodeTime, CompositionOffset: stored.compositionOffset,
+		Duration: max(stored.duration, 1), Keyframe: stored.isKeyframe, Data: stored.data,
+	}
+	if r.file == nil {
+		return sample, nil
+	} else if stored.size > maxMediaBoxSize {
+		return Sample{}, NewInputError("a sample of MP4 track %d has %d bytes, limit %d", track.id, stored.size, maxMediaBoxSize)
+	} else if stored.position < 0 || stored.position > r.file.Size()-int64(stored.size) {
+		return Sample{}, NewInputError("the MP4 is truncated: track %d has a sample at offset %d, and the file has %d bytes", track.id, stored.position, r.file.Size())
+	}
+	sample.Data = make([]byte, stored.size)
+	_, err = io.ReadFull(io.NewSectionReader(r.file, stored.position, int64(stored.size)), sample.Data)
+	return sample, err
 }
 
 func (r *Reader) readBox() error {
-	start := r.position
-	boxType, size, err := r.readBoxHeader()
-	if err == io.EOF && r.moof != nil {
-		return io.ErrUnexpectedEOF
-	} else if err != nil {
-		return err
+	start, limit := r.position, int64(maxMetadataBoxSize)
+	if r.file != nil {
+		r.source, limit = io.NewSectionReader(r.file, start, r.file.Size()-start), maxFileMetadataBoxSize
 	}
-	limit := uint64(maxMetadataBoxSize)
+	boxType, size, err := r.readBoxHeader()
 	switch {
-	case start == 0 && boxType != "ftyp":
+	case err == io.EOF && r.hasUnread:
+		return io.ErrUnexpectedEOF
+	case err == io.EOF && r.file != nil && r.tracks == nil:
+		return NewInputError("the MP4 has no moov box: its recording was not finished, or the file is truncated")
+	case err != nil:
+		return err
+	case start == 0 && !slices.Contains([]string{"ftyp", "moov", "mdat", "wide", "free", "skip"}, boxType): // old QuickTime files have no ftyp
 		return NewInputError("the input does not start with an MP4 ftyp box: %s", fragmentHint)
-	case boxType == "mdat" && r.moof == nil:
+	case boxType == "mdat" && r.file == nil && r.tracks == nil:
+		return ErrNotFragmented
+	case boxType == "mdat" && r.file == nil && !r.hasUnread && size > 0:
 		return NewInputError("the MP4 has media data outside a fragment: %s", fragmentHint)
 	case boxType == "moof" && r.tracks == nil:
 		return NewInputError("the MP4 has a fragment before its moov box: %s", fragmentHint)
-	case boxType != "moov" && boxType != "moof":
+	case boxType == "ftyp":
+		r.base = start
+	}
+	isMetadata := boxType == "moov" || boxType == "moof"
+	bodyPosition := r.position
+	if r.file != nil && !isMetadata {
+		r.position += min(size, r.file.Size()-r.position)
+		return nil
+	} else if !isMetadata {
 		limit = maxMediaBoxSize
 	}
-	if size > limit {
+	if size > limit && boxType == "moov" && r.file == nil {
+		return ErrNotFragmented // only sample tables are that large
+	} else if size > limit {
 		return NewInputError("MP4 box %q has %d bytes, limit %d: %s", boxType, size, limit, fragmentHint)
 	}
-	bodyPosition := r.position
 	body, err := AppendFull(nil, r.source, int(size))
 	if err != nil {
 		return err
 	}
-	r.position += int64(size)
+	r.position += size
 	switch boxType {
 	case "moov":
-		return r.setMovie(body)
+		err = r.setMovie(body)
 	case "moof":
-		r.moof, r.moofPosition = body, start
+		r.unread, err = parseFragment(body, r.tracks, start, r.base)
+		r.hasUnread = true
 	case "mdat":
-		return r.parseFragment(body, bodyPosition)
+		err = attachData(r.unread, body, bodyPosition)
 	}
-	return nil
+	if err == nil && (r.file != nil || boxType == "mdat") {
+		r.interleaver.addRuns(r.unread)
+		r.unread, r.hasUnread = nil, false
+	}
+	return err
 }
 
-func (r *Reader) readBoxHeader() (boxType string, bodySize uint64, err error) {
+func (r *Reader) readBoxHeader() (boxType string, bodySize int64, err error) {
 	header := make([]byte, boxHeaderSize, 2*boxHeaderSize)
 	if _, err := io.ReadFull(r.source, header); err != nil {
 		return "", 0, err
 	}
-	size := uint64(binary.BigEndian.Uint32(header))
-	if size == 1 {
+	size := int64(binary.BigEndian.Uint32(header))
+	switch size {
+	case 0: // to the end of the file
+		size = math.MaxInt64
+	case 1:
 		if header, err = AppendFull(header, r.source, 8); err != nil {
 			return "", 0, err
 		}
-		size = binary.BigEndian.Uint64(header[boxHeaderSize:])
+		size = int64(binary.BigEndian.Uint64(header[boxHeaderSize:]))
 	}
 	r.position += int64(len(header))
 	boxType = string(header[4:boxHeaderSize])
-	if size < uint64(len(header)) {
+	if size < int64(len(header)) {
 		return "", 0, NewInputError("MP4 box %q has size %d: %s", boxType, size, fragmentHint)
 	}
-	return boxType, size - uint64(len(header)), nil
+	return boxType, size - int64(len(header)), nil
 }
 
 // AppendFull appends exactly size bytes of source to buffer, or fails with an
@@ -121,109 +187,54 @@ func AppendFull(buffer []byte, source io.Reader, size int) ([]byte, error) {
 }
 
 func (r *Reader) setMovie(moov []byte) (err error) {
+	isFragmented, sampleLimit := findBox(moov, "mvex") != nil, maxFragmentSampleCount
+	if r.file != nil {
+		sampleLimit = int(min(maxFileSampleCount, r.file.Size()))
+	}
 	if r.tracks, err = parseMovie(moov); err != nil {
 		return err
+	} else if !isFragmented && r.file == nil {
+		return ErrNotFragmented
 	}
-	r.moof = nil
+	r.unread = nil
+	var used []*inputTrack
 	for _, track := range r.tracks {
-		if track.config != nil {
-			r.pending = append(r.pending, Sample{Track: int(track.id), Config: track.config})
+		if track.configs == nil {
+			continue
 		}
-	}
-	if len(r.pending) == 0 {
-		return NewInputError("the MP4 has neither a video nor an audio track")
-	}
-	return nil
-}
-
-// fragment is the state of parsing one moof and its mdat.
-type fragment struct {
-	data         []byte // the body of the mdat box
-	dataPosition int64  // of data in the input
-	nextPosition int64  // of the next sample in the input
-	samples      []Sample
-	sampleCount  int // includes ignored samples
-	totalSize    int
-}
-
-func (r *Reader) parseFragment(data []byte, dataPosition int64) error {
-	f := fragment{data: data, dataPosition: dataPosition, nextPosition: r.moofPosition}
-	for traf := range listBoxes(r.moof, "traf") {
-		if err := r.parseTrackFragment(&f, traf); err != nil {
+		samples, err := parseSampleTable(track, r.base, sampleLimit)
+		if err == nil && !isFragmented {
+			samples, err = applyEditList(track.edits, samples, sampleLimit)
+		} else {
+			samples = track.edits[0].shiftSamples(samples)
+		}
+		if err != nil {
 			return err
 		}
+		if sampleLimit -= len(samples); len(samples) > 0 {
+			r.unread = append(r.unread, trackRun{track, samples})
+		}
+		if len(samples) > 0 || isFragmented {
+			used, r.announcements = append(used, track), append(r.announcements, Sample{Track: int(track.id), Config: track.configs[0]})
+		}
 	}
-	slices.SortStableFunc(f.samples, func(a, b Sample) int { return cmp.Compare(a.DecodeTime, b.DecodeTime) })
-	r.pending, r.moof = f.samples, nil
+	r.hasUnread = r.unread != nil
+	r.interleaver.setTracks(used)
 	return nil
 }
 
-func (r *Reader) parseTrackFragment(f *fragment, traf []byte) error {
-	header := fieldReader{rest: findBox(traf, "tfhd")}
-	flags, trackID := header.getUint32(), header.getUint32()
-	index := slices.IndexFunc(r.tracks, func(track *inputTrack) bool { return track.id == trackID })
-	if index < 0 {
-		return NewInputError("an MP4 fragment names track %d, which the moov box lacks", trackID)
-	}
-	if flags&tfhdBaseDataOffset != 0 {
-		f.nextPosition = int64(header.getUint(8))
-	} else if flags&tfhdDefaultBaseIsMoof != 0 {
-		f.nextPosition = r.moofPosition
-	}
-	header.getOptionalUint32(flags, tfhdDescriptionIndex, 0)
-	track := *r.tracks[index] // the defaults apply to this fragment only
-	track.defaultDuration = header.getOptionalUint32(flags, tfhdDefaultDuration, track.defaultDuration)
-	track.defaultSize = header.getOptionalUint32(flags, tfhdDefaultSize, track.defaultSize)
-	track.defaultFlags = header.getOptionalUint32(flags, tfhdDefaultFlags, track.defaultFlags)
-	if tfdt := findBox(traf, "tfdt"); tfdt != nil {
-		fields := fieldReader{rest: tfdt}
-		track.nextTicks = fields.getSignedTime(fields.getTimeFieldSize())
-	}
-	basePosition := f.nextPosition
-	for trun := range listBoxes(traf, "trun") {
-		if err := f.parseRun(&track, basePosition, trun); err != nil {
-			return err
+// attachData gives each sample of runs its bytes in data, the body of an mdat box at dataPosition.
+func attachData(runs []trackRun, data []byte, dataPosition int64) error {
+	totalSize := 0
+	for _, run := range runs {
+		for index := range run.samples {
+			sample := &run.samples[index]
+			offset, size := sample.position-dataPosition, int64(sample.size)
+			if totalSize += int(size); offset < 0 || offset > int64(len(data))-size || totalSize > len(data) {
+				return NewInputError("a sample of MP4 track %d, with %d bytes at offset %d, does not fit its mdat box of %d bytes", run.track.id, size, offset, len(data))
+			}
+			sample.data = data[offset : offset+size : offset+size]
 		}
-	}
-	r.tracks[index].nextTicks = track.nextTicks
-	return nil
-}
-
-func (f *fragment) parseRun(track *inputTrack, basePosition int64, trun []byte) error {
-	fields := fieldReader{rest: trun}
-	flags, count := fields.getUint32(), fields.getUint32()
-	if uint64(f.sampleCount)+uint64(count) > maxFragmentSampleCount {
-		return NewInputError("an MP4 fragment has more than %d samples: %s", maxFragmentSampleCount, fragmentHint)
-	}
-	f.sampleCount += int(count)
-	if flags&trunDataOffset != 0 {
-		f.nextPosition = basePosition + int64(int32(fields.getUint32()))
-	}
-	defaultFlags := fields.getOptionalUint32(flags, trunFirstFlags, track.defaultFlags)
-	for range count {
-		duration := int64(fields.getOptionalUint32(flags, trunDuration, track.defaultDuration))
-		size := int64(fields.getOptionalUint32(flags, trunSize, track.defaultSize))
-		sampleFlags := fields.getOptionalUint32(flags, trunFlags, defaultFlags)
-		compositionOffset := int64(int32(fields.getOptionalUint32(flags, trunCompositionOffset, 0)))
-		offset := f.nextPosition - f.dataPosition
-		f.totalSize += int(size)
-		if fields.truncated || offset < 0 || offset > int64(len(f.data))-size || f.totalSize > len(f.data) {
-			return NewInputError("a sample of MP4 track %d, with %d bytes at offset %d, does not fit its mdat box of %d bytes", track.id, size, offset, len(f.data))
-		}
-		if track.config != nil && size > 0 {
-			f.samples = append(f.samples, Sample{
-				Track:             int(track.id),
-				Config:            track.config,
-				DecodeTime:        convertFromTicks(track.nextTicks-track.editTicks, track.timescale),
-				CompositionOffset: convertFromTicks(compositionOffset, track.timescale),
-				Duration:          convertFromTicks(duration, track.timescale),
-				Keyframe:          track.config.Kind == Audio || sampleFlags&sampleIsNonSync == 0,
-				Data:              f.data[offset : offset+size : offset+size],
-			})
-		}
-		track.nextTicks += duration
-		f.nextPosition += size
-		defaultFlags = track.defaultFlags
 	}
 	return nil
 }

@@ -61,7 +61,8 @@ func TestReaderSaysWhatToChange(t *testing.T) {
 		"not fragmented": {replaceBox("mvex", "free"), "not fragmented: with ffmpeg"},
 		"no moof":        {replaceBox("moof", "free"), "outside a fragment: with ffmpeg"},
 		"MPEG-TS":        {bytes.Repeat([]byte{0x47, 0x40}, 94), "does not start with an MP4 ftyp box"},
-		"huge box":       {[]byte("\x00\x00\x00\x08ftyp\x7f\x00\x00\x00moov"), "limit 1048576"},
+		"huge box":       {[]byte("\x00\x00\x00\x08ftyp\x7f\x00\x00\x00free"), "limit 67108864"},
+		"huge moov":      {[]byte("\x00\x00\x00\x08ftyp\x7f\x00\x00\x00moov"), "not fragmented"},
 		"truncated":      {clip.File[:len(clip.File)-1], io.ErrUnexpectedEOF.Error()},
 	} {
 		if _, err := media.ReadAllSamples(test.input); err == nil || !strings.Contains(err.Error(), test.expected) {

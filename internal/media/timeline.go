@@ -8,103 +8,194 @@ const (
 	maxForwardStep = 1100 * time.Millisecond
 	// maxBackwardStep is the largest step back that counts as jitter instead of a jump.
 	maxBackwardStep = 200 * time.Millisecond
-	// maxTrackSkew is how far a track may lag the others and still share their clock.
-	maxTrackSkew = 10 * time.Second
-	// audioTolerance is how far audio timestamps may deviate from the count of
-	// PCM samples before the count yields. RTMP rounds timestamps to 1 ms.
-	audioTolerance = 50 * time.Millisecond
+	// maxFrameDuration is how long a picture may last while there is no audio to vouch for the time.
+	maxFrameDuration = 12 * time.Second
+	// stallTimeout is how far a track may lag, beyond its usual skew, before packaging continues without it.
+	stallTimeout = 2 * time.Second
+	// audioStallTimeout replaces it for audio once the skew is known. It is below what players buffer.
+	audioStallTimeout = 800 * time.Millisecond
+	// backlogLead is how far a resumed track may run ahead before its samples count as a backlog.
+	backlogLead = 400 * time.Millisecond
 	// maxCompositionOffset is above any real reordering delay.
 	maxCompositionOffset = 10 * time.Second
 
 	minFrameInterval     = 100 * time.Microsecond
-	defaultFrameInterval = time.Second / 30
+	defaultFrameInterval = 33_333 * time.Microsecond
 )
 
-// timeline maps the timestamps of an input's tracks to one continuous timeline
-// of whole microseconds, on which each track's decode times strictly increase.
+// timeline maps the timestamps of an input's tracks to one continuous timeline of whole microseconds.
 type timeline struct {
 	started bool
 	shift   time.Duration // established by the latest jump; the other tracks adopt it to stay in sync
-	latest  time.Duration // highest decode time of any track
+	kinds   [Audio + 1]kindClock
+	monitor skewMonitor
+}
+
+// kindClock is what the tracks of one Kind share.
+type kindClock struct {
+	started    bool
+	latest     time.Duration // highest decode time
+	interval   time.Duration // between its samples
+	correction time.Duration // added to every timestamp; see skewMonitor
 }
 
 // trackClock is one track's position on a timeline.
 type trackClock struct {
-	started  bool
-	shift    time.Duration
-	last     time.Duration // decode time of the latest sample
-	interval time.Duration // expected from last to the next sample
+	sampleCount int
+	shift       time.Duration
+	stamped     time.Duration // of the latest sample, by its timestamp
+	last        time.Duration // decode time of the latest sample; for video it strictly increases
+	interval    time.Duration // expected from last to the next sample
 
-	// Audio frames are contiguous from runStart.
-	runStart      time.Duration
-	runFrameCount int64
+	// Of the latest sample.
+	input, step, statedDuration, arrivalTime time.Duration
+
+	// A track that returns far behind the others has either stopped its clock or a backlog to deliver.
+	// It is moved to the present by provisionalShift, which is taken back if it runs ahead before provisionalUntil.
+	provisionalShift, provisionalUntil time.Duration
+	hasBacklog                         bool
 }
 
-// retime moves sample onto the timeline. It returns false for an audio frame that overlaps earlier ones.
-func (t *timeline) retime(clock *trackClock, sample *Sample) bool {
-	input := sample.DecodeTime
+func (t *timeline) getLatest() time.Duration {
+	return max(t.kinds[Video].latest, t.kinds[Audio].latest)
+}
+
+// getOppositePosition returns the decode time that a sample of kind has if it is in sync with the other Kind.
+func (t *timeline) getOppositePosition(kind Kind) time.Duration {
+	if kind == Video {
+		return t.kinds[Audio].latest + t.monitor.baseline
+	}
+	return t.kinds[Video].latest - t.monitor.baseline
+}
+
+// isStalled reports whether a track of kind that has reached horizon is too far behind to be waited for.
+func (t *timeline) isStalled(kind Kind, horizon time.Duration) bool {
+	timeout := stallTimeout
+	if kind == Audio && t.monitor.hasBaseline {
+		timeout = audioStallTimeout
+	}
+	return max(t.getOppositePosition(kind), t.kinds[kind].latest)-horizon > timeout
+}
+
+// retime moves sample onto the timeline, and reports whether its track's offset has changed.
+func (t *timeline) retime(clock *trackClock, sample *Sample) (moved bool) {
+	kind := sample.Config.Kind
+	own := &t.kinds[kind]
 	if !t.started {
-		t.started, t.shift = true, -input
+		t.started, t.shift = true, -sample.DecodeTime
 	}
-	earliest, expected := t.latest-maxTrackSkew, t.latest
-	if clock.started {
-		earliest, expected = clock.last-maxBackwardStep, max(clock.last+clock.interval, t.latest-maxForwardStep)
+	if clock.sampleCount == 0 {
+		clock.shift, clock.interval = t.shift, defaultFrameInterval
+	}
+	previousShift, input := clock.shift, sample.DecodeTime+own.correction
+	t.followJump(clock, sample, input)
+	if sample.Duration == 0 {
+		t.followLag(clock, kind, input)
+	}
+	stamped := (input + clock.shift).Round(time.Microsecond)
+	moved = clock.shift != previousShift
+	if sample.Duration == 0 {
+		t.correctSkew(t.monitor.addSample(kind, stamped))
+	}
+	clock.advance(sample, stamped)
+	own.started, own.latest, own.interval = true, max(own.latest, sample.DecodeTime), clock.interval
+	return moved
+}
+
+// correctSkew moves the lagging Kind forward, which discards no frame. If it can, it takes back an earlier
+// correction instead, so that an encoder whose delay alternates does not push the timeline ahead of real time.
+func (t *timeline) correctSkew(lagging Kind, correction time.Duration) {
+	if leading := &t.kinds[lagging.getOpposite()]; correction < maxBackwardStep && (leading.correction-correction).Abs() < skewTolerance/2 {
+		leading.correction -= correction
 	} else {
-		clock.shift = t.shift
+		t.kinds[lagging].correction += correction
 	}
-	isPlausible := func(shift time.Duration) bool {
-		return input+shift >= earliest && input+shift <= t.latest+maxForwardStep
-	}
-	if !isPlausible(clock.shift) {
-		if !isPlausible(t.shift) {
-			t.shift = expected - input
+}
+
+// followJump changes clock.shift if the timestamp input does not continue its track.
+func (t *timeline) followJump(clock *trackClock, sample *Sample, input time.Duration) {
+	kind := sample.Config.Kind
+	position := max(t.getOppositePosition(kind), t.kinds[kind].latest)
+	// An MP4 states how its tracks are aligned, so one may start well before another that was read first.
+	earliest, latest := position-maxFrameDuration, position+stallTimeout
+	if clock.sampleCount > 0 {
+		// The order of an MP4's samples is no evidence of time, so its track continues where it ended unless it had stalled.
+		expected := clock.stamped + clock.interval
+		earliest, latest = clock.stamped-maxBackwardStep, max(position, expected)+maxForwardStep
+		if position-expected < skewTolerance || sample.Duration > 0 && position-expected < stallTimeout {
+			position = expected
 		}
-		clock.shift = t.shift
+		if kind == Video && t.isLongFrame(clock, sample) {
+			return
+		}
 	}
-	sample.DecodeTime = (input + clock.shift).Round(time.Microsecond)
-	if sample.Config.Kind == Video {
-		clock.advanceVideo(sample)
-	} else if !clock.advanceAudio(sample) {
-		return false
+	isPlausible := func(shift time.Duration) bool { return input+shift >= earliest && input+shift <= latest }
+	ownError, sharedError := (input + clock.shift - position).Abs(), (input + t.shift - position).Abs()
+	switch {
+	case isPlausible(clock.shift) && (ownError <= maxBackwardStep || ownError <= sharedError+maxBackwardStep):
+		return
+	case isPlausible(t.shift):
+	case isPlausible(clock.shift):
+		return
+	default:
+		t.shift = position - input
 	}
-	clock.started, clock.last = true, sample.DecodeTime
-	t.latest = max(t.latest, sample.DecodeTime)
-	return true
+	clock.shift, clock.provisionalShift = t.shift, 0
 }
 
-func (c *trackClock) advanceVideo(sample *Sample) {
-	sample.CompositionOffset = min(max(sample.CompositionOffset, -maxCompositionOffset), maxCompositionOffset)
-	// The last frame before a jump states the jump as its duration.
-	if sample.Duration = sample.Duration.Round(time.Microsecond); sample.Duration < minFrameInterval || sample.Duration > maxForwardStep {
-		sample.Duration = 0
+// isLongFrame reports whether the time since the last picture of silent video has really passed.
+func (t *timeline) isLongFrame(clock *trackClock, sample *Sample) bool {
+	step, audio := sample.DecodeTime-clock.input, &t.kinds[Audio]
+	if step <= maxForwardStep || step > maxFrameDuration || audio.started && clock.last-audio.latest < maxForwardStep {
+		return false
 	}
-	c.interval = defaultFrameInterval
-	if c.started {
-		sample.DecodeTime = max(sample.DecodeTime, c.last+minFrameInterval)
-		c.interval = min(sample.DecodeTime-c.last, maxForwardStep)
+	return clock.sampleCount == 1 || max(clock.statedDuration, sample.ArrivalTime-clock.arrivalTime) > step/2
+}
+
+// followLag moves a track that is too far behind to the present, and back again if it then catches up.
+func (t *timeline) followLag(clock *trackClock, kind Kind, input time.Duration) {
+	opposite := &t.kinds[kind.getOpposite()]
+	if !opposite.started {
+		return
 	}
-	if sample.Duration > 0 {
-		c.interval = sample.Duration
+	lead := input + clock.shift - t.getOppositePosition(kind)
+	switch {
+	case lead < 0 && t.isStalled(kind, input+clock.shift):
+		clock.shift -= lead
+		clock.provisionalShift, clock.provisionalUntil, clock.hasBacklog = -lead, opposite.latest+stallTimeout, false
+	case clock.provisionalShift == 0 || opposite.latest > clock.provisionalUntil:
+	case lead > opposite.interval+backlogLead || clock.hasBacklog && lead > opposite.interval:
+		taken := min(lead, clock.provisionalShift)
+		clock.shift, clock.provisionalShift, clock.hasBacklog = clock.shift-taken, clock.provisionalShift-taken, true
 	}
 }
 
-func (c *trackClock) advanceAudio(sample *Sample) bool {
-	getRunEnd := func() time.Duration {
-		ticks := c.runFrameCount * int64(sample.Config.FrameLength)
-		return c.runStart + convertFromTicks(ticks, sample.Config.getTimescale()).Round(time.Microsecond)
+// advance sets the times of sample, whose timestamp is stamped on the timeline.
+func (c *trackClock) advance(sample *Sample, stamped time.Duration) {
+	step := sample.DecodeTime - c.input
+	c.input, c.statedDuration, c.arrivalTime = sample.DecodeTime, sample.Duration, sample.ArrivalTime
+	sample.DecodeTime = stamped
+	if sample.Config.Kind == Audio {
+		c.interval = sample.Config.GetAudioDuration(1)
+	} else {
+		sample.CompositionOffset = min(max(sample.CompositionOffset, -maxCompositionOffset), maxCompositionOffset)
+		if c.sampleCount > 0 {
+			sample.DecodeTime = max(stamped, c.last+minFrameInterval)
+		}
+		// One long step is a pause; two in a row are the frame rate.
+		if c.sampleCount > 0 && step >= minFrameInterval && step <= maxFrameDuration {
+			if c.step == 0 {
+				c.step = step
+			}
+			c.interval, c.step = min(step, c.step).Round(time.Microsecond), step
+		}
+		// The last frame before a jump states the jump as its duration.
+		if sample.Duration = sample.Duration.Round(time.Microsecond); sample.Duration < minFrameInterval || sample.Duration > maxForwardStep {
+			sample.Duration = 0
+		} else {
+			c.interval = sample.Duration
+		}
 	}
-	next := c.last + c.interval
-	switch deviation := sample.DecodeTime - next; {
-	case !c.started || deviation > audioTolerance:
-		c.runStart, c.runFrameCount = sample.DecodeTime, 0
-	case deviation < -audioTolerance:
-		return false
-	case getRunEnd() != next: // the sample rate has changed
-		c.runStart, c.runFrameCount = next, 0
-	}
-	sample.DecodeTime = getRunEnd()
-	c.runFrameCount++
-	c.interval = getRunEnd() - sample.DecodeTime
-	sample.Duration, sample.CompositionOffset, sample.Keyframe = c.interval, 0, true
-	return true
+	c.stamped, c.last = stamped, sample.DecodeTime
+	c.sampleCount++
 }

@@ -5,11 +5,12 @@ import (
 	"time"
 )
 
-// track is the packager's state for one input track.
+// track is the packager's state for one output track.
 type track struct {
-	id    int
-	kind  Kind
-	clock trackClock
+	kind     Kind
+	id       int
+	hasInput bool // id is that of an input track
+	clock    trackClock
 
 	// horizon is the time before which no further sample will start. It also
 	// advances with frames that are dropped because their keyframe is missing.
@@ -18,26 +19,40 @@ type track struct {
 	run     []Sample // the samples of the chunk being built
 
 	inputConfig  *Config // of the latest sample, as the source gave it
-	frameConfig  *Config // of the latest keyframe, with in-band parameter sets applied; nil until there is one
 	layoutConfig *Config // in the current layout; nil if the track is not part of it
+
+	// The other fields are for video.
+	assembler   assembler
+	frameConfig *Config // of the latest keyframe, with in-band parameter sets applied; nil until there is one
 	// inBandConfig is the latest that a packaged keyframe carried. ffmpeg ignores every
 	// initialization segment of an HLS stream but the first, so it needs a change in band.
 	inBandConfig *Config
+	// entryTime is the presentation time of the keyframe at which decoding began, until a later picture follows it.
+	// The pictures of an open group that are shown before it refer to the previous group.
+	entryTime     time.Duration
+	isEntering    bool
+	hasDropped    bool // a picture, before the first keyframe
+	acceptsSlices bool // the last picture was queued
 }
 
-// applyConfig sets sample.Config to the configuration that decodes it. It
-// returns false for a frame that cannot be decoded because no keyframe precedes it.
+// applyConfig sets the Config of a picture to the one that decodes it. It
+// returns false for a picture that cannot be decoded because a reference is missing.
 func (t *track) applyConfig(sample *Sample) (decodable bool, err error) {
 	if !sample.Config.IsEqual(t.inputConfig) {
 		t.inputConfig, t.frameConfig = sample.Config, nil
 	}
-	if sample.Keyframe && t.frameConfig == nil {
-		t.frameConfig = sample.Config
-	}
-	if sample.Keyframe && t.kind == Video {
+	switch presentationTime := sample.DecodeTime + sample.CompositionOffset; {
+	case sample.Keyframe:
+		if t.isEntering = t.frameConfig == nil; t.isEntering {
+			t.frameConfig, t.entryTime = sample.Config, presentationTime
+		}
 		if t.frameConfig, err = applyParameterSets(t.frameConfig, sample.Data); err != nil {
 			return false, err
 		}
+	case t.isEntering && presentationTime < t.entryTime:
+		return false, nil
+	default:
+		t.isEntering = false
 	}
 	sample.Config = t.frameConfig
 	return t.frameConfig != nil, nil
@@ -67,12 +82,7 @@ func (t *track) takeRun(end time.Duration, stalled bool) {
 	t.queue = slices.Delete(t.queue, 0, count)
 }
 
-// dropBefore discards the queued samples that start before limit, and returns their size.
-func (t *track) dropBefore(limit time.Duration) (size int) {
-	count := 0
-	for ; count < len(t.queue) && t.queue[count].DecodeTime < limit; count++ {
-		size += len(t.queue[count].Data)
-	}
-	t.queue = slices.Delete(t.queue, 0, count)
-	return size
+// dropBefore discards the queued samples that start before limit.
+func (t *track) dropBefore(limit time.Duration) {
+	t.queue = slices.DeleteFunc(t.queue, func(sample Sample) bool { return sample.DecodeTime < limit })
 }

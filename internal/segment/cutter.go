@@ -8,11 +8,11 @@ import (
 	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
-// A segment ends with the first chunk that reaches fullDuration, or that
-// reaches keyframeCutDuration and is followed by a keyframe.
+// A segment ends with the first chunk that reaches FullDuration, or that
+// reaches KeyframeCutDuration and is followed by a keyframe.
 const (
-	fullDuration        = 990 * time.Millisecond
-	keyframeCutDuration = 500 * time.Millisecond
+	FullDuration        = 990 * time.Millisecond
+	KeyframeCutDuration = 500 * time.Millisecond
 
 	// MaxChunkDuration bounds the media time of one chunk.
 	MaxChunkDuration = 10 * time.Second
@@ -35,14 +35,14 @@ type Chunk struct {
 	Duration       time.Duration // whole microseconds
 	Keyframe       bool          // every rendition starts with a keyframe
 	BeforeKeyframe bool          // the next chunk starts with a keyframe, or the broadcast ends here
-	Last           bool          // the broadcast or its timeline ends here: cut regardless of duration
+	Last           bool          // cut here regardless of duration
 	Parts          [][]byte      // one per rendition
 }
 
 // EndsSegment is the cutting rule. It depends on the chunk alone.
 func (c *Chunk) EndsSegment() bool {
 	end := c.Offset + c.Duration
-	return c.Last || end >= fullDuration || c.BeforeKeyframe && end >= keyframeCutDuration
+	return c.Last || end >= FullDuration || c.BeforeKeyframe && end >= KeyframeCutDuration
 }
 
 // GetNextPosition returns the Anchor and Offset of the chunk that follows c.
@@ -61,8 +61,8 @@ func (c *Chunk) Validate(renditionCount int) error {
 		return fmt.Errorf("chunk of segment %d has %d parts, expected one for each of %d renditions", c.Anchor.Index, len(c.Parts), renditionCount)
 	case c.Duration <= 0 || c.Duration > MaxChunkDuration:
 		return fmt.Errorf("chunk of segment %d has duration %v, expected above 0 and at most %v", c.Anchor.Index, c.Duration, MaxChunkDuration)
-	case c.Offset < 0 || c.Offset >= fullDuration:
-		return fmt.Errorf("chunk of segment %d has offset %v, expected below %v", c.Anchor.Index, c.Offset, fullDuration)
+	case c.Offset < 0 || c.Offset >= FullDuration:
+		return fmt.Errorf("chunk of segment %d has offset %v, expected below %v", c.Anchor.Index, c.Offset, FullDuration)
 	}
 	return nil
 }
@@ -148,7 +148,7 @@ func (c *Cutter) startSegment(previous int, sequence Sequence, chunk *Chunk) int
 		c.removeOpen(0)
 	}
 	prefixes := make(PrefixSet, len(chunk.Parts))
-	partCount := min(int(fullDuration/chunk.Duration)+1, MaxPartCount)
+	partCount := min(int(FullDuration/chunk.Duration)+1, MaxPartCount)
 	for index := range prefixes {
 		prefixes[index] = Prefix{Boundaries: make([]Boundary, 0, partCount), Segment: Segment{
 			Sequence: sequence, Rendition: uint8(index), Independent: chunk.Keyframe, CaptureTime: chunk.Anchor.CaptureTime,

@@ -7,8 +7,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
-// MaxPartCount bounds the parts of one segment: all but the last end before fullDuration.
-const MaxPartCount = int(fullDuration/timing.MinPartDuration) + 1
+// MaxPartCount bounds the parts of one segment: all but the last end before FullDuration.
+const MaxPartCount = int(FullDuration/timing.MinPartDuration) + 1
 
 // NominalPartRate is the number of parts per second for which capacity is reserved.
 const NominalPartRate = 10

@@ -77,7 +77,7 @@ func (c *MediaClock) Charge(chunk *segment.Chunk, now time.Time) (isLive bool, e
 	}
 	duration := max(chunk.Duration, minChargedChunk)
 	if chunk.Last {
-		duration = max(duration, minChargedSegment)
+		duration = max(duration, minChargedSegment-chunk.Offset)
 	}
 	c.lead += duration
 	if c.burst > IngestMaxLead {

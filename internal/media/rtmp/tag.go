@@ -31,6 +31,9 @@ const (
 	multitrackManyCodecs = 2
 )
 
+// maxDroppedAudioCount is about 5 s of audio.
+const maxDroppedAudioCount = 250
+
 var (
 	errTruncatedTag  = media.NewInputError("an RTMP audio or video message is truncated")
 	legacyVideoNames = map[byte]string{2: "Sorenson H.263", 4: "VP6", 12: "HEVC"}
@@ -55,6 +58,9 @@ type demultiplexer struct {
 	configs  map[trackKey]*media.Config
 	metadata amf0.Object
 	samples  []media.Sample // output
+	// parameterSets are the NAL units that a video track has sent before it had a configuration.
+	parameterSets     map[trackKey][]byte
+	droppedAudioCount int
 
 	lastTimestamp uint32
 	decodeTime    time.Duration // lastTimestamp without its wraps
@@ -161,9 +167,64 @@ func (d *demultiplexer) addPacket(p packet) error {
 	case p.packetType != packetCodedFrames && p.packetType != packetCodedFramesX:
 		return nil
 	}
-	if sample.Config != nil && len(sample.Data) > 0 {
+	switch {
+	case len(sample.Data) == 0:
+		return nil
+	case p.kind == media.Audio:
+		return d.addAudio(p, sample)
+	}
+	return d.addVideo(p, sample)
+}
+
+// addAudio takes one raw AAC frame, or any number with ADTS headers, which override the sequence header's sample rate and channels.
+func (d *demultiplexer) addAudio(p packet, sample media.Sample) error {
+	for rest, frameCount := sample.Data, int64(0); len(rest) > 0; frameCount++ {
+		record, frame, next, err := media.SplitADTS(rest)
+		switch {
+		case err != nil:
+			return err
+		case frame == nil && frameCount > 0:
+			return nil // padding
+		case frame == nil:
+			frame, next = rest, nil
+		case sample.Config == nil || !sample.Config.MatchesADTS(record):
+			if err := d.setConfig(packet{trackKey: p.trackKey, body: record[:]}); err != nil {
+				return err
+			}
+		}
+		if sample.Config = d.configs[p.trackKey]; sample.Config == nil {
+			return d.dropAudio()
+		}
+		sample.Data, sample.DecodeTime, rest = frame, d.decodeTime+sample.Config.GetAudioDuration(frameCount), next
 		d.samples = append(d.samples, sample)
 	}
+	return nil
+}
+
+// dropAudio accounts for a frame that nothing describes. A sequence header may still follow the first few.
+func (d *demultiplexer) dropAudio() error {
+	if d.droppedAudioCount++; d.droppedAudioCount > maxDroppedAudioCount {
+		return media.NewInputError("%d AAC frames arrived with neither a sequence header nor ADTS headers: with ffmpeg, add -flags +global_header", d.droppedAudioCount)
+	}
+	return nil
+}
+
+// addVideo takes NAL units. Without a sequence header, the parameter sets among them make the configuration.
+func (d *demultiplexer) addVideo(p packet, sample media.Sample) error {
+	if sample.Data = media.ConvertAnnexB(sample.Data); sample.Config == nil {
+		if d.parameterSets == nil {
+			d.parameterSets = map[trackKey][]byte{}
+		}
+		record, pending := media.CollectParameterSets(d.parameterSets[p.trackKey], sample.Data)
+		if d.parameterSets[p.trackKey] = pending; record == nil {
+			return nil
+		}
+		if err := d.setConfig(packet{trackKey: p.trackKey, body: record}); err != nil {
+			return err
+		}
+		sample.Config = d.configs[p.trackKey]
+	}
+	d.samples = append(d.samples, sample)
 	return nil
 }
 
@@ -172,16 +233,7 @@ func (d *demultiplexer) setConfig(p packet) error {
 	if p.kind == media.Audio {
 		parseConfig, prefix = media.ParseAudioConfig, "audio"
 	}
-	properties := d.metadata
-	if p.id != 0 {
-		properties = getObject(getObject(d.metadata, prefix+"TrackIdInfoMap"), strconv.Itoa(p.id))
-	}
-	// The specification says kbit/s; ffmpeg divides by 1024.
-	var bitrate uint64
-	if rate, _ := properties.GetFloat64(prefix + "datarate"); rate > 0 && rate < 1e9 {
-		bitrate = uint64(rate * 1000)
-	}
-	config, err := parseConfig(p.body, bitrate)
+	config, err := parseConfig(p.body, d.getBitrate(prefix, p.id))
 	if err != nil {
 		return err
 	}
@@ -193,6 +245,22 @@ func (d *demultiplexer) setConfig(p packet) error {
 	return nil
 }
 
+// getProperties returns the metadata of a track. prefix is "audio" or "video".
+func (d *demultiplexer) getProperties(prefix string, trackID int) amf0.Object {
+	if trackID == 0 {
+		return d.metadata
+	}
+	return getObject(getObject(d.metadata, prefix+"TrackIdInfoMap"), strconv.Itoa(trackID))
+}
+
+func (d *demultiplexer) getBitrate(prefix string, trackID int) uint64 {
+	// The specification says kbit/s; ffmpeg divides by 1024.
+	if rate, _ := d.getProperties(prefix, trackID).GetFloat64(prefix + "datarate"); rate > 0 && rate < 1e9 {
+		return uint64(rate * 1000)
+	}
+	return 0
+}
+
 // setMetadata keeps the properties of an onMetaData message. Metadata is only a hint, so errors are ignored.
 func (d *demultiplexer) setMetadata(body []byte) {
 	if len(body) > maxCommandSize {
@@ -201,6 +269,23 @@ func (d *demultiplexer) setMetadata(body []byte) {
 	values, _ := amf0.Unmarshal(body)
 	if count := len(values); count >= 2 && values[count-2] == "onMetaData" {
 		d.metadata = convertToObject(values[count-1])
+		d.announceAudio()
+	}
+}
+
+// announceAudio passes on what the metadata says of an audio track that has not started, so that the silence before it has its format.
+func (d *demultiplexer) announceAudio() {
+	sampleRate, _ := d.metadata.GetFloat64("audiosamplerate")
+	if !(sampleRate >= 8000 && sampleRate <= 96_000) || d.configs[trackKey{kind: media.Audio}] != nil {
+		return
+	}
+	channelCount := 2
+	stereo, _ := d.metadata.Get("stereo")
+	if channels, _ := d.metadata.GetFloat64("audiochannels"); stereo == false || channels == 1 {
+		channelCount = 1
+	}
+	if config, err := media.NewAudioConfig(int(sampleRate), channelCount, d.getBitrate("audio", 0)); err == nil {
+		d.samples = append(d.samples, media.Sample{Config: config})
 	}
 }
 

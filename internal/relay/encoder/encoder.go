@@ -67,20 +67,26 @@ func publishThrough(ctx context.Context, source media.Source, options Options, o
 	cancelOpen()
 	finishContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), options.FinishTimeout)
 	defer cancel()
-	if finishErr := b.finish(finishContext, ended); ended {
+	switch finishErr := b.finish(finishContext, ended); {
+	case !ended:
+		return err
+	case b.discontinuityNumber == 0: // no epoch was ever open
+		return cmp.Or(finishErr, fmt.Errorf("nothing was published: stopped before a relay of %v admitted the broadcast: %w", options.Publisher.Entries, err))
+	default:
 		return finishErr
 	}
-	return err
 }
 
 // readSource returns the error that ended the input or the broadcast.
 func (b *broadcaster) readSource(ctx context.Context, source media.Source) error {
 	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now())}
-	lastOutput := time.Now()
+	start := time.Now()
+	lastOutput := start
 	for {
 		var chunks []media.Chunk
 		sample, err := source.ReadSample()
 		if err == nil {
+			sample.ArrivalTime = time.Since(start)
 			chunks, err = packager.Add(sample)
 		}
 		if err == nil && len(chunks) == 0 && time.Since(lastOutput) > keyframeTimeout {

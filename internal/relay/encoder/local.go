@@ -1,6 +1,7 @@
 package encoder
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,7 @@ func PublishClip(ctx context.Context, options Options) error {
 	return Publish(ctx, source, options)
 }
 
-// PublishFile publishes the fragmented MP4 at path: a regular file in real time, and a named pipe as it arrives.
+// PublishFile publishes the MP4 at path; see PublishPipe.
 func PublishFile(ctx context.Context, path string, options Options) error {
 	file, err := os.Open(path)
 	if err != nil {
@@ -38,11 +39,14 @@ func PublishFile(ctx context.Context, path string, options Options) error {
 	return nil
 }
 
-// PublishPipe publishes fragmented MP4 from input. A read of input may still be blocked when it returns.
+// PublishPipe publishes MP4 from input: a regular file in real time, and fragments from anything else as they arrive.
+// Input that is neither is first copied to a temporary file. A read of input may still be blocked when it returns.
 func PublishPipe(ctx context.Context, input io.Reader, options Options) error {
 	if file, ok := input.(*os.File); ok {
-		info, err := file.Stat()
-		options.Recorded = err == nil && info.Mode().IsRegular()
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			options.Recorded = true
+			return Publish(ctx, media.NewFileReader(file, info.Size()), options)
+		}
 	}
 	// A read of standard input cannot be interrupted; a read of this pipe can.
 	reader, writer := io.Pipe()
@@ -52,7 +56,28 @@ func PublishPipe(ctx context.Context, input io.Reader, options Options) error {
 		_, err := io.Copy(writer, input)
 		writer.CloseWithError(err)
 	}()
-	return Publish(ctx, media.NewReader(reader), options)
+	// The first sample needs only the boxes up to moov, which tell whether the input is fragmented.
+	var head bytes.Buffer
+	_, err := media.NewReader(io.TeeReader(reader, &head)).ReadSample()
+	whole := io.MultiReader(&head, reader)
+	if err == media.ErrNotFragmented {
+		return publishCopy(ctx, whole, options)
+	}
+	return Publish(ctx, media.NewReader(whole), options)
+}
+
+// publishCopy publishes input from a temporary file.
+func publishCopy(ctx context.Context, input io.Reader, options Options) error {
+	file, err := os.CreateTemp("", "vokalo-input-*.mp4")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	if _, err := io.Copy(file, input); err != nil {
+		return fmt.Errorf("copy the unfragmented MP4 to a temporary file: %w", err)
+	}
+	return PublishPipe(ctx, file, options)
 }
 
 // PublishLocalRTMP publishes each encoder that connects to address, until ctx ends

@@ -1,0 +1,116 @@
+package media
+
+import (
+	"slices"
+	"sort"
+	"time"
+)
+
+const (
+	maxEditCount = 4096
+	// hiddenSpeed is how much faster than real time the pictures pass that an edit needs as references but does not show.
+	hiddenSpeed = 200
+)
+
+// edit shows a track's media from mediaTime at start on the movie's timeline (ISO/IEC 14496-12, 8.6.6).
+type edit struct {
+	start, mediaTime time.Duration
+	duration         time.Duration // 0 for the rest of the track
+}
+
+// parseEditList returns the edits that are not empty, or one that changes nothing. An empty edit delays those after it.
+func parseEditList(elst []byte, movieTimescale, mediaTimescale int64) (edits []edit) {
+	fields := fieldReader{rest: elst}
+	size := fields.getTimeFieldSize()
+	var start time.Duration
+	for range min(fields.getUint32(), maxEditCount) {
+		ticks, mediaTicks := fields.getUint(size), fields.getUint(size)
+		if fields.getBytes(4); fields.truncated || movieTimescale == 0 {
+			break
+		}
+		duration := max(convertFromTicks(int64(ticks), movieTimescale), 0)
+		if isEmpty := mediaTicks>>(8*size-1) != 0; !isEmpty {
+			edits = append(edits, edit{start: start, mediaTime: convertFromTicks(int64(mediaTicks), mediaTimescale), duration: duration})
+		}
+		start += duration
+	}
+	if edits == nil {
+		return []edit{{start: start}}
+	}
+	return edits
+}
+
+// shiftSamples moves samples to the movie's timeline, in place.
+func (e edit) shiftSamples(samples []storedSample) []storedSample {
+	for index := range samples {
+		samples[index].decodeTime += e.start - e.mediaTime
+	}
+	return samples
+}
+
+// applyEditList returns what edits show of a whole track, on the movie's timeline, or an error if that is more than limit samples.
+func applyEditList(edits []edit, samples []storedSample, limit int) (edited []storedSample, err error) {
+	for index, e := range edits {
+		selected := e.selectSamples(samples, index == 0)
+		if len(edited)+len(selected) > limit {
+			return nil, NewInputError("the MP4's edit list shows more than %d samples", limit)
+		}
+		if len(edits) > 1 {
+			selected = slices.Clone(selected)
+		}
+		if e.compressHidden(e.shiftSamples(selected)); edited == nil {
+			edited = selected
+		} else {
+			edited = append(edited, selected...)
+		}
+	}
+	return edited, nil
+}
+
+// selectSamples returns the samples that e shows and those that they depend on.
+func (e edit) selectSamples(samples []storedSample, isFirst bool) []storedSample {
+	if len(samples) == 0 {
+		return nil
+	}
+	findDecodeTime := func(limit time.Duration) int {
+		return sort.Search(len(samples), func(index int) bool { return samples[index].decodeTime >= limit })
+	}
+	start, end := findDecodeTime(e.mediaTime), len(samples)
+	// Muxers round an edit's duration to the movie's timescale, or leave the last frame out of it.
+	if limit := e.mediaTime + e.duration; e.duration > 0 && limit+audioGapTolerance < samples[end-1].decodeTime {
+		end = findDecodeTime(limit)
+		for end > start && samples[end-1].decodeTime+samples[end-1].compositionOffset >= limit {
+			end--
+		}
+	}
+	switch {
+	case samples[0].config.Kind == Video:
+		start = min(start, len(samples)-1)
+		for start > 0 && !(samples[start].isKeyframe && samples[start].decodeTime+samples[start].compositionOffset <= e.mediaTime) {
+			start--
+		}
+	case isFirst:
+		start = findDecodeTime(e.mediaTime - audioPreroll) // the encoder's priming
+	}
+	return samples[start:max(start, end)]
+}
+
+// compressHidden shortens the pictures that are decoded before the first that e shows. A player cannot be told to hide them.
+func (e edit) compressHidden(samples []storedSample) {
+	count := slices.IndexFunc(samples, func(sample storedSample) bool {
+		return sample.decodeTime+sample.compositionOffset+sample.duration > e.start
+	})
+	if count <= 0 || samples[0].config.Kind != Video {
+		return
+	}
+	pivot := samples[count].decodeTime
+	compress := func(value time.Duration) time.Duration {
+		return value + max(pivot-value, 0)/hiddenSpeed*(hiddenSpeed-1)
+	}
+	for index := range samples[:count] {
+		sample := &samples[index]
+		decodeTime := compress(sample.decodeTime)
+		sample.compositionOffset = compress(sample.decodeTime+sample.compositionOffset) - decodeTime
+		sample.decodeTime, sample.duration = decodeTime, sample.duration/hiddenSpeed
+	}
+}

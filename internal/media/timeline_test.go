@@ -1,0 +1,213 @@
+package media_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/vokalo-live/vokalo/internal/media"
+)
+
+// capture is an input whose DecodeTime is the true time of each frame.
+type capture struct{ video, audio []media.Sample }
+
+func newCapture(t testingT, fps float64, sampleRate int, duration time.Duration) capture {
+	c := capture{generateVideo(newVideoConfig(t, sps180p), 0, fps, 1, duration), generateAudioAtRate(t, sampleRate, duration)}
+	markKeyframes(c.video, max(int(fps), 1), nil, false)
+	return c
+}
+
+// send returns the frames in order of arrival. disturb may change a frame's DecodeTime, and its ArrivalTime, which is negative for a lost frame.
+func (c capture) send(disturb func(*media.Sample)) []media.Sample {
+	samples := interleaveTracks(c.video, c.audio)
+	for index := range samples {
+		samples[index].ArrivalTime = samples[index].DecodeTime
+		disturb(&samples[index])
+	}
+	samples = slices.DeleteFunc(samples, func(sample media.Sample) bool { return sample.ArrivalTime < 0 })
+	slices.SortStableFunc(samples, func(a, b media.Sample) int { return int(a.ArrivalTime - b.ArrivalTime) })
+	return samples
+}
+
+// checkSync requires the last frames of both tracks, in sync within tolerance, and audio without holes. It returns the frames that were not generated.
+func (c capture) checkSync(t testingT, segments []packagedSegment, tolerance time.Duration) (video, audio []media.Sample) {
+	t.Helper()
+	allAudio := readTrack(t, segments, 0, media.Audio)
+	checkContiguous(t, allAudio, segments, 300*time.Millisecond)
+	video, audio = removeGenerated(readTrack(t, segments, 0, media.Video)), removeGenerated(allAudio)
+	getDelay := func(actual, captured []media.Sample) time.Duration {
+		last := actual[len(actual)-1]
+		if serial := getSerial(last.Data); serial != len(captured)-1 {
+			t.Fatalf("the last frame is number %d, expected %d", serial, len(captured)-1)
+		}
+		return last.DecodeTime - captured[len(captured)-1].DecodeTime
+	}
+	if delay := getDelay(audio, c.audio) - getDelay(video, c.video); delay.Abs() > tolerance {
+		t.Fatalf("audio plays %v after its video, limit %v", delay, tolerance)
+	}
+	return video, audio
+}
+
+func TestTracksAreInSyncAfterAnyFaultOfAClock(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := newCapture(t, rapid.SampledFrom([]float64{15, 25, 30, 60}).Draw(t, "fps"), rapid.SampledFrom([]int{22050, 44100, 48000}).Draw(t, "sampleRate"), 24*time.Second)
+		kinds := rapid.SampledFrom([][]media.Kind{{media.Audio}, {media.Video}, {media.Audio, media.Video}}).Draw(t, "kinds")
+		fault := rapid.SampledFrom([]string{"jump forward", "jump back", "reset", "pause", "pause of the clock", "backlog"}).Draw(t, "fault")
+		start := time.Duration(rapid.IntRange(4000, 7000).Draw(t, "startMillis")) * time.Millisecond
+		length := time.Duration(rapid.OneOf(rapid.IntRange(1, 1500), rapid.IntRange(1500, 8000)).Draw(t, "lengthMillis")) * time.Millisecond
+		videoLatency := time.Duration(rapid.SampledFrom([]int{0, 150, 700, -200}).Draw(t, "videoLatencyMillis")) * time.Millisecond
+		input := c.send(func(sample *media.Sample) {
+			if slices.Contains(kinds, sample.Config.Kind) && sample.DecodeTime >= start {
+				switch isDuring := sample.DecodeTime < start+length; {
+				case fault == "jump forward":
+					sample.DecodeTime += length
+				case fault == "reset":
+					sample.DecodeTime -= start
+				case fault == "backlog":
+					sample.ArrivalTime = max(sample.ArrivalTime, start+length)
+				case isDuring && fault != "jump back":
+					sample.ArrivalTime = -time.Hour
+				case fault != "pause":
+					sample.DecodeTime -= length
+				}
+			}
+			if sample.ArrivalTime += time.Second; sample.Config.Kind == media.Video {
+				sample.ArrivalTime += videoLatency
+			}
+		})
+		video, _ := c.checkSync(t, packageSamples(t, input), 110*time.Millisecond)
+		if sentCount := len(slices.DeleteFunc(input, func(sample media.Sample) bool { return sample.Config.Kind != media.Video })); len(video) != sentCount {
+			t.Fatalf("got %d pictures, expected %d", len(video), sentCount)
+		}
+	})
+}
+
+func TestAlternatingEncoderDelayDoesNotAdvanceTheTimeline(t *testing.T) {
+	c := newCapture(t, 30, 48000, 126*time.Second)
+	video, _ := c.checkSync(t, packageSamples(t, c.send(func(sample *media.Sample) {
+		if sample.Config.Kind == media.Video && sample.DecodeTime/(6*time.Second)%2 == 1 {
+			sample.ArrivalTime += 130 * time.Millisecond
+		}
+	})), 70*time.Millisecond)
+	if lead := video[len(video)-1].DecodeTime - c.video[len(video)-1].DecodeTime; lead.Abs() > 150*time.Millisecond {
+		t.Errorf("the timeline has moved by %v", lead)
+	}
+}
+
+func TestJumpOfBothTracksIsRemoved(t *testing.T) {
+	for _, jump := range []time.Duration{time.Hour, 3 * time.Second, -2 * time.Second, -(1 << 32) * time.Millisecond} {
+		c := newCapture(t, 30, 44100, 8*time.Second)
+		video, audio := c.checkSync(t, packageSamples(t, c.send(func(sample *media.Sample) {
+			if sample.DecodeTime > 4*time.Second {
+				sample.DecodeTime += jump
+			}
+		})), 2*time.Millisecond)
+		checkTrack(t, video, c.video)
+		checkTrack(t, audio, c.audio)
+		if drift := video[len(video)-1].DecodeTime - c.video[len(video)-1].DecodeTime; drift.Abs() > 5*time.Millisecond {
+			t.Errorf("after a jump of %v, video has moved by %v", jump, drift)
+		}
+	}
+}
+
+func TestAudioStampedAtReadTimeLosesNothing(t *testing.T) {
+	for _, batchSize := range []int{2, 4, 8, 16} {
+		c := newCapture(t, 30, 32000, 16384*time.Millisecond)
+		segments := packageSamples(t, c.send(func(sample *media.Sample) {
+			if serial := getSerial(sample.Data); sample.Config.Kind == media.Audio {
+				sample.ArrivalTime = c.audio[serial/batchSize*batchSize+batchSize-1].DecodeTime
+				sample.DecodeTime = sample.ArrivalTime + time.Duration(serial%batchSize)*time.Millisecond
+			}
+		}))
+		checkTrack(t, removeGenerated(readTrack(t, segments, 0, media.Audio)), c.audio)
+	}
+}
+
+func TestAudioFollowsItsTimestampsWhenItsSampleClockDrifts(t *testing.T) {
+	for _, ratio := range []float64{0.997, 1.003} {
+		c := newCapture(t, 30, 48000, 120*time.Second)
+		for index := range c.audio {
+			c.audio[index].DecodeTime = time.Duration(float64(c.audio[index].DecodeTime) * ratio)
+		}
+		c.video = c.video[:len(c.video)-15]
+		c.checkSync(t, packageSamples(t, c.send(func(*media.Sample) {})), 75*time.Millisecond)
+	}
+}
+
+func TestSilentVideoKeepsItsDuration(t *testing.T) {
+	config := newVideoConfig(t, sps180p)
+	paused := slices.DeleteFunc(generateVideo(config, 0, 30, 1000, 14*time.Second), func(sample media.Sample) bool {
+		return sample.DecodeTime > 3*time.Second && sample.DecodeTime < 8*time.Second
+	})
+	for index := range paused {
+		paused[index].ArrivalTime = paused[index].DecodeTime
+	}
+	for name, video := range map[string][]media.Sample{"0.5 frames/s": generateVideo(config, 0, 0.5, 3, 14*time.Second), "still picture": paused} {
+		segments := packageSamples(t, video)
+		actual := readTrack(t, segments, 0, media.Video)
+		checkTrack(t, actual, video)
+		checkContiguous(t, readTrack(t, segments, 0, media.Audio), segments, 0)
+		if last := actual[len(actual)-1]; (last.DecodeTime + last.Duration - 14*time.Second).Abs() > 2*time.Millisecond {
+			t.Errorf("%s: the video ends at %v, expected 14 s", name, last.DecodeTime+last.Duration)
+		}
+	}
+}
+
+func TestMissingTrackIsFilled(t *testing.T) {
+	const end = 14 * time.Second
+	for _, test := range []struct {
+		kind        media.Kind
+		from, until time.Duration
+		layouts     []string
+	}{
+		{media.Audio, 0, 5 * time.Second, []string{"180p"}},
+		{media.Audio, 3 * time.Second, 9 * time.Second, []string{"180p"}},
+		{media.Audio, 3 * time.Second, end, []string{"180p"}},
+		{media.Audio, 0, end, []string{"180p"}},
+		{media.Video, 0, time.Second, []string{"audio", "180p"}},
+		{media.Video, 0, 5 * time.Second, []string{"audio", "180p"}},
+		{media.Video, 0, end, []string{"audio"}},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			c := newCapture(t, 30, 48000, end)
+			input := c.send(func(sample *media.Sample) {
+				if sample.Config.Kind == test.kind && sample.DecodeTime >= test.from && sample.DecodeTime < test.until {
+					sample.ArrivalTime = -1
+				}
+			})
+			segments := packageSamples(t, input)
+			video, audio := readTrack(t, segments, 0, media.Video), readTrack(t, segments, 0, media.Audio)
+			checkContiguous(t, video, segments, 50*time.Millisecond)
+			checkContiguous(t, audio, segments, 50*time.Millisecond)
+			if count := len(removeGenerated(slices.Concat(video, audio))); count != len(input) {
+				t.Errorf("got %d frames of the input, expected %d", count, len(input))
+			}
+			var layouts []string
+			for _, s := range slices.CompactFunc(slices.Clone(segments), func(a, b packagedSegment) bool { return a.layout == b.layout }) {
+				layouts = append(layouts, s.layout.Renditions[0].Name)
+			}
+			if !slices.Equal(layouts, test.layouts) {
+				t.Errorf("got the layouts %v, expected %v", layouts, test.layouts)
+			}
+			if test.until < end {
+				c.checkSync(t, segments, 12*time.Millisecond)
+			}
+		})
+	}
+}
+
+func TestOpenGroupOfPicturesStartsWithoutItsLeadingPictures(t *testing.T) {
+	video := generateVideo(newVideoConfig(t, sps180p), 0, 25, 25, 2*time.Second)
+	for index := range video {
+		// In display order, the two pictures after each keyframe precede it.
+		if video[index].CompositionOffset = 40 * time.Millisecond; index%25 == 0 {
+			video[index].CompositionOffset = 120 * time.Millisecond
+		} else if index%25 <= 2 {
+			video[index].CompositionOffset = 0
+		}
+	}
+	checkTrack(t, readTrack(t, packageSamples(t, video), 0, media.Video), slices.Delete(slices.Clone(video), 1, 3))
+}
