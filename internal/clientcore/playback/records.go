@@ -81,7 +81,10 @@ func (m *Machine) handleSession(now time.Duration, connection *Connection, body 
 	m.race.Remove(connection)
 	m.closeAttempts()
 	m.closeActive()
-	m.active, m.previousRelay, m.config.Request.Current = connection, connection.Relay, session.Rendition
+	// Inside a segment, Current names the rendition of its parts.
+	if m.active, m.previousRelay = connection, connection.Relay; m.config.Request.PartCount == 0 {
+		m.config.Request.Current = session.Rendition
+	}
 	m.race, m.lastByteAt, m.keptRelay, connection.Target = race.Race[*Connection]{}, now, "", ""
 	m.pauseGuard.RecordInput()
 	m.lag.recordAccept(now)

@@ -142,8 +142,12 @@ func (c *Core) checkStatus(request *wire.WatchRequest, query *admission.ViewerRe
 		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "the origins do not know stream %q at present", request.Stream)
 	default:
 		outcome := refuse(wire.CodeEnded, 0, "the broadcast of stream %q is over", request.Stream)
-		if request.After != 0 && request.After < status.LastSequence {
-			outcome.Refusal.Gap = &wire.FinalGap{First: request.After + 1, Last: status.LastSequence}
+		last := status.LastSequence
+		if request.PartCount > 0 {
+			last = max(last, request.After+1) // a segment that was half shown is marked even if it was not stored
+		}
+		if request.After != 0 && request.After < last {
+			outcome.Refusal.Gap = &wire.FinalGap{First: request.After + 1, Last: last}
 		}
 		return outcome
 	}

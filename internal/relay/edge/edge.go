@@ -4,7 +4,6 @@ package edge
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -32,10 +31,7 @@ func Start(ctx context.Context, options Options) (*Edge, error) {
 	e := &Edge{Core: NewCore(options, time.Now, rand.Uint64()), stopped: ctx.Done()}
 	e.partitions = nil
 	for range min(1+int(options.EgressRate/workerRate), runtime.GOMAXPROCS(0)) {
-		worker, err := fanout.NewWorker(options.Table, options.Limiter)
-		if err != nil {
-			return nil, fmt.Errorf("start fan-out: %w", err)
-		}
+		worker := fanout.NewWorker(options.Table, options.Limiter)
 		e.workers, e.partitions = append(e.workers, worker), append(e.partitions, newPartition())
 		go worker.Run(ctx)
 	}

@@ -93,8 +93,9 @@ func (e *Edge) attach(request *wire.WatchRequest, grant *Grant, open func(head [
 	}
 	worker := e.workers[s.getPartitionIndex()]
 	attachment := fanout.Attachment{
-		Socket: socket, ID: grant.SessionID, Session: s, Stream: s.stream,
+		Connection: &socket, ID: grant.SessionID, Session: s, Stream: s.stream,
 		Rendition: uint8(grant.Rendition), After: request.After, Resumed: grant.Resumed,
+		Parts: s.hasParts, PartCount: request.PartCount, PartRendition: uint8(request.Current), PartChecksum: request.PartChecksum,
 	}
 	worker.Post(func() {
 		if err := worker.Attach(attachment); err != nil {

@@ -30,6 +30,7 @@ type Session struct {
 	stream        string
 	requestedName string
 	acceptsLower  bool
+	hasParts      bool
 
 	connection         Connection // nil until attached
 	index, streamIndex int        // in its partition
@@ -54,7 +55,7 @@ func (c *Core) OpenSession(request *wire.WatchRequest, grant *Grant) (*Session, 
 		// The request's strings are cloned so that they do not keep its whole line in memory.
 		core: c, id: grant.SessionID, stream: strings.Clone(request.Stream), requestedName: strings.Clone(request.Rendition),
 		broadcast: grant.Broadcast, rendition: grant.Rendition, requested: grant.Requested,
-		reservation: grant.Reservation, fallbacks: grant.Fallbacks, acceptsLower: request.AcceptLower,
+		reservation: grant.Reservation, fallbacks: grant.Fallbacks, acceptsLower: request.AcceptLower, hasParts: request.Parts,
 	}
 	if grant.Resumed && request.Handoff == wire.HandoffOverload {
 		s.lateMovedAt = c.now()
@@ -85,7 +86,7 @@ func (s *Session) Release(reason fanout.CloseReason) {
 func (s *Session) newRecord(kind auth.TicketKind, rendition int) wire.Session {
 	s.recordAt = s.core.now()
 	return wire.Session{
-		ID: strconv.FormatUint(s.id, 16), Broadcast: s.broadcast, Rendition: rendition, Fallbacks: s.fallbacks,
+		ID: strconv.FormatUint(s.id, 16), Broadcast: s.broadcast, Rendition: rendition, Fallbacks: s.fallbacks, Parts: s.hasParts,
 		Ticket: s.core.Keys.SignTicket(auth.Ticket{Kind: kind, NotBefore: s.recordAt, Session: s.id}, s.stream),
 	}
 }

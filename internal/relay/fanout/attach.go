@@ -1,60 +1,94 @@
 package fanout
 
 import (
-	"cmp"
-	"maps"
-	"slices"
-	"time"
-
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
 // Attachment describes a viewer whose response has begun.
 type Attachment struct {
-	Socket    Socket
-	ID        uint64 // of the session; a second connection replaces the first
-	Session   Session
-	Stream    string
-	Rendition uint8
-	After     segment.Sequence
-	Resumed   bool
+	Connection Connection
+	ID         uint64 // of the session; a second connection replaces the first
+	Session    Session
+	Stream     string
+	Rendition  uint8
+	Resumed    bool
+	// Parts says that the viewer is sent parts. Its position is after segment After, and after PartCount parts of the
+	// next, which are of rendition PartRendition and end with PartChecksum.
+	Parts         bool
+	After         segment.Sequence
+	PartCount     int
+	PartRendition uint8
+	PartChecksum  uint32
 }
 
 // Attach takes over a connection. It calls Session.Release when that ends, also if it fails now.
 func (w *Worker) Attach(a Attachment) error {
-	s := a.Socket
-	if err := w.watcher.add(s.descriptor); err != nil {
-		s.close(true)
+	socket, _ := a.Connection.(*Socket)
+	if err := w.watchSocket(socket); err != nil {
+		a.Connection.Close(true)
 		a.Session.Release(CloseWriteError)
 		return err
 	}
-	now := time.Now()
+	now := w.table.Now()
 	f := w.feeds[a.Stream]
 	if f == nil {
 		f = &feed{worker: w, name: a.Stream}
 		f.subscription = w.table.Subscribe(a.Stream, live.Lease{Urgent: a.Resumed}, f)
 		w.feeds[a.Stream] = f
 	}
-	v := &Viewer{socket: s, cursor: cursor{sequence: a.After, resumed: a.Resumed}, session: a.Session, id: a.ID, feed: f, index: len(w.viewers), wroteAt: now}
-	after := a.After
+	v := &Viewer{connection: a.Connection, socket: socket, session: a.Session, id: a.ID, feed: f, index: len(w.viewers), wroteAt: now}
+	v.cursor = cursor{sequence: a.After, resumed: a.Resumed, hasParts: a.Parts}
+	v.isCatchingUp = a.Parts && !a.Resumed
+	rendition, after := a.Rendition, a.After
 	if a.Resumed {
 		after = max(after, live.OldestCursor)
 	}
-	f.acquireGroup(a.Rendition, after).insert(v, now)
+	if a.Parts && a.PartCount > 0 {
+		v.cursor.partCount, v.cursor.partRendition, v.cursor.partChecksum = a.PartCount, a.PartRendition, a.PartChecksum
+		rendition = min(rendition, a.PartRendition) // a segment is finished in the rendition that it began in
+	}
+	f.acquireGroup(rendition, a.Parts, after).insert(v, now)
+	if rendition != a.Rendition {
+		v.Upgrade(a.Rendition)
+	}
 	f.viewerCount++
 	w.viewers = append(w.viewers, v)
 	if previous := w.byID[a.ID]; previous != nil {
 		w.closeViewer(previous, CloseReplaced, true)
 	}
-	w.byID[a.ID], w.byDescriptor[s.descriptor] = v, v
-	v.probe.network = s.getPeerNetwork()
+	if w.byID[a.ID] = v; socket != nil {
+		w.byDescriptor[socket.descriptor] = v
+	}
+	v.probe.network = a.Connection.GetPeerNetwork()
 	a.Session.HandleAttach(v)
 	if f.status.State != 0 {
 		a.Session.HandleBroadcast(v, &f.status.Broadcast)
 	}
 	w.schedule(v)
 	return nil
+}
+
+// watchSocket has sweep notice when the peer closes socket, which may be nil.
+func (w *Worker) watchSocket(socket *Socket) error {
+	if socket == nil {
+		return nil
+	}
+	if w.watcher == nil {
+		watcher, err := newCloseWatcher()
+		if err != nil {
+			return err
+		}
+		w.watcher = watcher
+	}
+	return w.watcher.add(socket.descriptor)
+}
+
+// HandlePeerClose ends the viewer with session ID id, if connection is still its own. A Socket needs no such call.
+func (w *Worker) HandlePeerClose(id uint64, connection Connection) {
+	if v := w.byID[id]; v != nil && v.connection == connection {
+		w.closeViewer(v, CloseByPeer, true)
+	}
 }
 
 func (w *Worker) closeViewer(v *Viewer, reason CloseReason, abort bool) {
@@ -65,7 +99,7 @@ func (w *Worker) closeViewer(v *Viewer, reason CloseReason, abort bool) {
 		f.releaseGroup(v.upgrade)
 	}
 	if f.viewerCount--; f.viewerCount == 0 {
-		f.subscription.Close()
+		f.closeSubscriptions()
 		delete(w.feeds, f.name)
 	}
 	last := w.viewers[len(w.viewers)-1]
@@ -73,40 +107,9 @@ func (w *Worker) closeViewer(v *Viewer, reason CloseReason, abort bool) {
 	w.viewers[len(w.viewers)-1] = nil
 	w.viewers, v.index = w.viewers[:len(w.viewers)-1], -1
 	delete(w.byID, v.id)
-	delete(w.byDescriptor, v.socket.descriptor)
-	v.socket.close(abort)
+	if v.socket != nil {
+		delete(w.byDescriptor, v.socket.descriptor)
+	}
+	v.connection.Close(abort)
 	v.session.Release(reason)
-}
-
-// VisitAll calls visit for each viewer, in no particular order, until it returns false.
-func (w *Worker) VisitAll(visit func(*Viewer) bool) {
-	for _, v := range w.viewers {
-		if !visit(v) {
-			return
-		}
-	}
-}
-
-// VisitByAudience is VisitAll, starting with the streams that have the most viewers.
-// Moving those costs the least, since the target already carries their stream.
-func (w *Worker) VisitByAudience(visit func(*Viewer) bool) {
-	for _, f := range slices.SortedFunc(maps.Values(w.feeds), func(a, b *feed) int { return cmp.Compare(b.viewerCount, a.viewerCount) }) {
-		if !f.visitViewers(visit) {
-			return
-		}
-	}
-}
-
-// VisitStream is VisitAll for one stream.
-func (w *Worker) VisitStream(stream string, visit func(*Viewer) bool) {
-	if f := w.feeds[stream]; f != nil {
-		f.visitViewers(visit)
-	}
-}
-
-// AddViewerCounts adds each stream's number of viewers to counts.
-func (w *Worker) AddViewerCounts(counts map[string]int) {
-	for name, f := range w.feeds {
-		counts[name] += f.viewerCount
-	}
 }

@@ -5,13 +5,10 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
 const (
-	// maxSegmentAge, from the end of capture, is when a one-second segment would put its viewer 4 s behind.
-	maxSegmentAge = 2900 * time.Millisecond
-	// maxFirstSegmentAge keeps a newcomer from starting on a segment left from before an interruption.
-	maxFirstSegmentAge = 2 * time.Second
 	// rewindTimeout is how long a viewer without a cursor waits for older segments from upstream.
 	rewindTimeout = 200 * time.Millisecond
 )
@@ -20,17 +17,36 @@ const (
 // is sent next, which is why order and gap marks hold whatever arrives from upstream.
 type cursor struct {
 	sequence segment.Sequence // last sent or skipped; 0 before the first segment
-	joinedAt time.Time        // when the viewer entered its current rendition here
-	resumed  bool             // it was admitted earlier, elsewhere, so even without a sequence it is owed all that is still on time
-	slow     bool             // its socket has been full since its last segment
-	started  bool             // it has been sent a segment by this relay
+	// partCount parts of the next sequence have been sent. They are of partRendition, and end with partChecksum.
+	partCount     int
+	partChecksum  uint32
+	partRendition uint8
+	hasParts      bool      // the viewer is sent parts; otherwise its window has only complete segments
+	joinedAt      time.Time // when the viewer entered its current rendition here
+	resumed       bool      // it was admitted earlier, elsewhere, so even without a sequence it is owed all that is still on time
+	slow          bool      // its socket has been full since its last segment
+	started       bool      // it has been sent a segment by this relay
 }
 
 // step is the next thing to send.
 type step struct {
-	entry   *live.Entry // nil if there is nothing now
-	gap     segment.Gap // precedes entry if its Reason is set
-	retryAt time.Time   // set if entry is held back by a hole
+	entry     *live.Entry // nil if there is nothing now
+	firstPart int         // of entry; the earlier ones have been sent
+	gap       segment.Gap // precedes entry if its Reason is set
+	retryAt   time.Time   // set if entry is held back by a hole
+}
+
+// getArrival returns when entry became available to this viewer.
+func (c *cursor) getArrival(entry *live.Entry) time.Time {
+	if c.hasParts {
+		return entry.GetPartArrival(0)
+	}
+	return entry.ArrivedAt
+}
+
+// canContinue reports whether entry, which is of the next sequence, has further parts after the same bytes as were sent.
+func (c *cursor) canContinue(entry *live.Entry) bool {
+	return c.partCount < len(entry.Boundaries) && entry.Rendition == c.partRendition && entry.Boundaries[c.partCount-1].Checksum == c.partChecksum
 }
 
 func (c *cursor) selectNext(window live.Window, now time.Time) step {
@@ -41,12 +57,18 @@ func (c *cursor) selectNext(window live.Window, now time.Time) step {
 		}
 	} else if c.sequence == 0 {
 		// Start at the newest segment as of joining; every later one is owed.
-		for index < newest && !window[index+1].ArrivedAt.After(c.joinedAt) {
+		for index < newest && !c.getArrival(window[index+1]).After(c.joinedAt) {
 			index++
 		}
-		for index <= newest && c.joinedAt.Sub(window[index].EndedAt) > maxFirstSegmentAge {
+		if c.hasParts && index <= newest {
+			index = window[:index+1].FindKeyframe(c.joinedAt)
+		}
+		for index <= newest && c.joinedAt.Sub(window[index].EndedAt) > timing.MaxFirstSegmentAge {
 			index++
 		}
+	}
+	if c.partCount > 0 && index <= newest && window[index].Sequence == c.sequence+1 && !c.canContinue(window[index]) {
+		index++
 	}
 	if index > newest {
 		return step{}
@@ -56,12 +78,12 @@ func (c *cursor) selectNext(window live.Window, now time.Time) step {
 		reason = segment.GapUnavailable
 	}
 	expired := false
-	for index < newest && (now.Sub(window[index].EndedAt) > maxSegmentAge || expired && c.slow) {
+	for index < newest && (now.Sub(window[index].EndedAt) > timing.MaxSegmentAge || expired && c.slow) {
 		index, expired, reason = index+1, true, segment.GapUnavailable
 	}
 	entry := window[index]
 	if c.sequence == 0 || entry.Sequence == c.sequence+1 {
-		return step{entry: entry}
+		return step{entry: entry, firstPart: c.partCount}
 	}
 	restarted := entry.Sequence.Epoch() != c.sequence.Epoch()
 	switch {
@@ -71,13 +93,13 @@ func (c *cursor) selectNext(window live.Window, now time.Time) step {
 		reason = segment.GapSlowConsumer
 	}
 	// Wait only for a predecessor that could still arrive, and only while waiting does not make entry late.
-	missingPredecessor := entry.Sequence.Index() > 0 && (index == 0 || window[index-1].Sequence != entry.Sequence-1)
-	deadline := entry.ArrivedAt
+	missingPredecessor := entry.Sequence.Index() > 0 && (index == 0 || window[index-1].Sequence != entry.Sequence-1 || !window[index-1].IsComplete)
+	deadline := c.getArrival(entry)
 	if deadline.Before(c.joinedAt) {
 		deadline = c.joinedAt
 	}
 	deadline = deadline.Add(live.HoleTimeout)
-	if missingPredecessor && !c.slow && now.Before(deadline) && now.Sub(entry.EndedAt) < maxSegmentAge-live.HoleTimeout {
+	if missingPredecessor && !c.slow && now.Before(deadline) && now.Sub(entry.EndedAt) < timing.MaxSegmentAge-live.HoleTimeout {
 		return step{retryAt: deadline}
 	}
 	return step{entry: entry, gap: segment.Gap{First: c.sequence + 1, Last: entry.Sequence - 1, Reason: reason}}
@@ -85,12 +107,20 @@ func (c *cursor) selectNext(window live.Window, now time.Time) step {
 
 // skipTo returns the gap up to the last sequence of a broadcast that is over. Its Reason is 0 if nothing is owed.
 func (c *cursor) skipTo(last segment.Sequence) (gap segment.Gap) {
+	if c.partCount > 0 {
+		last = max(last, c.sequence+1)
+	}
 	if c.sequence != 0 && c.sequence < last {
-		gap, c.sequence = segment.Gap{First: c.sequence + 1, Last: last, Reason: segment.GapSource}, last
+		gap, c.sequence, c.partCount = segment.Gap{First: c.sequence + 1, Last: last, Reason: segment.GapSource}, last, 0
 	}
 	return gap
 }
 
-func (c *cursor) advance(entry *live.Entry) {
-	c.sequence, c.slow, c.started = entry.Sequence, false, true
+// advance records that entry's parts before endPart have been sent, and reports whether that completes the segment.
+func (c *cursor) advance(entry *live.Entry, endPart int) (isComplete bool) {
+	c.sequence, c.partCount, c.slow, c.started = entry.Sequence, 0, false, true
+	if isComplete = entry.IsComplete && endPart == len(entry.Boundaries); !isComplete {
+		c.sequence, c.partCount, c.partRendition, c.partChecksum = entry.Sequence-1, endPart, entry.Rendition, entry.Boundaries[endPart-1].Checksum
+	}
+	return isComplete
 }

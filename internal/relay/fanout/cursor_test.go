@@ -84,7 +84,7 @@ func TestCursorOrdersAndMarksAnyArrivals(t *testing.T) {
 				if next.entry.Sequence <= c.sequence || next.gap != expected {
 					t.Fatalf("seed %d: after %v came gap %+v and segment %v", seed, c.sequence, next.gap, next.entry.Sequence)
 				}
-				c.advance(next.entry)
+				c.advance(next.entry, 1)
 				sentCount++
 			}
 		}

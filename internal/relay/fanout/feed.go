@@ -10,24 +10,34 @@ import (
 
 // feed is one stream's viewers on one worker.
 type feed struct {
-	worker       *Worker
-	name         string
-	subscription *live.Subscription
-	status       wire.Status
-	groups       [segment.MaxRenditions]*group
-	viewerCount  int
+	worker *Worker
+	name   string
+	// subscription reports the status and complete segments, and partSubscription parts; it is nil until a viewer needs them.
+	subscription, partSubscription *live.Subscription
+	status                         wire.Status
+	groups                         [2 * segment.MaxRenditions]*group // by getGroupIndex
+	viewerCount                    int
 }
 
-// group is the viewers of one rendition, in a ring. Each new segment starts a
-// pass around the ring from where the last one stopped, so a viewer's position
-// in the send order, and with it the spacing of its segments, stays stable.
+func getGroupIndex(rendition uint8, hasParts bool) int {
+	if hasParts {
+		return segment.MaxRenditions + int(rendition)
+	}
+	return int(rendition)
+}
+
+// group is the viewers of one rendition that get segments, or those that get parts, in a ring.
+// Each new segment or part starts a pass around the ring from where the last one stopped, so
+// a viewer's position in the send order, and with it the spacing of its records, stays stable.
 type group struct {
 	rendition  uint8
+	hasParts   bool
 	window     live.Window
+	latestPart partRecord
 	mirror     mirror
 	next       *Viewer // nil if the ring is empty
 	userCount  int     // viewers in the ring, or waiting to be upgraded into it
-	generation uint32  // counts segments; a pass ends at a viewer that has seen the current one
+	generation uint32  // counts arrivals; a pass ends at a viewer that has seen the current one
 	scheduled  bool    // in Worker.passes
 }
 
@@ -37,6 +47,23 @@ func (f *feed) HandleStatus(status wire.Status) { f.worker.Post(func() { f.apply
 // HandleSegment implements live.Sink.
 func (f *feed) HandleSegment(entry *live.Entry) {
 	f.worker.post(message{feed: f, entry: entry})
+}
+
+// partSink is the sink of a feed's partSubscription.
+type partSink struct{ *feed }
+
+// HandleStatus implements live.Sink. The feed's other subscription reports the status.
+func (partSink) HandleStatus(wire.Status) {}
+
+// HandleParts implements live.PartSink.
+func (s partSink) HandleParts(entry *live.Entry, _ int) {
+	s.worker.post(message{feed: s.feed, entry: entry, hasParts: true})
+}
+
+func (f *feed) closeSubscriptions() {
+	if f.subscription.Close(); f.partSubscription != nil {
+		f.partSubscription.Close()
+	}
 }
 
 func (f *feed) applyStatus(status wire.Status) {
@@ -53,9 +80,9 @@ func (f *feed) applyStatus(status wire.Status) {
 	})
 }
 
-func (f *feed) applySegment(entry *live.Entry) {
-	g := f.groups[entry.Rendition]
-	if g == nil || !g.window.Insert(entry, time.Now()) {
+func (f *feed) applyEntry(entry *live.Entry, hasParts bool) {
+	g := f.groups[getGroupIndex(entry.Rendition, hasParts)]
+	if g == nil || !g.window.Insert(entry, f.worker.table.Now()) {
 		return
 	}
 	g.generation++
@@ -88,18 +115,30 @@ func (f *feed) visitViewers(visit func(*Viewer) bool) bool {
 }
 
 // acquireGroup returns the group of rendition, with its segments above after on their way.
-func (f *feed) acquireGroup(rendition uint8, after segment.Sequence) *group {
-	if f.groups[rendition] == nil {
-		f.groups[rendition] = &group{rendition: rendition, generation: 1}
+func (f *feed) acquireGroup(rendition uint8, hasParts bool, after segment.Sequence) *group {
+	index := getGroupIndex(rendition, hasParts)
+	if f.groups[index] == nil {
+		f.groups[index] = &group{rendition: rendition, hasParts: hasParts, generation: 1}
 	}
-	f.subscription.Request(rendition, after)
-	f.groups[rendition].userCount++
-	return f.groups[rendition]
+	if !hasParts {
+		f.subscription.Request(rendition, after)
+	} else {
+		if f.partSubscription == nil {
+			f.partSubscription = f.worker.table.Subscribe(f.name, live.Lease{}, partSink{f})
+		}
+		f.partSubscription.RequestParts(rendition, after)
+	}
+	f.groups[index].userCount++
+	return f.groups[index]
 }
 
 func (f *feed) releaseGroup(g *group) {
-	if g.userCount--; g.userCount == 0 {
-		f.groups[g.rendition] = nil
+	if g.userCount--; g.userCount > 0 {
+		return
+	}
+	if f.groups[getGroupIndex(g.rendition, g.hasParts)] = nil; g.hasParts {
+		f.partSubscription.Cancel(g.rendition)
+	} else {
 		f.subscription.Cancel(g.rendition)
 	}
 }

@@ -5,22 +5,39 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/platform/sharedpipe"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// mirror is the copy of an entry's record in a shared pipe.
-type mirror struct {
-	*sharedpipe.Copy
-	entry *live.Entry
+// partRecord is the record of an entry's last part, which most viewers of a pass are sent.
+type partRecord struct {
+	entry  *live.Entry
+	record []byte // never modified
 }
 
-// findMirror returns the copy of entry from which to serve v, or nil. Only a rendition's newest segment has one.
-func (w *Worker) findMirror(v *Viewer, entry *live.Entry, now time.Time) *mirror {
+func (g *group) getLatestPartRecord(entry *live.Entry) []byte {
+	if g.latestPart.entry != entry {
+		part := entry.GetPart(len(entry.Boundaries) - 1)
+		g.latestPart = partRecord{entry, wire.AppendPart(make([]byte, 0, wire.PartOverhead), &part)}
+	}
+	return g.latestPart.record
+}
+
+// mirror is the copy of a record in a shared pipe.
+type mirror struct {
+	*sharedpipe.Copy
+	entry   *live.Entry
+	records []byte
+}
+
+// findMirror returns the copy from which to serve v with record, or nil. record is the immutable
+// record of entry or of its last part. Only a group's newest entry has a copy.
+func (w *Worker) findMirror(v *Viewer, entry *live.Entry, record []byte, now time.Time) *mirror {
 	g := v.group
-	if v.socket.isEncrypted() || len(entry.Record) < sharedpipe.MinSize || g.userCount < sharedpipe.MinReaderCount {
+	if len(record) < sharedpipe.MinSize || g.userCount < sharedpipe.MinReaderCount || v.socket == nil || v.socket.isEncrypted() {
 		return nil
 	}
 	if g.mirror.entry != entry && entry.Sequence == g.window.GetNewest() {
-		g.mirror = mirror{w.pipes.Add(now, entry.Record), entry}
+		g.mirror = mirror{w.pipes.Add(now, record), entry, record}
 	}
 	if g.mirror.entry != entry || !g.mirror.IsUsable() {
 		return nil

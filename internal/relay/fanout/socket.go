@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
@@ -28,9 +29,9 @@ type Socket struct {
 // OpenDescriptor takes over a non-blocking TCP socket and begins to write head. It closes the socket if that fails.
 func OpenDescriptor(descriptor int, head []byte) (Socket, error) {
 	s := Socket{descriptor: descriptor, unsent: head}
-	_, err := s.flush()
+	_, err := s.Flush()
 	if err != nil {
-		s.close(true)
+		s.Close(true)
 	}
 	return s, err
 }
@@ -40,7 +41,7 @@ func OpenConn(conn net.Conn, head []byte) (Socket, error) {
 	s := Socket{owner: conn, unsent: head}
 	err := s.adoptOwner()
 	if err == nil {
-		_, err = s.flush()
+		_, err = s.Flush()
 	}
 	if err != nil {
 		s.owner.Close()
@@ -75,8 +76,8 @@ func (s *Socket) adoptOwner() (err error) {
 	return raw.Control(func(descriptor uintptr) { s.descriptor = int(descriptor) })
 }
 
-// getPeerNetwork returns admission.HashNetwork of the viewer's address.
-func (s *Socket) getPeerNetwork() uint64 {
+// GetPeerNetwork returns admission.HashNetwork of the viewer's address.
+func (s *Socket) GetPeerNetwork() uint64 {
 	var address netip.Addr
 	switch peer, _ := unix.Getpeername(s.descriptor); peer := peer.(type) {
 	case *unix.SockaddrInet4:
@@ -89,38 +90,39 @@ func (s *Socket) getPeerNetwork() uint64 {
 
 func (s *Socket) isEncrypted() bool { return s.sealer != nil || s.secure != nil }
 
-// write sends data, and keeps what the kernel does not take. It must not be
-// called while s.unsent is set. Unless shared, data may be reused afterwards.
-// It returns the bytes written now.
-func (s *Socket) write(data []byte, shared bool, scratch *[]byte) (written int, err error) {
+// Write implements Connection.
+func (s *Socket) Write(data []byte, isImmutable bool, scratch *[]byte) (wireSize int, err error) {
 	if s.sealer != nil {
 		*scratch = s.sealer.AppendRecords((*scratch)[:0], data)
-		data, shared = *scratch, false
+		data, isImmutable = *scratch, false
 	} else if s.secure != nil {
 		if *scratch, err = s.secure.NetConn().(*tlsrecord.CoalescingConn).Collect((*scratch)[:0], s.secure, data); err != nil {
 			return 0, err
 		}
-		data, shared = *scratch, false
+		data, isImmutable = *scratch, false
 	}
 	s.unsent = data
-	written, err = s.flush()
-	if !shared && s.unsent != nil {
+	wireSize, err = s.Flush()
+	if !isImmutable && s.unsent != nil {
 		s.unsent = append([]byte(nil), s.unsent...)
 	}
-	return written, err
+	return wireSize, err
 }
 
-// writeMirror is write for a record that has a copy in a shared pipe.
-func (s *Socket) writeMirror(m *mirror) int {
+// writeMirror is Write for records that have a copy in a shared pipe.
+func (s *Socket) writeMirror(m *mirror) (wireSize int) {
 	written := m.Send(s.descriptor)
-	if written < len(m.entry.Record) {
-		s.unsent = m.entry.Record[written:]
+	if written < len(m.records) {
+		s.unsent = m.records[written:]
 	}
-	return written
+	return budget.GetWireSize(written)
 }
 
-// flush retries a partial write.
-func (s *Socket) flush() (int, error) {
+// GetUnsentSize implements Connection.
+func (s *Socket) GetUnsentSize() int { return len(s.unsent) }
+
+// Flush implements Connection.
+func (s *Socket) Flush() (wireSize int, err error) {
 	written, err := rawio.Write(s.descriptor, s.unsent)
 	if errors.Is(err, unix.EAGAIN) {
 		return 0, nil
@@ -130,11 +132,11 @@ func (s *Socket) flush() (int, error) {
 	if s.unsent = s.unsent[written:]; len(s.unsent) == 0 {
 		s.unsent = nil
 	}
-	return written, nil
+	return budget.GetWireSize(written), nil
 }
 
-// close ends the connection. With abort, it also discards what the kernel has not delivered.
-func (s *Socket) close(abort bool) {
+// Close implements Connection.
+func (s *Socket) Close(abort bool) {
 	if abort {
 		rawio.DiscardOnClose(s.descriptor)
 	}

@@ -16,23 +16,23 @@ const reachabilityTimeout = 5 * time.Second
 // 0.5% loss it carries about 5 Mbit/s, too little for a viewer to catch up after a failover.
 const longPathRoundTrip = 10 * time.Millisecond
 
-// tuneForLongPath selects BBR on a long path. Elsewhere its pacing timers would only cost CPU.
-func (s *Socket) tuneForLongPath() {
+// TuneForLongPath selects BBR on a long path. Elsewhere its pacing timers would only cost CPU.
+func (s *Socket) TuneForLongPath() {
 	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err == nil && time.Duration(info.Min_rtt)*time.Microsecond > longPathRoundTrip {
 		unix.SetsockoptString(s.descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") // the system's default stays if BBR is not allowed
 	}
 }
 
-// getBacklog returns the bytes that the kernel holds unacknowledged.
-func (s *Socket) getBacklog() int {
+// GetBacklog returns the bytes that the kernel holds unacknowledged.
+func (s *Socket) GetBacklog() int {
 	var backlog int32
 	unix.RawSyscall(unix.SYS_IOCTL, uintptr(s.descriptor), unix.SIOCOUTQ, uintptr(unsafe.Pointer(&backlog))) // an error shows at the next write
 	return int(backlog)
 }
 
-// isPeerUnreachable tells a peer that is gone from one that only does not read: the latter still answers.
-func (s *Socket) isPeerUnreachable() bool {
+// IsPeerUnreachable tells a peer that is gone from one that only does not read: the latter still answers.
+func (s *Socket) IsPeerUnreachable() bool {
 	info, err := rawio.GetTCPInfo(s.descriptor)
 	if err != nil {
 		return true
@@ -41,14 +41,14 @@ func (s *Socket) isPeerUnreachable() bool {
 	return awaitingAnswer && time.Duration(info.Last_ack_recv)*time.Millisecond > reachabilityTimeout
 }
 
-// isReceiverFull reports whether the peer's own window, and not the path, holds the backlog back.
-func (s *Socket) isReceiverFull() bool {
+// IsReceiverFull reports whether the peer's own window, and not the path, holds the backlog back.
+func (s *Socket) IsReceiverFull() bool {
 	info, err := rawio.GetTCPInfo(s.descriptor)
 	return err != nil || info.Snd_wnd < (info.Unacked+1)*info.Snd_mss
 }
 
-// getBusyTime returns the total time during which the kernel has held bytes that were not acknowledged.
-func (s *Socket) getBusyTime() time.Duration {
+// GetBusyTime returns the total time during which the kernel has held bytes that were not acknowledged.
+func (s *Socket) GetBusyTime() time.Duration {
 	info, _ := rawio.GetTCPInfo(s.descriptor) // an error shows at the next write
 	return time.Duration(info.Busy_time) * time.Microsecond
 }

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -26,13 +28,17 @@ const (
 	stallTimeout = time.Minute
 )
 
-// probe watches whether a socket delivers what is written to it.
+// probe watches whether a socket delivers what is written to it. A segment that is sent in parts counts
+// as written with its last part, and the backlog leaves out the parts of the next.
 type probe struct {
-	segmentAt   time.Time // when the latest segment was written
-	dueAt       time.Time // zero if no probe is due
-	progressAt  time.Time // when the backlog was last empty or shrank
-	backlog     int       // as of the latest probe
-	segmentSize int       // of the latest segment; 0 once it has been sampled
+	mediaAt      time.Time // when the latest segment or part was written
+	openSize     int       // written since the latest segment
+	completeSize int       // of the latest segment
+	segmentAt    time.Time // when the latest segment was written
+	dueAt        time.Time // zero if no probe is due
+	progressAt   time.Time // when the backlog was last empty or shrank
+	backlog      int       // as of the latest probe
+	segmentSize  int       // of the latest segment; 0 once it has been sampled
 
 	lateness, heldChange  float32 // undelivered share of the last sampled segment, and its change if isHeld
 	sampled, isHeld, skip bool
@@ -52,8 +58,14 @@ func (p *probe) recordArrival(arrivedAt, now time.Time) {
 	p.arrivedAt = arrivedAt
 }
 
-func (p *probe) recordSegment(size int, now time.Time) {
-	p.segmentAt, p.segmentSize = now, size
+// recordMedia notes a write of size bytes of entry, which complete it if isComplete.
+func (p *probe) recordMedia(entry *live.Entry, size int, isComplete bool, now time.Time) {
+	if p.mediaAt, p.openSize = now, p.openSize+size; !isComplete {
+		return
+	}
+	size, p.openSize = p.openSize, 0
+	p.recordArrival(entry.ArrivedAt, now)
+	p.segmentAt, p.segmentSize, p.completeSize = now, size, size
 	p.path.RecordSegment()
 	if p.backlog > 0 {
 		p.backlog += size
@@ -67,13 +79,14 @@ func (p *probe) recordSegment(size int, now time.Time) {
 
 // sweep does what is due by time alone: probes, closing dead viewers, and listing those for sendHeartbeats.
 func (w *Worker) sweep(now time.Time) {
-	w.watcher.poll(func(descriptor int) {
-		if v := w.byDescriptor[descriptor]; v != nil {
-			w.closeViewer(v, CloseByPeer, true)
-		}
-	})
+	if w.watcher != nil {
+		w.watcher.poll(func(descriptor int) {
+			if v := w.byDescriptor[descriptor]; v != nil {
+				w.closeViewer(v, CloseByPeer, true)
+			}
+		})
+	}
 	w.pipes.CloseExpired(now)
-	silentBefore := now.Add(sweepInterval - wire.HeartbeatInterval)
 	clear(w.silent)
 	w.silent = w.silent[:0]
 	for index := len(w.viewers) - 1; index >= 0; index-- {
@@ -81,21 +94,28 @@ func (w *Worker) sweep(now time.Time) {
 		if !v.probe.dueAt.IsZero() && !now.Before(v.probe.dueAt) && !w.probeViewer(v, now) {
 			continue
 		}
-		if v.wroteAt.Before(silentBefore) && v.canSendHeartbeat() {
+		if now.Sub(v.wroteAt) > v.getHeartbeatInterval()-sweepInterval && v.canSendHeartbeat() {
 			w.silent = append(w.silent, v)
 		}
 	}
 }
 
+func (v *Viewer) getHeartbeatInterval() time.Duration {
+	if v.cursor.hasParts {
+		return timing.PartHeartbeatInterval
+	}
+	return timing.ViewerHeartbeatInterval
+}
+
 func (v *Viewer) canSendHeartbeat() bool {
-	return v.index >= 0 && v.socket.unsent == nil && v.probe.backlog == 0
+	return v.index >= 0 && v.connection.GetUnsentSize() == 0 && v.probe.backlog == 0
 }
 
 // sendHeartbeats writes to the silent viewers that cannot wait for another wake-up, and returns when to call it
 // again, or the zero time. A segment that is slightly late thus saves a packet and its acknowledgement.
 func (w *Worker) sendHeartbeats(now time.Time) (nextAt time.Time) {
 	w.silent = slices.DeleteFunc(w.silent, func(v *Viewer) bool {
-		dueAt := v.wroteAt.Add(wire.HeartbeatInterval - budget.WakeInterval)
+		dueAt := v.wroteAt.Add(v.getHeartbeatInterval() - budget.WakeInterval)
 		if !v.canSendHeartbeat() || dueAt.Sub(now) > sweepInterval {
 			return true
 		}
@@ -105,9 +125,9 @@ func (w *Worker) sendHeartbeats(now time.Time) (nextAt time.Time) {
 			}
 			return false
 		}
-		w.gapRecord = wire.Heartbeat{Interrupted: v.feed.status.State == wire.StateInterrupted}.AppendFrame(w.gapRecord[:0])
+		w.plaintext = wire.Heartbeat{Interrupted: v.feed.status.State == wire.StateInterrupted}.AppendFrame(w.plaintext[:0])
 		// Heartbeats are too small to leave a backlog, so an idle viewer is checked here.
-		if w.write(v, w.gapRecord, false, now) && now.Sub(v.probe.segmentAt) > 2*wire.HeartbeatInterval && v.socket.isPeerUnreachable() {
+		if w.write(v, w.plaintext, false, now) && now.Sub(v.probe.mediaAt) > 2*timing.ViewerHeartbeatInterval && v.connection.IsPeerUnreachable() {
 			w.closeViewer(v, CloseUnreachable, true)
 		}
 		return true
@@ -140,7 +160,7 @@ func (w *Worker) probeViewer(v *Viewer, now time.Time) bool {
 	if stalled := now.Sub(p.progressAt); stalled > stallTimeout {
 		w.closeViewer(v, CloseStalled, true)
 		return false
-	} else if stalled > reachabilityCheckDelay && v.socket.isPeerUnreachable() {
+	} else if stalled > reachabilityCheckDelay && v.connection.IsPeerUnreachable() {
 		w.closeViewer(v, CloseUnreachable, true)
 		return false
 	}
@@ -155,8 +175,8 @@ func (w *Worker) sampleLateness(v *Viewer, backlog int, now time.Time) {
 	p := &v.probe
 	previous, isFirst := p.lateness, !p.sampled
 	p.lateness, p.segmentSize, p.sampled = min(float32(backlog)/float32(p.segmentSize), 1), 0, true
-	isImpaired := p.path.Observe(now, v.socket.getBusyTime(), float64(p.lateness-previous), p.lateness == 1)
-	if isFirst || now.Sub(p.burstAt) < burstSettleTime || backlog > 0 && v.socket.isReceiverFull() {
+	isImpaired := p.path.Observe(now, v.connection.GetBusyTime(), float64(p.lateness-previous), p.lateness == 1)
+	if isFirst || now.Sub(p.burstAt) < burstSettleTime || backlog > 0 && v.connection.IsReceiverFull() {
 		return
 	}
 	w.delivery.AddPathSample(p.network, isImpaired, float64(p.lateness))
@@ -171,7 +191,7 @@ func (w *Worker) sampleLateness(v *Viewer, backlog int, now time.Time) {
 // is held back until the delivery makes progress, which a vanished viewer's never does.
 func (w *Worker) refreshBacklog(v *Viewer, now time.Time) int {
 	p := &v.probe
-	backlog := v.socket.getBacklog() + len(v.socket.unsent)
+	backlog := v.connection.GetBacklog() + v.connection.GetUnsentSize() - p.openSize
 	if backlog <= backlogFloor {
 		backlog = 0
 	}

@@ -1,4 +1,4 @@
-// Package fanout writes segments to viewers' sockets, paced to the link. One
+// Package fanout writes segments and parts to viewers' sockets, paced to the link. One
 // Worker goroutine serves any number of viewers, from one shared copy of each
 // segment. A viewer that cannot keep up is skipped ahead and delays nobody.
 package fanout
@@ -29,14 +29,18 @@ const (
 
 // Worker owns a set of viewers. Only Post is safe to call from other goroutines.
 type Worker struct {
+	// Wake is called, on any goroutine, when Step has a message to handle. A caller of Step replaces it before the first Post.
+	Wake func()
+
 	table   *live.Table
 	limiter *budget.Limiter
-	watcher *closeWatcher
+	watcher *closeWatcher // nil until the first Socket is attached
 	pipes   sharedpipe.Pool
 
 	inboxMutex sync.Mutex
 	inbox      []message
 	wake       chan struct{}
+	spareInbox []message
 
 	viewers      []*Viewer
 	byID         map[uint64]*Viewer
@@ -46,40 +50,42 @@ type Worker struct {
 	passes     fifo[*group]  // groups with a pass in progress, served in turn so that small streams do not wait for large ones
 	turnLength int           // viewers served in the turn of the first of passes
 	urgent     fifo[*Viewer] // joins, control records and retries
+	catchUps   fifo[*Viewer] // newcomers with older parts to receive, served only while nothing else is due
 	deferred   []*Viewer     // waiting for retryAt
 	retryAt    time.Time     // the earliest among deferred
 	silent     []*Viewer     // due for a heartbeat before the next sweep
+	sweepAt    time.Time
 
 	unchargedBytes        int
-	ciphertext, gapRecord []byte
+	ciphertext, plaintext []byte
 	delivery              admission.Delivery
 	delay                 time.Duration
 	totals                Totals
 }
 
-// message is a call to make, or else a segment for a feed.
+// message is a call to make, or else an entry for a feed.
 type message struct {
-	call  func()
-	feed  *feed
-	entry *live.Entry
+	call     func()
+	feed     *feed
+	entry    *live.Entry
+	hasParts bool
 }
 
 // Totals counts what a worker has sent.
 type Totals struct {
 	SegmentCount int
+	PartCount    int
 	GapCounts    [segment.GapUnavailable + 1]int // by segment.GapReason
 }
 
 // NewWorker returns a worker that serves table's streams.
-func NewWorker(table *live.Table, limiter *budget.Limiter) (*Worker, error) {
-	watcher, err := newCloseWatcher()
-	if err != nil {
-		return nil, err
-	}
-	return &Worker{
-		table: table, limiter: limiter, watcher: watcher, wake: make(chan struct{}, 1),
+func NewWorker(table *live.Table, limiter *budget.Limiter) *Worker {
+	w := &Worker{
+		table: table, limiter: limiter, wake: make(chan struct{}, 1),
 		byID: map[uint64]*Viewer{}, byDescriptor: map[int]*Viewer{}, feeds: map[string]*feed{},
-	}, nil
+	}
+	w.Wake = func() { alarm.Signal(w.wake) }
+	return w
 }
 
 // Post runs call on the worker's goroutine. It never blocks.
@@ -91,44 +97,22 @@ func (w *Worker) post(m message) {
 	first := len(w.inbox) == 1
 	w.inboxMutex.Unlock()
 	if first {
-		alarm.Signal(w.wake)
+		w.Wake()
 	}
 }
 
 // Run serves viewers until ctx ends, and then closes them.
 func (w *Worker) Run(ctx context.Context) {
-	defer w.watcher.close()
-	defer w.pipes.CloseAll()
-	timer := alarm.NewTimer(func() { alarm.Signal(w.wake) })
+	timer := alarm.NewTimer(w.Wake)
 	defer timer.Stop()
-	var messages []message
-	var sweepAt time.Time
-	wokeAt := time.Now()
-	for ctx.Err() == nil {
-		messages = w.handleInbox(messages)
+	for wokeAt := time.Now(); ctx.Err() == nil; {
 		now := time.Now()
-		if !now.Before(sweepAt) {
-			w.sweep(now)
-			sweepAt = alarm.Align(now, sweepInterval)
-		}
-		w.scheduleDeferred(now)
-		heartbeatAt := w.sendHeartbeats(now)
-		limited := w.serveBatch(now)
-		wakeAt := heartbeatAt
-		if len(w.deferred) > 0 && (wakeAt.IsZero() || w.retryAt.Before(wakeAt)) {
-			wakeAt = w.retryAt
-		}
-		switch {
-		case limited:
-			timer.Reset(budget.AlignWake(now))
-		case w.hasWork() && now.Sub(wokeAt) < maxRunTime:
+		nextAt := w.Step(now)
+		if nextAt.Equal(now) && now.Sub(wokeAt) < maxRunTime {
 			continue
-		case w.hasWork():
-			timer.Reset(now)
-		case !wakeAt.IsZero() && wakeAt.Before(sweepAt):
-			timer.Reset(budget.AlignWake(wakeAt))
-		case len(w.viewers) > 0 || !w.pipes.IsEmpty():
-			timer.Reset(sweepAt)
+		}
+		if !nextAt.IsZero() {
+			timer.Reset(nextAt)
 		}
 		select {
 		case <-ctx.Done():
@@ -136,27 +120,61 @@ func (w *Worker) Run(ctx context.Context) {
 		}
 		wokeAt = time.Now()
 	}
-	w.handleInbox(messages)
+	w.Close()
+}
+
+// Step handles the posted messages and serves one batch of viewers. It returns when to call it again unless Wake
+// is called first: now if more is due, or the zero time if the worker is idle.
+func (w *Worker) Step(now time.Time) (nextAt time.Time) {
+	w.handleInbox()
+	if !now.Before(w.sweepAt) {
+		w.sweep(now)
+		w.sweepAt = alarm.Align(now, sweepInterval)
+	}
+	w.scheduleDeferred(now)
+	dueAt := w.sendHeartbeats(now)
+	isLimited := w.serveBatch(now)
+	if len(w.deferred) > 0 && (dueAt.IsZero() || w.retryAt.Before(dueAt)) {
+		dueAt = w.retryAt
+	}
+	switch {
+	case isLimited:
+		return budget.AlignWake(now)
+	case w.hasWork():
+		return now
+	case !dueAt.IsZero() && dueAt.Before(w.sweepAt):
+		return budget.AlignWake(dueAt)
+	case len(w.viewers) > 0 || !w.pipes.IsEmpty():
+		return w.sweepAt
+	}
+	return time.Time{}
+}
+
+// Close handles the posted messages, and closes every viewer.
+func (w *Worker) Close() {
+	w.handleInbox()
 	for len(w.viewers) > 0 {
 		w.closeViewer(w.viewers[0], CloseShutdown, true)
 	}
+	if w.pipes.CloseAll(); w.watcher != nil {
+		w.watcher.close()
+	}
 }
 
-// handleInbox swaps the inbox for spare, handles it, and returns it as the next spare.
-func (w *Worker) handleInbox(spare []message) []message {
+func (w *Worker) handleInbox() {
 	w.inboxMutex.Lock()
 	messages := w.inbox
-	w.inbox = spare
+	w.inbox = w.spareInbox
 	w.inboxMutex.Unlock()
 	for _, m := range messages {
 		if m.call != nil {
 			m.call()
 		} else {
-			m.feed.applySegment(m.entry)
+			m.feed.applyEntry(m.entry, m.hasParts)
 		}
 	}
 	clear(messages)
-	return messages[:0]
+	w.spareInbox = messages[:0]
 }
 
 // serveBatch serves viewers as far as the limiter allows, and reports whether the limiter holds work back.
@@ -167,7 +185,12 @@ func (w *Worker) serveBatch(now time.Time) (limited bool) {
 		if !w.urgent.isEmpty() {
 			v := w.urgent.pop()
 			if v.scheduled = false; v.index >= 0 {
-				w.serve(v, now)
+				w.serve(v, now, false)
+			}
+		} else if w.passes.isEmpty() {
+			if v := w.catchUps.pop(); v.index >= 0 {
+				v.isInCatchUps = false
+				w.serve(v, now, true)
 			}
 		}
 		if !w.passes.isEmpty() {
@@ -197,10 +220,12 @@ func (w *Worker) advancePass(now time.Time) {
 		w.passes.push(w.passes.pop())
 		w.turnLength = 0
 	}
-	w.serve(v, now)
+	w.serve(v, now, false)
 }
 
-func (w *Worker) hasWork() bool { return !w.urgent.isEmpty() || !w.passes.isEmpty() }
+func (w *Worker) hasWork() bool {
+	return !w.urgent.isEmpty() || !w.passes.isEmpty() || !w.catchUps.isEmpty()
+}
 
 func (w *Worker) schedule(v *Viewer) {
 	if !v.scheduled {

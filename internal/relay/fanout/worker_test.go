@@ -16,6 +16,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/platform/sharedpipe"
 	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -39,10 +40,8 @@ type fixture struct {
 
 func newFixture(t *testing.T, limiter *budget.Limiter) *fixture {
 	table := live.NewRelayTable(func(string) {})
-	worker, err := NewWorker(table, limiter)
-	if err != nil {
-		t.Fatal(err)
-	}
+	worker := NewWorker(table, limiter)
+	var err error
 	f := &fixture{T: t, worker: worker, stream: table.Acquire(testStream)}
 	if f.listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
 		t.Fatal(err)
@@ -145,7 +144,7 @@ func (f *fixture) attachSession(id uint64, tlsVersion uint16) *testViewer {
 	socket, err := OpenConn(server, []byte(testHead))
 	if err == nil {
 		f.runOnWorker(func() {
-			err = f.worker.Attach(Attachment{Socket: socket, ID: id, Session: v, Stream: testStream})
+			err = f.worker.Attach(Attachment{Connection: &socket, ID: id, Session: v, Stream: testStream})
 			v.viewer = f.worker.byID[id]
 		})
 	}
@@ -227,7 +226,7 @@ func TestStalledViewerDelaysNobodyAndResumesAfterGap(t *testing.T) {
 			if held := len(stalled.viewer.socket.unsent); held > len(entries[0].Record) {
 				f.Errorf("the stalled viewer holds %d bytes, expected less than one segment", held)
 			}
-			return time.Since(entries[2].EndedAt) > maxSegmentAge
+			return time.Since(entries[2].EndedAt) > timing.MaxSegmentAge
 		})
 		stalled.expectSegment(entries[0])
 		expected := segment.Gap{First: getSequence(1), Last: getSequence(2), Reason: segment.GapSlowConsumer}

@@ -1,0 +1,218 @@
+package fanout
+
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// A full socket is retried sooner while it makes progress.
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = 320 * time.Millisecond
+	holePollDelay = 100 * time.Millisecond
+	// largeSegmentSize needs several round trips, so that congestion control matters.
+	largeSegmentSize = 64 << 10
+	// catchUpPartCount is what a newcomer that is behind gets in one turn while other viewers are waiting:
+	// more than a turn brings, so that it catches up on a full link too.
+	catchUpPartCount = 2
+)
+
+// serve writes what is due to v, as far as its socket takes it. isLinkIdle says that no other viewer is waiting.
+func (w *Worker) serve(v *Viewer, now time.Time, isLinkIdle bool) {
+	if v.connection.GetUnsentSize() > 0 {
+		wireSize, err := v.connection.Flush()
+		if !w.finishWrite(v, wireSize, err, now) {
+			return
+		}
+	}
+	if len(v.records) > 0 {
+		records := v.records
+		v.records = nil
+		if !w.write(v, records, true, now) {
+			return
+		}
+	}
+	for next := v.selectNext(now); ; {
+		if next.entry == nil {
+			w.handleNothingDue(v, next, now)
+			return
+		}
+		// Bounding the kernel's buffer keeps a slow viewer near the live edge, and its memory small.
+		if v.probe.backlog > 0 && w.refreshBacklog(v, now) > v.getBacklogLimit(next) {
+			w.deferBlocked(v, false, now)
+			return
+		}
+		w.observeStep(v, next, now)
+		isLimited, isWritten := v.isCatchingUp && !isLinkIdle, false
+		if v.cursor.hasParts {
+			isWritten = w.writeParts(v, next, isLimited, now)
+		} else {
+			isWritten = w.writeSegment(v, next, now)
+		}
+		if !isWritten {
+			return
+		}
+		if next = v.selectNext(now); next.entry != nil && isLimited {
+			if !v.isInCatchUps {
+				v.isInCatchUps = true
+				w.catchUps.push(v)
+			}
+			return
+		}
+	}
+}
+
+// selectNext also completes an upgrade, if the next record starts a segment with a keyframe.
+func (v *Viewer) selectNext(now time.Time) step {
+	next := v.cursor.selectNext(v.group.window, now)
+	if v.upgrade != nil && next.entry != nil && next.firstPart == 0 && next.entry.Independent && len(v.upgrade.window) > 0 {
+		v.completeUpgrade(now)
+		return v.cursor.selectNext(v.group.window, now)
+	}
+	return next
+}
+
+func (v *Viewer) getBacklogLimit(next step) int {
+	if v.cursor.hasParts {
+		return v.probe.completeSize
+	}
+	return len(next.entry.Record)
+}
+
+// handleNothingDue polls for a hole, or ends the session if its broadcast is over.
+func (w *Worker) handleNothingDue(v *Viewer, next step, now time.Time) {
+	v.isCatchingUp = v.isCatchingUp && !v.cursor.started
+	if !next.retryAt.IsZero() {
+		w.deferViewer(v, now.Add(holePollDelay))
+	} else if state := v.feed.status.State; state == wire.StateEnded || state == wire.StateExpired {
+		records := w.appendGap(nil, step{gap: v.cursor.skipTo(v.feed.status.LastSequence)})
+		if w.write(v, wire.End{}.AppendFrame(records), true, now) {
+			w.closeViewer(v, CloseEnded, false)
+		}
+	}
+}
+
+// observeStep records how late next is, before it is written.
+func (w *Worker) observeStep(v *Viewer, next step, now time.Time) {
+	entry := next.entry
+	arrivedAt, endedAt := entry.ArrivedAt, entry.EndedAt
+	if v.cursor.hasParts {
+		arrivedAt, endedAt = entry.GetPartArrival(next.firstPart), endedAt.Add(entry.Boundaries[next.firstPart].Duration-entry.Duration)
+	}
+	if v.cursor.slow {
+		if v.probe.blockedAt = now; now.Sub(endedAt) >= lateWriteAge {
+			v.session.HandleLateWrite(now, v.connection.IsReceiverFull())
+		}
+	}
+	// A viewer that is catching up after joining, or after its own socket was full, says nothing about the worker.
+	if v.cursor.started && !v.isCatchingUp && now.Sub(v.probe.blockedAt) > timing.MaxSegmentAge && arrivedAt.After(v.cursor.joinedAt) {
+		w.delivery.WriteLag = max(w.delivery.WriteLag, now.Sub(arrivedAt))
+		w.delay = max(w.delay, now.Sub(endedAt))
+	}
+	if !v.isTuned && len(entry.Payload) >= largeSegmentSize {
+		v.isTuned = true
+		v.connection.TuneForLongPath()
+	}
+}
+
+func (w *Worker) appendGap(buffer []byte, next step) []byte {
+	if next.gap.Reason == 0 {
+		return buffer
+	}
+	w.totals.GapCounts[next.gap.Reason]++
+	return wire.AppendGap(buffer, next.gap)
+}
+
+// advanceViewer records that next's parts before endPart, which have size bytes as records, are being written.
+func (w *Worker) advanceViewer(v *Viewer, next step, endPart, size int, now time.Time) {
+	isComplete := v.cursor.advance(next.entry, endPart)
+	if v.probe.recordMedia(next.entry, size, isComplete, now); isComplete {
+		w.totals.SegmentCount++
+	}
+	if v.cursor.hasParts {
+		w.totals.PartCount += endPart - next.firstPart
+	}
+}
+
+// writeSegment reports what write does.
+func (w *Worker) writeSegment(v *Viewer, next step, now time.Time) bool {
+	record := next.entry.Record
+	w.advanceViewer(v, next, len(next.entry.Boundaries), len(record), now)
+	if next.gap.Reason == 0 {
+		return w.writeShared(v, next, record, now)
+	}
+	w.plaintext = append(w.appendGap(w.plaintext[:0], next), record...)
+	return w.write(v, w.plaintext, false, now)
+}
+
+// writeParts writes all parts that are due in one write, or if isLimited only a few. It reports what write does.
+func (w *Worker) writeParts(v *Viewer, next step, isLimited bool, now time.Time) bool {
+	window := v.group.window
+	if next.gap.Reason == 0 && next.entry == window[len(window)-1] && next.firstPart == len(next.entry.Boundaries)-1 {
+		record := v.group.getLatestPartRecord(next.entry)
+		w.advanceViewer(v, next, next.firstPart+1, len(record), now)
+		return w.writeShared(v, next, record, now)
+	}
+	records, partCount := w.plaintext[:0], 0
+	for next.entry != nil && (!isLimited || partCount < catchUpPartCount) {
+		records = w.appendGap(records, next)
+		start, endPart := len(records), len(next.entry.Boundaries)
+		if isLimited {
+			endPart = min(endPart, next.firstPart+catchUpPartCount-partCount)
+		}
+		for index := next.firstPart; index < endPart; index++ {
+			part := next.entry.GetPart(index)
+			records = wire.AppendPart(records, &part)
+		}
+		partCount += endPart - next.firstPart
+		w.advanceViewer(v, next, endPart, len(records)-start, now)
+		if v.probe.backlog > 0 {
+			break // serve checks the backlog before each further segment
+		}
+		next = v.selectNext(now)
+	}
+	w.plaintext = records
+	return w.write(v, records, false, now)
+}
+
+// writeShared is write for the immutable record of next's segment or last part.
+func (w *Worker) writeShared(v *Viewer, next step, record []byte, now time.Time) bool {
+	if copied := w.findMirror(v, next.entry, record, now); copied != nil {
+		return w.finishWrite(v, v.socket.writeMirror(copied), nil, now)
+	}
+	return w.write(v, record, true, now)
+}
+
+// write reports whether all of data was written and v is still open.
+func (w *Worker) write(v *Viewer, data []byte, isImmutable bool, now time.Time) bool {
+	wireSize, err := v.connection.Write(data, isImmutable, &w.ciphertext)
+	return w.finishWrite(v, wireSize, err, now)
+}
+
+func (w *Worker) finishWrite(v *Viewer, wireSize int, err error, now time.Time) bool {
+	if err != nil {
+		w.closeViewer(v, CloseWriteError, true)
+		return false
+	}
+	if wireSize > 0 {
+		w.unchargedBytes += wireSize
+		v.wroteAt = now
+	}
+	if v.connection.GetUnsentSize() > 0 {
+		w.deferBlocked(v, wireSize > 0, now)
+		return false
+	}
+	v.retryDelay = 0
+	return true
+}
+
+func (w *Worker) deferBlocked(v *Viewer, hasProgressed bool, now time.Time) {
+	if hasProgressed {
+		v.retryDelay = 0
+	}
+	v.retryDelay = min(max(2*v.retryDelay, minRetryDelay), maxRetryDelay)
+	v.cursor.slow = v.cursor.slow || now.Sub(v.probe.mediaAt) > probeDelay
+	w.deferViewer(v, now.Add(v.retryDelay))
+}
