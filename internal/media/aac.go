@@ -139,8 +139,8 @@ func listAudioElements(config *Config) (elements []audioElement) {
 	return elements
 }
 
-// buildSilentFrame returns a raw frame in which no channel has a scale factor band. It also serves HE-AAC, whose SBR data is optional.
-func buildSilentFrame(config *Config) []byte {
+// EncodeSilentFrame returns a raw frame in which no channel has a scale factor band. It also serves HE-AAC, whose SBR data is optional.
+func EncodeSilentFrame(config *Config) []byte {
 	const globalGain = 100
 	var w bitWriter
 	for _, element := range listAudioElements(config) {

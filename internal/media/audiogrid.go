@@ -32,7 +32,7 @@ func (g *audioGrid) getEnd() time.Duration {
 }
 
 func (g *audioGrid) startRun(config *Config, start time.Duration) {
-	g.config, g.silence, g.runStart, g.frameCount = config, buildSilentFrame(config), start, 0
+	g.config, g.silence, g.runStart, g.frameCount = config, EncodeSilentFrame(config), start, 0
 	g.startWindow()
 }
 

@@ -50,7 +50,7 @@ func FuzzParseVideoConfig(f *testing.F) {
 		original := bytes.Clone(frame)
 		applied, err := applyParameterSets(config, frame)
 		checkParsedConfig(t, applied, err)
-		if extended := insertParameterSets(config, frame); len(extended) < len(frame) || !bytes.Equal(frame, original) {
+		if extended := InsertParameterSets(config, frame); len(extended) < len(frame) || !bytes.Equal(frame, original) {
 			t.Errorf("frame %x became %x, and its copy is %x", original, frame, extended)
 		}
 	})

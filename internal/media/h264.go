@@ -187,8 +187,8 @@ func applyParameterSets(config *Config, frame []byte) (*Config, error) {
 	return applied, nil
 }
 
-// insertParameterSets returns a copy of a keyframe that carries the parameter sets of config, after any access unit delimiter.
-func insertParameterSets(config *Config, frame []byte) []byte {
+// InsertParameterSets returns a copy of a keyframe that carries the parameter sets of config, after any access unit delimiter.
+func InsertParameterSets(config *Config, frame []byte) []byte {
 	lengthSize := getLengthSize(config)
 	var sets []byte
 	fields := fieldReader{rest: config.Record[avcHeaderLength-1:]}

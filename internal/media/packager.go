@@ -294,7 +294,7 @@ func (p *Packager) buildChunk(end time.Duration, cut bool) Chunk {
 			}
 		}
 		if t.kind == Video && len(t.run) > 0 && t.run[0].Keyframe && !t.layoutConfig.IsEqual(t.inBandConfig) {
-			t.run[0].Data, t.inBandConfig = insertParameterSets(t.layoutConfig, t.run[0].Data), t.layoutConfig
+			t.run[0].Data, t.inBandConfig = InsertParameterSets(t.layoutConfig, t.run[0].Data), t.layoutConfig
 		}
 	}
 	chunk.BeforeKeyframe = cut && p.isKeyframeAt(end)
