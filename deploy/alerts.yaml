@@ -53,6 +53,15 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is down or not ready. Its /readyz says why."}
+      - alert: VokaloBBRUnavailable
+        expr: vokalo_relay_bbr_available == 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} may not select BBR. Install modules.conf and sysctl.conf, and restart the relay."}
+      - alert: VokaloLongKeyframeInterval
+        expr: vokalo_encoder_long_keyframe_intervals > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "An encoder on {{ $labels.instance }} has a keyframe interval over 4 s. The relay's log names the stream."}
       - alert: VokaloWebhooksDropped
         expr: increase(vokalo_webhook_events_total{result="dropped"}[10m]) > 0
         labels: {severity: ticket}

@@ -31,7 +31,11 @@ launch)
 		--tag-specifications "ResourceType=instance,Tags=[{Key=vokalo-cluster,Value=$cluster},{Key=vokalo-id,Value=$5}]" \
 		2>&1 >/dev/null); then
 		echo "$message" >&2
-		case $message in *InsufficientInstanceCapacity* | *LimitExceeded*) exit 75 ;; esac
+		case $message in
+		# EC2 limits the rate of calls. The other LimitExceeded errors are quotas.
+		*RequestLimitExceeded* | *Throttl* | *RequestResourceCountExceeded*) exit 69 ;;
+		*InsufficientInstanceCapacity* | *LimitExceeded*) exit 75 ;;
+		esac
 		exit 1
 	fi
 	;;

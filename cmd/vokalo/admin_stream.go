@@ -10,6 +10,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/admin/console"
+	"github.com/vokalo-live/vokalo/internal/relay/encoder"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
@@ -90,6 +91,7 @@ func newSaleAddCommand() *cobra.Command {
 	opensText := flags.String("opens", "", "`time` with a zone, such as 2027-03-01T20:00:00+01:00, or a delay, such as 10m")
 	duration := flags.Duration("duration", time.Hour, "length of the sale")
 	viewerCount := flags.Int("viewers", 0, "expected viewers at the peak")
+	bitratesText := flags.String("bitrate", "", "peak bit/s of each rendition, such as 700k,3M (default: those of the stream, once it is live)")
 	command.MarkFlagRequired("opens")
 	command.MarkFlagRequired("viewers")
 	return newAdminCommand(command, func(ctx context.Context, client *admin.Client, arguments []string) (admin.Sale, error) {
@@ -102,6 +104,10 @@ func newSaleAddCommand() *cobra.Command {
 		if ends := opens.Add(*duration); ends.Before(time.Now()) {
 			return admin.Sale{}, fmt.Errorf("--opens plus --duration is %s, which is in the past", ends.Format(time.RFC3339))
 		}
-		return client.AddSale(ctx, admin.Sale{ID: *id, Stream: arguments[0], Opens: opens, Ends: opens.Add(*duration), ExpectedViewers: *viewerCount})
+		bitrates, err := encoder.ParseBitrates(*bitratesText)
+		if err != nil {
+			return admin.Sale{}, err
+		}
+		return client.AddSale(ctx, admin.Sale{ID: *id, Stream: arguments[0], Opens: opens, Ends: opens.Add(*duration), ExpectedViewers: *viewerCount, Bitrates: bitrates})
 	}, func(output io.Writer, sale admin.Sale) { console.PrintSales(output, []admin.Sale{sale}) })
 }

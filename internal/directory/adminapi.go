@@ -174,21 +174,6 @@ func (t *term) serveStreamEnd(request *http.Request) (any, error) {
 	return t.serveStream(request)
 }
 
-func (t *term) serveSaleAddition(request *http.Request) (any, error) {
-	var sale state.Sale
-	if err := decodeAdminBody(request, &sale); err != nil {
-		return nil, err
-	}
-	if sale.ID == "" {
-		sale.ID = sale.Stream + "-" + strconv.FormatInt(sale.Opens.Unix(), 10)
-	}
-	return admin.Sale(sale), t.execute(request.Context(), state.Command{AddSale: &state.SaleAddition{Sale: sale, Now: time.Now()}})
-}
-
-func (t *term) serveSaleRemoval(request *http.Request) (any, error) {
-	return struct{}{}, t.execute(request.Context(), state.Command{RemoveSale: request.PathValue("id")})
-}
-
 func parsePageSize(text string) (int, error) {
 	if text == "" || text == "0" {
 		return defaultPageSize, nil

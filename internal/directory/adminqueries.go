@@ -197,19 +197,3 @@ func (t *term) describeStream(name string) admin.Stream {
 	}
 	return stream
 }
-
-func (t *term) serveSaleList(*http.Request) (any, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	sales := make([]admin.Sale, 0, len(t.state.Sales))
-	for _, sale := range sortSales(t.state.Sales) {
-		sales = append(sales, admin.Sale(sale))
-	}
-	return sales, nil
-}
-
-func sortSales(sales map[string]state.Sale) []state.Sale {
-	return slices.SortedFunc(maps.Values(sales), func(a, b state.Sale) int {
-		return cmp.Or(a.Opens.Compare(b.Opens), cmp.Compare(a.ID, b.ID))
-	})
-}

@@ -30,3 +30,10 @@ func (t *term) observeCluster() autoscale.Observation {
 	defer t.mutex.Unlock()
 	return observe.BuildObservation(t.state, t.tracker, t.getElapsed())
 }
+
+func newScalingSettings(cloud config.Cloud) autoscale.Settings {
+	return autoscale.Settings{
+		InstanceRate: config.ConvertMbps(cloud.NodeMbps), Quota: cloud.Quota,
+		DisableForecast: cloud.DisableForecast, DisableCalendar: cloud.DisableCalendar,
+	}
+}

@@ -123,7 +123,7 @@ func (t *term) handleHeartbeat(ctx context.Context, role topology.Role, heartbea
 	if node := heartbeat.Activate; node != nil {
 		command, err := leader.MakeActivation(role, heartbeat)
 		if err == nil {
-			err = t.execute(ctx, command)
+			err = t.executeActivation(ctx, command)
 		}
 		if err == nil {
 			t.logger.Info("node activated", "node", node.ID, "role", node.Role, "tier", node.Tier)
@@ -134,4 +134,18 @@ func (t *term) handleHeartbeat(ctx context.Context, role topology.Role, heartbea
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.tracker.AnswerHeartbeat(t.state, role, heartbeat, t.getElapsed())
+}
+
+func (t *term) executeActivation(ctx context.Context, command state.Command) error {
+	if node := command.Activate.Node; node.Role == topology.RoleOrigin {
+		t.originActivation.Lock()
+		defer t.originActivation.Unlock()
+		t.mutex.Lock()
+		err := t.state.CheckOriginVacancy(node)
+		t.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return t.execute(ctx, command)
 }

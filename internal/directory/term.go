@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale/observe"
@@ -25,6 +24,8 @@ type term struct {
 	startedAt   time.Time
 	initialized atomic.Bool           // the shard count is committed
 	autoscaler  *autoscale.Controller // nil if it is off
+	// originActivation is held from an origin's check for a vacancy until its activation is applied.
+	originActivation sync.Mutex
 
 	// server.mutex guards these.
 	tracker *leader.Tracker
@@ -33,11 +34,8 @@ type term struct {
 
 func (s *server) newTerm(number uint64) *term {
 	t := &term{server: s, number: number, startedAt: time.Now(), tracker: leader.NewTracker(newRandom())}
-	if cloud := s.settings.Directory.Cloud; s.cloud != nil {
-		t.autoscaler = autoscale.NewController(autoscale.Settings{
-			InstanceRate: config.ConvertMbps(cloud.NodeMbps), Quota: cloud.Quota,
-			DisableForecast: cloud.DisableForecast, DisableCalendar: cloud.DisableCalendar,
-		}, observe.State{Observer: t.observeCluster, Execute: t.execute}, s.cloud, s.logger)
+	if s.cloud != nil {
+		t.autoscaler = autoscale.NewController(newScalingSettings(s.settings.Directory.Cloud), observe.State{Observer: t.observeCluster, Execute: t.execute}, s.cloud, s.logger)
 	}
 	return t
 }

@@ -9,12 +9,19 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/monitor"
 	"github.com/vokalo-live/vokalo/internal/relay/control"
+	"github.com/vokalo-live/vokalo/internal/relay/fanout"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // registerMonitoring exports the relay's report and its readiness. registerer may be nil.
 func (r *relay) registerMonitoring(registerer prometheus.Registerer) {
 	monitor.RegisterReadiness(registerer, r.checkReadiness)
+	bbrAvailable := promauto.With(registerer).NewGauge(prometheus.GaugeOpts{Name: "vokalo_relay_bbr_available", Help: "1 if the relay may select BBR for distant viewers."})
+	if err := fanout.CheckBBR(); err != nil {
+		r.logger.Warn("BBR is not available, so distant viewers on lossy paths may fall behind", "error", err)
+	} else {
+		bbrAvailable.Set(1)
+	}
 	addGauge := func(name, help string, labels prometheus.Labels, getValue func(topology.Report) float64) {
 		promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "vokalo_relay_" + name, Help: help, ConstLabels: labels},
 			func() float64 { return getValue(r.getReport(false)) })

@@ -50,8 +50,15 @@ type StreamReport struct {
 	Viewers    int     `json:"viewers,omitempty"`
 	ParentRate float64 `json:"parent_rate,omitempty"`
 	// An origin sets the following for every broadcast that has not ended or expired.
-	Epoch       uint32 `json:"epoch,omitempty"`
-	Interrupted bool   `json:"interrupted,omitempty"`
+	Epoch       uint32       `json:"epoch,omitempty"`
+	Interrupted bool         `json:"interrupted,omitempty"`
+	Bitrates    BitrateRange `json:"bitrates,omitzero"`
+}
+
+// BitrateRange is the declared bit/s of a broadcast's lowest and highest renditions. Its zero value means unknown.
+type BitrateRange struct {
+	Lowest  uint64 `json:"low"`
+	Highest uint64 `json:"high"`
 }
 
 // Reporter returns a node's current Report.

@@ -143,6 +143,10 @@ type Sale struct {
 	Opens           time.Time `json:"opens"`
 	Ends            time.Time `json:"ends"`
 	ExpectedViewers int       `json:"expected_viewers"`
+	// Bitrates are the expected peak bit/s of the stream's renditions. They are needed if it goes live only as the sale opens.
+	Bitrates []uint64 `json:"bitrates,omitempty"`
+	// Warning, in a response, says why the cluster may not carry the sale.
+	Warning string `json:"warning,omitempty"`
 }
 
 // Error is a refusal by the API.

@@ -33,6 +33,9 @@ type cluster struct {
 	planner  *autoscale.Planner
 	elapsed  time.Duration
 
+	// isThrottled, if set, is asked at each launch.
+	isThrottled func() bool
+
 	demand       float64
 	silent       map[string]bool
 	drainElapsed map[string]time.Duration
@@ -71,6 +74,9 @@ func (c *cluster) changeLeader() {
 func (c *cluster) getTime() time.Time { return startTime.Add(c.elapsed) }
 
 func (c *cluster) Launch(_ context.Context, id string) error {
+	if c.isThrottled != nil && c.isThrottled() {
+		return provider.ErrThrottled
+	}
 	_, _, err := c.ledger.Launch(id, c.elapsed)
 	return err
 }

@@ -38,6 +38,7 @@ type instance struct {
 	// existedAt is the last evidence that it exists: a listing, a launch or a report.
 	existedAt      time.Time
 	launchFailed   bool
+	isThrottled    bool // its launch must be repeated
 	drainStartedAt time.Time
 	terminatedAt   time.Time
 	pendingAction  ActionKind
@@ -147,6 +148,7 @@ func (p *Planner) planOrdered(now time.Time, i *instance, listedAt time.Time) (k
 	switch {
 	case i.launchFailed:
 		return Bar, "the launch failed"
+	case i.isThrottled: // see repeatThrottledLaunches
 	case i.existedAt.IsZero():
 		return Launch, "recorded by an earlier leader and not listed by the provider"
 	case i.state == "" && listedAt.Sub(i.existedAt) > listingDelay:

@@ -2,10 +2,13 @@ package autoscale
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/autoscale/provider"
 )
 
 const (
@@ -25,6 +28,8 @@ const (
 	adoptionHold = 90 * time.Second
 	// launchBackoff separates probe launches while the provider refuses.
 	launchBackoff = 1500 * time.Millisecond
+	// minRelaunchWindow is the fewest throttled launches that are repeated at once.
+	minRelaunchWindow = 2
 
 	// bootHedge instances are kept booting per missing one, because some boots
 	// fail and the slowest are not worth waiting for.
@@ -55,6 +60,8 @@ type Planner struct {
 	completeSince, incompleteSince time.Time
 	// launchRetryAt is nonzero while launches fail, and is the next probe's time.
 	launchRetryAt time.Time
+	// relaunchWindow is how many throttled launches are repeated at once. It grows with each success and halves with each throttle.
+	relaunchWindow int
 
 	actions []Action
 	status  Status
@@ -83,8 +90,9 @@ func (p *Planner) Plan(now time.Time, observation Observation, inventory Invento
 	instanceLimit := t.estimateInstanceLimit(p.settings.InstanceRate)
 	p.forecaster.addObservation(now, observation.Relays)
 	if p.trackCompleteness(now, t) {
-		p.planCapacity(now, t, observation.Sales, p.classifyInstances(now, instances), instanceLimit)
+		p.planCapacity(now, t, observation, p.classifyInstances(now, instances), instanceLimit)
 	}
+	p.repeatThrottledLaunches(now, instances)
 	p.status.Demand, p.status.Capacity = t.demand, t.fixedCapacity+t.rentedCapacity
 	p.status.Booting = p.estimateArrivals(now, p.classifyInstances(now, instances).booting, instanceLimit)
 	return p.actions
@@ -97,13 +105,19 @@ func (p *Planner) CompleteAction(now time.Time, action Action, err error) {
 		return
 	}
 	i.pendingAction = ""
+	if action.Kind == Launch {
+		i.isThrottled = errors.Is(err, provider.ErrThrottled)
+	}
 	switch {
+	case action.Kind == Launch && i.isThrottled:
+		p.relaunchWindow = max(p.relaunchWindow/2, minRelaunchWindow)
 	case err != nil && action.Kind == Launch:
 		i.launchFailed, p.launchRetryAt = true, now.Add(launchBackoff)
 	case err != nil:
 		i.retryAt = now.Add(retryDelay)
 	case action.Kind == Launch:
 		i.existedAt, p.launchRetryAt = now, time.Time{}
+		p.relaunchWindow = min(p.relaunchWindow+1, maxConcurrentActions)
 	case action.Kind == Terminate:
 		i.terminatedAt = now
 	}
@@ -156,12 +170,13 @@ func (p *Planner) estimateNeed(now time.Time, t totals, calendar calendarDemand)
 	return need, source
 }
 
-func (p *Planner) planCapacity(now time.Time, t totals, sales []Sale, f fleet, instanceLimit float64) {
+func (p *Planner) planCapacity(now time.Time, t totals, observation Observation, f fleet, instanceLimit float64) {
+	sales, catalog := observation.Sales, observation.Catalog
 	if p.settings.DisableCalendar {
 		sales = nil
 	}
 	lead := p.boots.getDeadline()
-	need, source := p.estimateNeed(now, t, t.estimateCalendarDemand(now, sales, lead))
+	need, source := p.estimateNeed(now, t, t.estimateCalendarDemand(now, sales, catalog, lead))
 	target := min(t.countInstances(need, instanceLimit), p.settings.Quota)
 	p.status.TargetCount = target
 	reason := fmt.Sprintf("%s is %.0f Mbit/s and owned capacity is %.0f Mbit/s, so the target is %d instances",
@@ -170,7 +185,7 @@ func (p *Planner) planCapacity(now time.Time, t totals, sales []Sale, f fleet, i
 	p.launchInstances(now, f, target-servingCount, reason)
 
 	// Looking twice as far ahead keeps an instance that would be ordered again at once.
-	keptNeed := max(need*scaleInMargin/scaleOutMargin, t.estimateCalendarDemand(now, sales, 2*lead).kept)
+	keptNeed := max(need*scaleInMargin/scaleOutMargin, t.estimateCalendarDemand(now, sales, catalog, 2*lead).kept)
 	p.needs.addSample(now, keptNeed, cancelDelay)
 	p.demands.addSample(now, t.demand+t.silentLoad, scaleInDelay)
 	if p.hasCompleteReports(now, cancelDelay) {
@@ -214,6 +229,19 @@ func (p *Planner) launchInstances(now time.Time, f fleet, missingCount int, reas
 		i := &instance{id: fmt.Sprint(p.idPrefix, p.launchCount), firstSeenAt: now, ownLaunch: true}
 		p.instances[i.id] = i
 		p.startAction(now, i, Launch, reason)
+	}
+}
+
+// repeatThrottledLaunches keeps an order whose calls came too fast, and sends it at the rate that the provider takes.
+func (p *Planner) repeatThrottledLaunches(now time.Time, instances []*instance) {
+	allowedCount := p.relaunchWindow
+	for _, i := range instances {
+		if i.isThrottled && i.getPhase() == Ordered {
+			i.firstSeenAt = now // its boot has not begun
+			if allowedCount > 0 && (i.pendingAction == Launch || p.startAction(now, i, Launch, "the provider throttled the launch")) {
+				allowedCount--
+			}
+		}
 	}
 }
 

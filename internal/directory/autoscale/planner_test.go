@@ -211,3 +211,34 @@ func TestNewLeaderNeitherDoublesNorLeaksInstances(t *testing.T) {
 		t.Errorf("%d instances were launched, expected %d and the orphan", count, orderedCount)
 	}
 }
+
+// EC2 takes a burst of 5 launches, and then 2 a second.
+func TestThrottledOrderIsKeptAndSentAtTheProvidersRate(t *testing.T) {
+	const demand, orderedCount = ownedCapacity + 48*relayLimit, 60
+	c := newCluster(t, reactive, makeBehavior(orderedCount, 60))
+	acceptedCount := 0
+	c.isThrottled = func() bool {
+		if acceptedCount >= 5+int(2*(c.elapsed-autoscale.PlanInterval).Seconds()) {
+			return true
+		}
+		acceptedCount++
+		return false
+	}
+	c.runFor(28.5, demand)
+	c.requireInstanceCount(orderedCount, orderedCount)
+	if barCount, callCount := c.actionCounts[autoscale.Bar], c.actionCounts[autoscale.Launch]; barCount > 0 || callCount > 4*orderedCount {
+		t.Errorf("%d instances were barred and %d launches tried, expected 0 and at most %d", barCount, callCount, 4*orderedCount)
+	}
+	c.runFor(60, demand)
+	c.requireCapacity(demand)
+}
+
+func TestThrottledOrderIsCancelledWhenDemandFalls(t *testing.T) {
+	c := newCluster(t, reactive, makeBehavior(40, 60))
+	c.isThrottled = func() bool { return true }
+	c.runFor(200, surgeDemand)
+	c.runFor(30, baseDemand)
+	if count := c.countRelays(autoscale.Ordered); count > 0 {
+		t.Errorf("%d instances are still ordered", count)
+	}
+}

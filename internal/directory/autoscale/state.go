@@ -79,15 +79,24 @@ type Sale struct {
 	ExpectedViewers int
 	// CurrentViewers is the stream's present audience, or 0 if unknown.
 	CurrentViewers int
-	// ViewerRate estimates one viewer's rate, or is 0 if unknown.
-	// It is used only until the cluster has viewers to measure.
-	ViewerRate float64
+	// LowestRate and HighestRate are what a viewer of the stream's lowest and highest rendition costs, or 0 if unknown.
+	LowestRate, HighestRate float64
+}
+
+// Catalog describes the live streams, as far as origins have reported their bitrates.
+type Catalog struct {
+	// MeanHighestRate is the cost of a viewer of the highest rendition, averaged over the streams.
+	MeanHighestRate float64
+	// WatchedHighestRate is the same, averaged over the viewers.
+	WatchedHighestRate float64
 }
 
 // Observation is a snapshot of the directory.
 type Observation struct {
 	Relays []Relay
 	Sales  []Sale
+	// Catalog may be zero if there are no Sales.
+	Catalog Catalog
 }
 
 // State is the replicated directory as the Controller uses it. Each mutating

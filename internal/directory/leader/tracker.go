@@ -50,7 +50,10 @@ type StreamTotal struct {
 	ParentRate  int64 // an integer, so that subtraction is exact
 	// OriginCount is the number of origins that have a broadcast open; InterruptedCount of them receive no input.
 	OriginCount, InterruptedCount int
+	// Bitrates are those of the highest epoch that an origin has reported.
+	Bitrates topology.BitrateRange
 
+	epoch       uint32
 	reportCount int
 }
 
@@ -133,6 +136,9 @@ func (t *Tracker) addStreams(streams []topology.StreamReport, isOrigin bool, sig
 			total.ParentRate += int64(sign) * int64(stream.ParentRate)
 		} else if stream.Epoch != 0 {
 			total.OriginCount += sign
+			if sign > 0 && stream.Epoch >= total.epoch {
+				total.epoch, total.Bitrates = stream.Epoch, stream.Bitrates
+			}
 			if stream.Interrupted {
 				total.InterruptedCount += sign
 			}

@@ -65,6 +65,8 @@ type Sale struct {
 	Opens           time.Time `json:"opens"`
 	Ends            time.Time `json:"ends"`
 	ExpectedViewers int       `json:"expected_viewers"`
+	// Bitrates are the expected peak bit/s of the stream's renditions, in any order. They are optional.
+	Bitrates []uint64 `json:"bitrates,omitempty"`
 }
 
 // State is the whole replicated state. Only Apply modifies it.

@@ -100,6 +100,8 @@ func (s *State) addSale(addition SaleAddition) error {
 			sale.Opens.Format(time.RFC3339), sale.Ends.Format(time.RFC3339))
 	case sale.ExpectedViewers < 1 || sale.ExpectedViewers > maxExpectedViewers:
 		return fmt.Errorf("%w: expected_viewers %d is outside 1 to %d", ErrInvalid, sale.ExpectedViewers, maxExpectedViewers)
+	case len(sale.Bitrates) > segment.MaxRenditions || len(sale.Bitrates) > 0 && (slices.Min(sale.Bitrates) == 0 || slices.Max(sale.Bitrates) > segment.MaxBitrate):
+		return fmt.Errorf("%w: bitrates must list at most %d values from 1 to %d bit/s", ErrInvalid, segment.MaxRenditions, segment.MaxBitrate)
 	}
 	maps.DeleteFunc(s.Sales, func(_ string, old Sale) bool { return addition.Now.Sub(old.Ends) > saleRetention })
 	if _, found := s.Sales[sale.ID]; !found && len(s.Sales) >= maxSaleCount {

@@ -176,7 +176,11 @@ func (h *Hall) FillReport(report *topology.Report, includeStreams bool) {
 	}
 	for _, stream := range h.table.streams {
 		if stream.State.IsOnAir() {
-			report.Streams = append(report.Streams, topology.StreamReport{Stream: stream.name, Epoch: stream.Broadcast.Epoch, Interrupted: stream.State == wire.StateInterrupted})
+			renditions := stream.Broadcast.Renditions
+			report.Streams = append(report.Streams, topology.StreamReport{
+				Stream: stream.name, Epoch: stream.Broadcast.Epoch, Interrupted: stream.State == wire.StateInterrupted,
+				Bitrates: topology.BitrateRange{Lowest: renditions[0].Bitrate, Highest: renditions[len(renditions)-1].Bitrate},
+			})
 		}
 	}
 }

@@ -14,7 +14,8 @@ import (
 
 const (
 	// silenceTimeout is how long media may be overdue before viewers are told that the host is reconnecting.
-	silenceTimeout = 2 * time.Second
+	// Their next heartbeat, which tells them, takes up to another second.
+	silenceTimeout = 1500 * time.Millisecond
 	// minBurstGap is the shortest wait for a sample that separates two bursts of media.
 	minBurstGap = 10 * time.Millisecond
 )

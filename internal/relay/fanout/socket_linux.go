@@ -20,7 +20,7 @@ const longPathRoundTrip = 10 * time.Millisecond
 func (s *Socket) TuneForLongPath() {
 	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err == nil && time.Duration(info.Min_rtt)*time.Microsecond > longPathRoundTrip {
-		unix.SetsockoptString(s.descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") // the system's default stays if BBR is not allowed
+		unix.SetsockoptString(s.descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") // CheckBBR reports why this would fail
 	}
 }
 

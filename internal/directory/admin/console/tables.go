@@ -127,4 +127,9 @@ func PrintSales(output io.Writer, sales []admin.Sale) {
 		rows.addRow(sale.ID, sale.Stream, formatTime(sale.Opens), formatTime(sale.Ends), sale.ExpectedViewers)
 	}
 	rows.Flush()
+	for _, sale := range sales {
+		if sale.Warning != "" {
+			fmt.Fprintf(output, "Warning for %q: %s\n", sale.ID, sale.Warning)
+		}
+	}
 }

@@ -6,17 +6,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
-
-const typicalRenditionCount = 3
 
 // BuildObservation returns a snapshot, in ID order, at the tracker's time now.
 func BuildObservation(replicated *state.State, tracker *leader.Tracker, now time.Duration) (observation autoscale.Observation) {
-	var gatewayRate, broadcasterCount float64
 	for _, id := range slices.Sorted(maps.Keys(replicated.Nodes)) {
 		node := replicated.Nodes[id]
 		if node.Role != topology.RoleRelay {
@@ -28,21 +27,52 @@ func BuildObservation(replicated *state.State, tracker *leader.Tracker, now time
 		}
 		if session := tracker.GetSession(node); session != nil && session.Reported {
 			relay.Reported, relay.ReportAge, relay.Load = true, now-session.HeardAt, convertReport(&session.Report)
-			gatewayRate += session.Report.GatewayRate
-			broadcasterCount += float64(session.Report.Broadcasters)
 		}
 		observation.Relays = append(observation.Relays, relay)
 	}
 	for _, id := range slices.Sorted(maps.Keys(replicated.Sales)) {
-		sale := replicated.Sales[id]
-		observation.Sales = append(observation.Sales, autoscale.Sale{
-			Stream: sale.Stream, Opens: sale.Opens, Ends: sale.Ends, ExpectedViewers: sale.ExpectedViewers,
-			CurrentViewers: tracker.GetStreamTotals()[sale.Stream].ViewerCount,
-			// A gateway sends every rendition to each hall; a viewer takes one.
-			ViewerRate: gatewayRate / max(broadcasterCount, 1) / float64(len(topology.Halls)*typicalRenditionCount),
-		})
+		observation.Sales = append(observation.Sales, ConvertSale(replicated.Sales[id], tracker))
+	}
+	if len(observation.Sales) > 0 {
+		observation.Catalog = summarizeStreams(tracker.GetStreamTotals())
 	}
 	return observation
+}
+
+// ConvertSale adds what tracker knows of sale's stream. Of the stated and the live bitrates it takes the
+// higher, since a seller may rehearse at a lower quality.
+func ConvertSale(sale state.Sale, tracker *leader.Tracker) autoscale.Sale {
+	stream := tracker.GetStreamTotals()[sale.Stream]
+	bitrates := stream.Bitrates
+	if len(sale.Bitrates) > 0 && slices.Max(sale.Bitrates) > bitrates.Highest {
+		bitrates = topology.BitrateRange{Lowest: slices.Min(sale.Bitrates), Highest: slices.Max(sale.Bitrates)}
+	}
+	return autoscale.Sale{
+		Stream: sale.Stream, Opens: sale.Opens, Ends: sale.Ends, ExpectedViewers: sale.ExpectedViewers, CurrentViewers: stream.ViewerCount,
+		LowestRate: getViewerRate(bitrates.Lowest), HighestRate: getViewerRate(bitrates.Highest),
+	}
+}
+
+// getViewerRate returns the wire rate of a viewer of bitrate, or 0 for 0.
+func getViewerRate(bitrate uint64) float64 {
+	if bitrate == 0 {
+		return 0
+	}
+	return budget.GetWireRate(bitrate, 1, wire.SegmentOverhead)
+}
+
+// summarizeStreams sums integers, so that the result does not depend on the map's order.
+func summarizeStreams(streams map[string]leader.StreamTotal) autoscale.Catalog {
+	var streamCount, viewerCount, bitrateSum, watchedBitrateSum uint64
+	for _, stream := range streams {
+		if highest := stream.Bitrates.Highest; highest > 0 {
+			streamCount, bitrateSum = streamCount+1, bitrateSum+highest
+			viewerCount, watchedBitrateSum = viewerCount+uint64(stream.ViewerCount), watchedBitrateSum+highest*uint64(stream.ViewerCount)
+		}
+	}
+	return autoscale.Catalog{
+		MeanHighestRate: getViewerRate(bitrateSum / max(streamCount, 1)), WatchedHighestRate: getViewerRate(watchedBitrateSum / max(viewerCount, 1)),
+	}
 }
 
 func convertReport(report *topology.Report) autoscale.Load {

@@ -159,6 +159,8 @@ func (c *Client) sendRequest(ctx context.Context, method, requestURL string) ([]
 		return nil, fmt.Errorf("%s %s: %w", method, requestURL, err)
 	case response.StatusCode == http.StatusConflict:
 		return nil, fmt.Errorf("%w: %.200s", ErrRefused, strings.TrimPrefix(detail, ErrRefused.Error()+": "))
+	case response.StatusCode == http.StatusTooManyRequests:
+		return nil, fmt.Errorf("%w: %.200s", ErrThrottled, detail)
 	case response.StatusCode/100 != 2:
 		return nil, fmt.Errorf("%s %s: %s: %.200s", method, requestURL, response.Status, detail)
 	}

@@ -15,12 +15,14 @@ const (
 	commandTimeout = time.Minute
 	// refusedExitCode is EX_TEMPFAIL of sysexits.h.
 	refusedExitCode = 75
+	// throttledExitCode is EX_UNAVAILABLE.
+	throttledExitCode = 69
 )
 
 // Command is a Provider that runs an operator's executable, without a shell,
 // with one of these argument lists appended:
 //
-//	v1 launch ID     exit 0 when started or already existing, 75 when refused
+//	v1 launch ID     exit 0 when started or already existing, 75 when refused, 69 when throttled
 //	v1 list          print one "ID STATE" line per instance
 //	v1 terminate ID  exit 0 when terminated or unknown
 type Command struct{ arguments []string }
@@ -44,6 +46,8 @@ func (c *Command) Launch(ctx context.Context, id string) error {
 	_, err := c.runHook(ctx, "launch", id)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == refusedExitCode {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
+	} else if ok && exit.ExitCode() == throttledExitCode {
+		return fmt.Errorf("%w: %w", ErrThrottled, err)
 	}
 	return err
 }

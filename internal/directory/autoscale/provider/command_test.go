@@ -37,6 +37,14 @@ func TestEC2ExampleFollowsTheProtocol(t *testing.T) {
 	if err := hook.Launch(t.Context(), "e"); !errors.Is(err, ErrRefused) {
 		t.Errorf("launch without capacity returned %v, expected ErrRefused", err)
 	}
+	writeState(".error", "An error occurred (VcpuLimitExceeded)")
+	if err := hook.Launch(t.Context(), "e"); !errors.Is(err, ErrRefused) {
+		t.Errorf("launch over the quota returned %v, expected ErrRefused", err)
+	}
+	writeState(".error", "An error occurred (RequestLimitExceeded) when calling the RunInstances operation")
+	if err := hook.Launch(t.Context(), "e"); !errors.Is(err, ErrThrottled) || errors.Is(err, ErrRefused) {
+		t.Errorf("throttled launch returned %v, expected only ErrThrottled", err)
+	}
 	writeState(".error", "connection timeout")
 	if err := hook.Launch(t.Context(), "e"); err == nil || errors.Is(err, ErrRefused) {
 		t.Errorf("launch with an unknown outcome returned %v, expected an error other than ErrRefused", err)

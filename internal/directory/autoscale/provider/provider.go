@@ -34,8 +34,8 @@ type Instance struct {
 // Provider rents instances. All methods are safe for concurrent use.
 type Provider interface {
 	// Launch starts the instance id and returns without waiting for its boot.
-	// Repeating an id starts nothing more. An error that wraps ErrRefused means
-	// that nothing was started; after any other error the outcome is unknown.
+	// Repeating an id starts nothing more. An error that wraps ErrRefused or ErrThrottled
+	// means that nothing was started; after any other error the outcome is unknown.
 	Launch(ctx context.Context, id string) error
 	// List returns every instance that has not been terminated, or an error.
 	// It never returns a partial list.
@@ -47,6 +47,8 @@ type Provider interface {
 var (
 	// ErrRefused reports a launch that the provider rejected, such as one over quota.
 	ErrRefused = errors.New("launch refused")
+	// ErrThrottled reports a launch that started nothing because calls came too fast. A repeat may succeed.
+	ErrThrottled = errors.New("launch throttled")
 	// ErrInvalidID reports an instance ID that ValidateID rejects.
 	ErrInvalidID = errors.New("invalid instance ID")
 )

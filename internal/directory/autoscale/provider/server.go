@@ -17,7 +17,7 @@ type instanceList struct {
 // NewHandler serves p to a Client:
 //
 //	GET    /v1/instances       list
-//	PUT    /v1/instances/{id}  launch; 409 when refused
+//	PUT    /v1/instances/{id}  launch; 409 when refused, 429 when throttled
 //	DELETE /v1/instances/{id}  terminate
 //
 // Every request must carry secret as a bearer token. An empty secret refuses all.
@@ -54,6 +54,8 @@ func writeResult(w http.ResponseWriter, err error) {
 		w.WriteHeader(http.StatusNoContent)
 	case errors.Is(err, ErrRefused):
 		http.Error(w, err.Error(), http.StatusConflict)
+	case errors.Is(err, ErrThrottled):
+		http.Error(w, err.Error(), http.StatusTooManyRequests)
 	case errors.Is(err, ErrInvalidID):
 		http.Error(w, err.Error(), http.StatusBadRequest)
 	default:

@@ -1,0 +1,71 @@
+package directory
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
+	"github.com/vokalo-live/vokalo/internal/directory/autoscale/observe"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+)
+
+// maxCheckedSales bounds the work of one listing, since each check scans the whole calendar.
+const maxCheckedSales = 100
+
+func (t *term) serveSaleAddition(request *http.Request) (any, error) {
+	var body admin.Sale
+	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxAdminBodyBytes))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&body); err != nil {
+		return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
+	}
+	sale := state.Sale{
+		ID:     cmp.Or(body.ID, body.Stream+"-"+strconv.FormatInt(body.Opens.Unix(), 10)),
+		Stream: body.Stream, Opens: body.Opens, Ends: body.Ends, ExpectedViewers: body.ExpectedViewers, Bitrates: body.Bitrates,
+	}
+	if err := t.execute(request.Context(), state.Command{AddSale: &state.SaleAddition{Sale: sale, Now: time.Now()}}); err != nil {
+		return nil, err
+	}
+	added := t.describeSales([]state.Sale{sale})[0]
+	if added.Warning != "" {
+		t.logger.Warn("the cluster may not carry a sale", "sale", added.ID, "reason", added.Warning)
+	}
+	return added, nil
+}
+
+func (t *term) serveSaleRemoval(request *http.Request) (any, error) {
+	return struct{}{}, t.execute(request.Context(), state.Command{RemoveSale: request.PathValue("id")})
+}
+
+func (t *term) serveSaleList(*http.Request) (any, error) {
+	t.mutex.Lock()
+	sales := slices.Collect(maps.Values(t.state.Sales))
+	t.mutex.Unlock()
+	slices.SortFunc(sales, func(a, b state.Sale) int { return cmp.Or(a.Opens.Compare(b.Opens), cmp.Compare(a.ID, b.ID)) })
+	return t.describeSales(sales), nil
+}
+
+// describeSales adds a warning, where one is due, to the first maxCheckedSales of sales that have not ended.
+func (t *term) describeSales(sales []state.Sale) []admin.Sale {
+	described, checked := make([]admin.Sale, len(sales)), map[int]autoscale.Sale{}
+	t.mutex.Lock()
+	observation := observe.BuildObservation(t.state, t.tracker, t.getElapsed())
+	for index, sale := range sales {
+		described[index] = admin.Sale{ID: sale.ID, Stream: sale.Stream, Opens: sale.Opens, Ends: sale.Ends, ExpectedViewers: sale.ExpectedViewers, Bitrates: sale.Bitrates}
+		if len(checked) < maxCheckedSales && time.Now().Before(sale.Ends) {
+			checked[index] = observe.ConvertSale(sale, t.tracker)
+		}
+	}
+	t.mutex.Unlock()
+	for index, sale := range checked {
+		described[index].Warning = autoscale.CheckSale(newScalingSettings(t.settings.Directory.Cloud), observation, sale)
+	}
+	return described
+}

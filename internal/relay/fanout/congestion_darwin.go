@@ -1,0 +1,6 @@
+package fanout
+
+import "errors"
+
+// CheckBBR returns why this process cannot select BBR for a socket.
+func CheckBBR() error { return errors.New("macOS has no BBR") }
