@@ -5,12 +5,12 @@ package video
 import (
 	"context"
 	"math"
+	"os/exec"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/directory/admin/console"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
@@ -41,9 +41,9 @@ func startCluster(t *testing.T, edgeCount int, modifiers ...func(*cluster.Option
 }
 
 func (c *testCluster) signPublishToken(t *testing.T, stream string) string {
-	token, err := c.SignToken(auth.ScopePublish, stream)
+	token, err := exec.Command(harness.GetBinary(), "token", "publish", stream, "--keys", c.KeyDirectory).Output()
 	requireNoError(t, err)
-	return token
+	return strings.TrimSpace(string(token))
 }
 
 func (c *testCluster) formatRTMPURL(t *testing.T, stream string) string {
@@ -106,6 +106,10 @@ func (c *testCluster) readHall(t *testing.T, address, stream string) (epochs []s
 		epochs = append(epochs, epoch)
 	}
 	return epochs
+}
+
+func (c *testCluster) readFirstHall(t *testing.T, stream string) []storedEpoch {
+	return c.readHall(t, c.ListAddresses(scenario.TierOrigin, cluster.GetNodeAddress)[0], stream)
 }
 
 // readEndedStream waits until both halls hold an ended broadcast of stream, and requires the same bytes of them.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
-	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
@@ -76,8 +75,7 @@ func TestDrainKeepsAStockEncoder(t *testing.T) {
 	c := startCluster(t, 1)
 	path := encodeFile(t, "input.mp4", standardInput)
 	encoder := startProcess(t, newFFmpeg(formatCopy(path)+"-f flv", c.formatRTMPURL(t, stream)))
-	origin := c.ListAddresses(scenario.TierOrigin, cluster.GetNodeAddress)[0]
-	waitUntil(t, "a segment is stored", func() bool { return len(c.readHall(t, origin, stream)) > 0 })
+	waitUntil(t, "a segment is stored", func() bool { return len(c.readFirstHall(t, stream)) > 0 })
 	if progress := c.drainNode(t, c.findRelay(t, c.ingestURL)); !strings.Contains(progress, "1 RTMP or POST encoders") {
 		t.Errorf("the drain's progress does not show the encoder:\n%s", progress)
 	}
@@ -98,7 +96,7 @@ func TestErrorsTellTheSellerWhatToChange(t *testing.T) {
 		{"stated bitrate", live + encodeVideo + encodeAudio + lowLatency + "-b:v 50M", url, "lower the encoder's bitrate"},
 		{"measured bitrate", noise, url, "lower the encoder's bitrate"},
 		{"override", live + encodeVideo + encodeAudio + lowLatency, url + "&bitrate=1M,2M", "bitrate lists 2 values"},
-		{"token of another stream", live + encodeVideo + encodeAudio, strings.Replace(url, stream, "other", 1), `is for stream "refused"`},
+		{"token of another stream", live + encodeVideo + encodeAudio, strings.Replace(url, stream, "other", 1), `not issued by this cluster for stream "other"`},
 		{"token as the stream key", live + encodeVideo + encodeAudio, strings.Replace(url, stream+"?token=", "", 1), "STREAM?token=TOKEN"},
 	} {
 		t.Run(test.name, func(t *testing.T) {

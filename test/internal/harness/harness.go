@@ -8,7 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -114,8 +114,11 @@ func ReadLog(c *cluster.Cluster, node *cluster.Node) string {
 	return string(log)
 }
 
+// tokenPattern matches a JWT, which starts with {"alg":, and a compact publish token.
+var tokenPattern = regexp.MustCompile(`eyJhbGciOi|\bA[g-v][\w-]{37}([^\w-]|$)`)
+
 func checkAndClose(t *testing.T, c *cluster.Cluster) {
-	const tokenPrefix, logTailSize = "eyJhbGciOi", 2000 // every JWT starts with {"alg":
+	const logTailSize = 2000
 	defer c.Close()
 	c.StopNodes()
 	for _, crash := range c.ListCrashes() {
@@ -123,7 +126,7 @@ func checkAndClose(t *testing.T, c *cluster.Cluster) {
 	}
 	for _, node := range c.ListNodes() {
 		log := ReadLog(c, node)
-		if strings.Contains(log, tokenPrefix) {
+		if tokenPattern.MatchString(log) {
 			t.Errorf("node %s logged a token", node.ID)
 		}
 		if t.Failed() && node.Tier.IsRelay() {
