@@ -99,7 +99,7 @@ func newTokenCommand() *cobra.Command {
 			var token string
 			switch {
 			case scope == auth.ScopePublish:
-				token, err = publishFlags.signToken(keyDirectory, stream, now, lifetime)
+				token, err = publishFlags.signToken(keys, stream, now, lifetime)
 			case publishFlags.bitrate != "":
 				err = fmt.Errorf("--bitrate applies to publish tokens, not to a %s token", arguments[0])
 			default:

@@ -1,16 +1,13 @@
 package main
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/relay/encoder"
-	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // publishTokenFlags are the flags of `vokalo token` that apply to publish tokens only.
@@ -24,8 +21,8 @@ func (f *publishTokenFlags) addFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&f.isJWT, "jwt", false, "publish: print a JWT instead of a compact token")
 }
 
-// signToken returns a compact publish token, or a JWT if the flags ask for one or keyDirectory has no relay keys.
-func (f *publishTokenFlags) signToken(keyDirectory string, stream string, now time.Time, lifetime time.Duration) (string, error) {
+// signToken returns a compact publish token, or a JWT if the flags ask for one or keys cannot sign a compact one.
+func (f *publishTokenFlags) signToken(keys *auth.Keys, stream string, now time.Time, lifetime time.Duration) (string, error) {
 	right := auth.PublishRight{IssuedAt: now, ExpiresAt: now.Add(lifetime)}
 	switch bitrates, err := encoder.ParseBitrates(f.bitrate); {
 	case err != nil:
@@ -35,15 +32,8 @@ func (f *publishTokenFlags) signToken(keyDirectory string, stream string, now ti
 	case len(bitrates) == 1:
 		right.Bitrate = bitrates[0]
 	}
-	relayKeys, err := auth.LoadRoleKeys(keyDirectory, topology.RoleRelay)
-	if f.isJWT || errors.Is(err, fs.ErrNotExist) {
-		signingKeys, err := auth.LoadSigningKeys(keyDirectory)
-		if err != nil {
-			return "", err
-		}
-		return signingKeys.SignPublishJWT(stream, right)
-	} else if err != nil {
-		return "", err
+	if f.isJWT || !keys.CanSignCompactToken() {
+		return keys.SignPublishJWT(stream, right)
 	}
-	return relayKeys.SignCompactToken(stream, right)
+	return keys.SignCompactToken(stream, right)
 }

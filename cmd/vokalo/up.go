@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
@@ -79,7 +80,11 @@ func runLocalCluster(ctx context.Context, output io.Writer, options cluster.Opti
 func printInstructions(output io.Writer, local *cluster.Cluster, watchURL string) error {
 	const stream = "demo"
 	const tokenLifetime = 7 * 24 * time.Hour
-	token, err := new(publishTokenFlags).signToken(local.KeyDirectory, stream, time.Now(), tokenLifetime)
+	keys, err := auth.LoadSigningKeys(local.KeyDirectory)
+	if err != nil {
+		return err
+	}
+	token, err := new(publishTokenFlags).signToken(keys, stream, time.Now(), tokenLifetime)
 	if err != nil {
 		return err
 	}

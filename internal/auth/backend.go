@@ -37,19 +37,24 @@ func AddBackendKey(rootDirectory string) error {
 			return err
 		}
 	}
+	if err := errors.Join(os.MkdirAll(filepath.Dir(privatePath), 0o700), writeCompactKey(rootDirectory)); err != nil {
+		return err
+	}
 	return writeRoleFiles(filepath.Dir(privatePath), roleBackend, map[string][]byte{backendPrivateFile: encodePrivateKey(key)})
 }
 
 // LoadSigningKeys returns keys that sign tokens: the admin's, or the backend's if rootDirectory has only those.
 func LoadSigningKeys(rootDirectory string) (*Keys, error) {
 	keys, err := LoadRoleKeys(rootDirectory, topology.RoleAdmin)
-	if !errors.Is(err, fs.ErrNotExist) {
-		return keys, err
+	if err == nil {
+		return keys, keys.loadCompactKey(rootDirectory)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
 	keys = &Keys{Role: roleBackend}
 	path := filepath.Join(rootDirectory, string(roleBackend), backendPrivateFile)
 	if backendErr := readPEMFile(path, func(der []byte) error { return setPrivateKey(&keys.tokenPrivate, der) }); backendErr != nil {
 		return nil, errors.Join(err, backendErr)
 	}
-	return keys, nil
+	return keys, keys.loadCompactKey(rootDirectory)
 }

@@ -56,7 +56,7 @@ func CreateKeys(rootDirectory string) error {
 			return fmt.Errorf("write keys: %w", err)
 		}
 	}
-	return nil
+	return writeCompactKey(rootDirectory)
 }
 
 func writeRoleFiles(directory string, role topology.Role, files map[string][]byte) error {

@@ -29,8 +29,9 @@ const (
 	backendPublicFile  = "backend.pub"
 	backendPrivateFile = "backend.key" // backend only
 	grantPublicFile    = "grant.pub"
-	grantPrivateFile   = "grant.key"  // directory only
-	ticketSecretFile   = "ticket.key" // relay only
+	grantPrivateFile   = "grant.key"   // directory only
+	ticketSecretFile   = "ticket.key"  // relay only
+	compactKeyFile     = "compact.key" // backend only; derived from the first ticket secret
 )
 
 // Keys holds what one role may know.
@@ -47,6 +48,7 @@ type Keys struct {
 	grantPublic   []ed25519.PublicKey
 	grantPrivate  ed25519.PrivateKey
 	ticketSecrets [][]byte
+	compactKeys   [][]byte  // of compact publish tokens; the first signs
 	ticketSigners sync.Pool // of HMACs keyed with ticketSecrets[0]
 }
 
@@ -77,6 +79,7 @@ func LoadKeys(directory string) (*Keys, error) {
 		grantPrivateFile:  func(der []byte) error { return setPrivateKey(&keys.grantPrivate, der) },
 		ticketSecretFile: func(secret []byte) error {
 			keys.ticketSecrets = append(keys.ticketSecrets, secret)
+			keys.compactKeys = append(keys.compactKeys, deriveCompactKey(secret))
 			return nil
 		},
 	}

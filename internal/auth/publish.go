@@ -8,12 +8,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // A compact publish token fits a camera's stream key field, which a JWT does not. It is the base64url of:
@@ -41,10 +45,13 @@ func (k *Keys) SignPublishJWT(stream string, right PublishRight) (string, error)
 	}})
 }
 
-// SignCompactToken returns right as a publish token of 39 characters. It needs the relays' keys.
+// CanSignCompactToken reports whether k has the key for SignCompactToken.
+func (k *Keys) CanSignCompactToken() bool { return len(k.compactKeys) > 0 }
+
+// SignCompactToken returns right as a publish token of 39 characters.
 func (k *Keys) SignCompactToken(stream string, right PublishRight) (string, error) {
-	if len(k.ticketSecrets) == 0 {
-		return "", errors.New("these keys cannot sign a compact token; use the relays' key directory")
+	if !k.CanSignCompactToken() {
+		return "", fmt.Errorf("these keys cannot sign a compact token without %s/%s", roleBackend, compactKeyFile)
 	}
 	header := []byte{compactVersion}
 	for _, field := range []uint64{uint64(right.IssuedAt.Unix()), uint64(right.ExpiresAt.Unix()), right.Bitrate} {
@@ -53,14 +60,46 @@ func (k *Keys) SignCompactToken(stream string, right PublishRight) (string, erro
 		}
 		header = binary.BigEndian.AppendUint32(header, uint32(field))
 	}
-	return base64.RawURLEncoding.EncodeToString(append(header, computeCompactMAC(k.ticketSecrets[0], header, stream)...)), nil
+	return base64.RawURLEncoding.EncodeToString(append(header, computeCompactMAC(k.compactKeys[0], header, stream)...)), nil
 }
 
-func computeCompactMAC(ticketSecret, header []byte, stream string) []byte {
+// deriveCompactKey lets relays verify compact tokens with no further file. The result cannot sign tickets.
+func deriveCompactKey(ticketSecret []byte) []byte {
 	key, err := hkdf.Key(sha256.New, ticketSecret, nil, "vokalo compact publish token", sha256.Size)
 	if err != nil {
 		panic(err) // only a key length above 255 hash sizes fails
 	}
+	return key
+}
+
+// writeCompactKey gives the backend the compact key of the ticket secret that now signs.
+func writeCompactKey(rootDirectory string) error {
+	relayKeys, err := LoadRoleKeys(rootDirectory, topology.RoleRelay)
+	if err != nil {
+		return err
+	}
+	return replaceFile(filepath.Join(rootDirectory, string(roleBackend), compactKeyFile), encodePEM("VOKALO COMPACT TOKEN KEY", relayKeys.compactKeys[0], nil))
+}
+
+// loadCompactKey reads the backend's compact key, or else derives it from the relays' keys. Both may be absent.
+func (k *Keys) loadCompactKey(rootDirectory string) error {
+	err := readPEMFile(filepath.Join(rootDirectory, string(roleBackend), compactKeyFile), func(key []byte) error {
+		k.compactKeys = append(k.compactKeys, key)
+		return nil
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		var relayKeys *Keys
+		if relayKeys, err = LoadRoleKeys(rootDirectory, topology.RoleRelay); err == nil {
+			k.compactKeys = relayKeys.compactKeys
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func computeCompactMAC(key, header []byte, stream string) []byte {
 	mac := hmac.New(sha256.New, key)
 	mac.Write(slices.Concat(header, []byte(stream)))
 	return mac.Sum(nil)[:compactMACSize]
@@ -86,8 +125,8 @@ func (k *Keys) VerifyPublishToken(token, stream string) (PublishRight, error) {
 		}
 		return PeekPublishRight(token), nil
 	}
-	switch isSigned := slices.ContainsFunc(k.ticketSecrets, func(secret []byte) bool {
-		return hmac.Equal(mac, computeCompactMAC(secret, header, stream)) || hmac.Equal(mac, computeCompactMAC(secret, header, AnyStream))
+	switch isSigned := slices.ContainsFunc(k.compactKeys, func(key []byte) bool {
+		return hmac.Equal(mac, computeCompactMAC(key, header, stream)) || hmac.Equal(mac, computeCompactMAC(key, header, AnyStream))
 	}); {
 	case !isSigned:
 		return PublishRight{}, fmt.Errorf("invalid %s token: it was not issued by this cluster for stream %q", ScopePublish, stream)

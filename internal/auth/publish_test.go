@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -69,6 +71,25 @@ func TestCompactTokenLastsUntilItsKeyIsRetired(t *testing.T) {
 		if _, err := loadKeyring(t, root).relay.VerifyPublishToken(token, "shop"); (err == nil) != (step != StepRetire) {
 			t.Errorf("after step %s the error is %v", step, err)
 		}
+	}
+}
+
+func TestBackendAloneSignsCompactTokensAtEveryRotationStep(t *testing.T) {
+	_, root := createKeyring(t)
+	for _, step := range RotationSteps {
+		requireNoError(t, RotateKeys(root, step))
+		backendRoot := t.TempDir()
+		requireNoError(t, os.CopyFS(filepath.Join(backendRoot, "backend"), os.DirFS(filepath.Join(root, "backend"))))
+		backend, err := LoadSigningKeys(backendRoot)
+		requireNoError(t, err)
+		token, err := backend.SignCompactToken("shop", newPublishRight(time.Hour))
+		requireNoError(t, err)
+		_, err = loadKeyring(t, root).relay.VerifyPublishToken(token, "shop")
+		requireNoError(t, err)
+	}
+	requireNoError(t, os.RemoveAll(filepath.Join(root, "backend")))
+	if keys, err := LoadSigningKeys(root); err != nil || !keys.CanSignCompactToken() {
+		t.Errorf("keys without a backend directory cannot sign a compact token (error %v)", err)
 	}
 }
 

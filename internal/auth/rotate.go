@@ -57,6 +57,9 @@ func RotateKeys(rootDirectory string, step RotationStep) error {
 			return fmt.Errorf("%w; repeat the step", err)
 		}
 	}
+	if err := writeCompactKey(rootDirectory); err != nil {
+		return fmt.Errorf("%w; repeat the step", err)
+	}
 	if step != StepRetire {
 		return nil
 	}

@@ -5,11 +5,15 @@ import (
 	"testing"
 
 	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 func TestOneOriginHoldsAHallOfAShardUntilItIsRemoved(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 1, config.Directory{})
+	// Leases do not expire while most nodes are silent.
+	cluster.startRelay("edge-1", topology.TierEdge)
+	cluster.startRelay("edge-2", topology.TierEdge)
 	startOrigin := func(id string) *testNode {
 		settings := cluster.describeRelay(id, "")
 		settings.Origin = config.Origin{Hall: "a"}

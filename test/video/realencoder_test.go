@@ -148,11 +148,12 @@ func checkMarks(t *testing.T, epoch storedEpoch) {
 	path := filepath.Join(harness.CreateDirectory(t), "stored.mp4")
 	requireNoError(t, os.WriteFile(path, content, 0o600))
 	// Both outputs start at the file's first instant, and have one value for each picture's duration.
-	pictures := runFFmpeg(t, newFFmpeg(fmt.Sprintf("-i %s -vf fps=%d:start_time=0,extractplanes=y,scale=1:1 -f rawvideo", path, markedFPS), "-"))
+	pictures := runFFmpeg(t, newFFmpeg(fmt.Sprintf("-i %s -vf fps=%d:start_time=0,crop=2:2 -f rawvideo", path, markedFPS), "-"))
 	samples := runFFmpeg(t, newFFmpeg(fmt.Sprintf("-i %s -af aresample=%d:async=1:first_pts=0 -ac 1 -f s16le", path, markedSampleRate), "-"))
 	var pictureMarks, toneMarks []int
-	for _, luma := range pictures {
-		pictureMarks = append(pictureMarks, int(math.Round((float64(luma)-markedBaseLuma)/lumaStep)))
+	const pictureSize = 6 // 2 by 2 pixels in 4:2:0, luma first
+	for picture := range slices.Chunk(pictures, pictureSize) {
+		pictureMarks = append(pictureMarks, int(math.Round((float64(picture[0])-markedBaseLuma)/lumaStep)))
 	}
 	for window := range slices.Chunk(samples, 2*markedSampleRate/markedFPS) {
 		crossingCount := 0

@@ -65,6 +65,7 @@ func (sim *simulation) advanceDirectory() {
 	}
 	if sim.planner != nil && sim.isDue(autoscale.PlanInterval, 0) {
 		now := sim.getTime()
+		sim.reportBitrates()
 		observation := observe.BuildObservation(sim.state, sim.tracker, sim.now-sim.termStartedAt)
 		for _, action := range sim.planner.Plan(now, observation, autoscale.Inventory{Instances: sim.ledger.ListInstances(), ListedAt: now}) {
 			sim.planner.CompleteAction(now, action, sim.performAction(action))
@@ -161,4 +162,17 @@ func (sim *simulation) launchInstance(id string) error {
 		})
 	}
 	return err
+}
+
+// reportBitrates stands in for the origins' reports about the named channels, which alone can have a sale.
+func (sim *simulation) reportBitrates() {
+	s := sim.scenario
+	bitrates := topology.BitrateRange{Lowest: uint64(s.GetBitrate(0)), Highest: uint64(s.GetBitrate(len(s.Renditions) - 1))}
+	var report topology.Report
+	for _, channel := range sim.streams[:len(s.Channels)] {
+		if channel.onAir {
+			report.Streams = append(report.Streams, topology.StreamReport{Stream: channel.name, Epoch: 1, Bitrates: bitrates})
+		}
+	}
+	sim.tracker.RecordHeartbeat(&state.Node{Node: topology.Node{ID: "origins", Role: topology.RoleOrigin}}, 0, report, true, sim.now-sim.termStartedAt)
 }
