@@ -116,3 +116,18 @@ The model and the planner changed between these experiments, so compare figures 
 Termination depends only on irreversible facts (sealed, barred, dead), so it needs no lease or clock. `TestRandomFaults` lets
 deposed planners wake with old snapshots and commit everything, loses requests and responses, and checks at every termination
 that the instance cannot have clients, and at the end that nothing leaked.
+
+## A sale's own bitrates
+
+The calendar multiplied a sale's audience by the mean rate of the viewers present, or by a third of the mean ladder. For 100,000 viewers of
+one 4 Mbit/s rendition it planned 115 Gbit/s. Origins now report each stream's lowest and highest bitrate, and the plan is about 544 Gbit/s with packet headers.
+
+Taking the highest rendition for everyone would order too much for a ladder whose viewers choose a mix. So the present audience supplies only a
+ratio: what it requests, over the highest rates of the streams that it watches. Where all streams share one ladder, that gives the old figure.
+
+## Throttled launches
+
+EC2's `RequestLimitExceeded` matched the script's pattern for quotas. Each throttled instance was then barred and terminated, which costs more calls,
+and the next successful probe released another burst. Sleeping in the script would hold the 32 call slots against a 60 s timeout. The planner now keeps
+the order and repeats it in a window that halves on a throttle. Against a model with a burst of 5 and 2 launches a second, 60 launches take 28 s, which is
+the model's minimum. It was not run against AWS.

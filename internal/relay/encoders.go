@@ -17,7 +17,7 @@ import (
 
 // serveEncoders takes stock encoders until ctx ends, and publishes them through
 // this relay's own gateway. They cannot be handed off, so only owned relays take them.
-func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *auth.Keys, mux *http.ServeMux, server *http.Server) error {
+func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *auth.Keys, mux *http.ServeMux, server *http.Server, metrics *encoder.Metrics) error {
 	gateway := encoder.NewLocalListener()
 	go server.Serve(gateway) // ends when the server closes
 	adapter := &encoder.Adapter{
@@ -28,7 +28,7 @@ func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *
 			}
 			return r.admitEncoder()
 		},
-		Logger: r.logger,
+		Logger: r.logger, Metrics: metrics,
 	}
 	mux.Handle("POST "+encoder.PostPath, adapter)
 	mux.Handle("PUT "+encoder.PostPath, adapter)

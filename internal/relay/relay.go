@@ -25,6 +25,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/control"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
+	"github.com/vokalo-live/vokalo/internal/relay/encoder"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
@@ -89,7 +90,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 		Edge: r.edge, HLS: r.hls, Gateway: r.gateway, Parent: r.parent, Upstream: r.upstream, Table: r.upstream.Table, ReportNow: r.directory.ReportNow,
 	}
 	r.registerMonitoring(registerer)
-	if err := r.serveEncoders(serving, node.Relay, keys, mux, r.public.Server.Server); err != nil {
+	if err := r.serveEncoders(serving, node.Relay, keys, mux, r.public.Server.Server, encoder.NewMetrics(registerer)); err != nil {
 		return err
 	}
 

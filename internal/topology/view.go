@@ -131,10 +131,18 @@ func (v *View) FindOrigins(shard int) (origins [2]*Node) {
 	for _, node := range v.Nodes {
 		for index, hall := range Halls {
 			if node.Role == RoleOrigin && node.Shard == shard && node.Hall == hall &&
-				(origins[index] == nil || node.Alive && !origins[index].Alive) {
+				(origins[index] == nil || isPreferredOrigin(node, origins[index])) {
 				origins[index] = node
 			}
 		}
 	}
 	return origins
+}
+
+// isPreferredOrigin orders origins with the same hall and shard alike on every node. Only an old directory holds such a pair.
+func isPreferredOrigin(node, other *Node) bool {
+	if node.Alive != other.Alive {
+		return node.Alive
+	}
+	return node.ID < other.ID
 }

@@ -1,4 +1,5 @@
-// Package video tests real encoders and players against local clusters. It needs ffmpeg and Chromium:
+// Package video tests real encoders and players against local clusters. It needs ffmpeg, Chromium,
+// OBS with Xvfb, and GStreamer with its good and bad plugins:
 //
 //	go test -v -tags video ./test/video/...
 //

@@ -18,7 +18,7 @@
  * @typedef {{name: string, epoch: number, open: boolean, interrupted?: boolean, shard: number, viewer_count: number,
  *   holders: {slot: string, node: string, token: number}[]}} Stream
  * @typedef {{node: string, tier: string, region?: string, viewer_count: number, parent_rate: number}} StreamRelay
- * @typedef {{id: string, stream: string, opens: string, ends: string, expected_viewers: number}} Sale
+ * @typedef {{id: string, stream: string, opens: string, ends: string, expected_viewers: number, warning?: string}} Sale
  */
 
 export const RELAY_TIERS = ["edge", "cloud", "central"];

@@ -67,5 +67,7 @@ export function renderSales(sales) {
     formatCount(sale.expected_viewers),
   ]);
   const remainder = current.length > rows.length ? [createElement("p", "muted", `and ${current.length - rows.length} later`)] : [];
-  setContent("sales", createTable(["Sale", "Stream", "Opens", "Expected"], rows, "No sale is announced."), ...remainder);
+  const warned = current.find((sale) => sale.warning);
+  const warning = warned ? [createElement("p", "warning", `${warned.id}: ${warned.warning}`)] : [];
+  setContent("sales", createTable(["Sale", "Stream", "Opens", "Expected"], rows, "No sale is announced."), ...remainder, ...warning);
 }
