@@ -14,7 +14,7 @@ type Sample struct {
 	// ElasticTime is the part of CPUTime that only uses what admitted clients leave, such as the handshakes of
 	// newcomers. Meter leaves it 0; the caller sets it.
 	ElasticTime time.Duration
-	CoreLimit   float64 // the lower of the cgroup's quota and the cores that the process may run on
+	CoreLimit   float64 // the lower of this process's part of the cgroup's quota and the cores that the process may run on
 
 	Memory          float64 // bytes of live heap and stacks
 	MemoryLimit     float64 // bytes; the lower of the cgroup's limit and the machine's memory

@@ -29,10 +29,14 @@ type systemReader struct {
 	threadWaitTimes                   map[string]time.Duration // by path of the thread's schedstat
 	throttledCounts                   map[string]float64       // by cgroup directory
 	waitTime, throttledTime           time.Duration
+	sharers                           quotaSharers
 }
 
 func newSystemReader(root string) *systemReader {
-	return &systemReader{root: root, files: map[string]*os.File{}, threadWaitTimes: map[string]time.Duration{}, throttledCounts: map[string]float64{}}
+	return &systemReader{
+		root: root, files: map[string]*os.File{}, threadWaitTimes: map[string]time.Duration{}, throttledCounts: map[string]float64{},
+		sharers: quotaSharers{getCPUTime: getProcessCPUTime},
+	}
 }
 
 func (r *systemReader) close() {
@@ -106,7 +110,7 @@ func (r *systemReader) fillSample(sample *Sample) {
 		r.threadWaitTimes[path] = time.Duration(parseField(fields, 1))
 		r.waitTime += max(r.threadWaitTimes[path]-previous, 0)
 	}
-	for _, directory := range r.cpuDirectories {
+	for depth, directory := range r.cpuDirectories {
 		fields := r.readFields(directory + "/cpu.max")
 		if fields == nil { // version 1
 			if fields = r.readFields(directory + "/cpu.cfs_quota_us"); parseField(fields, 0) > 0 {
@@ -117,7 +121,14 @@ func (r *systemReader) fillSample(sample *Sample) {
 		if quota == 0 || period == 0 {
 			continue
 		}
-		sample.CoreLimit = selectLimit(sample.CoreLimit, quota/period)
+		cores := quota / period
+		if depth == 0 {
+			if r.discoveredAt == sample.At {
+				r.sharers.discover(filepath.Join(r.root, directory))
+			}
+			cores = r.sharers.getAvailableCores(sample.At, cores)
+		}
+		sample.CoreLimit = selectLimit(sample.CoreLimit, cores)
 		count := parseNamedField(r.readFields(directory+"/cpu.stat"), "nr_throttled")
 		if previous, isKnown := r.throttledCounts[directory]; isKnown {
 			r.throttledTime += time.Duration(max(count-previous, 0)*period) * time.Microsecond
