@@ -15,6 +15,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
+	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 )
 
 const (
@@ -25,22 +26,22 @@ const (
 // poller checks the clients' sockets at an interval. A client that slept in
 // epoll would charge the server for waking it, which a remote client does not.
 type poller struct {
-	descriptor int
-	conns      [maxDescriptorCount]atomic.Pointer[polledConn]
+	set   *readiness.Set
+	conns [maxDescriptorCount]atomic.Pointer[polledConn]
 }
 
 func startPoller() (*poller, error) {
-	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	set, err := readiness.NewSet(4096)
 	if err != nil {
 		return nil, err
 	}
-	p := &poller{descriptor: descriptor}
+	p := &poller{set: set}
 	go func() {
-		events, interval := make([]unix.EpollEvent, 4096), unix.NsecToTimespec(int64(pollInterval))
+		interval := unix.NsecToTimespec(int64(pollInterval))
 		for {
-			count, _ := unix.EpollWait(descriptor, events, 0)
-			for _, event := range events[:max(count, 0)] {
-				if conn := p.conns[event.Fd].Load(); conn != nil {
+			events, _ := set.Poll()
+			for _, event := range events {
+				if conn := p.conns[event.Descriptor].Load(); conn != nil {
 					alarm.Signal(conn.ready)
 				}
 			}
@@ -72,7 +73,7 @@ func (p *poller) dial(address netip.AddrPort) (*polledConn, error) {
 	if err = errors.Join(err,
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
 		unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}), // frees the port at once
-		unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLET, Fd: int32(descriptor)}),
+		p.set.SetInterest(descriptor, 0, readiness.Read|readiness.Write|readiness.OnChange),
 	); err != nil {
 		conn.Close()
 		return nil, err

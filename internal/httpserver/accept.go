@@ -33,7 +33,7 @@ const (
 
 // ServePort takes over listener and accepts from it until Close. It then returns http.ErrServerClosed.
 func (s *PublicServer) ServePort(listener *net.TCPListener, port Port) error {
-	raw, err := s.adoptListener(listener)
+	raw, err := s.adoptListener(listener, port)
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func (s *PublicServer) ServePort(listener *net.TCPListener, port Port) error {
 	return http.ErrServerClosed
 }
 
-func (s *PublicServer) adoptListener(listener *net.TCPListener) (syscall.RawConn, error) {
+func (s *PublicServer) adoptListener(listener *net.TCPListener, port Port) (syscall.RawConn, error) {
 	defer listener.Close()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -77,7 +77,9 @@ func (s *PublicServer) adoptListener(listener *net.TCPListener) (syscall.RawConn
 	if err != nil {
 		return nil, err
 	}
-	s.listeners = append(s.listeners, file)
+	if s.listeners = append(s.listeners, file); port == ResumePort {
+		s.resumeAddress = getAddress(listener.Addr())
+	}
 	raw, _ := file.SyscallConn() // fails only for a nil file
 	controlErr := raw.Control(func(descriptor uintptr) { err = rawio.ConfigureListener(int(descriptor)) })
 	return raw, errors.Join(controlErr, err)

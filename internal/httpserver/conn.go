@@ -9,7 +9,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
-	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
+	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
 )
 
 // maxRefusalTime bounds the CPU time that one refusal counts for. A longer one waited for another node.
@@ -39,8 +39,11 @@ type clientConnKey struct{}
 
 // addClientConn is an http.Server.ConnContext.
 func addClientConn(ctx context.Context, conn net.Conn) context.Context {
+	if readopted, ok := conn.(*readoptedConn); ok {
+		conn = readopted.Conn
+	}
 	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn().(*tlsrecord.CoalescingConn).Conn
+		conn = secure.NetConn().(*rawsocket.CoalescingConn).Conn
 	}
 	return context.WithValue(ctx, clientConnKey{}, conn)
 }

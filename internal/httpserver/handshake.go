@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
+	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
 )
 
 // ticketPeriod is how long one key encrypts session tickets. A ticket is accepted in the next period too.
@@ -20,18 +20,19 @@ type droppedError closeReason
 
 func (e droppedError) Error() string { return fmt.Sprintf("handshake dropped: %s", string(e)) }
 
-// newHandshakeConfig returns base for HTTP/1.1 on a clientConn. getTicketKeys may be nil.
+// newHandshakeConfig returns base for a clientConn. getTicketKeys may be nil.
 func newHandshakeConfig(base *tls.Config, getTicketKeys func(period int64) [][32]byte) *tls.Config {
-	template := base.Clone()
-	template.NextProtos = []string{"http/1.1"}
+	config := base.Clone()
+	if config.NextProtos == nil {
+		config.NextProtos = []string{"http/1.1"}
+	}
 	// The signature follows. After a HelloRetryRequest, the first turn is over.
-	template.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 		if err := acquireTurn(hello); err != nil {
 			return nil, err
 		}
 		return base.GetCertificate(hello)
 	}
-	config := template.Clone()
 	var keyedPeriod atomic.Int64
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if err := acquireTurn(hello); err != nil {
@@ -42,10 +43,7 @@ func newHandshakeConfig(base *tls.Config, getTicketKeys func(period int64) [][32
 			config.SetSessionTicketKeys(slices.Concat(getTicketKeys(period), getTicketKeys(period-1), getTicketKeys(period+1)))
 			keyedPeriod.Store(period)
 		}
-		// The fan-out encrypts a viewer's records itself, and so needs each connection's secret.
-		perConnection := template.Clone()
-		perConnection.KeyLogWriter = &hello.Conn.(*tlsrecord.CoalescingConn).Secret
-		return perConnection, nil
+		return nil, nil
 	}
 	return config
 }
@@ -53,7 +51,7 @@ func newHandshakeConfig(base *tls.Config, getTicketKeys func(period int64) [][32
 // acquireTurn waits for a turn unless the connection has one. Without it, clients that withhold the end of their
 // ClientHello could have any number of signatures computed at once.
 func acquireTurn(hello *tls.ClientHelloInfo) error {
-	c := hello.Conn.(*tlsrecord.CoalescingConn).Conn.(*clientConn)
+	c := hello.Conn.(*rawsocket.CoalescingConn).Conn.(*clientConn)
 	if c.released != nil {
 		return nil
 	}
@@ -70,7 +68,7 @@ func (c *clientConn) runHandshake() {
 	server := c.socket.server
 	server.silent.addConn(c.TCPConn)
 	c.SetDeadline(time.Now().Add(readTimeout))
-	secure := tls.Server(&tlsrecord.CoalescingConn{Conn: c}, server.tlsConfig)
+	secure := tls.Server(&rawsocket.CoalescingConn{Conn: c}, server.tlsConfig)
 	c.isHandshaking = true
 	err := secure.Handshake()
 	c.isHandshaking = false

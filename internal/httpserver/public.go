@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"runtime"
 	"sync"
@@ -54,7 +55,7 @@ type PublicOptions struct {
 
 // PublicServer is a relay's server for clients. Its handshakes and refusals get only the CPU time, link rate and
 // connections that admitted clients leave; what exceeds them waits briefly and is then closed before it costs more.
-// A handler that hijacks gets a *net.TCPConn, or a *tls.Conn on a *tlsrecord.CoalescingConn on one.
+// A handler that hijacks gets a *net.TCPConn, or a *tls.Conn on a *rawsocket.CoalescingConn on one.
 type PublicServer struct {
 	Server
 	options    PublicOptions
@@ -66,8 +67,9 @@ type PublicServer struct {
 	silent, answered *waitingSet
 	ready            readyListener
 
-	mutex     sync.Mutex
-	listeners []*os.File
+	mutex         sync.Mutex
+	listeners     []*os.File
+	resumeAddress netip.AddrPort
 }
 
 // NewPublic returns a server that runs until Close.

@@ -22,6 +22,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
+	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -363,4 +364,30 @@ func (s *waitingSet) countConns() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.queue.Len()
+}
+
+func TestReadoptedConnectionKeepsItsInputAndItsPort(t *testing.T) {
+	t.Parallel()
+	for _, isSecure := range []bool{false, true} {
+		var server atomic.Pointer[testServer]
+		s := startPublicServer(t, isSecure, func(options *PublicOptions) {
+			handler := options.Handler
+			options.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				next, isHijack := strings.CutPrefix(r.URL.Path, "/session/hijack")
+				if !isHijack {
+					handler.ServeHTTP(w, r)
+					return
+				}
+				conn, _, _ := http.NewResponseController(w).Hijack()
+				socket, _ := rawsocket.Adopt(conn)
+				conn, _ = socket.Release()
+				server.Load().Readopt(conn, []byte("GET "+next+" HTTP/1.1\r\nHost: test\r\n\r\n"))
+			})
+		})
+		server.Store(s)
+		conn := s.dial(EntryPort)
+		expectStatus(t, conn, "/session/hijack/session/hijack/queued", http.StatusServiceUnavailable)
+		expectStatus(t, conn, "/", http.StatusOK)
+		expectStatus(t, s.dial(ResumePort), "/session/hijack/join", http.StatusTemporaryRedirect)
+	}
 }

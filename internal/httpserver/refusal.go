@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
-	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
+	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
 )
 
 const (
@@ -123,8 +123,16 @@ func (r *publicResponse) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	if readopted, ok := conn.(*readoptedConn); ok {
+		if conn = readopted.Conn; len(readopted.unread) > 0 {
+			// The hijacker expects every byte that was read from the socket to be buffered.
+			size := buffered.Reader.Buffered() + len(readopted.unread)
+			buffered.Reader = bufio.NewReaderSize(buffered.Reader, size)
+			buffered.Peek(size)
+		}
+	}
 	if secure, ok := conn.(*tls.Conn); ok {
-		secure.NetConn().(*tlsrecord.CoalescingConn).Conn = r.conn.TCPConn
+		secure.NetConn().(*rawsocket.CoalescingConn).Conn = r.conn.TCPConn
 		return secure, buffered, nil
 	}
 	return r.conn.TCPConn, buffered, nil

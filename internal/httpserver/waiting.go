@@ -96,6 +96,9 @@ func (s *waitingSet) removeLocked(conn net.Conn) {
 
 func (s *waitingSet) evictConn(conn net.Conn) {
 	s.onEviction()
+	if readopted, ok := conn.(*readoptedConn); ok {
+		conn = readopted.Conn
+	}
 	if secure, ok := conn.(*tls.Conn); ok {
 		secure.NetConn().Close() // a write could wait for the handshake
 		return

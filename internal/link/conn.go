@@ -18,7 +18,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
-	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
+	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -65,7 +65,7 @@ type Conn struct {
 	PeerRole topology.Role
 
 	options  Options
-	socket   *tlsrecord.CoalescingConn
+	socket   *rawsocket.CoalescingConn
 	secure   *tls.Conn
 	reader   *wire.FrameReader
 	openedAt time.Time
@@ -81,7 +81,7 @@ type Conn struct {
 }
 
 func newConn(socket net.Conn, wrap func(net.Conn) *tls.Conn) *Conn {
-	c := &Conn{socket: &tlsrecord.CoalescingConn{Conn: rawio.Wrap(socket)}, openedAt: time.Now(), closed: make(chan struct{})}
+	c := &Conn{socket: &rawsocket.CoalescingConn{Conn: rawio.Wrap(socket)}, openedAt: time.Now(), closed: make(chan struct{})}
 	c.secure = wrap(c.socket)
 	c.reader = wire.NewFrameReader(bufio.NewReaderSize(c.secure, 512))
 	c.queue.wake = make(chan struct{}, 1)

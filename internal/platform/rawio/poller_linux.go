@@ -7,12 +7,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 )
+
+// maxEventCount sockets are woken per interval. Any others come first in the next.
+const maxEventCount = 16384
 
 // Poller wakes the readers of many sockets together, at aligned multiples of an interval, so that
 // an arriving packet wakes no thread. It has a timer and a descriptor only while it has sockets.
@@ -22,17 +25,16 @@ type Poller struct {
 	// activeCount is the number of woken readers that have not blocked again, plus 1 during poll.
 	activeCount atomic.Int32
 
-	mutex      sync.Mutex
-	descriptor int // a level-triggered epoll set
-	timer      *alarm.Timer
-	conns      map[int32]*polledConn // by descriptor
-	events     []unix.EpollEvent
+	mutex sync.Mutex
+	set   *readiness.Set
+	timer *alarm.Timer
+	conns map[int]*polledConn // by descriptor
 }
 
 // NewPoller returns a poller that calls onIdle, which must not block, when every woken reader has
 // consumed its input and called Read again.
 func NewPoller(interval time.Duration, onIdle func()) *Poller {
-	return &Poller{interval: interval, onIdle: onIdle, conns: map[int32]*polledConn{}}
+	return &Poller{interval: interval, onIdle: onIdle, conns: map[int]*polledConn{}}
 }
 
 // Adopt replaces conn, which must have no call in progress, with a connection whose input may wait
@@ -56,40 +58,38 @@ func (p *Poller) addDuplicate(conn net.Conn, original uintptr) *polledConn {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.timer == nil {
-		descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+		set, err := readiness.NewSet(maxEventCount)
 		if err != nil {
 			return nil
 		}
-		p.descriptor, p.timer = descriptor, alarm.StartPeriodic(p.interval, p.poll)
+		p.set, p.timer = set, alarm.StartPeriodic(p.interval, p.poll)
 	}
 	defer p.stopIfEmptyLocked()
 	descriptor, err := unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return nil
 	}
-	if unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)}) != nil {
+	if p.set.SetInterest(descriptor, 0, readiness.Read) != nil {
 		unix.Close(descriptor)
 		return nil
 	}
 	c := &polledConn{Conn: conn, poller: p, descriptor: descriptor, wake: make(chan struct{}, 1)}
-	if p.conns[int32(descriptor)] = c; len(p.events) < len(p.conns) {
-		p.events = make([]unix.EpollEvent, 2*len(p.conns))
-	}
+	p.conns[descriptor] = c
 	return c
 }
 
 func (p *Poller) removeDescriptor(descriptor int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_DEL, descriptor, nil) // fails only for an unknown descriptor
-	delete(p.conns, int32(descriptor))
+	p.set.SetInterest(descriptor, readiness.Read, 0) // fails only for an unknown descriptor
+	delete(p.conns, descriptor)
 	p.stopIfEmptyLocked()
 }
 
 func (p *Poller) stopIfEmptyLocked() {
 	if len(p.conns) == 0 {
 		p.timer.Stop()
-		unix.Close(p.descriptor)
+		p.set.Close()
 		p.timer = nil
 	}
 }
@@ -102,12 +102,9 @@ func (p *Poller) poll() {
 	if p.timer == nil {
 		return
 	}
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
-	if errno != 0 {
-		return // interrupted; the next call reports the same sockets
-	}
-	for _, event := range p.events[:count] {
-		if c := p.conns[event.Fd]; !c.isActive.Swap(true) {
+	events, _ := p.set.Poll()
+	for _, event := range events {
+		if c := p.conns[event.Descriptor]; !c.isActive.Swap(true) {
 			p.activeCount.Add(1)
 			alarm.Signal(c.wake)
 		}

@@ -2,8 +2,12 @@ package fanout
 
 import (
 	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
+
+// maxEventCount is the batch size of Worker.watcher.
+const maxEventCount = 256
 
 // Attachment describes a viewer whose response has begun.
 type Attachment struct {
@@ -58,7 +62,7 @@ func (w *Worker) Attach(a Attachment) error {
 		w.closeViewer(previous, CloseReplaced, true)
 	}
 	if w.byID[a.ID] = v; socket != nil {
-		w.byDescriptor[socket.descriptor] = v
+		w.byDescriptor[socket.GetDescriptor()] = v
 	}
 	v.probe.network = a.Connection.GetPeerNetwork()
 	a.Session.HandleAttach(v)
@@ -75,13 +79,13 @@ func (w *Worker) watchSocket(socket *Socket) error {
 		return nil
 	}
 	if w.watcher == nil {
-		watcher, err := newCloseWatcher()
+		watcher, err := readiness.NewSet(maxEventCount)
 		if err != nil {
 			return err
 		}
 		w.watcher = watcher
 	}
-	return w.watcher.add(socket.descriptor)
+	return w.watcher.SetInterest(socket.GetDescriptor(), 0, readiness.Read|readiness.OnChange)
 }
 
 // HandlePeerClose ends the viewer with session ID id, if connection is still its own. A Socket needs no such call.
@@ -108,7 +112,7 @@ func (w *Worker) closeViewer(v *Viewer, reason CloseReason, abort bool) {
 	w.viewers, v.index = w.viewers[:len(w.viewers)-1], -1
 	delete(w.byID, v.id)
 	if v.socket != nil {
-		delete(w.byDescriptor, v.socket.descriptor)
+		delete(w.byDescriptor, v.socket.GetDescriptor())
 	}
 	v.connection.Close(abort)
 	v.session.Release(reason)

@@ -33,7 +33,7 @@ type mirror struct {
 // record of entry or of its last part. Only a group's newest entry has a copy.
 func (w *Worker) findMirror(v *Viewer, entry *live.Entry, record []byte, now time.Time) *mirror {
 	g := v.group
-	if len(record) < sharedpipe.MinSize || g.userCount < sharedpipe.MinReaderCount || v.socket == nil || v.socket.isEncrypted() {
+	if len(record) < sharedpipe.MinSize || g.userCount < sharedpipe.MinReaderCount || v.socket == nil || v.socket.IsEncrypted() {
 		return nil
 	}
 	if g.mirror.entry != entry && entry.Sequence == g.window.GetNewest() {

@@ -18,22 +18,22 @@ const longPathRoundTrip = 10 * time.Millisecond
 
 // TuneForLongPath selects BBR on a long path. Elsewhere its pacing timers would only cost CPU.
 func (s *Socket) TuneForLongPath() {
-	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	info, err := unix.GetsockoptTCPInfo(s.GetDescriptor(), unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err == nil && time.Duration(info.Min_rtt)*time.Microsecond > longPathRoundTrip {
-		unix.SetsockoptString(s.descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") // CheckBBR reports why this would fail
+		unix.SetsockoptString(s.GetDescriptor(), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") // CheckBBR reports why this would fail
 	}
 }
 
 // GetBacklog returns the bytes that the kernel holds unacknowledged.
 func (s *Socket) GetBacklog() int {
 	var backlog int32
-	unix.RawSyscall(unix.SYS_IOCTL, uintptr(s.descriptor), unix.SIOCOUTQ, uintptr(unsafe.Pointer(&backlog))) // an error shows at the next write
+	unix.RawSyscall(unix.SYS_IOCTL, uintptr(s.GetDescriptor()), unix.SIOCOUTQ, uintptr(unsafe.Pointer(&backlog))) // an error shows at the next write
 	return int(backlog)
 }
 
 // IsPeerUnreachable tells a peer that is gone from one that only does not read: the latter still answers.
 func (s *Socket) IsPeerUnreachable() bool {
-	info, err := rawio.GetTCPInfo(s.descriptor)
+	info, err := rawio.GetTCPInfo(s.GetDescriptor())
 	if err != nil {
 		return true
 	}
@@ -43,41 +43,12 @@ func (s *Socket) IsPeerUnreachable() bool {
 
 // IsReceiverFull reports whether the peer's own window, and not the path, holds the backlog back.
 func (s *Socket) IsReceiverFull() bool {
-	info, err := rawio.GetTCPInfo(s.descriptor)
+	info, err := rawio.GetTCPInfo(s.GetDescriptor())
 	return err != nil || info.Snd_wnd < (info.Unacked+1)*info.Snd_mss
 }
 
 // GetBusyTime returns the total time during which the kernel has held bytes that were not acknowledged.
 func (s *Socket) GetBusyTime() time.Duration {
-	info, _ := rawio.GetTCPInfo(s.descriptor) // an error shows at the next write
+	info, _ := rawio.GetTCPInfo(s.GetDescriptor()) // an error shows at the next write
 	return time.Duration(info.Busy_time) * time.Microsecond
 }
-
-// closeWatcher reports sockets that the peer has closed, so that a reservation
-// is freed at once and not two writes later.
-type closeWatcher struct {
-	descriptor int
-	events     [256]unix.EpollEvent
-}
-
-func newCloseWatcher() (*closeWatcher, error) {
-	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	return &closeWatcher{descriptor: descriptor}, err
-}
-
-// add watches descriptor until it is closed.
-func (w *closeWatcher) add(descriptor int) error {
-	return unix.EpollCtl(w.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLRDHUP | unix.EPOLLONESHOT, Fd: int32(descriptor)})
-}
-
-func (w *closeWatcher) poll(handle func(descriptor int)) {
-	for count := len(w.events); count == len(w.events); {
-		result, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.descriptor), uintptr(unsafe.Pointer(&w.events)), uintptr(len(w.events)), 0, 0, 0)
-		count = int(result) // -1 on an error
-		for _, event := range w.events[:max(count, 0)] {
-			handle(int(event.Fd))
-		}
-	}
-}
-
-func (w *closeWatcher) close() { unix.Close(w.descriptor) }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -79,13 +80,7 @@ func (p *probe) recordMedia(entry *live.Entry, size int, isComplete bool, now ti
 
 // sweep does what is due by time alone: probes, closing dead viewers, and listing those for sendHeartbeats.
 func (w *Worker) sweep(now time.Time) {
-	if w.watcher != nil {
-		w.watcher.poll(func(descriptor int) {
-			if v := w.byDescriptor[descriptor]; v != nil {
-				w.closeViewer(v, CloseByPeer, true)
-			}
-		})
-	}
+	w.pollSockets()
 	w.pipes.CloseExpired(now)
 	clear(w.silent)
 	w.silent = w.silent[:0]
@@ -203,4 +198,20 @@ func (w *Worker) refreshBacklog(v *Viewer, now time.Time) int {
 	}
 	p.backlog = backlog
 	return backlog
+}
+
+// pollSockets takes in what viewers have sent, so that TLS key updates are answered, and so that the reservation of
+// a viewer that has closed is freed at once and not two writes later.
+func (w *Worker) pollSockets() {
+	for hasMore := w.watcher != nil; hasMore; {
+		var events []readiness.Event
+		events, hasMore = w.watcher.Poll()
+		for _, event := range events {
+			if v := w.byDescriptor[event.Descriptor]; v != nil {
+				if v.socket.HandleEvent(event); event.IsHungUp || v.socket.DiscardInput() != nil {
+					w.closeViewer(v, CloseByPeer, true)
+				}
+			}
+		}
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 	"github.com/vokalo-live/vokalo/internal/platform/sharedpipe"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -34,7 +35,7 @@ type Worker struct {
 
 	table   *live.Table
 	limiter *budget.Limiter
-	watcher *closeWatcher // nil until the first Socket is attached
+	watcher *readiness.Set // nil until the first Socket is attached
 	pipes   sharedpipe.Pool
 
 	inboxMutex sync.Mutex
@@ -157,7 +158,7 @@ func (w *Worker) Close() {
 		w.closeViewer(w.viewers[0], CloseShutdown, true)
 	}
 	if w.pipes.CloseAll(); w.watcher != nil {
-		w.watcher.close()
+		w.watcher.Close()
 	}
 }
 

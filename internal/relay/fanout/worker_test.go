@@ -13,8 +13,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/lab/synthetic"
 	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
 	"github.com/vokalo-live/vokalo/internal/platform/sharedpipe"
-	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -132,9 +132,9 @@ func (f *fixture) attachSession(id uint64, tlsVersion uint16) *testViewer {
 	if tlsVersion != 0 {
 		certified := httptest.NewTLSServer(nil)
 		certified.Close()
-		coalescing := &tlsrecord.CoalescingConn{Conn: server}
+		coalescing := &rawsocket.CoalescingConn{Conn: server}
 		secureClient := tls.Client(client, &tls.Config{InsecureSkipVerify: true, MaxVersion: tlsVersion})
-		secureServer := tls.Server(coalescing, &tls.Config{Certificates: certified.TLS.Certificates, KeyLogWriter: &coalescing.Secret})
+		secureServer := tls.Server(coalescing, &tls.Config{Certificates: certified.TLS.Certificates})
 		go secureClient.Handshake() // an error repeats at the first read
 		if err := secureServer.Handshake(); err != nil {
 			f.Fatal(err)
@@ -192,9 +192,6 @@ func TestAllViewersReceiveEveryByteAndTheEnd(t *testing.T) {
 		for range sharedpipe.MinReaderCount {
 			viewers = append(viewers, f.attachViewer(tlsVersion))
 		}
-		if hasSealer := viewers[0].viewer.socket.sealer != nil; hasSealer != (tlsVersion == tls.VersionTLS13) {
-			f.Errorf("a sealer is in use: %v; expected one only with TLS 1.3", hasSealer)
-		}
 		for index, size := range []int{1, 40_000, largeSize, 16_384, largeSize, largeSize, largeSize, 40_000, sharedpipe.MaxSize + 1} {
 			entry := newEntry(index, 0, size)
 			f.deliver(entry)
@@ -223,7 +220,7 @@ func TestStalledViewerDelaysNobodyAndResumesAfterGap(t *testing.T) {
 			reading.expectSegment(entries[index])
 		}
 		f.waitUntil("the segments that it missed are too old", func() bool {
-			if held := len(stalled.viewer.socket.unsent); held > len(entries[0].Record) {
+			if held := stalled.viewer.socket.GetUnsentSize(); held > len(entries[0].Record) {
 				f.Errorf("the stalled viewer holds %d bytes, expected less than one segment", held)
 			}
 			return time.Since(entries[2].EndedAt) > timing.MaxSegmentAge
@@ -241,7 +238,7 @@ func TestSlowViewerGetsControlRecordBetweenSegments(t *testing.T) {
 	runOnTransports(t, func(f *fixture, tlsVersion uint16) {
 		v, first, second := f.attachViewer(tlsVersion), newEntry(0, 0, largeSize), newEntry(1, 0, largeSize)
 		f.deliver(first)
-		f.waitUntil("the write is partial", func() bool { return v.viewer.socket.unsent != nil })
+		f.waitUntil("the write is partial", func() bool { return v.viewer.socket.GetUnsentSize() > 0 })
 		f.runOnWorker(func() { v.viewer.SendRecord(wire.Handoff{URL: "http://192.0.2.1"}) })
 		f.deliver(second)
 		v.expectSegment(first)

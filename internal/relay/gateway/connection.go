@@ -11,7 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
-	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
+	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -32,7 +32,7 @@ func (g *Gateway) prepareSocket(socket net.Conn) net.Conn {
 		adopt = g.poller.Adopt
 	}
 	if secure, isSecure := socket.(*tls.Conn); isSecure {
-		if transport, isReplaceable := secure.NetConn().(*tlsrecord.CoalescingConn); isReplaceable {
+		if transport, isReplaceable := secure.NetConn().(*rawsocket.CoalescingConn); isReplaceable {
 			transport.Conn = adopt(transport.Conn)
 		}
 		return socket

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -36,7 +37,7 @@ const (
 
 // connection is a keep-alive connection that was taken over from net/http. Only its worker uses it.
 type connection struct {
-	socket
+	rawsocket.Socket
 	phase    phase
 	activeAt instant // of the latest request or write
 	received []byte  // not yet parsed
@@ -59,7 +60,7 @@ func (s *Server) takeOverConnection(w http.ResponseWriter, r *http.Request) {
 	}
 	pipelined, _ := buffered.Peek(buffered.Reader.Buffered())
 	c := &connection{received: append(make([]byte, 0, initialBufferSize), pipelined...)}
-	if err := c.adopt(conn); err != nil {
+	if c.Socket, err = rawsocket.Adopt(conn); err != nil {
 		s.Logger.Warn("HLS connection could not be taken over", "error", err)
 		return
 	}
@@ -89,7 +90,7 @@ func (w *worker) readRequests(c *connection) {
 			return
 		}
 		c.received = slices.Grow(c.received, 1)
-		size, err = c.readPlaintext(c.received[len(c.received):cap(c.received)])
+		size, err = c.Read(c.received[len(c.received):cap(c.received)])
 		if c.received = c.received[:len(c.received)+size]; size == 0 && err == unix.EAGAIN {
 			return
 		} else if size == 0 {
@@ -172,8 +173,12 @@ func (w *worker) writePiece(c *connection, limit int) {
 	u := &c.unsent
 	var err error
 	size := w.sendMirror(c, limit)
-	if size == 0 {
-		size, err = c.writePlaintext(u.head, u.body[:min(len(u.body), limit)], &w.scratch)
+	if c.GetUnsentSize() > 0 {
+		_, err = c.Flush()
+	} else if size == 0 {
+		body := u.body[:min(len(u.body), limit)]
+		_, err = c.Write(u.head, body, true, &w.scratch)
+		size = len(u.head) + len(body)
 	}
 	if w.chargeWrite(size); size > 0 {
 		c.activeAt = w.now
@@ -181,7 +186,7 @@ func (w *worker) writePiece(c *connection, limit int) {
 	headSize := min(size, len(u.head))
 	u.head, u.body = u.head[headSize:], u.body[size-headSize:]
 	switch {
-	case err == unix.EAGAIN:
+	case err == nil && c.GetUnsentSize() > 0:
 		c.phase = phaseFull
 	case err == nil && len(u.head)+len(u.body) > 0:
 		w.enqueueConnection(c)

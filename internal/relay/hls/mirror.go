@@ -16,7 +16,7 @@ type mirror struct {
 // sendMirror tries to send all of c's response by reference, and returns the size that it sent.
 func (w *worker) sendMirror(c *connection, limit int) (size int) {
 	source := c.source
-	if c.source = nil; source == nil || c.secure != nil || len(c.unsent.body) < sharedpipe.MinSize || len(c.unsent.body) > limit {
+	if c.source = nil; source == nil || c.IsEncrypted() || len(c.unsent.body) < sharedpipe.MinSize || len(c.unsent.body) > limit {
 		return 0
 	}
 	m := w.mirrors[source]
@@ -30,5 +30,5 @@ func (w *worker) sendMirror(c *connection, limit int) (size int) {
 	if !m.IsUsable() {
 		return 0
 	}
-	return m.Send(c.descriptor)
+	return m.Send(c.GetDescriptor())
 }

@@ -21,7 +21,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/media"
-	"github.com/vokalo-live/vokalo/internal/platform/tlsrecord"
+	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -60,7 +60,7 @@ func (l testListener) Accept() (net.Conn, error) {
 	if err := conn.(*net.TCPConn).SetWriteBuffer(testSegmentSize / 8); err != nil || !l.isSecure {
 		return conn, err
 	}
-	return &tlsrecord.CoalescingConn{Conn: conn}, nil
+	return &rawsocket.CoalescingConn{Conn: conn}, nil
 }
 
 func requireNoError(t *testing.T, err error) {

@@ -4,10 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 	"github.com/vokalo-live/vokalo/internal/platform/sharedpipe"
 )
 
@@ -19,6 +18,9 @@ const (
 	connectionTimeout = 3 * steeringTTL
 	// maxBatchCount bounds the queued writes between two looks at the sockets and the clock.
 	maxBatchCount = 64
+	maxEventCount = 256
+
+	connectionInterest = readiness.Read | readiness.Write | readiness.OnChange
 )
 
 // worker serves any number of connections from one goroutine, which runs only while it has some.
@@ -30,7 +32,7 @@ type worker struct {
 	inbox     []func() // at most one for each connection
 	isRunning bool
 
-	poller      *poller
+	poller      *readiness.Set
 	connections map[int]*connection // by descriptor
 	blocked     map[*variant]*blockedSet
 	// queue waits for the link, in order of arrival. Blocking reload releases all the viewers
@@ -67,7 +69,7 @@ func (w *worker) takeInbox() (calls []func(), isRunning bool) {
 	calls, w.inbox = w.inbox, nil
 	if w.isRunning = len(calls) > 0 || len(w.connections) > 0; !w.isRunning {
 		if w.poller != nil {
-			unix.Close(w.poller.descriptor)
+			w.poller.Close()
 		}
 		w.pipes.CloseAll()
 		w.poller, w.blocked, w.mirrors, w.queue, w.scratch = nil, nil, nil, nil, nil
@@ -83,7 +85,7 @@ func (w *worker) run() {
 		for _, call := range calls {
 			call()
 		}
-		hasEvents := w.poller != nil && w.poller.poll(w.handleEvent)
+		hasEvents := w.poller != nil && w.handleEvents()
 		w.releaseBlocked()
 		mayWriteMore := w.serveQueue()
 		w.sweepState()
@@ -97,19 +99,17 @@ func (w *worker) addConnection(c *connection) {
 	var err error
 	if w.poller == nil {
 		w.connections, w.blocked, w.mirrors = map[int]*connection{}, map[*variant]*blockedSet{}, map[*response]*mirror{}
-		if w.poller, err = newPoller(); err != nil {
-			w.poller = nil
-		}
+		w.poller, err = readiness.NewSet(maxEventCount)
 	}
 	if err == nil {
-		err = w.poller.add(c.descriptor)
+		err = w.poller.SetInterest(c.GetDescriptor(), 0, connectionInterest)
 	}
 	if err != nil {
 		w.server.Logger.Warn("HLS connection could not be watched", "error", err)
 		w.closeConnection(c)
 		return
 	}
-	w.connections[c.descriptor] = c
+	w.connections[c.GetDescriptor()] = c
 	w.handleRequest(c)
 	w.readRequests(c)
 }
@@ -117,17 +117,26 @@ func (w *worker) addConnection(c *connection) {
 // closeConnection leaves c in any list, whose reader skips it.
 func (w *worker) closeConnection(c *connection) {
 	c.phase = phaseClosed
-	delete(w.connections, c.descriptor)
-	unix.Close(c.descriptor)
+	delete(w.connections, c.GetDescriptor())
+	c.Close(false)
 	w.server.connectionCount.Add(-1)
 }
 
-func (w *worker) handleEvent(descriptor int, isReadable, isHungUp bool) {
-	c := w.connections[descriptor]
+// handleEvents reports whether more events may be pending.
+func (w *worker) handleEvents() (hasMore bool) {
+	events, hasMore := w.poller.Poll()
+	for _, event := range events {
+		w.handleEvent(event)
+	}
+	return hasMore
+}
+
+func (w *worker) handleEvent(event readiness.Event) {
+	c := w.connections[event.Descriptor]
 	if c == nil {
 		return
 	}
-	c.isReadable, c.isHungUp = c.isReadable || isReadable, c.isHungUp || isHungUp
+	c.HandleEvent(event)
 	if c.phase == phaseFull {
 		w.enqueueConnection(c)
 	}

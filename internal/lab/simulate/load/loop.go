@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
+	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 // its state only through call.
 type loop struct {
 	*worker
-	poller poller
+	poller *readiness.Set
 	ticker *ticker
 	// arrivals lists the viewers yet to arrive, by Arrival.
 	arrivals []demand.Viewer
@@ -61,7 +62,7 @@ type abandonedSocket struct {
 	closeAt    time.Duration
 }
 
-func newLoop(w *worker, p poller, t *ticker) *loop {
+func newLoop(w *worker, p *readiness.Set, t *ticker) *loop {
 	return &loop{
 		worker: w, poller: p, ticker: t, arrivals: w.plan.Viewers,
 		readBuffer: make([]byte, readBufferSize), plaintextBuffer: make([]byte, readBufferSize+maxTLSRecordSize),
@@ -83,7 +84,6 @@ func (l *loop) call(function func()) {
 // run serves the viewers until the scenario or ctx ends.
 func (l *loop) run(ctx context.Context) {
 	defer close(l.stopped)
-	var ready []int
 	for previousPollAt := time.Duration(0); ctx.Err() == nil; {
 		// Timers run up to the instant before the poll, so that a viewer times out
 		// only after it has read whatever had arrived by then.
@@ -95,12 +95,9 @@ func (l *loop) run(ctx context.Context) {
 			}
 			return
 		}
-		var err error
-		if ready, err = l.poller.appendReady(ready[:0]); l.recordError(err) != nil {
-			return
-		}
-		for _, descriptor := range ready {
-			if socket := l.sockets[descriptor]; socket != nil {
+		events, _ := l.poller.Poll()
+		for _, event := range events {
+			if socket := l.sockets[event.Descriptor]; socket != nil {
 				socket.viewer.handleReady(socket)
 			}
 		}

@@ -2,12 +2,10 @@ package load
 
 import (
 	"context"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -18,27 +16,16 @@ import (
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
-// pollerVariable makes the test binary a worker with the "system" or "portable" poller.
-const pollerVariable = "VOKALO_TEST_LOAD_POLLER"
+// workerVariable makes the test binary a worker.
+const workerVariable = "VOKALO_TEST_LOAD_WORKER"
 
 func TestMain(m *testing.M) {
-	var err error
-	switch os.Getenv(pollerVariable) {
-	case "":
+	if os.Getenv(workerVariable) == "" {
 		// The scenarios mostly sleep, so they can overlap on few cores.
 		flag.Set("test.parallel", "8")
 		os.Exit(m.Run())
-	case "system":
-		err = RunWorker(context.Background(), os.Stdin, os.Stdout)
-	default:
-		runtime.GOMAXPROCS(1)
-		commands := json.NewDecoder(os.Stdin)
-		var first command
-		commands.Decode(&first)
-		w, _ := newWorker(*first.Setup, os.Stdout, newPortablePoller)
-		err = w.serveCommands(context.Background(), commands)
 	}
-	if err != nil {
+	if err := RunWorker(context.Background(), os.Stdin, os.Stdout); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
@@ -73,14 +60,14 @@ func parseScenario(t *testing.T, extra string) *scenario.Scenario {
 
 // runLoad runs a scenario against a mock cluster. It returns the verdict, and the
 // status with the most admitted clients.
-func runLoad(t *testing.T, pollerName, extra string, alter func(*segment.Segment)) (report *verify.Report, busiest Status) {
+func runLoad(t *testing.T, extra string, alter func(*segment.Segment)) (report *verify.Report, busiest Status) {
 	t.Parallel()
 	s := parseScenario(t, extra)
 	cluster := startMockCluster(t, s.Topology.TLS != nil, alter)
 	config := Config{Scenario: s, EdgeURLs: cluster.urls, OutputDirectory: t.TempDir()}
 	pool, err := StartPool(t.Context(), config, func() *exec.Cmd {
 		command := exec.Command(os.Args[0])
-		command.Env, command.Stderr = append(os.Environ(), pollerVariable+"="+pollerName), os.Stderr
+		command.Env, command.Stderr = append(os.Environ(), workerVariable+"=1"), os.Stderr
 		return command
 	})
 	if err != nil {
@@ -125,11 +112,11 @@ func expectNoWrongRecord(t *testing.T, report *verify.Report) {
 
 func TestClientsJoinWatchAndLeave(t *testing.T) {
 	t.Parallel()
-	for _, test := range []struct{ name, pollerName, topology string }{
-		{"system", "system", ""}, {"portable", "portable", ""}, {"TLS", "system", "  tls: {key: ecdsa}\n"},
+	for _, test := range []struct{ name, topology string }{
+		{"plain", ""}, {"TLS", "  tls: {key: ecdsa}\n"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			report, status := runLoad(t, test.pollerName, test.topology+"viewers: {unclean_exit_share: 0.5, ignore_hint: {share: 0.2, retry_s: 0.5}}", nil)
+			report, status := runLoad(t, test.topology+"viewers: {unclean_exit_share: 0.5, ignore_hint: {share: 0.2, retry_s: 0.5}}", nil)
 			expectNoWrongRecord(t, report)
 			if d := report.Details; d.ViewersAdmitted != 50 || d.ViewerRefusals == 0 || d.Handoffs == 0 || d.HandoffsDeclined == 0 || d.SegmentsOnTime < 50 || d.BroadcasterSessions != 5 || d.SegmentsAcked < 5 {
 				t.Errorf("details are %+v, expected 50 viewers with refusals, handoffs and segments, and 5 broadcasters with acks", d)
@@ -147,7 +134,7 @@ func TestClientsJoinWatchAndLeave(t *testing.T) {
 }
 
 func TestWrongPayloadWithValidChecksumIsReported(t *testing.T) {
-	report, _ := runLoad(t, "system", "", func(s *segment.Segment) {
+	report, _ := runLoad(t, "", func(s *segment.Segment) {
 		s.Payload[len(s.Payload)-1]++
 		s.Checksum = segment.ComputeChecksum(s.Payload)
 	})
@@ -157,7 +144,7 @@ func TestWrongPayloadWithValidChecksumIsReported(t *testing.T) {
 }
 
 func TestSlowLinkReceivesAtItsRate(t *testing.T) {
-	report, _ := runLoad(t, "system", "viewers: {classes: [{name: slow, share: 1, link_x_bitrate: 0.25, exempt: true}]}", nil)
+	report, _ := runLoad(t, "viewers: {classes: [{name: slow, share: 1, link_x_bitrate: 0.25, exempt: true}]}", nil)
 	expectNoWrongRecord(t, report)
 	// A quarter of the bitrate carries two segments in 9 s.
 	if count := report.Details.SegmentsOnTime + report.Details.SegmentsLate; count == 0 || count > 2*report.Details.ViewersAdmitted {
@@ -166,7 +153,7 @@ func TestSlowLinkReceivesAtItsRate(t *testing.T) {
 }
 
 func TestStalledViewerFallsBehind(t *testing.T) {
-	report, _ := runLoad(t, "system", "viewers: {classes: [{name: background, share: 1, stalls: {for_s: 4.5, every_s: 5}, exempt: true}]}", nil)
+	report, _ := runLoad(t, "viewers: {classes: [{name: background, share: 1, stalls: {for_s: 4.5, every_s: 5}, exempt: true}]}", nil)
 	expectNoWrongRecord(t, report)
 	if report.Details.SegmentsLate == 0 {
 		t.Errorf("details are %+v, expected late segments", report.Details)
@@ -174,7 +161,7 @@ func TestStalledViewerFallsBehind(t *testing.T) {
 }
 
 func TestFaultsOnClients(t *testing.T) {
-	report, _ := runLoad(t, "system", `
+	report, _ := runLoad(t, `
 faults:
   - {at_s: 4, action: takeover, target: {tier: broadcaster, select: most_viewers}}
   - {id: first, at_s: 4, action: partition, target: {tier: viewer, select: random, share: 0.2}, from: [all], for_s: 2}
@@ -205,7 +192,7 @@ func TestHostsShareEveryClientOnce(t *testing.T) {
 	viewerCounts, broadcasterCounts := map[int64]int{}, map[int]int{}
 	for config.HostIndex = range config.HostCount {
 		for localIndex, index := range config.ListWorkerIndexes() {
-			w, err := newWorker(setup{config, localIndex}, nil, newPortablePoller)
+			w, err := newWorker(setup{config, localIndex}, nil)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
+	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 )
 
 // socket is one of a viewer's connections, with or without TLS, outside Go's network poller.
@@ -25,7 +26,7 @@ type socket struct {
 	exchange *exchange
 	// unsent is what the kernel has yet to take. deferred is a request that waits for the handshake.
 	unsent, deferred []byte
-	interest         interest
+	interest         readiness.Interest
 	// isHeld is true during a handoff. isReused is true from the second request on.
 	isHeld, isDropping, isReused, isClosed bool
 }
@@ -95,7 +96,6 @@ func (s *socket) close(isStreaming bool) {
 		return
 	}
 	v.loop.sockets[s.descriptor] = nil
-	v.loop.poller.forget(s.descriptor)
 	switch {
 	case s.isDropping:
 		v.loop.abandonSocket(s.descriptor)
@@ -154,14 +154,14 @@ func (s *socket) flush() error {
 }
 
 func (s *socket) updateInterest() {
-	next := interestRead
+	next := readiness.Read
 	if s.isHeld || s.isDropping || s.viewer.isSuspended {
-		next = interestNone
+		next = 0
 	} else if s.unsent != nil {
-		next = interestWrite
+		next = readiness.Write
 	}
 	if s.descriptor >= 0 && next != s.interest {
-		s.viewer.loop.recordError(s.viewer.loop.poller.setInterest(s.descriptor, s.interest, next))
+		s.viewer.loop.recordError(s.viewer.loop.poller.SetInterest(s.descriptor, s.interest, next))
 		s.interest = next
 	}
 }
@@ -181,9 +181,9 @@ func (s *socket) handleReady(now time.Duration) {
 	switch {
 	case s.isHeld:
 		s.updateInterest()
-	case s.interest == interestWrite:
+	case s.interest == readiness.Write:
 		err = s.flush()
-	case s.interest == interestRead:
+	case s.interest == readiness.Read:
 		err = s.receive(now)
 	}
 	if err != nil {

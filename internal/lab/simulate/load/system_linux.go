@@ -8,49 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// epollPoller is the poller on Linux.
-type epollPoller struct {
-	descriptor int
-	events     []unix.EpollEvent
-}
-
-func newSystemPoller() (poller, error) {
-	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	return &epollPoller{descriptor, make([]unix.EpollEvent, 1024)}, err
-}
-
-func (p *epollPoller) setInterest(descriptor int, previous, next interest) error {
-	operation := unix.EPOLL_CTL_MOD
-	if previous == interestNone {
-		operation = unix.EPOLL_CTL_ADD
-	} else if next == interestNone {
-		operation = unix.EPOLL_CTL_DEL
-	}
-	events := [...]uint32{interestRead: unix.EPOLLIN, interestWrite: unix.EPOLLOUT}
-	return unix.EpollCtl(p.descriptor, operation, descriptor, &unix.EpollEvent{Events: events[next], Fd: int32(descriptor)})
-}
-
-// forget has nothing to do: closing a descriptor removes it from the epoll set.
-func (p *epollPoller) forget(int) {}
-
-func (p *epollPoller) appendReady(ready []int) ([]int, error) {
-	for {
-		count, err := callWithoutBlocking(unix.SYS_EPOLL_PWAIT, p.descriptor, unsafe.Pointer(&p.events[0]), len(p.events))
-		switch {
-		case err == unix.EINTR:
-		case err != nil:
-			return ready, err
-		case count == len(p.events):
-			p.events = make([]unix.EpollEvent, 2*count)
-		default:
-			for _, event := range p.events[:count] {
-				ready = append(ready, int(event.Fd))
-			}
-			return ready, nil
-		}
-	}
-}
-
 func openSocket(family int) (int, error) {
 	return unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 }

@@ -19,8 +19,6 @@ func (*ticker) waitUntil(instant time.Time) error {
 	return nil
 }
 
-func newSystemPoller() (poller, error) { return newPortablePoller() }
-
 func openSocket(family int) (int, error) {
 	descriptor, err := unix.Socket(family, unix.SOCK_STREAM, 0)
 	if err != nil {

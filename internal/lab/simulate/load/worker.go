@@ -18,6 +18,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
 	"github.com/vokalo-live/vokalo/internal/lab/verify"
+	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 )
 
 // minRecordedDelay keeps the ordinary polling delay off the recorder's lock.
@@ -63,7 +64,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err := commands.Decode(&first); err != nil || first.Setup == nil {
 		return errors.Join(errors.New("the first command is not a setup; only `vokalo simulate` starts a load worker"), err)
 	}
-	w, err := newWorker(*first.Setup, output, newSystemPoller)
+	w, err := newWorker(*first.Setup, output)
 	if err != nil {
 		return err
 	}
@@ -83,7 +84,10 @@ func reserveDescriptors() {
 	}
 }
 
-func newWorker(setup setup, output io.Writer, newPoller func() (poller, error)) (*worker, error) {
+// maxEventCount exceeds the sockets of a worker, so that it reads all ready input before it acts on timeouts.
+const maxEventCount = 1 << 17
+
+func newWorker(setup setup, output io.Writer) (*worker, error) {
 	config := setup.Config
 	w := &worker{
 		config: config, scenario: config.Scenario, output: json.NewEncoder(output),
@@ -94,7 +98,7 @@ func newWorker(setup setup, output io.Writer, newPoller func() (poller, error)) 
 	w.onAir.Store(&ChannelSet{})
 	w.plan = demand.NewHostPlan(w.scenario, w.localIndex, w.localCount, func(edge int) bool { return config.EdgeHosts[edge] == config.HostIndex })
 	w.plannedAudiences = samplePlannedAudiences(w.scenario)
-	poller, pollerErr := newPoller()
+	poller, pollerErr := readiness.NewSet(maxEventCount)
 	ticker, tickerErr := newTicker()
 	if err := errors.Join(pollerErr, tickerErr); err != nil {
 		return nil, fmt.Errorf("create the event loop: %w", err)

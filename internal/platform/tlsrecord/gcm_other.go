@@ -1,5 +1,0 @@
-//go:build !amd64 || purego
-
-package tlsrecord
-
-func newCipher(key *[keySize]byte) recordCipher { return newStandardCipher(key) }
