@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -29,7 +31,9 @@ func newReplayCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "replay STREAM --relay URL[,URL...] [--output FILE]",
 		Short: "List a stream's stored broadcasts, or save one as an MP4 file or a playlist",
-		Long: "Without --output, list the stored broadcasts. With it, save a range of one. A segment lasts about\n" +
+		Long: "Without --output, list the stored epochs. With it, save the latest broadcast with all its epochs, through\n" +
+			"reconnections and changes of bitrate or resolution. If the audio format or the rotation changed, the rest goes\n" +
+			"to FILE-2.mp4 and so on. --epoch, --first and --last select a range of one epoch. A segment lasts about\n" +
 			"a second, and a range is extended back to the keyframe that its first picture needs.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -53,16 +57,22 @@ func newReplayCommand() *cobra.Command {
 					query.Set("last", fmt.Sprint(last))
 				}
 			}
-			body, err := openReplay(command.Context(), relays, path+"?"+query.Encode(), token)
+			open := func() (*http.Response, error) {
+				return openReplay(command.Context(), relays, path+"?"+query.Encode(), token)
+			}
+			if outputPath != "" {
+				return saveFiles(command, outputPath, func(index int) (*http.Response, error) {
+					query.Set("file", strconv.Itoa(index))
+					return open()
+				})
+			}
+			response, err := open()
 			if err != nil {
 				return err
 			}
-			defer body.Close()
-			if outputPath != "" {
-				return saveReplay(command.OutOrStdout(), outputPath, body)
-			}
+			defer response.Body.Close()
 			var listing replay.Listing
-			if err := json.NewDecoder(body).Decode(&listing); err != nil {
+			if err := json.NewDecoder(response.Body).Decode(&listing); err != nil {
 				return fmt.Errorf("read the list of broadcasts: %w", err)
 			}
 			return printResult(command, isJSON, listing, printBroadcasts)
@@ -73,7 +83,7 @@ func newReplayCommand() *cobra.Command {
 	flags.StringVar(&token, "token", "", "token from vokalo token replay (variable VOKALO_REPLAY_TOKEN)")
 	flags.StringVarP(&outputPath, "output", "o", "", "write to this file, or to standard output with -")
 	flags.BoolVar(&isPlaylist, "playlist", false, "write an HLS playlist, which contains the token, instead of an MP4 file")
-	flags.Uint32Var(&epoch, "epoch", 0, "the broadcast to save, or the newest to list (default: the latest)")
+	flags.Uint32Var(&epoch, "epoch", 0, "the one epoch to save, or the newest to list")
 	flags.Uint32Var(&first, "first", 0, "index of the first segment")
 	flags.Uint32Var(&last, "last", 0, "index of the last segment (default: the last stored)")
 	flags.StringVar(&rendition, "rendition", "", "name of the rendition (default: the highest)")
@@ -82,8 +92,8 @@ func newReplayCommand() *cobra.Command {
 	return command
 }
 
-// openReplay returns the body from the first relay that can serve target.
-func openReplay(ctx context.Context, relays []string, target, token string) (io.ReadCloser, error) {
+// openReplay returns the response of the first relay that can serve target.
+func openReplay(ctx context.Context, relays []string, target, token string) (*http.Response, error) {
 	var failures []error
 	for _, relay := range relays {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(relay, "/")+target, nil)
@@ -97,7 +107,7 @@ func openReplay(ctx context.Context, relays []string, target, token string) (io.
 			continue
 		}
 		if response.StatusCode == http.StatusOK {
-			return response.Body, nil
+			return response, nil
 		}
 		refusal := &wire.Refusal{Code: response.Status}
 		json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(refusal) // another server's error keeps its status
@@ -107,6 +117,32 @@ func openReplay(ctx context.Context, relays []string, target, token string) (io.
 		}
 	}
 	return nil, cmp.Or(errors.Join(failures...), errors.New("--relay lists no URL"))
+}
+
+// saveFiles saves every file that the first response announces. The second is named like path with -2 before its extension, and so on.
+func saveFiles(command *cobra.Command, path string, open func(index int) (*http.Response, error)) error {
+	extension := filepath.Ext(path)
+	for index, count := 0, 1; index < count; index++ {
+		response, err := open(index)
+		if err != nil {
+			return err
+		}
+		count, _ = strconv.Atoi(response.Header.Get(replay.FileCountHeader))
+		target := path
+		if index > 0 {
+			target = fmt.Sprintf("%s-%d%s", strings.TrimSuffix(path, extension), index+1, extension)
+			command.PrintErrf("the audio format or the rotation changed; the broadcast continues in %s\n", target)
+		}
+		if count > 1 && path == "-" {
+			err = fmt.Errorf("the audio format or the rotation changed, so the broadcast needs %d files: give --output a file name", count)
+		} else {
+			err = saveReplay(command.OutOrStdout(), target, response.Body)
+		}
+		if response.Body.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // saveReplay creates path only once the download is complete.

@@ -53,6 +53,12 @@ func (c *Config) IsEqual(other *Config) bool {
 	return bytes.Equal(c.Record, other.Record) && c.PixelAspect == other.PixelAspect && c.Transform == other.Transform
 }
 
+// CanChangeInBand reports whether a track that was initialized with c can go on with frames of next, given InsertParameterSets.
+func (c *Config) CanChangeInBand(next *Config) bool {
+	return c.IsEqual(next) || c.Kind == Video && next.Kind == Video &&
+		c.Transform == next.Transform && c.PixelAspect == next.PixelAspect && getLengthSize(c) == getLengthSize(next)
+}
+
 // getUprightSize returns Width and Height, exchanged if Transform turns the picture by 90 or 270 degrees.
 func (c *Config) getUprightSize() (width, height int) {
 	if c.Transform[0] == 0 && c.Transform[1] != 0 {

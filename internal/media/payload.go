@@ -93,6 +93,15 @@ func ParsePayload(data []byte) (Payload, error) {
 	return Payload{Init: data[:initSize], StartTime: time.Duration(startTime) * time.Microsecond, Numbers: numbers, Fragments: rest}, nil
 }
 
+// ParseInit returns the configuration of each track of Payload.Init.
+func ParseInit(init []byte) (configs []*Config, err error) {
+	tracks, err := parseMovie(findBox(init, "moov"))
+	for _, track := range tracks {
+		configs = append(configs, track.configs...)
+	}
+	return configs, err
+}
+
 // ReadAllSamples returns the samples of a whole fragmented MP4, such as a
 // segment's payload, in decode order. With AppendInit and AppendFragment it
 // allows remuxing: to start at a keyframe, for example, or at time 0.

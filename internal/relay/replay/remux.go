@@ -9,14 +9,20 @@ import (
 )
 
 // remuxer joins segments into one fragmented MP4 that starts at time 0 and has no frame that cannot be decoded.
-// It keeps every coded frame unchanged, and the time that a hole lasted.
+// It keeps every coded frame unchanged, and the time that a hole within an epoch lasted.
 type remuxer struct {
-	// start is on the broadcast's timeline. Earlier samples are dropped. If negative, it becomes the first segment's start.
+	// start is the time on the current epoch's timeline that is 0 in the file. Earlier samples are
+	// dropped. If negative before the first segment, it becomes that segment's start.
 	start time.Duration
 
 	nextNumber     uint64 // of the segment that would follow without a hole
 	hasKeyframe    bool   // since the start or the last hole
 	fragmentNumber uint32
+
+	epoch       uint32
+	segmentEnd  time.Duration // of the last segment, on its timeline
+	fileEnd     time.Duration // of the last sample in the file
+	videoConfig *media.Config // that a decoder has at fileEnd
 }
 
 func readSamples(stored *segment.Segment) (payload media.Payload, samples []media.Sample, err error) {
@@ -40,7 +46,10 @@ func (m *remuxer) appendSegment(buffer []byte, stored *segment.Segment) ([]byte,
 		if buffer = append(buffer, payload.Init...); m.start < 0 {
 			m.start = payload.StartTime
 		}
+	} else if stored.Sequence.Epoch() != m.epoch && payload.StartTime != m.segmentEnd {
+		m.start, m.hasKeyframe = payload.StartTime-m.fileEnd, false // another connection, or segments that were never sent
 	}
+	m.epoch, m.segmentEnd = stored.Sequence.Epoch(), payload.StartTime+stored.Duration
 	m.hasKeyframe, m.nextNumber = m.hasKeyframe && payload.Numbers.Sequence == m.nextNumber, payload.Numbers.Sequence+1
 	var runs [maxTrackCount][]media.Sample
 	for _, sample := range samples {
@@ -55,8 +64,13 @@ func (m *remuxer) appendSegment(buffer []byte, stored *segment.Segment) ([]byte,
 			if m.hasKeyframe = m.hasKeyframe || sample.Keyframe; !m.hasKeyframe {
 				continue
 			}
+			if m.videoConfig != nil && !m.videoConfig.IsEqual(sample.Config) {
+				sample.Data = media.InsertParameterSets(sample.Config, sample.Data)
+			}
+			m.videoConfig = sample.Config
 		}
 		sample.DecodeTime = max(sample.DecodeTime-m.start, 0)
+		m.fileEnd = max(m.fileEnd, sample.DecodeTime+sample.Duration)
 		run := runs[sample.Track-1]
 		if count := len(run); count > 0 { // the fragments being merged may have a pause between them
 			run[count-1].Duration = sample.DecodeTime - run[count-1].DecodeTime

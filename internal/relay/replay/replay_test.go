@@ -36,12 +36,18 @@ func requireNoError(t testing.TB, err error) {
 func packageClip(t testing.TB) (sets []segment.Set, pictures []string) {
 	samples, err := media.ReadAllSamples(clip.File)
 	requireNoError(t, err)
+	for index := range samples {
+		if sample := &samples[index]; sample.Config.Kind == media.Video {
+			sample.Keyframe, pictures = len(pictures)%90 == 0, append(pictures, string(sample.Data))
+		}
+	}
+	return packageSamples(t, samples), pictures
+}
+
+func packageSamples(t testing.TB, samples []media.Sample) (sets []segment.Set) {
 	var packager media.Packager
 	var chunks []media.Chunk
 	for _, sample := range samples {
-		if sample.Config.Kind == media.Video {
-			sample.Keyframe, pictures = len(pictures)%90 == 0, append(pictures, string(sample.Data))
-		}
 		added, err := packager.Add(sample)
 		requireNoError(t, err)
 		chunks = append(chunks, added...)
@@ -54,7 +60,7 @@ func packageClip(t testing.TB) (sets []segment.Set, pictures []string) {
 			sets = append(sets, set)
 		}
 	}
-	return sets, pictures
+	return sets
 }
 
 // memoryHall has sets, except those in missing, for which it answers absence.

@@ -60,10 +60,19 @@ func newEmptyRangeRefusal(r selection) error {
 }
 
 func serveFile(e *exchange) error {
-	r, err := e.resolveSelection(maxFileSegmentCount)
+	show, err := e.resolveShow(maxFileSegmentCount)
 	if err != nil {
 		return err
 	}
+	files := splitFiles(show)
+	e.output.response.Header().Set(FileCountHeader, strconv.Itoa(len(files)))
+	index, err := parseNumber("file", e.URL.Query().Get("file"), 0, uint32(len(files)-1))
+	if err != nil {
+		return err
+	} else if len(files) > 1 && e.URL.Query().Get("file") == "" {
+		return newRefusal(wire.CodeBadRequest, "the audio format or the rotation changed, so the broadcast needs %d MP4 files: set file to each of 0 to %d, or use the playlist", len(files), len(files)-1)
+	}
+	r := files[index][0]
 	if e.output.setContentType(hls.MediaType); e.Method == http.MethodHead {
 		return nil
 	}
@@ -73,7 +82,7 @@ func serveFile(e *exchange) error {
 	}
 	m := remuxer{start: start}
 	var buffer []byte
-	err = e.archive.readRanges(e.Context(), ranges, true, func(stored *segment.Segment) (err error) {
+	err = e.archive.readRanges(e.Context(), append(ranges, files[index][1:]...), true, func(stored *segment.Segment) (err error) {
 		if buffer, err = m.appendSegment(buffer[:0], stored); err == nil {
 			_, err = e.output.Write(buffer)
 		}
@@ -87,23 +96,31 @@ func serveFile(e *exchange) error {
 
 // servePlaylist answers with absolute URLs that carry the request's token, so that the playlist can be saved and played.
 func servePlaylist(e *exchange) error {
-	r, err := e.resolveSelection(maxPlaylistSegmentCount)
+	show, err := e.resolveShow(maxPlaylistSegmentCount)
 	if err != nil {
 		return err
 	}
+	r := show[0].selection
 	ranges, _, err := e.extendToKeyframe(r)
 	if err != nil {
 		return err
+	}
+	discontinuous := map[uint32]bool{} // by epoch
+	for _, epoch := range show[1:] {
+		ranges, discontinuous[epoch.first.Epoch()] = append(ranges, epoch.selection), !epoch.isContinuation
 	}
 	query := "?token=" + url.QueryEscape(auth.GetRequestToken(e.Request))
 	buffer := []byte(hls.PlaylistHeader + "#EXT-X-PLAYLIST-TYPE:VOD\n")
 	var previous segment.Sequence
 	err = e.archive.readRanges(e.Context(), ranges, false, func(stored *segment.Segment) error {
-		base, index := fmt.Sprintf("%s%s/%d/%d/", e.publicURL, FormatListPath(e.archive.stream), stored.Sequence.Epoch(), r.rendition), stored.Sequence.Index()
-		if previous == 0 {
-			buffer = fmt.Appendf(buffer, "#EXT-X-MAP:URI=\"%s%d%s%s\"\n", base, index, initSuffix, query)
-		} else if stored.Sequence.Epoch() == previous.Epoch() && stored.Sequence != previous+1 {
+		base, index := fmt.Sprintf("%s%s/%d/%d/", e.publicURL, FormatListPath(e.archive.stream), stored.Sequence.Epoch(), stored.Rendition), stored.Sequence.Index()
+		isSameEpoch := stored.Sequence.Epoch() == previous.Epoch()
+		needsMap := previous == 0 || !isSameEpoch && discontinuous[stored.Sequence.Epoch()]
+		if previous != 0 && (needsMap || isSameEpoch && stored.Sequence != previous+1) {
 			buffer = append(buffer, "#EXT-X-DISCONTINUITY\n"...)
+		}
+		if needsMap {
+			buffer = fmt.Appendf(buffer, "#EXT-X-MAP:URI=\"%s%d%s%s\"\n", base, index, initSuffix, query)
 		}
 		previous = stored.Sequence
 		buffer = fmt.Appendf(hls.AppendSegmentTags(buffer, stored.CaptureTime, stored.Duration), "%s%d%s%s\n", base, index, segmentSuffix, query)

@@ -68,6 +68,9 @@ const (
 	LatestEpoch  = "latest"
 )
 
+// FileCountHeader says how many MP4 files the selected epochs need. The query parameter file selects one, from 0.
+const FileCountHeader = "Vokalo-File-Count"
+
 // AddRoutes registers the replay endpoints.
 func (s *Server) AddRoutes(mux *http.ServeMux) {
 	prefix := "GET " + FormatListPath("{stream}")
@@ -93,7 +96,7 @@ func (s *Server) newHandler(slots chan struct{}, serve func(*exchange) error) ht
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		stream := r.PathValue("stream")
 		output := &pacedWriter{server: s, ctx: r.Context(), response: w}
-		w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
+		w.Header().Set("Access-Control-Expose-Headers", "Retry-After, "+FileCountHeader)
 		w.Header().Set("Cache-Control", "no-store")
 		err := s.admitRequest(r, stream, slots)
 		if err == nil {

@@ -1,0 +1,109 @@
+package replay
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/media/clip"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/segment"
+)
+
+// testEpoch is the epoch whose number is its index in an epochHall plus 1.
+type testEpoch struct {
+	sets    []segment.Set
+	start   time.Duration
+	isEnded bool
+}
+
+type epochHall []testEpoch
+
+func (h epochHall) readSegments(_ context.Context, _ string, first, last segment.Sequence, _ history.Renditions) (results []history.Result, err error) {
+	for sequence := first; sequence <= last; sequence++ {
+		epoch := h[sequence.Epoch()-1]
+		set := slices.Clone(epoch.sets[sequence.Index()])
+		set[0].Sequence, set[0].CaptureTime = sequence, time.Unix(int64(sequence.Index()), 0).Add(epoch.start)
+		results = append(results, history.Result{First: sequence, Last: sequence, Availability: history.Present, Set: set})
+	}
+	return results, nil
+}
+
+func (h epochHall) listBroadcasts(_ context.Context, _ string, highestEpoch uint32) (listing history.Listing, err error) {
+	for index, epoch := range slices.Backward(h) {
+		info := history.BroadcastInfo{Broadcast: testBroadcast, Ended: epoch.isEnded, SegmentCount: len(epoch.sets), LastIndex: uint32(len(epoch.sets) - 1), StartTime: time.Unix(0, 0).Add(epoch.start)}
+		if info.Broadcast.Epoch = uint32(index + 1); highestEpoch == 0 || info.Broadcast.Epoch <= highestEpoch {
+			listing.Broadcasts = append(listing.Broadcasts, info)
+		}
+	}
+	listing.CaughtUp = true
+	return listing, nil
+}
+
+// checkPictureCount requires a file of contiguous pictures at 30 frames/s.
+func checkPictureCount(t *testing.T, server *testServer, path string, expected int) {
+	t.Helper()
+	file, err := server.fetch(t, path, http.StatusOK)
+	requireNoError(t, err)
+	samples, err := media.ReadAllSamples(file)
+	requireNoError(t, err)
+	samples = slices.DeleteFunc(samples, func(sample media.Sample) bool { return sample.Config.Kind != media.Video })
+	duration := samples[len(samples)-1].DecodeTime + time.Second/30
+	if len(samples) != expected || (duration-time.Duration(expected)*time.Second/30).Abs() > duration/100 { // each reconnection may add an audio frame
+		t.Errorf("%s has %d pictures in %v, expected %d at 30 frames/s", path, len(samples), duration, expected)
+	}
+}
+
+func TestLatestHasEveryEpochOfTheBroadcast(t *testing.T) {
+	sets, _ := packageClip(t)
+	var many epochHall
+	for index := range 2*history.MaxListedBroadcasts + 1 {
+		many = append(many, testEpoch{sets: sets[:1], start: time.Duration(index) * time.Second})
+	}
+	for name, test := range map[string]struct {
+		hall                             epochHall
+		pictureCount, discontinuityCount int
+	}{
+		"higher bitrate between keyframes": {epochHall{{sets: sets[:4]}, {sets: sets[4:], start: 4 * time.Second}}, 240, 0},
+		"reconnection":                     {epochHall{{sets: sets[:5]}, {sets: sets, start: 20 * time.Second}}, 390, 1},
+		"after an end":                     {epochHall{{sets: sets, isEnded: true}, {sets: sets[:2], start: 9 * time.Second}, {sets: sets[2:5], start: 11 * time.Second}}, 150, 0},
+		"after an abandoned broadcast":     {epochHall{{sets: sets}, {sets: sets[:2], start: time.Hour}}, 60, 0},
+		"more epochs than one listing":     {many, 30 * len(many), len(many) - 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := startServer(t, 1e9, &test.hall)
+			checkPictureCount(t, server, "/latest/"+FileName, test.pictureCount)
+			checkPictureCount(t, server, "/1/"+FileName, 30*len(test.hall[0].sets))
+			text, _ := server.fetch(t, "/latest/"+PlaylistName, http.StatusOK)
+			countTag := func(tag string) int { return strings.Count(string(text), tag) }
+			if countTag("#EXTINF") != test.pictureCount/30 || countTag("#EXT-X-DISCONTINUITY\n") != test.discontinuityCount || countTag("#EXT-X-MAP") != test.discontinuityCount+1 {
+				t.Errorf("got the playlist\n%s", text)
+			}
+		})
+	}
+}
+
+func TestChangeOfAudioFormatStartsAnotherFile(t *testing.T) {
+	samples, err := media.ReadAllSamples(clip.File)
+	requireNoError(t, err)
+	config, err := media.NewAudioConfig(48000, 6, 0)
+	requireNoError(t, err)
+	for index := range samples {
+		if samples[index].Config.Kind == media.Audio {
+			samples[index].Config = config
+		}
+	}
+	sets, _ := packageClip(t)
+	server := startServer(t, 1e9, &epochHall{{sets: sets[:3]}, {sets: packageSamples(t, samples), start: 5 * time.Second}})
+	if body, _ := server.fetch(t, "/latest/"+FileName, http.StatusBadRequest); !strings.Contains(string(body), "2 MP4 files") {
+		t.Errorf("got %s, expected the number of files", body)
+	}
+	for index, pictureCount := range []int{90, 240} {
+		checkPictureCount(t, server, fmt.Sprint("/latest/", FileName, "?file=", index), pictureCount)
+	}
+}
