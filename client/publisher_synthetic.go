@@ -10,7 +10,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-const defaultSyntheticChunkDuration = 250 * time.Millisecond
+const defaultSyntheticChunkDuration = 200 * time.Millisecond
 
 // SyntheticShape says how a second of test media is divided into chunks.
 type SyntheticShape = synthetic.Shape

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -34,9 +35,10 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 		return nil, err
 	}
 	v := &Viewer{driver: viewerDriver{dialer: newViewerDialer(options.Dial, options.TLSConfig), inputs: make(chan viewerInput)}, start: time.Now()}
+	v.queue.hasParts = options.Parts
 	v.machine = playback.NewMachine(playback.Config{Entries: options.Entries, Seed: rand.Uint64(), Request: wire.WatchRequest{
 		Stream: options.Stream, Rendition: options.Rendition, AcceptLower: options.AcceptLower,
-		Pinned: options.Pinned, Token: options.Token, After: options.After,
+		Pinned: options.Pinned, Token: options.Token, After: options.After, Parts: options.Parts,
 	}}, &v.driver, &v.queue)
 	return v, nil
 }
@@ -105,6 +107,9 @@ type viewerQueue struct {
 	relay      string
 	renditions []Rendition
 	payload    []byte
+	hasParts   bool
+	// isPartComplete says that the latest payload was reported by OnPart.
+	isPartComplete bool
 }
 
 func (q *viewerQueue) addEvent(event ViewerEvent) {
@@ -138,15 +143,31 @@ func (q *viewerQueue) OnWait(delay time.Duration, relay string, refusal *Refusal
 }
 
 func (q *viewerQueue) OnPayload(_ *Segment, offset int, data []byte) {
-	q.payload = append(q.payload[:offset], data...)
+	q.payload, q.isPartComplete = append(q.payload[:offset], data...), false
 }
 
-func (q *viewerQueue) OnSegment(header *Segment, _ int) {
-	event := ViewerEvent{Kind: ViewerSegment, Segment: *header}
-	event.Segment.Payload, q.payload = q.payload, nil
-	if int(header.Rendition) < len(q.renditions) {
-		event.Rendition = q.renditions[header.Rendition]
+func (q *viewerQueue) getRendition(index uint8) Rendition {
+	if int(index) < len(q.renditions) {
+		return q.renditions[index]
 	}
+	return Rendition{}
+}
+
+func (q *viewerQueue) OnPart(header *Part, size int) {
+	event := ViewerEvent{Kind: ViewerPart, Part: *header, Rendition: q.getRendition(header.Rendition)}
+	event.Part.Payload, q.isPartComplete = bytes.Clone(q.payload[len(q.payload)-size:]), true
+	q.addEvent(event)
+}
+
+func (q *viewerQueue) OnSegment(header *Segment, size int) {
+	if q.hasParts && !q.isPartComplete {
+		q.OnPart(&Part{
+			Sequence: header.Sequence, Rendition: header.Rendition, Independent: header.Independent, Last: true,
+			CaptureTime: header.CaptureTime, Duration: header.Duration, Checksum: header.Checksum,
+		}, size)
+	}
+	event := ViewerEvent{Kind: ViewerSegment, Segment: *header, Rendition: q.getRendition(header.Rendition)}
+	event.Segment.Payload, q.payload = q.payload, nil
 	q.addEvent(event)
 }
 

@@ -10,6 +10,9 @@ import (
 // Segment is about one second of one rendition.
 type Segment = segment.Segment
 
+// Part is a fraction of a segment, usually 100 to 200 ms. A segment's payload is its parts' payloads, concatenated.
+type Part = segment.Part
+
 // Gap marks the sequences First to Last, inclusive, as skipped.
 type Gap = segment.Gap
 
@@ -28,6 +31,8 @@ type ViewerOptions struct {
 	Rendition string
 	// AcceptLower lets a full cluster start the viewer lower and upgrade it later.
 	AcceptLower bool
+	// Parts adds ViewerPart events, which deliver media about a second sooner than ViewerSegment.
+	Parts bool
 	// After continues behind that sequence. 0 starts at the live edge.
 	After Sequence
 	// Pinned asks relays not to redirect. Handoffs and fallbacks still apply.
@@ -50,12 +55,16 @@ func (o *ViewerOptions) validate() (err error) {
 // ViewerEventKind says which fields of a ViewerEvent are set.
 type ViewerEventKind string
 
-// The kinds of ViewerEvent. A player needs only ViewerSegment and ViewerGap.
+// The kinds of ViewerEvent. A player needs only ViewerGap, and either ViewerSegment or ViewerPart.
 const (
 	// ViewerSegment: Segment arrived whole with a correct checksum, in Rendition.
 	// Its sequence follows the previous segment or gap. The caller owns its Payload.
 	ViewerSegment ViewerEventKind = "segment"
-	// ViewerGap: the sequences in Gap will not arrive.
+	// ViewerPart: Part arrived with a correct checksum, in Rendition. It needs ViewerOptions.Parts. Every byte of a
+	// segment comes in these events before its ViewerSegment; a segment that the relay sends whole is one part.
+	// The caller owns its Payload.
+	ViewerPart ViewerEventKind = "part"
+	// ViewerGap: the sequences in Gap will not arrive. If parts of the first have arrived, the rest of it will not.
 	ViewerGap ViewerEventKind = "gap"
 	// ViewerConnected: Relay accepted a join, resume or handoff, and serves Broadcast.
 	ViewerConnected ViewerEventKind = "connected"
@@ -77,6 +86,7 @@ type ViewerEvent struct {
 	Kind          ViewerEventKind
 	Relay         string // base URL
 	Segment       Segment
+	Part          Part
 	Rendition     Rendition
 	Gap           Gap
 	Broadcast     Broadcast

@@ -41,13 +41,14 @@ func newWatchCommand() *cobra.Command {
 				defer func() { err = errors.Join(err, file.Close()) }()
 				payloads = file
 			}
-			return printEvents(command.Context(), viewer, segmentLimit, lines, payloads)
+			return printEvents(command.Context(), viewer, options.Parts, segmentLimit, lines, payloads)
 		},
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&options.Entries, "relay", nil, "base URLs of entry relays, such as http://127.0.0.1:8080")
 	flags.StringVar(&options.Rendition, "rendition", "", "name of the rendition (default: the highest)")
 	flags.BoolVar(&options.AcceptLower, "accept-lower", false, "start at a lower rendition if that avoids the queue")
+	flags.BoolVar(&options.Parts, "parts", false, "receive, print and write each part as it is captured, about a second sooner than whole segments")
 	flags.StringVar(&options.Token, "token", "", "playback token, if the cluster requires one")
 	flags.StringVarP(&outputPath, "output", "o", "", "write the payloads to this file, or to standard output with -")
 	flags.UintVar(&segmentLimit, "count", 0, "exit after this many segments (default: no limit)")
@@ -56,7 +57,7 @@ func newWatchCommand() *cobra.Command {
 }
 
 // printEvents runs until the broadcast or ctx ends, or after a positive segmentLimit.
-func printEvents(ctx context.Context, viewer *client.Viewer, segmentLimit uint, lines, payloads io.Writer) error {
+func printEvents(ctx context.Context, viewer *client.Viewer, hasParts bool, segmentLimit uint, lines, payloads io.Writer) error {
 	for segmentCount := uint(0); segmentLimit == 0 || segmentCount < segmentLimit; {
 		event, err := viewer.ReadEvent(ctx)
 		switch {
@@ -68,10 +69,15 @@ func printEvents(ctx context.Context, viewer *client.Viewer, segmentLimit uint, 
 		case err != nil:
 			return err
 		case event.Kind == client.ViewerSegment:
-			segmentCount++
-			if _, err := payloads.Write(event.Segment.Payload); err != nil {
-				return err
+			if segmentCount++; hasParts {
+				continue
 			}
+			_, err = payloads.Write(event.Segment.Payload)
+		case event.Kind == client.ViewerPart:
+			_, err = payloads.Write(event.Part.Payload)
+		}
+		if err != nil {
+			return err
 		}
 		if line := formatViewerEvent(event, time.Now()); line != "" {
 			fmt.Fprintln(lines, line)
@@ -85,6 +91,9 @@ func formatViewerEvent(event client.ViewerEvent, now time.Time) string {
 	case client.ViewerSegment:
 		return fmt.Sprintf("segment %v  %s  %d bytes  delay %.2f s", event.Segment.Sequence, event.Rendition.Name,
 			len(event.Segment.Payload), now.Sub(event.Segment.CaptureTime).Seconds())
+	case client.ViewerPart:
+		return fmt.Sprintf("part %v/%d  %s  %d bytes  delay %.3f s", event.Part.Sequence, event.Part.Index, event.Rendition.Name,
+			len(event.Part.Payload), now.Sub(event.Part.CaptureTime).Seconds())
 	case client.ViewerGap:
 		return fmt.Sprintf("gap %v to %v (%v)", event.Gap.First, event.Gap.Last, event.Gap.Reason)
 	case client.ViewerConnected:

@@ -94,11 +94,7 @@ func (s *Stream) applyStatusLocked(status wire.Status) {
 
 // Publish shows set as segments of one part each; see PublishParts.
 func (s *Stream) Publish(set segment.Set, age time.Duration) {
-	prefixes := make(segment.PrefixSet, len(set))
-	for index := range set {
-		prefixes[index] = segment.NewSinglePart(set[index])
-	}
-	s.PublishParts(prefixes, age)
+	s.PublishParts(segment.NewSingleParts(set), age)
 }
 
 // PublishParts shows freshly cut parts, whose capture ended age ago. Their bytes must never change afterwards.

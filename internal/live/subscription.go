@@ -141,9 +141,7 @@ func (s *Subscription) setPartSinkLocked(rendition uint8, partSink PartSink, now
 	}
 	r.partRequestCount += change
 	s.stream.table.partRequestCount.Add(int64(change))
-	if count := int(s.stream.partRequestCount.Add(int32(change))); count == max(change, 0) && s.stream.table.OnPartDemand != nil {
-		s.stream.table.OnPartDemand(s.stream.Name)
-	}
+	s.stream.partRequestCount.Add(int32(change))
 	return r.partRequestCount == max(change, 0)
 }
 

@@ -13,9 +13,6 @@ import (
 type Table struct {
 	// Now is the clock of the table, its streams and its Server. It may be replaced before the table is used.
 	Now func() time.Time
-	// OnPartDemand, if set before the table is used, is called when a stream gets its first request for parts
-	// or loses its last. It runs under the stream's mutex, and must not block or call the stream.
-	OnPartDemand func(stream string)
 
 	isOrigin bool
 	onDemand func(stream string)

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/timing"
@@ -91,4 +92,45 @@ func (prefixes PrefixSet) GetSet() Set {
 		set[index] = prefixes[index].Segment
 	}
 	return set
+}
+
+// Extent identifies the leading bytes of one sequence in every rendition, however they were divided into parts.
+// The zero Extent is empty.
+type Extent struct {
+	CaptureTime      time.Time
+	Duration         time.Duration
+	Sizes, Checksums [MaxRenditions]uint32
+}
+
+// GetExtent returns the extent of all of prefixes.
+func (prefixes PrefixSet) GetExtent() Extent {
+	extent := Extent{CaptureTime: prefixes[0].CaptureTime, Duration: prefixes[0].Duration}
+	for index := range prefixes {
+		extent.Sizes[index], extent.Checksums[index] = uint32(len(prefixes[index].Payload)), prefixes[index].Checksum
+	}
+	return extent
+}
+
+// BeginsWith reports whether the bytes and times of extent are the start of prefixes.
+func (prefixes PrefixSet) BeginsWith(extent *Extent) bool {
+	for index := range prefixes {
+		p, size, checksum := &prefixes[index], int(extent.Sizes[index]), extent.Checksums[index]
+		if !p.CaptureTime.Equal(extent.CaptureTime) || p.Duration < extent.Duration || len(p.Payload) < size {
+			return false
+		}
+		isAtBoundary := slices.ContainsFunc(p.Boundaries, func(end Boundary) bool { return end.Size == size && end.Checksum == checksum })
+		if !isAtBoundary && ComputeChecksum(p.Payload[:size]) != checksum {
+			return false
+		}
+	}
+	return true
+}
+
+// NewSingleParts returns set as complete prefixes of one part each.
+func NewSingleParts(set Set) PrefixSet {
+	prefixes := make(PrefixSet, len(set))
+	for index := range set {
+		prefixes[index] = NewSinglePart(set[index])
+	}
+	return prefixes
 }

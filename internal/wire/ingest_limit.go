@@ -91,37 +91,42 @@ func (c *MediaClock) Charge(chunk *segment.Chunk, now time.Time) (isLive bool, e
 // epochs. Its allowances exceed a gateway's, so that a single connection never reaches them. It reads no clock.
 type StreamLimiter struct {
 	updatedAt time.Time
-	// debts are in seconds: one for each rendition's bytes at its declared bitrate, and the last for media time.
-	debts [segment.MaxRenditions + 1]float64
+	// levels are leaky buckets, in seconds: one for each rendition's bytes at its declared bitrate, and the last for media time.
+	levels [segment.MaxRenditions + 1]float64
 }
 
 const (
-	maxStreamDebt = IngestMaxLead + IngestBurst + 2*time.Second
+	maxStreamLead = IngestMaxLead + IngestBurst + 2*time.Second
 	// After a segment that is not shown, the next is shown only if hiddenShare of its duration has passed.
 	// Relays merge both halls, so each must hide a stream that is too fast entirely, and not every other segment.
 	hiddenShare = 0.9
 )
 
-// Charge accounts for a segment that arrives at now for the first time, and reports whether it may be shown.
-func (l *StreamLimiter) Charge(set segment.Set, renditions []segment.Rendition, now time.Time) (isShown bool) {
+// Charge accounts for the parts of prefixes after shown, which arrive at now for the first time, and reports
+// whether they may be shown.
+func (l *StreamLimiter) Charge(prefixes segment.PrefixSet, shown *segment.Extent, renditions []segment.Rendition, now time.Time) (isShown bool) {
 	elapsed := now.Sub(l.updatedAt).Seconds() * clockRateTolerance
 	l.updatedAt = now
-	var costs, limits [len(l.debts)]float64
-	costs[segment.MaxRenditions] = max(set[0].Duration, minChargedSegment).Seconds()
+	duration, penaltyShare := prefixes[0].Duration, 0.0
+	if prefixes[0].IsComplete {
+		duration, penaltyShare = max(duration, minChargedSegment), hiddenShare
+	}
+	var costs, limits [len(l.levels)]float64
+	costs[segment.MaxRenditions] = (duration - shown.Duration).Seconds()
 	for index, rendition := range renditions {
 		rate := float64(rendition.Bitrate) / 8 * bitrateTolerance
-		costs[index], limits[index] = float64(len(set[index].Payload))/rate, burstAllowanceSize/rate
+		costs[index], limits[index] = float64(len(prefixes[index].Payload)-int(shown.Sizes[index]))/rate, burstAllowanceSize/rate
 	}
 	isShown = true
-	for index := range l.debts {
-		limits[index] += maxStreamDebt.Seconds()
-		l.debts[index] = max(l.debts[index]-elapsed, 0)
-		if costs[index] > 0 && l.debts[index] > limits[index] {
-			isShown, l.debts[index] = false, max(l.debts[index], limits[index]+hiddenShare*costs[index])
+	for index := range l.levels {
+		limits[index] += maxStreamLead.Seconds()
+		l.levels[index] = max(l.levels[index]-elapsed, 0)
+		if costs[index] > 0 && l.levels[index] > limits[index] {
+			isShown, l.levels[index] = false, max(l.levels[index], limits[index]+penaltyShare*costs[index])
 		}
 	}
 	for index := 0; isShown && index < len(costs); index++ {
-		l.debts[index] += costs[index]
+		l.levels[index] += costs[index]
 	}
 	return isShown
 }

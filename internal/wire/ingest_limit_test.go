@@ -31,9 +31,9 @@ func TestStreamLimiterHidesOnlyExcess(t *testing.T) {
 			if index >= test.burstCount {
 				now = now.Add(test.interval)
 			}
-			set := segment.Set{{Duration: test.duration, Payload: make([]byte, test.sizes[index%len(test.sizes)])}}
+			set := segment.PrefixSet{segment.NewSinglePart(segment.Segment{Duration: test.duration, Payload: make([]byte, test.sizes[index%len(test.sizes)])})}
 			switch {
-			case limiter.Charge(set, renditions, now):
+			case limiter.Charge(set, &segment.Extent{}, renditions, now):
 			case index < test.burstCount:
 				hiddenInBurst++
 			case index >= test.burstCount+100:

@@ -18,6 +18,7 @@ const (
 	TypeQuery      Type = 52 // gateway to origin
 	TypeMissing    Type = 53
 	TypeClose      Type = 54 // gateway to origin
+	TypePartDemand Type = 55
 )
 
 // Open attaches a broadcast. The origin answers with an OpenResult.
@@ -222,4 +223,24 @@ func (m Close) AppendFrame(buffer []byte) []byte {
 func ParseClose(frame Frame) (Close, error) {
 	d := NewDecoder(frame)
 	return Close{ID: d.GetUint(), Ended: d.GetBool()}, d.Err()
+}
+
+// PartDemand says whether relays request the broadcast's parts. While none does, the gateway may batch a segment's chunks.
+type PartDemand struct {
+	ID       uint64
+	IsActive bool
+}
+
+// AppendFrame implements Message.
+func (m PartDemand) AppendFrame(buffer []byte) []byte {
+	e := BeginFrame(buffer, TypePartDemand)
+	e.PutUint(m.ID)
+	e.PutBool(m.IsActive)
+	return e.EndFrame()
+}
+
+// ParsePartDemand decodes a PartDemand.
+func ParsePartDemand(frame Frame) (PartDemand, error) {
+	d := NewDecoder(frame)
+	return PartDemand{ID: d.GetUint(), IsActive: d.GetBool()}, d.Err()
 }

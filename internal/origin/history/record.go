@@ -85,6 +85,12 @@ func decodeSegment(record *store.Record) (set segment.Set, sizes []int, err erro
 	return set, sizes, header.Err()
 }
 
+// DecodeSegment reverses EncodeSegment for a record that has all its payloads.
+func DecodeSegment(record *store.Record) (segment.Set, error) {
+	set, _, err := decodeSegment(record)
+	return set, err
+}
+
 // DecodeDescription reverses EncodeDescription.
 func DecodeDescription(record *store.Record) (segment.Broadcast, error) {
 	header, err := newHeaderDecoder(record)

@@ -22,11 +22,11 @@ const (
 	maxHeldSegments = 8
 )
 
-// cutSegment is a complete segment on its way to the live table and the disk.
+// cutSegment is a segment, or its leading parts, on the way to the live table and the disk.
 type cutSegment struct {
-	set        segment.Set
-	record     *store.Record
-	endedAt    time.Time // end of capture, on the local clock
+	prefixes   segment.PrefixSet
+	record     *store.Record // nil unless the segment is complete
+	endedAt    time.Time     // end of capture, on the local clock
 	isBackfill bool
 }
 
@@ -35,11 +35,10 @@ func (g *Gateway) handleChunk(attached *attachment, prefix wire.ChunkPrefix) err
 	if g.chunk.Anchor.Index > history.MaxSegmentIndex {
 		return fmt.Errorf("segment index %d exceeds the limit %d", g.chunk.Anchor.Index, uint32(history.MaxSegmentIndex))
 	}
-	set, err := attached.cutter.Add(&g.chunk)
-	cut := cutSegment{set: set, isBackfill: prefix.Backfill}
-	if set != nil {
-		// Time spent in the gateway's queue, in socket buffers or in a pause of this process shows as staleness.
-		cut.endedAt = g.hall.options.Now().Add(-prefix.Age - max(g.conn.GetStaleness()-link.DefaultHeartbeatInterval, 0))
+	prefixes, err := attached.cutter.Cut(&g.chunk)
+	cut := cutSegment{prefixes: prefixes, isBackfill: prefix.Backfill}
+	cut.endedAt = g.hall.options.Now().Add(-prefix.Age - link.ComputeTransitDelay(g.conn.GetStaleness()))
+	if set := prefixes.GetSet(); set != nil {
 		cut.record = history.EncodeSegment(attached.stream.name, set)
 		if size := cut.record.Size(); size > store.MaxRecordBytes {
 			err = fmt.Errorf("segment %v has %d bytes in all renditions, limit %d", set[0].Sequence, size, store.MaxRecordBytes)
@@ -50,10 +49,40 @@ func (g *Gateway) handleChunk(attached *attachment, prefix wire.ChunkPrefix) err
 	}
 	g.hall.mutex.Lock()
 	defer g.hall.mutex.Unlock()
-	if attached.isAdmitted = true; set != nil {
+	if attached.isAdmitted = true; cut.record != nil {
 		g.hall.handleSegmentLocked(attached, cut)
+	} else if prefixes != nil && attached.state == attachmentAccepted {
+		g.hall.handlePartsLocked(attached, cut)
+	}
+	if attached.state == attachmentAccepted {
+		attached.reportPartDemand()
 	}
 	return nil
+}
+
+// reportPartDemand tells the gateway when relays start or stop requesting parts.
+func (a *attachment) reportPartDemand() {
+	if isActive := a.stream.live.HasPartDemand(); isActive != a.hasPartDemand {
+		a.hasPartDemand = isActive
+		a.gateway.conn.Send(wire.PartDemand{ID: a.id, IsActive: isActive})
+	}
+}
+
+func (c *cutSegment) isLive(now time.Time) bool {
+	return !c.isBackfill && now.Sub(c.endedAt) < live.Retention
+}
+
+// handlePartsLocked shows an incomplete segment to relays, if any requests parts.
+func (h *Hall) handlePartsLocked(attached *attachment, cut cutSegment) {
+	stream, now := attached.stream, h.options.Now()
+	open, isConflict := stream.filter.recordParts(cut.prefixes)
+	if isConflict {
+		h.refuseConflictLocked(attached, cut.prefixes[0].Sequence)
+	} else if open != nil && cut.isLive(now) && stream.live.HasPartDemand() &&
+		stream.filter.limiter.Charge(cut.prefixes, &open.shown, attached.broadcast.Renditions, now) {
+		open.shown = open.cut
+		stream.live.PublishParts(cut.prefixes, now.Sub(cut.endedAt))
+	}
 }
 
 // handleSegmentLocked shows cut to relays and stores it, unless this hall has other bytes under its sequence.
@@ -65,17 +94,22 @@ func (h *Hall) handleSegmentLocked(attached *attachment, cut cutSegment) {
 	case attachmentStopped:
 		return
 	}
-	stream, sequence, now := attached.stream, cut.set[0].Sequence, h.options.Now()
-	switch result, age := stream.filter.recordDigest(sequence, cut.record.Digest), now.Sub(cut.endedAt); {
+	stream, sequence, now := attached.stream, cut.prefixes[0].Sequence, h.options.Now()
+	result := comparisonConflict
+	shown, isConflict := stream.filter.completeParts(cut.prefixes)
+	if !isConflict {
+		result = stream.filter.recordDigest(sequence, cut.record.Digest)
+	}
+	switch {
 	case result == comparisonConflict:
 		h.refuseConflictLocked(attached, sequence)
 		return
-	case result == comparisonUnknown || cut.isBackfill || age >= live.Retention:
+	case result == comparisonUnknown || !cut.isLive(now):
 	// A repeat, as after a resume, is not forwarded and so costs nothing.
-	case stream.live.IsNew(sequence, 0) && !stream.filter.limiter.Charge(cut.set, attached.broadcast.Renditions, now):
+	case stream.live.IsNew(sequence, 0) && !stream.filter.limiter.Charge(cut.prefixes, &shown, attached.broadcast.Renditions, now):
 		h.metrics.throttledSegments.Inc()
 	default:
-		stream.live.Publish(cut.set, age)
+		stream.live.PublishParts(cut.prefixes, now.Sub(cut.endedAt))
 	}
 	if attached.needsDescription || sequence.Index()%descriptionInterval == descriptionInterval-1 {
 		h.appendDescriptionLocked(attached)
@@ -84,7 +118,7 @@ func (h *Hall) handleSegmentLocked(attached *attachment, cut cutSegment) {
 }
 
 func (h *Hall) refuseConflictLocked(attached *attachment, sequence segment.Sequence) {
-	h.stopAttachmentLocked(attached, wire.OpenInvalid, fmt.Sprintf("segment %v of stream %q is stored with different bytes", sequence, attached.stream.name))
+	h.stopAttachmentLocked(attached, wire.OpenInvalid, fmt.Sprintf("segment %v of stream %q was sent earlier with different bytes", sequence, attached.stream.name))
 }
 
 func (h *Hall) appendDescriptionLocked(attached *attachment) {

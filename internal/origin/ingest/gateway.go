@@ -54,6 +54,7 @@ type attachment struct {
 	state attachmentState
 	// isAdmitted is false until a resume or a segment shows that the other hall has not refused it.
 	isAdmitted       bool
+	hasPartDemand    bool         // as last reported to the gateway
 	needsDescription bool         // the last append of the description failed
 	held             []cutSegment // cut in attachmentOpening
 	writing          []uint32     // indexes whose append is in progress
@@ -196,6 +197,7 @@ func (h *Hall) decideOpenLocked(opened *attachment) {
 	}
 	opened.state = attachmentAccepted
 	h.options.HandleAttach(opened.rate)
+	opened.reportPartDemand()
 	h.appendDescriptionLocked(opened)
 	for _, cut := range held {
 		h.handleSegmentLocked(opened, cut)

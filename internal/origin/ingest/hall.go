@@ -124,6 +124,26 @@ func (h *Hall) ApplyRepairedRecord(record *store.Record) {
 		h.table.fenceBelow(stream, sequence.Epoch()+1, wire.StateEnded, now)
 	case index <= history.MaxSegmentIndex:
 		stream.recordStored(sequence, record.Digest)
+		h.compareRepairedLocked(stream, record)
+	}
+}
+
+// compareRepairedLocked ends a broadcast that gave the peer hall a segment which does not begin with the parts
+// that this hall was given. The fence keeps the segment from being acknowledged.
+func (h *Hall) compareRepairedLocked(stream *streamState, record *store.Record) {
+	sequence := segment.Sequence(record.Sequence)
+	if stream.filter.findOpen(sequence) < 0 {
+		return
+	}
+	set, err := history.DecodeSegment(record)
+	if err != nil {
+		return
+	}
+	if _, isConflict := stream.filter.completeParts(segment.NewSingleParts(set)); isConflict {
+		for _, attached := range slices.Clone(stream.attachments) {
+			h.refuseConflictLocked(attached, sequence)
+		}
+		stream.lowestEpoch = max(stream.lowestEpoch, sequence.Epoch()+1)
 	}
 }
 

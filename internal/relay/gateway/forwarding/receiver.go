@@ -30,6 +30,7 @@ type receiver struct {
 
 	chunk     segment.Chunk
 	forwarded forwardedChunk
+	chunks    chunkLog
 }
 
 func newReceiver(s *Session, now time.Time) *receiver {
@@ -108,6 +109,9 @@ func (r *receiver) handleChunkLocked(frame wire.Frame, now time.Time) error {
 	if err != nil {
 		return err
 	}
+	if err := r.chunks.checkChunk(chunk, encoded); err != nil {
+		return err
+	}
 	r.forwarded = forwardedChunk{prefix: wire.ChunkPrefix{ID: s.id, Age: prefix.Age}, encoded: encoded, endsSegment: chunk.EndsSegment()}
 	if prefix.Requested {
 		return r.forwardRequestedLocked(now)
@@ -184,8 +188,10 @@ func (s *Session) forwardLocked(message *forwardedChunk, skip [hallCount]bool) {
 		if state.conn == nil || skip[hall] || getLag(state.conn) > maxForwardLag && isReachable(s.halls[1-hall].conn) {
 			continue
 		}
-		// An origin can do nothing with a segment before its last chunk.
-		if message.endsSegment {
+		// Unless relays request parts, an origin can do nothing with a segment before its last chunk.
+		if state.hasPartDemand && !message.prefix.Backfill {
+			state.conn.Send(message)
+		} else if message.endsSegment {
 			state.conn.SendLazily(message)
 		} else {
 			state.conn.SendDeferred(message)

@@ -34,10 +34,11 @@ const (
 
 // hallState is a session's state on one hall's current link.
 type hallState struct {
-	conn       Link // nil while there is no link
-	isResume   bool // of the latest Open
-	isAccepted bool
-	refusal    *wire.OpenResult // with wire.OpenFull
+	conn          Link // nil while there is no link
+	isResume      bool // of the latest Open
+	isAccepted    bool
+	hasPartDemand bool
+	refusal       *wire.OpenResult // with wire.OpenFull
 }
 
 // Session is one broadcaster's connection, and its attachment to both halls.
@@ -110,9 +111,15 @@ func (s *Session) handleStoredLocked(_ time.Time, hall int, stored wire.Stored) 
 	if err != nil {
 		s.failLocked(&wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()})
 	} else if isAcked {
+		s.receiver.chunks.removeSegment(stored.Index)
 		s.shard.gateway.metrics.acks.Inc()
 		s.wake()
 	}
+}
+
+func (s *Session) handlePartDemandLocked(_ time.Time, hall int, demand wire.PartDemand) {
+	s.halls[hall].hasPartDemand = demand.IsActive
+	s.receiver.chunks.isEnabled = s.receiver.chunks.isEnabled || demand.IsActive
 }
 
 func (s *Session) handleMissingLocked(now time.Time, hall int, missing wire.Missing) {
