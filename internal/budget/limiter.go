@@ -1,5 +1,5 @@
 // Package budget spreads a node's writes over time so that its link's queue stays
-// short, and converts payload sizes to their cost on the wire.
+// short, and has the cost on the wire of every kind of traffic.
 package budget
 
 import (
@@ -7,27 +7,6 @@ import (
 	"sync"
 	"time"
 )
-
-// Packet geometry at an MTU of 1,500 with Ethernet, IPv4, TCP and timestamp headers.
-const (
-	packetPayload  = 1448
-	packetOverhead = 66
-)
-
-// AckCost is the wire size of a bare TCP acknowledgement.
-const AckCost = packetOverhead
-
-// GetWireSize returns the bytes on the wire for one write of size bytes.
-func GetWireSize(size int) int {
-	return size + (size+packetPayload-1)/packetPayload*packetOverhead
-}
-
-// GetWireRate returns the bytes per second on the wire of a stream that carries
-// bitrate bit/s in writeCount writes a second, each with recordOverhead more bytes.
-func GetWireRate(bitrate uint64, writeCount, recordOverhead int) float64 {
-	size := int(math.Ceil(float64(bitrate)/8/float64(writeCount))) + recordOverhead
-	return float64(writeCount * GetWireSize(size))
-}
 
 // How far ahead of the link each class may write. A shaped link queues about 50 ms.
 const (

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -107,7 +108,7 @@ func (s *Server) subscribeLocked(peer *Peer, request wire.Subscribe) {
 func (s *Server) admitLocked(request wire.Subscribe) bool {
 	load := s.getLoadLocked()
 	for _, rendition := range s.table.PeekStatus(request.Stream).Broadcast.Renditions {
-		load.StreamRate += computeDeliveryRate(rendition, false)
+		load.StreamRate += budget.ComputeSubscriptionCost(rendition.Bitrate, false)
 	}
 	return s.options.Admit(request, load)
 }

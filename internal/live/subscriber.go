@@ -6,12 +6,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// Bytes of a Delivery's prefix and one TLS record, for a whole segment and for one part.
-const (
-	segmentDeliveryOverhead = 78
-	partDeliveryOverhead    = 62
-)
-
 // subscriber is the Sink of one remote subscription.
 type subscriber struct {
 	server       *Server
@@ -50,20 +44,13 @@ func (p *subscriber) updateRate() {
 	rate := 0.0
 	for index, rendition := range p.renditions {
 		if request := p.requests[index]; request.isActive {
-			rate += computeDeliveryRate(rendition, request.hasParts)
+			rate += budget.ComputeSubscriptionCost(rendition.Bitrate, request.hasParts)
 		}
 	}
 	if rate == 0 && len(p.renditions) > 0 {
-		rate = computeDeliveryRate(p.renditions[0], false)
+		rate = budget.ComputeSubscriptionCost(p.renditions[0].Bitrate, false)
 	}
 	p.setRate(int64(rate))
-}
-
-func computeDeliveryRate(rendition segment.Rendition, hasParts bool) float64 {
-	if hasParts {
-		return budget.GetWireRate(rendition.Bitrate, segment.NominalPartRate, partDeliveryOverhead)
-	}
-	return budget.GetWireRate(rendition.Bitrate, 1, segmentDeliveryOverhead)
 }
 
 func (p *subscriber) setRate(rate int64) {

@@ -11,8 +11,6 @@ import (
 const (
 	originIngestShare = 0.85
 	originRetryAfter  = 3 * time.Second
-	chunksPerSecond   = 4
-	chunkOverhead     = 67
 )
 
 // countBroadcaster adds (sign 1) or removes (sign -1) c from the counters.

@@ -12,10 +12,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
-	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
-	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // tickInterval is the resolution of simulated time. It divides every period in the model.
@@ -77,10 +75,10 @@ func newSimulation(s *scenario.Scenario, options Options) *simulation {
 	for index, rendition := range s.Renditions {
 		bitrate := uint64(s.GetBitrate(index))
 		broadcast.Renditions = append(broadcast.Renditions, segment.Rendition{Name: rendition.Name, Bitrate: bitrate})
-		sim.viewerCosts = append(sim.viewerCosts, budget.GetWireRate(bitrate, 1, wire.SegmentOverhead))
+		sim.viewerCosts = append(sim.viewerCosts, budget.ComputeViewerCost(bitrate, false))
 	}
-	sim.gatewayCost = forwarding.ComputeCost(&broadcast)
-	sim.ingestCost = budget.GetWireRate(broadcast.SumBitrates(), chunksPerSecond, chunkOverhead)
+	sim.gatewayCost = budget.ComputeGatewayCost(&broadcast)
+	sim.ingestCost = budget.ComputeIngestCost(&broadcast)
 
 	for _, edge := range s.ListEdges() {
 		sim.addRelay(fmt.Sprint("edge-", edge.Index), topology.TierEdge, edge.Region, edge.Mbps)

@@ -15,12 +15,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// A broadcast's reservation assumes this many chunks a second, each with this much framing.
-const (
-	nominalChunkRate = 4
-	chunkOverhead    = 67
-)
-
 // Link is the part of link.Conn that a hall uses. No method blocks.
 type Link interface {
 	Send(wire.Message)
@@ -145,7 +139,7 @@ func (g *Gateway) handleOpen(request wire.Open) {
 	}
 	opened := &attachment{
 		id: request.ID, gateway: g, stream: h.table.getStream(grant.Stream, h.options.Now()), broadcast: request.Broadcast,
-		rate:     budget.GetWireRate(request.Broadcast.SumBitrates(), nominalChunkRate, chunkOverhead),
+		rate:     budget.ComputeIngestCost(&request.Broadcast),
 		isResume: request.Resume, isAdmitted: request.Resume, arrivedAt: request.ArrivedAt, headroom: grant.Headroom,
 		cutter: segment.NewCutter(request.Broadcast),
 	}

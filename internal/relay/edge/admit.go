@@ -174,7 +174,7 @@ func resolveRendition(broadcast *segment.Broadcast, name string) int {
 }
 
 func computeCost(rendition segment.Rendition) float64 {
-	return budget.GetWireRate(rendition.Bitrate, 1, wire.SegmentOverhead)
+	return budget.ComputeViewerCost(rendition.Bitrate, false)
 }
 
 func computeCosts(renditions []segment.Rendition) []float64 {

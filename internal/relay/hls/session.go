@@ -18,8 +18,6 @@ import (
 const (
 	// sessionTimeout without a request frees a reservation. It is well above blockTimeout.
 	sessionTimeout = 8 * time.Second
-	// pollRate is the wire bytes per second of a viewer's playlists, response heads and acknowledgements.
-	pollRate = 1400
 
 	// A session may download budgetFactor times its reservation, after a burst
 	// of budgetBurst that lets a player fill its buffer and probe the renditions.
@@ -143,7 +141,7 @@ func (s *Server) addSession(stream, ticket string, claim claim, grant *edge.Gran
 // With mustFit, it evicts a session whose higher cost would overfill the link.
 func (s *Server) priceSession(current *session, broadcast *segment.Broadcast, mustFit bool) {
 	rendition := broadcast.Renditions[min(current.claim.ceiling, len(broadcast.Renditions)-1)]
-	cost := budget.GetWireRate(rendition.Bitrate, 1, 0) + pollRate
+	cost := budget.ComputeHLSViewerCost(rendition.Bitrate)
 	next := admission.Reservation{Cost: cost, RequestedCost: cost}
 	if !mustFit {
 		s.Admission.ChangeReservation(current.reservation, next)

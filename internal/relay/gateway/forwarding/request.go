@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -187,7 +188,7 @@ func (e *Exchange) finishGrant(now time.Time, answer *directoryAnswer) *Response
 func (e *Exchange) startAttachment(now time.Time, originGrant string) *Response {
 	g, request := e.gateway, &e.request
 	s := &Session{
-		stream: request.Stream, grant: request.Grant, originGrant: originGrant, broadcast: request.Broadcast, cost: ComputeCost(&request.Broadcast),
+		stream: request.Stream, grant: request.Grant, originGrant: originGrant, broadcast: request.Broadcast, cost: budget.ComputeGatewayCost(&request.Broadcast),
 		arrivedAt: e.receivedAt.Add(-e.waited), isAdmitted: e.isResume, hasNoAlternative: e.isResume && request.Handoff == "", wake: e.wake,
 	}
 	if request.Handoff == wire.HandoffUpstreamLost {
