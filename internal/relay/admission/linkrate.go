@@ -44,10 +44,10 @@ type LinkEvidence struct {
 
 // LinkEstimator notices a link that carries less than is configured. It cuts the rate at once and restores it slowly.
 type LinkEstimator struct {
-	configuredRate, rate float64
-	accumulated          Delivery
-	observedAt, cutAt    time.Time
-	ignoreUntil          time.Time
+	configuredRate, rate     float64
+	accumulated              Delivery
+	observedAt, cutAt        time.Time
+	ignoreUntil, congestedAt time.Time
 
 	isolatedAt, emptiedAt time.Time // emptiedAt: when an isolation last cost half of the load
 	reservedAtIsolation   float64
@@ -66,8 +66,8 @@ func (e *LinkEstimator) Observe(now time.Time, evidence *LinkEvidence) float64 {
 		e.ignoreUntil = now.Add(cutSettleTime)
 	}
 	if now.Before(e.ignoreUntil) {
-		e.accumulated, e.reservedAtIsolation = Delivery{}, 0
-	} else if kept := min(e.judgeDelivery(evidence), e.judgeIsolation(now, evidence)); kept < 1 {
+		e.accumulated, e.reservedAtIsolation, e.congestedAt = Delivery{}, 0, time.Time{}
+	} else if kept := min(e.judgeDelivery(now, evidence), e.judgeIsolation(now, evidence)); kept < 1 {
 		e.rate = max(kept*min(evidence.Reserved/fillShare, e.rate), minLinkRateShare*e.configuredRate)
 		e.cutAt, e.ignoreUntil = now, now.Add(cutSettleTime)
 	}
@@ -78,7 +78,7 @@ func (e *LinkEstimator) Observe(now time.Time, evidence *LinkEvidence) float64 {
 }
 
 // judgeDelivery returns the share of the reserved rate to keep, by what the viewers received.
-func (e *LinkEstimator) judgeDelivery(evidence *LinkEvidence) float64 {
+func (e *LinkEstimator) judgeDelivery(now time.Time, evidence *LinkEvidence) float64 {
 	// Node links carry more per connection than viewers do, and so suffer first. Where they are
 	// most of the load and on time, late viewers have slow paths of their own.
 	if !evidence.IsIsolated && evidence.ViewerRate < evidence.Reserved/2 {
@@ -91,7 +91,11 @@ func (e *LinkEstimator) judgeDelivery(evidence *LinkEvidence) float64 {
 	e.accumulated = Delivery{}
 	e.accumulated.addScaled(&seen, sampleDecay)
 	impairedShare, deliveredShare := seen.summarizePaths()
-	if impairedShare < minImpairedShare || !seen.isCongested() {
+	if seen.isCongested() {
+		e.congestedAt = now
+	}
+	// Lateness grows at once, and may have stopped growing by the time that most paths have been impaired.
+	if impairedShare < minImpairedShare || now.Sub(e.congestedAt) >= impairmentTime || deliveredShare > 1-congestedGrowth {
 		return 1
 	}
 	return min(catchUpFactor*deliveredShare, maxKeptShare)

@@ -11,7 +11,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
-	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // BuildObservation returns a snapshot, in ID order, at the tracker's time now.
@@ -58,7 +57,7 @@ func getViewerRate(bitrate uint64) float64 {
 	if bitrate == 0 {
 		return 0
 	}
-	return budget.GetWireRate(bitrate, 1, wire.SegmentOverhead)
+	return budget.ComputeViewerCost(bitrate, false)
 }
 
 // summarizeStreams sums integers, so that the result does not depend on the map's order.

@@ -1,0 +1,158 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+)
+
+const (
+	testViewerCount = 400
+	testReserved    = 0.9 * testRate
+)
+
+// testLink feeds an estimator with one sample per viewer and second.
+type testLink struct {
+	estimator *LinkEstimator
+	now       time.Time
+	random    *rand.Rand
+	evidence  LinkEvidence // all but the samples
+	viewers   [testViewerCount]struct {
+		network  uint64
+		path     PathMonitor
+		lateness float64
+		busyTime time.Duration
+	}
+}
+
+func newTestLink(getNetwork func(viewer int) int) *testLink {
+	l := &testLink{
+		estimator: NewLinkEstimator(testRate), now: time.Unix(1000, 0), random: rand.New(rand.NewPCG(1, 1)),
+		evidence: LinkEvidence{Reserved: testReserved, ViewerRate: testReserved},
+	}
+	for index := range l.viewers {
+		network := getNetwork(index)
+		l.viewers[index].network = HashNetwork(netip.AddrFrom4([4]byte{10, byte(network >> 8), byte(network), byte(index)}))
+	}
+	l.run(10*time.Second, func(int) float64 { return 0 })
+	return l
+}
+
+func getOwnNetwork(viewer int) int { return viewer }
+
+// run returns the first rate below the configured one, or else the last rate.
+func (l *testLink) run(duration time.Duration, getLateness func(viewer int) float64) (rate float64) {
+	for tick := range int(duration / TickInterval) {
+		l.now = l.now.Add(TickInterval)
+		evidence := l.evidence
+		for index := tick % 4; index < testViewerCount; index += 4 {
+			v, lateness := &l.viewers[index], getLateness(index)
+			v.busyTime += 20*time.Millisecond + time.Duration(lateness*float64(time.Second))
+			v.path.RecordSegment()
+			evidence.AddPathSample(v.network, v.path.Observe(l.now, v.busyTime, lateness-v.lateness, lateness == 1), lateness)
+			evidence.AddSample(lateness, lateness-v.lateness)
+			v.lateness = lateness
+		}
+		previous := l.estimator.rate
+		if rate = l.estimator.Observe(l.now, &evidence); rate < previous {
+			return rate
+		}
+	}
+	return rate
+}
+
+func TestCongestedCarrierDoesNotCutTheLink(t *testing.T) {
+	for name, test := range map[string]struct {
+		getNetwork func(int) int
+		lateCount  int
+	}{
+		"a quarter, in many networks": {getOwnNetwork, testViewerCount / 4},
+		"half, in many networks":      {getOwnNetwork, testViewerCount / 2},
+		"half of one network":         {func(int) int { return 0 }, testViewerCount / 2},
+		"most, behind one network":    {func(viewer int) int { return max(viewer-360, 0) }, 360},
+	} {
+		rate := newTestLink(test.getNetwork).run(time.Minute, func(viewer int) float64 {
+			if viewer < test.lateCount {
+				return 1
+			}
+			return 0
+		})
+		if rate != testRate {
+			t.Errorf("%s: rate = %.0f, expected %.0f", name, rate, testRate)
+		}
+	}
+}
+
+func TestOwnLinkIsCutToBelowWhatItDelivered(t *testing.T) {
+	for deliveredShare, timeout := range map[float64]time.Duration{0.1: time.Second, 0.3: 1500 * time.Millisecond, 0.5: 2 * time.Second} {
+		l := newTestLink(getOwnNetwork)
+		// The link drops whole segments, of other viewers each second.
+		rate := l.run(timeout, func(int) float64 { return float64(int(l.random.Float64() + 1 - deliveredShare)) })
+		if delivered := deliveredShare * testReserved; rate*fillShare > max(delivered, 0.3*testRate) || rate < delivered/2 {
+			t.Errorf("rate = %.0f after %v on a link that delivers %.0f", rate, timeout, delivered)
+		}
+		if rate := l.run(time.Minute, func(int) float64 { return 0 }); rate != testRate {
+			t.Errorf("rate recovered to %.0f, expected %.0f", rate, testRate)
+		}
+	}
+}
+
+func TestLossyPathsDoNotCutTheLink(t *testing.T) {
+	l := newTestLink(getOwnNetwork)
+	drawLateness := func(int) float64 { return max(l.random.Float64()-0.4, 0) }
+	for index := range l.viewers {
+		l.viewers[index].lateness = drawLateness(index)
+	}
+	if rate := l.run(10*time.Minute, drawLateness); rate != testRate {
+		t.Fatalf("paths on which most segments are late cut the rate to %.0f", rate)
+	}
+}
+
+func TestLateViewersCountOnlyAsEvidenceAboutTheLink(t *testing.T) {
+	for name, test := range map[string]struct {
+		evidence    LinkEvidence
+		expectedCut bool
+	}{
+		"edge":                         {LinkEvidence{ViewerRate: testReserved}, true},
+		"edge without CPU":             {LinkEvidence{ViewerRate: testReserved, IsVoid: true}, false},
+		"parent":                       {LinkEvidence{ViewerRate: 0.2 * testRate}, false},
+		"parent with late subscribers": {LinkEvidence{ViewerRate: 0.2 * testRate, IsIsolated: true}, true},
+	} {
+		l := newTestLink(getOwnNetwork)
+		l.evidence, l.evidence.Reserved = test.evidence, testReserved
+		if rate := l.run(5*time.Second, func(int) float64 { return 1 }); rate < testRate != test.expectedCut {
+			t.Errorf("%s: rate = %.0f of %.0f", name, rate, testRate)
+		}
+	}
+}
+
+func TestWriteLagOfACatchUpDoesNotCutTheLink(t *testing.T) {
+	l := newTestLink(getOwnNetwork)
+	l.evidence.WriteLag = 2800 * time.Millisecond
+	if rate := l.run(30*time.Second, func(int) float64 { return 0 }); rate != testRate {
+		t.Fatalf("rate = %.0f, expected %.0f", rate, testRate)
+	}
+}
+
+func TestOnlyARepeatedIsolationCutsTheLink(t *testing.T) {
+	for _, isVoid := range []bool{false, true} {
+		l, rate := newTestLink(getOwnNetwork), 0.0
+		for round := range 2 {
+			for _, step := range []struct {
+				duration time.Duration
+				evidence LinkEvidence
+			}{
+				{5 * time.Second, LinkEvidence{Reserved: testReserved}},
+				{time.Second, LinkEvidence{Reserved: testReserved, IsIsolated: true, IsVoid: isVoid}},
+				{time.Second, LinkEvidence{IsIsolated: true}},
+			} {
+				l.evidence = step.evidence
+				rate = l.run(step.duration, func(int) float64 { return 0 })
+			}
+			if expectedCut := round == 1 && !isVoid; rate < testRate != expectedCut {
+				t.Errorf("rate = %.0f of %.0f after isolation %d with IsVoid %t", rate, testRate, round+1, isVoid)
+			}
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/resource"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+func TestCapacityIsTheMinimumOverAllResources(t *testing.T) {
+	const viewerCores, viewerMemory = 100e-6, 50e3
+	for name, test := range map[string]struct {
+		limits             resource.Sample
+		minCount, maxCount int
+	}{
+		"link":        {resource.Sample{CoreLimit: 4, MemoryLimit: 1e10, DescriptorLimit: 1e6}, 900, 936},
+		"CPU":         {resource.Sample{CoreLimit: 0.05, MemoryLimit: 1e10, DescriptorLimit: 1e6}, 300, 400},
+		"memory":      {resource.Sample{CoreLimit: 4, MemoryLimit: 50e6, DescriptorLimit: 1e6}, 300, 450},
+		"descriptors": {resource.Sample{CoreLimit: 4, MemoryLimit: 1e10, DescriptorLimit: 300}, 260, 270},
+	} {
+		c, sample := newTestCluster(1, 1), test.limits
+		relay := c.relays["edge-0"]
+		for range 1000 {
+			count := float64(relay.CountClients())
+			sample.At, sample.Memory = c.now, 8e6+count*viewerMemory
+			sample.CPUTime += time.Duration((0.004 + count*viewerCores) * float64(TickInterval))
+			relay.ObserveResources(sample, 0, false)
+			relay.AdmitViewer(c.now, &ViewerRequest{Stream: "star", Costs: testCosts})
+			c.tick()
+		}
+		var report topology.Report
+		relay.FillReport(&report)
+		if report.Viewers < test.minCount || report.Viewers > test.maxCount || report.Free > testCosts[0] || report.Limit > report.ViewerRate+testCosts[0] || relay.GetOverload() > 0 {
+			t.Errorf("limited by %s: report = %+v, expected %d to %d viewers and no free capacity", name, report, test.minCount, test.maxCount)
+		}
+	}
+}
+
+func TestBroadcastersAreAdmittedByCPU(t *testing.T) {
+	c := newTestCluster(1, 1)
+	relay := c.relays["edge-0"]
+	relay.ObserveResources(resource.Sample{At: c.now, CoreLimit: 0.02}, 0, false)
+	for relay.AdmitBroadcaster(c.now, Client{}, 1000).Action == Admit {
+	}
+	if count := relay.CountClients(); count < 20 || count > 50 || relay.HasSpareCPU() {
+		t.Fatalf("0.02 cores took %d broadcasters, expected about 40 and no spare CPU", count)
+	}
+}

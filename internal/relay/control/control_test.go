@@ -1,0 +1,290 @@
+package control
+
+import (
+	"log/slog"
+	"math"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
+	"github.com/vokalo-live/vokalo/internal/resource"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	linkRate        = 1e6
+	viewerCost      = 1000
+	viewerCores     = 40e-6
+	broadcasterCost = 5000
+)
+
+var viewerCosts = []float64{viewerCost, 2 * viewerCost}
+
+// testRelay is a Core with fake duties, whose clients follow every handoff at once, and one peer.
+type testRelay struct {
+	*Core
+	now      time.Time
+	peerFree float64
+	observed Observations
+
+	viewers                                 []admission.Reservation
+	broadcasterCount, subscriptionCount     int
+	handoffCounts                           map[wire.HandoffReason]int
+	upgradeCount, refreshCount, reportCount int
+	isIsolated                              bool
+}
+
+type (
+	testEdge     struct{ *testRelay }
+	testHLS      struct{}
+	testGateway  struct{ *testRelay }
+	testParent   struct{ *testRelay }
+	testUpstream struct{ *testRelay }
+)
+
+func (e testEdge) UpgradeViewers()              { e.upgradeCount++ }
+func (e testEdge) RefreshSessions()             { e.refreshCount++ }
+func (e testEdge) CountViewers() map[string]int { return map[string]int{"star": len(e.viewers)} }
+
+func (e testEdge) HandOff(reason wire.HandoffReason, rate float64) float64 {
+	for ; rate > 0 && len(e.viewers) > 0; rate -= viewerCost {
+		if _, found := e.Admission.PickViewerTarget(reason, viewerCost); !found {
+			break
+		}
+		e.Admission.ReleaseViewer(e.viewers[0])
+		e.viewers = e.viewers[1:]
+		e.handoffCounts[reason]++
+	}
+	return max(rate, 0)
+}
+
+func (testHLS) Tick(bool)                             {}
+func (testHLS) Evict(rate float64) float64            { return rate }
+func (testHLS) IsSteering() bool                      { return false }
+func (testHLS) AddViewerCounts(counts map[string]int) { counts["star"]++ }
+
+func (g testGateway) GetCounts(time.Time) forwarding.Counts {
+	return forwarding.Counts{QueuedByOrigins: 2}
+}
+
+func (g testGateway) HandOff(_ time.Time, _ wire.HandoffReason, pickTarget func(float64) (string, bool)) (askedCount int) {
+	for ; g.broadcasterCount > 0; g.broadcasterCount-- {
+		if _, found := pickTarget(broadcasterCost); !found {
+			break
+		}
+		g.getCapacity().Release(broadcasterCost)
+		askedCount++
+	}
+	return askedCount
+}
+
+func (testParent) FenceView(*topology.View)                          {}
+func (p testParent) ShedIncreases(getExcess func(live.Load) float64) { getExcess(p.GetLoad()) }
+func (p testParent) GetLoad() live.Load                              { return live.Load{Subscriptions: p.subscriptionCount} }
+func (testParent) GetRatesByStream() map[string]float64              { return map[string]float64{"cold": 5} }
+func (testParent) IsLateAtMostPeers() bool                           { return false }
+func (testUpstream) SetView(*topology.View)                          {}
+func (u testUpstream) IsIsolated() bool                              { return u.isIsolated }
+
+func newNode(id string, state topology.NodeState) *topology.Node {
+	return &topology.Node{ID: id, PublicURL: id, Role: topology.RoleRelay, Tier: topology.TierEdge, EgressRate: linkRate, Alive: true, State: state}
+}
+
+func newTestRelay(t *testing.T, viewerCount, broadcasterCount int) *testRelay {
+	self := *newNode("self", topology.StateActive)
+	r := &testRelay{now: time.Unix(1000, 0), handoffCounts: map[wire.HandoffReason]int{}}
+	r.Core = NewCore(r.now, Options{
+		Self: self, Admission: admission.NewController(self, admission.Settings{}, 1), Limiter: budget.NewLimiter(linkRate),
+		Clock: new(auth.TicketClock), Logger: slog.New(slog.DiscardHandler),
+	})
+	r.Duties = Duties{
+		Edge: testEdge{r}, HLS: testHLS{}, Gateway: testGateway{r}, Parent: testParent{r}, Upstream: testUpstream{r},
+		Table: live.NewOriginTable(), ReportNow: func() { r.reportCount++ },
+	}
+	r.observed.Resources.CoreLimit = 1
+	r.setState(topology.StateActive)
+	for range viewerCount {
+		if !r.admitViewer(admission.Client{Resume: true}, 0) {
+			t.Fatalf("viewer %d was not admitted", len(r.viewers))
+		}
+	}
+	for ; r.broadcasterCount < broadcasterCount; r.broadcasterCount++ {
+		if decision := r.getCapacity().Admit(forwarding.Request{Cost: broadcasterCost, Resume: true}); !decision.Admit || len(r.getCapacity().PickFallbacks()) != 1 {
+			t.Fatalf("broadcaster got %+v, expected admission and one fallback", decision)
+		}
+	}
+	r.run(20 * time.Second)
+	return r
+}
+
+func (r *testRelay) getCapacity() GatewayCapacity {
+	return GatewayCapacity{Admission: r.Admission, Now: func() time.Time { return r.now }}
+}
+
+func (r *testRelay) setState(state topology.NodeState) {
+	nodes := map[string]*topology.Node{"self": newNode("self", state), "peer": newNode("peer", topology.StateActive)}
+	r.ApplyDirectory(r.now, &topology.View{Nodes: nodes}, r.loads, true)
+}
+
+func (r *testRelay) admitViewer(client admission.Client, requested int) bool {
+	client.Pinned = true
+	request := admission.ViewerRequest{Client: client, Stream: "star", Costs: viewerCosts, Requested: requested, AcceptLower: client.Resume}
+	decision := r.Admission.AdmitViewer(r.now, &request)
+	if decision.Action == admission.Admit {
+		r.viewers = append(r.viewers, request.GetReservation(decision.Rendition))
+	}
+	return decision.Action == admission.Admit
+}
+
+// tick advances by elapsed, during which the process got at most grantedCores and waited for the rest of its need.
+func (r *testRelay) tick(elapsed time.Duration, grantedCores float64) {
+	sample, neededCores := &r.observed.Resources, 0.004+viewerCores*float64(len(r.viewers))
+	r.now = r.now.Add(elapsed)
+	sample.At = r.now
+	sample.CPUTime += time.Duration(min(neededCores, grantedCores) * float64(elapsed))
+	if neededCores > grantedCores && grantedCores > 0 {
+		sample.WaitTime += elapsed
+	}
+	peer := topology.RelayLoad{NodeID: "peer", Free: r.peerFree, ReserveFree: r.peerFree, Refill: r.peerFree}
+	r.ApplyDirectory(r.now, r.view, &topology.Loads{ReceivedAt: r.now, Relays: []topology.RelayLoad{peer}}, true)
+	r.Tick(r.now, &r.observed)
+}
+
+func (r *testRelay) run(duration time.Duration) {
+	for range duration / admission.TickInterval {
+		r.tick(admission.TickInterval, r.observed.Resources.CoreLimit)
+	}
+}
+
+func TestStarvedRelayShedsInProportionAndOnlyToPeersWithCapacity(t *testing.T) {
+	for peerFree, expectedCount := range map[float64]float64{linkRate: 80, 0: 400} {
+		r := newTestRelay(t, 400, 0)
+		r.peerFree, r.observed.Resources.CoreLimit = peerFree, 0.012
+		r.tick(admission.TickInterval, 0.012)
+		report := r.GetReport(r.now, false)
+		if math.Abs(float64(report.Viewers)-expectedCount) > 30 || report.Free > 0 || r.reportCount != 1 || r.admitViewer(admission.Client{}, 0) {
+			t.Errorf("with %.0f free at the peer: report = %+v, expected about %.0f viewers, no free capacity and an early report", peerFree, report, expectedCount)
+		}
+	}
+}
+
+func TestSaturationEndsByItself(t *testing.T) {
+	r := newTestRelay(t, 300, 0)
+	before := r.GetReport(r.now, false)
+	for range 20 {
+		// Every viewer is late, as on a slow link.
+		r.observed.Delivery = admission.Delivery{WriteLag: 3 * time.Second}
+		for index := range uint64(100) {
+			r.observed.Delivery.AddSample(1, 0.5)
+			r.observed.Delivery.AddPathSample(index, true, 1)
+		}
+		r.tick(time.Second, 0.002)
+	}
+	if report := r.GetReport(r.now, false); report.ReserveFree > 0 || report.Viewers != 300 {
+		t.Fatalf("report = %+v while saturated, expected no free capacity and every viewer", report)
+	}
+	r.observed.Delivery = admission.Delivery{}
+	r.run(3 * time.Second)
+	if after := r.GetReport(r.now, false); after.Limit != before.Limit || after.Free != before.Free {
+		t.Fatalf("report = %+v after the saturation, expected the capacity of %+v", after, before)
+	}
+}
+
+func TestPauseLowersNoCapacity(t *testing.T) {
+	r := newTestRelay(t, 300, 0)
+	before := r.GetReport(r.now, false)
+	r.peerFree, r.observed.Delivery.WriteLag = linkRate, 5*time.Second
+	r.tick(5*time.Second, 0)
+	if after := r.GetReport(r.now, false); after.Limit != before.Limit || after.Viewers != 300 {
+		t.Fatalf("report = %+v after a pause, expected the limit and the viewers of %+v", after, before)
+	}
+	if r.admitViewer(admission.Client{}, 0) {
+		t.Fatal("a newcomer was admitted while writes are late")
+	}
+}
+
+func TestSlowLinkIsCutAndItsExcessHandedOff(t *testing.T) {
+	r := newTestRelay(t, 400, 2)
+	r.peerFree = linkRate
+	for index := range uint64(100) {
+		r.observed.Delivery.AddSample(0.5, 0.5)
+		r.observed.Delivery.AddPathSample(index, true, 0.5)
+	}
+	r.run(admission.TickInterval)
+	if count := r.handoffCounts[wire.HandoffOverload]; count < 200 || count > 300 {
+		t.Fatalf("%d of 400 viewers were handed off from a link that delivers half, expected 200 to 300", count)
+	}
+}
+
+func TestViewersInTheReserveMoveToFreeCapacity(t *testing.T) {
+	r := newTestRelay(t, 600, 0)
+	if used := r.GetReport(r.now, false).ReserveUsed; used <= 0 || len(r.handoffCounts) > 0 {
+		t.Fatalf("ReserveUsed = %.0f with handoffs %v, expected some and none", used, r.handoffCounts)
+	}
+	r.peerFree = linkRate
+	r.run(time.Second)
+	if report := r.GetReport(r.now, false); report.ReserveUsed > 0 || r.handoffCounts[wire.HandoffRebalance] != 140 {
+		t.Fatalf("report = %+v with handoffs %v, expected a whole reserve after 140", report, r.handoffCounts)
+	}
+}
+
+func TestLoweredViewersAreUpgradedAndSessionsRefreshed(t *testing.T) {
+	r := newTestRelay(t, 0, 0)
+	r.admitViewer(admission.Client{Resume: true}, 1)
+	if r.run(time.Second); r.upgradeCount == 0 || r.refreshCount != 1 {
+		t.Fatalf("%d upgrades and %d refreshes in a second, expected some and 1", r.upgradeCount, r.refreshCount)
+	}
+}
+
+func TestRelaySealsOnlyWhenEmptyAndThenAdmitsNobody(t *testing.T) {
+	for name, test := range map[string]struct{ block, unblock func(*testRelay) }{
+		"no capacity elsewhere": {func(r *testRelay) { r.peerFree = 0 }, func(r *testRelay) { r.peerFree = linkRate }},
+		"subscriber":            {func(r *testRelay) { r.subscriptionCount = 1 }, func(r *testRelay) { r.subscriptionCount = 0 }},
+		"encoder":               {func(r *testRelay) { r.Admission.AdmitEncoder() }, func(r *testRelay) { r.Admission.ReleaseEncoder() }},
+		"timed-out broadcaster": {func(r *testRelay) { r.HandleBroadcasterTimeout(r.now, "shop") }, func(*testRelay) {}},
+	} {
+		r, request := newTestRelay(t, 100, 3), wire.Subscribe{Slot: "1.0", Urgent: true}
+		r.peerFree = linkRate
+		test.block(r)
+		r.setState(topology.StateDraining)
+		if r.run(maxSealDelay / 2); r.GetReport(r.now, false).Sealed || !r.AdmitSubscription(request, live.Load{}) {
+			t.Fatalf("%s: the relay sealed", name)
+		}
+		test.unblock(r)
+		if r.run(maxSealDelay); !r.GetReport(r.now, false).Sealed || len(r.viewers)+r.broadcasterCount > 0 || r.reportCount != 1 {
+			t.Fatalf("%s: report = %+v, expected one early report of an empty, sealed relay", name, r.GetReport(r.now, false))
+		}
+		if r.setState(topology.StateActive); r.admitViewer(admission.Client{Resume: true}, 0) || r.AdmitSubscription(request, live.Load{}) {
+			t.Fatalf("%s: the sealed relay admitted a viewer or a subscription", name)
+		}
+	}
+}
+
+func TestOnlyAnOwnedRelayServesFromItsCachedView(t *testing.T) {
+	for tier, expected := range map[topology.Tier]topology.NodeState{topology.TierEdge: topology.StateActive, topology.TierCloud: ""} {
+		self := newNode("self", topology.StateActive)
+		self.Tier = tier
+		if state := GetOwnState(&topology.View{Nodes: map[string]*topology.Node{"self": self}}, self, false); state != expected {
+			t.Errorf("state of tier %s = %q, expected %q", tier, state, expected)
+		}
+	}
+}
+
+func TestReportHasStreamsTheClusterTimeAndNoCapacityWhileIsolated(t *testing.T) {
+	r, clusterTime := newTestRelay(t, 3, 0), time.Unix(5000, 0)
+	r.isIsolated, r.observed.Delay = true, time.Second
+	r.ApplyDirectory(r.now, r.view, &topology.Loads{ReceivedAt: r.now, ClusterTime: clusterTime}, true)
+	r.observed.Resources = resource.Sample{}
+	r.run(2 * time.Second)
+	report, expectedStreams := r.GetReport(r.now, true), []topology.StreamReport{{Stream: "cold", ParentRate: 5}, {Stream: "star", Viewers: 4}}
+	if !reflect.DeepEqual(report.Streams, expectedStreams) || report.Free+report.ReserveFree+report.Refill > 0 || report.QueuedBroadcasters != 2 ||
+		report.ClusterTime != clusterTime.UnixMilli()+2000 || !report.IsClockSynchronized || report.DeliveryDelay != time.Second {
+		t.Fatalf("report = %+v", report)
+	}
+}
