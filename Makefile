@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: audit help build release test-restart test test-race test-operations test-audit fuzz lint test-video chaos bench-edge bench-hls bench-origin
+.PHONY: audit help build release test-restart test test-race test-operations test-audit fuzz lint test-video chaos bench-edge bench-hls bench-origin bench-storm
 
 SEED ?= $(shell date +%s)
 COUNT ?= 1
@@ -56,6 +56,9 @@ bench-origin: ## Measure acknowledged ingest beside the raw disk
 
 bench-edge: build ## Measure viewers per core beside nginx; ARGS selects other measurements
 	go run ./bench/edge $(ARGS)
+
+bench-storm: build ## Flood an HTTPS edge on one core with joins while a peer fails over to it
+	go run ./bench/edge -mode storm $(ARGS)
 
 bench-hls: build ## Measure HLS viewers per core beside nginx
 	go run ./bench/edge -hls $(ARGS)

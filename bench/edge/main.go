@@ -26,17 +26,18 @@ type options struct {
 	runCount, mtu            int
 	firstCore, coreCount     int
 	duration                 time.Duration
+	joinRates                string
 	transport, server        string
 	staticFiles, hls         bool
 }
 
 var modes = map[string]func(context.Context, *testbed) error{
-	"cpu": compareCPU, "memory": measureMemory, "joins": measureJoins, "delay": measureDelay, "overload": compareOverload,
+	"cpu": compareCPU, "memory": measureMemory, "joins": measureJoins, "delay": measureDelay, "overload": compareOverload, "storm": measureStorm,
 }
 
 func main() {
 	var o options
-	mode := flag.String("mode", "cpu", "cpu, memory, joins, delay or overload")
+	mode := flag.String("mode", "cpu", "cpu, memory, joins, delay, overload or storm")
 	flag.StringVar(&o.executable, "binary", "bin/vokalo", "the vokalo binary")
 	flag.IntVar(&o.segmentSize, "size", 0, "bytes per one-second segment (default: by mode)")
 	flag.IntVar(&o.viewerCount, "viewers", 0, "number of viewers (default: by mode)")
@@ -50,12 +51,13 @@ func main() {
 	flag.StringVar(&o.server, "server", "both", "cpu: vokalo, nginx or both")
 	flag.BoolVar(&o.staticFiles, "static", false, "cpu: nginx serves files that are written for it, and does not proxy")
 	flag.BoolVar(&o.hls, "hls", false, "cpu and overload: the relay's viewers use HLS too")
+	flag.StringVar(&o.joinRates, "rates", "5000", "storm: joins per second, separated by commas")
 	flag.Parse()
 
 	var err error
 	switch {
 	case modes[*mode] == nil:
-		err = fmt.Errorf("-mode is %q, expected cpu, memory, joins, delay or overload", *mode)
+		err = fmt.Errorf("-mode is %q, expected cpu, memory, joins, delay, overload or storm", *mode)
 	case o.coreCount <= serverCoreCount || o.firstCore < 0 || o.firstCore+o.coreCount > runtime.NumCPU():
 		err = fmt.Errorf("-cores is %d from %d, expected at least %d of this machine's %d", o.coreCount, o.firstCore, serverCoreCount+1, runtime.NumCPU())
 	case o.runCount < 1 || o.streamCount < 1 || len(o.listTransports()) == 0:

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -35,6 +36,9 @@ type server struct {
 	setup
 	address   netip.AddrPort
 	processID int
+	// With hasPeer, these are the other edge and the public address of the central relay.
+	peer           *cluster.Node
+	centralAddress string
 	// watch plays one stream as one viewer until it fails or is closed.
 	watch func(*viewer) error
 	stop  func()
@@ -85,6 +89,10 @@ func (t *testbed) startRelay(ctx context.Context, s setup) (_ *server, err error
 		Origins:   scenario.Origins{Shards: 1, IngressMbps: upstreamMbps, EgressMbps: upstreamMbps},
 		Directory: scenario.Directory{Replicas: 1},
 	}}
+	if s.hasPeer {
+		// The central relay is small, so that nearly every first fallback is an edge.
+		description.Topology.Edges.PerRegion[0].EdgeCount, description.Topology.Central = 2, scenario.Central{Count: 1, Mbps: s.linkMbps / 20}
+	}
 	layout, err := cluster.NewLayout(description, []cluster.Host{{}})
 	if err != nil {
 		return nil, err
@@ -99,7 +107,7 @@ func (t *testbed) startRelay(ctx context.Context, s setup) (_ *server, err error
 		Network: &clusterNetwork{Network: t.getNetwork(s), testbed: t, server: edge, edgeIndex: len(layout.Nodes) - 1},
 		Configure: func(node *config.Node) {
 			if s.secure && node.Relay.Tier == topology.TierEdge {
-				node.Relay.TLS = config.TLS{CertificateFile: t.certificatePath, KeyFile: t.certificatePath}
+				node.Relay.TLS = cmp.Or(s.certificate, config.TLS{CertificateFile: t.certificatePath, KeyFile: t.certificatePath})
 				node.Relay.PublicURL = strings.Replace(node.Relay.PublicURL, "http:", "https:", 1)
 			}
 		},
@@ -108,7 +116,10 @@ func (t *testbed) startRelay(ctx context.Context, s setup) (_ *server, err error
 		return nil, err
 	}
 	publishers := make([]*client.Publisher, len(s.segmentSizes))
-	edge.address = netip.MustParseAddrPort(local.ListAddresses(scenario.TierEdge, cluster.GetPublicAddress)[0])
+	edge.address = netip.MustParseAddrPort(cluster.GetPublicAddress(local.GetEndpoint(len(layout.Nodes) - 1)))
+	if s.hasPeer {
+		edge.peer, edge.centralAddress = local.ListNodes()[len(layout.Nodes)-2], local.ListAddresses(scenario.TierCentral, cluster.GetPublicAddress)[0]
+	}
 	edge.stop = func() {
 		for _, publisher := range slices.DeleteFunc(publishers, func(p *client.Publisher) bool { return p == nil }) {
 			publisher.Abort()

@@ -22,6 +22,7 @@ import (
 
 	"github.com/vishvananda/netlink"
 
+	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 )
 
@@ -44,7 +45,11 @@ type testbed struct {
 
 // setup describes the server of one run.
 type setup struct {
-	secure    bool
+	secure bool
+	// certificate, if set, replaces the testbed's.
+	certificate config.TLS
+	// hasPeer adds a second edge, and leaves one central relay.
+	hasPeer   bool
 	shaped    bool // behind a link of linkMbps; otherwise on loopback
 	linkMbps  float64
 	coreCount int
@@ -140,6 +145,15 @@ func readCPUTime(processID int) (total time.Duration) {
 // readResidentSize returns the resident bytes of a process.
 func readResidentSize(processID int) int {
 	return readNumbers(fmt.Sprintf("/proc/%d/statm", processID))[1] * os.Getpagesize()
+}
+
+// readPeakResidentSize returns the most resident bytes that a process has had.
+func readPeakResidentSize(processID int) int {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID)) // 0 for a process that has ended
+	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+	var kibibytes int
+	fmt.Sscan(rest, &kibibytes)
+	return kibibytes << 10
 }
 
 // readNumbers returns the fields of a file, followed by two zeros that stand for those of a thread that has ended.
