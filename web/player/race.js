@@ -2,12 +2,15 @@
 
 import { Connection } from "./records.js";
 
+/** @import {HedgeBudget} from "./damping.js" */
+
 /**
- * @typedef {{code: string, message?: string, retry_after_ms?: number, estimated_wait_ms?: number, ticket?: string}} Refusal
+ * @typedef {{code: string, message?: string, retry_after_ms?: number, estimated_wait_ms?: number, ticket?: string, relay?: string}} Refusal
  * @typedef {object} Race
  * @property {string[]} relays base URLs, in the order to try them; not empty
  * @property {string} target path and query
  * @property {number} staggerMs until the next relay is tried in parallel
+ * @property {HedgeBudget} hedges limits those parallel attempts
  * @property {number} timeoutMs of each attempt
  * @property {string[]} finalCodes refusals after which no other relay is tried
  * @property {AbortSignal} signal also closes the resulting connection
@@ -28,11 +31,14 @@ async function sendRequest(relay, race, controller) {
   race.signal.addEventListener("abort", abort, { signal: controller.signal });
   try {
     const response = await fetch(relay + race.target, { signal: controller.signal, cache: "no-store", credentials: "omit" });
+    const answeringRelay = response.redirected ? new URL(response.url).origin : relay;
     if (response.ok && response.body) {
-      return new Connection(response.redirected ? new URL(response.url).origin : relay, response.body, controller);
+      race.hedges.addTokens(Infinity);
+      return new Connection(answeringRelay, response.body, controller);
     }
+    race.hedges.addTokens(1);
     const refusal = await response.json();
-    return typeof refusal.code === "string" ? refusal : UNREACHABLE;
+    return typeof refusal.code === "string" ? { ...refusal, relay: answeringRelay } : UNREACHABLE;
   } catch {
     return UNREACHABLE;
   } finally {
@@ -61,6 +67,11 @@ export function raceRelays(race) {
     };
     const startAttempt = async () => {
       clearTimeout(staggerTimer);
+      const delay = running.size > 0 && untried.length > 0 ? race.hedges.takeToken(performance.now()) : 0;
+      if (delay > 0) {
+        staggerTimer = setTimeout(startAttempt, delay);
+        return;
+      }
       const relay = race.signal.aborted ? undefined : untried.shift();
       if (relay === undefined) {
         if (running.size === 0) {

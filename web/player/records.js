@@ -17,12 +17,15 @@
  *   | {type: "gap", last: bigint, slowConsumer: boolean}
  *   | {type: "heartbeat", interrupted: boolean}
  *   | {type: "handoff", url: string, reason: string}
+ *   | {type: "progress", duration: number, transferTime: number, receivedShare: number}
  *   | {type: "end"} | {type: "unknown"}} ViewerRecord
  */
 
 const HEADER_SIZE = 5;
 const SEGMENT_HEADER_SIZE = 26;
 const MAX_BODY_SIZE = (8 << 20) + 1024;
+const SEGMENT_TYPE = 2;
+const SEGMENT_DURATION_OFFSET = 18;
 const GAP_SLOW_CONSUMER = 3;
 const SILENCE_TIMEOUT_MS = 1500;
 
@@ -38,14 +41,14 @@ function parseRecord(type, body, transferTime) {
   switch (type) {
     case 1:
       return { ...parseJSON(), type: "session" };
-    case 2:
+    case SEGMENT_TYPE:
       return {
         type: "segment",
         sequence: view.getBigUint64(0),
         rendition: view.getUint8(8),
         independent: (view.getUint8(9) & 1) !== 0,
         captureTime: Number(view.getBigInt64(10)) / 1e6,
-        duration: view.getUint32(18) / 1e6,
+        duration: view.getUint32(SEGMENT_DURATION_OFFSET) / 1e6,
         transferTime,
         payload: body.subarray(SEGMENT_HEADER_SIZE),
       };
@@ -67,6 +70,8 @@ export class Connection {
   #reader;
   #controller;
   #unread = new Uint8Array(0);
+  /** @type {{type: number, body: Uint8Array<ArrayBuffer>, receivedSize: number, transferTime: number} | null} the record being read */
+  #partial = null;
 
   /**
    * @param {string} relay base URL of the relay that answered
@@ -84,37 +89,54 @@ export class Connection {
   }
 
   /**
+   * Returns the next record, or "progress" for a segment that has arrived in part, which the next call continues.
    * Rejects if the connection closes, is silent for 1.5 s, or sends a malformed record.
    * @returns {Promise<ViewerRecord>}
    */
   async readRecord() {
-    const header = await this.#readBytes(HEADER_SIZE);
+    const partial = (this.#partial ??= await this.#readHeader());
+    const { type, body } = partial;
+    while (partial.receivedSize < body.length) {
+      const start = performance.now();
+      partial.receivedSize += await this.#readInto(body.subarray(partial.receivedSize));
+      partial.transferTime += (performance.now() - start) / 1000;
+      if (type === SEGMENT_TYPE && partial.receivedSize >= SEGMENT_HEADER_SIZE && partial.receivedSize < body.length) {
+        const duration = new DataView(body.buffer).getUint32(SEGMENT_DURATION_OFFSET) / 1e6;
+        return { type: "progress", duration, transferTime: partial.transferTime, receivedShare: partial.receivedSize / body.length };
+      }
+    }
+    this.#partial = null;
+    return parseRecord(type, body, partial.transferTime);
+  }
+
+  async #readHeader() {
+    const header = new Uint8Array(HEADER_SIZE);
+    for (let receivedSize = 0; receivedSize < HEADER_SIZE; ) {
+      receivedSize += await this.#readInto(header.subarray(receivedSize));
+    }
     const size = new DataView(header.buffer).getUint32(1);
     if (size > MAX_BODY_SIZE) {
       throw new Error(`record has ${size} bytes, limit ${MAX_BODY_SIZE}`);
     }
-    const start = performance.now();
-    const body = await this.#readBytes(size);
-    return parseRecord(header[0], body, (performance.now() - start) / 1000);
+    return { type: header[0], body: new Uint8Array(size), receivedSize: 0, transferTime: 0 };
   }
 
-  /** @param {number} size */
-  async #readBytes(size) {
-    const bytes = new Uint8Array(size);
-    for (let filled = 0; filled < size; ) {
-      if (this.#unread.length === 0) {
-        const timer = setTimeout(() => this.close(), SILENCE_TIMEOUT_MS);
-        const { value } = await this.#reader.read().finally(() => clearTimeout(timer));
-        if (!value) {
-          throw new Error("the relay closed the connection");
-        }
-        this.#unread = value;
+  /**
+   * Fills a prefix of destination, and returns its size.
+   * @param {Uint8Array} destination
+   */
+  async #readInto(destination) {
+    if (this.#unread.length === 0) {
+      const timer = setTimeout(() => this.close(), SILENCE_TIMEOUT_MS);
+      const { value } = await this.#reader.read().finally(() => clearTimeout(timer));
+      if (!value) {
+        throw new Error("the relay closed the connection");
       }
-      const part = this.#unread.subarray(0, size - filled);
-      bytes.set(part, filled);
-      filled += part.length;
-      this.#unread = this.#unread.subarray(part.length);
+      this.#unread = value;
     }
-    return bytes;
+    const piece = this.#unread.subarray(0, destination.length);
+    destination.set(piece);
+    this.#unread = this.#unread.subarray(piece.length);
+    return piece.length;
   }
 }

@@ -1,5 +1,6 @@
 // The client side of the viewer protocol: queue, resume, handoff and choice of rendition.
 
+import { drawBackoff, HedgeBudget, LagMonitor } from "./damping.js";
 import { raceRelays } from "./race.js";
 import { Connection } from "./records.js";
 import { StepDownPolicy } from "./stepdown.js";
@@ -30,8 +31,10 @@ const JOIN_STAGGER_MS = 1000;
 const RESUME_STAGGER_MS = 250;
 const ATTEMPT_TIMEOUT_MS = 3000;
 const HANDOFF_TIMEOUT_MS = 700;
-const RESUME_RETRY_MS = 300;
-const JOIN_RETRY_MS = 2000;
+const MIN_RESUME_BACKOFF_MS = 400;
+const MAX_RESUME_BACKOFF_MS = 1000;
+const MIN_JOIN_BACKOFF_MS = 2000;
+const MAX_JOIN_BACKOFF_MS = 8000;
 const FINAL_CODES = ["bad_request", "unauthorized", "ended"];
 
 /** @param {string[]} values */
@@ -45,6 +48,10 @@ export class Viewer {
   #listener;
   #signal;
   #stepDown = new StepDownPolicy();
+  #hedges = new HedgeBudget();
+  #lag = new LagMonitor();
+  /** Waits without a hint since the last hint or segment. */
+  #failureCount = 0;
   #token = "";
   #ticket = "";
   #cursor = 0n;
@@ -76,11 +83,13 @@ export class Viewer {
         relays: [...this.#candidates, ...shuffleCopy(this.#options.relays)],
         target: this.#formatTarget(""),
         staggerMs: resuming ? RESUME_STAGGER_MS : JOIN_STAGGER_MS,
+        hedges: this.#hedges,
         timeoutMs: ATTEMPT_TIMEOUT_MS,
         finalCodes: resuming ? FINAL_CODES : [...FINAL_CODES, "queued", "unknown_stream"],
         signal: this.#signal,
       });
       if (result instanceof Connection) {
+        this.#lag.recordAccept(performance.now(), false);
         this.#listener.onConnect(result.relay, resuming ? cause : "join");
         cause = await this.#readRecords(result);
       } else if (!this.#signal.aborted) {
@@ -128,12 +137,18 @@ export class Viewer {
     } else {
       this.#listener.onStatus({ state: "connecting" });
     }
+    // Over HTTPS the relay keeps the connection of a viewer that has to wait, and the browser reuses it.
+    if (this.#session === null && (code === "queued" || code === "unknown_stream")) {
+      this.#candidates = refusal.relay?.startsWith("https:") ? [refusal.relay] : [];
+    }
     await this.#waitToRetry(refusal.retry_after_ms);
   }
 
   /** @param {number} [hintMs] */
   #waitToRetry(hintMs) {
-    const delay = hintMs ?? (this.#session ? RESUME_RETRY_MS : JOIN_RETRY_MS) * (0.5 + Math.random());
+    const [baseMs, limitMs] = this.#session ? [MIN_RESUME_BACKOFF_MS, MAX_RESUME_BACKOFF_MS] : [MIN_JOIN_BACKOFF_MS, MAX_JOIN_BACKOFF_MS];
+    const delay = hintMs ?? drawBackoff(baseMs, limitMs, this.#failureCount);
+    this.#failureCount = hintMs === undefined ? this.#failureCount + 1 : 0;
     return new Promise((resolve) => setTimeout(resolve, delay));
   }
 
@@ -154,7 +169,10 @@ export class Viewer {
     let skipped = false;
     for (let recordCount = 0; ; recordCount++) {
       const record = await connection.readRecord().catch(() => null);
-      if (record?.type === "session") {
+      if (record?.type === "progress") {
+        recordCount--;
+        connection = await this.#moveIfLate(connection, record, record.receivedShare);
+      } else if (record?.type === "session") {
         this.#session = record;
         this.#ticket = record.ticket;
         this.#renditionIndex = record.rendition;
@@ -172,6 +190,7 @@ export class Viewer {
           return "rendition";
         }
         skipped = false;
+        connection = await this.#moveIfLate(connection, record, 1);
       } else if (record?.type !== "unknown") {
         connection.close();
         this.#candidates = [...(this.#session?.fallbacks ?? []), connection.relay];
@@ -198,10 +217,30 @@ export class Viewer {
       throw new Error(`segment has rendition ${segment.rendition}, which no session record describes`);
     }
     this.#cursor = segment.sequence;
+    this.#failureCount = 0;
     this.#renditionIndex = segment.rendition;
     this.#listener.onSegment(segment, rendition, broadcast.format);
     this.#listener.onStatus({ state: "live" });
     return this.#stepDown.addSegment(segment, broadcast.renditions, skipped);
+  }
+
+  /**
+   * Returns the connection to read next: a fallback's if the viewer is falling behind and that accepts, or else the old one.
+   * @param {Connection} connection
+   * @param {{duration: number, transferTime: number}} record
+   * @param {number} receivedShare of the record's bytes
+   */
+  async #moveIfLate(connection, record, receivedShare) {
+    const now = performance.now();
+    const fallbacks = this.#session?.fallbacks ?? [];
+    if (!this.#lag.recordProgress(now, 1000 * record.duration, 1000 * record.transferTime, receivedShare) || fallbacks.length === 0) {
+      return connection;
+    }
+    const next = await this.#followHandoff(connection, fallbacks[this.#lag.recordMove(now) % fallbacks.length], "overload");
+    if (next !== connection) {
+      this.#lag.recordAccept(now, true);
+    }
+    return next;
   }
 
   /**
@@ -215,6 +254,7 @@ export class Viewer {
       relays: [relay],
       target: this.#formatTarget(reason),
       staggerMs: HANDOFF_TIMEOUT_MS,
+      hedges: this.#hedges,
       timeoutMs: HANDOFF_TIMEOUT_MS,
       finalCodes: [],
       signal: this.#signal,
@@ -223,6 +263,7 @@ export class Viewer {
       return connection;
     }
     connection.close();
+    this.#lag.recordAccept(performance.now(), false);
     this.#listener.onConnect(result.relay, reason);
     return result;
   }
