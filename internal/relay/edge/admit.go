@@ -16,6 +16,9 @@ import (
 const (
 	unavailableRetryAfter   = 500 * time.Millisecond
 	unknownStreamRetryAfter = time.Second
+
+	// partWriteRate is the admission.Reservation.ExtraWriteRate of a viewer that is sent parts.
+	partWriteRate = segment.NominalPartRate - 1
 )
 
 // Grant is an admitted viewer's reservation. Its holder must release it with admission.Controller.ReleaseViewer.
@@ -161,7 +164,11 @@ func (c *Core) checkStatus(request *wire.WatchRequest, query *admission.ViewerRe
 		return refuse(wire.CodeBadRequest, 0, "stream %q has no rendition %q, only %q", request.Stream, request.Rendition, names)
 	}
 	query.Requested = resolveRendition(&status.Broadcast, request.Rendition)
-	query.Costs = computeCosts(renditions)
+	// A viewer that requests parts reserves their bytes in any case, so that only CPU can keep it on whole segments.
+	query.Costs, query.ExtraWriteRate = computeCosts(renditions, request.Parts), 0
+	if request.Parts && (request.PartCount > 0 || query.Resume && request.HadParts || c.Admission.HasSpareCPU()) {
+		query.ExtraWriteRate = partWriteRate
+	}
 	return Outcome{}
 }
 
@@ -173,14 +180,10 @@ func resolveRendition(broadcast *segment.Broadcast, name string) int {
 	return len(broadcast.Renditions) - 1
 }
 
-func computeCost(rendition segment.Rendition) float64 {
-	return budget.ComputeViewerCost(rendition.Bitrate, false)
-}
-
-func computeCosts(renditions []segment.Rendition) []float64 {
+func computeCosts(renditions []segment.Rendition, hasParts bool) []float64 {
 	costs := make([]float64, len(renditions))
 	for index, rendition := range renditions {
-		costs[index] = computeCost(rendition)
+		costs[index] = budget.ComputeViewerCost(rendition.Bitrate, hasParts)
 	}
 	return costs
 }

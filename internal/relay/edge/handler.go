@@ -92,11 +92,7 @@ func (e *Edge) attach(request *wire.WatchRequest, grant *Grant, open func(head [
 		return
 	}
 	worker := e.workers[s.getPartitionIndex()]
-	attachment := fanout.Attachment{
-		Connection: &socket, ID: grant.SessionID, Session: s, Stream: s.stream,
-		Rendition: uint8(grant.Rendition), After: request.After, Resumed: grant.Resumed,
-		Parts: s.hasParts, PartCount: request.PartCount, PartRendition: uint8(request.Current), PartChecksum: request.PartChecksum,
-	}
+	attachment := s.NewAttachment(&socket, request, grant)
 	worker.Post(func() {
 		if err := worker.Attach(attachment); err != nil {
 			e.Logger.Warn("viewer could not be attached", "error", err)

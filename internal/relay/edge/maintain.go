@@ -37,6 +37,7 @@ func (c *Core) UpgradeViewers() {
 }
 
 // RefreshSessions renews tickets before they expire, and fallbacks that have left the cluster.
+// It also starts parts for viewers that began on whole segments, as far as there is CPU.
 func (c *Core) RefreshSessions() {
 	c.runOnPartitions(func(p *partition) {
 		now, adjustedAt, count := c.now(), c.Keys.TicketClock.GetAdjustmentTime(), 0
@@ -44,7 +45,7 @@ func (c *Core) RefreshSessions() {
 			// Renewals are spread by session, so that viewers that joined together are not renewed together.
 			renewAfter := auth.TicketLifetime/4 + time.Duration(s.id>>8)%(auth.TicketLifetime/4)
 			isDue := now.Sub(s.recordAt) > renewAfter || s.recordAt.Before(adjustedAt) || !c.Admission.AreFallbacksUsable(s.fallbacks)
-			if !isDue || s.connection.HasUnsentRecords() {
+			if s.connection.HasUnsentRecords() || !s.startParts(now) && !isDue {
 				continue
 			}
 			s.fallbacks = c.Admission.PickFallbacks()
@@ -54,6 +55,18 @@ func (c *Core) RefreshSessions() {
 			}
 		}
 	})
+}
+
+// startParts reports whether it has changed the session from whole segments to parts.
+func (s *Session) startParts(now time.Time) bool {
+	if !s.requestsParts || s.hasParts() || s.isLeaving(now) || !s.core.Admission.HasSpareCPU() {
+		return false
+	}
+	previous := s.reservation
+	s.reservation.ExtraWriteRate = partWriteRate
+	s.core.Admission.ChangeReservation(previous, s.reservation)
+	s.connection.StartParts()
+	return true
 }
 
 func (s *Session) isLeaving(now time.Time) bool { return now.Sub(s.handedOffAt) < handoffInterval }

@@ -15,7 +15,7 @@ const lateHandoffLabel = "late"
 type metrics struct {
 	decisions                        map[admission.Action]prometheus.Counter
 	refusals, handoffs, closes, gaps *prometheus.CounterVec
-	segments, upgrades               prometheus.Counter
+	segments, parts, upgrades        prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -37,6 +37,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		closes:   newCounters("vokalo_viewer_closes_total", "Connections of admitted viewers that ended.", "reason"),
 		gaps:     newCounters("vokalo_viewer_gaps_total", "Gap records written to viewers.", "reason"),
 		segments: newCounter("vokalo_viewer_segments_total", "Segments written to viewers."),
+		parts:    newCounter("vokalo_viewer_parts_total", "Parts written to viewers."),
 		upgrades: newCounter("vokalo_viewer_upgrades_total", "Viewers raised to their requested rendition."),
 	}
 	m.addTotals(fanout.Totals{}) // each reason is exported from the start
@@ -45,6 +46,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 
 func (m *metrics) addTotals(totals fanout.Totals) {
 	m.segments.Add(float64(totals.SegmentCount))
+	m.parts.Add(float64(totals.PartCount))
 	for reason := segment.GapSource; int(reason) < len(totals.GapCounts); reason++ {
 		m.gaps.WithLabelValues(reason.String()).Add(float64(totals.GapCounts[reason]))
 	}

@@ -20,6 +20,7 @@ type Connection interface {
 	CloseWithRecord(wire.Message)
 	Upgrade(rendition uint8)
 	Move(rendition uint8)
+	StartParts()
 }
 
 // Session is an admitted viewer's reservation and resume state. It implements fanout.Session.
@@ -30,7 +31,7 @@ type Session struct {
 	stream        string
 	requestedName string
 	acceptsLower  bool
-	hasParts      bool
+	requestsParts bool
 
 	connection         Connection // nil until attached
 	index, streamIndex int        // in its partition
@@ -55,12 +56,22 @@ func (c *Core) OpenSession(request *wire.WatchRequest, grant *Grant) (*Session, 
 		// The request's strings are cloned so that they do not keep its whole line in memory.
 		core: c, id: grant.SessionID, stream: strings.Clone(request.Stream), requestedName: strings.Clone(request.Rendition),
 		broadcast: grant.Broadcast, rendition: grant.Rendition, requested: grant.Requested,
-		reservation: grant.Reservation, fallbacks: grant.Fallbacks, acceptsLower: request.AcceptLower, hasParts: request.Parts,
+		reservation: grant.Reservation, fallbacks: grant.Fallbacks, acceptsLower: request.AcceptLower, requestsParts: request.Parts,
 	}
 	if grant.Resumed && request.Handoff == wire.HandoffOverload {
 		s.lateMovedAt = c.now()
 	}
 	return s, s.newRecord(auth.TicketResume, grant.Rendition)
+}
+
+func (s *Session) hasParts() bool { return s.reservation.ExtraWriteRate > 0 }
+
+// NewAttachment describes the session, which was opened for request and grant, to the fan-out.
+func (s *Session) NewAttachment(connection fanout.Connection, request *wire.WatchRequest, grant *Grant) fanout.Attachment {
+	return fanout.Attachment{
+		Connection: connection, ID: s.id, Session: s, Stream: s.stream, Rendition: uint8(grant.Rendition), Resumed: grant.Resumed,
+		Parts: s.hasParts(), After: request.After, PartCount: request.PartCount, PartRendition: uint8(request.Current), PartChecksum: request.PartChecksum,
+	}
 }
 
 func (s *Session) getPartitionIndex() int { return int(s.id % uint64(len(s.core.partitions))) }
@@ -86,7 +97,7 @@ func (s *Session) Release(reason fanout.CloseReason) {
 func (s *Session) newRecord(kind auth.TicketKind, rendition int) wire.Session {
 	s.recordAt = s.core.now()
 	return wire.Session{
-		ID: strconv.FormatUint(s.id, 16), Broadcast: s.broadcast, Rendition: rendition, Fallbacks: s.fallbacks, Parts: s.hasParts,
+		ID: strconv.FormatUint(s.id, 16), Broadcast: s.broadcast, Rendition: rendition, Fallbacks: s.fallbacks, Parts: s.hasParts(),
 		Ticket: s.core.Keys.SignTicket(auth.Ticket{Kind: kind, NotBefore: s.recordAt, Session: s.id}, s.stream),
 	}
 }
@@ -106,7 +117,7 @@ func (s *Session) HandleBroadcast(_ *fanout.Viewer, broadcast *segment.Broadcast
 	if lowered || s.acceptsLower {
 		lowest = 0
 	}
-	costs := computeCosts(broadcast.Renditions)
+	costs := computeCosts(broadcast.Renditions, s.requestsParts)
 	rendition, fits := s.core.Admission.RepriceViewer(s.reservation, costs, lowest, highest, requested)
 	if !fits {
 		s.connection.CloseWithRecord(s.newRecord(auth.TicketDisplaced, previous))
