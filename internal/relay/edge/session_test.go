@@ -33,16 +33,20 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// startEdge returns a single relay and its URL.
-func startEdge(t *testing.T) (*edge.Edge, string) {
+func loadKeys(t *testing.T) *auth.Keys {
 	keyDirectory := t.TempDir()
 	requireNoError(t, auth.CreateKeys(keyDirectory))
 	keys, err := auth.LoadRoleKeys(keyDirectory, topology.RoleRelay)
 	requireNoError(t, err)
+	return keys
+}
+
+// startEdge returns a single relay and its URL.
+func startEdge(t *testing.T) (*edge.Edge, string) {
 	shared := admission.NewController(topology.Node{Tier: topology.TierEdge, EgressRate: linkRate}, admission.Settings{DisableAdmitLow: true}, 1)
 	shared.SetAccepting(true)
 	started, err := edge.Start(t.Context(), edge.Options{
-		Keys: keys, GetPlayback: func() topology.Playback { return topology.PlaybackPublic }, Table: live.NewOriginTable(), Upstream: connectedUpstream{}, Admission: shared, Limiter: budget.NewLimiter(linkRate),
+		Keys: loadKeys(t), GetPlayback: func() topology.Playback { return topology.PlaybackPublic }, Table: live.NewOriginTable(), Upstream: connectedUpstream{}, Admission: shared, Limiter: budget.NewLimiter(linkRate),
 		Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 	})
 	requireNoError(t, err)
@@ -102,5 +106,22 @@ func TestHigherBitratesNeverOverfillTheLink(t *testing.T) {
 				t.Errorf("viewers = %v and report = %+v, expected %+v within the link, and 5 viewers of the other stream", counts, report, test)
 			}
 		})
+	}
+}
+
+func TestRefusalsOverHTTP(t *testing.T) {
+	e, url := startEdge(t)
+	setBroadcast(e, "star", 1, 0.01, 2)
+	for target, expected := range map[string]int{
+		"star/live?hops=x": http.StatusBadRequest, "star/live": http.StatusServiceUnavailable,
+	} {
+		response, err := http.Get(url + "/v1/streams/" + target)
+		requireNoError(t, err)
+		if response.Body.Close(); response.StatusCode != expected {
+			t.Errorf("status of %s = %d, expected %d", target, response.StatusCode, expected)
+		}
+	}
+	if delivery, _ := e.TakeObservations(); delivery.SampleCount > 0 {
+		t.Errorf("an edge without viewers has %g samples", delivery.SampleCount)
 	}
 }
