@@ -70,9 +70,9 @@ func getProcessCPUTime() time.Duration {
 	return time.Duration(value.Nano())
 }
 
-// startWorkers leaves one processor, if there are several, free of tasks. The workers end when stopped is closed.
+// startWorkers starts one worker per processor, so other work waits for one task at most. They end when stopped is closed.
 func (d *dispatcher) startWorkers(stopped <-chan struct{}) {
-	for range max(runtime.GOMAXPROCS(0)-1, 1) {
+	for range runtime.GOMAXPROCS(0) {
 		go d.runWorker(stopped)
 	}
 }

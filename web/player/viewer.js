@@ -34,7 +34,7 @@ const HANDOFF_TIMEOUT_MS = 700;
 const MIN_RESUME_BACKOFF_MS = 400;
 const MAX_RESUME_BACKOFF_MS = 1000;
 const MIN_JOIN_BACKOFF_MS = 2000;
-const MAX_JOIN_BACKOFF_MS = 8000;
+const MAX_JOIN_BACKOFF_MS = 4000;
 const FINAL_CODES = ["bad_request", "unauthorized", "ended"];
 
 /** @param {string[]} values */

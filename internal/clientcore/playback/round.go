@@ -12,7 +12,7 @@ import (
 const (
 	// The backoff applies when no relay gave a hint. It doubles up to maxBackoff, or maxResumeBackoff for an admitted viewer.
 	minBackoff       = 100 * time.Millisecond
-	maxBackoff       = 8 * time.Second
+	maxBackoff       = 4 * time.Second
 	maxResumeBackoff = time.Second
 	// keptHedgeDelay replaces HedgeDelay for a retry on a kept connection, whose hedge would cost a handshake.
 	keptHedgeDelay = time.Second

@@ -20,7 +20,7 @@ const (
 
 const (
 	// maxCPUShare of Headroom.CoreCount is the use by the whole process above which no task starts.
-	maxCPUShare = 0.9
+	maxCPUShare = 0.95
 	// The CPU credit is bounded by these times, per core. maxCPUCredit is short against the fan-out's lead of 40 ms on
 	// the link, so that a burst of tasks cannot make a cgroup throttle the process for that long.
 	maxCPUCredit = 10 * time.Millisecond

@@ -33,7 +33,7 @@ func TestTasksGetTheCPUThatAdmittedWorkLeaves(t *testing.T) {
 		for _, test := range []struct {
 			class                   Class
 			admittedShare, expected float64
-		}{{Join, 0, 0.9}, {Join, 0.6, 0.3}, {Join, 1, 0.02}, {Resume, 0.6, 0.3}, {Resume, 1, 0.1}} {
+		}{{Join, 0, 0.95}, {Join, 0.6, 0.35}, {Join, 1, 0.02}, {Resume, 0.6, 0.35}, {Resume, 1, 0.1}} {
 			headroom := testHeadroom
 			headroom.CoreCount = coreCount
 			if share, _ := simulateFlood(headroom, test.class, test.admittedShare, 2*time.Millisecond, 0); math.Abs(share-test.expected) > 0.01 {
