@@ -166,20 +166,23 @@ func checkMarks(t *testing.T, epoch storedEpoch) {
 	}
 	// OBS starts the source before the stream, so the first seconds may be missing.
 	const firstSecond, tolerance = 4, 200 * time.Millisecond
-	findStart := func(marks []int, second int) time.Duration {
-		const stableCount = markedFPS / 2
-		for index := 0; index+stableCount <= len(marks); index++ {
-			if span := marks[index : index+stableCount]; slices.Min(span) == second && slices.Max(span) == second {
-				return time.Duration(index) * time.Second / markedFPS
+	// The median is not moved by a window in which OBS, short of CPU, repeated a picture or inserted silence.
+	findMiddle := func(marks []int, second int) time.Duration {
+		var indexes []int
+		for index, mark := range marks {
+			if mark == second {
+				indexes = append(indexes, index)
 			}
 		}
-		t.Fatalf("second %d of the source is not in %v", second, marks)
-		return 0
+		if len(indexes) < markedFPS*3/4 {
+			t.Fatalf("second %d of the source is in %d of %v, expected %d", second, len(indexes), marks, markedFPS)
+		}
+		return time.Duration(indexes[len(indexes)/2]) * time.Second / markedFPS
 	}
 	for second := firstSecond; second < markedSeconds; second++ {
-		expected := findStart(pictureMarks, firstSecond) + time.Duration(second-firstSecond)*time.Second
-		if picture, tone := findStart(pictureMarks, second), findStart(toneMarks, second); (picture-expected).Abs() > tolerance || (tone-picture).Abs() > tolerance {
-			t.Errorf("second %d of the source starts at %v in the picture and %v in the audio, expected %v", second, picture, tone, expected)
+		expected := findMiddle(pictureMarks, firstSecond) + time.Duration(second-firstSecond)*time.Second
+		if picture, tone := findMiddle(pictureMarks, second), findMiddle(toneMarks, second); (picture-expected).Abs() > tolerance || (tone-picture).Abs() > tolerance {
+			t.Errorf("the middle of second %d of the source is at %v in the picture and %v in the audio, expected %v; the audio has %v", second, picture, tone, expected, toneMarks)
 		}
 	}
 }
