@@ -152,6 +152,15 @@ func TestEveryValueTypeIsDecoded(t *testing.T) {
 	}
 }
 
+func TestMetadataWithEveryValueTypeKeepsItsBitrate(t *testing.T) {
+	prefix, _ := amf0.Data{"onMetaData", amf0.Object{{Key: "videodatarate", Value: 800.0}}}.Marshal()
+	var d demultiplexer
+	d.setMetadata(append(prefix[:len(prefix)-3], everyValueType[1:]...))
+	if actual := d.getBitrate("video", 0); actual != 800_000 {
+		t.Errorf("the bitrate is %d, expected 800000", actual)
+	}
+}
+
 func FuzzDecodeValues(f *testing.F) {
 	f.Add([]byte(everyValueType))
 	f.Fuzz(func(t *testing.T, body []byte) {

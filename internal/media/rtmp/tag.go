@@ -266,7 +266,7 @@ func (d *demultiplexer) setMetadata(body []byte) {
 	if len(body) > maxCommandSize {
 		return
 	}
-	values, _ := amf0.Unmarshal(body)
+	values := decodeValues(body)
 	if count := len(values); count >= 2 && values[count-2] == "onMetaData" {
 		d.metadata = convertToObject(values[count-1])
 		d.announceAudio()
@@ -295,9 +295,6 @@ func getObject(parent amf0.Object, key string) amf0.Object {
 }
 
 func convertToObject(value any) amf0.Object {
-	if array, ok := value.(amf0.ECMAArray); ok {
-		return amf0.Object(array)
-	}
 	object, _ := value.(amf0.Object)
 	return object
 }

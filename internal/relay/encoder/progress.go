@@ -24,7 +24,7 @@ func (b *broadcaster) prepareEpoch(next *epoch, onRefusal func()) client.Publish
 		// After a handoff the configured entry may be draining, and would take no new epoch.
 		options.Entries = slices.Concat([]string{*previous.relay.Load()}, options.Entries)
 	}
-	forwardEvent := options.OnEvent
+	forwardEvent, isWaitLogged := options.OnEvent, false // events arrive one at a time
 	options.OnEvent = func(event client.PublisherEvent) {
 		switch event.Kind {
 		case client.PublisherAcked, client.PublisherLost:
@@ -37,6 +37,9 @@ func (b *broadcaster) prepareEpoch(next *epoch, onRefusal func()) client.Publish
 		case client.PublisherQueued, client.PublisherUnavailable:
 			if onRefusal != nil {
 				onRefusal()
+			} else if progress.relay.Load() == nil && !isWaitLogged {
+				isWaitLogged = true
+				b.logger.Warn("the broadcast is not admitted yet", "reason", event.Err)
 			}
 		}
 		if forwardEvent != nil {
