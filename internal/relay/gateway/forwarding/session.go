@@ -119,7 +119,16 @@ func (s *Session) handleStoredLocked(_ time.Time, hall int, stored wire.Stored) 
 
 func (s *Session) handlePartDemandLocked(_ time.Time, hall int, demand wire.PartDemand) {
 	s.halls[hall].hasPartDemand = demand.IsActive
-	s.receiver.chunks.isEnabled = s.receiver.chunks.isEnabled || demand.IsActive
+	s.enableChunkLogLocked()
+}
+
+// enableChunkLogLocked starts the log once a hall asks for parts, which it may do before the session is admitted.
+func (s *Session) enableChunkLogLocked() {
+	for _, state := range s.halls {
+		if s.receiver != nil && state.hasPartDemand {
+			s.receiver.chunks.isEnabled = true
+		}
+	}
 }
 
 func (s *Session) handleMissingLocked(now time.Time, hall int, missing wire.Missing) {
@@ -201,6 +210,7 @@ func (s *Session) decideAdmission(now time.Time, elapsed time.Duration) admissio
 		return admissionVerdict{}
 	}
 	s.isAdmitted, s.heardAt, s.receiver = true, now, newReceiver(s, now)
+	s.enableChunkLogLocked()
 	return admissionVerdict{isAdmitted: true}
 }
 
