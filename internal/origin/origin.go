@@ -29,8 +29,8 @@ import (
 
 // Shares of the links' wire rates.
 const (
-	// egressShare is the rate at which writes are paced and up to which subscriptions are admitted.
-	egressShare = 0.96
+	// EgressShare is the rate at which writes are paced and up to which subscriptions are admitted.
+	EgressShare = 0.96
 	// directShare of the egress is open to edges that pull without a parent, while the egress is
 	// below directCutoffShare.
 	directShare       = 0.25
@@ -87,7 +87,7 @@ func Open(options Options) (*Origin, error) {
 	o := &Origin{
 		node: options.Node, keys: options.Keys, logger: options.Logger, store: opened, pacer: history.NewPacer(),
 		budget:      repair.NewBudget(options.Node.IngressRate, time.Now()),
-		egress:      budget.NewLimiter(egressShare * options.Node.EgressRate),
+		egress:      budget.NewLimiter(EgressShare * options.Node.EgressRate),
 		readBatcher: readBatcher{conns: map[*link.Conn]struct{}{}},
 	}
 	liveTable := live.NewOriginTable()
@@ -112,7 +112,7 @@ func AdmitSubscription(request wire.Subscribe, load live.Load, egressRate float6
 	if request.Slot == "" {
 		return usedShare < directCutoffShare && load.DirectRate < directShare*egressRate
 	}
-	return usedShare < egressShare || request.Urgent
+	return usedShare < EgressShare || request.Urgent
 }
 
 // Serve runs the origin on listener until ctx ends or the store fails, and returns that failure.

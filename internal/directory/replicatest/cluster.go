@@ -249,12 +249,16 @@ type memberHost struct {
 	member *Member
 }
 
-// Persist never modifies a slice in place, so a copy of the disk is a backup.
 func (h memberHost) Persist(update replica.Update) error {
 	if h.member.failNextWrite {
 		return errPowerLoss
 	}
-	disk := &h.member.disk
+	h.member.disk = MergeUpdate(h.member.disk, update)
+	return nil
+}
+
+// MergeUpdate returns the contents of disk after update. It modifies no slice in place, so a copy of a disk is a backup.
+func MergeUpdate(disk, update replica.Update) replica.Update {
 	if update.HardState != nil {
 		disk.HardState = update.HardState
 	}
@@ -265,7 +269,7 @@ func (h memberHost) Persist(update replica.Update) error {
 		compacted := update.Snapshot != nil && (!update.KeepTail || entry.GetIndex() <= update.Snapshot.GetMetadata().GetIndex())
 		return compacted || len(update.Entries) > 0 && entry.GetIndex() >= update.Entries[0].GetIndex()
 	}), update.Entries...)
-	return nil
+	return disk
 }
 
 func (h memberHost) Send(envelope replica.Envelope) {

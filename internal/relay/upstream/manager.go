@@ -108,20 +108,23 @@ func (m *Manager) serveLink(source *Source, conn *link.Conn) {
 	for {
 		frame, err := conn.Receive()
 		now := time.Now()
-		if err == nil && frame.Type == wire.TypeDelivery {
-			// The kernel acknowledges about every second packet, on this relay's egress.
-			m.options.Limiter.Charge(now, budget.AckCost*(1+len(frame.Body)/8192))
-			if m.options.BatchReads && len(frame.Body) >= largeDeliverySize {
+		if err == nil {
+			if ChargeAcks(m.options.Limiter, now, frame); m.options.BatchReads && len(frame.Body) >= largeDeliverySize {
 				m.hasLargeMedia.Store(true)
 			}
-		}
-		if err == nil {
 			err = connection.HandleFrame(now, frame)
 		}
 		if err != nil {
 			m.logger.Info("upstream link lost", "peer", source.Node.ID, "error", err)
 			return
 		}
+	}
+}
+
+// ChargeAcks charges the TCP acknowledgements of a received delivery, which the kernel sends on this relay's egress.
+func ChargeAcks(limiter *budget.Limiter, now time.Time, frame wire.Frame) {
+	if frame.Type == wire.TypeDelivery {
+		limiter.Charge(now, budget.AckCost*(1+len(frame.Body)/8192))
 	}
 }
 

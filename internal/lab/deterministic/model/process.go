@@ -13,13 +13,15 @@ type Process struct {
 
 	isKilled   bool
 	pauseCount int
+	resumedAt  time.Duration
 	sockets    []*Socket
 
-	backlog         queue[task]
+	backlog         queue[event] // at is when each became due
 	isWakeScheduled bool
 	busyUntil       time.Duration
 	cpuTime         time.Duration
 	waitTime        time.Duration
+	maxBusyTime     time.Duration
 }
 
 // Start runs a new process on h, which must have none running.
@@ -55,7 +57,7 @@ func (p *Process) Kill(isPowerLoss bool) {
 	if p.isKilled {
 		return
 	}
-	p.isKilled, p.backlog, p.Host.isPoweredOff = true, queue[task]{}, isPowerLoss
+	p.isKilled, p.backlog, p.Host.isPoweredOff = true, queue[event]{}, isPowerLoss
 	for len(p.sockets) > 0 {
 		if socket := p.sockets[len(p.sockets)-1]; isPowerLoss {
 			socket.discard()
@@ -70,7 +72,7 @@ func (p *Process) Pause() { p.pauseCount++ }
 
 // Resume undoes one Pause.
 func (p *Process) Resume() {
-	p.pauseCount--
+	p.pauseCount, p.resumedAt = p.pauseCount-1, p.Host.world.now
 	p.scheduleWake()
 }
 
@@ -87,14 +89,17 @@ func (p *Process) Charge(cost time.Duration) {
 // GetCPUTimes returns the total of Charge, and the total time for which the quota kept the process from running.
 func (p *Process) GetCPUTimes() (used, throttled time.Duration) { return p.cpuTime, p.waitTime }
 
-// GetBacklog returns the number of events that wait for the CPU.
-func (p *Process) GetBacklog() int { return p.backlog.getLength() }
+// TakeMaxBusyTime returns the longest wait of an event for the CPU since the last call.
+func (p *Process) TakeMaxBusyTime() (wait time.Duration) {
+	wait, p.maxBusyTime = p.maxBusyTime, 0
+	return wait
+}
 
 func (p *Process) dispatch(work task) {
 	switch {
 	case p.isKilled:
 	case p.pauseCount > 0 || p.backlog.getLength() > 0 || p.busyUntil > p.Host.world.now:
-		p.backlog.push(work)
+		p.backlog.push(event{at: p.Host.world.now, task: work})
 		p.scheduleWake()
 	default:
 		p.execute(work)
@@ -120,7 +125,9 @@ func (p *Process) scheduleWake() {
 func (w *processWake) run() {
 	p := (*Process)(w)
 	for p.pauseCount == 0 && p.backlog.getLength() > 0 && p.busyUntil <= p.Host.world.now {
-		p.execute(p.backlog.pop())
+		next := p.backlog.pop()
+		p.maxBusyTime = max(p.maxBusyTime, p.Host.world.now-max(next.at, p.resumedAt))
+		p.execute(next.task)
 	}
 	p.isWakeScheduled = false
 	p.scheduleWake()

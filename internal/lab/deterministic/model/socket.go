@@ -24,11 +24,8 @@ const (
 	tailLossRate       = 0.1
 )
 
-// The errors of Receiver.HandleClose, besides io.EOF.
-var (
-	ErrReset   = errors.New("connection reset or refused")
-	ErrTimeout = errors.New("sent bytes stayed unacknowledged")
-)
+// ErrReset and io.EOF are the errors of Receiver.HandleClose.
+var ErrReset = errors.New("connection reset or refused")
 
 // Message is a run of stream bytes, or a value that stands for bytes whose encoding is not modelled.
 type Message struct {
@@ -54,8 +51,6 @@ type Socket struct {
 	Receiver Receiver
 	// OnDrain, if set, is called in the process once, when the peer next acknowledges bytes.
 	OnDrain func()
-	// UserTimeout, unless 0, fails the connection when a transmission has been retried for that long.
-	UserTimeout time.Duration
 
 	host, peerHost *Host
 	peer           *Socket
@@ -65,15 +60,16 @@ type Socket struct {
 	isDiscarded    bool // sends nothing more
 
 	// The sending side.
-	unsent, inFlight  queue[packet]
-	unackedSize       int
-	windowSize        int // sent, and not read by the peer
-	lastArrival       time.Duration
-	setupRoundTrips   int           // before the next packet
-	isEstablished     bool          // a packet has been sent or received
-	retransmitTimeout time.Duration // 0 unless the head of unsent has been lost
-	isRetryScheduled  bool
-	stalledAt         time.Duration // of the first transmission that was not acknowledged, or Never
+	unsent, inFlight    queue[packet]
+	unackedSize         int
+	windowSize          int // sent, and not read by the peer
+	lastArrival         time.Duration
+	busySince, busyTime time.Duration
+	setupRoundTrips     int           // before the next packet
+	isEstablished       bool          // a packet has been sent or received
+	retransmitTimeout   time.Duration // 0 unless the head of unsent has been lost
+	isRetryScheduled    bool
+	stalledAt           time.Duration // of the first transmission that was not acknowledged, or Never
 
 	// The receiving side.
 	unread          queue[packet]
@@ -102,6 +98,27 @@ func (s *Socket) GetPeerHost() *Host { return s.peerHost }
 
 // GetUnackedSize returns the bytes that were written and have not reached the peer's host.
 func (s *Socket) GetUnackedSize() int { return s.unackedSize }
+
+// GetBusyTime returns the total time for which GetUnackedSize was positive.
+func (s *Socket) GetBusyTime() time.Duration {
+	if s.unackedSize > 0 {
+		return s.busyTime + s.host.world.now - s.busySince
+	}
+	return s.busyTime
+}
+
+// GetStallTime returns for how long transmissions have been lost or unacknowledged.
+func (s *Socket) GetStallTime() time.Duration {
+	if s.stalledAt == Never {
+		return 0
+	}
+	return s.host.world.now - s.stalledAt
+}
+
+// IsReceiverFull reports whether the peer's buffer, and not the path, holds bytes back.
+func (s *Socket) IsReceiverFull() bool {
+	return s.peer.unread.getLength() > 0 || s.peerHost.Ingress.QueueLimit == 0 && s.peerHost.Ingress.freeAt > s.host.world.now
+}
 
 // IsClosed reports whether this end has been closed or has failed.
 func (s *Socket) IsClosed() bool { return s.isClosed }
@@ -148,7 +165,6 @@ func (s *Socket) Close() {
 		s.discard()
 	default:
 		s.detach()
-		s.UserTimeout = orphanTimeout
 		s.enqueue(packet{wireSize: packetHeaderSize, err: io.EOF})
 	}
 }
@@ -188,6 +204,9 @@ func (s *Socket) discard() {
 
 func (s *Socket) enqueue(added packet) {
 	if !s.isDiscarded {
+		if s.unackedSize == 0 {
+			s.busySince = s.host.world.now
+		}
 		s.unackedSize += added.size
 		s.unsent.push(added)
 		s.transmit()
@@ -231,9 +250,6 @@ func (s *Socket) checkLoss() time.Duration {
 		first = connectRetransmitTimeout
 	}
 	s.retransmitTimeout = min(max(2*s.retransmitTimeout, first), maxRetransmitTimeout)
-	if s.UserTimeout > 0 {
-		return max(min(s.retransmitTimeout, s.stalledAt+s.UserTimeout-world.now), 1)
-	}
 	return s.retransmitTimeout
 }
 
@@ -258,8 +274,8 @@ type (
 func (r *socketRetry) run() {
 	s := (*Socket)(r)
 	s.isRetryScheduled = false
-	if s.UserTimeout > 0 && s.stalledAt != Never && s.host.world.now-s.stalledAt >= s.UserTimeout {
-		s.receive(packet{err: ErrTimeout})
+	if s.isClosed && s.GetStallTime() >= orphanTimeout {
+		s.discard()
 	}
 	s.transmit()
 }
@@ -267,7 +283,9 @@ func (r *socketRetry) run() {
 func (a *socketArrival) run() {
 	s := (*Socket)(a)
 	arrived, peer := s.inFlight.pop(), s.peer
-	s.unackedSize -= arrived.size
+	if s.unackedSize -= arrived.size; s.unackedSize == 0 && arrived.size > 0 {
+		s.busyTime += s.host.world.now - s.busySince
+	}
 	if peer.process == nil && !peer.isClosed {
 		if listener := s.peerHost.process; listener.IsRunning() && arrived.err == nil {
 			peer.attach(listener)
@@ -323,4 +341,10 @@ func (r *socketRead) run() {
 		}
 	}
 	s.peer.transmit()
+}
+
+// Abandon removes both ends without a packet, as the end of a stream on a shared connection does.
+func (s *Socket) Abandon() {
+	s.discard()
+	s.peer.discard()
 }

@@ -17,6 +17,8 @@ type Size struct {
 	viewerCount          float64
 	broadcasterCount     float64
 	overlappingFaultGapS float64
+	// extraRecoveryS is added to recoveryS.
+	extraRecoveryS float64
 }
 
 var (
@@ -24,6 +26,9 @@ var (
 	Full = Size{durationS: 85, edgeCountPerRegion: 4, shardCount: 2, viewerCount: 2400, broadcasterCount: 60, overlappingFaultGapS: 3}
 	// Short fits 2 cores.
 	Short = Size{durationS: 42, edgeCountPerRegion: 2, shardCount: 1, viewerCount: 240, broadcasterCount: 10, overlappingFaultGapS: 2}
+	// Virtual has 20 owned nodes, for the deterministic simulator. VirtualQueued leaves a full cluster time to refill its reserve.
+	Virtual       = Size{durationS: 180, edgeCountPerRegion: 5, shardCount: 2, viewerCount: 600, broadcasterCount: 10, overlappingFaultGapS: 5}
+	VirtualQueued = Size{durationS: 180, edgeCountPerRegion: 5, shardCount: 2, viewerCount: 600, broadcasterCount: 10, overlappingFaultGapS: 7, extraRecoveryS: 8}
 )
 
 const (
@@ -67,7 +72,7 @@ func GenerateScenario(seed int64, size Size) *scenario.Scenario {
 			if fault.Action == scenario.ActionDrain {
 				fault.WithinS = roundToTenth(size.durationS - 1 - fault.AtS)
 			}
-		} else if atS += lengthS + recoveryS + g.random.Float64(); atS > size.durationS {
+		} else if atS += lengthS + recoveryS + size.extraRecoveryS + g.random.Float64(); atS > size.durationS {
 			return s
 		}
 		s.Faults = append(s.Faults, fault)

@@ -1,0 +1,263 @@
+package deterministic
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/clientcore/publishing"
+	"github.com/vokalo-live/vokalo/internal/clientcore/race"
+	"github.com/vokalo-live/vokalo/internal/lab/deterministic/model"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
+	"github.com/vokalo-live/vokalo/internal/lab/synthetic"
+	"github.com/vokalo-live/vokalo/internal/lab/verify"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// finalAckTimeout is how long a broadcaster that leaves waits for its last acks, and endTimeout for the gateway's close.
+	finalAckTimeout = 3 * time.Second
+	endTimeout      = 500 * time.Millisecond
+)
+
+// broadcaster is one publishing.Machine, from its first attempt to its end. It is the machine's driver and observer.
+type broadcaster struct {
+	client
+	planned *demand.Broadcaster
+	record  *verify.Broadcaster
+	machine *publishing.Machine
+
+	relay                  *node // nil while it is not attached
+	isAdmitted, hasStopped bool
+	admittedAt             time.Duration
+	writable               *broadcasterConnection // whose output has been requested
+
+	captureTimer *model.Timer
+	captureStart time.Duration // of the next chunk's segment
+	chunkIndex   int
+	parts        [][]byte
+	isClosing    bool
+	hasSentEnd   bool
+}
+
+type broadcasterConnection struct {
+	broadcaster *broadcaster
+	exchange    *publishing.Connection
+	socket      *model.Socket
+	frames      frameBuffer
+}
+
+func removeItem[T comparable](items []T, removed T) []T {
+	return slices.DeleteFunc(items, func(item T) bool { return item == removed })
+}
+
+func (sim *simulation) scheduleBroadcasters() {
+	sim.isOnAir = make([]bool, len(sim.demand.Broadcasters))
+	for id := range sim.demand.Broadcasters {
+		planned := &sim.demand.Broadcasters[id]
+		sim.scheduleBroadcast(planned, planned.Start)
+		sim.Schedule(planned.End, func() { sim.isOnAir[id] = false })
+	}
+}
+
+// scheduleBroadcast runs a new session of planned from start.
+func (sim *simulation) scheduleBroadcast(planned *demand.Broadcaster, start time.Duration) {
+	if start >= planned.End {
+		return
+	}
+	sim.Schedule(start, func() {
+		s := sim.scenario
+		b := &broadcaster{planned: planned, record: sim.recorder.NewBroadcaster(sim.Now(), int64(planned.ID), planned.Name), parts: make([][]byte, len(s.Renditions))}
+		sim.initializeClient(&b.client, scenario.TierBroadcaster, int64(planned.ID), planned.Region)
+		b.applyEffects()
+		request := wire.IngestRequest{Stream: planned.Name, Token: sim.keys.publishToken, Broadcast: segment.Broadcast{Format: segment.FormatSynthetic}}
+		for index, rendition := range s.Renditions {
+			request.Broadcast.Renditions = append(request.Broadcast.Renditions, segment.Rendition{Name: rendition.Name, Bitrate: uint64(s.GetBitrate(index))})
+		}
+		b.machine = publishing.NewMachine(publishing.Config{
+			Entries: sim.listEntries(planned.Entries), Request: request, Retention: scenario.Seconds(s.Broadcasters.ResendBufferS), Seed: sim.Random.Uint64(),
+		}, b, b)
+		b.process, sim.broadcasters = b.host.Start(), append(sim.broadcasters, b)
+		b.process.AfterEvent, b.captureTimer = b.finishEvent, b.process.NewTimer(b.captureChunk)
+		b.timer = b.process.NewTimer(func() { b.machine.Advance(sim.Now()) })
+		b.timer.Set(sim.Now())
+		b.process.After(planned.End-sim.Now(), b.startClosing)
+	})
+}
+
+// getByteRate returns the payload bytes per second of all renditions.
+func (b *broadcaster) getByteRate() (rate int) {
+	for index := range b.sim.scenario.Renditions {
+		rate += b.sim.scenario.GetSegmentBytes(index)
+	}
+	return rate
+}
+
+func (b *broadcaster) applyEffects() {
+	b.host.Egress.Rate = b.effects.getThrottleFactor(scenario.DirectionBoth) * b.sim.scenario.Broadcasters.UplinkXBitrate * float64(b.getByteRate())
+}
+
+func (b *broadcaster) captureChunk() {
+	s := b.sim.scenario
+	shape, position := s.Broadcasters.GetShape(), b.chunkIndex
+	sequence, _ := b.machine.GetPosition()
+	for index := range b.parts {
+		size := s.GetSegmentBytes(index)
+		from, to := shape.GetOffset(size, position), shape.GetOffset(size, position+1)
+		b.parts[index] = slices.Grow(b.parts[index][:0], to-from)[:to-from]
+		synthetic.NewKey(topology.HashString(b.planned.Name), sequence, uint8(index)).Fill(b.parts[index], from)
+	}
+	captureEnd, endsSegment := b.captureStart+shape.GetStart(position+1), position == shape.CountChunks()-1
+	chunk := segment.Chunk{
+		Anchor: segment.Anchor{CaptureTime: model.Epoch.Add(b.captureStart)}, Duration: shape.GetStart(position+1) - shape.GetStart(position),
+		Keyframe: position == 0, BeforeKeyframe: endsSegment, Parts: b.parts,
+	}
+	if b.chunkIndex++; endsSegment {
+		b.record.RecordCapture(uint64(sequence), b.captureStart)
+		b.captureStart, b.chunkIndex, b.sim.isOnAir[b.planned.ID] = captureEnd, 0, captureEnd < b.planned.End
+	}
+	if err := b.machine.Write(captureEnd, chunk); err != nil {
+		b.sim.addError(b.planned.Name, err)
+	}
+	b.captureTimer.Set(b.captureStart + shape.GetStart(b.chunkIndex+1))
+}
+
+func (b *broadcaster) startClosing() {
+	b.isClosing, b.hasStopped = true, !b.isAdmitted
+	b.captureTimer.Set(model.Never)
+	b.process.After(finalAckTimeout, b.sendEnd)
+}
+
+func (b *broadcaster) sendEnd() {
+	if !b.hasSentEnd {
+		b.hasSentEnd = true
+		b.record.Finish(b.sim.Now())
+		b.machine.End()
+		b.process.After(endTimeout, b.stop)
+	}
+}
+
+func (b *broadcaster) finishEvent() {
+	if b.isClosing && !b.hasStopped && b.machine.CountUnacked() == 0 {
+		b.sendEnd()
+	}
+	if b.hasStopped {
+		b.stop()
+		return
+	}
+	// The socket takes a second of media.
+	for c := b.writable; c != nil; c = b.writable {
+		if c.socket.GetUnackedSize() >= b.getByteRate() {
+			c.socket.OnDrain = func() {}
+			break
+		}
+		if output := b.machine.AppendOutput(b.sim.Now(), c.exchange, nil); len(output) > 0 {
+			c.socket.Write(output)
+		} else {
+			b.writable = nil
+		}
+	}
+	b.timer.Set(b.machine.GetDeadline())
+}
+
+func (b *broadcaster) stop() {
+	b.trace("session ended")
+	b.record.Finish(b.sim.Now())
+	b.process.Kill(false)
+	b.sim.broadcasters = removeItem(b.sim.broadcasters, b)
+}
+
+func (b *broadcaster) Open(exchange *publishing.Connection) {
+	c := &broadcasterConnection{broadcaster: b, exchange: exchange}
+	c.socket, exchange.Handle = b.dialRelay(exchange.Relay, c), c
+	b.sendRequest(c.socket, exchange.Relay, exchange.Target, &exchange.Request)
+}
+
+func (b *broadcaster) Close(exchange *publishing.Connection) {
+	c := exchange.Handle.(*broadcasterConnection)
+	if c.socket.Close(); b.writable == c {
+		b.writable = nil
+	}
+}
+
+func (b *broadcaster) RequestOutput(exchange *publishing.Connection) {
+	b.writable = exchange.Handle.(*broadcasterConnection)
+}
+
+func (c *broadcasterConnection) Receive(message model.Message) {
+	machine, now := c.broadcaster.machine, c.broadcaster.sim.Now()
+	if response, isResponse := message.Value.(*race.Response); isResponse {
+		machine.HandleResponse(now, c.exchange, *response)
+		return
+	}
+	c.frames.visitFrames(message.Data, func(_ []byte, frame wire.Frame) bool {
+		machine.HandleFrame(now, c.exchange, frame)
+		return true
+	})
+}
+
+func (c *broadcasterConnection) HandleClose(err error) {
+	c.broadcaster.machine.HandleFailure(c.broadcaster.sim.Now(), c.exchange, err)
+}
+
+func (b *broadcaster) OnConnect(relay, cause string) {
+	now := b.sim.Now()
+	b.trace("accepted stream=%s epoch=%d relay=%s cause=%s", b.planned.Name, b.machine.GetEpoch(), relay, cause)
+	b.record.RecordAccept(now, b.sim.IdentifyRelay(relay))
+	if b.relay != nil {
+		b.sim.statistics.BroadcasterHandoffCount++
+	}
+	if b.relay = b.sim.nodesByName[relay]; !b.isAdmitted {
+		b.isAdmitted, b.admittedAt, b.captureStart = true, now, now.Truncate(time.Microsecond)
+		b.captureTimer.Set(b.captureStart + b.sim.scenario.Broadcasters.GetShape().GetStart(1))
+	}
+}
+
+func (b *broadcaster) OnDisconnect(relay string, cause error) {
+	b.trace("disconnected relay=%s cause=%v", relay, cause)
+	b.record.RecordDisconnect(b.sim.Now())
+	b.relay = nil
+}
+
+// OnWait records no refusal while the broadcaster only looks for a better gateway, and keeps its connection.
+func (b *broadcaster) OnWait(delay time.Duration, outcome race.Outcome) {
+	b.trace("no relay accepted delay=%v relay=%s refusal=%v failure=%v", delay, outcome.Relay, outcome.Refusal, outcome.Failure)
+	if hasHint := outcome.GetHint() > 0; outcome.Refusal != nil && (b.relay == nil || !hasHint) {
+		b.record.RecordRefusal(b.sim.Now(), b.sim.IdentifyRelay(outcome.Relay), hasHint)
+	}
+}
+
+func (b *broadcaster) OnHandoffDeclined(_ string, reason wire.HandoffReason, outcome race.Outcome) {
+	b.trace("handoff declined reason=%s refusal=%v failure=%v", reason, outcome.Refusal, outcome.Failure)
+	b.record.RecordDeclinedHandoff()
+}
+
+func (b *broadcaster) OnAck(_ string, indexes wire.IndexRanges) {
+	for index := range indexes.All {
+		sequence := segment.NewSequence(b.machine.GetEpoch(), index)
+		b.record.RecordAck(b.sim.Now(), uint64(sequence), uint64(sequence))
+		b.sim.checkAck(b.planned.Name, sequence)
+	}
+}
+
+func (b *broadcaster) OnLoss(_ string, indexes wire.IndexRanges) {
+	b.trace("segments lost indexes=%v", indexes)
+}
+
+func (b *broadcaster) OnFinish(_ string, refusal *wire.Refusal) {
+	if b.hasStopped = true; refusal == nil {
+		return
+	}
+	b.trace("stopped refusal=%v", refusal)
+	now, isSuperseded := b.sim.Now(), refusal.Code == wire.CodeSuperseded
+	switch {
+	case b.isAdmitted:
+		if b.record.RecordEnd(now, isSuperseded); !isSuperseded {
+			b.sim.scheduleBroadcast(b.planned, now+rejoinDelay)
+		}
+	case !isSuperseded:
+		b.record.RecordRefusal(now, b.sim.edges[b.planned.Entries[0]].getName(), false)
+	}
+}

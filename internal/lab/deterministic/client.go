@@ -1,0 +1,107 @@
+package deterministic
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/lab/deterministic/model"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// rejoinDelay is how long a client whose broadcast ended early waits to start again.
+	rejoinDelay = time.Second
+	// requestOverhead is the size of an HTTP request besides its target.
+	requestOverhead = 80
+)
+
+// httpRequest stands for the bytes of a client's request, and of the handshakes before it.
+type httpRequest struct {
+	isResumePort bool
+	target       string
+	ingest       *wire.IngestRequest // a broadcaster's headers; nil for a viewer
+}
+
+// client is what a viewer and a broadcaster share. Each session has its own process.
+type client struct {
+	party
+	sim     *simulation
+	id      int64
+	host    *model.Host
+	process *model.Process
+	timer   *model.Timer
+	effects faultEffects
+}
+
+func (sim *simulation) initializeClient(c *client, tier scenario.Tier, id int64, regionIndex int) {
+	c.sim, c.id, c.party = sim, id, party{tier: tier, region: sim.scenario.Topology.Edges.PerRegion[regionIndex].Name}
+	c.host = sim.newHost(&c.party, sim.options.Conditions.MaxClientDelay, sim.options.Conditions.ClientLossRate)
+}
+
+func (c *client) trace(format string, arguments ...any) {
+	if c.sim.isTracing() {
+		c.sim.trace(fmt.Sprintf("%s-%d", c.tier, c.id), format, arguments...)
+	}
+}
+
+func (sim *simulation) listEntries(entries [demand.EntryCount]int32) []string {
+	urls := make([]string, len(entries))
+	for index, edge := range entries {
+		urls[index] = sim.edges[edge].description.PublicURL
+	}
+	return urls
+}
+
+func (c *client) dialRelay(url string, receiver model.Receiver) *model.Socket {
+	roundTripCount := 1
+	if c.sim.scenario.Topology.TLS != nil {
+		roundTripCount++
+	}
+	return c.process.Dial(c.sim.nodesByName[url].host, roundTripCount, receiver)
+}
+
+func (c *client) sendRequest(socket *model.Socket, url, target string, ingest *wire.IngestRequest) {
+	isResumePort := url == getParty(socket.GetPeerHost()).node.description.ResumeURL
+	socket.Send(&httpRequest{isResumePort, target, ingest}, requestOverhead+len(target))
+}
+
+// GetNow implements recording.Environment.
+func (sim *simulation) GetNow() time.Duration { return sim.Now() }
+
+// ConvertWallTime implements recording.Environment. Clients' clocks are exact.
+func (sim *simulation) ConvertWallTime(wallTime time.Time) time.Duration {
+	return wallTime.Sub(model.Epoch)
+}
+
+// IdentifyRelay implements recording.Environment.
+func (sim *simulation) IdentifyRelay(url string) string { return sim.nodesByName[url].getName() }
+
+// frameBuffer splits a byte stream into frames.
+type frameBuffer struct{ partial []byte }
+
+// visitFrames calls visit for each frame that data completes, header included, until it returns false.
+func (b *frameBuffer) visitFrames(data []byte, visit func(header []byte, frame wire.Frame) bool) {
+	if len(b.partial) > 0 {
+		data = append(b.partial, data...)
+	}
+	for len(data) >= wire.FrameHeaderSize {
+		frameType, size, err := wire.ParseFrameHeader(data)
+		if err != nil {
+			panic(err) // the model corrupts no byte, so the sender is at fault
+		}
+		end := wire.FrameHeaderSize + size
+		if len(data) < end {
+			break
+		}
+		if !visit(data[:wire.FrameHeaderSize], wire.Frame{Type: frameType, Body: data[wire.FrameHeaderSize:end:end]}) {
+			return
+		}
+		data = data[end:]
+	}
+	if len(b.partial) == 0 {
+		data = data[:len(data):len(data)] // the next append must not write into the sender's buffer
+	}
+	b.partial = data
+}

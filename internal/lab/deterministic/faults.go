@@ -1,0 +1,240 @@
+package deterministic
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/autoscale/provider"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/lab/deterministic/model"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/verify"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+const (
+	// unlimitedLinkMbps is the nominal rate that a throttle multiplies on a directory replica's link.
+	unlimitedLinkMbps = 1000
+	// drainPollInterval bounds the delay between a seal and the kill.
+	drainPollInterval = 25 * time.Millisecond
+)
+
+// faultEffects holds the throttles and CPU limits that are in effect on one host.
+type faultEffects []*scenario.Fault
+
+// getThrottleFactor multiplies the throttles in direction, or for DirectionBoth in either.
+func (effects faultEffects) getThrottleFactor(direction scenario.Direction) float64 {
+	factor := 1.0
+	for _, fault := range effects {
+		if fault.Action == scenario.ActionThrottle && (direction == scenario.DirectionBoth || fault.Direction == direction || fault.Direction == scenario.DirectionBoth) {
+			factor *= fault.Factor
+		}
+	}
+	return factor
+}
+
+func (n *node) applyEffects() {
+	getRate := func(rate float64, direction scenario.Direction) float64 {
+		if factor := n.effects.getThrottleFactor(direction); factor < 1 {
+			return factor * cmp.Or(rate, n.sim.convertMbps(unlimitedLinkMbps))
+		}
+		return rate
+	}
+	n.host.Egress.Rate = getRate(n.description.EgressRate, scenario.DirectionOutbound)
+	n.host.Ingress.Rate = getRate(n.description.IngressRate, scenario.DirectionInbound)
+	n.host.CPUCores = n.cpuCores
+	for _, fault := range n.effects {
+		if fault.Action == scenario.ActionCPULimit && (n.host.CPUCores == 0 || fault.CPUCores < n.host.CPUCores) {
+			n.host.CPUCores = fault.CPUCores
+		}
+	}
+}
+
+func (sim *simulation) scheduleFaults() {
+	for index := range sim.scenario.Faults {
+		fault, backups := &sim.scenario.Faults[index], map[*node]disk{}
+		if fault.Disk == scenario.DiskOld {
+			sim.Schedule(scenario.Seconds(fault.SnapshotAtS), func() {
+				for _, n := range sim.nodes {
+					backups[n] = n.disk.clone()
+				}
+			})
+		}
+		sim.Schedule(scenario.Seconds(fault.AtS), func() {
+			selected := sim.resolveTargets(fault)
+			sim.faultTargets[index] = selected
+			for _, n := range selected.nodes {
+				sim.applyNodeFault(index, n, backups[n])
+			}
+			for _, v := range selected.viewers {
+				v.applyFault(index)
+			}
+			for _, id := range selected.broadcasterIDs {
+				for _, b := range slices.Backward(sim.broadcasters) {
+					if b.planned.ID == id {
+						b.applyFault(index)
+						break
+					}
+				}
+			}
+		})
+	}
+}
+
+// holdFault applies a pause, partition, throttle or CPU limit for its duration, and then calls done.
+// applyEffects follows each change of effects.
+func (sim *simulation) holdFault(fault *scenario.Fault, process *model.Process, effects *faultEffects, applyEffects, done func()) {
+	lift := func() {
+		*effects = removeItem(*effects, fault)
+		applyEffects()
+	}
+	switch fault.Action {
+	case scenario.ActionPause:
+		process.Pause()
+		lift = process.Resume
+	case scenario.ActionPartition:
+		self := getParty(process.Host)
+		lift = process.Host.AddPartition(model.Partition{
+			Inbound: fault.Direction != scenario.DirectionOutbound, Outbound: fault.Direction != scenario.DirectionInbound,
+			Matches: func(host *model.Host) bool {
+				peer := getParty(host)
+				return slices.ContainsFunc(fault.From, func(tier scenario.Tier) bool {
+					return tier.Matches(peer.tier) || tier == scenario.FromOtherRegions && peer.tier == scenario.TierEdge && peer.region != self.region
+				})
+			},
+		})
+	default:
+		*effects = append(*effects, fault)
+		applyEffects()
+	}
+	sim.Schedule(sim.Now()+scenario.Seconds(fault.ForS), func() {
+		lift()
+		done()
+	})
+}
+
+// getRestartTime returns when the target of a kill starts again, which is after the run if it does not.
+func (sim *simulation) getRestartTime(fault *scenario.Fault) time.Duration {
+	if fault.RestartAfterS == nil {
+		return sim.scenario.Duration() + finalAckTimeout
+	}
+	return sim.Now() + scenario.Seconds(*fault.RestartAfterS)
+}
+
+func (v *viewer) applyFault(index int) {
+	if v.machine == nil {
+		return
+	}
+	sim, fault := v.sim, &v.sim.scenario.Faults[index]
+	v.trace("fault %d: %s", index, fault.Action)
+	if v.Record.MarkTargeted(sim.Now(), index); fault.Action == scenario.ActionKill {
+		v.endSession(sim.Now(), false, sim.getRestartTime(fault))
+	} else {
+		sim.holdFault(fault, v.process, &v.effects, v.applyEffects, func() {})
+	}
+}
+
+func (b *broadcaster) applyFault(index int) {
+	sim, fault := b.sim, &b.sim.scenario.Faults[index]
+	b.trace("fault %d: %s", index, fault.Action)
+	b.record.MarkTargeted(sim.Now(), index)
+	switch fault.Action {
+	case scenario.ActionKill:
+		b.stop()
+		sim.scheduleBroadcast(b.planned, sim.getRestartTime(fault))
+	case scenario.ActionTakeover:
+		sim.scheduleBroadcast(b.planned, sim.Now())
+	case scenario.ActionPause:
+		// The source keeps capturing, so a pause is a silent uplink.
+		silence := *fault
+		silence.Action, silence.Direction, silence.From = scenario.ActionPartition, scenario.DirectionBoth, []scenario.Tier{scenario.FromAll}
+		sim.holdFault(&silence, b.process, &b.effects, b.applyEffects, func() {})
+	default:
+		sim.holdFault(fault, b.process, &b.effects, b.applyEffects, func() {})
+	}
+}
+
+func (sim *simulation) applyNodeFault(index int, n *node, backup disk) {
+	fault := &sim.scenario.Faults[index]
+	event := &verify.FaultEvent{FaultIndex: index, Node: n.getName(), Start: sim.Now(), Skipped: n.isRemoved}
+	if sim.faultEvents = append(sim.faultEvents, event); n.isRemoved {
+		return
+	}
+	sim.trace(n.getName(), "fault %d: %s %s %v", index, fault.Action, fault.Direction, fault.From)
+	recordEnd := func() {
+		sim.trace(n.getName(), "fault %d ended", index)
+		event.End = sim.Now()
+	}
+	switch fault.Action {
+	case scenario.ActionKill:
+		n.killByFault(fault, backup, recordEnd)
+	case scenario.ActionDrain:
+		n.drainByFault(fault, event)
+	case scenario.ActionFlood:
+		sim.startFlood(fault, n)
+		fallthrough
+	default:
+		sim.holdFault(fault, n.process, &n.effects, n.applyEffects, recordEnd)
+	}
+}
+
+func (n *node) killByFault(fault *scenario.Fault, backup disk, recordEnd func()) {
+	sim := n.sim
+	n.kill(sim.Random.Float64() < sim.options.Conditions.PowerLossShare)
+	if fault.RestartAfterS == nil && n.tier.IsRelay() {
+		n.retire()
+		return
+	}
+	if n.stopCount++; fault.Disk != scenario.DiskKept {
+		sim.trace(n.getName(), "disk replaced by an %s one", fault.Disk)
+		n.disk = backup.clone()
+	}
+	sim.Schedule(sim.getRestartTime(fault), func() {
+		recordEnd()
+		n.stopCount--
+		n.start()
+	})
+}
+
+// retire stops n for good. The provider lists such an instance as dead until it is terminated.
+func (n *node) retire() {
+	n.remove()
+	n.sim.ledger.SetState(n.getName(), provider.Dead)
+}
+
+// drainByFault gives the operator's order, and kills the node the moment that the directory calls it removable.
+func (n *node) drainByFault(fault *scenario.Fault, event *verify.FaultEvent) {
+	sim, drain := n.sim, &state.Drain{NodeID: n.getName(), Cause: state.DrainByOperator}
+	n.isDraining = true
+	isOrdered := false
+	sim.commitAsOperator(state.Command{StartDrain: drain}, func(error) { isOrdered = true })
+	var poll func()
+	poll = func() {
+		if t := sim.findTerm(); t != nil && isOrdered {
+			// The directory forgets a cloud instance once it has terminated it.
+			if record := t.state.Nodes[n.getName()]; record == nil || record.State == topology.StateSealed {
+				event.RemovableAt = sim.Now()
+			}
+		}
+		if event.RemovableAt == 0 && !(fault.KillAtDeadline && sim.Now() >= event.Start+scenario.Seconds(fault.WithinS)) {
+			sim.Schedule(sim.Now()+drainPollInterval, poll)
+			return
+		}
+		n.kill(false)
+		if event.End = sim.Now(); fault.RejoinAfterS == nil || n.tier == scenario.TierCloud {
+			n.retire()
+			return
+		}
+		n.stopCount++
+		sim.Schedule(sim.Now()+scenario.Seconds(*fault.RejoinAfterS), func() {
+			if event.RemovableAt == 0 {
+				sim.commitAsOperator(state.Command{CancelDrain: drain}, func(error) {})
+			}
+			event.RejoinedAt, n.isDraining = sim.Now(), false
+			n.stopCount--
+			n.start()
+		})
+	}
+	poll()
+}

@@ -1,0 +1,178 @@
+package deterministic
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/verify"
+	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/segment"
+)
+
+// The invariants that the judge cannot see from the clients' records.
+const (
+	invariantBothHalls = "ack_after_both_syncs"
+	invariantFencing   = "superseded_token_is_fenced"
+	invariantIntake    = "intake_gets_what_is_left"
+	invariantRefill    = "reserve_is_refilled_first"
+	invariantRecovery  = "overload_ends_by_itself"
+)
+
+const (
+	// A relay breaks invariantIntake in a second in which work for clients that are not admitted takes maxIntakeShare
+	// of its CPU while its other work waits for maxAdmittedDelay.
+	maxIntakeShare   = 0.3
+	maxAdmittedDelay = 250 * time.Millisecond
+
+	// The cluster breaks invariantRefill if viewers hold significantReserveShare of an edge's link in relays' reserves for
+	// refillTime, and the newcomers of the last refillWindow would have made room for them.
+	significantReserveShare = 0.1
+	refillTime              = 10 * time.Second
+	refillWindow            = 5 * time.Second
+
+	// From recoveryTime after the last fault, every admitted viewer of a live stream gets segments on time.
+	recoveryTime = 10 * time.Second
+)
+
+// invariantChecker holds the evidence for the invariants.
+type invariantChecker struct {
+	breaches []string
+	broken   []string // the invariants in breaches
+
+	// synced holds what each hall has ever made durable, whatever became of its disk.
+	synced map[syncedKey]struct{}
+	// newcomerRates has the payload rate of each second's first admissions.
+	newcomerRates []float64
+	// reserveUsedSince is the start of the present run of seconds with a significant reserve in use.
+	reserveUsedSince time.Duration
+	intakeTimes      map[*relayProcess]time.Duration
+	// faultSeenAt is the latest check at which a fault was in effect.
+	faultSeenAt time.Duration
+}
+
+type syncedKey struct {
+	hall *node
+	key  store.Key
+}
+
+func (sim *simulation) addBreach(invariant, format string, arguments ...any) {
+	if c := &sim.invariants; !slices.Contains(c.broken, invariant) {
+		breach := fmt.Sprintf("%s at %.3f s: %s", invariant, sim.Now().Seconds(), fmt.Sprintf(format, arguments...))
+		c.broken, c.breaches = append(c.broken, invariant), append(c.breaches, breach)
+		sim.trace("invariant", "%s", breach)
+	}
+}
+
+func (c *invariantChecker) recordSync(hall *node, key store.Key) {
+	if c.synced == nil {
+		c.synced = map[syncedKey]struct{}{}
+	}
+	c.synced[syncedKey{hall, key}] = struct{}{}
+}
+
+func (sim *simulation) checkAck(stream string, sequence segment.Sequence) {
+	key := store.Key{Stream: store.HashStream(stream), Sequence: uint64(sequence)}
+	for _, hall := range sim.getHalls(stream) {
+		if _, isSynced := sim.invariants.synced[syncedKey{hall, key}]; !isSynced {
+			sim.addBreach(invariantBothHalls, "segment %v of stream %q is acknowledged, and %s has never synced it", sequence, stream, hall.getName())
+		}
+	}
+}
+
+func (c *invariantChecker) recordNewcomer(now time.Duration, rate int) {
+	for len(c.newcomerRates) <= int(now/time.Second) {
+		c.newcomerRates = append(c.newcomerRates, 0)
+	}
+	c.newcomerRates[now/time.Second] += float64(rate)
+}
+
+// checkInvariants runs at the end of every second.
+func (sim *simulation) checkInvariants() {
+	sim.checkIntake()
+	sim.checkRefill()
+	sim.checkRecovery()
+}
+
+func (sim *simulation) checkIntake() {
+	previous, current := sim.invariants.intakeTimes, map[*relayProcess]time.Duration{}
+	for _, n := range sim.nodes {
+		if n.relay == nil || !n.isUp() {
+			continue
+		}
+		current[n.relay] = n.relay.intake.busyTime
+		share, delay := (current[n.relay]-previous[n.relay]).Seconds()/n.host.CPUCores, n.process.TakeMaxBusyTime()
+		if n.host.CPUCores > 0 && share > maxIntakeShare && delay > maxAdmittedDelay {
+			sim.addBreach(invariantIntake, "%s spent %.0f%% of its CPU on clients that it had not admitted, while other work waited for %v", n.getName(), 100*share, delay)
+		}
+	}
+	sim.invariants.intakeTimes = current
+}
+
+func (sim *simulation) checkRefill() {
+	c, now, used := &sim.invariants, sim.Now(), 0.0
+	for _, n := range sim.nodes {
+		if n.relay != nil && n.isUp() && len(n.effects) == 0 {
+			used += n.relay.getReport(false).ReserveUsed
+		}
+	}
+	// The hints that make relays hold capacity back come from the directory.
+	if used < significantReserveShare*sim.edges[0].description.EgressRate || sim.isFaultInEffect(isControlFault) {
+		c.reserveUsedSince = now
+		return
+	}
+	c.recordNewcomer(now, 0)
+	admitted := 0.0
+	for _, rate := range c.newcomerRates[max(len(c.newcomerRates)-int(refillWindow/time.Second), 0):] {
+		admitted += rate
+	}
+	if sim.trace("invariant", "reserve in use rate=%.0f recent_newcomer_rate=%.0f", used, admitted); now-c.reserveUsedSince >= refillTime && admitted >= used {
+		sim.addBreach(invariantRefill, "viewers have been in the reserve for %v and hold %.0f bytes/s, yet newcomers got %.0f bytes/s in the last %v",
+			(now - c.reserveUsedSince).Round(time.Second), used, admitted, refillWindow)
+	}
+}
+
+// isControlFault reports whether fault can keep relays from hearing the directory or each other's clients.
+func isControlFault(fault *scenario.Fault, target scenario.Target) bool {
+	return target.Tier == scenario.TierDirectory || fault.Action == scenario.ActionPartition || fault.Action == scenario.ActionPause
+}
+
+// isFaultInEffect reports whether a fault that matches was in effect at some time in the last second. A relay that never returns counts for a second.
+func (sim *simulation) isFaultInEffect(matches func(*scenario.Fault, scenario.Target) bool) bool {
+	now := sim.Now()
+	for index := range sim.scenario.Faults {
+		fault, target := &sim.scenario.Faults[index], sim.scenario.ResolveTarget(index)
+		end := scenario.Seconds(fault.AtS + fault.ForS)
+		switch {
+		case fault.RestartAfterS != nil:
+			end += scenario.Seconds(*fault.RestartAfterS)
+		case fault.Action == scenario.ActionKill && !target.Tier.IsRelay():
+			end = now
+		}
+		if scenario.Seconds(fault.AtS) <= now && now-time.Second <= end && matches(fault, target) {
+			return true
+		}
+	}
+	return false
+}
+
+func (sim *simulation) checkRecovery() {
+	c, now := &sim.invariants, sim.Now()
+	if sim.isFaultInEffect(func(*scenario.Fault, scenario.Target) bool { return true }) {
+		c.faultSeenAt = now
+	}
+	if now-c.faultSeenAt < recoveryTime+verify.DeliveryDeadline {
+		return
+	}
+	isLive := make([]bool, len(sim.isOnAir))
+	for _, b := range sim.broadcasters {
+		isLive[b.planned.ID] = isLive[b.planned.ID] || b.isAdmitted && !b.isClosing && now-b.admittedAt > 2*verify.DeliveryDeadline
+	}
+	for _, v := range sim.viewers {
+		// A viewer that more than the reserve's loss has put in the queue waits for capacity, like a newcomer.
+		if v.IsAdmitted && !v.isQueued && !v.getClass().Exempt && isLive[v.session.Channel] && now-v.servedAt > verify.DeliveryDeadline {
+			sim.addBreach(invariantRecovery, "viewer-%d has had no segment on time since %.3f s, and the last fault ended by %.0f s", v.id, v.servedAt.Seconds(), c.faultSeenAt.Seconds())
+		}
+	}
+}

@@ -1,0 +1,143 @@
+// Package deterministic runs a scenario in virtual time, in one goroutine, from one seed.
+//
+// Every decision is made by the product's own code: the relays' and origins' cores, the directory's Raft group and
+// the clients' machines. This package replaces only what connects them to sockets, timers and disks, by package model,
+// and passes what the clients saw to the ordinary judge. See docs/deterministic-simulation.md.
+package deterministic
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/autoscale/provider"
+	"github.com/vokalo-live/vokalo/internal/lab/deterministic/model"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
+	"github.com/vokalo-live/vokalo/internal/lab/verify"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
+)
+
+// startupTime lets the cluster elect a leader and place its slots before the first client.
+const startupTime = 10 * time.Second
+
+// ErrPanic marks the error of a run in which the product or the simulator panicked.
+var ErrPanic = errors.New("panic")
+
+// Conditions are the properties of the environment that a scenario does not state. Each host draws its own
+// value up to the maximum. The zero value is one data centre with perfect clocks, as in `vokalo simulate`.
+type Conditions struct {
+	// MaxNodeDelay and MaxClientDelay are one-way delays to the backbone.
+	MaxNodeDelay, MaxClientDelay time.Duration
+	// NodeLossRate and ClientLossRate are the probabilities that a transmission is lost on a host's link.
+	NodeLossRate, ClientLossRate float64
+	// MaxClockOffset and MaxClockDrift apply to nodes, in either direction.
+	MaxClockOffset time.Duration
+	MaxClockDrift  float64
+	// MaxSyncTime is added to minSyncTime.
+	MaxSyncTime time.Duration
+	// PowerLossShare of the kills of nodes close no connection, and lose what has not been synced.
+	PowerLossShare float64
+}
+
+// Options configures a run. The zero value runs the product on its defaults.
+type Options struct {
+	Conditions Conditions
+	// Trace, if set, receives the nodes' logs and the clients' events.
+	Trace io.Writer
+	// OutputDirectory, if set, keeps the records for `vokalo verify`.
+	OutputDirectory string
+
+	// The what-if variants of `vokalo plan`; journal/predictive-scaling.md has what each gains and costs.
+	DisableForecast, DisableCalendar bool
+	Admission                        admission.Settings
+}
+
+// Result is the outcome of a run.
+type Result struct {
+	Report *verify.Report
+	// BrokenInvariants describes the first breach of each invariant that the judge cannot see.
+	BrokenInvariants []string
+	Statistics       Statistics
+	// Digest is a hash of the time and order of all EventCount events.
+	EventCount, Digest uint64
+}
+
+// simulation is the state of one run.
+type simulation struct {
+	*model.World
+	scenario *scenario.Scenario
+	options  Options
+	keys     clusterKeys
+	demand   *demand.Plan
+	recorder *verify.Recorder
+
+	nodes       []*node // in the order of creation
+	nodesByName map[string]*node
+	edges       []*node // indexed like scenario.ListEdges
+	replicas    []*node
+	ledger      *provider.Ledger
+	bootedAt    map[string]time.Duration
+
+	viewers      []*viewer // those between arrival and departure
+	broadcasters []*broadcaster
+	isOnAir      []bool // by demand.Broadcaster.ID
+
+	faultTargets []targets
+	faultEvents  []*verify.FaultEvent
+	errors       []string
+	invariants   invariantChecker
+	statistics   Statistics
+}
+
+// Run simulates the valid scenario s. The result depends only on s, options and the program.
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *Result, err error) {
+	scratch, err := os.MkdirTemp("", "vokalo-deterministic-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(scratch)
+	keys, err := createKeys(filepath.Join(scratch, "keys"))
+	if err != nil {
+		return nil, err
+	}
+	sim := &simulation{
+		World: model.NewWorld(uint64(s.Seed), -startupTime), scenario: s, options: options, keys: keys,
+		demand: demand.NewPlan(s, 0, 1), recorder: verify.NewRecorder(s, 0),
+		nodesByName: map[string]*node{}, bootedAt: map[string]time.Duration{}, faultTargets: make([]targets, len(s.Faults)),
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w at %v: %v\n%s", ErrPanic, sim.Now(), cause, debug.Stack())
+		}
+	}()
+	sim.startCluster()
+	sim.scheduleBroadcasters()
+	sim.scheduleViewer(0)
+	sim.scheduleFaults()
+	for second := time.Second; second <= s.Duration(); second += time.Second {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		sim.RunUntil(second - 1)
+		sim.takeSample()
+		sim.checkInvariants()
+	}
+	sim.RunUntil(s.Duration() + finalAckTimeout + time.Second)
+	result = &Result{BrokenInvariants: sim.invariants.breaches, Statistics: sim.statistics}
+	result.Report, err = sim.judge(cmp.Or(options.OutputDirectory, scratch))
+	result.EventCount, result.Digest = sim.GetDigest()
+	return result, err
+}
+
+// addError fails the run for a cause outside the scenario, such as a node that stops by itself.
+func (sim *simulation) addError(name string, err error) {
+	sim.trace(name, "error: %v", err)
+	sim.errors = append(sim.errors, fmt.Sprintf("%s at %.3f s: %v", name, sim.Now().Seconds(), err))
+}
