@@ -30,8 +30,9 @@ The adapter's publisher kept sending keepalives, so viewers saw "live" until the
 | Suspend, and open a new epoch when media returns | Needs the directory, and late bytes of a dead connection would supersede the encoder's new one |
 | Close the publisher's sockets and block its dials | Chosen. It is an ordinary resume in the same epoch, with no protocol change |
 
-With a timeout of 2 s, Chromium's player showed "reconnecting" 2.9 s after the last frame, since the state travels in the next heartbeat. That
-left no slack under 3 s, so the timeout is 1.5 s. A fixed timeout would flap with 8 s fragments, so the duration of the last burst is added.
+The state travels in the next heartbeat, up to 1.2 s later. The first timeout, 2 s, measured 2.9 s in Chromium's player, but its worst case
+is 3.2 s. With 1.5 s the worst case is 2.7 s. The same script then measured 2.7 to 2.9 s, including its polling, since the same heartbeat carried the state; a stopped ffmpeg showed after 1.8 s.
+A fixed timeout would flap with 8 s fragments, so the duration of the last burst is added.
 
 ## Short stream keys
 

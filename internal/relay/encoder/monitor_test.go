@@ -61,6 +61,12 @@ func TestSilenceDetachesThePublisherUntilMediaReturns(t *testing.T) {
 	}
 }
 
+func TestViewersLearnOfASilenceWithinThreeSeconds(t *testing.T) {
+	if delay := silenceTimeout + wire.HeartbeatInterval; delay >= 3*time.Second {
+		t.Errorf("the timeout and a heartbeat interval sum to %v", delay)
+	}
+}
+
 func TestLongKeyframeIntervalIsReportedOnceAndWhileConnected(t *testing.T) {
 	for interval, expectedCount := range map[time.Duration]int{4 * time.Second: 0, 8 * time.Second: 1} {
 		var log bytes.Buffer

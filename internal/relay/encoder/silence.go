@@ -14,7 +14,7 @@ import (
 
 const (
 	// silenceTimeout is how long media may be overdue before viewers are told that the host is reconnecting.
-	// Their next heartbeat, which tells them, takes up to another second.
+	// The heartbeat that tells them takes up to timing.ViewerHeartbeatInterval more, and the sum must stay under 3 s.
 	silenceTimeout = 1500 * time.Millisecond
 	// minBurstGap is the shortest wait for a sample that separates two bursts of media.
 	minBurstGap = 10 * time.Millisecond
