@@ -18,7 +18,7 @@ import (
 // endTimeout bounds the wait for the gateway to close the connection after the end record.
 const endTimeout = 500 * time.Millisecond
 
-// Publisher sends one broadcast, that is one epoch of a stream. It keeps every
+// Publisher sends one broadcast: one epoch of a stream, and a further one for each change of its renditions. It keeps every
 // segment until both halls have stored it, and moves between gateways by itself.
 // Its methods are safe for concurrent use.
 type Publisher struct {
@@ -35,14 +35,15 @@ type Publisher struct {
 	eventMutex sync.Mutex
 
 	mutex   sync.Mutex
-	machine *publishing.Machine
+	machine *publishing.Show
 	// effects are events and closes, which run without mutex so that OnEvent may call Write.
-	effects     []func()
-	timer       *time.Timer
-	timerAt     time.Duration // race.Never unless timer is armed
-	lastFailure error         // of the latest round without an acceptance
-	isClosing   bool          // Write fails
-	isStopped   bool
+	effects      []func()
+	timer        *time.Timer
+	timerAt      time.Duration // race.Never unless timer is armed
+	lastFailure  error         // of the latest round without an acceptance
+	ladderResult chan error    // of the PrepareLadder that waits, or nil
+	isClosing    bool          // Write fails
+	isStopped    bool
 }
 
 // OpenPublisher starts a new broadcast, which supersedes any earlier one of the
@@ -57,10 +58,10 @@ func OpenPublisher(ctx context.Context, options PublisherOptions) (*Publisher, e
 		options: options, startedAt: time.Now(), values: context.WithoutCancel(ctx), timerAt: race.Never,
 		opened: make(chan struct{}), settled: make(chan struct{}, 1), done: make(chan struct{}),
 	}
-	p.machine = publishing.NewMachine(publishing.Config{
+	p.machine = publishing.NewShow(publishing.Config{
 		Entries: options.Entries, Retention: options.ResendBuffer, Seed: rand.Uint64(),
 		Request: wire.IngestRequest{
-			Stream: options.Stream, Token: options.Token, Pinned: options.Pinned,
+			Stream: options.Stream, Token: options.Token, Pinned: options.Pinned, Ladder: wire.LadderTerms{AcceptLower: options.AcceptLower},
 			Broadcast: segment.Broadcast{Format: options.Format, Renditions: options.Renditions},
 		},
 	}, publisherDriver{p}, publisherObserver{p})
@@ -137,8 +138,11 @@ func (p *Publisher) stopLocked(err error) {
 	p.effects = append(p.effects, func() { close(p.done) })
 }
 
-// Epoch returns the high half of every Sequence of this broadcast.
-func (p *Publisher) Epoch() uint32 { return p.machine.GetEpoch() } // constant once the broadcast is open
+// Epoch returns the high half of the next chunk's Sequence. It changes only with the renditions.
+func (p *Publisher) Epoch() uint32 {
+	sequence, _ := p.GetPosition()
+	return sequence.Epoch()
+}
 
 // Done returns a channel that is closed when the publisher has stopped. No event follows.
 func (p *Publisher) Done() <-chan struct{} { return p.done }
@@ -165,7 +169,7 @@ func (p *Publisher) GetPosition() (sequence Sequence, captureTime time.Time) {
 func (p *Publisher) Write(chunk Chunk) error {
 	delay := max(chunk.Delay, 0)
 	return p.extendTimeline(func(now time.Duration) error {
-		return p.machine.Write(now-delay, segment.Chunk{
+		return p.machine.Write(now, now-delay, segment.Chunk{
 			Anchor: segment.Anchor{CaptureTime: time.Now().Add(-delay - chunk.Duration)}, Duration: chunk.Duration,
 			Keyframe: chunk.Keyframe, BeforeKeyframe: chunk.BeforeKeyframe, Last: chunk.Last, Parts: chunk.Parts,
 		})
@@ -198,7 +202,7 @@ func (p *Publisher) extendTimeline(extend func(now time.Duration) error) (err er
 // It returns an error if segments remain unacknowledged, or if the cluster ended the broadcast first.
 func (p *Publisher) Close(ctx context.Context) error {
 	unackedCount := p.waitForAcks(ctx)
-	p.callMachine(func(time.Duration) { p.machine.End() })
+	p.callMachine(p.machine.End)
 	select {
 	case <-p.done:
 	case <-time.After(endTimeout):

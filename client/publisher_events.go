@@ -11,7 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// publisherObserver implements publishing.Observer. Its methods run under Publisher.mutex.
+// publisherObserver implements publishing.ShowObserver. Its methods run under Publisher.mutex.
 type publisherObserver struct{ *Publisher }
 
 func (p publisherObserver) queueEvent(event PublisherEvent) {
@@ -54,17 +54,17 @@ func (p publisherObserver) OnHandoffDeclined(relay string, reason wire.HandoffRe
 	p.queueEvent(PublisherEvent{Kind: PublisherHandoffDeclined, Relay: relay, Cause: string(reason), Err: getOutcomeError(outcome)})
 }
 
-func (p publisherObserver) OnAck(relay string, indexes wire.IndexRanges) {
-	p.queueRanges(PublisherAcked, relay, indexes)
+func (p publisherObserver) OnAck(relay string, epoch uint32, indexes wire.IndexRanges) {
+	p.queueRanges(PublisherAcked, relay, epoch, indexes)
 }
 
-func (p publisherObserver) OnLoss(relay string, indexes wire.IndexRanges) {
-	p.queueRanges(PublisherLost, relay, indexes)
+func (p publisherObserver) OnLoss(relay string, epoch uint32, indexes wire.IndexRanges) {
+	p.queueRanges(PublisherLost, relay, epoch, indexes)
 }
 
-func (p publisherObserver) queueRanges(kind PublisherEventKind, relay string, indexes wire.IndexRanges) {
+func (p publisherObserver) queueRanges(kind PublisherEventKind, relay string, epoch uint32, indexes wire.IndexRanges) {
 	for _, span := range indexes {
-		first := segment.NewSequence(p.Epoch(), span.First)
+		first := segment.NewSequence(epoch, span.First)
 		p.queueEvent(PublisherEvent{Kind: kind, Relay: relay, First: first, Last: first + Sequence(span.Count-1)})
 	}
 	alarm.Signal(p.settled)

@@ -25,6 +25,9 @@ type PublisherOptions struct {
 	Format     string      // of the payloads, such as FormatFMP4
 	Renditions []Rendition // in ascending order of Bitrate
 
+	// AcceptLower lets a cluster that is short of capacity admit the broadcast with only its lowest rendition. Write takes
+	// every rendition regardless. The others are added at a keyframe once there is capacity, if Token is still valid.
+	AcceptLower bool
 	// ResendBuffer is how long unacknowledged media is kept. 0 means DefaultResendBuffer.
 	ResendBuffer time.Duration
 	// Pinned asks relays not to redirect. Handoffs and fallbacks still apply.
@@ -91,8 +94,10 @@ const (
 	PublisherHandoffDeclined PublisherEventKind = "handoff_declined"
 	// PublisherAcked: both halls have stored First to Last. No segment is reported twice.
 	PublisherAcked PublisherEventKind = "acked"
-	// PublisherLost: First to Last left the resend buffer and will never be acknowledged.
+	// PublisherLost: First to Last left the resend buffer, or outlasted a change of ladder, and will never be acknowledged.
 	PublisherLost PublisherEventKind = "lost"
+	// PublisherLadderChanged: the broadcast continues at Relay with Renditions, from sequence First. The earlier connection is closed.
+	PublisherLadderChanged PublisherEventKind = "ladder_changed"
 	// PublisherStopped: the cluster ended the broadcast with Err. It is the last event.
 	PublisherStopped PublisherEventKind = "stopped"
 )
@@ -112,6 +117,7 @@ type PublisherEvent struct {
 	RetryAfter    time.Duration
 	EstimatedWait time.Duration // 0 if unknown
 	Err           error
+	Renditions    []Rendition
 }
 
 // Errors that end a Publisher. Others wrap a *Refusal.

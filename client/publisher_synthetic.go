@@ -66,7 +66,7 @@ func (p *Publisher) WriteSyntheticShape(ctx context.Context, shape SyntheticShap
 			return err
 		}
 		if endsSegment {
-			sequence++
+			sequence, _ = p.GetPosition()
 		}
 	}
 }

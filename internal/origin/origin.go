@@ -44,6 +44,7 @@ const (
 // Directory is the part of agent.Agent that an origin uses.
 type Directory interface {
 	GetView() *topology.View
+	GetAudiences() map[string]int
 	WatchChanges() <-chan struct{}
 }
 
@@ -204,6 +205,7 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 			load, sample := o.liveServer.GetLoad(), meter.Read(time.Now())
 			sample.ElasticTime = o.pacer.GetCPUTime()
 			o.pacer.Update(sample.At, o.hall.Tick(ingest.Observations{
+				Audiences: o.directory.GetAudiences(),
 				Resources: sample, Disk: o.store.GetActivity(), Subscriptions: load.Subscriptions, EgressRate: load.LeasedRate + load.DirectRate,
 			}))
 			var report topology.Report

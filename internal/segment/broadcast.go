@@ -69,6 +69,17 @@ func (b *Broadcast) FindRendition(name string) int {
 	return -1
 }
 
+// FindSuccessor returns the index of the rendition that continues previous, which is one of an earlier
+// broadcast: that with its name, or else the highest that has no higher bitrate, or else the lowest.
+func (b *Broadcast) FindSuccessor(previous Rendition) int {
+	index := b.FindRendition(previous.Name)
+	if index < 0 {
+		for index = len(b.Renditions) - 1; index > 0 && b.Renditions[index].Bitrate > previous.Bitrate; index-- {
+		}
+	}
+	return index
+}
+
 // SumBitrates returns the declared bit/s of all renditions together.
 func (b *Broadcast) SumBitrates() (total uint64) {
 	for _, r := range b.Renditions {

@@ -53,6 +53,8 @@ type StreamReport struct {
 	Epoch       uint32       `json:"epoch,omitempty"`
 	Interrupted bool         `json:"interrupted,omitempty"`
 	Bitrates    BitrateRange `json:"bitrates,omitzero"`
+	// AwaitsUpgrade: the broadcaster sends only its lowest rendition. The reply then has the stream's audience.
+	AwaitsUpgrade bool `json:"awaits_upgrade,omitempty"`
 }
 
 // BitrateRange is the declared bit/s of a broadcast's lowest and highest renditions. Its zero value means unknown.

@@ -14,6 +14,7 @@ const (
 	TypeIngestStatus  Type = 17 // gateway to broadcaster
 	TypeIngestHandoff Type = 18 // gateway to broadcaster; a JSON Handoff
 	TypeIngestError   Type = 19 // gateway to broadcaster; a JSON Refusal
+	TypeIngestUpgrade Type = 20 // gateway to broadcaster; empty
 	TypeIngestChunk   Type = 24
 	TypeIngestPending Type = 25
 	TypeIngestEnd     Type = 26

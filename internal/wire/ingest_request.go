@@ -1,8 +1,10 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -40,7 +42,20 @@ type IngestRequest struct {
 	Pinned    bool              // do not redirect
 	Handoff   HandoffReason     // set when following a handoff
 	Hops      int               // redirects so far; set by relays
+	Ladder    LadderTerms
 }
+
+// LadderTerms relates an epoch's renditions to those of the same show's other epochs.
+type LadderTerms struct {
+	// AcceptLower: if it is queued, the broadcaster starts again at once with only its lowest rendition.
+	AcceptLower bool
+	// FullBitrate, unless 0, is the bit/s of all renditions that the broadcaster would send after an upgrade record.
+	FullBitrate uint64
+	// Continues, unless 0, is the broadcaster's own previous epoch, which stays on air until this one's first chunk.
+	Continues uint32
+}
+
+const maxFullBitrate = segment.MaxRenditions * segment.MaxBitrate
 
 // FormatTarget returns the request's path and query.
 func (r *IngestRequest) FormatTarget() string {
@@ -56,6 +71,15 @@ func (r *IngestRequest) FormatTarget() string {
 	}
 	if r.Hops != 0 {
 		query.Set("hops", strconv.Itoa(r.Hops))
+	}
+	if r.Ladder.AcceptLower {
+		query.Set("lower", "1")
+	}
+	if r.Ladder.FullBitrate != 0 {
+		query.Set("full_bitrate", strconv.FormatUint(r.Ladder.FullBitrate, 10))
+	}
+	if r.Ladder.Continues != 0 {
+		query.Set("continues", strconv.FormatUint(uint64(r.Ladder.Continues), 10))
 	}
 	target := url.URL{Path: "/v1/streams/" + r.Stream + "/ingest", RawQuery: query.Encode()}
 	return target.RequestURI()
@@ -86,12 +110,26 @@ func (r *IngestRequest) NewHTTPRequest(location string) (*http.Request, error) {
 // ParseIngestRequest validates and decodes a request for stream, except for its
 // Token. The result has a Grant if and only if the method is GET.
 func ParseIngestRequest(stream string, request *http.Request) (IngestRequest, error) {
-	// The query parameters are a subset of a viewer's.
+	// The query parameters that a viewer has too mean the same.
 	query, err := ParseWatchRequest(stream, request.URL.RawQuery)
 	if err != nil {
 		return IngestRequest{}, err
 	}
 	parsed := IngestRequest{Stream: stream, Ticket: query.Ticket, Pinned: query.Pinned, Handoff: query.Handoff, Hops: query.Hops}
+	values := request.URL.Query()
+	parseNumber := func(name string, limit uint64) uint64 {
+		number, parseErr := strconv.ParseUint(cmp.Or(values.Get(name), "0"), 10, 64)
+		if parseErr != nil || number > limit {
+			err = fmt.Errorf("parameter %s is %.40q, expected a decimal integer from 0 to %d", name, values.Get(name), limit)
+		}
+		return number
+	}
+	parsed.Ladder = LadderTerms{
+		AcceptLower: query.AcceptLower, FullBitrate: parseNumber("full_bitrate", maxFullBitrate), Continues: uint32(parseNumber("continues", math.MaxUint32)),
+	}
+	if err != nil {
+		return IngestRequest{}, err
+	}
 	switch upgrade := request.Header.Get("Upgrade"); {
 	case request.Method == http.MethodPost:
 		return parsed, nil

@@ -11,14 +11,15 @@ import (
 // ID is chosen by the gateway and names one opened broadcast on one connection.
 // Everything that an origin has reported is void once that connection drops.
 const (
-	TypeOpen       Type = 48 // gateway to origin
-	TypeOpenResult Type = 49
-	TypeChunk      Type = 50 // gateway to origin
-	TypeStored     Type = 51
-	TypeQuery      Type = 52 // gateway to origin
-	TypeMissing    Type = 53
-	TypeClose      Type = 54 // gateway to origin
-	TypePartDemand Type = 55
+	TypeOpen         Type = 48 // gateway to origin
+	TypeOpenResult   Type = 49
+	TypeChunk        Type = 50 // gateway to origin
+	TypeStored       Type = 51
+	TypeQuery        Type = 52 // gateway to origin
+	TypeMissing      Type = 53
+	TypeClose        Type = 54 // gateway to origin
+	TypePartDemand   Type = 55
+	TypeUpgradeOffer Type = 56
 )
 
 // Open attaches a broadcast. The origin answers with an OpenResult.
@@ -29,6 +30,7 @@ type Open struct {
 	Resume    bool // the broadcaster is already admitted: never refuse for capacity
 	// ArrivedAt is the broadcaster's first arrival, by the gateway's wall clock and the queue ticket. It orders the origin's queue.
 	ArrivedAt time.Time
+	Ladder    LadderTerms
 }
 
 // AppendFrame implements Message.
@@ -39,6 +41,9 @@ func (m Open) AppendFrame(buffer []byte) []byte {
 	e.PutBroadcast(&m.Broadcast)
 	e.PutBool(m.Resume)
 	e.PutUint(uint64(max(m.ArrivedAt.UnixMicro(), 0)))
+	e.PutBool(m.Ladder.AcceptLower)
+	e.PutUint(m.Ladder.FullBitrate)
+	e.PutUint(uint64(m.Ladder.Continues))
 	return e.EndFrame()
 }
 
@@ -48,6 +53,7 @@ func ParseOpen(frame Frame) (Open, error) {
 	return Open{
 		ID: d.GetUint(), Grant: d.GetString(), Broadcast: d.GetBroadcast(), Resume: d.GetBool(),
 		ArrivedAt: time.UnixMicro(int64(d.GetBoundedUint(math.MaxInt64))),
+		Ladder:    LadderTerms{AcceptLower: d.GetBool(), FullBitrate: d.GetBoundedUint(maxFullBitrate), Continues: d.GetUint32()},
 	}, d.Err()
 }
 
@@ -243,4 +249,20 @@ func (m PartDemand) AppendFrame(buffer []byte) []byte {
 func ParsePartDemand(frame Frame) (PartDemand, error) {
 	d := NewDecoder(frame)
 	return PartDemand{ID: d.GetUint(), IsActive: d.GetBool()}, d.Err()
+}
+
+// UpgradeOffer says that the origin has capacity for the broadcast's LadderTerms.FullBitrate. It reserves nothing.
+type UpgradeOffer struct{ ID uint64 }
+
+// AppendFrame implements Message.
+func (m UpgradeOffer) AppendFrame(buffer []byte) []byte {
+	e := BeginFrame(buffer, TypeUpgradeOffer)
+	e.PutUint(m.ID)
+	return e.EndFrame()
+}
+
+// ParseUpgradeOffer decodes an UpgradeOffer.
+func ParseUpgradeOffer(frame Frame) (UpgradeOffer, error) {
+	d := NewDecoder(frame)
+	return UpgradeOffer{ID: d.GetUint()}, d.Err()
 }

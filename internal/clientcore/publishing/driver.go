@@ -32,6 +32,7 @@ type Connection struct {
 	// Request supplies the method and headers; see wire.IngestRequest.NewHTTPRequest.
 	Request wire.IngestRequest
 
+	machine  *Machine
 	isClosed bool
 	// The rest is set once the connection is accepted.
 	connectedAt time.Duration

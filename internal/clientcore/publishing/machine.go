@@ -64,6 +64,7 @@ type Machine struct {
 	anchor   segment.Anchor // of the next chunk; CaptureTime is zero until the timeline starts
 	offset   time.Duration  // of the next chunk
 	isEnding bool
+	isHeld   bool // chunks stay in the buffer; see Show
 }
 
 // NewMachine returns a machine that makes its first attempt in the first Advance.

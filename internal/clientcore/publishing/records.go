@@ -97,7 +97,9 @@ func (m *Machine) AppendOutput(now time.Duration, c *Connection, output []byte) 
 	start := len(output)
 	if len(c.unsent) == 0 {
 		var pending wire.IngestPending
-		c.unsent, pending = m.buffer.collect(&c.cursor, now, c.unsent)
+		if !m.isHeld {
+			c.unsent, pending = m.buffer.collect(&c.cursor, now, c.unsent)
+		}
 		for _, chunk := range c.unsent {
 			c.progress.recordSend(now, chunk.duration)
 		}

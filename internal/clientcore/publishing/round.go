@@ -92,7 +92,7 @@ func (m *Machine) advanceRound(now time.Duration) {
 }
 
 func (m *Machine) openAttempt(attempt race.Attempt, request wire.IngestRequest) {
-	connection := &Connection{Attempt: attempt, Request: request}
+	connection := &Connection{Attempt: attempt, Request: request, machine: m}
 	m.race.Attempts = append(m.race.Attempts, connection)
 	m.driver.Open(connection)
 }

@@ -44,12 +44,17 @@ func (m *Machine) RestartTimeline(now time.Duration, captureTime time.Time) erro
 	if captureTime.UnixMicro() <= 0 {
 		return fmt.Errorf("capture time is %v, expected a time after 1970", captureTime)
 	}
-	if m.offset > 0 {
-		last := segment.Chunk{Duration: time.Microsecond, Last: true, Parts: make([][]byte, len(m.config.Request.Broadcast.Renditions))}
-		if err := m.Write(now, last); err != nil {
-			return err
-		}
+	if err := m.endSegment(now); err != nil {
+		return err
 	}
 	m.anchor.CaptureTime = time.UnixMicro(captureTime.UnixMicro())
 	return nil
+}
+
+// endSegment ends an incomplete segment as it is.
+func (m *Machine) endSegment(now time.Duration) error {
+	if m.offset == 0 {
+		return nil
+	}
+	return m.Write(now, segment.Chunk{Duration: time.Microsecond, Last: true, Parts: make([][]byte, len(m.config.Request.Broadcast.Renditions))})
 }

@@ -24,15 +24,16 @@ const (
 )
 
 // Session decides one process's heartbeats, and holds what their replies say. It performs no I/O and reads no clock.
-// GetView, GetLoads, GetPlayback and IsActivated are safe for concurrent use; the other methods are not.
+// GetView, GetLoads, GetAudiences, GetPlayback and IsActivated are safe for concurrent use; the other methods are not.
 type Session struct {
 	description topology.Node
 	bootID      uint64
 	random      *rand.Rand
 	logger      *slog.Logger
 
-	view  atomic.Pointer[topology.View]
-	loads atomic.Pointer[topology.Loads]
+	view      atomic.Pointer[topology.View]
+	loads     atomic.Pointer[topology.Loads]
+	audiences atomic.Pointer[map[string]int]
 	// isViewSettled is set once the directory has answered with a view or has been found unreachable.
 	isViewSettled atomic.Bool
 	// incarnation is this process's, or 0 while it is not activated.
@@ -49,6 +50,7 @@ func NewSession(description topology.Node, replicaCount int, cachedView *topolog
 	s := &Session{description: description, random: rand.New(rand.NewPCG(seed, 0)), logger: logger}
 	s.bootID, s.search.retryAt = s.random.Uint64(), make([]time.Time, replicaCount)
 	s.view.Store(cachedView)
+	s.audiences.Store(new(map[string]int))
 	return s
 }
 
@@ -57,6 +59,9 @@ func (s *Session) GetView() *topology.View { return s.view.Load() }
 
 // GetLoads returns the latest loads, or nil before the first.
 func (s *Session) GetLoads() *topology.Loads { return s.loads.Load() }
+
+// GetAudiences returns the latest protocol.HeartbeatReply.Audiences, which must not be modified.
+func (s *Session) GetAudiences() map[string]int { return *s.audiences.Load() }
 
 // IsActivated reports whether the directory has committed this process's
 // incarnation. Until then, the view's entry for this node describes an earlier process.
@@ -109,6 +114,9 @@ func (s *Session) applyReply(now time.Time, heartbeat *protocol.Heartbeat, reply
 		}
 		s.view.Store(view)
 		s.isViewSettled.Store(true)
+	}
+	if heartbeat.HasStreams {
+		s.audiences.Store(new(reply.Audiences))
 	}
 	if reply.Loads != nil {
 		s.loads.Store(reply.Loads.Expand(now))

@@ -41,7 +41,9 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 		if reply.Activated {
 			t.RecordHeartbeat(node, heartbeat.Revision, heartbeat.Report, heartbeat.HasStreams, now)
 		}
-		if role == topology.RoleRelay {
+		if role == topology.RoleOrigin {
+			reply.Audiences = t.countAudiences(heartbeat.Report.Streams)
+		} else if role == topology.RoleRelay {
 			reply.Loads = t.SampleLoads(node.Region)
 			reply.Loads.NextCapacityIn, reply.Loads.ClusterTime = t.nextCapacityIn, t.getClusterTime(now)
 		}

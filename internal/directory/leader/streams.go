@@ -36,6 +36,17 @@ func (t *Tracker) ComputeHeadroom(replicated *state.State, stream string) (headr
 	return headroom
 }
 
+// countAudiences returns protocol.HeartbeatReply.Audiences.
+func (t *Tracker) countAudiences(streams []topology.StreamReport) map[string]int {
+	audiences := map[string]int{}
+	for _, report := range streams {
+		if report.AwaitsUpgrade && t.streams[report.Stream].ViewerCount > 0 {
+			audiences[report.Stream] = int(t.streams[report.Stream].ViewerCount)
+		}
+	}
+	return audiences
+}
+
 // FindStream returns the node's latest report about stream. It scans all of the node's streams.
 func (s *Session) FindStream(stream string) (topology.StreamReport, bool) {
 	index := slices.IndexFunc(s.streams, func(report topology.StreamReport) bool { return report.Stream == stream })

@@ -41,6 +41,8 @@ type HeartbeatReply struct {
 	// Delta is an encoded Delta, present if Revision is above the node's.
 	Delta json.RawMessage `json:"delta,omitempty"`
 	Loads *Loads          `json:"loads,omitempty"` // for relays
+	// Audiences has the viewer count of each watched stream that the heartbeat lists with AwaitsUpgrade.
+	Audiences map[string]int `json:"audiences,omitempty"`
 }
 
 // Loads is the wire form of topology.Loads. Rates are rounded down.

@@ -49,6 +49,7 @@ func (g *Gateway) handleChunk(attached *attachment, prefix wire.ChunkPrefix) err
 	}
 	g.hall.mutex.Lock()
 	defer g.hall.mutex.Unlock()
+	g.hall.activateLocked(attached)
 	if attached.isAdmitted = true; cut.record != nil {
 		g.hall.handleSegmentLocked(attached, cut)
 	} else if prefixes != nil && attached.state == attachmentAccepted {

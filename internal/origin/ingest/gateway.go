@@ -27,6 +27,7 @@ type attachmentState uint8
 
 const (
 	attachmentOpening attachmentState = iota // the stream's index read is in progress
+	attachmentStandby                        // reserved; its first chunk or query puts it on air
 	attachmentAccepted
 	attachmentStopped // refused or closed; nothing more is reported
 )
@@ -37,10 +38,12 @@ type attachment struct {
 	gateway   *Gateway
 	stream    *streamState
 	broadcast segment.Broadcast
-	rate      float64 // declared wire bytes per second
-	isResume  bool
-	arrivedAt time.Time
-	headroom  auth.Headroom
+	ladder    wire.LadderTerms
+	// Wire bytes per second: as declared, of the renditions that it cannot start without, and after an upgrade (or 0).
+	rate, minimumRate, fullRate float64
+	isResume                    bool
+	arrivedAt                   time.Time
+	headroom                    auth.Headroom
 
 	cutter *segment.Cutter // owned by Gateway.HandleFrame
 
@@ -139,9 +142,15 @@ func (g *Gateway) handleOpen(request wire.Open) {
 	}
 	opened := &attachment{
 		id: request.ID, gateway: g, stream: h.table.getStream(grant.Stream, h.options.Now()), broadcast: request.Broadcast,
-		rate:     budget.ComputeIngestCost(&request.Broadcast),
+		rate: budget.ComputeIngestCost(&request.Broadcast), ladder: request.Ladder,
 		isResume: request.Resume, isAdmitted: request.Resume, arrivedAt: request.ArrivedAt, headroom: grant.Headroom,
 		cutter: segment.NewCutter(request.Broadcast),
+	}
+	if opened.minimumRate = opened.rate; request.Ladder.AcceptLower {
+		opened.minimumRate = budget.ComputeIngestCost(&segment.Broadcast{Renditions: request.Broadcast.Renditions[:1]})
+	}
+	if request.Ladder.FullBitrate > request.Broadcast.SumBitrates() {
+		opened.fullRate = budget.ComputeIngestCost(&segment.Broadcast{Renditions: []segment.Rendition{{Bitrate: request.Ladder.FullBitrate}}})
 	}
 	g.attachments[opened.id] = opened
 	if opened.stream.isLoaded {
@@ -176,6 +185,9 @@ func (h *Hall) verifyOpen(request wire.Open) (auth.Grant, error) {
 // decideOpenLocked answers the Open of a loaded stream. The mutex keeps the answer ahead of that of a concurrent takeover.
 func (h *Hall) decideOpenLocked(opened *attachment) {
 	stream := opened.stream
+	if stream.live == nil {
+		stream.live = h.options.LiveTable.Acquire(stream.name)
+	}
 	if view := h.options.GetView(); view != nil {
 		stream.lowestEpoch = max(stream.lowestEpoch, view.Terminated[stream.name]+1)
 	}
@@ -189,13 +201,31 @@ func (h *Hall) decideOpenLocked(opened *attachment) {
 		opened.state = attachmentStopped
 		return
 	}
-	opened.state = attachmentAccepted
-	h.options.HandleAttach(opened.rate)
-	opened.reportPartDemand()
-	h.appendDescriptionLocked(opened)
+	if opened.reportPartDemand(); opened.state == attachmentAccepted {
+		h.startBroadcastLocked(opened)
+	}
 	for _, cut := range held {
+		h.activateLocked(opened)
 		h.handleSegmentLocked(opened, cut)
 	}
+}
+
+func (h *Hall) startBroadcastLocked(attached *attachment) {
+	h.options.HandleAttach(attached.rate)
+	h.appendDescriptionLocked(attached)
+}
+
+// activateLocked puts attached on air if it is on standby.
+func (h *Hall) activateLocked(attached *attachment) {
+	if attached.state != attachmentStandby {
+		return
+	}
+	if refusal := checkEpoch(attached); refusal != nil {
+		h.stopAttachmentLocked(attached, refusal.Outcome, refusal.Message)
+		return
+	}
+	h.table.attach(attached, h.options.Now())
+	h.startBroadcastLocked(attached)
 }
 
 func (h *Hall) sendOpenResult(g *Gateway, id uint64, result wire.OpenResult) {

@@ -57,8 +57,9 @@ type Options struct {
 
 // Hall is the state of one origin's broadcasts.
 type Hall struct {
-	options Options
-	metrics metrics
+	options   Options
+	metrics   metrics
+	startedAt time.Time
 
 	mutex        sync.Mutex
 	table        table
@@ -69,7 +70,7 @@ type Hall struct {
 
 // New returns a hall that knows no broadcast. It learns what the disk holds of a stream when that is first opened.
 func New(options Options) *Hall {
-	h := &Hall{options: options, metrics: newMetrics(options.Registerer), capacity: newCapacity(options.Node.IngressRate)}
+	h := &Hall{options: options, startedAt: options.Now(), metrics: newMetrics(options.Registerer), capacity: newCapacity(options.Node.IngressRate)}
 	h.table = table{listener: h, capacity: &h.capacity, byName: map[string]*streamState{}}
 	return h
 }
@@ -80,6 +81,7 @@ type Observations struct {
 	Subscriptions int
 	EgressRate    float64 // promised to subscriptions, in wire bytes per second
 	Disk          store.Activity
+	Audiences     map[string]int // viewers of the streams that await an upgrade
 }
 
 // Tick applies timeouts and measurements, and returns how far live work leaves resources to other work.
@@ -88,6 +90,7 @@ func (h *Hall) Tick(observations Observations) history.Utilization {
 	defer h.mutex.Unlock()
 	now := h.options.Now()
 	h.table.expire(now)
+	h.offerUpgradesLocked(now, observations.Audiences)
 	lateCount := 0
 	for _, gateway := range h.gateways {
 		if gateway.conn.GetStaleness() > lateLinkStaleness {
@@ -151,9 +154,6 @@ func (h *Hall) compareRepairedLocked(stream *streamState, record *store.Record) 
 func (h *Hall) setStatus(stream *streamState) {
 	status := stream.Status
 	h.options.Logger.Debug("broadcast changed state", "stream", stream.name, "epoch", status.Broadcast.Epoch, "state", status.State)
-	if stream.live == nil {
-		stream.live = h.options.LiveTable.Acquire(stream.name)
-	}
 	// The last segments may have come too late to be shown.
 	if !status.State.IsOnAir() && stream.lastStored.Epoch() == status.Broadcast.Epoch {
 		status.LastSequence = stream.lastStored
@@ -198,7 +198,7 @@ func (h *Hall) FillReport(report *topology.Report, includeStreams bool) {
 		if stream.State.IsOnAir() {
 			renditions := stream.Broadcast.Renditions
 			report.Streams = append(report.Streams, topology.StreamReport{
-				Stream: stream.name, Epoch: stream.Broadcast.Epoch, Interrupted: stream.State == wire.StateInterrupted,
+				Stream: stream.name, Epoch: stream.Broadcast.Epoch, Interrupted: stream.State == wire.StateInterrupted, AwaitsUpgrade: stream.awaitsUpgrade(),
 				Bitrates: topology.BitrateRange{Lowest: renditions[0].Bitrate, Highest: renditions[len(renditions)-1].Bitrate},
 			})
 		}

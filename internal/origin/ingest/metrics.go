@@ -24,9 +24,9 @@ var outcomeLabels = map[wire.OpenOutcome]string{
 }
 
 type metrics struct {
-	opens, closes, segments *prometheus.CounterVec
-	throttledSegments       prometheus.Counter
-	storeSeconds            prometheus.Histogram
+	opens, closes, segments          *prometheus.CounterVec
+	throttledSegments, upgradeOffers prometheus.Counter
+	storeSeconds                     prometheus.Histogram
 }
 
 // newMetrics accepts a nil registerer.
@@ -40,6 +40,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		closes:            addCounters("closes_total", "Attachments that have ended.", "reason"),
 		segments:          addCounters("segments_total", "Segments cut, by the result of the write.", "result"),
 		throttledSegments: addCounters("throttled_segments_total", "Segments stored but not shown, because their stream exceeds real time or its bitrates.").WithLabelValues(),
+		upgradeOffers:     addCounters("upgrade_offers_total", "Offers of their whole ladder to broadcasters that send only the lowest rendition.").WithLabelValues(),
 		storeSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "vokalo_origin_store_seconds", Help: "Time from the cut of a segment until it is durable.", Buckets: prometheus.ExponentialBuckets(0.002, 2, 12),
 		}),

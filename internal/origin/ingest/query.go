@@ -23,6 +23,7 @@ func (h *Hall) handleQuery(attached *attachment, request wire.Query) {
 	end := uint32(min(uint64(request.First)+uint64(request.Count), history.MaxSegmentIndex+1))
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.activateLocked(attached)
 	if end <= request.First || attached.state != attachmentAccepted || len(attached.queries) >= maxPendingQueries {
 		return
 	}

@@ -33,6 +33,7 @@ func compareWaiters(a, b *waiter) int {
 type waitingQueue struct {
 	waiters  []*waiter // oldest first
 	byStream map[string]*waiter
+	rate     float64 // of all waiters
 }
 
 // hasCapacity reports whether freeRate suffices for candidate and every older waiter.
@@ -58,6 +59,7 @@ func (q *waitingQueue) add(added *waiter, now time.Time) time.Duration {
 		q.byStream = map[string]*waiter{}
 	}
 	q.waiters, q.byStream[added.stream] = slices.Insert(q.waiters, position, added), added
+	q.rate += added.rate
 	if len(q.waiters) > maxWaiterCount {
 		q.remove(q.waiters[maxWaiterCount].stream)
 	}
@@ -69,6 +71,7 @@ func (q *waitingQueue) remove(stream string) {
 		position, _ := slices.BinarySearchFunc(q.waiters, removed, compareWaiters)
 		q.waiters = slices.Delete(q.waiters, position, position+1)
 		delete(q.byStream, stream)
+		q.rate -= removed.rate
 	}
 }
 
@@ -78,6 +81,7 @@ func (q *waitingQueue) expire(now time.Time) {
 		isExpired := now.After(w.expiresAt)
 		if isExpired {
 			delete(q.byStream, w.stream)
+			q.rate -= w.rate
 		}
 		return isExpired
 	})

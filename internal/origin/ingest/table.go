@@ -22,7 +22,7 @@ const (
 type streamState struct {
 	name string
 	id   store.StreamID
-	live *live.Stream // nil before the first status
+	live *live.Stream // nil before the first open is decided
 
 	isLoaded      bool
 	opening       []*attachment    // their Open waits for isLoaded
@@ -35,6 +35,21 @@ type streamState struct {
 	rate        float64       // reserved while the state is on air
 	changedAt   time.Time     // of State, or of the latest refusal
 	attachments []*attachment // several while a broadcaster moves between gateways
+
+	standby   []*attachment // of later epochs, each until its first chunk
+	fullRate  float64       // of the broadcaster's whole ladder, or 0; see wire.LadderTerms
+	offeredAt time.Time     // of the latest upgrade offer
+}
+
+// getReservedRate covers the epoch that is on air and any that may follow it.
+func (s *streamState) getReservedRate() (rate float64) {
+	if s.State.IsOnAir() {
+		rate = s.rate
+	}
+	for _, next := range s.standby {
+		rate = max(rate, next.rate)
+	}
+	return rate
 }
 
 func (s *streamState) recordStored(sequence segment.Sequence, digest uint64) {
@@ -59,6 +74,7 @@ type table struct {
 	reserved broadcastLoad // on air
 	attached broadcastLoad // in wire.StateLive
 	queue    waitingQueue
+	arrivals arrivalForecast
 	streams  []*streamState // in order of creation
 	byName   map[string]*streamState
 }
@@ -73,63 +89,77 @@ func (t *table) getStream(name string, now time.Time) *streamState {
 	return stream
 }
 
-// open attaches request unless the outcome says otherwise. A refusal changes only the queue. The result has no ID.
+// open attaches request, or puts it on standby, unless the outcome says otherwise. A refusal changes only the queue.
+// The result has no ID.
 func (t *table) open(request *attachment, now time.Time) wire.OpenResult {
-	stream, broadcast := request.stream, request.broadcast
+	stream := request.stream
 	if !stream.State.IsOnAir() {
 		stream.changedAt = now // so that a retry needs no index read
 	}
-	isSameEpoch := stream.Broadcast.Epoch == broadcast.Epoch
-	switch {
-	case broadcast.Epoch < stream.lowestEpoch:
-		return wire.OpenResult{Outcome: wire.OpenSuperseded, Message: describeFence(stream, broadcast.Epoch)}
-	case isSameEpoch && (stream.Broadcast.Format != broadcast.Format || !slices.Equal(stream.Broadcast.Renditions, broadcast.Renditions)):
-		return wire.OpenResult{Outcome: wire.OpenInvalid, Message: fmt.Sprintf("epoch %d of stream %q was opened with other renditions or another format", broadcast.Epoch, stream.name)}
+	refusal := checkEpoch(request)
+	if refusal == nil {
+		refusal = t.checkCapacity(request, now)
 	}
-	if refusal, isRefused := t.checkCapacity(request, now); isRefused {
-		return refusal
+	if refusal != nil {
+		return *refusal
 	}
 	t.queue.remove(stream.name)
-	if !isSameEpoch {
-		stream.lowestEpoch = broadcast.Epoch
-		t.fenceAttachments(stream)
+	if request.isEarly() {
 		t.updateLoads(stream, -1)
-		stream.Status, stream.rate = wire.Status{Broadcast: broadcast}, request.rate
+		request.state, stream.standby = attachmentStandby, append(stream.standby, request)
+		t.updateLoads(stream, 1)
+		return wire.OpenResult{Outcome: wire.OpenAccepted}
 	}
-	stream.attachments = append(stream.attachments, request)
-	t.setState(stream, wire.StateLive, now)
+	if !request.isResume && !stream.State.IsOnAir() {
+		t.arrivals.add(now, request)
+	}
+	t.attach(request, now)
 	return wire.OpenResult{Outcome: wire.OpenAccepted}
 }
 
-// checkCapacity returns why request must wait, and queues it.
-func (t *table) checkCapacity(request *attachment, now time.Time) (refusal wire.OpenResult, isRefused bool) {
-	stream := request.stream
-	refuse := func(limit wire.Limit, freeRate, neededRate float64, retryAfter time.Duration) (wire.OpenResult, bool) {
-		return wire.OpenResult{Outcome: wire.OpenFull, Limit: limit, RetryAfter: retryAfter, Message: describeShortage(limit, freeRate, neededRate, len(t.queue.waiters))}, true
-	}
+// isEarly reports whether a continues an epoch, and neither hall is known to have had a chunk of it.
+func (a *attachment) isEarly() bool {
+	return a.ladder.Continues != 0 && a.broadcast.Epoch > a.stream.lowestEpoch
+}
+
+// checkEpoch returns why request can never be attached, or nil.
+func checkEpoch(request *attachment) *wire.OpenResult {
+	stream, broadcast := request.stream, &request.broadcast
 	switch {
-	case request.isResume:
-	case stream.State.IsOnAir():
-		if increase := request.rate - stream.rate; increase > 0 {
-			freeRate, limit := t.capacity.getFreeRate(now, t.reserved, broadcastLoad{rate: increase}, takeoverShare)
-			if stream.State == wire.StateInterrupted { // its viewers have no video, which needs the link and not the disk
-				freeRate, limit = takeoverShare*t.capacity.ingressRate-t.reserved.rate, wire.LimitLink
-			}
-			if increase > freeRate {
-				return refuse(limit, freeRate, increase, minRetryHint)
-			}
-		}
-		message := checkHeadroom(stream.Status, &request.broadcast, request.headroom)
-		return wire.OpenResult{Outcome: wire.OpenFull, Limit: wire.LimitAudience, RetryAfter: minRetryHint, Message: message}, message != ""
-	case request.rate > ingestShare*t.capacity.ingressRate: // it can never fit, so it must not block the queue
-		return refuse(wire.LimitLink, ingestShare*t.capacity.ingressRate-t.reserved.rate, request.rate, maxRetryHint)
-	default:
-		candidate := &waiter{stream: stream.name, arrivedAt: request.arrivedAt, rate: request.rate}
-		if freeRate, limit := t.capacity.getFreeRate(now, t.reserved, broadcastLoad{1, request.rate}, ingestShare); !t.queue.hasCapacity(candidate, freeRate) {
-			return refuse(limit, freeRate, request.rate, t.queue.add(candidate, now))
-		}
+	case broadcast.Epoch < stream.lowestEpoch:
+		return &wire.OpenResult{Outcome: wire.OpenSuperseded, Message: describeFence(stream, broadcast.Epoch)}
+	case request.isEarly() && request.ladder.Continues < stream.lowestEpoch: // a change of ladder must not undo a takeover
+		return &wire.OpenResult{Outcome: wire.OpenSuperseded, Message: describeFence(stream, request.ladder.Continues)}
+	case stream.Broadcast.Epoch == broadcast.Epoch && (stream.Broadcast.Format != broadcast.Format || !slices.Equal(stream.Broadcast.Renditions, broadcast.Renditions)):
+		return &wire.OpenResult{Outcome: wire.OpenInvalid, Message: fmt.Sprintf("epoch %d of stream %q was opened with other renditions or another format", broadcast.Epoch, stream.name)}
 	}
-	return refusal, false
+	return nil
+}
+
+// attach puts request's epoch on air, and fences lower ones. checkEpoch must have passed.
+func (t *table) attach(request *attachment, now time.Time) {
+	stream := request.stream
+	t.removeStandby(request)
+	if stream.Broadcast.Epoch != request.broadcast.Epoch {
+		stream.lowestEpoch = request.broadcast.Epoch
+		t.fenceAttachments(stream)
+		t.updateLoads(stream, -1)
+		stream.Status, stream.rate, stream.fullRate = wire.Status{Broadcast: request.broadcast}, request.rate, request.fullRate
+		t.updateLoads(stream, 1)
+	}
+	request.state, stream.attachments = attachmentAccepted, append(stream.attachments, request)
+	t.setState(stream, wire.StateLive, now)
+}
+
+func (t *table) removeStandby(removed *attachment) (wasPresent bool) {
+	stream := removed.stream
+	position := slices.Index(stream.standby, removed)
+	if position >= 0 {
+		t.updateLoads(stream, -1)
+		stream.standby = slices.Delete(stream.standby, position, position+1)
+		t.updateLoads(stream, 1)
+	}
+	return position >= 0
 }
 
 // detach removes an attachment, and reports whether its broadcast has ended cleanly.
@@ -137,7 +167,9 @@ func (t *table) detach(detached *attachment, isEnded bool, now time.Time) (hasEn
 	stream := detached.stream
 	isDetached := func(other *attachment) bool { return other == detached }
 	stream.opening = slices.DeleteFunc(stream.opening, isDetached)
-	if !slices.Contains(stream.attachments, detached) {
+	if t.removeStandby(detached) {
+		isEnded = false
+	} else if !slices.Contains(stream.attachments, detached) {
 		return false
 	}
 	stream.attachments = slices.DeleteFunc(stream.attachments, isDetached)
@@ -145,7 +177,8 @@ func (t *table) detach(detached *attachment, isEnded bool, now time.Time) (hasEn
 	case isEnded && detached.isAdmitted:
 		t.setState(stream, wire.StateEnded, now)
 		return true
-	case len(stream.attachments) > 0 || stream.State != wire.StateLive:
+	// A broadcaster may close its previous epoch before the first chunk of the next has arrived.
+	case len(stream.attachments)+len(stream.standby) > 0 || stream.State != wire.StateLive:
 	case isEnded:
 		// The other hall refused it. The same epoch may be opened again.
 		t.setState(stream, wire.StateExpired, now)
@@ -183,7 +216,7 @@ func (t *table) expire(now time.Time) {
 		switch elapsed := now.Sub(stream.changedAt); {
 		case stream.State == wire.StateInterrupted && elapsed >= gracePeriod:
 			t.setState(stream, wire.StateExpired, now)
-		case !stream.State.IsOnAir() && stream.isLoaded && len(stream.attachments)+stream.unsyncedCount == 0 && elapsed >= lingerPeriod:
+		case !stream.State.IsOnAir() && stream.isLoaded && len(stream.attachments)+len(stream.standby)+stream.unsyncedCount == 0 && elapsed >= lingerPeriod:
 			delete(t.byName, stream.name)
 			t.listener.release(stream)
 			return true
@@ -195,6 +228,12 @@ func (t *table) expire(now time.Time) {
 func (t *table) fenceAttachments(stream *streamState) {
 	attachments := stream.attachments
 	stream.attachments = nil
+	for _, next := range slices.Clone(stream.standby) {
+		if refusal := checkEpoch(next); refusal != nil {
+			t.removeStandby(next)
+			t.listener.fence(next, refusal.Message)
+		}
+	}
 	for _, fenced := range attachments {
 		t.listener.fence(fenced, describeFence(stream, fenced.broadcast.Epoch))
 	}
@@ -210,15 +249,13 @@ func (t *table) setState(stream *streamState, next wire.StreamState, now time.Ti
 	t.listener.setStatus(stream)
 }
 
+// updateLoads adds stream to the totals, or with sign -1 removes it.
 func (t *table) updateLoads(stream *streamState, sign int) {
-	add := func(load *broadcastLoad) {
-		load.count, load.rate = load.count+sign, load.rate+float64(sign)*stream.rate
-	}
-	if stream.State.IsOnAir() {
-		add(&t.reserved)
+	if t.reserved.rate += float64(sign) * stream.getReservedRate(); stream.State.IsOnAir() {
+		t.reserved.count += sign
 	}
 	if stream.State == wire.StateLive {
-		add(&t.attached)
+		t.attached.count, t.attached.rate = t.attached.count+sign, t.attached.rate+float64(sign)*stream.rate
 	}
 }
 

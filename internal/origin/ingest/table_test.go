@@ -141,12 +141,17 @@ func TestTakeoverMustFitItsGrantsHeadroom(t *testing.T) {
 		isInterrupted bool
 		expected      wire.OpenOutcome
 	}{
-		"no audience":             {newBroadcast(2, "low", 900, 9000), auth.Headroom{}, false, wire.OpenAccepted},
-		"same bitrates":           {newBroadcast(2, "low", 100, 900), auth.Headroom{ViewerBitrate: 1, FanOutPercent: 1}, false, wire.OpenAccepted},
-		"at both limits":          {newBroadcast(2, "low", 150, 950), auth.Headroom{ViewerBitrate: 50, FanOutPercent: 10}, false, wire.OpenAccepted},
-		"low exceeds":             {newBroadcast(2, "low", 151, 800), auth.Headroom{ViewerBitrate: 50}, false, wire.OpenFull},
-		"high exceeds":            {newBroadcast(2, "low", 100, 951), auth.Headroom{ViewerBitrate: 50}, false, wire.OpenFull},
-		"low is gone":             {newBroadcast(2, "other", 100, 900), auth.Headroom{ViewerBitrate: 50}, false, wire.OpenFull},
+		"no audience":    {newBroadcast(2, "low", 900, 9000), auth.Headroom{}, false, wire.OpenAccepted},
+		"same bitrates":  {newBroadcast(2, "low", 100, 900), auth.Headroom{ViewerBitrate: 1, FanOutPercent: 1}, false, wire.OpenAccepted},
+		"at both limits": {newBroadcast(2, "low", 150, 950), auth.Headroom{ViewerBitrate: 50, FanOutPercent: 10}, false, wire.OpenAccepted},
+		"low exceeds":    {newBroadcast(2, "low", 151, 800), auth.Headroom{ViewerBitrate: 50}, false, wire.OpenFull},
+		"high exceeds":   {newBroadcast(2, "low", 100, 951), auth.Headroom{ViewerBitrate: 50}, false, wire.OpenFull},
+		"low is renamed": {newBroadcast(2, "other", 100, 900), auth.Headroom{ViewerBitrate: 50}, false, wire.OpenAccepted},
+		"low is gone":    {newBroadcast(2, "other", 151, 900), auth.Headroom{ViewerBitrate: 50}, false, wire.OpenFull},
+		"a rendition is added": {
+			segment.Broadcast{Epoch: 2, Renditions: append(newBroadcast(2, "low", 100, 900).Renditions, segment.Rendition{Name: "top", Bitrate: 9000})},
+			auth.Headroom{ViewerBitrate: 1, FanOutPercent: 1}, false, wire.OpenAccepted,
+		},
 		"reopen":                  {newBroadcast(2, "low", 200, 1800), auth.Headroom{ViewerBitrate: 1}, true, wire.OpenAccepted},
 		"reopen beyond a fan-out": {newBroadcast(2, "low", 200, 1800), auth.Headroom{FanOutPercent: 99}, true, wire.OpenFull},
 	} {

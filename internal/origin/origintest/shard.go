@@ -71,6 +71,9 @@ func (s *Shard) GetView() *topology.View {
 	return s.view
 }
 
+// GetAudiences implements origin.Directory.
+func (s *Shard) GetAudiences() map[string]int { return nil }
+
 // WatchChanges implements origin.Directory.
 func (s *Shard) WatchChanges() <-chan struct{} {
 	s.mutex.Lock()

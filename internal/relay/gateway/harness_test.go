@@ -114,6 +114,8 @@ func (d *testDirectory) WatchChanges() <-chan struct{} {
 	return d.cluster.changed
 }
 
+func (*testDirectory) GetAudiences() map[string]int { return nil }
+
 func (*testDirectory) RenewGrant(_ context.Context, grant string) (string, error) { return grant, nil }
 
 func (d *testDirectory) OpenBroadcast(_ context.Context, stream string, _ time.Time) (string, error) {

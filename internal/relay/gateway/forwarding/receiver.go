@@ -30,7 +30,6 @@ type receiver struct {
 
 	chunk     segment.Chunk
 	forwarded forwardedChunk
-	chunks    chunkLog
 }
 
 func newReceiver(s *Session, now time.Time) *receiver {
@@ -109,7 +108,7 @@ func (r *receiver) handleChunkLocked(frame wire.Frame, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	if err := r.chunks.checkChunk(chunk, encoded); err != nil {
+	if err := s.chunks.checkChunk(chunk, encoded); err != nil {
 		return err
 	}
 	r.forwarded = forwardedChunk{prefix: wire.ChunkPrefix{ID: s.id, Age: prefix.Age}, encoded: encoded, endsSegment: chunk.EndsSegment()}

@@ -190,6 +190,7 @@ func (e *Exchange) startAttachment(now time.Time, originGrant string) *Response 
 	s := &Session{
 		stream: request.Stream, grant: request.Grant, originGrant: originGrant, broadcast: request.Broadcast, cost: budget.ComputeGatewayCost(&request.Broadcast),
 		arrivedAt: e.receivedAt.Add(-e.waited), isAdmitted: e.isResume, hasNoAlternative: e.isResume && request.Handoff == "", wake: e.wake,
+		ladder: request.Ladder,
 	}
 	if request.Handoff == wire.HandoffUpstreamLost {
 		s.handoffs.movedAt = now
@@ -233,6 +234,9 @@ func (e *Exchange) finishAttachment(now time.Time) *Response {
 		return e.refuse(verdict.failure.Code, verdict.failure)
 	case verdict.retryAfter > 0:
 		g.finishSession(s, true)
+		if ladder := e.request.Ladder; ladder.AcceptLower || ladder.Continues != 0 { // it does not wait off air
+			return e.queue(verdict.err, g.addJitter(verdict.retryAfter), 0)
+		}
 		s.shard.fullAt.Store(&now)
 		return e.queueForOrigin(verdict.err, verdict.retryAfter)
 	case verdict.err != nil:

@@ -49,6 +49,7 @@ type Session struct {
 	grant       string
 	originGrant string // grant, or its renewal
 	broadcast   segment.Broadcast
+	ladder      wire.LadderTerms
 	cost        float64
 	arrivedAt   time.Time // of the first request, by the queue ticket
 	// hasNoAlternative: a resume that follows no handoff, which is never refused because a hall is unreachable.
@@ -57,15 +58,17 @@ type Session struct {
 	handoffs         handoffSchedule // owned by Shard.Tick
 	refreshAt        time.Time       // owned by Poll
 
-	mutex       sync.Mutex
-	isAdmitted  bool      // by the origins, on this connection or an earlier one
-	receiver    *receiver // nil until the connection is upgraded
-	halls       [hallCount]hallState
-	tracker     ackTracker
-	failure     *wire.Refusal // ends the session
-	closeReason CloseReason   // "" while the session runs
-	handoff     *wire.Handoff // not yet sent
-	handoffAt   time.Time
+	mutex           sync.Mutex
+	isAdmitted      bool      // by the origins, on this connection or an earlier one
+	receiver        *receiver // nil until the connection is upgraded
+	halls           [hallCount]hallState
+	tracker         ackTracker
+	chunks          chunkLog
+	failure         *wire.Refusal // ends the session
+	closeReason     CloseReason   // "" while the session runs
+	handoff         *wire.Handoff // not yet sent
+	handoffAt       time.Time
+	hasUpgradeOffer bool // not yet sent
 
 	receivedCount uint64
 	heardAt       time.Time
@@ -83,7 +86,7 @@ func (s *Session) setLink(hall int, conn Link) {
 func (s *Session) openLocked(hall int, conn Link) {
 	s.halls[hall] = hallState{conn: conn, isResume: s.isAdmitted}
 	if conn != nil {
-		conn.Send(wire.Open{ID: s.id, Grant: s.originGrant, Broadcast: s.broadcast, Resume: s.isAdmitted, ArrivedAt: s.arrivedAt})
+		conn.Send(wire.Open{ID: s.id, Grant: s.originGrant, Broadcast: s.broadcast, Resume: s.isAdmitted, ArrivedAt: s.arrivedAt, Ladder: s.ladder})
 	}
 }
 
@@ -111,7 +114,7 @@ func (s *Session) handleStoredLocked(_ time.Time, hall int, stored wire.Stored) 
 	if err != nil {
 		s.failLocked(&wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()})
 	} else if isAcked {
-		s.receiver.chunks.removeSegment(stored.Index)
+		s.chunks.removeSegment(stored.Index)
 		s.shard.gateway.metrics.acks.Inc()
 		s.wake()
 	}
@@ -119,16 +122,12 @@ func (s *Session) handleStoredLocked(_ time.Time, hall int, stored wire.Stored) 
 
 func (s *Session) handlePartDemandLocked(_ time.Time, hall int, demand wire.PartDemand) {
 	s.halls[hall].hasPartDemand = demand.IsActive
-	s.enableChunkLogLocked()
+	s.chunks.isEnabled = s.chunks.isEnabled || demand.IsActive
 }
 
-// enableChunkLogLocked starts the log once a hall asks for parts, which it may do before the session is admitted.
-func (s *Session) enableChunkLogLocked() {
-	for _, state := range s.halls {
-		if s.receiver != nil && state.hasPartDemand {
-			s.receiver.chunks.isEnabled = true
-		}
-	}
+func (s *Session) handleUpgradeOfferLocked(time.Time, int, wire.UpgradeOffer) {
+	s.hasUpgradeOffer = true
+	s.wake()
 }
 
 func (s *Session) handleMissingLocked(now time.Time, hall int, missing wire.Missing) {
@@ -210,7 +209,6 @@ func (s *Session) decideAdmission(now time.Time, elapsed time.Duration) admissio
 		return admissionVerdict{}
 	}
 	s.isAdmitted, s.heardAt, s.receiver = true, now, newReceiver(s, now)
-	s.enableChunkLogLocked()
 	return admissionVerdict{isAdmitted: true}
 }
 
@@ -231,6 +229,9 @@ func (s *Session) Poll(now time.Time, buffer []byte) Output {
 	}
 	s.mutex.Lock()
 	buffer = s.takeStatusLocked(now).AppendFrame(buffer)
+	if s.hasUpgradeOffer {
+		buffer, s.hasUpgradeOffer = wire.AppendFrameHeader(buffer, wire.TypeIngestUpgrade, 0), false
+	}
 	handoff, failure, isTimedOut := s.handoff, s.failure, now.Sub(s.heardAt) > wire.IngestIdleTimeout
 	if s.handoff = nil; isTimedOut && failure == nil {
 		s.closeReason = cmp.Or(s.closeReason, closeIdleTimeout)

@@ -49,6 +49,9 @@ func (e *Exchange) authenticate() (tokenIssuedAt time.Time, err error) {
 		}
 		request.Broadcast.Epoch, e.hasHeadroom = grant.Epoch, grant.Headroom != auth.Headroom{}
 	}
+	if request.Grant != "" && request.Ladder.Continues >= request.Broadcast.Epoch {
+		return time.Time{}, fmt.Errorf("the grant has epoch %d, and cannot continue epoch %d", request.Broadcast.Epoch, request.Ladder.Continues)
+	}
 	request.Handoff = ""
 	if ticket, err := keys.VerifyTicket(request.Ticket, getQueueSubject(request.Stream), e.receivedAt); err == nil && ticket.Kind == auth.TicketQueue {
 		e.waited, e.early = ticket.GetQueueTimes(e.receivedAt)

@@ -1,0 +1,85 @@
+package publishing
+
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/clientcore/race"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// ShowObserver receives a Show's events. Its methods must not call the Show. Those that Observer has too mean the
+// same, and concern the connection of the epoch that is on air.
+type ShowObserver interface {
+	OnConnect(relay, cause string)
+	OnDisconnect(relay string, cause error)
+	OnWait(delay time.Duration, outcome race.Outcome)
+	OnHandoffDeclined(relay string, reason wire.HandoffReason, outcome race.Outcome)
+	OnAck(relay string, epoch uint32, indexes wire.IndexRanges)
+	OnLoss(relay string, epoch uint32, indexes wire.IndexRanges)
+	OnFinish(relay string, refusal *wire.Refusal)
+
+	// OnLadderReady reports that the cluster has reserved the ladder of PrepareLadder.
+	OnLadderReady()
+	// OnLadderLost reports that the cluster has refused or ended that reservation for good.
+	OnLadderLost(refusal *wire.Refusal)
+	// OnLadderChange reports that epoch has gone on air through relay. The previous epoch's connection is closed.
+	OnLadderChange(relay string, epoch uint32, renditions []segment.Rendition)
+}
+
+// epoch is one Machine of a Show, and its Observer.
+type epoch struct {
+	*Machine
+	show *Show
+
+	// isRefused: it was refused for capacity, and the show has an alternative to waiting.
+	isRefused     bool
+	refusingRelay string
+	refusal       *wire.Refusal // of OnFinish
+}
+
+func (e *epoch) getRenditions() []segment.Rendition { return e.config.Request.Broadcast.Renditions }
+
+func (e *epoch) isOnAir() bool {
+	return e == e.show.previous || e == e.show.current && e.show.previous == nil
+}
+
+func (e *epoch) OnConnect(relay, cause string) {
+	if e.isOnAir() {
+		e.show.observer.OnConnect(relay, cause)
+	} else if e == e.show.next && cause == CauseOpen && !e.show.isUpgrade {
+		e.show.observer.OnLadderReady()
+	}
+}
+
+func (e *epoch) OnDisconnect(relay string, cause error) {
+	if e.isOnAir() {
+		e.show.observer.OnDisconnect(relay, cause)
+	}
+}
+
+func (e *epoch) OnWait(delay time.Duration, outcome race.Outcome) {
+	isQueued := outcome.Refusal != nil && outcome.Refusal.Code == wire.CodeQueued
+	switch {
+	case e.state == stateOpening && (isQueued && e.config.Request.Ladder.AcceptLower || e == e.show.next && e.show.isUpgrade):
+		e.isRefused, e.refusingRelay = true, outcome.Relay
+	case e.isOnAir():
+		e.show.observer.OnWait(delay, outcome)
+	}
+}
+
+func (e *epoch) OnHandoffDeclined(relay string, reason wire.HandoffReason, outcome race.Outcome) {
+	if e.isOnAir() {
+		e.show.observer.OnHandoffDeclined(relay, reason, outcome)
+	}
+}
+
+func (e *epoch) OnAck(relay string, indexes wire.IndexRanges) {
+	e.show.observer.OnAck(relay, e.GetEpoch(), indexes)
+}
+
+func (e *epoch) OnLoss(relay string, indexes wire.IndexRanges) {
+	e.show.observer.OnLoss(relay, e.GetEpoch(), indexes)
+}
+
+func (e *epoch) OnFinish(_ string, refusal *wire.Refusal) { e.refusal = refusal }

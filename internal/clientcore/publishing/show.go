@@ -1,0 +1,293 @@
+package publishing
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/clientcore/race"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// A new epoch's first chunk fences the previous one, so it waits for that one's last acknowledgement.
+const (
+	// storedHandoverTimeout applies once a hall has every segment, from which repair copies them to the other.
+	storedHandoverTimeout = 500 * time.Millisecond
+	// handoverTimeout allows for a resume, and leaves the first segment time to reach its viewers.
+	handoverTimeout = 2500 * time.Millisecond
+	// maxUpgradeUnacked: with more unacknowledged segments a hall is behind, and an upgrade waits.
+	maxUpgradeUnacked = 1
+)
+
+// ErrNoLadder is returned by a switch to a ladder that is not prepared.
+var ErrNoLadder = errors.New("no ladder is prepared, or its reservation has ended")
+
+// Show is one broadcaster's consecutive epochs, each a Machine. Its ladder changes between two segments, with
+// the next epoch attached beforehand. Its methods are those of Machine. It is not safe for concurrent use.
+type Show struct {
+	config   Config // Request.Broadcast has the renditions of the chunks that Write takes
+	driver   Driver
+	observer ShowObserver
+	random   rand.PCG
+
+	current  *epoch // takes the chunks
+	previous *epoch // waits for its last acknowledgements; current sends no chunk meanwhile
+	next     *epoch // is being attached, or waits for the switch
+	// isUpgrade: next has the whole of config's ladder, and Write switches to it by itself.
+	isUpgrade  bool
+	switchedAt time.Duration
+
+	announcesKeyframes bool // some chunk had BeforeKeyframe
+	isTokenRefused     bool // so no further grant can be had
+	isFinished         bool
+}
+
+// NewShow returns a show that makes its first attempt in the first Advance. If config.Request.Ladder.AcceptLower is set and the
+// cluster is short of capacity, it sends only the lowest rendition until the cluster offers an upgrade.
+func NewShow(config Config, driver Driver, observer ShowObserver) *Show {
+	s := &Show{config: config, driver: driver, observer: observer}
+	s.random.Seed(config.Seed, 1)
+	renditions := config.Request.Broadcast.Renditions
+	s.current = s.newEpoch(renditions, wire.LadderTerms{AcceptLower: config.Request.Ladder.AcceptLower && len(renditions) > 1}, "")
+	return s
+}
+
+// newEpoch tries preferredRelay first, unless it is "".
+func (s *Show) newEpoch(renditions []segment.Rendition, terms wire.LadderTerms, preferredRelay string) *epoch {
+	config := s.config
+	config.Request.Broadcast.Renditions, config.Request.Ladder, config.Seed = renditions, terms, s.random.Uint64()
+	e := &epoch{show: s}
+	if e.Machine = NewMachine(config, s.driver, e); preferredRelay != "" {
+		e.race.ScheduleRound(0, []string{preferredRelay}, config.Entries)
+	}
+	return e
+}
+
+// GetEpoch returns the epoch of the next chunk, or 0.
+func (s *Show) GetEpoch() uint32 { return s.current.GetEpoch() }
+
+// GetRenditions returns those that the next chunk is sent in: all that Write takes, or the lowest.
+func (s *Show) GetRenditions() []segment.Rendition { return s.current.getRenditions() }
+
+// GetRelay is Machine.GetRelay.
+func (s *Show) GetRelay() string { return s.current.GetRelay() }
+
+// GetPosition is Machine.GetPosition.
+func (s *Show) GetPosition() (segment.Sequence, time.Time) { return s.current.GetPosition() }
+
+// CountUnacked is Machine.CountUnacked.
+func (s *Show) CountUnacked() int {
+	if s.previous != nil {
+		return s.previous.CountUnacked() + s.current.CountUnacked()
+	}
+	return s.current.CountUnacked()
+}
+
+func (s *Show) listEpochs(yield func(*epoch) bool) {
+	for _, e := range [...]*epoch{s.previous, s.current, s.next} {
+		if e != nil && !yield(e) {
+			return
+		}
+	}
+}
+
+// GetDeadline is Machine.GetDeadline.
+func (s *Show) GetDeadline() time.Duration {
+	deadline := s.getHandoverDeadline()
+	for e := range s.listEpochs {
+		deadline = min(deadline, e.GetDeadline())
+	}
+	return deadline
+}
+
+// getHandoverDeadline returns when current may send, or race.Never if it does already or has nothing to send.
+func (s *Show) getHandoverDeadline() time.Duration {
+	switch previous := s.previous; {
+	case previous == nil || len(s.current.buffer.segments) == 0:
+		return race.Never
+	case previous.CountUnacked() == 0 || previous.state == stateFinished:
+		return s.switchedAt
+	case !slices.ContainsFunc(previous.buffer.segments, func(buffered bufferedSegment) bool { return !buffered.isSkipped }):
+		return s.switchedAt + storedHandoverTimeout
+	}
+	return s.switchedAt + handoverTimeout
+}
+
+// Advance is Machine.Advance.
+func (s *Show) Advance(now time.Duration) {
+	for e := range s.listEpochs {
+		e.Advance(now)
+	}
+	s.applyTransitions(now)
+}
+
+// HandleFrame is Machine.HandleFrame.
+func (s *Show) HandleFrame(now time.Duration, connection *Connection, frame wire.Frame) {
+	if frame.Type == wire.TypeIngestUpgrade && connection == s.current.current && !connection.isClosed {
+		s.startUpgrade()
+	}
+	connection.machine.HandleFrame(now, connection, frame)
+	s.applyTransitions(now)
+}
+
+// HandleResponse is Machine.HandleResponse.
+func (s *Show) HandleResponse(now time.Duration, connection *Connection, response race.Response) {
+	connection.machine.HandleResponse(now, connection, response)
+	s.applyTransitions(now)
+}
+
+// HandleFailure is Machine.HandleFailure.
+func (s *Show) HandleFailure(now time.Duration, connection *Connection, cause error) {
+	connection.machine.HandleFailure(now, connection, cause)
+	s.applyTransitions(now)
+}
+
+// AppendOutput is Machine.AppendOutput.
+func (s *Show) AppendOutput(now time.Duration, connection *Connection, output []byte) []byte {
+	return connection.machine.AppendOutput(now, connection, output)
+}
+
+// applyTransitions acts on what the machines have reported, since their observers must not call them.
+func (s *Show) applyTransitions(now time.Duration) {
+	if s.isFinished {
+		return
+	}
+	if now >= s.getHandoverDeadline() {
+		s.finishHandover()
+	}
+	switch current := s.current; {
+	case current.state == stateFinished:
+		s.Stop()
+		s.observer.OnFinish(current.GetRelay(), current.refusal)
+		return
+	case current.isRefused:
+		// A hall that accepted has stored the epoch's renditions, so fewer need another grant.
+		current.Stop()
+		ladder := s.config.Request.Broadcast
+		s.current = s.newEpoch(ladder.Renditions[:1], wire.LadderTerms{FullBitrate: ladder.SumBitrates()}, current.refusingRelay)
+	}
+	if next := s.next; next != nil && (next.state == stateFinished || next.isRefused) {
+		s.isTokenRefused = next.refusal != nil && next.refusal.Code == wire.CodeUnauthorized
+		if s.CancelLadder(); !s.isUpgrade {
+			s.observer.OnLadderLost(next.refusal)
+		}
+	}
+}
+
+func (s *Show) finishHandover() {
+	previous := s.previous
+	s.previous, s.current.isHeld = nil, false
+	previous.Stop()
+	var lost wire.IndexRanges
+	for _, buffered := range previous.buffer.segments {
+		lost.Add(buffered.index)
+	}
+	if len(lost) > 0 {
+		previous.OnLoss(previous.GetRelay(), lost)
+	}
+	s.current.requestOutput()
+	s.observer.OnLadderChange(s.current.GetRelay(), s.current.GetEpoch(), s.GetRenditions())
+}
+
+func (s *Show) startUpgrade() {
+	ladder := s.config.Request.Broadcast.Renditions
+	if s.next == nil && len(s.GetRenditions()) < len(ladder) && !s.isTokenRefused && !s.current.isEnding && s.CountUnacked() <= maxUpgradeUnacked {
+		s.PrepareLadder(ladder)
+		s.isUpgrade = true
+	}
+}
+
+// PrepareLadder attaches an epoch with renditions beside the open one, in place of any that was prepared
+// earlier. It retries until ShowObserver.OnLadderReady or OnLadderLost, or until CancelLadder.
+func (s *Show) PrepareLadder(renditions []segment.Rendition) {
+	if s.CancelLadder(); !s.isFinished {
+		s.next, s.isUpgrade = s.newEpoch(renditions, wire.LadderTerms{Continues: s.GetEpoch()}, s.GetRelay()), false
+	}
+}
+
+// CancelLadder releases the prepared ladder, if there is one.
+func (s *Show) CancelLadder() {
+	if s.next != nil {
+		s.next.Stop()
+		s.next = nil
+	}
+}
+
+// SwitchLadder makes Write take chunks of the prepared ladder, and emits no event. An incomplete segment is ended as it is.
+func (s *Show) SwitchLadder(now time.Duration) error {
+	switch {
+	case s.next == nil || s.isUpgrade || s.next.current == nil:
+		return ErrNoLadder
+	case s.previous != nil:
+		return errors.New("the previous change of ladder is still in progress")
+	}
+	if err := s.current.endSegment(now); err != nil {
+		return err
+	}
+	s.switchEpoch(now)
+	s.config.Request.Broadcast.Renditions = s.GetRenditions()
+	return nil
+}
+
+func (s *Show) switchEpoch(now time.Duration) {
+	s.previous, s.current, s.next, s.switchedAt = s.current, s.next, nil, now
+	s.current.anchor.CaptureTime, s.current.isHeld = s.previous.anchor.CaptureTime, true
+}
+
+// upgradeIfReady is called where the next chunk starts with a keyframe.
+func (s *Show) upgradeIfReady(now time.Duration) {
+	if s.next != nil && s.isUpgrade && s.next.state == stateAttached && s.current.offset == 0 && s.CountUnacked() <= maxUpgradeUnacked {
+		s.switchEpoch(now)
+	}
+}
+
+// Write is Machine.Write. chunk has a part for every rendition, whether or not it is sent. An upgrade takes effect after a
+// chunk with BeforeKeyframe, so that GetPosition is exact; for a source that never sets that, before one with Keyframe.
+func (s *Show) Write(now, captureEnd time.Duration, chunk segment.Chunk) error {
+	if chunk.Keyframe && !s.announcesKeyframes && !chunk.BeforeKeyframe {
+		s.upgradeIfReady(now)
+	}
+	if count := len(s.config.Request.Broadcast.Renditions); len(chunk.Parts) != count {
+		return fmt.Errorf("chunk has %d parts, expected one for each of %d renditions", len(chunk.Parts), count)
+	}
+	chunk.Parts = chunk.Parts[:len(s.GetRenditions())]
+	err := s.current.Write(captureEnd, chunk)
+	if err == nil && chunk.BeforeKeyframe {
+		if s.announcesKeyframes = true; !chunk.Last {
+			s.upgradeIfReady(now)
+		}
+	}
+	return err
+}
+
+// RestartTimeline is Machine.RestartTimeline.
+func (s *Show) RestartTimeline(now time.Duration, captureTime time.Time) error {
+	return s.current.RestartTimeline(now, captureTime)
+}
+
+// End is Machine.End.
+func (s *Show) End(now time.Duration) {
+	if s.isFinished {
+		return
+	}
+	s.CancelLadder()
+	if s.previous != nil && len(s.current.buffer.segments) == 0 { // an epoch without a chunk cannot end the show
+		s.current.Stop()
+		s.current, s.previous = s.previous, nil
+	} else if s.previous != nil {
+		s.finishHandover()
+	}
+	s.current.End()
+	s.applyTransitions(now)
+}
+
+// Stop is Machine.Stop.
+func (s *Show) Stop() {
+	for e := range s.listEpochs {
+		e.Stop()
+	}
+	s.previous, s.next, s.isFinished = nil, nil, true
+}
