@@ -22,7 +22,7 @@ const (
 	warmUpTime          = 2 * time.Second
 )
 
-// delivery is one verified segment.
+// delivery is one verified segment or part.
 type delivery struct {
 	viewer              *viewer
 	endedAt, receivedAt time.Time

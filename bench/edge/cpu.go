@@ -71,10 +71,14 @@ func measureCPU(a *audience, viewerCount int, duration time.Duration) (microseco
 		return 0, "", err
 	}
 	observed, err := a.observeSteadyState(duration)
-	if dueCount := float64(viewerCount) * observed.elapsed.Seconds(); err == nil && float64(len(observed.deliveries)) < minDeliveredShare*dueCount {
-		err = fmt.Errorf("%d of %.0f segments arrived: the cores are overloaded", len(observed.deliveries), dueCount)
+	viewerSeconds := float64(len(observed.deliveries))
+	if a.server.hasParts {
+		viewerSeconds *= a.testbed.partDuration.Seconds()
 	}
-	return observed.cpuTime.Seconds() * 1e6 / float64(len(observed.deliveries)), observed.formatDelays(), err
+	if dueSeconds := float64(viewerCount) * observed.elapsed.Seconds(); err == nil && viewerSeconds < minDeliveredShare*dueSeconds {
+		err = fmt.Errorf("%.0f of %.0f viewer-seconds arrived: the cores are overloaded", viewerSeconds, dueSeconds)
+	}
+	return observed.cpuTime.Seconds() * 1e6 / viewerSeconds, observed.formatDelays(), err
 }
 
 // newZipfAssignment gives stream N a share of the viewers that is proportional to 1/(N+1).

@@ -25,29 +25,30 @@ type options struct {
 	viewerCount, streamCount int
 	runCount, mtu            int
 	firstCore, coreCount     int
-	duration                 time.Duration
+	duration, partDuration   time.Duration
 	joinRates                string
 	transport, server        string
 	staticFiles, hls         bool
 }
 
 var modes = map[string]func(context.Context, *testbed) error{
-	"cpu": compareCPU, "memory": measureMemory, "joins": measureJoins, "delay": measureDelay, "overload": compareOverload, "storm": measureStorm,
+	"cpu": compareCPU, "parts": compareParts, "memory": measureMemory, "joins": measureJoins, "delay": measureDelay, "overload": compareOverload, "storm": measureStorm,
 }
 
 func main() {
 	var o options
-	mode := flag.String("mode", "cpu", "cpu, memory, joins, delay, overload or storm")
+	mode := flag.String("mode", "cpu", "cpu, parts, memory, joins, delay, overload or storm")
 	flag.StringVar(&o.executable, "binary", "bin/vokalo", "the vokalo binary")
 	flag.IntVar(&o.segmentSize, "size", 0, "bytes per one-second segment (default: by mode)")
 	flag.IntVar(&o.viewerCount, "viewers", 0, "number of viewers (default: by mode)")
 	flag.DurationVar(&o.duration, "duration", 0, "length of one measurement (default: by mode)")
-	flag.IntVar(&o.streamCount, "streams", 1, "cpu: number of streams, with Zipf-distributed audiences")
+	flag.DurationVar(&o.partDuration, "part", 200*time.Millisecond, "length of the broadcasters' chunks; it must divide a second")
+	flag.IntVar(&o.streamCount, "streams", 1, "cpu and parts: number of streams, with Zipf-distributed audiences")
 	flag.IntVar(&o.runCount, "runs", 3, "runs of each case")
 	flag.IntVar(&o.mtu, "mtu", 65536, "MTU of the loopback device")
 	flag.IntVar(&o.coreCount, "cores", 8, "cores to use: 2 for the server and the rest for clients and upstream nodes")
 	flag.IntVar(&o.firstCore, "first-core", 0, "index of the first of those cores")
-	flag.StringVar(&o.transport, "transport", "both", "cpu and memory: plain, tls or both")
+	flag.StringVar(&o.transport, "transport", "both", "cpu, parts and memory: plain, tls or both")
 	flag.StringVar(&o.server, "server", "both", "cpu: vokalo, nginx or both")
 	flag.BoolVar(&o.staticFiles, "static", false, "cpu: nginx serves files that are written for it, and does not proxy")
 	flag.BoolVar(&o.hls, "hls", false, "cpu and overload: the relay's viewers use HLS too")
@@ -57,11 +58,13 @@ func main() {
 	var err error
 	switch {
 	case modes[*mode] == nil:
-		err = fmt.Errorf("-mode is %q, expected cpu, memory, joins, delay, overload or storm", *mode)
+		err = fmt.Errorf("-mode is %q, expected cpu, parts, memory, joins, delay, overload or storm", *mode)
 	case o.coreCount <= serverCoreCount || o.firstCore < 0 || o.firstCore+o.coreCount > runtime.NumCPU():
 		err = fmt.Errorf("-cores is %d from %d, expected at least %d of this machine's %d", o.coreCount, o.firstCore, serverCoreCount+1, runtime.NumCPU())
 	case o.runCount < 1 || o.streamCount < 1 || len(o.listTransports()) == 0:
 		err = errors.New("-runs and -streams must be positive, and -transport must be plain, tls or both")
+	case o.partDuration <= 0 || time.Second%o.partDuration != 0:
+		err = fmt.Errorf("-part is %v, expected a divisor of 1s", o.partDuration)
 	case network.IsIsolated():
 		err = runMode(modes[*mode], o)
 	default:

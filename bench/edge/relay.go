@@ -99,7 +99,9 @@ func (t *testbed) startRelay(ctx context.Context, s setup) (_ *server, err error
 	}
 	edge := &server{setup: s, watch: watchPush}
 	firstSegmentDelay := 1200 * time.Millisecond
-	if t.hls {
+	if s.hasParts {
+		edge.watch = watchParts
+	} else if t.hls {
 		edge.watch, firstSegmentDelay = watchHLS, firstSegmentDelay+firstPlaylistDelay
 	}
 	local, err := cluster.New(cluster.Options{
@@ -164,7 +166,7 @@ func (t *testbed) startPublishers(ctx context.Context, local *cluster.Cluster, s
 			if err == nil && t.hls {
 				go writeFragmentedMP4(publishers[index], index, size)
 			} else if err == nil {
-				go publishers[index].WriteSynthetic(context.Background(), nil) // until Abort
+				go publishers[index].WriteSyntheticShape(context.Background(), client.SyntheticShape{ChunkDuration: t.partDuration}, nil) // until Abort
 			}
 			return err
 		})

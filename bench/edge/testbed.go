@@ -45,7 +45,8 @@ type testbed struct {
 
 // setup describes the server of one run.
 type setup struct {
-	secure bool
+	hasParts bool // the viewers request parts
+	secure   bool
 	// certificate, if set, replaces the testbed's.
 	certificate config.TLS
 	// hasPeer adds a second edge, and leaves one central relay.

@@ -53,17 +53,26 @@ func readResponse(reader *bufio.Reader) (*http.Response, error) {
 	return response, nil
 }
 
-// watchPush speaks the viewer protocol.
-func watchPush(v *viewer) error {
-	request := wire.WatchRequest{Stream: formatStream(v.streamIndex), Pinned: true}
+// requestStream returns the records of the viewer protocol.
+func (v *viewer) requestStream() (*bufio.Reader, error) {
+	request := wire.WatchRequest{Stream: formatStream(v.streamIndex), Pinned: true, Parts: v.audience.server.hasParts}
 	if _, err := fmt.Fprintf(v.conn, "GET %s HTTP/1.1\r\nHost: %s\r\nAccept: */*\r\n\r\n", request.FormatTarget(), serverName); err != nil {
-		return err
+		return nil, err
 	}
 	reader := bufio.NewReaderSize(v.conn, 512)
 	if _, err := readResponse(reader); err != nil {
-		return err
+		return nil, err
 	}
 	v.markAdmitted()
+	return reader, nil
+}
+
+// watchPush reads whole segments.
+func watchPush(v *viewer) error {
+	reader, err := v.requestStream()
+	if err != nil {
+		return err
+	}
 	var cursor segment.Sequence
 	var header [wire.SegmentOverhead]byte
 	for !v.stalled.Load() {
@@ -105,11 +114,16 @@ func (v *viewer) readPayload(reader io.Reader, sequence segment.Sequence, size i
 	if expected := v.audience.server.segmentSizes[v.streamIndex]; size != expected {
 		return fmt.Errorf("segment %v has %d bytes, expected %d", sequence, size, expected)
 	}
+	return v.readBytes(reader, sequence, 0, size, endedAt)
+}
+
+// readBytes verifies a segment's bytes from offset to end, and records their delivery.
+func (v *viewer) readBytes(reader io.Reader, sequence segment.Sequence, offset, end int, endedAt time.Time) error {
 	buffer := payloadBuffers.Get().(*[256 << 10]byte)
 	defer payloadBuffers.Put(buffer)
 	key := newPayloadKey(v.streamIndex, sequence)
-	for offset := 0; offset < size; {
-		count, err := io.ReadFull(reader, buffer[:min(len(buffer), size-offset)])
+	for offset < end {
+		count, err := io.ReadFull(reader, buffer[:min(len(buffer), end-offset)])
 		if err != nil {
 			return err
 		}

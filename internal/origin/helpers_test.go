@@ -191,6 +191,8 @@ func decodeMessage(frame wire.Frame) (message any) {
 		message, err = wire.ParseStreamStatus(frame)
 	case wire.TypeDelivery:
 		message, err = wire.ParseDelivery(frame)
+	case wire.TypePartDemand:
+		message, err = wire.ParsePartDemand(frame)
 	case wire.TypeRejection:
 		message, err = wire.ParseRejection(frame)
 	}
