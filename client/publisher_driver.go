@@ -64,6 +64,7 @@ func (d publisherDriver) dialRelay(ctx context.Context, request *http.Request) (
 	if d.options.TLSConfig != nil {
 		config = d.options.TLSConfig.Clone()
 	}
+	config.NextProtos = []string{"http/1.1"} // only it has Upgrade
 	if config.ServerName == "" {
 		config.ServerName = request.URL.Hostname()
 	}

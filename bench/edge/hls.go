@@ -21,8 +21,7 @@ import (
 const (
 	// firstPlaylistDelay is how long a new broadcast takes to fill a playlist.
 	firstPlaylistDelay = 3 * time.Second
-	// steeringInterval is the relay's TTL in segments. Other relays steer this one's viewers and
-	// it steers theirs, so each viewer sends its steering requests to the relay under test.
+	// steeringInterval is the relay's TTL in segments.
 	steeringInterval = 8
 )
 
@@ -41,17 +40,18 @@ func writeFragmentedMP4(publisher *client.Publisher, streamIndex, size int) {
 	}
 }
 
-// parseLastSegment returns the number and the end of capture of a playlist's last segment.
-func parseLastSegment(playlist string) (number uint64, endedAt time.Time, err error) {
+// parseLastSegment returns the URI, the number and the end of capture of a playlist's last segment. Segments last a second, and are numbered by their index.
+func parseLastSegment(playlist string) (uri string, number uint64, endedAt time.Time, err error) {
 	const dateTag = "#EXT-X-PROGRAM-DATE-TIME:"
 	lines := strings.Fields(playlist[max(strings.LastIndex(playlist, dateTag), 0):])
-	if len(lines) != 3 {
-		return 0, time.Time{}, fmt.Errorf("playlist does not end with a segment: %q", playlist)
+	if len(lines) < 3 {
+		return "", 0, time.Time{}, fmt.Errorf("playlist does not end with a segment: %q", playlist)
 	}
+	uri = lines[len(lines)-1]
 	if endedAt, err = time.Parse(time.RFC3339, strings.TrimPrefix(lines[0], dateTag)); err == nil {
-		number, err = strconv.ParseUint(strings.TrimSuffix(lines[2], ".m4s"), 10, 64)
+		number, err = strconv.ParseUint(strings.TrimSuffix(uri, ".m4s"), 10, 64)
 	}
-	return number, endedAt.Add(time.Second), err
+	return uri, uint64(segment.Sequence(number).Index()), endedAt.Add(time.Duration(len(lines)/2) * time.Second), err
 }
 
 // watchHLS joins a relay and plays with blocking reloads and content steering, as hls.js does, on one connection.
@@ -85,14 +85,16 @@ func watchHLS(v *viewer) error {
 		if text, err = fetchText("%s0/live.m3u8?_HLS_msn=%d", session, next); err != nil {
 			return err
 		}
-		number, endedAt, err := parseLastSegment(text)
+		uri, number, endedAt, err := parseLastSegment(text)
 		if err != nil {
 			return err
 		} else if number < next {
-			return fmt.Errorf("the reload for segment %d timed out", next)
+			continue // the reload timed out
+		} else if number > next && next > 0 {
+			return fmt.Errorf("the reload for segment %d returned segment %d", next, number)
 		}
 		next = number + 1
-		response, err := fetchFile("%s0/%d.m4s", session, number)
+		response, err := fetchFile("%s0/%s", session, uri)
 		if err == nil {
 			err = v.readPayload(response.Body, segment.Sequence(number), int(response.ContentLength), endedAt)
 		}

@@ -32,8 +32,9 @@ const (
 	statusSize        = 16
 	reportsPerSecond  = 1
 
-	// hlsRequestCost covers an HLS viewer's playlists, response heads and acknowledgements.
-	hlsRequestCost = 1400
+	// An HLS viewer's playlist, response heads and acknowledgements for one segment, and for one part.
+	hlsSegmentOverhead = 1100
+	hlsPartOverhead    = 2400
 )
 
 // AckCost is the wire size of a bare TCP acknowledgement.
@@ -60,7 +61,15 @@ func ComputeViewerCost(bitrate uint64, hasParts bool) float64 {
 }
 
 // ComputeHLSViewerCost returns the egress of an HLS viewer of a rendition with bitrate.
-func ComputeHLSViewerCost(bitrate uint64) float64 { return computeCost(bitrate, 1, 0) + hlsRequestCost }
+func ComputeHLSViewerCost(bitrate uint64, hasParts bool) float64 {
+	if hasParts {
+		return computeCost(bitrate, segment.NominalPartRate, hlsPartOverhead)
+	}
+	return computeCost(bitrate, 1, hlsSegmentOverhead)
+}
+
+// ComputeHLSPlaylistCost returns the egress of an HLS viewer's playlists alone. They name another relay or a CDN, which doubles their size.
+func ComputeHLSPlaylistCost(hasParts bool) float64 { return 1.5 * ComputeHLSViewerCost(0, hasParts) }
 
 // ComputeSubscriptionCost returns the egress of another relay's subscription to a rendition with bitrate.
 func ComputeSubscriptionCost(bitrate uint64, hasParts bool) float64 {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
@@ -24,6 +25,8 @@ type clientConn struct {
 	// These belong to the goroutine of the handshake, and are constant afterwards.
 	isHandshaking, isAnswered bool
 	released                  chan struct{} // to close at the end of the turn; nil without a turn
+
+	hasJoined atomic.Bool // an HTTP/2 stream has had no session
 
 	mutex      sync.Mutex // net/http reads in the background
 	isNew      bool       // connectionWireSize has not been charged

@@ -24,7 +24,7 @@ func (e droppedError) Error() string { return fmt.Sprintf("handshake dropped: %s
 func newHandshakeConfig(base *tls.Config, getTicketKeys func(period int64) [][32]byte) *tls.Config {
 	config := base.Clone()
 	if config.NextProtos == nil {
-		config.NextProtos = []string{"http/1.1"}
+		config.NextProtos = []string{"h2", "http/1.1"}
 	}
 	// The signature follows. After a HelloRetryRequest, the first turn is over.
 	config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {

@@ -32,7 +32,12 @@ func (s *PublicServer) wrapHandler(handler http.Handler) http.Handler {
 		w = &publicResponse{ResponseWriter: w, conn: c}
 		wasRefused, retryAt := c.beginRequest()
 		isResumePort := c.socket.port == ResumePort
-		hasSession := (wasRefused || isResumePort) && s.options.HasSession(r.RequestURI)
+		isMultiplexed := r.ProtoMajor > 1
+		hasSession := (wasRefused || isResumePort || isMultiplexed) && s.options.HasSession(r.RequestURI)
+		// Streams are concurrent, so a refusal cannot hold back the next. Only a connection's first join is paid for by its handshake.
+		if isMultiplexed {
+			wasRefused = !hasSession && c.hasJoined.Swap(true)
+		}
 		if isResumePort && !hasSession {
 			s.misuse.allowAddress(c.socket.peer, time.Since(s.misuse.start))
 			w.Header().Set("Location", s.options.EntryURL+r.URL.RequestURI())

@@ -19,6 +19,10 @@ const (
 	// writeTimeout covers a whole response. A handler that streams must hijack or extend its write deadline.
 	writeTimeout = 30 * time.Second
 	idleTimeout  = 30 * time.Second
+	// maxStreamCount is the least that RFC 9113 recommends.
+	maxStreamCount = 100
+	// An HTTP/2 peer that has sent nothing for pingTimeout is pinged, and closed after another. That frees the reservation of a viewer that vanished.
+	pingTimeout = 5 * time.Second
 )
 
 // Limits are the limits that differ between listeners. Both must be positive.
@@ -29,7 +33,7 @@ type Limits struct {
 	MaxRequestRate int
 }
 
-// Server is an HTTP/1.1 server. HTTP/2 is not offered, because its streams cannot be hijacked.
+// Server serves HTTP/1.1, and HTTP/2 on a TLS connection that has negotiated it. Only the former can be hijacked.
 type Server struct {
 	*http.Server
 	limiter *rateLimiter
@@ -57,5 +61,7 @@ func New(handler http.Handler, limits Limits, logger *slog.Logger) Server {
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug), Protocols: new(http.Protocols),
 	}
 	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount, SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, WriteByteTimeout: writeTimeout}
 	return Server{server, limiter, waiting}
 }

@@ -23,7 +23,7 @@ const (
 	keyframeJitter   = 100 * time.Millisecond
 	// minSegmentDuration is above the 250 ms within which hls.js takes a segment for buffered and skips it.
 	minSegmentDuration = 300 * time.Millisecond
-	// sequenceUnit is the least mean duration of segments; see ComputeFirstSequenceNumber.
+	// sequenceUnit is the least mean duration of segments, which bounds the request rate of HLS players.
 	sequenceUnit = time.Second / 2
 )
 

@@ -40,10 +40,10 @@ type Numbers struct {
 }
 
 // ComputeFirstSequenceNumber returns Numbers.Sequence for an input that connects at now. It counts
-// half seconds, the shortest segment, so that it is above every number of the stream's earlier inputs.
+// seconds, as an earlier input's segments and a playlist's filler about do, so that a playlist can continue with it.
 func ComputeFirstSequenceNumber(now time.Time) uint64 {
-	origin := time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC) // keeps numbers below 2^31 until 2059
-	return uint64(max(now.Sub(origin), 0) / (time.Second / 2))
+	origin := time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC) // keeps numbers below 2^31 until 2093
+	return uint64(max(now.Sub(origin), 0) / time.Second)
 }
 
 // SetDiscontinuityNumber overwrites Numbers.Discontinuity in the first part of a packaged segment.

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// steeringDescriptorShare of the descriptor limit may go to the kept connections of other relays' HLS viewers.
-	steeringDescriptorShare = 0.02
+	// spareDescriptorShare of the descriptor limit may go to HLS connections beyond those of the relay's sessions, such as a CDN's.
+	spareDescriptorShare = 0.02
 	// Replay gets what is unreserved below replayFillShare of the link, up to maxReplayShare.
 	replayFillShare = 0.85
 	maxReplayShare  = 0.25
@@ -24,10 +24,11 @@ const (
 func (r *relay) addPlaybackRoutes(mux *http.ServeMux, keys *auth.Keys, registerer prometheus.Registerer) {
 	r.hls = hls.NewServer(hls.Options{
 		Self: r.self, Keys: keys, Table: r.upstream.Table, Admit: r.edge.Admit, IsLost: r.upstream.IsLost,
-		Admission: r.admission, Limiter: r.limiter, GetView: r.directory.GetView,
-		SpareConnectionCount: int(steeringDescriptorShare * resource.GetDescriptorLimit()), Logger: r.logger, Registerer: registerer,
+		Admission: r.admission, Limiter: r.limiter, GetView: r.directory.GetView, Readopt: r.public.Readopt,
+		SpareConnectionCount: int(spareDescriptorShare * resource.GetDescriptorLimit()), Logger: r.logger, Registerer: registerer,
 	})
 	r.hls.AddRoutes(mux)
+	addHeadRoutes(mux, r.edge.CheckAccess)
 	replay.NewServer(replay.Options{
 		PublicURL: r.self.PublicURL, Keys: keys, GetView: r.directory.GetView,
 		Limiter: r.limiter, GetSpareRate: r.getReplayRate, Logger: r.logger,

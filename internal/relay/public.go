@@ -19,6 +19,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
+	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/resource"
 )
 
@@ -78,7 +79,7 @@ func (l publicListeners) close() {
 
 func (r *relay) newPublicServer(handler http.Handler, listeners publicListeners, settings config.Relay, keys *auth.Keys, registerer prometheus.Registerer) *httpserver.PublicServer {
 	return httpserver.NewPublic(httpserver.PublicOptions{
-		Handler: handler, Shortcut: r.edge.FindShortcut, EntryURL: settings.PublicURL,
+		Handler: answerPreflights(handler), Shortcut: r.edge.FindShortcut, EntryURL: settings.PublicURL,
 		HasSession: func(target string) bool { return hasSession(keys, target, time.Now()) },
 		TLS:        listeners.tls, GetTicketKeys: keys.DeriveTLSTicketKeys,
 		MaxRequestRate: cmp.Or(settings.MaxRequestRate, defaultMaxRequestRate),
@@ -86,16 +87,14 @@ func (r *relay) newPublicServer(handler http.Handler, listeners publicListeners,
 	})
 }
 
-// hasSession reports whether target has a valid ticket of an admitted client: in its ticket parameter, or as the path
-// element that follows hls/.
+// hasSession reports whether target has a valid ticket of an admitted client: in its ticket parameter, or in the path
+// of an HLS resource.
 func hasSession(keys *auth.Keys, target string, now time.Time) bool {
 	path, rawQuery, _ := strings.Cut(target, "?")
 	path, isStream := strings.CutPrefix(path, "/v1/streams/")
-	stream, path, _ := strings.Cut(path, "/")
-	encoded, isHLS := strings.CutPrefix(path, "hls/")
-	if isHLS {
-		encoded, _, _ = strings.Cut(encoded, "/")
-	} else {
+	stream, _, _ := strings.Cut(path, "/")
+	encoded := hls.FindTicket(target)
+	if encoded == "" {
 		query, _ := url.ParseQuery(rawQuery) // the handler refuses a malformed one
 		encoded = query.Get("ticket")
 	}

@@ -160,5 +160,5 @@ type absentHLS struct{}
 
 func (absentHLS) Tick(bool)                      {}
 func (absentHLS) Evict(rate float64) float64     { return rate }
-func (absentHLS) IsSteering() bool               { return false }
+func (absentHLS) HasSessions() bool              { return false }
 func (absentHLS) AddViewerCounts(map[string]int) {}

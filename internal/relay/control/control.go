@@ -29,7 +29,7 @@ type Duties struct {
 	HLS interface { // hls.Server
 		Tick(isDraining bool)
 		Evict(rate float64) (remaining float64)
-		IsSteering() bool
+		HasSessions() bool
 		AddViewerCounts(counts map[string]int)
 	}
 	Gateway interface { // forwarding.Gateway

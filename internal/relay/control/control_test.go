@@ -66,7 +66,7 @@ func (e testEdge) HandOff(reason wire.HandoffReason, rate float64) float64 {
 
 func (testHLS) Tick(bool)                             {}
 func (testHLS) Evict(rate float64) float64            { return rate }
-func (testHLS) IsSteering() bool                      { return false }
+func (testHLS) HasSessions() bool                     { return false }
 func (testHLS) AddViewerCounts(counts map[string]int) { counts["star"]++ }
 
 func (g testGateway) GetCounts(time.Time) forwarding.Counts {

@@ -148,7 +148,7 @@ func (c *Core) advanceDrain(now time.Time, report *topology.Report) {
 		c.Edge.HandOff(wire.HandoffDrain, 4*drainShare*c.Self.EgressRate)
 	}
 	// A broadcaster is added to timedOut before its reservation is released, so this order misses none.
-	if c.Parent.GetLoad().Subscriptions == 0 && !c.HLS.IsSteering() && !c.Admission.HasClients() && c.timedOut.isEmpty() && c.Admission.Seal() {
+	if c.Parent.GetLoad().Subscriptions == 0 && !c.HLS.HasSessions() && !c.Admission.HasClients() && c.timedOut.isEmpty() && c.Admission.Seal() {
 		c.Logger.Info("relay sealed")
 		c.ReportNow()
 	}

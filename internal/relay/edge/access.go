@@ -29,3 +29,11 @@ func refuseAccess(err error) Outcome {
 	}
 	return refuse(wire.CodeUnauthorized, 0, "%v", err)
 }
+
+// CheckAccess returns the refusal that the playback policy gives a newcomer with token, or nil. It admits nobody.
+func (e *Edge) CheckAccess(token, stream string) *wire.Refusal {
+	if err := e.checkToken(token, stream); err != nil {
+		return refuseAccess(err).Refusal
+	}
+	return nil
+}

@@ -3,17 +3,26 @@ package edge
 import (
 	"context"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
+// ContentType is that of the viewer protocol.
+const ContentType = "application/vnd.vokalo.live"
+
 const (
-	responseHead = "HTTP/1.1 200 OK\r\nContent-Type: application/vnd.vokalo.live\r\nCache-Control: no-store\r\n" +
-		"Access-Control-Allow-Origin: *\r\nConnection: close\r\n\r\n"
+	// streamWriteTimeout ends the handler of an HTTP/2 stream whose reader has stopped. The fan-out closes such a viewer first.
+	streamWriteTimeout = 30 * time.Second
+
+	// X-Accel-Buffering keeps nginx from holding back heartbeats.
+	responseHead = "HTTP/1.1 200 OK\r\nContent-Type: " + ContentType + "\r\nCache-Control: no-store\r\n" +
+		"Access-Control-Allow-Origin: *\r\nX-Accel-Buffering: no\r\nConnection: close\r\n\r\n"
 	typicalHeadSize = 640
 
 	// connectionWireSize is the egress of a connection besides its data: SYN-ACK, acknowledgements and FIN.
@@ -33,10 +42,13 @@ func (e *Edge) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		writeShortResponse(w, &request, outcome)
 		return
 	}
+	if r.ProtoMajor > 1 {
+		e.serveStream(w, r, &request, outcome.Grant)
+		return
+	}
 	e.attach(&request, outcome.Grant, func(head []byte) (fanout.Socket, error) {
 		conn, _, err := http.NewResponseController(w).Hijack()
 		if err != nil {
-			refuse(wire.CodeBadRequest, 0, "the viewer protocol needs HTTP/1.1").Refusal.WriteResponse(w)
 			return fanout.Socket{}, err
 		}
 		return fanout.OpenConn(conn, head)
@@ -91,11 +103,35 @@ func (e *Edge) attach(request *wire.WatchRequest, grant *Grant, open func(head [
 		s.Release(fanout.CloseWriteError)
 		return
 	}
+	e.postAttachment(s, s.NewAttachment(&socket, request, grant))
+}
+
+// serveStream is attach for an HTTP/2 stream, whose connection other requests share. It returns when the response ends.
+func (e *Edge) serveStream(w http.ResponseWriter, r *http.Request, request *wire.WatchRequest, grant *Grant) {
+	w.Header().Set("Content-Type", ContentType)
+	w.Header().Set("Cache-Control", "no-store")
+	s, record := e.OpenSession(request, grant)
+	head := record.AppendFrame(nil)
+	e.Limiter.Charge(time.Now(), connectionWireSize+len(head))
+	peer, _ := netip.ParseAddrPort(r.RemoteAddr) // net/http formats it
+	pipe, controller := fanout.NewPipe(head, admission.HashNetwork(peer.Addr())), http.NewResponseController(w)
+	worker := e.postAttachment(s, s.NewAttachment(pipe, request, grant))
+	defer worker.Post(func() { worker.HandlePeerClose(grant.SessionID, pipe) })
+	pipe.Drain(r.Context(), func(batch [][]byte) error {
+		controller.SetWriteDeadline(time.Now().Add(streamWriteTimeout))
+		for _, data := range batch {
+			w.Write(data) // Flush reports an error
+		}
+		return controller.Flush()
+	})
+}
+
+func (e *Edge) postAttachment(s *Session, attachment fanout.Attachment) *fanout.Worker {
 	worker := e.workers[s.getPartitionIndex()]
-	attachment := s.NewAttachment(&socket, request, grant)
 	worker.Post(func() {
 		if err := worker.Attach(attachment); err != nil {
 			e.Logger.Warn("viewer could not be attached", "error", err)
 		}
 	})
+	return worker
 }

@@ -1,7 +1,9 @@
 package hls
 
 import (
+	"bufio"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -27,11 +29,10 @@ const (
 type phase uint8
 
 const (
-	phaseReading  phase = iota
-	phaseResuming       // its session is being admitted
-	phaseBlocked        // in worker.blocked
-	phaseQueued         // in worker.queue
-	phaseFull           // its socket buffer is full
+	phaseReading phase = iota
+	phaseBlocked       // in worker.blocked
+	phaseQueued        // in worker.queue
+	phaseFull          // its socket buffer is full
 	phaseClosed
 )
 
@@ -43,7 +44,7 @@ type connection struct {
 	received []byte  // not yet parsed
 
 	head      head
-	media     mediaRequest // its session is kept for the next request
+	exchange  exchange
 	steeredAt instant
 
 	unsent   response
@@ -52,20 +53,16 @@ type connection struct {
 }
 
 // takeOverConnection has a worker answer r and every later request of its connection.
-func (s *Server) takeOverConnection(w http.ResponseWriter, r *http.Request) {
-	conn, buffered, err := http.NewResponseController(w).Hijack()
-	if err != nil {
-		(&wire.Refusal{Code: wire.CodeBadRequest, Message: "HLS needs HTTP/1.1"}).WriteResponse(w)
-		return
-	}
-	pipelined, _ := buffered.Peek(buffered.Reader.Buffered())
+func (s *Server) takeOverConnection(conn net.Conn, buffered *bufio.Reader, r *http.Request) {
+	pipelined, _ := buffered.Peek(buffered.Buffered())
 	c := &connection{received: append(make([]byte, 0, initialBufferSize), pipelined...)}
+	var err error
 	if c.Socket, err = rawsocket.Adopt(conn); err != nil {
 		s.Logger.Warn("HLS connection could not be taken over", "error", err)
 		return
 	}
 	s.mutex.RLock()
-	isSurplus := s.connectionCount.Add(1) > int64(connectionsPerSession*len(s.sessionsByID)+s.SpareConnectionCount)
+	isSurplus := s.connectionCount.Add(1) > int64(connectionsPerSession*len(s.sessions)+s.SpareConnectionCount)
 	s.mutex.RUnlock()
 	c.head = head{method: r.Method, target: r.URL.RequestURI(), isLast: r.Close || r.ContentLength != 0 || isSurplus}
 	worker := s.workers[s.acceptedCount.Add(1)%uint64(len(s.workers))]
@@ -78,15 +75,19 @@ func (w *worker) readRequests(c *connection) {
 		var size int
 		var err error
 		if c.head, size, err = parseHead(c.received); size > 0 {
-			c.received = c.received[:copy(c.received, c.received[size:])]
-			w.handleRequest(c)
+			if request, err := parseTarget(c.head.target); err == errForeignTarget || c.head.method != http.MethodGet && c.head.method != http.MethodHead {
+				w.returnConnection(c)
+			} else {
+				c.received = c.received[:copy(c.received, c.received[size:])]
+				w.handleRequest(c, request, err)
+			}
 			continue
 		}
 		if err == nil && len(c.received) >= maxHeadSize {
 			err = fmt.Errorf("request head exceeds %d bytes", maxHeadSize)
 		}
 		if err != nil {
-			w.sendResponse(c, newBadRequestResponse(err))
+			w.sendResponse(c, newClientError(wire.CodeBadRequest, err))
 			return
 		}
 		c.received = slices.Grow(c.received, 1)
@@ -99,66 +100,44 @@ func (w *worker) readRequests(c *connection) {
 	}
 }
 
-func (w *worker) handleRequest(c *connection) {
-	c.activeAt = w.now
-	request, err := parseTarget(c.head.target)
-	switch {
-	case err == errForeignTarget || c.head.method != http.MethodGet && c.head.method != http.MethodHead:
-		w.sendResponse(c, newSelfRedirect(c.head.target))
-	case err != nil:
-		w.sendResponse(c, newBadRequestResponse(err))
-	case request.kind == resourceSteering:
+// returnConnection passes c back to net/http, with a request for another handler. A proxy sends any request on any of its connections.
+func (w *worker) returnConnection(c *connection) {
+	if err := w.poller.SetInterest(c.GetDescriptor(), connectionInterest, 0); err != nil {
+		w.closeConnection(c)
+		return
+	}
+	w.forgetConnection(c)
+	if conn, err := c.Release(); err == nil { // otherwise it is closed, and the client retries
+		w.server.Readopt(conn, c.received)
+	}
+}
+
+// handleRequest takes the results of parseTarget.
+func (w *worker) handleRequest(c *connection, request request, err error) {
+	if c.activeAt = w.now; err != nil {
+		w.sendResponse(c, newClientError(wire.CodeBadRequest, err))
+		return
+	}
+	if request.kind == resourceSteering {
 		c.head.isLast, c.steeredAt = c.head.isLast || w.now-c.steeredAt < minSteeringInterval, w.now
-		w.sendResponse(c, w.server.answerSteering(&request, w.now))
-	default:
-		current := c.media.session
-		if current == nil || current.isEvicted.Load() || request.ticket != c.media.ticket || request.stream != c.media.stream {
-			current = w.server.findSession(&request)
-		}
-		if c.media = (mediaRequest{request: request, session: current, receivedAt: w.now}); current == nil {
-			w.resumeSession(c)
-		} else {
-			w.handleMediaRequest(c)
-		}
 	}
+	w.continueExchange(c, w.server.begin(&c.exchange, request, c.head.method == http.MethodHead, w.now))
 }
 
-// resumeSession admits the session of c's request on another goroutine, and then continues with that request.
-func (w *worker) resumeSession(c *connection) {
-	c.phase = phaseResuming
-	go func(request request) {
-		current, refusal := w.server.resumeSession(&request)
-		w.post(func() {
-			if c.phase == phaseClosed {
-				return
-			}
-			if c.media.session = current; refusal != nil {
-				w.sendResponse(c, refusal)
-			} else {
-				w.handleMediaRequest(c)
-			}
-			w.readRequests(c)
-		})
-	}(c.media.request)
-}
-
-func (w *worker) handleMediaRequest(c *connection) {
-	answer := w.server.checkMediaRequest(&c.media)
+// continueExchange blocks c if answer is nil.
+func (w *worker) continueExchange(c *connection, answer *response) {
 	if answer == nil {
-		current := c.media.variant.current.Load()
-		if answer = w.server.answerMediaRequest(&c.media, current, w.now); answer == nil {
-			w.blockConnection(c, current)
-			return
-		}
+		w.blockConnection(c)
+	} else {
+		w.sendResponse(c, answer)
 	}
-	w.sendResponse(c, answer)
 }
 
 func (w *worker) sendResponse(c *connection, answer *response) {
 	if c.head.isLast {
 		answer = answer.cloneAsLast()
 	}
-	if c.unsent, c.source, c.media.variant = *answer, answer, nil; c.head.method == http.MethodHead {
+	if c.unsent, c.source, c.exchange.waitsFor = *answer, answer, nil; c.head.method == http.MethodHead {
 		c.unsent.body = nil
 	}
 	if len(c.unsent.head)+len(c.unsent.body) > maxUnqueuedSize {

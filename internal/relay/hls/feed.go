@@ -1,13 +1,14 @@
 package hls
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -16,114 +17,146 @@ const (
 	// endDelay lets the last segments arrive after the status that ends their broadcast.
 	endDelay = 500 * time.Millisecond
 	// variantTimeout without a request stops pulling a rendition.
-	variantTimeout = 2 * sessionTimeout
+	variantTimeout = 16 * time.Second
+	// stallTimeout without a segment means that players have nothing to fetch.
+	stallTimeout = 2 * time.Second
 )
 
-// snapshot is one immutable version of a media playlist.
+// snapshot is one immutable version of a feed. Any event that a request may wait for makes a new one.
 type snapshot struct {
-	playlist   *response // nil until the first version
-	lastNumber uint64
-	isEnded    bool
-	items      []*item // all that can be downloaded, oldest first
+	status  wire.Status // its Broadcast is the latest that was on air, and has no renditions until there is one
+	items   []*playlist.Item
+	open    *playlist.Item
+	isEnded bool
+	// replaced is closed when there is a newer snapshot.
+	replaced chan struct{}
+	// shared is the playlist of every session that is served by this relay in the variant that it requests.
+	shared atomic.Pointer[response]
 }
 
-// variant is one media playlist. Variant i carries rendition i, or the highest of a broadcast that has fewer.
-type variant struct {
-	current  atomic.Pointer[snapshot]
-	activeAt atomic.Int64 // instant
-
-	window window // guarded by feed.mutex
-}
-
-func (v *variant) publishSnapshot() {
-	w := &v.window
-	next := &snapshot{isEnded: w.isEnded, items: slices.Concat(w.retired, w.listed)}
-	if len(w.listed) > 0 {
-		next.playlist, next.lastNumber = newResponse(PlaylistType, renderMediaPlaylist(w.listed, w.isEnded)), w.listed[len(w.listed)-1].number
-	}
-	v.current.Store(next)
-}
-
-// feed is one stream's subscription to the live cache, and its media playlists.
+// feed is one stream's subscription to the live cache, its playlist window and its variants.
 type feed struct {
-	stream    string
-	broadcast atomic.Pointer[segment.Broadcast] // the latest that was on air; nil until there is one
-	variants  [segment.MaxRenditions]atomic.Pointer[variant]
+	stream   string
+	keys     *auth.Keys
+	current  atomic.Pointer[snapshot]
+	variants [segment.MaxRenditions]atomic.Pointer[variant]
 
 	// Guarded by Server.mutex.
-	subscription *live.Subscription // nil once closed
-	requested    [segment.MaxRenditions]bool
-	sessionCount int
+	subscription                   *live.Subscription // nil once closed
+	requested                      [segment.MaxRenditions]bool
+	hasParts                       bool // they were requested in parts
+	sessionCount, partSessionCount int
+	isLost                         bool    // the stream has no source at this relay
+	stalledAt                      instant // of the latest tick at which no segment had come for stallTimeout
 
-	mutex    sync.Mutex
-	offAirAt instant // 0 while on air
-	isEnded  bool
+	mutex     sync.Mutex
+	window    playlist.Window
+	status    wire.Status
+	offAirAt  instant // 0 while on air
+	segmentAt instant
 }
 
-func newFeed(table *live.Table, stream string) *feed {
-	f := &feed{stream: stream}
+func newFeed(table *live.Table, keys *auth.Keys, stream string, now instant) *feed {
+	f := &feed{stream: stream, keys: keys, segmentAt: now}
+	f.current.Store(&snapshot{replaced: make(chan struct{})})
 	f.subscription = table.Subscribe(stream, live.Lease{Urgent: true}, f)
 	return f
+}
+
+func (f *feed) getBroadcast() *segment.Broadcast {
+	if broadcast := &f.current.Load().status.Broadcast; len(broadcast.Renditions) > 0 {
+		return broadcast
+	}
+	return nil
+}
+
+// publishSnapshot needs f.mutex.
+func (f *feed) publishSnapshot() {
+	next := &snapshot{status: f.status, isEnded: f.window.IsEnded(), replaced: make(chan struct{})}
+	next.items, next.open = f.window.GetItems()
+	close(f.current.Swap(next).replaced)
 }
 
 // HandleStatus implements live.Sink.
 func (f *feed) HandleStatus(status wire.Status) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	switch {
-	case status.State.IsOnAir() && status.Broadcast.Format == segment.FormatFMP4:
-		f.broadcast.Store(&status.Broadcast)
-		f.offAirAt = 0
-	case status.State > wire.StateUnknown && f.offAirAt == 0:
+	if f.status.State = status.State; status.State.IsOnAir() {
+		f.status, f.offAirAt = status, 0
+	} else if status.State > wire.StateUnknown && f.offAirAt == 0 {
 		f.offAirAt = getInstant()
 	}
+	f.publishSnapshot()
 }
 
-// HandleSegment implements live.Sink. A segment that no playlist may list is left as a hole.
+// HandleSegment implements live.Sink.
 func (f *feed) HandleSegment(entry *live.Entry) {
-	payload, err := media.ParsePayload(entry.Payload)
-	if err != nil || entry.Duration > media.MaxSegmentDuration {
-		return
-	}
+	f.HandleParts(entry, 0)
+}
+
+// HandleParts implements live.PartSink. A segment that no playlist may list is left as a hole.
+func (f *feed) HandleParts(entry *live.Entry, _ int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	now, broadcast := getInstant(), f.broadcast.Load()
-	added := item{
-		sequence: entry.Sequence, number: payload.Numbers.Sequence, discontinuityNumber: payload.Numbers.Discontinuity,
-		captureTime: entry.CaptureTime, duration: entry.Duration,
-		endedAt: entry.EndedAt.Sub(clockOrigin), arrivedAt: now,
-		init: newResponse(MediaType, payload.Init), media: newResponse(MediaType, payload.Fragments),
+	prefix, endedAt := entry.Prefix, entry.EndedAt.Sub(clockOrigin)
+	now, broadcast := getInstant(), &f.status.Broadcast
+	item, payload, err := describePrefix(&prefix, broadcast.Format)
+	if err != nil || prefix.Duration > media.MaxSegmentDuration || f.window.IsEnded() {
+		return
 	}
 	for index := range f.variants {
 		source := index
-		if broadcast != nil && broadcast.Epoch == entry.Sequence.Epoch() {
+		if broadcast.Epoch == prefix.Sequence.Epoch() {
 			source = getSourceRendition(broadcast, index)
 		}
-		if v := f.variants[index].Load(); v != nil && source == int(entry.Rendition) {
-			v.window.insert(new(added))
-			f.advanceVariant(v, now)
+		if v := f.variants[index].Load(); v != nil && source == int(prefix.Rendition) {
+			added := &stored{prefix: prefix, discontinuity: item.Source.Discontinuity, arrivedAt: now, headerSize: len(prefix.Payload) - len(payload.Fragments)}
+			if !item.IsOpaque {
+				added.init = newResponse(MediaType, payload.Init)
+			}
+			if prefix.IsComplete {
+				added.media = newResponse(MediaType, payload.Fragments)
+			}
+			v.insert(added)
+			v.expire(now)
 		}
 	}
+	item.EndedAt, item.ArrivedAt, item.Label = endedAt, now, signCDNTicket(f.keys, f.stream, prefix.CaptureTime, time.Now())
+	if f.segmentAt = now; prefix.IsComplete {
+		f.window.Insert(item)
+		f.window.Advance(now, false)
+	} else {
+		f.window.Extend(item)
+	}
+	f.publishSnapshot()
+}
+
+// describePrefix takes the payload of a format other than fMP4 for fragments, and numbers it by its capture time.
+func describePrefix(prefix *segment.Prefix, format string) (item playlist.Item, payload media.Payload, err error) {
+	item = playlist.Item{
+		Name: playlist.Name{Sequence: prefix.Sequence}, PartSequence: prefix.Sequence, IsOpaque: format != segment.FormatFMP4,
+		CaptureTime: prefix.CaptureTime, Duration: prefix.Duration, Independent: prefix.Independent,
+	}
+	if item.IsOpaque {
+		payload.Fragments, payload.StartTime = prefix.Payload, time.Duration(prefix.CaptureTime.UnixNano())
+		payload.Numbers = media.Numbers{Sequence: max(media.ComputeFirstSequenceNumber(prefix.CaptureTime), 1), Discontinuity: uint64(prefix.Sequence.Epoch())}
+	} else if payload, err = media.ParsePayload(prefix.Payload); err != nil {
+		return item, payload, err
+	}
+	item.StartTime, item.Source = payload.StartTime, playlist.Numbers{Media: payload.Numbers.Sequence, Discontinuity: payload.Numbers.Discontinuity}
+	if len(prefix.Boundaries) > 1 || !prefix.IsComplete {
+		for index, end := range prefix.Boundaries {
+			item.Parts = append(item.Parts, playlist.Part{Duration: end.Duration - prefix.GetStart(index).Duration, Independent: end.Independent})
+		}
+	}
+	return item, payload, nil
 }
 
 func getSourceRendition(broadcast *segment.Broadcast, variantIndex int) int {
 	return min(variantIndex, len(broadcast.Renditions)-1)
 }
 
-func (f *feed) advanceVariant(v *variant, now instant) {
-	if v.window.advance(now, f.isEnded) {
-		v.publishSnapshot()
-	}
-	f.isEnded = f.isEnded || v.window.isEnded
-}
-
-func (f *feed) hasEnded() bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.isEnded
-}
-
-// getVariant returns a media playlist of f, which it starts if it is not running.
+// getVariant returns a variant of f, which it starts if it is not running.
 func (s *Server) getVariant(f *feed, index int, now instant) *variant {
 	v := f.variants[index].Load()
 	if v == nil {
@@ -138,19 +171,18 @@ func (s *Server) getVariant(f *feed, index int, now instant) *variant {
 	return v
 }
 
+// startVariant, updateRequests, tick and close need Server.mutex.
 func (f *feed) startVariant(index int, now instant) *variant {
 	if v := f.variants[index].Load(); v != nil {
 		return v
 	}
-	v := &variant{}
-	v.activeAt.Store(int64(now))
-	v.current.Store(&snapshot{isEnded: f.subscription == nil})
+	v := newVariant(now)
 	if f.subscription == nil {
 		return v
 	}
 	f.variants[index].Store(v)
 	// Another variant may share the source. Requesting it anew delivers its cached segments to this one too.
-	if broadcast := f.broadcast.Load(); broadcast != nil {
+	if broadcast := f.getBroadcast(); broadcast != nil {
 		source := getSourceRendition(broadcast, index)
 		f.subscription.Cancel(uint8(source))
 		f.requested[source] = false
@@ -162,50 +194,52 @@ func (f *feed) startVariant(index int, now instant) *variant {
 // updateRequests pulls the renditions that the running variants carry.
 func (f *feed) updateRequests() {
 	var needed [segment.MaxRenditions]bool
-	broadcast := f.broadcast.Load()
+	broadcast, hasParts := f.getBroadcast(), f.partSessionCount > 0
 	for index := range f.variants {
-		if broadcast != nil && f.variants[index].Load() != nil {
+		// Until the status has arrived, a ticket's variant is taken to be a rendition, which saves a round trip to upstream.
+		if f.variants[index].Load() != nil && broadcast == nil {
+			needed[index] = true
+		} else if f.variants[index].Load() != nil {
 			needed[getSourceRendition(broadcast, index)] = true
 		}
 	}
 	for rendition, isNeeded := range needed {
-		if isNeeded && !f.requested[rendition] {
-			f.subscription.Request(uint8(rendition), 1) // below every segment: all that upstream has cached
-		} else if !isNeeded && f.requested[rendition] {
+		switch {
+		case isNeeded == f.requested[rendition] && hasParts == f.hasParts:
+		case !isNeeded:
 			f.subscription.Cancel(uint8(rendition))
+		case hasParts:
+			f.subscription.RequestParts(uint8(rendition), live.OldestCursor)
+		default:
+			f.subscription.Request(uint8(rendition), live.OldestCursor)
 		}
 	}
-	f.requested = needed
+	f.requested, f.hasParts = needed, hasParts
 }
 
 func (f *feed) tick(now instant) {
 	f.mutex.Lock()
-	f.isEnded = f.isEnded || f.offAirAt != 0 && now-f.offAirAt >= endDelay
+	changed := f.window.Advance(now, f.offAirAt != 0 && now-f.offAirAt >= endDelay)
 	for index := range f.variants {
 		if v := f.variants[index].Load(); v != nil {
-			f.advanceVariant(v, now)
-			if now-instant(v.activeAt.Load()) > variantTimeout {
-				f.stopVariant(index)
+			changed = v.expire(now) || changed
+			// While the stream stalls, its variants could not be restarted.
+			if now-max(instant(v.activeAt.Load()), f.stalledAt) > variantTimeout {
+				f.variants[index].Store(nil)
 			}
 		}
+	}
+	if now-f.segmentAt > stallTimeout {
+		f.stalledAt = now
+	}
+	if changed {
+		f.publishSnapshot()
 	}
 	f.mutex.Unlock()
 	f.updateRequests()
 }
 
-// stopVariant releases any request that is still blocked, with no playlist.
-func (f *feed) stopVariant(index int) {
-	if v := f.variants[index].Swap(nil); v != nil {
-		v.current.Store(&snapshot{isEnded: true})
-	}
-}
-
 func (f *feed) close() {
 	f.subscription.Close()
 	f.subscription = nil
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for index := range f.variants {
-		f.stopVariant(index)
-	}
 }

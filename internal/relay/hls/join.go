@@ -1,8 +1,12 @@
 package hls
 
 import (
+	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
+	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -10,67 +14,189 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// joinWireSize is the egress of a connection and of a short response's head.
+// joinWireSize is the egress of a connection and of a response's head. The public server charges refusals.
 const joinWireSize = 4*budget.AckCost + 380
 
-// FormatEntryPath returns the path of a stream's multivariant playlist.
-func FormatEntryPath(stream string) string { return streamPrefix + stream + "/" + entryName }
+// basicAgents are in the User-Agent of players that stop when their playlist fails, or open every variant that is listed.
+var basicAgents = []string{"Lavf/", "VLC/", "GStreamer", "libmpv"}
+
+// isBasicPlayer reports whether the player must be given neither redundant variants nor a change of rendition within a playlist.
+func isBasicPlayer(r *http.Request) bool {
+	// Chrome's built-in player requests as a media element; a script's player does not.
+	isChromeElement := r.Header.Get("Sec-Fetch-Dest") == "video" || strings.Contains(r.UserAgent(), "Chrome/") && r.Header.Get("Range") != ""
+	return isChromeElement || slices.ContainsFunc(basicAgents, func(agent string) bool { return strings.Contains(r.UserAgent(), agent) })
+}
+
+// join is one request for a multivariant playlist.
+type join struct {
+	wire.WatchRequest
+	query url.Values
+	claim claim
+}
 
 // handleJoin admits a viewer, and answers with a multivariant playlist whose URLs carry its session.
 func (s *Server) handleJoin(w http.ResponseWriter, r *http.Request) {
-	s.Limiter.Charge(time.Now(), joinWireSize)
-	w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
 	request, err := wire.ParseWatchRequest(r.PathValue("stream"), r.URL.RawQuery)
+	query := r.URL.Query()
+	if latency := query.Get("latency"); err == nil && latency != "" && latency != "low" {
+		err = fmt.Errorf("latency is %.20q, expected low or no value", latency)
+	}
 	if err != nil {
-		(&wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()}).WriteResponse(w)
+		writeRefusal(w, &wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()})
 		return
 	}
-	request.Token = auth.GetRequestToken(r)
-	isMovable, relayIndex := r.URL.Query().Get("steering") == "1", s.getRelayIndex()
-	if s.Self.Tier == topology.TierCloud && !isMovable {
-		// The player may be one that reloads from its first address for ever, so that must not be a rented node.
-		if target := relayIndex.drawOwned(uint64(getInstant())); target != nil {
-			redirectJoin(w, r, target.PublicURL, request.Hops)
-		} else {
-			(&wire.Refusal{Code: wire.CodeUnavailable, Message: "no owned relay is usable", RetryAfterMillis: 1000}).WriteResponse(w)
+	request.Token, request.Parts = auth.GetRequestToken(r), false
+	j := &join{WatchRequest: request, query: query, claim: claim{canFailOver: !isBasicPlayer(r), hasParts: query.Get("latency") == "low", issuedAt: time.Now()}}
+	if s.Self.Tier == topology.TierCloud && len(s.getRelayIndex().owned.nodes) == 0 {
+		writeRefusal(w, &wire.Refusal{Code: wire.CodeUnavailable, Message: "no owned relay is usable", RetryAfterMillis: 1000})
+		return
+	}
+
+	now, identity := getInstant(), computeIdentity(r, j.Stream)
+	arrivedAt, keepsTicket := now, j.Ticket != "" || query.Get("steering") == "1"
+	if !keepsTicket {
+		if arrivedAt = s.retries.take(identity, now); arrivedAt < now {
+			ticket := auth.NewQueueTicket(time.Now(), now-arrivedAt, 0)
+			ticket.Session = rand.Uint64() // each admits one viewer
+			j.Ticket = s.Keys.SignTicket(ticket, j.Stream)
 		}
-		return
 	}
-	outcome := s.Admit(r.Context(), &request)
-	grant := outcome.Grant
-	switch {
-	case outcome.Refusal != nil:
-		outcome.Refusal.WriteResponse(w)
-	case grant == nil:
-		redirectJoin(w, r, outcome.RedirectURL, request.Hops)
-	case grant.Broadcast.Format != segment.FormatFMP4:
-		s.releaseReservation(grant.Reservation)
-		message := fmt.Sprintf("stream %q has format %q, and HLS needs %q", request.Stream, grant.Broadcast.Format, segment.FormatFMP4)
-		(&wire.Refusal{Code: wire.CodeBadRequest, Message: message}).WriteResponse(w)
+	outcome := s.Admit(r.Context(), &j.WatchRequest)
+	switch grant, refusal := outcome.Grant, outcome.Refusal; {
+	case grant != nil:
+		j.claim.id, j.claim.granted, j.claim.requested = grant.SessionID>>claimIDShift, grant.Rendition, max(grant.Requested, grant.Rendition)
+		if !j.claim.canFailOver {
+			j.claim.requested = j.claim.granted
+		}
+		ticket := j.claim.signTicket(s.Keys, j.Stream)
+		s.mutex.Lock()
+		if previous := s.sessions[ticket]; previous != nil { // one resume ticket, twice in a millisecond
+			s.removeSession(previous)
+		}
+		added := s.addSession(j.Stream, ticket, j.claim, getInstant())
+		added.feed.startVariant(j.claim.granted, now)
+		s.adoptGrant(added, grant, getInstant())
+		s.mutex.Unlock()
+		s.writeMultivariant(w, j, ticket, grant.Broadcast.Renditions)
+	case refusal == nil:
+		s.redirectJoin(w, j, outcome.RedirectURL)
+	case refusal.Code == wire.CodeQueued && s.hasCDNCapacity():
+		s.overflowJoin(r.Context(), w, j)
 	default:
-		claim := claim{id: grant.SessionID >> claimIDShift, ceiling: grant.Rendition, isMovable: isMovable, issuedAt: time.Now()}
-		ticket := claim.signTicket(s.Keys, request.Stream)
-		s.addSession(strings.Clone(request.Stream), ticket, claim, grant)
-		body := relayIndex.renderMultivariant(&s.Self, request.Stream, ticket, claim, grant.Broadcast.Renditions)
-		s.Limiter.Charge(time.Now(), budget.GetWireSize(len(body)))
-		w.Header().Set("Content-Type", PlaylistType)
-		w.Header().Set("Cache-Control", "no-store")
-		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-		w.Write(body) // a session that is never polled expires
+		if refusal.Code == wire.CodeQueued && !keepsTicket {
+			s.retries.add(identity, retry{arrivedAt: arrivedAt, dueAt: now + refusal.GetRetryAfter()})
+		}
+		writeRefusal(w, refusal)
 	}
 }
 
-func redirectJoin(w http.ResponseWriter, r *http.Request, baseURL string, hopCount int) {
-	query := r.URL.Query()
-	query.Set("hops", strconv.Itoa(hopCount+1))
-	if token := auth.GetRequestToken(r); token != "" {
-		query.Set("token", token) // clients drop the Authorization header when the host changes
+func (s *Server) redirectJoin(w http.ResponseWriter, j *join, baseURL string) {
+	j.query.Set("hops", strconv.Itoa(j.Hops+1))
+	// Clients drop the Authorization header when the host changes.
+	for name, value := range map[string]string{"token": j.Token, "ticket": j.Ticket} {
+		if value != "" {
+			j.query.Set(name, value)
+		}
 	}
-	w.Header().Set("Location", baseURL+r.URL.EscapedPath()+"?"+query.Encode())
-	w.Header().Set("Connection", "close")
+	if s.Self.Tier == topology.TierEdge {
+		j.query.Set("via", formatNodeHash(&s.Self))
+	}
+	w.Header().Set("Location", baseURL+FormatEntryPath(j.Stream)+"?"+j.query.Encode())
+	w.Header().Set("Connection", "close") // the player comes back, if at all, on the resume port
 	w.WriteHeader(http.StatusTemporaryRedirect)
+}
+
+// hasCDNCapacity reports whether there is a CDN, and capacity here for the playlists of one more of its viewers.
+func (s *Server) hasCDNCapacity() bool {
+	if s.getRelayIndex().cdnURL == "" {
+		return false
+	}
+	var report topology.Report
+	s.Admission.FillReport(&report)
+	return report.ReserveFree > budget.ComputeHLSPlaylistCost(false)
+}
+
+// overflowJoin admits a viewer, whose token is valid, to the CDN.
+func (s *Server) overflowJoin(ctx context.Context, w http.ResponseWriter, j *join) {
+	// A CDN would have to wait for parts, and its viewers poll five times as often.
+	j.claim.id, j.claim.isOverflow, j.claim.hasParts = rand.Uint64()>>claimIDShift, true, false
+	s.mutex.Lock()
+	f := s.acquireFeed(j.Stream, getInstant())
+	s.mutex.Unlock()
+	defer func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.releaseFeed(f)
+	}()
+	ctx, cancel := context.WithTimeout(ctx, timing.StatusTimeout)
+	defer cancel()
+	current := f.current.Load()
+	for ; current.status.State == wire.StatePending && ctx.Err() == nil; current = f.current.Load() {
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+		}
+	}
+	broadcast := &current.status.Broadcast
+	if j.claim.granted = broadcast.FindRendition(j.Rendition); j.claim.granted < 0 {
+		j.claim.granted = len(broadcast.Renditions) - 1
+	}
+	switch j.claim.requested = j.claim.granted; {
+	case current.status.State == wire.StatePending:
+		writeRefusal(w, &wire.Refusal{Code: wire.CodeUnavailable, Message: fmt.Sprintf("no upstream answered for stream %q", j.Stream), RetryAfterMillis: 500})
+	case !current.status.State.IsOnAir():
+		writeRefusal(w, &wire.Refusal{Code: wire.CodeUnknownStream, Message: fmt.Sprintf("nobody is broadcasting stream %q", j.Stream), RetryAfterMillis: 1000})
+	default:
+		s.metrics.overflows.Inc()
+		s.writeMultivariant(w, j, j.claim.signTicket(s.Keys, j.Stream), broadcast.Renditions)
+	}
+}
+
+func (s *Server) writeMultivariant(w http.ResponseWriter, j *join, ticket string, renditions []segment.Rendition) {
+	holders := s.getRelayIndex().chooseHolders(&s.Self, j.claim, j.query.Get("via"))
+	name := sessionName{ticket: ticket, holders: formatHolders(holders), segmentRelay: formatNodeHash(&s.Self)}
+	body := renderMultivariant(j.Stream, name, holders, renditions[:j.claim.requested+1])
+	s.Limiter.Charge(time.Now(), joinWireSize+budget.GetWireSize(len(body)))
+	w.Header().Set("Content-Type", PlaylistType)
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.Write(body) // a session that is never used expires
+}
+
+// renderMultivariant lists each rendition at each holder. Only the first is told name.segmentRelay.
+func renderMultivariant(stream string, name sessionName, holders []*topology.Node, renditions []segment.Rendition) []byte {
+	buffer := []byte("#EXTM3U\n#EXT-X-VERSION:7\n")
+	isRedundant := len(holders) > 1
+	if isRedundant {
+		buffer = fmt.Appendf(buffer, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s%s\",PATHWAY-ID=\"%s\"\n", formatSessionURL(holders[0], stream, name), steeringName, formatNodeHash(holders[0]))
+	}
+	for _, node := range holders {
+		for index, rendition := range renditions {
+			// Only the peak bitrate is declared.
+			buffer = fmt.Appendf(buffer, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%[1]d", rendition.Bitrate)
+			if isCodecList(rendition.Codecs) {
+				buffer = fmt.Appendf(buffer, ",CODECS=\"%s\"", rendition.Codecs)
+			}
+			if rendition.Width > 0 && rendition.Height > 0 {
+				buffer = fmt.Appendf(buffer, ",RESOLUTION=%dx%d", rendition.Width, rendition.Height)
+			}
+			if isRedundant {
+				buffer = fmt.Appendf(buffer, ",STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=\"%s\"", index, formatNodeHash(node))
+			}
+			buffer = fmt.Appendf(buffer, "\n%s\n", formatPlaylistURL(node, stream, name, index))
+		}
+		name.segmentRelay = ""
+	}
+	return buffer
+}
+
+// isCodecList reports whether codecs, which the broadcaster chose, can go into a quoted attribute.
+func isCodecList(codecs string) bool {
+	const alphabet = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.,-"
+	return codecs != "" && strings.Trim(codecs, alphabet) == ""
 }

@@ -11,8 +11,11 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// fallbackCount is the number of other relays that a movable player knows.
-const fallbackCount = 3
+const (
+	// holderCount is the number of relays at which a player that can fail over has its playlists.
+	holderCount     = 3
+	holderSeparator = "-"
+)
 
 // pool draws relays in proportion to their link rates.
 type pool struct {
@@ -43,22 +46,25 @@ func (p *pool) draw(seed uint64, excluded ...*topology.Node) *topology.Node {
 	return nil
 }
 
-// relayIndex is one view's relays, arranged for steering. Its draws depend only on the view and the
-// session, so every relay gives a player the same pathways until the view changes.
+// relayIndex is one view's relays, arranged for choosing the holders of playlists. Its draws depend only
+// on the view and the session, so every relay gives a player the same pathways until the view changes.
 type relayIndex struct {
-	view        *topology.View
-	nodesByHash map[string]*topology.Node // every relay, by formatNodeHash
+	view   *topology.View
+	cdnURL string
+	// Every relay, by formatNodeHash and by both of its base URLs.
+	nodesByHash, nodesByURL map[string]*topology.Node
 
-	// The usable relays.
-	all, owned, edgeAndCloud pool
-	regions                  map[string]*pool
+	// The usable relays that can hold playlists.
+	owned, edges pool
+	regions      map[string]*pool
 }
 
 func newRelayIndex(view *topology.View) *relayIndex {
-	r := &relayIndex{view: view, nodesByHash: map[string]*topology.Node{}, regions: map[string]*pool{}}
+	r := &relayIndex{view: view, nodesByHash: map[string]*topology.Node{}, nodesByURL: map[string]*topology.Node{}, regions: map[string]*pool{}}
 	if view == nil {
 		return r
 	}
+	r.cdnURL = view.Policy.CDNURL
 	for _, id := range slices.Sorted(maps.Keys(view.Nodes)) {
 		node := view.Nodes[id]
 		if node.Role != topology.RoleRelay {
@@ -67,14 +73,12 @@ func newRelayIndex(view *topology.View) *relayIndex {
 		if r.nodesByHash[formatNodeHash(node)] = node; !node.IsUsable() {
 			continue
 		}
-		r.all.add(node)
+		r.nodesByURL[node.PublicURL], r.nodesByURL[node.GetResumeURL()] = node, node
 		if node.Tier != topology.TierCloud {
 			r.owned.add(node)
 		}
-		if node.Tier != topology.TierCentral {
-			r.edgeAndCloud.add(node)
-		}
 		if node.Tier == topology.TierEdge {
+			r.edges.add(node)
 			r.regions[node.Region] = cmp.Or(r.regions[node.Region], &pool{})
 			r.regions[node.Region].add(node)
 		}
@@ -82,7 +86,6 @@ func newRelayIndex(view *topology.View) *relayIndex {
 	return r
 }
 
-// getRelayIndex builds a relayIndex only on relays that have HLS requests.
 func (s *Server) getRelayIndex() *relayIndex {
 	view, current := s.GetView(), s.relayIndex.Load()
 	if current == nil || current.view != view {
@@ -92,40 +95,70 @@ func (s *Server) getRelayIndex() *relayIndex {
 	return current
 }
 
+// formatNodeHash returns the name of a relay in URLs, which is also the ID of its pathway.
 func formatNodeHash(node *topology.Node) string {
-	return strconv.FormatUint(topology.HashString(node.ID), 36)
+	const bitCount = 46 // nine digits
+	return strconv.FormatUint(topology.HashString(node.ID)>>(64-bitCount), 36)
 }
 
-// formatPathwayID names a relay and a ticket. A player never updates a pathway, so a renewed ticket needs a new ID.
-func formatPathwayID(node *topology.Node, c claim) string {
-	return formatNodeHash(node) + "." + strconv.FormatInt(c.issuedAt.UnixMilli(), 36)
+func formatHolders(nodes []*topology.Node) string {
+	hashes := make([]string, len(nodes))
+	for index, node := range nodes {
+		hashes[index] = formatNodeHash(node)
+	}
+	return strings.Join(hashes, holderSeparator)
 }
 
-// findPathwayNode returns nil for a relay that the view lacks.
-func (r *relayIndex) findPathwayNode(pathwayID string) *topology.Node {
-	hash, _, _ := strings.Cut(pathwayID, ".")
-	return r.nodesByHash[hash]
+// isUsable and isDraining take a node of an earlier view.
+func (r *relayIndex) isUsable(node *topology.Node) bool {
+	current := r.view.Nodes[node.ID]
+	return current != nil && current.IsUsable()
 }
 
-func (r *relayIndex) drawOwned(seed uint64) *topology.Node { return r.owned.draw(seed) }
-
-// drawSteeringServer returns an owned relay other than current, or nil.
-func (r *relayIndex) drawSteeringServer(sessionID uint64, current *topology.Node) *topology.Node {
-	return r.owned.draw(^sessionID, current)
+func (r *relayIndex) isDraining(node *topology.Node) bool {
+	current := r.view.Nodes[node.ID]
+	return current != nil && current.Alive && current.State == topology.StateDraining
 }
 
-// drawFallbacks returns relays other than current, which may be nil: first one in its region, and central relays last.
-func (r *relayIndex) drawFallbacks(sessionID uint64, current *topology.Node) []*topology.Node {
-	drawn := append(make([]*topology.Node, 0, 1+fallbackCount), current)
-	for index := range uint64(fallbackCount) {
-		var node *topology.Node
-		seed := sessionID*fallbackCount + index
-		if index == 0 && current != nil {
-			node = r.regions[current.Region].draw(seed, drawn...)
-		}
-		if node = cmp.Or(node, r.edgeAndCloud.draw(seed, drawn...), r.all.draw(seed, drawn...)); node != nil {
-			drawn = append(drawn, node)
+// findUsable returns the usable ones of holders, without excluded, which may be nil.
+func (r *relayIndex) findUsable(holders string, excluded *topology.Node) (nodes []*topology.Node) {
+	for hash := range strings.SplitSeq(holders, holderSeparator) {
+		if node := r.nodesByHash[hash]; node != nil && node.IsUsable() && (excluded == nil || node.ID != excluded.ID) {
+			nodes = append(nodes, node)
 		}
 	}
-	return drawn[1:]
+	return nodes
+}
+
+// chooseHolders returns the relays that hold the playlists of a session that self has admitted, the primary one first. A
+// player may reload from its first address for ever, so that is never a cloud relay. viaHash names
+// the edge that redirected the player, which is near it and can resume its TLS session.
+func (r *relayIndex) chooseHolders(self *topology.Node, c claim, viaHash string) []*topology.Node {
+	primary := self
+	if via := r.nodesByHash[viaHash]; self.Tier == topology.TierCloud && via != nil && via.IsUsable() && via.Tier != topology.TierCloud {
+		primary = via
+	} else if self.Tier == topology.TierCloud {
+		primary = cmp.Or(r.edges.draw(c.id), r.owned.draw(c.id), self)
+	}
+	if !c.canFailOver {
+		return []*topology.Node{primary}
+	}
+	return r.drawHolders(c.id, []*topology.Node{primary})
+}
+
+// drawHolders extends nodes to holderCount, as far as there are owned relays. Half of the sessions have their first
+// redundant holder in the region: one region's reserves and cores alone cannot take a failed relay's viewers.
+func (r *relayIndex) drawHolders(sessionID uint64, nodes []*topology.Node) []*topology.Node {
+	for len(nodes) < holderCount {
+		var node *topology.Node
+		seed := sessionID*holderCount + uint64(len(nodes))
+		if len(nodes) == 1 && sessionID%2 == 0 {
+			node = r.regions[nodes[0].Region].draw(seed, nodes...)
+		}
+		if node = cmp.Or(node, r.edges.draw(seed, nodes...), r.owned.draw(seed, nodes...)); node == nil {
+			break
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes
 }

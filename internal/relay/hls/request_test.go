@@ -7,23 +7,24 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
 func TestParseTarget(t *testing.T) {
 	for suffix, expected := range map[string]request{
-		"2/live.m3u8":                         {kind: resourcePlaylist, variantIndex: 2},
-		"0/live.m3u8?a=b&_HLS_msn=17":         {kind: resourcePlaylist, number: 17},
-		"1/42.m4s":                            {kind: resourceSegment, variantIndex: 1, number: 42},
-		"1/3.mp4?x":                           {kind: resourceInit, variantIndex: 1, number: 3},
-		"steering.json?_HLS_pathway=a.b&_x=1": {kind: resourceSteering, pathwayID: "a.b"},
+		"2/live.m3u8": {kind: resourcePlaylist, variantIndex: 2},
+		"0/live.m3u8?a=b&_HLS_msn=17&_HLS_part=0": {kind: resourcePlaylist, blockNumber: 17, blockPart: 1},
+		"1/42.m4s?hops=2":                         {kind: resourceMedia, variantIndex: 1, name: playlist.Name{Sequence: 42}, hopCount: 2},
+		"1/3.mp4?x":                               {kind: resourceMedia, variantIndex: 1, name: playlist.Name{Kind: playlist.KindInit, Discontinuity: 3}},
+		"steering.json?_HLS_pathway=a&_x=1":       {kind: resourceSteering, pathwayID: "a"},
 	} {
-		expected.stream, expected.ticket = "shop", "T"
-		if actual, err := parseTarget("/v1/streams/shop/hls/T/" + suffix); err != nil || actual != expected {
+		expected.stream, expected.sessionName = "shop", sessionName{"T", "a-b", "c"}
+		if actual, err := parseTarget("/v1/streams/shop/hls/T.a-b.c/" + suffix); err != nil || actual != expected {
 			t.Errorf("%s: got %+v and error %v, expected %+v", suffix, actual, err, expected)
 		}
 	}
-	for _, suffix := range []string{"", "8/live.m3u8", "-1/live.m3u8", "0/live.m3u8?_HLS_msn=x", "0/.m4s", "0/1.ts", "0/1/2.m4s"} {
+	for _, suffix := range []string{"", "8/live.m3u8", "-1/live.m3u8", "0/live.m3u8?_HLS_msn=x", "0/live.m3u8?_HLS_part=1", "0/.m4s", "0/1.ts", "0/1/2.m4s"} {
 		if _, err := parseTarget("/v1/streams/shop/hls/T/" + suffix); err == nil || err == errForeignTarget {
 			t.Errorf("%q: got error %v, expected a description of the fault", suffix, err)
 		}

@@ -4,31 +4,42 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
+	"strconv"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
+// Media types of responses.
 const (
-	// blockTimeout is three target durations.
-	blockTimeout = 3 * time.Second
-	// maxBlockAhead is how far beyond its last segment a playlist may be requested.
-	maxBlockAhead = 2
-
-	commonHeaders = "Access-Control-Allow-Origin: *\r\nCache-Control: no-store\r\n"
-	closeHeader   = "Connection: close\r\n"
+	PlaylistType = "application/vnd.apple.mpegurl"
+	MediaType    = "video/mp4"
 )
 
-// response is a rendered HTTP response. It is immutable, and shared by all who request it.
+const (
+	corsHeader    = "Access-Control-Allow-Origin: *\r\n"
+	privateHeader = "Cache-Control: no-store\r\n"
+	// cacheableHeader outlasts a segment's listing. A CDN does not check tickets, so this also bounds the use of an expired one.
+	cacheableHeader = "Cache-Control: public, max-age=60, immutable\r\n"
+	closeHeader     = "Connection: close\r\n"
+)
+
+// response is a rendered HTTP/1.1 response. It is immutable, and may be shared by all who request it.
 type response struct {
 	head, body []byte
 	isLast     bool // head says that the connection closes
 }
 
 func newResponse(contentType string, body []byte) *response {
-	return &response{head: fmt.Appendf(nil, "HTTP/1.1 200 OK\r\n%sContent-Type: %s\r\nContent-Length: %d\r\n\r\n", commonHeaders, contentType, len(body)), body: body}
+	return newResponseWithCaching(privateHeader, contentType, body)
+}
+
+func newResponseWithCaching(cacheHeader, contentType string, body []byte) *response {
+	head := append(make([]byte, 0, 176), "HTTP/1.1 200 OK\r\n"+corsHeader...)
+	head = append(append(append(head, cacheHeader...), "Content-Type: "...), contentType...)
+	head = strconv.AppendInt(append(head, "\r\nContent-Length: "...), int64(len(body)), 10)
+	return &response{head: append(head, "\r\n\r\n"...), body: body}
 }
 
 func (r *response) getWireSize() int { return budget.GetWireSize(len(r.head) + len(r.body)) }
@@ -41,89 +52,33 @@ func (r *response) cloneAsLast() *response {
 	return &response{head: slices.Concat(r.head[:len(r.head)-len("\r\n")], []byte(closeHeader+"\r\n")), body: r.body, isLast: true}
 }
 
-// newSelfRedirect sends a request of another handler to a new connection, which net/http will serve.
-func newSelfRedirect(target string) *response {
-	return &response{head: fmt.Appendf(nil, "HTTP/1.1 307 Temporary Redirect\r\n%s%sLocation: %s\r\nContent-Length: 0\r\n\r\n", commonHeaders, closeHeader, target), isLast: true}
+func newRedirect(location string) *response {
+	return &response{head: fmt.Appendf(nil, "HTTP/1.1 307 Temporary Redirect\r\n%s%sLocation: %s\r\nContent-Length: 0\r\n\r\n", corsHeader, privateHeader, location)}
 }
 
-// newRefusalResponse closes the connection, so that a client that keeps failing meets the listener's rate limit.
+func writeRefusal(w http.ResponseWriter, refusal *wire.Refusal) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
+	refusal.WriteResponse(w)
+}
+
 func newRefusalResponse(refusal *wire.Refusal) *response {
-	head, body := httpserver.EncodeResponse(func(w http.ResponseWriter) {
-		w.Header().Set("Access-Control-Allow-Origin", "*")
-		w.Header().Set("Connection", "close")
-		refusal.WriteResponse(w)
-	})
-	return &response{head: head, body: body, isLast: true}
+	head, body := httpserver.EncodeResponse(func(w http.ResponseWriter) { writeRefusal(w, refusal) })
+	return &response{head: head, body: body}
 }
 
-// newNotFoundResponse is also the answer when another relay should be tried: hls.js retries a 503 for seconds before it moves.
-func newNotFoundResponse(format string, arguments ...any) *response {
-	return newRefusalResponse(&wire.Refusal{Code: wire.CodeNotFound, Message: fmt.Sprintf(format, arguments...)})
+// newClientError closes the connection, so that a client that keeps failing meets the listener's limits.
+func newClientError(code string, err error) *response {
+	return newRefusalResponse(&wire.Refusal{Code: code, Message: err.Error()}).cloneAsLast()
 }
 
-func newBadRequestResponse(err error) *response {
-	return newRefusalResponse(&wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()})
+// newUnavailableResponse is also the answer for media that this relay lacks: a 404 ends playback in several players.
+func newUnavailableResponse(format string, arguments ...any) *response {
+	return newRefusalResponse(&wire.Refusal{Code: wire.CodeUnavailable, Message: fmt.Sprintf(format, arguments...), RetryAfterMillis: 1000})
 }
 
-// mediaRequest is a request for a playlist or a segment, from a known session.
-type mediaRequest struct {
-	request
-	session    *session
-	variant    *variant
-	receivedAt instant
-}
-
-// checkMediaRequest returns a refusal, or sets r.variant.
-func (s *Server) checkMediaRequest(r *mediaRequest) *response {
-	if r.session.isEvicted.Load() {
-		return newNotFoundResponse("the session must move to another relay")
-	}
-	if ceiling := r.session.claim.ceiling; r.variantIndex > ceiling {
-		return newNotFoundResponse("variant %d is above the highest that the session reserved, %d", r.variantIndex, ceiling)
-	}
-	r.session.activeAt.Store(int64(r.receivedAt))
-	r.variant = s.getVariant(r.session.feed, r.variantIndex, r.receivedAt)
-	if current := r.variant.current.Load(); r.kind == resourcePlaylist && current.playlist != nil && !current.isEnded && r.number > current.lastNumber+maxBlockAhead {
-		return newBadRequestResponse(fmt.Errorf("_HLS_msn is %d, more than %d beyond the last segment, %d", r.number, maxBlockAhead, current.lastNumber))
-	}
-	return nil
-}
-
-// answerMediaRequest returns nil if r must wait for a later snapshot. A reload that times out gets the unchanged
-// playlist: with the 503 that the specification suggests, hls.js would give up while the broadcaster is reconnecting.
-func (s *Server) answerMediaRequest(r *mediaRequest, current *snapshot, now instant) (answer *response) {
-	isSatisfied := current.playlist != nil && (r.kind != resourcePlaylist || r.number <= current.lastNumber)
-	switch {
-	case !isSatisfied && !current.isEnded && now-r.receivedAt < blockTimeout:
-		return nil
-	case r.kind != resourcePlaylist:
-		answer = findMedia(current, &r.request)
-	case current.playlist != nil:
-		answer = current.playlist
-	case current.isEnded:
-		return newNotFoundResponse("the playlist has ended")
-	default:
-		return newRefusalResponse(&wire.Refusal{Code: wire.CodeUnavailable, Message: "the broadcast has no segment yet", RetryAfterMillis: 1000})
-	}
-	if !r.session.chargeBudget(now, answer.getWireSize()) {
-		return newRefusalResponse(&wire.Refusal{
-			Code: wire.CodeUnavailable, RetryAfterMillis: 1000,
-			Message: "the session downloads more than it reserved; each player needs a session of its own, from " + entryName,
-		})
-	}
-	if r.kind == resourceSegment && !answer.isLast {
-		s.segmentCount.Inc()
-	}
-	return answer
-}
-
-func findMedia(current *snapshot, request *request) *response {
-	for _, i := range slices.Backward(current.items) {
-		if request.kind == resourceSegment && i.number == request.number {
-			return i.media
-		} else if request.kind == resourceInit && i.discontinuityNumber == request.number {
-			return i.init
-		}
-	}
-	return newNotFoundResponse("resource %d is not in the live window", request.number)
-}
+var (
+	// goneResponse sends a player to a redundant variant at once. hls.js would retry a 503 for seconds before it moves.
+	goneResponse       = newRefusalResponse(&wire.Refusal{Code: wire.CodeEnded, Message: "this variant has ended; use a redundant one"})
+	overBudgetResponse = newUnavailableResponse("the session downloads more than it reserved; each player needs a session of its own, from %s", entryName).cloneAsLast()
+)

@@ -1,15 +1,15 @@
-// Package hls serves live streams to stock HLS players, from the relay's live
-// cache and under its admission control.
+// Package hls serves live streams to stock HLS players, from the relay's live cache and under its admission control.
 //
-// A request for the multivariant playlist admits a viewer. Every later URL
-// carries a signed session, which holds a reservation at the relay that it is
-// polled at. All other URLs are relative, so one rendered playlist serves every
-// session. Content steering moves sessions between relays. See docs/hls.md.
+// A request for the multivariant playlist admits a viewer, and every later URL carries its signed session. An owned
+// relay holds the session's media playlists. Their segment URIs name whichever relay holds the reservation, or a CDN,
+// so a handoff is a change in later URIs, which every player follows. No relay asks another: the holder chooses a target
+// from the directory's load hints, and the target reserves at the first request or redirects it. See docs/hls.md.
 package hls
 
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"runtime"
 	"sync"
@@ -28,13 +28,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-const (
-	sweepInterval = time.Second
-	// workerRate is the link rate, in bytes per second, that one worker is given. A core can write about twice that.
-	workerRate = 1e9
-	// steeringGrace is the time within which every steered player has reloaded its steering manifest.
-	steeringGrace = steeringTTL + 2*time.Second
-)
+// workerRate is the link rate, in bytes per second, that one worker is given. A core can write about twice that.
+const workerRate = 1e9
 
 // Options configures a Server. Every field is required.
 type Options struct {
@@ -49,13 +44,20 @@ type Options struct {
 	Limiter   *budget.Limiter
 	// GetView returns nil until the relay knows the cluster.
 	GetView func() *topology.View
+	// Readopt is httpserver.PublicServer.Readopt.
+	Readopt func(conn net.Conn, unread []byte)
 	// SpareConnectionCount connections are kept open in addition to those of this relay's own sessions.
 	SpareConnectionCount int
 	Logger               *slog.Logger
 	Registerer           prometheus.Registerer
 }
 
-// Server is one relay's HLS duty. Locks are taken in the order Server, live.Stream, feed.
+type metrics struct {
+	segments, upgrades, overflows prometheus.Counter
+	handoffs                      *prometheus.CounterVec
+}
+
+// Server is one relay's HLS duty. Locks are taken in the order Server, session, live.Stream, feed.
 type Server struct {
 	Options
 	workers         []*worker
@@ -64,16 +66,24 @@ type Server struct {
 	writeLag        atomic.Int64
 	isClosed        atomic.Bool
 	relayIndex      atomic.Pointer[relayIndex]
-	steeredAt       atomic.Int64 // instant of the latest steering request
-	segmentCount    prometheus.Counter
+	retries         retryTable
+	metrics         metrics
+	linkMutex       sync.Mutex // held by the net/http handler whose turn on the link is next
 
-	mutex            sync.RWMutex
-	sessionsByTicket map[string]*session
-	sessionsByID     map[uint64]*session
-	feedsByStream    map[string]*feed // those that new sessions join
-	feeds            map[*feed]struct{}
-	sweptAt          instant
-	drainingSince    instant // 0 while not draining
+	mutex         sync.RWMutex
+	sessions      map[string]*session // by session.ticket
+	feedsByStream map[string]*feed    // those that new sessions join
+	feeds         map[*feed]struct{}
+	drainingSince instant // 0 while not draining
+
+	// unused lists newcomers in order of admission. unusedCount of them have not fetched a segment, and reserve unusedRate.
+	unused      []*session
+	unusedCount int
+	unusedRate  float64
+
+	sweptAt    instant
+	sweptIndex *relayIndex
+	surplus    float64 // that the sweep may still move for rebalancing
 }
 
 // instant is a time on the monotonic clock that fits an atomic integer. It is never 0.
@@ -85,95 +95,69 @@ func getInstant() instant { return time.Since(clockOrigin) }
 
 // NewServer returns a server whose owner calls Tick every admission.TickInterval.
 func NewServer(options Options) *Server {
-	s := &Server{
-		Options:          options,
-		sessionsByTicket: map[string]*session{}, sessionsByID: map[uint64]*session{},
-		feedsByStream: map[string]*feed{}, feeds: map[*feed]struct{}{},
-	}
+	s := &Server{Options: options, sessions: map[string]*session{}, feedsByStream: map[string]*feed{}, feeds: map[*feed]struct{}{}}
 	for range min(1+int(options.Self.EgressRate/workerRate), runtime.GOMAXPROCS(0)) {
 		s.workers = append(s.workers, &worker{server: s})
 	}
 	factory := promauto.With(options.Registerer)
-	s.segmentCount = factory.NewCounter(prometheus.CounterOpts{Name: "vokalo_hls_segments_total", Help: "Segments served to HLS viewers."})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vokalo_hls_sessions", Help: "HLS sessions at this relay."}, func() float64 {
-		s.mutex.RLock()
-		defer s.mutex.RUnlock()
-		return float64(len(s.sessionsByID))
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "vokalo_hls_" + name + "_total", Help: help})
+	}
+	s.metrics = metrics{
+		segments:  newCounter("segments", "Segments and parts served to HLS viewers and the CDN."),
+		upgrades:  newCounter("upgrades", "HLS sessions raised to their requested rendition, or brought back from the CDN."),
+		overflows: newCounter("overflows", "HLS newcomers sent to the CDN instead of the queue."),
+		handoffs:  factory.NewCounterVec(prometheus.CounterOpts{Name: "vokalo_hls_handoffs_total", Help: "HLS sessions moved to another relay."}, []string{"reason"}),
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vokalo_hls_sessions", Help: "HLS sessions whose playlists or segments this relay serves."}, func() float64 {
+		return float64(s.countSessions())
 	})
 	return s
 }
 
-// AddRoutes registers the multivariant playlist and the resources of sessions.
+// AddRoutes registers the multivariant playlist and the resources of sessions and of the CDN.
 func (s *Server) AddRoutes(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+streamPrefix+"{stream}/"+entryName, s.handleJoin)
-	mux.HandleFunc("GET "+streamPrefix+"{stream}/"+sessionDirectory, s.takeOverConnection)
+	mux.HandleFunc("GET "+streamPrefix+"{stream}/"+sessionDirectory, s.handleResource)
+	mux.HandleFunc("GET "+streamPrefix+"{stream}/"+cdnDirectory, s.handleResource)
 }
 
-// Tick advances playlists that wait for a timeout, and expires sessions.
-func (s *Server) Tick(isDraining bool) {
-	now := getInstant()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !isDraining {
-		s.drainingSince = 0
-	} else if s.drainingSince == 0 {
-		s.drainingSince = now
-	}
-	for f := range s.feeds {
-		f.tick(now)
-	}
-	if now-s.sweptAt < sweepInterval {
-		return
-	}
-	s.sweptAt = now
-	lost := map[*feed]bool{}
-	for f := range s.feeds {
-		lost[f] = s.IsLost(f.stream)
-	}
-	// A player that is still here has lost its steering server.
-	isOverdue := isDraining && now-s.drainingSince > steeringGrace
-	for _, current := range s.sessionsByID {
-		switch {
-		case now-instant(current.activeAt.Load()) > sessionTimeout:
-			s.removeSession(current)
-		case lost[current.feed] && s.tryHandOff(current, wire.HandoffUpstreamLost):
-		case isOverdue && s.tryHandOff(current, wire.HandoffDrain):
-		default:
-			s.repriceSession(current)
-		}
-	}
-}
-
-// Evict moves sessions worth rate wire bytes per second, as far as there is capacity elsewhere, and returns the rate that is left.
-func (s *Server) Evict(rate float64) (remaining float64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, current := range s.sessionsByID {
-		if rate > 0 && s.tryHandOff(current, wire.HandoffOverload) {
-			rate -= current.reservation.Cost
-		}
-	}
-	return max(rate, 0)
-}
-
-// IsSteering reports whether a draining relay should stay up, because other
-// relays' viewers may not yet have been given another steering server.
-func (s *Server) IsSteering() bool {
-	now := getInstant()
+func (s *Server) countSessions() int {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return now-instant(s.steeredAt.Load()) < steeringGrace && (s.drainingSince == 0 || now-s.drainingSince < steeringGrace)
+	return len(s.sessions)
+}
+
+// HasSessions reports whether a player's playlist, or a URI that it lists, may still name this relay. The relay must not seal until none does.
+func (s *Server) HasSessions() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, current := range s.sessions {
+		if !current.isCDN {
+			return true
+		}
+	}
+	return false
 }
 
 // TakeWriteLag returns and resets the longest time that a write has waited for its turn on the link.
 func (s *Server) TakeWriteLag() time.Duration { return time.Duration(s.writeLag.Swap(0)) }
 
-// AddViewerCounts adds each stream's number of sessions to counts.
+func (s *Server) recordWriteLag(lag time.Duration) {
+	// A lost race between writers drops one sample.
+	if int64(lag) > s.writeLag.Load() {
+		s.writeLag.Store(int64(lag))
+	}
+}
+
+// AddViewerCounts adds to counts each stream's number of viewers whose segments this relay serves or lists at the CDN.
 func (s *Server) AddViewerCounts(counts map[string]int) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	for f := range s.feeds {
-		counts[f.stream] += f.sessionCount
+	for _, current := range s.sessions {
+		if p := current.placement.Load(); !current.isCDN && (p.isReserved || p.IsLabelled) {
+			counts[current.feed.stream]++
+		}
 	}
 }
 
@@ -182,7 +166,7 @@ func (s *Server) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed.Store(true)
-	for _, current := range s.sessionsByID {
+	for _, current := range s.sessions {
 		s.removeSession(current)
 	}
 }

@@ -1,223 +1,73 @@
 package hls
 
 import (
-	"bytes"
-	"context"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptest"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/budget"
-	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/media"
-	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
-	"github.com/vokalo-live/vokalo/internal/relay/admission"
-	"github.com/vokalo-live/vokalo/internal/relay/edge"
+	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-const (
-	testSegmentSize = 100_000
-	testLinkRate    = 1e9
-)
-
-// testRelay is a Server with the real edge and admission, on a table that the test publishes to.
-type testRelay struct {
-	*Server
-	listener *httptest.Server
-	stream   *live.Stream
-}
-
-type connectedUpstream struct{}
-
-func (connectedUpstream) IsIsolated() bool   { return false }
-func (connectedUpstream) IsLost(string) bool { return false }
-
-// testListener gives connections a send buffer below testSegmentSize, so that writes are partial.
-type testListener struct {
-	net.Listener
-	isSecure bool
-}
-
-func (l testListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	if err := conn.(*net.TCPConn).SetWriteBuffer(testSegmentSize / 8); err != nil || !l.isSecure {
-		return conn, err
-	}
-	return &rawsocket.CoalescingConn{Conn: conn}, nil
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func createKeys(t *testing.T) *auth.Keys {
-	directory := filepath.Join(t.TempDir(), "keys")
-	requireNoError(t, auth.CreateKeys(directory))
-	keys, err := auth.LoadRoleKeys(directory, topology.RoleRelay)
-	requireNoError(t, err)
-	return keys
-}
-
-// startRelay serves the stream "shop", whose epoch 1 has two renditions and segments 100 to 102.
-func startRelay(t *testing.T, keys *auth.Keys, nodeID string, isSecure bool) *testRelay {
-	view, mux, table := newView(), http.NewServeMux(), live.NewOriginTable()
-	listener := httptest.NewUnstartedServer(mux)
-	if listener.Listener = (testListener{listener.Listener, isSecure}); isSecure {
-		listener.StartTLS()
-	} else {
-		listener.Start()
-	}
-	self := view.Nodes[nodeID]
-	self.PublicURL, self.EgressRate = listener.URL, testLinkRate
-	shared := admission.NewController(*self, admission.Settings{}, 1)
-	shared.SetAccepting(true)
-	limiter, registry := budget.NewLimiter(testLinkRate), prometheus.NewRegistry()
-	viewers, err := edge.Start(t.Context(), edge.Options{GetPlayback: func() topology.Playback { return topology.PlaybackPublic }, Keys: keys, Table: table, Upstream: connectedUpstream{}, Admission: shared, Limiter: limiter, Registerer: registry})
-	requireNoError(t, err)
-	r := &testRelay{listener: listener, stream: table.Acquire("shop"), Server: NewServer(Options{
-		Self: *self, Keys: keys, Table: table, Admit: viewers.Admit, IsLost: connectedUpstream{}.IsLost, Admission: shared,
-		Limiter: limiter, GetView: func() *topology.View { return view }, Logger: slog.New(slog.DiscardHandler), Registerer: registry,
-	})}
-	r.AddRoutes(mux)
-	mux.HandleFunc("/other", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "other") })
-	listener.Client().CheckRedirect = func(request *http.Request, _ []*http.Request) error {
-		if !strings.HasPrefix(request.URL.String(), listener.URL) {
-			return http.ErrUseLastResponse // the view's other relays do not exist
-		}
-		return nil
-	}
-	t.Cleanup(listener.Close)
-	t.Cleanup(r.Close)
-	r.setStatus(wire.StateLive, 1, 2)
-	for index := range uint32(3) {
-		r.publish(1, index, 100+uint64(index))
-	}
-	return r
-}
-
-func (r *testRelay) setStatus(state wire.StreamState, epoch uint32, renditionCount int) {
-	renditions := []segment.Rendition{{Name: "low", Bitrate: 8 * testSegmentSize}, {Name: "high", Bitrate: 16 * testSegmentSize}}
-	r.stream.SetStatus(wire.Status{State: state, Broadcast: segment.Broadcast{Epoch: epoch, Format: segment.FormatFMP4, Renditions: renditions[:renditionCount]}})
-}
-
-func buildFragments(number uint64, rendition int) []byte {
-	return bytes.Repeat(fmt.Appendf(nil, "%8d/%d", number, rendition), testSegmentSize/10)
-}
-
-func (r *testRelay) publish(epoch, index uint32, number uint64) {
-	var set segment.Set
-	for rendition := range r.stream.GetStatus().Broadcast.Renditions {
-		payload := append(media.AppendPayloadHeader(nil, media.AppendInit(nil, nil), 0, media.Numbers{Sequence: number, Discontinuity: uint64(epoch)}), buildFragments(number, rendition)...)
-		set = append(set, segment.Segment{Sequence: segment.NewSequence(epoch, index), Rendition: uint8(rendition), Duration: time.Second, Payload: payload})
-	}
-	r.stream.Publish(set, 0)
-}
-
-// tickUntil runs the control loop's part until isDone.
-func (r *testRelay) tickUntil(t *testing.T, isDraining bool, isDone func() bool) {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	for r.Tick(isDraining); !isDone(); r.Tick(isDraining) {
-		requireNoError(t, ctx.Err())
-		time.Sleep(10 * time.Millisecond)
-	}
-}
-
-func (r *testRelay) fetch(t *testing.T, path string, expectedStatus int) string {
-	t.Helper()
-	response, err := r.listener.Client().Get(r.listener.URL + path)
-	requireNoError(t, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
-	if strings.Contains(path, sessionDirectory) && response.Header.Get("Access-Control-Allow-Origin") != "*" {
-		t.Errorf("%s: no CORS header with status %d", path, response.StatusCode)
-	}
-	if expectedStatus != 0 && response.StatusCode != expectedStatus {
-		t.Fatalf("%s: got status %d and body %.200s, expected %d", path, response.StatusCode, body, expectedStatus)
-	}
-	return string(body)
-}
-
-// join returns the path of a new session's directory.
-func (r *testRelay) join(t *testing.T, query string) string {
-	return regexp.MustCompile(`/v1/streams/shop/hls/[^/]+/`).FindString(r.fetch(t, FormatEntryPath("shop")+query, http.StatusOK))
-}
-
-func (r *testRelay) getReport() (report topology.Report) {
-	r.Admission.FillReport(&report)
-	return report
-}
-
 func TestSessionPlaysToTheEnd(t *testing.T) {
-	for _, isSecure := range []bool{false, true} {
-		t.Run(fmt.Sprint("secure=", isSecure), func(t *testing.T) {
-			t.Parallel()
-			r := startRelay(t, createKeys(t), "edge-0", isSecure)
-			variant := r.join(t, "") + "1/"
-			if text := r.fetch(t, variant+playlistName, http.StatusOK); !strings.HasSuffix(text, "102.m4s\n") || !strings.Contains(text, "SEQUENCE:100\n") {
-				t.Fatalf("the first playlist is\n%s", text)
+	for _, protocol := range []string{"", "http/1.1", "h2"} {
+		t.Run("protocol "+protocol, func(t *testing.T) {
+			c := startCluster(t, protocol, "edge-0")
+			r, variant := c.relays["edge-0"], c.join("edge-0", "")[1]
+			directory := strings.TrimSuffix(variant, playlist.FileName)
+			c.play(variant, "edge-0", 1)
+			c.fetch(variant+"?_HLS_msn=106", http.StatusBadRequest)
+			set := c.buildSet(true)
+			time.AfterFunc(20*time.Millisecond, func() { c.stream.Publish(set, 0) })
+			c.play(variant+"?_HLS_msn=104", "edge-0", 1)
+			if response, init := c.fetch(directory+"1.mp4", http.StatusOK); init != string(media.AppendInit(nil, nil)) || (response.ProtoMajor == 2) != (protocol == "h2") {
+				t.Fatalf("got the initialization segment %q over %s", init, response.Proto)
 			}
-			r.fetch(t, variant+playlistName+"?_HLS_msn=105", http.StatusBadRequest)
-			r.fetch(t, variant+"103.m4s", http.StatusNotFound)
-			time.AfterFunc(20*time.Millisecond, func() { r.publish(1, 3, 103) })
-			if text := r.fetch(t, variant+playlistName+"?_HLS_msn=103", http.StatusOK); !strings.HasSuffix(text, "103.m4s\n") {
-				t.Fatalf("the blocked reload returned\n%s", text)
+			if response, _ := c.fetch(directory+"1.m4s", http.StatusServiceUnavailable); response.Header.Get("Access-Control-Expose-Headers") != "Retry-After" {
+				t.Errorf("a page cannot read the retry hint in %v", response.Header)
 			}
-			if r.fetch(t, variant+"103.m4s", http.StatusOK) != string(buildFragments(103, 1)) || r.fetch(t, variant+"1.mp4", http.StatusOK) != string(media.AppendInit(nil, nil)) {
-				t.Fatal("a segment differs from what was published")
-			}
-			if body := r.fetch(t, "/other", http.StatusOK); body != "other" {
+			// A proxy sends any request on a connection that has carried a session's, and follows no redirect.
+			if _, body := c.fetch(r.url+"/other", http.StatusOK); body != "other" {
 				t.Fatalf("another handler's request on the same connection got %q", body)
 			}
 
-			// The next broadcast has only the lower rendition, which the variant then carries and the session pays for.
+			// The next epoch has only the lower rendition, which the variant then carries and the session pays for.
 			previousRate := r.getReport().ViewerRate
-			r.setStatus(wire.StateLive, 2, 1)
-			r.publish(2, 0, 104)
-			r.tickUntil(t, false, func() bool { return r.getReport().ViewerRate < previousRate })
-			r.setStatus(wire.StateEnded, 2, 1)
-			r.tickUntil(t, false, r.feedsByStream["shop"].hasEnded)
-			if text := r.fetch(t, variant+playlistName, http.StatusOK); !strings.HasSuffix(text, "104.m4s\n#EXT-X-ENDLIST\n") || r.fetch(t, variant+"104.m4s", http.StatusOK) != string(buildFragments(104, 0)) {
+			c.setBroadcast(8 * testSegmentSize)
+			r.Tick(false)
+			c.publish(1)
+			c.play(variant, "edge-0", 0)
+			if r.sweep(0); r.getReport().ViewerRate >= previousRate {
+				t.Errorf("the session still reserves %.0f", r.getReport().ViewerRate)
+			}
+			c.stream.SetStatus(wire.Status{State: wire.StateEnded, Broadcast: c.stream.GetStatus().Broadcast})
+			r.tick(getInstant()+endDelay, false)
+			if _, text := c.fetch(variant, http.StatusOK); !strings.HasSuffix(text, "8589934592.m4s\n#EXT-X-ENDLIST\n") || strings.Contains(text, "DISCONTINUITY\n") {
 				t.Fatalf("the last playlist is\n%s", text)
 			}
+			c.play(variant, "edge-0", 0)
 		})
 	}
 }
 
 func TestSessionIsBoundByItsReservation(t *testing.T) {
-	t.Parallel()
-	r := startRelay(t, createKeys(t), "edge-0", false)
-	session := r.join(t, "?rendition=low")
+	c := startCluster(t, "", "edge-0")
+	r, variants := c.relays["edge-0"], c.join("edge-0", "?rendition=low")
 	counts := map[string]int{}
-	if r.AddViewerCounts(counts); counts["shop"] != 1 || r.getReport().Viewers != 1 || r.getReport().ViewerRate < testSegmentSize {
-		t.Fatalf("got the counts %v and the report %+v, expected one viewer", counts, r.getReport())
+	if r.AddViewerCounts(counts); len(variants) != 1 || counts["shop"] != 1 || r.getReport().Viewers != 1 || r.getReport().ViewerRate < testSegmentSize {
+		t.Fatalf("got the variants %q, the counts %v and the report %+v, expected one viewer", variants, counts, r.getReport())
 	}
-	r.fetch(t, session+"1/"+playlistName, http.StatusNotFound)
-	r.fetch(t, strings.Replace(session, "shop", "other", 1)+"0/"+playlistName, http.StatusUnauthorized)
-	downloadCount := 0
-	for r.fetch(t, session+"0/100.m4s", 0) == string(buildFragments(100, 0)) {
+	c.fetch(strings.Replace(variants[0], "/0/", "/1/", 1), http.StatusBadRequest)
+	c.fetch(strings.Replace(variants[0], "shop", "other", 1), http.StatusUnauthorized)
+	uri, downloadCount := c.listURIs(variants[0])[0], 0
+	for response, _ := c.fetch(uri, 0); response.StatusCode == http.StatusOK; response, _ = c.fetch(uri, 0) {
 		if downloadCount++; downloadCount > 1000 {
 			t.Fatal("the session has no budget")
 		}
@@ -225,78 +75,133 @@ func TestSessionIsBoundByItsReservation(t *testing.T) {
 	if downloadCount < int(budgetBurst.Seconds()) || r.Limiter.GetTotal() < float64(downloadCount*testSegmentSize) {
 		t.Errorf("%d segments were served, and %.0f bytes were charged to the limiter", downloadCount, r.Limiter.GetTotal())
 	}
-	r.tickUntil(t, false, func() bool { return r.getReport().Viewers == 0 })
-	if len(r.sessionsByID)+len(r.sessionsByTicket)+len(r.feeds)+len(r.feedsByStream) > 0 || r.getReport().ViewerRate != 0 {
+	if r.sweep(sessionTimeout + time.Second); len(r.sessions)+len(r.feeds)+len(r.feedsByStream) > 0 || r.getReport().ViewerRate != 0 {
 		t.Errorf("an expired session left state: %+v", r.getReport())
 	}
 }
 
-func TestSessionMovesToAnotherRelay(t *testing.T) {
-	t.Parallel()
-	keys := createKeys(t)
-	first, second := startRelay(t, keys, "edge-0", false), startRelay(t, keys, "cloud-0", false)
-	fixed, movable := first.join(t, ""), first.join(t, "?steering=1")
-	if second.fetch(t, movable+"1/"+playlistName, http.StatusOK) != first.fetch(t, movable+"1/"+playlistName, http.StatusOK) || second.getReport().Viewers != 1 {
-		t.Fatal("the relays' playlists differ, or the second holds no reservation")
+func TestSessionsThatNeverFetchHoldLittleAndNotForLong(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	c.setBroadcast(0.08 * testLinkRate) // 1% of the link
+	c.publish(4)
+	r, first, playing := c.relays["edge-0"], c.join("edge-0", "")[0], c.join("edge-0", "")[0]
+	c.play(playing, "edge-0", 0)
+	for range 40 {
+		c.join("edge-0", "")
 	}
-	if first.Evict(testLinkRate) != testLinkRate {
-		t.Fatal("a session was evicted although no other relay is known to have capacity")
+	if report := r.getReport(); report.ViewerRate > (unusedShare+0.011)*testLinkRate {
+		t.Errorf("%d sessions reserve %.0f", report.Viewers, report.ViewerRate)
 	}
-	first.Admission.SetView(first.GetView())
-	first.Admission.SetLoads(&topology.Loads{Relays: []topology.RelayLoad{{NodeID: "edge-1", ReserveFree: testLinkRate}}})
-	if remaining := first.Evict(testLinkRate); remaining == testLinkRate || first.getReport().Viewers != 1 {
-		t.Fatalf("%d viewers are left, expected the one that cannot move", first.getReport().Viewers)
-	}
-	first.fetch(t, movable+"1/"+playlistName, http.StatusNotFound)
-	first.fetch(t, fixed+"1/"+playlistName, http.StatusOK)
-
-	second.fetch(t, FormatEntryPath("shop"), http.StatusTemporaryRedirect)
-	second.Admission.SetAccepting(false)
-	second.fetch(t, fixed+"1/"+playlistName, http.StatusNotFound)
-	if manifest := second.fetch(t, fixed+steeringName+"?_HLS_pathway=p", http.StatusOK); strings.Contains(manifest, fixed) || !second.IsSteering() {
-		t.Errorf("a player that follows steering did not get a ticket that says so: %s", manifest)
+	c.play(first, "edge-0", 0) // it lost its reservation, and reserves on use
+	if r.sweep(reservationTimeout + time.Second); r.getReport().Viewers != 0 || len(r.sessions) != 2 || r.unusedCount+len(r.unused) != 0 {
+		t.Errorf("%d sessions are left, with the report %+v", len(r.sessions), r.getReport())
 	}
 }
 
-func TestFullRelayQueuesWithRetryAfter(t *testing.T) {
-	r := startRelay(t, createKeys(t), "edge-0", false)
-	r.Admission.SetLinkRate(testSegmentSize)
-	response, err := http.Get(r.listener.URL + FormatEntryPath("shop"))
-	requireNoError(t, err)
-	defer response.Body.Close()
-	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusServiceUnavailable || response.Header.Get("Retry-After") == "" || !bytes.Contains(body, []byte(`"ticket"`)) {
-		t.Fatalf("got status %d, headers %v and body %s", response.StatusCode, response.Header, body)
+func TestJoinWaitsUntilItsPlayerWouldStartAtKeyframe(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	running := c.join("edge-0", "")[0]
+	c.play(running, "edge-0", 0)
+	var sets []segment.Set
+	for _, kind := range "...K.." {
+		sets = append(sets, c.buildSet(kind == 'K'))
 	}
+	for _, set := range sets[:3] {
+		c.stream.Publish(set, 0)
+	}
+	variant := c.join("edge-0", "")[0]
+	time.AfterFunc(50*time.Millisecond, func() {
+		for _, set := range sets[3:] {
+			c.stream.Publish(set, 0)
+		}
+	})
+	if uris := c.play(variant, "edge-0", 0); len(uris) != playlist.StartCount || len(c.listURIs(running)) != 10 {
+		t.Errorf("the newcomer's playlist has %q", uris)
+	}
+}
+
+func TestLowLatencyPlaylistServesPartsAsTheyArrive(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	variant := c.join("edge-0", "?latency=low&rendition=low")[0]
+	c.play(variant, "edge-0", 0)
+	whole := c.buildSet(true)[0]
+	const lastSize = 30_000
+	boundaries := []segment.Boundary{{Size: len(whole.Payload) - lastSize, Duration: time.Second / 2, Independent: true}, {Size: len(whole.Payload), Duration: time.Second}}
+	first := segment.Prefix{Segment: whole, Boundaries: boundaries[:1]}
+	first.Payload, first.Duration = whole.Payload[:boundaries[0].Size], time.Second/2
+
+	time.AfterFunc(20*time.Millisecond, func() { c.stream.PublishParts(segment.PrefixSet{first}, 0) })
+	_, text := c.fetch(variant+"?_HLS_msn=104&_HLS_part=0", http.StatusOK)
+	uris := regexp.MustCompile(`(?:PART:.*|HINT:.*)URI="([^"]+)"`).FindAllStringSubmatch(text, -1)
+	if len(uris) != 2 {
+		t.Fatalf("expected a part and a hint in\n%s", text)
+	}
+	directory := strings.TrimSuffix(variant, playlist.FileName)
+	_, head := c.fetch(directory+uris[0][1], http.StatusOK)
+	time.AfterFunc(20*time.Millisecond, func() {
+		c.stream.PublishParts(segment.PrefixSet{{Segment: whole, Boundaries: boundaries, IsComplete: true}}, 0)
+	})
+	if _, tail := c.fetch(directory+uris[1][1], http.StatusOK); len(tail) != lastSize || head+tail != buildFragments(104, 0) {
+		t.Errorf("the parts have %d and %d bytes", len(head), len(tail))
+	}
+	c.play(variant, "edge-0", 0)
 }
 
 func TestConnectionAnswersPipelinedAndMalformedRequests(t *testing.T) {
-	r := startRelay(t, createKeys(t), "edge-0", false)
-	request := " " + r.join(t, "") + "0/100.m4s HTTP/1.1\r\nHost: relay\r\n\r\n"
+	c := startCluster(t, "", "edge-0")
+	url := c.relays["edge-0"].url
+	request := " " + strings.TrimPrefix(c.listURIs(c.join("edge-0", "")[0])[0], url) + " HTTP/1.1\r\nHost: relay\r\n\r\n"
 	for _, malformed := range []string{"GET\r\n", "GET / HTTP/1.1\r\nX: " + strings.Repeat("x", maxHeadSize-len("GET / HTTP/1.1\r\nX: "))} {
-		conn, err := net.Dial("tcp", r.listener.Listener.Addr().String())
+		conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
 		requireNoError(t, err)
 		defer conn.Close()
-		_, err = io.WriteString(conn, "GET"+request+"HEAD"+request+malformed)
+		_, err = io.WriteString(conn, "GET"+request+"GET /other HTTP/1.1\r\nHost: relay\r\n\r\nHEAD"+request+malformed)
 		requireNoError(t, err)
 		answers, err := io.ReadAll(conn)
 		requireNoError(t, err)
-		if statuses := fmt.Sprintf("%s", regexp.MustCompile(`HTTP/1.1 \d+`).FindAll(answers, -1)); statuses != "[HTTP/1.1 200 HTTP/1.1 200 HTTP/1.1 400]" || len(answers)/testSegmentSize != 1 {
+		if statuses := fmt.Sprintf("%s", regexp.MustCompile(`HTTP/1.1 \d+`).FindAll(answers, -1)); statuses != "[HTTP/1.1 200 HTTP/1.1 200 HTTP/1.1 200 HTTP/1.1 400]" || len(answers)/testSegmentSize != 1 {
 			t.Errorf("got %s in %d bytes", statuses, len(answers))
 		}
 	}
 }
 
-func TestHigherBitratesEvictOnlySessionsThatDoNotFit(t *testing.T) {
-	r := startRelay(t, createKeys(t), "edge-0", false)
+func TestHigherBitratesReleaseOnlySessionsThatDoNotFit(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	r := c.relays["edge-0"]
 	for range 3 {
-		outcome := r.Admit(t.Context(), &wire.WatchRequest{Stream: "shop"})
-		r.addSession("shop", fmt.Sprint(outcome.Grant.SessionID), claim{id: outcome.Grant.SessionID}, outcome.Grant)
+		c.play(c.join("edge-0", "?rendition=low")[0], "edge-0", 0)
 	}
-	r.stream.SetStatus(wire.Status{State: wire.StateLive, Broadcast: segment.Broadcast{
-		Epoch: 2, Format: segment.FormatFMP4, Renditions: []segment.Rendition{{Name: "low", Bitrate: 8 * 0.4 * testLinkRate}},
-	}})
-	r.tickUntil(t, false, func() bool { return r.Admission.GetReserved() > testLinkRate/2 })
-	if count, reserved := r.Admission.CountClients(), r.Admission.GetReserved(); count != 2 || reserved > testLinkRate {
-		t.Errorf("%d sessions reserve %.0f bytes/s, expected the 2 that fit in %.0f", count, reserved, testLinkRate)
+	c.setBroadcast(8 * 0.4 * testLinkRate)
+	if r.sweep(0); r.getReport().Viewers != 2 || r.Admission.GetReserved() > testLinkRate {
+		t.Errorf("got %+v, expected the 2 sessions that fit in %.0f", r.getReport(), testLinkRate)
+	}
+}
+
+func TestRetryWithoutTicketKeepsItsPosition(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	r := c.relays["edge-0"]
+	r.Admission.SetLinkRate(testSegmentSize)
+	getWaited := func() time.Duration {
+		response, body := c.fetch(r.url+FormatEntryPath("shop"), http.StatusServiceUnavailable)
+		ticket, err := c.keys.VerifyTicket(regexp.MustCompile(`"ticket":"([^"]+)"`).FindStringSubmatch(body)[1], "shop", time.Now())
+		if err != nil || response.Header.Get("Retry-After") == "" {
+			t.Fatalf("got the headers %v and the error %v", response.Header, err)
+		}
+		waited, _ := ticket.GetQueueTimes(time.Now())
+		return waited
+	}
+	getWaited()
+	for _, retries := range r.retries.byIdentity {
+		retries[0].arrivedAt -= time.Minute
+		retries[0].dueAt = getInstant()
+	}
+	c.userAgent = "another player"
+	other := getWaited()
+	c.userAgent = ""
+	if returned, newcomer := getWaited(), getWaited(); returned < time.Minute || max(other, newcomer) > 30*time.Second {
+		t.Errorf("the player that returned has waited %v, and the newcomers %v and %v", returned, other, newcomer)
+	}
+	if r.retries.expire(getInstant() + time.Minute); r.retries.count+len(r.retries.byIdentity) != 0 {
+		t.Error("positions do not expire")
 	}
 }

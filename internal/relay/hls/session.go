@@ -1,78 +1,76 @@
 package hls
 
 import (
-	"context"
 	"errors"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
-	"github.com/vokalo-live/vokalo/internal/relay/edge"
-	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/wire"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 const (
-	// sessionTimeout without a request frees a reservation. It is well above blockTimeout.
-	sessionTimeout = 8 * time.Second
-
 	// A session may download budgetFactor times its reservation, after a burst
 	// of budgetBurst that lets a player fill its buffer and probe the renditions.
 	budgetFactor = 1.25
 	budgetBurst  = 15 * time.Second
 )
 
-// claim is what a session's ticket certifies.
-type claim struct {
-	id        uint64 // 56 bits
-	ceiling   int    // index of the highest rendition that it may request
-	isMovable bool   // the player follows content steering
-	issuedAt  time.Time
+// placement says where a session's segments are served. It is immutable.
+type placement struct {
+	playlist.Destination
+	// node is another relay, to which requests for segments are redirected. It is nil for this relay and for the CDN.
+	node *topology.Node
+	// isReserved: this relay has reserved the variants up to Ceiling. Without it, the next request for a segment reserves.
+	isReserved bool
 }
 
-// The low byte of auth.Ticket.Session.
-const (
-	claimCeilingMask = segment.MaxRenditions - 1
-	claimMovableBit  = 0x80
-	claimIDShift     = 8
-)
+func (p *placement) isHere() bool { return p.BaseURL == "" }
 
-func (c claim) signTicket(keys *auth.Keys, stream string) string {
-	value := c.id<<claimIDShift | uint64(c.ceiling)
-	if c.isMovable {
-		value |= claimMovableBit
-	}
-	return keys.SignTicket(auth.Ticket{Kind: auth.TicketHLS, NotBefore: c.issuedAt, Session: value}, stream)
-}
-
-func verifyClaim(keys *auth.Keys, encoded, stream string) (claim, error) {
-	ticket, err := keys.VerifyTicket(encoded, stream, time.Now())
-	if err == nil && ticket.Kind != auth.TicketHLS {
-		err = errors.New("ticket is not an HLS session")
-	}
-	return claim{
-		id: ticket.Session >> claimIDShift, ceiling: int(ticket.Session & claimCeilingMask),
-		isMovable: ticket.Session&claimMovableBit != 0, issuedAt: ticket.NotBefore,
-	}, err
-}
-
-// session is one viewer's reservation at this relay. It outlives its ticket for as long as it is polled.
+// session is what one relay holds of one viewer: its playlists, its reservation, or both. It outlives its ticket for as long as it is used.
 type session struct {
 	claim  claim
 	ticket string
 	feed   *feed
+	// isCDN marks the pulls of one variant by the CDN, which claim.requested names.
+	isCDN bool
 
-	activeAt     atomic.Int64 // instant
-	isEvicted    atomic.Bool  // the reservation is released; the session remains so that it is not admitted again
+	placement atomic.Pointer[placement] // replaced under Server.mutex
+	isRemoved atomic.Bool
+
+	// Instants, or 0 for never.
+	activeAt  atomic.Int64
+	listedAt  atomic.Int64 // a playlist was requested
+	fetchedAt atomic.Int64 // media was served from the reservation
+	steeredAt atomic.Int64
+	goneAt    atomic.Int64 // since when its playlists get goneResponse
+
 	budgetRate   atomic.Int64 // wire bytes per second
 	budgetFullAt atomic.Int64 // instant
 
+	mutex       sync.Mutex
+	route       playlist.Route
+	firstNumber uint64 // of its playlists
+	holders     string // sessionName.holders
+
 	// Guarded by Server.mutex.
-	reservation admission.Reservation
-	pricedEpoch uint32
+	reservation  admission.Reservation // of a viewer, while placement.isReserved
+	playlistCost admission.Reservation // otherwise, of its playlists alone
+	reservedAt   instant
+	unusedCost   float64 // its part of Server.unusedRate
+	pricedEpoch  uint32
+	copyCount    int  // of its rendition that it reserves; above 1 only for the CDN
+	isDisplaced  bool // a new broadcast's bitrate did not fit here
+	isStaying    bool // its player ignored goneResponse
+}
+
+// getBudgetDebt returns how far the session's downloads are ahead of its budget.
+func (s *session) getBudgetDebt(now instant) time.Duration {
+	return instant(s.budgetFullAt.Load()) - now
 }
 
 // chargeBudget reports whether a response of wireSize bytes is within the session's budget. It keeps
@@ -90,111 +88,75 @@ func (s *session) chargeBudget(now instant, wireSize int) bool {
 	}
 }
 
-// findSession returns nil if the request's session is not at this relay.
-func (s *Server) findSession(request *request) *session {
+// matches reports whether r belongs to s, which saves a connection the lookup.
+func (s *session) matches(r *request) bool {
+	return s != nil && !s.isRemoved.Load() && !r.isCDN && !s.isCDN && r.ticket == s.ticket && r.stream == s.feed.stream
+}
+
+// acquireSession returns the session of r, which it creates for a valid ticket. A new session reserves nothing.
+func (s *Server) acquireSession(r *request, now instant) (*session, error) {
+	key, c := r.ticket, claim{granted: r.variantIndex, requested: r.variantIndex}
+	if r.isCDN {
+		if err := verifyCDNTicket(s.Keys, r.ticket, r.stream); err != nil {
+			return nil, err
+		}
+		key = cdnDirectory + r.stream + "/" + strconv.Itoa(r.variantIndex) // a ticket has no slash
+	}
 	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if current := s.sessionsByTicket[request.ticket]; current != nil && current.feed.stream == request.stream {
-		return current
+	current := s.sessions[key]
+	s.mutex.RUnlock()
+	if current != nil && current.feed.stream == r.stream {
+		return current, nil
 	}
-	return nil
-}
-
-// resumeSession admits a session that comes from another relay, or returns a refusal. It may wait for upstream.
-func (s *Server) resumeSession(request *request) (*session, *response) {
-	claim, err := verifyClaim(s.Keys, request.ticket, request.stream)
-	if err != nil {
-		return nil, newRefusalResponse(&wire.Refusal{Code: wire.CodeUnauthorized, Message: err.Error()})
+	if !r.isCDN {
+		var err error
+		if c, err = verifyClaim(s.Keys, r.ticket, r.stream); err != nil {
+			return nil, err
+		}
 	}
-	// It is pinned because a player returns to the same address for every reload of a redirected playlist.
-	outcome := s.Admit(context.Background(), &wire.WatchRequest{
-		Stream: request.stream, AcceptLower: true, Current: claim.ceiling, Pinned: true,
-		Ticket: s.Keys.SignTicket(auth.Ticket{Kind: auth.TicketResume, NotBefore: time.Now(), Session: claim.id}, request.stream),
-	})
-	if outcome.Grant == nil {
-		return nil, newNotFoundResponse("this relay cannot take the session: %v", outcome.Refusal)
-	}
-	return s.addSession(strings.Clone(request.stream), strings.Clone(request.ticket), claim, outcome.Grant), nil
-}
-
-// addSession takes over the reservation of grant. A relay keeps one session for each claim ID.
-func (s *Server) addSession(stream, ticket string, claim claim, grant *edge.Grant) *session {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	previous := s.sessionsByID[claim.id]
-	if previous != nil && previous.ticket == ticket { // a concurrent request was first
-		s.releaseReservation(grant.Reservation)
-		return previous
+	if s.isClosed.Load() {
+		return nil, errors.New("this relay has stopped")
 	}
-	added := &session{claim: claim, ticket: ticket, feed: s.acquireFeed(stream), reservation: grant.Reservation}
-	added.activeAt.Store(int64(getInstant()))
-	s.priceSession(added, &grant.Broadcast, false)
-	if previous != nil {
-		added.budgetFullAt.Store(previous.budgetFullAt.Load())
-		s.removeSession(previous)
+	if current = s.sessions[key]; current == nil {
+		current = s.addSession(r.stream, key, c, now)
+		current.isCDN = r.isCDN
+		s.placeNewSession(current, r)
 	}
-	s.sessionsByID[claim.id], s.sessionsByTicket[ticket] = added, added
+	return current, nil
+}
+
+// addSession and the functions below need Server.mutex.
+func (s *Server) addSession(stream, ticket string, c claim, now instant) *session {
+	added := &session{claim: c, ticket: strings.Clone(ticket), feed: s.acquireFeed(stream, now), copyCount: 1}
+	added.activeAt.Store(int64(now))
+	s.place(added, placement{Destination: playlist.Destination{Ceiling: c.getCeiling()}})
+	s.sessions[added.ticket] = added
+	if c.hasParts {
+		added.feed.partSessionCount++
+		added.feed.updateRequests()
+	}
 	return added
 }
 
-// priceSession reserves the session's highest rendition. It reserves no upgrade, since a player never reloads its list of variants.
-// With mustFit, it evicts a session whose higher cost would overfill the link.
-func (s *Server) priceSession(current *session, broadcast *segment.Broadcast, mustFit bool) {
-	rendition := broadcast.Renditions[min(current.claim.ceiling, len(broadcast.Renditions)-1)]
-	cost := budget.ComputeHLSViewerCost(rendition.Bitrate)
-	next := admission.Reservation{Cost: cost, RequestedCost: cost}
-	if !mustFit {
-		s.Admission.ChangeReservation(current.reservation, next)
-	} else if _, fits := s.Admission.RepriceViewer(current.reservation, []float64{cost}, 0, 0, 0); !fits {
-		s.evictSession(current)
-		return
-	}
-	current.reservation, current.pricedEpoch = next, broadcast.Epoch
-	current.budgetRate.Store(int64(budgetFactor * cost))
-}
-
-func (s *Server) repriceSession(current *session) {
-	if broadcast := current.feed.broadcast.Load(); broadcast != nil && broadcast.Epoch > current.pricedEpoch && !current.isEvicted.Load() {
-		s.priceSession(current, broadcast, true)
-	}
-}
-
-func (s *Server) releaseReservation(reservation admission.Reservation) {
-	s.Admission.ReleaseViewer(reservation)
-}
-
-// tryHandOff evicts a session if its player can move and other relays have capacity. The player chooses among its own pathways.
-func (s *Server) tryHandOff(current *session, reason wire.HandoffReason) bool {
-	if !current.claim.isMovable || current.isEvicted.Load() {
-		return false
-	}
-	_, hasCapacity := s.Admission.PickViewerTarget(reason, current.reservation.Cost)
-	if hasCapacity {
-		s.evictSession(current)
-	}
-	return hasCapacity
-}
-
-// evictSession frees all that the session holds. Its requests get 404, on which a player tries its next pathway at once.
-func (s *Server) evictSession(current *session) {
-	if !current.isEvicted.Swap(true) {
-		s.releaseReservation(current.reservation)
-		s.releaseFeed(current.feed)
-	}
-}
-
 func (s *Server) removeSession(current *session) {
-	s.evictSession(current)
-	delete(s.sessionsByID, current.claim.id)
-	delete(s.sessionsByTicket, current.ticket)
+	current.isRemoved.Store(true)
+	s.releaseReservation(current)
+	s.setPlaylistCost(current, admission.Reservation{})
+	if current.claim.hasParts {
+		current.feed.partSessionCount--
+	}
+	s.releaseFeed(current.feed)
+	delete(s.sessions, current.ticket)
 }
 
 // acquireFeed returns the feed of stream. A playlist that has ended never changes, so a later broadcast gets a new feed.
-func (s *Server) acquireFeed(stream string) *feed {
+func (s *Server) acquireFeed(stream string, now instant) *feed {
 	f := s.feedsByStream[stream]
-	if f == nil || f.hasEnded() {
-		f = newFeed(s.Table, stream)
-		s.feedsByStream[stream], s.feeds[f] = f, struct{}{}
+	if f == nil || f.current.Load().isEnded {
+		f = newFeed(s.Table, s.Keys, strings.Clone(stream), now)
+		s.feedsByStream[f.stream], s.feeds[f] = f, struct{}{}
 	}
 	f.sessionCount++
 	return f

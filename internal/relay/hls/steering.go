@@ -2,21 +2,18 @@ package hls
 
 import (
 	"encoding/json"
+	"errors"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-const (
-	// steeringTTL only paces a drain. A player leaves a relay that fails without asking the steering server.
-	steeringTTL = 8 * time.Second
-	// ticketRenewalAge leaves most of a ticket's lifetime for an outage of the steering server.
-	ticketRenewalAge = auth.TicketLifetime / 3
-	maxPathwayIDSize = 32
-)
+// steeringTTL only paces the drain of an owned relay. A player leaves a relay that fails without asking the steering server.
+const steeringTTL = 8 * time.Second
 
 // steeringManifest is the JSON document of HLS content steering.
 type steeringManifest struct {
@@ -36,52 +33,57 @@ type pathwayClone struct {
 	} `json:"URI-REPLACEMENT"`
 }
 
-// answerSteering needs no state: the request names the player's pathway, and the view says whether that relay stays.
-func (s *Server) answerSteering(request *request, now instant) *response {
-	c, err := verifyClaim(s.Keys, request.ticket, request.stream)
-	if err != nil {
-		return newRefusalResponse(&wire.Refusal{Code: wire.CodeUnauthorized, Message: err.Error()})
+// answerSteering needs no session: the request names the player's pathways, and the view says which of those relays stay.
+func (s *Server) answerSteering(r *request, now instant) *response {
+	s.mutex.RLock()
+	current := s.sessions[r.ticket]
+	s.mutex.RUnlock()
+	var c claim
+	var err error
+	if current.matches(r) {
+		c = current.claim
+		current.steeredAt.Store(int64(now))
+	} else if c, err = verifyClaim(s.Keys, r.ticket, r.stream); err != nil {
+		return newClientError(wire.CodeUnauthorized, err)
 	}
-	if len(request.pathwayID) > maxPathwayIDSize {
-		return newRefusalResponse(&wire.Refusal{Code: wire.CodeBadRequest, Message: "_HLS_pathway is not a pathway of this cluster"})
+	if r.holders == "" {
+		return newClientError(wire.CodeBadRequest, errors.New("the URL names no pathway"))
 	}
-	s.steeredAt.Store(int64(now))
-	ticket := request.ticket
-	if !c.isMovable || time.Since(c.issuedAt) > ticketRenewalAge {
-		c.isMovable, c.issuedAt = true, time.Now()
-		ticket = c.signTicket(s.Keys, request.stream)
-	}
-	body, _ := json.Marshal(s.getRelayIndex().buildManifest(&s.Self, request.stream, ticket, c, request.pathwayID)) // it has only strings and integers
+	body, _ := json.Marshal(s.getRelayIndex().buildManifest(&s.Self, r, c)) // it has only strings and integers
 	return newResponse("application/json", body)
 }
 
-// buildManifest keeps a player on its pathway while that relay is usable, and steering on a usable relay other than that one.
-func (r *relayIndex) buildManifest(self *topology.Node, stream, ticket string, c claim, pathwayID string) steeringManifest {
-	manifest := steeringManifest{Version: 1, TTL: int(steeringTTL.Seconds()), Priority: []string{}}
-	current := r.findPathwayNode(pathwayID)
-	fallbacks := r.drawFallbacks(c.id, current)
-	for _, node := range fallbacks {
-		clone := pathwayClone{BaseID: pathwayID, ID: formatPathwayID(node, c)}
+// buildManifest keeps a player on its pathway while that relay is usable, and replaces redundant pathways that are not.
+// The player's own holder serves the next manifest, which saves it a connection.
+func (r *relayIndex) buildManifest(self *topology.Node, request *request, c claim) steeringManifest {
+	manifest := steeringManifest{Version: 1, TTL: int(steeringTTL.Seconds())}
+	listedIDs := strings.Split(request.holders, holderSeparator)
+	// Shaka quotes the ID, as the specification's examples do.
+	currentID := strings.Trim(strings.ReplaceAll(request.pathwayID, "%22", ""), `"`)
+	current := r.nodesByHash[currentID]
+	if current == nil {
+		currentID, current = listedIDs[0], r.nodesByHash[listedIDs[0]]
+	}
+	nodes := r.findUsable(request.holders, current)
+	if current != nil && current.IsUsable() {
+		nodes = slices.Insert(nodes, 0, current)
+	}
+	nodes = r.drawHolders(c.id, nodes)
+	for _, node := range nodes {
+		id := formatNodeHash(node)
+		if manifest.Priority = append(manifest.Priority, id); slices.Contains(listedIDs, id) {
+			continue
+		}
+		clone := pathwayClone{BaseID: listedIDs[0], ID: id}
 		clone.Replacement.URIsByVariant = map[string]string{}
-		for index := range c.ceiling + 1 {
-			clone.Replacement.URIsByVariant[strconv.Itoa(index)] = formatPlaylistURL(node, stream, ticket, index)
+		for index := range c.requested + 1 {
+			clone.Replacement.URIsByVariant[strconv.Itoa(index)] = formatPlaylistURL(node, request.stream, sessionName{ticket: request.ticket, holders: formatHolders(nodes)}, index)
 		}
-		manifest.Priority, manifest.Clones = append(manifest.Priority, clone.ID), append(manifest.Clones, clone)
+		manifest.Clones = append(manifest.Clones, clone)
 	}
-	switch {
-	case pathwayID == "": // with no base to clone, the player keeps the order of its multivariant playlist
-		manifest.Priority, manifest.Clones = manifest.Priority[:0], nil
-	case current == nil || current.IsUsable() || len(fallbacks) == 0: // a relay that this view lacks has only just started
-		manifest.Priority = append([]string{pathwayID}, manifest.Priority...)
-	default:
-		manifest.Priority, current = append(manifest.Priority, pathwayID), fallbacks[0]
+	if !slices.Contains(manifest.Priority, currentID) {
+		manifest.Priority = append(manifest.Priority, currentID)
 	}
-	server := self
-	if entry := r.nodesByHash[formatNodeHash(self)]; entry == nil || !entry.IsUsable() || entry == current {
-		if other := r.drawSteeringServer(c.id, current); other != nil {
-			server = other
-		}
-	}
-	manifest.ReloadURI = formatSteeringURL(server, stream, ticket)
+	manifest.ReloadURI = formatSessionURL(append(nodes, self)[0], request.stream, sessionName{ticket: request.ticket, holders: request.holders}) + steeringName
 	return manifest
 }

@@ -34,7 +34,7 @@ type worker struct {
 
 	poller      *readiness.Set
 	connections map[int]*connection // by descriptor
-	blocked     map[*variant]*blockedSet
+	blocked     map[*feed]*blockedSet
 	// queue waits for the link, in order of arrival. Blocking reload releases all the viewers
 	// of a stream at once, so unpaced, their segments would overflow the link's queue.
 	queue         []*connection
@@ -45,7 +45,7 @@ type worker struct {
 	now, sweptAt  instant
 }
 
-// blockedSet is the requests that wait for one variant to change.
+// blockedSet is the requests that wait for one feed to change.
 type blockedSet struct {
 	connections []*connection
 	checked     *snapshot // satisfies none of them
@@ -98,7 +98,7 @@ func (w *worker) run() {
 func (w *worker) addConnection(c *connection) {
 	var err error
 	if w.poller == nil {
-		w.connections, w.blocked, w.mirrors = map[int]*connection{}, map[*variant]*blockedSet{}, map[*response]*mirror{}
+		w.connections, w.blocked, w.mirrors = map[int]*connection{}, map[*feed]*blockedSet{}, map[*response]*mirror{}
 		w.poller, err = readiness.NewSet(maxEventCount)
 	}
 	if err == nil {
@@ -110,15 +110,20 @@ func (w *worker) addConnection(c *connection) {
 		return
 	}
 	w.connections[c.GetDescriptor()] = c
-	w.handleRequest(c)
+	request, err := parseTarget(c.head.target)
+	w.handleRequest(c, request, err)
 	w.readRequests(c)
 }
 
-// closeConnection leaves c in any list, whose reader skips it.
 func (w *worker) closeConnection(c *connection) {
+	w.forgetConnection(c)
+	c.Close(false)
+}
+
+// forgetConnection leaves c in any list, whose reader skips it.
+func (w *worker) forgetConnection(c *connection) {
 	c.phase = phaseClosed
 	delete(w.connections, c.GetDescriptor())
-	c.Close(false)
 	w.server.connectionCount.Add(-1)
 }
 
@@ -143,30 +148,25 @@ func (w *worker) handleEvent(event readiness.Event) {
 	w.readRequests(c)
 }
 
-func (w *worker) blockConnection(c *connection, checked *snapshot) {
-	set := w.blocked[c.media.variant]
+func (w *worker) blockConnection(c *connection) {
+	e := &c.exchange
+	set := w.blocked[e.session.feed]
 	if set == nil {
-		set = &blockedSet{checked: checked, deadline: c.media.receivedAt + blockTimeout}
-		w.blocked[c.media.variant] = set
+		set = &blockedSet{checked: e.waitsFor, deadline: e.deadline}
+		w.blocked[e.session.feed] = set
 	}
-	c.phase, set.connections, set.deadline = phaseBlocked, append(set.connections, c), min(set.deadline, c.media.receivedAt+blockTimeout)
+	c.phase, set.connections, set.deadline = phaseBlocked, append(set.connections, c), min(set.deadline, e.deadline)
 }
 
 func (w *worker) releaseBlocked() {
-	for v, set := range w.blocked {
-		current := v.current.Load()
-		if current == set.checked && w.now < set.deadline {
+	for f, set := range w.blocked {
+		if f.current.Load() == set.checked && w.now < set.deadline {
 			continue
 		}
-		delete(w.blocked, v)
+		delete(w.blocked, f)
 		for _, c := range set.connections {
-			if c.phase == phaseClosed {
-				continue
-			}
-			if answer := w.server.answerMediaRequest(&c.media, current, w.now); answer == nil {
-				w.blockConnection(c, current)
-			} else {
-				w.sendResponse(c, answer)
+			if c.phase != phaseClosed {
+				w.continueExchange(c, w.server.answer(&c.exchange, w.now))
 				w.readRequests(c)
 			}
 		}
@@ -189,10 +189,7 @@ func (w *worker) serveQueue() (mayWriteMore bool) {
 		if w.queue[0], w.queue = nil, w.queue[1:]; c.phase == phaseClosed {
 			continue
 		}
-		// A lost race between workers drops one sample.
-		if lag := int64(w.now - c.queuedAt); lag > w.server.writeLag.Load() {
-			w.server.writeLag.Store(lag)
-		}
+		w.server.recordWriteLag(w.now - c.queuedAt)
 		w.writePiece(c, pieceSize)
 		w.readRequests(c)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -110,7 +111,7 @@ func servePlaylist(e *exchange) error {
 		ranges, discontinuous[epoch.first.Epoch()] = append(ranges, epoch.selection), !epoch.isContinuation
 	}
 	query := "?token=" + url.QueryEscape(auth.GetRequestToken(e.Request))
-	buffer := []byte(hls.PlaylistHeader + "#EXT-X-PLAYLIST-TYPE:VOD\n")
+	buffer := []byte(playlist.Header + "#EXT-X-PLAYLIST-TYPE:VOD\n")
 	var previous segment.Sequence
 	err = e.archive.readRanges(e.Context(), ranges, false, func(stored *segment.Segment) error {
 		base, index := fmt.Sprintf("%s%s/%d/%d/", e.publicURL, FormatListPath(e.archive.stream), stored.Sequence.Epoch(), stored.Rendition), stored.Sequence.Index()
@@ -123,7 +124,7 @@ func servePlaylist(e *exchange) error {
 			buffer = fmt.Appendf(buffer, "#EXT-X-MAP:URI=\"%s%d%s%s\"\n", base, index, initSuffix, query)
 		}
 		previous = stored.Sequence
-		buffer = fmt.Appendf(hls.AppendSegmentTags(buffer, stored.CaptureTime, stored.Duration), "%s%d%s%s\n", base, index, segmentSuffix, query)
+		buffer = fmt.Appendf(playlist.AppendSegmentTags(buffer, stored.CaptureTime, stored.Duration), "%s%d%s%s\n", base, index, segmentSuffix, query)
 		return nil
 	})
 	if err != nil {

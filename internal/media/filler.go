@@ -1,0 +1,58 @@
+package media
+
+import (
+	"errors"
+	"time"
+)
+
+// BuildFiller returns a fragment that continues the timeline of the segment with payload last, from offset after
+// its end and for duration. It has silence, and the first picture of the payload keyframe, which may be nil. It
+// decodes with last's initialization segment, so a player needs no discontinuity. Consecutive calls give contiguous tracks.
+func BuildFiller(last, keyframe []byte, offset, duration time.Duration) ([]byte, error) {
+	samples, err := ReadAllSamples(last)
+	if err != nil {
+		return nil, err
+	}
+	var pictures []Sample
+	if keyframe != nil {
+		if pictures, err = ReadAllSamples(keyframe); err != nil {
+			return nil, err
+		}
+	}
+	var picture, lastAudio *Sample
+	var videoEnd time.Duration
+	// The keyframe's segment comes first, so that the times are those of last wherever it has samples.
+	for index, sample := range append(pictures, samples...) {
+		if sample.Config.Kind == Audio {
+			lastAudio = &sample
+		} else if videoEnd = sample.DecodeTime + sample.Duration; picture == nil && sample.Keyframe && index < len(pictures) {
+			picture = &sample
+		}
+	}
+	var runs [][]Sample
+	if picture != nil {
+		picture.DecodeTime, picture.Duration = videoEnd+offset, duration
+		runs = append(runs, []Sample{*picture})
+	} else if videoEnd > 0 {
+		runs = append(runs, nil)
+	}
+	if lastAudio != nil {
+		runs = append(runs, buildSilence(lastAudio.Config, lastAudio.DecodeTime+lastAudio.Duration, offset, offset+duration))
+	}
+	if len(runs) == 0 {
+		return nil, errors.New("the segment has no sample")
+	}
+	return AppendFragment(nil, 1, runs), nil
+}
+
+// buildSilence returns the frames of a track that begins at origin which start from first up to, but not including, end after it.
+func buildSilence(config *Config, origin, first, end time.Duration) (run []Sample) {
+	frame := EncodeSilentFrame(config)
+	index := max(convertToTicks(first, config.getTimescale())/int64(config.FrameLength)-1, 0)
+	for ; config.GetAudioDuration(index) < end; index++ {
+		if start := config.GetAudioDuration(index); start >= first {
+			run = append(run, Sample{Config: config, DecodeTime: origin + start, Duration: config.GetAudioDuration(index+1) - start, Keyframe: true, Data: frame})
+		}
+	}
+	return run
+}

@@ -1,0 +1,253 @@
+package playlist
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	reference "github.com/bluenviron/gohlslib/v2/pkg/playlist"
+	"pgregory.net/rapid"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+)
+
+const tickInterval = 250 * time.Millisecond
+
+// encoder produces segments as the packager numbers them, on the test's clock.
+type encoder struct {
+	epoch, index uint32
+	number       uint64
+	startTime    time.Duration
+}
+
+func (e *encoder) connect(now time.Duration) {
+	*e = encoder{epoch: e.epoch + 1, number: uint64(now / time.Second)}
+}
+
+// capture returns the segment whose capture ends at now.
+func (e *encoder) capture(now, duration time.Duration, isIndependent bool) Item {
+	sequence := segment.NewSequence(e.epoch, e.index)
+	item := Item{
+		Name: Name{Sequence: sequence}, PartSequence: sequence, Source: Numbers{Media: e.number, Discontinuity: uint64(e.epoch)},
+		CaptureTime: time.Unix(0, int64(now-duration)), StartTime: e.startTime, Duration: duration,
+		Independent: isIndependent || e.index == 0, Label: "label", EndedAt: now, ArrivedAt: now,
+	}
+	e.index, e.number, e.startTime = e.index+1, e.number+1, e.startTime+duration
+	return item
+}
+
+// broadcast drives windows with one encoder, and calls check after every event.
+type broadcast struct {
+	encoder
+	now     time.Duration
+	windows []*Window
+	check   func()
+}
+
+func newBroadcast() *broadcast {
+	b := &broadcast{now: time.Hour, windows: []*Window{{}}, check: func() {}}
+	b.connect(b.now)
+	return b
+}
+
+func (b *broadcast) wait(duration time.Duration) {
+	for end := b.now + duration; b.now < end; b.check() {
+		b.now = min(b.now+tickInterval, end)
+		for _, w := range b.windows {
+			w.Advance(b.now, false)
+		}
+	}
+}
+
+func (b *broadcast) send(count int, duration time.Duration, isIndependent bool) {
+	for range count {
+		b.wait(duration)
+		item := b.capture(b.now, duration, isIndependent)
+		for _, w := range b.windows {
+			w.Insert(item)
+			w.Advance(b.now, false)
+		}
+		b.check()
+	}
+}
+
+func render(w *Window, legs ...Leg) string {
+	items, open := w.GetItems()
+	return string(Media{Items: items, Open: open, IsEnded: w.IsEnded(), Variant: 1, Legs: append(legs, Leg{Destination: Destination{Ceiling: 1}, FirstNumber: 1 << 62})}.Append(nil))
+}
+
+// Whatever the encoder, the path and the handoffs do, a player sees a playlist that only grows at the end, in time.
+func TestPlaylistOnlyAppendsAndNeverStandsStill(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		b := newBroadcast()
+		var route Route
+		var destination Destination
+		var first, last uint64
+		var changedAt time.Duration
+		seen := map[uint64]string{}
+		b.check = func() {
+			items, _ := b.windows[0].GetItems()
+			if len(items) == 0 {
+				return
+			}
+			text := Media{Items: items, Variant: 1, Legs: route.Commit(items, nil, destination)}.Append(nil)
+			var parsed reference.Media
+			if err := parsed.Unmarshal(text); err != nil {
+				t.Fatalf("%v in\n%s", err, text)
+			}
+			number, discontinuity := uint64(parsed.MediaSequence), *parsed.DiscontinuitySequence
+			if number < first || last != 0 && number > last+1 {
+				t.Fatalf("the playlist begins at %d, after one from %d to %d", number, first, last)
+			}
+			first = number
+			for _, listed := range parsed.Segments {
+				if listed.Discontinuity {
+					discontinuity++
+				}
+				entry := fmt.Sprint(listed.URI, listed.Duration, discontinuity)
+				if previous, isSeen := seen[number]; isSeen && previous != entry || listed.Duration.Round(time.Second) > time.Second {
+					t.Fatalf("segment %d is %s, and was %s", number, entry, previous)
+				}
+				seen[number] = entry
+				number++
+			}
+			if number-1 > last {
+				last, changedAt = number-1, b.now
+			} else if number-1 < last || b.now-changedAt > 3500*time.Millisecond {
+				t.Fatalf("the last segment is %d, and was %d %v ago", number-1, last, b.now-changedAt)
+			}
+		}
+		drawDuration := func(low, high int) time.Duration {
+			return time.Duration(rapid.IntRange(low, high).Draw(t, "milliseconds")) * time.Millisecond
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"send": func(t *rapid.T) {
+				b.send(rapid.IntRange(1, 5).Draw(t, "count"), drawDuration(300, 1400), rapid.Bool().Draw(t, "keyframe"))
+			},
+			"pause":     func(*rapid.T) { b.wait(drawDuration(0, 12_000)) },
+			"lose":      func(*rapid.T) { b.wait(time.Second); b.capture(b.now, time.Second, true) },
+			"reconnect": func(*rapid.T) { b.connect(b.now + drawDuration(-20_000, 20_000)) },
+			"hand off": func(t *rapid.T) {
+				destination = Destination{BaseURL: rapid.SampledFrom([]string{"", "http://a/", "http://b/"}).Draw(t, "relay"), Ceiling: rapid.IntRange(0, 1).Draw(t, "ceiling")}
+			},
+		})
+	})
+}
+
+func TestRelayWithoutHistoryAgreesAfterReconnect(t *testing.T) {
+	for absence := time.Duration(0); absence < 12*time.Second; absence += 350 * time.Millisecond {
+		b := newBroadcast()
+		b.send(5, time.Second, true)
+		b.wait(absence)
+		b.connect(b.now)
+		b.send(12, time.Second, true)
+		b.windows = append(b.windows, &Window{})
+		if b.send(12, time.Second, true); render(b.windows[0]) != render(b.windows[1]) {
+			t.Fatalf("after %v away, the playlists are\n%s\nand\n%s", absence, render(b.windows[0]), render(b.windows[1]))
+		}
+	}
+}
+
+func TestHoleIsFilledOnTheSameTimeline(t *testing.T) {
+	for isOpaque, expected := range map[bool]string{false: "\n#EXTINF:1.00000,\nf-4294967300-0-1000.m4s\n#EXTINF:1.00000,\n4294967302.m4s\n", true: "#EXT-X-GAP\n#EXTINF:1.00000,\nf-"} {
+		b := newBroadcast()
+		for index := range 8 {
+			b.wait(time.Second)
+			item := b.capture(b.now, time.Second, true)
+			if item.IsOpaque = isOpaque; index != 5 {
+				b.windows[0].Insert(item)
+			}
+		}
+		b.wait(time.Second)
+		if text := render(b.windows[0]); !strings.Contains(text, expected) || strings.Contains(text, "DISCONTINUITY\n") || strings.Contains(text, "MAP") == isOpaque {
+			t.Errorf("with isOpaque %t, got\n%s", isOpaque, text)
+		}
+	}
+}
+
+func TestSegmentThatArrivesOutOfOrderLeavesNoFiller(t *testing.T) {
+	b := newBroadcast()
+	b.send(5, time.Second, true)
+	late := b.capture(b.now, time.Second, true)
+	b.send(1, time.Second, true)
+	b.windows[0].Insert(late)
+	b.wait(time.Second)
+	if items, _ := b.windows[0].GetItems(); len(items) != 7 || slices.ContainsFunc(items, (*Item).IsFiller) {
+		t.Errorf("got\n%s", render(b.windows[0]))
+	}
+}
+
+func TestEndOmitsSegmentOfOneAudioFrame(t *testing.T) {
+	b := newBroadcast()
+	b.send(4, time.Second, true)
+	b.send(1, 21*time.Millisecond, false)
+	if b.windows[0].Advance(b.now, true); !strings.HasSuffix(render(b.windows[0]), "4294967299.m4s\n#EXT-X-ENDLIST\n") {
+		t.Errorf("got\n%s", render(b.windows[0]))
+	}
+}
+
+func TestJoinStartsAtKeyframe(t *testing.T) {
+	for pattern, expected := range map[string]int{"KKKKK": 0, "K.K.K": 2, ".K.K.": -1, "...K..": 3, "K.....": -1, ".KK..": 1, "K.": 0, ".K": -1} {
+		var items []*Item
+		for _, kind := range pattern {
+			items = append(items, &Item{Independent: kind == 'K'})
+		}
+		if index, ok := FindJoinStart(items); ok != (expected >= 0) || ok && index != expected {
+			t.Errorf("%s: got %d and %t, expected %d", pattern, index, ok, expected)
+		}
+	}
+}
+
+func TestUpgradeWaitsForKeyframeAndHandoffDoesNot(t *testing.T) {
+	b := newBroadcast()
+	b.send(4, time.Second, false)
+	var route Route
+	commit := func(destination Destination) []Leg {
+		items, _ := b.windows[0].GetItems()
+		return route.Commit(items, nil, destination)
+	}
+	commit(Destination{})
+	b.send(1, time.Second, false)
+	b.send(1, time.Second, true)
+	expected := "../0/4294967299.m4s\n#EXTINF:1.00000,\nhttp://cdn/label/0/4294967300.m4s\n#EXT-X-MAP:URI=\"1.mp4\"\n#EXTINF:1.00000,\nhttp://cdn/label/1/4294967301.m4s\n"
+	if text := render(b.windows[0], commit(Destination{BaseURL: "http://cdn/", IsLabelled: true, Ceiling: 1})...); !strings.HasSuffix(text, expected) || !strings.Contains(text, `"../0/1.mp4"`) {
+		t.Errorf("got\n%s", text)
+	}
+}
+
+func TestAbandonedSegmentKeepsItsParts(t *testing.T) {
+	b := newBroadcast()
+	b.send(4, time.Second, true)
+	w, prefix := b.windows[0], b.capture(b.now, 400*time.Millisecond, true)
+	prefix.Parts = []Part{{Duration: 200 * time.Millisecond, Independent: true}, {Duration: 200 * time.Millisecond}}
+	renderParts := func() string {
+		items, open := w.GetItems()
+		text := Media{Items: items, Open: open, HasParts: true, VariantCount: 2, Legs: []Leg{{}}}.Append(nil)
+		if err := new(reference.Media).Unmarshal(text); err != nil {
+			t.Fatalf("%v in\n%s", err, text)
+		}
+		return string(text)
+	}
+	const parts = "#EXT-X-PART:DURATION=0.20000,URI=\"4294967300.0.m4s\",INDEPENDENT=YES\n#EXT-X-PART:DURATION=0.20000,URI=\"4294967300.1.m4s\"\n"
+	if !w.Extend(prefix) || w.Extend(prefix) ||
+		!strings.HasSuffix(renderParts(), parts+"#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"4294967300.2.m4s\"\n#EXT-X-RENDITION-REPORT:URI=\"../1/live.m3u8\",LAST-MSN=3604,LAST-PART=1\n") {
+		t.Fatalf("got\n%s", renderParts())
+	}
+	if b.wait(3500 * time.Millisecond); !strings.Contains(renderParts(), parts+"#EXTINF:0.40000,\np-4294967300-1.m4s\n") || !strings.HasSuffix(render(w), "f-4294967299-0-400.m4s\n") {
+		t.Errorf("got\n%s\nand, without parts,\n%s", renderParts(), render(w))
+	}
+}
+
+func FuzzParseName(f *testing.F) {
+	for _, seed := range []string{"1.m4s", "1.2.m4s", "p-1-2.m4s", "f-1-2000-1000.m4s", "3.mp4", "01.m4s", "f-1-0-99999.m4s"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		name, err := ParseName(text)
+		if err == nil && (string(name.Append(nil)) != text || name.PartIndex < 0 || name.Offset < 0 || name.Duration < 0 || name.Duration > 1400*time.Millisecond) {
+			t.Fatalf("%q gave %+v", text, name)
+		}
+	})
+}

@@ -1,0 +1,248 @@
+package playlist
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
+)
+
+const (
+	// ListedDuration is the length of a playlist. It holds the six segments that Apple's players require.
+	ListedDuration = 10 * time.Second
+	// StartCount is how many segments from the end players start, and the least that a playlist lists (RFC 8216, 6.2.2).
+	StartCount = 3
+	// MaxItemCount bounds each list of items, against a broadcaster that sends very short segments.
+	MaxItemCount = 64
+
+	// minLastDuration is the shortest segment that may be last. hls.js never reaches the end of a
+	// playlist whose last segment has only an audio frame, so a shorter one waits for a successor.
+	minLastDuration = 100 * time.Millisecond
+
+	// RewindTimeout is how long the first playlist waits for the rest of upstream's cache.
+	RewindTimeout = 200 * time.Millisecond
+	// freshAge is the age below which a segment is taken to be the newest.
+	freshAge = 900 * time.Millisecond
+	// shortStartTimeout is how long the first playlist waits to reach StartCount segments.
+	shortStartTimeout = 2500 * time.Millisecond
+
+	// fillerDelay is how overdue a segment is when filler replaces it. The playlist then stands still for
+	// 3.2 s; ExoPlayer fails after 3.5 target durations. A shorter delay would replace segments that are still on time.
+	fillerDelay    = 2200 * time.Millisecond
+	fillerDuration = timing.NominalSegmentDuration
+	// maxBridgeCount bounds the filler that is listed at once to regain the stream's own numbers.
+	maxBridgeCount = 5
+	// timelineTolerance is the largest step in decode time that needs no discontinuity.
+	timelineTolerance = 100 * time.Millisecond
+)
+
+// Window decides what a stream's playlists list. Its numbers rise by exactly one, it only appends and drops from the
+// front, and it keeps advancing with filler until it ends.
+//
+// Source numbers start at the second in which an encoder connects, and filler takes one number a second. A
+// window therefore normally returns to the source numbers after an interruption, and agrees with one that has no history.
+type Window struct {
+	listed  []*Item
+	pending []*Item // above listed, in ascending sequence
+	open    *Item   // the incomplete segment that follows listed, or nil
+	// lastSequence is the highest segment that was listed, whole or in part. fillerAt is when the next filler is due.
+	lastSequence segment.Sequence
+	fillerAt     time.Duration
+	isEnded      bool
+}
+
+// GetItems returns the listed items, which later calls do not modify, and the incomplete segment after them or nil.
+func (w *Window) GetItems() (items []*Item, open *Item) { return slices.Clip(w.listed), w.open }
+
+// IsEnded reports whether the playlist will never change again.
+func (w *Window) IsEnded() bool { return w.isEnded }
+
+// Insert offers a complete segment. It ignores one that it has seen or passed.
+func (w *Window) Insert(added Item) {
+	index, isRepeat := slices.BinarySearchFunc(w.pending, added.Name.Sequence, func(i *Item, sequence segment.Sequence) int {
+		return cmp.Compare(i.Name.Sequence, sequence)
+	})
+	if !w.isEnded && !isRepeat && added.Name.Sequence > w.lastSequence {
+		w.pending = slices.Insert(w.pending, index, &added)
+		w.pending = slices.Delete(w.pending, 0, max(len(w.pending)-MaxItemCount, 0))
+	}
+}
+
+// Extend offers the leading parts of a segment, and reports whether the playlist changed. Only the direct successor of a segment is listed in parts.
+func (w *Window) Extend(prefix Item) (changed bool) {
+	last := w.getLast()
+	if w.isEnded || last == nil || !last.isFollowedBy(&prefix) ||
+		w.open != nil && (prefix.Name != w.open.Name || len(prefix.Parts) <= len(w.open.Parts)) {
+		return false
+	}
+	w.open = numberItem(&prefix, last, prefix.Source.Discontinuity != last.Source.Discontinuity)
+	return true
+}
+
+func (i *Item) isFollowedBy(next *Item) bool {
+	// The source numbers of fMP4 continue across the epochs of one encoder connection.
+	return !i.IsFiller() && (next.Name.Sequence == i.Name.Sequence+1 ||
+		next.Name.Sequence > i.Name.Sequence && next.Name.Sequence.Index() == 0 && next.Source.Media == i.Source.Media+1)
+}
+
+func (w *Window) getLast() *Item {
+	if len(w.listed) == 0 {
+		return nil
+	}
+	return w.listed[len(w.listed)-1]
+}
+
+// Advance lists what has become listable, and reports whether the playlist changed. With isFinal it ends the playlist.
+func (w *Window) Advance(now time.Duration, isFinal bool) (changed bool) {
+	if w.isEnded {
+		return false
+	}
+	previous := w.getLast()
+	if previous == nil {
+		w.start(now, isFinal)
+	}
+	for len(w.listed) > 0 && w.listNext(now, isFinal) {
+	}
+	if isFinal {
+		w.closeOpen()
+	} else if len(w.listed) > 0 && now >= w.fillerAt {
+		if !w.closeOpen() {
+			w.appendFiller(fillerDuration)
+		}
+		w.fillerAt = max(w.fillerAt, now-fillerDuration/2) + fillerDuration
+	}
+	for len(w.listed) > MaxItemCount || len(w.listed) > 0 && sumDurations(w.listed[1:]) >= ListedDuration {
+		w.listed = w.listed[1:]
+	}
+	w.isEnded = isFinal
+	return isFinal || w.getLast() != previous
+}
+
+// start lists the first item of the last run without a hole, once upstream's cache has arrived.
+func (w *Window) start(now time.Duration, isFinal bool) {
+	if len(w.pending) == 0 {
+		return
+	}
+	first := len(w.pending) - 1
+	for first > 0 && w.pending[first-1].isFollowedBy(w.pending[first]) {
+		first--
+	}
+	run := w.pending[first:]
+	waited := now - slices.MinFunc(run, func(a, b *Item) int { return cmp.Compare(a.ArrivedAt, b.ArrivedAt) }).ArrivedAt
+	isLong := sumDurations(run) >= StartCount*timing.NominalSegmentDuration || len(run) == MaxItemCount
+	if isFinal || waited >= shortStartTimeout || isLong && (now-run[len(run)-1].EndedAt < freshAge || waited >= RewindTimeout) {
+		w.pending = run[1:]
+		w.appendSegment(run[0], false)
+	}
+}
+
+// listNext lists or discards the first pending segment, and returns false if that must wait.
+func (w *Window) listNext(now time.Duration, isFinal bool) bool {
+	if len(w.pending) == 0 || len(w.pending) == 1 && w.pending[0].Duration < minLastDuration {
+		return false
+	}
+	last, next := w.getLast(), w.pending[0]
+	if w.open != nil && w.open.Name != next.Name && (isFinal || now-next.ArrivedAt >= timing.HoleTimeout) {
+		w.closeOpen()
+		return true
+	}
+	isNewTimeline := next.Source.Discontinuity != last.Source.Discontinuity
+	switch {
+	case next.Name.Sequence <= w.lastSequence:
+	case last.isFollowedBy(next) && (w.open == nil || w.open.Name == next.Name):
+		w.appendSegment(next, isNewTimeline)
+	case !last.IsFiller() && !isFinal && now-next.ArrivedAt < timing.HoleTimeout:
+		return false
+	case !next.Independent && !next.IsOpaque: // its reference pictures are missing, or filler has replaced them
+	case last.IsFiller() && !isNewTimeline && next.StartTime+timelineTolerance < last.StartTime+last.Duration && now-next.EndedAt > timing.MaxSegmentAge:
+	default:
+		w.bridgeTo(next)
+		last = w.getLast()
+		w.appendSegment(next, isNewTimeline || !last.IsFiller() || (next.StartTime-last.StartTime-last.Duration).Abs() > timelineTolerance)
+	}
+	w.pending = w.pending[1:]
+	return true
+}
+
+// bridgeTo lists the filler that gives next its source number, if little is needed.
+func (w *Window) bridgeTo(next *Item) {
+	last := w.getLast()
+	count := next.Source.Media - last.Listed.Media - 1
+	if count == 0 || count > maxBridgeCount { // a number that falls wraps around
+		return
+	}
+	gap := next.StartTime - last.StartTime - last.Duration
+	if next.Source.Discontinuity != last.Source.Discontinuity {
+		gap = next.CaptureTime.Sub(last.CaptureTime) - last.Duration
+	}
+	for range count {
+		w.appendFiller(min(max(gap/time.Duration(count), minLastDuration), timing.MaxSegmentDuration))
+	}
+}
+
+func (w *Window) appendSegment(added *Item, isDiscontinuous bool) {
+	if w.open != nil && len(added.Parts) == 0 {
+		added.Parts, added.PartSequence = w.open.Parts, w.open.PartSequence
+	}
+	w.listed, w.open = append(w.listed, numberItem(added, w.getLast(), isDiscontinuous)), nil
+	w.lastSequence, w.fillerAt = added.Name.Sequence, added.ArrivedAt+fillerDuration+fillerDelay
+}
+
+// closeOpen turns an abandoned segment into filler that keeps its parts, and reports whether there was one.
+func (w *Window) closeOpen() bool {
+	open := w.open
+	if open == nil {
+		return false
+	}
+	filler := newFiller(w.getLast(), open.Duration)
+	filler.Parts, filler.PartSequence, filler.Independent = open.Parts, open.PartSequence, open.Independent
+	w.listed, w.open, w.lastSequence = append(w.listed, filler), nil, open.Name.Sequence
+	return true
+}
+
+func (w *Window) appendFiller(duration time.Duration) {
+	w.listed = append(w.listed, newFiller(w.getLast(), duration))
+}
+
+func newFiller(last *Item, duration time.Duration) *Item {
+	duration = max(duration.Round(time.Millisecond), time.Millisecond)
+	return numberItem(&Item{
+		Name:   Name{Kind: KindFiller, Sequence: last.Name.Sequence, Offset: last.Name.Offset + last.Name.Duration, Duration: duration},
+		Source: last.Source, CaptureTime: last.CaptureTime.Add(last.Duration), StartTime: last.StartTime + last.Duration, Duration: duration,
+		Independent: true, IsOpaque: last.IsOpaque, Label: last.Label,
+	}, last, false)
+}
+
+// numberItem prepares added to be listed after last, which is nil for the first item.
+func numberItem(added, last *Item, isDiscontinuous bool) *Item {
+	if added.Listed = added.Source; last != nil {
+		added.Listed = Numbers{Media: last.Listed.Media + 1, Discontinuity: last.Listed.Discontinuity}
+	}
+	if isDiscontinuous {
+		added.Listed.Discontinuity++
+	}
+	added.dateTag, added.durationTag = formatDateTag(added.CaptureTime), formatDurationTag(added.Duration)
+	return added
+}
+
+func sumDurations(items []*Item) (total time.Duration) {
+	for _, i := range items {
+		total += i.Duration
+	}
+	return total
+}
+
+// FindJoinStart returns the index of the item at which a newcomer's playlist must begin so that its player starts on a
+// keyframe, wherever in that playlist it starts. ok is false if that needs a later playlist.
+func FindJoinStart(items []*Item) (index int, ok bool) {
+	index = max(len(items)-StartCount, 0)
+	if len(items) == 0 || !items[index].Independent {
+		return 0, false
+	}
+	for index > 0 && items[index-1].Independent {
+		index--
+	}
+	return index, true
+}

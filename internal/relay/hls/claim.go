@@ -1,0 +1,86 @@
+package hls
+
+import (
+	"errors"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/segment"
+)
+
+// minUpgradeAge is the age of a ticket below which its session is not upgraded. A relay that takes over a younger session
+// knows its rendition from the ticket. For an older one it must assume the requested one, so as never to lower it.
+const minUpgradeAge = 20 * time.Second
+
+// claim is what a session's ticket certifies.
+type claim struct {
+	id uint64 // 48 bits
+	// granted and requested are indexes of renditions.
+	granted, requested int
+	canFailOver        bool // the player is taken to switch to a redundant variant after an error
+	hasParts           bool // Low-Latency HLS
+	isOverflow         bool // it would have been queued, and has no right to the failover reserve
+	issuedAt           time.Time
+}
+
+// The layout of auth.Ticket.Session.
+const (
+	claimRenditionMask  = segment.MaxRenditions - 1
+	claimRequestedShift = 4
+	claimFailOverBit    = 1 << 8
+	claimPartsBit       = 1 << 9
+	claimOverflowBit    = 1 << 10
+	claimIDShift        = 16
+)
+
+func (c claim) signTicket(keys *auth.Keys, stream string) string {
+	value := c.id<<claimIDShift | uint64(c.requested)<<claimRequestedShift | uint64(c.granted)
+	setBit := func(bit uint64, isSet bool) {
+		if isSet {
+			value |= bit
+		}
+	}
+	setBit(claimFailOverBit, c.canFailOver)
+	setBit(claimPartsBit, c.hasParts)
+	setBit(claimOverflowBit, c.isOverflow)
+	return keys.SignTicket(auth.Ticket{Kind: auth.TicketHLS, NotBefore: c.issuedAt, Session: value}, stream)
+}
+
+func verifyClaim(keys *auth.Keys, encoded, stream string) (claim, error) {
+	ticket, err := keys.VerifyTicket(encoded, stream, time.Now())
+	if err == nil && ticket.Kind != auth.TicketHLS {
+		err = errors.New("ticket is not an HLS session")
+	}
+	value := ticket.Session
+	return claim{
+		id: value >> claimIDShift, granted: int(value & claimRenditionMask), requested: int(value >> claimRequestedShift & claimRenditionMask),
+		canFailOver: value&claimFailOverBit != 0, hasParts: value&claimPartsBit != 0, isOverflow: value&claimOverflowBit != 0, issuedAt: ticket.NotBefore,
+	}, err
+}
+
+// getCeiling returns the highest rendition that another relay may have given the session by now.
+func (c claim) getCeiling() int {
+	if time.Since(c.issuedAt) < minUpgradeAge {
+		return c.granted
+	}
+	return c.requested
+}
+
+// cdnTicketPeriod is how long the segments of a stream share one ticket.
+const cdnTicketPeriod = time.Minute
+
+// signCDNTicket returns the same ticket on every relay, since it depends on the broadcaster's clock, unless that is far off.
+func signCDNTicket(keys *auth.Keys, stream string, captureTime, now time.Time) string {
+	if now.Sub(captureTime).Abs() > auth.TicketLifetime/2 {
+		captureTime = now
+	}
+	return keys.SignTicket(auth.Ticket{Kind: auth.TicketCDN, NotBefore: captureTime.Truncate(cdnTicketPeriod)}, stream)
+}
+
+func verifyCDNTicket(keys *auth.Keys, encoded, stream string) error {
+	ticket, err := keys.VerifyTicket(encoded, stream, time.Now())
+	if err == nil && ticket.Kind != auth.TicketCDN {
+		err = errors.New("ticket is not for a CDN")
+	}
+	return err
+}

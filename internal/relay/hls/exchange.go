@@ -1,0 +1,218 @@
+package hls
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// reloadTimeout ends a blocking reload with the unchanged playlist, before a player takes the silence for a
+	// failure. With the 503 that the specification suggests, hls.js would give up while the broadcaster is reconnecting.
+	reloadTimeout = 1300 * time.Millisecond
+	// mediaTimeout bounds the wait for a segment that is listed and has not arrived here, and for a stream's first playlist.
+	mediaTimeout = 3 * time.Second
+	// keyframeTimeout covers x264's default interval of 250 frames at 30 frames/s, and is below hls.js's timeout of 10 s.
+	keyframeTimeout = 9 * time.Second
+	// maxJoinAge is the age of a ticket above which a session's first playlist at a relay is not the player's first.
+	maxJoinAge = 30 * time.Second
+	// maxBlockAhead is how far beyond its last segment a playlist may be requested.
+	maxBlockAhead = 2
+	// maxHopCount is above admission's longest chain of redirects.
+	maxHopCount = 8
+)
+
+// exchange is a request from its arrival until its answer, on any transport. Nothing here blocks.
+type exchange struct {
+	request
+	isHead     bool
+	session    *session // kept for a connection's next request
+	receivedAt instant
+	// While there is no answer, call answer again when waitsFor is replaced or at deadline.
+	waitsFor *snapshot
+	deadline instant
+}
+
+// begin returns the answer to r, or nil if e must wait.
+func (s *Server) begin(e *exchange, r request, isHead bool, now instant) *response {
+	current := e.session
+	if *e = (exchange{request: r, isHead: isHead, receivedAt: now}); r.kind == resourceSteering {
+		e.session = current
+		return s.answerSteering(&r, now)
+	}
+	if !current.matches(&r) {
+		var err error
+		if current, err = s.acquireSession(&r, now); err != nil {
+			return newClientError(wire.CodeUnauthorized, err)
+		}
+	}
+	if e.session = current; r.variantIndex > current.claim.requested {
+		return newClientError(wire.CodeBadRequest, fmt.Errorf("variant %d is above the session's highest, %d", r.variantIndex, current.claim.requested))
+	}
+	current.activeAt.Store(int64(now))
+	if r.kind == resourcePlaylist && current.listedAt.Swap(int64(now)) == 0 {
+		current.mutex.Lock()
+		current.holders = strings.Clone(r.holders)
+		current.mutex.Unlock()
+	}
+	return s.answer(e, now)
+}
+
+// answer returns nil if e must wait.
+func (s *Server) answer(e *exchange, now instant) (answer *response) {
+	e.waitsFor = e.session.feed.current.Load()
+	if e.kind == resourcePlaylist {
+		answer = s.answerPlaylist(e, now)
+	} else {
+		answer = s.answerMedia(e, now)
+	}
+	if answer != nil && !e.session.chargeBudget(now, answer.getWireSize()) {
+		return overBudgetResponse
+	}
+	return answer
+}
+
+// mayWait reports whether less than timeout has passed and the feed can still change.
+func (e *exchange) mayWait(now instant, timeout time.Duration) bool {
+	e.deadline = e.receivedAt + timeout
+	return now < e.deadline && !e.waitsFor.isEnded
+}
+
+// hasPosition reports whether the playlist has the segment or the part that e blocks for.
+func (e *exchange) hasPosition() bool {
+	current := e.waitsFor
+	number := current.items[len(current.items)-1].Listed.Media
+	if e.blockPart == 0 || !e.session.claim.hasParts {
+		return e.blockNumber <= number
+	}
+	// A part beyond the end of its segment stands for the first part of the next.
+	if last := current.items[len(current.items)-1]; e.blockNumber == number && e.blockPart > len(last.Parts) && len(last.Parts) > 0 {
+		return current.open != nil
+	}
+	return e.blockNumber <= number || e.blockNumber == number+1 && current.open != nil && e.blockPart <= len(current.open.Parts)
+}
+
+func (s *Server) answerPlaylist(e *exchange, now instant) *response {
+	current, items := e.session, e.waitsFor.items
+	if current.goneAt.Load() != 0 {
+		return goneResponse
+	}
+	if len(items) > 0 && !e.hasPosition() && e.mayWait(now, reloadTimeout) {
+		if last := items[len(items)-1].Listed.Media; e.blockNumber > last+maxBlockAhead {
+			return newRefusalResponse(&wire.Refusal{Code: wire.CodeBadRequest, Message: fmt.Sprintf("_HLS_msn is %d, more than %d beyond the last segment, %d", e.blockNumber, maxBlockAhead, last)})
+		}
+		return nil
+	}
+	p := current.placement.Load()
+	firstSequence := s.getVariant(current.feed, min(e.variantIndex, p.Ceiling), now).firstSequence.Load()
+	if (len(items) == 0 || firstSequence == 0) && e.mayWait(now, mediaTimeout) {
+		return nil
+	} else if len(items) == 0 && e.waitsFor.isEnded {
+		return newResponse(PlaylistType, []byte(playlist.Header+"#EXT-X-ENDLIST\n"))
+	} else if len(items) == 0 {
+		return newUnavailableResponse("the broadcast has no segment yet")
+	}
+
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	if !current.route.HasStarted() && e.segmentRelay != "" && time.Since(current.claim.issuedAt) < maxJoinAge && !e.chooseFirstNumber(p, now) {
+		return nil
+	}
+	for len(items) > 1 && (items[0].Listed.Media < current.firstNumber || uint64(items[0].Name.Sequence) < firstSequence) {
+		items = items[1:]
+	}
+	m := playlist.Media{Items: items, IsEnded: e.waitsFor.isEnded, Variant: e.variantIndex}
+	if current.claim.hasParts {
+		m.HasParts, m.Open, m.VariantCount = true, e.waitsFor.open, current.claim.requested+1
+	}
+	m.Legs = current.route.Commit(e.waitsFor.items, m.Open, p.Destination)
+	isShared := !m.HasParts && len(items) == len(e.waitsFor.items) && len(m.Legs) == 1 && m.Legs[0].BaseURL == "" && m.Legs[0].Ceiling >= m.Variant
+	if answer := e.waitsFor.shared.Load(); isShared && answer != nil {
+		return answer
+	}
+	answer := newResponse(PlaylistType, m.Append(make([]byte, 0, 256+len(items)*(40+len(p.BaseURL)))))
+	if isShared {
+		e.waitsFor.shared.Store(answer)
+	}
+	return answer
+}
+
+// chooseFirstNumber makes a newcomer's playlist start at a keyframe, and returns false if it must wait for one. It needs session.mutex.
+func (e *exchange) chooseFirstNumber(p *placement, now instant) bool {
+	items := e.waitsFor.items
+	index, isFound := playlist.FindJoinStart(items)
+	if !isFound && e.mayWait(now, keyframeTimeout) {
+		e.session.activeAt.Store(int64(now))
+		e.session.listedAt.Store(int64(now))
+		e.session.fetchedAt.Store(int64(now))
+		return false
+	}
+	// Another relay may have just begun to pull the stream, and then has only what upstream had cached.
+	if isFound && !p.isHere() {
+		index = max(index, len(items)-playlist.StartCount)
+	}
+	e.session.firstNumber = items[index].Listed.Media
+	return true
+}
+
+func (s *Server) answerMedia(e *exchange, now instant) *response {
+	current, isInit := e.session, e.name.Kind == playlist.KindInit
+	if !isInit && !e.isHead && !e.waitsFor.isEnded {
+		if e.variantIndex > max(current.claim.getCeiling(), current.placement.Load().Ceiling) && time.Since(current.claim.issuedAt) < minUpgradeAge/2 {
+			return newClientError(wire.CodeBadRequest, errors.New("the session has not been upgraded to this variant"))
+		}
+		if e.waitsFor.status.State == wire.StatePending || current.feed.getBroadcast() == nil {
+			s.getVariant(current.feed, e.variantIndex, now)
+			if e.mayWait(now, mediaTimeout) {
+				return nil
+			}
+		}
+		if refusal := s.checkPlacement(e, now); refusal != nil {
+			return refusal
+		}
+	}
+	answer, mayArrive := s.getVariant(current.feed, e.variantIndex, now).findMedia(e.name)
+	switch {
+	case answer == nil && mayArrive && e.mayWait(now, mediaTimeout):
+		return nil
+	case answer == nil:
+		return newUnavailableResponse("this relay does not have %s", e.name.Append(nil))
+	case !isInit:
+		s.metrics.segments.Inc()
+	}
+	if current.isCDN {
+		return newResponseWithCaching(cacheableHeader, MediaType, answer.body)
+	}
+	return answer
+}
+
+// checkPlacement returns nil if the session's reservation here covers e, and otherwise a redirect or a refusal.
+func (s *Server) checkPlacement(e *exchange, now instant) *response {
+	current := e.session
+	p := current.placement.Load()
+	// A request that was redirected here is decided anew, or two relays could keep naming each other.
+	isForwarded := p.node != nil && e.hopCount == 0
+	if !isForwarded && (!p.isReserved || e.variantIndex > p.Ceiling || current.fetchedAt.Load() == 0) {
+		s.mutex.Lock()
+		s.reserveOnUse(current, &e.request, now)
+		s.mutex.Unlock()
+		p = current.placement.Load()
+	}
+	switch {
+	case p.isReserved:
+		if current.fetchedAt.Store(int64(now)); current.isCDN && current.getBudgetDebt(now) > budgetBurst/3 {
+			s.mutex.Lock()
+			s.addCopy(current, now)
+			s.mutex.Unlock()
+		}
+		return nil
+	case p.node == nil || e.hopCount >= maxHopCount:
+		return newUnavailableResponse("no relay has capacity for the session")
+	}
+	return newRedirect(p.BaseURL + strconv.Itoa(e.variantIndex) + "/" + string(e.name.Append(nil)) + "?hops=" + strconv.Itoa(e.hopCount+1))
+}

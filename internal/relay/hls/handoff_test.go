@@ -1,0 +1,169 @@
+package hls
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+func (c *testCluster) drain(id string) {
+	c.changeView(func(view *topology.View) { view.Nodes[id].State = topology.StateDraining })
+}
+
+func TestPlayerLeavesCloudRelayBeforeItSeals(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "cloud-0", "cloud-1")
+	c.userAgent = "Lavf/59.27.100"
+	holder, cloud := c.relays["edge-0"], c.relays["cloud-0"]
+	c.fill("edge-0", 0)
+	variants := c.join("cloud-0", "")
+	if len(variants) != 2 || !strings.HasPrefix(variants[1], holder.url) {
+		t.Fatalf("got the variants %q, expected two at the owned relay", variants)
+	}
+	before := c.play(variants[1], "cloud-0", 1)
+	if holder.sweep(0); cloud.getReport().Viewers != 1 || holder.getReport().Viewers != 0 {
+		t.Fatal("the reservation is not at the cloud relay alone")
+	}
+
+	c.drain("cloud-0")
+	for range 50 { // the full holder is never a target, and each draw may exceed the budget
+		holder.sweep(0)
+	}
+	c.publish(1)
+	if after := c.play(variants[1], "cloud-1", 1); !slices.Equal(after[:len(before)], before) {
+		t.Errorf("the listed URIs changed from %q to %q", before, after)
+	}
+	c.fetch(before[0], http.StatusOK)
+	if cloud.sweep(reservationTimeout + time.Second); !cloud.HasSessions() {
+		t.Error("the cloud relay may seal while a playlist lists it")
+	}
+	if cloud.sweep(sessionTimeout + time.Second); cloud.HasSessions() || cloud.Admission.HasClients() {
+		t.Error("the cloud relay can never seal")
+	}
+}
+
+func TestOverloadedRelayRedirectsSegments(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "cloud-0")
+	cloud, variant := c.relays["cloud-0"], c.join("cloud-0", "")[1]
+	uris := c.play(variant, "cloud-0", 1)
+	if cloud.Evict(1) != 0 || cloud.getReport().Viewers != 0 {
+		t.Fatal("the session was not moved")
+	}
+	response, _ := c.fetch(uris[0], http.StatusTemporaryRedirect)
+	if c.fetch(response.Header.Get("Location"), http.StatusOK); c.relays["edge-0"].getReport().Viewers != 1 {
+		t.Error("the target holds no reservation")
+	}
+}
+
+func TestRedundantVariantTakesOverFromOwnedRelay(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "edge-1")
+	first, variants := c.relays["edge-0"], c.join("edge-0", "")
+	c.play(variants[1], "edge-0", 1)
+	_, primary := c.fetch(variants[1], http.StatusOK)
+	if _, redundant := c.fetch(variants[3], http.StatusOK); redundant != primary || c.relays["edge-1"].getReport().Viewers != 0 {
+		t.Fatalf("the playlists differ, or a playlist reserved:\n%s\n%s", primary, redundant)
+	}
+	c.userAgent = "VLC/3.0.21 LibVLC/3.0.21"
+	basic := c.join("edge-0", "")[1]
+	c.play(basic, "edge-0", 1)
+
+	c.drain("edge-0")
+	first.sweep(0)
+	c.fetch(variants[1], http.StatusGone)
+	c.play(variants[3], "edge-1", 1)
+	c.play(basic, "edge-0", 1)
+	if first.getReport().Viewers != 1 || c.relays["edge-1"].getReport().Viewers != 1 {
+		t.Error("each relay should have one of the viewers")
+	}
+}
+
+func TestLoweredSessionIsUpgradedWithinItsPlaylist(t *testing.T) {
+	for _, segmentRelayID := range []string{"edge-0", "cloud-0"} {
+		t.Run(segmentRelayID, func(t *testing.T) {
+			c := startCluster(t, "", "edge-0", "cloud-0")
+			holder, variant := c.relays["edge-0"], c.joinEarlier("edge-0", segmentRelayID)
+			c.play(variant, segmentRelayID, 0)
+			if holder.sweep(0); holder.getReport().Deficit < testSegmentSize {
+				t.Errorf("the demand for the upgrade is not in %+v", holder.getReport())
+			}
+			time.Sleep(time.Second)
+			holder.sweep(0)
+			c.publish(1)
+			if c.play(variant, "edge-0", 1); holder.getReport().Deficit > 1 || holder.getReport().ViewerRate < 2*testSegmentSize {
+				t.Errorf("after the upgrade, the report is %+v", holder.getReport())
+			}
+		})
+	}
+}
+
+func TestOverflowViewersShareCacheableURLsAndReturn(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "edge-1")
+	const cdnURL = "https://cdn.test"
+	c.changeView(func(view *topology.View) { view.Policy.CDNURL = cdnURL })
+	release := c.fill("edge-0", -0.02*testLinkRate)
+	c.fill("edge-1", -0.02*testLinkRate)
+	holder, variant := c.relays["edge-0"], c.join("edge-0", "")[1]
+	uris := c.listURIs(variant)
+	if other := c.listURIs(c.join("edge-1", "")[1]); !slices.Equal(uris, other) || !strings.HasPrefix(uris[0], cdnURL+"/") {
+		t.Fatalf("two viewers got %q and %q", uris, other)
+	}
+	pull := strings.Replace(uris[len(uris)-1], cdnURL, holder.url, 1)
+	if response, body := c.fetch(pull, http.StatusOK); body != buildFragments(c.number-1, 1) || !strings.HasPrefix(response.Header.Get("Cache-Control"), "public") || holder.getReport().Viewers != 1 {
+		t.Errorf("the CDN's pull got the headers %v, with the report %+v", response.Header, holder.getReport())
+	}
+	c.fetch(strings.Replace(pull, "shop", "other", 1), http.StatusUnauthorized)
+	c.fetch(strings.Replace(pull, cdnDirectory, sessionDirectory, 1), http.StatusUnauthorized)
+	before := holder.getReport().ViewerRate
+	for range 40 { // as many caches would
+		c.fetch(pull, http.StatusOK)
+	}
+	if holder.getReport().ViewerRate <= before {
+		t.Error("the reservation does not follow the CDN's pulls")
+	}
+
+	holder.sweep(0)
+	if c.publish(1); !strings.HasPrefix(c.listURIs(variant)[len(uris)], cdnURL) {
+		t.Fatal("the viewer returned to a full cluster")
+	}
+	release()
+	holder.sweep(0)
+	c.publish(1)
+	c.play(variant, "edge-0", 1)
+}
+
+func TestSteeringReplacesRelaysThatAreNotUsable(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "edge-1", "edge-2", "edge-3", "cloud-0")
+	variants := c.join("edge-0", "?rendition=low")
+	firstID := formatNodeHash(&c.relays["edge-0"].Self)
+	getManifest := func() (manifest steeringManifest) {
+		_, body := c.fetch(strings.TrimSuffix(variants[0], "0/live.m3u8")+steeringName+"?_HLS_pathway="+firstID, http.StatusOK)
+		requireNoError(t, json.Unmarshal([]byte(body), &manifest))
+		return manifest
+	}
+	if manifest := getManifest(); len(variants) != holderCount || manifest.Priority[0] != firstID || len(manifest.Priority) != holderCount || len(manifest.Clones) != 0 {
+		t.Fatalf("got the variants %q and the manifest %+v", variants, manifest)
+	}
+	c.play(variants[0], "edge-0", 0)
+	c.drain("edge-0")
+	c.relays["edge-0"].sweep(0)
+	c.play(variants[0], "edge-0", 0) // a steered player is given time
+	manifest := getManifest()
+	if manifest.Priority[holderCount] != firstID || len(manifest.Clones) != 1 || !strings.HasPrefix(manifest.ReloadURI, variants[1][:strings.Index(variants[1], streamPrefix)]) {
+		t.Fatalf("during the drain, got %+v", manifest)
+	}
+	if uri := manifest.Clones[0].Replacement.URIsByVariant["0"]; len(c.listURIs(uri)) == 0 || strings.HasPrefix(uri, c.relays["cloud-0"].url) {
+		t.Errorf("the clone is at %s", uri)
+	}
+}
+
+func TestBroadcasterCannotWriteIntoMultivariantPlaylist(t *testing.T) {
+	renditions := []segment.Rendition{{Bitrate: 1, Codecs: "a\",X=\"\n#EXT-X-ENDLIST\na"}, {Bitrate: 2, Codecs: "avc1.64001f,mp4a.40.2"}}
+	if text := string(renderMultivariant("shop", sessionName{ticket: "T"}, []*topology.Node{{}}, renditions)); strings.Count(text, "CODECS=") != 1 || strings.Contains(text, "ENDLIST") {
+		t.Errorf("got\n%s", text)
+	}
+}

@@ -1,0 +1,85 @@
+package hls
+
+import (
+	"hash/maphash"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// retryTimeout after its hint, a refused player is taken to have left.
+	retryTimeout = 5 * time.Second
+	// earlyRetryTolerance covers a timer that fires slightly before the hint.
+	earlyRetryTolerance = 100 * time.Millisecond
+	maxRetryCount       = 100_000
+)
+
+// retryTable keeps the queue positions of players that cannot carry a ticket. Players with one address and User-Agent
+// cannot be told apart, so they share their positions: whichever returns takes the one that has been due the longest.
+type retryTable struct {
+	mutex      sync.Mutex
+	byIdentity map[uint64][]retry // in ascending dueAt
+	count      int
+}
+
+type retry struct{ arrivedAt, dueAt instant }
+
+var identitySeed = maphash.MakeSeed()
+
+func computeIdentity(r *http.Request, stream string) uint64 {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	return maphash.Comparable(identitySeed, [...]string{host, r.Header.Get("X-Forwarded-For"), r.UserAgent(), stream})
+}
+
+func (t *retryTable) add(identity uint64, added retry) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.count >= maxRetryCount {
+		return
+	}
+	if t.byIdentity == nil {
+		t.byIdentity = map[uint64][]retry{}
+	}
+	retries := t.byIdentity[identity]
+	index := len(retries)
+	for index > 0 && retries[index-1].dueAt > added.dueAt {
+		index--
+	}
+	t.byIdentity[identity] = slices.Insert(retries, index, added)
+	t.count++
+}
+
+// take returns the time of the player's first attempt, which is now if no position is due.
+func (t *retryTable) take(identity uint64, now instant) (arrivedAt instant) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	retries := t.byIdentity[identity]
+	if len(retries) == 0 || retries[0].dueAt > now+earlyRetryTolerance {
+		return now
+	}
+	t.dropFirst(identity, 1)
+	return retries[0].arrivedAt
+}
+
+func (t *retryTable) dropFirst(identity uint64, count int) {
+	if t.count -= count; count == len(t.byIdentity[identity]) {
+		delete(t.byIdentity, identity)
+	} else {
+		t.byIdentity[identity] = t.byIdentity[identity][count:]
+	}
+}
+
+func (t *retryTable) expire(now instant) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for identity, retries := range t.byIdentity {
+		count := 0
+		for count < len(retries) && now-retries[count].dueAt > retryTimeout {
+			count++
+		}
+		t.dropFirst(identity, count)
+	}
+}
