@@ -29,7 +29,7 @@ The directory already makes epochs rise, so the epoch is the discontinuity numbe
 stay true, and a replay of one epoch is one plain MP4. The price: a change of resolution needs the directory, and pauses
 the stream while the directory is down. The discontinuity number later became a field of the payload; see [hls](hls.md).
 
-A jump or a pause in the timestamps is removed instead, since it changes nothing for a decoder. Removing a real outage
+A jump or a pause in the timestamps is removed instead ([how](cuts-and-timelines.md)), since it changes nothing for a decoder. Removing a real outage
 leaves capture times behind for good, so they move forward once media has been over 1 s late for 2 s. The 2 s keep a
 backlog after a network stall, which arrives late and then catches up, from being mistaken for an outage.
 

@@ -4,6 +4,7 @@ import "time"
 
 const (
 	// audioGapTolerance is how far a timestamp may be ahead of the count of PCM samples before silence fills the gap at once.
+	// A source that states durations has exact timestamps, and gets audioDriftTolerance instead.
 	audioGapTolerance = 100 * time.Millisecond
 	// audioDriftTolerance is how far all timestamps of audioDriftWindow may deviate to one side before the count yields.
 	// A single timestamp says little: some encoders stamp a batch of frames with the time at which it was read.
@@ -63,7 +64,7 @@ func (g *audioGrid) appendFrame(queue []Sample, sample *Sample) []Sample {
 	switch {
 	case g.mustAlign && deviation < -max(frameDuration, audioDriftTolerance), deviation < -stallTimeout:
 		return queue
-	case g.mustAlign || deviation > audioGapTolerance:
+	case g.mustAlign || deviation > audioGapTolerance || sample.Duration > 0 && deviation > audioDriftTolerance:
 		queue, g.excess = g.appendSilence(queue, sample.DecodeTime-frameDuration/2), 0
 		g.startWindow()
 	case g.excess > frameDuration/2:

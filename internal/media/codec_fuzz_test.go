@@ -27,6 +27,17 @@ func FuzzParseAudioConfig(f *testing.F) {
 		config, err := ParseAudioConfig(record, 0)
 		if checkParsedConfig(t, config, err); err == nil && (config.SampleRate <= 0 || config.ChannelCount <= 0) {
 			t.Errorf("accepted %+v", config)
+		} else if err == nil && len(EncodeSilentFrame(config)) < 4 {
+			t.Errorf("the silent frame of %+v has no channel", config)
+		}
+	})
+}
+
+func FuzzSplitADTS(f *testing.F) {
+	f.Add([]byte("\xff\xf1\x4c\x40\x01\x3f\xfcab\xff"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if _, frame, rest, err := SplitADTS(data); err == nil && frame != nil && (len(frame) == 0 || len(frame)+len(rest) > len(data)-7) {
+			t.Errorf("%d bytes gave a frame of %d and a rest of %d", len(data), len(frame), len(rest))
 		}
 	})
 }

@@ -10,7 +10,7 @@ import (
 const (
 	// chunkDuration is just under 200 ms, so that timestamps rounded to 1 ms still give five chunks a second.
 	chunkDuration = 195 * time.Millisecond
-	// maxChunkDuration is exceeded only by the last chunk of a segment that waits for a keyframe, below 10 frames/s.
+	// maxChunkDuration is exceeded only by the last chunk of a segment that waits for a frame, below 10 frames/s.
 	maxChunkDuration = 250 * time.Millisecond
 	// Frames more than maxBoundaryGap apart have a possible boundary every boundaryStep between them.
 	maxBoundaryGap = 205 * time.Millisecond
@@ -85,7 +85,10 @@ func (c *cutPlanner) findBoundary(frames []Sample, horizon time.Duration, isHori
 				lastKeyframe = frames[0].DecodeTime
 			}
 		}
-		isKeyframe, isUnread := false, false
+		isKeyframe, isUnread, nextFrame := false, false, horizon
+		if len(frames) > 0 {
+			nextFrame = frames[0].DecodeTime
+		}
 		switch {
 		case len(frames) > 0 && frames[0].DecodeTime-previous <= maxBoundaryGap:
 			end, isKeyframe = frames[0].DecodeTime, frames[0].Keyframe
@@ -101,6 +104,13 @@ func (c *cutPlanner) findBoundary(frames []Sample, horizon time.Duration, isHori
 			isKeyframe, dueOffset = false, 0
 		}
 		endsSegment = offset >= getDeadline(dueOffset) || isKeyframe && c.cutsAtKeyframe(offset)
+		if end < nextFrame {
+			// hls.js stalls at a segment without a picture, so one ends between frames only if the next frame is out of reach.
+			endsSegment = offset >= targetDuration && nextFrame-segmentStart > MaxSegmentDuration
+			if !endsSegment && offset >= targetDuration && len(frames) == 0 && !isHorizonExact {
+				return noTime, false
+			}
+		}
 		if isUnread {
 			// A segment that is complete need not wait for the encoder's next fragment. Any other chunk depends on the frame there.
 			if endsSegment = offset >= segment.FullDuration && (endsSegment || (offset-dueOffset).Abs() < 2*time.Millisecond); !endsSegment {

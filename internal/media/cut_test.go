@@ -92,7 +92,7 @@ func TestEveryFrameComesOutOnceInSyncAndSegmentsStartOnKeyframes(t *testing.T) {
 			if s.layout != segments[0].layout || index < len(segments)-1 && s.set[0].Duration < 300*time.Millisecond {
 				t.Fatalf("segment %d has a new layout or lasts %v", index, s.set[0].Duration)
 			}
-			if s.maxChunkDuration > 410*time.Millisecond || fps > 20 && index > 0 && s.maxChunkDuration > 260*time.Millisecond {
+			if s.maxChunkDuration > 510*time.Millisecond || fps > 20 && index > 0 && s.maxChunkDuration > 260*time.Millisecond {
 				t.Fatalf("segment %d has a chunk of %v", index, s.maxChunkDuration)
 			}
 			if index > 0 && start < time.Duration(index)*time.Second/2 {

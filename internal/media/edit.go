@@ -64,6 +64,14 @@ func applyEditList(edits []edit, samples []storedSample, limit int) (edited []st
 			edited = append(edited, selected...)
 		}
 	}
+	// ffmpeg plays a fragment late by its most negative offset, so decode times move back instead.
+	var lowest time.Duration
+	for index := range edited {
+		lowest = min(lowest, edited[index].compositionOffset)
+	}
+	for index := range edited {
+		edited[index].decodeTime, edited[index].compositionOffset = edited[index].decodeTime+lowest, edited[index].compositionOffset-lowest
+	}
 	return edited, nil
 }
 

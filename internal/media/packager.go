@@ -32,14 +32,17 @@ type Packager struct {
 	// SequenceNumber is Numbers.Sequence of the next segment. It may be set before the first Add.
 	SequenceNumber uint64
 
-	timeline   timeline
-	tracks     []*track // audio, then videos
-	audio      *track
-	videos     []*track
-	grid       audioGrid
-	black      *blackSource // non-nil while it supplies videos[0]
-	queuedSize int
-	flushing   bool
+	timeline timeline
+	tracks   []*track // audio, then videos
+	audio    *track
+	videos   []*track
+	grid     audioGrid
+	// deferredAudio waits for a keyframe; see startDeferredAudio.
+	deferredAudio []Sample
+	hasAudio      bool         // a frame of the input has been queued
+	black         *blackSource // non-nil while it supplies videos[0]
+	queuedSize    int
+	flushing      bool
 
 	started        bool
 	origin         time.Duration // the timeline's value at decode time 0
@@ -111,9 +114,20 @@ func (p *Packager) addAudio(sample *Sample) error {
 	if p.timeline.retime(&t.clock, sample) {
 		p.grid.mustAlign = true
 	}
-	t.queue = p.grid.appendFrame(t.queue, sample)
-	t.horizon = min(p.grid.getEnd(), sample.DecodeTime+stallTimeout)
+	if !p.isAudioDeferred() {
+		p.queueAudio(sample)
+		return nil
+	}
+	p.deferredAudio = slices.DeleteFunc(p.deferredAudio, func(old Sample) bool { return old.DecodeTime < p.planner.start })
+	if len(p.deferredAudio) < maxQueuedSampleCount {
+		p.deferredAudio = append(p.deferredAudio, *sample)
+	}
 	return nil
+}
+
+func (p *Packager) queueAudio(sample *Sample) {
+	p.audio.queue, p.hasAudio = p.grid.appendFrame(p.audio.queue, sample), true
+	p.audio.horizon = min(p.grid.getEnd(), sample.DecodeTime+stallTimeout)
 }
 
 func (p *Packager) addVideo(t *track, sample Sample) error {
@@ -159,7 +173,7 @@ func (p *Packager) addPicture(t *track, sample *Sample) (err error) {
 }
 
 func (p *Packager) isStalled(t *track) bool {
-	return p.timeline.isStalled(t.kind, t.horizon) || t == p.audio && t.clock.sampleCount == 0 && p.started
+	return p.timeline.isStalled(t.kind, t.horizon) || t == p.audio && !p.hasAudio && p.started
 }
 
 // isWaitedFor reports whether more samples of t are expected soon.
@@ -167,7 +181,9 @@ func (p *Packager) isWaitedFor(t *track) bool { return !p.flushing && !p.isStall
 
 func (p *Packager) buildChunks() (chunks []Chunk) {
 	for p.started || p.tryStart() {
-		if p.fillVideo(); p.needsLayout() {
+		p.fillVideo()
+		p.startDeferredAudio()
+		if p.needsLayout() {
 			if p.timeline.getLatest() < p.planner.start+renditionTolerance && !p.flushing {
 				break // the other renditions' frames of this time may yet arrive
 			}

@@ -182,7 +182,7 @@ func checkTrack(t testingT, actual, expected []media.Sample) {
 func TestPackagerSurvivesArbitraryInput(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		configs := []*media.Config{newVideoConfig(t, sps180p), newVideoConfig(t, sps360p), generateAudio(t, time.Second)[0].Config}
-		steps := []time.Duration{0, 1, 20e6, 33e6, 33e6, 33e6, 400e6, 1090e6, 3e9, -5e6, -3e9, 1 << 62}
+		steps := []time.Duration{0, 1, 20e6, 33e6, 33e6, 33e6, 400e6, 1090e6, 3e9, 11e9, -5e6, -3e9, 1 << 62}
 		var decodeTime time.Duration
 		configs = append(configs, generateAudioAtRate(t, 8000, time.Second)[0].Config)
 		samples := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) media.Sample {

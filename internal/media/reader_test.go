@@ -79,24 +79,29 @@ func FuzzReader(f *testing.F) {
 		if payload, err := media.ParsePayload(data); err == nil && len(payload.Init)+len(payload.Fragments) >= len(data) {
 			t.Fatalf("the parts of a payload of %d bytes overlap", len(data))
 		}
-		var packager media.Packager
-		for reader := media.NewReader(bytes.NewReader(data)); ; {
-			sample, err := reader.ReadSample()
-			var chunks []media.Chunk
-			if err == nil {
-				chunks, err = packager.Add(sample)
-			}
-			if err != nil {
-				chunks = packager.Flush()
-			}
-			for _, chunk := range chunks {
-				if err := chunk.Validate(len(chunk.Layout.Renditions)); err != nil {
-					t.Fatal(err)
-				}
-			}
-			if err != nil {
-				return
+		packageSource(t, media.NewReader(bytes.NewReader(data)))
+	})
+}
+
+// packageSource requires valid chunks from whatever source gives before it fails.
+func packageSource(t *testing.T, source media.Source) {
+	var packager media.Packager
+	for {
+		sample, err := source.ReadSample()
+		var chunks []media.Chunk
+		if err == nil {
+			chunks, err = packager.Add(sample)
+		}
+		if err != nil {
+			chunks = packager.Flush()
+		}
+		for _, chunk := range chunks {
+			if err := chunk.Validate(len(chunk.Layout.Renditions)); err != nil {
+				t.Fatal(err)
 			}
 		}
-	})
+		if err != nil {
+			return
+		}
+	}
 }

@@ -18,6 +18,12 @@ type skewMonitor struct {
 	baseline    time.Duration // the skew when in sync; it follows gradual change
 	hasBaseline bool
 
+	// A run is consecutive samples of one Kind. If both have long runs, the order says less about time.
+	runKind     Kind
+	runStart    time.Duration
+	longestRuns [Audio + 1]time.Duration // in the current window
+	uncertainty time.Duration            // of the previous window's minimum
+
 	audioTime      time.Duration
 	hasRecentAudio bool // since the last picture
 
@@ -31,6 +37,10 @@ type skewMonitor struct {
 // addSample takes a sample's timestamp on the timeline. It returns by how much the lagging
 // Kind must move forward, or 0.
 func (m *skewMonitor) addSample(kind Kind, stamped time.Duration) (lagging Kind, correction time.Duration) {
+	if kind != m.runKind {
+		m.runKind, m.runStart = kind, stamped
+	}
+	m.longestRuns[kind] = max(m.longestRuns[kind], stamped-m.runStart)
 	if kind == Audio {
 		m.audioTime, m.hasRecentAudio = stamped, true
 		return kind, 0
@@ -47,9 +57,12 @@ func (m *skewMonitor) addSample(kind Kind, stamped time.Duration) (lagging Kind,
 	}
 	isStable := m.hasPrevious && (m.minimum-m.previous).Abs() < skewTolerance/2
 	m.previous, m.hasPrevious, m.sampleCount = m.minimum, true, 0
+	uncertainty := min(m.longestRuns[Video], m.longestRuns[Audio])
+	tolerance := skewTolerance + 2*min(uncertainty, m.uncertainty)
+	m.uncertainty, m.longestRuns = uncertainty, [Audio + 1]time.Duration{}
 	switch change := m.minimum - m.baseline; {
 	case !isStable:
-	case !m.hasBaseline || change.Abs() <= skewTolerance:
+	case !m.hasBaseline || change.Abs() <= tolerance:
 		m.baseline, m.hasBaseline = min(max(m.minimum, -stallTimeout), stallTimeout), true
 	case change > 0:
 		m.hasPrevious = false

@@ -74,29 +74,3 @@ func (p *Packager) setOrigin(videoStart time.Duration) {
 		first.queue = append(black.appendFrames(nil, videoStart-minFrameInterval), first.queue...)
 	}
 }
-
-// fillAudio extends the audio track with silence until end.
-func (p *Packager) fillAudio(end time.Duration) {
-	p.audio.queue = p.grid.appendSilence(p.audio.queue, end)
-}
-
-// fillVideo extends the first video track with black frames as far as there is audio, until a keyframe arrives.
-func (p *Packager) fillVideo() {
-	if p.black != nil {
-		first := p.videos[0]
-		first.queue = p.black.appendFrames(first.queue, p.grid.getEnd())
-		first.horizon = p.black.next
-	}
-}
-
-// stopBlack ends the black frames before decodeTime.
-func (p *Packager) stopBlack(decodeTime time.Duration) {
-	p.black = nil
-	for _, t := range p.videos {
-		if len(t.queue) > 0 && t.queue[0].Config == blackConfig {
-			t.queue = slices.DeleteFunc(t.queue, func(sample Sample) bool {
-				return sample.Config == blackConfig && sample.DecodeTime > decodeTime-minFrameInterval
-			})
-		}
-	}
-}

@@ -8,11 +8,11 @@ const (
 	maxForwardStep = 1100 * time.Millisecond
 	// maxBackwardStep is the largest step back that counts as jitter instead of a jump.
 	maxBackwardStep = 200 * time.Millisecond
-	// maxFrameDuration is how long a picture may last while there is no audio to vouch for the time.
+	// maxFrameDuration is how long a picture may last. After that it is a jump if there is no audio, and else the end of the video.
 	maxFrameDuration = 12 * time.Second
 	// stallTimeout is how far a track may lag, beyond its usual skew, before packaging continues without it.
 	stallTimeout = 2 * time.Second
-	// audioStallTimeout replaces it for audio once the skew is known. It is below what players buffer.
+	// audioStallTimeout replaces it for audio once the skew is known, unless audio comes in long batches. It is below what players buffer.
 	audioStallTimeout = 800 * time.Millisecond
 	// backlogLead is how far a resumed track may run ahead before its samples count as a backlog.
 	backlogLead = 400 * time.Millisecond
@@ -29,6 +29,8 @@ type timeline struct {
 	shift   time.Duration // established by the latest jump; the other tracks adopt it to stay in sync
 	kinds   [Audio + 1]kindClock
 	monitor skewMonitor
+	// peakAudioLag is how far audio has lately been behind its usual skew, as it is when it comes in batches.
+	peakAudioLag time.Duration
 }
 
 // kindClock is what the tracks of one Kind share.
@@ -72,7 +74,7 @@ func (t *timeline) getOppositePosition(kind Kind) time.Duration {
 func (t *timeline) isStalled(kind Kind, horizon time.Duration) bool {
 	timeout := stallTimeout
 	if kind == Audio && t.monitor.hasBaseline {
-		timeout = audioStallTimeout
+		timeout = min(max(audioStallTimeout, t.peakAudioLag*3/2)+2*t.monitor.uncertainty, stallTimeout)
 	}
 	return max(t.getOppositePosition(kind), t.kinds[kind].latest)-horizon > timeout
 }
@@ -159,8 +161,13 @@ func (t *timeline) followLag(clock *trackClock, kind Kind, input time.Duration) 
 		return
 	}
 	lead := input + clock.shift - t.getOppositePosition(kind)
+	isStalled := lead < 0 && t.isStalled(kind, input+clock.shift)
+	if kind == Audio {
+		const decayRatio = 50 // 1 s in 50 s
+		t.peakAudioLag = min(max(t.peakAudioLag-clock.interval/decayRatio, -lead, 0), stallTimeout)
+	}
 	switch {
-	case lead < 0 && t.isStalled(kind, input+clock.shift):
+	case isStalled:
 		clock.shift -= lead
 		clock.provisionalShift, clock.provisionalUntil, clock.hasBacklog = -lead, opposite.latest+stallTimeout, false
 	case clock.provisionalShift == 0 || opposite.latest > clock.provisionalUntil:

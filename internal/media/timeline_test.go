@@ -126,6 +126,23 @@ func TestAudioStampedAtReadTimeLosesNothing(t *testing.T) {
 	}
 }
 
+func TestUnevenInterleavingChangesNothing(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := newCapture(t, 30, 44100, 20*time.Second)
+		var periods [media.Audio + 1]time.Duration
+		for _, kind := range []media.Kind{media.Video, media.Audio} {
+			periods[kind] = time.Duration(rapid.IntRange(1, 1000).Draw(t, "batchMillis")) * time.Millisecond
+		}
+		input := c.send(func(sample *media.Sample) {
+			period := periods[sample.Config.Kind]
+			sample.ArrivalTime = sample.ArrivalTime.Truncate(period) + period
+		})
+		video, audio := c.checkSync(t, packageSamples(t, slices.Insert(input, 0, media.Sample{Config: c.audio[0].Config})), 2*time.Millisecond)
+		checkTrack(t, video, c.video)
+		checkTrack(t, audio, c.audio)
+	})
+}
+
 func TestAudioFollowsItsTimestampsWhenItsSampleClockDrifts(t *testing.T) {
 	for _, ratio := range []float64{0.997, 1.003} {
 		c := newCapture(t, 30, 48000, 120*time.Second)
@@ -157,7 +174,7 @@ func TestSilentVideoKeepsItsDuration(t *testing.T) {
 }
 
 func TestMissingTrackIsFilled(t *testing.T) {
-	const end = 14 * time.Second
+	const end = 24 * time.Second
 	for _, test := range []struct {
 		kind        media.Kind
 		from, until time.Duration
@@ -196,6 +213,34 @@ func TestMissingTrackIsFilled(t *testing.T) {
 				c.checkSync(t, segments, 12*time.Millisecond)
 			}
 		})
+	}
+}
+
+func TestLateAudioInAnotherFormatStartsAtAKeyframe(t *testing.T) {
+	c := newCapture(t, 30, 44100, 12*time.Second)
+	segments := packageSamples(t, c.send(func(sample *media.Sample) {
+		if sample.Config.Kind == media.Audio && sample.DecodeTime < 5400*time.Millisecond {
+			sample.ArrivalTime = -1
+		}
+	}))
+	video, audio := c.checkSync(t, segments, 30*time.Millisecond)
+	checkTrack(t, video, c.video)
+	if slices.ContainsFunc(segments, func(s packagedSegment) bool { return !s.set[0].Independent }) || audio[0].DecodeTime > 6100*time.Millisecond {
+		t.Errorf("audio starts at %v, expected 6 s and a keyframe at the start of every segment", audio[0].DecodeTime)
+	}
+}
+
+func TestVideoThatStopsTurnsBlackUntilItsNextKeyframe(t *testing.T) {
+	c := newCapture(t, 30, 44100, 30*time.Second)
+	segments := packageSamples(t, c.send(func(sample *media.Sample) {
+		if sample.Config.Kind == media.Video && sample.DecodeTime >= 4*time.Second && sample.DecodeTime < 24500*time.Millisecond {
+			sample.ArrivalTime = -1
+		}
+	}))
+	video, audio := c.checkSync(t, segments, 2*time.Millisecond)
+	checkTrack(t, audio, c.audio)
+	if blackCount := len(readTrack(t, segments, 0, media.Video)) - len(video); len(video) != 9*30 || blackCount < 80 || blackCount > 90 {
+		t.Errorf("got %d pictures and %d black frames, expected %d and those from about 16 to 25 s", len(video), blackCount, 9*30)
 	}
 }
 

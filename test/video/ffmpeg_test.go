@@ -4,6 +4,7 @@ package video
 
 import (
 	"bytes"
+	"crypto/md5"
 	"fmt"
 	"os"
 	"os/exec"
@@ -77,27 +78,43 @@ var findMultitrackFFmpeg = sync.OnceValues(func() (string, error) {
 
 // frame is a decoded picture or a coded audio frame.
 type frame struct {
-	presentationTime time.Duration // pictures only
+	presentationTime time.Duration
 	hash             string
 }
 
 // decodeFrames returns the pictures of the video track with videoIndex, and the
 // audio frames. It decodes the audio too, but hashes it coded, since decoders trim its start by container.
+// It leaves out the black pictures and the silence with which the packager fills a track.
 func decodeFrames(t *testing.T, path string, videoIndex int) (pictures, audio []frame) {
 	t.Helper()
-	arguments := fmt.Sprintf("-xerror -i %s -f null -map 0 - -map 0:v:%d? -map 0:a? -autoscale 0 -fps_mode passthrough -enc_time_base:v 1/1000 -c:a copy -f framemd5", path, videoIndex)
-	hasVideo := false
+	arguments := fmt.Sprintf("-xerror -i %s -f null -enc_time_base:v 1/90000 -map 0 - -map 0:v:%d? -map 0:a? -autoscale 0 -fps_mode passthrough -enc_time_base:v 1/1000 -c:a copy -f framemd5", path, videoIndex)
+	const blackPictureSize = "23040" // 160x96 in 4:2:0
+	hasVideo, timeBases := false, map[string]float64{}
 	for line := range strings.Lines(string(runFFmpeg(t, newFFmpeg(arguments, "-")))) {
+		var streamIndex, numerator, denominator int
+		if _, err := fmt.Sscanf(line, "#tb %d: %d/%d", &streamIndex, &numerator, &denominator); err == nil {
+			timeBases[strconv.Itoa(streamIndex)] = float64(numerator) / float64(denominator)
+		}
+		if hasVideo = hasVideo || strings.HasPrefix(line, "#media_type 0: video"); line[0] == '#' {
+			continue
+		}
 		fields := strings.Fields(strings.ReplaceAll(line, ",", " "))
-		if line[0] == '#' {
-			hasVideo = hasVideo || strings.HasPrefix(line, "#media_type 0: video")
-		} else if milliseconds, _ := strconv.Atoi(fields[2]); hasVideo && fields[0] == "0" {
-			pictures = append(pictures, frame{time.Duration(milliseconds) * time.Millisecond, fields[5]})
-		} else {
-			audio = append(audio, frame{hash: fields[5]})
+		ticks, _ := strconv.ParseFloat(fields[2], 64)
+		decoded := frame{time.Duration(ticks * timeBases[fields[0]] * float64(time.Second)), fields[5]}
+		if isPicture := hasVideo && fields[0] == "0"; isPicture && fields[4] != blackPictureSize {
+			pictures = append(pictures, decoded)
+		} else if !isPicture && !isSilence(decoded.hash) {
+			audio = append(audio, decoded)
 		}
 	}
 	return pictures, audio
+}
+
+func isSilence(hash string) bool {
+	return slices.ContainsFunc([]int{1, 2, 6}, func(channelCount int) bool {
+		config, _ := media.NewAudioConfig(48000, channelCount, 0)
+		return hash == fmt.Sprintf("%x", md5.Sum(media.EncodeSilentFrame(config)))
+	})
 }
 
 // decodeStored decodes one rendition of epochs. Epochs with equal initialization boxes are joined, as a player joins them.

@@ -57,6 +57,9 @@ func checkReplay(t *testing.T, c *testCluster, test inputCase, paths []string) {
 		}
 		checkFrames(t, "replayed pictures", pictures, expectedPictures, len(listing.Broadcasts) == 1)
 		checkFrames(t, "replayed audio", audio, expectedAudio, false)
+		pictures, audio = decodeFrames(t, c.saveReplay(t, test.name, "--rendition", test.renditions[index]), 0)
+		checkFrames(t, "pictures of all epochs", pictures, expectedPictures, !test.retimed)
+		checkFrames(t, "audio of all epochs", audio, expectedAudio, false)
 	}
 }
 
@@ -74,17 +77,20 @@ func TestReplayOfARangeFromEitherHall(t *testing.T) {
 	t.Parallel()
 	const stream = "range"
 	c := startCluster(t, 1)
-	// Segments have 30 pictures. The keyframe at picture 100 is in the middle of segment 3.
+	// Segments have about 30 pictures, so segment 5 depends on the keyframe at picture 100.
 	path := encodeFile(t, "input.mp4", testPicture+testTone+"-t 8 "+encodeVideo+encodeAudio+"-g 100 -sc_threshold 0 -bf 0")
 	publishRTMP("")(t, c, stream, path)
-	c.readEndedStream(t, stream)
+	stored := c.readEndedStream(t, stream)
+	stored[0].sets = stored[0].sets[:6]
 	published, _ := decodeFrames(t, path, 0)
+	untilRangeEnd, _ := decodeStored(t, stored, 0)
+	expected := published[100:len(untilRangeEnd)]
 
 	for _, id := range []string{"origin-a0", "origin-b0"} {
 		c.FindNode(id).Kill()
 		pictures, audio := decodeFrames(t, c.saveReplay(t, stream, "--first", "5", "--last", "5"), 0)
-		checkFrames(t, "the range without "+id, pictures, published[100:180], true)
-		if expectedCount := 80 * 48000 / 1024 / cameraFPS; len(audio) < expectedCount-2 || len(audio) > expectedCount+2 {
+		checkFrames(t, "the range without "+id, pictures, expected, true)
+		if expectedCount := len(expected) * 48000 / 1024 / cameraFPS; len(audio) < expectedCount-2 || len(audio) > expectedCount+2 {
 			t.Errorf("got %d audio frames, expected about %d", len(audio), expectedCount)
 		}
 		url := c.edgeURLs[0] + replay.FormatListPath(stream) + "/1/" + replay.PlaylistName + "?token=" + c.signReplayToken(t, stream)

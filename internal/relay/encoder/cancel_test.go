@@ -1,0 +1,29 @@
+package encoder
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/media/clip"
+)
+
+func TestBroadcastThatWasNeverAdmittedFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		loop, _ := clip.NewLoop()
+		options := Options{Recorded: true, EndOnCancel: true, Logger: slog.New(slog.DiscardHandler)}
+		err := publishThrough(ctx, loop, options, func(ctx context.Context, _ client.PublisherOptions) (epochPublisher, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		if err == nil || !strings.Contains(err.Error(), "nothing was published") {
+			t.Errorf("error is %v, expected one that says that nothing was published", err)
+		}
+	})
+}
