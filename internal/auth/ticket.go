@@ -37,6 +37,9 @@ const (
 	queueWaitedBits = 24
 	queueIDBits     = 64 - queueWaitedBits
 
+	// Ticket.Epoch is above timeBits of milliseconds.
+	timeBits = 48
+
 	ticketBodySize = 17
 	ticketMACSize  = 13 // the total of 30 bytes needs no base64 padding
 )
@@ -47,6 +50,8 @@ type Ticket struct {
 	NotBefore time.Time     // a queue ticket's earliest retry, or a resume ticket's time of issue; milliseconds
 	Waited    time.Duration // queue only: from the first arrival until NotBefore; milliseconds
 	Session   uint64        // for a queue ticket, an ID of which the low queueIDBits are kept
+	// Epoch is the low bits of the epoch whose renditions a viewer's session record listed, or 0 if that is not known.
+	Epoch uint16
 }
 
 // NewQueueTicket returns the ticket of a client that has waited until now, and may retry after retryAfter.
@@ -74,7 +79,7 @@ func (k *Keys) SignTicket(ticket Ticket, stream string) string {
 		ticket.NotBefore, _ = k.TicketClock.Read(ticket.NotBefore)
 	}
 	data := append(make([]byte, 0, ticketBodySize+sha256.Size), byte(ticket.Kind))
-	data = binary.BigEndian.AppendUint64(data, uint64(ticket.NotBefore.UnixMilli()))
+	data = binary.BigEndian.AppendUint64(data, uint64(ticket.Epoch)<<timeBits|uint64(ticket.NotBefore.UnixMilli())&(1<<timeBits-1))
 	data = binary.BigEndian.AppendUint64(data, value)
 	return base64.RawURLEncoding.EncodeToString(k.appendTicketMAC(data, 0, stream))
 }
@@ -92,7 +97,8 @@ func (k *Keys) VerifyTicket(encoded, stream string, now time.Time) (Ticket, erro
 	if !authentic {
 		return Ticket{}, errors.New("ticket was not issued by this cluster for this stream")
 	}
-	ticket := Ticket{Kind: TicketKind(data[0]), NotBefore: time.UnixMilli(int64(binary.BigEndian.Uint64(data[1:])))}
+	timeField := binary.BigEndian.Uint64(data[1:])
+	ticket := Ticket{Kind: TicketKind(data[0]), NotBefore: time.UnixMilli(int64(timeField & (1<<timeBits - 1))), Epoch: uint16(timeField >> timeBits)}
 	if value := binary.BigEndian.Uint64(data[9:]); ticket.Kind == TicketQueue {
 		ticket.Session, ticket.Waited = value>>queueWaitedBits, time.Duration(value&(1<<queueWaitedBits-1))*time.Millisecond
 	} else {

@@ -140,7 +140,8 @@ func (s *Stream) insertLocked(entry *Entry) {
 		return
 	}
 	previous, firstPart := r.window.Find(entry.Sequence), 0
-	if entry.Sequence.Epoch() < r.window.GetNewest().Epoch() || !r.window.Insert(entry, entry.ArrivedAt) {
+	isSuperseded := entry.Sequence.Epoch() < r.window.GetNewest().Epoch() && entry.Sequence > s.status.PreviousLast
+	if isSuperseded || !r.window.Insert(entry, entry.ArrivedAt) {
 		return
 	}
 	if previous != nil && entry.Extends(&previous.Prefix) {

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"math"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -125,6 +126,10 @@ type Status struct {
 	// LastSequence is the highest stored segment of a broadcast that has ended or expired, and otherwise 0.
 	// It is the end of the epoch if a relay has expired a broadcast that both halls forgot.
 	LastSequence segment.Sequence
+	// Previous is the broadcast that this one replaced on air, and otherwise has epoch 0. PreviousLast is its last complete
+	// segment, or 0. A viewer is sent the segments up to that before it follows this broadcast's renditions.
+	Previous     segment.Broadcast
+	PreviousLast segment.Sequence
 }
 
 // StreamStatus reports a subscription's Status.
@@ -140,6 +145,10 @@ func (m StreamStatus) AppendFrame(buffer []byte) []byte {
 	e.PutUint(uint64(m.State))
 	e.PutBroadcast(&m.Broadcast)
 	e.PutUint(uint64(m.LastSequence))
+	if m.Previous.Epoch != 0 {
+		e.PutBroadcast(&m.Previous)
+		e.PutUint(uint64(m.PreviousLast))
+	}
 	return e.EndFrame()
 }
 
@@ -148,6 +157,12 @@ func ParseStreamStatus(frame Frame) (StreamStatus, error) {
 	d := NewDecoder(frame)
 	m := StreamStatus{ID: d.GetUint(), Status: Status{State: StreamState(d.GetBoundedUint(uint64(StateEnded))), Broadcast: d.GetBroadcast()}}
 	m.LastSequence = segment.Sequence(d.GetUint())
+	if len(d.GetRest()) > 0 {
+		m.Previous, m.PreviousLast = d.GetBroadcast(), segment.Sequence(d.GetUint())
+		if err := m.Previous.Validate(); err != nil || m.Previous.Epoch == 0 {
+			return m, fmt.Errorf("the previous broadcast has epoch %d, expected a valid one above 0: %v", m.Previous.Epoch, err)
+		}
+	}
 	if err := d.Err(); err != nil || m.State <= StateUnknown {
 		return m, err
 	}

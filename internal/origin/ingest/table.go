@@ -144,7 +144,13 @@ func (t *table) attach(request *attachment, now time.Time) {
 		stream.lowestEpoch = request.broadcast.Epoch
 		t.fenceAttachments(stream)
 		t.updateLoads(stream, -1)
-		stream.Status, stream.rate, stream.fullRate = wire.Status{Broadcast: request.broadcast}, request.rate, request.fullRate
+		status := wire.Status{Broadcast: request.broadcast}
+		if stream.State.IsOnAir() {
+			if status.Previous = stream.Broadcast; stream.filter.newest.Epoch() == status.Previous.Epoch {
+				status.PreviousLast = stream.filter.newest
+			}
+		}
+		stream.Status, stream.rate, stream.fullRate = status, request.rate, request.fullRate
 		t.updateLoads(stream, 1)
 	}
 	request.state, stream.attachments = attachmentAccepted, append(stream.attachments, request)

@@ -45,9 +45,11 @@ func refuse(code string, retryAfter time.Duration, format string, arguments ...a
 
 // Join is a viewer's request between two calls of Decide. The caller sets only Request.
 type Join struct {
-	Request   *wire.WatchRequest
-	query     admission.ViewerRequest
-	sessionID uint64
+	Request     *wire.WatchRequest
+	query       admission.ViewerRequest
+	sessionID   uint64
+	ticketEpoch uint16
+	broadcast   segment.Broadcast // that query's rendition indexes refer to
 }
 
 // IsResume reports, after the first Decide, whether the viewer was admitted earlier.
@@ -81,7 +83,7 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 	}
 	switch {
 	case status.State != wire.StatePending:
-		if outcome := c.checkStatus(request, query, status); outcome.Refusal != nil {
+		if outcome := c.checkStatus(join, status); outcome.Refusal != nil {
 			return outcome
 		}
 	case query.Screened:
@@ -98,7 +100,7 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 	switch decision.Action {
 	case admission.Admit:
 		return Outcome{Grant: &Grant{
-			SessionID: join.sessionID, Broadcast: status.Broadcast, Rendition: decision.Rendition, Requested: query.Requested,
+			SessionID: join.sessionID, Broadcast: join.broadcast, Rendition: decision.Rendition, Requested: query.Requested,
 			Reservation: query.GetReservation(decision.Rendition), Fallbacks: c.Admission.PickFallbacks(), Resumed: query.Resume,
 		}}
 	case admission.Redirect:
@@ -122,6 +124,7 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 			return err
 		case ticket.Kind == auth.TicketResume || ticket.Kind == auth.TicketDisplaced:
 			query.Resume, query.Displaced, query.Handoff, join.sessionID = true, ticket.Kind == auth.TicketDisplaced, request.Handoff, ticket.Session
+			join.ticketEpoch = ticket.Epoch
 			return nil
 		case ticket.Kind != auth.TicketQueue:
 			return fmt.Errorf("ticket of kind %d is not a viewer's", ticket.Kind)
@@ -134,7 +137,8 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 }
 
 // checkStatus refuses a stream that cannot be watched, and otherwise fills in query's costs.
-func (c *Core) checkStatus(request *wire.WatchRequest, query *admission.ViewerRequest, status *wire.Status) Outcome {
+func (c *Core) checkStatus(join *Join, status *wire.Status) Outcome {
+	request, query := join.Request, &join.query
 	switch {
 	case c.Upstream.IsLost(request.Stream):
 		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay has no upstream for stream %q", request.Stream)
@@ -154,25 +158,33 @@ func (c *Core) checkStatus(request *wire.WatchRequest, query *admission.ViewerRe
 		}
 		return outcome
 	}
-	renditions := status.Broadcast.Renditions
-	// A resuming viewer's rendition may have gone with an earlier broadcast.
-	if request.Rendition != "" && status.Broadcast.FindRendition(request.Rendition) < 0 && !query.Resume {
-		names := make([]string, len(renditions))
-		for index, rendition := range renditions {
-			names[index] = rendition.Name
-		}
-		return refuse(wire.CodeBadRequest, 0, "stream %q has no rendition %q, only %q", request.Stream, request.Rendition, names)
-	}
-	query.Requested = resolveRendition(&status.Broadcast, request.Rendition)
+	join.selectBroadcast(status)
+	query.Requested = resolveRendition(&join.broadcast, request.Rendition)
 	// A viewer that requests parts reserves their bytes in any case, so that only CPU can keep it on whole segments.
-	query.Costs, query.ExtraWriteRate = computeCosts(renditions, request.Parts), 0
+	query.Costs, query.ExtraWriteRate = computeCosts(join.broadcast.Renditions, request.Parts), 0
 	if request.Parts && (request.PartCount > 0 || query.Resume && request.HadParts || c.Admission.HasSpareCPU()) {
 		query.ExtraWriteRate = partWriteRate
 	}
 	return Outcome{}
 }
 
-// resolveRendition returns the index of the rendition called name, or of the highest.
+// selectBroadcast sets the broadcast that the viewer is admitted to. A resume's current rendition is an index into
+// the ladder of its ticket. If that is the previous broadcast, the viewer finishes it and then follows the change like any other.
+func (j *Join) selectBroadcast(status *wire.Status) {
+	query, previous := &j.query, &status.Previous
+	j.broadcast, query.Current = status.Broadcast, j.Request.Current
+	switch {
+	case j.ticketEpoch == 0 || j.ticketEpoch == uint16(status.Broadcast.Epoch):
+	case previous.Epoch == 0 || j.ticketEpoch != uint16(previous.Epoch):
+		query.Current = segment.MaxRenditions - 1 // only the requested rendition is certain not to be lower
+	case query.Displaced:
+		query.Current = status.Broadcast.FindSuccessor(previous.Renditions[min(query.Current, len(previous.Renditions)-1)])
+	default:
+		j.broadcast = *previous
+	}
+}
+
+// resolveRendition returns the index of the rendition called name, or of the highest: a broadcaster may add that one later.
 func resolveRendition(broadcast *segment.Broadcast, name string) int {
 	if index := broadcast.FindRendition(name); index >= 0 {
 		return index

@@ -134,7 +134,6 @@ func TestRefusalsHaveTheirCodeAndAreCounted(t *testing.T) {
 		"broadcaster's ticket": {func(c *testCore, r *wire.WatchRequest) {
 			r.Ticket = c.Keys.SignTicket(auth.Ticket{Kind: auth.TicketBroadcastResume, NotBefore: c.now}, "star")
 		}, liveStatus, wire.CodeUnauthorized},
-		"unknown rendition":      {func(_ *testCore, r *wire.WatchRequest) { r.Ticket, r.Rendition = "", "huge" }, liveStatus, wire.CodeBadRequest},
 		"newcomer after the end": {func(_ *testCore, r *wire.WatchRequest) { r.Ticket = "" }, ended, wire.CodeUnknownStream},
 		"resume after the end":   {func(_ *testCore, r *wire.WatchRequest) { r.After = 2<<32 | 5 }, ended, wire.CodeEnded},
 		"resume of a later show": {func(_ *testCore, r *wire.WatchRequest) { r.After = 3 << 32 }, ended, wire.CodeUnavailable},

@@ -69,7 +69,7 @@ func (s *Session) hasParts() bool { return s.reservation.ExtraWriteRate > 0 }
 // NewAttachment describes the session, which was opened for request and grant, to the fan-out.
 func (s *Session) NewAttachment(connection fanout.Connection, request *wire.WatchRequest, grant *Grant) fanout.Attachment {
 	return fanout.Attachment{
-		Connection: connection, ID: s.id, Session: s, Stream: s.stream, Rendition: uint8(grant.Rendition), Resumed: grant.Resumed,
+		Connection: connection, ID: s.id, Session: s, Stream: s.stream, Epoch: grant.Broadcast.Epoch, Rendition: uint8(grant.Rendition), Resumed: grant.Resumed,
 		Parts: s.hasParts(), After: request.After, PartCount: request.PartCount, PartRendition: uint8(request.Current), PartChecksum: request.PartChecksum,
 	}
 }
@@ -98,23 +98,21 @@ func (s *Session) newRecord(kind auth.TicketKind, rendition int) wire.Session {
 	s.recordAt = s.core.now()
 	return wire.Session{
 		ID: strconv.FormatUint(s.id, 16), Broadcast: s.broadcast, Rendition: rendition, Fallbacks: s.fallbacks, Parts: s.hasParts(),
-		Ticket: s.core.Keys.SignTicket(auth.Ticket{Kind: kind, NotBefore: s.recordAt, Session: s.id}, s.stream),
+		Ticket: s.core.Keys.SignTicket(auth.Ticket{Kind: kind, NotBefore: s.recordAt, Session: s.id, Epoch: uint16(s.broadcast.Epoch)}, s.stream),
 	}
 }
 
-// HandleBroadcast implements fanout.Session, and ignores its first parameter. A new broadcast may have other renditions
-// and bitrates, which must not overfill the link: a viewer for which no rendition fits is closed, and resumes at a
-// fallback with a ticket that leaves the failover reserve to other streams.
+// HandleBroadcast implements fanout.Session, and ignores its first parameter. The viewer keeps its own rendition, and
+// is upgraded to a higher one that it has requested like any other. If its rendition's bitrate has risen and none fits
+// the link, it is closed, and resumes at a fallback with a ticket that leaves the failover reserve to other streams.
 func (s *Session) HandleBroadcast(_ *fanout.Viewer, broadcast *segment.Broadcast) {
 	if broadcast.Epoch <= s.broadcast.Epoch {
 		return
 	}
-	previous, lowered, requested := s.rendition, s.rendition < s.requested, resolveRendition(broadcast, s.requestedName)
-	lowest, highest := requested, requested
-	if lowered {
-		highest = min(previous, requested)
-	}
-	if lowered || s.acceptsLower {
+	previous, requested := s.rendition, resolveRendition(broadcast, s.requestedName)
+	highest := min(broadcast.FindSuccessor(s.broadcast.Renditions[previous]), requested)
+	lowest := highest
+	if s.acceptsLower {
 		lowest = 0
 	}
 	costs := computeCosts(broadcast.Renditions, s.requestsParts)

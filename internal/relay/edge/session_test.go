@@ -99,8 +99,12 @@ func TestHigherBitratesNeverOverfillTheLink(t *testing.T) {
 				runtime.Gosched() // a response begins before its connection reaches the worker
 			}
 			setBroadcast(e, "star", 2, 0.02, test.highShare)
-			counts := e.CountViewers() // the worker applies the status first
+			// A worker serves the viewers that the status has scheduled between two batches of posted calls.
+			counts := e.CountViewers()
 			var report topology.Report
+			for range 100 {
+				counts = e.CountViewers()
+			}
 			e.Admission.FillReport(&report)
 			if report.ViewerRate > 0.95*linkRate || report.Deficit > 0 != test.expectsDeficit || counts["other"] != 5 || counts["star"] != test.expectedViewerCount {
 				t.Errorf("viewers = %v and report = %+v, expected %+v within the link, and 5 viewers of the other stream", counts, report, test)

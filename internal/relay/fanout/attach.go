@@ -15,6 +15,7 @@ type Attachment struct {
 	ID         uint64 // of the session; a second connection replaces the first
 	Session    Session
 	Stream     string
+	Epoch      uint32 // of the ladder that Rendition is an index into
 	Rendition  uint8
 	Resumed    bool
 	// Parts says that the viewer is sent parts. Its position is after segment After, and after PartCount parts of the
@@ -41,7 +42,7 @@ func (w *Worker) Attach(a Attachment) error {
 		f.subscription = w.table.Subscribe(a.Stream, live.Lease{Urgent: a.Resumed}, f)
 		w.feeds[a.Stream] = f
 	}
-	v := &Viewer{connection: a.Connection, socket: socket, session: a.Session, id: a.ID, feed: f, index: len(w.viewers), wroteAt: now}
+	v := &Viewer{connection: a.Connection, socket: socket, session: a.Session, id: a.ID, epoch: a.Epoch, feed: f, index: len(w.viewers), wroteAt: now}
 	v.cursor = cursor{sequence: a.After, resumed: a.Resumed, hasParts: a.Parts}
 	v.isCatchingUp = a.Parts && !a.Resumed
 	rendition, after := a.Rendition, a.After
@@ -66,9 +67,6 @@ func (w *Worker) Attach(a Attachment) error {
 	}
 	v.probe.network = a.Connection.GetPeerNetwork()
 	a.Session.HandleAttach(v)
-	if f.status.State != 0 {
-		a.Session.HandleBroadcast(v, &f.status.Broadcast)
-	}
 	w.schedule(v)
 	return nil
 }

@@ -15,6 +15,7 @@ type feed struct {
 	// subscription reports the status and complete segments, and partSubscription parts; it is nil until a viewer needs them.
 	subscription, partSubscription *live.Subscription
 	status                         wire.Status
+	epochAt                        time.Time                         // when status first had its epoch
 	groups                         [2 * segment.MaxRenditions]*group // by getGroupIndex
 	viewerCount                    int
 }
@@ -70,14 +71,21 @@ func (f *feed) applyStatus(status wire.Status) {
 	if status.State <= wire.StateUnknown {
 		return
 	}
-	f.status = status
-	f.visitViewers(func(v *Viewer) bool {
-		v.session.HandleBroadcast(v, &status.Broadcast)
-		if !status.State.IsOnAir() {
+	isNewEpoch := status.Broadcast.Epoch > f.status.Broadcast.Epoch
+	if f.status = status; isNewEpoch {
+		f.epochAt = f.worker.table.Now()
+	} else if status.State.IsOnAir() {
+		return
+	}
+	for _, g := range f.groups {
+		if g == nil || g.next == nil {
+			continue
+		}
+		f.worker.schedule(g.next)
+		for v := g.next.ringNext; v != g.next; v = v.ringNext {
 			f.worker.schedule(v)
 		}
-		return true
-	})
+	}
 }
 
 func (f *feed) applyEntry(entry *live.Entry, hasParts bool) {
@@ -90,28 +98,6 @@ func (f *feed) applyEntry(entry *live.Entry, hasParts bool) {
 		g.scheduled = true
 		f.worker.passes.push(g)
 	}
-}
-
-// visitViewers calls visit for each viewer until it returns false. visit may move the viewer to another rendition.
-func (f *feed) visitViewers(visit func(*Viewer) bool) bool {
-	viewers := make([]*Viewer, 0, f.viewerCount)
-	for _, g := range f.groups {
-		if g == nil || g.next == nil {
-			continue
-		}
-		for v := g.next; ; {
-			viewers = append(viewers, v)
-			if v = v.ringNext; v == g.next {
-				break
-			}
-		}
-	}
-	for _, v := range viewers {
-		if !visit(v) {
-			return false
-		}
-	}
-	return true
 }
 
 // acquireGroup returns the group of rendition, with its segments above after on their way.

@@ -3,6 +3,7 @@ package fanout
 import (
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -67,6 +68,12 @@ func (w *Worker) serve(v *Viewer, now time.Time, isLinkIdle bool) {
 // selectNext also completes an upgrade, if the next record starts a segment with a keyframe.
 func (v *Viewer) selectNext(now time.Time) step {
 	next := v.cursor.selectNext(v.group.window, now)
+	if v.epoch < v.feed.status.Broadcast.Epoch {
+		if next.entry != nil && next.entry.Sequence.Epoch() > v.epoch {
+			return step{} // its index may name another rendition; see followBroadcast
+		}
+		return next
+	}
 	if v.upgrade != nil && next.entry != nil && next.firstPart == 0 && next.entry.Independent && len(v.upgrade.window) > 0 {
 		v.completeUpgrade(now)
 		return v.cursor.selectNext(v.group.window, now)
@@ -84,7 +91,9 @@ func (v *Viewer) getBacklogLimit(next step) int {
 // handleNothingDue polls for a hole, or ends the session if its broadcast is over.
 func (w *Worker) handleNothingDue(v *Viewer, next step, now time.Time) {
 	v.isCatchingUp = v.isCatchingUp && !v.cursor.started
-	if !next.retryAt.IsZero() {
+	if v.epoch < v.feed.status.Broadcast.Epoch {
+		w.followBroadcast(v, now)
+	} else if !next.retryAt.IsZero() {
 		w.deferViewer(v, now.Add(holePollDelay))
 	} else if state := v.feed.status.State; state == wire.StateEnded || state == wire.StateExpired {
 		records := w.appendGap(nil, step{gap: v.cursor.skipTo(v.feed.status.LastSequence)})
@@ -92,6 +101,20 @@ func (w *Worker) handleNothingDue(v *Viewer, next step, now time.Time) {
 			w.closeViewer(v, CloseEnded, false)
 		}
 	}
+}
+
+// followBroadcast moves v, which has nothing due of its own epoch, to the stream's. It first waits for that epoch's last
+// segment as for any hole.
+func (w *Worker) followBroadcast(v *Viewer, now time.Time) {
+	f := v.feed
+	isOwed := v.cursor.sequence != 0 && v.cursor.sequence < f.status.PreviousLast && f.status.Previous.Epoch == v.epoch
+	if isOwed && min(now.Sub(f.epochAt), now.Sub(v.cursor.joinedAt)) < live.HoleTimeout {
+		w.deferViewer(v, now.Add(holePollDelay))
+		return
+	}
+	v.epoch = f.status.Broadcast.Epoch
+	w.schedule(v)
+	v.session.HandleBroadcast(v, &f.status.Broadcast)
 }
 
 // observeStep records how late next is, before it is written.

@@ -19,7 +19,7 @@ type Session interface {
 	// HandleLateWrite is called when a viewer whose socket was full is sent media that is lateWriteAge old or more.
 	// isReceiverFull says that the viewer's receive window, and not the path, limits the connection.
 	HandleLateWrite(now time.Time, isReceiverFull bool)
-	// HandleBroadcast is called when the stream's status changes, possibly with the same broadcast.
+	// HandleBroadcast is called for a new epoch, once the viewer has been sent the rest of its earlier one.
 	HandleBroadcast(*Viewer, *segment.Broadcast)
 	// Release is called once, when the connection has been closed.
 	Release(CloseReason)
@@ -48,6 +48,7 @@ type Viewer struct {
 	cursor     cursor
 	session    Session
 	id         uint64
+	epoch      uint32 // whose rendition indexes group and upgrade have
 
 	feed                   *feed
 	group, upgrade         *group // upgrade is the group to move to at the next keyframe

@@ -104,10 +104,16 @@ type testViewer struct {
 	released int // on the worker's goroutine
 }
 
-func (*testViewer) HandleBroadcast(*Viewer, *segment.Broadcast) {}
-func (*testViewer) HandleAttach(*Viewer)                        {}
-func (*testViewer) HandleLateWrite(time.Time, bool)             {}
-func (v *testViewer) Release(CloseReason)                       { v.released++ }
+// HandleBroadcast follows the rendition called "source", if there is one.
+func (*testViewer) HandleBroadcast(v *Viewer, broadcast *segment.Broadcast) {
+	if index := broadcast.FindRendition("source"); index >= 0 {
+		v.Move(uint8(index))
+	}
+}
+
+func (*testViewer) HandleAttach(*Viewer)            {}
+func (*testViewer) HandleLateWrite(time.Time, bool) {}
+func (v *testViewer) Release(CloseReason)           { v.released++ }
 
 // attachViewer connects a viewer of rendition 0, with TLS of tlsVersion unless that is 0.
 func (f *fixture) attachViewer(tlsVersion uint16) *testViewer {
@@ -144,7 +150,7 @@ func (f *fixture) attachSession(id uint64, tlsVersion uint16) *testViewer {
 	socket, err := OpenConn(server, []byte(testHead))
 	if err == nil {
 		f.runOnWorker(func() {
-			err = f.worker.Attach(Attachment{Connection: &socket, ID: id, Session: v, Stream: testStream})
+			err = f.worker.Attach(Attachment{Connection: &socket, ID: id, Session: v, Stream: testStream, Epoch: 1})
 			v.viewer = f.worker.byID[id]
 		})
 	}
