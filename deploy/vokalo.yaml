@@ -42,6 +42,11 @@ relay:
   public_url: https://edge-1.example.com
   # Default: the port of public_url, on all addresses.
   #public_listen: :443
+  # Where admitted clients resume, ahead of newcomers. Clients must reach it too. Equal to public_url, it is off.
+  # Default: with tls, public_url with a port that is 1000 higher; without, off.
+  #resume_url: https://edge-1.example.com:1443
+  # Default: the port of resume_url, on the address of public_listen.
+  #resume_listen: :1443
   # HTTPS. The files are reloaded when they change. Without them the listener speaks plain HTTP.
   #tls:
     #certificate_file: /etc/vokalo/tls/fullchain.pem
