@@ -1,7 +1,9 @@
 package httpserver
 
 import (
+	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
+	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
 )
 
 // Port says whom a listener of a PublicServer is for.
@@ -22,21 +25,66 @@ const (
 	EntryPort Port = "entry"
 	// ResumePort serves only requests with a session. Its handshakes come first.
 	ResumePort Port = "resume"
+	// encoderPort is a listener of ListenTLS.
+	encoderPort Port = "encoder"
 )
 
 const (
-	// maxPeekSize is the longest request head that a Shortcut can take.
-	maxPeekSize = 2048
 	// acceptRetryDelay follows a failure such as EMFILE. Connections wait in the kernel meanwhile.
 	acceptRetryDelay = 10 * time.Millisecond
+	// shortBacklog applies until backlogHoldTime after accepting was last delayed. The kernel answers no SYN while
+	// the backlog is full, so a flood then costs the link nothing.
+	shortBacklog    = 16
+	backlogHoldTime = time.Second
+	// maxAcceptDelay bounds the time in which a change of the headroom, or Close, goes unnoticed.
+	maxAcceptDelay = 100 * time.Millisecond
 )
 
 // ServePort takes over listener and accepts from it until Close. It then returns http.ErrServerClosed.
 func (s *PublicServer) ServePort(listener *net.TCPListener, port Port) error {
-	raw, err := s.adoptListener(listener, port)
-	if err != nil {
-		return err
+	_, raw, err := s.adoptListener(listener, port)
+	if err == nil {
+		s.acceptSockets(raw, &endpoint{port, s.tlsConfig, s.ready.addConn})
+		err = http.ErrServerClosed
 	}
+	return err
+}
+
+// ListenTLS takes over listener, for a protocol other than HTTP. It returns a listener of connections that have
+// completed a handshake by config, which must have GetCertificate, under the server's budget. They rank above joins,
+// because an encoder that reconnects cannot be told from a new one.
+func (s *PublicServer) ListenTLS(listener *net.TCPListener, config *tls.Config) (net.Listener, error) {
+	file, raw, err := s.adoptListener(listener, encoderPort)
+	if err != nil {
+		return nil, err
+	}
+	ready := newReadyListener(listener.Addr(), func() { file.Close() })
+	go func() {
+		defer ready.Close()
+		s.acceptSockets(raw, &endpoint{encoderPort, newHandshakeConfig(config, s.options.GetTicketKeys), func(conn net.Conn) {
+			conn.SetDeadline(time.Time{})
+			transport := conn.(*tls.Conn).NetConn().(*rawsocket.CoalescingConn)
+			transport.Conn = transport.Conn.(*clientConn).TCPConn
+			ready.addConn(conn)
+		}})
+	}()
+	return ready, nil
+}
+
+// endpoint is what the connections of one listener share.
+type endpoint struct {
+	port      Port
+	tlsConfig *tls.Config // nil without TLS
+	// deliver takes a connection that has had its turn and its handshake.
+	deliver func(net.Conn)
+}
+
+// acceptSockets returns when raw is closed.
+func (s *PublicServer) acceptSockets(raw syscall.RawConn, target *endpoint) {
+	setBacklog := func(size int) {
+		raw.Control(func(listener uintptr) { syscall.Listen(int(listener), size) }) // the old size stays on an error
+	}
+	var delayedAt time.Time // zero while the backlog is the system's maximum
 	parker := newParker()
 	defer parker.timer.Stop()
 	var descriptor int
@@ -58,37 +106,51 @@ func (s *PublicServer) ServePort(listener *net.TCPListener, port Port) error {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		s.routeSocket(&Socket{Descriptor: descriptor, server: s, peer: peer, port: port, class: intake.Join, acceptTime: getCPUTimeSince(startedAt)})
+		delay := s.dispatcher.chargeConnection()
+		s.routeSocket(&Socket{Descriptor: descriptor, server: s, peer: peer, endpoint: target, class: intake.Join, acceptTime: getCPUTimeSince(startedAt)})
+		switch {
+		case delay > 0 && target.port != ResumePort:
+			if delayedAt.IsZero() {
+				setBacklog(shortBacklog)
+			}
+			s.metrics.acceptDelays.Inc()
+			time.Sleep(min(delay, maxAcceptDelay))
+			delayedAt = time.Now()
+		case !delayedAt.IsZero() && time.Since(delayedAt) > backlogHoldTime:
+			setBacklog(math.MaxUint16)
+			delayedAt = time.Time{}
+		}
 		parker.yieldIfDue()
 	}
-	return http.ErrServerClosed
 }
 
-func (s *PublicServer) adoptListener(listener *net.TCPListener, port Port) (syscall.RawConn, error) {
+func (s *PublicServer) adoptListener(listener *net.TCPListener, port Port) (*os.File, syscall.RawConn, error) {
 	defer listener.Close()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	select {
 	case <-s.ready.closed:
-		return nil, http.ErrServerClosed
+		return nil, nil, http.ErrServerClosed
 	default:
 	}
 	file, err := listener.File() // unlike a listener, a file can wait until it is readable
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if s.listeners = append(s.listeners, file); port == ResumePort {
 		s.resumeAddress = getAddress(listener.Addr())
 	}
 	raw, _ := file.SyscallConn() // fails only for a nil file
 	controlErr := raw.Control(func(descriptor uintptr) { err = rawio.ConfigureListener(int(descriptor)) })
-	return raw, errors.Join(controlErr, err)
+	return file, raw, errors.Join(controlErr, err)
 }
 
 // routeSocket queues socket in its class. Plain HTTP is cheaper to serve than to queue, unless the budget is short.
 func (s *PublicServer) routeSocket(socket *Socket) {
 	switch {
-	case s.tlsConfig != nil:
+	case socket.port == encoderPort:
+		socket.class = intake.Retry
+	case socket.tlsConfig != nil:
 		if socket.port == ResumePort && !s.misuse.isOverLimit(socket.peer, time.Since(s.misuse.start)) {
 			socket.class = intake.Resume
 		}
@@ -103,96 +165,4 @@ func (s *PublicServer) routeSocket(socket *Socket) {
 	}
 	socket.isQueued = true
 	s.dispatcher.submit(socket)
-}
-
-// Socket is an accepted connection that has no goroutine, no buffer and no entry in the runtime's poller.
-type Socket struct {
-	// Descriptor is a non-blocking TCP socket.
-	Descriptor int
-
-	server     *PublicServer
-	peer       netip.Addr
-	port       Port
-	class      intake.Class
-	isQueued   bool
-	acceptTime time.Duration // CPU time
-	startedAt  time.Time     // of run
-}
-
-func (s *Socket) getClass() intake.Class { return s.class }
-
-// drop resets the connection, which takes one packet and leaves no state in the kernel.
-func (s *Socket) drop(reason closeReason) {
-	startedAt := time.Now()
-	rawio.DiscardOnClose(s.Descriptor)
-	rawio.Close(s.Descriptor)
-	s.server.metrics.countClose(reason)
-	s.server.dispatcher.chargeDrop(s.acceptTime + getCPUTimeSince(startedAt))
-}
-
-func (s *Socket) run() {
-	s.startedAt = time.Now()
-	server := s.server
-	if s.isQueued {
-		// The kernel's figure includes the wait in the listener's backlog.
-		switch silence, isClosed := rawio.GetPeerState(s.Descriptor); {
-		case isClosed:
-			s.drop(closeAbandoned)
-			return
-		case silence >= intake.MaxWait:
-			s.drop(closeExpired)
-			return
-		}
-	}
-	if server.tlsConfig == nil && s.serveShortcut() {
-		return
-	}
-	conn, err := s.openConn()
-	switch {
-	case err != nil:
-		server.metrics.countClose(closeNoDescriptor)
-	case server.tlsConfig == nil:
-		server.ready.addConn(conn)
-	default:
-		released := make(chan struct{})
-		conn.released = released
-		go conn.runHandshake()
-		<-released
-	}
-}
-
-// openConn replaces the socket by a connection, and closes Descriptor in any case.
-func (s *Socket) openConn() (*clientConn, error) {
-	file := os.NewFile(uintptr(s.Descriptor), "")
-	defer file.Close()
-	conn, err := net.FileConn(file)
-	if err != nil {
-		return nil, err
-	}
-	tcp := conn.(*net.TCPConn)
-	tcp.SetKeepAlive(false) // heartbeats do the job of probes
-	return &clientConn{TCPConn: tcp, socket: s, workStart: s.startedAt.Add(-s.acceptTime), isNew: true}, nil
-}
-
-func (s *Socket) peekHead() string {
-	var head [maxPeekSize]byte
-	size, _ := rawio.Peek(s.Descriptor, head[:]) // an error shows at the next read
-	return string(head[:size])
-}
-
-// serveShortcut leaves the request unread unless it reports true.
-func (s *Socket) serveShortcut() bool {
-	server, head := s.server, s.peekHead()
-	target, isSimple := parseSimpleGet(head)
-	if !isSimple || server.options.Shortcut == nil {
-		return false
-	}
-	respond := server.options.Shortcut(target)
-	if respond == nil || !server.limiter.allowAddress(s.peer, time.Since(server.limiter.start)) {
-		return false
-	}
-	var discarded [maxPeekSize]byte
-	rawio.Read(s.Descriptor, discarded[:len(head)]) // closing a socket with unread data would reset it
-	respond(s)
-	return true
 }

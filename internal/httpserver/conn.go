@@ -29,9 +29,8 @@ type clientConn struct {
 	hasJoined atomic.Bool // an HTTP/2 stream has had no session
 
 	mutex      sync.Mutex // net/http reads in the background
-	isNew      bool       // connectionWireSize has not been charged
 	workStart  time.Time  // since when the connection's goroutine has run
-	cost       Cost       // charged since the last response
+	cost       Cost       // since the last refusal
 	isRefusing bool       // the response being written is a refusal
 	wasRefused bool       // the latest response was a refusal
 	// After a refusal with a hint, the next request is handled from retryAt, and must arrive by idleDeadline.
@@ -113,12 +112,9 @@ func (c *clientConn) Write(data []byte) (int, error) {
 func (c *clientConn) chargeLocked(size int, maxTime time.Duration) {
 	now := time.Now()
 	cost := Cost{CPUTime: min(now.Sub(c.workStart), maxTime), WireSize: float64(budget.GetWireSize(size))}
-	if c.isNew {
-		cost.WireSize += connectionWireSize
-	}
 	c.socket.server.dispatcher.chargeTask(cost)
 	c.cost = Cost{c.cost.CPUTime + cost.CPUTime, c.cost.WireSize + cost.WireSize}
-	c.workStart, c.isNew = now, false
+	c.workStart = now
 }
 
 // SetReadDeadline shortens net/http's idle timeout to idleDeadline.

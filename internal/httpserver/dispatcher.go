@@ -186,13 +186,14 @@ func (d *dispatcher) chargeTask(cost Cost) {
 	d.busyTime += cost.CPUTime
 }
 
-// chargeDrop accounts for a connection that was closed without an answer, which took cpuTime.
-func (d *dispatcher) chargeDrop(cpuTime time.Duration) {
+// chargeConnection accounts for an accepted connection, and returns intake.Budget.GetAcceptDelay.
+func (d *dispatcher) chargeConnection() (acceptDelay time.Duration) {
 	d.limiter.Charge(time.Now(), connectionWireSize)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.budget.ChargeDrop(connectionWireSize)
-	d.busyTime += cpuTime
+	d.observeLocked()
+	d.budget.ChargeConnection(connectionWireSize)
+	return d.budget.GetAcceptDelay()
 }
 
 // recordRefusal adds the whole cost of one refusal, with its handshake if it had one, to the moving average.

@@ -23,9 +23,6 @@ func (e droppedError) Error() string { return fmt.Sprintf("handshake dropped: %s
 // newHandshakeConfig returns base for a clientConn. getTicketKeys may be nil.
 func newHandshakeConfig(base *tls.Config, getTicketKeys func(period int64) [][32]byte) *tls.Config {
 	config := base.Clone()
-	if config.NextProtos == nil {
-		config.NextProtos = []string{"h2", "http/1.1"}
-	}
 	// The signature follows. After a HelloRetryRequest, the first turn is over.
 	config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 		if err := acquireTurn(hello); err != nil {
@@ -63,12 +60,12 @@ func acquireTurn(hello *tls.ClientHelloInfo) error {
 	return nil
 }
 
-// runHandshake starts within a turn, and passes the connection to net/http if it succeeds.
+// runHandshake starts within a turn, and delivers the connection if it succeeds.
 func (c *clientConn) runHandshake() {
 	server := c.socket.server
 	server.silent.addConn(c.TCPConn)
 	c.SetDeadline(time.Now().Add(readTimeout))
-	secure := tls.Server(&rawsocket.CoalescingConn{Conn: c}, server.tlsConfig)
+	secure := tls.Server(&rawsocket.CoalescingConn{Conn: c}, c.socket.tlsConfig)
 	c.isHandshaking = true
 	err := secure.Handshake()
 	c.isHandshaking = false
@@ -80,7 +77,7 @@ func (c *clientConn) runHandshake() {
 	c.mutex.Unlock()
 	if err == nil {
 		server.metrics.countHandshake(c.socket.port, secure.ConnectionState().DidResume)
-		server.ready.addConn(secure)
+		c.socket.deliver(secure)
 		return
 	}
 	if dropped, isDropped := errors.AsType[droppedError](err); isDropped {

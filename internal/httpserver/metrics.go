@@ -18,9 +18,9 @@ const (
 )
 
 type publicMetrics struct {
-	closes               map[closeReason]prometheus.Counter
-	refusals, handshakes *prometheus.CounterVec
-	acceptFailures       prometheus.Counter
+	closes                       map[closeReason]prometheus.Counter
+	refusals, handshakes         *prometheus.CounterVec
+	acceptFailures, acceptDelays prometheus.Counter
 }
 
 func newPublicMetrics(registerer prometheus.Registerer, s *PublicServer) publicMetrics {
@@ -32,6 +32,7 @@ func newPublicMetrics(registerer prometheus.Registerer, s *PublicServer) publicM
 		closes:         map[closeReason]prometheus.Counter{},
 		refusals:       newCounters("vokalo_public_refusals_total", "Redirects and error responses to clients, by the refusal's code.", "reason"),
 		handshakes:     newCounters("vokalo_public_handshakes_total", "Completed TLS handshakes with clients.", "port", "kind"),
+		acceptDelays:   newCounters("vokalo_public_accept_delays_total", "Pauses in accepting because connections alone exceed the link budget.").WithLabelValues(),
 		acceptFailures: newCounters("vokalo_public_accept_failures_total", "Failed accept calls, as when no descriptor is free.").WithLabelValues(),
 	}
 	closes := newCounters("vokalo_public_unanswered_total", "Clients' connections that were closed without an answer.", "reason")

@@ -65,7 +65,7 @@ type PublicServer struct {
 	misuse     *rateLimiter
 	// silent holds the handshakes whose ClientHello is incomplete, and answered the others, which have cost more.
 	silent, answered *waitingSet
-	ready            readyListener
+	ready            *readyListener
 
 	mutex         sync.Mutex
 	listeners     []*os.File
@@ -78,19 +78,21 @@ func NewPublic(options PublicOptions) *PublicServer {
 		Server: New(options.Handler, Limits{MaxRequestRate: options.MaxRequestRate}, options.Logger), options: options,
 		dispatcher: newDispatcher(options.Limiter, options.Headroom), misuse: newRateLimiter(maxMisuseRate),
 		silent: newWaitingSet(0, 0, ""), answered: newWaitingSet(0, 0, ""),
-		ready: readyListener{conns: make(chan net.Conn), closed: make(chan struct{})},
+		ready: newReadyListener(&net.TCPAddr{}, func() {}),
 	}
 	s.metrics = newPublicMetrics(options.Registerer, s)
 	for _, set := range []*waitingSet{s.silent, s.answered, s.waiting} {
 		set.onEviction = func() { s.metrics.countClose(closeEvicted) }
 	}
 	if options.TLS != nil {
-		s.tlsConfig = newHandshakeConfig(options.TLS, options.GetTicketKeys)
+		if s.tlsConfig = newHandshakeConfig(options.TLS, options.GetTicketKeys); s.tlsConfig.NextProtos == nil {
+			s.tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+		}
 	}
 	s.Handler, s.ConnContext = s.wrapHandler(s.Handler), addClientConn
 	s.SetHeadroom(options.Headroom)
 	s.dispatcher.startWorkers(s.ready.closed)
-	go s.Serve(&s.ready) // ends at Close
+	go s.Serve(s.ready) // ends at Close
 	return s
 }
 
@@ -131,14 +133,20 @@ func (s *PublicServer) Close() error {
 	return err
 }
 
-// readyListener passes connections that have had their turn to net/http.
+// readyListener passes connections that have had their turn to their protocol's server.
 type readyListener struct {
 	conns     chan net.Conn
 	closed    chan struct{}
 	closeOnce sync.Once
+	address   net.Addr
+	onClose   func()
 }
 
-func (l *readyListener) Addr() net.Addr { return &net.TCPAddr{} }
+func newReadyListener(address net.Addr, onClose func()) *readyListener {
+	return &readyListener{conns: make(chan net.Conn), closed: make(chan struct{}), address: address, onClose: onClose}
+}
+
+func (l *readyListener) Addr() net.Addr { return l.address }
 
 func (l *readyListener) Accept() (net.Conn, error) {
 	select {
@@ -150,7 +158,10 @@ func (l *readyListener) Accept() (net.Conn, error) {
 }
 
 func (l *readyListener) Close() error {
-	l.closeOnce.Do(func() { close(l.closed) })
+	l.closeOnce.Do(func() {
+		close(l.closed)
+		l.onClose()
+	})
 	return nil
 }
 

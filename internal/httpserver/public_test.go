@@ -86,7 +86,7 @@ func (s *testServer) exhaustJoinBudget(connectionCount int) {
 	defer s.dispatcher.mutex.Unlock()
 	// The budget's clock is ahead of the dispatcher's, so that it earns nothing.
 	s.dispatcher.budget.Observe(time.Hour, getProcessCPUTime())
-	s.dispatcher.budget.ChargeDrop(1e9)
+	s.dispatcher.budget.ChargeTask(2*1e5 + 30_000) // the burst, and less than would delay accepting
 }
 
 func (s *testServer) restoreBudget() {
@@ -389,5 +389,50 @@ func TestReadoptedConnectionKeepsItsInputAndItsPort(t *testing.T) {
 		expectStatus(t, conn, "/session/hijack/session/hijack/queued", http.StatusServiceUnavailable)
 		expectStatus(t, conn, "/", http.StatusOK)
 		expectStatus(t, s.dial(ResumePort), "/session/hijack/join", http.StatusTemporaryRedirect)
+	}
+}
+
+func TestFloodBeyondTheLinkBudgetIsLeftUnanswered(t *testing.T) {
+	t.Parallel()
+	skipUnlessLinux(t)
+	s := startPublicServer(t, true, nil)
+	s.exhaustJoinBudget(1000)
+	s.dispatcher.chargeTask(Cost{WireSize: 50_000})
+	// The kernel drops a SYN once the backlog is full, and the connection then takes 1 s.
+	for connectedCount := 0; ; connectedCount++ {
+		conn, err := net.DialTimeout("tcp", s.addresses[EntryPort], 900*time.Millisecond)
+		if os.IsTimeout(err) {
+			break
+		} else if requireNoError(t, err); connectedCount == 1000 {
+			t.Fatal("1000 connections were established without link credit")
+		}
+		defer conn.Close()
+		conn.Write([]byte{22})
+	}
+	expectStatus(t, s.dial(ResumePort), "/session", http.StatusOK)
+}
+
+func TestOtherProtocolsShareTheHandshakeBudget(t *testing.T) {
+	t.Parallel()
+	s := startPublicServer(t, true, nil)
+	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	requireNoError(t, err)
+	listener, err := s.ListenTLS(tcp, s.options.TLS)
+	requireNoError(t, err)
+	s.addresses[encoderPort] = listener.Addr().String()
+	go io.WriteString(s.dial(encoderPort), "rtmp")
+	conn, err := listener.Accept()
+	requireNoError(t, err)
+	defer conn.Close()
+	if data, err := io.ReadAll(io.LimitReader(conn, 4)); string(data) != "rtmp" {
+		t.Errorf("the server read %q with error %v", data, err)
+	}
+	s.exhaustJoinBudget(1000)
+	if _, err := io.WriteString(s.dial(encoderPort), "rtmp"); err == nil || s.signatureCount.Load() != 1 {
+		t.Error("a handshake was completed without budget")
+	}
+	s.Close()
+	if _, err := listener.Accept(); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("after Close, Accept returns %v", err)
 	}
 }

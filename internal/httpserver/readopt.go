@@ -33,7 +33,7 @@ func (s *PublicServer) Readopt(conn net.Conn, unread []byte) {
 		transport = &secure.NetConn().(*rawsocket.CoalescingConn).Conn
 	}
 	tcp := (*transport).(*net.TCPConn)
-	socket := &Socket{server: s, peer: getAddress(tcp.RemoteAddr()).Addr(), port: EntryPort, class: intake.Join}
+	socket := &Socket{server: s, peer: getAddress(tcp.RemoteAddr()).Addr(), endpoint: &endpoint{port: EntryPort}, class: intake.Join}
 	s.mutex.Lock()
 	local, resume := getAddress(tcp.LocalAddr()), s.resumeAddress
 	s.mutex.Unlock()

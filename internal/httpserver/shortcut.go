@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 )
 
@@ -87,8 +88,8 @@ func (s *Socket) Refuse(write func(http.ResponseWriter)) {
 	response.header.Set("Connection", "close")
 	data := append(response.encodeHead(), response.Bytes()...)
 	rawio.WriteAndClose(s.Descriptor, data)
-	cost := Cost{CPUTime: s.acceptTime + min(time.Since(s.startedAt), maxRefusalTime), WireSize: float64(connectionWireSize + len(data))}
+	cost := Cost{CPUTime: s.acceptTime + min(time.Since(s.startedAt), maxRefusalTime), WireSize: float64(budget.GetWireSize(len(data)))}
 	s.server.dispatcher.chargeTask(cost)
-	s.server.dispatcher.recordRefusal(cost)
+	s.server.dispatcher.recordRefusal(Cost{cost.CPUTime, cost.WireSize + connectionWireSize})
 	s.server.metrics.countRefusal(response.getReason(response.statusCode))
 }

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 
@@ -17,9 +16,9 @@ import (
 
 // serveEncoders takes stock encoders until ctx ends, and publishes them through
 // this relay's own gateway. They cannot be handed off, so only owned relays take them.
-func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *auth.Keys, mux *http.ServeMux, server *http.Server, metrics *encoder.Metrics) error {
+func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *auth.Keys, mux *http.ServeMux, metrics *encoder.Metrics) error {
 	gateway := encoder.NewLocalListener()
-	go server.Serve(gateway) // ends when the server closes
+	go r.public.Serve(gateway) // ends when the server closes
 	adapter := &encoder.Adapter{
 		Publisher: client.PublisherOptions{Entries: []string{encoder.LocalURL}, Dial: gateway.Dial, Pinned: true},
 		Admit: func(stream, token string) (func(), error) {
@@ -49,7 +48,9 @@ func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *
 				listener.Close()
 				return err
 			}
-			listener = tls.NewListener(listener, tlsConfig)
+			if listener, err = r.public.ListenTLS(listener.(*net.TCPListener), tlsConfig); err != nil {
+				return err
+			}
 		}
 		go rtmp.Serve(ctx, listener, adapter.HandleRTMP, r.logger)
 	}

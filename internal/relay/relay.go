@@ -90,7 +90,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 		Edge: r.edge, HLS: r.hls, Gateway: r.gateway, Parent: r.parent, Upstream: r.upstream, Table: r.upstream.Table, ReportNow: r.directory.ReportNow,
 	}
 	r.registerMonitoring(registerer)
-	if err := r.serveEncoders(serving, node.Relay, keys, mux, r.public.Server.Server, encoder.NewMetrics(registerer)); err != nil {
+	if err := r.serveEncoders(serving, node.Relay, keys, mux, encoder.NewMetrics(registerer)); err != nil {
 		return err
 	}
 

@@ -96,10 +96,16 @@ func (b *Budget) RecordTask(now time.Duration, class Class, duration time.Durati
 // ChargeTask charges wireSize bytes that a task sent.
 func (b *Budget) ChargeTask(wireSize int) { b.linkCredit -= float64(wireSize) }
 
-// ChargeDrop charges wireSize bytes for a connection that was closed unanswered. The relay cannot limit their number,
-// so they take at most half of the debt that Resume may use.
-func (b *Budget) ChargeDrop(wireSize int) {
+// ChargeConnection charges the wireSize bytes that the kernel sends for a connection, answered or not. They take at
+// most half of the debt that Resume may use.
+func (b *Budget) ChargeConnection(wireSize int) {
 	b.linkCredit = max(b.linkCredit-float64(wireSize), min(b.linkCredit, -b.getLinkBurstSize()/2))
+}
+
+// GetAcceptDelay returns for how long after the last Observe newcomers' connections should stay unaccepted. It is
+// positive when they exceed the link budget even though none is answered.
+func (b *Budget) GetAcceptDelay() time.Duration {
+	return max(convertSeconds(-b.linkCredit/b.headroom.LinkRate)-linkBurst/4, 0)
 }
 
 func convertSeconds(seconds float64) time.Duration {

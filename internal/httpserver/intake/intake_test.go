@@ -60,10 +60,10 @@ func TestIdleTimeEarnsOnlyAShortBurst(t *testing.T) {
 	}
 }
 
-func TestDropsLeaveLinkCreditForResumes(t *testing.T) {
+func TestConnectionsLeaveLinkCreditForResumes(t *testing.T) {
 	budget := NewBudget(0, 0, testHeadroom)
 	for range 100 {
-		budget.ChargeDrop(1e9)
+		budget.ChargeConnection(1e9)
 	}
 	if join, resume := budget.GetDelay(Join), budget.GetDelay(Resume); join != linkBurst/2 || resume != 0 {
 		t.Errorf("a join waits %v and a resume %v, expected %v and 0", join, resume, linkBurst/2)
@@ -139,5 +139,20 @@ func TestQueueIsBoundedAndLosesNoTask(t *testing.T) {
 				t.Fatalf("seed %d: the queue holds %d tasks, expected %d", seed, count, len(waiting))
 			}
 		}
+	}
+}
+
+func TestUnansweredConnectionsStayWithinTheLinkBudget(t *testing.T) {
+	headroom := testHeadroom
+	headroom.LinkRate = 100_000
+	budget, total := NewBudget(0, 0, headroom), 0
+	for now := time.Duration(0); now < 100*time.Second; now += 50 * time.Microsecond {
+		if budget.Observe(now, 0); budget.GetAcceptDelay() == 0 {
+			budget.ChargeConnection(250)
+			total += 250
+		}
+	}
+	if total < 10_000_000 || total > 10_300_000 || budget.GetDelay(Resume) > 0 {
+		t.Errorf("connections took %d bytes in 100 s, and a resume waits %v; expected 10,000,000 with the burst, and 0", total, budget.GetDelay(Resume))
 	}
 }

@@ -84,7 +84,7 @@ func (s *intakeServer) charge(cpuTime time.Duration, wireSize int) {
 func (s *intakeServer) drop(c *publicConnection) {
 	s.relay.process.Charge(dropCost)
 	s.relay.host.AddEgress(connectionWireSize / 2)
-	s.budget.ChargeDrop(connectionWireSize)
+	s.budget.ChargeConnection(connectionWireSize)
 	s.charge(dropCost, connectionWireSize)
 	c.socket.Reset()
 }
