@@ -22,17 +22,17 @@ const (
 	endTimeout      = 500 * time.Millisecond
 )
 
-// broadcaster is one publishing.Machine, from its first attempt to its end. It is the machine's driver and observer.
+// broadcaster is one publishing.Show, from its first attempt to its end. It is the machine's driver and observer.
 type broadcaster struct {
 	client
 	planned *demand.Broadcaster
 	record  *verify.Broadcaster
-	machine *publishing.Machine
+	machine *publishing.Show
 
 	relay                  *node // nil while it is not attached
 	isAdmitted, hasStopped bool
 	admittedAt             time.Duration
-	writable               *broadcasterConnection // whose output has been requested
+	writable               []*broadcasterConnection // whose output has been requested
 
 	captureTimer *model.Timer
 	captureStart time.Duration // of the next chunk's segment
@@ -73,10 +73,11 @@ func (sim *simulation) scheduleBroadcast(planned *demand.Broadcaster, start time
 		sim.initializeClient(&b.client, scenario.TierBroadcaster, int64(planned.ID), planned.Region)
 		b.applyEffects()
 		request := wire.IngestRequest{Stream: planned.Name, Token: sim.keys.publishToken, Broadcast: segment.Broadcast{Format: segment.FormatSynthetic}}
+		request.Ladder.AcceptLower = planned.AcceptLower
 		for index, rendition := range s.Renditions {
 			request.Broadcast.Renditions = append(request.Broadcast.Renditions, segment.Rendition{Name: rendition.Name, Bitrate: uint64(s.GetBitrate(index))})
 		}
-		b.machine = publishing.NewMachine(publishing.Config{
+		b.machine = publishing.NewShow(publishing.Config{
 			Entries: sim.listEntries(planned.Entries), Request: request, Retention: scenario.Seconds(s.Broadcasters.ResendBufferS), Seed: sim.Random.Uint64(),
 		}, b, b)
 		b.process, sim.broadcasters = b.host.Start(), append(sim.broadcasters, b)
@@ -116,9 +117,10 @@ func (b *broadcaster) captureChunk() {
 	}
 	if b.chunkIndex++; endsSegment {
 		b.record.RecordCapture(uint64(sequence), b.captureStart)
+		b.record.RecordRenditionCount(b.sim.Now(), len(b.machine.GetRenditions()))
 		b.captureStart, b.chunkIndex, b.sim.isOnAir[b.planned.ID] = captureEnd, 0, captureEnd < b.planned.End
 	}
-	if err := b.machine.Write(captureEnd, chunk); err != nil {
+	if err := b.machine.Write(b.sim.Now(), captureEnd, chunk); err != nil {
 		b.sim.addError(b.planned.Name, err)
 	}
 	b.captureTimer.Set(b.captureStart + shape.GetStart(b.chunkIndex+1))
@@ -134,7 +136,7 @@ func (b *broadcaster) sendEnd() {
 	if !b.hasSentEnd {
 		b.hasSentEnd = true
 		b.record.Finish(b.sim.Now())
-		b.machine.End()
+		b.machine.End(b.sim.Now())
 		b.process.After(endTimeout, b.stop)
 	}
 }
@@ -147,19 +149,22 @@ func (b *broadcaster) finishEvent() {
 		b.stop()
 		return
 	}
-	// The socket takes a second of media.
-	for c := b.writable; c != nil; c = b.writable {
-		if c.socket.GetUnackedSize() >= b.getByteRate() {
-			c.socket.OnDrain = func() {}
-			break
-		}
-		if output := b.machine.AppendOutput(b.sim.Now(), c.exchange, nil); len(output) > 0 {
-			c.socket.Write(output)
-		} else {
-			b.writable = nil
-		}
-	}
+	b.writable = slices.DeleteFunc(b.writable, (*broadcasterConnection).writeOutput)
 	b.timer.Set(b.machine.GetDeadline())
+}
+
+// writeOutput reports whether all output is written. The socket takes a second of media.
+func (c *broadcasterConnection) writeOutput() (isDone bool) {
+	b := c.broadcaster
+	for c.socket.GetUnackedSize() < b.getByteRate() {
+		output := b.machine.AppendOutput(b.sim.Now(), c.exchange, nil)
+		if len(output) == 0 {
+			return true
+		}
+		c.socket.Write(output)
+	}
+	c.socket.OnDrain = func() {}
+	return false
 }
 
 func (b *broadcaster) stop() {
@@ -177,13 +182,14 @@ func (b *broadcaster) Open(exchange *publishing.Connection) {
 
 func (b *broadcaster) Close(exchange *publishing.Connection) {
 	c := exchange.Handle.(*broadcasterConnection)
-	if c.socket.Close(); b.writable == c {
-		b.writable = nil
-	}
+	c.socket.Close()
+	b.writable = removeItem(b.writable, c)
 }
 
 func (b *broadcaster) RequestOutput(exchange *publishing.Connection) {
-	b.writable = exchange.Handle.(*broadcasterConnection)
+	if c := exchange.Handle.(*broadcasterConnection); !slices.Contains(b.writable, c) {
+		b.writable = append(b.writable, c)
+	}
 }
 
 func (c *broadcasterConnection) Receive(message model.Message) {
@@ -234,16 +240,26 @@ func (b *broadcaster) OnHandoffDeclined(_ string, reason wire.HandoffReason, out
 	b.record.RecordDeclinedHandoff()
 }
 
-func (b *broadcaster) OnAck(_ string, indexes wire.IndexRanges) {
+func (b *broadcaster) OnAck(_ string, epoch uint32, indexes wire.IndexRanges) {
 	for index := range indexes.All {
-		sequence := segment.NewSequence(b.machine.GetEpoch(), index)
+		sequence := segment.NewSequence(epoch, index)
 		b.record.RecordAck(b.sim.Now(), uint64(sequence), uint64(sequence))
 		b.sim.checkAck(b.planned.Name, sequence)
 	}
 }
 
-func (b *broadcaster) OnLoss(_ string, indexes wire.IndexRanges) {
-	b.trace("segments lost indexes=%v", indexes)
+func (b *broadcaster) OnLoss(_ string, epoch uint32, indexes wire.IndexRanges) {
+	b.trace("segments lost epoch=%d indexes=%v", epoch, indexes)
+}
+
+// OnLadderReady and OnLadderLost follow only PrepareLadder, which a simulated broadcaster does not call.
+func (b *broadcaster) OnLadderReady()             {}
+func (b *broadcaster) OnLadderLost(*wire.Refusal) {}
+
+func (b *broadcaster) OnLadderChange(relay string, epoch uint32, renditions []segment.Rendition) {
+	b.trace("ladder changed stream=%s epoch=%d relay=%s renditions=%d", b.planned.Name, epoch, relay, len(renditions))
+	b.record.RecordAccept(b.sim.Now(), b.sim.IdentifyRelay(relay))
+	b.relay = b.sim.nodesByName[relay]
 }
 
 func (b *broadcaster) OnFinish(_ string, refusal *wire.Refusal) {

@@ -22,13 +22,14 @@ type storedRecord struct {
 	store.Record
 	key       store.Key
 	size      int
+	partCount int
 	isCorrect bool
 }
 
 // restoreParts returns the record with the broadcaster's bytes. The read-back reports one that had other bytes.
 func (r *storedRecord) restoreParts(s *scenario.Scenario) *store.Record {
 	record, sequence := r.Record, segment.Sequence(r.Sequence)
-	for index := 0; index < len(s.Renditions) && sequence.Index() <= history.MaxSegmentIndex; index++ {
+	for index := range r.partCount {
 		record.Parts = append(record.Parts, make([]byte, s.GetSegmentBytes(index)))
 		synthetic.NewKey(topology.HashString(record.Stream), sequence, uint8(index)).Fill(record.Parts[index], 0)
 	}
@@ -108,7 +109,7 @@ func newDiskWriter(o *originProcess) *diskWriter { return &diskWriter{origin: o}
 
 func (w *diskWriter) Append(record *store.Record, done func(error)) error {
 	s, sequence := w.origin.sim.scenario, segment.Sequence(record.Sequence)
-	stored := &storedRecord{Record: *record, key: record.Key(), size: record.Size(), isCorrect: len(record.Parts) == len(s.Renditions)}
+	stored := &storedRecord{Record: *record, key: record.Key(), size: record.Size(), partCount: len(record.Parts), isCorrect: len(record.Parts) <= len(s.Renditions)}
 	if sequence.Index() <= history.MaxSegmentIndex {
 		for index, part := range record.Parts {
 			key := synthetic.NewKey(topology.HashString(record.Stream), sequence, uint8(index))

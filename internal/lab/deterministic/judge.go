@@ -9,6 +9,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/lab/verify"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -56,7 +57,7 @@ func (n *node) readBack(request verify.ReadBackRequest) verify.ReadBackResult {
 	stream := store.HashStream(request.Stream)
 	for _, span := range request.Ranges {
 		for _, stored := range n.disk.segments.listRecords(store.Range{Stream: stream, First: span.First, Last: span.Last}) {
-			if stored.isCorrect {
+			if omitted := request.OmittedRenditions[segment.Sequence(stored.Sequence).Epoch()]; stored.isCorrect && stored.partCount == len(n.sim.scenario.Renditions)-omitted {
 				result.Correct = verify.AppendSequence(result.Correct, stored.Sequence)
 			} else {
 				result.Mismatched = verify.AppendSequence(result.Mismatched, stored.Sequence)

@@ -46,7 +46,9 @@ func startOrigin(n *node) *originProcess {
 	o.process.Every(ingest.TickInterval, func() {
 		o.budget.GetSpareRate(now())
 		load := o.server.GetLoad()
-		o.hall.Tick(ingest.Observations{Resources: o.readResources(), Subscriptions: load.Subscriptions, EgressRate: load.LeasedRate + load.DirectRate})
+		o.hall.Tick(ingest.Observations{
+			Resources: o.readResources(), Subscriptions: load.Subscriptions, EgressRate: load.LeasedRate + load.DirectRate, Audiences: o.agent.GetAudiences(),
+		})
 	})
 	o.agent.start(o.getReport, o.applyDirectory)
 	return o

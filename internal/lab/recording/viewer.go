@@ -45,6 +45,7 @@ type Viewer struct {
 // OnAccept implements playback.Observer.
 func (v *Viewer) OnAccept(relay string, session *wire.Session) {
 	v.IsAdmitted = true
+	v.Record.RecordLadder(len(session.Broadcast.Renditions))
 	v.Record.RecordAccept(v.Environment.GetNow(), v.Environment.IdentifyRelay(relay), session.Rendition)
 }
 

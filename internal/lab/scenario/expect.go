@@ -47,6 +47,7 @@ var isMinimumByDefault = map[string]bool{
 	"first_part_p99_s":         false,
 	"ack_p99_s":                false,
 	"acked_share":              true,
+	"full_ladder_share_at_end": true,
 	"group_fairness":           true,
 	"origin_reads_per_segment": false,
 	"cloud_node_s":             false,

@@ -129,6 +129,8 @@ type Broadcasters struct {
 	ChunkMs int `yaml:"chunk_ms" default:"250"`
 	// KeyframeShare is the share of a segment's bytes in its first chunk; 0 spreads them evenly.
 	KeyframeShare float64 `yaml:"keyframe_share,omitempty"`
+	// AcceptLowerShare of them accept starting with only their lowest rendition.
+	AcceptLowerShare float64 `yaml:"accept_lower_share,omitempty"`
 }
 
 // Channel is a named stream that stays on air from LiveFromS to the end.

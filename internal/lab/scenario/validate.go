@@ -176,6 +176,7 @@ func (v *validator) checkBroadcasters() {
 	v.checkRate("broadcasters.uplink_x_bitrate", broadcasters.UplinkXBitrate)
 	v.checkRange("broadcasters.chunk_ms", float64(broadcasters.ChunkMs), minChunkMs, 1000)
 	v.checkRange("broadcasters.keyframe_share", broadcasters.KeyframeShare, 0, 1)
+	v.checkRange("broadcasters.accept_lower_share", broadcasters.AcceptLowerShare, 0, 1)
 	peak := broadcasters.Count.FindPeak()
 	v.require(v.LongTail == nil || v.LongTail.Viewers.FindPeak() == 0 || peak > float64(len(v.Channels)) || slices.ContainsFunc(v.Channels, func(c Channel) bool { return c.LiveFromS > 0 }),
 		"broadcasters.count", "peaks at %g, which leaves no unnamed channel for long_tail beside the %d named channels", peak, len(v.Channels))

@@ -194,7 +194,7 @@ func (o *originReader) readRequest(ctx context.Context, request verify.ReadBackR
 			switch {
 			case answer.Availability != history.Present:
 				result.Error = cmp.Or(result.Error, fmt.Sprintf("%s to %s: %s", answer.First, answer.Last, answer.Availability))
-			case o.matchesBroadcast(request.Stream, answer, renditions == history.AllRenditions):
+			case o.matchesBroadcast(request, answer, renditions == history.AllRenditions):
 				result.Correct = verify.AppendSequence(result.Correct, uint64(answer.First))
 			default:
 				result.Mismatched = verify.AppendSequence(result.Mismatched, uint64(answer.First))
@@ -216,14 +216,14 @@ func (o *originReader) readRequest(ctx context.Context, request verify.ReadBackR
 }
 
 // matchesBroadcast compares a stored segment with the payloads that its broadcaster generated.
-func (o *originReader) matchesBroadcast(stream string, answer history.Result, hasPayloads bool) bool {
-	if len(answer.Set) != len(o.scenario.Renditions) || len(answer.Sizes) != len(answer.Set) {
+func (o *originReader) matchesBroadcast(request verify.ReadBackRequest, answer history.Result, hasPayloads bool) bool {
+	if len(answer.Set) != len(o.scenario.Renditions)-request.OmittedRenditions[answer.First.Epoch()] || len(answer.Sizes) != len(answer.Set) {
 		return false
 	}
 	for rendition, stored := range answer.Set {
 		size := o.scenario.GetSegmentBytes(rendition)
 		o.buffer = slices.Grow(o.buffer[:0], size)[:size]
-		synthetic.NewKey(topology.HashString(stream), answer.First, uint8(rendition)).Fill(o.buffer, 0)
+		synthetic.NewKey(topology.HashString(request.Stream), answer.First, uint8(rendition)).Fill(o.buffer, 0)
 		if answer.Sizes[rendition] != size || stored.Checksum != segment.ComputeChecksum(o.buffer) || hasPayloads && !bytes.Equal(stored.Payload, o.buffer) {
 			return false
 		}

@@ -20,6 +20,8 @@ type broadcast struct {
 	// was never acked, else 1 + the milliseconds from the end of capture to the
 	// ack, rounded up.
 	AckDelays []uint32
+	// OmittedRenditions is how many of the scenario's highest renditions the epoch lacks.
+	OmittedRenditions int
 }
 
 // getCaptureTime returns when the first frame of the segment at offset in AckDelays was captured.
@@ -109,6 +111,20 @@ func (b *Broadcaster) RecordCapture(sequence uint64, capturedAt time.Duration) {
 	}
 	if index >= current.FirstIndex {
 		growToIndex(&current.AckDelays, int(index-current.FirstIndex))
+	}
+}
+
+// RecordRenditionCount records that the epoch of the latest RecordCapture has only the lowest count renditions.
+func (b *Broadcaster) RecordRenditionCount(now time.Duration, count int) {
+	if !b.lockIfRunning() {
+		return
+	}
+	defer b.unlock()
+	last := len(b.broadcasts) - 1
+	current := b.broadcasts[last]
+	current.OmittedRenditions = len(b.shard.recorder.scenario.Renditions) - count
+	if last > 0 && len(current.AckDelays) == 1 && current.OmittedRenditions > b.broadcasts[last-1].OmittedRenditions {
+		b.addViolation(ForcedDowngrade, now, "epoch %d has %d renditions, fewer than epoch %d", current.Epoch, count, b.broadcasts[last-1].Epoch)
 	}
 }
 

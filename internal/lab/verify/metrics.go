@@ -32,6 +32,7 @@ type Metrics struct {
 	FirstPartP99S         float64   `json:"first_part_p99_s"`
 	AckP99S               float64   `json:"ack_p99_s"`
 	AckedShare            float64   `json:"acked_share"`
+	FullLadderShareAtEnd  float64   `json:"full_ladder_share_at_end"`
 	GroupFairness         float64   `json:"group_fairness"`
 	OriginReadsPerSegment int       `json:"origin_reads_per_segment"`
 	CloudNodeS            float64   `json:"cloud_node_s"`
@@ -61,6 +62,7 @@ func (m Metrics) ListScalars() []Scalar {
 		{"first_part_p99_s", m.FirstPartP99S},
 		{"ack_p99_s", m.AckP99S},
 		{"acked_share", m.AckedShare},
+		{"full_ladder_share_at_end", m.FullLadderShareAtEnd},
 		{"group_fairness", m.GroupFairness},
 		{"origin_reads_per_segment", float64(m.OriginReadsPerSegment)},
 		{"cloud_node_s", m.CloudNodeS},
@@ -84,6 +86,7 @@ func (r *run) computeMetrics(details *Details) Metrics {
 		PartDelayWorstS:       float64(r.clients.PartDelay.Max) / 1000,
 		FirstPartP99S:         getP99(&r.clients.FirstPart),
 		AckP99S:               getP99(r.measureAckDelays(details)),
+		FullLadderShareAtEnd:  r.computeFullLadderShare(),
 		GroupFairness:         r.computeFairness(),
 		OriginReadsPerSegment: r.countOriginReads(),
 		PeakBroadcasters:      slices.Max(r.countSendingBroadcasters()),
@@ -103,6 +106,19 @@ func (r *run) computeMetrics(details *Details) Metrics {
 		metrics.CloudNodeS += max(0, end-max(0, instance.LaunchedAt)).Seconds()
 	}
 	return metrics
+}
+
+// computeFullLadderShare judges each broadcaster that stayed until the end by its last captured segment.
+func (r *run) computeFullLadderShare() float64 {
+	var onAirCount, fullCount float64
+	for _, record := range r.clients.Broadcasters {
+		if count := len(record.Broadcasts); count > 0 && record.Span.To >= r.scenario.Duration() {
+			if onAirCount++; record.Broadcasts[count-1].OmittedRenditions == 0 {
+				fullCount++
+			}
+		}
+	}
+	return computeRatio(fullCount, onAirCount)
 }
 
 // computeRatio returns 1 when nothing was demanded.

@@ -44,7 +44,7 @@ func TestMetricsOfAKnownRun(t *testing.T) {
 	expected := Metrics{
 		Goodput: []float64{12.5 / 25, 0.5}, Reach: []float64{2},
 		JoinAnswerP99S: 0.3, WaitP99S: 5.5, FirstSegmentP99S: 0.7, DeliveryP99S: 0.5, DeliveryWorstS: 0.5,
-		AckP99S: 0.1, AckedShare: 59.0 / 60, GroupFairness: 1, OriginReadsPerSegment: 5,
+		AckP99S: 0.1, AckedShare: 59.0 / 60, FullLadderShareAtEnd: 1, GroupFairness: 1, OriginReadsPerSegment: 5,
 		CloudNodeS: 35, CloudNodesAtEnd: 2, PeakViewers: 2, PeakBroadcasters: 1,
 	}
 	if difference := cmp.Diff(expected, report.Metrics, cmpopts.EquateApprox(0, 1e-9)); difference != "" {

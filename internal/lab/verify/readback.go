@@ -30,16 +30,27 @@ func PlanReadBack(directory string, workerIndexes []int) ([]ReadBackRequest, err
 		return nil, err
 	}
 	selected := map[string][]SequenceRange{}
+	omitted := map[string]map[uint32]int{}
 	for _, workerIndex := range workerIndexes {
 		var worker tally
 		if err := readRecord(joinIndexed(directory, workerPattern, workerIndex), &worker); err != nil {
 			return nil, err
 		}
 		selectReadBack(s, manifest.WorkerCount, worker.Broadcasters, selected)
+		for _, record := range worker.Broadcasters {
+			for _, b := range record.Broadcasts {
+				if stream := record.History.Name.Stream; b.OmittedRenditions > 0 {
+					if omitted[stream] == nil {
+						omitted[stream] = map[uint32]int{}
+					}
+					omitted[stream][b.Epoch] = b.OmittedRenditions
+				}
+			}
+		}
 	}
 	var requests []ReadBackRequest
 	for _, stream := range slices.Sorted(maps.Keys(selected)) {
-		requests = append(requests, ReadBackRequest{stream, normalizeRanges(selected[stream])})
+		requests = append(requests, ReadBackRequest{stream, normalizeRanges(selected[stream]), omitted[stream]})
 	}
 	return requests, nil
 }

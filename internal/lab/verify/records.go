@@ -106,6 +106,8 @@ type OriginReads struct {
 type ReadBackRequest struct {
 	Stream string
 	Ranges []SequenceRange
+	// OmittedRenditions has, for each epoch that lacks some of the scenario's highest renditions, their number.
+	OmittedRenditions map[uint32]int
 }
 
 // ReadBackResult is what one hall returned for one request. A requested

@@ -43,6 +43,7 @@ type Viewer struct {
 	// requestedRendition is what the viewer asked for; minRendition is the lowest
 	// that the running session may receive.
 	requestedRendition, minRendition int
+	omittedRenditions                int // see RecordLadder
 	// cursor is the highest sequence received or marked as a gap.
 	cursor uint64
 	// lastOnTime is the highest on-time sequence, captured at lastOnTimeCapture.
@@ -86,6 +87,17 @@ func (r *Recorder) NewViewer(now time.Duration, info ViewerInfo) *Viewer {
 	return viewer
 }
 
+// RecordLadder records, before RecordAccept, that the broadcast has only the lowest count renditions. Where the
+// scenario permits that, the viewer is owed at most the highest of them.
+func (v *Viewer) RecordLadder(count int) {
+	if v.lockIfRunning() {
+		defer v.unlock()
+		if s := v.shard.recorder.scenario; s.Broadcasters.AcceptLowerShare > 0 {
+			v.omittedRenditions = len(s.Renditions) - count
+		}
+	}
+}
+
 // RecordAccept records that relay accepted a join, resume or handoff at the given
 // rendition, and that the viewer now reads that connection. Do not call it for
 // a refreshed session record or for the loser of a race between fallbacks.
@@ -97,7 +109,7 @@ func (v *Viewer) RecordAccept(now time.Duration, relay string, rendition int) {
 	if !v.history.isAdmitted() || v.history.isDropped() {
 		v.minRendition = rendition
 		if !v.acceptsLower {
-			v.minRendition = max(rendition, v.requestedRendition)
+			v.minRendition = max(rendition, min(v.requestedRendition, len(v.shard.recorder.scenario.Renditions)-1-v.omittedRenditions))
 		}
 	}
 	if !v.history.isAdmitted() {

@@ -28,7 +28,8 @@ type Broadcaster struct {
 	// Region indexes the scenario's regions. It is also the channel's home region.
 	Region int
 	// Entries index scenario.ListEdges. They differ unless the region has fewer edges.
-	Entries [EntryCount]int32
+	Entries     [EntryCount]int32
+	AcceptLower bool
 }
 
 // Viewer is one planned viewer session.
@@ -99,11 +100,12 @@ func NewHostPlan(s *scenario.Scenario, workerIndex, workerCount int, isLocalEdge
 func (p *Plan) planBroadcasters() {
 	s := p.scenario
 	random := newRandom(s.Seed, domainBroadcasters, 0)
+	behaviorRandom := newRandom(s.Seed, domainBroadcasters, 1) // so that accept_lower_share changes nothing else
 	addBroadcaster := func(name string, span session) {
 		id, region := len(p.Broadcasters), drawIndex(random, p.sampler.edgeShares)
 		p.Broadcasters = append(p.Broadcasters, Broadcaster{
 			ID: id, Name: name, Start: span.start, End: span.end,
-			Region: region, Entries: p.sampler.drawEntries(random, region),
+			Region: region, Entries: p.sampler.drawEntries(random, region), AcceptLower: behaviorRandom.Float64() < s.Broadcasters.AcceptLowerShare,
 		})
 	}
 	steps := listSteps(s.Broadcasters.Count, 0, 1)

@@ -99,7 +99,12 @@ func (s *broadcastSession) publish(ctx context.Context) (shouldReopen bool) {
 		return false
 	}
 	defer publisher.Abort()
-	err = publisher.WriteSyntheticShape(liveContext, w.scenario.Broadcasters.GetShape(), s.recordCapture)
+	err = publisher.WriteSyntheticShape(liveContext, w.scenario.Broadcasters.GetShape(), func(sequence client.Sequence, captureTime time.Time) {
+		s.recordCapture(sequence, captureTime)
+		if s.planned.AcceptLower {
+			s.record.RecordRenditionCount(w.getNow(), len(publisher.GetRenditions()))
+		}
+	})
 	if liveContext.Err() == nil {
 		return !errors.Is(err, client.ErrSuperseded)
 	}
@@ -117,7 +122,7 @@ func (s *broadcastSession) buildOptions() client.PublisherOptions {
 		Entries: w.listEntries(s.planned.Entries), Stream: s.planned.Name, Token: w.config.PublishToken, Format: client.FormatSynthetic,
 		// The option's zero would mean the default.
 		ResendBuffer: max(time.Nanosecond, scenario.Seconds(w.scenario.Broadcasters.ResendBufferS)),
-		Dial:         s.uplink.dial, OnEvent: s.recordEvent,
+		Dial:         s.uplink.dial, OnEvent: s.recordEvent, AcceptLower: s.planned.AcceptLower,
 	}
 	if w.scenario.Topology.TLS != nil {
 		// Relays may share an IP address, under which the publisher would keep one session for all of them.
@@ -146,7 +151,7 @@ func (s *broadcastSession) recordEvent(event client.PublisherEvent) {
 	switch event.Kind {
 	case client.PublisherAcked:
 		s.record.RecordAck(now, uint64(event.First), uint64(event.Last))
-	case client.PublisherConnected:
+	case client.PublisherConnected, client.PublisherLadderChanged:
 		s.record.RecordAccept(now, getAddress(event.Relay))
 		s.setRelay(event.Relay)
 	case client.PublisherDisconnected:
