@@ -40,16 +40,17 @@ type Keys struct {
 	// TicketClock belongs to one relay, so relays that run in one process each need their own Keys.
 	TicketClock TicketClock
 
-	authorities   *x509.CertPool
-	certificate   tls.Certificate
-	tokenPublic   []ed25519.PublicKey
-	tokenPrivate  ed25519.PrivateKey
-	backendPublic []ed25519.PublicKey
-	grantPublic   []ed25519.PublicKey
-	grantPrivate  ed25519.PrivateKey
-	ticketSecrets [][]byte
-	compactKeys   [][]byte  // of compact publish tokens; the first signs
-	ticketSigners sync.Pool // of HMACs keyed with ticketSecrets[0]
+	authorities    *x509.CertPool
+	certificate    tls.Certificate
+	tokenPublic    []ed25519.PublicKey
+	tokenPrivate   ed25519.PrivateKey
+	backendPublic  []ed25519.PublicKey
+	grantPublic    []ed25519.PublicKey
+	grantPrivate   ed25519.PrivateKey
+	ticketSecrets  [][]byte
+	compactKeys    [][]byte  // of compact publish tokens; the first signs
+	ticketSigners  sync.Pool // of HMACs keyed with ticketSecrets[0]
+	verifiedGrants grantCache
 }
 
 // LoadRoleKeys reads role's subdirectory of a directory written by CreateKeys.

@@ -124,6 +124,9 @@ func (k *Keys) SignGrant(grant Grant) (string, error) {
 
 // VerifyGrant decodes a grant signed by the directory.
 func (k *Keys) VerifyGrant(encoded string) (Grant, error) {
+	if grant, isVerified := k.verifiedGrants.find(encoded); isVerified { // a grant does not expire
+		return grant, nil
+	}
 	c, err := parseClaims(k.grantPublic, scopeGrant, encoded)
 	if err == nil && c.Epoch == 0 {
 		err = errors.New("epoch is 0")
@@ -131,5 +134,7 @@ func (k *Keys) VerifyGrant(encoded string) (Grant, error) {
 	if err != nil {
 		return Grant{}, fmt.Errorf("invalid grant: %w", err)
 	}
-	return Grant{Stream: c.Subject, Epoch: c.Epoch, Headroom: c.Headroom}, nil
+	grant := Grant{Stream: c.Subject, Epoch: c.Epoch, Headroom: c.Headroom}
+	k.verifiedGrants.add(encoded, grant)
+	return grant, nil
 }

@@ -123,7 +123,7 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	defer cancel()
 	liveOptions := link.Options{Keys: o.keys, NodeID: o.node.ID, Limiter: o.egress}
 	// Reports are tiny, and a gateway must not take an origin with a full egress queue for a failed one.
-	ingestOptions := link.Options{Keys: o.keys, NodeID: o.node.ID, GetStatus: func() uint64 { return uint64(o.budget.GetSpareRate(time.Now())) }}
+	ingestOptions := link.Options{Keys: o.keys, NodeID: o.node.ID, GetStatus: func() uint64 { return o.hall.LimitSpareRate(o.budget.GetSpareRate(time.Now())) }}
 	repairOptions, historyOptions := liveOptions, liveOptions
 	repairOptions.Bulk, repairOptions.Timeout = true, repair.LinkTimeout
 	historyOptions.Bulk, historyOptions.Timeout, historyOptions.HeartbeatInterval = true, history.LinkTimeout, history.LinkHeartbeatInterval

@@ -78,7 +78,7 @@ func (o *originProcess) accept(socket *model.Socket) {
 		case hello.service == link.ServiceLive:
 			o.serveSubscriber(o.server, o.acceptLink(socket, hello, link.Options{Limiter: o.limiter}))
 		default:
-			l := o.acceptLink(socket, hello, link.Options{GetStatus: func() uint64 { return uint64(o.budget.GetSpareRate(o.process.Now())) }})
+			l := o.acceptLink(socket, hello, link.Options{GetStatus: func() uint64 { return o.hall.LimitSpareRate(o.budget.GetSpareRate(o.process.Now())) }})
 			gateway := o.hall.AddGateway(l.getPeer().getName(), l)
 			l.handler = linkHandler{handleClose: gateway.Close, handleFrame: func(frame wire.Frame) error {
 				o.budget.AddLiveBytes(budget.GetWireSize(wire.FrameHeaderSize + len(frame.Body)))

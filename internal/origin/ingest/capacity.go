@@ -21,13 +21,22 @@ const (
 )
 
 const (
+	// saturationHoldTime bridges the ticks in which a saturated process happens to keep up.
+	saturationHoldTime = time.Second
 	// lateLinkStaleness, on most gateways' links at once, means that this process reads them late.
 	lateLinkStaleness = link.DefaultHeartbeatInterval + 100*time.Millisecond
 
-	// The disk is behind while an append takes maxAppendDelay, or the write queue is filled to maxQueueShare of its limit.
+	// cpuShareFactor lowers the shares of the CPU. An origin cannot shed a broadcast, and on a shared host
+	// the cost of one varied by half within a minute; see journal/ingest-overload.md.
+	cpuShareFactor = 0.85
+
+	// The disk is slow while an append takes maxAppendDelay, or the write queue is filled to maxQueueShare of its limit.
 	maxAppendDelay = 500 * time.Millisecond
 	maxQueueShare  = 0.5
-	// Below minMeasuredWriteShare, the time in writes is mostly their latency, and says little about the disk's rate.
+	// A slow disk queues newcomers only from one of these backlogs. Below, it is merely a stall, which they do not prolong.
+	minBacklogShare = 1.0 / 64
+	minBacklogCount = 256
+	// Below minMeasuredWriteShare, too few writes are timed to give the disk's rate.
 	minMeasuredWriteShare = 0.25
 	writeAveragingTime    = 2 * time.Second
 )
@@ -86,10 +95,14 @@ func (d *diskEstimator) observe(now time.Time, activity store.Activity, attached
 	d.activity, d.observedAt = activity, now
 }
 
-func (d *diskEstimator) isBehind(now time.Time) bool {
+func (d *diskEstimator) isSlow(now time.Time) bool {
 	sinceProgress := now.Sub(d.progressAt)
 	return d.activity.QueueShare > maxQueueShare || d.unsyncedCount > 0 && sinceProgress > maxAppendDelay ||
 		d.appendDelay > maxAppendDelay && sinceProgress < writeAveragingTime
+}
+
+func (d *diskEstimator) isBehind(now time.Time) bool {
+	return d.isSlow(now) && (d.activity.QueueShare >= minBacklogShare || d.unsyncedCount >= minBacklogCount)
 }
 
 // getRate returns the declared rate that would keep the disk writing all the time.
@@ -106,6 +119,7 @@ type capacity struct {
 	model       *resource.Model
 	disk        diskEstimator
 	egressLoad  resource.Load
+	saturatedAt time.Time // of the latest tick that found no spare CPU
 }
 
 func newCapacity(ingressRate float64) capacity {
@@ -127,7 +141,10 @@ func (c *capacity) observe(now time.Time, observations Observations, attached br
 	if condition == resource.Starved && isLate {
 		utilization.CPU = max(utilization.CPU, 1)
 	}
-	if c.disk.isBehind(now) {
+	if utilization.CPU >= 1 {
+		c.saturatedAt = now
+	}
+	if c.disk.isSlow(now) {
 		utilization.Disk = 1
 	}
 	return utilization
@@ -147,7 +164,7 @@ func (c *capacity) getFreeRate(now time.Time, reserved, unit broadcastLoad, shar
 		freeRate, limit = diskRate, wire.LimitDiskRate
 	}
 	unitLoad := resource.Load{classBroadcast: float64(unit.count), classIngestByte: unit.rate}
-	if cpuRate := unit.rate * c.model.GetHeadroom(c.makeLoad(reserved), unitLoad, share); cpuRate < freeRate {
+	if cpuRate := unit.rate * c.model.GetHeadroom(c.makeLoad(reserved), unitLoad, cpuShareFactor*share); cpuRate < freeRate {
 		freeRate, limit = cpuRate, wire.LimitCPU
 	}
 	return freeRate, limit

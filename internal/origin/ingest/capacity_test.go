@@ -54,8 +54,8 @@ func TestNewBroadcastsAreQueuedBeforeTheCPUIsFull(t *testing.T) {
 			peakShare = max(peakShare, cores/coreLimit)
 			r.observations.Resources.CPUTime += scaleTick(min(cores, coreLimit))
 		})
-		if peakShare < 0.6 || peakShare > 0.9 || r.lastRefusal.Limit != wire.LimitCPU {
-			t.Errorf("%v cores per broadcast: %.2f of the CPU was needed, expected 0.6 to 0.9; the last refusal is %+v", coresPerBroadcast, peakShare, r.lastRefusal)
+		if peakShare < 0.5 || peakShare > 0.8 || r.lastRefusal.Limit != wire.LimitCPU {
+			t.Errorf("%v cores per broadcast: %.2f of the CPU was needed, expected 0.5 to 0.8; the last refusal is %+v", coresPerBroadcast, peakShare, r.lastRefusal)
 		}
 		resume := r.makeRequest("resumed", 1, testBroadcastRate, r.now)
 		if resume.isResume = true; r.open(resume, r.now).Outcome != wire.OpenAccepted {
@@ -83,10 +83,18 @@ func TestStalledDiskQueuesNewBroadcastsUntilItRecovers(t *testing.T) {
 	startedAt := r.now
 	r.capacity.disk.startAppend(startedAt)
 	countAdmissions(maxAppendDelay)
+	if countAdmissions(TickInterval) == 0 {
+		t.Error("a stall without a backlog queued new broadcasts")
+	}
+	for range minBacklogCount {
+		r.capacity.disk.startAppend(r.now)
+	}
 	if count := countAdmissions(3 * time.Second); count != 0 {
 		t.Errorf("%d broadcasts were admitted while an append was stalled", count)
 	}
-	r.capacity.disk.finishAppend(r.now, startedAt)
+	for range minBacklogCount + 1 {
+		r.capacity.disk.finishAppend(r.now, startedAt)
+	}
 	if countAdmissions(3*time.Second) == 0 {
 		t.Error("no broadcast was admitted after the disk had recovered")
 	}

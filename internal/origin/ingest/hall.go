@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,9 +58,10 @@ type Options struct {
 
 // Hall is the state of one origin's broadcasts.
 type Hall struct {
-	options   Options
-	metrics   metrics
-	startedAt time.Time
+	options     Options
+	metrics     metrics
+	startedAt   time.Time
+	isSaturated atomic.Bool
 
 	mutex        sync.Mutex
 	table        table
@@ -97,7 +99,18 @@ func (h *Hall) Tick(observations Observations) history.Utilization {
 			lateCount++
 		}
 	}
-	return h.capacity.observe(now, observations, h.table.attached, 2*lateCount > len(h.gateways))
+	utilization := h.capacity.observe(now, observations, h.table.attached, 2*lateCount > len(h.gateways))
+	h.isSaturated.Store(now.Sub(h.capacity.saturatedAt) < saturationHoldTime)
+	return utilization
+}
+
+// LimitSpareRate returns the spare ingress to report to gateways, given that of the link. A hall without spare CPU reports
+// next to none, so that gateways neither resend nor move their broadcasters: both would add to its load. It does not block.
+func (h *Hall) LimitSpareRate(linkSpareRate float64) uint64 {
+	if h.isSaturated.Load() {
+		return 1
+	}
+	return uint64(linkSpareRate)
 }
 
 // ApplyView ends the broadcasts that an operator has terminated.

@@ -10,6 +10,9 @@ import (
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 )
 
+// minTimedWriteSize is the size below which the time of a write shows the disk's latency and not its rate.
+const minTimedWriteSize = 1 << 20
+
 // logWriter commits batches to the newest log file. It runs on one goroutine.
 type logWriter struct {
 	store       *Store
@@ -56,7 +59,10 @@ func (w *logWriter) commitBatch(next *batch) error {
 	clear(padded[next.length:])
 	startedAt := time.Now()
 	_, err := w.handle.WriteAt(padded, w.file.size)
-	if w.store.writeTime.Add(int64(time.Since(startedAt))); err != nil {
+	if len(padded) >= minTimedWriteSize {
+		w.store.writeTime.Add(int64(time.Since(startedAt)))
+	}
+	if err != nil {
 		// Frames of a partial write must not reappear at recovery: their keys are free again.
 		if isOutOfSpace(err) && w.handle.Truncate(w.file.size) == nil && w.handle.Sync() == nil {
 			return ErrFull

@@ -157,7 +157,7 @@ func (s *Store) GetQueuedBytes() int64 { return s.queuedBytes.Load() }
 
 // Activity shows how near a store is to its disk's limits.
 type Activity struct {
-	WriteTime  time.Duration // total time in writes to the log, without syncs
+	WriteTime  time.Duration // total time in writes to the log of at least minTimedWriteSize, without syncs
 	QueueShare float64       // of the write queue's limit, in bytes or records, that is in use
 	IsSpaceLow bool
 }
