@@ -141,3 +141,35 @@ func TestQueuedViewerKeepsItsConnectionAndReplacesAClosedOne(t *testing.T) {
 		t.Errorf("5 requests used %d connections, expected 2", count)
 	}
 }
+
+func TestViewerDeliversEveryByteInPartsAcrossAResume(t *testing.T) {
+	encodePart := func(index uint8, earlier, payload string) []byte {
+		part := Part{Sequence: segment.NewSequence(1, 2), Index: index, Last: index == 1, Checksum: segment.ComputeChecksum([]byte(earlier + payload)), Payload: []byte(payload)}
+		return wire.AppendPart(nil, &part)
+	}
+	relay := startViewerRelay(t, func(_ http.ResponseWriter, _ *http.Request, request wire.WatchRequest) []byte {
+		last := encodePart(1, "ab", "cd")
+		if request.Parts && request.PartCount == 1 {
+			return append(last, wire.End{}.AppendFrame(nil)...)
+		}
+		return slices.Concat(encodeViewerSegment(1), encodePart(0, "", "ab"), last[:len(last)-1])
+	})
+	viewer, err := NewViewer(ViewerOptions{Entries: []string{relay.URL}, Stream: "star", Parts: true, TLSConfig: relay.Client().Transport.(*http.Transport).TLSClientConfig})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer viewer.Close()
+	var events []string
+	for event := (ViewerEvent{}); err == nil; event, err = viewer.ReadEvent(t.Context()) {
+		switch event.Kind {
+		case ViewerPart:
+			events = append(events, fmt.Sprintf("part %v/%d %.4q", event.Part.Sequence, event.Part.Index, event.Part.Payload))
+		case ViewerSegment:
+			events = append(events, fmt.Sprintf("segment %v %.4q", event.Segment.Sequence, event.Segment.Payload))
+		}
+	}
+	expected := []string{`part 1.1/0 "\x01\x01\x01\x01"`, `segment 1.1 "\x01\x01\x01\x01"`, `part 1.2/0 "ab"`, `part 1.2/1 "cd"`, `segment 1.2 "abcd"`}
+	if err != io.EOF || !slices.Equal(events, expected) {
+		t.Errorf("events are %q with error %v, expected %q", events, err, expected)
+	}
+}
