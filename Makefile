@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: audit help build release test-restart test test-race test-operations test-audit fuzz lint test-video chaos bench-edge bench-hls bench-origin bench-storm
+.PHONY: test-saturation audit help build release test-restart test test-race test-operations test-audit fuzz lint test-video chaos bench-edge bench-hls bench-origin bench-storm
 
 SEED ?= $(shell date +%s)
 COUNT ?= 1
@@ -47,6 +47,9 @@ test-video: ## Test real encoders, players and the dashboard; needs ffmpeg, OBS,
 
 test-restart: ## Restart every node twice under load, while rotating the keys
 	go test -v -count 1 -tags slow -run RollingRestart ./test/operations
+
+test-saturation: ## Saturate the cores under a full cluster, and check that it recovers; needs four idle cores
+	go test -v -count 1 -tags slow ./test/saturation
 
 chaos: build ## Run COUNT random fault schedules from SEED
 	bin/vokalo chaos --seed $(SEED) --count $(COUNT)

@@ -42,7 +42,7 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 			cpuUsage.Set(resources.Usage.CPU)
 			memoryUsage.Set(resources.Usage.Memory)
 			descriptorUsage.Set(resources.Usage.Descriptors)
-			observed.Resources.CoreLimit = resources.Cores
+			observed.Resources.CoreLimit = resources.IntakeCores
 			r.updateIntake(observed.Resources)
 		}
 	}

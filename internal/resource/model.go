@@ -42,7 +42,8 @@ const (
 	contendedRecoveryTime = 10 * time.Second
 	contendedWaitRatio    = 3
 	// A process that spends maxElasticShare of its CPU time on elastic work has enough for its admitted clients.
-	maxElasticShare = 0.25
+	maxElasticShare    = 0.25
+	elasticProbeFactor = 2
 	// minGrantedCores keeps the estimate within 5 s of recovering to one core.
 	minGrantedCores = 0.001
 )
@@ -87,6 +88,7 @@ type Model struct {
 	condition Condition
 	// grantedCores is what the process got while it was starved and late; +Inf otherwise.
 	grantedCores float64
+	isShort      bool // the latest interval set grantedCores
 }
 
 // NewModel returns a model of the classes whose initial costs are given, which expects an Observe every interval.
@@ -120,7 +122,7 @@ func (m *Model) Observe(sample Sample, load Load, isLate bool) Condition {
 		m.memory.learn(&load, sample.Memory, weight)
 	}
 	predicted := m.cpu.predict(&load)
-	if m.condition == Starved && isLate && elasticCores < maxElasticShare*usedCores {
+	if m.isShort = m.condition == Starved && isLate && elasticCores < maxElasticShare*usedCores; m.isShort {
 		// The use shows the supply and not the demand, so the costs stay as they are.
 		kept := math.Pow(starvedKeptShare, min(elapsed.Seconds(), 1))
 		m.grantedCores = max(min(usedCores, kept*predicted), minGrantedCores)
@@ -130,7 +132,7 @@ func (m *Model) Observe(sample Sample, load Load, isLate bool) Condition {
 	if sample.WaitTime-previous.WaitTime > contendedWaitRatio*(sample.CPUTime-previous.CPUTime) {
 		recoveryTime = contendedRecoveryTime
 	}
-	m.grantedCores = max(m.grantedCores*math.Exp2(elapsed.Seconds()/recoveryTime.Seconds()), predicted/usableCPUShare)
+	m.grantedCores = max(m.grantedCores*math.Exp2(elapsed.Seconds()/recoveryTime.Seconds()), predicted/usableCPUShare, usedCores)
 	if m.grantedCores > sample.CoreLimit {
 		m.grantedCores = math.Inf(1)
 	}
@@ -147,6 +149,15 @@ func (m *Model) GetCondition() Condition { return m.condition }
 
 // GetCores returns the cores that the process can count on, or 0 before the first Observe.
 func (m *Model) GetCores() float64 { return min(m.sample.CoreLimit, m.grantedCores) }
+
+// GetCoresForElasticWork is GetCores for the budget of elastic work. While the process is on time it may try to use more
+// than it is known to get, which shows when a shortage has ended.
+func (m *Model) GetCoresForElasticWork() float64 {
+	if m.isShort {
+		return m.GetCores()
+	}
+	return min(m.sample.CoreLimit, elasticProbeFactor*m.grantedCores)
+}
 
 // Usage is the share of the usable amount of each resource that a load needs.
 type Usage struct{ CPU, Memory, Descriptors float64 }

@@ -185,3 +185,15 @@ func TestHeadroomIsTheMinimumOverResources(t *testing.T) {
 	p.Observe(p.sample, Load{}, false)
 	requireNear(t, "headroom by memory", p.GetHeadroom(Load{}, Load{0, 1}, 1), 51.6, 0.01)
 }
+
+func TestElasticWorkShowsThatAShortageHasEnded(t *testing.T) {
+	p, load := newTestProcess(), Load{1000}
+	p.run(20*time.Second, load, 0.04, 0, 0, false)
+	p.run(5*time.Second, load, 0.02, 0, 0.9, true)
+	requireNear(t, "cores for elastic work while late", p.GetCoresForElasticWork(), 0.02, 0.01)
+	for range 6 { // it still waits long for a core, but gets all that it asks for
+		cores := p.GetCoresForElasticWork()
+		p.run(testInterval, load, cores, max(cores-0.04, 0), 4*cores, false)
+	}
+	requireNear(t, "cores for elastic work 1.5 s later", p.GetCoresForElasticWork(), 1, 0)
+}

@@ -86,7 +86,7 @@ func (r *relayProcess) tick() {
 	observed := control.Observations{Resources: r.readResources()}
 	observed.Delivery, observed.Delay, _ = r.worker.TakeObservations()
 	observed.Resources.ElasticTime = r.intake.busyTime
-	r.intake.update(r.control.Tick(observed.Resources.At, &observed).Cores)
+	r.intake.update(r.control.Tick(observed.Resources.At, &observed).IntakeCores)
 	r.isWorkerWoken = true // for the records that the tick has queued
 }
 

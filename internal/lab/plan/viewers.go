@@ -95,7 +95,7 @@ func (sim *simulation) askForViewer(c *client, r *relay, identity admission.Clie
 	}
 	decision := r.admission.AdmitViewer(sim.getTime(), &request)
 	if decision.Action == admission.Subscribe {
-		request.Costs, request.Screened = sim.viewerCosts, true
+		request.Costs, request.IsRepeated = sim.viewerCosts, true
 		decision = r.admission.AdmitViewer(sim.getTime(), &request)
 	}
 	return decision

@@ -84,14 +84,14 @@ func (c *Controller) ReleaseEncoder() {
 // duty costs parentRate. That duty outranks the others, which are moved away to
 // free capacity, so only a link that is nearly full refuses. The subscription may add
 // up to streamRate, and as much again stays free for one whose cost is not known yet.
-func (c *Controller) AdmitSubscription(parentRate, streamRate float64, urgent bool) bool {
+func (c *Controller) AdmitSubscription(parentRate, streamRate float64, isResume bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.parentRate = parentRate
-	if c.sealed || c.resources.GetExcessShare(c.getLoad(), 1) > 0 && !urgent {
+	if c.sealed || c.resources.GetExcessShare(c.getLoad(), 1) > 0 && !isResume {
 		return false
 	}
-	if urgent {
+	if isResume {
 		return c.getReserved()+2*streamRate < PaceShare*c.self.EgressRate
 	}
 	return c.getReserved()+2*streamRate < fillShare*c.linkRate

@@ -23,7 +23,7 @@ const (
 	contendedRedirectOverhead = 12 * defaultRefusalSize
 	// minSpillShare of a peer's link must be free; less is churn that its own queue takes.
 	minSpillShare = 0.01
-	// Without news for staleLoadsAge, every peer is assumed to have assumedFreeShare free.
+	// Without a hint for staleLoadsAge, every peer is assumed to have assumedFreeShare free.
 	staleLoadsAge    = 4 * time.Second
 	assumedFreeShare = 0.05
 	// fallbackCoverage is how many times its own link a region's reserves must hold for all fallbacks to stay in it.
@@ -111,7 +111,7 @@ type cluster struct {
 	spill              [spillPoolCount]pool // by capacity for newcomers
 	drain, resume      pool                 // by capacity below those limits
 	gateways           [3]pool              // central, cloud, edge; by capacity for broadcasters
-	spillSpeed         float64              // sum of the spill budgets
+	spillRate          float64              // sum of the spill budgets
 	redirectOverhead   float64              // charged to those budgets for each newcomer, besides its cost
 	rebalance          pool                 // by this relay's share of the capacity that the peer itself does not need
 	refill             pool                 // by capacity for the viewers in this relay's reserve
@@ -237,7 +237,7 @@ func (c *Controller) setLoads(loads *topology.Loads) {
 	}
 
 	totalFree := 0.0
-	k.spillSpeed, k.redirectOverhead = 0, 0
+	k.spillRate, k.redirectOverhead = 0, 0
 	for index := range k.spill {
 		senderCount := sampleCount
 		switch index {
@@ -249,12 +249,12 @@ func (c *Controller) setLoads(loads *topology.Loads) {
 			senderCount = relayCount // central relays are oversampled
 		}
 		k.spill[index].budget = k.spill[index].getTotal() * spillFactor / senderCount
-		k.spillSpeed += k.spill[index].budget
+		k.spillRate += k.spill[index].budget
 		totalFree += k.spill[index].getTotal() * relayCount / max(senderCount, sampleCount)
 	}
 	if loads.QueuedRate > totalFree {
 		k.redirectOverhead = contendedRedirectOverhead
-		k.spillSpeed *= c.meanCost / (c.meanCost + contendedRedirectOverhead)
+		k.spillRate *= c.meanCost / (c.meanCost + contendedRedirectOverhead)
 	}
 	k.cloudFreePerRelay = k.spill[spillCloud].getTotal() / cloudSenderCount
 	k.queuedRatePerRelay = loads.QueuedRate / relayCount
@@ -328,7 +328,7 @@ func (c *Controller) findGatherTarget(streamHash uint64, cost float64) (target *
 	return target
 }
 
-// PickFallbacks deals a client's fallbacks in proportion to the other relays'
+// PickFallbacks draws a client's fallbacks in proportion to the other relays'
 // reserves, within the region as far as its reserves suffice.
 func (c *Controller) PickFallbacks() []string {
 	c.mutex.Lock()

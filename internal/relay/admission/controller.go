@@ -46,7 +46,7 @@ const (
 	Redirect         // to Decision.URL
 	Queue            // refuse with a ticket and a retry hint
 	Decline          // refuse without a ticket; the client has other options
-	Subscribe        // learn the stream's costs from upstream, then ask again with Screened set
+	Subscribe        // learn the stream's costs from upstream, then ask again with IsRepeated set
 )
 
 // Decision is the answer to a request.
@@ -102,10 +102,10 @@ type Controller struct {
 	popularity popularity
 	joinTokens float64 // bytes of first segments that may be sent now
 
-	tickedAt                         time.Time
-	lastDemand, lastDutyRate         float64
-	spilled, released                float64 // since tickedAt
-	growth, dutyGrowth, releaseSpeed float64 // smoothed, per second
+	tickedAt                        time.Time
+	lastDemand, lastDutyRate        float64
+	spilled, released               float64 // since tickedAt
+	growth, dutyGrowth, releaseRate float64 // smoothed, per second
 }
 
 // NewController returns the controller of relay self. It admits nobody until SetAccepting.
@@ -238,7 +238,7 @@ func (c *Controller) Tick(now time.Time) {
 
 	demand := c.viewerRate + c.deficit + c.queue.total.rate
 	c.growth += getSmoothingWeight(elapsed, growthSmoothing) * ((demand-c.lastDemand+c.spilled)/seconds - c.growth)
-	c.releaseSpeed += getSmoothingWeight(elapsed, releaseSmoothing) * (c.released/seconds - c.releaseSpeed)
+	c.releaseRate += getSmoothingWeight(elapsed, releaseSmoothing) * (c.released/seconds - c.releaseRate)
 	dutyRate := c.gatewayRate + c.parentRate
 	c.dutyGrowth += getSmoothingWeight(elapsed, dutySmoothing) * ((dutyRate-c.lastDutyRate)/seconds - c.dutyGrowth)
 	c.lastDemand, c.lastDutyRate, c.spilled, c.released = demand, dutyRate, 0, 0
@@ -246,7 +246,7 @@ func (c *Controller) Tick(now time.Time) {
 	// A first segment is, on average, half a segment more than the steady rate.
 	spare := max(c.linkRate*PaceShare-c.getReserved(), 0)
 	c.joinTokens = min(c.joinTokens+2*spare*seconds, joinBurst.Seconds()*c.linkRate)
-	c.queue.setMinimumWait(max(c.getJoinCapacity(), 0) + c.releaseSpeed + c.cluster.spillSpeed)
+	c.queue.setMinimumWait(max(c.getJoinCapacity(), 0) + c.releaseRate + c.cluster.spillRate)
 }
 
 func getSmoothingWeight(elapsed, timeConstant time.Duration) float64 {

@@ -48,7 +48,7 @@ func (c *Controller) GetViewerSurplus() float64 {
 	return min(surplus, c.viewerRate+c.deficit)
 }
 
-// GetCentralViewerExcess returns the rate of the viewers that sit in a central
+// GetCentralViewerExcess returns the rate of the viewers that are in a central
 // relay's headroom. They move into the others' reserves, ahead of the queue,
 // because nothing else can absorb the failure of another central relay.
 func (c *Controller) GetCentralViewerExcess() float64 {

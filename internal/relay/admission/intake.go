@@ -8,7 +8,7 @@ const (
 	refusalCPUShare  = 0.15
 	// defaultRefusalSize is that of plain HTTP, in wire bytes.
 	defaultRefusalSize = 600
-	maxRefusalSpeed    = 2000 // per second
+	maxRefusalRate     = 2000 // per second
 
 	// intakeSpareShare of the unreserved link may go to handshakes and refusals. The rest lets late viewers catch up.
 	intakeSpareShare = 0.8
@@ -22,9 +22,9 @@ func (c *Controller) SetRefusalCost(seconds, wireSize float64) {
 	c.queue.refusalTime, c.queue.refusalSize = seconds, wireSize
 }
 
-// getRefusalSpeed returns the retries per second that the relay can afford.
-func (c *Controller) getRefusalSpeed() float64 {
-	speed := min(refusalLinkShare*c.linkRate/cmp.Or(c.queue.refusalSize, defaultRefusalSize), maxRefusalSpeed)
+// getRefusalRate returns the retries per second that the relay can afford.
+func (c *Controller) getRefusalRate() float64 {
+	speed := min(refusalLinkShare*c.linkRate/cmp.Or(c.queue.refusalSize, defaultRefusalSize), maxRefusalRate)
 	if c.queue.refusalTime > 0 {
 		speed = min(speed, refusalCPUShare/c.queue.refusalTime)
 	}

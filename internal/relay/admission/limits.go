@@ -26,7 +26,7 @@ const (
 	centralResumeShare      = 0.90
 )
 
-// DefaultReserveFactor leaves a quarter of slack for uneven dealing of fallbacks.
+// DefaultReserveFactor leaves a quarter of slack for the random choice of fallbacks.
 const DefaultReserveFactor = 1.25
 
 // shares depend only on the view, so every relay can compute every other's limits.

@@ -19,9 +19,9 @@ const (
 	catchUpFactor = 0.85
 	maxKeptShare  = 0.8
 
-	cutSettleTime    = 2500 * time.Millisecond
+	evidenceHoldoff  = 2500 * time.Millisecond
 	recoveryDelay    = 10 * time.Second
-	recoverySpeed    = 0.04 // of the configured rate, per second
+	recoveryRate     = 0.04 // of the configured rate, per second
 	minLinkRateShare = 0.05
 
 	// minIsolatedShare of the link must have been in use for an isolation to say anything about its rate.
@@ -63,16 +63,16 @@ func NewLinkEstimator(configuredRate float64) *LinkEstimator {
 func (e *LinkEstimator) Observe(now time.Time, evidence *LinkEvidence) float64 {
 	elapsed := min(now.Sub(e.observedAt), time.Second)
 	if e.observedAt = now; evidence.IsVoid || isAdmissionDisabled {
-		e.ignoreUntil = now.Add(cutSettleTime)
+		e.ignoreUntil = now.Add(evidenceHoldoff)
 	}
 	if now.Before(e.ignoreUntil) {
 		e.accumulated, e.reservedAtIsolation, e.congestedAt = Delivery{}, 0, time.Time{}
 	} else if kept := min(e.judgeDelivery(now, evidence), e.judgeIsolation(now, evidence)); kept < 1 {
 		e.rate = max(kept*min(evidence.Reserved/fillShare, e.rate), minLinkRateShare*e.configuredRate)
-		e.cutAt, e.ignoreUntil = now, now.Add(cutSettleTime)
+		e.cutAt, e.ignoreUntil = now, now.Add(evidenceHoldoff)
 	}
 	if now.Sub(e.cutAt) > recoveryDelay {
-		e.rate = min(e.rate+recoverySpeed*e.configuredRate*elapsed.Seconds(), e.configuredRate)
+		e.rate = min(e.rate+recoveryRate*e.configuredRate*elapsed.Seconds(), e.configuredRate)
 	}
 	return e.rate
 }
@@ -104,12 +104,12 @@ func (e *LinkEstimator) judgeDelivery(now time.Time, evidence *LinkEvidence) flo
 // judgeIsolation is judgeDelivery for a link so slow that the relay is cut off from its upstreams or subscribers. It loses
 // its load, and then looks healthy because it is idle. A relay whose viewers had nowhere to go is not at fault.
 func (e *LinkEstimator) judgeIsolation(now time.Time, evidence *LinkEvidence) float64 {
-	if now.Sub(e.isolatedAt) > cutSettleTime {
+	if now.Sub(e.isolatedAt) > evidenceHoldoff {
 		e.reservedAtIsolation = 0
 	}
 	if evidence.IsIsolated {
 		e.isolatedAt, e.reservedAtIsolation = now, max(e.reservedAtIsolation, evidence.Reserved)
-	} else if now.Sub(e.isolatedAt) > cutSettleTime {
+	} else if now.Sub(e.isolatedAt) > evidenceHoldoff {
 		e.isSameIsolation = false
 	}
 	if evidence.Reserved >= e.reservedAtIsolation/2 || e.reservedAtIsolation <= minIsolatedShare*e.rate || e.isSameIsolation {

@@ -58,7 +58,9 @@ func (q *queue) recordArrival(waited time.Duration, cost float64) {
 	q.arrivals[getWaitBucket(waited)] += cost / arrivalSmoothing.Seconds()
 }
 
-func (q *queue) isTurnOf(waited time.Duration) bool { return getWaitBucket(waited) >= q.minimumBucket }
+func (q *queue) hasWaitedEnough(waited time.Duration) bool {
+	return getWaitBucket(waited) >= q.minimumBucket
+}
 
 // setMinimumWait picks the longest wait at which the older requests alone would use supply, a rate per second.
 func (q *queue) setMinimumWait(supply float64) {
@@ -90,7 +92,7 @@ func (q *queue) advance(now time.Time, elapsed time.Duration) {
 // enqueue refuses a client that has waited so far, and counts it until its hinted retry.
 func (c *Controller) enqueue(now time.Time, entry queueSize, waited time.Duration) Decision {
 	q := &c.queue
-	hint := minRetryAfter + time.Duration(float64(q.total.viewerCount+q.total.broadcasterCount)/c.getRefusalSpeed()*float64(time.Second))
+	hint := minRetryAfter + time.Duration(float64(q.total.viewerCount+q.total.broadcasterCount)/c.getRefusalRate()*float64(time.Second))
 	hint = min(hint, maxRetryAfter)
 	if untilCapacity := c.cluster.nextCapacityAt.Sub(now); untilCapacity > 0 {
 		// Return soon after the next node boots, but at most double the refusals for it.
@@ -109,7 +111,7 @@ func (c *Controller) estimateWait(now time.Time, waited, retryAfter time.Duratio
 	if untilCapacity := c.cluster.nextCapacityAt.Sub(now); untilCapacity > 0 {
 		estimate = untilCapacity
 	}
-	if supply := c.releaseSpeed + c.cluster.spillSpeed; supply > 0 {
+	if supply := c.releaseRate + c.cluster.spillRate; supply > 0 {
 		ahead := 1 - min(waited.Seconds()/max(c.queue.getMinimumWait().Seconds(), 1), 1)
 		estimate = time.Duration(min(ahead*c.queue.total.rate/supply, estimate.Seconds()) * float64(time.Second))
 	}

@@ -45,9 +45,10 @@ func (c *Controller) getLoad() resource.Load {
 
 // ResourceState is the result of ObserveResources.
 type ResourceState struct {
-	Condition resource.Condition
-	Usage     resource.Usage
-	Cores     float64 // that the relay can count on
+	Condition   resource.Condition
+	Usage       resource.Usage
+	Cores       float64 // that the relay can count on
+	IntakeCores float64 // of which handshakes and refusals may use what is left
 }
 
 // ObserveResources learns the costs of the present load from sample, and takes over its limits. isLate says that admitted
@@ -60,7 +61,7 @@ func (c *Controller) ObserveResources(sample resource.Sample, subscriptionCount 
 	load[classRequests] = float64(c.requestCount) / max(sample.At.Sub(c.observedAt), TickInterval/2).Seconds()
 	c.requestCount, c.observedAt = 0, sample.At
 	condition := c.resources.Observe(sample, load, isLate)
-	return ResourceState{Condition: condition, Usage: c.resources.GetUsage(c.getLoad()), Cores: c.resources.GetCores()}
+	return ResourceState{Condition: condition, Usage: c.resources.GetUsage(c.getLoad()), Cores: c.resources.GetCores(), IntakeCores: c.resources.GetCoresForElasticWork()}
 }
 
 // HasSpareCPU reports whether there is CPU for optional work, such as more writes per viewer.

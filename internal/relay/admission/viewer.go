@@ -37,8 +37,8 @@ type ViewerRequest struct {
 	AcceptLower    bool
 	ExtraWriteRate float64 // see Reservation
 	// TicketID is that of its queue ticket, or 0. AdmitViewer clears it, and Waited, if the ticket has admitted a viewer here.
-	TicketID uint64
-	Screened bool // an earlier call for this request returned Subscribe
+	TicketID   uint64
+	IsRepeated bool // an earlier call for this request returned Subscribe
 }
 
 // GetReservation returns what the viewer holds once admitted at rendition.
@@ -74,7 +74,7 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 		}
 		cost = request.Costs[rendition]
 	}
-	if !request.Screened {
+	if !request.IsRepeated {
 		c.popularity.record(streamHash)
 		c.queue.recordArrival(request.Waited, cost)
 	}
@@ -86,22 +86,22 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 	}
 
 	// The queue orders the viewers of dominant streams. Other streams pass it, and have a little capacity of their own.
-	capacity, isTurn := c.getJoinCapacity(), c.queue.isTurnOf(request.Waited)
+	capacity, hasWaitedEnough := c.getJoinCapacity(), c.queue.hasWaitedEnough(request.Waited)
 	if !c.popularity.isDominant(streamHash) {
-		capacity, isTurn = capacity+c.limits.smallStream-c.limits.viewer, true
+		capacity, hasWaitedEnough = capacity+c.limits.smallStream-c.limits.viewer, true
 		capacity = min(capacity, c.getFreeCapacity(c.limits.smallStream))
 	}
 	// The same capacity is asked of every rendition, or cheap ones would always overtake expensive ones.
 	fits := capacity > 0 && capacity >= max(c.meanCost, cost/2) && c.getFreeCapacity(c.limits.resume) >= min(cost, c.meanCost) &&
 		c.getReserved()+cost <= c.limits.resume && c.joinTokens > 0
 	switch {
-	case c.accepting && (isAdmissionDisabled || isTurn && fits):
+	case c.accepting && (isAdmissionDisabled || hasWaitedEnough && fits):
 		if request.Costs == nil {
 			return Decision{Action: Subscribe}
 		}
 		c.joinTokens -= cost
 		return c.reserveViewer(request, rendition)
-	case mayRedirect && (isTurn || !c.accepting):
+	case mayRedirect && (hasWaitedEnough || !c.accepting):
 		if target := c.drawSpillTarget(cost); target != nil {
 			c.spilled += requestedCost
 			return Decision{Action: Redirect, URL: target.PublicURL}

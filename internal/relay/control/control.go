@@ -76,11 +76,11 @@ type Core struct {
 	linkRate  float64
 	timedOut  timedOutBroadcasters
 
-	tickCount     int
-	tickedAt      time.Time
-	worstDelay    time.Duration
-	deliveryDelay atomic.Int64 // worstDelay of the last complete period
-	isOverloaded  bool
+	tickCount              int
+	tickedAt, overloadedAt time.Time
+	worstDelay             time.Duration
+	deliveryDelay          atomic.Int64 // worstDelay of the last complete period
+	isOverloaded           bool
 }
 
 // NewCore returns the core of a relay that starts at now.

@@ -25,6 +25,9 @@ const (
 	// maxTickDelay beyond admission.TickInterval means that the whole process is behind schedule.
 	maxTickDelay = 400 * time.Millisecond
 
+	// overloadHoldTime spaces the log records and early reports of a relay that is at the limit.
+	overloadHoldTime = 2 * time.Second
+
 	// drainShare of the link may be in the middle of a handoff at once. Each moved
 	// client needs a handshake and perhaps an upstream subscription elsewhere.
 	drainShare = 0.1
@@ -64,8 +67,11 @@ func (c *Core) Tick(now time.Time, observed *Observations) admission.ResourceSta
 	if overload > 0 {
 		c.handOffBroadcasters(now, wire.HandoffOverload, c.HLS.Evict(c.Edge.HandOff(wire.HandoffOverload, overload)))
 	}
-	if c.isOverloaded != (overload > 0) {
-		c.isOverloaded = overload > 0
+	if overload > 0 {
+		c.overloadedAt = now
+	}
+	if isOverloaded := now.Sub(c.overloadedAt) < overloadHoldTime; isOverloaded != c.isOverloaded {
+		c.isOverloaded = isOverloaded
 		c.Logger.Warn("overload changed", "excess_mbps", overload*8/1e6, "cores", resources.Cores, "cpu_usage", resources.Usage.CPU, "write_lag", observed.Delivery.WriteLag)
 		c.ReportNow() // the other relays must stop, or start, sending clients here
 	}

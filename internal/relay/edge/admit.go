@@ -68,7 +68,7 @@ func (c *Core) Decide(join *Join, status wire.Status) Outcome {
 
 func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 	now, request, query := c.now(), join.Request, &join.query
-	if !query.Screened {
+	if !query.IsRepeated {
 		if err := c.authenticate(join, now); err != nil {
 			return refuseAccess(err)
 		}
@@ -86,14 +86,14 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 		if outcome := c.checkStatus(join, status); outcome.Refusal != nil {
 			return outcome
 		}
-	case query.Screened:
+	case query.IsRepeated:
 		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "no upstream answered for stream %q", request.Stream)
 	case c.Upstream.IsIsolated():
 		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay reaches no upstream")
 	}
 	decision := c.Admission.AdmitViewer(now, query)
 	if decision.Action == admission.Subscribe {
-		query.Screened = true
+		query.IsRepeated = true
 		return Outcome{}
 	}
 	c.metrics.decisions[decision.Action].Inc()

@@ -11,12 +11,16 @@ import (
 const (
 	// rewindTimeout is how long a viewer without a cursor waits for older segments from upstream.
 	rewindTimeout = 200 * time.Millisecond
+	// A viewer whose segment expires within repeatedSkipDistance segments of a gap is skipped to the newest one. Its relay
+	// cannot keep up, and a backlog that stays just below timing.MaxSegmentAge would take a full link a long time to clear.
+	repeatedSkipDistance = 10
 )
 
 // cursor is a viewer's position in its stream. It alone decides what a viewer
 // is sent next, which is why order and gap marks hold whatever arrives from upstream.
 type cursor struct {
 	sequence segment.Sequence // last sent or skipped; 0 before the first segment
+	afterGap segment.Sequence // the first segment sent after the latest gap; 0 if none
 	// partCount parts of the next sequence have been sent. They are of partRendition, and end with partChecksum.
 	partCount     int
 	partChecksum  uint32
@@ -77,8 +81,8 @@ func (c *cursor) selectNext(window live.Window, now time.Time) step {
 	if !c.started {
 		reason = segment.GapUnavailable
 	}
-	expired := false
-	for index < newest && (now.Sub(window[index].EndedAt) > timing.MaxSegmentAge || expired && c.slow) {
+	expired, skipsToNewest := false, c.slow || c.afterGap != 0 && c.sequence < c.afterGap+repeatedSkipDistance
+	for index < newest && (now.Sub(window[index].EndedAt) > timing.MaxSegmentAge || expired && skipsToNewest) {
 		index, expired, reason = index+1, true, segment.GapUnavailable
 	}
 	entry := window[index]
@@ -118,6 +122,9 @@ func (c *cursor) skipTo(last segment.Sequence) (gap segment.Gap) {
 
 // advance records that entry's parts before endPart have been sent, and reports whether that completes the segment.
 func (c *cursor) advance(entry *live.Entry, endPart int) (isComplete bool) {
+	if c.started && entry.Sequence > c.sequence+1 {
+		c.afterGap = entry.Sequence
+	}
 	c.sequence, c.partCount, c.slow, c.started = entry.Sequence, 0, false, true
 	if isComplete = entry.IsComplete && endPart == len(entry.Boundaries); !isComplete {
 		c.sequence, c.partCount, c.partRendition, c.partChecksum = entry.Sequence-1, endPart, entry.Rendition, entry.Boundaries[endPart-1].Checksum

@@ -29,6 +29,8 @@ func TestSelectNext(t *testing.T) {
 	at := func(index uint32) cursor { return cursor{sequence: segment.NewSequence(1, index), started: true} }
 	slow := at(1)
 	slow.slow = true
+	skipped := at(1)
+	skipped.advance(newWindow(3)[0], 1)
 	for name, test := range map[string]struct {
 		cursor         cursor
 		window         live.Window
@@ -45,6 +47,7 @@ func TestSelectNext(t *testing.T) {
 		"waits for a hole":                   {at(4), newWindow(4, 6), 6.1, wait, 0},
 		"marks a lasting hole":               {at(4), newWindow(4, 6), 6.9, 6, segment.GapSource},
 		"skips only what is too old":         {at(1), newWindow(2, 3, 4, 5), 5.5, 3, segment.GapUnavailable},
+		"skips to live at a second expiry":   {skipped, newWindow(4, 5, 6, 7), 7.5, 7, segment.GapUnavailable},
 		"skips a slow viewer to live":        {slow, newWindow(2, 3, 4, 5), 5.5, 5, segment.GapSlowConsumer},
 		"marks a restart without waiting":    {cursor{sequence: 7, started: true}, newWindow(0), 0, 0, segment.GapRestart},
 		"sends the newest even if it is old": {at(1), newWindow(2), 9, 2, 0},
