@@ -44,8 +44,8 @@ const (
 	// A process that spends maxElasticShare of its CPU time on elastic work has enough for its admitted clients.
 	maxElasticShare    = 0.25
 	elasticProbeFactor = 2
-	// minGrantedCores keeps the estimate within 5 s of recovering to one core.
-	minGrantedCores = 0.001
+	// minGrantedCores keeps a nearly idle process, whose use says nothing about the supply, from refusing everything after one delay.
+	minGrantedCores = 0.02
 )
 
 // estimator is a linear function of a Load with positive coefficients. The last coefficient is the constant term.

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/vokalo-live/vokalo/internal/resource"
@@ -31,6 +32,9 @@ var initialCosts = [classCount]resource.Cost{
 	classParentBytes:   {Cores: 1e-9, Memory: 0.1},
 	classRequests:      {Cores: 80e-6, Memory: 4 << 10},
 }
+
+// assumedBroadcasterShare of the link is the cost of a broadcaster until there is one.
+const assumedBroadcasterShare = 0.01
 
 // spareCPUUsage is the usage below which a relay takes on optional work.
 const spareCPUUsage = 0.7
@@ -82,8 +86,9 @@ func (c *Controller) convertLimitToUsage(limit float64) float64 {
 func (c *Controller) getFreeCapacity(limit float64) float64 {
 	capacity, load := limit-c.getReserved(), c.getLoad()
 	unit, unitRate := resource.Load{classViewers: 1, classViewerBytes: c.meanCost, classExtraWrites: c.extraWriteRate / max(load[classViewers], 1)}, c.meanCost
-	if c.meanCost == 0 { // no viewer has asked yet, so more of the present load is expected
-		unit, unitRate = load, c.getReserved()
+	if c.meanCost == 0 { // no viewer has asked yet, so the next clients are taken for broadcasters
+		unitRate = cmp.Or(c.gatewayRate/max(load[classBroadcasters], 1), assumedBroadcasterShare*c.linkRate)
+		unit = resource.Load{classBroadcasters: 1, classGatewayBytes: unitRate}
 	}
 	if count := c.resources.GetHeadroom(load, unit, c.convertLimitToUsage(limit)); !math.IsInf(count, 0) {
 		capacity = min(capacity, count*unitRate)

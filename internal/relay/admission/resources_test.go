@@ -47,3 +47,13 @@ func TestBroadcastersAreAdmittedByCPU(t *testing.T) {
 		t.Fatalf("0.02 cores took %d broadcasters, expected about 40 and no spare CPU", count)
 	}
 }
+
+func TestSubscriptionsWithoutRateLeaveTheCapacityFree(t *testing.T) {
+	c := newTestCluster(1, 1)
+	relay := c.relays["edge-0"]
+	relay.ObserveResources(resource.Sample{At: c.now, CoreLimit: 1}, 5, false)
+	var report topology.Report
+	if relay.FillReport(&report); report.Free != relay.limits.viewer || relay.AdmitBroadcaster(c.now, Client{}, 1000).Action != Admit {
+		t.Fatalf("report = %+v, expected the whole link to be free, and a broadcaster to be admitted", report)
+	}
+}

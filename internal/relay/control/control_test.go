@@ -175,7 +175,7 @@ func TestStarvedRelayShedsInProportionAndOnlyToPeersWithCapacity(t *testing.T) {
 }
 
 func TestSaturationEndsByItself(t *testing.T) {
-	r := newTestRelay(t, 300, 0)
+	r := newTestRelay(t, 700, 0)
 	before := r.GetReport(r.now, false)
 	for range 20 {
 		// Every viewer is late, as on a slow link.
@@ -186,7 +186,7 @@ func TestSaturationEndsByItself(t *testing.T) {
 		}
 		r.tick(time.Second, 0.002)
 	}
-	if report := r.GetReport(r.now, false); report.ReserveFree > 0 || report.Viewers != 300 {
+	if report := r.GetReport(r.now, false); report.ReserveFree > 0 || report.Viewers != 700 {
 		t.Fatalf("report = %+v while saturated, expected no free capacity and every viewer", report)
 	}
 	r.observed.Delivery = admission.Delivery{}
