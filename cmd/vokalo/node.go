@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -15,6 +16,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/monitor"
 	"github.com/vokalo-live/vokalo/internal/origin"
 	"github.com/vokalo-live/vokalo/internal/relay"
+	"github.com/vokalo-live/vokalo/internal/resource"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -111,7 +113,7 @@ func runNode(ctx context.Context, role topology.Role, node config.Node, logOutpu
 	}
 	// The key is not "node", which the directory uses for the node that a record is about.
 	logger := slog.New(handler).With("self", node.ID)
-	if node.IsSmallRelay() && os.Getenv("GOMAXPROCS") == "" {
+	if role == topology.RoleRelay && (node.IsSmallRelay() || hasAtMostOneCore()) && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)
 	}
 	registry := monitor.NewRegistry(string(role), getVersion())
@@ -123,4 +125,12 @@ func runNode(ctx context.Context, role topology.Role, node config.Node, logOutpu
 		defer stop()
 	}
 	return run(ctx, node, logger, registry)
+}
+
+// hasAtMostOneCore reports whether the CPU quota is one core or less. The runtime would still use two processors, whose
+// threads spend a tenth of a handshake's cost on waking each other; see journal/https-overload.md.
+func hasAtMostOneCore() bool {
+	meter := resource.NewMeter()
+	defer meter.Close()
+	return meter.Read(time.Now()).CoreLimit <= 1
 }
