@@ -105,7 +105,7 @@ func (t *testbed) startRelay(ctx context.Context, s setup) (_ *server, err error
 		edge.watch, firstSegmentDelay = watchHLS, firstSegmentDelay+firstPlaylistDelay
 	}
 	local, err := cluster.New(cluster.Options{
-		Scenario: description, Layout: layout, Logger: slog.Default(), Executable: t.executable, DataParent: t.directory,
+		Scenario: description, Layout: layout, Logger: slog.Default(), Executable: t.executable, DataParent: t.directory, KeepDefaultResumePort: true,
 		Network: &clusterNetwork{Network: t.getNetwork(s), testbed: t, server: edge, edgeIndex: len(layout.Nodes) - 1},
 		Configure: func(node *config.Node) {
 			if s.secure && node.Relay.Tier == topology.TierEdge {

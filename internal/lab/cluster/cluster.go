@@ -62,6 +62,8 @@ type Options struct {
 	EnableRTMP bool
 	// Configure, if set, may change each node's settings before they are written.
 	Configure func(*config.Node)
+	// KeepDefaultResumePort writes no resume_url, which the first release does not know. It needs a private network.
+	KeepDefaultResumePort bool
 }
 
 // Cluster is this host's share of a cluster.

@@ -172,15 +172,16 @@ func (c *Cluster) buildConfig(node *Node) config.Node {
 			Tier: topology.Tier(node.Tier), Region: node.Region,
 			PublicListen: getListenAddress(publicPortOffset), PublicURL: c.GetRelayURL(endpoint), TLS: c.certificate,
 		}
-		if c.certificate != (config.TLS{}) {
-			settings.Relay.ResumeListen, settings.Relay.ResumeURL = getListenAddress(resumePortOffset), "https://"+endpoint.GetListenAddress(resumePortOffset)
-		}
 		if c.EnableRTMP && node.Tier != scenario.TierCloud {
 			settings.Relay.RTMPListen = getListenAddress(rtmpPortOffset)
 		}
 	}
 	if c.Configure != nil {
 		c.Configure(&settings)
+	}
+	// The default resume port lies outside the node's block, where another node or cluster may listen.
+	if relay := &settings.Relay; relay.TLS != (config.TLS{}) && !c.KeepDefaultResumePort {
+		relay.ResumeListen, relay.ResumeURL = getListenAddress(resumePortOffset), "https://"+endpoint.GetListenAddress(resumePortOffset)
 	}
 	return settings
 }
