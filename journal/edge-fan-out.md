@@ -65,6 +65,8 @@ Three at commit b429e17 gave 32.2, 31.1, 33.0 against 64.7, 66.9, 64.1, and with
 
 ## TLS
 
+The sealer and its assembly were removed later; see `tls-records.md`.
+
 Every viewer has its own key, so the bytes cannot be shared. Idle machine, 150 KB:
 
 | Sender | Cost |
