@@ -1,0 +1,94 @@
+package fanout
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// linkModel is a queue that empties at rate. It records when each part's last byte leaves.
+type linkModel struct {
+	edge       *virtualEdge
+	rate       float64
+	busyUntil  time.Time
+	delays     []time.Duration // from the capture of the part's first frame
+	writeCount int
+}
+
+type modelViewer struct {
+	virtualViewer
+	link *linkModel
+}
+
+func (v *modelViewer) Write(data []byte, _ bool, _ *[]byte) (int, error) {
+	l, wireSize := v.link, budget.GetWireSize(len(data))
+	if l.writeCount++; l.busyUntil.Before(l.edge.now) {
+		l.busyUntil = l.edge.now
+	}
+	for len(data) > 0 {
+		recordType, size, _ := wire.ParseFrameHeader(data)
+		l.busyUntil = l.busyUntil.Add(time.Duration(float64(budget.GetWireSize(size)) / l.rate * float64(time.Second)))
+		if part, _ := wire.ParsePart(data[wire.FrameHeaderSize:]); recordType == wire.TypePart {
+			l.delays = append(l.delays, l.busyUntil.Sub(part.CaptureTime))
+		}
+		data = data[wire.FrameHeaderSize+size:]
+	}
+	return wireSize, nil
+}
+
+// BenchmarkPartDelay reports, in virtual time, the delay that the send order gives on a 300 Mbit/s link.
+// A keyframe's part has 30% of a segment's bytes, or more if the part is longer than 100 ms.
+func BenchmarkPartDelay(b *testing.B) {
+	const linkRate, seconds = 300e6 / 8, 30
+	renditions, shares := []segment.Rendition{{Bitrate: 400_000}, {Bitrate: 1_200_000}, {Bitrate: 2_560_000}}, []float64{0.2, 0.45, 0.35}
+	for _, load := range []float64{0.1, 0.6, 0.92} {
+		for _, partCount := range []int{10, 8, 5, 4} {
+			duration := time.Second / time.Duration(partCount)
+			b.Run(fmt.Sprintf("load=%.2f/part=%v", load, duration), func(b *testing.B) {
+				e := newVirtualEdge(b, budget.NewLimiter(admission.PaceShare*linkRate))
+				e.stream.SetStatus(wire.Status{State: wire.StateLive, Broadcast: segment.Broadcast{Epoch: 2}})
+				link, meanCost := &linkModel{edge: e, rate: linkRate}, 0.0
+				for index, share := range shares {
+					meanCost += share * budget.ComputeViewerCost(renditions[index].Bitrate, true)
+				}
+				for index, share := range shares {
+					for range int(share * load * linkRate / meanCost) {
+						v := &modelViewer{link: link}
+						e.lastID++
+						e.worker.Attach(Attachment{Connection: v, Session: v, ID: e.lastID, Stream: testStream, Rendition: uint8(index), Parts: true, After: live.OldestCursor})
+					}
+				}
+				cutter, chunk := segment.NewCutter(segment.Broadcast{Epoch: 2, Renditions: renditions}), segment.Chunk{Anchor: segment.Anchor{CaptureTime: e.now}, Duration: duration}
+				for range seconds * partCount {
+					e.run(duration)
+					share := 0.7 / 0.9 * duration.Seconds()
+					if chunk.Keyframe, chunk.Parts = chunk.Offset == 0, nil; chunk.Keyframe {
+						share += 0.3 - 0.7/9
+					}
+					for _, rendition := range renditions {
+						chunk.Parts = append(chunk.Parts, make([]byte, int(share*float64(rendition.Bitrate)/8)))
+					}
+					prefixes, _ := cutter.Cut(&chunk)
+					for index := range prefixes {
+						delivery := wire.NewDelivery(0, 0, &prefixes[index], len(prefixes[index].Boundaries)-1)
+						e.stream.Deliver(e.now, &delivery, 0)
+					}
+					chunk.Anchor, chunk.Offset = chunk.GetNextPosition()
+				}
+				slices.Sort(link.delays)
+				for unit, quantile := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "max-ms": 1} {
+					b.ReportMetric(link.delays[int(quantile*float64(len(link.delays)-1))].Seconds()*1e3, unit)
+				}
+				b.ReportMetric(float64(link.writeCount)/float64(e.lastID)/seconds, "writes/viewer-s")
+				b.ReportMetric(0, "ns/op")
+			})
+		}
+	}
+}
