@@ -48,10 +48,13 @@ func (v *modelViewer) Write(data []byte, _ bool, _ *[]byte) (int, error) {
 func BenchmarkPartDelay(b *testing.B) {
 	const linkRate, seconds = 300e6 / 8, 30
 	renditions, shares := []segment.Rendition{{Bitrate: 400_000}, {Bitrate: 1_200_000}, {Bitrate: 2_560_000}}, []float64{0.2, 0.45, 0.35}
-	for _, load := range []float64{0.1, 0.6, 0.92} {
+	for _, test := range []struct {
+		load  float64
+		stall time.Duration // of the upstream, once
+	}{{0.1, 0}, {0.6, 0}, {0.92, 0}, {0.86, 800 * time.Millisecond}} {
 		for _, partCount := range []int{10, 8, 5, 4} {
-			duration := time.Second / time.Duration(partCount)
-			b.Run(fmt.Sprintf("load=%.2f/part=%v", load, duration), func(b *testing.B) {
+			load, duration := test.load, time.Second/time.Duration(partCount)
+			b.Run(fmt.Sprintf("load=%.2f/stall=%v/part=%v", load, test.stall, duration), func(b *testing.B) {
 				e := newVirtualEdge(b, budget.NewLimiter(admission.PaceShare*linkRate))
 				e.stream.SetStatus(wire.Status{State: wire.StateLive, Broadcast: segment.Broadcast{Epoch: 2}})
 				link, meanCost := &linkModel{edge: e, rate: linkRate}, 0.0
@@ -66,6 +69,8 @@ func BenchmarkPartDelay(b *testing.B) {
 					}
 				}
 				cutter, chunk := segment.NewCutter(segment.Broadcast{Epoch: 2, Renditions: renditions}), segment.Chunk{Anchor: segment.Anchor{CaptureTime: e.now}, Duration: duration}
+				var held []segment.Prefix
+				stallAt := e.now.Add(10100 * time.Millisecond)
 				for range seconds * partCount {
 					e.run(duration)
 					share := 0.7 / 0.9 * duration.Seconds()
@@ -76,9 +81,12 @@ func BenchmarkPartDelay(b *testing.B) {
 						chunk.Parts = append(chunk.Parts, make([]byte, int(share*float64(rendition.Bitrate)/8)))
 					}
 					prefixes, _ := cutter.Cut(&chunk)
-					for index := range prefixes {
-						delivery := wire.NewDelivery(0, 0, &prefixes[index], len(prefixes[index].Boundaries)-1)
-						e.stream.Deliver(e.now, &delivery, 0)
+					if held = append(held, prefixes...); e.now.Before(stallAt) || !e.now.Before(stallAt.Add(test.stall)) {
+						for _, prefix := range held {
+							delivery := wire.NewDelivery(0, 0, &prefix, len(prefix.Boundaries)-1)
+							e.stream.Deliver(e.now, &delivery, 0)
+						}
+						held = nil
 					}
 					chunk.Anchor, chunk.Offset = chunk.GetNextPosition()
 				}
@@ -87,6 +95,8 @@ func BenchmarkPartDelay(b *testing.B) {
 					b.ReportMetric(link.delays[int(quantile*float64(len(link.delays)-1))].Seconds()*1e3, unit)
 				}
 				b.ReportMetric(float64(link.writeCount)/float64(e.lastID)/seconds, "writes/viewer-s")
+				lateIndex, _ := slices.BinarySearch(link.delays, 600*time.Millisecond)
+				b.ReportMetric(seconds*(1-float64(lateIndex)/float64(len(link.delays))), "s-over-600ms")
 				b.ReportMetric(0, "ns/op")
 			})
 		}
