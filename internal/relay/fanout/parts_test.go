@@ -206,8 +206,8 @@ func TestNewcomerStartsAtTheLatestKeyframe(t *testing.T) {
 		e.keyframeInterval = keyframeInterval
 		e.streamParts(0, 53)
 		v := e.attachViewer(true)
-		if len(v.parts) != 53-10*int(expectedIndex) || v.parts[0].Sequence.Index() != expectedIndex || len(v.writes) > 3 {
-			t.Errorf("keyframe interval %d: got %v in %d writes, expected all from segment %d in at most 3", keyframeInterval, v.records, len(v.writes), expectedIndex)
+		if len(v.parts) != 53-10*int(expectedIndex) || v.parts[0].Sequence.Index() != expectedIndex || len(v.writes) != 1 {
+			t.Errorf("keyframe interval %d: got %v in %d writes, expected all from segment %d in 1", keyframeInterval, v.records, len(v.writes), expectedIndex)
 		}
 	}
 }

@@ -1,8 +1,10 @@
 package fanout
 
 import (
+	"math"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -15,13 +17,12 @@ const (
 	holePollDelay = 100 * time.Millisecond
 	// largeSegmentSize needs several round trips, so that congestion control matters.
 	largeSegmentSize = 64 << 10
-	// catchUpPartCount is what a newcomer that is behind gets in one turn while other viewers are waiting:
-	// more than a turn brings, so that it catches up on a full link too.
-	catchUpPartCount = 2
+	// The link, and not the CPU, counts as the bottleneck for linkBoundTime after the limiter has held work back.
+	linkBoundTime = 2 * budget.WakeInterval
 )
 
-// serve writes what is due to v, as far as its socket takes it. isLinkIdle says that no other viewer is waiting.
-func (w *Worker) serve(v *Viewer, now time.Time, isLinkIdle bool) {
+// serve writes what is due to v, as far as its socket takes it.
+func (w *Worker) serve(v *Viewer, now time.Time) {
 	if v.connection.GetUnsentSize() > 0 {
 		wireSize, err := v.connection.Flush()
 		if !w.finishWrite(v, wireSize, err, now) {
@@ -46,23 +47,32 @@ func (w *Worker) serve(v *Viewer, now time.Time, isLinkIdle bool) {
 			return
 		}
 		w.observeStep(v, next, now)
-		isLimited, isWritten := v.isCatchingUp && !isLinkIdle, false
+		maxPartCount, isWritten := w.getMaxPartCount(v, now), false
 		if v.cursor.hasParts {
-			isWritten = w.writeParts(v, next, isLimited, now)
+			isWritten = w.writeParts(v, next, maxPartCount, now)
 		} else {
 			isWritten = w.writeSegment(v, next, now)
 		}
 		if !isWritten {
 			return
 		}
-		if next = v.selectNext(now); next.entry != nil && isLimited {
-			if !v.isInCatchUps {
-				v.isInCatchUps = true
-				w.catchUps.push(v)
-			}
+		if next = v.selectNext(now); next.entry != nil && maxPartCount < math.MaxInt {
+			w.startPass(v.group)
 			return
 		}
 	}
+}
+
+// getMaxPartCount bounds the parts of one turn. While the link is the bottleneck, every viewer gets its oldest part before
+// any gets its next, which minimises the worst delay. Otherwise one write of all that is due saves CPU. See journal/parts.md.
+func (w *Worker) getMaxPartCount(v *Viewer, now time.Time) int {
+	switch {
+	case !v.cursor.hasParts || now.Sub(w.limitedAt) > linkBoundTime:
+		return math.MaxInt
+	case v.isCatchingUp:
+		return 2
+	}
+	return 1
 }
 
 // selectNext also completes an upgrade, if the next record starts a segment with a keyframe.
@@ -170,8 +180,8 @@ func (w *Worker) writeSegment(v *Viewer, next step, now time.Time) bool {
 	return w.write(v, w.plaintext, false, now)
 }
 
-// writeParts writes all parts that are due in one write, or if isLimited only a few. It reports what write does.
-func (w *Worker) writeParts(v *Viewer, next step, isLimited bool, now time.Time) bool {
+// writeParts writes up to maxPartCount parts that are due in one write. It reports what write does.
+func (w *Worker) writeParts(v *Viewer, next step, maxPartCount int, now time.Time) bool {
 	window := v.group.window
 	if next.gap.Reason == 0 && next.entry == window[len(window)-1] && next.firstPart == len(next.entry.Boundaries)-1 {
 		record := v.group.getLatestPartRecord(next.entry)
@@ -179,12 +189,9 @@ func (w *Worker) writeParts(v *Viewer, next step, isLimited bool, now time.Time)
 		return w.writeShared(v, next, record, now)
 	}
 	records, partCount := w.plaintext[:0], 0
-	for next.entry != nil && (!isLimited || partCount < catchUpPartCount) {
+	for next.entry != nil && partCount < maxPartCount {
 		records = w.appendGap(records, next)
-		start, endPart := len(records), len(next.entry.Boundaries)
-		if isLimited {
-			endPart = min(endPart, next.firstPart+catchUpPartCount-partCount)
-		}
+		start, endPart := len(records), next.firstPart+min(len(next.entry.Boundaries)-next.firstPart, maxPartCount-partCount)
 		for index := next.firstPart; index < endPart; index++ {
 			part := next.entry.GetPart(index)
 			records = wire.AppendPart(records, &part)

@@ -24,6 +24,8 @@ const (
 	// A group whose segment has waited for overdueLag, the longest pass of a full link, serves overdueTurnLength viewers per turn.
 	overdueLag        = time.Second
 	overdueTurnLength = 16
+	// A group of part viewers serves 1/partTurnCount of them per turn, so that the passes of large groups end together.
+	partTurnCount = 32
 	// maxRunTime is how long a worker runs before it parks. On one processor, only that lets the runtime poll the network.
 	maxRunTime = 4 * time.Millisecond
 )
@@ -51,12 +53,12 @@ type Worker struct {
 	passes     fifo[*group]  // groups with a pass in progress, served in turn so that small streams do not wait for large ones
 	turnLength int           // viewers served in the turn of the first of passes
 	urgent     fifo[*Viewer] // joins, control records and retries
-	catchUps   fifo[*Viewer] // newcomers with older parts to receive, served only while nothing else is due
 	deferred   []*Viewer     // waiting for retryAt
 	retryAt    time.Time     // the earliest among deferred
 	silent     []*Viewer     // due for a heartbeat before the next sweep
 	sweepAt    time.Time
 
+	limitedAt             time.Time // when the limiter last held work back
 	unchargedBytes        int
 	ciphertext, plaintext []byte
 	delivery              admission.Delivery
@@ -135,6 +137,9 @@ func (w *Worker) Step(now time.Time) (nextAt time.Time) {
 	w.scheduleDeferred(now)
 	dueAt := w.sendHeartbeats(now)
 	isLimited := w.serveBatch(now)
+	if isLimited {
+		w.limitedAt = now
+	}
 	if len(w.deferred) > 0 && (dueAt.IsZero() || w.retryAt.Before(dueAt)) {
 		dueAt = w.retryAt
 	}
@@ -186,12 +191,7 @@ func (w *Worker) serveBatch(now time.Time) (limited bool) {
 		if !w.urgent.isEmpty() {
 			v := w.urgent.pop()
 			if v.scheduled = false; v.index >= 0 {
-				w.serve(v, now, false)
-			}
-		} else if w.passes.isEmpty() {
-			if v := w.catchUps.pop(); v.index >= 0 {
-				v.isInCatchUps = false
-				w.serve(v, now, true)
+				w.serve(v, now)
 			}
 		}
 		if !w.passes.isEmpty() {
@@ -215,17 +215,29 @@ func (w *Worker) advancePass(now time.Time) {
 		g.scheduled, w.turnLength = false, 0
 		return
 	}
-	index := g.window.FindAfter(v.cursor.sequence)
-	isOverdue := v.cursor.started && !v.cursor.slow && index < len(g.window) && now.Sub(g.window[index].ArrivedAt) > overdueLag
-	if w.turnLength++; !isOverdue || w.turnLength >= overdueTurnLength {
+	turnLength := 1
+	if index := g.window.FindAfter(v.cursor.sequence); g.hasParts {
+		turnLength = min(1+g.userCount/partTurnCount, maxBatchViewers)
+	} else if v.cursor.started && !v.cursor.slow && index < len(g.window) && now.Sub(g.window[index].ArrivedAt) > overdueLag {
+		turnLength = overdueTurnLength
+	}
+	if w.turnLength++; w.turnLength >= turnLength {
 		w.passes.push(w.passes.pop())
 		w.turnLength = 0
 	}
-	w.serve(v, now, false)
+	w.serve(v, now)
+}
+
+// startPass has every viewer of g served once more.
+func (w *Worker) startPass(g *group) {
+	if g.generation++; !g.scheduled {
+		g.scheduled = true
+		w.passes.push(g)
+	}
 }
 
 func (w *Worker) hasWork() bool {
-	return !w.urgent.isEmpty() || !w.passes.isEmpty() || !w.catchUps.isEmpty()
+	return !w.urgent.isEmpty() || !w.passes.isEmpty()
 }
 
 func (w *Worker) schedule(v *Viewer) {
