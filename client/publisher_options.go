@@ -80,7 +80,7 @@ type PublisherEventKind string
 
 // The kinds of PublisherEvent.
 const (
-	// PublisherConnected: Relay accepted the broadcast, for the reason in Cause.
+	// PublisherConnected: Relay accepted the broadcast, for the reason in Cause. Renditions are those being sent.
 	// An earlier connection that is still open is closed after this event.
 	PublisherConnected PublisherEventKind = "connected"
 	// PublisherDisconnected: the connection to Relay failed or stalled with Err. The publisher resumes by itself.

@@ -48,6 +48,7 @@ func newPublishCommand() *cobra.Command {
 	flags.StringSliceVar(&options.Entries, "relay", nil, "base URL of an entry relay; repeat it, or separate several with commas")
 	flags.StringVar(&options.Token, "token", "", "publish token from vokalo token (default $"+publishTokenVariable+")")
 	flags.BoolVar(&options.Pinned, "pin", false, "ask the entry relay not to redirect")
+	flags.BoolVar(&options.AcceptLower, "accept-lower", false, "in a full cluster, start with only the lowest rendition instead of waiting")
 	flags.UintSliceVar(&kbps, "kbps", []uint{400, 1200, 2560}, "kbit/s of the renditions low, mid and high")
 	flags.DurationVar(&duration, "duration", 0, "end the broadcast after this long (default: at Ctrl-C)")
 	flags.DurationVar(&ackTimeout, "ack-timeout", 10*time.Second, "how long to wait for the last acknowledgements")
@@ -85,6 +86,8 @@ func printPublisherEvent(output io.Writer, event client.PublisherEvent) {
 		}
 	case client.PublisherConnected:
 		line = fmt.Sprintf("%s (%s)", event.Relay, event.Cause)
+	case client.PublisherLadderChanged:
+		line = fmt.Sprintf("%d renditions from %v", len(event.Renditions), event.First)
 	case client.PublisherQueued:
 		line = fmt.Sprintf("%v; retrying in %v", event.Err, event.RetryAfter)
 	case client.PublisherStopped:

@@ -8,7 +8,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// ShowObserver receives a Show's events. Its methods must not call the Show. Those that Observer has too mean the
+// ShowObserver receives a Show's events. Its methods may only read the Show. Those that Observer has too mean the
 // same, and concern the connection of the epoch that is on air.
 type ShowObserver interface {
 	OnConnect(relay, cause string)

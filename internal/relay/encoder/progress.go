@@ -14,6 +14,7 @@ type epochProgress struct {
 	unackedCount atomic.Int64           // complete segments
 	relay        atomic.Pointer[string] // base URL of the latest gateway
 	isAttached   atomic.Bool
+	isLow atomic.Bool // only the lowest rendition is sent
 }
 
 // prepareEpoch returns the options that open next. onRefusal, unless it is nil, is called when the cluster makes next wait.
@@ -23,13 +24,17 @@ func (b *broadcaster) prepareEpoch(next *epoch, onRefusal func()) client.Publish
 	if previous := b.current.progress; previous != nil && previous.relay.Load() != nil {
 		// After a handoff the configured entry may be draining, and would take no new epoch.
 		options.Entries = slices.Concat([]string{*previous.relay.Load()}, options.Entries)
+		options.AcceptLower = previous.isLow.Load() // a running seller is never lowered
 	}
 	forwardEvent, isWaitLogged := options.OnEvent, false // events arrive one at a time
 	options.OnEvent = func(event client.PublisherEvent) {
 		switch event.Kind {
 		case client.PublisherAcked, client.PublisherLost:
 			progress.unackedCount.Add(-int64(event.Last - event.First + 1))
-		case client.PublisherConnected:
+		case client.PublisherConnected, client.PublisherLadderChanged:
+			if isLow := len(event.Renditions) < len(options.Renditions); progress.isLow.Swap(isLow) != isLow {
+				b.logger.Info("the number of renditions on air changed", "on_air", len(event.Renditions), "sent_by_encoder", len(options.Renditions))
+			}
 			progress.relay.Store(&event.Relay)
 			progress.isAttached.Store(true)
 		case client.PublisherDisconnected:
