@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/publishing"

@@ -30,8 +30,8 @@ type replicaProcess struct {
 	term    *term // nil unless status.Leading
 
 	// syncedAt is when the latest write is durable. What depends on it waits until then.
-	syncedAt time.Duration
-	waiters  map[uint64]func(state.Result)
+	syncedAt, syncStartsAt time.Duration
+	waiters                map[uint64]func(state.Result)
 }
 
 func (sim *simulation) newRandom() *rand.Rand { return rand.New(rand.NewPCG(sim.Random.Uint64(), 0)) }
@@ -97,7 +97,11 @@ func (r *replicaProcess) completeProposal(id uint64, result state.Result) {
 }
 
 func (r *replicaProcess) Persist(update replica.Update) error {
-	r.disk.raft, r.syncedAt = replicatest.MergeUpdate(r.disk.raft, update), max(r.syncedAt, r.sim.Now())+r.sim.drawSyncTime()
+	r.disk.raft = replicatest.MergeUpdate(r.disk.raft, update)
+	if now := r.sim.Now(); r.syncStartsAt <= now { // otherwise it joins the write that waits, as in replica.Node's batches
+		r.syncStartsAt = max(r.syncedAt, now)
+		r.syncedAt = r.syncStartsAt + r.sim.drawSyncTime()
+	}
 	return nil
 }
 

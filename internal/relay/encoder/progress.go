@@ -14,7 +14,7 @@ type epochProgress struct {
 	unackedCount atomic.Int64           // complete segments
 	relay        atomic.Pointer[string] // base URL of the latest gateway
 	isAttached   atomic.Bool
-	isLow atomic.Bool // only the lowest rendition is sent
+	isLow        atomic.Bool // only the lowest rendition is sent
 }
 
 // prepareEpoch returns the options that open next. onRefusal, unless it is nil, is called when the cluster makes next wait.
