@@ -247,7 +247,7 @@ func (s *Show) upgradeIfReady(now time.Duration) {
 // Write is Machine.Write. chunk has a part for every rendition, whether or not it is sent. An upgrade takes effect after a
 // chunk with BeforeKeyframe, so that GetPosition is exact; for a source that never sets that, before one with Keyframe.
 func (s *Show) Write(now, captureEnd time.Duration, chunk segment.Chunk) error {
-	if chunk.Keyframe && !s.announcesKeyframes && !chunk.BeforeKeyframe {
+	if chunk.Keyframe && !s.announcesKeyframes && s.current.anchor.Index > 0 {
 		s.upgradeIfReady(now)
 	}
 	if count := len(s.config.Request.Broadcast.Renditions); len(chunk.Parts) != count {
