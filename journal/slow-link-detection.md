@@ -25,3 +25,19 @@ on a record that stops half-way after 0.8 s. With both, not measured apart, the 
 In a run of `many-edges.yaml` on 20 machines, one machine with viewers lost half its CPU. All eight central relays served a few of those
 viewers, took their lateness for their own link, and cut from 140 to as little as 10 Mbit/s; origin reads per segment rose to 91. A
 congested access network would do the same. Where viewers are under half of the load, their lateness now counts only while subscribers are late too.
+
+## Own link or one carrier
+
+Growth alone also fired when the path to a quarter of the viewers slowed: the edge cut from 935 to 186 Mbit/s with its own link idle.
+
+| Second condition | Result |
+| --- | --- |
+| Most viewers are late at once | Rejected on paper: a link that is 20% short drops 20 to 30% of the segments each second, as many as a carrier. |
+| Punctual viewers see a longer round trip | Rejected on paper: the relay's own pacing keeps 40 ms queued on a healthy full link. |
+| Most viewers have been delayed at some time in the last 4 s | Chosen. A full link drops other viewers' packets each second, and a carrier the same ones. |
+
+Both conditions in the same tick was a wrong guess. In a model with random drops, the growth was over before the union had reached 65%, so its verdict now holds for 4 s.
+With that, the carrier case keeps its 935 Mbit/s, and an edge throttled to half cut its limit to 38% within 2 s, with no miss.
+
+One isolation no longer cuts the rate: a partition of 5 s would leave the edge below its capacity for 35 s, and the reserve short for the next failure.
+The recovery after a cut still takes 10 s and then 4% a second. Faster probing was not tried; each probe of a link that is still slow makes viewers late.
