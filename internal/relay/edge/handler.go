@@ -24,9 +24,6 @@ const (
 	responseHead = "HTTP/1.1 200 OK\r\nContent-Type: " + ContentType + "\r\nCache-Control: no-store\r\n" +
 		"Access-Control-Allow-Origin: *\r\nX-Accel-Buffering: no\r\nConnection: close\r\n\r\n"
 	typicalHeadSize = 640
-
-	// connectionWireSize is the egress of a connection besides its data: SYN-ACK, acknowledgements and FIN.
-	connectionWireSize = 4 * budget.AckCost
 )
 
 // ServeHTTP answers a request that matches wire.WatchPattern.
@@ -97,7 +94,7 @@ func (e *Edge) attach(request *wire.WatchRequest, grant *Grant, open func(head [
 	now := time.Now()
 	s, record := e.OpenSession(request, grant)
 	head := record.AppendFrame(append(make([]byte, 0, typicalHeadSize), responseHead...))
-	e.Limiter.Charge(now, connectionWireSize+len(head))
+	e.Limiter.Charge(now, budget.GetWireSize(len(head)))
 	socket, err := open(head)
 	if err != nil {
 		s.Release(fanout.CloseWriteError)
@@ -112,7 +109,7 @@ func (e *Edge) serveStream(w http.ResponseWriter, r *http.Request, request *wire
 	w.Header().Set("Cache-Control", "no-store")
 	s, record := e.OpenSession(request, grant)
 	head := record.AppendFrame(nil)
-	e.Limiter.Charge(time.Now(), connectionWireSize+len(head))
+	e.Limiter.Charge(time.Now(), budget.GetWireSize(len(head)))
 	peer, _ := netip.ParseAddrPort(r.RemoteAddr) // net/http formats it
 	pipe, controller := fanout.NewPipe(head, admission.HashNetwork(peer.Addr())), http.NewResponseController(w)
 	worker := e.postAttachment(s, s.NewAttachment(pipe, request, grant))
