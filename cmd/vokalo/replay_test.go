@@ -1,0 +1,39 @@
+package main
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/vokalo-live/vokalo/internal/relay/replay"
+)
+
+func TestReplaySavesEveryFileOrFails(t *testing.T) {
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(replay.FileCountHeader, "2")
+		io.WriteString(w, r.URL.Query().Get("file"))
+	}))
+	defer relay.Close()
+	runReplay := func(outputPath string) error {
+		command := newReplayCommand()
+		command.SetOut(io.Discard)
+		command.SetErr(io.Discard)
+		command.SetArgs([]string{"shop", "--relay", relay.URL, "--output", outputPath})
+		return command.ExecuteContext(t.Context())
+	}
+	directory := t.TempDir()
+	if err := runReplay(filepath.Join(directory, "shop.mp4")); err != nil {
+		t.Fatal(err)
+	}
+	for name, expected := range map[string]string{"shop.mp4": "0", "shop-2.mp4": "1"} {
+		if content, err := os.ReadFile(filepath.Join(directory, name)); string(content) != expected {
+			t.Errorf("%s has %q (error %v), expected %q", name, content, err, expected)
+		}
+	}
+	if runReplay("-") == nil {
+		t.Error("two files were written to standard output without an error")
+	}
+}
