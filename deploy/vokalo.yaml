@@ -54,6 +54,8 @@ relay:
   # For stock encoders, on owned relays only. RTMPS needs tls. Default: off.
   #rtmp_listen: :1935
   #rtmps_listen: :1936
+  # How long viewers wait for an RTMP encoder that has stopped cleanly, before its broadcast ends. Up to 25s. Default: 10s.
+  #stop_window: 10s
   # When this relay starts, it does `vokalo policy set --playback token` for the whole cluster. false changes nothing.
   #require_playback_token: true
   # Requests per second from one address. Default: 20000.

@@ -8,11 +8,16 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 const (
+	// maxStopWindow ends a broadcast before the origins expire it.
+	maxStopWindow = timing.BroadcastGrace - 5*time.Second
+
 	maxWebhookCount        = 16
 	minWebhookSecretLength = 16
 	maxLinkMbps            = 10_000_000
@@ -131,6 +136,7 @@ func (v *validator) checkRelay(relay Relay) {
 	v.require(relay.RTMPSListen == "" || relay.TLS.CertificateFile != "", "relay.rtmps_listen", "needs relay.tls")
 	v.require(relay.Tier != topology.TierCloud || relay.RTMPListen+relay.RTMPSListen == "", "relay.rtmp_listen",
 		"a cloud relay cannot take RTMP or RTMPS, because stock encoders cannot be handed off")
+	v.require(relay.StopWindow >= 0 && relay.StopWindow <= maxStopWindow, "relay.stop_window", "expected a duration up to %v, got %v", maxStopWindow, relay.StopWindow)
 	v.require(relay.MaxRequestRate >= 0, "relay.max_request_rate", "expected a positive rate, got %d", relay.MaxRequestRate)
 }
 

@@ -27,7 +27,7 @@ func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *
 			}
 			return r.admitEncoder()
 		},
-		Logger: r.logger, Metrics: metrics,
+		StopWindow: settings.StopWindow, Logger: r.logger, Metrics: metrics,
 	}
 	mux.Handle("POST "+encoder.PostPath, adapter)
 	mux.Handle("PUT "+encoder.PostPath, adapter)

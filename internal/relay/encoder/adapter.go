@@ -2,6 +2,7 @@ package encoder
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -31,9 +32,11 @@ type Adapter struct {
 	Publisher client.PublisherOptions
 	// Admit checks a publish token and the relay's state. It returns a release
 	// function for an accepted encoder, or else a *wire.Refusal.
-	Admit   func(stream, token string) (release func(), err error)
-	Logger  *slog.Logger
-	Metrics *Metrics
+	Admit func(stream, token string) (release func(), err error)
+	// StopWindow is Options.StopWindow for RTMP. 0 means 10 s.
+	StopWindow time.Duration
+	Logger     *slog.Logger
+	Metrics    *Metrics
 }
 
 // HandleRTMP publishes an encoder whose stream key is "STREAM?token=TOKEN", with an optional bitrate parameter.
@@ -108,6 +111,9 @@ func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token, bi
 	}
 	defer release()
 	options := Options{Publisher: a.Publisher, Metrics: a.Metrics, Logger: a.Logger.With("protocol", protocol)}
+	if protocol == "rtmp" { // the answer to a POST says that the broadcast is stored and over
+		options.StopWindow = cmp.Or(a.StopWindow, defaultStopWindow)
+	}
 	options.Publisher.Stream, options.Publisher.Token = stream, token
 	if options.Bitrates, err = ParseBitrates(bitrates); err == nil {
 		err = Publish(ctx, source, options)

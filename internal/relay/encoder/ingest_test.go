@@ -264,3 +264,33 @@ func TestParseBitrates(t *testing.T) {
 		}
 	}
 }
+
+func TestCleanStopEndsBroadcastOnlyAfterStopWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const window = 10 * time.Second
+		r := &testRun{start: time.Now(), duration: 3 * time.Second}
+		r.loop, _ = clip.NewLoop()
+		ended := make(chan time.Time, 1)
+		err := publishThrough(t.Context(), r, Options{StopWindow: window, Logger: slog.New(slog.DiscardHandler)}, func(_ context.Context, options client.PublisherOptions) (epochPublisher, error) {
+			options.OnEvent(client.PublisherEvent{Kind: client.PublisherConnected})
+			return closeRecorder{ended}, nil
+		})
+		stoppedAt := time.Now()
+		if delay := (<-ended).Sub(stoppedAt); err != nil || delay != window {
+			t.Errorf("got error %v, and the end %v after the stop; expected %v", err, delay, window)
+		}
+	})
+}
+
+// closeRecorder is an epochPublisher that sends the time of its Close.
+type closeRecorder struct{ ended chan<- time.Time }
+
+func (closeRecorder) Epoch() uint32                   { return 1 }
+func (closeRecorder) Write(client.Chunk) error        { return nil }
+func (closeRecorder) RestartTimeline(time.Time) error { return nil }
+func (closeRecorder) Suspend(context.Context) error   { return nil }
+
+func (r closeRecorder) Close(context.Context) error {
+	r.ended <- time.Now()
+	return nil
+}

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/lab/simulate/load"
@@ -94,6 +95,13 @@ func StartCluster(t *testing.T, edgeCount int, modifiers ...func(*cluster.Option
 	options.Scenario.Topology.Cloud = nil
 	for _, modify := range modifiers {
 		modify(&options)
+	}
+	configure := options.Configure
+	options.Configure = func(node *config.Node) {
+		// Most tests wait for the end of a broadcast, and few restart an encoder.
+		if node.Relay.StopWindow = time.Millisecond; configure != nil {
+			configure(node)
+		}
 	}
 	var err error
 	options.Layout, err = cluster.NewLayout(options.Scenario, []cluster.Host{{}})
