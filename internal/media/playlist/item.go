@@ -28,6 +28,7 @@ type Item struct {
 	StartTime   time.Duration // on the decode timeline
 	Duration    time.Duration
 	Independent bool
+	Ladder      Ladder
 	IsOpaque    bool   // the format is not fMP4: there is no initialization segment, and filler is EXT-X-GAP
 	Label       string // the directory of its URI at a Destination that IsLabelled
 

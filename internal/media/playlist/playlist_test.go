@@ -224,7 +224,7 @@ func TestAbandonedSegmentKeepsItsParts(t *testing.T) {
 	prefix.Parts = []Part{{Duration: 200 * time.Millisecond, Independent: true}, {Duration: 200 * time.Millisecond}}
 	renderParts := func() string {
 		items, open := w.GetItems()
-		text := Media{Items: items, Open: open, HasParts: true, VariantCount: 2, Legs: []Leg{{}}}.Append(nil)
+		text := Media{Items: items, Open: open, HasParts: true, Anchor: Anchor{Variant: 1}, Legs: []Leg{{}}}.Append(nil)
 		if err := new(reference.Media).Unmarshal(text); err != nil {
 			t.Fatalf("%v in\n%s", err, text)
 		}

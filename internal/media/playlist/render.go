@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -32,26 +33,37 @@ func AppendSegmentTags(buffer []byte, captureTime time.Time, duration time.Durat
 	return append(append(buffer, formatDateTag(captureTime)...), formatDurationTag(duration)...)
 }
 
-// Media is one version of one session's media playlist. Its URL's directory is named by Variant.
+// Media is one version of one session's media playlist. Its URL's directory is named by Variant, and that of
+// a segment by the index of its rendition in its own epoch.
 type Media struct {
 	Items   []*Item // not empty
 	IsEnded bool
 	Variant int
+	Anchor  Anchor
 	Legs    []Leg // not empty
 
-	// With HasParts it is a Low-Latency playlist, which also lists Open, if not nil, and reports on VariantCount variants.
-	HasParts     bool
-	Open         *Item
-	VariantCount int
+	// With HasParts it is a Low-Latency playlist, which also lists Open, if not nil, and reports on the other variants.
+	HasParts bool
+	Open     *Item
+}
+
+// IsRelative reports whether every URI is in the playlist's own directory, so that the text suits any session.
+func (m *Media) IsRelative() bool {
+	if m.HasParts || len(m.Legs) > 1 || m.Legs[0].BaseURL != "" {
+		return false
+	}
+	return !slices.ContainsFunc(m.Items, func(i *Item) bool {
+		return m.Anchor.FindRendition(i.Ladder, min(m.Variant, m.Legs[0].Ceiling)) != m.Variant
+	})
 }
 
 // renderer holds what the tags so far imply for the next item.
 type renderer struct {
 	Media
-	buffer      []byte
-	previous    *Item
-	date        time.Time
-	initVariant int
+	buffer    []byte
+	previous  *Item
+	date      time.Time
+	rendition int // of previous
 }
 
 // Append appends the playlist. Initialization segments are always at the playlist's own relay, so a handoff does not reset a decoder.
@@ -101,14 +113,14 @@ func (r *renderer) appendItemTags(i *Item) {
 	for len(r.Legs) > 1 && r.Legs[1].FirstNumber <= i.Listed.Media {
 		r.Legs = r.Legs[1:]
 	}
-	previous, variant := r.previous, min(r.Variant, r.Legs[0].Ceiling)
+	previous, rendition := r.previous, r.Anchor.FindRendition(i.Ladder, min(r.Variant, r.Legs[0].Ceiling))
 	isDiscontinuous := previous != nil && i.Listed.Discontinuity != previous.Listed.Discontinuity
 	if isDiscontinuous {
 		r.appendText("#EXT-X-DISCONTINUITY\n")
 	}
-	if !i.IsOpaque && (previous == nil || isDiscontinuous || variant != r.initVariant) {
+	if !i.IsOpaque && (previous == nil || isDiscontinuous || rendition != r.rendition) {
 		r.appendText(`#EXT-X-MAP:URI="`)
-		r.appendLocalDirectory(variant)
+		r.appendLocalDirectory(rendition)
 		r.buffer = Name{Kind: KindInit, Discontinuity: i.Source.Discontinuity}.Append(r.buffer)
 		r.appendText("\"\n")
 	}
@@ -116,26 +128,25 @@ func (r *renderer) appendItemTags(i *Item) {
 		r.appendText(i.dateTag)
 		r.date = i.CaptureTime
 	}
-	r.previous, r.date, r.initVariant = i, r.date.Add(i.Duration), variant
+	r.previous, r.date, r.rendition = i, r.date.Add(i.Duration), rendition
 }
 
-func (r *renderer) appendLocalDirectory(variant int) {
-	if variant != r.Variant {
-		r.appendNumber("../", uint64(variant))
+func (r *renderer) appendLocalDirectory(rendition int) {
+	if rendition != r.Variant {
+		r.appendNumber("../", uint64(rendition))
 		r.appendText("/")
 	}
 }
 
 func (r *renderer) appendURI(i *Item, name Name) {
-	leg := &r.Legs[0]
-	if variant := min(r.Variant, leg.Ceiling); leg.BaseURL == "" {
-		r.appendLocalDirectory(variant)
+	if leg := &r.Legs[0]; leg.BaseURL == "" {
+		r.appendLocalDirectory(r.rendition)
 	} else {
 		if r.appendText(leg.BaseURL); leg.IsLabelled {
 			r.appendText(i.Label)
 			r.appendText("/")
 		}
-		r.appendNumber("", uint64(variant))
+		r.appendNumber("", uint64(r.rendition))
 		r.appendText("/")
 	}
 	r.buffer = name.Append(r.buffer)
@@ -166,7 +177,7 @@ func (r *renderer) appendLiveEdge() {
 		r.appendURI(last, hint)
 		r.appendText("\"\n")
 	}
-	for variant := range r.VariantCount {
+	for variant := range r.Anchor.Variant + 1 {
 		if variant != r.Variant {
 			r.appendNumber(`#EXT-X-RENDITION-REPORT:URI="../`, uint64(variant))
 			r.appendNumber("/"+FileName+`",LAST-MSN=`, last.Listed.Media)

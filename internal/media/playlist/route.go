@@ -4,7 +4,7 @@ import "slices"
 
 // Destination says where a session's segments are, and in which rendition.
 type Destination struct {
-	// BaseURL ends with a slash, and is followed by the variant's directory. It is empty for the playlist's own session directory.
+	// BaseURL ends with a slash, and is followed by the rendition's index. It is empty for the playlist's own session directory.
 	BaseURL string
 	// IsLabelled puts each item's Label between the two.
 	IsLabelled bool
@@ -23,9 +23,6 @@ type Route struct {
 	legs         []Leg
 	listedNumber uint64 // the highest that the session has been shown
 }
-
-// HasStarted reports whether the session has been shown a playlist.
-func (r *Route) HasStarted() bool { return len(r.legs) > 0 }
 
 // Commit returns the legs of a playlist that is about to be sent, which later calls do not modify. The rendition changes only at
 // a keyframe. Nothing changes at filler, which only a relay that has the preceding segment can serve. items is not empty; open may be nil.

@@ -211,7 +211,7 @@ func newFiller(last *Item, duration time.Duration) *Item {
 	return numberItem(&Item{
 		Name:   Name{Kind: KindFiller, Sequence: last.Name.Sequence, Offset: last.Name.Offset + last.Name.Duration, Duration: duration},
 		Source: last.Source, CaptureTime: last.CaptureTime.Add(last.Duration), StartTime: last.StartTime + last.Duration, Duration: duration,
-		Independent: true, IsOpaque: last.IsOpaque, Label: last.Label,
+		Independent: true, Ladder: last.Ladder, IsOpaque: last.IsOpaque, Label: last.Label,
 	}, last, false)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
@@ -14,12 +15,13 @@ const minUpgradeAge = 20 * time.Second
 
 // claim is what a session's ticket certifies.
 type claim struct {
-	id uint64 // 48 bits
-	// granted and requested are indexes of renditions.
+	id uint64 // 32 bits
+	// granted and requested are variants: indexes of renditions in the epoch in which the session began.
 	granted, requested int
-	canFailOver        bool // the player is taken to switch to a redundant variant after an error
-	hasParts           bool // Low-Latency HLS
-	isOverflow         bool // it would have been queued, and has no right to the failover reserve
+	requestedHash      uint16 // see playlist.Anchor
+	canFailOver        bool   // the player is taken to switch to a redundant variant after an error
+	hasParts           bool   // Low-Latency HLS
+	isOverflow         bool   // it would have been queued, and has no right to the failover reserve
 	issuedAt           time.Time
 }
 
@@ -30,11 +32,12 @@ const (
 	claimFailOverBit    = 1 << 8
 	claimPartsBit       = 1 << 9
 	claimOverflowBit    = 1 << 10
-	claimIDShift        = 16
+	claimHashShift      = 16
+	claimIDShift        = 32
 )
 
 func (c claim) signTicket(keys *auth.Keys, stream string) string {
-	value := c.id<<claimIDShift | uint64(c.requested)<<claimRequestedShift | uint64(c.granted)
+	value := c.id<<claimIDShift | uint64(c.requestedHash)<<claimHashShift | uint64(c.requested)<<claimRequestedShift | uint64(c.granted)
 	setBit := func(bit uint64, isSet bool) {
 		if isSet {
 			value |= bit
@@ -53,9 +56,14 @@ func verifyClaim(keys *auth.Keys, encoded, stream string) (claim, error) {
 	}
 	value := ticket.Session
 	return claim{
-		id: value >> claimIDShift, granted: int(value & claimRenditionMask), requested: int(value >> claimRequestedShift & claimRenditionMask),
+		id: value >> claimIDShift, requestedHash: uint16(value >> claimHashShift),
+		granted: int(value & claimRenditionMask), requested: int(value >> claimRequestedShift & claimRenditionMask),
 		canFailOver: value&claimFailOverBit != 0, hasParts: value&claimPartsBit != 0, isOverflow: value&claimOverflowBit != 0, issuedAt: ticket.NotBefore,
 	}, err
+}
+
+func (c claim) getAnchor() playlist.Anchor {
+	return playlist.Anchor{Variant: c.requested, Hash: c.requestedHash}
 }
 
 // getCeiling returns the highest rendition that another relay may have given the session by now.

@@ -54,6 +54,7 @@ type testCluster struct {
 	epoch, index uint32
 	number       uint64
 	start        time.Time
+	names        []string // of the renditions
 }
 
 type testRelay struct {
@@ -81,7 +82,7 @@ func startCluster(t *testing.T, protocol string, nodeIDs ...string) *testCluster
 	keys, err := auth.LoadRoleKeys(directory, topology.RoleRelay)
 	requireNoError(t, err)
 	table, transport := live.NewOriginTable(), &http.Transport{}
-	c := &testCluster{t: t, keys: keys, relays: map[string]*testRelay{}, stream: table.Acquire("shop"), number: firstNumber, start: time.Now()}
+	c := &testCluster{t: t, keys: keys, relays: map[string]*testRelay{}, stream: table.Acquire("shop"), number: firstNumber, start: time.Now(), names: []string{"low", "high"}}
 	var tlsConfig *tls.Config
 	if protocol != "" {
 		example := httptest.NewUnstartedServer(nil)
@@ -178,7 +179,7 @@ func (c *testCluster) setBroadcast(bitrates ...uint64) {
 	c.epoch, c.index = c.epoch+1, 0
 	broadcast := segment.Broadcast{Epoch: c.epoch, Format: segment.FormatFMP4}
 	for index, bitrate := range bitrates {
-		broadcast.Renditions = append(broadcast.Renditions, segment.Rendition{Name: []string{"low", "high"}[index], Bitrate: bitrate})
+		broadcast.Renditions = append(broadcast.Renditions, segment.Rendition{Name: c.names[index], Bitrate: bitrate})
 	}
 	c.stream.SetStatus(wire.Status{State: wire.StateLive, Broadcast: broadcast})
 }

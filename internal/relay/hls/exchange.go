@@ -1,13 +1,13 @@
 package hls
 
 import (
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -51,7 +51,7 @@ func (s *Server) begin(e *exchange, r request, isHead bool, now instant) *respon
 			return newClientError(wire.CodeUnauthorized, err)
 		}
 	}
-	if e.session = current; r.variantIndex > current.claim.requested {
+	if e.session = current; r.kind == resourcePlaylist && r.variantIndex > current.claim.requested {
 		return newClientError(wire.CodeBadRequest, fmt.Errorf("variant %d is above the session's highest, %d", r.variantIndex, current.claim.requested))
 	}
 	current.activeAt.Store(int64(now))
@@ -102,15 +102,17 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	if current.goneAt.Load() != 0 {
 		return goneResponse
 	}
+	// After a change of ladder, the stream may advance only in a rendition that is not pulled yet.
+	p := current.placement.Load()
+	rendition := current.claim.getAnchor().FindRendition(e.waitsFor.ladder, min(e.variantIndex, p.Ceiling))
+	firstSequence := segment.Sequence(s.getStore(current.feed, rendition, now).firstSequence.Load())
 	if len(items) > 0 && !e.hasPosition() && e.mayWait(now, reloadTimeout) {
 		if last := items[len(items)-1].Listed.Media; e.blockNumber > last+maxBlockAhead {
 			return newRefusalResponse(&wire.Refusal{Code: wire.CodeBadRequest, Message: fmt.Sprintf("_HLS_msn is %d, more than %d beyond the last segment, %d", e.blockNumber, maxBlockAhead, last)})
 		}
 		return nil
 	}
-	p := current.placement.Load()
-	firstSequence := s.getVariant(current.feed, min(e.variantIndex, p.Ceiling), now).firstSequence.Load()
-	if (len(items) == 0 || firstSequence == 0) && e.mayWait(now, mediaTimeout) {
+	if (len(items) == 0 || firstSequence == 0 && !current.hasListed.Load()) && e.mayWait(now, mediaTimeout) {
 		return nil
 	} else if len(items) == 0 && e.waitsFor.isEnded {
 		return newResponse(PlaylistType, []byte(playlist.Header+"#EXT-X-ENDLIST\n"))
@@ -120,18 +122,19 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
-	if !current.route.HasStarted() && e.segmentRelay != "" && time.Since(current.claim.issuedAt) < maxJoinAge && !e.chooseFirstNumber(p, now) {
+	if !current.hasListed.Load() && e.segmentRelay != "" && time.Since(current.claim.issuedAt) < maxJoinAge && !e.chooseFirstNumber(p, now) {
 		return nil
 	}
-	for len(items) > 1 && (items[0].Listed.Media < current.firstNumber || uint64(items[0].Name.Sequence) < firstSequence) {
+	for len(items) > 1 && (items[0].Listed.Media < current.firstNumber || isBefore(items[0], firstSequence)) {
 		items = items[1:]
 	}
-	m := playlist.Media{Items: items, IsEnded: e.waitsFor.isEnded, Variant: e.variantIndex}
+	m := playlist.Media{Items: items, IsEnded: e.waitsFor.isEnded, Variant: e.variantIndex, Anchor: current.claim.getAnchor()}
 	if current.claim.hasParts {
-		m.HasParts, m.Open, m.VariantCount = true, e.waitsFor.open, current.claim.requested+1
+		m.HasParts, m.Open = true, e.waitsFor.open
 	}
+	current.hasListed.Store(true)
 	m.Legs = current.route.Commit(e.waitsFor.items, m.Open, p.Destination)
-	isShared := !m.HasParts && len(items) == len(e.waitsFor.items) && len(m.Legs) == 1 && m.Legs[0].BaseURL == "" && m.Legs[0].Ceiling >= m.Variant
+	isShared := len(items) == len(e.waitsFor.items) && m.IsRelative()
 	if answer := e.waitsFor.shared.Load(); isShared && answer != nil {
 		return answer
 	}
@@ -140,6 +143,11 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 		e.waitsFor.shared.Store(answer)
 	}
 	return answer
+}
+
+// isBefore reports whether i is of the same epoch as first and precedes it. An earlier epoch's rendition may have had another index.
+func isBefore(i *playlist.Item, first segment.Sequence) bool {
+	return i.Name.Sequence.Epoch() == first.Epoch() && i.Name.Sequence < first
 }
 
 // chooseFirstNumber makes a newcomer's playlist start at a keyframe, and returns false if it must wait for one. It needs session.mutex.
@@ -163,11 +171,8 @@ func (e *exchange) chooseFirstNumber(p *placement, now instant) bool {
 func (s *Server) answerMedia(e *exchange, now instant) *response {
 	current, isInit := e.session, e.name.Kind == playlist.KindInit
 	if !isInit && !e.isHead && !e.waitsFor.isEnded {
-		if e.variantIndex > max(current.claim.getCeiling(), current.placement.Load().Ceiling) && time.Since(current.claim.issuedAt) < minUpgradeAge/2 {
-			return newClientError(wire.CodeBadRequest, errors.New("the session has not been upgraded to this variant"))
-		}
 		if e.waitsFor.status.State == wire.StatePending || current.feed.getBroadcast() == nil {
-			s.getVariant(current.feed, e.variantIndex, now)
+			s.getStore(current.feed, e.variantIndex, now)
 			if e.mayWait(now, mediaTimeout) {
 				return nil
 			}
@@ -176,7 +181,7 @@ func (s *Server) answerMedia(e *exchange, now instant) *response {
 			return refusal
 		}
 	}
-	answer, mayArrive := s.getVariant(current.feed, e.variantIndex, now).findMedia(e.name)
+	answer, mayArrive := s.getStore(current.feed, e.variantIndex, now).findMedia(e.name)
 	switch {
 	case answer == nil && mayArrive && e.mayWait(now, mediaTimeout):
 		return nil
@@ -191,15 +196,34 @@ func (s *Server) answerMedia(e *exchange, now instant) *response {
 	return answer
 }
 
+// findVariant returns the lowest variant that carries the requested rendition or a higher one. ok is false if the session may not have it.
+func (e *exchange) findVariant() (index int, ok bool) {
+	c, current := e.session.claim, e.waitsFor
+	if e.session.isCDN {
+		return c.requested, true
+	} else if e.name.Sequence.Epoch() != current.status.Broadcast.Epoch {
+		return 0, true // its ladder is not known here, and the budget still applies
+	}
+	for index <= c.requested && c.getAnchor().FindRendition(current.ladder, index) < e.variantIndex {
+		index++
+	}
+	// The margin is for the clock of the relay that has upgraded the session.
+	return index, index <= c.granted || index <= c.requested && time.Since(c.issuedAt) > minUpgradeAge/2
+}
+
 // checkPlacement returns nil if the session's reservation here covers e, and otherwise a redirect or a refusal.
 func (s *Server) checkPlacement(e *exchange, now instant) *response {
 	current := e.session
+	variantIndex, isPermitted := e.findVariant()
+	if !isPermitted {
+		return newClientError(wire.CodeBadRequest, fmt.Errorf("rendition %d is above the session's highest", e.variantIndex))
+	}
 	p := current.placement.Load()
 	// A request that was redirected here is decided anew, or two relays could keep naming each other.
 	isForwarded := p.node != nil && e.hopCount == 0
-	if !isForwarded && (!p.isReserved || e.variantIndex > p.Ceiling || current.fetchedAt.Load() == 0) {
+	if !isForwarded && (!p.isReserved || variantIndex > p.Ceiling || current.fetchedAt.Load() == 0) {
 		s.mutex.Lock()
-		s.reserveOnUse(current, &e.request, now)
+		s.reserveOnUse(current, variantIndex, e.hopCount, now)
 		s.mutex.Unlock()
 		p = current.placement.Load()
 	}

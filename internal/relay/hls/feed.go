@@ -16,30 +16,31 @@ import (
 const (
 	// endDelay lets the last segments arrive after the status that ends their broadcast.
 	endDelay = 500 * time.Millisecond
-	// variantTimeout without a request stops pulling a rendition.
-	variantTimeout = 16 * time.Second
+	// storeTimeout without a request stops pulling a rendition.
+	storeTimeout = 16 * time.Second
 	// stallTimeout without a segment means that players have nothing to fetch.
 	stallTimeout = 2 * time.Second
 )
 
 // snapshot is one immutable version of a feed. Any event that a request may wait for makes a new one.
 type snapshot struct {
-	status  wire.Status // its Broadcast is the latest that was on air, and has no renditions until there is one
+	status  wire.Status     // its Broadcast is the latest that was on air, and has no renditions until there is one
+	ladder  playlist.Ladder // of status.Broadcast
 	items   []*playlist.Item
 	open    *playlist.Item
 	isEnded bool
 	// replaced is closed when there is a newer snapshot.
 	replaced chan struct{}
-	// shared is the playlist of every session that is served by this relay in the variant that it requests.
+	// shared is the playlist of every session that is served by this relay in the rendition that has its variant's index.
 	shared atomic.Pointer[response]
 }
 
-// feed is one stream's subscription to the live cache, its playlist window and its variants.
+// feed is one stream's subscription to the live cache, its playlist window and the stores of its renditions.
 type feed struct {
-	stream   string
-	keys     *auth.Keys
-	current  atomic.Pointer[snapshot]
-	variants [segment.MaxRenditions]atomic.Pointer[variant]
+	stream  string
+	keys    *auth.Keys
+	current atomic.Pointer[snapshot]
+	stores  [segment.MaxRenditions]atomic.Pointer[store]
 
 	// Guarded by Server.mutex.
 	subscription                   *live.Subscription // nil once closed
@@ -49,11 +50,14 @@ type feed struct {
 	isLost                         bool    // the stream has no source at this relay
 	stalledAt                      instant // of the latest tick at which no segment had come for stallTimeout
 
-	mutex     sync.Mutex
-	window    playlist.Window
-	status    wire.Status
-	offAirAt  instant // 0 while on air
-	segmentAt instant
+	mutex  sync.Mutex
+	window playlist.Window
+	status wire.Status
+	ladder playlist.Ladder // of status.Broadcast
+	// previousLadder is that of the epoch before, whose last segments may still arrive.
+	previousLadder playlist.Ladder
+	offAirAt       instant // 0 while on air
+	segmentAt      instant
 }
 
 func newFeed(table *live.Table, keys *auth.Keys, stream string, now instant) *feed {
@@ -72,7 +76,7 @@ func (f *feed) getBroadcast() *segment.Broadcast {
 
 // publishSnapshot needs f.mutex.
 func (f *feed) publishSnapshot() {
-	next := &snapshot{status: f.status, isEnded: f.window.IsEnded(), replaced: make(chan struct{})}
+	next := &snapshot{status: f.status, ladder: f.ladder, isEnded: f.window.IsEnded(), replaced: make(chan struct{})}
 	next.items, next.open = f.window.GetItems()
 	close(f.current.Swap(next).replaced)
 }
@@ -83,6 +87,7 @@ func (f *feed) HandleStatus(status wire.Status) {
 	defer f.mutex.Unlock()
 	if f.status.State = status.State; status.State.IsOnAir() {
 		f.status, f.offAirAt = status, 0
+		f.ladder, f.previousLadder = playlist.NewLadder(status.Broadcast.Renditions), playlist.NewLadder(status.Previous.Renditions)
 	} else if status.State > wire.StateUnknown && f.offAirAt == 0 {
 		f.offAirAt = getInstant()
 	}
@@ -104,22 +109,19 @@ func (f *feed) HandleParts(entry *live.Entry, _ int) {
 	if err != nil || prefix.Duration > media.MaxSegmentDuration || f.window.IsEnded() {
 		return
 	}
-	for index := range f.variants {
-		source := index
-		if broadcast.Epoch == prefix.Sequence.Epoch() {
-			source = getSourceRendition(broadcast, index)
+	if v := f.stores[prefix.Rendition].Load(); v != nil {
+		added := &stored{prefix: prefix, discontinuity: item.Source.Discontinuity, arrivedAt: now, headerSize: len(prefix.Payload) - len(payload.Fragments)}
+		if !item.IsOpaque {
+			added.init = newResponse(MediaType, payload.Init)
 		}
-		if v := f.variants[index].Load(); v != nil && source == int(prefix.Rendition) {
-			added := &stored{prefix: prefix, discontinuity: item.Source.Discontinuity, arrivedAt: now, headerSize: len(prefix.Payload) - len(payload.Fragments)}
-			if !item.IsOpaque {
-				added.init = newResponse(MediaType, payload.Init)
-			}
-			if prefix.IsComplete {
-				added.media = newResponse(MediaType, payload.Fragments)
-			}
-			v.insert(added)
-			v.expire(now)
+		if prefix.IsComplete {
+			added.media = newResponse(MediaType, payload.Fragments)
 		}
+		v.insert(added)
+		v.expire(now)
+	}
+	if item.Ladder = f.ladder; prefix.Sequence.Epoch() < broadcast.Epoch {
+		item.Ladder = f.previousLadder
 	}
 	item.EndedAt, item.ArrivedAt, item.Label = endedAt, now, signCDNTicket(f.keys, f.stream, prefix.CaptureTime, time.Now())
 	if f.segmentAt = now; prefix.IsComplete {
@@ -152,17 +154,13 @@ func describePrefix(prefix *segment.Prefix, format string) (item playlist.Item, 
 	return item, payload, nil
 }
 
-func getSourceRendition(broadcast *segment.Broadcast, variantIndex int) int {
-	return min(variantIndex, len(broadcast.Renditions)-1)
-}
-
-// getVariant returns a variant of f, which it starts if it is not running.
-func (s *Server) getVariant(f *feed, index int, now instant) *variant {
-	v := f.variants[index].Load()
+// getStore returns the store of a rendition, which it starts to pull if there is none.
+func (s *Server) getStore(f *feed, index int, now instant) *store {
+	v := f.stores[index].Load()
 	if v == nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		v = f.startVariant(index, now)
+		v = f.startStore(index, now)
 	}
 	// The store is rare, so that the cache line stays shared between cores.
 	if now-instant(v.activeAt.Load()) > time.Second {
@@ -171,37 +169,26 @@ func (s *Server) getVariant(f *feed, index int, now instant) *variant {
 	return v
 }
 
-// startVariant, updateRequests, tick and close need Server.mutex.
-func (f *feed) startVariant(index int, now instant) *variant {
-	if v := f.variants[index].Load(); v != nil {
+// startStore, updateRequests, tick and close need Server.mutex.
+func (f *feed) startStore(index int, now instant) *store {
+	if v := f.stores[index].Load(); v != nil {
 		return v
 	}
-	v := newVariant(now)
+	v := newStore(now)
 	if f.subscription == nil {
 		return v
 	}
-	f.variants[index].Store(v)
-	// Another variant may share the source. Requesting it anew delivers its cached segments to this one too.
-	if broadcast := f.getBroadcast(); broadcast != nil {
-		source := getSourceRendition(broadcast, index)
-		f.subscription.Cancel(uint8(source))
-		f.requested[source] = false
-	}
+	f.stores[index].Store(v)
 	f.updateRequests()
 	return v
 }
 
-// updateRequests pulls the renditions that the running variants carry.
+// updateRequests pulls the renditions that have a store.
 func (f *feed) updateRequests() {
 	var needed [segment.MaxRenditions]bool
-	broadcast, hasParts := f.getBroadcast(), f.partSessionCount > 0
-	for index := range f.variants {
-		// Until the status has arrived, a ticket's variant is taken to be a rendition, which saves a round trip to upstream.
-		if f.variants[index].Load() != nil && broadcast == nil {
-			needed[index] = true
-		} else if f.variants[index].Load() != nil {
-			needed[getSourceRendition(broadcast, index)] = true
-		}
+	hasParts := f.partSessionCount > 0
+	for index := range f.stores {
+		needed[index] = f.stores[index].Load() != nil
 	}
 	for rendition, isNeeded := range needed {
 		switch {
@@ -220,12 +207,12 @@ func (f *feed) updateRequests() {
 func (f *feed) tick(now instant) {
 	f.mutex.Lock()
 	changed := f.window.Advance(now, f.offAirAt != 0 && now-f.offAirAt >= endDelay)
-	for index := range f.variants {
-		if v := f.variants[index].Load(); v != nil {
+	for index := range f.stores {
+		if v := f.stores[index].Load(); v != nil {
 			changed = v.expire(now) || changed
-			// While the stream stalls, its variants could not be restarted.
-			if now-max(instant(v.activeAt.Load()), f.stalledAt) > variantTimeout {
-				f.variants[index].Store(nil)
+			// While the stream stalls, its stores could not be restarted.
+			if now-max(instant(v.activeAt.Load()), f.stalledAt) > storeTimeout {
+				f.stores[index].Store(nil)
 			}
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -73,13 +74,14 @@ func (s *Server) handleJoin(w http.ResponseWriter, r *http.Request) {
 		if !j.claim.canFailOver {
 			j.claim.requested = j.claim.granted
 		}
+		j.claim.requestedHash = playlist.NewLadder(grant.Broadcast.Renditions)[j.claim.requested]
 		ticket := j.claim.signTicket(s.Keys, j.Stream)
 		s.mutex.Lock()
 		if previous := s.sessions[ticket]; previous != nil { // one resume ticket, twice in a millisecond
 			s.removeSession(previous)
 		}
 		added := s.addSession(j.Stream, ticket, j.claim, getInstant())
-		added.feed.startVariant(j.claim.granted, now)
+		added.feed.startStore(j.claim.granted, now)
 		s.adoptGrant(added, grant, getInstant())
 		s.mutex.Unlock()
 		s.writeMultivariant(w, j, ticket, grant.Broadcast.Renditions)
@@ -153,6 +155,7 @@ func (s *Server) overflowJoin(ctx context.Context, w http.ResponseWriter, j *joi
 		writeRefusal(w, &wire.Refusal{Code: wire.CodeUnknownStream, Message: fmt.Sprintf("nobody is broadcasting stream %q", j.Stream), RetryAfterMillis: 1000})
 	default:
 		s.metrics.overflows.Inc()
+		j.claim.requestedHash = current.ladder[j.claim.requested]
 		s.writeMultivariant(w, j, j.claim.signTicket(s.Keys, j.Stream), broadcast.Renditions)
 	}
 }

@@ -34,9 +34,9 @@ func (c claim) getExtraWriteRate() float64 {
 
 // computeCosts returns the session's cost in each variant.
 func (s *session) computeCosts(broadcast *segment.Broadcast) []float64 {
-	costs := make([]float64, s.claim.requested+1)
+	costs, ladder := make([]float64, s.claim.requested+1), playlist.NewLadder(broadcast.Renditions)
 	for index := range costs {
-		rendition := &broadcast.Renditions[getSourceRendition(broadcast, index)]
+		rendition := &broadcast.Renditions[s.claim.getAnchor().FindRendition(ladder, index)]
 		costs[index] = float64(s.copyCount) * budget.ComputeHLSViewerCost(rendition.Bitrate, s.claim.hasParts)
 	}
 	return costs
@@ -197,20 +197,20 @@ func (s *Server) tryReprice(current *session, ceiling int, now instant) bool {
 
 // reserveOnUse decides a request for media that the session's placement does not settle. Afterwards the
 // placement is reserved here, or names another relay, or the request cannot be served.
-func (s *Server) reserveOnUse(current *session, r *request, now instant) {
+func (s *Server) reserveOnUse(current *session, variantIndex, hopCount int, now instant) {
 	p := current.placement.Load()
-	ceiling := max(p.Ceiling, r.variantIndex)
+	ceiling := max(p.Ceiling, variantIndex)
 	if s.forgetUnused(current); current.isRemoved.Load() || p.isReserved && (ceiling == p.Ceiling || s.tryReprice(current, ceiling, now)) {
 		return
 	}
 	s.releaseReservation(current)
 	// A CDN follows no redirect; it has other relays to pull from.
-	client := admission.Client{Hops: r.hopCount, Displaced: current.isDisplaced, Pinned: current.isCDN}
+	client := admission.Client{Hops: hopCount, Displaced: current.isDisplaced, Pinned: current.isCDN}
 	if current.claim.isOverflow {
 		client.Handoff = wire.HandoffDrain
 	}
 	isReserved, target := s.tryReserve(current, ceiling, client, now)
-	if !isReserved && target == nil && !current.isCDN && r.hopCount == 0 && (current.feed.isLost || current.claim.isOverflow) {
+	if !isReserved && target == nil && !current.isCDN && hopCount == 0 && (current.feed.isLost || current.claim.isOverflow) {
 		target = s.pickTarget(wire.HandoffUpstreamLost, current.getCost(ceiling))
 	}
 	if target != nil {

@@ -41,7 +41,7 @@ func TestSessionPlaysToTheEnd(t *testing.T) {
 			// The next epoch has only the lower rendition, which the variant then carries and the session pays for.
 			previousRate := r.getReport().ViewerRate
 			c.setBroadcast(8 * testSegmentSize)
-			r.Tick(false)
+			c.listURIs(variant)
 			c.publish(1)
 			c.play(variant, "edge-0", 0)
 			if r.sweep(0); r.getReport().ViewerRate >= previousRate {
@@ -203,5 +203,23 @@ func TestRetryWithoutTicketKeepsItsPosition(t *testing.T) {
 	}
 	if r.retries.expire(getInstant() + time.Minute); r.retries.count+len(r.retries.byIdentity) != 0 {
 		t.Error("positions do not expire")
+	}
+}
+
+func TestSessionKeepsItsRenditionWhenLowerOnesAreAdded(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "edge-1")
+	variants := c.join("edge-0", "?rendition=low")
+	before := c.play(variants[0], "edge-0", 0)
+	c.names = []string{"lowest", "low", "high"}
+	c.setBroadcast(2*testSegmentSize, 8*testSegmentSize, 16*testSegmentSize)
+	c.publish(1)
+	if after := c.play(variants[0], "edge-0", 1); len(after) != len(before)+1 || after[0] != before[0] {
+		t.Errorf("the playlist changed from %q to %q", before, after)
+	}
+	c.publish(3)
+	c.play(variants[1], "edge-1", 1) // it has never seen the session's own ladder
+	c.fetch(strings.Replace(c.listURIs(variants[0])[len(before)], "/1/", "/2/", 1), http.StatusBadRequest)
+	if c.relays["edge-0"].sweep(0); c.relays["edge-0"].getReport().ViewerRate < testSegmentSize {
+		t.Errorf("the session reserves %.0f", c.relays["edge-0"].getReport().ViewerRate)
 	}
 }

@@ -36,11 +36,12 @@ type session struct {
 	claim  claim
 	ticket string
 	feed   *feed
-	// isCDN marks the pulls of one variant by the CDN, which claim.requested names.
+	// isCDN marks the pulls of one rendition by the CDN, which claim.requested names.
 	isCDN bool
 
 	placement atomic.Pointer[placement] // replaced under Server.mutex
 	isRemoved atomic.Bool
+	hasListed atomic.Bool // it has been sent a playlist
 
 	// Instants, or 0 for never.
 	activeAt  atomic.Int64

@@ -17,8 +17,8 @@ import (
 //	index.m3u8
 //	hls/SESSION/steering.json
 //	hls/SESSION/VARIANT/live.m3u8
-//	hls/SESSION/VARIANT/NAME       NAME is a playlist.Name
-//	cdn/TICKET/VARIANT/NAME
+//	hls/SESSION/RENDITION/NAME     NAME is a playlist.Name
+//	cdn/TICKET/RENDITION/NAME
 //
 // SESSION is TICKET[.HOLDERS[.RELAY]]. HOLDERS are the relays that the player knows for its playlists, joined by "-".
 // RELAY, which only the first of them is told, holds the reservation. Neither needs a signature: every relay
@@ -65,7 +65,7 @@ type request struct {
 	kind         resourceKind
 	isCDN        bool
 	stream       string
-	variantIndex int
+	variantIndex int // VARIANT or RENDITION
 
 	name     playlist.Name // resourceMedia
 	hopCount int           // resourceMedia: redirects so far

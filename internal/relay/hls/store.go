@@ -16,11 +16,11 @@ const (
 	// storedDuration is a segment's time in the playlist, plus its duration and the playlist's (RFC 8216, 6.2.2).
 	storedDuration = 2*playlist.ListedDuration + 3*time.Second
 	maxStoredCount = 2 * playlist.MaxItemCount
-	// readyCount segments make a variant listable without waiting for more of upstream's cache.
+	// readyCount segments make a rendition listable without waiting for more of upstream's cache.
 	readyCount = 4
 )
 
-// stored is one segment of one variant, or its leading parts. Its bytes alias the live cache's entry.
+// stored is one segment of one rendition, or its leading parts. Its bytes alias the live cache's entry.
 type stored struct {
 	prefix        segment.Prefix
 	discontinuity uint64
@@ -34,16 +34,16 @@ type stored struct {
 	derived map[playlist.Name]*response // parts and filler, built at their first request
 }
 
-// variant holds the media of one variant. Variant i carries rendition i, or the highest of a broadcast that has fewer.
-type variant struct {
+// store holds the media of the rendition with one index.
+type store struct {
 	segments atomic.Pointer[[]*stored] // in ascending sequence; never nil
 	// firstSequence is where its playlist begins; 0 until upstream's cache has arrived.
 	firstSequence atomic.Uint64
 	activeAt      atomic.Int64 // instant
 }
 
-func newVariant(now instant) *variant {
-	v := &variant{}
+func newStore(now instant) *store {
+	v := &store{}
 	v.segments.Store(new([]*stored))
 	v.activeAt.Store(int64(now))
 	return v
@@ -54,7 +54,7 @@ func findSequence(segments []*stored, sequence segment.Sequence) (index int, isF
 }
 
 // insert and expire need feed.mutex.
-func (v *variant) insert(added *stored) {
+func (v *store) insert(added *stored) {
 	segments := slices.Clone(*v.segments.Load())
 	index, isRepeat := findSequence(segments, added.prefix.Sequence)
 	if added.prefix.Independent {
@@ -73,9 +73,9 @@ func (v *variant) insert(added *stored) {
 	v.segments.Store(new(segments[max(len(segments)-maxStoredCount, 0):]))
 }
 
-// expire drops old segments, and reports whether the variant has just become listable. It measures age from the
+// expire drops old segments, and reports whether the rendition has just become listable. It measures age from the
 // newest segment, so that the segments which filler is made from stay while the host is away.
-func (v *variant) expire(now instant) (becameReady bool) {
+func (v *store) expire(now instant) (becameReady bool) {
 	segments := *v.segments.Load()
 	if len(segments) == 0 {
 		return false
@@ -91,8 +91,8 @@ func (v *variant) expire(now instant) (becameReady bool) {
 	return becameReady
 }
 
-// findMedia returns nil if the variant lacks the resource. mayArrive is false if it is too late for it.
-func (v *variant) findMedia(name playlist.Name) (answer *response, mayArrive bool) {
+// findMedia returns nil if the store lacks the resource. mayArrive is false if it is too late for it.
+func (v *store) findMedia(name playlist.Name) (answer *response, mayArrive bool) {
 	segments := *v.segments.Load()
 	if name.Kind == playlist.KindInit {
 		for _, s := range slices.Backward(segments) {
