@@ -264,7 +264,7 @@ func (c *testCluster) join(id, query string) []string {
 // joinEarlier returns the playlist of variant 1 of a lowered session that is old enough for an upgrade.
 func (c *testCluster) joinEarlier(holderID, segmentRelayID string) string {
 	ticket := claim{requested: 1, issuedAt: time.Now().Add(-minUpgradeAge + time.Second)}.signTicket(c.keys, "shop")
-	return formatPlaylistURL(&c.relays[holderID].Self, "shop", sessionName{ticket, "x", formatNodeHash(&c.relays[segmentRelayID].Self)}, 1)
+	return formatPlaylistURL(c.relays[holderID].url, "shop", sessionName{ticket, "x", formatNodeHash(&c.relays[segmentRelayID].Self)}, 1)
 }
 
 // play requires that the last segment of a playlist is the newest, in rendition, and that relay id serves it with no redirect.

@@ -163,7 +163,7 @@ func TestSteeringReplacesRelaysThatAreNotUsable(t *testing.T) {
 
 func TestBroadcasterCannotWriteIntoMultivariantPlaylist(t *testing.T) {
 	renditions := []segment.Rendition{{Bitrate: 1, Codecs: "a\",X=\"\n#EXT-X-ENDLIST\na"}, {Bitrate: 2, Codecs: "avc1.64001f,mp4a.40.2"}}
-	if text := string(renderMultivariant("shop", sessionName{ticket: "T"}, []*topology.Node{{}}, renditions)); strings.Count(text, "CODECS=") != 1 || strings.Contains(text, "ENDLIST") {
+	if text := string(renderMultivariant("shop", sessionName{ticket: "T"}, "", []pathway{{}}, renditions)); strings.Count(text, "CODECS=") != 1 || strings.Contains(text, "ENDLIST") {
 		t.Errorf("got\n%s", text)
 	}
 }

@@ -36,8 +36,9 @@ func isBasicPlayer(r *http.Request) bool {
 // join is one request for a multivariant playlist.
 type join struct {
 	wire.WatchRequest
-	query url.Values
-	claim claim
+	query         url.Values
+	claim         claim
+	isMultiplexed bool // its connection takes any number of concurrent requests
 }
 
 // handleJoin admits a viewer, and answers with a multivariant playlist whose URLs carry its session.
@@ -52,7 +53,10 @@ func (s *Server) handleJoin(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	request.Token, request.Parts = auth.GetRequestToken(r), false
-	j := &join{WatchRequest: request, query: query, claim: claim{canFailOver: !isBasicPlayer(r), hasParts: query.Get("latency") == "low", issuedAt: time.Now()}}
+	j := &join{
+		WatchRequest: request, query: query, isMultiplexed: r.ProtoMajor > 1,
+		claim: claim{canFailOver: !isBasicPlayer(r), hasParts: query.Get("latency") == "low", issuedAt: time.Now()},
+	}
 	if s.Self.Tier == topology.TierCloud && len(s.getRelayIndex().owned.nodes) == 0 {
 		writeRefusal(w, &wire.Refusal{Code: wire.CodeUnavailable, Message: "no owned relay is usable", RetryAfterMillis: 1000})
 		return
@@ -163,7 +167,18 @@ func (s *Server) overflowJoin(ctx context.Context, w http.ResponseWriter, j *joi
 func (s *Server) writeMultivariant(w http.ResponseWriter, j *join, ticket string, renditions []segment.Rendition) {
 	holders := s.getRelayIndex().chooseHolders(&s.Self, j.claim, j.query.Get("via"))
 	name := sessionName{ticket: ticket, holders: formatHolders(holders), segmentRelay: formatNodeHash(&s.Self)}
-	body := renderMultivariant(j.Stream, name, holders, renditions[:j.claim.requested+1])
+	steeringURL, pathways := holders[0].GetResumeURL(), make([]pathway, len(holders))
+	for index, node := range holders {
+		pathways[index] = pathway{id: formatNodeHash(node), baseURL: node.GetResumeURL()}
+	}
+	// A handshake costs as much as many seconds of serving, so the join's connection is used again: for everything if it is
+	// multiplexed, and otherwise for steering, which can wait behind newcomers if the player needs a new connection.
+	if holders[0].ID == s.Self.ID {
+		if steeringURL = s.Self.PublicURL; j.isMultiplexed && j.claim.canFailOver {
+			pathways[0].baseURL = s.Self.PublicURL
+		}
+	}
+	body := renderMultivariant(j.Stream, name, steeringURL, pathways, renditions[:j.claim.requested+1])
 	s.Limiter.Charge(time.Now(), joinWireSize+budget.GetWireSize(len(body)))
 	w.Header().Set("Content-Type", PlaylistType)
 	w.Header().Set("Cache-Control", "no-store")
@@ -171,14 +186,17 @@ func (s *Server) writeMultivariant(w http.ResponseWriter, j *join, ticket string
 	w.Write(body) // a session that is never used expires
 }
 
-// renderMultivariant lists each rendition at each holder. Only the first is told name.segmentRelay.
-func renderMultivariant(stream string, name sessionName, holders []*topology.Node, renditions []segment.Rendition) []byte {
+// pathway is one holder of a session's playlists.
+type pathway struct{ id, baseURL string }
+
+// renderMultivariant lists each rendition on each pathway. Only the first is told name.segmentRelay.
+func renderMultivariant(stream string, name sessionName, steeringBaseURL string, pathways []pathway, renditions []segment.Rendition) []byte {
 	buffer := []byte("#EXTM3U\n#EXT-X-VERSION:7\n")
-	isRedundant := len(holders) > 1
+	isRedundant := len(pathways) > 1
 	if isRedundant {
-		buffer = fmt.Appendf(buffer, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s%s\",PATHWAY-ID=\"%s\"\n", formatSessionURL(holders[0], stream, name), steeringName, formatNodeHash(holders[0]))
+		buffer = fmt.Appendf(buffer, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s%s\",PATHWAY-ID=\"%s\"\n", formatSessionURL(steeringBaseURL, stream, name), steeringName, pathways[0].id)
 	}
-	for _, node := range holders {
+	for _, p := range pathways {
 		for index, rendition := range renditions {
 			// Only the peak bitrate is declared.
 			buffer = fmt.Appendf(buffer, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%[1]d", rendition.Bitrate)
@@ -189,9 +207,9 @@ func renderMultivariant(stream string, name sessionName, holders []*topology.Nod
 				buffer = fmt.Appendf(buffer, ",RESOLUTION=%dx%d", rendition.Width, rendition.Height)
 			}
 			if isRedundant {
-				buffer = fmt.Appendf(buffer, ",STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=\"%s\"", index, formatNodeHash(node))
+				buffer = fmt.Appendf(buffer, ",STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=\"%s\"", index, p.id)
 			}
-			buffer = fmt.Appendf(buffer, "\n%s\n", formatPlaylistURL(node, stream, name, index))
+			buffer = fmt.Appendf(buffer, "\n%s\n", formatPlaylistURL(p.baseURL, stream, name, index))
 		}
 		name.segmentRelay = ""
 	}

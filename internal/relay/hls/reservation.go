@@ -63,7 +63,7 @@ func (s *Server) place(current *session, next placement) {
 // placeAt lists the session's later segments at node, and releases its reservation here.
 func (s *Server) placeAt(current *session, node *topology.Node, ceiling int) {
 	s.releaseReservation(current)
-	baseURL := formatSessionURL(node, current.feed.stream, sessionName{ticket: current.ticket})
+	baseURL := formatSessionURL(node.GetResumeURL(), current.feed.stream, sessionName{ticket: current.ticket})
 	s.place(current, placement{node: node, Destination: playlist.Destination{BaseURL: baseURL, Ceiling: ceiling}})
 }
 

@@ -19,7 +19,7 @@ const steeringTTL = 8 * time.Second
 type steeringManifest struct {
 	Version   int            `json:"VERSION"`
 	TTL       int            `json:"TTL"`
-	ReloadURI string         `json:"RELOAD-URI"`
+	ReloadURI string         `json:"RELOAD-URI,omitempty"`
 	Priority  []string       `json:"PATHWAY-PRIORITY"`
 	Clones    []pathwayClone `json:"PATHWAY-CLONES,omitempty"`
 }
@@ -77,13 +77,15 @@ func (r *relayIndex) buildManifest(self *topology.Node, request *request, c clai
 		clone := pathwayClone{BaseID: listedIDs[0], ID: id}
 		clone.Replacement.URIsByVariant = map[string]string{}
 		for index := range c.requested + 1 {
-			clone.Replacement.URIsByVariant[strconv.Itoa(index)] = formatPlaylistURL(node, request.stream, sessionName{ticket: request.ticket, holders: formatHolders(nodes)}, index)
+			clone.Replacement.URIsByVariant[strconv.Itoa(index)] = formatPlaylistURL(node.GetResumeURL(), request.stream, sessionName{ticket: request.ticket, holders: formatHolders(nodes)}, index)
 		}
 		manifest.Clones = append(manifest.Clones, clone)
 	}
 	if !slices.Contains(manifest.Priority, currentID) {
 		manifest.Priority = append(manifest.Priority, currentID)
 	}
-	manifest.ReloadURI = formatSessionURL(append(nodes, self)[0], request.stream, sessionName{ticket: request.ticket, holders: request.holders}) + steeringName
+	if len(nodes) > 0 && nodes[0].ID != self.ID {
+		manifest.ReloadURI = formatSessionURL(nodes[0].GetResumeURL(), request.stream, sessionName{ticket: request.ticket, holders: request.holders}) + steeringName
+	}
 	return manifest
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // The URL space. Below streamPrefix + STREAM + "/" are
@@ -43,12 +42,12 @@ func (n sessionName) String() string {
 	return strings.TrimRight(n.ticket+"."+n.holders+"."+n.segmentRelay, ".")
 }
 
-func formatSessionURL(node *topology.Node, stream string, name sessionName) string {
-	return node.GetResumeURL() + streamPrefix + stream + "/" + sessionDirectory + name.String() + "/"
+func formatSessionURL(baseURL, stream string, name sessionName) string {
+	return baseURL + streamPrefix + stream + "/" + sessionDirectory + name.String() + "/"
 }
 
-func formatPlaylistURL(node *topology.Node, stream string, name sessionName, variantIndex int) string {
-	return formatSessionURL(node, stream, name) + strconv.Itoa(variantIndex) + "/" + playlist.FileName
+func formatPlaylistURL(baseURL, stream string, name sessionName, variantIndex int) string {
+	return formatSessionURL(baseURL, stream, name) + strconv.Itoa(variantIndex) + "/" + playlist.FileName
 }
 
 type resourceKind uint8
