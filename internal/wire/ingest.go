@@ -98,6 +98,7 @@ type IngestStatus struct {
 	Acked         IndexRanges // synced at both halls with equal digests
 	Live          IndexRanges // synced at one hall: a resume need not resend them
 	Resend        IndexRanges // the broadcaster must send them again
+	IsPrompt      bool        // the gateway sends a status for each chunk that it reads
 }
 
 // AppendFrame implements Message.
@@ -107,13 +108,18 @@ func (s IngestStatus) AppendFrame(buffer []byte) []byte {
 	e.putRanges(s.Acked)
 	e.putRanges(s.Live)
 	e.putRanges(s.Resend)
+	if s.IsPrompt {
+		e.PutBool(true)
+	}
 	return e.EndFrame()
 }
 
 // ParseIngestStatus decodes an IngestStatus.
 func ParseIngestStatus(frame Frame) (IngestStatus, error) {
 	d := NewDecoder(frame)
-	return IngestStatus{ReceivedCount: d.GetUint(), Acked: d.getRanges(), Live: d.getRanges(), Resend: d.getRanges()}, d.Err()
+	s := IngestStatus{ReceivedCount: d.GetUint(), Acked: d.getRanges(), Live: d.getRanges(), Resend: d.getRanges()}
+	s.IsPrompt = len(d.GetRest()) > 0 && d.GetUint()&1 != 0
+	return s, d.Err()
 }
 
 // IngestChunkPrefix precedes an encoded chunk (EncodeChunk) in a TypeIngestChunk frame.

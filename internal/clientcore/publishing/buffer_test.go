@@ -116,10 +116,10 @@ func TestProgressMonitorSeparatesStallFromBurst(t *testing.T) {
 		if now >= monitor.getDeadline() {
 			t.Fatalf("a resend counts as stalled after %d chunks", count)
 		}
-		monitor.recordStatus(now, count+1)
+		monitor.recordStatus(now, count+1, false)
 	}
 	monitor.recordSend(getInstant(2), 250*time.Millisecond)
-	monitor.recordStatus(getInstant(2.5), 12)
+	monitor.recordStatus(getInstant(2.5), 12, false)
 	if deadline, expected := monitor.getDeadline(), getInstant(2)+wire.IngestSilenceTimeout; deadline != expected || monitor.isSilent(expected) {
 		t.Errorf("with heartbeats but no progress the deadline is %v, expected %v and no silence", deadline, expected)
 	}

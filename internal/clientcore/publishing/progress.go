@@ -1,6 +1,10 @@
 package publishing
 
-import "time"
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/timing"
+)
 
 // progressMonitor decides when a connection has stalled: the gateway is silent,
 // or it does not confirm the chunks sent to it. It reads no clock.
@@ -10,6 +14,11 @@ type progressMonitor struct {
 	confirmedCount uint64
 	sendTimes      []time.Duration // when each unconfirmed chunk is expected to have left
 	uplinkFreeAt   time.Duration
+
+	// While isPrompt, the gateway confirms each chunk at once, and a chunk may be overdue before timeout.
+	// confirmationDelay is then a maximum of the recent delays, which decays by 1/32 for each chunk.
+	isPrompt          bool
+	confirmationDelay time.Duration
 }
 
 // recordSend notes a chunk of the given duration. A burst leaves at an assumed
@@ -21,12 +30,15 @@ func (m *progressMonitor) recordSend(now, duration time.Duration) {
 }
 
 // recordStatus notes a status that confirms the connection's first receivedCount chunks.
-func (m *progressMonitor) recordStatus(now time.Duration, receivedCount uint64) {
-	m.lastHeard = now
+func (m *progressMonitor) recordStatus(now time.Duration, receivedCount uint64, isPrompt bool) {
+	m.lastHeard, m.isPrompt = now, isPrompt
 	if receivedCount <= m.confirmedCount {
 		return
 	}
 	count := min(receivedCount-m.confirmedCount, uint64(len(m.sendTimes)))
+	for _, sentAt := range m.sendTimes[:count] {
+		m.confirmationDelay = max(now-sentAt, m.confirmationDelay-m.confirmationDelay/32)
+	}
 	m.confirmedCount += count
 	m.sendTimes = append(m.sendTimes[:0], m.sendTimes[count:]...)
 	if len(m.sendTimes) == 0 {
@@ -42,7 +54,15 @@ func (m *progressMonitor) isSilent(now time.Duration) bool {
 // getDeadline returns when the connection counts as stalled unless a status arrives first.
 func (m *progressMonitor) getDeadline() time.Duration {
 	if len(m.sendTimes) > 0 {
-		return min(m.lastHeard, m.sendTimes[0]) + m.timeout
+		return min(m.lastHeard+m.timeout, m.sendTimes[0]+m.getChunkTimeout())
 	}
 	return m.lastHeard + m.timeout
+}
+
+// getChunkTimeout allows a prompt gateway's usual delay and one retransmission, unless timeout has been raised after repeated stalls.
+func (m *progressMonitor) getChunkTimeout() time.Duration {
+	if !m.isPrompt || m.confirmedCount == 0 || m.timeout > timing.IngestSilenceTimeout {
+		return m.timeout
+	}
+	return min(m.confirmationDelay+timing.RetransmissionDelay, m.timeout)
 }

@@ -64,7 +64,9 @@ func (s *Session) HandleFrame(now time.Time, frame wire.Frame) (isEnded bool) {
 	switch frame.Type {
 	case wire.TypeIngestChunk:
 		s.heardAt = now
-		s.receivedCount++
+		if s.receivedCount++; s.hasPartDemandLocked() {
+			s.wake()
+		}
 		err = s.receiver.handleChunkLocked(frame, now)
 	case wire.TypeIngestPending:
 		s.heardAt = now

@@ -130,6 +130,10 @@ func (s *Session) handleUpgradeOfferLocked(time.Time, int, wire.UpgradeOffer) {
 	s.wake()
 }
 
+func (s *Session) hasPartDemandLocked() bool {
+	return s.halls[0].hasPartDemand || s.halls[1].hasPartDemand
+}
+
 func (s *Session) handleMissingLocked(now time.Time, hall int, missing wire.Missing) {
 	if s.tracker.recordMissing(hall, missing, now) {
 		s.wake()
@@ -270,7 +274,7 @@ func (s *Session) Close(reason CloseReason) {
 
 // takeStatusLocked sends the queries that are due, and returns the next status for the broadcaster.
 func (s *Session) takeStatusLocked(now time.Time) (status wire.IngestStatus) {
-	status.ReceivedCount = s.receivedCount
+	status.ReceivedCount, status.IsPrompt = s.receivedCount, s.hasPartDemandLocked()
 	status.Acked, status.Live = s.tracker.takeReports()
 	if len(s.tracker.segments) == 0 {
 		return status

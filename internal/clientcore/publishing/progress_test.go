@@ -1,0 +1,31 @@
+package publishing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/timing"
+)
+
+func TestChunkTimeoutFollowsAPromptGateway(t *testing.T) {
+	const chunkDuration = 100 * time.Millisecond
+	for name, test := range map[string]struct {
+		isPrompt                 bool
+		delay, timeout, expected time.Duration
+	}{
+		"not prompt":            {false, 80 * time.Millisecond, timing.IngestSilenceTimeout, timing.IngestSilenceTimeout - 20*time.Millisecond},
+		"short path":            {true, 10 * time.Millisecond, timing.IngestSilenceTimeout, 10*time.Millisecond + timing.RetransmissionDelay},
+		"long path":             {true, 80 * time.Millisecond, timing.IngestSilenceTimeout, 80*time.Millisecond + timing.RetransmissionDelay},
+		"after repeated stalls": {true, 80 * time.Millisecond, 2 * timing.IngestSilenceTimeout, 2*timing.IngestSilenceTimeout - 20*time.Millisecond},
+	} {
+		m, now := progressMonitor{timeout: test.timeout}, time.Duration(0)
+		for count := range uint64(20) {
+			m.recordSend(now, chunkDuration)
+			m.recordStatus(now+test.delay, count+1, test.isPrompt)
+			now += chunkDuration
+		}
+		if m.recordSend(now, chunkDuration); m.getDeadline()-now != test.expected {
+			t.Errorf("%s: a chunk is overdue after %v, expected %v", name, m.getDeadline()-now, test.expected)
+		}
+	}
+}
