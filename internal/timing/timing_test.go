@@ -9,7 +9,7 @@ import (
 const (
 	treeDelay    = 200 * time.Millisecond // from the broadcaster to an edge
 	connectDelay = 240 * time.Millisecond // TCP, TLS and the request, at an 80 ms round trip
-	// Time that a full edge needs to reach its last viewer with a whole segment, and with a keyframe's part.
+	// Time that a full edge needs to reach its last viewer with a nominal segment, and with a keyframe's part.
 	segmentPassDuration = NominalSegmentDuration
 	partPassDuration    = 350 * time.Millisecond
 	defaultPartDuration = 200 * time.Millisecond

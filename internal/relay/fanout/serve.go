@@ -141,7 +141,8 @@ func (w *Worker) observeStep(v *Viewer, next step, now time.Time) {
 	}
 	// A viewer that is catching up after joining, or after its own socket was full, says nothing about the worker.
 	if v.cursor.started && !v.isCatchingUp && now.Sub(v.probe.blockedAt) > timing.MaxSegmentAge && arrivedAt.After(v.cursor.joinedAt) {
-		w.delivery.WriteLag = max(w.delivery.WriteLag, now.Sub(arrivedAt))
+		// The pass of a longer segment takes longer on a link that keeps up.
+		w.delivery.WriteLag = max(w.delivery.WriteLag, now.Sub(arrivedAt)-max(entry.Duration-timing.NominalSegmentDuration, 0))
 		w.delay = max(w.delay, now.Sub(endedAt))
 	}
 	if !v.isTuned && len(entry.Payload) >= largeSegmentSize {

@@ -76,7 +76,7 @@ func (p *pipe) Send(message wire.Message) {
 	p.up = append(p.up, queuedFrame{message.AppendFrame(nil), p.server.now})
 }
 func (p *pipe) IsHealthy() bool             { return p.server.now.Sub(p.heardAt) < timing.LinkStalenessLimit }
-func (p *pipe) GetStaleness() time.Duration { return p.staleness }
+func (p *pipe) GetStaleness() time.Duration { return max(p.staleness, p.server.now.Sub(p.heardAt)) }
 func (p *pipe) GetPeerStatus() uint64 {
 	if p.server.router == nil {
 		return 0
@@ -239,6 +239,7 @@ func (n *network) updatePipes() {
 				n.Fatal(err)
 			}
 		}
+		p.staleness = 0
 	}
 }
 

@@ -132,19 +132,18 @@ func (r *route) applyDemand(demand *live.Demand, now time.Time) {
 	}
 }
 
-// isOverdue reports whether the next part or segment should have arrived. The timeout follows their duration.
+// isOverdue reports whether the next segment should have arrived, or the next part on a link that is also late.
+// A part that is overdue on a punctual link is late from its broadcaster, and a second source would only double the load.
 func (r *route) isOverdue(now time.Time) bool {
 	if r.requestedSince.IsZero() {
 		return false
 	}
 	progress := r.stream.GetProgress()
-	timeout := max(progress.Interval, timing.NominalSegmentDuration) + timing.SegmentStallMargin
-	if progress.ArrivedAt.Before(r.requestedSince) {
-		progress.ArrivedAt = r.requestedSince
-	} else if r.hasParts {
-		timeout = progress.Interval + timing.PartStallMargin
-	}
-	return now.Sub(progress.ArrivedAt) > timeout && r.stream.GetStatus().State.IsOnAir()
+	silence := min(now.Sub(progress.ArrivedAt), now.Sub(r.requestedSince))
+	isSegmentOverdue := silence > max(progress.Interval, timing.NominalSegmentDuration)+timing.SegmentStallMargin
+	isPartOverdue := r.hasParts && silence > progress.Interval+timing.PartStallMargin &&
+		slices.ContainsFunc(r.paths, func(p *path) bool { return p.connection.link.GetStaleness() > timing.PartStallMargin })
+	return (isSegmentOverdue || isPartOverdue) && r.stream.GetStatus().State.IsOnAir()
 }
 
 func (r *route) findPath(t target) *path {

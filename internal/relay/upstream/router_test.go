@@ -149,6 +149,18 @@ func TestOverduePartAddsASourceButOneRetransmissionDoesNot(t *testing.T) {
 	}
 }
 
+func TestLateBroadcasterAddsNoSourceForParts(t *testing.T) {
+	n := newNetwork(t, 1)
+	_, parent := n.startViewer(true)
+	n.isCapturing = false
+	if n.run(timing.NominalSegmentDuration); getOtherParent(parent).subscribeCount > 0 {
+		t.Error("a second without parts on a punctual link added a source")
+	}
+	if n.run(time.Second); getOtherParent(parent).subscribeCount != 1 {
+		t.Error("an overdue segment added no source")
+	}
+}
+
 func TestRouteFailsBackAfterADelay(t *testing.T) {
 	n := newNetwork(t, 1)
 	v, parent := n.startViewer(false)
