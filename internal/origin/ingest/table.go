@@ -8,12 +8,13 @@ import (
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const (
 	// gracePeriod is how long an interrupted broadcast keeps its reservation and its viewers.
-	gracePeriod = 30 * time.Second
+	gracePeriod = timing.BroadcastGrace
 	// lingerPeriod is how long a stream that is not on air stays in the table. Subscribers see its final state that long.
 	lingerPeriod = 30 * time.Second
 )
