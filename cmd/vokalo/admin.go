@@ -19,16 +19,20 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/admin/console"
+	"github.com/vokalo-live/vokalo/internal/directory/health"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 const (
 	// signedTokenLifetime covers a working day with the dashboard open.
 	signedTokenLifetime = 12 * time.Hour
-	completionTimeout   = 2 * time.Second
+	// statusTimeout outlasts an election, and the first attempt at a frozen replica.
+	statusTimeout     = 4 * time.Second
+	completionTimeout = 2 * time.Second
 )
 
-// newAdminCommand completes command with the connection flags and --json. It prints what call returns.
+// newAdminCommand completes command with the connection flags and --json. It prints what call returns, also
+// together with an exitError.
 func newAdminCommand[Result any](command *cobra.Command, call func(context.Context, *admin.Client, []string) (Result, error), print func(io.Writer, Result)) *cobra.Command {
 	flags := command.Flags()
 	flags.String("admin", os.Getenv("VOKALO_ADMIN"), "admin `URLs` of the directory replicas, separated by commas (variable VOKALO_ADMIN)")
@@ -45,10 +49,10 @@ func newAdminCommand[Result any](command *cobra.Command, call func(context.Conte
 			return err
 		}
 		result, err := call(command.Context(), client, arguments)
-		if err != nil {
+		if _, hasResult := errors.AsType[exitError](err); err != nil && !hasResult {
 			return err
 		}
-		return printResult(command, *isJSON, result, print)
+		return cmp.Or(printResult(command, *isJSON, result, print), err)
 	}
 	return command
 }
@@ -117,11 +121,23 @@ func newParentCommand(name, summary string, children ...*cobra.Command) *cobra.C
 }
 
 func newStatusCommand() *cobra.Command {
-	return newAdminCommand(&cobra.Command{Use: "status", Short: "Show readiness, load per tier and the autoscaler"},
-		func(ctx context.Context, client *admin.Client, _ []string) (admin.Status, error) {
-			return client.GetStatus(ctx)
-		},
-		console.PrintStatus)
+	return newAdminCommand(&cobra.Command{Use: "status", Short: "Show the active problems, load per tier and the autoscaler"}, getStatus, console.PrintStatus)
+}
+
+// getStatus returns a directory that does not answer as a problem, with exit status 1.
+func getStatus(ctx context.Context, client *admin.Client, _ []string) (admin.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	status, err := client.GetStatus(ctx)
+	if !errors.Is(err, context.DeadlineExceeded) {
+		return status, err
+	}
+	problems := []admin.Problem{health.NewProblem(health.KindUnreachable, "", "No directory leader answers: %v", err)}
+	if refusal, ok := errors.AsType[*admin.Error](err); ok && len(refusal.Problems) > 0 {
+		problems = refusal.Problems
+	}
+	status.SetProblems(problems)
+	return status, exitError{code: 1}
 }
 
 func newDashboardCommand() *cobra.Command {

@@ -138,3 +138,17 @@ func (k *Keys) VerifyGrant(encoded string) (Grant, error) {
 	k.verifiedGrants.add(encoded, grant)
 	return grant, nil
 }
+
+// ExplainAdminTokenError returns an error of VerifyToken for ScopeAdmin as advice to an operator.
+func ExplainAdminTokenError(err error) string {
+	cause := "This is not a whole admin token"
+	switch {
+	case errors.Is(err, jwt.ErrTokenSignatureInvalid):
+		cause = "This token is not an admin token of this cluster"
+	case errors.Is(err, jwt.ErrTokenInvalidAudience):
+		cause = "This token is for publishing, playback or replay"
+	case errors.Is(err, jwt.ErrTokenExpired):
+		cause = "The admin token has expired"
+	}
+	return cause + ". Create one with `vokalo token admin`."
+}

@@ -2,6 +2,8 @@
 package config
 
 import (
+	"net"
+	"strings"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -64,6 +66,7 @@ type Origin struct {
 type Directory struct {
 	ShardCount  int       `yaml:"shard_count,omitempty" help:"origins per hall; fixed when the cluster is created (default 1)"`
 	AdminListen string    `yaml:"admin_listen,omitempty" help:"listener for the admin API and the dashboard (default: off)"`
+	AdminURL    string    `yaml:"admin_url,omitempty" help:"base URL of that listener, to which a dashboard moves when its own replica fails (default: from admin_listen and advertise)"`
 	TLS         TLS       `yaml:"tls,omitempty"`
 	Cloud       Cloud     `yaml:"cloud,omitempty"`
 	Webhooks    []Webhook `yaml:"webhooks,omitempty"`
@@ -114,4 +117,22 @@ func (n *Node) Describe(role topology.Role) topology.Node {
 		node.RequiresPlaybackToken = n.Relay.RequirePlaybackToken
 	}
 	return node
+}
+
+// GetAdminURL returns the base URL at which operators reach a replica's admin listener, or "" if they cannot from another machine.
+func (n *Node) GetAdminURL() string {
+	host, port, err := net.SplitHostPort(n.Directory.AdminListen)
+	if n.Directory.AdminURL != "" || err != nil {
+		return strings.TrimRight(n.Directory.AdminURL, "/")
+	}
+	isLoopback := func(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+	if advertised, _, _ := net.SplitHostPort(n.Advertise); host == "" || net.ParseIP(host).IsUnspecified() {
+		host = advertised
+	} else if isLoopback(host) && !isLoopback(advertised) {
+		return ""
+	}
+	if n.Directory.TLS != (TLS{}) {
+		return "https://" + net.JoinHostPort(host, port)
+	}
+	return "http://" + net.JoinHostPort(host, port)
 }

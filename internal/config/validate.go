@@ -143,6 +143,7 @@ func (v *validator) checkRelay(relay Relay) {
 func (v *validator) checkDirectory(directory Directory) {
 	v.require(directory.ShardCount >= 0 && directory.ShardCount <= topology.MaxShardCount, "directory.shard_count", "expected 1 to %d, got %d", topology.MaxShardCount, directory.ShardCount)
 	v.checkListener("directory.admin_listen", directory.AdminListen)
+	v.require(directory.AdminURL == "" || parseHTTPURL(directory.AdminURL) != nil, "directory.admin_url", "expected an http or https URL, got %q", directory.AdminURL)
 	v.checkTLS("directory.tls", directory.TLS)
 	if cloud := directory.Cloud; v.require(cloud.Quota >= 0, "directory.cloud.quota", "expected 0 or more, got %d", cloud.Quota) && cloud.Quota > 0 {
 		v.require(cloud.NodeMbps > 0, "directory.cloud.node_mbps", "expected the link rate of one instance, got %v", cloud.NodeMbps)

@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/health"
+	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/web/dashboard"
 )
@@ -29,7 +32,23 @@ func (s *server) serveAdmin(ctx context.Context) error {
 	mux.Handle("GET /v1/replica", s.requireAdminToken(http.HandlerFunc(s.serveReplicaStatus)))
 	mux.Handle("/v1/", s.requireAdminToken(s.forwardToLeader(s.newLeaderAdminHandler())))
 	mux.Handle("/", dashboard.NewHandler())
-	return s.serveOperators(ctx, mux)
+	return s.serveOperators(ctx, allowOtherOrigins(mux))
+}
+
+// allowOtherOrigins lets a dashboard from another replica call this one. A browser adds no credential by itself, so
+// a page without the token gains nothing.
+func allowOtherOrigins(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		header := writer.Header()
+		if header.Set("Access-Control-Allow-Origin", "*"); request.Method != http.MethodOptions {
+			handler.ServeHTTP(writer, request)
+			return
+		}
+		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+		header.Set("Access-Control-Allow-Methods", "GET, POST, PATCH, DELETE")
+		header.Set("Access-Control-Max-Age", "7200")
+		writer.WriteHeader(http.StatusNoContent)
+	})
 }
 
 func (s *server) requireAdminToken(handler http.Handler) http.Handler {
@@ -37,7 +56,7 @@ func (s *server) requireAdminToken(handler http.Handler) http.Handler {
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(requestTimeout)) // both HTTP versions support it
 		if _, err := s.keys.VerifyToken(auth.GetRequestToken(request), auth.ScopeAdmin, ""); err != nil {
 			writer.Header().Set("WWW-Authenticate", "Bearer")
-			writeJSON(writer, http.StatusUnauthorized, admin.Error{Message: err.Error()})
+			writeJSON(writer, http.StatusUnauthorized, admin.Error{Message: auth.ExplainAdminTokenError(err)})
 			return
 		}
 		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
@@ -65,15 +84,6 @@ func (s *server) forwardToLeader(local http.Handler) http.Handler {
 		}
 		proxy.ServeHTTP(writer, request)
 	})
-}
-
-func (s *server) serveReplicaStatus(writer http.ResponseWriter, _ *http.Request) {
-	status := s.node.Status()
-	reply := admin.Replica{ID: s.settings.ID, Phase: status.Phase.String(), Term: status.Term}
-	if status.Leader != 0 {
-		reply.LeaderAddress = s.settings.Replicas[status.Leader-1]
-	}
-	writeJSON(writer, http.StatusOK, reply)
 }
 
 // newLeaderAdminHandler returns the endpoints that only the leader answers. Reads first confirm the leadership, so a
@@ -107,7 +117,11 @@ func (s *server) newLeaderAdminHandler() http.Handler {
 			if err == nil {
 				reply, err = handle(current, request)
 			}
-			if err != nil {
+			if errors.Is(err, replica.ErrNotLeader) && s.node.Status().Leader == 0 {
+				problems := health.ListLeaderlessProblems(s.listReplicas())
+				writeJSON(writer, http.StatusServiceUnavailable, admin.Error{Message: problems[0].Summary, Problems: problems})
+				return
+			} else if err != nil {
 				writeError(writer, err)
 				return
 			}
@@ -171,6 +185,9 @@ func (t *term) serveStreamEnd(request *http.Request) (any, error) {
 		return nil, err
 	}
 	t.logger.Info("stream ended by an operator", "stream", end.Stream, "epoch", result.Epoch, "revoked", end.RevokeAt != 0)
+	t.mutex.Lock()
+	t.events.Add(end.Stream, admin.Event{Time: time.Now().UTC(), Node: t.settings.ID, Message: "stream ended by an operator", Detail: fmt.Sprintf("epoch=%d revoked=%t", result.Epoch, end.RevokeAt != 0)})
+	t.mutex.Unlock()
 	return t.serveStream(request)
 }
 

@@ -22,60 +22,6 @@ func sumReserved(report *topology.Report) float64 {
 	return report.ViewerRate + report.GatewayRate + report.ParentRate
 }
 
-func (t *term) serveStatus(*http.Request) (any, error) { return t.getStatus(), nil }
-
-func (t *term) getStatus() admin.Status {
-	status := admin.Status{Leader: t.settings.ID, Term: t.number, Tiers: map[string]admin.Tier{
-		string(topology.TierCentral): {}, string(topology.TierCloud): {}, string(topology.TierEdge): {}, string(topology.RoleOrigin): {},
-	}}
-	if t.autoscaler != nil {
-		status.Autoscaler = new(t.autoscaler.Status())
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	now := t.getElapsed()
-	status.Revision, status.ShardCount, status.Ready = t.state.Revision, t.state.ShardCount, true
-	if err := t.tracker.CheckReadiness(t.state, now); err != nil {
-		status.Ready, status.NotReadyReason = false, err.Error()
-	}
-	for _, node := range t.state.Nodes {
-		tier := status.Tiers[getTierName(node)]
-		tier.NodeCount++
-		switch node.State {
-		case state.StateOrdered:
-			tier.BootingCount++
-		case topology.StateDraining:
-			tier.DrainingCount++
-		case topology.StateSealed:
-			tier.SealedCount++
-		}
-		if session := t.tracker.GetSession(node); session.IsLive(now) {
-			report := &session.Report
-			tier.LiveCount++
-			tier.ViewerCount += report.Viewers
-			tier.BroadcasterCount += report.Broadcasters
-			tier.EncoderCount += report.Encoders
-			tier.QueuedViewerCount += report.QueuedViewers
-			tier.QueuedBroadcasterCount += report.QueuedBroadcasters
-			tier.Limit += report.Limit
-			tier.Reserved += sumReserved(report)
-			tier.Queued += report.QueuedRate
-			tier.AckBacklog += report.AckBacklog
-			tier.DeliveryDelaySeconds = max(tier.DeliveryDelaySeconds, report.DeliveryDelay.Seconds())
-			if node.Role == topology.RoleRelay {
-				status.Demand += sumReserved(report) + report.Deficit + report.QueuedRate
-			}
-		}
-		status.Tiers[getTierName(node)] = tier
-	}
-	for _, total := range t.tracker.GetStreamTotals() {
-		if total.OriginCount > 0 {
-			status.StreamCount++
-		}
-	}
-	return status
-}
-
 func (t *term) serveNodeList(*http.Request) (any, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -124,76 +70,9 @@ func (t *term) describeNode(node *state.Node, slotCount int) admin.Node {
 			AgeSeconds: (now - session.HeardAt).Seconds(), ViewerCount: report.Viewers, BroadcasterCount: report.Broadcasters, EncoderCount: report.Encoders,
 			SubscriptionCount: report.Subscriptions, Limit: report.Limit, Reserved: sumReserved(report), Queued: report.QueuedRate,
 			DeliveryDelaySeconds: report.DeliveryDelay.Seconds(), AckBacklog: report.AckBacklog,
-			Repairing: report.Repairing, DiskFreeBytes: report.DiskFree,
+			Repairing: report.Repairing && topology.FindFault(report.Faults, topology.FaultPeerUnreachable) == nil, DiskFreeBytes: report.DiskFree,
+			Faults: report.Faults, ClockOffsetSeconds: session.Clock.GetOffsetSeconds(time.Now(), now),
 		}
 	}
 	return described
-}
-
-func (t *term) serveStreamList(request *http.Request) (any, error) {
-	query := request.URL.Query()
-	after, byViewers := query.Get("after"), query.Get("order") == "viewers"
-	pageSize, err := parsePageSize(query.Get("limit"))
-	if err != nil {
-		return nil, err
-	}
-	if order := query.Get("order"); byViewers && after != "" || !byViewers && order != "" && order != "name" {
-		return nil, fmt.Errorf("%w: order is %q, expected name, or viewers without after", state.ErrInvalid, order)
-	}
-	type row struct {
-		name        string
-		viewerCount int // 0 unless the order needs it
-	}
-	var rows []row
-	t.mutex.Lock()
-	for name, total := range t.tracker.GetStreamTotals() {
-		if total.OriginCount > 0 && name > after {
-			if !byViewers {
-				total.ViewerCount = 0
-			}
-			rows = append(rows, row{name, total.ViewerCount})
-		}
-	}
-	t.mutex.Unlock() // sorting 40,000 names must not delay commits
-	slices.SortFunc(rows, func(a, b row) int {
-		return cmp.Or(cmp.Compare(b.viewerCount, a.viewerCount), cmp.Compare(a.name, b.name))
-	})
-	page := admin.StreamPage{Streams: make([]admin.Stream, min(len(rows), pageSize))}
-	if len(rows) > pageSize && !byViewers {
-		page.Next = rows[pageSize-1].name
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for index := range page.Streams {
-		page.Streams[index] = t.describeStream(rows[index].name)
-	}
-	return page, nil
-}
-
-func (t *term) serveStream(request *http.Request) (any, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	name := request.PathValue("name")
-	if _, found := t.state.Streams[name]; !found {
-		return nil, fmt.Errorf("%w: stream %q", state.ErrNotFound, name)
-	}
-	return t.describeStream(name), nil
-}
-
-func (t *term) describeStream(name string) admin.Stream {
-	record, total, group := t.state.Streams[name], t.tracker.GetStreamTotals()[name], topology.GetGroup(name)
-	stream := admin.Stream{
-		Name: name, Epoch: record.Epoch, Open: total.OriginCount > 0,
-		Interrupted: total.OriginCount > 0 && total.InterruptedCount == total.OriginCount,
-		Group:       group, Shard: topology.GetShard(name, t.state.ShardCount), Holders: []admin.Holder{}, ViewerCount: total.ViewerCount,
-	}
-	if record.RevokedAt != 0 {
-		stream.RevokedAt = time.Unix(record.RevokedAt, 0).UTC()
-	}
-	for _, slot := range slices.Concat(t.state.Groups[group][:], t.state.HotStreams[name]) {
-		if slot.Holder != "" {
-			stream.Holders = append(stream.Holders, admin.Holder{Slot: slot.ID, Node: slot.Holder, Token: slot.Token})
-		}
-	}
-	return stream
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/directory/webhook"
+	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -40,14 +41,16 @@ const (
 
 // server is one running replica.
 type server struct {
-	settings   config.Node
-	keys       *auth.Keys
-	logger     *slog.Logger
-	peerClient *http.Client
-	cloud      provider.Provider // nil if the autoscaler is off
-	node       *replica.Node
-	metrics    *metrics
-	webhooks   *webhook.Sender
+	settings    config.Node
+	keys        *auth.Keys
+	logger      *slog.Logger
+	peerClient  *http.Client
+	cloud       provider.Provider // nil if the autoscaler is off
+	node        *replica.Node
+	metrics     *metrics
+	webhooks    *webhook.Sender
+	certificate *httpserver.Certificate // of the admin listener
+	peers       peerTable
 
 	// mutex guards state and the soft state of every term. Only the Raft goroutine modifies state.
 	mutex sync.Mutex
@@ -103,6 +106,10 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 	if s.cloud, err = newProvider(settings.Directory.Cloud); err != nil {
 		return fmt.Errorf("directory.cloud: %w", err)
 	}
+	if s.certificate, err = httpserver.LoadCertificate(settings.Directory.TLS, logger); err != nil {
+		return fmt.Errorf("directory.tls: %w", err)
+	}
+	s.peers.startedAt, s.peers.peers = time.Now(), make([]peer, len(settings.Replicas))
 	store, id, err := openStore(settings)
 	if err != nil {
 		return err
@@ -125,12 +132,13 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return serveHTTP(ctx, "listen", settings.Listen, s.newNodeServer())
+		return serveHTTP(ctx, "listen", settings.Listen, trackConnections(s.newNodeServer()))
 	})
 	if settings.Directory.AdminListen != "" {
 		group.Go(func() error { return s.serveAdmin(ctx) })
 	}
 	group.Go(func() error { s.webhooks.Run(ctx); return nil })
+	group.Go(func() error { s.pollPeers(ctx); return nil })
 	group.Go(func() error { transport.Run(ctx); return nil })
 	group.Go(func() error { return s.runReplica(ctx) })
 	return group.Wait()

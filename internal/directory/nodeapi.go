@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
@@ -18,6 +19,7 @@ import (
 func (s *server) newNodeHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+pathRaft, requireRole(s.node, topology.RoleDirectory))
+	mux.Handle("GET "+pathReplica, requireRole(http.HandlerFunc(s.serveReplicaStatus), topology.RoleDirectory))
 	mux.Handle("/v1/", requireRole(s.requireAdminToken(s.newLeaderAdminHandler()), topology.RoleDirectory))
 	mux.Handle("POST "+protocol.PathHeartbeat, requireRole(adaptNodeCall(s, (*term).handleHeartbeat), topology.RoleRelay, topology.RoleOrigin))
 	mux.Handle("POST "+protocol.PathOpen, requireRole(adaptNodeCall(s, (*term).handleOpen), topology.RoleRelay))
@@ -133,7 +135,12 @@ func (t *term) handleHeartbeat(ctx context.Context, role topology.Role, heartbea
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.tracker.AnswerHeartbeat(t.state, role, heartbeat, t.getElapsed())
+	reply, err := t.tracker.AnswerHeartbeat(t.state, role, heartbeat, t.getElapsed())
+	if reply.Activated {
+		t.tracker.GetSession(t.state.Nodes[heartbeat.NodeID]).IsDisconnected, _ = ctx.Value(connectionKey{}).(*atomic.Bool)
+		t.recordEvents(heartbeat)
+	}
+	return reply, err
 }
 
 func (t *term) executeActivation(ctx context.Context, command state.Command) error {

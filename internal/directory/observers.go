@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -18,17 +17,14 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/webhook"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/monitor"
-	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 var adminLimits = httpserver.Limits{MaxWaitingCount: 1024, MaxRequestRate: 5000}
 
 // serveOperators serves handler on the admin listener until ctx ends.
-func (s *server) serveOperators(ctx context.Context, handler http.Handler) (err error) {
+func (s *server) serveOperators(ctx context.Context, handler http.Handler) error {
 	httpServer := httpserver.New(handler, adminLimits, s.logger).Server
-	if httpServer.TLSConfig, err = httpserver.NewTLSConfig(s.settings.Directory.TLS, s.logger); err != nil {
-		return fmt.Errorf("directory.tls: %w", err)
-	}
+	httpServer.TLSConfig = s.certificate.NewConfig()
 	return serveHTTP(ctx, "directory.admin_listen", s.settings.Directory.AdminListen, httpServer)
 }
 
@@ -41,7 +37,7 @@ func (s *server) registerMonitoring(registerer prometheus.Registerer) {
 		case status.Leader == 0:
 			return errors.New("the replica knows no leader")
 		}
-		return nil
+		return monitor.CheckFaults(s.describeSelf().Faults)
 	})
 	monitor.RegisterClusterStatus(registerer, func() (admin.Status, bool) {
 		current, err := s.getTerm()
@@ -109,26 +105,4 @@ func (t *term) serveHistory(request *http.Request) (any, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.history.SelectAfter(termNumber, int(index)), nil
-}
-
-func (t *term) serveStreamRelays(request *http.Request) (any, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	name, now, relays := request.PathValue("name"), t.getElapsed(), []admin.StreamRelay{}
-	if _, found := t.state.Streams[name]; !found {
-		return nil, fmt.Errorf("%w: stream %q", state.ErrNotFound, name)
-	}
-	for _, node := range t.state.Nodes {
-		if session := t.tracker.GetSession(node); node.Role == topology.RoleRelay && session.IsLive(now) {
-			if report, found := session.FindStream(name); found {
-				relays = append(relays, admin.StreamRelay{
-					Node: node.ID, Tier: string(node.Tier), Region: node.Region, ViewerCount: report.Viewers, ParentRate: report.ParentRate,
-				})
-			}
-		}
-	}
-	slices.SortFunc(relays, func(a, b admin.StreamRelay) int {
-		return cmp.Or(cmp.Compare(b.ViewerCount, a.ViewerCount), cmp.Compare(a.Node, b.Node))
-	})
-	return relays, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale/observe"
+	"github.com/vokalo-live/vokalo/internal/directory/health"
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
@@ -30,6 +31,10 @@ type term struct {
 	// server.mutex guards these.
 	tracker *leader.Tracker
 	history admin.History
+	events  health.EventStore
+
+	timelineMutex sync.Mutex // taken before server.mutex
+	timeline      health.Timeline
 }
 
 func (s *server) newTerm(number uint64) *term {

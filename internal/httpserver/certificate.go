@@ -2,18 +2,22 @@ package httpserver
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // reloadInterval is the least time between two reads of the certificate files.
 const reloadInterval = time.Second
 
-type certificateCache struct {
+// Certificate is a listener's certificate, which follows its files. A nil *Certificate stands for plain HTTP.
+type Certificate struct {
 	files   config.TLS
 	logger  *slog.Logger
 	current atomic.Pointer[tls.Certificate]
@@ -23,22 +27,50 @@ type certificateCache struct {
 	isFailing bool
 }
 
-// NewTLSConfig returns a server configuration for files, or nil if they are not set. A renewed certificate is served
-// within a second. While the files are unreadable or do not match, the previous certificate is served.
-func NewTLSConfig(files config.TLS, logger *slog.Logger) (*tls.Config, error) {
+// LoadCertificate returns nil if files are not set. A renewed certificate is served within a second. While the files
+// are unreadable or do not match, the previous certificate is served.
+func LoadCertificate(files config.TLS, logger *slog.Logger) (*Certificate, error) {
 	if files == (config.TLS{}) {
 		return nil, nil
 	}
-	certificate, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
+	loaded, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
 	if err != nil {
 		return nil, err
 	}
-	cache := &certificateCache{files: files, logger: logger, loadedAt: time.Now()}
-	cache.current.Store(&certificate)
-	return &tls.Config{GetCertificate: cache.getCertificate, DynamicRecordSizingDisabled: true}, nil
+	certificate := &Certificate{files: files, logger: logger, loadedAt: time.Now()}
+	certificate.current.Store(&loaded)
+	return certificate, nil
 }
 
-func (c *certificateCache) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+// NewTLSConfig is LoadCertificate followed by Certificate.NewConfig.
+func NewTLSConfig(files config.TLS, logger *slog.Logger) (*tls.Config, error) {
+	certificate, err := LoadCertificate(files, logger)
+	return certificate.NewConfig(), err
+}
+
+// NewConfig returns a server configuration, or nil for plain HTTP.
+func (c *Certificate) NewConfig() *tls.Config {
+	if c == nil {
+		return nil
+	}
+	return &tls.Config{GetCertificate: c.getCertificate, DynamicRecordSizingDisabled: true}
+}
+
+// GetLeaf returns the certificate that a handshake would present now.
+func (c *Certificate) GetLeaf() *x509.Certificate {
+	current, _ := c.getCertificate(nil)
+	return current.Leaf
+}
+
+// ListFaults checks the validity period of GetLeaf.
+func (c *Certificate) ListFaults(now time.Time) []topology.Fault {
+	if c == nil {
+		return nil
+	}
+	return auth.ListCertificateFaults("an HTTPS certificate", c.GetLeaf(), now)
+}
+
+func (c *Certificate) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	if c.mutex.TryLock() {
 		defer c.mutex.Unlock()
 		if time.Since(c.loadedAt) >= reloadInterval {
@@ -48,7 +80,7 @@ func (c *certificateCache) getCertificate(*tls.ClientHelloInfo) (*tls.Certificat
 	return c.current.Load(), nil
 }
 
-func (c *certificateCache) reloadCertificate() {
+func (c *Certificate) reloadCertificate() {
 	certificate, err := tls.LoadX509KeyPair(c.files.CertificateFile, c.files.KeyFile)
 	switch {
 	case err != nil && !c.isFailing:

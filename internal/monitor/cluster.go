@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 )
@@ -23,7 +24,17 @@ func collectStatus(metrics chan<- prometheus.Metric, status admin.Status) {
 	addGauge := func(name, help string, labels prometheus.Labels, value float64) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("vokalo_cluster_"+name, help, nil, labels), prometheus.GaugeValue, value)
 	}
-	addGauge("ready", "1 while every group has a holder and every shard both halls.", nil, convertFlag(status.Ready))
+	addGauge("ready", "1 while every group has a holder, every shard both halls, and no problem is critical.", nil, convertFlag(status.Ready))
+	counts := map[admin.Problem]int{} // a node can have two certificates that expire
+	for _, problem := range status.Problems {
+		problem.Summary, problem.Since = "", time.Time{}
+		counts[problem]++
+	}
+	for problem, count := range counts {
+		addGauge("problem", "Active problems, as in `vokalo status`.", prometheus.Labels{
+			"kind": problem.Kind, "severity": string(problem.Severity), "node": problem.Node, "effect": problem.Effect, "runbook": problem.Runbook,
+		}, float64(count))
+	}
 	addGauge("streams", "Open streams.", nil, float64(status.StreamCount))
 	addGauge("demand_bytes_per_second", "Admitted plus queued load at the requested renditions.", nil, status.Demand)
 	for name, tier := range status.Tiers {

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/vokalo-live/vokalo/internal/httpserver"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 const (
@@ -55,6 +56,14 @@ func RegisterReadiness(registerer prometheus.Registerer, check func() error) {
 	if registry, ok := registerer.(*Registry); ok {
 		registry.readinessCheck.Store(&check)
 	}
+}
+
+// CheckFaults returns an error for the first of faults with which a node is not ready.
+func CheckFaults(faults []topology.Fault) error {
+	if fault := topology.FindFault(faults, topology.FaultCertificateInvalid, topology.FaultIsolated, topology.FaultDiskLow, topology.FaultDiskFull); fault != nil {
+		return errors.New("the node " + fault.Detail)
+	}
+	return nil
 }
 
 func (r *Registry) serveReadiness(writer http.ResponseWriter, _ *http.Request) {

@@ -6,6 +6,7 @@ package origin
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -224,8 +225,21 @@ func (o *Origin) GetReport(includeStreams bool) topology.Report {
 	load := o.liveServer.GetLoad()
 	report := topology.Report{
 		ParentRate: load.LeasedRate + load.DirectRate, Subscriptions: load.Subscriptions,
-		Repairing: !o.repairer.IsInSync(), DiskFree: uint64(o.store.GetFreeBytes()),
+		Repairing: !o.repairer.IsInSync(), DiskFree: uint64(o.store.GetFreeBytes()), WallTime: time.Now().UnixMilli(), Faults: o.listFaults(),
 	}
 	o.hall.FillReport(&report, includeStreams)
 	return report
+}
+
+func (o *Origin) listFaults() []topology.Fault {
+	faults := o.keys.ListFaults(time.Now())
+	if o.store.IsSpaceExhausted() {
+		faults = append(faults, topology.Fault{Kind: topology.FaultDiskFull, Detail: fmt.Sprintf("has a full disk (%d MB free)", o.store.GetFreeBytes()/1e6)})
+	} else if o.store.IsSpaceLow() {
+		faults = append(faults, topology.Fault{Kind: topology.FaultDiskLow, Detail: fmt.Sprintf("has a nearly full disk (%d MB free)", o.store.GetFreeBytes()/1e6)})
+	}
+	if !o.repairer.IsPeerReachable() {
+		faults = append(faults, topology.Fault{Kind: topology.FaultPeerUnreachable, Detail: "cannot reach its peer in the other hall"})
+	}
+	return faults
 }

@@ -87,7 +87,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 		if !o.repairer.IsInSync() {
 			return errors.New("the origin is not in sync with its peer hall")
 		}
-		return nil
+		return monitor.CheckFaults(o.listFaults())
 	})
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return o.Serve(groupContext, listener, directory) })

@@ -3,6 +3,7 @@ package relay
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -56,8 +57,25 @@ func (r *relay) checkReadiness() error {
 		return errors.New("the directory has not activated this relay")
 	case state != topology.StateActive:
 		return fmt.Errorf("the relay is %s", state)
-	case r.upstream.IsIsolated():
-		return errors.New("the relay reaches no upstream")
 	}
-	return nil
+	return monitor.CheckFaults(r.listFaults(time.Now()))
+}
+
+func (r *relay) listFaults(now time.Time) []topology.Fault {
+	faults := append(r.keys.ListFaults(now), r.certificate.ListFaults(now)...)
+	if r.upstream.IsIsolated() {
+		faults = append(faults, topology.Fault{Kind: topology.FaultIsolated, Detail: "reaches no parent and no origin"})
+	}
+	return faults
+}
+
+// makeHeartbeat implements topology.Reporter. Unlike getReport, it has the relay's health.
+func (r *relay) makeHeartbeat(includeStreams bool) topology.Report {
+	report, now := r.getReport(includeStreams), time.Now()
+	report.WallTime, report.Faults = now.UnixMilli(), r.listFaults(now)
+	if topology.FindFault(report.Faults, topology.FaultCertificateInvalid) != nil { // no client can connect
+		report.Free, report.ReserveFree, report.Spare, report.Refill = 0, 0, 0, 0
+		report.Limit = min(report.Limit, report.ViewerRate+report.GatewayRate+report.ParentRate)
+	}
+	return report
 }

@@ -3,7 +3,6 @@ package relay
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -40,12 +39,12 @@ const (
 
 // publicListeners are a relay's open ports for clients.
 type publicListeners struct {
-	byPort map[httpserver.Port]*net.TCPListener
-	tls    *tls.Config // nil for plain HTTP
+	byPort      map[httpserver.Port]*net.TCPListener
+	certificate *httpserver.Certificate
 }
 
 func listenPublic(settings config.Relay, logger *slog.Logger) (listeners publicListeners, err error) {
-	if listeners.tls, err = httpserver.NewTLSConfig(settings.TLS, logger); err != nil {
+	if listeners.certificate, err = httpserver.LoadCertificate(settings.TLS, logger); err != nil {
 		return listeners, fmt.Errorf("relay.tls: %w", err)
 	}
 	listeners.byPort = map[httpserver.Port]*net.TCPListener{}
@@ -81,7 +80,7 @@ func (r *relay) newPublicServer(handler http.Handler, listeners publicListeners,
 	return httpserver.NewPublic(httpserver.PublicOptions{
 		Handler: answerPreflights(handler), Shortcut: r.edge.FindShortcut, EntryURL: settings.PublicURL,
 		HasSession: func(target string) bool { return hasSession(keys, target, time.Now()) },
-		TLS:        listeners.tls, GetTicketKeys: keys.DeriveTLSTicketKeys,
+		TLS:        listeners.certificate.NewConfig(), GetTicketKeys: keys.DeriveTLSTicketKeys,
 		MaxRequestRate: cmp.Or(settings.MaxRequestRate, defaultMaxRequestRate),
 		Headroom:       r.getIntakeHeadroom(resource.Sample{CoreLimit: 1, DescriptorLimit: resource.GetDescriptorLimit()}), Limiter: r.limiter, Logger: r.logger, Registerer: registerer,
 	})

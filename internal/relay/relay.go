@@ -48,6 +48,9 @@ type relay struct {
 	hls       *hls.Server
 	public    *httpserver.PublicServer
 	control   *control.Core
+
+	keys        *auth.Keys
+	certificate *httpserver.Certificate
 }
 
 // Run serves until ctx ends, and then drains before it returns.
@@ -78,6 +81,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	if err != nil {
 		return err
 	}
+	r.keys, r.certificate = keys, listeners.certificate
 	mux := http.NewServeMux()
 	mux.Handle(wire.WatchPattern, r.edge)
 	mux.Handle(gateway.Pattern, r.gateway)
@@ -99,7 +103,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	}
 	go func() {
 		// A cloud instance whose order was cancelled is refused. Exiting would only make its host restart it.
-		if err := r.directory.Run(serving, r.getReport); err != nil && r.self.Tier == topology.TierCloud {
+		if err := r.directory.Run(serving, r.makeHeartbeat); err != nil && r.self.Tier == topology.TierCloud {
 			logger.Warn("not activated; waiting to be terminated", "error", err)
 		} else {
 			stop(err)

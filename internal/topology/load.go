@@ -40,6 +40,11 @@ type Report struct {
 	ClusterTime         int64 `json:"cluster_time,omitempty"`
 	IsClockSynchronized bool  `json:"clock_synchronized,omitempty"`
 
+	WallTime int64   `json:"wall_time,omitempty"` // Unix milliseconds
+	Faults   []Fault `json:"faults,omitempty"`
+	// Events are those since the previous heartbeat. They are lost with a heartbeat that no leader answers.
+	Events []StreamEvent `json:"events,omitempty"`
+
 	// Streams is present only when the agent asks for it, every few seconds.
 	Streams []StreamReport `json:"streams,omitempty"`
 }
@@ -49,6 +54,8 @@ type StreamReport struct {
 	Stream     string  `json:"stream"`
 	Viewers    int     `json:"viewers,omitempty"`
 	ParentRate float64 `json:"parent_rate,omitempty"`
+	// Ingest is set by the stream's gateway.
+	Ingest *IngestReport `json:"ingest,omitempty"`
 	// An origin sets the following for every broadcast that has not ended or expired.
 	Epoch       uint32       `json:"epoch,omitempty"`
 	Interrupted bool         `json:"interrupted,omitempty"`

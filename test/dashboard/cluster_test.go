@@ -29,7 +29,7 @@ func TestSignInAndFailover(t *testing.T) {
 	p := openPage(t, cluster.GetPublicURL(follower.Link.GetEndpoint()))
 	p.waitForText("sign-in", "Admin token")
 	p.submitInput("token", "wrong")
-	p.waitForText("error", "invalid admin")
+	p.waitForText("error", "not a whole admin token")
 	p.requireTrue("document.getElementById('main').hidden")
 	token, err := c.SignToken(auth.ScopeAdmin, "")
 	harness.RequireNoError(t, err)

@@ -62,7 +62,7 @@ func TestAdminCommands(t *testing.T) {
 	t.Setenv("VOKALO_ADMIN", strings.Join(c.ListAdminURLs(), ","))
 	requireFailure(t, "--keys", "status")
 	t.Setenv("VOKALO_KEYS", c.KeyDirectory)
-	requireFailure(t, "401", "status", "--token", "wrong")
+	requireFailure(t, "not a whole admin token", "status", "--token", "wrong")
 	requireFailure(t, "unknown command", "node", "drian")
 
 	token := strings.TrimSpace(requireSuccess(t, "token", "publish", "shop"))

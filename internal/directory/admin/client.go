@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -128,6 +129,7 @@ func callAPI[Result any](ctx context.Context, c *Client, method, path string, bo
 		ctx, cancel = context.WithTimeout(ctx, defaultTimeout)
 		defer cancel()
 	}
+	var lastRefusal error // says more than a later replica's failure to answer
 	for timeout := attemptTimeout; ; {
 		index := c.preferred.Load()
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
@@ -138,11 +140,13 @@ func callAPI[Result any](ctx context.Context, c *Client, method, path string, bo
 		cancel()
 		if refusal, ok := errors.AsType[*Error](err); err == nil || ok && refusal.StatusCode < http.StatusInternalServerError {
 			return result, err
+		} else if ok && (len(refusal.Problems) > 0 || lastRefusal == nil) {
+			lastRefusal = err
 		}
 		c.preferred.CompareAndSwap(index, (index+1)%int64(len(c.urls)))
 		select {
 		case <-ctx.Done():
-			return result, fmt.Errorf("%s %s: %w; last attempt: %w", method, path, ctx.Err(), err)
+			return result, fmt.Errorf("%s %s: %w; last answer: %w", method, path, ctx.Err(), cmp.Or(lastRefusal, err))
 		case <-time.After(retryInterval):
 		}
 	}

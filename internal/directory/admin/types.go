@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // The values of Node.State. Only cloud instances are ever ordered or barred.
@@ -20,34 +21,55 @@ const (
 
 // Status summarises the cluster.
 type Status struct {
+	Health Severity `json:"health"`
+	// Problems is in descending order of severity, with each kind contiguous.
+	Problems []Problem `json:"problems"`
 	// Leader is the node ID of the directory leader.
 	Leader     string `json:"leader"`
 	Term       uint64 `json:"term"`
 	Revision   uint64 `json:"revision"`
 	ShardCount int    `json:"shard_count"`
 	// Ready is true when every group has a live holder and every shard a live origin in both halls. While nothing is
-	// subscribed, the placement must also be balanced and known to every live node. NotReadyReason names the first unmet condition.
+	// subscribed, the placement must also be balanced and known to every live node. No problem may be critical.
+	// NotReadyReason names the first unmet condition.
 	Ready          bool   `json:"ready"`
 	NotReadyReason string `json:"not_ready_reason,omitempty"`
 	// Tiers has the keys "central", "cloud", "edge" and "origin".
 	Tiers       map[string]Tier `json:"tiers"`
 	StreamCount int             `json:"stream_count"`
+	// QueuedStreamCount is the number of streams in StreamQueued, which StreamCount leaves out.
+	QueuedStreamCount int `json:"queued_stream_count"`
+	// StalledViewerCount is the audience of the streams in StreamInterrupted or StreamNoOrigin.
+	StalledViewerCount int       `json:"stalled_viewer_count"`
+	Replicas           []Replica `json:"replicas"`
 	// Demand is the reserved plus queued rate of all live relays, at the requested renditions.
 	Demand float64 `json:"demand"`
 	// Autoscaler is nil when no cloud provider is configured.
 	Autoscaler *autoscale.Status `json:"autoscaler,omitempty"`
 }
 
-// Replica is one replica's own account of itself.
+// Values of Replica.Phase. The others are "discovering", "announcing" and "catching_up", and "" while it is unknown.
+const (
+	PhaseCaughtUp    = "caught_up"
+	PhaseUnreachable = "unreachable"
+)
+
+// Replica is one directory replica's latest account of itself. ID is empty if it has never answered.
 type Replica struct {
-	ID string `json:"id"`
-	// Phase is "discovering", "announcing", "catching_up" or "caught_up".
-	Phase         string `json:"phase"`
-	Term          uint64 `json:"term"`
-	LeaderAddress string `json:"leader_address,omitempty"`
+	ID            string           `json:"id"`
+	Address       string           `json:"address"`
+	AdminURL      string           `json:"admin_url,omitempty"`
+	Phase         string           `json:"phase"`
+	Term          uint64           `json:"term"`
+	LeaderAddress string           `json:"leader_address,omitempty"`
+	Time          time.Time        `json:"time,omitzero"`
+	Faults        []topology.Fault `json:"faults,omitempty"`
+	// ClockOffsetSeconds, in a Status, is how far its clock is ahead of the leader's.
+	ClockOffsetSeconds *float64 `json:"clock_offset_s,omitempty"`
 }
 
-// Tier counts the nodes of one tier, and sums the reports of the live ones.
+// Tier counts the nodes of one tier, and sums their current reports. A sealed relay is not live, and the limit of
+// a draining one is what it still carries.
 type Tier struct {
 	NodeCount              int     `json:"node_count"`
 	LiveCount              int     `json:"live_count"`
@@ -63,8 +85,8 @@ type Tier struct {
 	Reserved               float64 `json:"reserved"`
 	Queued                 float64 `json:"queued"`
 	AckBacklog             int     `json:"ack_backlog"` // segments
-	// DeliveryDelaySeconds is the worst report, not a sum.
-	DeliveryDelaySeconds float64 `json:"delivery_delay_s"`
+	// DeliveryDelaySeconds is the worst report, not a sum. It is absent if nothing was delivered.
+	DeliveryDelaySeconds float64 `json:"delivery_delay_s,omitempty"`
 }
 
 // Node describes one relay, origin or cloud instance.
@@ -88,6 +110,9 @@ type Node struct {
 	LastReport *Report `json:"last_report,omitempty"`
 }
 
+// IsInService reports whether the node may have clients, and so must send heartbeats.
+func (n *Node) IsInService() bool { return n.State == StateActive || n.State == StateDraining }
+
 // Report is a node's latest heartbeat.
 type Report struct {
 	AgeSeconds        float64 `json:"age_s"`
@@ -101,15 +126,29 @@ type Report struct {
 
 	DeliveryDelaySeconds float64 `json:"delivery_delay_s"`
 	AckBacklog           int     `json:"ack_backlog"`         // segments
-	Repairing            bool    `json:"repairing,omitempty"` // an origin has not caught up with its peer
+	Repairing            bool    `json:"repairing,omitempty"` // an origin reaches its peer, and lacks some of its records
 	DiskFreeBytes        uint64  `json:"disk_free_bytes,omitempty"`
+
+	Faults []topology.Fault `json:"faults,omitempty"`
+	// ClockOffsetSeconds is how far the node's clock is ahead of the leader's.
+	ClockOffsetSeconds *float64 `json:"clock_offset_s,omitempty"`
 }
+
+// The values of Stream.State.
+const (
+	StreamLive        = "live"
+	StreamInterrupted = "interrupted" // no origin receives its input
+	StreamNoOrigin    = "no_origin"   // it has a broadcaster or viewers, and both halls of its shard are down
+	StreamQueued      = "queued"      // its broadcaster waits for admission
+	StreamEnded       = "ended"
+)
 
 // Stream describes the latest broadcast of a stream.
 type Stream struct {
 	Name  string `json:"name"`
 	Epoch uint32 `json:"epoch"`
-	// Open is true while an origin reports a broadcast; Interrupted, while none of them receives its input.
+	State string `json:"state"`
+	// Open is true in StreamLive and while Interrupted, which is in StreamInterrupted and StreamNoOrigin.
 	Open        bool `json:"open"`
 	Interrupted bool `json:"interrupted,omitempty"`
 	// RevokedAt, if set, invalidates the publish tokens issued up to that time.
@@ -119,6 +158,30 @@ type Stream struct {
 	Holders   []Holder  `json:"holders"`
 	// ViewerCount is the sum of the relays' reports, which are up to about 4 s old.
 	ViewerCount int `json:"viewer_count"`
+
+	// Ingest and Events are absent in a list. Events has the latest first.
+	Ingest *Ingest `json:"ingest,omitempty"`
+	Events []Event `json:"events,omitempty"`
+}
+
+// Ingest is a stream's input, as its gateway measures it. A measurement that is absent is unknown.
+type Ingest struct {
+	Gateway                 string  `json:"gateway"`
+	QueueReason             string  `json:"queue_reason,omitempty"`
+	Bitrate                 uint64  `json:"bitrate,omitempty"` // bit/s, in all renditions
+	FrameRate               float32 `json:"frame_rate,omitempty"`
+	KeyframeIntervalSeconds float64 `json:"keyframe_interval_s,omitempty"`
+	SilenceSeconds          float64 `json:"silence_s,omitempty"` // since the latest chunk, once the next is overdue
+	AckBacklog              int     `json:"ack_backlog"`
+}
+
+// Event is a node's log record about a stream.
+type Event struct {
+	Time    time.Time `json:"time"`
+	Node    string    `json:"node"`
+	Warning bool      `json:"warning,omitempty"`
+	Message string    `json:"message"`
+	Detail  string    `json:"detail,omitempty"`
 }
 
 // Holder is one parent slot of a stream.
@@ -128,9 +191,10 @@ type Holder struct {
 	Token uint64 `json:"token"`
 }
 
-// StreamPage is one page of open streams.
+// StreamPage is one page of the streams that have not ended.
 type StreamPage struct {
-	Streams []Stream `json:"streams"`
+	MatchCount int      `json:"match_count"` // on all pages
+	Streams    []Stream `json:"streams"`
 	// Next is the "after" parameter of the next page, empty on the last one.
 	Next string `json:"next,omitempty"`
 }
@@ -153,6 +217,8 @@ type Sale struct {
 type Error struct {
 	StatusCode int    `json:"-"`
 	Message    string `json:"error"`
+	// Problems, with status 503, is what the replica knows while it has no leader.
+	Problems []Problem `json:"problems,omitempty"`
 }
 
 func (e *Error) Error() string {

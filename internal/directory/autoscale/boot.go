@@ -11,6 +11,8 @@ const (
 	minBootSamples = 8
 	// bootSlack is added to the longest boot, for the relay to start and register.
 	bootSlack = 4 * time.Second
+	// A boot that is slower than all known ones is expected to take its age divided by overdueDivisor more.
+	overdueDivisor = 8
 )
 
 // priorBootTimes is the assumed distribution, ascending, until boots are measured.
@@ -37,16 +39,22 @@ func (m *bootModel) getDeadline() time.Duration {
 	return slices.Max(slices.Concat(priorBootTimes, m.samples)) + bootSlack
 }
 
+// contradictsPrior reports whether the fastest measured boot is outside the range of priorBootTimes. Otherwise the first few
+// samples do not replace the prior, because they are the fastest boots of their order.
+func (m *bootModel) contradictsPrior() bool {
+	return len(m.samples) > 0 && (slices.Min(m.samples) < priorBootTimes[0]-bootSlack || slices.Min(m.samples) > slices.Max(priorBootTimes)+bootSlack)
+}
+
 // estimateRemaining returns the given quantile, in [0, 1), of the remaining
 // boot time of an instance that was launched age ago.
 func (m *bootModel) estimateRemaining(age time.Duration, quantile float64) time.Duration {
 	bootTimes := slices.Clone(m.samples)
-	if len(bootTimes) < minBootSamples || slices.Max(bootTimes) <= age {
+	if !m.contradictsPrior() && (len(bootTimes) < minBootSamples || slices.Max(bootTimes) <= age) {
 		bootTimes = append(bootTimes, priorBootTimes...)
 	}
 	bootTimes = slices.DeleteFunc(bootTimes, func(bootTime time.Duration) bool { return bootTime <= age })
 	if len(bootTimes) == 0 {
-		return bootSlack
+		return max(bootSlack, age/overdueDivisor)
 	}
 	slices.Sort(bootTimes)
 	return bootTimes[int(quantile*float64(len(bootTimes)))] - age

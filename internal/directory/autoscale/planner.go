@@ -94,6 +94,7 @@ func (p *Planner) Plan(now time.Time, observation Observation, inventory Invento
 	}
 	p.repeatThrottledLaunches(now, instances)
 	p.status.Demand, p.status.Capacity = t.demand, t.fixedCapacity+t.rentedCapacity
+	p.status.MeasuredBootCount = len(p.boots.samples)
 	p.status.Booting = p.estimateArrivals(now, p.classifyInstances(now, instances).booting, instanceLimit)
 	return p.actions
 }
@@ -177,7 +178,8 @@ func (p *Planner) planCapacity(now time.Time, t totals, observation Observation,
 	}
 	lead := p.boots.getDeadline()
 	need, source := p.estimateNeed(now, t, t.estimateCalendarDemand(now, sales, catalog, lead))
-	target := min(t.countInstances(need, instanceLimit), p.settings.Quota)
+	p.status.NeededCount, p.status.Quota = t.countInstances(need, instanceLimit), p.settings.Quota
+	target := min(p.status.NeededCount, p.settings.Quota)
 	p.status.TargetCount = target
 	reason := fmt.Sprintf("%s is %.0f Mbit/s and owned capacity is %.0f Mbit/s, so the target is %d instances",
 		source, need*8/1e6, t.fixedCapacity*8/1e6, target)

@@ -138,6 +138,11 @@ type Status struct {
 	Capacity float64 `json:"capacity"`
 	// TargetCount is the number of instances that the planner aims for.
 	TargetCount int `json:"target_count"`
+	// NeededCount is TargetCount without the limit of Quota.
+	NeededCount int `json:"needed_count"`
+	Quota       int `json:"quota"`
+	// MeasuredBootCount is the number of boots behind the estimates in Booting. At 0, they assume 40 to 90 s.
+	MeasuredBootCount int `json:"measured_boot_count"`
 	// Booting lists the instances on their way, earliest first.
 	Booting []BootingInstance `json:"booting,omitempty"`
 	// LastAction says what the planner last did and why; LastActionAt is when.

@@ -33,7 +33,7 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 	clockOffsets := map[bool][]time.Duration{} // by Report.IsClockSynchronized
 	for _, node := range nodes {
 		session := t.sessions[node.ID]
-		if node.Role != topology.RoleRelay || session.isOverdue(now) {
+		if node.Role != topology.RoleRelay || session.IsOverdue(now) {
 			continue
 		}
 		if report := &session.Report; report.ClusterTime != 0 {

@@ -97,7 +97,7 @@ func (t *Tracker) syncSessions(replicated *state.State, now time.Duration) (node
 func (t *Tracker) extendLeasesInMassSilence(nodes []*state.Node, now time.Duration) {
 	heardCount, overdueCount := 0, 0
 	for _, node := range nodes {
-		if !t.sessions[node.ID].isOverdue(now) {
+		if !t.sessions[node.ID].IsOverdue(now) {
 			heardCount++
 		} else if node.Alive {
 			overdueCount++
@@ -124,7 +124,7 @@ func getCondition(node *state.Node, session *Session, now time.Duration) placeme
 		return placement.Draining
 	case now >= session.leaseEnd:
 		return placement.Expired
-	case session.isOverdue(now):
+	case session.IsOverdue(now):
 		return placement.Unconfirmed
 	}
 	return placement.Usable
@@ -174,13 +174,21 @@ func (t *Tracker) CheckReadiness(replicated *state.State, now time.Duration) err
 			return fmt.Errorf("shard %d has no live origin in hall %s", shard, topology.Halls[index])
 		}
 	}
-	for group, slots := range replicated.Groups {
+	if count := t.CountUnheldGroups(replicated, now); count > 0 {
+		return fmt.Errorf("%d groups have no live holder", count)
+	}
+	return nil
+}
+
+// CountUnheldGroups returns the number of groups without a live holder.
+func (t *Tracker) CountUnheldGroups(replicated *state.State, now time.Duration) (count int) {
+	for _, slots := range replicated.Groups {
 		if !slices.ContainsFunc(slots[:], func(slot topology.Slot) bool {
 			holder := replicated.Nodes[slot.Holder]
 			return holder != nil && t.GetSession(holder).IsLive(now)
 		}) {
-			return fmt.Errorf("group %d has no live holder", group)
+			count++
 		}
 	}
-	return nil
+	return count
 }

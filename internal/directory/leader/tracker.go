@@ -4,8 +4,10 @@ package leader
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/directory/health"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -29,6 +31,9 @@ type Session struct {
 	Revision uint64
 	// Report has no Streams; they are summed in StreamTotal.
 	Report topology.Report
+	Clock  health.ClockEstimator
+	// IsDisconnected, if the driver sets it, becomes true when the last heartbeat's connection closes.
+	IsDisconnected *atomic.Bool
 
 	node     topology.Node // as activated: State and Alive are not kept up to date
 	leaseEnd time.Duration
@@ -40,7 +45,8 @@ func (s *Session) IsLive(now time.Duration) bool {
 	return s != nil && s.Reported && now-s.HeardAt < LeaseDuration
 }
 
-func (s *Session) isOverdue(now time.Duration) bool {
+// IsOverdue reports whether the node has missed a heartbeat. Its lease lasts longer.
+func (s *Session) IsOverdue(now time.Duration) bool {
 	return !s.Reported || now-s.HeardAt >= overdueAge
 }
 
@@ -50,6 +56,8 @@ type StreamTotal struct {
 	ParentRate  int64 // an integer, so that subtraction is exact
 	// OriginCount is the number of origins that have a broadcast open; InterruptedCount of them receive no input.
 	OriginCount, InterruptedCount int
+	// QueuedCount is the number of gateways at which its broadcaster waits for admission.
+	QueuedCount int
 	// Bitrates are those of the highest epoch that an origin has reported.
 	Bitrates topology.BitrateRange
 
@@ -77,7 +85,7 @@ func NewTracker(random *rand.Rand) *Tracker {
 	return &Tracker{sessions: map[string]*Session{}, streams: map[string]StreamTotal{}, random: random}
 }
 
-// GetSession returns the session of node's current incarnation, or nil. The caller must not modify it.
+// GetSession returns the session of node's current incarnation, or nil. The caller may modify only IsDisconnected.
 func (t *Tracker) GetSession(node *state.Node) *Session {
 	if session := t.sessions[node.ID]; session != nil && session.node.Incarnation == node.Incarnation {
 		return session
@@ -94,7 +102,8 @@ func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topo
 	if hasStreams {
 		t.replaceStreams(session, report.Streams)
 	}
-	report.Streams = nil
+	report.Streams, report.Events = nil, nil
+	session.Clock.AddSample(report.WallTime, now)
 	report.Sealed = report.Sealed || session.Report.Sealed // heartbeats can be reordered
 	session.Reported, session.HeardAt, session.Revision, session.Report = true, now, revision, report
 	session.leaseEnd = now + LeaseDuration
@@ -132,6 +141,9 @@ func (t *Tracker) addStreams(streams []topology.StreamReport, isOrigin bool, sig
 		total := t.streams[stream.Stream]
 		total.reportCount += sign
 		if !isOrigin {
+			if stream.Ingest != nil && stream.Ingest.QueueReason != "" {
+				total.QueuedCount += sign
+			}
 			total.ViewerCount += sign * stream.Viewers
 			total.ParentRate += int64(sign) * int64(stream.ParentRate)
 		} else if stream.Epoch != 0 {

@@ -149,6 +149,9 @@ func (s *Store) Err() error {
 // IsSpaceLow reports whether the disk is nearly full, so that new broadcasts should be refused.
 func (s *Store) IsSpaceLow() bool { return s.space.getLevel() != spaceAvailable }
 
+// IsSpaceExhausted reports whether segments are refused with ErrFull.
+func (s *Store) IsSpaceExhausted() bool { return s.space.getLevel() == spaceExhausted }
+
 // GetFreeBytes returns the free space of the disk.
 func (s *Store) GetFreeBytes() int64 { return s.space.getFreeBytes() }
 

@@ -55,6 +55,12 @@ func formatShare(part, whole float64) string {
 	return fmt.Sprintf("%.0f%%", 100*part/whole)
 }
 
-func formatSeconds(seconds float64) string { return fmt.Sprintf("%.2f s", seconds) }
+// formatSeconds treats 0 as no measurement.
+func formatSeconds(seconds float64) string {
+	if seconds == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%.2f s", seconds)
+}
 
 func formatTime(instant time.Time) string { return instant.Local().Format(time.RFC3339) }

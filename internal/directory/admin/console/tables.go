@@ -12,40 +12,67 @@ import (
 // Tiers lists the keys of admin.Status.Tiers, from the viewers inwards.
 var Tiers = []string{"edge", "cloud", "central", "origin"}
 
-// maxRelayRows keeps a hot stream's description on one screen.
-const maxRelayRows = 20
+// These keep a hot stream's description, and a mass failure, on one screen.
+const (
+	maxRelayRows   = 20
+	maxProblemRows = 5
+)
 
 // PrintStatus prints the cluster's summary.
 func PrintStatus(output io.Writer, status admin.Status) {
+	if printProblems(output, status); status.Leader == "" {
+		return
+	}
 	readiness := "yes"
 	if !status.Ready {
 		readiness = "no: " + status.NotReadyReason
 	}
 	summary := newTable(output, "Ready", readiness)
 	summary.addRow("Leader", fmt.Sprintf("%s (term %d)", status.Leader, status.Term))
-	summary.addRow("Streams", status.StreamCount)
+	var replicas []string
+	for _, replica := range status.Replicas {
+		replicas = append(replicas, fmt.Sprintf("%s (%s)", cmp.Or(replica.ID, replica.Address), cmp.Or(replica.Phase, "unknown")))
+	}
+	summary.addRow("Replicas", strings.Join(replicas, ", "))
+	summary.addRow("Streams", fmt.Sprintf("%d open, %d queued", status.StreamCount, status.QueuedStreamCount))
+	if status.StalledViewerCount > 0 {
+		summary.addRow("Without video", fmt.Sprintf("%d viewers", status.StalledViewerCount))
+	}
 	summary.addRow("Demand", formatRate(status.Demand))
 	if autoscaler := status.Autoscaler; autoscaler == nil {
 		summary.addRow("Autoscaler", "off")
 	} else {
-		summary.addRow("Autoscaler", fmt.Sprintf("target %d, booting %d", autoscaler.TargetCount, len(autoscaler.Booting)))
+		summary.addRow("Autoscaler", fmt.Sprintf("target %d, needed %d, quota %d, booting %d", autoscaler.TargetCount, autoscaler.NeededCount, autoscaler.Quota, len(autoscaler.Booting)))
 		if autoscaler.LastAction != "" {
 			summary.addRow("Last action", formatTime(autoscaler.LastActionAt)+" "+autoscaler.LastAction)
-		}
-		if autoscaler.ProviderError != "" {
-			summary.addRow("Provider error", autoscaler.ProviderError)
 		}
 	}
 	summary.Flush()
 	fmt.Fprintln(output)
-	tiers := newTable(output, "TIER", "LIVE", "BOOTING", "DRAINING", "VIEWERS", "BROADCASTERS", "ENCODERS", "QUEUED", "LIMIT", "RESERVED", "DELAY", "UNACKED")
+	tiers := newTable(output, "TIER", "LIVE", "BOOTING", "DRAINING", "SEALED", "VIEWERS", "BROADCASTERS", "ENCODERS", "QUEUED", "LIMIT", "RESERVED", "DELAY", "UNACKED")
 	for _, name := range Tiers {
 		tier := status.Tiers[name]
-		tiers.addRow(name, fmt.Sprintf("%d/%d", tier.LiveCount, tier.NodeCount), tier.BootingCount, tier.DrainingCount, tier.ViewerCount,
+		tiers.addRow(name, fmt.Sprintf("%d/%d", tier.LiveCount, tier.NodeCount), tier.BootingCount, tier.DrainingCount, tier.SealedCount, tier.ViewerCount,
 			tier.BroadcasterCount, tier.EncoderCount, tier.QueuedViewerCount+tier.QueuedBroadcasterCount, formatRate(tier.Limit),
 			formatShare(tier.Reserved, tier.Limit), formatSeconds(tier.DeliveryDelaySeconds), tier.AckBacklog)
 	}
 	tiers.Flush()
+}
+
+// printProblems prints each kind's effect and runbook entry once, under its first few problems.
+func printProblems(output io.Writer, status admin.Status) {
+	if len(status.Problems) == 0 {
+		fmt.Fprint(output, "No problems.\n\n")
+	}
+	for _, group := range admin.GroupProblems(status.Problems) {
+		for _, problem := range group[:min(len(group), maxProblemRows)] {
+			fmt.Fprintf(output, "%-9s %s\n", strings.ToUpper(string(problem.Severity)), formatText(problem.Summary))
+		}
+		if omittedCount := len(group) - maxProblemRows; omittedCount > 0 {
+			fmt.Fprintf(output, "%9s and %d more; --json lists all\n", "", omittedCount)
+		}
+		fmt.Fprintf(output, "%9s %s\n%9s Runbook: %s\n\n", "", group[0].Effect, "", group[0].Runbook)
+	}
 }
 
 // PrintNodes prints one row per node.
@@ -56,8 +83,8 @@ func PrintNodes(output io.Writer, nodes []admin.Node) {
 		if node.Hall != "" {
 			location, diskFree = fmt.Sprintf("hall %s, shard %d", node.Hall, node.Shard), formatSI(float64(report.DiskFreeBytes), "B")
 		}
-		if !node.Live && (node.State == admin.StateActive || node.State == admin.StateDraining) {
-			states = append(states, "silent")
+		if !node.Live && node.IsInService() {
+			states, report, diskFree = append(states, "silent"), &admin.Report{}, ""
 		} else if report.Repairing {
 			states = append(states, "not in sync")
 		}
@@ -67,21 +94,11 @@ func PrintNodes(output io.Writer, nodes []admin.Node) {
 	rows.Flush()
 }
 
-func getStreamState(stream admin.Stream) string {
-	switch {
-	case stream.Interrupted:
-		return "interrupted"
-	case stream.Open:
-		return "live"
-	}
-	return "ended"
-}
-
 // PrintStreams prints one row per stream.
 func PrintStreams(output io.Writer, streams []admin.Stream) {
 	rows := newTable(output, "NAME", "STATE", "VIEWERS", "EPOCH", "SHARD", "HOLDERS")
 	for _, stream := range streams {
-		rows.addRow(stream.Name, getStreamState(stream), stream.ViewerCount, stream.Epoch, stream.Shard, len(stream.Holders))
+		rows.addRow(stream.Name, stream.State, stream.ViewerCount, stream.Epoch, stream.Shard, len(stream.Holders))
 	}
 	rows.Flush()
 }
@@ -92,13 +109,27 @@ type StreamDetail struct {
 	Relays []admin.StreamRelay `json:"relays"`
 }
 
-// PrintStream prints a stream's placement and audience.
+// PrintStream prints a stream's input, placement, audience and events.
 func PrintStream(output io.Writer, stream StreamDetail) {
 	summary := newTable(output, "Stream", stream.Name)
-	summary.addRow("State", getStreamState(stream.Stream))
+	summary.addRow("State", stream.State)
 	summary.addRow("Epoch", stream.Epoch)
 	summary.addRow("Shard", fmt.Sprintf("%d (group %d)", stream.Shard, stream.Group))
 	summary.addRow("Viewers", stream.ViewerCount)
+	if ingest := stream.Ingest; ingest != nil && ingest.QueueReason != "" {
+		summary.addRow("Queued at", ingest.Gateway+": "+ingest.QueueReason)
+	} else if ingest != nil {
+		summary.addRow("Gateway", ingest.Gateway)
+		if ingest.SilenceSeconds > 0 {
+			summary.addRow("No input for", formatSeconds(ingest.SilenceSeconds))
+		}
+		summary.addRow("Bitrate", formatSI(float64(ingest.Bitrate), "bit/s"))
+		if ingest.FrameRate > 0 {
+			summary.addRow("Frame rate", fmt.Sprintf("%.1f/s", ingest.FrameRate))
+		}
+		summary.addRow("Keyframe interval", formatSeconds(ingest.KeyframeIntervalSeconds))
+		summary.addRow("Unacked segments", ingest.AckBacklog)
+	}
 	if !stream.RevokedAt.IsZero() {
 		summary.addRow("Revoked", "publish tokens issued up to "+formatTime(stream.RevokedAt))
 	}
@@ -118,6 +149,12 @@ func PrintStream(output io.Writer, stream StreamDetail) {
 	if omittedCount := len(stream.Relays) - maxRelayRows; omittedCount > 0 {
 		fmt.Fprintf(output, "and %d more; --json lists all\n", omittedCount)
 	}
+	fmt.Fprintln(output)
+	events := newTable(output, "TIME", "NODE", "EVENT")
+	for _, event := range stream.Events {
+		events.addRow(formatTime(event.Time), event.Node, strings.TrimSpace(event.Message+"  "+event.Detail))
+	}
+	events.Flush()
 }
 
 // PrintSales prints one row per sale.

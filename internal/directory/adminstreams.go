@@ -1,0 +1,182 @@
+package directory
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/leader"
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// The methods in this file that do not serve a request need server.mutex.
+
+// shardSet has an element for each shard.
+type shardSet [topology.MaxShardCount]bool
+
+// findOriginlessShards returns the shards that have no live origin, and so no report of their broadcasts.
+func (t *term) findOriginlessShards(now time.Duration) (shards shardSet) {
+	for shard := range t.state.ShardCount {
+		shards[shard] = true
+	}
+	for _, node := range t.state.Nodes {
+		if node.Role == topology.RoleOrigin && t.tracker.GetSession(node).IsLive(now) {
+			shards[node.Shard] = false
+		}
+	}
+	return shards
+}
+
+// classifyStream returns admin.Stream.State. Without the origins, the relays' reports show that a stream has not ended.
+func (t *term) classifyStream(name string, total leader.StreamTotal, originless *shardSet) string {
+	switch {
+	case total != leader.StreamTotal{} && originless[t.getStreamShard(name)]:
+		return admin.StreamNoOrigin
+	case total.OriginCount > total.InterruptedCount:
+		return admin.StreamLive
+	case total.OriginCount > 0:
+		return admin.StreamInterrupted
+	case total.QueuedCount > 0:
+		return admin.StreamQueued
+	}
+	return admin.StreamEnded
+}
+
+func (t *term) getStreamShard(name string) int { return topology.GetShard(name, t.state.ShardCount) }
+
+func (t *term) serveStreamList(request *http.Request) (any, error) {
+	query := request.URL.Query()
+	after, byViewers, search := query.Get("after"), query.Get("order") == "viewers", strings.ToLower(query.Get("search"))
+	pageSize, err := parsePageSize(query.Get("limit"))
+	if err != nil {
+		return nil, err
+	}
+	if order := query.Get("order"); byViewers && after != "" || !byViewers && order != "" && order != "name" {
+		return nil, fmt.Errorf("%w: order is %q, expected name, or viewers without after", state.ErrInvalid, order)
+	}
+	type row struct {
+		name        string
+		viewerCount int // 0 unless the order needs it
+	}
+	var rows []row
+	t.mutex.Lock()
+	originless := t.findOriginlessShards(t.getElapsed())
+	for name, total := range t.tracker.GetStreamTotals() {
+		if t.classifyStream(name, total, &originless) != admin.StreamEnded {
+			if !byViewers {
+				total.ViewerCount = 0
+			}
+			rows = append(rows, row{name, total.ViewerCount})
+		}
+	}
+	t.mutex.Unlock() // filtering and sorting 40,000 names must not delay commits
+	rows = slices.DeleteFunc(rows, func(r row) bool { return !strings.Contains(strings.ToLower(r.name), search) })
+	matchCount := len(rows)
+	rows = slices.DeleteFunc(rows, func(r row) bool { return r.name <= after })
+	slices.SortFunc(rows, func(a, b row) int {
+		return cmp.Or(cmp.Compare(b.viewerCount, a.viewerCount), cmp.Compare(a.name, b.name))
+	})
+	page := admin.StreamPage{Streams: make([]admin.Stream, min(len(rows), pageSize)), MatchCount: matchCount}
+	if len(rows) > pageSize && !byViewers {
+		page.Next = rows[pageSize-1].name
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := range page.Streams {
+		page.Streams[index] = t.describeStream(rows[index].name, &originless)
+	}
+	return page, nil
+}
+
+func (t *term) serveStream(request *http.Request) (any, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	name, now := request.PathValue("name"), t.getElapsed()
+	if _, found := t.state.Streams[name]; !found {
+		return nil, fmt.Errorf("%w: stream %q", state.ErrNotFound, name)
+	}
+	stream := t.describeStream(name, new(t.findOriginlessShards(now)))
+	stream.Ingest, stream.Events = t.describeIngest(name, now), t.events.List(name)
+	return stream, nil
+}
+
+func (t *term) describeStream(name string, originless *shardSet) admin.Stream {
+	record, total, group := t.state.Streams[name], t.tracker.GetStreamTotals()[name], topology.GetGroup(name)
+	stream := admin.Stream{
+		Name: name, Epoch: record.Epoch, State: t.classifyStream(name, total, originless),
+		Group: group, Shard: t.getStreamShard(name), Holders: []admin.Holder{}, ViewerCount: total.ViewerCount,
+	}
+	stream.Interrupted = stream.State == admin.StreamInterrupted || stream.State == admin.StreamNoOrigin
+	stream.Open = stream.Interrupted || stream.State == admin.StreamLive
+	if record.RevokedAt != 0 {
+		stream.RevokedAt = time.Unix(record.RevokedAt, 0).UTC()
+	}
+	for _, slot := range slices.Concat(t.state.Groups[group][:], t.state.HotStreams[name]) {
+		if slot.Holder != "" {
+			stream.Holders = append(stream.Holders, admin.Holder{Slot: slot.ID, Node: slot.Holder, Token: slot.Token})
+		}
+	}
+	return stream
+}
+
+// visitStreamReports calls visit for each relay whose current report names the stream.
+func (t *term) visitStreamReports(name string, now time.Duration, visit func(*state.Node, topology.StreamReport)) {
+	for _, node := range t.state.Nodes {
+		if node.Role == topology.RoleRelay && t.isReportCurrent(node, now) {
+			if report, found := t.tracker.GetSession(node).FindStream(name); found {
+				visit(node, report)
+			}
+		}
+	}
+}
+
+// describeIngest returns nil if no gateway reports the stream. Of several, it takes the highest epoch and then the least silent.
+func (t *term) describeIngest(name string, now time.Duration) (ingest *admin.Ingest) {
+	var best *topology.IngestReport
+	t.visitStreamReports(name, now, func(node *state.Node, stream topology.StreamReport) {
+		report := stream.Ingest
+		if report == nil || best != nil && cmp.Or(cmp.Compare(report.Epoch, best.Epoch), cmp.Compare(best.SilenceMillis, report.SilenceMillis)) <= 0 {
+			return
+		}
+		best, ingest = report, &admin.Ingest{
+			Gateway: node.ID, QueueReason: report.QueueReason, Bitrate: uint64(report.Kbps) * 1000, FrameRate: report.FrameRate,
+			KeyframeIntervalSeconds: float64(report.KeyframeIntervalMillis) / 1000, SilenceSeconds: float64(report.SilenceMillis) / 1000, AckBacklog: report.AckBacklog,
+		}
+	})
+	return ingest
+}
+
+func (t *term) serveStreamRelays(request *http.Request) (any, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	name, relays := request.PathValue("name"), []admin.StreamRelay{}
+	if _, found := t.state.Streams[name]; !found {
+		return nil, fmt.Errorf("%w: stream %q", state.ErrNotFound, name)
+	}
+	t.visitStreamReports(name, t.getElapsed(), func(node *state.Node, report topology.StreamReport) {
+		if report.Viewers > 0 || report.ParentRate > 0 {
+			relays = append(relays, admin.StreamRelay{
+				Node: node.ID, Tier: string(node.Tier), Region: node.Region, ViewerCount: report.Viewers, ParentRate: report.ParentRate,
+			})
+		}
+	})
+	slices.SortFunc(relays, func(a, b admin.StreamRelay) int {
+		return cmp.Or(cmp.Compare(b.ViewerCount, a.ViewerCount), cmp.Compare(a.Node, b.Node))
+	})
+	return relays, nil
+}
+
+// recordEvents keeps the events of streams that have a record, so that made-up names displace nothing.
+func (t *term) recordEvents(heartbeat *protocol.Heartbeat) {
+	for _, event := range heartbeat.Report.Events {
+		if _, found := t.state.Streams[event.Stream]; found {
+			t.events.Add(event.Stream, admin.Event{Time: event.Time, Node: heartbeat.NodeID, Warning: event.Warning, Message: event.Message, Detail: event.Detail})
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package health
+
+import (
+	"container/list"
+	"slices"
+
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
+)
+
+const (
+	maxEventsPerStream = 32
+	// maxEventsPerMessage keeps a repeated event, such as a refused key, from displacing the others.
+	maxEventsPerMessage = 8
+	// maxEventCount bounds the store at about 50 MB.
+	maxEventCount = 150_000
+)
+
+type streamEvents struct {
+	stream string
+	events []admin.Event // in order of arrival
+}
+
+// EventStore keeps each stream's latest events. When it is full, it forgets the stream with the oldest last event.
+// Its zero value is ready. It is not safe for concurrent use.
+type EventStore struct {
+	byStream   map[string]*list.Element
+	byRecency  list.List // of *streamEvents, the latest last
+	eventCount int
+}
+
+// Add ignores an event that it already has, since a heartbeat can arrive twice.
+func (s *EventStore) Add(stream string, event admin.Event) {
+	element := s.byStream[stream]
+	if element == nil {
+		if s.byStream == nil {
+			s.byStream = map[string]*list.Element{}
+		}
+		element = s.byRecency.PushBack(&streamEvents{stream: stream})
+		s.byStream[stream] = element
+	}
+	s.byRecency.MoveToBack(element)
+	entry := element.Value.(*streamEvents)
+	removedIndex, sameCount := 0, 0
+	for index, other := range slices.Backward(entry.events) {
+		if other == event {
+			return
+		} else if other.Message == event.Message {
+			if sameCount++; sameCount == maxEventsPerMessage {
+				removedIndex = index
+			}
+		}
+	}
+	if sameCount == maxEventsPerMessage || len(entry.events) == maxEventsPerStream {
+		entry.events = slices.Delete(entry.events, removedIndex, removedIndex+1)
+		s.eventCount--
+	}
+	entry.events = append(entry.events, event)
+	for s.eventCount++; s.eventCount > maxEventCount; {
+		oldest := s.byRecency.Remove(s.byRecency.Front()).(*streamEvents)
+		delete(s.byStream, oldest.stream)
+		s.eventCount -= len(oldest.events)
+	}
+}
+
+// List returns a copy of stream's events, the latest first.
+func (s *EventStore) List(stream string) []admin.Event {
+	events := []admin.Event{}
+	if element := s.byStream[stream]; element != nil {
+		events = append(events, element.Value.(*streamEvents).events...)
+	}
+	slices.Reverse(events)
+	slices.SortStableFunc(events, func(a, b admin.Event) int { return b.Time.Compare(a.Time) })
+	return events
+}

@@ -1,0 +1,75 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
+)
+
+type problemKey struct{ kind, node string }
+
+type condition struct {
+	problem   admin.Problem
+	startedAt time.Time
+	isListed  bool
+}
+
+// Timeline dates the conditions of one leadership term. Its zero value is ready. It is not safe for concurrent use.
+type Timeline struct{ conditions map[problemKey]condition }
+
+// Changes is the result of Timeline.Update. Started and Ended are relative to the previous call.
+type Changes struct{ Active, Started, Ended []admin.Problem }
+
+// Update takes the result of ListProblems, and returns as active the problems that have lasted for their hold time.
+func (t *Timeline) Update(now time.Time, problems []admin.Problem) (changes Changes) {
+	conditions := make(map[problemKey]condition, len(problems))
+	for _, problem := range problems {
+		key := problemKey{problem.Kind, problem.Node}
+		current, found := t.conditions[key]
+		if !found {
+			current.startedAt = now
+		}
+		problem.Since = current.startedAt.UTC().Truncate(time.Second)
+		if current.problem = problem; now.Sub(current.startedAt) >= Kinds[findKind(problem.Kind)].HoldTime {
+			if changes.Active = append(changes.Active, problem); !current.isListed {
+				changes.Started, current.isListed = append(changes.Started, problem), true
+			}
+		}
+		conditions[key] = current
+	}
+	for key, previous := range t.conditions {
+		if _, found := conditions[key]; previous.isListed && !found {
+			changes.Ended = append(changes.Ended, previous.problem)
+		}
+	}
+	t.conditions = conditions
+	return changes
+}
+
+// clockSampleCount is how many messages in a row must be late for a delay to be mistaken for a slow clock.
+const clockSampleCount = 3
+
+// ClockEstimator estimates a remote wall clock from the times in its messages. Its zero value is ready.
+type ClockEstimator struct {
+	offsets [clockSampleCount]time.Duration // from the local monotonic time to the remote Unix time
+	count   int
+}
+
+// AddSample records that a message stamped remoteTime, in Unix milliseconds, arrived at the monotonic time elapsed.
+func (e *ClockEstimator) AddSample(remoteTime int64, elapsed time.Duration) {
+	if remoteTime != 0 {
+		e.offsets[e.count%clockSampleCount] = time.Duration(remoteTime)*time.Millisecond - elapsed
+		e.count++
+	}
+}
+
+// GetOffsetSeconds returns how far the remote clock is ahead of now, or nil if there are too few samples. The time in
+// transit only lowers a sample, so the highest is the best.
+func (e *ClockEstimator) GetOffsetSeconds(now time.Time, elapsed time.Duration) *float64 {
+	if e.count < clockSampleCount {
+		return nil
+	}
+	remoteTime := time.Unix(0, int64(slices.Max(e.offsets[:])+elapsed))
+	return new(remoteTime.Sub(now).Round(time.Millisecond).Seconds())
+}

@@ -1,0 +1,142 @@
+package directory
+
+import (
+	"context"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/health"
+	"github.com/vokalo-live/vokalo/internal/directory/leader"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+func (t *term) serveStatus(*http.Request) (any, error) { return t.getStatus(), nil }
+
+// getStatus also advances the timeline of problems, and logs its changes.
+func (t *term) getStatus() admin.Status {
+	t.timelineMutex.Lock()
+	defer t.timelineMutex.Unlock()
+	status := admin.Status{Leader: t.settings.ID, Term: t.number, Replicas: t.listReplicas()}
+	if t.autoscaler != nil {
+		status.Autoscaler = new(t.autoscaler.Status())
+	}
+	changes := t.timeline.Update(time.Now(), health.ListProblems(t.observeHealth(&status)))
+	status.SetProblems(changes.Active)
+	for _, problem := range changes.Started {
+		t.logger.Warn("problem started", "kind", problem.Kind, "node", problem.Node, "summary", problem.Summary)
+	}
+	for _, problem := range changes.Ended {
+		t.logger.Info("problem ended", "kind", problem.Kind, "node", problem.Node, "since", problem.Since)
+	}
+	return status
+}
+
+// observeHealth fills status from the state and the reports.
+func (t *term) observeHealth(status *admin.Status) health.Cluster {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := t.getElapsed()
+	cluster := health.Cluster{Status: status, IsNewTerm: now < leader.LeaseDuration, UnheldGroupCount: t.tracker.CountUnheldGroups(t.state, now)}
+	status.Revision, status.ShardCount, status.Ready = t.state.Revision, t.state.ShardCount, true
+	if err := t.tracker.CheckReadiness(t.state, now); err != nil {
+		status.Ready, status.NotReadyReason = false, err.Error()
+	}
+	status.Tiers = map[string]admin.Tier{
+		string(topology.TierCentral): {}, string(topology.TierCloud): {}, string(topology.TierEdge): {}, string(topology.RoleOrigin): {},
+	}
+	for _, id := range slices.Sorted(maps.Keys(t.state.Nodes)) {
+		node := t.state.Nodes[id]
+		cluster.Nodes = append(cluster.Nodes, t.describeNode(node, 0))
+		t.addNode(status, node, now)
+	}
+	originless := t.findOriginlessShards(now)
+	for name, total := range t.tracker.GetStreamTotals() {
+		streamState := t.classifyStream(name, total, &originless)
+		if streamState == admin.StreamQueued {
+			status.QueuedStreamCount++
+		} else if streamState != admin.StreamEnded {
+			status.StreamCount++
+		}
+		if streamState == admin.StreamNoOrigin || streamState == admin.StreamInterrupted {
+			status.StalledViewerCount += total.ViewerCount
+		}
+	}
+	return cluster
+}
+
+// addNode adds node to its tier's totals. It needs server.mutex.
+func (t *term) addNode(status *admin.Status, node *state.Node, now time.Duration) {
+	tier := status.Tiers[getTierName(node)]
+	defer func() { status.Tiers[getTierName(node)] = tier }()
+	tier.NodeCount++
+	switch node.State {
+	case state.StateOrdered:
+		tier.BootingCount++
+	case topology.StateDraining:
+		tier.DrainingCount++
+	case topology.StateSealed:
+		tier.SealedCount++
+	}
+	session := t.tracker.GetSession(node)
+	if !session.IsLive(now) || node.State == topology.StateSealed {
+		return
+	}
+	tier.LiveCount++
+	if !t.isReportCurrent(node, now) {
+		return
+	}
+	report := &session.Report
+	tier.ViewerCount += report.Viewers
+	tier.BroadcasterCount += report.Broadcasters
+	tier.EncoderCount += report.Encoders
+	tier.QueuedViewerCount += report.QueuedViewers
+	tier.QueuedBroadcasterCount += report.QueuedBroadcasters
+	tier.Reserved += sumReserved(report)
+	tier.Queued += report.QueuedRate
+	tier.AckBacklog += report.AckBacklog
+	tier.DeliveryDelaySeconds = max(tier.DeliveryDelaySeconds, report.DeliveryDelay.Seconds())
+	if node.State == topology.StateActive {
+		tier.Limit += report.Limit
+	} else { // it admits nobody
+		tier.Limit += min(report.Limit, sumReserved(report))
+	}
+	if node.Role == topology.RoleRelay {
+		status.Demand += sumReserved(report) + report.Deficit + report.QueuedRate
+	}
+}
+
+// isReportCurrent is false once node's clients may have resumed elsewhere, where they would be counted again. That
+// is before its lease expires: at once if its process has exited, and when it is overdue otherwise. It needs server.mutex.
+func (t *term) isReportCurrent(node *state.Node, now time.Duration) bool {
+	session := t.tracker.GetSession(node)
+	return session != nil && !session.IsOverdue(now) && (session.IsDisconnected == nil || !session.IsDisconnected.Load())
+}
+
+// connectionKey is the context key of a *atomic.Bool that is set when the request's connection closes.
+type connectionKey struct{}
+
+// trackConnections gives the requests of httpServer their connectionKey.
+func trackConnections(httpServer *http.Server) *http.Server {
+	var flags sync.Map
+	httpServer.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		isClosed := new(atomic.Bool)
+		flags.Store(conn, isClosed)
+		return context.WithValue(ctx, connectionKey{}, isClosed)
+	}
+	httpServer.ConnState = func(conn net.Conn, connState http.ConnState) {
+		if connState != http.StateClosed {
+			return
+		}
+		if isClosed, found := flags.LoadAndDelete(conn); found {
+			isClosed.(*atomic.Bool).Store(true)
+		}
+	}
+	return httpServer
+}
