@@ -24,6 +24,7 @@ type viewerObserver struct {
 func (o *viewerObserver) OnAccept(relay string, session *wire.Session) {
 	o.isAdmitted = true
 	o.closeIdleSockets(0)
+	o.record.RecordLadder(len(session.Broadcast.Renditions))
 	o.record.RecordAccept(o.now, getAddress(relay), session.Rendition)
 }
 
