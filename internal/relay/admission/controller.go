@@ -97,6 +97,7 @@ type Controller struct {
 	observedAt        time.Time
 
 	refill     refill
+	intake     intakeMeter
 	tickets    ticketLedger
 	queue      queue
 	popularity popularity
@@ -335,7 +336,7 @@ func (c *Controller) FillReport(report *topology.Report) {
 	report.QueuedRate = c.queue.total.rate
 	report.QueuedViewers, report.QueuedBroadcasters = c.queue.total.viewerCount, c.queue.total.broadcasterCount
 	if c.accepting {
-		report.Free, report.ReserveFree = max(c.getJoinCapacity(), 0), max(c.getFreeCapacity(c.limits.resume), 0)
+		report.Free, report.ReserveFree = c.getAdvertisedCapacity(), max(c.getFreeCapacity(c.limits.resume), 0)
 		report.Refill, report.ReserveUsed = max(c.getRefillCapacity(), 0), c.getReserveUsed()
 		report.Spare = min(max(c.getUpgradeCapacity()-c.deficit, 0), report.Free)
 	}

@@ -65,6 +65,7 @@ func (c *Controller) ObserveResources(sample resource.Sample, subscriptionCount 
 	load[classRequests] = float64(c.requestCount) / max(sample.At.Sub(c.observedAt), TickInterval/2).Seconds()
 	c.requestCount, c.observedAt = 0, sample.At
 	condition := c.resources.Observe(sample, load, isLate)
+	c.intake.observe(sample, c.resources.GetCoresForElasticWork())
 	return ResourceState{Condition: condition, Usage: c.resources.GetUsage(c.getLoad()), Cores: c.resources.GetCores(), IntakeCores: c.resources.GetCoresForElasticWork()}
 }
 

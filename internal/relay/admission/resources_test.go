@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -55,5 +56,30 @@ func TestSubscriptionsWithoutRateLeaveTheCapacityFree(t *testing.T) {
 	var report topology.Report
 	if relay.FillReport(&report); report.Free != relay.limits.viewer || relay.AdmitBroadcaster(c.now, Client{}, 1000).Action != Admit {
 		t.Fatalf("report = %+v, expected the whole link to be free, and a broadcaster to be admitted", report)
+	}
+}
+
+func TestRelayThatIsBusyWithHandshakesAsksForFewRedirects(t *testing.T) {
+	const handshakeTime = 3 * time.Millisecond
+	// The relay has one core. Its clients leave at once, so its link stays free.
+	for joinsPerTick, expectedCount := range map[int]float64{25: 935, 60: (0.85 - 0.72) / 0.003 / spillFactor, 80: 0} {
+		c, sample := newTestCluster(1, 1), resource.Sample{CoreLimit: 1}
+		relay := c.relays["edge-0"]
+		for range 40 {
+			for range joinsPerTick {
+				request := ViewerRequest{Stream: "star", Costs: testCosts}
+				if relay.AdmitViewer(c.now, &request).Action == Admit {
+					relay.ReleaseViewer(request.GetReservation(0))
+				}
+				sample.CPUTime += handshakeTime
+			}
+			c.tick()
+			sample.At, sample.ElasticTime = c.now, sample.CPUTime
+			relay.ObserveResources(sample, 0, false)
+		}
+		var report topology.Report
+		if relay.FillReport(&report); math.Abs(report.Free/testCosts[0]-expectedCount) > 1 || report.ReserveFree < 0.9*testRate {
+			t.Errorf("at %d joins per tick: report = %+v, expected capacity for %.0f newcomers and the whole reserve", joinsPerTick, report, expectedCount)
+		}
 	}
 }

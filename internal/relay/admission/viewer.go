@@ -51,6 +51,7 @@ func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.requestCount++
+	c.intake.recordRequest(request)
 	if request.Resume {
 		return c.admitResumingViewer(now, request)
 	}
