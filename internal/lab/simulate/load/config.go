@@ -22,7 +22,7 @@ const (
 	// attempts and for the sockets of viewers that left uncleanly.
 	viewersPerWorker = 10000
 	// tlsViewersPerWorker keeps the handshakes of a failover or a surge well within the limit on stalls.
-	tlsViewersPerWorker = 3000
+	tlsViewersPerWorker = 1250
 	// broadcasterWeight is the number of viewers that a broadcaster displaces.
 	broadcasterWeight = 12
 	// A worker is given about joinsPerBurst joins within burstWindowS, unless that
