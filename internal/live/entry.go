@@ -33,6 +33,11 @@ func (e *Entry) GetPartArrival(index int) time.Time {
 	return e.ArrivedAt.Add(-time.Duration(e.arrivalLeads[index]) * time.Millisecond)
 }
 
+// GetPartEnd returns the end of the capture of the part at index, on the local clock.
+func (e *Entry) GetPartEnd(index int) time.Time {
+	return e.EndedAt.Add(e.Boundaries[index].Duration - e.Duration)
+}
+
 // inherit copies the history of previous, whose parts e extends.
 func (e *Entry) inherit(previous *Entry) {
 	elapsed := e.ArrivedAt.Sub(previous.ArrivedAt).Milliseconds()

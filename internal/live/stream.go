@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -199,7 +200,8 @@ func (s *Stream) TakeDemand(now time.Time, linger time.Duration) (demand Demand)
 		demand.Urgent = demand.Urgent || r.requestCount > 0
 		rendition := RenditionDemand{Active: true, Parts: r.partRequestCount > 0 || arePartsLingering, Cursor: r.window.GetResumeCursor()}
 		// If the first source has delivered nothing for a while, more than the newest segment is due by now.
-		if len(r.window) == 0 && now.Sub(r.activeSince) > firstSegmentTimeout {
+		// With parts, a segment becomes the newest with its first part.
+		if waited := now.Sub(r.activeSince); len(r.window) == 0 && (waited > firstSegmentTimeout || rendition.Parts && waited > timing.MinPartDuration) {
 			rendition.Cursor.After = OldestCursor
 		}
 		if r.rewind != 0 {

@@ -44,7 +44,6 @@ func (w *Worker) Attach(a Attachment) error {
 	}
 	v := &Viewer{connection: a.Connection, socket: socket, session: a.Session, id: a.ID, epoch: a.Epoch, feed: f, index: len(w.viewers), wroteAt: now}
 	v.cursor = cursor{sequence: a.After, resumed: a.Resumed, hasParts: a.Parts}
-	v.isCatchingUp = a.Parts
 	rendition, after := a.Rendition, a.After
 	if a.Resumed {
 		after = max(after, live.OldestCursor)

@@ -19,6 +19,10 @@ const (
 	largeSegmentSize = 64 << 10
 	// The link, and not the CPU, counts as the bottleneck for linkBoundTime after the limiter has held work back.
 	linkBoundTime = 2 * budget.WakeInterval
+	// A viewer whose next part is catchUpAge older than the mean of the last partAgeSampleCount gets catchUpPartCount per turn.
+	catchUpAge         = 300 * time.Millisecond
+	partAgeSampleCount = 64
+	catchUpPartCount   = 3
 )
 
 // serve writes what is due to v, as far as its socket takes it.
@@ -47,7 +51,7 @@ func (w *Worker) serve(v *Viewer, now time.Time) {
 			return
 		}
 		w.observeStep(v, next, now)
-		maxPartCount, isWritten := w.getMaxPartCount(v, now), false
+		maxPartCount, isWritten := w.computeMaxPartCount(v, next, now), false
 		if v.cursor.hasParts {
 			isWritten = w.writeParts(v, next, maxPartCount, now)
 		} else {
@@ -63,14 +67,20 @@ func (w *Worker) serve(v *Viewer, now time.Time) {
 	}
 }
 
-// getMaxPartCount bounds the parts of one turn. While the link is the bottleneck, every viewer gets its oldest part before
-// any gets its next, which minimises the worst delay. Otherwise one write of all that is due saves CPU. See journal/parts.md.
-func (w *Worker) getMaxPartCount(v *Viewer, now time.Time) int {
-	switch {
-	case !v.cursor.hasParts || now.Sub(w.limitedAt) > linkBoundTime:
+// computeMaxPartCount bounds the parts of one turn. While the link is the bottleneck, every viewer gets its oldest part before
+// any gets its next, which minimises the worst delay; only a viewer that is behind the others gets more. Otherwise one write
+// of all that is due saves CPU. See journal/parts.md.
+func (w *Worker) computeMaxPartCount(v *Viewer, next step, now time.Time) int {
+	if !v.cursor.hasParts {
 		return math.MaxInt
-	case v.isCatchingUp:
-		return 2
+	}
+	age := now.Sub(next.entry.GetPartEnd(next.firstPart))
+	w.meanPartAge += (min(age, timing.MaxSegmentAge) - w.meanPartAge) / partAgeSampleCount
+	switch {
+	case now.Sub(w.limitedAt) > linkBoundTime:
+		return math.MaxInt
+	case age > w.meanPartAge+catchUpAge:
+		return catchUpPartCount
 	}
 	return 1
 }
@@ -100,7 +110,6 @@ func (v *Viewer) getBacklogLimit(next step) int {
 
 // handleNothingDue polls for a hole, or ends the session if its broadcast is over.
 func (w *Worker) handleNothingDue(v *Viewer, next step, now time.Time) {
-	v.isCatchingUp = v.isCatchingUp && !v.cursor.started
 	if v.epoch < v.feed.status.Broadcast.Epoch {
 		w.followBroadcast(v, now)
 	} else if !next.retryAt.IsZero() {
@@ -132,15 +141,15 @@ func (w *Worker) observeStep(v *Viewer, next step, now time.Time) {
 	entry := next.entry
 	arrivedAt, endedAt := entry.ArrivedAt, entry.EndedAt
 	if v.cursor.hasParts {
-		arrivedAt, endedAt = entry.GetPartArrival(next.firstPart), endedAt.Add(entry.Boundaries[next.firstPart].Duration-entry.Duration)
+		arrivedAt, endedAt = entry.GetPartArrival(next.firstPart), entry.GetPartEnd(next.firstPart)
 	}
 	if v.cursor.slow {
 		if v.probe.blockedAt = now; now.Sub(endedAt) >= lateWriteAge {
 			v.session.HandleLateWrite(now, v.connection.IsReceiverFull())
 		}
 	}
-	// A viewer that is catching up after joining, or after its own socket was full, says nothing about the worker.
-	if v.cursor.started && !v.isCatchingUp && now.Sub(v.probe.blockedAt) > timing.MaxSegmentAge && arrivedAt.After(v.cursor.joinedAt) {
+	// A viewer that is catching up after its own socket was full, says nothing about the worker.
+	if v.cursor.started && now.Sub(v.probe.blockedAt) > timing.MaxSegmentAge && arrivedAt.After(v.cursor.joinedAt) {
 		// The pass of a longer segment takes longer on a link that keeps up.
 		w.delivery.WriteLag = max(w.delivery.WriteLag, now.Sub(arrivedAt)-max(entry.Duration-timing.NominalSegmentDuration, 0))
 		w.delay = max(w.delay, now.Sub(endedAt))

@@ -60,8 +60,6 @@ type Viewer struct {
 	scheduled bool   // in Worker.urgent
 	isTuned   bool
 	deferred  bool // in Worker.deferred
-	// isCatchingUp is set from a join or resume with parts until the viewer first has the newest one.
-	isCatchingUp bool
 
 	retryAt    time.Time
 	retryDelay time.Duration

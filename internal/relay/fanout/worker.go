@@ -58,7 +58,8 @@ type Worker struct {
 	silent     []*Viewer     // due for a heartbeat before the next sweep
 	sweepAt    time.Time
 
-	limitedAt             time.Time // when the limiter last held work back
+	meanPartAge           time.Duration // from the end of capture, of the parts written lately
+	limitedAt             time.Time     // when the limiter last held work back
 	unchargedBytes        int
 	ciphertext, plaintext []byte
 	delivery              admission.Delivery

@@ -161,6 +161,18 @@ func TestLateBroadcasterAddsNoSourceForParts(t *testing.T) {
 	}
 }
 
+func TestJoinJustBeforeAParentFailsGetsTheOpenSegment(t *testing.T) {
+	n := newNetwork(t, 2)
+	_, parent := n.startViewer(true)
+	n.findNode("edge-1").table.Subscribe(testStream, live.Lease{}, nullSink{}) // a join waits for the status
+	n.run(600 * time.Millisecond)
+	v, openIndex := n.findNode("edge-1").addViewer(true), n.chunk.Anchor.Index
+	parent.isPaused = true
+	if n.run(time.Second); len(v.segments) == 0 || v.segments[0].Sequence.Index() > openIndex {
+		t.Errorf("the viewer has %d segments, expected segment %d among them", len(v.segments), openIndex)
+	}
+}
+
 func TestRouteFailsBackAfterADelay(t *testing.T) {
 	n := newNetwork(t, 1)
 	v, parent := n.startViewer(false)
