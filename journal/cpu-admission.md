@@ -38,3 +38,8 @@ In `https-sale.yaml`, three edges get 267 joins a second each. On virtual machin
 | The same, and no hedged attempt for 1.2 s | 190 to 210 | 2,800 |
 
 Closing early only made clients return sooner, and the backlog lasted longer.
+
+Once the handshake was cheap enough for the arrivals, joins still went unanswered in the 4 s in which the edges filled: the redirects from the first full edges doubled the
+handshakes at the others. A busy relay now advertises only the redirects that it can handshake, so the rest are queued at once and redirected later, from their kept connections.
+On seed 200 and the same machines, that took `join_answer_p99_s` from 2.49 to 0.30 s and the unanswered joins from 5,712 to 671, with goodput 0.953 and 0.957; one run each.
+On machines whose edges handshake only 240 joins a second, it stays above 4 s.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -32,5 +33,23 @@ func TestFullRelayRedirectsToFreeCapacity(t *testing.T) {
 	c.setPeer("peer", linkRate)
 	if _, outcome := c.join(wire.WatchRequest{Stream: "star"}); outcome.RedirectURL != "peer" {
 		t.Fatalf("outcome = %+v, expected a redirect to the peer's public URL", outcome)
+	}
+}
+
+func TestAccessCheckFollowsThePolicyAndReservesNothing(t *testing.T) {
+	c := newTestCore(t)
+	e := &edge.Edge{Core: c.Core}
+	public := e.CheckAccess("", "star")
+	c.GetPlayback = func() topology.Playback { return topology.PlaybackToken }
+	if protected := e.CheckAccess("", "star"); public != nil || protected == nil || protected.Code != wire.CodeUnauthorized || c.Admission.HasClients() {
+		t.Fatalf("refusals without a token = %v when public and %v when protected, expected none and %q", public, protected, wire.CodeUnauthorized)
+	}
+}
+
+func TestOnlyAViewerThatMustWaitKeepsItsConnection(t *testing.T) {
+	for code, expected := range map[string]bool{wire.CodeQueued: true, wire.CodeUnknownStream: true, wire.CodeUnavailable: false} {
+		if isKept := (edge.Outcome{Refusal: &wire.Refusal{Code: code}}).IsRetriedHere(); isKept != expected {
+			t.Errorf("code %q keeps the connection: %t, expected %t", code, isKept, expected)
+		}
 	}
 }
