@@ -159,8 +159,11 @@ func (s *PublicServer) routeSocket(socket *Socket) {
 		return
 	default:
 		_, rest, _ := strings.Cut(socket.peekHead(), " ")
-		if target, _, isComplete := strings.Cut(rest, " "); isComplete && s.options.HasSession(target) {
+		switch target, _, isComplete := strings.Cut(rest, " "); {
+		case isComplete && s.options.HasSession(target):
 			socket.class = intake.Resume
+		case rest == "" || isComplete && s.options.IsUnknown != nil && s.options.IsUnknown(target):
+			socket.class = intake.Invalid
 		}
 	}
 	socket.isQueued = true

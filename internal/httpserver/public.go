@@ -38,6 +38,8 @@ type PublicOptions struct {
 	Shortcut Shortcut
 	// HasSession reports whether a request's target proves that the cluster has admitted its client. It must not block.
 	HasSession func(target string) bool
+	// IsUnknown, if set, reports whether target is known to name nothing. Without TLS, such requests run last. It must not block.
+	IsUnknown func(target string) bool
 	// EntryURL is the base URL to which the resume port redirects any other request.
 	EntryURL string
 	// TLS is nil for plain HTTP. It must have GetCertificate.

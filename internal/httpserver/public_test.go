@@ -202,6 +202,29 @@ func TestPlainResumeIsRecognisedByItsRequest(t *testing.T) {
 	}
 }
 
+func TestFloodOfUnknownTargetsEvictsNoJoin(t *testing.T) {
+	t.Parallel()
+	skipUnlessLinux(t)
+	s := startPublicServer(t, false, func(options *PublicOptions) {
+		options.IsUnknown = func(target string) bool { return target == "/unknown" }
+	})
+	s.exhaustJoinBudget(20) // the queue holds 4
+	join := s.dial(EntryPort)
+	io.WriteString(join, "GET /join HTTP/1.1\r\nHost: a\r\n\r\n")
+	s.waitForQueue(1)
+	var flood []net.Conn
+	for range 4 {
+		flood = append(flood, s.dial(EntryPort))
+		io.WriteString(flood[len(flood)-1], "GET /unknown HTTP/1.1\r\nHost: a\r\n\r\n")
+	}
+	s.waitForQueue(4)
+	io.Copy(io.Discard, flood[0]) // until it is evicted
+	s.restoreBudget()
+	if response, err := http.ReadResponse(bufio.NewReader(join), nil); err != nil || response.StatusCode != http.StatusOK {
+		t.Errorf("the join has response %v and error %v, expected status 200", response, err)
+	}
+}
+
 func TestAbandonedConnectionIsNotSigned(t *testing.T) {
 	t.Parallel()
 	skipUnlessLinux(t)

@@ -78,7 +78,7 @@ func (l publicListeners) close() {
 
 func (r *relay) newPublicServer(handler http.Handler, listeners publicListeners, settings config.Relay, keys *auth.Keys, registerer prometheus.Registerer) *httpserver.PublicServer {
 	return httpserver.NewPublic(httpserver.PublicOptions{
-		Handler: answerPreflights(handler), Shortcut: r.edge.FindShortcut, EntryURL: settings.PublicURL,
+		Handler: answerPreflights(handler), Shortcut: r.edge.FindShortcut, IsUnknown: r.edge.IsUnknownTarget, EntryURL: settings.PublicURL,
 		HasSession: func(target string) bool { return hasSession(keys, target, time.Now()) },
 		TLS:        listeners.certificate.NewConfig(), GetTicketKeys: keys.DeriveTLSTicketKeys,
 		MaxRequestRate: cmp.Or(settings.MaxRequestRate, defaultMaxRequestRate),

@@ -13,8 +13,10 @@ const (
 	Resume Class = iota
 	// Retry is a request on a connection that was refused before. It needs no handshake.
 	Retry
-	// Join is any other new connection.
+	// Join is a new connection that is not of another class.
 	Join
+	// Invalid is a connection without TLS that has sent no request line, or one whose answer is known to be an error.
+	Invalid
 	classCount
 )
 
@@ -31,7 +33,7 @@ const (
 
 // minCPUShares of Headroom.CoreCount go to each class even if admitted work uses all of it, so that a saturated relay
 // still redirects some clients.
-var minCPUShares = [classCount]float64{Resume: 0.1, Retry: 0.01, Join: 0.02}
+var minCPUShares = [classCount]float64{Resume: 0.1, Retry: 0.01, Join: 0.02, Invalid: 0.01}
 
 // Headroom is what a relay has for clients that it has not admitted. Every field must be positive.
 type Headroom struct {

@@ -111,6 +111,12 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 	return refuse(wire.CodeUnavailable, decision.RetryAfter, "this relay is not accepting, or has no free capacity for stream %q", request.Stream)
 }
 
+// IsUnknownTarget reports whether target is a viewer's request for a stream that Table.ScreenName rules out.
+func (c *Core) IsUnknownTarget(target string) bool {
+	request, isValid := wire.ParseWatchTarget(target)
+	return isValid && c.Table.ScreenName(request.Stream) == live.VerdictUnknown
+}
+
 // authenticate fills in join's query and session ID.
 func (c *Core) authenticate(join *Join, now time.Time) error {
 	request, query := join.Request, &join.query
