@@ -69,9 +69,11 @@ func (p cloudProvider) List(context.Context) ([]provider.Instance, error) {
 }
 
 func (p cloudProvider) Terminate(_ context.Context, id string) error {
-	p.ledger.Terminate(id, p.Now())
-	if instance := p.nodesByName[id]; instance != nil {
-		instance.remove()
+	if instance := p.nodesByName[id]; instance == nil {
+		p.ledger.Terminate(id, p.Now())
+	} else {
+		p.ledger.Terminate(id, p.Now()+removalDelay)
+		p.Schedule(p.Now()+removalDelay, instance.remove)
 	}
 	return nil
 }

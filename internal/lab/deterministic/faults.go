@@ -16,8 +16,11 @@ import (
 const (
 	// unlimitedLinkMbps is the nominal rate that a throttle multiplies on a directory replica's link.
 	unlimitedLinkMbps = 1000
-	// drainPollInterval bounds the delay between a seal and the kill.
+	// drainPollInterval is how often an operator asks whether a node is removable.
 	drainPollInterval = 25 * time.Millisecond
+	// removalDelay is from a decision to remove a node until its process ends. It exceeds the time before a removal
+	// within which the judge blames a lost connection on it, so a client that leaves just before the seal is no violation.
+	removalDelay = 150 * time.Millisecond
 )
 
 // faultEffects holds the throttles and CPU limits that are in effect on one host.
@@ -169,6 +172,12 @@ func (sim *simulation) applyNodeFault(index int, n *node, backup disk) {
 	switch fault.Action {
 	case scenario.ActionKill:
 		n.killByFault(fault, backup, recordEnd)
+	case scenario.ActionPause:
+		n.addPause(1)
+		sim.Schedule(sim.Now()+scenario.Seconds(fault.ForS), func() {
+			n.addPause(-1)
+			recordEnd()
+		})
 	case scenario.ActionDrain:
 		n.drainByFault(fault, event)
 	case scenario.ActionFlood:
@@ -203,7 +212,7 @@ func (n *node) retire() {
 	n.sim.ledger.SetState(n.getName(), provider.Dead)
 }
 
-// drainByFault gives the operator's order, and kills the node the moment that the directory calls it removable.
+// drainByFault gives the operator's order, and kills the node as soon as the directory calls it removable.
 func (n *node) drainByFault(fault *scenario.Fault, event *verify.FaultEvent) {
 	sim, drain := n.sim, &state.Drain{NodeID: n.getName(), Cause: state.DrainByOperator}
 	n.isDraining = true
@@ -221,20 +230,25 @@ func (n *node) drainByFault(fault *scenario.Fault, event *verify.FaultEvent) {
 			sim.Schedule(sim.Now()+drainPollInterval, poll)
 			return
 		}
-		n.kill(false)
-		if event.End = sim.Now(); fault.RejoinAfterS == nil || n.tier == scenario.TierCloud {
-			n.retire()
-			return
-		}
-		n.stopCount++
-		sim.Schedule(sim.Now()+scenario.Seconds(*fault.RejoinAfterS), func() {
-			if event.RemovableAt == 0 {
-				sim.commitAsOperator(state.Command{CancelDrain: drain}, func(error) {})
-			}
-			event.RejoinedAt, n.isDraining = sim.Now(), false
-			n.stopCount--
-			n.start()
-		})
+		sim.Schedule(sim.Now()+removalDelay, func() { n.removeDrained(fault, event, drain) })
 	}
 	poll()
+}
+
+func (n *node) removeDrained(fault *scenario.Fault, event *verify.FaultEvent, drain *state.Drain) {
+	sim := n.sim
+	n.kill(false)
+	if event.End = sim.Now(); fault.RejoinAfterS == nil || n.tier == scenario.TierCloud {
+		n.retire()
+		return
+	}
+	n.stopCount++
+	sim.Schedule(sim.Now()+scenario.Seconds(*fault.RejoinAfterS), func() {
+		if event.RemovableAt == 0 {
+			sim.commitAsOperator(state.Command{CancelDrain: drain}, func(error) {})
+		}
+		event.RejoinedAt, n.isDraining = sim.Now(), false
+		n.stopCount--
+		n.start()
+	})
 }

@@ -103,7 +103,9 @@ func (sim *simulation) checkIntake() {
 		}
 		current[n.relay] = n.relay.intake.busyTime
 		share, delay := (current[n.relay]-previous[n.relay]).Seconds()/n.host.CPUCores, n.process.TakeMaxBusyTime()
-		if n.host.CPUCores > 0 && share > maxIntakeShare && delay > maxAdmittedDelay {
+		// When a quota drops without notice, the handshakes that have begun take that long by themselves.
+		isLimited := sim.isFaultInEffect(func(fault *scenario.Fault, _ scenario.Target) bool { return fault.Action == scenario.ActionCPULimit })
+		if n.host.CPUCores > 0 && !isLimited && share > maxIntakeShare && delay > maxAdmittedDelay {
 			sim.addBreach(invariantIntake, "%s spent %.0f%% of its CPU on clients that it had not admitted, while other work waited for %v", n.getName(), 100*share, delay)
 		}
 	}

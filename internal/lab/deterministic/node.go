@@ -49,6 +49,7 @@ type node struct {
 
 	// stopCount is the number of faults that keep the node stopped.
 	stopCount             int
+	pauseCount            int // of the faults that keep it paused; they also hold a process that starts meanwhile
 	isRemoved, isDraining bool
 	effects               faultEffects
 	maxSendCount          int // of all its origin processes
@@ -143,7 +144,9 @@ func (n *node) start() {
 		return
 	}
 	n.sim.trace(n.getName(), "process started")
-	n.process = n.host.Start()
+	if n.process = n.host.Start(); n.pauseCount > 0 {
+		n.process.Pause()
+	}
 	switch n.tier {
 	case scenario.TierDirectory:
 		n.replica = startReplica(n)
@@ -163,6 +166,15 @@ func (n *node) kill(isPowerLoss bool) {
 		n.origin.handleKill(isPowerLoss)
 	}
 	n.process.Kill(isPowerLoss)
+}
+
+func (n *node) addPause(change int) {
+	wasPaused := n.pauseCount > 0
+	if n.pauseCount += change; n.pauseCount == 0 {
+		n.process.Resume()
+	} else if !wasPaused {
+		n.process.Pause()
+	}
 }
 
 func (n *node) remove() {

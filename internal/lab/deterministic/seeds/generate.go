@@ -17,8 +17,11 @@ const (
 	queueStartS, queueEndS = 8, 115
 	// queuedDemandFactor times an audience that fills 60% of the edges is more than the owned and rented relays carry.
 	queuedDemandFactor = 4
-	// edgeCPUCores is about four times what a full edge needs, and starvedCPUCores a third of that need.
-	edgeCPUCores, starvedCPUCores = 0.05, 0.002
+	// Handshakes and refusals do not shrink with a seed's small links. These values keep the proportions of scenarios/starved.yaml:
+	// the bytes of a segment, a quota per viewer, a starved relay's quota, and a flood that needs several times the quota.
+	tlsByteDivisor                = 20
+	edgeCPUCores, starvedCPUCores = 0.05, 0.003
+	floodRequestsPerS             = 75
 )
 
 // HasQueue reports whether more viewers come than the seed's cluster can carry.
@@ -49,7 +52,10 @@ func Generate(seed int64) (*scenario.Scenario, deterministic.Conditions) {
 		s.Viewers.IgnoreHint = &scenario.IgnoreHint{Share: 0.01, RetryS: 0.5}
 	}
 	if random.IntN(2) == 0 {
-		nodes.TLS, nodes.Edges.CPUCores = &scenario.TLS{Key: drawChoice(random, scenario.KeyECDSA, scenario.KeyRSA2048)}, 10*edgeCPUCores
+		s.ByteDivisor, nodes.TLS, nodes.Edges.CPUCores = tlsByteDivisor, &scenario.TLS{Key: scenario.KeyECDSA}, edgeCPUCores
+		if random.IntN(2) == 0 {
+			nodes.TLS.Key, nodes.Edges.CPUCores = scenario.KeyRSA2048, 2*edgeCPUCores
+		}
 	}
 	if partShare := drawChoice(random, 0, 0.1, 0.3); partShare > 0 {
 		s.Viewers.Players = scenario.Players{Segments: 1 - partShare, Parts: partShare}
@@ -63,6 +69,10 @@ func Generate(seed int64) (*scenario.Scenario, deterministic.Conditions) {
 
 // replaceFault turns some pauses of relays into CPU limits and floods of the same length.
 func replaceFault(random *rand.Rand, s *scenario.Scenario, fault *scenario.Fault) {
+	// A drain waits for capacity, so in a full cluster it would outlast its turn and overlap the next fault.
+	if fault.Action == scenario.ActionDrain && HasQueue(s.Seed) && !chaos.IsOverlapping(s.Seed) && fault.AtS < queueEndS+10 {
+		*fault = scenario.Fault{AtS: fault.AtS, Action: scenario.ActionKill, Target: fault.Target, Disk: scenario.DiskKept, RestartAfterS: new(5.0)}
+	}
 	if fault.Action != scenario.ActionPause || !fault.Target.Tier.IsRelay() {
 		return
 	}
@@ -71,7 +81,7 @@ func replaceFault(random *rand.Rand, s *scenario.Scenario, fault *scenario.Fault
 		// The acceptance scenarios allow a starved relay's viewers three misses.
 		fault.Action, fault.CPUCores, fault.MaxMissed = scenario.ActionCPULimit, starvedCPUCores, max(fault.MaxMissed, 3)
 	case 1:
-		fault.Action, fault.RequestsPerS, fault.MaxMissed, fault.MayShed = scenario.ActionFlood, 1500, 0, false
+		fault.Action, fault.RequestsPerS, fault.MaxMissed, fault.MayShed = scenario.ActionFlood, floodRequestsPerS*tlsByteDivisor/s.ByteDivisor, 0, false
 		fault.Stream = drawChoice(random, s.Channels[0].Name, scenario.UnknownStream)
 	}
 }
