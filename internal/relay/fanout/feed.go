@@ -150,6 +150,19 @@ func (g *group) remove(v *Viewer) {
 	v.ringPrevious, v.ringNext = nil, nil
 }
 
+// getDueAge returns the age of the segment that is due to the next viewer of the pass. It is 0 if none is, or if that
+// viewer is behind for a reason of its own.
+func (g *group) getDueAge(now time.Time) time.Duration {
+	v := g.next
+	if v == nil || v.generation == g.generation || !v.cursor.started || v.cursor.slow {
+		return 0
+	}
+	if index := g.window.FindAfter(v.cursor.sequence); index < len(g.window) {
+		return now.Sub(g.window[index].EndedAt)
+	}
+	return 0
+}
+
 // takeNext returns the next viewer of the pass, or nil once it is complete.
 func (g *group) takeNext() *Viewer {
 	v := g.next

@@ -19,6 +19,8 @@ const (
 	largeSegmentSize = 64 << 10
 	// The link, and not the CPU, counts as the bottleneck for linkBoundTime after the limiter has held work back.
 	linkBoundTime = 2 * budget.WakeInterval
+	// A segment of lastTurnAge would be skipped before its viewer's next turn on a full link.
+	lastTurnAge = timing.MaxSegmentAge - timing.NominalSegmentDuration
 	// A viewer whose next part is catchUpAge older than the mean of the last partAgeSampleCount gets catchUpPartCount per turn.
 	catchUpAge         = 300 * time.Millisecond
 	partAgeSampleCount = 64
@@ -60,7 +62,7 @@ func (w *Worker) serve(v *Viewer, now time.Time) {
 		if !isWritten {
 			return
 		}
-		if next = v.selectNext(now); next.entry != nil && maxPartCount < math.MaxInt {
+		if next = v.selectNext(now); next.entry != nil && maxPartCount < math.MaxInt && now.Sub(next.entry.EndedAt) < lastTurnAge {
 			w.startPass(v.group)
 			return
 		}
@@ -71,13 +73,16 @@ func (w *Worker) serve(v *Viewer, now time.Time) {
 // any gets its next, which minimises the worst delay; only a viewer that is behind the others gets more. Otherwise one write
 // of all that is due saves CPU. See journal/parts.md.
 func (w *Worker) computeMaxPartCount(v *Viewer, next step, now time.Time) int {
-	if !v.cursor.hasParts {
+	isLinkBound := now.Sub(w.limitedAt) <= linkBoundTime
+	if !v.cursor.hasParts && isLinkBound {
+		return 1 // a whole segment
+	} else if !v.cursor.hasParts {
 		return math.MaxInt
 	}
 	age := now.Sub(next.entry.GetPartEnd(next.firstPart))
 	w.meanPartAge += (min(age, timing.MaxSegmentAge) - w.meanPartAge) / partAgeSampleCount
 	switch {
-	case now.Sub(w.limitedAt) > linkBoundTime:
+	case !isLinkBound:
 		return math.MaxInt
 	case age > w.meanPartAge+catchUpAge:
 		return catchUpPartCount

@@ -21,9 +21,8 @@ import (
 const (
 	// maxBatchViewers bounds the writes between two checks of the clock and the inbox.
 	maxBatchViewers = 64
-	// A group whose segment has waited for overdueLag, the longest pass of a full link, serves overdueTurnLength viewers per turn.
-	overdueLag        = time.Second
-	overdueTurnLength = 16
+	// A segment is overdue from overdueAge after the end of its capture, which is more than the longest pass of a full link.
+	overdueAge = 1500 * time.Millisecond
 	// A group of part viewers serves 1/partTurnCount of them per turn, so that the passes of large groups end together.
 	partTurnCount = 32
 	// maxRunTime is how long a worker runs before it parks. On one processor, only that lets the runtime poll the network.
@@ -187,7 +186,7 @@ func (w *Worker) handleInbox() {
 // serveBatch serves viewers as far as the limiter allows, and reports whether the limiter holds work back.
 func (w *Worker) serveBatch(now time.Time) (limited bool) {
 	allowance, _ := w.limiter.GetAllowance(now)
-	count := 0
+	count, overdue := 0, w.findOverdueGroup(now)
 	for ; w.hasWork() && w.unchargedBytes < allowance && count < maxBatchViewers; count++ {
 		if !w.urgent.isEmpty() {
 			v := w.urgent.pop()
@@ -195,7 +194,9 @@ func (w *Worker) serveBatch(now time.Time) (limited bool) {
 				w.serve(v, now)
 			}
 		}
-		if !w.passes.isEmpty() {
+		if overdue != nil && overdue.getDueAge(now) > overdueAge {
+			w.serve(overdue.takeNext(), now)
+		} else if !w.passes.isEmpty() {
 			w.advancePass(now)
 		}
 	}
@@ -206,8 +207,19 @@ func (w *Worker) serveBatch(now time.Time) (limited bool) {
 	return w.hasWork() && count < maxBatchViewers
 }
 
-// advancePass serves the next viewer of the group whose turn it is. With equal turns, the smaller groups
-// would keep their pace and all of a backlog would fall on the largest, so an overdue group gets longer turns.
+// findOverdueGroup returns the group whose next segment is the oldest, if that is overdue. With turns alone, the smaller
+// groups would keep their pace and all of a backlog would fall on the largest.
+func (w *Worker) findOverdueGroup(now time.Time) (overdue *group) {
+	maxAge := overdueAge
+	for _, g := range w.passes.items[w.passes.head:] {
+		if age := g.getDueAge(now); age > maxAge {
+			overdue, maxAge = g, age
+		}
+	}
+	return overdue
+}
+
+// advancePass serves the next viewer of the group whose turn it is.
 func (w *Worker) advancePass(now time.Time) {
 	g := w.passes.peek()
 	v := g.takeNext()
@@ -217,10 +229,8 @@ func (w *Worker) advancePass(now time.Time) {
 		return
 	}
 	turnLength := 1
-	if index := g.window.FindAfter(v.cursor.sequence); g.hasParts {
+	if g.hasParts {
 		turnLength = min(1+g.userCount/partTurnCount, maxBatchViewers)
-	} else if v.cursor.started && !v.cursor.slow && index < len(g.window) && now.Sub(g.window[index].ArrivedAt) > overdueLag {
-		turnLength = overdueTurnLength
 	}
 	if w.turnLength++; w.turnLength >= turnLength {
 		w.passes.push(w.passes.pop())

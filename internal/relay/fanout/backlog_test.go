@@ -1,0 +1,57 @@
+package fanout
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// newFullEdge returns an edge whose link carries a tenth more than the viewers that it returns.
+func newFullEdge(t *testing.T, hasParts bool) (*virtualEdge, []*virtualViewer) {
+	const viewerCount, partSize = 100, 1000
+	e := newVirtualEdge(t, budget.NewLimiter(1.1*viewerCount*partsPerSegment*(partSize+wire.PartOverhead)))
+	e.partSize = partSize
+	viewers := make([]*virtualViewer, viewerCount)
+	for index := range viewers {
+		viewers[index] = e.attachViewer(hasParts)
+	}
+	e.streamParts(0, 2*partsPerSegment)
+	return e, viewers
+}
+
+func TestBacklogIsSentOldestSegmentFirst(t *testing.T) {
+	for _, hasParts := range []bool{false, true} {
+		e, viewers := newFullEdge(t, hasParts)
+		e.run(2 * time.Second)
+		e.deliverPart(2, partsPerSegment-1, "")
+		e.deliverPart(3, partsPerSegment-1, "")
+		e.run(time.Second)
+		for index, v := range viewers {
+			if after := v.position.After.Index(); after < 2 {
+				t.Fatalf("hasParts is %v: viewer %d is at segment %d one pass after a stall, expected 2 or more", hasParts, index, after)
+			}
+		}
+		e.run(time.Second)
+		for index, v := range viewers {
+			if after := v.position.After.Index(); after != 3 {
+				t.Fatalf("hasParts is %v: viewer %d is at segment %d two passes after a stall, expected 3", hasParts, index, after)
+			}
+		}
+	}
+}
+
+func TestNewcomerCatchesUpWhilePassesAreLong(t *testing.T) {
+	e, _ := newFullEdge(t, true)
+	for range 8 {
+		e.attachViewer(true)
+	}
+	e.run(time.Second)
+	e.deliverPart(2, partsPerSegment-1, "")
+	newcomer := e.attachViewer(true)
+	e.streamParts(3*partsPerSegment, 9*partsPerSegment)
+	if partCount := len(newcomer.parts); partCount < 4*partsPerSegment {
+		t.Errorf("the newcomer has %d of %d parts, expected it to be at most 2 s behind; records are %v", partCount, 6*partsPerSegment, newcomer.records)
+	}
+}
