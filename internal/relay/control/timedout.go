@@ -29,13 +29,21 @@ type timedOutBroadcasters struct {
 type timedOutStream struct {
 	closedAt, absentAt time.Time          // absentAt is the latest time at which the broadcaster may have had no gateway
 	subscription       *live.Subscription // nil until the relay drains
-	isResolved         atomic.Bool        // the stream is live or over
+	isOver             atomic.Bool
+	capturedAt         atomic.Pointer[time.Time] // the end of the latest segment
 }
 
-func (s *timedOutStream) HandleSegment(*live.Entry) {}
+func (s *timedOutStream) HandleSegment(entry *live.Entry) { s.capturedAt.Store(&entry.EndedAt) }
+
+// isResolved reports whether the stream is over, or has been captured since the close. A live status would not do:
+// it stays as it was while the origins are unreachable.
+func (s *timedOutStream) isResolved() bool {
+	capturedAt := s.capturedAt.Load()
+	return s.isOver.Load() || capturedAt != nil && capturedAt.After(s.closedAt)
+}
 
 func (s *timedOutStream) HandleStatus(status wire.Status) {
-	s.isResolved.Store(status.State > wire.StateUnknown && status.State != wire.StateInterrupted)
+	s.isOver.Store(status.State == wire.StateEnded || status.State == wire.StateExpired)
 }
 
 func (b *timedOutBroadcasters) add(stream string, now time.Time) {
@@ -50,7 +58,7 @@ func (b *timedOutBroadcasters) add(stream string, now time.Time) {
 	b.streams[stream].closedAt, b.streams[stream].absentAt = now, now
 }
 
-// update removes the streams that are live or over, or reached maxSealDelay. Only a draining relay subscribes to their status.
+// update removes the streams that are live or over, or reached maxSealDelay. Only a draining relay subscribes to them.
 func (b *timedOutBroadcasters) update(now time.Time, table *live.Table, isDraining bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -58,8 +66,9 @@ func (b *timedOutBroadcasters) update(now time.Time, table *live.Table, isDraini
 		stream := b.streams[name]
 		if isDraining && stream.subscription == nil {
 			stream.subscription = table.Subscribe(name, live.Lease{}, stream)
+			stream.subscription.Request(0, 0)
 		}
-		if !stream.isResolved.Load() {
+		if !stream.isResolved() {
 			stream.absentAt = now
 		}
 		if now.Sub(stream.absentAt) < statusDelay && now.Sub(stream.closedAt) < maxSealDelay {

@@ -10,22 +10,32 @@ import (
 
 func TestTimedOutBroadcasterCountsUntilItsStreamSettles(t *testing.T) {
 	const changeAfter = 3 * time.Second
-	for state, expected := range map[wire.StreamState]time.Duration{
-		wire.StateLive: changeAfter + statusDelay, wire.StateEnded: changeAfter + statusDelay,
-		wire.StateInterrupted: maxSealDelay, wire.StateUnknown: maxSealDelay,
+	for _, test := range []struct {
+		state       wire.StreamState
+		hasSegments bool
+		expected    time.Duration
+	}{
+		{wire.StateLive, true, changeAfter + statusDelay}, {wire.StateEnded, false, changeAfter + statusDelay},
+		{wire.StateLive, false, maxSealDelay}, {wire.StateInterrupted, false, maxSealDelay}, {wire.StateUnknown, false, maxSealDelay},
 	} {
+		state, expected := test.state, test.expected
 		table := live.NewRelayTable(func(string) {})
 		stream, timedOut, start := table.Acquire("shop"), new(timedOutBroadcasters), time.Unix(0, 0)
 		stream.SetStatus(wire.Status{State: wire.StateLive}) // the origins have not received the close yet
 		timedOut.add("shop", start)
 		var elapsed time.Duration
-		for !timedOut.isEmpty() {
+		for {
 			elapsed += 250 * time.Millisecond
-			timedOut.update(start.Add(elapsed), table, true)
+			if timedOut.update(start.Add(elapsed), table, true); timedOut.isEmpty() {
+				break
+			}
 			if elapsed < changeAfter {
 				stream.SetStatus(wire.Status{State: wire.StateInterrupted})
 			} else {
 				stream.SetStatus(wire.Status{State: state})
+				if test.hasSegments {
+					timedOut.streams["shop"].HandleSegment(&live.Entry{EndedAt: start.Add(elapsed)})
+				}
 			}
 		}
 		if elapsed != expected {
