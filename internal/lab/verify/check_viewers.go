@@ -68,16 +68,20 @@ func (r *run) isLive(stream string, instant time.Duration) bool {
 }
 
 // listMisses returns, by capture time, the offered segments in the viewer's holes
-// whose capture ended after its admission and that were due by its departure.
+// whose capture ended after its admission, or for a part player began after it, and that were due by its departure.
 func (r *run) listMisses(viewer *anomaly, excused []interval) []miss {
 	var misses []miss
+	owedFrom := viewer.Admission - SegmentDuration
+	if viewer.History.Player == scenario.PlayerParts {
+		owedFrom = viewer.Admission // it starts at the latest keyframe as of when the stream reaches its relay
+	}
 	for _, record := range r.broadcasters[viewer.History.Name.Stream] {
 		for _, b := range record.Broadcasts {
 			firstSequence, lastSequence := b.getSequence(0), b.getSequence(len(b.AckDelays)-1)
 			for _, entry := range viewer.Holes {
 				for sequence := max(entry.Range.First, firstSequence); sequence <= min(entry.Range.Last, lastSequence); sequence++ {
 					capturedAt := b.getCaptureTime(int(sequence - firstSequence))
-					if capturedAt+SegmentDuration > viewer.Admission && capturedAt+DeliveryDeadline <= viewer.Departure &&
+					if capturedAt > owedFrom && capturedAt+DeliveryDeadline <= viewer.Departure &&
 						r.isOffered(record, b, capturedAt) && !containsInstant(excused, capturedAt) {
 						misses = append(misses, miss{sequence, capturedAt, entry.Cause})
 					}
