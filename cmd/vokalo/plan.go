@@ -34,6 +34,7 @@ func newPlanCommand() *cobra.Command {
 			if !(options.ReserveFactor > 0 && options.ReserveFactor <= maxReserveFactor) {
 				return fmt.Errorf("--reserve is %v, expected more than 0 and at most %d", options.ReserveFactor, maxReserveFactor)
 			}
+			tuneCollectorForSimulation(300)
 			result, err := plan.Run(command.Context(), s, options)
 			if err != nil {
 				return err

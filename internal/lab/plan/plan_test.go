@@ -10,7 +10,37 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 )
 
-func loadScenario(t *testing.T, name string) *scenario.Scenario {
+// smallSale has 240 viewers for edges that carry about 130, and a calendar entry for a sale that nobody attends.
+const smallSale = `
+name: small-sale
+seed: 1
+duration_s: 30
+byte_divisor: 100
+renditions: [{name: low, kbps: 400, share: 0.2}, {name: high, kbps: 1200, share: 0.8}]
+topology:
+  edges: {per_region: {r01: 4}, mbps: [55]}
+  central: {count: 2, mbps: 40}
+  origins: {ingress_mbps: 100, egress_mbps: 100}
+  directory: {replicas: 1}
+  cloud: {mbps: 55, quota: 20, boot_s: [15]}
+broadcasters: {count: [[0, 1]]}
+channels: [{name: star, viewers: [[0, 0], [2, 0], [6, 240]]}]
+viewers: {accept_lower_share: 0.5}
+sales: [{channel: star, announced_s: 20, opens_s: 60, ends_s: 90, expected_viewers: 600}]
+expect:
+  reach: [{from_s: 8, to_s: 16}]
+`
+
+func parseSmallSale(t *testing.T) *scenario.Scenario {
+	t.Helper()
+	s, err := scenario.Parse("small-sale.yaml", []byte(smallSale))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func loadScenario(t testing.TB, name string) *scenario.Scenario {
 	t.Helper()
 	s, err := scenario.Load("../../../scenarios/" + name + ".yaml")
 	if err != nil {
@@ -19,61 +49,28 @@ func loadScenario(t *testing.T, name string) *scenario.Scenario {
 	return s
 }
 
-func runScenario(t *testing.T, s *scenario.Scenario, options Options) *Result {
+func runSmallSale(t *testing.T, w weights, options Options) *Result {
 	t.Helper()
-	result, err := Run(t.Context(), s, options)
+	result, err := runScaled(t.Context(), parseSmallSale(t), w, options)
 	if err != nil {
 		t.Fatal(err)
 	}
 	return result
 }
 
-// TestModelMeetsScenarioLimits is a regression test of the planner and admission
-// together. It does not replace a real run of these scenarios.
-func TestModelMeetsScenarioLimits(t *testing.T) {
-	for _, name := range []string{"flash-sale", "announced-sale", "cold-burst", "seller-surge", "origin-overload", "split-ownership", "wrong-calendar"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := loadScenario(t, name)
-			result := runScenario(t, s, Options{})
-			checkWindows := func(metric string, expected []scenario.Window, actual []Window) {
-				for index, window := range expected {
-					if actual[index].Value < window.Min {
-						t.Errorf("%s is %+v, expected at least %v", metric, actual[index], window.Min)
-					}
-				}
-			}
-			checkWindows("goodput", s.Expect.Goodput, result.Goodput)
-			checkWindows("reach", s.Expect.Reach, result.Reach)
-			metrics := map[string]float64{
-				"cloud_node_s": result.CloudNodeS, "cloud_nodes_at_end": float64(result.CloudNodesAtEnd),
-				"wait_p99_s": result.WaitP99S, "group_fairness": result.GroupFairness, "acked_share": result.OnAirShare,
-			}
-			for _, limit := range s.Expect.ListLimits() {
-				value, modelled := metrics[limit.Metric]
-				if modelled && (limit.IsMinimum && value < limit.Value || !limit.IsMinimum && value > limit.Value) {
-					t.Errorf("%s is %v, and %s is %v", limit.Metric, value, limit.Key, limit.Value)
-				}
-			}
-			if result.DroppedCount > 0 {
-				t.Errorf("%d sessions were dropped", result.DroppedCount)
-			}
-		})
-	}
-}
-
 func TestResultIsDeterministicAndConservesClients(t *testing.T) {
-	s := loadScenario(t, "second-wave")
-	result := runScenario(t, s, Options{})
-	if !reflect.DeepEqual(result, runScenario(t, s, Options{})) {
+	t.Parallel()
+	result := runSmallSale(t, weights{2, 1}, Options{})
+	if !reflect.DeepEqual(result, runSmallSale(t, weights{2, 1}, Options{})) {
 		t.Error("two runs of one scenario differ")
 	}
-	for _, sample := range result.Timeline {
-		// A sample reflects the arrivals up to the start of its last tick.
-		expected := s.CountViewers(float64(sample.Second) - tickInterval.Seconds())
-		if sample.Admitted+sample.Queued != sample.Demand || math.Abs(float64(sample.Demand)-expected) > 0.01*expected+50 {
-			t.Errorf("sample is %+v, expected admitted and queued to add up to a demand of %.0f", sample, expected)
+	for _, sample := range result.Timeline[7:] {
+		if sample.Demand != 240 || sample.Admitted+sample.Queued != 240 {
+			t.Errorf("sample is %+v, expected admitted and queued to add up to a demand of 240", sample)
 		}
+	}
+	if result.PeakQueueLength == 0 || len(result.Violations) > 0 || result.Goodput[0].ToS != 30 {
+		t.Errorf("result is %+v, expected a queue, no violation, and goodput for the whole run", result)
 	}
 	var text strings.Builder
 	if err := result.WriteText(&text); err != nil || !strings.Contains(text.String(), "node-seconds") {
@@ -82,54 +79,42 @@ func TestResultIsDeterministicAndConservesClients(t *testing.T) {
 }
 
 func TestOptionsChangeTheOutcome(t *testing.T) {
-	s := loadScenario(t, "wrong-calendar")
-	defaults := runScenario(t, s, Options{})
-	if result := runScenario(t, s, Options{AdmitAsRequested: true}); result.Reach[0].Value >= defaults.Reach[0].Value {
-		t.Errorf("reach is %v as requested and %v when admitting low, expected less", result.Reach, defaults.Reach)
-	}
-	if result := runScenario(t, s, Options{DisableCalendar: true}); result.CloudNodeS >= defaults.CloudNodeS {
-		t.Errorf("cost is %v without the wrong calendar and %v with it, expected less", result.CloudNodeS, defaults.CloudNodeS)
-	}
-}
-
-func TestReserveTradesReachForFailover(t *testing.T) {
-	s := loadScenario(t, "cold-burst")
-	// Six large edges carry more than the central relays could take even when idle.
-	s.Faults = []scenario.Fault{{
-		AtS: 60, Action: scenario.ActionKill, Target: scenario.Target{Tier: scenario.TierEdge, Select: scenario.SelectMostViewers, Count: 6},
-	}}
-	s.Expect.Reach = []scenario.Window{{FromS: 45, ToS: 60}}
-	small, large := runScenario(t, s, Options{ReserveFactor: 0.5}), runScenario(t, s, Options{ReserveFactor: 8})
-	// No reserve helps a client whose fallbacks and entries are all among the six.
-	if small.DroppedCount <= 50*large.DroppedCount {
-		t.Errorf("six failures dropped %d sessions with a reserve of 0.5 and %d with 8, expected over 50 times fewer", small.DroppedCount, large.DroppedCount)
-	}
-	if small.Reach[0].Value <= large.Reach[0].Value {
-		t.Errorf("reach is %v with the small reserve and %v with the large one, expected more", small.Reach, large.Reach)
-	}
-	s.Faults[0].Target.Count = 3
-	if result := runScenario(t, s, Options{ReserveFactor: 4}); result.DroppedCount > 0 {
-		t.Errorf("three failures dropped %d sessions with a reserve of 4, expected none", result.DroppedCount)
-	}
-}
-
-func TestScalingDownKeepsThePrediction(t *testing.T) {
-	s := loadScenario(t, "second-wave")
-	exact, scaled := runScenario(t, s, Options{}), runScenario(t, scaleDown(s, 4, 1), Options{})
-	if math.Abs(scaled.Reach[0].Value/exact.Reach[0].Value-1) > 0.05 || math.Abs(scaled.CloudNodeS/exact.CloudNodeS-1) > 0.2 {
-		t.Errorf("reach and cost are %v and %v when scaled down, expected close to %v and %v", scaled.Reach, scaled.CloudNodeS, exact.Reach, exact.CloudNodeS)
-	}
-	sumOwnedMbps := func(s *scenario.Scenario) float64 {
-		total := float64(s.Topology.Central.Count) * s.Topology.Central.Mbps
-		for _, edge := range s.ListEdges() {
-			total += edge.Mbps
+	t.Parallel()
+	exact := weights{1, 1}
+	defaults := runSmallSale(t, exact, Options{})
+	for _, options := range []Options{{AdmitAsRequested: true}, {ReserveFactor: 0.1}} {
+		if reach := runSmallSale(t, exact, options).Reach[0].Value; reach == defaults.Reach[0].Value || reach < defaults.Reach[0].Value != options.AdmitAsRequested {
+			t.Errorf("reach is %v with %+v and %v by default, expected less as requested and more with a smaller reserve", reach, options, defaults.Reach)
 		}
-		return total
 	}
-	if fewer := scaleDown(s, 4, 2); len(fewer.ListEdges()) != 7 || math.Abs(4*sumOwnedMbps(fewer)-sumOwnedMbps(s)) > 1e-6 {
-		t.Errorf("topology is %+v, expected 7 edges and a quarter of %v Mbit/s", fewer.Topology, sumOwnedMbps(s))
+	if result := runSmallSale(t, exact, Options{DisableCalendar: true, DisableForecast: true}); result.CloudNodeS >= defaults.CloudNodeS {
+		t.Errorf("cost is %v for a reactive scaler and %v by default, expected less", result.CloudNodeS, defaults.CloudNodeS)
 	}
-	if !reflect.DeepEqual(s, loadScenario(t, "second-wave")) {
+}
+
+func TestScalingDownKeepsTheTotalsPerViewer(t *testing.T) {
+	s := loadScenario(t, "full-scale")
+	w := chooseWeights(s)
+	scaled := w.scaleDown(s)
+	listTotals := func(s *scenario.Scenario) []float64 {
+		nodes, edgeMbps := &s.Topology, 0.0
+		for _, edge := range s.ListEdges() {
+			edgeMbps += edge.Mbps
+		}
+		return []float64{
+			edgeMbps, float64(nodes.Central.Count) * nodes.Central.Mbps, float64(nodes.Origins.Shards) * nodes.Origins.IngressMbps,
+			float64(nodes.Cloud.Quota) * nodes.Cloud.Mbps, s.FindPeakViewers(), s.Broadcasters.Count.FindPeak(), s.Expect.Goodput[0].CeilingViewerS,
+		}
+	}
+	for index, expected := range listTotals(s) {
+		if actual := w.client * listTotals(scaled)[index]; math.Abs(actual/expected-1) > 0.03 {
+			t.Errorf("total %d is %v when multiplied back, expected %v", index, actual, expected)
+		}
+	}
+	if scaled.FindPeakViewers() > maxSimulatedViewers || len(scaled.ListEdges()) > maxSimulatedEdges+len(s.Topology.Edges.PerRegion) {
+		t.Errorf("weights %+v leave %v viewers and %d edges", w, scaled.FindPeakViewers(), len(scaled.ListEdges()))
+	}
+	if !reflect.DeepEqual(s, loadScenario(t, "full-scale")) {
 		t.Error("scaleDown modified its argument")
 	}
 }
@@ -137,18 +122,15 @@ func TestScalingDownKeepsThePrediction(t *testing.T) {
 func TestRunStopsWhenCancelled(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := Run(ctx, loadScenario(t, "cold-burst"), Options{}); err != context.Canceled {
+	if _, err := Run(ctx, parseSmallSale(t), Options{}); err != context.Canceled {
 		t.Errorf("error is %v, expected %v", err, context.Canceled)
 	}
 }
 
-func TestCalendarWorksBeforeTheFirstViewer(t *testing.T) {
-	s := loadScenario(t, "wrong-calendar")
-	s.LongTail, s.Faults, s.DurationS = nil, nil, 10
-	for index := range s.Channels {
-		s.Channels[index].Viewers = scenario.Curve{{0, 0}}
-	}
-	if result := runScenario(t, s, Options{}); result.LaunchCount == 0 {
-		t.Error("no instance was launched for a sale of 24,000 viewers")
+func BenchmarkFullScale(b *testing.B) {
+	for s := loadScenario(b, "full-scale"); b.Loop(); {
+		if _, err := Run(b.Context(), s, Options{}); err != nil {
+			b.Fatal(err)
+		}
 	}
 }

@@ -3,6 +3,8 @@ package plan
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 )
@@ -45,8 +47,8 @@ func (r *Result) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "handoffs\t%d viewers, %d sellers; slowest drain %.1f s\n", r.ViewerHandoffCount, r.BroadcasterHandoffCount, r.SlowestDrainS)
 	fmt.Fprintf(table, "dropped sessions\t%d\n", r.DroppedCount)
 	fmt.Fprintf(table, "cloud\t%.0f node-seconds, %d launches, %d nodes at the end\n", r.CloudNodeS, r.LaunchCount, r.CloudNodesAtEnd)
-	if len(r.IgnoredFaults) > 0 {
-		fmt.Fprintf(table, "faults not modelled\t%s\n", strings.Join(r.IgnoredFaults, ", "))
+	for _, violation := range slices.Sorted(maps.Keys(r.Violations)) {
+		fmt.Fprintf(table, "violation\t%d %s among the simulated clients\n", r.Violations[violation], violation)
 	}
 	table.Flush()
 	_, err := io.WriteString(output, text.String())

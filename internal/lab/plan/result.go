@@ -1,12 +1,12 @@
 package plan
 
 import (
-	"math"
+	"maps"
 	"slices"
-	"time"
 
-	"github.com/vokalo-live/vokalo/internal/directory/autoscale/provider"
+	"github.com/vokalo-live/vokalo/internal/lab/deterministic"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/verify"
 )
 
 // Result is the prediction for one scenario. Counts are at the scenario's own scale.
@@ -35,7 +35,7 @@ type Result struct {
 	WaitWorstS        float64 `json:"wait_worst_s"`
 	// RequestsPerViewer counts first attempts, redirects and retries.
 	RequestsPerViewer float64 `json:"requests_per_viewer"`
-	// DroppedCount is how many clients of a failed relay found no capacity to resume.
+	// DroppedCount is how many admitted clients lost their sessions, whether or not a fault allows it.
 	DroppedCount int `json:"dropped_sessions"`
 	// GroupFairness is defined as in a run's report.
 	GroupFairness           float64 `json:"group_fairness"`
@@ -43,15 +43,15 @@ type Result struct {
 	BroadcasterHandoffCount int     `json:"broadcaster_handoffs"`
 	// SlowestDrainS is the longest time that any relay spent in one drain.
 	SlowestDrainS float64 `json:"slowest_drain_s"`
-	// OnAirShare is admitted over demanded broadcaster-seconds.
+	// OnAirShare is sending over demanded broadcaster-seconds.
 	OnAirShare float64 `json:"on_air_share"`
 
 	CloudNodeS      float64 `json:"cloud_node_s"`
 	CloudNodesAtEnd int     `json:"cloud_nodes_at_end"`
 	LaunchCount     int     `json:"cloud_launches"`
 
-	// IgnoredFaults names the faults that the model has no effect for.
-	IgnoredFaults []string `json:"ignored_faults,omitempty"`
+	// Violations has the judge's nonzero counts, for the simulated clients only.
+	Violations map[verify.Violation]int64 `json:"violations,omitempty"`
 	// Timeline has one sample per second.
 	Timeline []Sample `json:"timeline"`
 }
@@ -69,140 +69,60 @@ type Sample struct {
 	Demand   int `json:"demand"`
 	Admitted int `json:"admitted"`
 	// Lowered is how many admitted viewers run below their requested rendition.
-	Lowered            int `json:"lowered"`
-	Queued             int `json:"queued"`
+	Lowered int `json:"lowered"`
+	Queued  int `json:"queued"`
+	// Broadcasters completed a segment in this second, and QueuedBroadcasters is the rest of the demand.
 	Broadcasters       int `json:"broadcasters"`
 	QueuedBroadcasters int `json:"queued_broadcasters"`
 	CloudRunning       int `json:"cloud_running"`
 	CloudBooting       int `json:"cloud_booting"`
 }
 
-// counters are the present totals over all simulated clients.
-type counters struct {
-	demand, admitted, lowered, queued int
-	// admittedKbps is the nominal payload rate of the admitted viewers.
-	admittedKbps                     float64
-	broadcasters, queuedBroadcasters int
+func listWindows(windows []scenario.Window, values []float64) (listed []Window) {
+	for index, window := range windows {
+		listed = append(listed, Window{window.FromS, window.ToS, values[index]})
+	}
+	return listed
 }
 
-// statistics accumulates what buildResult needs.
-type statistics struct {
-	// ticks holds the counters at the end of every tick.
-	ticks    []counters
-	timeline []Sample
-
-	arrivals     arrivalCounts
-	slowestDrain time.Duration
-
-	viewerCount, requestCount, droppedCount     int
-	viewerHandoffCount, broadcasterHandoffCount int
-}
-
-func (sim *simulation) recordTick() {
-	sim.statistics.ticks = append(sim.statistics.ticks, sim.counters)
-	if sim.now%time.Second != 0 {
-		return
-	}
-	c := sim.counters
-	sample := Sample{
-		Second: int(sim.now / time.Second), Demand: c.demand, Admitted: c.admitted, Lowered: c.lowered, Queued: c.queued,
-		Broadcasters: c.broadcasters, QueuedBroadcasters: c.queuedBroadcasters,
-	}
-	for _, instance := range sim.ledger.ListInstances() {
-		if instance.State == provider.Booting {
-			sample.CloudBooting++
-		} else {
-			sample.CloudRunning++
-		}
-	}
-	sim.statistics.timeline = append(sim.statistics.timeline, sample)
-}
-
-// integrate returns the integral of getValue over the window, in value-seconds.
-func (st *statistics) integrate(window scenario.Window, getValue func(counters) float64) (sum float64) {
-	for index, c := range st.ticks {
-		if second := (time.Duration(index) * tickInterval).Seconds(); second >= window.FromS && second < window.ToS {
-			sum += getValue(c) * tickInterval.Seconds()
-		}
-	}
-	return sum
-}
-
-// divideShare returns part over whole, or 1 when nothing was demanded.
-func divideShare(part, whole float64) float64 {
-	if whole == 0 {
-		return 1
-	}
-	return part / whole
-}
-
-// getQuantile returns a quantile, in seconds, of the sorted waits plus zeroCount waits of 0.
-func getQuantile(waits []time.Duration, zeroCount int, quantile float64) float64 {
-	index := int(math.Ceil(quantile*float64(len(waits)+zeroCount))) - 1 - zeroCount
-	if index < 0 {
-		return 0
-	}
-	return waits[index].Seconds()
-}
-
-func (sim *simulation) buildResult(s *scenario.Scenario, weight, nodeWeight float64) *Result {
-	waits, neverServedCount := sim.listWaits()
-	st, scale := &sim.statistics, int(weight)
-	slices.Sort(waits)
+// buildResult multiplies the outcome of the scaled scenario s back by w.
+func buildResult(s *scenario.Scenario, w weights, outcome *deterministic.Result) *Result {
+	report, statistics, clientWeight := outcome.Report, &outcome.Statistics, int(w.client)
+	metrics, viewerCount := &report.Metrics, int(report.Details.ViewerSessions)
 	result := &Result{
-		Version: 1, Scenario: s.Name, ClientWeight: weight, NodeWeight: nodeWeight,
-		ViewerCount: st.viewerCount * scale, QueuedViewerCount: len(waits) * scale,
-		NeverServedCount: neverServedCount * scale, DroppedCount: st.droppedCount * scale,
-		QueuedWaitMedianS: getQuantile(waits, 0, 0.5),
-		WaitP99S:          getQuantile(waits, st.viewerCount-len(waits), 0.99),
-		WaitWorstS:        getQuantile(waits, 0, 1),
-		RequestsPerViewer: float64(st.requestCount) / float64(max(1, st.viewerCount)),
-		GroupFairness:     sim.computeFairness(), SlowestDrainS: st.slowestDrain.Seconds(),
-		ViewerHandoffCount: st.viewerHandoffCount * scale, BroadcasterHandoffCount: st.broadcasterHandoffCount * scale,
-		IgnoredFaults: sim.ignoredFaults, Timeline: st.timeline,
+		Version: 1, Scenario: s.Name, ClientWeight: w.client, NodeWeight: w.node,
+		Goodput: listWindows(s.Expect.Goodput, metrics.Goodput), Reach: listWindows(s.Expect.Reach, metrics.Reach),
+		ViewerCount: viewerCount * clientWeight, QueuedViewerCount: len(statistics.Waits) * clientWeight,
+		NeverServedCount: statistics.NeverServedCount * clientWeight, WaitP99S: metrics.WaitP99S,
+		RequestsPerViewer: float64(statistics.RequestCount) / float64(max(1, viewerCount)),
+		DroppedCount:      int(report.Violations[verify.SessionDropped]+report.Details.AllowedSheds) * clientWeight,
+		GroupFairness:     metrics.GroupFairness, SlowestDrainS: statistics.SlowestDrain.Seconds(),
+		ViewerHandoffCount: statistics.ViewerHandoffCount * clientWeight, BroadcasterHandoffCount: statistics.BroadcasterHandoffCount * clientWeight,
+		CloudNodeS: metrics.CloudNodeS * w.node, CloudNodesAtEnd: metrics.CloudNodesAtEnd * int(w.node), LaunchCount: statistics.LaunchCount * int(w.node),
+		Violations: maps.Clone(report.Violations),
 	}
-	for index := range result.Timeline {
-		p := &result.Timeline[index]
-		for _, count := range []*int{&p.Demand, &p.Admitted, &p.Lowered, &p.Queued, &p.Broadcasters, &p.QueuedBroadcasters} {
-			*count *= scale
-		}
-		p.CloudRunning, p.CloudBooting = p.CloudRunning*int(nodeWeight), p.CloudBooting*int(nodeWeight)
-		result.PeakQueueLength = max(result.PeakQueueLength, p.Queued)
+	maps.DeleteFunc(result.Violations, func(_ verify.Violation, count int64) bool { return count == 0 })
+	if waits := slices.Sorted(slices.Values(statistics.Waits)); len(waits) > 0 {
+		result.QueuedWaitMedianS, result.WaitWorstS = waits[len(waits)/2].Seconds(), waits[len(waits)-1].Seconds()
 	}
-
-	wholeRun := scenario.Window{ToS: s.DurationS}
-	listWindows := func(windows []scenario.Window) []scenario.Window {
-		if len(windows) == 0 {
-			return []scenario.Window{wholeRun}
-		}
-		return windows
-	}
-	getDemand := func(c counters) float64 { return float64(c.demand) }
-	getAdmitted := func(c counters) float64 { return float64(c.admitted) }
-	for _, window := range listWindows(s.Expect.Reach) {
-		reach := divideShare(st.integrate(window, getAdmitted), st.integrate(window, getDemand))
-		result.Reach = append(result.Reach, Window{window.FromS, window.ToS, reach})
-	}
-	for _, window := range listWindows(s.Expect.Goodput) {
-		ceiling := window.CeilingViewerS / weight
-		if ceiling == 0 {
-			ceiling = st.integrate(window, getDemand)
-		}
-		meanRateViewerS := st.integrate(window, func(c counters) float64 { return c.admittedKbps / s.GetMeanKbps() })
-		goodput := divideShare(min(st.integrate(window, getAdmitted), meanRateViewerS), ceiling)
-		result.Goodput = append(result.Goodput, Window{window.FromS, window.ToS, goodput})
-	}
-	result.OnAirShare = divideShare(
-		st.integrate(wholeRun, func(c counters) float64 { return float64(c.broadcasters) }),
-		st.integrate(wholeRun, func(c counters) float64 { return float64(c.broadcasters + c.queuedBroadcasters) }))
-
-	entries := sim.ledger.Entries()
-	nodeSeconds, remainingCount := provider.SumUsage(entries, s.Duration())
-	result.CloudNodeS, result.CloudNodesAtEnd = nodeSeconds*nodeWeight, remainingCount*int(nodeWeight)
-	for _, entry := range entries {
-		if !entry.Initial {
-			result.LaunchCount += int(nodeWeight)
-		}
-	}
+	result.addTimeline(&report.Timeline, statistics.LoweredCounts)
 	return result
+}
+
+func (r *Result) addTimeline(timeline *verify.Timeline, loweredCounts []int) {
+	var sendingS, demandedS float64
+	for index := range timeline.Demand {
+		countClients := func(series []float64) int { return int(series[index] * r.ClientWeight) }
+		sample := Sample{
+			Second: index + 1, Demand: countClients(timeline.Demand), Admitted: countClients(timeline.Admitted), Queued: countClients(timeline.Queued),
+			Lowered: loweredCounts[index] * int(r.ClientWeight), Broadcasters: countClients(timeline.BroadcastersSending),
+			CloudRunning: int(timeline.CloudRunning[index] * r.NodeWeight), CloudBooting: int(timeline.CloudBooting[index] * r.NodeWeight),
+		}
+		sample.QueuedBroadcasters = max(0, countClients(timeline.BroadcasterDemand)-sample.Broadcasters)
+		sendingS, demandedS = sendingS+float64(sample.Broadcasters), demandedS+float64(sample.Broadcasters+sample.QueuedBroadcasters)
+		r.Timeline, r.PeakQueueLength = append(r.Timeline, sample), max(r.PeakQueueLength, sample.Queued)
+	}
+	if r.OnAirShare = 1; demandedS > 0 {
+		r.OnAirShare = sendingS / demandedS
+	}
 }
