@@ -29,7 +29,8 @@ type broadcaster struct {
 	record  *verify.Broadcaster
 	machine *publishing.Show
 
-	relay                  *node // nil while it is not attached
+	relay                  *node          // nil while it is not attached
+	relayProcess           *model.Process // that accepted it
 	isAdmitted, hasStopped bool
 	admittedAt             time.Duration
 	writable               []*broadcasterConnection // whose output has been requested
@@ -208,14 +209,19 @@ func (c *broadcasterConnection) HandleClose(err error) {
 	c.broadcaster.machine.HandleFailure(c.broadcaster.sim.Now(), c.exchange, err)
 }
 
+func (b *broadcaster) recordAccept(url string) {
+	b.relay = b.sim.nodesByName[url]
+	b.relayProcess = b.relay.process
+	b.record.RecordAccept(b.sim.Now(), b.relay.getName())
+}
+
 func (b *broadcaster) OnConnect(relay, cause string) {
 	now := b.sim.Now()
 	b.trace("accepted stream=%s epoch=%d relay=%s cause=%s", b.planned.Name, b.machine.GetEpoch(), relay, cause)
-	b.record.RecordAccept(now, b.sim.IdentifyRelay(relay))
 	if b.relay != nil {
 		b.sim.statistics.BroadcasterHandoffCount++
 	}
-	if b.relay = b.sim.nodesByName[relay]; !b.isAdmitted {
+	if b.recordAccept(relay); !b.isAdmitted {
 		b.isAdmitted, b.admittedAt, b.captureStart = true, now, now.Truncate(time.Microsecond)
 		b.captureTimer.Set(b.captureStart + b.sim.scenario.Broadcasters.GetShape().GetStart(1))
 	}
@@ -258,8 +264,7 @@ func (b *broadcaster) OnLadderLost(*wire.Refusal) {}
 
 func (b *broadcaster) OnLadderChange(relay string, epoch uint32, renditions []segment.Rendition) {
 	b.trace("ladder changed stream=%s epoch=%d relay=%s renditions=%d", b.planned.Name, epoch, relay, len(renditions))
-	b.record.RecordAccept(b.sim.Now(), b.sim.IdentifyRelay(relay))
-	b.relay = b.sim.nodesByName[relay]
+	b.recordAccept(relay)
 }
 
 func (b *broadcaster) OnFinish(_ string, refusal *wire.Refusal) {

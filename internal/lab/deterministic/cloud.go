@@ -73,7 +73,7 @@ func (p cloudProvider) Terminate(_ context.Context, id string) error {
 		p.ledger.Terminate(id, p.Now())
 	} else {
 		p.ledger.Terminate(id, p.Now()+removalDelay)
-		p.Schedule(p.Now()+removalDelay, instance.remove)
+		instance.scheduleRemoval(instance.remove)
 	}
 	return nil
 }

@@ -230,9 +230,29 @@ func (n *node) drainByFault(fault *scenario.Fault, event *verify.FaultEvent) {
 			sim.Schedule(sim.Now()+drainPollInterval, poll)
 			return
 		}
-		sim.Schedule(sim.Now()+removalDelay, func() { n.removeDrained(fault, event, drain) })
+		n.scheduleRemoval(func() { n.removeDrained(fault, event, drain) })
 	}
 	poll()
+}
+
+// scheduleRemoval calls remove after removalDelay. It first records the end of the attachments that are over without
+// the client's knowledge, because it is stalled or cut off. The judge would blame those on the removal.
+func (n *node) scheduleRemoval(remove func()) {
+	sim := n.sim
+	for _, v := range sim.viewers {
+		isOpen := func(c *viewerConnection) bool { return c.socket.GetPeerHost() == n.host && !c.socket.IsPeerClosed() }
+		if v.machine != nil && sim.nodesByName[v.machine.GetRelay()] == n && !slices.ContainsFunc(v.connections, isOpen) {
+			v.Record.RecordDisconnect(sim.Now())
+		}
+	}
+	// A gateway must wait for a silent broadcaster, unless it has restarted since or the stream has been taken over.
+	for index, b := range sim.broadcasters {
+		isSuccessor := func(other *broadcaster) bool { return other.planned == b.planned && other.isAdmitted }
+		if b.relay == n && (b.relayProcess != n.process || slices.ContainsFunc(sim.broadcasters[index+1:], isSuccessor)) {
+			b.record.RecordDisconnect(sim.Now())
+		}
+	}
+	sim.Schedule(sim.Now()+removalDelay, remove)
 }
 
 func (n *node) removeDrained(fault *scenario.Fault, event *verify.FaultEvent, drain *state.Drain) {

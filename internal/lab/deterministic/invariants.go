@@ -23,14 +23,15 @@ const (
 const (
 	// A relay breaks invariantIntake in a second in which work for clients that are not admitted takes maxIntakeShare
 	// of its CPU while its other work waits for maxAdmittedDelay.
-	maxIntakeShare   = 0.3
-	maxAdmittedDelay = 250 * time.Millisecond
+	maxIntakeShare     = 0.3
+	maxAdmittedDelay   = 250 * time.Millisecond
+	cpuLimitSettleTime = 3 * time.Second
 
 	// The cluster breaks invariantRefill if viewers hold significantReserveShare of an edge's link in relays' reserves for
-	// refillTime, and the newcomers of the last refillWindow would have made room for them.
+	// refillTimeS, although newcomers got that much in the first refillWindowS of it. The rest is the time that handoffs take.
 	significantReserveShare = 0.1
-	refillTime              = 10 * time.Second
-	refillWindow            = 5 * time.Second
+	refillTimeS             = 10
+	refillWindowS           = 5
 
 	// From recoveryTime after the last fault, every admitted viewer of a live stream gets segments on time.
 	recoveryTime = 10 * time.Second
@@ -45,8 +46,8 @@ type invariantChecker struct {
 	synced map[syncedKey]struct{}
 	// newcomerRates has the payload rate of each second's first admissions.
 	newcomerRates []float64
-	// reserveUsedSince is the start of the present run of seconds with a significant reserve in use.
-	reserveUsedSince time.Duration
+	// reserveUsedRates has the reserve in use in each second of the present run of seconds in which that is significant.
+	reserveUsedRates []float64
 	intakeTimes      map[*relayProcess]time.Duration
 	// faultSeenAt is the latest check at which a fault was in effect.
 	faultSeenAt time.Duration
@@ -104,7 +105,7 @@ func (sim *simulation) checkIntake() {
 		current[n.relay] = n.relay.intake.busyTime
 		share, delay := (current[n.relay]-previous[n.relay]).Seconds()/n.host.CPUCores, n.process.TakeMaxBusyTime()
 		// When a quota drops without notice, the handshakes that have begun take that long by themselves.
-		isLimited := sim.isFaultInEffect(func(fault *scenario.Fault, _ scenario.Target) bool { return fault.Action == scenario.ActionCPULimit })
+		isLimited := sim.wasFaultInEffect(cpuLimitSettleTime, func(fault *scenario.Fault, _ scenario.Target) bool { return fault.Action == scenario.ActionCPULimit })
 		if n.host.CPUCores > 0 && !isLimited && share > maxIntakeShare && delay > maxAdmittedDelay {
 			sim.addBreach(invariantIntake, "%s spent %.0f%% of its CPU on clients that it had not admitted, while other work waited for %v", n.getName(), 100*share, delay)
 		}
@@ -119,19 +120,24 @@ func (sim *simulation) checkRefill() {
 			used += n.relay.getReport(false).ReserveUsed
 		}
 	}
-	// The hints that make relays hold capacity back come from the directory.
-	if used < significantReserveShare*sim.edges[0].description.EgressRate || sim.isFaultInEffect(isControlFault) {
-		c.reserveUsedSince = now
+	significant, count := significantReserveShare*sim.edges[0].description.EgressRate, len(c.reserveUsedRates)
+	// The hints that make relays hold capacity back come from the directory. A rise is a further loss, with a refill of its own.
+	if used < significant || sim.wasFaultInEffect(time.Second, isControlFault) || count > 0 && used > c.reserveUsedRates[count-1]+significant {
+		c.reserveUsedRates = nil
+		return
+	}
+	sim.trace("invariant", "reserve in use rate=%.0f", used)
+	if c.reserveUsedRates = append(c.reserveUsedRates, used); len(c.reserveUsedRates) < refillTimeS {
 		return
 	}
 	c.recordNewcomer(now, 0)
 	admitted := 0.0
-	for _, rate := range c.newcomerRates[max(len(c.newcomerRates)-int(refillWindow/time.Second), 0):] {
+	for _, rate := range c.newcomerRates[len(c.newcomerRates)-refillTimeS:][:refillWindowS] {
 		admitted += rate
 	}
-	if sim.trace("invariant", "reserve in use rate=%.0f recent_newcomer_rate=%.0f", used, admitted); now-c.reserveUsedSince >= refillTime && admitted >= used {
-		sim.addBreach(invariantRefill, "viewers have been in the reserve for %v and hold %.0f bytes/s, yet newcomers got %.0f bytes/s in the last %v",
-			(now - c.reserveUsedSince).Round(time.Second), used, admitted, refillWindow)
+	if admitted >= slices.Max(c.reserveUsedRates[len(c.reserveUsedRates)-refillTimeS:]) {
+		sim.addBreach(invariantRefill, "viewers have been in the reserve for %d s and hold %.0f bytes/s, yet newcomers got %.0f bytes/s from %d to %d s ago",
+			len(c.reserveUsedRates), used, admitted, refillTimeS, refillTimeS-refillWindowS)
 	}
 }
 
@@ -140,8 +146,8 @@ func isControlFault(fault *scenario.Fault, target scenario.Target) bool {
 	return target.Tier == scenario.TierDirectory || fault.Action == scenario.ActionPartition || fault.Action == scenario.ActionPause
 }
 
-// isFaultInEffect reports whether a fault that matches was in effect at some time in the last second. A relay that never returns counts for a second.
-func (sim *simulation) isFaultInEffect(matches func(*scenario.Fault, scenario.Target) bool) bool {
+// wasFaultInEffect reports whether a fault that matches was in effect within the last period. The loss of a relay that never returns is an instant.
+func (sim *simulation) wasFaultInEffect(period time.Duration, matches func(*scenario.Fault, scenario.Target) bool) bool {
 	now := sim.Now()
 	for index := range sim.scenario.Faults {
 		fault, target := &sim.scenario.Faults[index], sim.scenario.ResolveTarget(index)
@@ -152,7 +158,7 @@ func (sim *simulation) isFaultInEffect(matches func(*scenario.Fault, scenario.Ta
 		case fault.Action == scenario.ActionKill && !target.Tier.IsRelay():
 			end = now
 		}
-		if scenario.Seconds(fault.AtS) <= now && now-time.Second <= end && matches(fault, target) {
+		if scenario.Seconds(fault.AtS) <= now && now-period <= end && matches(fault, target) {
 			return true
 		}
 	}
@@ -161,7 +167,7 @@ func (sim *simulation) isFaultInEffect(matches func(*scenario.Fault, scenario.Ta
 
 func (sim *simulation) checkRecovery() {
 	c, now := &sim.invariants, sim.Now()
-	if sim.isFaultInEffect(func(*scenario.Fault, scenario.Target) bool { return true }) {
+	if sim.wasFaultInEffect(time.Second, func(*scenario.Fault, scenario.Target) bool { return true }) {
 		c.faultSeenAt = now
 	}
 	if now-c.faultSeenAt < recoveryTime+verify.DeliveryDeadline {

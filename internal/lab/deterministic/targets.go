@@ -55,7 +55,7 @@ func (sim *simulation) resolveTargets(fault *scenario.Fault) (selected targets) 
 	return selected
 }
 
-// selectNodes passes over stopped nodes if there is a selector, and takes paused ones only when no other is left.
+// selectNodes takes a paused or stopped node only when no other is left. It never drains a stopped one.
 func (sim *simulation) selectNodes(fault *scenario.Fault) []*node {
 	target, scores, carriesChannel := fault.Target, map[*node]int{}, map[*node]bool{}
 	countClient := func(relay *node, channel int, selector scenario.Selector) {
@@ -85,7 +85,7 @@ func (sim *simulation) selectNodes(fault *scenario.Fault) []*node {
 		case n.isRemoved || !target.Tier.Matches(n.tier),
 			target.Region != "" && target.Region != n.region,
 			target.Hall != "" && target.Hall != n.description.Hall,
-			target.Select != "" && (!n.isUp() || fault.Action == scenario.ActionDrain && n.isDraining):
+			target.Select != "" && fault.Action == scenario.ActionDrain && (!n.isUp() || n.isDraining):
 			return true
 		case target.Channel == "" || n.tier == scenario.TierDirectory:
 			return false
@@ -96,7 +96,9 @@ func (sim *simulation) selectNodes(fault *scenario.Fault) []*node {
 	})
 	return selectBest(sim, target, candidates, func(n *node) int {
 		switch {
-		case !n.isUp() || n.process.IsPaused():
+		case !n.isUp():
+			return -2
+		case n.process.IsPaused():
 			return -1
 		case target.Select == scenario.SelectMostSubscribers && n.relay != nil:
 			return n.relay.getReport(false).Subscriptions

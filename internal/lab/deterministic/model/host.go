@@ -11,6 +11,13 @@ const (
 	packetHeaderSize  = 66
 )
 
+// An unlimited queue also stands for the senders' buffers, which another connection does not wait behind. So the first
+// newConnectionSize bytes of a connection wait in it for maxSharedQueueTime at most.
+const (
+	newConnectionSize  = packetPayloadSize
+	maxSharedQueueTime = 200 * time.Millisecond
+)
+
 // Host is a machine with one link. Set its exported fields at any time.
 type Host struct {
 	// Owner belongs to the caller.
@@ -111,9 +118,13 @@ func (h *Host) isRandomlyLost(peer *Host) bool {
 }
 
 // carry puts wireSize bytes on both links, and returns when they arrive at peer.
-func (h *Host) carry(peer *Host, wireSize int) time.Duration {
+func (h *Host) carry(peer *Host, wireSize int, isNewConnection bool) time.Duration {
 	now := h.world.now
-	arrival := max(h.Egress.enqueue(now, wireSize), peer.Ingress.enqueue(now, wireSize)) + h.Delay + peer.Delay
+	sentAt, receivedAt := h.Egress.enqueue(now, wireSize), peer.Ingress.enqueue(now, wireSize)
+	if isNewConnection && peer.Ingress.QueueLimit == 0 {
+		receivedAt = min(receivedAt, now+maxSharedQueueTime)
+	}
+	arrival := max(sentAt, receivedAt) + h.Delay + peer.Delay
 	if jitter := h.Jitter + peer.Jitter; jitter > 0 {
 		arrival += h.world.DrawDuration(0, jitter)
 	}
@@ -129,7 +140,7 @@ func (h *Host) SendDatagram(peer *Host, size int, deliver func()) {
 	if !h.CanReach(peer) || h.isRandomlyLost(peer) || max(h.Egress.getExcess(h.world.now), peer.Ingress.getExcess(h.world.now)) > 0 {
 		return
 	}
-	h.world.Schedule(h.carry(peer, getWireSize(size)), func() {
+	h.world.Schedule(h.carry(peer, getWireSize(size), false), func() {
 		if peer.process != nil {
 			peer.process.dispatch(function(deliver))
 		}

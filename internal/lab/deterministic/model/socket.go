@@ -60,16 +60,16 @@ type Socket struct {
 	isDiscarded    bool // sends nothing more
 
 	// The sending side.
-	unsent, inFlight    queue[packet]
-	unackedSize         int
-	windowSize          int // sent, and not read by the peer
-	lastArrival         time.Duration
-	busySince, busyTime time.Duration
-	setupRoundTrips     int           // before the next packet
-	isEstablished       bool          // a packet has been sent or received
-	retransmitTimeout   time.Duration // 0 unless the head of unsent has been lost
-	isRetryScheduled    bool
-	stalledAt           time.Duration // of the first transmission that was not acknowledged, or Never
+	unsent, inFlight      queue[packet]
+	sentSize, unackedSize int
+	windowSize            int // sent, and not read by the peer
+	lastArrival           time.Duration
+	busySince, busyTime   time.Duration
+	setupRoundTrips       int           // before the next packet
+	isEstablished         bool          // a packet has been sent or received
+	retransmitTimeout     time.Duration // 0 unless the head of unsent has been lost
+	isRetryScheduled      bool
+	stalledAt             time.Duration // of the first transmission that was not acknowledged, or Never
 
 	// The receiving side.
 	unread          queue[packet]
@@ -122,6 +122,9 @@ func (s *Socket) IsReceiverFull() bool {
 
 // IsClosed reports whether this end has been closed or has failed.
 func (s *Socket) IsClosed() bool { return s.isClosed }
+
+// IsPeerClosed reports whether the other end has been closed, which this end may not have learned.
+func (s *Socket) IsPeerClosed() bool { return s.peer.isClosed }
 
 // Write sends data, which must never change. It accepts any amount; the caller applies its own limit to GetUnackedSize.
 func (s *Socket) Write(data []byte) {
@@ -254,7 +257,8 @@ func (s *Socket) checkLoss() time.Duration {
 }
 
 func (s *Socket) launch(sent packet) {
-	arrival := s.host.carry(s.peerHost, sent.wireSize)
+	arrival := s.host.carry(s.peerHost, sent.wireSize, s.sentSize < newConnectionSize)
+	s.sentSize += sent.size
 	// The receiver acknowledges about every second packet.
 	s.peerHost.AddEgress((1 + sent.size/(2*packetPayloadSize) + s.setupRoundTrips) * packetHeaderSize / 2)
 	arrival += time.Duration(2*s.setupRoundTrips) * (s.host.Delay + s.peerHost.Delay)

@@ -15,8 +15,9 @@ import (
 const (
 	// A queue stands from queueStartS until the audience falls at queueEndS, which leaves time for the scale-in.
 	queueStartS, queueEndS = 8, 115
-	// queuedDemandFactor times an audience that fills 60% of the edges is more than the owned and rented relays carry.
-	queuedDemandFactor = 4
+	// queuedDemandFactor times the named channel's audience, which fills 40% of the edges, is more than the owned and rented relays carry.
+	queuedDemandFactor = 5
+	idleAudienceShare  = 0.3
 	// Handshakes and refusals do not shrink with a seed's small links. These values keep the proportions of scenarios/starved.yaml:
 	// the bytes of a segment, a quota per viewer, a starved relay's quota, and a flood that needs several times the quota.
 	tlsByteDivisor                = 20
@@ -24,8 +25,8 @@ const (
 	floodRequestsPerS             = 75
 )
 
-// HasQueue reports whether more viewers come than the seed's cluster can carry.
-func HasQueue(seed int64) bool { return seed&2 != 0 }
+// HasQueue reports whether more viewers come than the seed's cluster can carry. That is one seed in four.
+func HasQueue(seed int64) bool { return seed&6 == 2 }
 
 func drawChoice[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
@@ -46,10 +47,14 @@ func Generate(seed int64) (*scenario.Scenario, deterministic.Conditions) {
 		nodes.Central.Mbps, nodes.Cloud.Mbps = math.Round(2.5*edgeMbps), edgeMbps
 		star := &s.Channels[0]
 		base := star.Viewers.FindPeak()
-		peak := queuedDemandFactor * base * 1.5
+		peak := queuedDemandFactor * base
 		star.Viewers = scenario.Curve{{0, 0}, {5, base}, {queueStartS, base}, {queueStartS + 10, peak}, {queueEndS, peak}, {queueEndS + 5, base}}
 		star.Session = drawChoice(random, star.Session, &scenario.Session{MedianS: 300, Sigma: 1}, nil)
 		s.Viewers.IgnoreHint = &scenario.IgnoreHint{Share: 0.01, RetryS: 0.5}
+	} else {
+		// The run time is proportional to the audience, and the seeds with a queue cover full links.
+		s.Channels[0].Viewers[1][1] *= idleAudienceShare
+		s.LongTail.Viewers[1][1] *= idleAudienceShare
 	}
 	if random.IntN(2) == 0 {
 		s.ByteDivisor, nodes.TLS, nodes.Edges.CPUCores = tlsByteDivisor, &scenario.TLS{Key: scenario.KeyECDSA}, edgeCPUCores

@@ -27,8 +27,8 @@ var (
 	// Short fits 2 cores.
 	Short = Size{durationS: 42, edgeCountPerRegion: 2, shardCount: 1, viewerCount: 240, broadcasterCount: 10, overlappingFaultGapS: 2}
 	// Virtual has 20 owned nodes, for the deterministic simulator. VirtualQueued leaves a full cluster time to refill its reserve.
-	Virtual       = Size{durationS: 180, edgeCountPerRegion: 5, shardCount: 2, viewerCount: 600, broadcasterCount: 10, overlappingFaultGapS: 5}
-	VirtualQueued = Size{durationS: 180, edgeCountPerRegion: 5, shardCount: 2, viewerCount: 600, broadcasterCount: 10, overlappingFaultGapS: 7, extraRecoveryS: 8}
+	Virtual       = Size{durationS: 180, edgeCountPerRegion: 5, shardCount: 2, viewerCount: 600, broadcasterCount: 6, overlappingFaultGapS: 5}
+	VirtualQueued = Size{durationS: 180, edgeCountPerRegion: 5, shardCount: 2, viewerCount: 600, broadcasterCount: 6, overlappingFaultGapS: 7, extraRecoveryS: 8}
 )
 
 const (
