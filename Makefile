@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: test-saturation audit help build release test-restart test test-race test-operations test-audit fuzz lint test-video chaos bench-edge bench-hls bench-origin bench-storm
+.PHONY: test-saturation audit help build release test-restart test test-race test-operations test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-hls bench-origin bench-storm
 
 SEED ?= $(shell date +%s)
 COUNT ?= 1
@@ -53,6 +53,14 @@ test-saturation: ## Saturate the cores under a full cluster, and check that it r
 
 chaos: build ## Run COUNT random fault schedules from SEED
 	bin/vokalo chaos --seed $(SEED) --count $(COUNT)
+
+simulate-seeds: COUNT = 10000
+simulate-seeds: SEED = 0
+simulate-seeds: build ## Run COUNT (10,000) seeds from SEED (0) in the deterministic simulator
+	bin/vokalo simulate-seeds --seed $(SEED) --count $(COUNT)
+
+test-mutations: ## Check that the deterministic simulator fails when one of five mechanisms is undone
+	go test -v -count 1 -timeout 30m -tags slow -run Mutations ./internal/lab/deterministic/seeds
 
 bench-origin: ## Measure acknowledged ingest beside the raw disk
 	go run ./bench/origin

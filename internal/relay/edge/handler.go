@@ -76,8 +76,7 @@ func (e *Edge) FindShortcut(target string) func(*httpserver.Socket) {
 func writeShortResponse(w http.ResponseWriter, request *wire.WatchRequest, outcome Outcome) {
 	header := w.Header()
 	header["Date"] = nil
-	// A viewer that has to wait retries on this connection, which spares a handshake. Any other goes elsewhere.
-	if refusal := outcome.Refusal; refusal == nil || refusal.Code != wire.CodeQueued && refusal.Code != wire.CodeUnknownStream {
+	if !outcome.IsRetriedHere() {
 		header.Set("Connection", "close")
 	}
 	if outcome.Refusal != nil {

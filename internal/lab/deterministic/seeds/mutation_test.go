@@ -1,0 +1,97 @@
+//go:build slow
+
+package seeds
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+const (
+	repositoryRoot    = "../../../.."
+	mutationSeedCount = "200"
+)
+
+// mutation undoes one mechanism of the product, by replacing the only occurrence of original in the file at path.
+type mutation struct {
+	name, path            string
+	original, replacement string
+	expectedFailure       string
+}
+
+var mutations = []mutation{
+	{
+		name: "refill", path: "internal/relay/admission/refill.go",
+		original: "func (c *Controller) getRefillHold() float64 {", replacement: "func (c *Controller) getRefillHold() float64 { return 0;",
+		expectedFailure: "reserve_is_refilled_first",
+	},
+	{
+		name: "fencing", path: "internal/live/server.go",
+		original: `if grant.ID != "" && grant.Token > slot.Token {`, replacement: "if false {",
+		expectedFailure: "superseded_token_is_fenced",
+	},
+	{
+		name: "sealing", path: "internal/directory/autoscale/instance.go",
+		original: "case phase == Sealed || phase == Barred:", replacement: "case phase == Sealed || phase == Barred || phase == Draining:",
+		expectedFailure: "drain_incomplete",
+	},
+	{
+		name: "both_halls", path: "internal/relay/gateway/forwarding/acks.go",
+		original: "if s.countStored() < hallCount {", replacement: "if s.reports[1-hall] = s.reports[hall]; false {",
+		expectedFailure: "early_ack|acked_segment_lost|ack_after_both_syncs",
+	},
+	{
+		name: "gap_mark", path: "internal/relay/fanout/serve.go",
+		original: "return wire.AppendGap(buffer, next.gap)", replacement: "return buffer",
+		expectedFailure: "unmarked_gap",
+	},
+}
+
+// buildMutant returns the path of a vokalo program with m applied. It changes no file of the repository.
+func buildMutant(t *testing.T, m mutation) string {
+	t.Helper()
+	path, err := filepath.Abs(filepath.Join(repositoryRoot, m.path))
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, err := os.ReadFile(path)
+	if count := strings.Count(string(source), m.original); err != nil || count != 1 {
+		t.Fatalf("%s has %q %d times (error: %v), expected once; update the mutation", m.path, m.original, count, err)
+	}
+	directory := t.TempDir()
+	writeFile := func(name string, content []byte) string {
+		if err := os.WriteFile(filepath.Join(directory, name), content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return filepath.Join(directory, name)
+	}
+	mutatedPath := writeFile("mutated.go", []byte(strings.Replace(string(source), m.original, m.replacement, 1)))
+	overlay, _ := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
+	program := filepath.Join(directory, "vokalo")
+	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", writeFile("overlay.json", overlay), "-o", program, "./cmd/vokalo")
+	build.Dir = repositoryRoot
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("go build failed: %v\n%s", err, output)
+	}
+	return program
+}
+
+func TestSeedsDetectMutations(t *testing.T) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			// Several failures are allowed, since the first may be another consequence of the mutation.
+			output, err := exec.CommandContext(t.Context(), buildMutant(t, m),
+				"simulate-seeds", "--seed", "0", "--count", mutationSeedCount, "--max-failures", "3", "--output", "").CombinedOutput()
+			failure := regexp.MustCompile(`Seed \d+ failed: .*(` + m.expectedFailure + `).*`).Find(output)
+			if err == nil || failure == nil {
+				t.Fatalf("no seed failed with %s (error: %v):\n%s", m.expectedFailure, err, output)
+			}
+			t.Logf("%s", failure)
+		})
+	}
+}
