@@ -19,6 +19,9 @@ const (
 	HedgeDelay = timing.ResumeHedgeDelay
 	// HandoffTimeout bounds the time for which a viewer stops reading.
 	HandoffTimeout = timing.HandoffTimeout
+	// From its second declined handoff, a viewer ignores handoff records for minReadTime. They would otherwise queue
+	// up faster than it tries them, ahead of the media.
+	minReadTime = 200 * time.Millisecond
 	// AttemptTimeout allows for a retransmitted SYN and a TLS handshake.
 	AttemptTimeout = timing.AttemptTimeout
 )
@@ -58,6 +61,9 @@ type Machine struct {
 	lastByteAt time.Duration
 	// unread holds the bytes that followed a handoff record.
 	unread []byte
+	// declineCount handoffs have been declined on this connection, the latest at declinedAt.
+	declineCount int
+	declinedAt   time.Duration
 	// fallbacks and previousRelay come from the latest session.
 	fallbacks     []string
 	previousRelay string

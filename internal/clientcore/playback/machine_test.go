@@ -147,6 +147,19 @@ func TestHandoff(t *testing.T) {
 	h.expectOpen("http://t")
 }
 
+func TestQueuedHandoffsDoNotHoldMediaBack(t *testing.T) {
+	handoff := wire.Handoff{URL: "http://t", Reason: wire.HandoffUpstreamLost}.AppendFrame(nil)
+	h := startPlaying(t)
+	h.send("http://a", handoff, handoff, handoff, handoff, encodeSegment(8, 10))
+	h.advanceBy(HandoffTimeout)
+	h.advanceBy(HandoffTimeout)
+	h.expectEvents("declined", "declined", "segment 8")
+	h.expectOpen("http://a")
+	h.advanceBy(minReadTime)
+	h.send("http://a", handoff)
+	h.expectOpen("http://a", "http://t")
+}
+
 func TestRecordsAreNotFiltered(t *testing.T) {
 	h := startPlaying(t)
 	unknown := append(wire.AppendFrameHeader(nil, 15, 3), 1, 2, 3)

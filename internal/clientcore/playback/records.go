@@ -58,7 +58,9 @@ func (m *Machine) handlePiece(now time.Duration, connection *Connection, next pi
 		m.failureCount = 0
 		m.observer.OnHeartbeat(wire.ParseHeartbeat(next.data))
 	case wire.TypeHandoff:
-		return m.followHandoff(now, next.data)
+		if m.declineCount < 2 || now >= m.declinedAt+minReadTime {
+			return m.followHandoff(now, next.data)
+		}
 	case wire.TypeEnd:
 		m.finish(nil)
 	}
@@ -89,7 +91,7 @@ func (m *Machine) handleSession(now time.Duration, connection *Connection, body 
 	m.race, m.lastByteAt, m.keptRelay, connection.Target = race.Race[*Connection]{}, now, "", ""
 	m.pauseGuard.RecordInput()
 	m.lag.recordAccept(now)
-	m.hedges.count = maxHedgeCount
+	m.hedges.count, m.declineCount = maxHedgeCount, 0
 	return nil
 }
 
@@ -126,6 +128,7 @@ func (m *Machine) checkLag(now, duration time.Duration, next piece, size int) {
 func (m *Machine) declineHandoff(now time.Duration) {
 	m.observer.OnHandoffDeclined()
 	m.driver.SetReading(m.active, true)
+	m.declineCount, m.declinedAt = m.declineCount+1, now
 	unread := m.unread
 	m.unread, m.lastByteAt, m.lag.isMoving = nil, now, false
 	m.HandleData(now, m.active, unread)
