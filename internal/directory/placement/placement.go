@@ -54,7 +54,8 @@ type Input struct {
 	Groups [][2]string
 	// HotStreams lists the streams that have extra slots or a reported fan-out.
 	HotStreams []HotStream
-	// ExpiryLimit bounds the moves away from Expired relays; RebalanceLimit bounds the optional moves.
+	// ExpiryLimit bounds the moves away from Expired relays, and of groups that only a less preferred tier holds.
+	// RebalanceLimit bounds the optional moves.
 	ExpiryLimit, RebalanceLimit int
 	// FirstGroup is where the scan starts. Varying it keeps successive moves away from the same group.
 	FirstGroup int
@@ -197,14 +198,19 @@ func (p *planner) replaceHolder(group, index int) {
 // rebalanceSlot moves a slot if that improves the balance and the group's other slot is working and unchanged.
 func (p *planner) rebalanceSlot(group, index int) {
 	holder, partner := p.Groups[group][index], p.Groups[group][1-index]
-	if p.RebalanceLimit <= 0 || p.relays[holder].Condition != Usable || p.relays[partner].Condition != Usable ||
-		slices.ContainsFunc(p.moves, func(move Move) bool { return move.Group == group }) {
+	if p.relays[holder].Condition != Usable || p.relays[partner].Condition != Usable {
 		return
 	}
-	successor := p.findSuccessor(group)
-	inPool := slices.Contains(p.pool, p.relays[holder])
-	if successor != "" && (!inPool || p.excess[holder]-p.excess[successor] > 1.001) {
-		p.RebalanceLimit--
+	inPool, limit := slices.Contains(p.pool, p.relays[holder]), &p.RebalanceLimit
+	// A stand-in may be full of viewers and reject every subscription, so a group that has no other holder cannot wait.
+	if !inPool && !slices.Contains(p.pool, p.relays[partner]) && p.ExpiryLimit > 0 {
+		limit = &p.ExpiryLimit
+	}
+	if *limit <= 0 || slices.ContainsFunc(p.moves, func(move Move) bool { return move.Group == group }) {
+		return
+	}
+	if successor := p.findSuccessor(group); successor != "" && (!inPool || p.excess[holder]-p.excess[successor] > 1.001) {
+		*limit--
 		p.moveSlot(group, index, successor)
 	}
 }

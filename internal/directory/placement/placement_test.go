@@ -98,6 +98,21 @@ func TestMoveRatesDependOnCondition(t *testing.T) {
 	}
 }
 
+func TestEveryGroupReturnsToTheCentralTierAtTheExpiryRate(t *testing.T) {
+	input := makeInput(Cloud, 1, 1)
+	planUntilStable(t, input)
+	addRelays(input, Central, 1, 1, 1)
+	input.RebalanceLimit = 0
+	for range len(input.Groups) / input.ExpiryLimit {
+		applyRound(t, input)
+	}
+	for group, holders := range input.Groups {
+		if centralCount := len(slices.DeleteFunc(holders[:], func(id string) bool { return id == "r0" || id == "r1" })); centralCount != 1 {
+			t.Fatalf("group %d has %d central holders, expected 1", group, centralCount)
+		}
+	}
+}
+
 func TestSilenceOfAllRelaysMovesNothing(t *testing.T) {
 	input := makeInput(Central, 1, 1, 1)
 	planUntilStable(t, input)

@@ -15,7 +15,7 @@ const smallSale = `
 name: small-sale
 seed: 1
 duration_s: 30
-byte_divisor: 100
+byte_divisor: 20
 renditions: [{name: low, kbps: 400, share: 0.2}, {name: high, kbps: 1200, share: 0.8}]
 topology:
   edges: {per_region: {r01: 4}, mbps: [55]}
@@ -70,7 +70,7 @@ func TestResultIsDeterministicAndConservesClients(t *testing.T) {
 		}
 	}
 	if result.PeakQueueLength == 0 || len(result.Violations) > 0 || result.Goodput[0].ToS != 30 {
-		t.Errorf("result is %+v, expected a queue, no violation, and goodput for the whole run", result)
+		t.Errorf("queue, violations and goodput are %d, %v and %v, expected a queue, none, and the whole run", result.PeakQueueLength, result.Violations, result.Goodput)
 	}
 	var text strings.Builder
 	if err := result.WriteText(&text); err != nil || !strings.Contains(text.String(), "node-seconds") {
