@@ -119,3 +119,18 @@ func ReadAllSamples(data []byte) (samples []Sample, err error) {
 		}
 	}
 }
+
+// CountVideoFrames returns the number of video samples in the fragments of a part or a payload. It reads only box
+// headers: of the runs that AppendFragment writes, only those of video have per-sample flags.
+func CountVideoFrames(data []byte) (count int) {
+	for moof := range listBoxes(data, "moof") {
+		for traf := range listBoxes(moof, "traf") {
+			for trun := range listBoxes(traf, "trun") {
+				if fields := (fieldReader{rest: trun}); fields.getUint32()&trunFlags != 0 {
+					count += int(min(fields.getUint32(), uint32(len(trun))))
+				}
+			}
+		}
+	}
+	return count
+}

@@ -32,6 +32,7 @@ const (
 type Registry struct {
 	*prometheus.Registry
 	readinessCheck atomic.Pointer[func() error]
+	sessions       atomic.Pointer[http.Handler]
 }
 
 // NewRegistry returns a registry with the process's own metrics.
@@ -55,6 +56,21 @@ func RegisterReadiness(registerer prometheus.Registerer, check func() error) {
 	})
 	if registry, ok := registerer.(*Registry); ok {
 		registry.readinessCheck.Store(&check)
+	}
+}
+
+// RegisterSessions serves handler as /sessions, if registerer is a *Registry.
+func RegisterSessions(registerer prometheus.Registerer, handler http.Handler) {
+	if registry, ok := registerer.(*Registry); ok {
+		registry.sessions.Store(&handler)
+	}
+}
+
+func (r *Registry) serveSessions(writer http.ResponseWriter, request *http.Request) {
+	if handler := r.sessions.Load(); handler != nil {
+		(*handler).ServeHTTP(writer, request)
+	} else {
+		http.Error(writer, "only a running relay has sessions", http.StatusNotFound)
 	}
 }
 
@@ -84,6 +100,7 @@ func (r *Registry) NewHandler() http.Handler {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(r, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "alive") })
 	mux.HandleFunc("GET /readyz", r.serveReadiness)
+	mux.HandleFunc("GET /sessions", r.serveSessions)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

@@ -17,6 +17,7 @@ import (
 // registerMonitoring exports the relay's report and its readiness. registerer may be nil.
 func (r *relay) registerMonitoring(registerer prometheus.Registerer) {
 	monitor.RegisterReadiness(registerer, r.checkReadiness)
+	monitor.RegisterSessions(registerer, &r.sessions)
 	bbrAvailable := promauto.With(registerer).NewGauge(prometheus.GaugeOpts{Name: "vokalo_relay_bbr_available", Help: "1 if the relay may select BBR for distant viewers."})
 	if err := fanout.CheckBBR(); err != nil {
 		r.logger.Warn("BBR is not available, so distant viewers on lossy paths may fall behind", "error", err)
@@ -72,7 +73,10 @@ func (r *relay) listFaults(now time.Time) []topology.Fault {
 // makeHeartbeat implements topology.Reporter. Unlike getReport, it has the relay's health.
 func (r *relay) makeHeartbeat(includeStreams bool) topology.Report {
 	report, now := r.getReport(includeStreams), time.Now()
-	report.WallTime, report.Faults = now.UnixMilli(), r.listFaults(now)
+	report.WallTime, report.Faults, report.Events = now.UnixMilli(), r.listFaults(now), r.events.TakeEvents()
+	if includeStreams {
+		report.Streams = r.gateway.AddIngests(now, report.Streams)
+	}
 	if topology.FindFault(report.Faults, topology.FaultCertificateInvalid) != nil { // no client can connect
 		report.Free, report.ReserveFree, report.Spare, report.Refill = 0, 0, 0, 0
 		report.Limit = min(report.Limit, report.ViewerRate+report.GatewayRate+report.ParentRate)

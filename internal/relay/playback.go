@@ -25,7 +25,7 @@ func (r *relay) addPlaybackRoutes(mux *http.ServeMux, keys *auth.Keys, registere
 	r.hls = hls.NewServer(hls.Options{
 		Self: r.self, Keys: keys, Table: r.upstream.Table, Admit: r.edge.Admit, IsLost: r.upstream.IsLost,
 		Admission: r.admission, Limiter: r.limiter, GetView: r.directory.GetView, Readopt: r.public.Readopt,
-		SpareConnectionCount: int(spareDescriptorShare * resource.GetDescriptorLimit()), Logger: r.logger, Registerer: registerer,
+		SpareConnectionCount: int(spareDescriptorShare * resource.GetDescriptorLimit()), Logger: r.logger, Sessions: &r.sessions, Registerer: registerer,
 	})
 	r.hls.AddRoutes(mux)
 	addHeadRoutes(mux, r.edge.CheckAccess)

@@ -18,6 +18,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/link"
@@ -51,6 +52,8 @@ type relay struct {
 
 	keys        *auth.Keys
 	certificate *httpserver.Certificate
+	events      diagnosis.EventLog
+	sessions    diagnosis.SessionLog
 }
 
 // Run serves until ctx ends, and then drains before it returns.
@@ -132,9 +135,12 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.Logger, registerer prometheus.Registerer) (r *relay, err error) {
 	self := node.Describe(topology.RoleRelay)
 	r = &relay{
-		self: self, logger: logger, limiter: budget.NewLimiter(self.EgressRate * admission.PaceShare),
+		self: self, limiter: budget.NewLimiter(self.EgressRate * admission.PaceShare),
 		admission: admission.NewController(self, admission.Settings{}, rand.Uint64()),
 	}
+	r.logger = r.events.NewLogger(logger)
+	go r.sessions.Run(ctx, logger, r.logger)
+	logger = r.logger
 	r.control = control.NewCore(time.Now(), control.Options{Self: self, Admission: r.admission, Limiter: r.limiter, Clock: &keys.TicketClock, Logger: logger})
 	if r.directory, err = agent.New(node, keys, logger); err != nil {
 		return nil, err
@@ -148,12 +154,12 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 	r.parent = live.NewServer(r.upstream.Table, live.ServerOptions{NodeID: node.ID, Admit: r.control.AdmitSubscription, LargeRate: admission.LargeSubscriptionShare * self.EgressRate})
 	r.gateway = gateway.New(node.ID, r.directory, forwarding.Options{
 		Keys: keys, Capacity: control.GatewayCapacity{Admission: r.admission, Now: time.Now},
-		Limiter: r.limiter, EgressRate: self.EgressRate, Logger: logger, Registerer: registerer,
+		Limiter: r.limiter, EgressRate: self.EgressRate, Logger: logger, Sessions: &r.sessions, Registerer: registerer,
 		HandleTimeout: func(stream string) { r.control.HandleBroadcasterTimeout(time.Now(), stream) },
 	})
 	r.edge, err = edge.Start(ctx, edge.Options{
 		Keys: keys, Table: r.upstream.Table, Upstream: r.upstream, Admission: r.admission, Limiter: r.limiter,
-		EgressRate: self.EgressRate, GetPlayback: r.directory.GetPlayback, Logger: logger, Registerer: registerer,
+		EgressRate: self.EgressRate, GetPlayback: r.directory.GetPlayback, Logger: logger, Sessions: &r.sessions, Registerer: registerer,
 	})
 	return r, err
 }

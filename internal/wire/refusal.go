@@ -32,6 +32,7 @@ var statusByCode = map[string]int{
 type Refusal struct {
 	Code                string `json:"code"`
 	Message             string `json:"message,omitempty"`
+	Reason              string `json:"reason,omitempty"` // for a queued broadcaster, what it waits for
 	RetryAfterMillis    int64  `json:"retry_after_ms,omitempty"`
 	EstimatedWaitMillis int64  `json:"estimated_wait_ms,omitempty"`
 	Ticket              string `json:"ticket,omitempty"` // queue ticket

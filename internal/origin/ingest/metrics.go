@@ -35,7 +35,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 	addCounters := func(name, help string, labels ...string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Namespace: "vokalo", Subsystem: "origin", Name: name, Help: help}, labels)
 	}
-	return metrics{
+	m := metrics{
 		opens:             addCounters("opens_total", "Requests to attach a broadcast; limit names the resource that a full origin lacks.", "outcome", "limit"),
 		closes:            addCounters("closes_total", "Attachments that have ended.", "reason"),
 		segments:          addCounters("segments_total", "Segments cut, by the result of the write.", "result"),
@@ -45,6 +45,10 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 			Name: "vokalo_origin_store_seconds", Help: "Time from the cut of a segment until it is durable.", Buckets: prometheus.ExponentialBuckets(0.002, 2, 12),
 		}),
 	}
+	for _, result := range []string{"stored", "conflict", "disk_full", "disk_saturated", "failed"} {
+		m.segments.WithLabelValues(result) // a series that starts above 0 shows no increase
+	}
+	return m
 }
 
 func (m *metrics) countOpen(result wire.OpenResult) {

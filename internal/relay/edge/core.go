@@ -10,6 +10,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -33,6 +34,7 @@ type Options struct {
 	EgressRate  float64
 	GetPlayback func() topology.Playback // returns "" while the policy is not known
 	Logger      *slog.Logger
+	Sessions    *diagnosis.SessionLog // nil for none
 	Registerer  prometheus.Registerer // nil for none
 }
 

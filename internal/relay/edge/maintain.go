@@ -131,7 +131,7 @@ func (s *Session) HandleLateWrite(now time.Time, isReceiverFull bool) {
 	if now.Sub(s.lateAt) > lateWriteInterval {
 		s.lateSince = now
 	}
-	s.lateAt = now
+	s.lateAt, s.lateWriteCount, s.wasReceiverFull = now, s.lateWriteCount+1, isReceiverFull
 	lateTime := pathLateTime
 	if isReceiverFull {
 		lateTime = receiverLateTime
@@ -159,7 +159,7 @@ func (s *Session) sendHandoff(handoff wire.Handoff, metricLabel string, now time
 	if s.handoffCount++; s.handoffCount%2 == 0 {
 		handoff.URL = s.core.Admission.GetEntryURL(handoff.URL)
 	}
-	s.handedOffAt = now
+	s.handedOffAt, s.handoffLabel = now, metricLabel
 	s.connection.SendRecord(handoff)
 	s.core.metrics.handoffs.WithLabelValues(metricLabel).Inc()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -47,6 +48,12 @@ type Session struct {
 
 	lateSince, lateAt time.Time // first and latest of the current run of late writes
 	lateMovedAt       time.Time
+
+	// For the closing record.
+	startedAt                  time.Time
+	handoffLabel               string // of the latest
+	lateWriteCount             uint32
+	isResumed, wasReceiverFull bool
 }
 
 // OpenSession takes over grant's reservation, and returns the session and the first record of its response.
@@ -57,6 +64,7 @@ func (c *Core) OpenSession(request *wire.WatchRequest, grant *Grant) (*Session, 
 		core: c, id: grant.SessionID, stream: strings.Clone(request.Stream), requestedName: strings.Clone(request.Rendition),
 		broadcast: grant.Broadcast, rendition: grant.Rendition, requested: grant.Requested,
 		reservation: grant.Reservation, fallbacks: grant.Fallbacks, acceptsLower: request.AcceptLower, requestsParts: request.Parts,
+		startedAt: c.now(), isResumed: grant.Resumed,
 	}
 	if grant.Resumed && request.Handoff == wire.HandoffOverload {
 		s.lateMovedAt = c.now()
@@ -92,6 +100,29 @@ func (s *Session) Release(reason fanout.CloseReason) {
 	}
 	s.core.Admission.ReleaseViewer(s.reservation)
 	s.core.metrics.closes.WithLabelValues(string(reason)).Inc()
+	s.core.Sessions.Add(s.describeClosing(reason))
+}
+
+// gapCauses is by segment.GapReason. A takeover is no fault.
+var gapCauses = map[segment.GapReason]string{segment.GapSource: "source_gap", segment.GapSlowConsumer: "slow_consumer_gap", segment.GapUnavailable: "unavailable_gap"}
+
+func (s *Session) describeClosing(reason fanout.CloseReason) diagnosis.Closing {
+	closing := diagnosis.Closing{
+		Kind: diagnosis.KindViewer, Stream: s.stream, ID: diagnosis.SessionID(s.id), StartedAt: s.startedAt,
+		Reason: string(reason), Handoff: s.handoffLabel, LateWriteCount: s.lateWriteCount, Resumed: s.isResumed,
+	}
+	if viewer, ok := s.connection.(*fanout.Viewer); ok {
+		count, latest := viewer.GetGaps()
+		closing.GapCount, closing.Cause = count, gapCauses[latest]
+	}
+	if s.lateWriteCount > 0 && s.wasReceiverFull {
+		closing.Cause = "slow_reader"
+	} else if s.lateWriteCount > 0 {
+		closing.Cause = "slow_path"
+	}
+	isPlanned := s.handoffLabel == "" || s.handoffLabel == string(wire.HandoffDrain) || s.handoffLabel == string(wire.HandoffRebalance)
+	closing.IsAbnormal = closing.Cause != "" || !isPlanned || reason != fanout.CloseByPeer && reason != fanout.CloseEnded
+	return closing
 }
 
 func (s *Session) newRecord(kind auth.TicketKind, rendition int) wire.Session {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/rtmp"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -98,19 +99,21 @@ func (b *idleBody) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-// publishSource logs and quotes nothing of a request until its token is verified:
+// publishSource quotes nothing of a request until its token is verified:
 // a seller may have pasted the token in place of the stream name.
 func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token, bitrates string, source media.Source) error {
 	if segment.ValidateStreamName(stream) != nil || token == "" {
-		return &wire.Refusal{Code: wire.CodeUnauthorized, Message: "expected a stream name and a publish token, as in STREAM?token=TOKEN"}
+		const message = "expected a stream name and a publish token, as in STREAM?token=TOKEN"
+		diagnosis.LogRefusal(a.Logger, protocol, "(malformed key)", message)
+		return &wire.Refusal{Code: wire.CodeUnauthorized, Message: message}
 	}
 	release, err := a.Admit(stream, token)
 	if err != nil {
-		a.Logger.Debug("encoder refused", "protocol", protocol, "code", convertToRefusal(err).Code)
+		diagnosis.LogRefusal(a.Logger, protocol, stream, convertToRefusal(err).Message)
 		return err
 	}
 	defer release()
-	options := Options{Publisher: a.Publisher, Metrics: a.Metrics, Logger: a.Logger.With("protocol", protocol)}
+	options := Options{Publisher: a.Publisher, LimitsWait: true, Metrics: a.Metrics, Logger: a.Logger.With("protocol", protocol)}
 	if protocol == "rtmp" { // the answer to a POST says that the broadcast is stored and over
 		options.StopWindow = cmp.Or(a.StopWindow, defaultStopWindow)
 	}

@@ -58,6 +58,7 @@ type broadcaster struct {
 	logger      *slog.Logger
 	open        openFunc
 	openContext context.Context
+	cancelOpen  context.CancelCauseFunc // with a *wire.Refusal, it ends a wait for admission
 	// inputLost forbids a new epoch, which could supersede the same encoder's next connection.
 	inputLost bool
 	gate      *dialGate
@@ -222,6 +223,9 @@ func (b *broadcaster) awaitEpoch(wait time.Duration) (opened bool, err error) {
 		}
 	}
 	if b.opening = nil; result.err != nil {
+		if refusal, ok := errors.AsType[*wire.Refusal](context.Cause(b.openContext)); ok {
+			return false, refusal
+		}
 		return false, result.err
 	}
 	b.activateEpoch(result.publisher)

@@ -37,6 +37,9 @@ type Options struct {
 	// StopWindow, if positive, is how long a broadcast stays open after source has ended, so that viewers
 	// wait for an encoder that starts again. Publish then returns at once, and ends the broadcast in the background.
 	StopWindow time.Duration
+	// LimitsWait is for an encoder that takes an open connection for being on air. Publish then fails instead of
+	// waiting for disk space, or for longer than maxAdmissionWait.
+	LimitsWait bool
 	// FinishTimeout bounds the wait for admission, and then for acknowledgements, when the input ends. 0 means 10 s.
 	FinishTimeout time.Duration
 	Logger        *slog.Logger
@@ -60,16 +63,16 @@ func Publish(ctx context.Context, source media.Source, options Options) error {
 func publishThrough(ctx context.Context, source media.Source, options Options, open openFunc) error {
 	options.Publisher.Format = client.FormatFMP4
 	options.FinishTimeout = cmp.Or(options.FinishTimeout, defaultFinishTimeout)
-	openContext, cancelOpen := context.WithCancel(ctx)
-	defer cancelOpen()
-	b := &broadcaster{options: options, open: open, openContext: openContext, logger: options.Logger.With("stream", options.Publisher.Stream)}
+	openContext, cancelOpen := context.WithCancelCause(ctx)
+	defer cancelOpen(nil)
+	b := &broadcaster{options: options, open: open, openContext: openContext, cancelOpen: cancelOpen, logger: options.Logger.With("stream", options.Publisher.Stream)}
 	b.gate = newDialGate(options.Publisher.Dial)
 	b.options.Publisher.Dial = b.gate.dial
 	keyframes := keyframeMonitor{logger: b.logger, metrics: options.Metrics}
 	defer keyframes.close()
 	err := b.readSource(ctx, &watchedSource{source: source, gate: b.gate, keyframes: &keyframes, logger: b.logger})
 	ended := err == io.EOF || ctx.Err() != nil && options.EndOnCancel
-	cancelOpen()
+	cancelOpen(nil)
 	if ended && options.StopWindow > 0 && b.opening == nil && b.current.publisher != nil {
 		go b.finishAfterStopWindow()
 		return nil

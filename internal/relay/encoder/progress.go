@@ -2,12 +2,20 @@ package encoder
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
+
+// maxAdmissionWait outlasts the boot of a cloud relay.
+const maxAdmissionWait = 2 * time.Minute
+
+// diskSpaceReason is the wire.Refusal.Reason of a wait that only an operator can end.
+var diskSpaceReason = "origin_" + wire.LimitDiskSpace.String()
 
 // epochProgress follows the events of one epoch's publisher. It is safe for concurrent use.
 type epochProgress struct {
@@ -26,6 +34,7 @@ func (b *broadcaster) prepareEpoch(next *epoch, onRefusal func()) client.Publish
 		options.Entries = slices.Concat([]string{*previous.relay.Load()}, options.Entries)
 		options.AcceptLower = previous.isLow.Load() // a running seller is never lowered
 	}
+	startedAt := time.Now()
 	forwardEvent, isWaitLogged := options.OnEvent, false // events arrive one at a time
 	options.OnEvent = func(event client.PublisherEvent) {
 		switch event.Kind {
@@ -45,6 +54,10 @@ func (b *broadcaster) prepareEpoch(next *epoch, onRefusal func()) client.Publish
 			} else if progress.relay.Load() == nil && !isWaitLogged {
 				isWaitLogged = true
 				b.logger.Warn("the broadcast is not admitted yet", "reason", event.Err)
+			}
+			if refusal, ok := errors.AsType[*wire.Refusal](event.Err); ok && onRefusal == nil && b.options.LimitsWait && progress.relay.Load() == nil &&
+				(refusal.Reason == diskSpaceReason || time.Since(startedAt) > maxAdmissionWait) {
+				b.cancelOpen(&wire.Refusal{Code: wire.CodeUnavailable, Message: "the broadcast is not on air: " + refusal.Message})
 			}
 		}
 		if forwardEvent != nil {

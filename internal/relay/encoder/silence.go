@@ -39,7 +39,11 @@ func (s *watchedSource) ReadSample() (media.Sample, error) {
 	start := time.Now()
 	timeout := silenceTimeout + max(s.decodeTime-s.burstStart-start.Sub(s.burstArrivedAt), 0)
 	if s.gate.arm(); s.timer == nil {
-		s.timer = time.AfterFunc(timeout, s.gate.block)
+		s.timer = time.AfterFunc(timeout, func() {
+			if s.gate.block() {
+				s.logger.Warn("the encoder sends no media; its uplink may have stalled")
+			}
+		})
 	} else {
 		s.timer.Reset(timeout)
 	}
@@ -101,15 +105,17 @@ func (g *dialGate) disarm(unblock bool) (wasBlocked bool) {
 	return wasBlocked
 }
 
-func (g *dialGate) block() {
+// block reports whether it has blocked the gate.
+func (g *dialGate) block() (isBlocked bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.isArmed && g.unblocked == nil {
+	if isBlocked = g.isArmed && g.unblocked == nil; isBlocked {
 		g.unblocked = make(chan struct{})
 		for connection := range g.connections {
 			connection.Conn.Close()
 		}
 	}
+	return isBlocked
 }
 
 // dial is a client.DialFunc that waits while the gate is blocked.

@@ -65,7 +65,13 @@ type Viewer struct {
 	retryDelay time.Duration
 	wroteAt    time.Time // of any record
 	probe      probe
+
+	gapCount  uint32
+	gapReason segment.GapReason // of the latest
 }
+
+// GetGaps returns the number of gap records written, and the reason of the latest.
+func (v *Viewer) GetGaps() (count uint32, latest segment.GapReason) { return v.gapCount, v.gapReason }
 
 // GetRendition returns the rendition being sent, which an Upgrade does not change at once.
 func (v *Viewer) GetRendition() int { return int(v.group.rendition) }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
@@ -49,6 +50,7 @@ type Options struct {
 	// SpareConnectionCount connections are kept open in addition to those of this relay's own sessions.
 	SpareConnectionCount int
 	Logger               *slog.Logger
+	Sessions             *diagnosis.SessionLog // nil for none
 	Registerer           prometheus.Registerer
 }
 

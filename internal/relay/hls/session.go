@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -37,7 +38,8 @@ type session struct {
 	ticket string
 	feed   *feed
 	// isCDN marks the pulls of one rendition by the CDN, which claim.requested names.
-	isCDN bool
+	isCDN     bool
+	startedAt time.Time
 
 	placement atomic.Pointer[placement] // replaced under Server.mutex
 	isRemoved atomic.Bool
@@ -130,7 +132,7 @@ func (s *Server) acquireSession(r *request, now instant) (*session, error) {
 
 // addSession and the functions below need Server.mutex.
 func (s *Server) addSession(stream, ticket string, c claim, now instant) *session {
-	added := &session{claim: c, ticket: strings.Clone(ticket), feed: s.acquireFeed(stream, now), copyCount: 1}
+	added := &session{claim: c, ticket: strings.Clone(ticket), feed: s.acquireFeed(stream, now), copyCount: 1, startedAt: time.Now()}
 	added.activeAt.Store(int64(now))
 	s.place(added, placement{Destination: playlist.Destination{Ceiling: c.getCeiling()}})
 	s.sessions[added.ticket] = added
@@ -142,6 +144,7 @@ func (s *Server) addSession(stream, ticket string, c claim, now instant) *sessio
 }
 
 func (s *Server) removeSession(current *session) {
+	s.Sessions.Add(s.describeClosing(current))
 	current.isRemoved.Store(true)
 	s.releaseReservation(current)
 	s.setPlaylistCost(current, admission.Reservation{})
@@ -150,6 +153,26 @@ func (s *Server) removeSession(current *session) {
 	}
 	s.releaseFeed(current.feed)
 	delete(s.sessions, current.ticket)
+}
+
+// describeClosing infers the reason, since an HLS player leaves without notice.
+func (s *Server) describeClosing(current *session) diagnosis.Closing {
+	closing := diagnosis.Closing{
+		Kind: diagnosis.KindHLS, Stream: current.feed.stream, ID: diagnosis.SessionID(current.claim.id), StartedAt: current.startedAt, Reason: "idle",
+	}
+	switch {
+	case s.isClosed.Load():
+		closing.Reason, closing.IsAbnormal = "shutdown", true
+	case current.isDisplaced:
+		closing.Reason, closing.IsAbnormal = "displaced", true
+	case current.goneAt.Load() != 0 || current.placement.Load().node != nil:
+		closing.Reason = "moved"
+	case current.listedAt.Load() == 0 && current.fetchedAt.Load() == 0:
+		closing.Reason = "unused"
+	case current.feed.current.Load().isEnded:
+		closing.Reason = "ended"
+	}
+	return closing
 }
 
 // acquireFeed returns the feed of stream. A playlist that has ended never changes, so a later broadcast gets a new feed.

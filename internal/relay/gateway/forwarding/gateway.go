@@ -19,6 +19,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -42,6 +43,7 @@ type Options struct {
 	EgressRate float64         // of the relay's link, in wire bytes per second; it sizes the budget for resends
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer // nil for none
+	Sessions   *diagnosis.SessionLog // nil for none
 	// HandleTimeout, unless nil, is called when a silent broadcaster's connection is closed, before its capacity is released.
 	HandleTimeout func(stream string)
 }
@@ -63,6 +65,7 @@ type Gateway struct {
 
 	directoryFailedAt atomic.Pointer[time.Time]
 	originQueue       queueEstimate
+	waiting           waitingStreams
 
 	mutex         sync.Mutex
 	random        *rand.Rand

@@ -27,6 +27,7 @@ type receiver struct {
 	liveBitrate, resendBitrate wire.BitrateLimiter
 	resendSize                 int // of the requested segment so far
 	skippedCount               int
+	meter                      inputMeter
 
 	chunk     segment.Chunk
 	forwarded forwardedChunk
@@ -34,7 +35,8 @@ type receiver struct {
 
 func newReceiver(s *Session, now time.Time) *receiver {
 	limiter := wire.NewBitrateLimiter(s.broadcast.Renditions)
-	return &receiver{session: s, startedAt: now, maxChunkSize: limiter.GetMaxChunkSize(), clock: wire.NewMediaClock(now), liveBitrate: limiter, resendBitrate: limiter}
+	return &receiver{session: s, startedAt: now, maxChunkSize: limiter.GetMaxChunkSize(), clock: wire.NewMediaClock(now), liveBitrate: limiter, resendBitrate: limiter,
+		meter: inputMeter{chunkAt: now, chunkDuration: segment.FullDuration}}
 }
 
 // CheckHeader reports whether the body of a record with this frame header may be read. If not, the session has failed.
@@ -124,6 +126,7 @@ func (r *receiver) handleChunkLocked(frame wire.Frame, now time.Time) error {
 	if err != nil {
 		return err
 	}
+	r.meter.addChunk(chunk, s.broadcast.Format, now)
 	var liveUntil time.Time
 	if isLive {
 		s.forwardLocked(&r.forwarded, [hallCount]bool{})

@@ -190,7 +190,7 @@ func (e *Exchange) startAttachment(now time.Time, originGrant string) *Response 
 	s := &Session{
 		stream: request.Stream, grant: request.Grant, originGrant: originGrant, broadcast: request.Broadcast, cost: budget.ComputeGatewayCost(&request.Broadcast),
 		arrivedAt: e.receivedAt.Add(-e.waited), isAdmitted: e.isResume, hasNoAlternative: e.isResume && request.Handoff == "", wake: e.wake,
-		ladder: request.Ladder,
+		ladder: request.Ladder, isResume: e.isResume,
 	}
 	if request.Handoff == wire.HandoffUpstreamLost {
 		s.handoffs.movedAt = now
@@ -228,6 +228,8 @@ func (e *Exchange) finishAttachment(now time.Time) *Response {
 			kind = "resume"
 		}
 		g.metrics.accepts.WithLabelValues(kind).Inc()
+		g.waiting.remove(s.stream)
+		g.options.Logger.Info("broadcaster connected", "stream", s.stream, "epoch", s.broadcast.Epoch, "kind", kind, "declared_bitrate", s.broadcast.SumBitrates())
 		return &Response{Session: s}
 	case verdict.failure != nil:
 		g.finishSession(s, false)
@@ -248,6 +250,7 @@ func (e *Exchange) finishAttachment(now time.Time) *Response {
 
 func (e *Exchange) refuse(reason string, refusal *wire.Refusal) *Response {
 	e.gateway.metrics.refusals.WithLabelValues(refusal.Code, reason).Inc()
+	e.recordRefusal(reason, refusal)
 	return &Response{Refusal: refusal}
 }
 

@@ -52,6 +52,7 @@ type Session struct {
 	ladder      wire.LadderTerms
 	cost        float64
 	arrivedAt   time.Time // of the first request, by the queue ticket
+	isResume    bool
 	// hasNoAlternative: a resume that follows no handoff, which is never refused because a hall is unreachable.
 	hasNoAlternative bool
 	wake             func()
@@ -68,7 +69,8 @@ type Session struct {
 	closeReason     CloseReason   // "" while the session runs
 	handoff         *wire.Handoff // not yet sent
 	handoffAt       time.Time
-	hasUpgradeOffer bool // not yet sent
+	handoffReason   wire.HandoffReason // of the latest
+	hasUpgradeOffer bool               // not yet sent
 
 	receivedCount uint64
 	heardAt       time.Time
@@ -165,7 +167,7 @@ func (s *Session) requestHandoff(now time.Time, handoff wire.Handoff) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.receiver != nil {
-		s.handoff, s.handoffAt = &handoff, now
+		s.handoff, s.handoffAt, s.handoffReason = &handoff, now, handoff.Reason
 		s.shard.gateway.metrics.handoffs.WithLabelValues(string(handoff.Reason)).Inc()
 		s.wake()
 	}
@@ -240,7 +242,9 @@ func (s *Session) Poll(now time.Time, buffer []byte) Output {
 	if s.handoff = nil; isTimedOut && failure == nil {
 		s.closeReason = cmp.Or(s.closeReason, closeIdleTimeout)
 	}
+	silence, stallDuration := s.receiver.meter.takeStallChange(now)
 	s.mutex.Unlock()
+	s.logStall(silence, stallDuration)
 
 	if handoff != nil {
 		buffer = wire.AppendJSONFrame(buffer, wire.TypeIngestHandoff, handoff)
@@ -268,6 +272,7 @@ func (s *Session) Close(reason CloseReason) {
 	}
 	reason = cmp.Or(s.closeReason, reason)
 	s.mutex.Unlock()
+	s.recordClosing(reason)
 	s.shard.gateway.metrics.closes.WithLabelValues(string(reason)).Inc()
 	s.shard.gateway.finishSession(s, reason == closeFinished)
 }

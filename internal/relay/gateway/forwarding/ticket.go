@@ -68,7 +68,7 @@ func (e *Exchange) authenticate() (tokenIssuedAt time.Time, err error) {
 // queue returns a refusal with a hint. A resume keeps its resume ticket, and an early retry its queue ticket.
 func (e *Exchange) queue(err *admissionError, hint, estimatedWait time.Duration) *Response {
 	refusal := &wire.Refusal{
-		Code: wire.CodeQueued, Message: err.message, Ticket: e.request.Ticket,
+		Code: wire.CodeQueued, Message: err.message, Reason: err.reason, Ticket: e.request.Ticket,
 		RetryAfterMillis: max((hint + time.Millisecond - 1).Milliseconds(), 1), EstimatedWaitMillis: estimatedWait.Milliseconds(),
 	}
 	if !e.isResume && e.early == 0 {
