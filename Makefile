@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: test-saturation audit help build release test-restart test test-race test-operations test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-hls bench-origin bench-storm
+.PHONY: test-saturation audit help build release test-restart test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-hls bench-origin bench-storm
 
 SEED ?= $(shell date +%s)
 COUNT ?= 1
@@ -23,6 +23,10 @@ test-race: ## Run the unit tests under the race detector
 
 test-operations: ## Test commands, drains and tokens on real processes
 	go test -count 1 ./test/operations
+
+test-alerts: ## Test every alert rule; needs promtool
+	promtool check rules deploy/alerts.yaml
+	promtool test rules deploy/alerts_test.yaml
 
 test-audit: ## Check the promises from outside under overlapping faults, with a fixed seed
 	go test -count 1 ./test/audit -seed 1

@@ -1,0 +1,37 @@
+package forwarding
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+func TestInputMeterMeasuresAndDetectsStall(t *testing.T) {
+	const chunkDuration = 200 * time.Millisecond
+	var meter inputMeter
+	now := time.Unix(1000, 0)
+	addChunk := func(index int) {
+		meter.addChunk(&segment.Chunk{Duration: chunkDuration, Keyframe: index%10 == 0, Parts: [][]byte{make([]byte, 5000), make([]byte, 20_000)}}, segment.FormatSynthetic, now)
+	}
+	for index := range 25 {
+		now = now.Add(chunkDuration)
+		addChunk(index)
+	}
+	if report, expected := *meter.getReport(now), (topology.IngestReport{Kbps: 1000, KeyframeIntervalMillis: 2000}); report != expected {
+		t.Errorf("the report is %+v, expected %+v", report, expected)
+	}
+	for second, expected := range []time.Duration{0, 0, 2 * time.Second, 0} {
+		if silence, duration := meter.takeStallChange(now.Add(time.Duration(second) * time.Second)); silence != expected || duration != 0 {
+			t.Errorf("second %d gave silence %v and duration %v, expected %v and 0", second, silence, duration, expected)
+		}
+	}
+	if now = now.Add(5 * time.Second); meter.getReport(now).Kbps != 0 || meter.getReport(now).SilenceMillis != 5000 {
+		t.Errorf("the report in a stall is %+v", meter.getReport(now))
+	}
+	addChunk(25)
+	if _, duration := meter.takeStallChange(now); duration != 5*time.Second {
+		t.Errorf("the stall lasted %v, expected 5 s", duration)
+	}
+}
