@@ -6,6 +6,8 @@ RUN go mod download
 COPY . .
 ARG VERSION=development
 RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X main.releaseVersion=$VERSION" -o /vokalo ./cmd/vokalo && mkdir /data
+# The image's user is not root, and needs this capability for ports below 1024. BuildKit copies it with the file.
+RUN apt-get update -qq && apt-get install -y -qq libcap2-bin && setcap cap_net_bind_service=+ep /vokalo
 
 FROM scratch
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/

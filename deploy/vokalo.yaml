@@ -67,7 +67,7 @@ origin:
   # From 0 to directory.shard_count - 1.
   shard: 0
   # Delete older segments. Use one value in both halls. Default: delete nothing.
-  #retention: 720h
+  #retention: 30d
 
 directory:
   # Origins per hall. Fixed when the cluster is created.

@@ -3,13 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -38,7 +35,7 @@ func newAdminCommand[Result any](command *cobra.Command, call func(context.Conte
 	flags.String("admin", os.Getenv("VOKALO_ADMIN"), "admin `URLs` of the directory replicas, separated by commas (variable VOKALO_ADMIN)")
 	flags.String("token", "", "admin token (variable VOKALO_ADMIN_TOKEN)")
 	flags.String("keys", os.Getenv("VOKALO_KEYS"), "`directory` written by vokalo init, to sign a token with (variable VOKALO_KEYS)")
-	flags.String("ca-file", os.Getenv("VOKALO_CA_FILE"), "PEM `file` of authorities to trust instead of the system's (variable VOKALO_CA_FILE)")
+	addAuthorityFlag(command)
 	isJSON := flags.Bool("json", false, "print JSON")
 	if command.Args == nil {
 		command.Args = cobra.NoArgs
@@ -87,15 +84,10 @@ func newAdminClient(command *cobra.Command) (*admin.Client, error) {
 			return nil, err
 		}
 	}
+	httpClient, err := newHTTPClient(command)
 	client := admin.NewClient(urls, token)
-	if path := getFlag("ca-file"); path != "" {
-		authorities := x509.NewCertPool()
-		if data, err := os.ReadFile(path); err != nil || !authorities.AppendCertsFromPEM(data) {
-			return nil, fmt.Errorf("--ca-file %s: %w", path, cmp.Or(err, errors.New("no PEM certificate found")))
-		}
-		client.HTTPClient.Transport = &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: authorities}}
-	}
-	return client, nil
+	client.HTTPClient = httpClient
+	return client, err
 }
 
 // newCompletion completes a command's only argument with the names of what list returns.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/vokalo-live/vokalo/internal/config/units"
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/admin/console"
 	"github.com/vokalo-live/vokalo/internal/relay/encoder"
@@ -17,7 +18,7 @@ import (
 const maxCompletedStreams = 1000
 
 func newStreamCommand() *cobra.Command {
-	show := newAdminCommand(describeStreamAction("show NAME", "Show a stream's epoch, shard, holders, tokens and viewers"),
+	show := newAdminCommand(describeStreamAction("show NAME", "Show a stream's input, holders, viewers and recent events"),
 		func(ctx context.Context, client *admin.Client, arguments []string) (detail console.StreamDetail, err error) {
 			if detail.Stream, err = client.GetStream(ctx, arguments[0]); err == nil {
 				detail.Relays, err = client.ListStreamRelays(ctx, arguments[0])
@@ -89,14 +90,15 @@ func newSaleAddCommand() *cobra.Command {
 	flags := command.Flags()
 	id := flags.String("id", "", "name of the sale (default: from the stream and the time)")
 	opensText := flags.String("opens", "", "`time` with a zone, such as 2027-03-01T20:00:00+01:00, or a delay, such as 10m")
-	duration := flags.Duration("duration", time.Hour, "length of the sale")
-	viewerCount := flags.Int("viewers", 0, "expected viewers at the peak")
+	duration := new(time.Duration)
+	addDurationFlag(command, duration, "duration", time.Hour, "length of the sale")
+	viewersText := flags.String("viewers", "", "expected `count` of viewers at the peak, such as 50k or 2M")
 	bitratesText := flags.String("bitrate", "", "peak bit/s of each rendition, such as 700k,3M (default: those of the stream, once it is live)")
 	command.MarkFlagRequired("opens")
 	command.MarkFlagRequired("viewers")
 	return newAdminCommand(command, func(ctx context.Context, client *admin.Client, arguments []string) (admin.Sale, error) {
 		opens, err := time.Parse(time.RFC3339, *opensText)
-		if delay, delayError := time.ParseDuration(*opensText); delayError == nil {
+		if delay, delayError := units.ParseDuration(*opensText); delayError == nil {
 			opens = time.Now().Add(delay).Truncate(time.Second)
 		} else if err != nil {
 			return admin.Sale{}, fmt.Errorf("--opens is %q, expected a time with a zone, such as 2027-03-01T20:00:00+01:00, or a delay, such as 10m", *opensText)
@@ -104,10 +106,14 @@ func newSaleAddCommand() *cobra.Command {
 		if ends := opens.Add(*duration); ends.Before(time.Now()) {
 			return admin.Sale{}, fmt.Errorf("--opens plus --duration is %s, which is in the past", ends.Format(time.RFC3339))
 		}
+		viewerCount, err := units.ParseCount(*viewersText)
+		if err != nil {
+			return admin.Sale{}, fmt.Errorf("--viewers: %w", err)
+		}
 		bitrates, err := encoder.ParseBitrates(*bitratesText)
 		if err != nil {
 			return admin.Sale{}, err
 		}
-		return client.AddSale(ctx, admin.Sale{ID: *id, Stream: arguments[0], Opens: opens, Ends: opens.Add(*duration), ExpectedViewers: *viewerCount, Bitrates: bitrates})
+		return client.AddSale(ctx, admin.Sale{ID: *id, Stream: arguments[0], Opens: opens, Ends: opens.Add(*duration), ExpectedViewers: viewerCount, Bitrates: bitrates})
 	}, func(output io.Writer, sale admin.Sale) { console.PrintSales(output, []admin.Sale{sale}) })
 }

@@ -115,7 +115,7 @@ func newTokenCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&keyDirectory, "keys", cmp.Or(os.Getenv("VOKALO_KEYS"), "keys"), "directory written by vokalo init (variable VOKALO_KEYS)")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
-	command.Flags().DurationVar(&lifetime, "lifetime", 24*time.Hour, "time until the token expires")
+	addDurationFlag(command, &lifetime, "lifetime", 24*time.Hour, "time until the token expires")
 	publishFlags.addFlags(command)
 	return command
 }

@@ -5,7 +5,9 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -70,13 +72,16 @@ func newNodeCommand(role topology.Role, summary string, run runFunc) *cobra.Comm
 			if err == nil {
 				_, err = command.OutOrStdout().Write(text)
 			}
+			if failure := checkResources(command.Context(), role, node, command.ErrOrStderr()); failure != nil {
+				return exitError{code: exitBadConfig, err: failure}
+			}
 			return err
 		},
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.String("config", os.Getenv("VOKALO_CONFIG"), "config `file` (variable VOKALO_CONFIG)")
-	flags.BoolVar(&isCheck, "check", false, "validate the settings, print them without secrets, and exit")
+	flags.BoolVar(&isCheck, "check", false, "print the settings without secrets, verify them with their keys, certificates and provider command, and exit")
 	for _, setting := range config.ListSettings(role) {
 		if setting.IsBoolean && setting.Help != "" {
 			flags.Bool(setting.Flag, false, setting.Help)
@@ -116,6 +121,7 @@ func runNode(ctx context.Context, role topology.Role, node config.Node, logOutpu
 	if role == topology.RoleRelay && (node.IsSmallRelay() || hasAtMostOneCore()) && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)
 	}
+	defer ignoreHangups(logger)()
 	registry := monitor.NewRegistry(string(role), getVersion())
 	if node.MonitorListen != "" {
 		stop, err := registry.Start(node.MonitorListen, logger)
@@ -133,4 +139,20 @@ func hasAtMostOneCore() bool {
 	meter := resource.NewMeter()
 	defer meter.Close()
 	return meter.Read(time.Now()).CoreLimit <= 1
+}
+
+// ignoreHangups keeps the SIGHUP of a renewal hook or a closed terminal from ending the process, until stop is called.
+// Unlike signal.Ignore, it is not inherited by the provider command.
+func ignoreHangups(logger *slog.Logger) (stop func()) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGHUP)
+	go func() {
+		for range signals {
+			logger.Info("SIGHUP is ignored: certificates reload by themselves, and settings need a restart")
+		}
+	}()
+	return func() {
+		signal.Stop(signals)
+		close(signals)
+	}
 }

@@ -25,7 +25,10 @@ func newPublishCommand() *cobra.Command {
 		Use:   "publish STREAM",
 		Short: "Broadcast video, or by default a synthetic stream in three renditions, and print its acknowledgements",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if options.TLSConfig, err = loadClientTLS(command); err != nil {
+				return err
+			}
 			names := []string{"low", "mid", "high"}
 			if len(kbps) != len(names) {
 				return fmt.Errorf("--kbps has %d values, expected %d", len(kbps), len(names))
@@ -52,6 +55,7 @@ func newPublishCommand() *cobra.Command {
 	flags.UintSliceVar(&kbps, "kbps", []uint{400, 1200, 2560}, "kbit/s of the renditions low, mid and high")
 	flags.DurationVar(&duration, "duration", 0, "end the broadcast after this long (default: at Ctrl-C)")
 	flags.DurationVar(&ackTimeout, "ack-timeout", 10*time.Second, "how long to wait for the last acknowledgements")
+	addAuthorityFlag(command)
 	video.addFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("relay"))
 	return command

@@ -40,6 +40,10 @@ func newReplayCommand() *cobra.Command {
 			if err := segment.ValidateStreamName(arguments[0]); err != nil {
 				return err
 			}
+			httpClient, err := newHTTPClient(command)
+			if err != nil {
+				return err
+			}
 			token = cmp.Or(token, os.Getenv("VOKALO_REPLAY_TOKEN"))
 			path, query := replay.FormatListPath(arguments[0]), url.Values{}
 			if outputPath == "" {
@@ -58,7 +62,7 @@ func newReplayCommand() *cobra.Command {
 				}
 			}
 			open := func() (*http.Response, error) {
-				return openReplay(command.Context(), relays, path+"?"+query.Encode(), token)
+				return openReplay(command.Context(), httpClient, relays, path+"?"+query.Encode(), token)
 			}
 			if outputPath != "" {
 				return saveFiles(command, outputPath, func(index int) (*http.Response, error) {
@@ -88,12 +92,13 @@ func newReplayCommand() *cobra.Command {
 	flags.Uint32Var(&last, "last", 0, "index of the last segment (default: the last stored)")
 	flags.StringVar(&rendition, "rendition", "", "name of the rendition (default: the highest)")
 	flags.BoolVar(&isJSON, "json", false, "print the list as JSON")
+	addAuthorityFlag(command)
 	command.MarkFlagRequired("relay")
 	return command
 }
 
 // openReplay returns the response of the first relay that can serve target.
-func openReplay(ctx context.Context, relays []string, target, token string) (*http.Response, error) {
+func openReplay(ctx context.Context, httpClient *http.Client, relays []string, target, token string) (*http.Response, error) {
 	var failures []error
 	for _, relay := range relays {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(relay, "/")+target, nil)
@@ -101,7 +106,7 @@ func openReplay(ctx context.Context, relays []string, target, token string) (*ht
 			return nil, err
 		}
 		request.Header.Set("Authorization", "Bearer "+token)
-		response, err := http.DefaultClient.Do(request)
+		response, err := httpClient.Do(request)
 		if err != nil {
 			failures = append(failures, err)
 			continue

@@ -25,6 +25,9 @@ func newWatchCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			options.Stream = arguments[0]
+			if options.TLSConfig, err = loadClientTLS(command); err != nil {
+				return err
+			}
 			viewer, err := client.NewViewer(options)
 			if err != nil {
 				return err
@@ -52,6 +55,7 @@ func newWatchCommand() *cobra.Command {
 	flags.StringVar(&options.Token, "token", "", "playback token, if the cluster requires one")
 	flags.StringVarP(&outputPath, "output", "o", "", "write the payloads to this file, or to standard output with -")
 	flags.UintVar(&segmentLimit, "count", 0, "exit after this many segments (default: no limit)")
+	addAuthorityFlag(command)
 	command.MarkFlagRequired("relay")
 	return command
 }

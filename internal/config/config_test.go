@@ -16,13 +16,14 @@ const samplePath = "../../deploy/vokalo.yaml"
 
 var roles = []topology.Role{topology.RoleRelay, topology.RoleOrigin, topology.RoleDirectory}
 
-// readSample returns the sample, and the same with its optional keys uncommented.
+// readSample returns the sample, and the same with its optional keys uncommented and a real secret.
 func readSample(t testing.TB) (sample, complete string) {
 	data, err := os.ReadFile(samplePath)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return string(data), regexp.MustCompile(`(?m)^( *)#([a-z-]|  )`).ReplaceAllString(string(data), "$1$2")
+	complete = regexp.MustCompile(`(?m)^( *)#([a-z-]|  )`).ReplaceAllString(string(data), "$1$2")
+	return string(data), strings.ReplaceAll(complete, sampleSecret, "0123456789abcdef-secret")
 }
 
 func parseText(role topology.Role, text string) (Node, error) {
@@ -79,11 +80,11 @@ func TestErrorsNameFileKeyAndCause(t *testing.T) {
 		{topology.RoleRelay, "advertise: 10.0.0.1", "advertise: 0.0.0.0", "advertise: expected a host:port that other nodes can dial"},
 		{topology.RoleRelay, "https://edge-1", "http://edge-1", "relay.public_url: expected https"},
 		{topology.RoleRelay, "  - 10.0.0.3:7400", "", "replicas: expected 1, 3, 5 or 7 addresses, got 2"},
-		{topology.RoleOrigin, "retention: 720h", "retention: 30", "origin.retention: expected a duration"},
+		{topology.RoleOrigin, "retention: 30d", "retention: 30", "origin.retention: expected a duration"},
 		{topology.RoleOrigin, "shard: 0", "shard: 0.5", "origin.shard: expected an integer"},
 		{topology.RoleOrigin, "hall: a", "hall: c", `origin.hall: expected one of ["a" "b"], got "c"`},
 		{topology.RoleDirectory, "advertise: 10.0.0.1", "advertise: 10.0.0.9", "advertise: expected one of replicas"},
-		{topology.RoleDirectory, "replace-with-a-random-secret", "short", "directory.webhooks[0].secret: expected at least 16 bytes, got 5"},
+		{topology.RoleDirectory, "0123456789abcdef-secret", "short", "directory.webhooks[0].secret: expected at least 16 bytes, got 5"},
 	} {
 		_, err := parseText(test.role, strings.Replace(complete, test.old, test.new, 1))
 		if err == nil || !strings.HasPrefix(err.Error(), "node.yaml: ") || !strings.Contains(err.Error(), test.expected) {

@@ -20,6 +20,7 @@ const (
 
 	maxWebhookCount        = 16
 	minWebhookSecretLength = 16
+	sampleSecret           = "replace-with-a-random-secret" // of deploy/vokalo.yaml
 	maxLinkMbps            = 10_000_000
 )
 
@@ -155,5 +156,6 @@ func (v *validator) checkDirectory(directory Directory) {
 		key := fmt.Sprintf("directory.webhooks[%d]", index)
 		v.require(parseHTTPURL(webhook.URL) != nil, key+".url", "expected an http or https URL")
 		v.require(len(webhook.Secret) >= minWebhookSecretLength, key+".secret", "expected at least %d bytes, got %d", minWebhookSecretLength, len(webhook.Secret))
+		v.require(webhook.Secret != sampleSecret, key+".secret", "this is the sample's placeholder; create a secret with `openssl rand -hex 32`")
 	}
 }

@@ -101,8 +101,8 @@ func TestAdminCommands(t *testing.T) {
 	}
 
 	const saleID = "a/b\n\x1b[2J<b>"
-	requireSuccess(t, "sale", "add", "shop", "--opens", "2h", "--viewers", "5000", "--id", saleID)
-	requireContains(t, requireSuccess(t, "sale", "list"), `"a/b\n\x1b[2J<b>"`, "5000")
+	requireSuccess(t, "sale", "add", "shop", "--opens", "2d", "--viewers", "2M", "--id", saleID)
+	requireContains(t, requireSuccess(t, "sale", "list"), `"a/b\n\x1b[2J<b>"`, "2000000")
 	requireFailure(t, "with a zone", "sale", "add", "shop", "--opens", "2030-01-01 20:00", "--viewers", "5")
 	requireSuccess(t, "sale", "remove", saleID)
 	if sales := requireJSON[[]admin.Sale](t, "sale", "list"); len(sales) != 0 {

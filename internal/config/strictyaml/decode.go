@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v4"
+
+	"github.com/vokalo-live/vokalo/internal/config/units"
 )
 
 // decoder fills structs from a YAML node tree.
@@ -184,9 +186,9 @@ func decodeScalar(node *yaml.Node, value reflect.Value, path string) error {
 		reflect.Int: "an integer", reflect.Int64: "an integer",
 	}[value.Kind()]
 	if value.Type() == reflect.TypeFor[time.Duration]() {
-		duration, err := time.ParseDuration(node.Value)
+		duration, err := units.ParseDuration(node.Value)
 		if err != nil {
-			return newNodeError(node, path, "expected a duration such as 90s or 720h, got %s", describeNode(node))
+			return newNodeError(node, path, "expected a duration such as 90s, 12h or 30d, got %s", describeNode(node))
 		}
 		value.SetInt(int64(duration))
 		return nil
