@@ -120,7 +120,7 @@ func (w *Worker) handleNothingDue(v *Viewer, next step, now time.Time) {
 	} else if !next.retryAt.IsZero() {
 		w.deferViewer(v, now.Add(holePollDelay))
 	} else if state := v.feed.status.State; state == wire.StateEnded || state == wire.StateExpired {
-		records := w.appendGap(nil, step{gap: v.cursor.skipTo(v.feed.status.LastSequence)})
+		records := w.appendGap(v, nil, step{gap: v.cursor.skipTo(v.feed.status.LastSequence)})
 		if w.write(v, wire.End{}.AppendFrame(records), true, now) {
 			w.closeViewer(v, CloseEnded, false)
 		}
@@ -165,11 +165,12 @@ func (w *Worker) observeStep(v *Viewer, next step, now time.Time) {
 	}
 }
 
-func (w *Worker) appendGap(buffer []byte, next step) []byte {
+func (w *Worker) appendGap(v *Viewer, buffer []byte, next step) []byte {
 	if next.gap.Reason == 0 {
 		return buffer
 	}
 	w.totals.GapCounts[next.gap.Reason]++
+	v.gapCount, v.gapReason = v.gapCount+1, next.gap.Reason
 	return wire.AppendGap(buffer, next.gap)
 }
 
@@ -191,7 +192,7 @@ func (w *Worker) writeSegment(v *Viewer, next step, now time.Time) bool {
 	if next.gap.Reason == 0 {
 		return w.writeShared(v, next, record, now)
 	}
-	w.plaintext = append(w.appendGap(w.plaintext[:0], next), record...)
+	w.plaintext = append(w.appendGap(v, w.plaintext[:0], next), record...)
 	return w.write(v, w.plaintext, false, now)
 }
 
@@ -205,7 +206,7 @@ func (w *Worker) writeParts(v *Viewer, next step, maxPartCount int, now time.Tim
 	}
 	records, partCount := w.plaintext[:0], 0
 	for next.entry != nil && partCount < maxPartCount {
-		records = w.appendGap(records, next)
+		records = w.appendGap(v, records, next)
 		start, endPart := len(records), next.firstPart+min(len(next.entry.Boundaries)-next.firstPart, maxPartCount-partCount)
 		for index := next.firstPart; index < endPart; index++ {
 			part := next.entry.GetPart(index)
