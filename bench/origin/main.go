@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/origin"
 	"github.com/vokalo-live/vokalo/internal/origin/origintest"
 )
 
@@ -48,7 +47,6 @@ func main() {
 	profile := flag.String("cpuprofile", "", "write a CPU profile to this file")
 	serve := flag.String("serve", "", "internal: run the origin of the restart measurement in this directory")
 	flag.Parse()
-	origin.ConfigureRuntime()
 	var err error
 	if *serve != "" {
 		err = serveOrigin(*serve)

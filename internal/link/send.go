@@ -26,7 +26,8 @@ type urgency uint8
 
 const (
 	urgencyDeferred  urgency = iota // with the next heartbeat
-	urgencyLazy                     // at the next budget.AlignWake
+	urgencyLazy                     // at the next budget.AlignWake, or at batch.dueAt
+	urgencySpaced                   // as the queue's Spacer says; a batch then has urgencyLazy or urgencyImmediate
 	urgencyImmediate                // the writer has been woken
 )
 
@@ -35,7 +36,8 @@ type batch struct {
 	copied     []byte
 	references []reference
 	queuedAt   time.Time
-	urgency    urgency // the highest of its messages
+	dueAt      time.Time // with urgencyLazy
+	urgency    urgency   // the highest of its messages
 }
 
 // recycle returns an empty batch that reuses b's buffers. It releases a buffer
@@ -58,6 +60,7 @@ type sendQueue struct {
 	lazyWake *alarm.Timer // runs while the pending batch has urgencyLazy
 
 	mutex     sync.Mutex
+	spacer    Spacer
 	pending   batch
 	writingAt time.Time     // queuedAt of the batch being written
 	size      int           // bytes queued and not yet written
@@ -73,28 +76,38 @@ func (c *Conn) SendLazily(message wire.Message) { c.enqueue(message, nil, nil, u
 // SendDeferred is Send, but message causes no write of its own: it may wait for the next heartbeat.
 func (c *Conn) SendDeferred(message wire.Message) { c.enqueue(message, nil, nil, urgencyDeferred) }
 
-// FlushLazy starts the write of what SendLazily has queued, if anything.
-func (c *Conn) FlushLazy() {
-	q := &c.queue
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.pending.urgency == urgencyLazy {
-		q.raiseUrgencyLocked(urgencyImmediate)
-	}
+// SendSpaced is Send, but on a busy link message may wait up to timing.LinkWriteSpacing.
+func (c *Conn) SendSpaced(message wire.Message) { c.enqueue(message, nil, nil, urgencySpaced) }
+
+// SendPartsSpaced is SendParts with the delay of SendSpaced.
+func (c *Conn) SendPartsSpaced(prefix, payload []byte) {
+	c.enqueue(nil, prefix, payload, urgencySpaced)
 }
 
 func (q *sendQueue) raiseUrgencyLocked(next urgency) {
-	if next <= q.pending.urgency {
+	pending := &q.pending
+	if next == urgencyDeferred || pending.urgency == urgencyImmediate {
 		return
 	}
-	if q.pending.urgency == urgencyLazy {
+	if next != urgencyImmediate {
+		now := time.Now()
+		dueAt := budget.AlignWake(now)
+		if next == urgencySpaced {
+			dueAt = q.spacer.Schedule(now)
+		}
+		if dueAt.After(now) {
+			if pending.urgency == urgencyDeferred || dueAt.Before(pending.dueAt) {
+				pending.urgency, pending.dueAt = urgencyLazy, dueAt
+				q.lazyWake.Reset(dueAt)
+			}
+			return
+		}
+	}
+	if pending.urgency == urgencyLazy {
 		q.lazyWake.Stop()
 	}
-	if q.pending.urgency = next; next == urgencyLazy {
-		q.lazyWake.Reset(budget.AlignWake(time.Now()))
-	} else {
-		alarm.Signal(q.wake)
-	}
+	pending.urgency = urgencyImmediate
+	alarm.Signal(q.wake)
 }
 
 // SendParts queues the bytes of prefix, which it copies, and then payload, which must never change.

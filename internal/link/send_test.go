@@ -1,6 +1,12 @@
 package link
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+	"github.com/vokalo-live/vokalo/internal/timing"
+)
 
 func TestRecycleReleasesTheBufferOfABurst(t *testing.T) {
 	for _, test := range []struct {
@@ -18,6 +24,24 @@ func TestRecycleReleasesTheBufferOfABurst(t *testing.T) {
 		}
 		if len(next.copied) != 0 || len(next.references) != 0 || next.urgency != urgencyDeferred {
 			t.Errorf("%s: the recycled batch is not empty", test.name)
+		}
+	}
+}
+
+func TestSpacerDelaysOnlyABusyLink(t *testing.T) {
+	const messageCount = 1000
+	for interval, expectedWriteCount := range map[time.Duration]int{time.Millisecond: 26, time.Second: messageCount} {
+		var spacer Spacer
+		writes := map[time.Time]bool{}
+		for index, start := 0, alarm.Align(time.Now(), timing.LinkWriteSpacing); index < messageCount; index++ {
+			now := start.Add(time.Duration(index) * interval)
+			dueAt := spacer.Schedule(now)
+			if writes[dueAt] = true; dueAt.Sub(now) > timing.LinkWriteSpacing || interval > timing.LinkWriteSpacing && dueAt != now {
+				t.Fatalf("interval %v: message %d waits %v", interval, index, dueAt.Sub(now))
+			}
+		}
+		if len(writes) != expectedWriteCount {
+			t.Errorf("interval %v: %d writes, expected %d", interval, len(writes), expectedWriteCount)
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 type Link interface {
 	Send(wire.Message)
 	SendParts(prefix, payload []byte)
+	SendPartsSpaced(prefix, payload []byte)
 	GetPeerStaleness() time.Duration
 }
 

@@ -98,7 +98,11 @@ func (p *subscriber) HandleSegment(entry *Entry) { p.HandleParts(entry, 0) }
 func (p *subscriber) HandleParts(entry *Entry, firstPart int) {
 	delivery := wire.NewDelivery(p.id, p.server.table.Now().Sub(entry.EndedAt), &entry.Prefix, firstPart)
 	p.prefix = delivery.AppendPrefix(p.prefix[:0])
-	p.peer.link.SendParts(p.prefix, delivery.Segment.Payload)
+	if p.requests[entry.Rendition].hasParts {
+		p.peer.link.SendParts(p.prefix, delivery.Segment.Payload)
+	} else {
+		p.peer.link.SendPartsSpaced(p.prefix, delivery.Segment.Payload)
+	}
 	if !entry.IsComplete {
 		return
 	}

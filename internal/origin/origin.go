@@ -183,6 +183,7 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 	meter := resource.NewMeter()
 	defer meter.Close()
 	resource.LimitCollector(meter.Read(time.Now()))
+	var collector collectorTuner
 	var appliedView *topology.View
 	var countedEgress float64
 	for {
@@ -204,6 +205,7 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 			countedEgress = totalEgress
 			o.budget.GetSpareRate(time.Now()) // ends the budget's measurement window when it is due
 			load, sample := o.liveServer.GetLoad(), meter.Read(time.Now())
+			collector.update(sample)
 			sample.ElasticTime = o.pacer.GetCPUTime()
 			o.pacer.Update(sample.At, o.hall.Tick(ingest.Observations{
 				Audiences: o.directory.GetAudiences(),

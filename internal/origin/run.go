@@ -20,20 +20,32 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
 	"github.com/vokalo-live/vokalo/internal/monitor"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/resource"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // storeDirectoryName is the subdirectory of the data directory that holds the log and its index.
 const storeDirectoryName = "segments"
 
-// garbageCollectionPercent replaces Go's default of 100. The heap is four seconds of payloads, which
-// hold no pointers, so a collection is cheap and doubling the heap between collections is not.
-const garbageCollectionPercent = 25
+// The heap is four seconds of payloads, which hold no pointers, so on a large one a collection is cheap and Go's
+// doubling between collections is not. It grows by minHeapGrowth bytes or minCollectionPercent, whichever is more.
+const (
+	minHeapGrowth                              = 64 << 20
+	minCollectionPercent, maxCollectionPercent = 25, 200
+)
 
-// ConfigureRuntime tunes the process for an origin, unless the GOGC variable is set. Run calls it.
-func ConfigureRuntime() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(garbageCollectionPercent)
+// collectorTuner sets the garbage collector's target from the live heap, unless the GOGC variable is set.
+type collectorTuner struct{ percent int }
+
+func (c *collectorTuner) update(sample resource.Sample) {
+	percent := minCollectionPercent
+	// Each change stops the world, so the target moves in steps of two.
+	for percent < maxCollectionPercent && sample.Memory*float64(percent)/100 < minHeapGrowth {
+		percent *= 2
+	}
+	if percent != c.percent && os.Getenv("GOGC") == "" {
+		c.percent = percent
+		debug.SetGCPercent(percent)
 	}
 }
 
@@ -46,7 +58,6 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 	if err := validateSettings(settings); err != nil {
 		return err
 	}
-	ConfigureRuntime()
 	keys, err := auth.LoadKeys(settings.KeyDirectory)
 	if err != nil {
 		return err

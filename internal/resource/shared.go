@@ -59,8 +59,8 @@ func (s *quotaSharers) getAvailableCores(now time.Time, quota float64) float64 {
 	return max(quota-sharerGrowthFactor*s.cores, quota/float64(1+len(s.cpuTimes)))
 }
 
-// getProcessCPUTime reads the clock that clock_getcpuclockid(3) names on Linux.
-func getProcessCPUTime(processID int) (cpuTime time.Duration, exists bool) {
+// GetProcessCPUTime reads the clock that clock_getcpuclockid(3) names on Linux.
+func GetProcessCPUTime(processID int) (cpuTime time.Duration, exists bool) {
 	const schedulerClock = 2
 	var value unix.Timespec
 	err := unix.ClockGettime(int32(^processID<<3|schedulerClock), &value)

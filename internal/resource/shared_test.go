@@ -27,7 +27,7 @@ func TestQuotaIsReducedByOtherProcessesOfTheCgroup(t *testing.T) {
 			t.Errorf("the other process uses %v of 2 cores: %v are available, expected %v", otherCores, available, expected)
 		}
 	}
-	if cpuTime, exists := getProcessCPUTime(os.Getpid()); runtime.GOOS == "linux" && (!exists || cpuTime <= 0) {
+	if cpuTime, exists := GetProcessCPUTime(os.Getpid()); runtime.GOOS == "linux" && (!exists || cpuTime <= 0) {
 		t.Errorf("this process has CPU time %v, exists: %v", cpuTime, exists)
 	}
 }

@@ -35,7 +35,7 @@ type systemReader struct {
 func newSystemReader(root string) *systemReader {
 	return &systemReader{
 		root: root, files: map[string]*os.File{}, threadWaitTimes: map[string]time.Duration{}, throttledCounts: map[string]float64{},
-		sharers: quotaSharers{getCPUTime: getProcessCPUTime},
+		sharers: quotaSharers{getCPUTime: GetProcessCPUTime},
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 	LinkHeartbeatInterval = 200 * time.Millisecond
 	// LinkStalenessLimit is the age of the latest heartbeat at which a link is unhealthy.
 	LinkStalenessLimit = 550 * time.Millisecond
+	// LinkWriteSpacing is the interval at which a busy link writes whole segments. Parts and a quiet link do not wait.
+	LinkWriteSpacing = 40 * time.Millisecond
 	// LinkTimeout closes a link that is silent, or whose send queue has waited, this long.
 	LinkTimeout = 3 * time.Second
 	// LeaseRenewalInterval is the heartbeat interval of a subscriber. Its subscriptions end with the link.

@@ -22,6 +22,7 @@ func TestInequalities(t *testing.T) {
 		lower, upper time.Duration
 	}{
 		{"one retransmission leaves a link healthy", LinkHeartbeatInterval + RetransmissionDelay, LinkStalenessLimit},
+		{"the three links from a gateway to an edge leave time for the path", 4 * LinkWriteSpacing, treeDelay},
 		{"a link is unhealthy long before it is closed", 2 * parentFailover, LinkTimeout},
 		{"a subscription survives a lost renewal", 2*LeaseRenewalInterval + RetransmissionDelay, LinkTimeout},
 		{"one retransmission does not time out a subscription", RetransmissionDelay + treeDelay, SubscribeTimeout},

@@ -77,11 +77,13 @@ type nodeLink struct {
 	chargedSize           int
 	isDue, isLazy, isHeld bool
 	lazyTimer, paceTimer  *model.Timer
+	lazyDueAt             time.Time
+	spacer                link.Spacer
 }
 
 func newLink(owner *nodeProcess, options link.Options) *nodeLink {
 	l := &nodeLink{owner: owner, options: options, openedAt: owner.process.Now()}
-	l.lazyTimer, l.paceTimer = owner.process.NewTimer(l.FlushLazy), owner.process.NewTimer(l.continueWrite)
+	l.lazyTimer, l.paceTimer = owner.process.NewTimer(l.flushLazy), owner.process.NewTimer(l.continueWrite)
 	return l
 }
 
@@ -185,23 +187,44 @@ func (l *nodeLink) Send(message wire.Message) {
 	l.markDue()
 }
 
-func (l *nodeLink) SendParts(prefix, payload []byte) {
+func (l *nodeLink) appendParts(prefix, payload []byte) {
 	if !l.isClosed {
 		if l.pending = append(append(l.preparePending(), prefix...), payload...); l.observeSent != nil {
 			l.observeSent(prefix)
 		}
-		l.markDue()
 	}
+}
+
+func (l *nodeLink) SendParts(prefix, payload []byte) {
+	l.appendParts(prefix, payload)
+	l.markDue()
+}
+
+func (l *nodeLink) SendPartsSpaced(prefix, payload []byte) {
+	l.appendParts(prefix, payload)
+	l.scheduleWrite(l.spacer.Schedule(l.owner.process.Now()))
+}
+
+func (l *nodeLink) SendSpaced(message wire.Message) {
+	l.SendDeferred(message)
+	l.scheduleWrite(l.spacer.Schedule(l.owner.process.Now()))
 }
 
 func (l *nodeLink) SendLazily(message wire.Message) {
-	if l.SendDeferred(message); !l.isLazy {
-		l.isLazy = true
-		l.lazyTimer.SetLocal(budget.AlignWake(l.owner.process.Now()))
+	l.SendDeferred(message)
+	l.scheduleWrite(budget.AlignWake(l.owner.process.Now()))
+}
+
+func (l *nodeLink) scheduleWrite(dueAt time.Time) {
+	if !dueAt.After(l.owner.process.Now()) {
+		l.markDue()
+	} else if !l.isLazy || dueAt.Before(l.lazyDueAt) {
+		l.isLazy, l.lazyDueAt = true, dueAt
+		l.lazyTimer.SetLocal(dueAt)
 	}
 }
 
-func (l *nodeLink) FlushLazy() {
+func (l *nodeLink) flushLazy() {
 	if l.isLazy {
 		l.markDue()
 	}

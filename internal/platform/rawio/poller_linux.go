@@ -5,7 +5,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,9 +20,6 @@ const maxEventCount = 16384
 // an arriving packet wakes no thread. It has a timer and a descriptor only while it has sockets.
 type Poller struct {
 	interval time.Duration
-	onIdle   func()
-	// activeCount is the number of woken readers that have not blocked again, plus 1 during poll.
-	activeCount atomic.Int32
 
 	mutex sync.Mutex
 	set   *readiness.Set
@@ -31,10 +27,9 @@ type Poller struct {
 	conns map[int]*polledConn // by descriptor
 }
 
-// NewPoller returns a poller that calls onIdle, which must not block, when every woken reader has
-// consumed its input and called Read again.
-func NewPoller(interval time.Duration, onIdle func()) *Poller {
-	return &Poller{interval: interval, onIdle: onIdle, conns: map[int]*polledConn{}}
+// NewPoller returns a poller without sockets.
+func NewPoller(interval time.Duration) *Poller {
+	return &Poller{interval: interval, conns: map[int]*polledConn{}}
 }
 
 // Adopt replaces conn, which must have no call in progress, with a connection whose input may wait
@@ -95,8 +90,6 @@ func (p *Poller) stopIfEmptyLocked() {
 }
 
 func (p *Poller) poll() {
-	p.activeCount.Add(1)
-	defer p.releaseActive()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.timer == nil {
@@ -104,16 +97,7 @@ func (p *Poller) poll() {
 	}
 	events, _ := p.set.Poll()
 	for _, event := range events {
-		if c := p.conns[event.Descriptor]; !c.isActive.Swap(true) {
-			p.activeCount.Add(1)
-			alarm.Signal(c.wake)
-		}
-	}
-}
-
-func (p *Poller) releaseActive() {
-	if p.activeCount.Add(-1) == 0 {
-		p.onIdle()
+		alarm.Signal(p.conns[event.Descriptor].wake)
 	}
 }
 
@@ -122,17 +106,10 @@ type polledConn struct {
 	net.Conn // closed; it supplies the addresses
 	poller   *Poller
 	wake     chan struct{}
-	isActive atomic.Bool // counted in Poller.activeCount
-	hasInput bool        // the next read may succeed; owned by Read
+	hasInput bool // the next read may succeed; owned by Read
 
 	mutex      sync.RWMutex // held for writing to close descriptor
 	descriptor int          // -1 once closed
-}
-
-func (c *polledConn) markIdle() {
-	if c.isActive.Swap(false) {
-		c.poller.releaseActive()
-	}
 }
 
 func (c *polledConn) runTransfer(operation string, transfer func(int, []byte) (int, error), data []byte) (int, error) {
@@ -151,7 +128,6 @@ func (c *polledConn) runTransfer(operation string, transfer func(int, []byte) (i
 func (c *polledConn) Read(data []byte) (int, error) {
 	for len(data) > 0 {
 		if !c.hasInput {
-			c.markIdle()
 			<-c.wake
 		}
 		size, err := c.runTransfer("read", Read, data)
@@ -185,6 +161,5 @@ func (c *polledConn) Close() error {
 	err := unix.Close(c.descriptor)
 	c.descriptor = -1
 	close(c.wake) // poll no longer signals it
-	c.markIdle()
 	return err
 }

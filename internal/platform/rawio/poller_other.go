@@ -10,8 +10,8 @@ import (
 // Poller batches the wake-ups of readers on Linux. On this system the runtime's poller wakes each one.
 type Poller struct{}
 
-// NewPoller returns a poller that never calls onIdle.
-func NewPoller(interval time.Duration, onIdle func()) *Poller { return &Poller{} }
+// NewPoller returns a poller without sockets.
+func NewPoller(interval time.Duration) *Poller { return &Poller{} }
 
 // Adopt returns Wrap(conn).
 func (p *Poller) Adopt(conn net.Conn) net.Conn { return Wrap(conn) }

@@ -6,12 +6,10 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
-	"runtime"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 )
 
@@ -39,7 +37,7 @@ func connectToPoller(t *testing.T, poller *rawio.Poller) (polled, peer net.Conn)
 }
 
 func TestPollerDeliversEachSocketsBytesAndEnd(t *testing.T) {
-	poller := rawio.NewPoller(time.Millisecond, func() {})
+	poller := rawio.NewPoller(time.Millisecond)
 	for range 2 { // the second round restarts a poller that has become empty
 		var transfers sync.WaitGroup
 		for seed := range byte(20) {
@@ -61,30 +59,10 @@ func TestPollerDeliversEachSocketsBytesAndEnd(t *testing.T) {
 	}
 }
 
-func TestPollerReportsIdleAfterInputAndCloseEndsRead(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("sockets are polled only on Linux")
-	}
-	idle, received, result := make(chan struct{}, 1), make(chan struct{}), make(chan error, 1)
-	polled, peer := connectToPoller(t, rawio.NewPoller(time.Millisecond, func() { alarm.Signal(idle) }))
-	go func() {
-		_, err := polled.Read(make([]byte, 8))
-		for len(idle) > 0 {
-			<-idle
-		}
-		close(received)
-		if err == nil {
-			_, err = polled.Read(make([]byte, 8))
-		}
-		result <- err
-	}()
-	if _, err := peer.Write([]byte("x")); err != nil {
-		t.Fatal(err)
-	}
-	<-received
-	<-idle
-	polled.Close()
-	if err := <-result; !errors.Is(err, net.ErrClosed) {
+func TestCloseEndsAPolledRead(t *testing.T) {
+	polled, _ := connectToPoller(t, rawio.NewPoller(time.Millisecond))
+	time.AfterFunc(10*time.Millisecond, func() { polled.Close() })
+	if _, err := polled.Read(make([]byte, 8)); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("Read returned %v after Close, expected %v", err, net.ErrClosed)
 	}
 }

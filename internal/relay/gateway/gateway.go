@@ -56,8 +56,7 @@ func New(nodeID string, directory Directory, options forwarding.Options) *Gatewa
 		StartShard: func(shard *forwarding.Shard) { g.workers.Go(func() { g.runShard(shard) }) },
 		Seed:       rand.Uint64(),
 	}, time.Now())
-	// The chunks of one poll have already waited for the grid in their sockets.
-	g.poller = rawio.NewPoller(budget.WakeInterval, g.FlushLinks)
+	g.poller = rawio.NewPoller(budget.WakeInterval)
 	addGauge := func(name, help string, getValue func(forwarding.Counts) int) {
 		promauto.With(options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Namespace: "vokalo", Subsystem: "gateway", Name: name, Help: help},
 			func() float64 { return float64(getValue(g.GetCounts(time.Now()))) })

@@ -87,7 +87,8 @@ func (p *pipe) GetPeerStatus() uint64 {
 // serverEnd implements live.Link.
 type serverEnd struct{ *pipe }
 
-func (e serverEnd) Send(message wire.Message) { e.SendParts(message.AppendFrame(nil), nil) }
+func (e serverEnd) Send(message wire.Message)              { e.SendParts(message.AppendFrame(nil), nil) }
+func (e serverEnd) SendPartsSpaced(prefix, payload []byte) { e.SendParts(prefix, payload) }
 func (e serverEnd) SendParts(prefix, payload []byte) {
 	e.down = append(e.down, queuedFrame{slices.Concat(prefix, payload), e.server.now})
 }

@@ -165,13 +165,6 @@ func (g *Gateway) listShards() []*Shard {
 	return slices.Clone(g.shards)
 }
 
-// FlushLinks starts the write of the chunks that were forwarded lazily.
-func (g *Gateway) FlushLinks() {
-	for _, shard := range g.listShards() {
-		shard.flushLinks()
-	}
-}
-
 func (g *Gateway) listSessions() (sessions []*Session) {
 	for _, shard := range g.listShards() {
 		sessions = shard.appendSessions(sessions)

@@ -196,7 +196,7 @@ func (s *Session) forwardLocked(message *forwardedChunk, skip [hallCount]bool) {
 		if state.hasPartDemand && !message.prefix.Backfill {
 			state.conn.Send(message)
 		} else if message.endsSegment {
-			state.conn.SendLazily(message)
+			state.conn.SendSpaced(message)
 		} else {
 			state.conn.SendDeferred(message)
 		}

@@ -28,8 +28,8 @@ const (
 type Link interface {
 	Send(wire.Message)
 	SendLazily(wire.Message)
+	SendSpaced(wire.Message)
 	SendDeferred(wire.Message)
-	FlushLazy()
 	IsHealthy() bool
 	GetStaleness() time.Duration
 	GetPeerStaleness() time.Duration
@@ -157,16 +157,6 @@ func (s *Shard) removeSession(session *Session, isEnded bool) {
 		session.setLink(hall, nil)
 		if conn != nil {
 			conn.Send(wire.Close{ID: session.id, Ended: isEnded})
-		}
-	}
-}
-
-func (s *Shard) flushLinks() {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for _, conn := range s.links {
-		if conn != nil {
-			conn.FlushLazy()
 		}
 	}
 }
