@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
@@ -123,9 +125,17 @@ func (c *connection) handleMessage() (request command, err error) {
 type publication struct {
 	connection            *connection
 	onAccept, onUnpublish func()
+	deferrer              rawio.Deferrer // may be nil
 
 	isAccepted, isUnpublished bool
 	nextSample                int // index into connection.samples
+}
+
+// DeferInput implements rawio.Deferrer.
+func (p *publication) DeferInput(delay time.Duration) {
+	if p.deferrer != nil && !p.isUnpublished {
+		p.deferrer.DeferInput(delay)
+	}
 }
 
 // ReadSample implements media.Source. Its first call accepts the publish command.

@@ -10,9 +10,13 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/platform/rawio"
+	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
 )
 
 const (
@@ -39,6 +43,8 @@ func (e KeyError) Unwrap() error { return e.Err }
 type server struct {
 	handler                  Handler
 	handshaking, negotiating *pendingPool
+	poller                   *rawio.Poller
+	acceptedCount            atomic.Int32 // connections whose encoder has been accepted
 }
 
 // Serve handles the connections of listener, which may be a TLS listener, until
@@ -48,7 +54,7 @@ func Serve(ctx context.Context, listener net.Listener, handler Handler, logger *
 	defer connections.Wait()
 	defer listener.Close()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	s := server{handler: handler, handshaking: newPendingPool(maxPendingCount), negotiating: newPendingPool(maxPendingCount)}
+	s := server{handler: handler, handshaking: newPendingPool(maxPendingCount), negotiating: newPendingPool(maxPendingCount), poller: rawio.NewPoller(budget.WakeInterval)}
 	for {
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -70,8 +76,29 @@ func Serve(ctx context.Context, listener net.Listener, handler Handler, logger *
 // idleConn extends the deadline at each read, while it is enabled.
 type idleConn struct {
 	net.Conn
-	enabled  bool
-	extended time.Time
+	enabled     bool
+	extended    time.Time
+	deferrer    rawio.Deferrer // nil unless a poller has adopted the socket
+	stopClosing func() bool
+}
+
+// closeOnDone closes the current Conn when ctx ends.
+func (c *idleConn) closeOnDone(ctx context.Context) {
+	conn := c.Conn
+	c.stopClosing = context.AfterFunc(ctx, func() { conn.Close() })
+}
+
+// moveToPoller must not be called while another goroutine uses c or its socket.
+func (c *idleConn) moveToPoller(ctx context.Context, poller *rawio.Poller) {
+	if !c.stopClosing() {
+		return
+	}
+	c.Conn = rawsocket.ReplaceTransport(c.Conn, func(socket net.Conn) net.Conn {
+		socket = poller.Adopt(socket)
+		c.deferrer, _ = socket.(rawio.Deferrer)
+		return socket
+	})
+	c.closeOnDone(ctx)
 }
 
 func (c *idleConn) Read(buffer []byte) (int, error) {
@@ -83,10 +110,16 @@ func (c *idleConn) Read(buffer []byte) (int, error) {
 }
 
 func (s *server) serveConnection(ctx context.Context, socket net.Conn, leavePool func()) error {
-	defer socket.Close()
-	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	transport, isAccepted := &idleConn{Conn: socket}, false
+	transport.closeOnDone(ctx)
+	defer func() {
+		transport.stopClosing()
+		transport.Close()
+		if isAccepted {
+			s.acceptedCount.Add(-1)
+		}
+	}()
 	socket.SetDeadline(time.Now().Add(setupTimeout))
-	transport := &idleConn{Conn: socket}
 	c := newConnection(transport)
 	err := c.exchangeHandshake()
 	if leavePool(); err != nil {
@@ -102,20 +135,24 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn, leavePool
 		source := &publication{connection: c}
 		source.onAccept = func() {
 			leavePool()
+			if !isAccepted && s.acceptedCount.Add(1) > rawio.UnpolledCount {
+				transport.moveToPoller(ctx, s.poller)
+			}
+			isAccepted, source.deferrer = true, transport.deferrer
 			transport.enabled, transport.extended = true, time.Time{}
 		}
 		source.onUnpublish = func() {
 			transport.enabled = false
-			socket.SetDeadline(time.Now().Add(setupTimeout))
+			transport.SetDeadline(time.Now().Add(setupTimeout))
 			nextKey.Go(func() { streamKey, err = c.readStreamKey() })
 		}
 		failure := s.handler(ctx, streamKey, source)
 		if nextKey.Wait(); !source.isUnpublished {
-			return reportFailure(c, socket, failure)
+			return reportFailure(c, transport.Conn, failure)
 		}
 	}
 	if _, ok := errors.AsType[*media.InputError](err); ok {
-		return reportFailure(c, socket, err)
+		return reportFailure(c, transport.Conn, err)
 	}
 	return err
 }

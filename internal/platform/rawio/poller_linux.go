@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +16,8 @@ import (
 
 // maxEventCount sockets are woken per interval. Any others come first in the next.
 const maxEventCount = 16384
+
+var clockOrigin = time.Now()
 
 // Poller wakes the readers of many sockets together, at aligned multiples of an interval, so that
 // an arriving packet wakes no thread. It has a timer and a descriptor only while it has sockets.
@@ -33,7 +36,7 @@ func NewPoller(interval time.Duration) *Poller {
 }
 
 // Adopt replaces conn, which must have no call in progress, with a connection whose input may wait
-// for one interval. The result ignores deadlines, and its Write fails if the send buffer is full.
+// for one interval. The result is a Deferrer, and its Write fails if the send buffer is full.
 // If conn is not a TCP connection, or no descriptor is free, Adopt returns Wrap(conn).
 func (p *Poller) Adopt(conn net.Conn) net.Conn {
 	var adopted *polledConn
@@ -69,6 +72,7 @@ func (p *Poller) addDuplicate(conn net.Conn, original uintptr) *polledConn {
 		return nil
 	}
 	c := &polledConn{Conn: conn, poller: p, descriptor: descriptor, wake: make(chan struct{}, 1)}
+	c.deadlineTimer = alarm.NewTimer(c.expire)
 	p.conns[descriptor] = c
 	return c
 }
@@ -96,8 +100,11 @@ func (p *Poller) poll() {
 		return
 	}
 	events, _ := p.set.Poll()
+	now := int64(time.Since(clockOrigin))
 	for _, event := range events {
-		alarm.Signal(p.conns[event.Descriptor].wake)
+		if c := p.conns[event.Descriptor]; now >= c.deferredUntil.Load() {
+			alarm.Signal(c.wake)
+		}
 	}
 }
 
@@ -108,8 +115,13 @@ type polledConn struct {
 	wake     chan struct{}
 	hasInput bool // the next read may succeed; owned by Read
 
+	deferredUntil atomic.Int64 // since clockOrigin
+	deadlineTimer *alarm.Timer
+	isExpired     atomic.Bool
+
 	mutex      sync.RWMutex // held for writing to close descriptor
 	descriptor int          // -1 once closed
+	deadline   time.Time    // of reads
 }
 
 func (c *polledConn) runTransfer(operation string, transfer func(int, []byte) (int, error), data []byte) (int, error) {
@@ -127,8 +139,11 @@ func (c *polledConn) runTransfer(operation string, transfer func(int, []byte) (i
 
 func (c *polledConn) Read(data []byte) (int, error) {
 	for len(data) > 0 {
-		if !c.hasInput {
+		if !c.hasInput && !c.isExpired.Load() {
 			<-c.wake
+		}
+		if c.isExpired.Load() {
+			return 0, os.ErrDeadlineExceeded
 		}
 		size, err := c.runTransfer("read", Read, data)
 		c.hasInput = size == len(data)
@@ -140,6 +155,35 @@ func (c *polledConn) Read(data []byte) (int, error) {
 		}
 	}
 	return 0, nil
+}
+
+// DeferInput implements Deferrer.
+func (c *polledConn) DeferInput(delay time.Duration) {
+	c.deferredUntil.Store(int64(time.Since(clockOrigin) + delay))
+}
+
+// SetDeadline sets only the read deadline, since Write never waits.
+func (c *polledConn) SetDeadline(deadline time.Time) error { return c.SetReadDeadline(deadline) }
+
+func (c *polledConn) SetReadDeadline(deadline time.Time) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isExpired.Store(false)
+	if c.deadline = deadline; deadline.IsZero() || c.descriptor < 0 {
+		c.deadlineTimer.Stop()
+	} else {
+		c.deadlineTimer.Reset(deadline)
+	}
+	return nil
+}
+
+func (c *polledConn) expire() {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if c.descriptor >= 0 && !c.deadline.IsZero() && !time.Now().Before(c.deadline) {
+		c.isExpired.Store(true)
+		alarm.Signal(c.wake)
+	}
 }
 
 func (c *polledConn) Write(data []byte) (total int, err error) {
@@ -160,6 +204,7 @@ func (c *polledConn) Close() error {
 	c.poller.removeDescriptor(c.descriptor)
 	err := unix.Close(c.descriptor)
 	c.descriptor = -1
-	close(c.wake) // poll no longer signals it
+	c.deadlineTimer.Stop()
+	close(c.wake) // neither poll nor expire signals it any more
 	return err
 }

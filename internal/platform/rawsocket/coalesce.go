@@ -51,3 +51,16 @@ func (c *CoalescingConn) Collect(buffer []byte, secure *tls.Conn, plaintext []by
 	buffer, c.buffer, c.isCollecting = c.buffer, nil, false
 	return buffer, err
 }
+
+// ReplaceTransport passes the connection beneath conn's TLS, or conn itself without TLS, to replace. It returns the connection
+// to use from now on. A TLS connection that does not sit on a CoalescingConn stays as it is. No call on conn may be in progress.
+func ReplaceTransport(conn net.Conn, replace func(net.Conn) net.Conn) net.Conn {
+	secure, isSecure := conn.(*tls.Conn)
+	if !isSecure {
+		return replace(conn)
+	}
+	if transport, isReplaceable := secure.NetConn().(*CoalescingConn); isReplaceable {
+		transport.Conn = replace(transport.Conn)
+	}
+	return conn
+}

@@ -108,7 +108,7 @@ func (b *broadcaster) finishAfterStopWindow() {
 }
 
 // readSource returns the error that ended the input or the broadcast.
-func (b *broadcaster) readSource(ctx context.Context, source media.Source) error {
+func (b *broadcaster) readSource(ctx context.Context, source *watchedSource) error {
 	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now())}
 	start := time.Now()
 	lastOutput := start
@@ -130,6 +130,7 @@ func (b *broadcaster) readSource(ctx context.Context, source media.Source) error
 				return sendErr
 			}
 			lastOutput = time.Now()
+			source.deferInput(&chunks[index])
 		}
 		if err == io.EOF {
 			return cmp.Or(b.sendRemainder(), err)

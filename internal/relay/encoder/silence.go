@@ -10,6 +10,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 )
 
 const (
@@ -18,6 +19,9 @@ const (
 	silenceTimeout = 1500 * time.Millisecond
 	// minBurstGap is the shortest wait for a sample that separates two bursts of media.
 	minBurstGap = 10 * time.Millisecond
+	// maxDeferredSize is the initial receive window, so that deferred input never stops the sender.
+	maxDeferredSize = 64 << 10
+	maxDeferral     = 150 * time.Millisecond
 )
 
 // watchedSource blocks gate while source is silent. An encoder that sends long fragments, or a picture every few
@@ -58,6 +62,20 @@ func (s *watchedSource) ReadSample() (media.Sample, error) {
 		s.keyframes.addSample(sample)
 	}
 	return sample, err
+}
+
+// deferInput leaves the input unread for most of the next chunk, which cannot be sent before its last frame arrives.
+// It assumes that the next chunk resembles chunk.
+func (s *watchedSource) deferInput(chunk *media.Chunk) {
+	deferrer, canDefer := s.source.(rawio.Deferrer)
+	if !canDefer {
+		return
+	}
+	size := 1
+	for _, part := range chunk.Parts {
+		size += len(part)
+	}
+	deferrer.DeferInput(min(chunk.Duration*3/4, chunk.Duration*maxDeferredSize/time.Duration(size), maxDeferral))
 }
 
 func (s *watchedSource) addFrame(decodeTime, waited time.Duration) {

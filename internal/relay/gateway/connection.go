@@ -3,7 +3,6 @@ package gateway
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"io"
 	"net"
 	"time"
@@ -19,8 +18,6 @@ import (
 const (
 	// lingerTimeout lets the broadcaster read an error record before a close can reset the connection.
 	lingerTimeout = time.Second
-	// Up to unpolledSessionCount broadcasters cause fewer wake-ups than a poller's timer.
-	unpolledSessionCount = 8
 )
 
 const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + wire.IngestProtocol + "\r\n\r\n"
@@ -28,16 +25,10 @@ const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade
 // prepareSocket moves a hijacked connection to the gateway's poller, if that saves wake-ups.
 func (g *Gateway) prepareSocket(socket net.Conn) net.Conn {
 	adopt := rawio.Wrap
-	if g.sessionCount.Load() > unpolledSessionCount {
+	if g.sessionCount.Load() > rawio.UnpolledCount {
 		adopt = g.poller.Adopt
 	}
-	if secure, isSecure := socket.(*tls.Conn); isSecure {
-		if transport, isReplaceable := secure.NetConn().(*rawsocket.CoalescingConn); isReplaceable {
-			transport.Conn = adopt(transport.Conn)
-		}
-		return socket
-	}
-	return adopt(socket)
+	return rawsocket.ReplaceTransport(socket, adopt)
 }
 
 // serveSession runs an upgraded connection until it ends, and closes session.
