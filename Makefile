@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: test-saturation audit help build release test-restart test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-hls bench-origin bench-storm
+.PHONY: test-saturation audit help build release test-restart test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-hls bench-ingest bench-origin bench-storm
 
 SEED ?= $(shell date +%s)
 COUNT ?= 1
@@ -65,6 +65,9 @@ simulate-seeds: build ## Run COUNT (10,000) seeds from SEED (0) in the determini
 
 test-mutations: ## Check that the deterministic simulator fails when one of five mechanisms is undone
 	go test -v -count 1 -timeout 30m -tags slow -run Mutations ./internal/lab/deterministic/seeds
+
+bench-ingest: build ## Measure sellers per relay core, by RTMP and natively, beside nginx's RTMP module
+	go run ./bench/ingest $(ARGS)
 
 bench-origin: ## Measure acknowledged ingest beside the raw disk
 	go run ./bench/origin

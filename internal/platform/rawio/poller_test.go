@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -64,5 +65,24 @@ func TestCloseEndsAPolledRead(t *testing.T) {
 	time.AfterFunc(10*time.Millisecond, func() { polled.Close() })
 	if _, err := polled.Read(make([]byte, 8)); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("Read returned %v after Close, expected %v", err, net.ErrClosed)
+	}
+}
+
+func TestDeferredInputWakesNoReadButADeadlineDoes(t *testing.T) {
+	polled, peer := connectToPoller(t, rawio.NewPoller(time.Millisecond))
+	deferrer, canDefer := polled.(rawio.Deferrer)
+	if !canDefer {
+		t.Skip("this platform has no poller")
+	}
+	deferrer.DeferInput(time.Hour)
+	peer.Write([]byte{1})
+	polled.SetDeadline(time.Now().Add(50 * time.Millisecond))
+	if _, err := polled.Read(make([]byte, 2)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("Read returned error %v, expected the deadline's", err)
+	}
+	deferrer.DeferInput(0)
+	polled.SetDeadline(time.Time{})
+	if size, err := polled.Read(make([]byte, 2)); size != 1 {
+		t.Fatalf("Read returned %d bytes and error %v, expected 1 byte", size, err)
 	}
 }

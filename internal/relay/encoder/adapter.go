@@ -40,11 +40,11 @@ type Adapter struct {
 	Metrics    *Metrics
 }
 
-// HandleRTMP publishes an encoder whose stream key is "STREAM?token=TOKEN", with an optional bitrate parameter.
+// HandleRTMP publishes an encoder whose stream key is "STREAM?token=TOKEN", with the optional parameters bitrate and lower.
 func (a *Adapter) HandleRTMP(ctx context.Context, streamKey string, source media.Source) error {
 	stream, rawQuery, _ := strings.Cut(strings.TrimSpace(streamKey), "?")
 	query, _ := url.ParseQuery(rawQuery) // a malformed pair is left out
-	err := a.publishSource(ctx, "rtmp", stream, query.Get("token"), query.Get("bitrate"), source)
+	err := a.publishSource(ctx, "rtmp", stream, query.Get("token"), query, source)
 	if err != nil && convertToRefusal(err).Code == wire.CodeUnauthorized {
 		return rtmp.KeyError{Err: err}
 	}
@@ -58,7 +58,7 @@ func (a *Adapter) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	ctx, controller := context.WithoutCancel(request.Context()), http.NewResponseController(w)
 	controller.SetWriteDeadline(time.Time{})
 	source := media.NewReader(bufio.NewReader(&idleBody{body: request.Body, controller: controller}))
-	err := a.publishSource(ctx, "http", request.PathValue("stream"), auth.GetRequestToken(request), request.URL.Query().Get("bitrate"), source)
+	err := a.publishSource(ctx, "http", request.PathValue("stream"), auth.GetRequestToken(request), request.URL.Query(), source)
 	controller.SetWriteDeadline(time.Now().Add(postIdleTimeout))
 	if err == nil {
 		w.WriteHeader(http.StatusNoContent)
@@ -101,7 +101,7 @@ func (b *idleBody) Read(buffer []byte) (int, error) {
 
 // publishSource quotes nothing of a request until its token is verified:
 // a seller may have pasted the token in place of the stream name.
-func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token, bitrates string, source media.Source) error {
+func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token string, query url.Values, source media.Source) error {
 	if segment.ValidateStreamName(stream) != nil || token == "" {
 		const message = "expected a stream name and a publish token, as in STREAM?token=TOKEN"
 		diagnosis.LogRefusal(a.Logger, protocol, "(malformed key)", message)
@@ -118,7 +118,8 @@ func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token, bi
 		options.StopWindow = cmp.Or(a.StopWindow, defaultStopWindow)
 	}
 	options.Publisher.Stream, options.Publisher.Token = stream, token
-	if options.Bitrates, err = ParseBitrates(bitrates); err == nil {
+	options.Publisher.AcceptLower = query.Get("lower") == "1"
+	if options.Bitrates, err = ParseBitrates(query.Get("bitrate")); err == nil {
 		err = Publish(ctx, source, options)
 	}
 	options.Logger.Info("encoder left", "stream", stream, "error", err)
