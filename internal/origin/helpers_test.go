@@ -5,6 +5,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -144,6 +145,7 @@ func (h *testHall) requireSegments(stream string, epoch, count uint32) {
 
 // testLink is a gateway's or a parent's connection. It delivers decoded messages in order.
 type testLink struct {
+	held atomic.Pointer[wire.HeldParts] // the latest
 	*link.Conn
 	shard    testShard
 	messages chan any
@@ -161,6 +163,11 @@ func (s testShard) dial(address string, service link.Service) *testLink {
 			if err != nil {
 				l.messages <- err
 				return
+			}
+			if frame.Type == wire.TypeHeldParts {
+				held, _ := wire.ParseHeldParts(frame)
+				l.held.Store(&held)
+				continue
 			}
 			l.messages <- decodeMessage(frame)
 		}

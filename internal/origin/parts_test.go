@@ -66,6 +66,21 @@ func TestResendRepeatsNoPart(t *testing.T) {
 	resumed.requireStored(1)
 }
 
+func TestResumeContinuesTheOpenSegment(t *testing.T) {
+	hall := newShard(t).startHall("a", storetest.NewDisk())
+	previous, _ := showFirstPart(hall)
+	resumed, set := resumeWithPartDemand(hall), makeSet("shop", 1, 1)
+	if held := resumed.held.Load(); held == nil || held.Index != 1 || held.Extent.Duration != time.Second/4 || !segment.NewSingleParts(set).BeginsWith(&held.Extent) {
+		t.Fatalf("the hall holds %+v, expected the first quarter of segment 1", held)
+	}
+	for position := 1; position < 4; position++ {
+		resumed.sendChunk(set, position, 4)
+		previous.sendChunk(set, position, 4)
+	}
+	resumed.requireStored(1)
+	previous.requireStored(1)
+}
+
 func TestResendWithOtherChunkBoundariesIsStored(t *testing.T) {
 	hall := newShard(t).startHall("a", storetest.NewDisk())
 	_, parent := showFirstPart(hall)

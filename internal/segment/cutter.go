@@ -139,6 +139,17 @@ func (c *Cutter) Cut(chunk *Chunk) (PrefixSet, error) {
 	return slices.Clone(prefixes), nil
 }
 
+// Continue opens a segment with the incomplete prefixes that another Cutter of the broadcast has returned.
+// Call it before Cut. Neither cutter then changes what the other sees.
+func (c *Cutter) Continue(prefixes PrefixSet) {
+	prefixes = slices.Clone(prefixes)
+	for index := range prefixes {
+		prefix := &prefixes[index]
+		prefix.Payload, prefix.Boundaries = slices.Clip(prefix.Payload), slices.Clip(prefix.Boundaries)
+	}
+	c.open = append(c.open, openSegment{prefixes: prefixes})
+}
+
 func (c *Cutter) removeOpen(position int) { c.open = slices.Delete(c.open, position, position+1) }
 
 func (c *Cutter) startSegment(previous int, sequence Sequence, chunk *Chunk) int {

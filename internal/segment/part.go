@@ -102,6 +102,14 @@ type Extent struct {
 	Sizes, Checksums [MaxRenditions]uint32
 }
 
+// AddChunk extends e by chunk, which must follow it in the same segment.
+func (e *Extent) AddChunk(chunk *Chunk) {
+	e.CaptureTime, e.Duration = chunk.Anchor.CaptureTime, e.Duration+chunk.Duration
+	for index, data := range chunk.Parts {
+		e.Sizes[index], e.Checksums[index] = e.Sizes[index]+uint32(len(data)), ExtendChecksum(e.Checksums[index], data)
+	}
+}
+
 // GetExtent returns the extent of all of prefixes.
 func (prefixes PrefixSet) GetExtent() Extent {
 	extent := Extent{CaptureTime: prefixes[0].CaptureTime, Duration: prefixes[0].Duration}

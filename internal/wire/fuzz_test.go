@@ -43,6 +43,7 @@ func FuzzNodeMessages(f *testing.F) {
 		checkStable(t, body, ParseRejection, Rejection.AppendFrame)
 		checkStable(t, body, ParseNamesRequest, NamesRequest.AppendFrame)
 		checkStable(t, body, ParsePartDemand, PartDemand.AppendFrame)
+		checkStable(t, body, ParseHeldParts, HeldParts.AppendFrame)
 		checkStable(t, body, ParseNames, Names.AppendFrame)
 		checkStable(t, body, ParseDelivery, func(m Delivery, buffer []byte) []byte { return append(m.AppendPrefix(buffer), m.Segment.Payload...) })
 		var chunk segment.Chunk

@@ -20,6 +20,7 @@ const (
 	TypeClose        Type = 54 // gateway to origin
 	TypePartDemand   Type = 55
 	TypeUpgradeOffer Type = 56
+	TypeHeldParts    Type = 57
 )
 
 // Open attaches a broadcast. The origin answers with an OpenResult.

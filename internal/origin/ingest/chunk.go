@@ -61,6 +61,16 @@ func (g *Gateway) handleChunk(attached *attachment, prefix wire.ChunkPrefix) err
 	return nil
 }
 
+// continueOpenSegment lets a resume go on with the parts that an earlier attachment has cut. It must run on the goroutine that owns the cutter.
+func (a *attachment) continueOpenSegment() {
+	parts := a.stream.filter.latestParts
+	if parts == nil || parts[0].Sequence.Epoch() != a.broadcast.Epoch || len(parts) != len(a.broadcast.Renditions) {
+		return
+	}
+	a.cutter.Continue(parts)
+	a.gateway.conn.Send(wire.HeldParts{ID: a.id, Index: parts[0].Sequence.Index(), Extent: parts.GetExtent()})
+}
+
 // reportPartDemand tells the gateway when relays start or stop requesting parts.
 func (a *attachment) reportPartDemand() {
 	if isActive := a.stream.live.HasPartDemand(); isActive != a.hasPartDemand {

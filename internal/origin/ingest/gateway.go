@@ -154,6 +154,7 @@ func (g *Gateway) handleOpen(request wire.Open) {
 	}
 	g.attachments[opened.id] = opened
 	if opened.stream.isLoaded {
+		opened.continueOpenSegment()
 		h.decideOpenLocked(opened)
 		return
 	}

@@ -20,7 +20,8 @@ type liveFilter struct {
 		sequence segment.Sequence
 		digest   uint64
 	}
-	open []openSegment // least recently started first
+	open        []openSegment     // least recently started first
+	latestParts segment.PrefixSet // of the newest segment, while that is open
 }
 
 // comparison is the result of comparing a segment with the recent ones.
@@ -86,7 +87,9 @@ func (f *liveFilter) recordParts(prefixes segment.PrefixSet) (open *openSegment,
 	} else if !prefixes.BeginsWith(&f.open[position].cut) {
 		return nil, true
 	}
-	f.open[position].cut = prefixes.GetExtent()
+	if f.open[position].cut = prefixes.GetExtent(); f.latestParts == nil || sequence >= f.latestParts[0].Sequence {
+		f.latestParts = prefixes
+	}
 	return &f.open[position], false
 }
 
@@ -98,7 +101,9 @@ func (f *liveFilter) completeParts(prefixes segment.PrefixSet) (shown segment.Ex
 	} else if !prefixes.BeginsWith(&f.open[position].cut) {
 		return shown, true
 	}
-	shown = f.open[position].shown
+	if shown = f.open[position].shown; f.latestParts != nil && f.latestParts[0].Sequence <= prefixes[0].Sequence {
+		f.latestParts = nil
+	}
 	f.open = slices.Delete(f.open, position, position+1)
 	return shown, false
 }

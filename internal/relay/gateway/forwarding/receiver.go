@@ -129,7 +129,9 @@ func (r *receiver) handleChunkLocked(frame wire.Frame, now time.Time) error {
 	r.meter.addChunk(chunk, s.broadcast.Format, now)
 	var liveUntil time.Time
 	if isLive {
-		s.forwardLocked(&r.forwarded, [hallCount]bool{})
+		if err := s.forwardLiveLocked(chunk, &r.forwarded); err != nil {
+			return err
+		}
 		liveUntil = now.Add(wire.IngestLiveWindow - prefix.Age)
 	}
 	if chunk.EndsSegment() {

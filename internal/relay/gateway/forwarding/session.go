@@ -37,6 +37,7 @@ type hallState struct {
 	conn          Link // nil while there is no link
 	isResume      bool // of the latest Open
 	isAccepted    bool
+	held          heldFilter
 	hasPartDemand bool
 	refusal       *wire.OpenResult // with wire.OpenFull
 }

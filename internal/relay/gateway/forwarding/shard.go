@@ -210,6 +210,8 @@ func (s *Shard) HandleFrame(now time.Time, hall int, frame wire.Frame) error {
 		return dispatch(s, now, hall, frame, wire.ParseUpgradeOffer, (*Session).handleUpgradeOfferLocked)
 	case wire.TypePartDemand:
 		return dispatch(s, now, hall, frame, wire.ParsePartDemand, (*Session).handlePartDemandLocked)
+	case wire.TypeHeldParts:
+		return dispatch(s, now, hall, frame, wire.ParseHeldParts, (*Session).handleHeldPartsLocked)
 	case wire.TypeOpenResult:
 		return dispatch(s, now, hall, frame, wire.ParseOpenResult, (*Session).handleOpenResultLocked)
 	}
