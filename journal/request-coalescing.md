@@ -25,7 +25,7 @@
 - Two tiers, and only lease holders fill from the origins (Facebook, Netflix).
 - Waiters are woken by event. A join that finds no stream subscribes to `live.Stream` under one mutex, so looking up and joining cannot race.
 - The upstream subscription belongs to the relay, not to the first viewer: it has no viewer's context or token, and lingers 3 s. The
-  linger is also the negative cache for unknown names.
+  linger is also the negative cache for unknown names; [unknown-names](unknown-names.md) has its limits.
 - All edges agree on one parent for an ordinary stream, so the second slot costs nothing until a failover. A hot stream spreads over all its slots.
 
 ## Measured
