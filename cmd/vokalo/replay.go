@@ -26,12 +26,12 @@ import (
 func newReplayCommand() *cobra.Command {
 	var relays []string
 	var token, rendition, outputPath string
-	var epoch, first, last uint32
+	var show, epoch, first, last uint32
 	var isPlaylist, isJSON bool
 	command := &cobra.Command{
 		Use:   "replay STREAM --relay URL[,URL...] [--output FILE]",
 		Short: "List a stream's stored broadcasts, or save one as an MP4 file or a playlist",
-		Long: "Without --output, list the stored epochs. With it, save the latest broadcast with all its epochs, through\n" +
+		Long: "Without --output, list the stored epochs. With it, save a show with all its epochs, through\n" +
 			"reconnections and changes of bitrate or resolution. If the audio format or the rotation changed, the rest goes\n" +
 			"to FILE-2.mp4 and so on. --epoch, --first and --last select a range of one epoch. A segment lasts about\n" +
 			"a second, and a range is extended back to the keyframe that its first picture needs.",
@@ -52,6 +52,8 @@ func newReplayCommand() *cobra.Command {
 				epochName, name := replay.LatestEpoch, replay.FileName
 				if epoch != 0 {
 					epochName = fmt.Sprint(epoch)
+				} else if show != 0 {
+					epochName = fmt.Sprint(replay.ShowPrefix, show)
 				}
 				if isPlaylist {
 					name = replay.PlaylistName
@@ -87,12 +89,14 @@ func newReplayCommand() *cobra.Command {
 	flags.StringVar(&token, "token", "", "token from vokalo token replay (variable VOKALO_REPLAY_TOKEN)")
 	flags.StringVarP(&outputPath, "output", "o", "", "write to this file, or to standard output with -")
 	flags.BoolVar(&isPlaylist, "playlist", false, "write an HLS playlist, which contains the token, instead of an MP4 file")
+	flags.Uint32Var(&show, "show", 0, "ID of the show to save, as in the list and in webhook events (default: the latest)")
 	flags.Uint32Var(&epoch, "epoch", 0, "the one epoch to save, or the newest to list")
 	flags.Uint32Var(&first, "first", 0, "index of the first segment")
 	flags.Uint32Var(&last, "last", 0, "index of the last segment (default: the last stored)")
 	flags.StringVar(&rendition, "rendition", "", "name of the rendition (default: the highest)")
 	flags.BoolVar(&isJSON, "json", false, "print the list as JSON")
 	addAuthorityFlag(command)
+	command.MarkFlagsMutuallyExclusive("show", "epoch")
 	command.MarkFlagRequired("relay")
 	return command
 }
@@ -170,13 +174,13 @@ func saveReplay(standardOutput io.Writer, path string, body io.Reader) error {
 func printBroadcasts(output io.Writer, listing replay.Listing) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "EPOCH\tSTART\tFIRST\tLAST\tSEGMENTS\tENDED\tRENDITIONS")
+	fmt.Fprintln(table, "EPOCH\tSTART\tFIRST\tLAST\tSEGMENTS\tENDED\tSHOW\tRENDITIONS")
 	for _, info := range listing.Broadcasts {
 		var names []string
 		for _, rendition := range info.Broadcast.Renditions {
 			names = append(names, rendition.Name)
 		}
-		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%t\t%s\n", info.Broadcast.Epoch, info.StartTime.UTC().Format(time.RFC3339),
-			info.FirstIndex, info.LastIndex, info.SegmentCount, info.Ended, strings.Join(names, ","))
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%t\t%d\t%s\n", info.Broadcast.Epoch, info.StartTime.UTC().Format(time.RFC3339),
+			info.FirstIndex, info.LastIndex, info.SegmentCount, info.Ended, info.Show, strings.Join(names, ","))
 	}
 }

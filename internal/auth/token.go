@@ -34,6 +34,7 @@ const clockTolerance = time.Minute
 type claims struct {
 	jwt.RegisteredClaims
 	Epoch   uint32 `json:"epoch,omitempty"`
+	Show    uint32 `json:"show,omitempty"`
 	Bitrate uint64 `json:"bitrate,omitempty"` // see PublishRight
 	Headroom
 }
@@ -105,6 +106,7 @@ func GetRequestToken(request *http.Request) string {
 type Grant struct {
 	Stream string
 	Epoch  uint32
+	Show   uint32 // ID of the show that was open, or next, when the grant was issued
 	Headroom
 }
 
@@ -119,7 +121,7 @@ type Headroom struct {
 
 // SignGrant encodes grant. It needs the directory's keys.
 func (k *Keys) SignGrant(grant Grant) (string, error) {
-	return signClaims(k.grantPrivate, scopeGrant, grant.Stream, claims{Epoch: grant.Epoch, Headroom: grant.Headroom})
+	return signClaims(k.grantPrivate, scopeGrant, grant.Stream, claims{Epoch: grant.Epoch, Show: grant.Show, Headroom: grant.Headroom})
 }
 
 // VerifyGrant decodes a grant signed by the directory.
@@ -134,7 +136,7 @@ func (k *Keys) VerifyGrant(encoded string) (Grant, error) {
 	if err != nil {
 		return Grant{}, fmt.Errorf("invalid grant: %w", err)
 	}
-	grant := Grant{Stream: c.Subject, Epoch: c.Epoch, Headroom: c.Headroom}
+	grant := Grant{Stream: c.Subject, Epoch: c.Epoch, Show: c.Show, Headroom: c.Headroom}
 	k.verifiedGrants.add(encoded, grant)
 	return grant, nil
 }

@@ -64,12 +64,13 @@ type Origin struct {
 
 // Directory holds a replica's settings. Its Advertise must be one of Replicas.
 type Directory struct {
-	ShardCount  int       `yaml:"shard_count,omitempty" help:"origins per hall; fixed when the cluster is created (default 1)"`
-	AdminListen string    `yaml:"admin_listen,omitempty" help:"listener for the admin API and the dashboard (default: off)"`
-	AdminURL    string    `yaml:"admin_url,omitempty" help:"base URL of that listener, to which a dashboard moves when its own replica fails (default: from admin_listen and advertise)"`
-	TLS         TLS       `yaml:"tls,omitempty"`
-	Cloud       Cloud     `yaml:"cloud,omitempty"`
-	Webhooks    []Webhook `yaml:"webhooks,omitempty"`
+	ShardCount  int           `yaml:"shard_count,omitempty" help:"origins per hall; fixed when the cluster is created (default 1)"`
+	AdminListen string        `yaml:"admin_listen,omitempty" help:"listener for the admin API and the dashboard (default: off)"`
+	AdminURL    string        `yaml:"admin_url,omitempty" help:"base URL of that listener, to which a dashboard moves when its own replica fails (default: from admin_listen and advertise)"`
+	TLS         TLS           `yaml:"tls,omitempty"`
+	Cloud       Cloud         `yaml:"cloud,omitempty"`
+	Webhooks    []Webhook     `yaml:"webhooks,omitempty"`
+	ShowWindow  time.Duration `yaml:"show_window,omitempty" help:"how long a show stays open for a broadcaster that lost its connection, 30s to 1h (default 30s)"`
 }
 
 // Cloud configures the autoscaler, which is off while Quota is 0. Set either URLs or Command.

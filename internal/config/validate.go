@@ -151,6 +151,7 @@ func (v *validator) checkDirectory(directory Directory) {
 		v.require((len(cloud.URLs) > 0) != (len(cloud.Command) > 0), "directory.cloud", "set exactly one of command and urls")
 		v.require(len(cloud.URLs) == 0 || cloud.Secret != "", "directory.cloud.secret", "required with urls")
 	}
+	v.require(directory.ShowWindow == 0 || directory.ShowWindow >= timing.BroadcastGrace && directory.ShowWindow <= time.Hour, "directory.show_window", "expected %v to 1h, got %v", timing.BroadcastGrace, directory.ShowWindow)
 	v.require(len(directory.Webhooks) <= maxWebhookCount, "directory.webhooks", "expected at most %d, got %d", maxWebhookCount, len(directory.Webhooks))
 	for index, webhook := range directory.Webhooks {
 		key := fmt.Sprintf("directory.webhooks[%d]", index)

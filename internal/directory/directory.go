@@ -137,7 +137,6 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 	if settings.Directory.AdminListen != "" {
 		group.Go(func() error { return s.serveAdmin(ctx) })
 	}
-	group.Go(func() error { s.webhooks.Run(ctx); return nil })
 	group.Go(func() error { s.pollPeers(ctx); return nil })
 	group.Go(func() error { transport.Run(ctx); return nil })
 	group.Go(func() error { return s.runReplica(ctx) })

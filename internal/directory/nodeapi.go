@@ -84,12 +84,12 @@ func adaptNodeCall[Request any](s *server, handle func(*term, context.Context, t
 }
 
 func (t *term) handleOpen(ctx context.Context, _ topology.Role, request *protocol.OpenRequest) (any, error) {
-	result, err := t.commit(ctx, state.Command{Open: &state.Open{Stream: request.Stream, TokenIssuedAt: request.TokenIssuedAt}})
+	result, err := t.commit(ctx, state.Command{Open: &state.Open{Stream: request.Stream, TokenIssuedAt: request.TokenIssuedAt, NamesShow: true}})
 	if err != nil {
 		return nil, err
 	}
 	t.metrics.opens.Inc()
-	return t.signGrant(request.Stream, result.Epoch)
+	return t.signGrant(auth.Grant{Stream: request.Stream, Epoch: result.Epoch, Show: result.Show})
 }
 
 func (t *term) handleRenew(_ context.Context, _ topology.Role, request *protocol.RenewRequest) (any, error) {
@@ -97,15 +97,15 @@ func (t *term) handleRenew(_ context.Context, _ topology.Role, request *protocol
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
 	}
-	return t.signGrant(grant.Stream, grant.Epoch)
+	return t.signGrant(grant)
 }
 
-func (t *term) signGrant(stream string, epoch uint32) (protocol.OpenReply, error) {
+func (t *term) signGrant(grant auth.Grant) (protocol.OpenReply, error) {
 	t.mutex.Lock()
-	headroom := t.tracker.ComputeHeadroom(t.state, stream)
+	grant.Headroom = t.tracker.ComputeHeadroom(t.state, grant.Stream)
 	t.mutex.Unlock()
-	grant, err := t.keys.SignGrant(auth.Grant{Stream: stream, Epoch: epoch, Headroom: headroom})
-	return protocol.OpenReply{Grant: grant}, err
+	signed, err := t.keys.SignGrant(grant)
+	return protocol.OpenReply{Grant: signed}, err
 }
 
 func (t *term) handleDrain(ctx context.Context, _ topology.Role, request *protocol.DrainRequest) (any, error) {

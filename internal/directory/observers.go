@@ -14,7 +14,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
-	"github.com/vokalo-live/vokalo/internal/directory/webhook"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/monitor"
 )
@@ -48,12 +47,8 @@ func (s *server) registerMonitoring(registerer prometheus.Registerer) {
 	})
 }
 
-// runObservers records the history and detects webhook events until ctx ends.
+// runObservers records the history until ctx ends.
 func (t *term) runObservers(ctx context.Context) {
-	var detector *webhook.Detector
-	if len(t.settings.Directory.Webhooks) > 0 {
-		detector = webhook.NewDetector(t.copyEpochs())
-	}
 	ticker := time.NewTicker(admin.SampleInterval)
 	defer ticker.Stop()
 	for {
@@ -66,33 +61,7 @@ func (t *term) runObservers(ctx context.Context) {
 		t.mutex.Lock()
 		t.history.AddSample(time.Now().UTC().Truncate(time.Millisecond), status)
 		t.mutex.Unlock()
-		if detector != nil {
-			t.webhooks.Enqueue(detector.DetectEvents(time.Now(), t.listOpenBroadcasts()))
-		}
 	}
-}
-
-func (t *term) copyEpochs() map[string]uint32 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	epochs := make(map[string]uint32, len(t.state.Streams))
-	for name, stream := range t.state.Streams {
-		epochs[name] = stream.Epoch
-	}
-	return epochs
-}
-
-func (t *term) listOpenBroadcasts() (broadcasts []webhook.Broadcast) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for name, total := range t.tracker.GetStreamTotals() {
-		if total.OriginCount > 0 {
-			broadcasts = append(broadcasts, webhook.Broadcast{
-				Stream: name, Epoch: t.state.Streams[name].Epoch, Interrupted: total.InterruptedCount == total.OriginCount,
-			})
-		}
-	}
-	return broadcasts
 }
 
 func (t *term) serveHistory(request *http.Request) (any, error) {

@@ -93,6 +93,8 @@ func (t *term) runLeader(ctx context.Context) {
 		workers.Go(func() { t.autoscaler.Run(ctx) })
 	}
 	workers.Go(func() { t.runObservers(ctx) })
+	workers.Go(func() { t.runShows(ctx) })
+	workers.Go(func() { t.webhooks.Run(ctx, t) })
 	ticker := time.NewTicker(leader.MaintenanceInterval)
 	defer ticker.Stop()
 	for {

@@ -47,6 +47,8 @@ type Report struct {
 
 	// Streams is present only when the agent asks for it, every few seconds.
 	Streams []StreamReport `json:"streams,omitempty"`
+	// EndedEpochs accompanies an origin's Streams. It has the highest explicitly ended epoch of each stream that is or lately was on air.
+	EndedEpochs map[string]uint32 `json:"ended_epochs,omitempty"`
 }
 
 // StreamReport is one stream's share of a node.

@@ -3,6 +3,7 @@ package operations
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
@@ -119,30 +120,43 @@ func TestAdminCommands(t *testing.T) {
 	}
 }
 
-func TestWebhooksFollowBroadcast(t *testing.T) {
+func TestWebhooksFollowShow(t *testing.T) {
 	const secret = "webhook-secret-0123456789"
 	var mutex sync.Mutex
-	var eventTypes []string
-	hasFailed := false
+	var eventIDs, events []string
+	hasFailed, isDown := false, false
 	receiver := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		var batch webhook.Batch
-		if err := json.NewDecoder(request.Body).Decode(&batch); err != nil || !hasFailed {
+		if err := json.NewDecoder(request.Body).Decode(&batch); err != nil || !hasFailed || isDown {
 			hasFailed = true
 			panic(http.ErrAbortHandler) // the sender logs this failure
 		}
 		for _, event := range batch.Events {
-			eventTypes = append(eventTypes, event.Type)
+			if !slices.Contains(eventIDs, event.ID) {
+				eventIDs, events = append(eventIDs, event.ID), append(events, fmt.Sprint(event.Type, " ", event.Reason, " ", event.Show))
+			}
 		}
 	}))
 	defer receiver.Close()
-	waitForEvent := func(eventType string) {
-		harness.WaitUntil(t, eventType+" arrives", func() bool {
+	var expected []string
+	waitForEvents := func(next ...string) {
+		t.Helper()
+		expected = append(expected, next...)
+		harness.WaitUntil(t, fmt.Sprint(next, " arrive"), func() bool {
 			mutex.Lock()
 			defer mutex.Unlock()
-			return slices.Contains(eventTypes, eventType)
+			if len(events) >= len(expected) && !slices.Equal(events, expected) {
+				t.Fatalf("events are %q, expected %q", events, expected)
+			}
+			return len(events) == len(expected)
 		})
+	}
+	setDown := func(value bool) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		isDown = value
 	}
 	c := harness.StartCluster(t, 1, func(options *cluster.Options) {
 		options.Scenario.Topology.Directory.Replicas = 1
@@ -150,13 +164,32 @@ func TestWebhooksFollowBroadcast(t *testing.T) {
 			node.LogLevel, node.Directory.Webhooks = "debug", []config.Webhook{{URL: receiver.URL + "/" + secret, Secret: secret}}
 		}
 	})
-	publisher := startBroadcast(t, c, "shop", signToken(t, loadKeys(t, c.KeyDirectory, topology.RoleAdmin), auth.ScopePublish, "shop", time.Now()))
-	waitForEvent(webhook.TypeStarted)
+	token := signToken(t, loadKeys(t, c.KeyDirectory, topology.RoleAdmin), auth.ScopePublish, "shop", time.Now())
+	publisher := startBroadcast(t, c, "shop", token)
+	waitForEvents("stream.started opened 1")
 	publisher.Abort()
-	waitForEvent(webhook.TypeUnhealthy)
+	waitForEvents("stream.unhealthy input_lost 1")
+	publisher = startBroadcast(t, c, "shop", token)
+	waitForEvents("stream.recovered reconnected 1")
+	requireNoError(t, publisher.Close(t.Context()))
+	startBroadcast(t, c, "shop", token)
+	waitForEvents("stream.ended publisher 1", "stream.started opened 3")
+
+	// The leader dies with an event that it could not deliver.
+	setDown(true)
+	directory := c.FindNode("directory-1")
+	failureCount := strings.Count(harness.ReadLog(c, directory), "webhook failed")
 	_, err := c.Admin.EndStream(t.Context(), "shop", false)
 	requireNoError(t, err)
-	waitForEvent(webhook.TypeEnded)
+	harness.WaitUntil(t, "a delivery fails", func() bool { return strings.Count(harness.ReadLog(c, directory), "webhook failed") > failureCount })
+	directory.Kill()
+	setDown(false)
+	requireNoError(t, directory.Start())
+	waitForEvents("stream.ended operator 3")
+	harness.WaitUntil(t, "the cluster is ready", func() bool {
+		status, err := c.Admin.GetStatus(t.Context())
+		return err == nil && status.Ready
+	})
 
 	log := harness.ReadLog(c, c.FindNode("directory-1"))
 	if requireContains(t, log, "webhook failed"); strings.Contains(log, secret) {

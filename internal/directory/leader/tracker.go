@@ -35,9 +35,10 @@ type Session struct {
 	// IsDisconnected, if the driver sets it, becomes true when the last heartbeat's connection closes.
 	IsDisconnected *atomic.Bool
 
-	node     topology.Node // as activated: State and Alive are not kept up to date
-	leaseEnd time.Duration
-	streams  []topology.StreamReport
+	node        topology.Node // as activated: State and Alive are not kept up to date
+	leaseEnd    time.Duration
+	streams     []topology.StreamReport
+	endedEpochs map[string]uint32
 }
 
 // IsLive reports whether the last heartbeat is younger than LeaseDuration.
@@ -76,6 +77,7 @@ type Tracker struct {
 	idle, settled bool
 	loads         loadIndex
 
+	showTimers     map[string]showTimer
 	deltas         deltaCache
 	nextCapacityIn time.Duration
 }
@@ -101,6 +103,7 @@ func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topo
 	session := t.openSession(node, now)
 	if hasStreams {
 		t.replaceStreams(session, report.Streams)
+		session.endedEpochs = report.EndedEpochs
 	}
 	report.Streams, report.Events = nil, nil
 	session.Clock.AddSample(report.WallTime, now)

@@ -39,6 +39,9 @@ type Command struct {
 	Open *Open `json:"open,omitempty"`
 	End  *End  `json:"end,omitempty"`
 
+	UpdateShows    *ShowUpdate    `json:"update_shows,omitempty"`
+	RecordDelivery *EventDelivery `json:"record_delivery,omitempty"`
+
 	AddSale    *SaleAddition `json:"add_sale,omitempty"`
 	RemoveSale string        `json:"remove_sale,omitempty"`
 
@@ -86,6 +89,8 @@ func (m *Maintenance) IsEmpty() bool {
 type Open struct {
 	Stream        string `json:"stream"`
 	TokenIssuedAt int64  `json:"issued"` // Unix seconds
+	// NamesShow is absent only from log entries of the first release, which must apply as they did then.
+	NamesShow bool `json:"show,omitempty"`
 }
 
 // End terminates a stream's current epoch.
@@ -105,6 +110,7 @@ type SaleAddition struct {
 type Result struct {
 	Err   error
 	Epoch uint32 // of Open and End
+	Show  uint32 // of Open
 }
 
 // EncodeCommand returns the log entry for command.
@@ -128,6 +134,11 @@ func (s *State) Apply(command Command) (result Result) {
 	switch {
 	case command.Open != nil:
 		result.Epoch, result.Err = s.openStream(*command.Open)
+		result.Show = s.Streams[command.Open.Stream].Show
+	case command.UpdateShows != nil:
+		s.updateShows(command.UpdateShows)
+	case command.RecordDelivery != nil:
+		s.recordDelivery(*command.RecordDelivery)
 	case command.End != nil:
 		result.Epoch, result.Err = s.endStream(*command.End)
 	case command.Initialize != 0:

@@ -50,6 +50,8 @@ type Stream struct {
 	RevokedAt int64 `json:"r,omitempty"`
 	// OpenNumber is State.OpenCount as of the stream's latest open.
 	OpenNumber uint64 `json:"n,omitempty"`
+	// Show is the ID of the stream's open show, or else of its next: the lowest epoch that may belong to it. It is 0 if no grant has named one.
+	Show uint32 `json:"s,omitempty"`
 }
 
 // Termination is an operator's order to end a stream's epochs up to Epoch.
@@ -90,6 +92,13 @@ type State struct {
 	Terminated map[string]Termination                `json:"terminated"`
 	Streams    map[string]Stream                     `json:"streams"`
 	Sales      map[string]Sale                       `json:"sales"`
+
+	// Shows has the open show of each stream. Events wait for the webhooks, and are numbered from FirstEvent.
+	// Receivers has the number of each webhook's next event.
+	Shows      map[string]Show   `json:"shows,omitempty"`
+	Events     []Event           `json:"events,omitempty"`
+	FirstEvent uint64            `json:"first_event,omitempty"`
+	Receivers  map[string]uint64 `json:"receivers,omitempty"`
 
 	changes []change // the last one made Revision; not part of a snapshot
 }

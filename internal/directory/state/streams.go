@@ -30,10 +30,11 @@ func (s *State) findStream(name string) (stream Stream, found bool) {
 	return stream, found
 }
 
-// CanForgetStream reports whether a stream has a record that is not revoked, and whose latest grant is too old to be in a queue.
+// CanForgetStream reports whether a stream has a record that is not revoked, has no open show, and whose latest grant is too old to be in a queue.
 func (s *State) CanForgetStream(name string) bool {
 	stream, found := s.Streams[name]
-	return found && stream.RevokedAt == 0 && s.OpenCount-stream.OpenNumber >= MaxStreamCount/2
+	_, hasShow := s.Shows[name]
+	return found && !hasShow && stream.RevokedAt == 0 && s.OpenCount-stream.OpenNumber >= MaxStreamCount/2
 }
 
 func (s *State) forgetStreams(names []string) {
@@ -58,6 +59,9 @@ func (s *State) openStream(open Open) (uint32, error) {
 	s.OpenCount++
 	stream.Epoch, stream.OpenNumber = stream.Epoch+1, s.OpenCount
 	stream.TokenIssuedAt = max(stream.TokenIssuedAt, open.TokenIssuedAt)
+	if open.NamesShow && stream.Show == 0 {
+		stream.Show = stream.Epoch
+	}
 	s.Streams[open.Stream] = stream
 	return stream.Epoch, nil
 }

@@ -1,3 +1,4 @@
+// Package webhook tells HTTP receivers when shows start, end and lose their input. See docs/operations.md.
 package webhook
 
 import (
@@ -20,15 +21,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
 )
 
 const (
 	// SignatureHeader carries the result of ComputeSignature.
 	SignatureHeader = "Vokalo-Signature"
 
-	formatVersion = 1
-	// maxQueuedEvents per receiver holds the starts and ends of the largest sale.
-	maxQueuedEvents  = 100_000
+	formatVersion    = 1
+	pollInterval     = 200 * time.Millisecond
 	maxBatchSize     = 500
 	maxResponseBytes = 64 << 10
 	attemptTimeout   = 10 * time.Second
@@ -37,6 +38,19 @@ const (
 	firstRetryDelay = time.Second
 	maxRetryDelay   = time.Minute
 )
+
+// Event is one change of one show.
+type Event struct {
+	// ID is the same in every attempt to deliver the event, by any leader.
+	ID string `json:"id"`
+	state.Event
+}
+
+// Queue is the replicated queue of events; see state.State.ListEvents and state.EventDelivery.
+type Queue interface {
+	ListEvents(receiver string, limit int) (events []state.Event, first, lostCount uint64)
+	RecordDelivery(ctx context.Context, delivery state.EventDelivery) error
+}
 
 // Batch is the body of a request.
 type Batch struct {
@@ -51,19 +65,16 @@ func ComputeSignature(secret string, now time.Time, body []byte) string {
 	return fmt.Sprintf("t=%d,v1=%x", now.Unix(), mac.Sum(nil))
 }
 
-// Sender delivers events to each receiver in order. A slow receiver delays neither the caller nor another receiver.
+// Sender delivers events to each receiver in order, and at least once. A slow receiver delays no other.
 type Sender struct{ receivers []*receiver }
 
 type receiver struct {
 	config.Webhook
 	client *http.Client
 	logger *slog.Logger
-	wake   chan struct{}
+	key    string // names it in the replicated state, which must not hold the URL
 
 	deliveredCount, droppedCount prometheus.Counter
-
-	mutex sync.Mutex
-	queue []Event
 }
 
 // NewSender returns a sender for webhooks. registerer may be nil.
@@ -77,62 +88,64 @@ func NewSender(webhooks []config.Webhook, logger *slog.Logger, registerer promet
 	for index, webhook := range webhooks {
 		label := strconv.Itoa(index)
 		sender.receivers = append(sender.receivers, &receiver{
-			Webhook: webhook, client: client, logger: logger.With("receiver", index, "host", webhook.GetOrigin()), wake: make(chan struct{}, 1),
+			Webhook: webhook, client: client, logger: logger.With("receiver", index, "host", webhook.GetOrigin()),
+			key:            fmt.Sprintf("%.8x", sha256.Sum256([]byte(webhook.URL))),
 			deliveredCount: counts.WithLabelValues(label, "delivered"), droppedCount: counts.WithLabelValues(label, "dropped"),
 		})
 	}
 	return sender
 }
 
-// Enqueue never blocks. A receiver whose queue is full loses the new events.
-func (s *Sender) Enqueue(events []Event) {
-	if len(events) == 0 {
-		return
-	}
+// ListKeys returns state.ShowUpdate.Receivers.
+func (s *Sender) ListKeys() (keys []string) {
 	for _, r := range s.receivers {
-		r.mutex.Lock()
-		acceptedCount := min(len(events), maxQueuedEvents-len(r.queue))
-		r.queue = append(r.queue, events[:acceptedCount]...)
-		r.mutex.Unlock()
-		r.droppedCount.Add(float64(len(events) - acceptedCount))
-		select {
-		case r.wake <- struct{}{}:
-		default:
-		}
+		keys = append(keys, r.key)
 	}
+	return keys
 }
 
-// Run delivers until ctx ends.
-func (s *Sender) Run(ctx context.Context) {
+// Run delivers the events of queue until ctx ends.
+func (s *Sender) Run(ctx context.Context, queue Queue) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	for _, r := range s.receivers {
-		group.Go(func() { r.deliverQueue(ctx) })
-	}
-}
-
-func (r *receiver) deliverQueue(ctx context.Context) {
-	for ctx.Err() == nil {
-		if events := r.takeBatch(); len(events) == 0 {
-			select {
-			case <-r.wake:
-			case <-ctx.Done():
+		group.Go(func() {
+			for ctx.Err() == nil {
+				select {
+				case <-time.After(pollInterval):
+					r.deliverNextBatch(ctx, queue)
+				case <-ctx.Done():
+				}
 			}
-		} else if err := r.deliverBatch(ctx, events); err != nil {
-			r.droppedCount.Add(float64(len(events)))
-			r.logger.Error("webhook events dropped", "count", len(events), "error", err)
-		} else {
-			r.deliveredCount.Add(float64(len(events)))
-		}
+		})
 	}
 }
 
-func (r *receiver) takeBatch() (events []Event) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	count := min(len(r.queue), maxBatchSize)
-	events, r.queue = r.queue[:count], r.queue[count:]
-	return events
+// deliverNextBatch leaves the batch in queue if ctx ends first, so that the next leader sends it.
+func (r *receiver) deliverNextBatch(ctx context.Context, queue Queue) {
+	queued, first, lostCount := queue.ListEvents(r.key, maxBatchSize)
+	if len(queued) == 0 {
+		return
+	}
+	if r.droppedCount.Add(float64(lostCount)); lostCount > 0 {
+		r.logger.Error("webhook events dropped", "count", lostCount, "error", "the queue was full")
+	}
+	events := make([]Event, len(queued))
+	for index, event := range queued {
+		events[index] = Event{ID: fmt.Sprintf("%s/%d/%s/%d", event.Stream, event.Show, event.Type, first+uint64(index)), Event: event}
+	}
+	switch err := r.deliverBatch(ctx, events); {
+	case err == nil:
+		r.deliveredCount.Add(float64(len(events)))
+	case ctx.Err() != nil:
+		return
+	default:
+		r.droppedCount.Add(float64(len(events)))
+		r.logger.Error("webhook events dropped", "count", len(events), "error", err)
+	}
+	if err := queue.RecordDelivery(ctx, state.EventDelivery{Receiver: r.key, Next: first + uint64(len(events))}); err != nil && ctx.Err() == nil {
+		r.logger.Warn("a webhook delivery was not committed, and may be repeated", "error", err)
+	}
 }
 
 func (r *receiver) deliverBatch(ctx context.Context, events []Event) error {

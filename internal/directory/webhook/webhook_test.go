@@ -7,37 +7,31 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
 )
 
-func TestDetectorTransitions(t *testing.T) {
-	detector, start := NewDetector(map[string]uint32{"old": 4}), time.Unix(1000, 0)
-	for second, step := range []struct {
-		open     []Broadcast
-		expected []string
-	}{
-		{[]Broadcast{{"old", 4, false}}, nil},
-		{[]Broadcast{{"old", 4, true}, {"new", 1, false}}, []string{"stream.unhealthy old 4", "stream.started new 1"}},
-		{[]Broadcast{{"old", 4, true}}, nil},
-		{[]Broadcast{{"old", 4, false}, {"new", 1, false}}, []string{"stream.recovered old 4"}},
-		{[]Broadcast{{"old", 5, false}}, []string{"stream.ended old 4", "stream.started old 5"}},
-		{nil, nil},
-		{nil, []string{"stream.ended new 1"}},
-		{nil, []string{"stream.ended old 5"}},
-	} {
-		var actual []string
-		for _, event := range detector.DetectEvents(start.Add(time.Duration(second)*time.Second), step.open) {
-			actual = append(actual, fmt.Sprint(event.Type, " ", event.Stream, " ", event.Epoch))
-		}
-		if !slices.Equal(actual, step.expected) {
-			t.Errorf("second %d: events are %q, expected %q", second, actual, step.expected)
-		}
-	}
+// memoryQueue is a Queue without replication.
+type memoryQueue struct {
+	sync.Mutex
+	*state.State
+}
+
+func (q *memoryQueue) ListEvents(receiver string, limit int) ([]state.Event, uint64, uint64) {
+	q.Lock()
+	defer q.Unlock()
+	return q.State.ListEvents(receiver, limit)
+}
+
+func (q *memoryQueue) RecordDelivery(_ context.Context, delivery state.EventDelivery) error {
+	q.Lock()
+	defer q.Unlock()
+	return q.Apply(state.Command{RecordDelivery: &delivery}).Err
 }
 
 func TestSignatureMatchesOpenSSL(t *testing.T) {
@@ -75,16 +69,32 @@ func TestSenderRetriesInOrderWithinBounds(t *testing.T) {
 			received = append(received, batch.Events...)
 			return http.StatusNoContent
 		})
-		events := make([]Event, maxQueuedEvents+10)
-		for index := range events {
-			events[index].Epoch = uint32(index)
+		const overflowCount = 10
+		queue, update := &memoryQueue{State: state.New()}, state.ShowUpdate{Receivers: sender.ListKeys()}
+		queue.Apply(state.Command{Open: &state.Open{Stream: "shop"}})
+		for index := range uint32(state.MaxQueuedEvents + overflowCount) {
+			eventType := []string{state.EventRecovered, state.EventUnhealthy}[index%2]
+			update.Changes = append(update.Changes, state.ShowChange{Event: state.Event{Type: eventType, Stream: "shop", Show: 1, Epoch: index}})
 		}
-		sender.Enqueue(events)
-		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Hour)
-		defer cancel()
-		sender.Run(ctx)
-		if !slices.Equal(received, events[:maxQueuedEvents]) || failedCount != maxAttemptCount*maxQueuedEvents/maxBatchSize {
-			t.Errorf("%d events arrived, and the failing receiver got %d attempts", len(received), failedCount)
+		update.Changes[0].Type = state.EventStarted
+		queue.Apply(state.Command{UpdateShows: &update})
+		// The first term ends before any attempt has succeeded.
+		for _, termDuration := range []time.Duration{2 * time.Second, 36 * time.Hour} {
+			ctx, cancel := context.WithTimeout(t.Context(), termDuration)
+			failedCount = 0
+			sender.Run(ctx, queue)
+			cancel()
+		}
+		if len(received) != state.MaxQueuedEvents || len(queue.Events) > 0 {
+			t.Fatalf("%d events arrived, and %d are still queued", len(received), len(queue.Events))
+		}
+		for index, event := range received {
+			if number := index + overflowCount; event.Event != update.Changes[number].Event || event.ID != fmt.Sprintf("shop/1/%s/%d", event.Type, number) {
+				t.Fatalf("event %d is %+v", index, event)
+			}
+		}
+		if expected := maxAttemptCount * state.MaxQueuedEvents / maxBatchSize; failedCount != expected {
+			t.Errorf("the failing receiver got %d attempts, expected %d", failedCount, expected)
 		}
 	})
 }

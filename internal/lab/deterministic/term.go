@@ -106,8 +106,8 @@ func (c *directoryCall) Receive(message model.Message) {
 	case *protocol.Heartbeat:
 		c.handleHeartbeat(t, request)
 	case protocol.OpenRequest:
-		t.commit(state.Command{Open: &state.Open{Stream: request.Stream, TokenIssuedAt: request.TokenIssuedAt}}, func(result state.Result) {
-			c.sendGrant(t, auth.Grant{Stream: request.Stream, Epoch: result.Epoch}, result.Err)
+		t.commit(state.Command{Open: &state.Open{Stream: request.Stream, TokenIssuedAt: request.TokenIssuedAt, NamesShow: true}}, func(result state.Result) {
+			c.sendGrant(t, auth.Grant{Stream: request.Stream, Epoch: result.Epoch, Show: result.Show}, result.Err)
 		})
 	case protocol.RenewRequest:
 		grant, err := t.sim.keys.directory.VerifyGrant(request.Grant)

@@ -62,7 +62,7 @@ func (s *session) readInto(info *BroadcastInfo, listed store.Entry) error {
 		return err
 	}
 	if uint32(record.Sequence) == DescriptionIndex {
-		info.Broadcast, err = DecodeDescription(record)
+		info.Broadcast, info.Show, err = DecodeDescription(record)
 		return err
 	}
 	set, _, err := decodeSegment(record)

@@ -47,9 +47,11 @@ func EncodeSegment(stream string, set segment.Set) *store.Record {
 }
 
 // EncodeDescription returns the record that describes broadcast and fences lower epochs.
-func EncodeDescription(stream string, broadcast *segment.Broadcast) *store.Record {
+func EncodeDescription(stream string, broadcast *segment.Broadcast, show uint32) *store.Record {
 	header := wire.BeginFrame(nil, headerVersion)
-	header.PutBroadcast(broadcast)
+	if header.PutBroadcast(broadcast); show != 0 { // a grant of the first release names no show, and its record must not change
+		header.PutUint(uint64(show))
+	}
 	return &store.Record{Stream: stream, Sequence: uint64(segment.NewSequence(broadcast.Epoch, DescriptionIndex)), Header: header.EndFrame()}
 }
 
@@ -92,10 +94,13 @@ func DecodeSegment(record *store.Record) (segment.Set, error) {
 }
 
 // DecodeDescription reverses EncodeDescription.
-func DecodeDescription(record *store.Record) (segment.Broadcast, error) {
+func DecodeDescription(record *store.Record) (broadcast segment.Broadcast, show uint32, err error) {
 	header, err := newHeaderDecoder(record)
 	if err != nil {
-		return segment.Broadcast{}, err
+		return broadcast, 0, err
 	}
-	return header.GetBroadcast(), header.Err()
+	if broadcast = header.GetBroadcast(); len(header.GetRest()) > 0 {
+		show = header.GetUint32()
+	}
+	return broadcast, show, header.Err()
 }

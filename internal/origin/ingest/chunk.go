@@ -135,7 +135,7 @@ func (h *Hall) refuseConflictLocked(attached *attachment, sequence segment.Seque
 func (h *Hall) appendDescriptionLocked(attached *attachment) {
 	stream := attached.stream
 	attached.needsDescription = false
-	h.appendLocked(stream, history.EncodeDescription(stream.name, &attached.broadcast), func(err error) {
+	h.appendLocked(stream, history.EncodeDescription(stream.name, &attached.broadcast, attached.show), func(err error) {
 		if errors.Is(err, store.ErrConflict) {
 			h.stopAttachmentLocked(attached, wire.OpenInvalid, fmt.Sprintf("epoch %d of stream %q is stored with other renditions or another format", attached.broadcast.Epoch, stream.name))
 		} else if err != nil {

@@ -38,6 +38,7 @@ type attachment struct {
 	gateway   *Gateway
 	stream    *streamState
 	broadcast segment.Broadcast
+	show      uint32 // see auth.Grant
 	ladder    wire.LadderTerms
 	// Wire bytes per second: as declared, of the renditions that it cannot start without, and after an upgrade (or 0).
 	rate, minimumRate, fullRate float64
@@ -142,7 +143,7 @@ func (g *Gateway) handleOpen(request wire.Open) {
 	}
 	opened := &attachment{
 		id: request.ID, gateway: g, stream: h.table.getStream(grant.Stream, h.options.Now()), broadcast: request.Broadcast,
-		rate: budget.ComputeIngestCost(&request.Broadcast), ladder: request.Ladder,
+		rate: budget.ComputeIngestCost(&request.Broadcast), ladder: request.Ladder, show: grant.Show,
 		isResume: request.Resume, isAdmitted: request.Resume, arrivedAt: request.ArrivedAt, headroom: grant.Headroom,
 		cutter: segment.NewCutter(request.Broadcast),
 	}

@@ -210,7 +210,11 @@ func (h *Hall) FillReport(report *topology.Report, includeStreams bool) {
 	if !includeStreams {
 		return
 	}
+	report.EndedEpochs = map[string]uint32{}
 	for _, stream := range h.table.streams {
+		if stream.endedEpoch != 0 {
+			report.EndedEpochs[stream.name] = stream.endedEpoch
+		}
 		if stream.State.IsOnAir() {
 			renditions := stream.Broadcast.Renditions
 			report.Streams = append(report.Streams, topology.StreamReport{

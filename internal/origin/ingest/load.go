@@ -14,6 +14,7 @@ const maxLoadingCount = 4096
 // storedSummary is what a hall needs to know of a stream's stored records.
 type storedSummary struct {
 	lowestEpoch uint32
+	endedEpoch  uint32        // the highest epoch if it has an end marker, or 0
 	recent      []store.Entry // the last segments of the highest epoch
 }
 
@@ -30,6 +31,7 @@ func (h *Hall) startLoadLocked(stream *streamState) {
 		defer h.mutex.Unlock()
 		h.loadingCount--
 		stream.isLoaded, stream.lowestEpoch = true, max(stream.lowestEpoch, summary.lowestEpoch)
+		stream.endedEpoch = max(stream.endedEpoch, summary.endedEpoch)
 		for _, listed := range summary.recent {
 			stream.recordStored(segment.Sequence(listed.Key.Sequence), listed.Digest)
 		}
@@ -50,6 +52,12 @@ func readSummary(index Index, stream store.StreamID) (summary storedSummary, err
 	terminations, err := index.List(history.NewKey(stream, epoch, history.TerminationIndex).Range(), 1)
 	if summary.lowestEpoch = epoch + uint32(len(terminations)); err != nil {
 		return summary, err
+	}
+	ends, err := index.List(history.NewKey(stream, epoch, history.EndIndex).Range(), 1)
+	if err != nil {
+		return summary, err
+	} else if len(ends)+len(terminations) > 0 {
+		summary.endedEpoch = epoch
 	}
 	// Lower epochs are fenced, so their segments are never compared.
 	floor, _, err := index.FindFloor(history.NewKey(stream, epoch, history.MaxSegmentIndex))

@@ -28,6 +28,7 @@ type streamState struct {
 	isLoaded      bool
 	opening       []*attachment    // their Open waits for isLoaded
 	lowestEpoch   uint32           // every lower one is fenced
+	endedEpoch    uint32           // the highest that reached wire.StateEnded and was not attached again, or 0
 	lastStored    segment.Sequence // the highest durable segment of the highest epoch that has one, or 0
 	unsyncedCount int
 	filter        liveFilter
@@ -251,6 +252,11 @@ func (t *table) setState(stream *streamState, next wire.StreamState, now time.Ti
 		return
 	}
 	t.updateLoads(stream, -1)
+	if next == wire.StateEnded {
+		stream.endedEpoch = stream.Broadcast.Epoch
+	} else if next == wire.StateLive && stream.endedEpoch == stream.Broadcast.Epoch {
+		stream.endedEpoch = 0
+	}
 	stream.State, stream.changedAt = next, now
 	t.updateLoads(stream, 1)
 	t.listener.setStatus(stream)

@@ -73,7 +73,7 @@ func mergeInfo(info, other history.BroadcastInfo) history.BroadcastInfo {
 		info.FirstIndex, info.StartTime = other.FirstIndex, other.StartTime
 	}
 	if len(info.Broadcast.Renditions) == 0 {
-		info.Broadcast = other.Broadcast
+		info.Broadcast, info.Show = other.Broadcast, other.Show
 	}
 	info.LastIndex, info.SegmentCount, info.Ended = max(info.LastIndex, other.LastIndex), max(info.SegmentCount, other.SegmentCount), info.Ended || other.Ended
 	return info

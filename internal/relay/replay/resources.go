@@ -43,6 +43,7 @@ func serveListing(e *exchange) error {
 	if err != nil {
 		return err
 	}
+	identifyShows(broadcasts)
 	e.output.setContentType("application/json")
 	return json.NewEncoder(e.output).Encode(Listing{Broadcasts: append([]history.BroadcastInfo{}, broadcasts...)})
 }

@@ -66,6 +66,8 @@ const (
 	FileName     = "video.mp4"
 	PlaylistName = "index.m3u8"
 	LatestEpoch  = "latest"
+	// ShowPrefix and a show's ID stand for all of that show's epochs.
+	ShowPrefix = "show-"
 )
 
 // FileCountHeader says how many MP4 files the selected epochs need. The query parameter file selects one, from 0.

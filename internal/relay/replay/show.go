@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// maxInterruption is the longest time between two epochs of one show. Viewers wait 30 s for a host to return.
+	// maxInterruption is the longest time between two epochs of one show, if the later was stored without its show's ID.
 	maxInterruption   = time.Minute
 	maxShowEpochCount = 2000
 )
@@ -29,14 +30,25 @@ type showEpoch struct {
 	isContinuation bool
 }
 
-// resolveShow returns what the request selects, oldest first: the latest show if it names neither an epoch nor a range, and otherwise one range.
+// resolveShow returns what the request selects, oldest first: a whole show if it names neither an epoch nor a range, and otherwise one range.
 func (e *exchange) resolveShow(maxSegmentCount uint32) ([]showEpoch, error) {
 	query := e.URL.Query()
-	if e.PathValue("epoch") != LatestEpoch || query.Get("first") != "" && query.Get("first") != "0" || query.Get("last") != "" {
+	name, hasRange := e.PathValue("epoch"), query.Get("first") != "" && query.Get("first") != "0" || query.Get("last") != ""
+	idText, isShow := strings.CutPrefix(name, ShowPrefix)
+	if !isShow && (name != LatestEpoch || hasRange) {
 		r, err := e.resolveSelection(maxSegmentCount)
 		return []showEpoch{{selection: r}}, err
 	}
-	broadcasts, err := e.listShow()
+	var id uint32
+	if isShow {
+		var err error
+		if id, err = parseNumber("show", idText, 0, math.MaxUint32); err != nil {
+			return nil, err
+		} else if id == 0 || hasRange {
+			return nil, newRefusal(wire.CodeBadRequest, "a show needs an ID from 1, and takes neither first nor last, which count within one epoch")
+		}
+	}
+	broadcasts, err := e.listShow(id)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +72,7 @@ func (e *exchange) resolveShow(maxSegmentCount uint32) ([]showEpoch, error) {
 			return nil, err
 		}
 		if segmentCount += uint32(r.last-r.first) + 1; segmentCount > maxSegmentCount {
-			return nil, newRefusal(wire.CodeBadRequest, "the latest %d epochs have more than the limit of %d segments for one request: name an epoch", len(broadcasts), maxSegmentCount)
+			return nil, newRefusal(wire.CodeBadRequest, "the show's %d epochs have more than the limit of %d segments for one request: name an epoch", len(broadcasts), maxSegmentCount)
 		}
 		next := showEpoch{selection: r}
 		if len(show) > 0 {
@@ -73,35 +85,65 @@ func (e *exchange) resolveShow(maxSegmentCount uint32) ([]showEpoch, error) {
 	return show, nil
 }
 
-// listShow returns the epochs of the latest show, oldest first.
-func (e *exchange) listShow() (show []history.BroadcastInfo, err error) {
-	for highestEpoch := uint32(0); ; {
-		broadcasts, err := e.archive.listBroadcasts(e.Context(), highestEpoch)
-		if err != nil {
-			return nil, err
-		} else if len(broadcasts) == 0 && show == nil {
-			return nil, newRefusal(wire.CodeNotFound, "stream %q has no stored broadcast %s", e.archive.stream, LatestEpoch)
+// identifyShows corrects the Show of consecutive broadcasts, newest first. A grant that is issued just after an explicit
+// end still names the ended show. Its own show has the ID that the directory then gives it: the ended epoch plus 1.
+func identifyShows(broadcasts []history.BroadcastInfo) {
+	var lowestID uint32
+	for index := range slices.Backward(broadcasts) {
+		info := &broadcasts[index]
+		if info.Show != 0 {
+			info.Show = max(info.Show, lowestID)
 		}
-		for _, info := range broadcasts {
-			if show != nil {
-				if isJoined, err := e.isInterruptedBy(&info, &show[0]); !isJoined {
-					return show, err
-				}
-			}
-			show = slices.Insert(show, 0, info)
-		}
-		if highestEpoch = show[0].Broadcast.Epoch - 1; len(broadcasts) < history.MaxListedBroadcasts || highestEpoch == 0 {
-			return show, nil
-		} else if len(show) >= maxShowEpochCount {
-			return nil, newRefusal(wire.CodeBadRequest, "the latest broadcast has more than %d epochs: name an epoch", maxShowEpochCount)
+		if info.Ended {
+			lowestID = info.Broadcast.Epoch + 1
 		}
 	}
 }
 
-// isInterruptedBy reports whether the epoch previous was not ended, and next followed it within maxInterruption.
-func (e *exchange) isInterruptedBy(previous, next *history.BroadcastInfo) (bool, error) {
-	if previous.Ended || previous.Broadcast.Format != segment.FormatFMP4 {
+// listShow returns the epochs of the show with id, or of the latest if id is 0, oldest first.
+func (e *exchange) listShow(id uint32) (show []history.BroadcastInfo, err error) {
+	var listed []history.BroadcastInfo // newest first
+	for highestEpoch, checkedCount := uint32(0), 0; ; {
+		broadcasts, err := e.archive.listBroadcasts(e.Context(), highestEpoch)
+		if err != nil {
+			return nil, err
+		}
+		listed = append(listed, broadcasts...)
+		isComplete := len(broadcasts) < history.MaxListedBroadcasts || listed[len(listed)-1].Broadcast.Epoch == 1
+		if id != 0 && (isComplete || listed[len(listed)-1].Broadcast.Epoch < id) { // no epoch of a show is below its ID
+			identifyShows(listed)
+			listed = slices.DeleteFunc(listed, func(info history.BroadcastInfo) bool { return info.Show != id })
+			break
+		}
+		isJoined := true
+		for ; id == 0 && isJoined && checkedCount+1 < len(listed); checkedCount++ {
+			if isJoined, err = e.isSameShow(&listed[checkedCount+1], &listed[checkedCount]); err != nil {
+				return nil, err
+			} else if !isJoined {
+				listed = listed[:checkedCount+1]
+			}
+		}
+		if !isJoined || isComplete {
+			break
+		} else if len(listed) >= maxShowEpochCount {
+			return nil, newRefusal(wire.CodeBadRequest, "the show does not start within the latest %d epochs: name an epoch", maxShowEpochCount)
+		}
+		highestEpoch = listed[len(listed)-1].Broadcast.Epoch - 1
+	}
+	if len(listed) == 0 {
+		return nil, newRefusal(wire.CodeNotFound, "stream %q has no stored broadcast %s", e.archive.stream, e.PathValue("epoch"))
+	}
+	slices.Reverse(listed)
+	return listed, nil
+}
+
+// isSameShow reports whether the epoch next continues the show of previous.
+func (e *exchange) isSameShow(previous, next *history.BroadcastInfo) (bool, error) {
+	switch {
+	case previous.Ended || previous.Broadcast.Format != segment.FormatFMP4:
 		return false, nil
+	case next.Show != 0:
+		return next.Show <= previous.Broadcast.Epoch, nil
 	}
 	last, err := e.readSegment(segment.NewSequence(previous.Broadcast.Epoch, previous.LastIndex), 0)
 	return last != nil && next.StartTime.Sub(last.CaptureTime.Add(last.Duration)) <= maxInterruption, err

@@ -20,6 +20,7 @@ type testEpoch struct {
 	sets    []segment.Set
 	start   time.Duration
 	isEnded bool
+	show    uint32
 }
 
 type epochHall []testEpoch
@@ -36,7 +37,7 @@ func (h epochHall) readSegments(_ context.Context, _ string, first, last segment
 
 func (h epochHall) listBroadcasts(_ context.Context, _ string, highestEpoch uint32) (listing history.Listing, err error) {
 	for index, epoch := range slices.Backward(h) {
-		info := history.BroadcastInfo{Broadcast: testBroadcast, Ended: epoch.isEnded, SegmentCount: len(epoch.sets), LastIndex: uint32(len(epoch.sets) - 1), StartTime: time.Unix(0, 0).Add(epoch.start)}
+		info := history.BroadcastInfo{Broadcast: testBroadcast, Ended: epoch.isEnded, Show: epoch.show, SegmentCount: len(epoch.sets), LastIndex: uint32(len(epoch.sets) - 1), StartTime: time.Unix(0, 0).Add(epoch.start)}
 		if info.Broadcast.Epoch = uint32(index + 1); highestEpoch == 0 || info.Broadcast.Epoch <= highestEpoch {
 			listing.Broadcasts = append(listing.Broadcasts, info)
 		}
@@ -73,6 +74,8 @@ func TestLatestHasEveryEpochOfTheBroadcast(t *testing.T) {
 		"reconnection":                     {epochHall{{sets: sets[:5]}, {sets: sets, start: 20 * time.Second}}, 390, 1},
 		"after an end":                     {epochHall{{sets: sets, isEnded: true}, {sets: sets[:2], start: 9 * time.Second}, {sets: sets[2:5], start: 11 * time.Second}}, 150, 0},
 		"after an abandoned broadcast":     {epochHall{{sets: sets}, {sets: sets[:2], start: time.Hour}}, 60, 0},
+		"long interruption of one show":    {epochHall{{sets: sets[:5], show: 1}, {sets: sets, start: time.Hour, show: 1}}, 390, 1},
+		"short time between two shows":     {epochHall{{sets: sets, show: 1}, {sets: sets[:2], start: 45 * time.Second, show: 2}}, 60, 0},
 		"more epochs than one listing":     {many, 30 * len(many), len(many) - 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -86,6 +89,24 @@ func TestLatestHasEveryEpochOfTheBroadcast(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestShowIsSelectedByItsID(t *testing.T) {
+	sets, _ := packageClip(t)
+	// The grants of epochs 3 and 4 were issued before the directory knew that epoch 2 had ended.
+	hall := epochHall{
+		{sets: sets[:2], show: 1}, {sets: sets[2:5], show: 1, isEnded: true},
+		{sets: sets[:1], show: 1}, {sets: sets[1:2], show: 1}, {sets: sets[2:3], show: 3},
+	}
+	for range history.MaxListedBroadcasts {
+		hall = append(hall, testEpoch{sets: sets[:1], show: 6})
+	}
+	server := startServer(t, 1e9, &hall)
+	for id, pictureCount := range map[int]int{1: 150, 3: 90} {
+		checkPictureCount(t, server, fmt.Sprint("/", ShowPrefix, id, "/", FileName), pictureCount)
+	}
+	server.fetch(t, "/"+ShowPrefix+"2/"+FileName, http.StatusNotFound)
+	server.fetch(t, "/"+ShowPrefix+"1/"+FileName+"?last=1", http.StatusBadRequest)
 }
 
 func TestChangeOfAudioFormatStartsAnotherFile(t *testing.T) {

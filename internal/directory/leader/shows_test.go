@@ -1,0 +1,165 @@
+package leader_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/leader"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// showFixture is a directory with one stream, and two origins whose reports the test sets.
+type showFixture struct {
+	t       *testing.T
+	state   *state.State
+	tracker *leader.Tracker
+	now     time.Duration
+	reports [2]*topology.Report // nil while that origin is down
+}
+
+func newShowFixture(t *testing.T) *showFixture {
+	f := &showFixture{t: t, state: state.New()}
+	f.state.Apply(state.Command{Initialize: 1})
+	for _, hall := range topology.Halls {
+		f.state.Apply(state.Command{Activate: &state.Activation{Node: topology.Node{ID: hall, Role: topology.RoleOrigin, Hall: hall, Address: "host:1", IngressRate: 1, EgressRate: 1}, BootID: 1}})
+	}
+	f.changeLeader()
+	return f
+}
+
+// changeLeader discards all that a snapshot lacks.
+func (f *showFixture) changeLeader() {
+	snapshot, err := f.state.EncodeSnapshot()
+	if err == nil {
+		f.state, err = state.DecodeSnapshot(snapshot)
+	}
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.tracker, f.now = leader.NewTracker(rand.New(rand.NewPCG(1, 1))), 0
+}
+
+func (f *showFixture) issueGrant(expectedShow uint32) {
+	f.t.Helper()
+	if result := f.state.Apply(state.Command{Open: &state.Open{Stream: "shop", NamesShow: true}}); result.Show != expectedShow {
+		f.t.Fatalf("epoch %d has show %d, expected %d", result.Epoch, result.Show, expectedShow)
+	}
+}
+
+func makeInputReport(epoch uint32, isInterrupted bool, endedEpoch uint32) *topology.Report {
+	report := &topology.Report{EndedEpochs: map[string]uint32{"shop": endedEpoch}}
+	if epoch != 0 {
+		report.Streams = []topology.StreamReport{{Stream: "shop", Epoch: epoch, Interrupted: isInterrupted}}
+	}
+	return report
+}
+
+func (f *showFixture) setInput(epoch uint32, isInterrupted bool, endedEpoch uint32) {
+	report := makeInputReport(epoch, isInterrupted, endedEpoch)
+	f.reports = [2]*topology.Report{report, report}
+}
+
+// expectEvents runs for duration, and commits every update twice, as a retry may.
+func (f *showFixture) expectEvents(duration time.Duration, expected ...string) {
+	f.t.Helper()
+	for end := f.now + duration; f.now < end; f.now += leader.ShowInterval {
+		for index, report := range f.reports {
+			if report != nil {
+				f.tracker.RecordHeartbeat(f.state.Nodes[topology.Halls[index]], 0, *report, true, f.now)
+			}
+		}
+		update := state.ShowUpdate{Changes: f.tracker.PlanShows(f.state, 30*time.Second, f.now, time.Time{}), Receivers: []string{"hook"}}
+		f.state.Apply(state.Command{UpdateShows: &update})
+		f.state.Apply(state.Command{UpdateShows: &update})
+	}
+	events, first, _ := f.state.ListEvents("hook", 100)
+	f.state.Apply(state.Command{RecordDelivery: &state.EventDelivery{Receiver: "hook", Next: first + uint64(len(events))}})
+	var actual []string
+	for _, event := range events {
+		actual = append(actual, fmt.Sprintf("%s %s show=%d epoch=%d", event.Type, event.Reason, event.Show, event.Epoch))
+	}
+	if !slices.Equal(actual, expected) {
+		f.t.Fatalf("events are %q, expected %q", actual, expected)
+	}
+}
+
+func startShow(t *testing.T) *showFixture {
+	f := newShowFixture(t)
+	f.issueGrant(1)
+	f.setInput(1, false, 0)
+	f.expectEvents(10*time.Second, "stream.started opened show=1 epoch=1")
+	return f
+}
+
+func TestShowContinuesAcrossEpochsAndLeaders(t *testing.T) {
+	f := startShow(t)
+	f.issueGrant(1) // a change of ladder
+	f.reports[0] = makeInputReport(2, false, 0)
+	f.reports[1] = makeInputReport(1, true, 0)
+	f.expectEvents(5 * time.Second)
+	f.changeLeader()
+	f.expectEvents(time.Minute)
+	f.setInput(2, true, 0)
+	f.expectEvents(29*time.Second, "stream.unhealthy input_lost show=1 epoch=2")
+	f.issueGrant(1)
+	f.setInput(0, false, 0)
+	f.expectEvents(20 * time.Second) // the grant waits in a queue
+	f.setInput(3, false, 0)
+	f.expectEvents(time.Second, "stream.recovered reconnected show=1 epoch=3")
+	f.reports = [2]*topology.Report{}
+	f.expectEvents(10*time.Minute, "stream.unhealthy origins_unreachable show=1 epoch=3")
+	f.setInput(0, false, 0)
+	f.expectEvents(25 * time.Second)
+	f.setInput(3, false, 0)
+	f.expectEvents(time.Second, "stream.recovered resumed show=1 epoch=3")
+}
+
+func TestShowTimesOut(t *testing.T) {
+	f := startShow(t)
+	f.setInput(1, true, 0)
+	f.expectEvents(30*time.Second, "stream.unhealthy input_lost show=1 epoch=1")
+	f.expectEvents(10*time.Second, "stream.ended timeout show=1 epoch=1")
+	f.issueGrant(2)
+	f.setInput(2, false, 0)
+	f.expectEvents(time.Second, "stream.started opened show=2 epoch=2")
+}
+
+func TestGrantOvertakesTimeout(t *testing.T) {
+	f := startShow(t)
+	f.issueGrant(1)
+	timeout := state.ShowChange{Event: state.Event{Type: state.EventEnded, Reason: state.ReasonTimeout, Stream: "shop", Show: 1, Epoch: 1}, GrantedEpoch: 1}
+	f.state.Apply(state.Command{UpdateShows: &state.ShowUpdate{Changes: []state.ShowChange{timeout}, Receivers: []string{"hook"}}})
+	f.expectEvents(time.Second)
+}
+
+func TestExplicitEndIsImmediate(t *testing.T) {
+	f := startShow(t)
+	f.reports[0] = makeInputReport(0, false, 1) // the other hall's report is stale
+	f.expectEvents(leader.ShowInterval, "stream.ended publisher show=1 epoch=1")
+	f.expectEvents(5 * time.Second)
+
+	f.issueGrant(2)
+	f.issueGrant(2) // epoch 2 began and ended between two reports
+	f.setInput(3, false, 2)
+	f.expectEvents(2*time.Second, "stream.started opened show=2 epoch=2", "stream.ended publisher show=2 epoch=2", "stream.started opened show=3 epoch=3")
+
+	f.state.Apply(state.Command{End: &state.End{Stream: "shop"}})
+	f.changeLeader()
+	f.expectEvents(leader.ShowInterval, "stream.ended operator show=3 epoch=3")
+	f.expectEvents(time.Minute)
+	f.issueGrant(4)
+}
+
+func TestFirstReleaseStreamGetsNoStaleEvents(t *testing.T) {
+	f := newShowFixture(t)
+	for range 7 {
+		f.state.Apply(state.Command{Open: &state.Open{Stream: "shop"}})
+	}
+	f.issueGrant(8)
+	f.setInput(8, false, 7)
+	f.expectEvents(5*time.Second, "stream.started opened show=8 epoch=8")
+}

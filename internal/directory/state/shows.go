@@ -1,0 +1,146 @@
+package state
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// MaxQueuedEvents bounds State.Events. It holds the starts and ends of the largest sale.
+const MaxQueuedEvents = 100_000
+
+// The values of Event.Type.
+const (
+	EventStarted   = "stream.started"
+	EventUnhealthy = "stream.unhealthy"
+	EventRecovered = "stream.recovered"
+	EventEnded     = "stream.ended"
+)
+
+// The values of Event.Reason.
+const (
+	ReasonOpened             = "opened"              // EventStarted
+	ReasonInputLost          = "input_lost"          // EventUnhealthy
+	ReasonOriginsUnreachable = "origins_unreachable" // EventUnhealthy
+	ReasonResumed            = "resumed"             // EventRecovered, in the same epoch
+	ReasonReconnected        = "reconnected"         // EventRecovered, in a later epoch
+	ReasonPublisher          = "publisher"           // EventEnded
+	ReasonOperator           = "operator"            // EventEnded
+	ReasonTimeout            = "timeout"             // EventEnded
+)
+
+// Show is a stream's consecutive epochs, from its first input until an explicit end or a timeout. Its ID is Stream.Show.
+type Show struct {
+	Epoch         uint32 `json:"e"` // of its latest event
+	IsInterrupted bool   `json:"i,omitempty"`
+}
+
+// Event is one change of one show.
+type Event struct {
+	Type   string    `json:"type"`
+	Reason string    `json:"reason"`
+	Stream string    `json:"stream"`
+	Show   uint32    `json:"show"`
+	Epoch  uint32    `json:"epoch"`
+	Time   time.Time `json:"time"`
+}
+
+// ShowChange is an event that is skipped unless it follows from the show's state.
+type ShowChange struct {
+	Event
+	// GrantedEpoch must still be Stream.Epoch for ReasonTimeout, since a later grant has continued the show.
+	GrantedEpoch uint32 `json:"granted,omitempty"`
+}
+
+// ShowUpdate is the leader's periodic batch of changes.
+type ShowUpdate struct {
+	Changes []ShowChange `json:"changes"`
+	// Receivers are the keys of the leader's webhooks. A new one gets the events from this update on.
+	Receivers []string `json:"receivers,omitempty"`
+}
+
+// EventDelivery records that Receiver needs no event numbered below Next.
+type EventDelivery struct {
+	Receiver string `json:"receiver"`
+	Next     uint64 `json:"next"`
+}
+
+// ListEvents returns a copy of up to limit events that receiver has not had, the number of the
+// first, and how many before it were discarded because the queue was full.
+func (s *State) ListEvents(receiver string, limit int) (events []Event, first, lostCount uint64) {
+	next, isKnown := s.Receivers[receiver]
+	if !isKnown {
+		return nil, 0, 0
+	}
+	first = min(max(next, s.FirstEvent), s.FirstEvent+uint64(len(s.Events)))
+	events = s.Events[first-s.FirstEvent:]
+	return slices.Clone(events[:min(len(events), limit)]), first, first - min(next, first)
+}
+
+func (s *State) updateShows(update *ShowUpdate) {
+	maps.DeleteFunc(s.Receivers, func(key string, _ uint64) bool { return !slices.Contains(update.Receivers, key) })
+	for _, key := range update.Receivers {
+		if _, isKnown := s.Receivers[key]; !isKnown {
+			if s.Receivers == nil {
+				s.Receivers = map[string]uint64{}
+			}
+			s.Receivers[key] = s.FirstEvent + uint64(len(s.Events))
+		}
+	}
+	for _, change := range update.Changes {
+		if s.changeShow(change) {
+			s.Events = append(s.Events, change.Event)
+		}
+	}
+	s.trimEvents()
+}
+
+// changeShow reports whether change applies. A repeated one does not.
+func (s *State) changeShow(change ShowChange) bool {
+	stream, isKnown := s.Streams[change.Stream]
+	show, isOpen := s.Shows[change.Stream]
+	if !isKnown || change.Show == 0 || stream.Show != 0 && stream.Show != change.Show || isOpen == (change.Type == EventStarted) {
+		return false
+	}
+	switch change.Type {
+	case EventStarted:
+		if stream.Show = change.Show; s.Shows == nil {
+			s.Shows = map[string]Show{}
+		}
+		s.Shows[change.Stream] = Show{Epoch: change.Epoch}
+	case EventUnhealthy, EventRecovered:
+		if show.IsInterrupted == (change.Type == EventUnhealthy) {
+			return false
+		}
+		s.Shows[change.Stream] = Show{Epoch: change.Epoch, IsInterrupted: !show.IsInterrupted}
+	case EventEnded:
+		if change.Reason == ReasonTimeout && change.GrantedEpoch != stream.Epoch {
+			return false
+		}
+		stream.Show = max(change.Show, change.Epoch) + 1
+		delete(s.Shows, change.Stream)
+	default:
+		return false
+	}
+	s.Streams[change.Stream] = stream
+	return true
+}
+
+func (s *State) recordDelivery(delivery EventDelivery) {
+	if next, isKnown := s.Receivers[delivery.Receiver]; isKnown {
+		s.Receivers[delivery.Receiver] = max(next, delivery.Next)
+		s.trimEvents()
+	}
+}
+
+// trimEvents discards what every receiver has had, and the oldest events beyond MaxQueuedEvents.
+func (s *State) trimEvents() {
+	first := s.FirstEvent + uint64(len(s.Events))
+	for _, next := range s.Receivers {
+		first = min(first, max(next, s.FirstEvent))
+	}
+	count := max(int(first-s.FirstEvent), len(s.Events)-MaxQueuedEvents)
+	if s.Events, s.FirstEvent = s.Events[count:], s.FirstEvent+uint64(count); len(s.Events) == 0 {
+		s.Events = nil
+	}
+}
