@@ -20,8 +20,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// joinWireSize is the egress of a connection and of a response's head. The public server charges refusals.
-const joinWireSize = 4*budget.AckCost + 380
+// joinWireSize is the egress of a response's head. The public server charges connections and refusals.
+const joinWireSize = 380
 
 // basicAgents are in the User-Agent of players that stop when their playlist fails, or open every variant that is listed.
 var basicAgents = []string{"Lavf/", "VLC/", "GStreamer", "libmpv"}

@@ -3,6 +3,7 @@ package replay
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -244,4 +245,28 @@ func FuzzRemux(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestRangesAreThoseOfTheWholeResource(t *testing.T) {
+	sets, _ := packageClip(t)
+	s := startServer(t, 1e9, &memoryHall{sets: sets, absence: history.NotYet, missing: []uint32{4}})
+	for _, path := range []string{"/1/video.mp4?first=1&", "/1/0/2.m4s?"} {
+		whole, err := s.fetch(t, path, http.StatusOK)
+		requireNoError(t, err)
+		size := len(whole)
+		for header, expected := range map[string][]byte{
+			"bytes=0-1": whole[:2], "bytes=-100": whole[size-100:], fmt.Sprintf("bytes=%d-", size/3): whole[size/3:], fmt.Sprintf("bytes=%d-", size): nil,
+		} {
+			request, _ := http.NewRequest(http.MethodGet, s.url+path+"token="+s.token, nil)
+			request.Header.Set("Range", header)
+			response, err := http.DefaultClient.Do(request)
+			requireNoError(t, err)
+			body, err := io.ReadAll(response.Body)
+			response.Body.Close()
+			isRight := response.StatusCode == http.StatusPartialContent && slices.Equal(body, expected) || expected == nil && response.StatusCode == http.StatusRequestedRangeNotSatisfiable
+			if err != nil || !isRight || !strings.HasSuffix(response.Header.Get("Content-Range"), fmt.Sprint("/", size)) {
+				t.Errorf("%s with %s: got %s, %v and %d bytes; error %v", path, header, response.Status, response.Header, len(body), err)
+			}
+		}
+	}
 }

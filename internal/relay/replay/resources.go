@@ -75,6 +75,7 @@ func serveFile(e *exchange) error {
 		return newRefusal(wire.CodeBadRequest, "the audio format or the rotation changed, so the broadcast needs %d MP4 files: set file to each of 0 to %d, or use the playlist", len(files), len(files)-1)
 	}
 	r := files[index][0]
+	e.output.response.Header().Set("Accept-Ranges", "bytes")
 	if e.output.setContentType(hls.MediaType); e.Method == http.MethodHead {
 		return nil
 	}
@@ -82,9 +83,12 @@ func serveFile(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	m := remuxer{start: start}
+	m, ranges := remuxer{start: start}, append(ranges, files[index][1:]...)
+	if e.isPartial() {
+		return e.serveFileRange(m, ranges)
+	}
 	var buffer []byte
-	err = e.archive.readRanges(e.Context(), append(ranges, files[index][1:]...), true, func(stored *segment.Segment) (err error) {
+	err = e.archive.readRanges(e.Context(), ranges, true, func(stored *segment.Segment) (err error) {
 		if buffer, err = m.appendSegment(buffer[:0], stored); err == nil {
 			_, err = e.output.Write(buffer)
 		}
@@ -167,7 +171,6 @@ func serveSegment(e *exchange) error {
 		body = payload.Init
 	}
 	e.output.setContentType(hls.MediaType)
-	e.output.response.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	_, err = e.output.Write(body)
-	return err
+	e.serveBytes(body)
+	return nil
 }

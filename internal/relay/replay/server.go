@@ -45,6 +45,7 @@ type Server struct {
 	Options
 	limiter               *budget.Limiter
 	longSlots, shortSlots chan struct{}
+	indexes               indexCache
 	// listHalls returns the halls that store stream, in order of preference.
 	listHalls func(stream string) []hall
 }
@@ -98,7 +99,7 @@ func (s *Server) newHandler(slots chan struct{}, serve func(*exchange) error) ht
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		stream := r.PathValue("stream")
 		output := &pacedWriter{server: s, ctx: r.Context(), response: w}
-		w.Header().Set("Access-Control-Expose-Headers", "Retry-After, "+FileCountHeader)
+		w.Header().Set("Access-Control-Expose-Headers", "Retry-After, Content-Range, "+FileCountHeader)
 		w.Header().Set("Cache-Control", "no-store")
 		err := s.admitRequest(r, stream, slots)
 		if err == nil {
