@@ -2,6 +2,7 @@ package media
 
 import (
 	"errors"
+	"fmt"
 	"time"
 )
 
@@ -55,4 +56,23 @@ func buildSilence(config *Config, origin, first, end time.Duration) (run []Sampl
 		}
 	}
 	return run
+}
+
+// ShiftSamples returns the samples of a fragmented MP4 as one fragment, with shift added to their times. It drops those that would start before 0.
+func ShiftSamples(file []byte, shift time.Duration) ([]byte, error) {
+	samples, err := ReadAllSamples(file)
+	var runs [2][]Sample
+	for _, sample := range samples {
+		if sample.Track < 1 || sample.Track > len(runs) {
+			return nil, fmt.Errorf("a sample has track %d, expected 1 to %d", sample.Track, len(runs))
+		}
+		run := runs[sample.Track-1]
+		if sample.DecodeTime += shift; len(run) > 0 { // the fragments may have a pause between them
+			run[len(run)-1].Duration = sample.DecodeTime - run[len(run)-1].DecodeTime
+		}
+		if sample.DecodeTime >= 0 {
+			runs[sample.Track-1] = append(run, sample)
+		}
+	}
+	return AppendFragment(nil, 1, runs[:]), err
 }

@@ -35,9 +35,16 @@ type measurement struct {
 // openPage loads url, which must have a video element, and starts the probe. An uncaught exception fails the test.
 func openPage(t *testing.T, url string) *page {
 	t.Helper()
-	ctx := browser.OpenTab(t)
-	requireNoError(t, chromedp.Do(ctx, chromedp.Navigate(url), chromedp.Evaluate[chromedp.Void](probeScript)))
+	ctx := openTab(t, url)
+	requireNoError(t, chromedp.Do(ctx, chromedp.Evaluate[chromedp.Void](probeScript)))
 	return &page{ctx: ctx}
+}
+
+func openTab(t *testing.T, url string) context.Context {
+	t.Helper()
+	ctx := browser.OpenTab(t)
+	requireNoError(t, chromedp.Do(ctx, chromedp.Navigate(url)))
+	return ctx
 }
 
 // serveHTML serves html from an origin of its own, as a shop would, and returns its URL.

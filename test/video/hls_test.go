@@ -27,13 +27,14 @@ import (
 //go:embed hlspage.js
 var hlsPageScript string
 
-// loadHLSLibrary returns hls.js in the version that web/package-lock.json pins.
+const webDirectory = "../../web"
+
+// loadHLSLibrary installs the players that web/package-lock.json pins, and returns hls.js.
 var loadHLSLibrary = sync.OnceValues(func() ([]byte, error) {
-	const webDirectory = "../../web"
 	path := filepath.Join(webDirectory, "node_modules/hls.js/dist/hls.min.js")
-	if _, err := os.Stat(path); err != nil {
+	if _, err := os.Stat(filepath.Join(webDirectory, "node_modules/shaka-player")); err != nil {
 		if output, err := exec.Command("npm", "--prefix", webDirectory, "ci", "--ignore-scripts").CombinedOutput(); err != nil {
-			return nil, fmt.Errorf("the HLS tests need npm, to install hls.js: %w\n%s", err, output)
+			return nil, fmt.Errorf("the HLS tests need npm, to install hls.js and Shaka: %w\n%s", err, output)
 		}
 	}
 	return os.ReadFile(path)

@@ -38,6 +38,8 @@ type Item struct {
 
 	EndedAt, ArrivedAt time.Duration
 
+	shift                time.Duration // that makes StartTime continue the window's earlier items; whole milliseconds
+	isDiscontinuous      bool
 	durationTag, dateTag string
 }
 
@@ -59,6 +61,7 @@ const (
 	KindPart                // SEQUENCE.PART.m4s
 	KindPrefix              // p-SEQUENCE-PART.m4s: the parts up to and including PART
 	KindFiller              // f-SEQUENCE-OFFSET-DURATION.m4s, in milliseconds
+	KindWhole               // w-SEQUENCE.m4s: the initialization segment and the segment
 	KindInit                // DISCONTINUITY.mp4
 )
 
@@ -69,6 +72,8 @@ type Name struct {
 	PartIndex        int
 	Offset, Duration time.Duration // of filler, from the end of the segment Sequence
 	Discontinuity    uint64
+	// Shift is added to the timestamps of a segment or of filler. Unless it is 0, the file name begins with t-MILLISECONDS_.
+	Shift time.Duration
 }
 
 // maxFillerOffset is far beyond timing.BroadcastGrace, and keeps arithmetic on offsets from overflowing.
@@ -79,12 +84,17 @@ func (n Name) Append(buffer []byte) []byte {
 	appendField := func(separator string, value uint64) {
 		buffer = strconv.AppendUint(append(buffer, separator...), value, 10)
 	}
+	if n.Shift != 0 {
+		buffer = append(strconv.AppendInt(append(buffer, "t-"...), n.Shift.Milliseconds(), 10), '_')
+	}
 	switch n.Kind {
 	case KindInit:
 		appendField("", n.Discontinuity)
 		return append(buffer, ".mp4"...)
 	case KindSegment:
 		appendField("", uint64(n.Sequence))
+	case KindWhole:
+		appendField("w-", uint64(n.Sequence))
 	case KindPart:
 		appendField("", uint64(n.Sequence))
 		appendField(".", uint64(n.PartIndex))
@@ -103,11 +113,17 @@ func (n Name) Append(buffer []byte) []byte {
 func ParseName(text string) (n Name, err error) {
 	var fields [3]uint64
 	rest, separator := strings.TrimSuffix(text, ".m4s"), "-"
+	if digits, unshifted, isShifted := strings.Cut(rest, "_"); isShifted {
+		milliseconds, _ := strconv.ParseInt(strings.TrimPrefix(digits, "t-"), 10, 40) // 17 years
+		n.Shift, rest = time.Duration(milliseconds)*time.Millisecond, unshifted
+	}
 	switch {
 	case strings.HasSuffix(text, ".mp4"):
 		n.Kind, rest = KindInit, strings.TrimSuffix(text, ".mp4")
 	case strings.HasPrefix(rest, "p-"):
 		n.Kind, rest = KindPrefix, rest[2:]
+	case strings.HasPrefix(rest, "w-"):
+		n.Kind, rest = KindWhole, rest[2:]
 	case strings.HasPrefix(rest, "f-"):
 		n.Kind, rest = KindFiller, rest[2:]
 	case strings.Contains(rest, "."):
@@ -127,7 +143,7 @@ func ParseName(text string) (n Name, err error) {
 		n.Offset = time.Duration(min(fields[1], uint64(maxFillerOffset.Milliseconds()))) * time.Millisecond
 		n.Duration = time.Duration(max(min(fields[2], uint64(timing.MaxSegmentDuration.Milliseconds())), 1)) * time.Millisecond
 	}
-	if string(n.Append(make([]byte, 0, 64))) != text {
+	if string(n.Append(make([]byte, 0, 64))) != text || n.Shift != 0 && n.Kind != KindSegment && n.Kind != KindFiller {
 		return Name{}, fmt.Errorf("resource is %.40q, expected the name of a segment, a part or an initialization segment", text)
 	}
 	return n, nil

@@ -240,8 +240,26 @@ func TestAbandonedSegmentKeepsItsParts(t *testing.T) {
 	}
 }
 
+func TestQuirksChangeOnlyURIs(t *testing.T) {
+	b := newBroadcast()
+	b.send(4, time.Second, true)
+	b.connect(b.now)
+	b.send(2, time.Second, true)
+	items, _ := b.windows[0].GetItems()
+	for quirk, expected := range map[Quirk][]string{
+		QuirkReloadsInit:   {`MAP:URI="http://cloud/0/2.mp4"`},
+		QuirkForgetsInit:   {"/4294967299.m4s", "/w-8589934592.m4s", "/8589934593.m4s"},
+		QuirkKeepsTimeline: {"/4294967299.m4s", "/t-4000_8589934592.m4s", "/t-4000_8589934593.m4s"},
+	} {
+		text := string(Media{Items: items, Quirk: quirk, Legs: []Leg{{Destination: Destination{BaseURL: "http://cloud/"}}}}.Append(nil))
+		if slices.ContainsFunc(expected, func(uri string) bool { return !strings.Contains(text, uri) }) {
+			t.Errorf("expected %q in\n%s", expected, text)
+		}
+	}
+}
+
 func FuzzParseName(f *testing.F) {
-	for _, seed := range []string{"1.m4s", "1.2.m4s", "p-1-2.m4s", "f-1-2000-1000.m4s", "3.mp4", "01.m4s", "f-1-0-99999.m4s"} {
+	for _, seed := range []string{"1.m4s", "1.2.m4s", "p-1-2.m4s", "f-1-2000-1000.m4s", "3.mp4", "w-1.m4s", "t--5_1.m4s", "t-5_f-1-0-1000.m4s", "01.m4s", "f-1-0-99999.m4s"} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {

@@ -33,6 +33,19 @@ func AppendSegmentTags(buffer []byte, captureTime time.Time, duration time.Durat
 	return append(append(buffer, formatDateTag(captureTime)...), formatDurationTag(duration)...)
 }
 
+// Quirk is a player's departure from the specification that a playlist can make up for.
+type Quirk uint8
+
+const (
+	// QuirkReloadsInit: ffmpeg requests the initialization segment again before every segment, on the same connection.
+	// It is listed at the segment's relay, or ffmpeg would reconnect twice a second.
+	QuirkReloadsInit Quirk = iota + 1
+	// QuirkForgetsInit: VLC 3 restarts its demuxer at a discontinuity and gives it no initialization segment. The next segment includes one.
+	QuirkForgetsInit
+	// QuirkKeepsTimeline: after a discontinuity, GStreamer 1.22 shows nothing until the timestamps are back where they were. They are shifted to continue.
+	QuirkKeepsTimeline
+)
+
 // Media is one version of one session's media playlist. Its URL's directory is named by Variant, and that of
 // a segment by the index of its rendition in its own epoch.
 type Media struct {
@@ -40,6 +53,7 @@ type Media struct {
 	IsEnded bool
 	Variant int
 	Anchor  Anchor
+	Quirk   Quirk
 	Legs    []Leg // not empty
 
 	// With HasParts it is a Low-Latency playlist, which also lists Open, if not nil, and reports on the other variants.
@@ -49,7 +63,7 @@ type Media struct {
 
 // IsRelative reports whether every URI is in the playlist's own directory, so that the text suits any session.
 func (m *Media) IsRelative() bool {
-	if m.HasParts || len(m.Legs) > 1 || m.Legs[0].BaseURL != "" {
+	if m.HasParts || m.Quirk != 0 || len(m.Legs) > 1 || m.Legs[0].BaseURL != "" {
 		return false
 	}
 	return !slices.ContainsFunc(m.Items, func(i *Item) bool {
@@ -66,7 +80,7 @@ type renderer struct {
 	rendition int // of previous
 }
 
-// Append appends the playlist. Initialization segments are always at the playlist's own relay, so a handoff does not reset a decoder.
+// Append appends the playlist. Initialization segments are normally at the playlist's own relay, so a handoff does not reset a decoder.
 func (m Media) Append(buffer []byte) []byte {
 	r := renderer{Media: m, buffer: append(buffer, Header...)}
 	if m.HasParts {
@@ -87,6 +101,11 @@ func (m Media) Append(buffer []byte) []byte {
 			if i.IsFiller() {
 				name = Name{Kind: KindPrefix, Sequence: i.PartSequence, PartIndex: len(i.Parts) - 1}
 			}
+		}
+		if m.Quirk == QuirkForgetsInit && i.isDiscontinuous && !i.IsOpaque {
+			name.Kind = KindWhole
+		} else if m.Quirk == QuirkKeepsTimeline && !i.IsOpaque && !m.HasParts {
+			name.Shift = i.shift
 		}
 		if i.IsOpaque && name.Kind == KindFiller {
 			r.appendText("#EXT-X-GAP\n")
@@ -110,18 +129,24 @@ func (r *renderer) appendNumber(prefix string, value uint64) {
 }
 
 func (r *renderer) appendItemTags(i *Item) {
+	isInitMoved := false
 	for len(r.Legs) > 1 && r.Legs[1].FirstNumber <= i.Listed.Media {
-		r.Legs = r.Legs[1:]
+		r.Legs, isInitMoved = r.Legs[1:], r.Quirk == QuirkReloadsInit
 	}
 	previous, rendition := r.previous, r.Anchor.FindRendition(i.Ladder, min(r.Variant, r.Legs[0].Ceiling))
-	isDiscontinuous := previous != nil && i.Listed.Discontinuity != previous.Listed.Discontinuity
+	isDiscontinuous := previous != nil && i.isDiscontinuous
 	if isDiscontinuous {
 		r.appendText("#EXT-X-DISCONTINUITY\n")
 	}
-	if !i.IsOpaque && (previous == nil || isDiscontinuous || rendition != r.rendition) {
+	if !i.IsOpaque && (previous == nil || isDiscontinuous || rendition != r.rendition || isInitMoved) {
 		r.appendText(`#EXT-X-MAP:URI="`)
-		r.appendLocalDirectory(rendition)
-		r.buffer = Name{Kind: KindInit, Discontinuity: i.Source.Discontinuity}.Append(r.buffer)
+		if name := (Name{Kind: KindInit, Discontinuity: i.Source.Discontinuity}); r.Quirk == QuirkReloadsInit {
+			r.rendition = rendition
+			r.appendURI(i, name)
+		} else {
+			r.appendLocalDirectory(rendition)
+			r.buffer = name.Append(r.buffer)
+		}
 		r.appendText("\"\n")
 	}
 	if previous == nil || isDiscontinuous || i.CaptureTime.Sub(r.date).Abs() > dateTolerance {

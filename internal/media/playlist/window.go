@@ -219,9 +219,11 @@ func newFiller(last *Item, duration time.Duration) *Item {
 func numberItem(added, last *Item, isDiscontinuous bool) *Item {
 	if added.Listed = added.Source; last != nil {
 		added.Listed = Numbers{Media: last.Listed.Media + 1, Discontinuity: last.Listed.Discontinuity}
+		added.shift = last.shift
 	}
-	if isDiscontinuous {
+	if added.isDiscontinuous = isDiscontinuous; isDiscontinuous {
 		added.Listed.Discontinuity++
+		added.shift = (last.shift + last.StartTime + last.Duration - added.StartTime).Round(time.Millisecond)
 	}
 	added.dateTag, added.durationTag = formatDateTag(added.CaptureTime), formatDurationTag(added.Duration)
 	return added

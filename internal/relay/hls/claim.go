@@ -20,8 +20,9 @@ type claim struct {
 	granted, requested int
 	requestedHash      uint16 // see playlist.Anchor
 	canFailOver        bool   // the player is taken to switch to a redundant variant after an error
-	hasParts           bool   // Low-Latency HLS
-	isOverflow         bool   // it would have been queued, and has no right to the failover reserve
+	quirk              playlist.Quirk
+	hasParts           bool // Low-Latency HLS
+	isOverflow         bool // it would have been queued, and has no right to the failover reserve
 	issuedAt           time.Time
 }
 
@@ -32,12 +33,14 @@ const (
 	claimFailOverBit    = 1 << 8
 	claimPartsBit       = 1 << 9
 	claimOverflowBit    = 1 << 10
+	claimQuirkShift     = 12
+	claimQuirkMask      = 0xf
 	claimHashShift      = 16
 	claimIDShift        = 32
 )
 
 func (c claim) signTicket(keys *auth.Keys, stream string) string {
-	value := c.id<<claimIDShift | uint64(c.requestedHash)<<claimHashShift | uint64(c.requested)<<claimRequestedShift | uint64(c.granted)
+	value := c.id<<claimIDShift | uint64(c.requestedHash)<<claimHashShift | uint64(c.quirk)<<claimQuirkShift | uint64(c.requested)<<claimRequestedShift | uint64(c.granted)
 	setBit := func(bit uint64, isSet bool) {
 		if isSet {
 			value |= bit
@@ -58,6 +61,7 @@ func verifyClaim(keys *auth.Keys, encoded, stream string) (claim, error) {
 	return claim{
 		id: value >> claimIDShift, requestedHash: uint16(value >> claimHashShift),
 		granted: int(value & claimRenditionMask), requested: int(value >> claimRequestedShift & claimRenditionMask),
+		quirk:       playlist.Quirk(value >> claimQuirkShift & claimQuirkMask),
 		canFailOver: value&claimFailOverBit != 0, hasParts: value&claimPartsBit != 0, isOverflow: value&claimOverflowBit != 0, issuedAt: ticket.NotBefore,
 	}, err
 }

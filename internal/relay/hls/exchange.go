@@ -19,6 +19,8 @@ const (
 	mediaTimeout = 3 * time.Second
 	// keyframeTimeout covers x264's default interval of 250 frames at 30 frames/s, and is below hls.js's timeout of 10 s.
 	keyframeTimeout = 9 * time.Second
+	// basicKeyframeTimeout covers two, since a scene cut can put one inside a segment. Chrome's player waits, and fails without a keyframe.
+	basicKeyframeTimeout = 2 * keyframeTimeout
 	// maxJoinAge is the age of a ticket above which a session's first playlist at a relay is not the player's first.
 	maxJoinAge = 30 * time.Second
 	// maxBlockAhead is how far beyond its last segment a playlist may be requested.
@@ -128,7 +130,7 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	for len(items) > 1 && (items[0].Listed.Media < current.firstNumber || isBefore(items[0], firstSequence)) {
 		items = items[1:]
 	}
-	m := playlist.Media{Items: items, IsEnded: e.waitsFor.isEnded, Variant: e.variantIndex, Anchor: current.claim.getAnchor()}
+	m := playlist.Media{Items: items, IsEnded: e.waitsFor.isEnded, Variant: e.variantIndex, Anchor: current.claim.getAnchor(), Quirk: current.claim.quirk}
 	if current.claim.hasParts {
 		m.HasParts, m.Open = true, e.waitsFor.open
 	}
@@ -154,7 +156,11 @@ func isBefore(i *playlist.Item, first segment.Sequence) bool {
 func (e *exchange) chooseFirstNumber(p *placement, now instant) bool {
 	items := e.waitsFor.items
 	index, isFound := playlist.FindJoinStart(items)
-	if !isFound && e.mayWait(now, keyframeTimeout) {
+	timeout := keyframeTimeout
+	if !e.session.claim.canFailOver {
+		timeout = basicKeyframeTimeout
+	}
+	if !isFound && e.mayWait(now, timeout) {
 		e.session.activeAt.Store(int64(now))
 		e.session.listedAt.Store(int64(now))
 		e.session.fetchedAt.Store(int64(now))

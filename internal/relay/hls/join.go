@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -22,16 +21,6 @@ import (
 
 // joinWireSize is the egress of a response's head. The public server charges connections and refusals.
 const joinWireSize = 380
-
-// basicAgents are in the User-Agent of players that stop when their playlist fails, or open every variant that is listed.
-var basicAgents = []string{"Lavf/", "VLC/", "GStreamer", "libmpv"}
-
-// isBasicPlayer reports whether the player must be given neither redundant variants nor a change of rendition within a playlist.
-func isBasicPlayer(r *http.Request) bool {
-	// Chrome's built-in player requests as a media element; a script's player does not.
-	isChromeElement := r.Header.Get("Sec-Fetch-Dest") == "video" || strings.Contains(r.UserAgent(), "Chrome/") && r.Header.Get("Range") != ""
-	return isChromeElement || slices.ContainsFunc(basicAgents, func(agent string) bool { return strings.Contains(r.UserAgent(), agent) })
-}
 
 // join is one request for a multivariant playlist.
 type join struct {
@@ -55,8 +44,9 @@ func (s *Server) handleJoin(w http.ResponseWriter, r *http.Request) {
 	request.Token, request.Parts = auth.GetRequestToken(r), false
 	j := &join{
 		WatchRequest: request, query: query, isMultiplexed: r.ProtoMajor > 1,
-		claim: claim{canFailOver: !isBasicPlayer(r), hasParts: query.Get("latency") == "low", issuedAt: time.Now()},
+		claim: claim{hasParts: query.Get("latency") == "low", issuedAt: time.Now()},
 	}
+	j.claim.canFailOver, j.claim.quirk = identifyPlayer(r.Header)
 	if s.Self.Tier == topology.TierCloud && len(s.getRelayIndex().owned.nodes) == 0 {
 		writeRefusal(w, &wire.Refusal{Code: wire.CodeUnavailable, Message: "no owned relay is usable", RetryAfterMillis: 1000})
 		return

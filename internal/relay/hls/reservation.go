@@ -87,7 +87,7 @@ func (s *Server) placeAtCDN(current *session) bool {
 // placeNewSession follows what the first request of a session says about it.
 func (s *Server) placeNewSession(current *session, r *request) {
 	switch node := s.getRelayIndex().nodesByHash[r.segmentRelay]; {
-	case r.kind == resourceMedia && r.name.Kind != playlist.KindInit:
+	case r.kind == resourceMedia && (r.name.Kind != playlist.KindInit || r.holders == ""):
 		// The request's variant is the one that the holder of the playlist has chosen.
 		s.place(current, placement{Destination: playlist.Destination{Ceiling: current.claim.granted}})
 	case current.claim.isOverflow:

@@ -107,34 +107,41 @@ func (v *store) findMedia(name playlist.Name) (answer *response, mayArrive bool)
 		return nil, index > 0 || v.firstSequence.Load() == 0
 	}
 	switch s := segments[index]; {
-	case name.Kind == playlist.KindSegment:
+	case name.Kind == playlist.KindSegment && name.Shift == 0:
 		return s.media, true
-	case name.Kind == playlist.KindFiller && s.prefix.IsComplete || name.Kind != playlist.KindFiller && name.PartIndex < len(s.prefix.Boundaries):
+	case name.Kind == playlist.KindWhole && s.prefix.IsComplete:
+		return newResponse(MediaType, s.prefix.Payload), false
+	case (name.Kind == playlist.KindFiller || name.Kind == playlist.KindSegment) && s.prefix.IsComplete,
+		(name.Kind == playlist.KindPart || name.Kind == playlist.KindPrefix) && name.PartIndex < len(s.prefix.Boundaries):
 		return s.derive(name), false
 	default:
 		return nil, !s.prefix.IsComplete
 	}
 }
 
-// derive returns a part, a prefix or filler, or nil if the format has no filler.
+// derive returns a part, a prefix, filler or a shifted segment, or nil if that needs a format which this is not.
 func (s *stored) derive(name playlist.Name) *response {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if answer := s.derived[name]; answer != nil {
 		return answer
 	}
-	var body []byte
+	var err error
+	body := s.prefix.Payload[s.headerSize:]
 	if name.Kind == playlist.KindFiller {
-		var err error
-		if body, err = media.BuildFiller(s.prefix.Payload, s.keyframe, name.Offset, name.Duration); err != nil {
-			return nil
-		}
-	} else {
+		body, err = media.BuildFiller(s.prefix.Payload, s.keyframe, name.Offset, name.Duration)
+	} else if name.Kind != playlist.KindSegment {
 		start, end := s.headerSize, s.prefix.Boundaries[name.PartIndex].Size
 		if name.Kind == playlist.KindPart {
 			start = max(start, s.prefix.GetStart(name.PartIndex).Size)
 		}
 		body = s.prefix.Payload[min(start, end):end]
+	}
+	if name.Shift != 0 && err == nil {
+		body, err = media.ShiftSamples(slices.Concat(s.prefix.Payload[:s.headerSize], body), name.Shift)
+	}
+	if err != nil {
+		return nil
 	}
 	// Clients choose the names, so the cache is bounded.
 	if s.derived == nil || len(s.derived) > segment.MaxPartCount {

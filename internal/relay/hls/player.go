@@ -1,0 +1,29 @@
+package hls
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/vokalo-live/vokalo/internal/media/playlist"
+)
+
+// basicPlayers stop when their playlist fails, or open every variant that is listed. They are given neither redundant
+// variants nor a change of rendition within a playlist.
+var basicPlayers = []struct {
+	agent string // part of the User-Agent
+	quirk playlist.Quirk
+}{
+	{"Lavf/", playlist.QuirkReloadsInit}, {"libmpv", playlist.QuirkReloadsInit}, {"VLC/", playlist.QuirkForgetsInit}, {"GStreamer", playlist.QuirkKeepsTimeline},
+}
+
+// identifyPlayer takes a player that it does not know to follow the specification.
+func identifyPlayer(header http.Header) (canFailOver bool, quirk playlist.Quirk) {
+	agent := header.Get("User-Agent")
+	for _, player := range basicPlayers {
+		if strings.Contains(agent, player.agent) {
+			return false, player.quirk
+		}
+	}
+	// Chrome's built-in player requests as a media element does; a script's player does not.
+	return !strings.Contains(agent, "Chrome/") || header.Get("Sec-Fetch-Dest") != "video" && header.Get("Range") == "", 0
+}

@@ -1,0 +1,111 @@
+//go:build video
+
+package video
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/relay/hls"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// checkPlayers waits until every player has shown a picture that was captured after instant, and returns the longest freeze of any.
+func checkPlayers(t *testing.T, phase string, players []*stockPlayer, instant time.Time) (longestFreeze time.Duration) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if !slices.ContainsFunc(players, func(p *stockPlayer) bool { return !p.hasShown(instant) }) {
+			break
+		}
+	}
+	var results []string
+	for _, p := range players {
+		if !p.hasShown(instant) {
+			t.Errorf("%s: %s does not play", phase, p.name)
+			continue
+		}
+		freeze, latency := p.takeLongestFreeze()
+		longestFreeze, results = max(longestFreeze, freeze), append(results, fmt.Sprintf("%s %.1f/%.1f", p.name, freeze.Seconds(), latency.Seconds()))
+	}
+	t.Logf("%s, seconds of the longest freeze/behind capture: %s", phase, strings.Join(results, ", "))
+	if t.Failed() {
+		t.FailNow()
+	}
+	return longestFreeze
+}
+
+func startAllPlayers(t *testing.T, address string) (players []*stockPlayer) {
+	for _, name := range slices.Sorted(maps.Keys(stockPlayers)) {
+		players = append(players, startStockPlayer(t, name, address))
+	}
+	return players
+}
+
+// waitForJoin waits until the stream has a playlist, since most players do not retry.
+func (c *testCluster) waitForJoin(t *testing.T, stream string) {
+	waitUntil(t, stream+" is stored", func() bool {
+		epochs := c.readFirstHall(t, stream)
+		return len(epochs) > 0 && len(epochs[0].sets) >= 3
+	})
+}
+
+func TestStockPlayersThroughScaleInAndRestarts(t *testing.T) {
+	t.Parallel()
+	const stream, proofDuration = "shop", 4 * time.Second
+	c := startCluster(t, 2, func(options *cluster.Options) {
+		options.Scenario.Topology.Cloud = &scenario.Cloud{Mbps: 1000, Quota: 1, Initial: 1, BootS: []scenario.Boot{{Seconds: 600}}}
+		options.Configure = func(node *config.Node) { node.Relay.StopWindow = 0 } // the default
+	})
+	nodes := c.ListNodes()
+	cloud := nodes[slices.IndexFunc(nodes, func(node *cluster.Node) bool { return node.Tier == scenario.TierCloud })]
+	startEncoder := func() *process {
+		return startProcess(t, newCamera(t, "-tune zerolatency -g 60 -sc_threshold 0 -f flv", c.formatRTMPURL(t, stream)))
+	}
+	encoder := startEncoder()
+	c.waitForJoin(t, stream)
+	// An edge that is full redirects a player to this URL.
+	players := startAllPlayers(t, cluster.GetPublicURL(cloud.Link.GetEndpoint())+hls.FormatEntryPath(stream))
+	checkPlayers(t, "start", players, time.Now())
+	waitUntil(t, "the cloud relay alone serves the segments of every player", func() bool {
+		status, err := c.Admin.GetStatus(t.Context())
+		return err == nil && status.Tiers[string(topology.TierCloud)].ViewerCount == len(players) && status.Tiers[string(topology.TierEdge)].ViewerCount == 0
+	})
+	checkPlayers(t, "no fault", players, time.Now())
+
+	c.drainNode(t, cloud)
+	checkPlayers(t, "scale-in", players, time.Now().Add(proofDuration))
+
+	encoder.kill()
+	time.Sleep(5 * time.Second) // long enough for filler
+	encoder = startEncoder()
+	checkPlayers(t, "reconnect after 5 s", players, time.Now().Add(proofDuration))
+
+	requireNoError(t, encoder.command.Process.Signal(os.Interrupt))
+	encoder.waitForExit(t) // ffmpeg unpublishes, and exits with 255
+	time.Sleep(2 * time.Second)
+	startEncoder()
+	checkPlayers(t, "clean stop of 2 s", players, time.Now().Add(proofDuration))
+}
+
+// With x264's default keyframe interval, seven segments in eight cannot be decoded alone.
+func TestStockPlayersJoinBetweenKeyframes(t *testing.T) {
+	t.Parallel()
+	const stream = "obs"
+	c := startCluster(t, 1)
+	startProcess(t, newCamera(t, "-tune zerolatency -g 250 -sc_threshold 0 -f flv", c.formatRTMPURL(t, stream)))
+	c.waitForJoin(t, stream)
+	var players []*stockPlayer
+	for _, name := range []string{"Chrome", "Chrome", "Shaka", "Chrome", "VLC"} {
+		players = append(players, startStockPlayer(t, name, c.edgeURLs[0]+hls.FormatEntryPath(stream)))
+		time.Sleep(1500 * time.Millisecond)
+	}
+	checkPlayers(t, "start", players, time.Now().Add(4*time.Second))
+}
