@@ -1,9 +1,10 @@
 // The embedding recipe of docs/hls.md, followed by what the tests observe.
 /* global Hls */
 function playHLS(video, url) {
+  const isLowLatency = url.searchParams.get("latency") === "low";
   const hls = new Hls({
-    liveSyncDuration: 2.5,
-    liveMaxLatencyDuration: 4.5,
+    liveSyncDuration: isLowLatency ? 0.9 : 2.5,
+    liveMaxLatencyDuration: isLowLatency ? 2.5 : 4.5,
     maxLiveSyncPlaybackRate: 1.1,
     liveSyncOnStallIncrease: 0,
     fragLoadPolicy: {
@@ -31,7 +32,7 @@ function playHLS(video, url) {
 globalThis.observed = { relay: "", steeringRelay: "", errors: [], fatalError: "" };
 globalThis.startPlayer = (address) => {
   const hls = playHLS(document.querySelector("video"), new URL(address));
-  hls.on(Hls.Events.FRAG_LOADED, (_, { frag }) => (observed.relay = new URL(frag.url).origin));
+  hls.on(Hls.Events.FRAG_LOADED, (_, { frag, part }) => (observed.relay = new URL((part ?? frag).url).origin));
   hls.on(Hls.Events.STEERING_MANIFEST_LOADED, (_, { url }) => (observed.steeringRelay = new URL(url).origin));
   hls.on(Hls.Events.ERROR, (_, error) => {
     observed.errors.push(`${error.details} ${error.response?.code ?? ""}`.trim());

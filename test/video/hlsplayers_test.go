@@ -109,3 +109,27 @@ func TestStockPlayersJoinBetweenKeyframes(t *testing.T) {
 	}
 	checkPlayers(t, "start", players, time.Now().Add(4*time.Second))
 }
+
+// It measures time, so it does not run in parallel with other tests.
+func TestLowLatencyHLS(t *testing.T) {
+	const stream, maxLatency = "auction", 1.5
+	c := startCluster(t, 2)
+	encoder := startProcess(t, newCamera(t, lowLatency+"-f flv", c.formatRTMPURL(t, stream)))
+	c.waitForJoin(t, stream)
+	browser := openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream)+"?latency=low")
+	checkLatency := func(phase string) {
+		browser.resetMeasurement(t)
+		browser.waitForPlayback(t, 8) // it starts at a keyframe, and catches up at 1.1 times
+		browser.resetMeasurement(t)
+		m := browser.waitForPlayback(t, 6)
+		if t.Logf("%s: %d frames in %.1f s, %d stalls, at most %.2f s behind capture", phase, m.FrameCount, m.PlayedSeconds, m.StallCount, m.LatencySeconds); m.LatencySeconds > maxLatency || m.FrameCount < 5*cameraFPS {
+			t.Errorf("%s: expected at most %g s", phase, maxLatency)
+		}
+	}
+	checkLatency("start")
+	encoder.kill()
+	time.Sleep(4 * time.Second)
+	startProcess(t, newCamera(t, lowLatency+"-f flv", c.formatRTMPURL(t, stream)))
+	waitUntil(t, "the second encoder is stored", func() bool { return len(c.readFirstHall(t, stream)) == 2 })
+	checkLatency("after a reconnect")
+}

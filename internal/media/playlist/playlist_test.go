@@ -101,7 +101,9 @@ func TestPlaylistOnlyAppendsAndNeverStandsStill(t *testing.T) {
 			if number < first || last != 0 && number > last+1 {
 				t.Fatalf("the playlist begins at %d, after one from %d to %d", number, first, last)
 			}
-			first = number
+			if number > first {
+				first, changedAt = number, b.now
+			}
 			for _, listed := range parsed.Segments {
 				if listed.Discontinuity {
 					discontinuity++
@@ -115,7 +117,7 @@ func TestPlaylistOnlyAppendsAndNeverStandsStill(t *testing.T) {
 			}
 			if number-1 > last {
 				last, changedAt = number-1, b.now
-			} else if number-1 < last || b.now-changedAt > 3500*time.Millisecond {
+			} else if number-1 < last || b.now-changedAt > 3500*time.Millisecond && sumDurations(items[1:]) >= minListedDuration || b.now-changedAt > fillerTimeout+tickInterval {
 				t.Fatalf("the last segment is %d, and was %d %v ago", number-1, last, b.now-changedAt)
 			}
 		}
@@ -235,7 +237,7 @@ func TestAbandonedSegmentKeepsItsParts(t *testing.T) {
 		!strings.HasSuffix(renderParts(), parts+"#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"4294967300.2.m4s\"\n#EXT-X-RENDITION-REPORT:URI=\"../1/live.m3u8\",LAST-MSN=3604,LAST-PART=1\n") {
 		t.Fatalf("got\n%s", renderParts())
 	}
-	if b.wait(3500 * time.Millisecond); !strings.Contains(renderParts(), parts+"#EXTINF:0.40000,\np-4294967300-1.m4s\n") || !strings.HasSuffix(render(w), "f-4294967299-0-400.m4s\n") {
+	if b.wait(fillerTimeout); !strings.Contains(renderParts(), parts+"#EXTINF:0.40000,\np-4294967300-1.m4s\n") || !strings.HasSuffix(render(w), "f-4294967299-0-400.m4s\n") {
 		t.Errorf("got\n%s\nand, without parts,\n%s", renderParts(), render(w))
 	}
 }

@@ -197,11 +197,10 @@ func (r *renderer) appendLiveEdge() {
 		r.appendItemTags(last)
 		r.appendParts(last)
 	}
-	if !last.IsFiller() {
-		r.appendText(`#EXT-X-PRELOAD-HINT:TYPE=PART,URI="`)
-		r.appendURI(last, hint)
-		r.appendText("\"\n")
-	}
+	// After filler the hint is a guess, but hls.js misreads a playlist that has parts and ends with a URI.
+	r.appendText(`#EXT-X-PRELOAD-HINT:TYPE=PART,URI="`)
+	r.appendURI(last, hint)
+	r.appendText("\"\n")
 	for variant := range r.Anchor.Variant + 1 {
 		if variant != r.Variant {
 			r.appendNumber(`#EXT-X-RENDITION-REPORT:URI="../`, uint64(variant))

@@ -13,7 +13,8 @@ const (
 	// ListedDuration is the length of a playlist. It holds the six segments that Apple's players require.
 	ListedDuration = 10 * time.Second
 	// StartCount is how many segments from the end players start, and the least that a playlist lists (RFC 8216, 6.2.2).
-	StartCount = 3
+	StartCount        = 3
+	minListedDuration = StartCount * timing.NominalSegmentDuration
 	// MaxItemCount bounds each list of items, against a broadcaster that sends very short segments.
 	MaxItemCount = 64
 
@@ -28,12 +29,16 @@ const (
 	// shortStartTimeout is how long the first playlist waits to reach StartCount segments.
 	shortStartTimeout = 2500 * time.Millisecond
 
-	// fillerDelay is how overdue a segment is when filler replaces it. The playlist then stands still for
-	// 3.2 s; ExoPlayer fails after 3.5 target durations. A shorter delay would replace segments that are still on time.
-	fillerDelay    = 2200 * time.Millisecond
+	// fillerTimeout without a segment starts filler. Until timing.DeliveryDeadline, the next segment may still arrive on time.
+	fillerTimeout  = timing.DeliveryDeadline + 500*time.Millisecond
 	fillerDuration = timing.NominalSegmentDuration
+	// slideInterval without a change drops the oldest item. ExoPlayer takes a higher first number for
+	// progress, and fails after 3.5 target durations without any.
+	slideInterval = 1600 * time.Millisecond
+	// shortBridgeDuration is that of filler which only takes up a number. hls.js skips a segment of under 250 ms.
+	shortBridgeDuration = 300 * time.Millisecond
 	// maxBridgeCount bounds the filler that is listed at once to regain the stream's own numbers.
-	maxBridgeCount = 5
+	maxBridgeCount = 6
 	// timelineTolerance is the largest step in decode time that needs no discontinuity.
 	timelineTolerance = 100 * time.Millisecond
 )
@@ -50,6 +55,7 @@ type Window struct {
 	// lastSequence is the highest segment that was listed, whole or in part. fillerAt is when the next filler is due.
 	lastSequence segment.Sequence
 	fillerAt     time.Duration
+	changedAt    time.Duration
 	isEnded      bool
 }
 
@@ -116,8 +122,14 @@ func (w *Window) Advance(now time.Duration, isFinal bool) (changed bool) {
 	for len(w.listed) > MaxItemCount || len(w.listed) > 0 && sumDurations(w.listed[1:]) >= ListedDuration {
 		w.listed = w.listed[1:]
 	}
-	w.isEnded = isFinal
-	return isFinal || w.getLast() != previous
+	changed = isFinal || w.getLast() != previous
+	if !changed && now-w.changedAt >= slideInterval && len(w.listed) > 0 && sumDurations(w.listed[1:]) >= minListedDuration {
+		w.listed, changed = w.listed[1:], true
+	}
+	if w.isEnded = isFinal; changed {
+		w.changedAt = now
+	}
+	return changed
 }
 
 // start lists the first item of the last run without a hole, once upstream's cache has arrived.
@@ -131,7 +143,7 @@ func (w *Window) start(now time.Duration, isFinal bool) {
 	}
 	run := w.pending[first:]
 	waited := now - slices.MinFunc(run, func(a, b *Item) int { return cmp.Compare(a.ArrivedAt, b.ArrivedAt) }).ArrivedAt
-	isLong := sumDurations(run) >= StartCount*timing.NominalSegmentDuration || len(run) == MaxItemCount
+	isLong := sumDurations(run) >= minListedDuration || len(run) == MaxItemCount
 	if isFinal || waited >= shortStartTimeout || isLong && (now-run[len(run)-1].EndedAt < freshAge || waited >= RewindTimeout) {
 		w.pending = run[1:]
 		w.appendSegment(run[0], false)
@@ -175,7 +187,7 @@ func (w *Window) bridgeTo(next *Item) {
 	}
 	gap := next.StartTime - last.StartTime - last.Duration
 	if next.Source.Discontinuity != last.Source.Discontinuity {
-		gap = next.CaptureTime.Sub(last.CaptureTime) - last.Duration
+		gap = time.Duration(count) * shortBridgeDuration // players have waited out the gap, and would stay behind by it
 	}
 	for range count {
 		w.appendFiller(min(max(gap/time.Duration(count), minLastDuration), timing.MaxSegmentDuration))
@@ -187,7 +199,7 @@ func (w *Window) appendSegment(added *Item, isDiscontinuous bool) {
 		added.Parts, added.PartSequence = w.open.Parts, w.open.PartSequence
 	}
 	w.listed, w.open = append(w.listed, numberItem(added, w.getLast(), isDiscontinuous)), nil
-	w.lastSequence, w.fillerAt = added.Name.Sequence, added.ArrivedAt+fillerDuration+fillerDelay
+	w.lastSequence, w.fillerAt = added.Name.Sequence, added.ArrivedAt+fillerTimeout
 }
 
 // closeOpen turns an abandoned segment into filler that keeps its parts, and reports whether there was one.

@@ -15,6 +15,8 @@ const (
 	// reloadTimeout ends a blocking reload with the unchanged playlist, before a player takes the silence for a
 	// failure. With the 503 that the specification suggests, hls.js would give up while the broadcaster is reconnecting.
 	reloadTimeout = 1300 * time.Millisecond
+	// partReloadTimeout replaces it in a Low-Latency playlist, for which hls.js waits only 800 ms.
+	partReloadTimeout = 650 * time.Millisecond
 	// mediaTimeout bounds the wait for a segment that is listed and has not arrived here, and for a stream's first playlist.
 	mediaTimeout = 3 * time.Second
 	// keyframeTimeout covers x264's default interval of 250 frames at 30 frames/s, and is below hls.js's timeout of 10 s.
@@ -108,7 +110,11 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	p := current.placement.Load()
 	rendition := current.claim.getAnchor().FindRendition(e.waitsFor.ladder, min(e.variantIndex, p.Ceiling))
 	firstSequence := segment.Sequence(s.getStore(current.feed, rendition, now).firstSequence.Load())
-	if len(items) > 0 && !e.hasPosition() && e.mayWait(now, reloadTimeout) {
+	timeout := reloadTimeout
+	if current.claim.hasParts && e.blockPart > 0 {
+		timeout = partReloadTimeout
+	}
+	if len(items) > 0 && !e.hasPosition() && e.mayWait(now, timeout) {
 		if last := items[len(items)-1].Listed.Media; e.blockNumber > last+maxBlockAhead {
 			return newRefusalResponse(&wire.Refusal{Code: wire.CodeBadRequest, Message: fmt.Sprintf("_HLS_msn is %d, more than %d beyond the last segment, %d", e.blockNumber, maxBlockAhead, last)})
 		}
