@@ -8,12 +8,12 @@ import (
 	"context"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -23,8 +23,8 @@ import (
 const (
 	loopsPerCore   = 4
 	saturationTime = 20 * time.Second
-	// saturationLine starts the progress line of the second at which the busy loops start.
-	saturationLine = "30.0s"
+	// saturationSecond is the time of the progress line at which the busy loops start.
+	saturationSecond = 30
 	// From 10 s after the saturation, these seconds must be like those before it.
 	firstRecoveredSecond, lastRecoveredSecond = 60, 70
 	minGoodputShare                           = 0.97
@@ -46,7 +46,8 @@ func TestClusterRecoversFromSaturatedCores(t *testing.T) {
 	wasSaturated := false
 	for lines := bufio.NewScanner(progress); lines.Scan(); {
 		t.Log(lines.Text())
-		if strings.HasPrefix(strings.TrimSpace(lines.Text()), saturationLine) && !wasSaturated {
+		var second float64
+		if _, err := fmt.Sscanf(lines.Text(), "%fs demand", &second); err == nil && int(second) == saturationSecond && !wasSaturated {
 			wasSaturated = true
 			startBusyLoops(t)
 		}
