@@ -26,6 +26,9 @@ In `starved.yaml`, an edge whose quota fell from 0.5 to 0.04 cores began to shed
 priority. With them, `vokalo simulate` runs edges at nice 15, where a busy loop weighs 28 times as much. Two such runs on four cores failed. One had its goodput back, with a p99 of
 1.84 s. In the other, the load generator's own retries, 147,000 handshakes begun, used most of the cores, and delivery took 25 s to recover.
 
+At equal priority the relays need less than their fair share, and hardly notice: four runs on idle machines had no miss, and a p99 of at most 0.82 s throughout. On a machine with other work, two
+runs failed when the load generator stalled for 2.5 and 6.5 s, well after the busy loops; in one of them the loops had not started at all. The check needs idle cores.
+
 ## Joins beyond the handshake rate
 
 In `https-sale.yaml`, three edges get 267 joins a second each. On virtual machines where an RSA-2048 signature takes 1.75 ms, an edge answered 220 to 285 a second, and
