@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/publishing"
@@ -111,17 +112,22 @@ func (d publisherDriver) serveConnection(ctx context.Context, connection *publis
 	}
 }
 
+// outputPool lets a process's publishers share a few buffers, which then stay in the processor's cache.
+var outputPool = sync.Pool{New: func() any { return new([]byte) }}
+
 // writeOutput leaves a failure to the reader, which may still find the gateway's error record in the socket.
 func (d publisherDriver) writeOutput(ctx context.Context, connection *publishing.Connection, socket net.Conn) {
-	var output []byte
 	for {
-		d.callQuietly(func(now time.Duration) { output = d.machine.AppendOutput(now, connection, output[:0]) })
-		if len(output) > 0 {
-			if _, err := socket.Write(output); err != nil {
+		output := outputPool.Get().(*[]byte)
+		for {
+			d.callQuietly(func(now time.Duration) { *output = d.machine.AppendOutput(now, connection, (*output)[:0]) })
+			if len(*output) == 0 {
+				break
+			} else if _, err := socket.Write(*output); err != nil {
 				return
 			}
-			continue
 		}
+		outputPool.Put(output)
 		select {
 		case <-connection.Handle.(*publisherConnection).hasOutput:
 		case <-ctx.Done():

@@ -24,3 +24,5 @@ no such second limit, which the audit exposed; see finding 12 in `audit.md`.
 
 A viewer that does not fit is closed and not handed off, because it would be sent the larger segments until it had moved. The new
 status arrives about a second before the first segment, which leaves time to resume. This was tested on loopback only.
+
+Viewers now [follow their rendition by name](ladders.md), so these limits apply only when that rendition's own bitrate rises, or it is removed.

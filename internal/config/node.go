@@ -98,11 +98,11 @@ func ConvertMbps(mbps float64) float64 { return mbps * 1e6 / 8 }
 // smallRelayMbps keeps one core far from saturation at any segment size.
 const smallRelayMbps = 100
 
-// IsSmallRelay reports whether the node is a relay whose CPU time goes to wake-ups rather than bytes. It runs on one processor.
-func (n *Node) IsSmallRelay() bool { return n.Relay.Tier != "" && n.EgressMbps <= smallRelayMbps }
-
-// BatchesReads reports whether the relay reads its upstream links in batches. A parent does not: its delay reaches every edge.
-func (n *Node) BatchesReads() bool { return n.IsSmallRelay() && n.Relay.Tier != topology.TierCentral }
+// IsSmallRelay reports whether the node is an edge or a cloud relay whose CPU time goes to wake-ups rather than bytes.
+// Such a relay runs on one processor and reads its upstream links in batches.
+func (n *Node) IsSmallRelay() bool {
+	return (n.Relay.Tier == topology.TierEdge || n.Relay.Tier == topology.TierCloud) && n.EgressMbps <= smallRelayMbps
+}
 
 // Describe returns the entry with which the node registers in the directory.
 func (n *Node) Describe(role topology.Role) topology.Node {

@@ -147,7 +147,7 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 	}
 	// The manager calls back only about streams, and it has none before the listeners start.
 	r.upstream = upstream.NewManager(ctx, upstream.Options{
-		Self: self, Keys: keys, Limiter: r.limiter, Logger: logger, BatchReads: node.BatchesReads(),
+		Self: self, Keys: keys, Limiter: r.limiter, Logger: logger, BatchReads: node.IsSmallRelay(),
 		Fence:      func(slot topology.Slot) { r.parent.Fence(slot) },
 		HandleLost: func(streams []string) { r.edge.HandOffStreams(streams) },
 	})

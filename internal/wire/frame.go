@@ -59,6 +59,9 @@ type FrameReader struct {
 // NewFrameReader returns a reader of the frames in source.
 func NewFrameReader(source io.Reader) *FrameReader { return &FrameReader{source: source} }
 
+// Reset makes r read from source, and keeps its buffer.
+func (r *FrameReader) Reset(source io.Reader) { r.source = source }
+
 // ReadFrame returns the next frame, whose Body is valid until the next call. It
 // returns io.EOF only at a frame boundary.
 func (r *FrameReader) ReadFrame() (Frame, error) {

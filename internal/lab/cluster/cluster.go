@@ -212,18 +212,14 @@ func (c *Cluster) addNode(spec Spec, link network.Link) (*Node, error) {
 		}
 	}
 	node.newCommand = func() *exec.Cmd {
-		arguments := []string{c.Executable, string(getRole(spec.Tier)), "--config", configPath}
-		if c.LowerRelayPriority && isEdgeOrCloud(spec.Tier) {
-			// Only the nice program sets the priority before the first thread exists.
-			arguments = append([]string{"nice", "-n", "15"}, arguments...)
-		}
+		arguments := append(c.getPriorityPrefix(spec.Tier), c.Executable, string(getRole(spec.Tier)), "--config", configPath)
 		if node.cgroup != nil {
 			arguments = node.cgroup.wrapCommand(arguments)
 		}
 		command := c.NewCommand(arguments[0], arguments[1:]...)
 		// A node with a quota derives GOMAXPROCS from it. An explicit value in the environment comes later, and so prevails.
 		if spec.CPUCores == 0 {
-			command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", getMaxProcs(spec.Tier, &settings))}, os.Environ()...)
+			command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", c.getMaxProcs(spec.Tier, &settings))}, os.Environ()...)
 		}
 		return command
 	}

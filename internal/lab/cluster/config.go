@@ -125,14 +125,41 @@ func isEdgeOrCloud(tier scenario.Tier) bool {
 
 // getMaxProcs keeps the thread count of 800 processes far below the usual limit
 // of 32,768 process IDs. The few nodes that carry whole tiers get more.
-func getMaxProcs(tier scenario.Tier, settings *config.Node) int {
+func (c *Cluster) getMaxProcs(tier scenario.Tier, settings *config.Node) int {
 	if settings.IsSmallRelay() {
 		return 1 // what the relay would choose, without first starting threads for every core
+	}
+	if tier != scenario.TierDirectory && c.isOversubscribed() {
+		return 1
 	}
 	if isEdgeOrCloud(tier) {
 		return min(2, runtime.NumCPU())
 	}
 	return min(4, runtime.NumCPU())
+}
+
+// isOversubscribed reports whether this host has more origins and central relays than cores; see journal/ingest-cpu.md.
+func (c *Cluster) isOversubscribed() bool {
+	count := 0
+	for _, node := range c.Layout.Nodes {
+		if node.HostIndex == c.HostIndex && (node.Tier == scenario.TierOrigin || node.Tier == scenario.TierCentral) {
+			count++
+		}
+	}
+	return count > runtime.NumCPU()
+}
+
+// getPriorityPrefix returns the command that starts a node of tier. Only a program sets the priority before the first thread exists.
+func (c *Cluster) getPriorityPrefix(tier scenario.Tier) []string {
+	switch {
+	case !c.LowerRelayPriority || tier == scenario.TierDirectory:
+		return nil
+	case c.isOversubscribed(): // a batch thread that wakes preempts no other
+		return []string{"chrt", "--batch", "0", "nice", "-n", "15"}
+	case isEdgeOrCloud(tier):
+		return []string{"nice", "-n", "15"}
+	}
+	return nil
 }
 
 // buildConfig sets only what the topology says; everything else keeps its default.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
@@ -53,8 +54,10 @@ func (g *Gateway) serveSession(session *forwarding.Session, socket net.Conn, wak
 	session.Close(reason)
 }
 
+// frameReaderPool lets sessions share a few buffers, which then stay in the processor's cache.
+var frameReaderPool = sync.Pool{New: func() any { return wire.NewFrameReader(nil) }}
+
 func readRecords(session *forwarding.Session, source *bufio.Reader) {
-	frames := wire.NewFrameReader(source)
 	for {
 		header, err := source.Peek(wire.FrameHeaderSize)
 		if err != nil {
@@ -64,9 +67,13 @@ func readRecords(session *forwarding.Session, source *bufio.Reader) {
 			io.Copy(io.Discard, source) // until the broadcaster or the writer closes the socket
 			return
 		}
-		if frame, err := frames.ReadFrame(); err != nil || session.HandleFrame(time.Now(), frame) {
+		frames := frameReaderPool.Get().(*wire.FrameReader)
+		frames.Reset(source)
+		frame, err := frames.ReadFrame()
+		if err != nil || session.HandleFrame(time.Now(), frame) {
 			return
 		}
+		frameReaderPool.Put(frames)
 	}
 }
 

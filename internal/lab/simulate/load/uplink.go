@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 )
 
 // uplink is a broadcaster's own link: its rate limit and the faults on it, shared
@@ -52,7 +53,7 @@ func (u *uplink) applyFaults() {
 		if isDropping := u.faults.isPartitionedFrom(connection.address, scenario.DirectionInbound); isDropping != connection.isDropping {
 			connection.isDropping = isDropping
 			// An error means that the socket has been closed.
-			if raw, err := connection.Conn.(syscall.Conn).SyscallConn(); err == nil {
+			if raw, err := connection.socket.SyscallConn(); err == nil {
 				raw.Control(func(descriptor uintptr) { u.worker.recordError(setDropping(int(descriptor), isDropping)) })
 			}
 		}
@@ -107,7 +108,7 @@ func (u *uplink) dial(ctx context.Context, network, address string) (net.Conn, e
 	if err != nil {
 		return nil, err
 	}
-	connection := &uplinkConnection{Conn: socket, uplink: u, address: address, closed: make(chan struct{})}
+	connection := &uplinkConnection{Conn: rawio.Wrap(socket), socket: socket.(syscall.Conn), uplink: u, address: address, closed: make(chan struct{})}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.connections[connection] = struct{}{}
@@ -116,7 +117,8 @@ func (u *uplink) dial(ctx context.Context, network, address string) (net.Conn, e
 
 // uplinkConnection is a TCP connection behind an uplink.
 type uplinkConnection struct {
-	net.Conn
+	net.Conn  // makes raw system calls, so that the worker's one processor never moves to another thread
+	socket    syscall.Conn
 	uplink    *uplink
 	address   string
 	closeOnce sync.Once
