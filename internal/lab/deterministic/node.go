@@ -119,7 +119,8 @@ func (sim *simulation) addNode(tier scenario.Tier, description topology.Node, cp
 	conditions := &sim.options.Conditions
 	n.party = party{tier: tier, region: description.Region, node: n}
 	n.host = sim.newHost(&n.party, conditions.MaxNodeDelay, conditions.NodeLossRate)
-	n.host.Egress.QueueLimit, n.host.Ingress.QueueLimit = linkQueueLimit, linkQueueLimit
+	n.host.Egress.QueueLimit = linkQueueLimit + conditions.ExtraQueueTime
+	n.host.Ingress.QueueLimit = n.host.Egress.QueueLimit
 	n.host.ClockOffset = sim.DrawDuration(-conditions.MaxClockOffset, conditions.MaxClockOffset)
 	n.host.ClockDrift = conditions.MaxClockDrift * (2*sim.Random.Float64() - 1)
 	n.applyEffects()

@@ -40,6 +40,8 @@ type Conditions struct {
 	// MaxClockOffset and MaxClockDrift apply to nodes, in either direction.
 	MaxClockOffset time.Duration
 	MaxClockDrift  float64
+	// ExtraQueueTime is added to linkQueueLimit.
+	ExtraQueueTime time.Duration
 	// MaxSyncTime is added to minSyncTime.
 	MaxSyncTime time.Duration
 	// PowerLossShare of the kills of nodes close no connection, and lose what has not been synced.

@@ -59,7 +59,7 @@ func (r *run) addDrop(h *history, entry drop, count int64) {
 func (r *run) isLive(stream string, instant time.Duration) bool {
 	for _, record := range r.broadcasters[stream] {
 		for _, b := range record.Broadcasts {
-			if b.getCaptureTime(1) <= instant && instant < b.getCaptureTime(len(b.AckDelays)) && r.isOffered(record, b, instant) {
+			if b.getCaptureTime(1) <= instant && instant+r.maxClockSkew < b.getCaptureTime(len(b.AckDelays)) && r.isOffered(record, b, instant) {
 				return true
 			}
 		}

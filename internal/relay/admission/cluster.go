@@ -104,6 +104,7 @@ type cluster struct {
 	peersByID       map[string]*peer
 	peerCountsByURL map[string]int
 	regionEdges     []*peer
+	silentIDs       []string
 
 	fallbacks, regionFallbacks pool // by size of reserve
 

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -90,9 +91,20 @@ func (c *Controller) PickViewerTarget(reason wire.HandoffReason, cost float64) (
 	case wire.HandoffOverload:
 		target = k.resume.drawWithinBudget(c.random, cost)
 	default:
-		target = c.drawResumeTarget()
+		return getURL(c.drawResumeTarget())
+	}
+	if target != nil && reason != wire.HandoffOverload && slices.Contains(k.silentIDs, target.ID) {
+		return "", false
 	}
 	return getURL(target)
+}
+
+// SetSilentPeers names the nodes to which no viewer is sent that can also stay. The load hints list a failed relay for
+// seconds, and a viewer does not read while it waits for a handoff's target, just when the failure has made it late.
+func (c *Controller) SetSilentPeers(ids []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.cluster.silentIDs = ids
 }
 
 // PickLateViewerTarget is PickViewerTarget for a viewer that is late while this relay is not overloaded. Many late viewers

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -85,6 +86,23 @@ func TestReserveIsWholeForEachOfManyFailures(t *testing.T) {
 					t.Fatalf("seed %d: %s has reserved %.0f after failure %d, expected about %.0f", seed, id, reserved, failure, relay.limits.viewer)
 				}
 			}
+		}
+	}
+}
+
+func TestSilentPeerGetsOnlyViewersThatMustLeave(t *testing.T) {
+	peer := &topology.Node{ID: "peer", Role: topology.RoleRelay, Tier: topology.TierEdge, State: topology.StateActive, EgressRate: 1e6, PublicURL: "http://peer"}
+	c := NewController(topology.Node{ID: "self", Role: topology.RoleRelay, Tier: topology.TierEdge, EgressRate: 1e6}, Settings{}, 1)
+	c.SetView(&topology.View{Nodes: map[string]*topology.Node{peer.ID: peer}})
+	c.SetLoads(&topology.Loads{Relays: []topology.RelayLoad{{NodeID: peer.ID, Free: 4e5, ReserveFree: 9e5}}})
+	for _, test := range []struct {
+		silentIDs []string
+		reason    wire.HandoffReason
+		isFound   bool
+	}{{nil, wire.HandoffDrain, true}, {[]string{peer.ID}, wire.HandoffDrain, false}, {[]string{peer.ID}, wire.HandoffUpstreamLost, true}} {
+		c.SetSilentPeers(test.silentIDs)
+		if _, isFound := c.PickViewerTarget(test.reason, 1000); isFound != test.isFound {
+			t.Errorf("%+v: isFound is %v", test, isFound)
 		}
 	}
 }

@@ -46,6 +46,7 @@ type Duties struct {
 	Upstream interface { // upstream.Manager
 		SetView(*topology.View)
 		IsIsolated() bool
+		ListUnhealthySources() []string
 	}
 	// Table is where a draining relay follows the streams of timed-out broadcasters.
 	Table *live.Table

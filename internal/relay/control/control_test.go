@@ -90,6 +90,7 @@ func (p testParent) GetLoad() live.Load                              { return li
 func (testParent) GetRatesByStream() map[string]float64              { return map[string]float64{"cold": 5} }
 func (testParent) IsLateAtMostPeers() bool                           { return false }
 func (testUpstream) SetView(*topology.View)                          {}
+func (testUpstream) ListUnhealthySources() []string                  { return nil }
 func (u testUpstream) IsIsolated() bool                              { return u.isIsolated }
 
 func newNode(id string, state topology.NodeState) *topology.Node {

@@ -56,6 +56,7 @@ func (c *Core) Tick(now time.Time, observed *Observations) admission.ResourceSta
 	})
 	resources := c.updateCapacity(now, observed)
 	c.Admission.Tick(now)
+	c.Admission.SetSilentPeers(c.Upstream.ListUnhealthySources())
 	isWriteLate := observed.Delivery.WriteLag > admission.MaxWriteLag
 	if isWriteLate {
 		c.Admission.SuspendJoins()

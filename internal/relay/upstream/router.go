@@ -50,6 +50,7 @@ type Router struct {
 
 	unreachableShards atomic.Uint64
 	isIsolated        atomic.Bool
+	unhealthyIDs      atomic.Pointer[[]string]
 	lostStreams       atomic.Pointer[[]string] // sorted
 
 	// The remaining fields belong to the owner.
@@ -77,6 +78,7 @@ func NewRouter(self topology.Node, driver Driver, logger *slog.Logger) *Router {
 	r.unreachableShards.Store(^uint64(0))
 	r.isIsolated.Store(true)
 	r.lostStreams.Store(new([]string))
+	r.unhealthyIDs.Store(new([]string))
 	return r
 }
 
@@ -189,6 +191,13 @@ func (r *Router) publishHealth(now time.Time) {
 		}
 	}
 	r.unreachableShards.Store(unreachable)
+	var unhealthyIDs []string
+	for _, source := range r.sources {
+		if !source.isHealthy {
+			unhealthyIDs = append(unhealthyIDs, source.Node.ID)
+		}
+	}
+	r.unhealthyIDs.Store(&unhealthyIDs)
 	r.isIsolated.Store(!slices.ContainsFunc(r.sources, func(source *Source) bool { return source.isHealthy }))
 }
 
@@ -223,6 +232,9 @@ func (r *Router) GetUnreachableShards() uint64 { return r.unreachableShards.Load
 
 // IsIsolated reports whether no parent and no origin is reachable.
 func (r *Router) IsIsolated() bool { return r.isIsolated.Load() }
+
+// ListUnhealthySources returns the IDs of the nodes that this relay pulls from, or stands ready to, and does not hear.
+func (r *Router) ListUnhealthySources() []string { return *r.unhealthyIDs.Load() }
 
 // IsLost reports whether stream had no source at the latest tick, although another relay may have one.
 func (r *Router) IsLost(stream string) bool {

@@ -11,13 +11,6 @@ const (
 	packetHeaderSize  = 66
 )
 
-// An unlimited queue also stands for the senders' buffers, which another connection does not wait behind. So the first
-// newConnectionSize bytes of a connection wait in it for maxSharedQueueTime at most.
-const (
-	newConnectionSize  = packetPayloadSize
-	maxSharedQueueTime = 200 * time.Millisecond
-)
-
 // Host is a machine with one link. Set its exported fields at any time.
 type Host struct {
 	// Owner belongs to the caller.
@@ -47,7 +40,8 @@ type Host struct {
 type Link struct {
 	// Rate is in wire bytes per second; 0 is unlimited.
 	Rate float64
-	// QueueLimit is the longest wait in the queue; 0 is unlimited.
+	// QueueLimit is the longest wait in the queue; 0 is unlimited. An unlimited Ingress stands for a slow reader, and
+	// gives each connection its own queue.
 	QueueLimit time.Duration
 
 	freeAt time.Duration
@@ -117,14 +111,10 @@ func (h *Host) isRandomlyLost(peer *Host) bool {
 	return rate > 0 && h.world.Random.Float64() < rate
 }
 
-// carry puts wireSize bytes on both links, and returns when they arrive at peer.
-func (h *Host) carry(peer *Host, wireSize int, isNewConnection bool) time.Duration {
+// carry puts wireSize bytes on h's link and on ingress, and returns when they arrive at peer.
+func (h *Host) carry(peer *Host, ingress *Link, wireSize int) time.Duration {
 	now := h.world.now
-	sentAt, receivedAt := h.Egress.enqueue(now, wireSize), peer.Ingress.enqueue(now, wireSize)
-	if isNewConnection && peer.Ingress.QueueLimit == 0 {
-		receivedAt = min(receivedAt, now+maxSharedQueueTime)
-	}
-	arrival := max(sentAt, receivedAt) + h.Delay + peer.Delay
+	arrival := max(h.Egress.enqueue(now, wireSize), ingress.enqueue(now, wireSize)) + h.Delay + peer.Delay
 	if jitter := h.Jitter + peer.Jitter; jitter > 0 {
 		arrival += h.world.DrawDuration(0, jitter)
 	}
@@ -140,7 +130,7 @@ func (h *Host) SendDatagram(peer *Host, size int, deliver func()) {
 	if !h.CanReach(peer) || h.isRandomlyLost(peer) || max(h.Egress.getExcess(h.world.now), peer.Ingress.getExcess(h.world.now)) > 0 {
 		return
 	}
-	h.world.Schedule(h.carry(peer, getWireSize(size), false), func() {
+	h.world.Schedule(h.carry(peer, &peer.Ingress, getWireSize(size)), func() {
 		if peer.process != nil {
 			peer.process.dispatch(function(deliver))
 		}

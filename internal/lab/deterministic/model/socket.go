@@ -60,16 +60,17 @@ type Socket struct {
 	isDiscarded    bool // sends nothing more
 
 	// The sending side.
-	unsent, inFlight      queue[packet]
-	sentSize, unackedSize int
-	windowSize            int // sent, and not read by the peer
-	lastArrival           time.Duration
-	busySince, busyTime   time.Duration
-	setupRoundTrips       int           // before the next packet
-	isEstablished         bool          // a packet has been sent or received
-	retransmitTimeout     time.Duration // 0 unless the head of unsent has been lost
-	isRetryScheduled      bool
-	stalledAt             time.Duration // of the first transmission that was not acknowledged, or Never
+	unsent, inFlight    queue[packet]
+	unackedSize         int
+	peerReader          Link // see Link.QueueLimit
+	windowSize          int  // sent, and not read by the peer
+	lastArrival         time.Duration
+	busySince, busyTime time.Duration
+	setupRoundTrips     int           // before the next packet
+	isEstablished       bool          // a packet has been sent or received
+	retransmitTimeout   time.Duration // 0 unless the head of unsent has been lost
+	isRetryScheduled    bool
+	stalledAt           time.Duration // of the first transmission that was not acknowledged, or Never
 
 	// The receiving side.
 	unread          queue[packet]
@@ -117,7 +118,7 @@ func (s *Socket) GetStallTime() time.Duration {
 
 // IsReceiverFull reports whether the peer's buffer, and not the path, holds bytes back.
 func (s *Socket) IsReceiverFull() bool {
-	return s.peer.unread.getLength() > 0 || s.peerHost.Ingress.QueueLimit == 0 && s.peerHost.Ingress.freeAt > s.host.world.now
+	return s.peer.unread.getLength() > 0 || s.peerReader.Rate > 0 && s.peerReader.freeAt > s.host.world.now
 }
 
 // IsClosed reports whether this end has been closed or has failed.
@@ -257,8 +258,11 @@ func (s *Socket) checkLoss() time.Duration {
 }
 
 func (s *Socket) launch(sent packet) {
-	arrival := s.host.carry(s.peerHost, sent.wireSize, s.sentSize < newConnectionSize)
-	s.sentSize += sent.size
+	ingress := &s.peerHost.Ingress
+	if ingress.QueueLimit == 0 {
+		s.peerReader.Rate, ingress = ingress.Rate, &s.peerReader
+	}
+	arrival := s.host.carry(s.peerHost, ingress, sent.wireSize)
 	// The receiver acknowledges about every second packet.
 	s.peerHost.AddEgress((1 + sent.size/(2*packetPayloadSize) + s.setupRoundTrips) * packetHeaderSize / 2)
 	arrival += time.Duration(2*s.setupRoundTrips) * (s.host.Delay + s.peerHost.Delay)

@@ -18,6 +18,9 @@ const (
 	// queuedDemandFactor times the named channel's audience, which fills 40% of the edges, is more than the owned and rented relays carry.
 	queuedDemandFactor = 5
 	idleAudienceShare  = 0.3
+	// An edge carries about 100 viewers, so one segment, or one heartbeat to each, takes 17 ms of its link and not 1 ms.
+	// extraQueueTime keeps such a write, on top of what the pacing allows, from overflowing the link's queue.
+	extraQueueTime = 50 * time.Millisecond
 	// Handshakes and refusals do not shrink with a seed's small links. These values keep the proportions of scenarios/starved.yaml:
 	// the bytes of a segment, a quota per viewer, a starved relay's quota, and a flood that needs several times the quota.
 	tlsByteDivisor                = 20
@@ -97,7 +100,7 @@ func drawConditions(random *rand.Rand, isOverlapping bool) deterministic.Conditi
 		MaxNodeDelay:   drawChoice(random, 0, 2*time.Millisecond, 15*time.Millisecond),
 		MaxClientDelay: drawChoice(random, 0, 10*time.Millisecond, 25*time.Millisecond),
 		MaxClockOffset: drawChoice(random, 0, 50*time.Millisecond, 25*time.Second), MaxClockDrift: drawChoice(random, 0, 200e-6),
-		MaxSyncTime: drawChoice(random, 0, 10*time.Millisecond, 80*time.Millisecond), PowerLossShare: 0.5,
+		MaxSyncTime: drawChoice(random, 0, 10*time.Millisecond, 80*time.Millisecond), PowerLossShare: 0.5, ExtraQueueTime: extraQueueTime,
 	}
 	if isOverlapping {
 		conditions.NodeLossRate, conditions.ClientLossRate = drawChoice(random, 0, 0.0005), drawChoice(random, 0, 0.005)
