@@ -9,6 +9,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/verify"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
 // The invariants that the judge cannot see from the clients' records.
@@ -22,9 +23,9 @@ const (
 
 const (
 	// A relay breaks invariantIntake in a second in which work for clients that are not admitted takes maxIntakeShare
-	// of its CPU while its other work waits for maxAdmittedDelay.
+	// of its CPU while its other work waits for maxAdmittedDelay, from which its peers take it for failed.
 	maxIntakeShare     = 0.3
-	maxAdmittedDelay   = 250 * time.Millisecond
+	maxAdmittedDelay   = timing.LinkStalenessLimit
 	cpuLimitSettleTime = 3 * time.Second
 
 	// The cluster breaks invariantRefill if viewers hold significantReserveShare of an edge's link in relays' reserves for

@@ -3,6 +3,8 @@ package plan
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/lab/deterministic"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
@@ -31,6 +33,11 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, e
 	return runScaled(ctx, s, w, options)
 }
 
+// getSegmentTime returns how long the largest segment takes on the slowest edge's link.
+func getSegmentTime(s *scenario.Scenario) time.Duration {
+	return scenario.Seconds(s.Renditions[len(s.Renditions)-1].Kbps / 1000 / slices.Min(s.Topology.Edges.Mbps))
+}
+
 func runScaled(ctx context.Context, s *scenario.Scenario, w weights, options Options) (*Result, error) {
 	scaled := w.scaleDown(s)
 	for _, windows := range []*[]scenario.Window{&scaled.Expect.Goodput, &scaled.Expect.Reach} {
@@ -38,7 +45,10 @@ func runScaled(ctx context.Context, s *scenario.Scenario, w weights, options Opt
 			*windows = []scenario.Window{{ToS: s.DurationS}}
 		}
 	}
+	// A segment takes longer on a link that has been scaled down, and must not overflow its queue for that reason.
+	extraQueueTime := 2 * (getSegmentTime(scaled) - getSegmentTime(s))
 	outcome, err := deterministic.Run(ctx, scaled, deterministic.Options{
+		Conditions:      deterministic.Conditions{ExtraQueueTime: max(extraQueueTime, 0)},
 		DisableForecast: options.DisableForecast, DisableCalendar: options.DisableCalendar,
 		Admission: admission.Settings{ReserveFactor: options.ReserveFactor, DisableAdmitLow: options.AdmitAsRequested},
 	})

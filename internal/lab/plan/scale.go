@@ -10,8 +10,8 @@ import (
 // A scenario whose peak audience exceeds maxSimulatedViewers is scaled down to both limits.
 // The time grows linearly with the clients and quadratically with the relays.
 const (
-	maxSimulatedViewers = 15_000
-	maxSimulatedEdges   = 100
+	maxSimulatedViewers = 8_000
+	maxSimulatedEdges   = 60
 )
 
 // weights are how many real clients and nodes a simulated one stands for.

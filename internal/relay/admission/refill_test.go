@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -91,15 +90,12 @@ func TestReserveIsWholeForEachOfManyFailures(t *testing.T) {
 }
 
 func TestSilentPeerGetsOnlyViewersThatMustLeave(t *testing.T) {
-	peer := &topology.Node{ID: "peer", Role: topology.RoleRelay, Tier: topology.TierEdge, State: topology.StateActive, EgressRate: 1e6, PublicURL: "http://peer"}
-	c := NewController(topology.Node{ID: "self", Role: topology.RoleRelay, Tier: topology.TierEdge, EgressRate: 1e6}, Settings{}, 1)
-	c.SetView(&topology.View{Nodes: map[string]*topology.Node{peer.ID: peer}})
-	c.SetLoads(&topology.Loads{Relays: []topology.RelayLoad{{NodeID: peer.ID, Free: 4e5, ReserveFree: 9e5}}})
+	c := newTestCluster(2, 1).relays["edge-0"]
 	for _, test := range []struct {
 		silentIDs []string
 		reason    wire.HandoffReason
 		isFound   bool
-	}{{nil, wire.HandoffDrain, true}, {[]string{peer.ID}, wire.HandoffDrain, false}, {[]string{peer.ID}, wire.HandoffUpstreamLost, true}} {
+	}{{nil, wire.HandoffDrain, true}, {[]string{"edge-1"}, wire.HandoffDrain, false}, {[]string{"edge-1"}, wire.HandoffUpstreamLost, true}} {
 		c.SetSilentPeers(test.silentIDs)
 		if _, isFound := c.PickViewerTarget(test.reason, 1000); isFound != test.isFound {
 			t.Errorf("%+v: isFound is %v", test, isFound)

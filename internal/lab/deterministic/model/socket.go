@@ -19,6 +19,8 @@ const (
 	// maxBurstTime is the link time of the largest transmission, which is lost or delivered as a whole.
 	maxBurstTime = 12 * time.Millisecond
 	minBurstSize = 256
+	// A slow reader takes the first readerBurstSize bytes at once. A response's head does not shrink with byte_divisor.
+	readerBurstSize = packetPayloadSize
 	// A sender with fastRetransmitSize bytes outstanding repairs a loss without a timeout, except for a share of tailLossRate.
 	fastRetransmitSize = 4 * packetPayloadSize
 	tailLossRate       = 0.1
@@ -60,17 +62,17 @@ type Socket struct {
 	isDiscarded    bool // sends nothing more
 
 	// The sending side.
-	unsent, inFlight    queue[packet]
-	unackedSize         int
-	peerReader          Link // see Link.QueueLimit
-	windowSize          int  // sent, and not read by the peer
-	lastArrival         time.Duration
-	busySince, busyTime time.Duration
-	setupRoundTrips     int           // before the next packet
-	isEstablished       bool          // a packet has been sent or received
-	retransmitTimeout   time.Duration // 0 unless the head of unsent has been lost
-	isRetryScheduled    bool
-	stalledAt           time.Duration // of the first transmission that was not acknowledged, or Never
+	unsent, inFlight      queue[packet]
+	sentSize, unackedSize int
+	peerReader            Link // see Link.QueueLimit
+	windowSize            int  // sent, and not read by the peer
+	lastArrival           time.Duration
+	busySince, busyTime   time.Duration
+	setupRoundTrips       int           // before the next packet
+	isEstablished         bool          // a packet has been sent or received
+	retransmitTimeout     time.Duration // 0 unless the head of unsent has been lost
+	isRetryScheduled      bool
+	stalledAt             time.Duration // of the first transmission that was not acknowledged, or Never
 
 	// The receiving side.
 	unread          queue[packet]
@@ -260,7 +262,10 @@ func (s *Socket) checkLoss() time.Duration {
 func (s *Socket) launch(sent packet) {
 	ingress := &s.peerHost.Ingress
 	if ingress.QueueLimit == 0 {
-		s.peerReader.Rate, ingress = ingress.Rate, &s.peerReader
+		if s.sentSize += sent.size; s.sentSize > readerBurstSize {
+			s.peerReader.Rate = ingress.Rate
+		}
+		ingress = &s.peerReader
 	}
 	arrival := s.host.carry(s.peerHost, ingress, sent.wireSize)
 	// The receiver acknowledges about every second packet.

@@ -15,7 +15,7 @@ type nativePlayer struct {
 
 func newNativePlayer(v *viewer, config playback.Config) *nativePlayer {
 	player := &nativePlayer{viewer: v}
-	player.Machine = playback.NewMachine(config, player, &viewerObserver{viewer: v})
+	player.Machine = playback.NewMachine(config, player, newViewerObserver(v))
 	return player
 }
 
