@@ -50,6 +50,11 @@ var mutations = []mutation{
 		original: "return wire.AppendGap(buffer, next.gap)", replacement: "return buffer",
 		expectedFailure: "unmarked_gap",
 	},
+	{
+		name: "intake", path: "internal/httpserver/intake/budget.go",
+		original: "func (b *Budget) GetDelay(class Class) time.Duration {", replacement: "func (b *Budget) GetDelay(class Class) time.Duration { return 0;",
+		expectedFailure: "intake_gets_what_is_left",
+	},
 }
 
 // buildMutant returns the path of a vokalo program with m applied. It changes no file of the repository.
