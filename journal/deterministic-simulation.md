@@ -1,0 +1,49 @@
+# Deterministic simulation
+
+**Problem.** A chaos run takes 85 s on 8 cores and does not repeat. `vokalo plan` repeated, but had its own copy of the relay and delivered no segment.
+
+| Decision | Other option | Why |
+| --- | --- | --- |
+| Drive pure cores from an event queue | `testing/synctest` around the real goroutines | It fixes time but not the order of goroutines, so a seed would not repeat. Not built. |
+| Real payload bytes, at `byte_divisor` | Sizes without bytes | The judge then checks content, and the parsers run. It costs 1.3 GB of allocation a seed. |
+| Model the store and repair | Run them on a virtual file system | They block on files and links. Their own crash tests cover them. This is the largest gap. |
+| Invariants as checks inside the simulator | New violations in the judge | Syncs, tokens and reserves are invisible to clients. |
+| Mutations through `go build -overlay` | Build tags | No switch in the product. |
+
+The profile is flat and bound by cache misses. A seed with 600 viewers took 2.5 s on an idle core and 8 to 14 s on a busy rented machine. So three
+seeds in four have 180 viewers, and the fourth fills the cluster.
+
+## Faults in the product
+
+| Found by | Fault | Fix |
+| --- | --- | --- |
+| 4 of the first 6 seeds | A gateway panicked when a demand for parts arrived before the broadcaster's admission. | A check for the missing receiver |
+| 35 of 300 seeds with a queue and single faults | After a central relay failed, the stall's backlog made a full edge late. A viewer got its whole backlog in its turn, and small groups recovered first. | While the link limits, one segment a turn, and the group with the oldest segment goes first. 3 of 300 were left. |
+| The same seeds | A newcomer with parts got two a pass, while a pass of a full link brought ten. | Found in a benchmark at the same time; see [parts](parts.md) |
+| The same seeds | Viewers were handed off to the failed relay, which the hints list for 3 s, and stopped reading for 0.7 s. | No optional handoff to a peer that the router does not hear |
+| `overload_ends_by_itself`, 2 of 2,400 | After all central relays had been silent, the slots were on full cloud relays, which rejected every subscription. Slots returned at 5 a second, so most streams had no video for up to 100 s. | One slot of each such group returns at 320 a second |
+| The same | A relay repeats `upstream_lost` every 0.5 s, and a viewer stopped reading for up to 0.7 s for each, so it never reached the media. | A viewer skips the records that have queued up |
+| `drain_incomplete`, 2 of 2,400 | A relay sealed while a partitioned broadcaster still held its connection. It took a `live` status for proof that the broadcaster had moved, but that stays as it was while the origins are unreachable. | It waits for a new segment |
+MOREFAULTS
+## False alarms
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| Drains of 10 to 28 s in a full cluster | A drain waits for capacity, by design | Seeds with single faults kill instead while the queue stands |
+| Newcomers missed segments with TLS | At `byte_divisor` 50 a handshake is larger than a segment | 20 for those seeds |
+| A slow viewer never completed a handoff | The model queued its new connection behind the old one, and rate-limited the response's head | A queue per connection, with a burst |
+| Silence timeouts on a healthy edge | With 100 viewers an edge, a segment takes 17 ms of the link, so writes could overflow a 50 ms queue | 100 ms in seeds. An edge that small may see this in reality. |
+| `drain_incomplete` for a stalled or partitioned client | Its connection had ended earlier, and it had not noticed | The simulator records that end before a removal |
+| `reserve_is_refilled_first` when a relay returned | Newcomers got the surplus while the refill was under way | The check allows 5 s for handoffs |
+| `intake_gets_what_is_left` at a wait of 264 ms | The first limit, 250 ms, was arbitrary | The link staleness limit, 550 ms |
+| A viewer of parts "never received" its first segment | On a relay that has to fetch the stream, it starts at the next keyframe | The judge owes it the segments that begin after its admission |
+
+## Scaling down for `vokalo plan`
+
+| Viewers, edges | `full-scale.yaml`: time, reach, goodput | `flash-sale.yaml`: reach, goodput, node-seconds |
+| --- | --- | --- |
+| 15,000, 100 | 76 to 92 s, 0.953, 0.987 | 0.970, 0.982, 3,045 |
+| **8,000, 60** | 42 s, 0.947, 0.981 | 0.965, 0.982, 3,176 |
+| 5,000, 40 | 64 s, 0.829, 0.839, with 63,017 misses; the cause was not examined | 0.955, 0.975, 3,671 |
+
+The rows are from different commits and machines. The earlier model took 9 s, and was as close on `flash-sale.yaml`, but ignored most faults.
