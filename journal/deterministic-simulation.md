@@ -32,6 +32,7 @@ MOREFAULTS
 | Drains of 10 to 28 s in a full cluster | A drain waits for capacity, by design | Seeds with single faults kill instead while the queue stands |
 | Newcomers missed segments with TLS | At `byte_divisor` 50 a handshake is larger than a segment | 20 for those seeds |
 | A slow viewer never completed a handoff | The model queued its new connection behind the old one, and rate-limited the response's head | A queue per connection, with a burst |
+| A drain took 11 s, with 10 s allowed | A slow viewer of parts was 11 s behind, and so was its handoff record. Promise 5 has no deadline. | Seeds allow 20 s |
 | Silence timeouts on a healthy edge | With 100 viewers an edge, a segment takes 17 ms of the link, so writes could overflow a 50 ms queue | 100 ms in seeds. An edge that small may see this in reality. |
 | `drain_incomplete` for a stalled or partitioned client | Its connection had ended earlier, and it had not noticed | The simulator records that end before a removal |
 | `reserve_is_refilled_first` when a relay returned | Newcomers got the surplus while the refill was under way | The check allows 5 s for handoffs |

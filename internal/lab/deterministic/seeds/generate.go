@@ -18,6 +18,8 @@ const (
 	// queuedDemandFactor times the named channel's audience, which fills 40% of the edges, is more than the owned and rented relays carry.
 	queuedDemandFactor = 5
 	idleAudienceShare  = 0.3
+	// A slow viewer reads its handoff record behind a backlog of up to 11 s.
+	minDrainWithinS = 20
 	// An edge carries about 100 viewers, so one segment, or one heartbeat to each, takes 17 ms of its link and not 1 ms.
 	// extraQueueTime keeps such a write, on top of what the pacing allows, from overflowing the link's queue.
 	extraQueueTime = 50 * time.Millisecond
@@ -80,6 +82,9 @@ func replaceFault(random *rand.Rand, s *scenario.Scenario, fault *scenario.Fault
 	// A drain waits for capacity, so in a full cluster it would outlast its turn and overlap the next fault.
 	if fault.Action == scenario.ActionDrain && HasQueue(s.Seed) && !chaos.IsOverlapping(s.Seed) && fault.AtS < queueEndS+10 {
 		*fault = scenario.Fault{AtS: fault.AtS, Action: scenario.ActionKill, Target: fault.Target, Disk: scenario.DiskKept, RestartAfterS: new(5.0)}
+	}
+	if fault.Action == scenario.ActionDrain {
+		fault.WithinS = max(fault.WithinS, minDrainWithinS)
 	}
 	if fault.Action != scenario.ActionPause || !fault.Target.Tier.IsRelay() {
 		return
