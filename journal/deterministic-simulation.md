@@ -19,12 +19,12 @@ seeds in four have 180 viewers, and the fourth fills the cluster.
 | --- | --- | --- |
 | 4 of the first 6 seeds | A gateway panicked when a demand for parts arrived before the broadcaster's admission. | A check for the missing receiver |
 | 35 of 300 seeds with a queue and single faults | After a central relay failed, the stall's backlog made a full edge late. A viewer got its whole backlog in its turn, and small groups recovered first. | While the link limits, one segment a turn, and the group with the oldest segment goes first. 3 of 300 were left. |
-| The same seeds | A newcomer with parts got two a pass, while a pass of a full link brought ten. | Found in a benchmark at the same time; see [parts](parts.md) |
+| The same seeds | A newcomer with parts got two a pass, while a pass of a full link brought ten. | A viewer that is behind the others gets more parts in its turn; a benchmark had found it at the same time |
 | The same seeds | Viewers were handed off to the failed relay, which the hints list for 3 s, and stopped reading for 0.7 s. | No optional handoff to a peer that the router does not hear |
 | `overload_ends_by_itself`, 2 of 2,400 | After all central relays had been silent, the slots were on full cloud relays, which rejected every subscription. Slots returned at 5 a second, so most streams had no video for up to 100 s. | One slot of each such group returns at 320 a second |
 | The same | A relay repeats `upstream_lost` every 0.5 s, and a viewer stopped reading for up to 0.7 s for each, so it never reached the media. | A viewer skips the records that have queued up |
 | `drain_incomplete`, 2 of 2,400 | A relay sealed while a partitioned broadcaster still held its connection. It took a `live` status for proof that the broadcaster had moved, but that stays as it was while the origins are unreachable. | It waits for a new segment |
-MOREFAULTS
+
 ## False alarms
 
 | Symptom | Cause | Change |
