@@ -107,12 +107,16 @@ const (
 func (l *StreamLimiter) Charge(prefixes segment.PrefixSet, shown *segment.Extent, renditions []segment.Rendition, now time.Time) (isShown bool) {
 	elapsed := now.Sub(l.updatedAt).Seconds() * clockRateTolerance
 	l.updatedAt = now
-	duration, penaltyShare := prefixes[0].Duration, 0.0
+	// The first part pays for the shortest segment, which bounds the rate of segments that are started and abandoned.
+	duration, penaltyShare := max(prefixes[0].Duration, minChargedSegment), 0.0
+	if shown.Duration > 0 {
+		duration -= max(shown.Duration, minChargedSegment)
+	}
 	if prefixes[0].IsComplete {
-		duration, penaltyShare = max(duration, minChargedSegment), hiddenShare
+		penaltyShare = hiddenShare
 	}
 	var costs, limits [len(l.levels)]float64
-	costs[segment.MaxRenditions] = (duration - shown.Duration).Seconds()
+	costs[segment.MaxRenditions] = duration.Seconds()
 	for index, rendition := range renditions {
 		rate := float64(rendition.Bitrate) / 8 * bitrateTolerance
 		costs[index], limits[index] = float64(len(prefixes[index].Payload)-int(shown.Sizes[index]))/rate, burstAllowanceSize/rate

@@ -45,3 +45,34 @@ func TestStreamLimiterHidesOnlyExcess(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamLimiterChargesEachPartOnce(t *testing.T) {
+	const partDuration, partSize = 100 * time.Millisecond, 10_000
+	renditions := []segment.Rendition{{Name: "high", Bitrate: 8 * 10 * partSize}}
+	for name, test := range map[string]struct {
+		partCount                    int // of each segment; under 10 abandons it
+		interval                     time.Duration
+		minShownCount, maxShownCount int // of the last 1,000 of 2,000 parts
+	}{
+		"real time":          {10, partDuration, 1000, 1000},
+		"twice real time":    {10, partDuration / 2, 0, 510},
+		"abandoned segments": {1, partDuration, 0, 410},
+	} {
+		var limiter StreamLimiter
+		var shown segment.Extent
+		now, shownCount := time.Unix(0, 0), 0
+		for number := range 2000 {
+			count := number%test.partCount + 1
+			if now = now.Add(test.interval); count == 1 {
+				shown = segment.Extent{}
+			}
+			prefixes := segment.PrefixSet{{Segment: segment.Segment{Duration: time.Duration(count) * partDuration, Payload: make([]byte, count*partSize)}, IsComplete: count == 10}}
+			if limiter.Charge(prefixes, &shown, renditions, now) {
+				shown, shownCount = prefixes.GetExtent(), shownCount+number/1000
+			}
+		}
+		if shownCount < test.minShownCount || shownCount > test.maxShownCount {
+			t.Errorf("%s: %d parts were shown, expected %d to %d", name, shownCount, test.minShownCount, test.maxShownCount)
+		}
+	}
+}

@@ -47,6 +47,7 @@ type Router struct {
 	// eventMutex is taken under a stream's mutex, and so guards nothing else.
 	eventMutex sync.Mutex
 	events     []func(now time.Time)
+	demanded   map[string]bool // the streams that have a demand event in events
 
 	unreachableShards atomic.Uint64
 	isIsolated        atomic.Bool
@@ -72,9 +73,9 @@ type Router struct {
 func NewRouter(self topology.Node, driver Driver, logger *slog.Logger) *Router {
 	r := &Router{
 		self: self, selfHash: topology.HashString(self.ID), driver: driver, logger: logger,
-		newerGrants: map[string]topology.Slot{}, sourcesByID: map[string]*Source{}, routesByName: map[string]*route{},
+		newerGrants: map[string]topology.Slot{}, sourcesByID: map[string]*Source{}, routesByName: map[string]*route{}, demanded: map[string]bool{},
 	}
-	r.Table = live.NewRelayTable(func(name string) { r.queueEvent(func(now time.Time) { r.handleDemand(name, now) }) })
+	r.Table = live.NewRelayTable(r.queueDemand)
 	r.unreachableShards.Store(^uint64(0))
 	r.isIsolated.Store(true)
 	r.lostStreams.Store(new([]string))
@@ -92,11 +93,23 @@ func (r *Router) queueEvent(handle func(now time.Time)) {
 	}
 }
 
+// queueDemand queues one event for a stream, however many subscribers change its demand before the owner runs.
+func (r *Router) queueDemand(name string) {
+	r.eventMutex.Lock()
+	isQueued := r.demanded[name]
+	r.demanded[name] = true
+	r.eventMutex.Unlock()
+	if !isQueued {
+		r.queueEvent(func(now time.Time) { r.handleDemand(name, now) })
+	}
+}
+
 // ProcessEvents handles the events that were queued before the call.
 func (r *Router) ProcessEvents(now time.Time) {
 	r.eventMutex.Lock()
 	events := r.events
 	r.events = nil
+	clear(r.demanded)
 	r.eventMutex.Unlock()
 	for _, handle := range events {
 		handle(now)
