@@ -74,6 +74,8 @@ directory:
   shard_count: 1
   # The admin API and the dashboard. Without tls, the admin token crosses the network in clear. Default: off.
   admin_listen: 127.0.0.1:7401
+  # Where a dashboard finds this replica when its own fails. Default: from admin_listen and advertise.
+  #admin_url: https://directory-1.example.com:7401
   #tls:
     #certificate_file: /etc/vokalo/tls/fullchain.pem
     #key_file: /etc/vokalo/tls/privkey.pem

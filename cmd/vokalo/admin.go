@@ -24,7 +24,7 @@ const (
 	// signedTokenLifetime covers a working day with the dashboard open.
 	signedTokenLifetime = 12 * time.Hour
 	// statusTimeout outlasts an election, and the first attempt at a frozen replica.
-	statusTimeout     = 4 * time.Second
+	statusTimeout     = 3500 * time.Millisecond
 	completionTimeout = 2 * time.Second
 )
 

@@ -3,7 +3,6 @@ package diagnosis
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -124,7 +123,7 @@ func formatDetail(attributes []slog.Attr) string {
 		if text := value.String(); attribute.Key == streamKey || value.Any() == nil {
 			continue
 		} else if strings.Contains(text, " ") {
-			pairs = append(pairs, fmt.Sprintf("%s=%q", attribute.Key, text))
+			pairs = append(pairs, attribute.Key+`="`+strings.ReplaceAll(text, `"`, "'")+`"`)
 		} else {
 			pairs = append(pairs, attribute.Key+"="+text)
 		}

@@ -62,7 +62,7 @@ func (t *term) describeNode(node *state.Node, slotCount int) admin.Node {
 	described := admin.Node{
 		ID: node.ID, Tier: getTierName(node), Region: node.Region, Hall: node.Hall, Shard: node.Shard,
 		Address: node.Address, PublicURL: node.PublicURL, Incarnation: node.Incarnation, State: string(node.State),
-		AutomaticDrain: node.DrainCause == state.DrainByAutoscaler, Live: session.IsLive(now), SlotCount: slotCount,
+		AutomaticDrain: node.DrainCause == state.DrainByAutoscaler, Live: t.isLive(node, now), SlotCount: slotCount,
 	}
 	if session != nil && session.Reported {
 		report := &session.Report

@@ -26,7 +26,7 @@ func (t *term) findOriginlessShards(now time.Duration) (shards shardSet) {
 		shards[shard] = true
 	}
 	for _, node := range t.state.Nodes {
-		if node.Role == topology.RoleOrigin && t.tracker.GetSession(node).IsLive(now) {
+		if node.Role == topology.RoleOrigin && t.isLive(node, now) {
 			shards[node.Shard] = false
 		}
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
-func TestSignInAndFailover(t *testing.T) {
+func TestSignInAndOut(t *testing.T) {
 	c := harness.StartCluster(t, 2)
 	const markup = `<img src=x onerror="document.title='run'">`
 	_, err := c.Admin.AddSale(t.Context(), admin.Sale{ID: markup, Stream: "shop", Opens: time.Now().Add(time.Hour), Ends: time.Now().Add(2 * time.Hour), ExpectedViewers: 1234})
@@ -34,20 +34,20 @@ func TestSignInAndFailover(t *testing.T) {
 	token, err := c.SignToken(auth.ScopeAdmin, "")
 	harness.RequireNoError(t, err)
 	p.submitInput("token", token)
-	p.waitForText("readiness", "^Ready")
+	p.waitForText("readiness", "^Healthy")
 
 	p.waitForText("sales", "<img src=x onerror")
-	p.submitInput("stream-name", markup+"/../nodes")
-	p.waitForText("tree", "No stream is named “<img src=x")
+	p.setInput("stream-search", markup+"/../nodes")
+	p.waitForText("stream", "No stream is named “<img src=x")
 	p.requireTrue("document.images.length === 0 && document.title === 'Vokalo'")
 
-	c.FindNode(status.Leader).Kill()
-	c.FindNode("origin-b0").Kill()
-	p.waitForText("halls", `b\s+1 of 1 down`)
-	p.waitForText("readiness", "Not ready")
-	p.saveScreenshot("hall-down")
-	follower.Kill()
-	p.waitForText("error", "stale")
+	p.clickButton("navigation", "Sign out")
+	p.waitForText("sign-in", "Admin token")
+	p.requireTrue("document.getElementById('main').hidden && !Object.values(sessionStorage).some(Boolean)")
+	playToken, err := c.SignToken(auth.ScopePlay, "shop")
+	harness.RequireNoError(t, err)
+	p.submitInput("token", playToken)
+	p.waitForText("error", "^This token is for publishing, playback or replay")
 }
 
 // TestSurge follows the demo's flash sale. docs/images/dashboard.png is its screenshot "scaled-out".
@@ -83,11 +83,12 @@ func TestSurge(t *testing.T) {
 	p.waitForText("totals", `Queued viewers\s+[1-9]\d`)
 	p.requireTrue("location.hash === ''")
 	p.waitForText("autoscaler", `booting(?s).*Last action`)
-	p.waitForText("tree", `star live, epoch 1(?s).*origin-a0.*token \d+.*edge east`)
+	p.waitForText("stream", `star live, epoch 1(?s).*origin-a0.*token \d+.*edge-`)
+	p.waitForText("problems", "Viewers in the queue")
 	p.saveScreenshot("queueing")
 	p.waitForText("relays", `cloud \(\d\)\s+[1-9]\d+ viewers`)
 	p.waitForText("chart-instances", `booting 0`)
 	p.waitForText("totals", `Queued viewers\s+0`)
-	p.waitForText("halls", `a\s+1 in sync`)
+	p.waitForText("halls", `a\s+1 up`)
 	p.saveScreenshot("scaled-out")
 }

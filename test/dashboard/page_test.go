@@ -10,13 +10,17 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
 
 	"github.com/vokalo-live/vokalo/test/internal/browser"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
-const pageWidth = 1440
+const (
+	pageWidth, pageHeight   = 1440, 900
+	phoneWidth, phoneHeight = 375, 667
+)
 
 func TestMain(m *testing.M) { harness.RunTests(m) }
 
@@ -26,7 +30,7 @@ type page struct {
 }
 
 func openPage(t *testing.T, url string) page {
-	tab := browser.OpenTab(t, chromedp.WindowSize(pageWidth, 900), chromedp.Flag("hide-scrollbars", true))
+	tab := browser.OpenTab(t, chromedp.WindowSize(pageWidth, pageHeight), chromedp.Flag("hide-scrollbars", true))
 	harness.RequireNoError(t, chromedp.Do(tab, chromedp.Navigate(url)))
 	return page{t, tab}
 }
@@ -56,6 +60,46 @@ func (p page) requireTrue(expression string) {
 
 func (p page) submitInput(id, value string) {
 	browser.EvaluateScript[chromedp.Void](p.t, p.tab, fmt.Sprintf("{ const input = document.getElementById(%q); input.value = %q; input.form.requestSubmit(); }", id, value))
+}
+
+func (p page) setInput(id, value string) {
+	browser.EvaluateScript[chromedp.Void](p.t, p.tab, fmt.Sprintf(
+		"{ const input = document.getElementById(%q); input.value = %q; input.dispatchEvent(new Event('input', {bubbles: true})); }", id, value))
+}
+
+// clickElement clicks with the mouse on the element that expression gives, once it exists.
+func (p page) clickElement(expression string) {
+	p.t.Helper()
+	var point []float64
+	harness.WaitUntil(p.t, expression+" is visible", func() bool {
+		point = browser.EvaluateScript[[]float64](p.t, p.tab, fmt.Sprintf(`[%s].filter((e) => e?.checkVisibility()).flatMap((e) => {
+			e.scrollIntoView({block: "center"});
+			const box = e.getBoundingClientRect();
+			return [box.x + box.width / 2, box.y + box.height / 2];
+		})`, expression))
+		return len(point) == 2
+	})
+	harness.RequireNoError(p.t, chromedp.Do(p.tab, chromedp.MouseClickXY(point[0], point[1])))
+}
+
+func (p page) clickButton(parentID, label string) {
+	p.t.Helper()
+	p.clickElement(fmt.Sprintf("[...document.querySelectorAll('#%s button')].find((button) => button.textContent === %q)", parentID, label))
+}
+
+func (p page) setViewport(width, height int64) {
+	harness.RequireNoError(p.t, chromedp.Do(p.tab, chromedp.EmulateViewport(width, height)))
+}
+
+func (p page) setTimeZone(name string) {
+	_, err := chromedp.Call(p.tab, emulation.SetTimezoneOverride, emulation.SetTimezoneOverrideParams{TimezoneID: name})
+	harness.RequireNoError(p.t, err)
+}
+
+// requireNoOverflow fails the test if the page or a panel is wider than its box.
+func (p page) requireNoOverflow() {
+	p.t.Helper()
+	p.requireTrue("[document.documentElement, ...document.querySelectorAll('.panel, .problem, #sales')].every((e) => e.scrollWidth <= e.clientWidth)")
 }
 
 func (p page) saveScreenshot(name string) {

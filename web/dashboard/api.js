@@ -3,33 +3,50 @@
 /**
  * @typedef {{node_count: number, live_count: number, booting_count: number, draining_count: number, sealed_count: number,
  *   viewer_count: number, broadcaster_count: number, queued_viewer_count: number, queued_broadcaster_count: number,
- *   limit: number, reserved: number, queued: number, ack_backlog: number, delivery_delay_s: number}} Tier
+ *   limit: number, reserved: number, queued: number, ack_backlog: number, delivery_delay_s?: number}} Tier
  * @typedef {{demand: number, stream_count: number, tiers: Record<string, Tier>}} Load
  * @typedef {Load & {index: number, time: string}} Sample
  * @typedef {{term: number, samples: Sample[]}} History
- * @typedef {{target_count: number, booting?: {id: string, ready_in_ns: number}[], last_action?: string,
- *   last_action_at?: string, provider_error?: string}} Autoscaler
- * @typedef {Load & {leader: string, term: number, shard_count: number, ready: boolean, not_ready_reason?: string,
- *   autoscaler?: Autoscaler}} Status
- * @typedef {{viewer_count: number, broadcaster_count: number, limit: number, reserved: number, ack_backlog: number,
- *   repairing?: boolean, disk_free_bytes?: number}} Report
+ * @typedef {{target_count: number, needed_count: number, quota: number, measured_boot_count: number,
+ *   booting?: {id: string, ready_in_ns: number}[], last_action?: string, last_action_at?: string}} Autoscaler
+ * @typedef {{kind: string, severity: string, node?: string, summary: string, effect: string, runbook: string, since?: string}} Problem
+ * @typedef {{id: string, address: string, admin_url?: string, phase: string}} Replica
+ * @typedef {Load & {health: string, problems: Problem[], replicas: Replica[], leader: string, term: number, shard_count: number,
+ *   stalled_viewer_count: number, queued_stream_count: number, ready: boolean, not_ready_reason?: string, autoscaler?: Autoscaler}} Status
+ * @typedef {{viewer_count: number, broadcaster_count: number, encoder_count: number, limit: number, reserved: number,
+ *   ack_backlog: number, disk_free_bytes?: number}} Report
  * @typedef {{id: string, tier: string, region?: string, hall?: string, shard: number, state: string, live: boolean,
  *   last_report?: Report}} ClusterNode
- * @typedef {{name: string, epoch: number, open: boolean, interrupted?: boolean, shard: number, viewer_count: number,
- *   holders: {slot: string, node: string, token: number}[]}} Stream
+ * @typedef {{gateway: string, queue_reason?: string, bitrate?: number, frame_rate?: number, keyframe_interval_s?: number,
+ *   silence_s?: number, ack_backlog: number}} Ingest
+ * @typedef {{time: string, node: string, warning?: boolean, message: string, detail?: string}} StreamEvent
+ * @typedef {{name: string, epoch: number, state: string, shard: number, viewer_count: number,
+ *   holders: {slot: string, node: string, token: number}[], ingest?: Ingest, events?: StreamEvent[]}} Stream
+ * @typedef {{streams: Stream[], match_count: number, next?: string}} StreamPage
  * @typedef {{node: string, tier: string, region?: string, viewer_count: number, parent_rate: number}} StreamRelay
  * @typedef {{id: string, stream: string, opens: string, ends: string, expected_viewers: number, warning?: string}} Sale
  */
 
 export const RELAY_TIERS = ["edge", "cloud", "central"];
 const TOKEN_KEY = "vokalo-admin-token";
-const TIMEOUT_MS = 8000;
+const TIMEOUT_MS = 20_000;
+/** Short, to leave a frozen replica quickly. It doubles while no replica answers, for a slow network. */
+const MIN_STATUS_TIMEOUT_MS = 1500;
+
+const ownUrl = new URL(".", location.href).href;
+let currentUrl = ownUrl;
+/** @type {string[]} */
+let replicaUrls = [];
+let statusTimeoutMs = MIN_STATUS_TIMEOUT_MS;
+/** Aborts the requests to a replica that the page has left. */
+let departure = new AbortController();
 
 export class ApiError extends Error {
-  /** @param {number} status @param {string} message */
-  constructor(status, message) {
+  /** @param {number} status @param {string} message @param {Problem[]} problems */
+  constructor(status, message, problems = []) {
     super(message);
     this.status = status;
+    this.problems = problems;
   }
 }
 
@@ -42,17 +59,55 @@ export function hasToken() {
   return Boolean(sessionStorage.getItem(TOKEN_KEY));
 }
 
-/** @param {string} path @returns {Promise<any>} */
-export async function fetchJson(path) {
-  const response = await fetch(`v1/${path}`, {
-    headers: { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY) ?? "")}` },
-    signal: AbortSignal.timeout(TIMEOUT_MS),
-  });
+/** @param {string} baseUrl @param {string} path @param {RequestInit} options @returns {Promise<any>} */
+async function sendRequest(baseUrl, path, options) {
+  const headers = { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY) ?? "")}` };
+  const response = await fetch(`${baseUrl}v1/${path}`, { ...options, headers });
   if (!response.ok) {
     const body = await response.json().catch(() => ({}));
-    throw new ApiError(response.status, body.error ?? body.message ?? response.statusText);
+    throw new ApiError(response.status, body.error ?? body.message ?? response.statusText, body.problems);
   }
   return response.json();
+}
+
+/** Calls the replica that last answered fetchStatus, once: a change must not be repeated blindly.
+ * @param {string} path @param {string} method @param {object} [body] */
+export function callApi(path, method = "GET", body) {
+  return sendRequest(currentUrl, path, { method, body: JSON.stringify(body), signal: AbortSignal.any([departure.signal, AbortSignal.timeout(TIMEOUT_MS)]) });
+}
+
+/** Moves to another replica if the current one fails. Of their errors, it throws the one that says most.
+ * @returns {Promise<Status>} */
+export async function fetchStatus() {
+  const ask = async (/** @type {string} */ url) => ({ url, status: await sendRequest(url, "status", { signal: AbortSignal.timeout(statusTimeoutMs) }) });
+  try {
+    const { url, status } = await ask(currentUrl).catch((error) => {
+      if (error instanceof ApiError && error.status === 401) {
+        throw new AggregateError([error]);
+      }
+      const others = [...new Set([ownUrl, ...replicaUrls])].filter((other) => other !== currentUrl);
+      return Promise.any([Promise.reject(error), ...others.map(ask)]);
+    });
+    if (url !== currentUrl) {
+      departure.abort();
+      [currentUrl, departure] = [url, new AbortController()];
+    }
+    replicaUrls = status.replicas.flatMap((/** @type {Replica} */ replica) => (replica.admin_url ? [`${replica.admin_url}/`] : []));
+    statusTimeoutMs = Math.max(0.9 * statusTimeoutMs, MIN_STATUS_TIMEOUT_MS);
+    return status;
+  } catch (failure) {
+    const errors = failure instanceof AggregateError ? failure.errors : [failure];
+    const refusals = errors.filter((error) => error instanceof ApiError);
+    if (errors.every((error) => error.name === "TimeoutError")) {
+      statusTimeoutMs = Math.min(2 * statusTimeoutMs, TIMEOUT_MS);
+    }
+    throw refusals.find((refusal) => refusal.problems.length > 0) ?? refusals[0] ?? errors[0];
+  }
+}
+
+/** Returns the host of the replica in use, or "" if it is the one that served the page. */
+export function getOtherHost() {
+  return currentUrl === ownUrl ? "" : new URL(currentUrl).host;
 }
 
 /** @template Item @param {Item[]} items @param {(item: Item) => number | undefined} getValue */
@@ -65,7 +120,7 @@ export function sumRelays(load, field) {
   return sumBy(RELAY_TIERS, (name) => load.tiers[name][field]);
 }
 
-/** @param {Load} load */
+/** Returns 0 if nothing was delivered. @param {Load} load */
 export function getWorstDelay(load) {
-  return Math.max(...RELAY_TIERS.map((name) => load.tiers[name].delivery_delay_s));
+  return Math.max(...RELAY_TIERS.map((name) => load.tiers[name].delivery_delay_s ?? 0));
 }

@@ -8,7 +8,7 @@ import { createElement, formatClock } from "./elements.js";
  * @property {string} label
  * @property {string} color name of a CSS variable
  * @property {"area" | "line" | "dashed"} style areas are stacked in their order
- * @property {(sample: Sample) => number} getValue
+ * @property {(sample: Sample) => number} getValue NaN, for no measurement, leaves a gap in a line
  * @typedef {{series: Series[], format: (value: number) => string, minimumRange: number}} ChartOptions
  */
 
@@ -32,10 +32,11 @@ function roundUp(value) {
   return magnitude * ([1, 1.2, 1.6, 2, 3, 4, 6, 8].find((step) => step * magnitude >= value) ?? 10);
 }
 
-/** Returns the index ranges of times that have no gap. @param {number[]} times */
-function splitAtGaps(times) {
-  const starts = times.flatMap((time, index) => (index === 0 || Math.abs(time - times[index - 1]) > MAX_SAMPLE_GAP_MS ? [index] : []));
-  return starts.map((start, index) => [start, starts[index + 1] ?? times.length]);
+/** Returns the index ranges of times that have no gap. @param {number[]} times @param {number[]} values */
+function splitAtGaps(times, values) {
+  const starts = times.flatMap((time, index) => (index === 0 || Math.abs(time - times[index - 1]) > MAX_SAMPLE_GAP_MS
+    || Number.isNaN(values[index]) !== Number.isNaN(values[index - 1]) ? [index] : []));
+  return starts.map((start, index) => [start, starts[index + 1] ?? times.length]).filter(([start]) => !Number.isNaN(values[start]));
 }
 
 export class Chart {
@@ -84,7 +85,7 @@ export class Chart {
       stack = style === "area" ? top : stack;
       return { base, top };
     });
-    const range = roundUp(Math.max(minimumRange, ...layers.map(({ top }) => Math.max(...top))));
+    const range = roundUp(Math.max(minimumRange, ...layers.map(({ top }) => Math.max(...top.filter(Number.isFinite)))));
     const endTime = times[times.length - 1];
     const spanMs = Math.min(this.#windowMs, Math.max(endTime - times[0], 30_000));
     const getX = (/** @type {number} */ time) => width - ((endTime - time) / spanMs) * (width - MARGIN.left);
@@ -99,10 +100,9 @@ export class Chart {
       const time = endTime - (index * spanMs) / 2;
       shapes.push(createShape("text", { x: getX(time), y: height - 2, "text-anchor": anchor }, formatClock(time)));
     }
-    const runs = splitAtGaps(times);
     for (const [index, { color, style }] of series.entries()) {
       const [top, base] = [toPoints(layers[index].top), toPoints(layers[index].base)];
-      const outlines = runs.map(([start, end]) => [...top.slice(start, end), ...(style === "area" ? base.slice(start, end).reverse() : [])]);
+      const outlines = splitAtGaps(times, layers[index].top).map(([start, end]) => [...top.slice(start, end), ...(style === "area" ? base.slice(start, end).reverse() : [])]);
       const path = createShape("path", { d: outlines.map((points) => `M${points.join(" ")}`).join(""), "stroke-dasharray": style === "dashed" ? "5 3" : "none" });
       Object.assign(path.style, style === "area" ? { fill: `var(--${color})`, opacity: 0.55 } : { stroke: `var(--${color})` });
       shapes.push(path);
@@ -123,7 +123,8 @@ export class Chart {
     this.#legend.replaceChildren(...this.#options.series.map(({ label, color, style, getValue }) => {
       const marker = createElement("span", "", { area: "■", line: "—", dashed: "- -" }[style]);
       marker.style.color = `var(--${color})`;
-      return createElement("span", "", marker, createElement("span", "muted", ` ${label} `), this.#options.format(getValue(sample)));
+      const value = getValue(sample);
+      return createElement("span", "", marker, createElement("span", "muted", ` ${label} `), Number.isNaN(value) ? "–" : this.#options.format(value));
     }));
   }
 }

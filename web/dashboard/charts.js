@@ -40,7 +40,7 @@ function describeTierChart(name) {
 
 /** @param {Series["style"]} style @param {keyof import("./api.js").Tier} field */
 function createTierSeries(style, field) {
-  return RELAY_TIERS.map((name) => createSeries(name, TIER_COLORS[name], style, (sample) => sample.tiers[name][field]));
+  return RELAY_TIERS.map((name) => createSeries(name, TIER_COLORS[name], style, (sample) => sample.tiers[name][field] ?? NaN));
 }
 
 export function createCharts() {
@@ -59,7 +59,7 @@ export function createCharts() {
     ...Object.fromEntries([...RELAY_TIERS, "origin"].map((name) => [name, describeTierChart(name)])),
     delay: { series: createTierSeries("line", "delivery_delay_s"), format: formatSeconds, minimumRange: 2 },
     instances: describeCountChart(
-      createSeries("active", "green", "area", ({ tiers: { cloud } }) => Math.max(0, cloud.live_count - cloud.draining_count - cloud.sealed_count)),
+      createSeries("active", "green", "area", ({ tiers: { cloud } }) => Math.max(0, cloud.live_count - cloud.draining_count)),
       createSeries("draining", "violet", "area", ({ tiers: { cloud } }) => cloud.draining_count),
       createSeries("booting", "muted", "area", ({ tiers: { cloud } }) => cloud.booting_count),
     ),

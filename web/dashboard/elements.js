@@ -15,23 +15,65 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
-/** Leaves equal content in place, so that focus, selection and tooltips survive a refresh.
- * @param {string} id @param {Node[]} children */
-export function setContent(id, ...children) {
-  const element = getElement(id);
-  if (element.childNodes.length !== children.length || children.some((child, index) => !child.isEqualNode(element.childNodes[index]))) {
-    element.replaceChildren(...children);
+/** @param {string} id */
+export function getInput(id) {
+  return /** @type {HTMLInputElement} */ (getElement(id));
+}
+
+/** The handler is a property, so that setContent can replace it.
+ * @param {string} label @param {() => void} handleClick @param {string} className */
+export function createButton(label, handleClick, className = "") {
+  return Object.assign(createElement("button", className, label), { onclick: handleClick });
+}
+
+/** Changes element's descendants in place, so that focus, a click in progress, scroll positions and open details survive a refresh.
+ * @param {Element} element @param {Node[]} children */
+function patchChildren(element, children) {
+  for (const [index, child] of children.entries()) {
+    const previous = element.childNodes[index];
+    if (previous?.nodeName !== child.nodeName) {
+      element.insertBefore(child, previous ?? null);
+      previous?.remove();
+    } else if (previous instanceof HTMLElement && child instanceof HTMLElement) {
+      for (const name of ["class", "title", "disabled"].filter((attribute) => previous.getAttribute(attribute) !== child.getAttribute(attribute))) {
+        previous.removeAttribute(name);
+        if (child.hasAttribute(name)) {
+          previous.setAttribute(name, child.getAttribute(name) ?? "");
+        }
+      }
+      previous.onclick = child.onclick;
+      patchChildren(previous, [...child.childNodes]);
+    } else if (previous.nodeValue !== child.nodeValue) {
+      previous.nodeValue = child.nodeValue;
+    }
+  }
+  while (element.childNodes.length > children.length) {
+    element.lastChild?.remove();
   }
 }
 
-/** @param {string[]} headings @param {Content[][]} rows @param {string} emptyText */
-export function createTable(headings, rows, emptyText) {
+/** @param {string} id @param {Node[]} children */
+export function setContent(id, ...children) {
+  patchChildren(getElement(id), children);
+}
+
+/** @param {string[]} headings @param {Content[][]} rows @param {string} emptyText @param {string[]} optionalHeadings hidden on a phone */
+export function createTable(headings, rows, emptyText, optionalHeadings = []) {
   if (rows.length === 0) {
     return createElement("p", "muted", emptyText);
   }
   /** @param {string} tag @param {Content[]} cells */
-  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+  const createRow = (tag, cells) => createElement("tr", "",
+    ...cells.map((cell, index) => createElement(tag, optionalHeadings.includes(headings[index]) ? "optional" : "", cell)));
   return createElement("table", "", createRow("th", headings), ...rows.map((row) => createRow("td", row)));
+}
+
+/** @param {string} summary @param {(() => void) | undefined} showPrevious @param {(() => void) | undefined} showNext */
+export function createPager(summary, showPrevious, showNext) {
+  /** @param {string} label @param {(() => void) | undefined} show */
+  const createStep = (label, show) => Object.assign(createButton(label, () => show?.()), { disabled: !show });
+  const steps = showPrevious || showNext ? [createStep("Previous", showPrevious), createStep("Next", showNext)] : [];
+  return createElement("div", "toolbar", createElement("span", "muted", summary), ...steps);
 }
 
 const countFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
@@ -72,4 +114,14 @@ export function formatShare(part, whole) {
 /** @param {string | number} time */
 export function formatClock(time) {
   return new Date(time).toLocaleTimeString("en-GB");
+}
+
+/** @param {string | number} time */
+export function formatDate(time) {
+  return new Date(time).toLocaleString("en-GB", { day: "numeric", month: "short", year: "numeric", hour: "2-digit", minute: "2-digit", timeZoneName: "short" });
+}
+
+/** @param {number} count @param {string} noun in the singular */
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 }

@@ -15,7 +15,8 @@ func NewHandler() http.Handler {
 	fileServer := http.FileServerFS(files)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
-		header.Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'; base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'")
+		// The page calls other replicas when this one fails, and learns their addresses only after it has loaded.
+		header.Set("Content-Security-Policy", "default-src 'self'; connect-src http: https:; img-src data:; frame-ancestors 'none'; base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'")
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Cache-Control", "no-cache")
 		fileServer.ServeHTTP(writer, request)

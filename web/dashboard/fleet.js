@@ -1,20 +1,31 @@
-// The relays, one cell each, and the two halls.
+// The relays, one cell each, the table of nodes, and the two halls.
 
+import { confirmDrain, confirmUndrain } from "./actions.js";
 import { sumBy } from "./api.js";
-import { createElement, createTable, formatCount, formatShare, formatSI, setContent } from "./elements.js";
+import { createButton, createElement, createPager, createTable, formatCount, formatShare, formatSI, getInput, setContent } from "./elements.js";
 
 /** @typedef {import("./api.js").ClusterNode} ClusterNode */
 
-const CELL_LABELS = { low: "under 50%", medium: "50 to 95%", full: "full", booting: "booting", draining: "draining", removable: "removable", silent: "silent" };
+const CELL_LABELS = { low: "under 50%", medium: "50 to 95%", full: "full", booting: "booting", draining: "draining", removable: "sealed", faulty: "faulty", silent: "silent" };
+const PAGE_SIZE = 8;
+const nameCollator = new Intl.Collator("en", { numeric: true });
+
+/** @type {ClusterNode[]} */
+let allNodes = [];
+/** The most severe problem of each node, by its ID. @type {Map<string, import("./api.js").Problem>} */
+let problemsByNode = new Map();
+let pageIndex = 0;
 
 /** @param {ClusterNode} node @returns {keyof CELL_LABELS} */
-function classifyRelay({ state, live, last_report: report }) {
+function classifyRelay({ id, state, live, last_report: report }) {
   if (state === "ordered") {
     return "booting";
   } else if (state === "sealed" || state === "barred") {
     return "removable";
   } else if (!live || !report) {
     return "silent";
+  } else if (problemsByNode.has(id)) {
+    return "faulty";
   } else if (state === "draining") {
     return "draining";
   }
@@ -25,7 +36,7 @@ function classifyRelay({ state, live, last_report: report }) {
 /** Sums a field of the live nodes' reports.
  * @param {ClusterNode[]} nodes @param {"viewer_count" | "limit" | "reserved" | "ack_backlog"} field */
 function sumReports(nodes, field) {
-  return sumBy(nodes, (node) => (node.live ? node.last_report?.[field] : 0));
+  return sumBy(nodes, (node) => (node.live && node.state !== "sealed" ? node.last_report?.[field] : 0));
 }
 
 /** @param {ClusterNode[]} nodes */
@@ -42,23 +53,27 @@ function describeLoad(nodes) {
 function createCell(node) {
   const cell = createElement("span", `cell ${classifyRelay(node)}`);
   cell.title = `${node.id}: ${node.state}${node.live ? `, ${describeLoad([node])}` : ", no report"}`;
+  cell.onclick = () => {
+    getInput("node-search").value = node.id;
+    showNodePage(0);
+  };
   return cell;
 }
 
 /** Groups edges by region and other relays by tier, in order of name.
- * @template {{tier: string, region?: string}} Relay @param {Relay[]} relays */
-export function groupRelays(relays) {
-  /** @type {Map<string, Relay[]>} */
+ * @param {ClusterNode[]} relays */
+function groupRelays(relays) {
+  /** @type {Map<string, ClusterNode[]>} */
   const groups = new Map();
   for (const relay of relays) {
     const name = relay.tier === "edge" && relay.region ? `edge ${relay.region}` : relay.tier;
     groups.set(name, groups.get(name) ?? []).get(name)?.push(relay);
   }
-  return [...groups].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
+  return [...groups].sort(([a], [b]) => nameCollator.compare(a, b));
 }
 
 /** @param {ClusterNode[]} nodes */
-export function renderRelays(nodes) {
+function renderRelays(nodes) {
   const relays = nodes.filter((node) => node.tier !== "origin");
   const legend = Object.entries(CELL_LABELS).map(([kind, label]) => createElement("span", "",
     createElement("span", `cell ${kind}`), createElement("span", "muted", ` ${label} `), String(sumBy(relays, (relay) => Number(classifyRelay(relay) === kind)))));
@@ -67,22 +82,58 @@ export function renderRelays(nodes) {
   setContent("relays", createElement("p", "legend", ...legend), ...rows);
 }
 
+/** @param {ClusterNode} node */
+function createNodeRow(node) {
+  const problem = problemsByNode.get(node.id);
+  const isSilent = !node.live && (node.state === "active" || node.state === "draining");
+  const state = createElement("span", isSilent ? "bad" : problem?.severity ?? "", isSilent ? "silent" : problem?.kind.replaceAll("_", " ") ?? node.state);
+  const action = node.hall ? "" : { active: createButton("Drain", () => confirmDrain(node)), draining: createButton("Undrain", () => confirmUndrain(node)) }[node.state] ?? "";
+  const formatField = (/** @type {"viewer_count" | "broadcaster_count"} */ field) => (node.live ? formatCount(node.last_report?.[field] ?? 0) : "–");
+  const location = node.hall ? `hall ${node.hall}, shard ${node.shard}` : `${node.tier} ${node.region ?? ""}`;
+  return [node.id, location, state, node.hall ? "–" : formatField("viewer_count"), formatField("broadcaster_count"), formatReserved([node]), action];
+}
+
+/** Lists the nodes that match the search: an exact match, those that need attention, and then the rest by name. @param {number} index */
+export function showNodePage(index) {
+  const search = getInput("node-search").value.trim().toLowerCase();
+  const getRank = (/** @type {ClusterNode} */ node) => (node.id === search ? 0 : problemsByNode.has(node.id) ? 1 : node.state === "active" ? 3 : 2);
+  const matches = allNodes.filter((node) => `${node.id} ${node.tier} ${node.region ?? ""}`.toLowerCase().includes(search))
+    .sort((a, b) => getRank(a) - getRank(b) || nameCollator.compare(a.id, b.id));
+  pageIndex = Math.max(Math.min(index, Math.ceil(matches.length / PAGE_SIZE) - 1), 0);
+  const [start, end] = [pageIndex * PAGE_SIZE, Math.min((pageIndex + 1) * PAGE_SIZE, matches.length)];
+  const table = createTable(["Node", "Location", "State", "Viewers", "Broadcasters", "Load", ""], matches.slice(start, end).map(createNodeRow),
+    "No node matches.", ["Location", "Broadcasters", "Load"]);
+  const pager = createPager(`${start + 1} to ${end} of ${formatCount(matches.length)}`,
+    start > 0 ? () => showNodePage(pageIndex - 1) : undefined, end < matches.length ? () => showNodePage(pageIndex + 1) : undefined);
+  setContent("nodes", table, ...(matches.length > PAGE_SIZE ? [pager] : []));
+}
+
 /** @param {ClusterNode[]} origins the live origins of one hall @param {number} shardCount */
 function createHallState(origins, shardCount) {
   const downCount = shardCount - new Set(origins.map((origin) => origin.shard)).size;
-  const repairingCount = sumBy(origins, (origin) => Number(origin.last_report?.repairing ?? false));
+  const problems = origins.flatMap((origin) => problemsByNode.get(origin.id) ?? []);
   if (downCount > 0) {
     return createElement("span", "bad", `${downCount} of ${shardCount} down`);
   }
-  return repairingCount > 0 ? createElement("span", "warning", `${repairingCount} of ${shardCount} not in sync`) : createElement("span", "good", `${shardCount} in sync`);
+  return problems.length > 0 ? createElement("span", problems[0].severity, `${problems.length} of ${shardCount} faulty`) : createElement("span", "good", `${shardCount} up`);
 }
 
 /** @param {ClusterNode[]} nodes @param {number} shardCount */
-export function renderHalls(nodes, shardCount) {
+function renderHalls(nodes, shardCount) {
   const rows = ["a", "b"].map((hall) => {
     const origins = nodes.filter((node) => node.hall === hall && node.live);
     const diskFree = Math.min(...origins.map((origin) => origin.last_report?.disk_free_bytes ?? 0));
-    return [hall, createHallState(origins, shardCount), formatReserved(origins), formatCount(sumReports(origins, "ack_backlog")), origins.length > 0 ? formatSI(diskFree, "B") : "–"];
+    const figures = origins.length > 0 ? [formatReserved(origins), formatCount(sumReports(origins, "ack_backlog")), formatSI(diskFree, "B")] : ["–", "–", "–"];
+    return [hall, createHallState(origins, shardCount), ...figures];
   });
   setContent("halls", createTable(["Hall", "Shards", "Ingest", "Not synced", "Least disk"], rows, ""));
+}
+
+/** @param {ClusterNode[]} nodes @param {import("./api.js").Status} status */
+export function renderFleet(nodes, status) {
+  allNodes = nodes;
+  problemsByNode = new Map([...status.problems].reverse().flatMap((problem) => problem.node?.split(",").map((id) => [id, problem]) ?? []));
+  renderRelays(nodes);
+  renderHalls(nodes, status.shard_count);
+  showNodePage(pageIndex);
 }

@@ -1,25 +1,41 @@
-// Signs in, polls the admin API and redraws the page.
+// Signs in, polls the admin API and redraws the page. The status is polled apart from the larger answers, so that a
+// slow network does not delay the problems.
 
-import { ApiError, fetchJson, hasToken, storeToken } from "./api.js";
+import { actionEvents } from "./actions.js";
+import { ApiError, callApi, fetchStatus, getOtherHost, hasToken, storeToken } from "./api.js";
 import { createCharts } from "./charts.js";
-import { getElement } from "./elements.js";
-import { renderHalls, renderRelays } from "./fleet.js";
-import { clearTree, renderStreams, renderTree } from "./streams.js";
-import { renderAutoscaler, renderSales, renderTotals } from "./summary.js";
+import { getElement, getInput } from "./elements.js";
+import { renderFleet, showNodePage } from "./fleet.js";
+import { renderHealth, renderProblems, setBadge } from "./problems.js";
+import { renderSales } from "./sales.js";
+import { refreshStreams } from "./streams.js";
+import { renderAutoscaler, renderReplicas, renderTotals } from "./summary.js";
 
-const POLL_INTERVAL_MS = 1000;
+const STATUS_INTERVAL_MS = 500;
+const DETAILS_INTERVAL_MS = 1000;
+const MIN_PAUSE_MS = 200;
+/** Figures are marked as stale at these ages, whether or not a request has failed yet. */
+const MAX_STATUS_AGE_MS = 2500;
+const MAX_DETAILS_AGE_MS = 6000;
 const MAX_SAMPLE_COUNT = 3600;
-const TOP_STREAM_COUNT = 10;
 
 const charts = createCharts();
-const getInput = (/** @type {string} */ id) => /** @type {HTMLInputElement} */ (getElement(id));
 /** The samples outlive a change of leader, although the new leader's history starts empty.
  * @type {import("./api.js").Sample[]} */
 let samples = [];
 let cursor = { term: 0, after: 0 };
-/** "" follows the stream with the most viewers. */
-let selectedStream = "";
-let skipPollDelay = () => {};
+/** @type {import("./api.js").Status | undefined} */
+let status;
+/** By Date.now, which unlike performance.now advances while a phone sleeps. */
+let [statusAt, detailsAt] = [0, 0];
+/** What the replicas said at the latest poll, if it failed. @type {import("./api.js").Problem[] | undefined} */
+let outageProblems;
+/** @type {Set<() => void>} */
+const sleepers = new Set();
+
+function pollNow() {
+  sleepers.forEach((wake) => wake());
+}
 
 function drawCharts() {
   const windowMs = Number(getInput("window").value) * 1000;
@@ -28,112 +44,148 @@ function drawCharts() {
   charts.forEach((chart) => chart.setSamples(visible, windowMs));
 }
 
-/** @param {import("./api.js").History} history */
-function appendHistory(history) {
+async function pollHistory() {
+  /** @type {import("./api.js").History} */
+  const history = await callApi(`history?term=${cursor.term}&after=${cursor.after}`);
   const [first, last] = [history.samples[0], history.samples.at(-1)];
   if (last) {
     samples = [...samples.filter((sample) => Date.parse(sample.time) < Date.parse(first.time)), ...history.samples].slice(-MAX_SAMPLE_COUNT);
     cursor = { term: history.term, after: last.index };
   }
-}
-
-/** @param {string | undefined} name @param {import("./api.js").ClusterNode[]} nodes */
-async function refreshTree(name, nodes) {
-  if (!name) {
-    clearTree("No stream is open.");
-    return;
-  }
-  try {
-    const path = `streams/${encodeURIComponent(name)}`;
-    const [stream, relays] = await Promise.all([fetchJson(path), fetchJson(`${path}/relays`)]);
-    renderTree(stream, relays, nodes);
-  } catch (error) {
-    if (!(error instanceof ApiError) || error.status !== 404) {
-      throw error;
-    }
-    clearTree(`No stream is named “${name}”.`);
-  }
-}
-
-async function refreshPage() {
-  const paths = ["status", `history?term=${cursor.term}&after=${cursor.after}`, "nodes", `streams?order=viewers&limit=${TOP_STREAM_COUNT}`, "sales"];
-  const [status, history, nodes, { streams }, sales] = await Promise.all(paths.map(fetchJson));
-  getElement("main").hidden = false;
-  appendHistory(history);
-  renderTotals(status);
-  renderAutoscaler(status.autoscaler);
-  renderRelays(nodes);
-  renderHalls(nodes, status.shard_count);
-  renderSales(sales);
-  renderStreams(streams);
   drawCharts();
-  await refreshTree(selectedStream || streams[0]?.name, nodes);
+}
+
+async function pollDetails() {
+  const [nodes, sales] = await Promise.all([callApi("nodes"), callApi("sales")]);
+  if (status) {
+    renderFleet(nodes, status);
+    renderSales(sales);
+    await refreshStreams(nodes);
+    detailsAt = Date.now();
+  }
 }
 
 /** @param {string} message "" hides the banner */
 function showError(message) {
-  getElement("error").textContent = message;
-  getElement("error").hidden = !message;
-  getElement("readiness").hidden = Boolean(message);
-  getElement("main").classList.toggle("stale", Boolean(message));
+  const banner = getElement("error");
+  if (banner.textContent !== message) { // a screen reader announces each change
+    Object.assign(banner, { textContent: message, hidden: !message });
+  }
 }
 
-async function pollOnce() {
+function showSession() {
+  getElement("sign-in").hidden = hasToken();
+  getElement("navigation").hidden = !hasToken();
+  getElement("main").hidden = !status;
+}
+
+/** Marks the page as stale or current. */
+function showFreshness() {
+  if (!hasToken() || !status && !outageProblems) {
+    return;
+  }
+  const isStatusStale = Boolean(outageProblems) || Date.now() - statusAt > MAX_STATUS_AGE_MS;
+  const isStale = isStatusStale || Date.now() - detailsAt > MAX_DETAILS_AGE_MS;
+  getElement("main").classList.toggle("stale", isStale);
+  if (isStatusStale) {
+    setBadge(outageProblems?.length ? "Critical: no leader" : "No current data", "bad");
+    renderProblems(outageProblems ?? []);
+    getElement("leader").textContent = "";
+    const age = status ? `The figures below are stale, from ${new Date(statusAt).toLocaleTimeString("en-GB")}. ` : "";
+    showError(`${age}No directory leader answers; trying every replica. Viewers do not depend on it.`);
+  } else {
+    showError(isStale ? "The nodes and streams below are stale: they load slowly." : "");
+  }
+}
+
+/** @param {string} reason */
+function signOut(reason) {
+  storeToken("");
+  [status, outageProblems] = [undefined, undefined];
+  document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
+  getElement("leader").textContent = "";
+  setBadge("");
+  renderProblems([]);
+  showError(reason);
+  showSession();
+}
+
+async function pollStatus() {
   try {
-    await refreshPage();
-    showError("");
+    const latest = await fetchStatus();
+    const isFirst = !status;
+    if (!hasToken()) {
+      return;
+    }
+    [status, statusAt, outageProblems] = [latest, Date.now(), undefined];
+    getElement("leader").textContent = `Leader ${status.leader}, term ${status.term}${getOtherHost() && `; moved to ${getOtherHost()}`}`;
+    renderHealth(status);
+    renderTotals(status);
+    renderAutoscaler(status.autoscaler);
+    renderReplicas(status);
+    if (isFirst) {
+      detailsAt = statusAt;
+      showSession();
+      pollNow();
+    }
   } catch (error) {
-    const cause = error instanceof Error ? error.message : String(error);
     if (error instanceof ApiError && error.status === 401) {
-      storeToken("");
-      getElement("main").hidden = true;
-      showError(cause);
+      signOut(error.message);
     } else {
-      showError(`The directory does not answer, so these figures are stale. Viewers do not depend on it. Cause: ${cause}`);
+      outageProblems = error instanceof ApiError ? error.problems : [];
     }
   }
+  showFreshness();
+}
+
+/** Calls poll once per interval while isEnabled. A failure shows as stale figures.
+ * @param {() => Promise<void>} poll @param {() => boolean} isEnabled @param {number} intervalMs */
+async function runPoller(poll, isEnabled, intervalMs) {
+  for (;;) {
+    const startedAt = performance.now();
+    if (isEnabled() && !document.hidden) {
+      await poll().catch(console.warn);
+    }
+    await new Promise((resolve) => {
+      const wake = () => resolve(sleepers.delete(wake));
+      sleepers.add(wake);
+      setTimeout(wake, Math.max(startedAt + intervalMs - performance.now(), MIN_PAUSE_MS));
+    });
+  }
+}
+
+/** @param {string} token */
+function signIn(token) {
+  storeToken(token);
+  showError("");
+  showSession();
+  pollNow();
 }
 
 function takeTokenFromLink() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token) {
-    storeToken(token);
     history.replaceState(null, "", location.pathname);
+    signIn(token);
   }
 }
 
-/** @param {string} name */
-function selectStream(name) {
-  selectedStream = getInput("stream-name").value = name;
-  skipPollDelay();
-}
-
-getElement("sign-in").addEventListener("submit", (event) => {
+getElement("sign-in").onsubmit = (event) => {
   event.preventDefault();
-  storeToken(getInput("token").value.trim());
+  signIn(getInput("token").value.trim());
   getInput("token").value = "";
-  skipPollDelay();
-});
-getElement("find-stream").addEventListener("submit", (event) => {
-  event.preventDefault();
-  selectStream(getInput("stream-name").value.trim());
-});
-getElement("streams").addEventListener("click", ({ target }) => {
-  if (target instanceof HTMLElement && target.dataset.stream) {
-    selectStream(target.dataset.stream);
-  }
-});
-getElement("window").addEventListener("change", drawCharts);
+};
+getElement("sign-out").onclick = () => signOut("");
+getElement("node-search").oninput = () => showNodePage(0);
+getElement("window").onchange = drawCharts;
+actionEvents.addEventListener("change", pollNow);
+document.addEventListener("visibilitychange", pollNow);
+addEventListener("hashchange", takeTokenFromLink);
 addEventListener("resize", drawCharts);
 
-for (;;) {
-  takeTokenFromLink();
-  if (hasToken() && !document.hidden) {
-    await pollOnce();
-  }
-  getElement("sign-in").hidden = hasToken();
-  await new Promise((resolve) => {
-    skipPollDelay = () => resolve(undefined);
-    setTimeout(resolve, POLL_INTERVAL_MS);
-  });
-}
+takeTokenFromLink();
+showSession();
+setInterval(showFreshness, MIN_PAUSE_MS);
+runPoller(pollStatus, hasToken, STATUS_INTERVAL_MS);
+runPoller(pollDetails, () => Boolean(status), DETAILS_INTERVAL_MS);
+runPoller(pollHistory, () => Boolean(status), DETAILS_INTERVAL_MS);

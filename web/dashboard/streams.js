@@ -1,27 +1,73 @@
-// The top streams, and the tree of one stream.
+// The list of streams, and the health and the tree of one.
 
-import { sumBy } from "./api.js";
-import { createElement, createTable, formatCount, formatRate, setContent } from "./elements.js";
-import { groupRelays } from "./fleet.js";
+import { confirmEnd } from "./actions.js";
+import { ApiError, callApi } from "./api.js";
+import { createButton, createElement, createPager, createTable, formatClock, formatCount, formatQuantity, formatRate, formatSeconds, formatSI, getElement, getInput, setContent } from "./elements.js";
 
-/** @typedef {import("./api.js").Stream} Stream */
+/** @typedef {import("./api.js").Stream} Stream @typedef {import("./api.js").ClusterNode} ClusterNode */
+
+const PAGE_SIZE = 15;
+const LONG_KEYFRAME_INTERVAL_SECONDS = 4.1;
+/** @type {Record<string, string>} */
+const STATE_SEVERITIES = { live: "good", interrupted: "warning", queued: "warning", no_origin: "bad" };
+
+/** "" follows the first stream of the list. */
+let selectedName = "";
+/** The parameter "after" of each page before this one, and of this one. */
+let cursors = [""];
+/** Rises with each refresh, so that a slower, earlier one draws nothing. */
+let refreshCount = 0;
+/** @type {ClusterNode[]} */
+let allNodes = [];
 
 /** @param {Stream} stream */
-function createState(stream) {
-  if (stream.interrupted) {
-    return createElement("span", "warning", "interrupted");
-  }
-  return stream.open ? createElement("span", "good", "live") : createElement("span", "muted", "ended");
+function createState({ state }) {
+  return createElement("span", STATE_SEVERITIES[state] ?? "muted", state.replace("_", " "));
 }
 
-/** @param {Stream[]} streams */
-export function renderStreams(streams) {
-  const rows = streams.map((stream) => {
-    const button = createElement("button", "link", stream.name);
-    button.dataset.stream = stream.name;
-    return [button, createState(stream), String(stream.holders.length), formatCount(stream.viewer_count)];
-  });
-  setContent("streams", createTable(["Stream", "State", "Holders", "Viewers"], rows, "No stream is open."));
+/** A failure shows at the next poll. @param {() => void} change */
+function refreshAfter(change) {
+  change();
+  refreshStreams(allNodes).catch(() => {});
+}
+
+/** @param {string} name */
+function selectStream(name) {
+  refreshAfter(() => (selectedName = name));
+  getElement("stream").scrollIntoView({ block: "nearest" });
+}
+
+/** @param {import("./api.js").StreamPage} page */
+function renderList({ streams, match_count: matchCount, next }) {
+  const rows = streams.map((stream) => [createButton(stream.name, () => selectStream(stream.name), "link"), createState(stream), formatCount(stream.viewer_count)]);
+  const start = (cursors.length - 1) * PAGE_SIZE;
+  const pager = createPager(`${formatCount(start + 1)} to ${formatCount(start + rows.length)} of ${formatCount(matchCount)}`,
+    start > 0 ? () => refreshAfter(() => cursors.pop()) : undefined, next ? () => refreshAfter(() => cursors.at(-1) === next || cursors.push(next)) : undefined);
+  setContent("streams", createTable(["Stream", "State", "Viewers"], rows, "No open stream matches."), ...(matchCount > PAGE_SIZE || start > 0 ? [pager] : []));
+}
+
+/** @param {string} label @param {string | number | undefined} value @param {string} severity */
+function createFact(label, value, severity = "") {
+  return createElement("div", "", createElement("span", "muted", label), createElement("strong", severity, String(value ?? "–")));
+}
+
+/** @param {import("./api.js").Ingest | undefined} ingest */
+function createIngest(ingest) {
+  if (!ingest || ingest.queue_reason) {
+    return createElement("div", ingest ? "warning" : "muted", ingest ? `Waiting at ${ingest.gateway}: ${ingest.queue_reason}` : "No broadcaster is connected.");
+  }
+  const { bitrate, keyframe_interval_s: interval, silence_s: silence } = ingest;
+  return createElement("div", "facts", createFact("Gateway", ingest.gateway),
+    silence ? createFact("No input for", formatSeconds(silence), "bad") : createFact("Bitrate", bitrate && formatSI(bitrate, "bit/s")),
+    createFact("Frames/s", ingest.frame_rate),
+    createFact("Keyframe interval", interval && formatSeconds(interval), (interval ?? 0) > LONG_KEYFRAME_INTERVAL_SECONDS ? "warning" : ""),
+    createFact("Unacked segments", ingest.ack_backlog));
+}
+
+/** @param {import("./api.js").StreamEvent} event */
+function createEvent({ time, node, warning, message, detail }) {
+  return createElement("p", "", createElement("span", "muted", `${formatClock(time)} ${node} `), createElement("span", warning ? "warning" : "", message),
+    createElement("span", "muted", ` ${detail ?? ""}`));
 }
 
 /** @param {string} title @param {string} detail @param {string} severity */
@@ -29,26 +75,58 @@ function createBox(title, detail, severity = "") {
   return createElement("div", `box ${severity}`, title, createElement("small", "", detail));
 }
 
-/** @param {string} name @param {HTMLElement[]} boxes */
-function createLevel(name, boxes) {
-  return createElement("div", "tree-level", createElement("span", "muted", name), createElement("div", "boxes", ...(boxes.length > 0 ? boxes : ["none"])));
+/** @param {string} name @param {HTMLElement[]} items @param {string} className */
+function createLevel(name, items, className = "boxes") {
+  return createElement("div", "tree-level", createElement("span", "muted", name), createElement("div", className, ...(items.length > 0 ? items : ["none"])));
 }
 
-/** @param {Stream} stream @param {import("./api.js").StreamRelay[]} relays @param {import("./api.js").ClusterNode[]} nodes */
-export function renderTree(stream, relays, nodes) {
-  const origins = nodes.filter((node) => node.tier === "origin" && node.shard === stream.shard)
+/** @param {Stream} stream @param {import("./api.js").StreamRelay[]} relays */
+function renderStream(stream, relays) {
+  const origins = allNodes.filter((node) => node.tier === "origin" && node.shard === stream.shard)
     .map((node) => createBox(node.id, `hall ${node.hall}, ${node.live ? "live" : "silent"}`, node.live ? "" : "bad"));
   const holders = stream.holders.map(({ slot, node, token }) => createBox(node,
     `slot ${slot}, token ${token}, ${formatRate(relays.find((relay) => relay.node === node)?.parent_rate ?? 0)}`,
-    nodes.some(({ id, live }) => id === node && live) ? "" : "bad"));
-  const groups = groupRelays(relays.filter((relay) => relay.viewer_count > 0))
-    .map(([name, members]) => createBox(name, `${formatCount(sumBy(members, (relay) => relay.viewer_count))} viewers on ${members.length}`));
-  setContent("tree",
-    createElement("p", "", createElement("strong", "", stream.name), " ", createState(stream), `, epoch ${stream.epoch}, shard ${stream.shard}, ${formatCount(stream.viewer_count)} viewers`),
-    createLevel("Origins", origins), createLevel(`Holders (${holders.length})`, holders), createLevel("Relays", groups));
+    allNodes.some(({ id, live }) => id === node && live) ? "" : "bad"));
+  const carriers = relays.filter((relay) => relay.viewer_count > 0).map((relay) => createBox(relay.node, formatQuantity(relay.viewer_count, "viewer")));
+  const title = createElement("span", "", createElement("strong", "", stream.name), " ", createState(stream),
+    `, epoch ${stream.epoch}, shard ${stream.shard}, ${formatQuantity(stream.viewer_count, "viewer")}`);
+  setContent("stream",
+    createElement("div", "toolbar", title, ...(stream.state === "ended" ? [] : [createButton("End broadcast", () => confirmEnd(stream))])),
+    createIngest(stream.ingest), createLevel("Events", (stream.events ?? []).map(createEvent), "events"),
+    createLevel("Origins", origins), createLevel(`Holders (${holders.length})`, holders), createLevel(`Relays (${carriers.length})`, carriers));
 }
 
-/** @param {string} message */
-export function clearTree(message) {
-  setContent("tree", createElement("p", "muted", message));
+/** Returns undefined for an unknown stream. @param {string} name @returns {Promise<[Stream, import("./api.js").StreamRelay[]] | undefined>} */
+async function fetchStream(name) {
+  const path = `streams/${encodeURIComponent(name)}`;
+  try {
+    return /^\.*$/.test(name) ? undefined : await Promise.all([callApi(path), callApi(`${path}/relays`)]);
+  } catch (error) {
+    if (error instanceof ApiError && error.status === 404) {
+      return undefined;
+    }
+    throw error;
+  }
+}
+
+/** A stream that has ended is not listed, but is found by its whole name. @param {ClusterNode[]} nodes */
+export async function refreshStreams(nodes) {
+  const [number, search] = [++refreshCount, getInput("stream-search").value.trim()];
+  allNodes = nodes;
+  const query = new URLSearchParams({ search, order: getInput("stream-order").value, limit: String(PAGE_SIZE), after: cursors.at(-1) ?? "" });
+  const page = await callApi(`streams?${query}`);
+  const details = await fetchStream(selectedName || (page.streams[0]?.name ?? search));
+  if (number !== refreshCount) {
+    return;
+  }
+  renderList(page);
+  if (details) {
+    renderStream(...details);
+  } else {
+    setContent("stream", createElement("p", "muted", search ? `No stream is named “${search}”.` : "No stream is open."));
+  }
+}
+
+for (const id of ["stream-search", "stream-order"]) {
+  getElement(id).oninput = () => refreshAfter(() => ([cursors, selectedName] = [[""], ""]));
 }

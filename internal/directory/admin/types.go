@@ -103,7 +103,7 @@ type Node struct {
 	// State is committed. StateSealed means that the node is empty and may be removed.
 	State          string `json:"state"`
 	AutomaticDrain bool   `json:"automatic_drain,omitempty"`
-	// Live is true when the leader has a report that is younger than the lease duration.
+	// Live is true when the leader has a report that is younger than the lease duration, or than 1.75 s if its connection has closed.
 	Live      bool `json:"live"`
 	SlotCount int  `json:"slot_count"`
 	// LastReport is nil when this leader has no report from the node.

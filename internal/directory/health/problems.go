@@ -142,7 +142,7 @@ func (l *problemList) checkRelays(cluster Cluster, hasOriginProblem bool) {
 		case cluster.isDown(node) && report == nil:
 			l.add(KindRelayDown, node.ID, "%s sends no heartbeat", node.ID)
 		case cluster.isDown(node):
-			l.add(KindRelayDown, node.ID, "%s sends no heartbeat (last report: %d viewers, %d broadcasters)", node.ID, report.ViewerCount, report.BroadcasterCount)
+			l.add(KindRelayDown, node.ID, "%s sends no heartbeat (last reported viewers: %d, broadcasters: %d)", node.ID, report.ViewerCount, report.BroadcasterCount)
 		case node.Live:
 			if hasOriginProblem && cluster.Status.Tiers[string(topology.RoleOrigin)].LiveCount == 0 {
 				l.addFaults(node.ID, report.Faults, topology.FaultIsolated)

@@ -1,0 +1,83 @@
+// The changes that an operator can make. Each is confirmed in one dialog, which also shows its failure.
+
+import { ApiError, callApi } from "./api.js";
+import { formatQuantity, getElement, getInput } from "./elements.js";
+
+/**
+ * @typedef {object} Action
+ * @property {string} title
+ * @property {string} text
+ * @property {string} verb the label of the button
+ * @property {string} [option] the label of a checkbox
+ * @property {(isChecked: boolean) => Promise<{warning?: string}>} perform
+ */
+
+const dialog = /** @type {HTMLDialogElement} */ (getElement("confirmation"));
+const acceptButton = getInput("confirmation-accept");
+/** Dispatches "change" after each action that has succeeded. */
+export const actionEvents = new EventTarget();
+
+/** @param {string} text @param {string} severity */
+function showResult(text, severity = "") {
+  Object.assign(getElement("confirmation-result"), { textContent: text, className: severity });
+}
+
+/** @param {Action} action */
+async function performAction(action) {
+  acceptButton.disabled = true;
+  try {
+    const { warning } = await action.perform(getInput("confirmation-checkbox").checked);
+    actionEvents.dispatchEvent(new Event("change"));
+    if (!warning) {
+      dialog.close();
+      return;
+    }
+    showResult(`Done, with a warning: ${warning}`, "warning");
+    acceptButton.hidden = true;
+    getElement("confirmation-cancel").textContent = "Close";
+  } catch (error) {
+    const isRefused = error instanceof ApiError && error.status < 500;
+    showResult(isRefused ? `Refused: ${error.message}` : "The directory did not confirm this. It may still take effect; check before you repeat it.", "bad");
+  } finally {
+    acceptButton.disabled = false;
+  }
+}
+
+/** @param {Action} action */
+export function confirmAction(action) {
+  getElement("confirmation-title").textContent = action.title;
+  getElement("confirmation-text").textContent = action.text;
+  getElement("confirmation-label").textContent = action.option ?? "";
+  getElement("confirmation-option").hidden = !action.option;
+  getInput("confirmation-checkbox").checked = false;
+  getElement("confirmation-cancel").textContent = "Cancel";
+  Object.assign(acceptButton, { textContent: action.verb, hidden: false, onclick: () => performAction(action) });
+  showResult("");
+  dialog.showModal();
+}
+
+/** @param {import("./api.js").ClusterNode} node */
+export function confirmDrain({ id, tier, last_report: report }) {
+  const clients = `${formatQuantity(report?.viewer_count ?? 0, "viewer")} and ${formatQuantity(report?.broadcaster_count ?? 0, "broadcaster")}`;
+  const encoders = report?.encoder_count ? ` It waits for ${formatQuantity(report.encoder_count, "stock encoder")}, which cannot be moved.` : "";
+  confirmAction({
+    title: `Drain ${id}?`, verb: "Drain", perform: () => callApi(`nodes/${encodeURIComponent(id)}/drain`, "POST"),
+    text: `It admits nobody, and hands off its ${clients}.${encoders} Once it is empty, ${tier === "cloud" ? "it is terminated" : "it returns only by a restart"}.`,
+  });
+}
+
+/** @param {import("./api.js").ClusterNode} node */
+export function confirmUndrain({ id }) {
+  confirmAction({ title: `Cancel the drain of ${id}?`, text: "It admits clients again.", verb: "Undrain", perform: () => callApi(`nodes/${encodeURIComponent(id)}/undrain`, "POST") });
+}
+
+/** @param {import("./api.js").Stream} stream */
+export function confirmEnd({ name, viewer_count: viewerCount }) {
+  confirmAction({
+    title: `End the broadcast of ${name}?`, verb: "End broadcast", option: "Also revoke its stream keys",
+    text: `The video stops for ${formatQuantity(viewerCount, "viewer")}, and the recording is kept. Unless its keys are revoked, the seller's encoder can start again.`,
+    perform: (isRevoked) => callApi(`streams/${encodeURIComponent(name)}/end?revoke=${isRevoked}`, "POST"),
+  });
+}
+
+getElement("confirmation-cancel").onclick = () => dialog.close();
