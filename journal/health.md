@@ -25,3 +25,23 @@ command line, the dashboard and the alert rules each derived their own opinion f
 `BenchmarkAddClosing`: 112 ns and no allocation per closed session, on a shared AMD EPYC; 0.002% of a core at 200 closings a second.
 The delivery path gained one counter per gap record.
 
+Seconds from the failure to its name, in `test/dashboard`, on a machine with a load average of 55 to 110 on 32 cores:
+
+| Failure | `status --json` | Dashboard |
+| --- | --- | --- |
+| Killed relay, at first (lease of 3 s, page polls every 1 s) | 2.6 | 5.1 |
+| Killed relay (closed connection and 1.75 s, page polls every 0.5 s) | 1.7 | 1.7 |
+| Frozen relay | 2.6 | 2.7 |
+| Killed hall; then the other | 1.5; 1.3 | 1.8; 1.5 |
+| Killed replica; frozen leader that served the page | 2.3; 3.7 | 2.2; 2.2 |
+| Lost majority | 3.5 | 3.7 |
+| Full disk | 0.6 | 0.7 |
+| Expired certificate | 1.0 | 2.3 |
+| Clock 30 s behind | 3.0 | 3.7 |
+
+The two changes in the second row were not measured apart.
+
+## Wrong guesses
+
+- I expected no double count after a freeze, since viewers leave after 1.5 s and a report expires after 1.75 s. But a viewer's 1.5 s run from its last
+  segment, up to a second before the freeze: the test saw 6 viewers of 4. Leaving recent resumes out of the totals would undercount after every kill, so the limit is documented instead.

@@ -40,6 +40,7 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, edgeCount int, modifiers ...func(*cluster.Options)) *fixture {
+	t.Parallel()
 	f := &fixture{Cluster: harness.StartCluster(t, edgeCount, modifiers...), t: t, page: openPage(t, "about:blank")}
 	f.page.setViewport(phoneWidth, phoneHeight)
 	f.openDashboard(f.FindNode("directory-1"))
