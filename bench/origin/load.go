@@ -81,7 +81,7 @@ func (t *segmentTemplate) send(conn *link.Conn, id uint64, index uint32) {
 	const chunkDuration = time.Second / chunksPerSegment
 	for position, parts := range t.encodedParts {
 		timing := encodeTiming(segment.Chunk{Anchor: getAnchor(index), Offset: time.Duration(position) * chunkDuration, Duration: chunkDuration})
-		conn.SendParts(append(wire.ChunkPrefix{ID: id}.AppendPrefix(nil, len(timing)+len(parts)), timing...), parts)
+		conn.SendWithPayload(append(wire.ChunkPrefix{ID: id}.AppendPrefix(nil, len(timing)+len(parts)), timing...), parts)
 	}
 }
 

@@ -117,7 +117,7 @@ func (c *Conn) sendHeartbeat() {
 		status = c.options.GetStatus()
 	}
 	c.heartbeatFrame = c.health.AppendHeartbeat(c.heartbeatFrame[:0], now, status)
-	c.SendParts(c.heartbeatFrame, nil)
+	c.SendWithPayload(c.heartbeatFrame, nil)
 }
 
 // Receive returns the next frame, whose Body is valid until the next call. Any error closes the connection.

@@ -21,14 +21,14 @@ const (
 	maxRetainedSize = 2 * maxWriteSize
 )
 
-// urgency says when a queued message is written at the latest.
-type urgency uint8
+// flushMode says when a queued message is written at the latest.
+type flushMode uint8
 
 const (
-	urgencyDeferred  urgency = iota // with the next heartbeat
-	urgencyLazy                     // at the next budget.AlignWake, or at batch.dueAt
-	urgencySpaced                   // as the queue's Spacer says; a batch then has urgencyLazy or urgencyImmediate
-	urgencyImmediate                // the writer has been woken
+	flushDeferred  flushMode = iota // with the next heartbeat
+	flushLazy                       // at the next budget.AlignWake, or at batch.dueAt
+	urgencySpaced                   // as the queue's Spacer says; a batch then has flushLazy or flushImmediate
+	flushImmediate                  // the writer has been woken
 )
 
 // batch is a run of frames: copied bytes, with referenced payloads inserted at offsets.
@@ -36,8 +36,8 @@ type batch struct {
 	copied     []byte
 	references []reference
 	queuedAt   time.Time
-	dueAt      time.Time // with urgencyLazy
-	urgency    urgency   // the highest of its messages
+	dueAt      time.Time // with flushLazy
+	flushMode  flushMode // the highest of its messages
 }
 
 // recycle returns an empty batch that reuses b's buffers. It releases a buffer
@@ -57,7 +57,7 @@ type reference struct {
 
 type sendQueue struct {
 	wake     chan struct{}
-	lazyWake *alarm.Timer // runs while the pending batch has urgencyLazy
+	lazyWake *alarm.Timer // runs while the pending batch has flushLazy
 
 	mutex     sync.Mutex
 	spacer    Spacer
@@ -68,52 +68,54 @@ type sendQueue struct {
 }
 
 // Send queues message. It never blocks, and drops the message if the connection is closed.
-func (c *Conn) Send(message wire.Message) { c.enqueue(message, nil, nil, urgencyImmediate) }
+func (c *Conn) Send(message wire.Message) { c.enqueue(message, nil, nil, flushImmediate) }
 
 // SendLazily is Send, but message may wait up to budget.WakeInterval, so that many share one write.
-func (c *Conn) SendLazily(message wire.Message) { c.enqueue(message, nil, nil, urgencyLazy) }
+func (c *Conn) SendLazily(message wire.Message) { c.enqueue(message, nil, nil, flushLazy) }
 
 // SendDeferred is Send, but message causes no write of its own: it may wait for the next heartbeat.
-func (c *Conn) SendDeferred(message wire.Message) { c.enqueue(message, nil, nil, urgencyDeferred) }
+func (c *Conn) SendDeferred(message wire.Message) { c.enqueue(message, nil, nil, flushDeferred) }
 
 // SendSpaced is Send, but on a busy link message may wait up to timing.LinkWriteSpacing.
 func (c *Conn) SendSpaced(message wire.Message) { c.enqueue(message, nil, nil, urgencySpaced) }
 
-// SendPartsSpaced is SendParts with the delay of SendSpaced.
+// SendPartsSpaced is SendWithPayload with the delay of SendSpaced.
 func (c *Conn) SendPartsSpaced(prefix, payload []byte) {
 	c.enqueue(nil, prefix, payload, urgencySpaced)
 }
 
-func (q *sendQueue) raiseUrgencyLocked(next urgency) {
+func (q *sendQueue) advanceFlushLocked(next flushMode) {
 	pending := &q.pending
-	if next == urgencyDeferred || pending.urgency == urgencyImmediate {
+	if next == flushDeferred || pending.flushMode == flushImmediate {
 		return
 	}
-	if next != urgencyImmediate {
+	if next != flushImmediate {
 		now := time.Now()
 		dueAt := budget.AlignWake(now)
 		if next == urgencySpaced {
 			dueAt = q.spacer.Schedule(now)
 		}
 		if dueAt.After(now) {
-			if pending.urgency == urgencyDeferred || dueAt.Before(pending.dueAt) {
-				pending.urgency, pending.dueAt = urgencyLazy, dueAt
+			if pending.flushMode == flushDeferred || dueAt.Before(pending.dueAt) {
+				pending.flushMode, pending.dueAt = flushLazy, dueAt
 				q.lazyWake.Reset(dueAt)
 			}
 			return
 		}
 	}
-	if pending.urgency == urgencyLazy {
+	if pending.flushMode == flushLazy {
 		q.lazyWake.Stop()
 	}
-	pending.urgency = urgencyImmediate
+	pending.flushMode = flushImmediate
 	alarm.Signal(q.wake)
 }
 
-// SendParts queues the bytes of prefix, which it copies, and then payload, which must never change.
-func (c *Conn) SendParts(prefix, payload []byte) { c.enqueue(nil, prefix, payload, urgencyImmediate) }
+// SendWithPayload queues the bytes of prefix, which it copies, and then payload, which must never change.
+func (c *Conn) SendWithPayload(prefix, payload []byte) {
+	c.enqueue(nil, prefix, payload, flushImmediate)
+}
 
-func (c *Conn) enqueue(message wire.Message, prefix, payload []byte, urgency urgency) {
+func (c *Conn) enqueue(message wire.Message, prefix, payload []byte, flushMode flushMode) {
 	if c.isClosed() {
 		return
 	}
@@ -136,9 +138,9 @@ func (c *Conn) enqueue(message wire.Message, prefix, payload []byte, urgency urg
 	}
 	q.size += len(pending.copied)
 	if len(pending.copied) >= maxWriteSize {
-		urgency = urgencyImmediate // waiting would save no write
+		flushMode = flushImmediate // waiting would save no write
 	}
-	q.raiseUrgencyLocked(urgency)
+	q.advanceFlushLocked(flushMode)
 	overflowed := q.size > maxQueueSize
 	q.mutex.Unlock()
 	if overflowed {

@@ -17,12 +17,12 @@ func TestRecycleReleasesTheBufferOfABurst(t *testing.T) {
 		{"during a burst", 6 << 20, 8 << 20, 8 << 20},
 		{"after a burst", 10, 8 << 20, 0},
 	} {
-		written := batch{copied: make([]byte, test.size, test.capacity), references: []reference{{payload: []byte{1}}}, urgency: urgencyImmediate}
+		written := batch{copied: make([]byte, test.size, test.capacity), references: []reference{{payload: []byte{1}}}, flushMode: flushImmediate}
 		next := written.recycle()
 		if cap(next.copied) != test.expectedCapacity {
 			t.Errorf("%s: capacity is %d, expected %d", test.name, cap(next.copied), test.expectedCapacity)
 		}
-		if len(next.copied) != 0 || len(next.references) != 0 || next.urgency != urgencyDeferred {
+		if len(next.copied) != 0 || len(next.references) != 0 || next.flushMode != flushDeferred {
 			t.Errorf("%s: the recycled batch is not empty", test.name)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // Link is the part of a link.Conn that a Server uses. Its methods must not block.
 type Link interface {
 	Send(wire.Message)
-	SendParts(prefix, payload []byte)
+	SendWithPayload(prefix, payload []byte)
 	SendPartsSpaced(prefix, payload []byte)
 	GetPeerStaleness() time.Duration
 }

@@ -89,7 +89,7 @@ func (s *Server) subscribeLocked(peer *Peer, request wire.Subscribe) {
 	}
 	// Reaching the limit must not end the link's other subscriptions.
 	count, isDirect := len(peer.subscribers), request.Slot == ""
-	isOverLimit := count >= maxSubscriptionsPerLink || count >= maxSubscriptionsPerLink/2 && !request.Urgent ||
+	isOverLimit := count >= maxSubscriptionsPerLink || count >= maxSubscriptionsPerLink/2 && !request.MayUseReserve ||
 		isDirect && s.directPullCounts[request.Stream] >= maxDirectPullCount
 	if isOverLimit || segment.ValidateStreamName(request.Stream) != nil || !s.admitLocked(request) {
 		peer.link.Send(wire.Rejection{ID: request.ID})
@@ -100,7 +100,7 @@ func (s *Server) subscribeLocked(peer *Peer, request wire.Subscribe) {
 	}
 	s.lastSerial++
 	added := &subscriber{server: s, peer: peer, id: request.ID, serial: s.lastSerial, slot: slot}
-	added.subscription = s.table.Subscribe(request.Stream, Lease{Slot: request.Slot, Token: request.Token, Urgent: request.Urgent, isDirect: isDirect}, added)
+	added.subscription = s.table.Subscribe(request.Stream, Lease{Slot: request.Slot, Token: request.Token, MayUseReserve: request.MayUseReserve, isDirect: isDirect}, added)
 	peer.subscribers[added.id], slot.subscribers[added] = added, struct{}{}
 	s.subscriptionCount++
 }

@@ -189,7 +189,7 @@ func TestSubscriptionLimitKeepsTheLink(t *testing.T) {
 	for id := range uint64(limit + 1) {
 		conn.Send(wire.Subscribe{ID: id, Stream: fmt.Sprint("unknown", id)})
 	}
-	conn.Send(wire.Subscribe{ID: limit + 1, Stream: "star", Urgent: true})
+	conn.Send(wire.Subscribe{ID: limit + 1, Stream: "star", MayUseReserve: true})
 	for range limit {
 		expectFrame(t, conn, wire.TypeStreamStatus)
 	}

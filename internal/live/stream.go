@@ -161,11 +161,11 @@ func (s *Stream) insertLocked(entry *Entry) {
 
 // Demand is what a relay's subscribers need from upstream.
 type Demand struct {
-	Active     bool  // there are subscribers, or were within the linger time
-	Lingering  bool  // something is active only until its linger time passes
-	Lease      Lease // of the most recent subscriber that is another relay
-	Urgent     bool  // admitted viewers depend on the stream
-	Renditions [segment.MaxRenditions]RenditionDemand
+	Active        bool  // there are subscribers, or were within the linger time
+	Lingering     bool  // something is active only until its linger time passes
+	Lease         Lease // of the most recent subscriber that is another relay
+	MayUseReserve bool  // admitted viewers depend on the stream
+	Renditions    [segment.MaxRenditions]RenditionDemand
 }
 
 // RenditionDemand is one rendition's share of a Demand.
@@ -185,7 +185,7 @@ func (s *Stream) TakeDemand(now time.Time, linger time.Duration) (demand Demand)
 		if subscription.lease.Slot != "" {
 			demand.Lease = subscription.lease
 		}
-		demand.Urgent = demand.Urgent || subscription.lease.Urgent
+		demand.MayUseReserve = demand.MayUseReserve || subscription.lease.MayUseReserve
 	}
 	demand.Lingering = len(s.subscriptions) == 0 && now.Sub(s.idleSince) < linger
 	demand.Active = len(s.subscriptions) > 0 || demand.Lingering
@@ -197,7 +197,7 @@ func (s *Stream) TakeDemand(now time.Time, linger time.Duration) (demand Demand)
 		}
 		arePartsLingering := r.partRequestCount == 0 && now.Sub(r.partsIdleSince) < linger
 		demand.Lingering = demand.Lingering || r.requestCount == 0 || arePartsLingering
-		demand.Urgent = demand.Urgent || r.requestCount > 0
+		demand.MayUseReserve = demand.MayUseReserve || r.requestCount > 0
 		rendition := RenditionDemand{Active: true, Parts: r.partRequestCount > 0 || arePartsLingering, Cursor: r.window.GetResumeCursor()}
 		// If the first source has delivered nothing for a while, more than the newest segment is due by now.
 		// With parts, a segment becomes the newest with its first part.

@@ -99,7 +99,7 @@ func (p *subscriber) HandleParts(entry *Entry, firstPart int) {
 	delivery := wire.NewDelivery(p.id, p.server.table.Now().Sub(entry.EndedAt), &entry.Prefix, firstPart)
 	p.prefix = delivery.AppendPrefix(p.prefix[:0])
 	if p.requests[entry.Rendition].hasParts {
-		p.peer.link.SendParts(p.prefix, delivery.Segment.Payload)
+		p.peer.link.SendWithPayload(p.prefix, delivery.Segment.Payload)
 	} else {
 		p.peer.link.SendPartsSpaced(p.prefix, delivery.Segment.Payload)
 	}

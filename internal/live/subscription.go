@@ -26,9 +26,9 @@ type PartSink interface {
 
 // Lease is the authority under which a subscriber pulls. Slot is empty for a local subscriber or a direct pull.
 type Lease struct {
-	Slot   string
-	Token  uint64
-	Urgent bool
+	Slot          string
+	Token         uint64
+	MayUseReserve bool
 
 	isDirect bool // a relay pulls from an origin without a slot
 }
@@ -57,7 +57,7 @@ func (t *Table) Subscribe(name string, lease Lease, sink Sink) *Subscription {
 	defer stream.mutex.Unlock()
 	stream.subscriptions = append(stream.subscriptions, subscription)
 	sink.HandleStatus(stream.status)
-	if len(stream.subscriptions) == 1 || lease.Slot != "" || lease.Urgent {
+	if len(stream.subscriptions) == 1 || lease.Slot != "" || lease.MayUseReserve {
 		t.onDemand(name)
 	}
 	return subscription

@@ -283,7 +283,7 @@ func (b testBroadcast) sendSet(set segment.Set, prefix wire.ChunkPrefix) {
 		for _, rendition := range set {
 			chunk.Parts = append(chunk.Parts, rendition.Payload[half*len(rendition.Payload)/2:(half+1)*len(rendition.Payload)/2])
 		}
-		b.SendParts(origintest.AppendChunkFrame(nil, prefix, &chunk), nil)
+		b.SendWithPayload(origintest.AppendChunkFrame(nil, prefix, &chunk), nil)
 	}
 }
 

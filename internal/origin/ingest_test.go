@@ -169,7 +169,7 @@ func TestInvalidBroadcastDoesNotDisturbOthers(t *testing.T) {
 		invalid.requireOutcome(wire.OpenInvalid)
 	}
 	truncated := gateway.open("shop", 1, wire.OpenAccepted)
-	gateway.SendParts(wire.ChunkPrefix{ID: truncated.id}.AppendPrefix(nil, 0), nil)
+	gateway.SendWithPayload(wire.ChunkPrefix{ID: truncated.id}.AppendPrefix(nil, 0), nil)
 	truncated.requireOutcome(wire.OpenInvalid)
 	shard.UpdateView(func(view *topology.View) { view.ShardCount = topology.MaxShardCount })
 	gateway.open("shop", 1, wire.OpenInvalid)

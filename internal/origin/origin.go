@@ -114,7 +114,7 @@ func AdmitSubscription(request wire.Subscribe, load live.Load, egressRate float6
 	if request.Slot == "" {
 		return usedShare < directCutoffShare && load.DirectRate < directShare*egressRate
 	}
-	return usedShare < EgressShare || request.Urgent
+	return usedShare < EgressShare || request.MayUseReserve
 }
 
 // Serve runs the origin on listener until ctx ends or the store fails, and returns that failure.

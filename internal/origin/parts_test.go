@@ -22,7 +22,7 @@ func (b testBroadcast) sendChunk(set segment.Set, position, chunkCount int) {
 	for _, rendition := range set {
 		chunk.Parts = append(chunk.Parts, rendition.Payload[position*len(rendition.Payload)/chunkCount:(position+1)*len(rendition.Payload)/chunkCount])
 	}
-	b.SendParts(origintest.AppendChunkFrame(nil, wire.ChunkPrefix{ID: b.id}, &chunk), nil)
+	b.SendWithPayload(origintest.AppendChunkFrame(nil, wire.ChunkPrefix{ID: b.id}, &chunk), nil)
 }
 
 // showFirstPart has hall show a relay the first quarter of segment 1.

@@ -30,11 +30,11 @@ const (
 // Subscribe leases a stream. The source answers with a Rejection, or with a
 // StreamStatus now and at each change. No segment flows before a Request.
 type Subscribe struct {
-	ID     uint64
-	Stream string
-	Slot   string // the parent slot under which the stream is pulled; empty for an edge's direct pull from an origin
-	Token  uint64 // that slot's fencing token
-	Urgent bool   // admitted viewers depend on it, so it may use the source's reserve
+	ID            uint64
+	Stream        string
+	Slot          string // the parent slot under which the stream is pulled; empty for an edge's direct pull from an origin
+	Token         uint64 // that slot's fencing token
+	MayUseReserve bool   // admitted viewers depend on it, so it may use the source's reserve
 }
 
 // AppendFrame implements Message.
@@ -44,14 +44,14 @@ func (m Subscribe) AppendFrame(buffer []byte) []byte {
 	e.PutString(m.Stream)
 	e.PutString(m.Slot)
 	e.PutUint(m.Token)
-	e.PutBool(m.Urgent)
+	e.PutBool(m.MayUseReserve)
 	return e.EndFrame()
 }
 
 // ParseSubscribe decodes a Subscribe.
 func ParseSubscribe(frame Frame) (Subscribe, error) {
 	d := NewDecoder(frame)
-	return Subscribe{ID: d.GetUint(), Stream: d.GetString(), Slot: d.GetString(), Token: d.GetUint(), Urgent: d.GetBool()}, d.Err()
+	return Subscribe{ID: d.GetUint(), Stream: d.GetString(), Slot: d.GetString(), Token: d.GetUint(), MayUseReserve: d.GetBool()}, d.Err()
 }
 
 // Request starts or cancels one rendition of a subscription. After 0 starts at

@@ -49,7 +49,7 @@ func (c *publicConnection) serveViewer() {
 			}
 		})
 	}
-	subscription = r.router.Table.Subscribe(request.Stream, live.Lease{Urgent: join.IsResume()}, statusSink(func(status wire.Status) { decideAfter(0, status) }))
+	subscription = r.router.Table.Subscribe(request.Stream, live.Lease{MayUseReserve: join.IsResume()}, statusSink(func(status wire.Status) { decideAfter(0, status) }))
 	decideAfter(timing.StatusTimeout, wire.Status{})
 }
 

@@ -195,7 +195,7 @@ func (l *nodeLink) appendParts(prefix, payload []byte) {
 	}
 }
 
-func (l *nodeLink) SendParts(prefix, payload []byte) {
+func (l *nodeLink) SendWithPayload(prefix, payload []byte) {
 	l.appendParts(prefix, payload)
 	l.markDue()
 }

@@ -79,7 +79,7 @@ func (c *Client) call(ctx context.Context, request []byte, handle func(wire.Fram
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	defer context.AfterFunc(ctx, c.Close)()
-	c.conn.SendParts(request, nil)
+	c.conn.SendWithPayload(request, nil)
 	for frame := range c.frames {
 		var err error
 		switch frame.Type {

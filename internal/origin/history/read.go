@@ -132,12 +132,12 @@ func (s *session) sendRecord(record *store.Record, request readRequest) error {
 		s.sendAfter = s.sendAfter.Add(time.Duration(budget.GetWireSize(record.Size())) * time.Second / time.Duration(request.rate))
 	}
 	s.frameBuffer = appendRecordFrame(s.frameBuffer[:0], record)
-	s.conn.SendParts(s.frameBuffer, nil)
+	s.conn.SendWithPayload(s.frameBuffer, nil)
 	for index, part := range record.Parts {
 		if request.renditions>>index&1 == 0 {
 			part = nil
 		}
-		s.conn.SendParts(wire.AppendFrameHeader(s.frameBuffer[:0], typePart, len(part)), part)
+		s.conn.SendWithPayload(wire.AppendFrameHeader(s.frameBuffer[:0], typePart, len(part)), part)
 	}
 	return s.conn.WaitForQueue(s.ctx, maxQueuedBytes)
 }

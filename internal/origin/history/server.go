@@ -51,9 +51,9 @@ func (s *Server) Serve(conn *link.Conn, class Class) {
 	}()
 	for request := range requests {
 		if err := current.handleRequest(request); err != nil {
-			conn.SendParts(wire.AppendFrameHeader(nil, typeError, len(err.Error())), []byte(err.Error()))
+			conn.SendWithPayload(wire.AppendFrameHeader(nil, typeError, len(err.Error())), []byte(err.Error()))
 		} else {
-			conn.SendParts(wire.AppendFrameHeader(nil, typeDone, 0), nil)
+			conn.SendWithPayload(wire.AppendFrameHeader(nil, typeDone, 0), nil)
 		}
 		if conn.WaitForQueue(ctx, maxQueuedBytes) != nil {
 			return
@@ -75,10 +75,10 @@ func (s *session) handleRequest(frame wire.Frame) error {
 			return err
 		}
 		listing, err := s.listBroadcasts(request)
-		s.conn.SendParts(wire.AppendJSONFrame(nil, typeJSON, listing), nil)
+		s.conn.SendWithPayload(wire.AppendJSONFrame(nil, typeJSON, listing), nil)
 		return err
 	case typeGetStatus:
-		s.conn.SendParts(wire.AppendJSONFrame(nil, typeJSON, s.GetStatus()), nil)
+		s.conn.SendWithPayload(wire.AppendJSONFrame(nil, typeJSON, s.GetStatus()), nil)
 		return nil
 	case typeGetInventory:
 		return s.sendInventoryPage()
@@ -115,5 +115,5 @@ func (s *session) sendInventoryPage() error {
 func (s *session) sendRanges(ranges []store.Range) {
 	e := wire.BeginFrame(nil, typeRanges)
 	putRanges(&e, ranges)
-	s.conn.SendParts(e.EndFrame(), nil)
+	s.conn.SendWithPayload(e.EndFrame(), nil)
 }

@@ -128,7 +128,7 @@ func GetOwnState(view *topology.View, self *topology.Node, isActivated bool) top
 
 // AdmitSubscription is live.ServerOptions.Admit.
 func (c *Core) AdmitSubscription(request wire.Subscribe, load live.Load) bool {
-	return request.Slot != "" && c.Admission.AdmitSubscription(load.LeasedRate, load.StreamRate, request.Urgent)
+	return request.Slot != "" && c.Admission.AdmitSubscription(load.LeasedRate, load.StreamRate, request.MayUseReserve)
 }
 
 // GetReport returns the relay's heartbeat.

@@ -250,7 +250,7 @@ func TestRelaySealsOnlyWhenEmptyAndThenAdmitsNobody(t *testing.T) {
 		"encoder":               {func(r *testRelay) { r.Admission.AdmitEncoder() }, func(r *testRelay) { r.Admission.ReleaseEncoder() }},
 		"timed-out broadcaster": {func(r *testRelay) { r.HandleBroadcasterTimeout(r.now, "shop") }, func(*testRelay) {}},
 	} {
-		r, request := newTestRelay(t, 100, 3), wire.Subscribe{Slot: "1.0", Urgent: true}
+		r, request := newTestRelay(t, 100, 3), wire.Subscribe{Slot: "1.0", MayUseReserve: true}
 		r.peerFree = linkRate
 		test.block(r)
 		r.setState(topology.StateDraining)

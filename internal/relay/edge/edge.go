@@ -115,7 +115,7 @@ func (s statusSink) HandleStatus(status wire.Status) {
 // awaitStatus joins the stream's one upstream subscription and is woken by its answer.
 func (e *Edge) awaitStatus(ctx context.Context, stream string, isResume bool) wire.Status {
 	sink := make(statusSink, 1)
-	defer e.Table.Subscribe(stream, live.Lease{Urgent: isResume}, sink).Close()
+	defer e.Table.Subscribe(stream, live.Lease{MayUseReserve: isResume}, sink).Close()
 	select {
 	case status := <-sink:
 		return status

@@ -39,7 +39,7 @@ func (w *Worker) Attach(a Attachment) error {
 	f := w.feeds[a.Stream]
 	if f == nil {
 		f = &feed{worker: w, name: a.Stream}
-		f.subscription = w.table.Subscribe(a.Stream, live.Lease{Urgent: a.Resumed}, f)
+		f.subscription = w.table.Subscribe(a.Stream, live.Lease{MayUseReserve: a.Resumed}, f)
 		w.feeds[a.Stream] = f
 	}
 	v := &Viewer{connection: a.Connection, socket: socket, session: a.Session, id: a.ID, epoch: a.Epoch, feed: f, index: len(w.viewers), wroteAt: now}

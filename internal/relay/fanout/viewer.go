@@ -57,7 +57,7 @@ type Viewer struct {
 	index                  int // in Worker.viewers; -1 once closed
 
 	records   []byte // control records not yet written
-	scheduled bool   // in Worker.urgent
+	scheduled bool   // in Worker.ready
 	isTuned   bool
 	deferred  bool // in Worker.deferred
 

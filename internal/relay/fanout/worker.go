@@ -51,7 +51,7 @@ type Worker struct {
 
 	passes     fifo[*group]  // groups with a pass in progress, served in turn so that small streams do not wait for large ones
 	turnLength int           // viewers served in the turn of the first of passes
-	urgent     fifo[*Viewer] // joins, control records and retries
+	ready      fifo[*Viewer] // joins, control records and retries
 	deferred   []*Viewer     // waiting for retryAt
 	retryAt    time.Time     // the earliest among deferred
 	silent     []*Viewer     // due for a heartbeat before the next sweep
@@ -188,8 +188,8 @@ func (w *Worker) serveBatch(now time.Time) (limited bool) {
 	allowance, _ := w.limiter.GetAllowance(now)
 	count, overdue := 0, w.findOverdueGroup(now)
 	for ; w.hasWork() && w.unchargedBytes < allowance && count < maxBatchViewers; count++ {
-		if !w.urgent.isEmpty() {
-			v := w.urgent.pop()
+		if !w.ready.isEmpty() {
+			v := w.ready.pop()
 			if v.scheduled = false; v.index >= 0 {
 				w.serve(v, now)
 			}
@@ -248,13 +248,13 @@ func (w *Worker) startPass(g *group) {
 }
 
 func (w *Worker) hasWork() bool {
-	return !w.urgent.isEmpty() || !w.passes.isEmpty()
+	return !w.ready.isEmpty() || !w.passes.isEmpty()
 }
 
 func (w *Worker) schedule(v *Viewer) {
 	if !v.scheduled {
 		v.scheduled = true
-		w.urgent.push(v)
+		w.ready.push(v)
 	}
 }
 

@@ -63,7 +63,7 @@ type feed struct {
 func newFeed(table *live.Table, keys *auth.Keys, stream string, now instant) *feed {
 	f := &feed{stream: stream, keys: keys, segmentAt: now}
 	f.current.Store(&snapshot{replaced: make(chan struct{})})
-	f.subscription = table.Subscribe(stream, live.Lease{Urgent: true}, f)
+	f.subscription = table.Subscribe(stream, live.Lease{MayUseReserve: true}, f)
 	return f
 }
 

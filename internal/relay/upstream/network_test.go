@@ -87,9 +87,9 @@ func (p *pipe) GetPeerStatus() uint64 {
 // serverEnd implements live.Link.
 type serverEnd struct{ *pipe }
 
-func (e serverEnd) Send(message wire.Message)              { e.SendParts(message.AppendFrame(nil), nil) }
-func (e serverEnd) SendPartsSpaced(prefix, payload []byte) { e.SendParts(prefix, payload) }
-func (e serverEnd) SendParts(prefix, payload []byte) {
+func (e serverEnd) Send(message wire.Message)              { e.SendWithPayload(message.AppendFrame(nil), nil) }
+func (e serverEnd) SendPartsSpaced(prefix, payload []byte) { e.SendWithPayload(prefix, payload) }
+func (e serverEnd) SendWithPayload(prefix, payload []byte) {
 	e.down = append(e.down, queuedFrame{slices.Concat(prefix, payload), e.server.now})
 }
 func (serverEnd) GetPeerStaleness() time.Duration { return 0 }

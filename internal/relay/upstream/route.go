@@ -85,7 +85,7 @@ func (r *Router) reconcileRoute(current *route, now time.Time) {
 	isAnswered := false
 	for _, t := range selected.targets {
 		if p := current.findPath(t); p == nil {
-			r.openPath(current, t, demand.Urgent, now)
+			r.openPath(current, t, demand.MayUseReserve, now)
 		} else if p.status.State != wire.StatePending {
 			isAnswered = true
 		}
@@ -217,7 +217,7 @@ func (r *Router) closeRoute(closed *route) {
 	closed.stream.Release()
 }
 
-func (r *Router) openPath(owner *route, t target, isUrgent bool, now time.Time) {
+func (r *Router) openPath(owner *route, t target, mayUseReserve bool, now time.Time) {
 	r.lastPathID++
 	c := t.source.connection
 	p := &path{target: t, connection: c, id: r.lastPathID, route: owner, openedAt: now}
@@ -225,7 +225,7 @@ func (r *Router) openPath(owner *route, t target, isUrgent bool, now time.Time) 
 	c.pathMutex.Lock()
 	c.paths[p.id] = p
 	c.pathMutex.Unlock()
-	c.link.Send(wire.Subscribe{ID: p.id, Stream: owner.stream.Name, Slot: t.slot, Token: t.token, Urgent: isUrgent})
+	c.link.Send(wire.Subscribe{ID: p.id, Stream: owner.stream.Name, Slot: t.slot, Token: t.token, MayUseReserve: mayUseReserve})
 }
 
 func (p *path) sendRequests(demand *live.Demand) {
