@@ -1,5 +1,7 @@
 # Serving HLS
 
+[Moving stock players by their playlists](hls-playlists.md) revises the sections on moving a player and on numbers.
+
 ## The problem
 
 Stock players must use the same cache and admission control as the native protocol, but they keep no connection, cannot be
