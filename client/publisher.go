@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/clientcore/publishing"
 	"github.com/vokalo-live/vokalo/internal/clientcore/race"
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
@@ -45,6 +46,9 @@ type Publisher struct {
 	isClosing    bool          // Write fails
 	isStopped    bool
 }
+
+// A timer beyond minAlignedDelay is rounded up, so that the publishers of one process share their wake-ups.
+const minAlignedDelay = 300 * time.Millisecond
 
 // OpenPublisher starts a new broadcast, which supersedes any earlier one of the
 // stream. It retries, and waits in the queue, until the cluster admits the
@@ -98,10 +102,14 @@ func (p *Publisher) callQuietly(call func(now time.Duration)) {
 	call(now)
 	// A deadline that moves later leaves the timer as it is, which costs one early Advance.
 	if deadline := p.machine.GetDeadline(); deadline < p.timerAt {
+		delay := deadline - now
+		if delay > minAlignedDelay {
+			delay = time.Until(budget.AlignWake(p.startedAt.Add(deadline)))
+		}
 		if p.timerAt = deadline; p.timer == nil {
-			p.timer = time.AfterFunc(deadline-now, p.advanceMachine)
+			p.timer = time.AfterFunc(delay, p.advanceMachine)
 		} else {
-			p.timer.Reset(deadline - now)
+			p.timer.Reset(delay)
 		}
 	}
 }

@@ -141,6 +141,7 @@ func (b *benchmark) startNativeRelay(ctx context.Context, c *cleanups) (*server,
 			*c = append(*c, publisher.Abort)
 			go publisher.WriteSyntheticShape(ctx, client.SyntheticShape{ChunkDuration: nativeChunkDuration}, nil) // a failure shows in getCarried
 		}
+		time.Sleep(time.Second / time.Duration(b.sellerCount)) // as for encoders, so that segments do not end together
 	}
 	return s, err
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/origin/origintest"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/origin/store/storetest"
+	"github.com/vokalo-live/vokalo/internal/resource"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -81,6 +82,8 @@ type testHall struct {
 
 func (s testShard) startHall(name string, disk *storetest.Disk, modifiers ...func(*origin.Options)) *testHall {
 	options := origin.Options{FileSystem: disk, Store: store.Options{FileRecords: 16, CommitInterval: time.Millisecond, ReserveBytes: 1 << 20}}
+	// Other processes on the machine must not fill the hall.
+	options.ReadResources = func(now time.Time) resource.Sample { return resource.Sample{At: now, CoreLimit: 64} }
 	for _, modify := range modifiers {
 		modify(&options)
 	}

@@ -57,14 +57,17 @@ type Options struct {
 	Store      store.Options // OnDamage is set by the origin
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer // may be nil
+	// ReadResources, if set, replaces the measurement of this process.
+	ReadResources func(now time.Time) resource.Sample
 }
 
 // Origin is one running shard.
 type Origin struct {
-	node      topology.Node
-	keys      *auth.Keys
-	logger    *slog.Logger
-	directory Directory
+	node          topology.Node
+	keys          *auth.Keys
+	logger        *slog.Logger
+	directory     Directory
+	readResources func(now time.Time) resource.Sample
 
 	store      *store.Store
 	changes    history.ChangeLog
@@ -87,7 +90,7 @@ func Open(options Options) (*Origin, error) {
 		return nil, err
 	}
 	o := &Origin{
-		node: options.Node, keys: options.Keys, logger: options.Logger, store: opened, pacer: history.NewPacer(),
+		node: options.Node, keys: options.Keys, logger: options.Logger, store: opened, pacer: history.NewPacer(), readResources: options.ReadResources,
 		budget:      repair.NewBudget(options.Node.IngressRate, time.Now()),
 		egress:      budget.NewLimiter(EgressShare * options.Node.EgressRate),
 		readBatcher: readBatcher{conns: map[*link.Conn]struct{}{}},
@@ -183,7 +186,11 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 	meter := resource.NewMeter()
 	defer meter.Close()
 	resource.LimitCollector(meter.Read(time.Now()))
-	var collector collectorTuner
+	readResources := o.readResources
+	if readResources == nil {
+		readResources = meter.Read
+	}
+	collector := resource.CollectorTuner{MinPercent: minCollectionPercent, MaxPercent: maxCollectionPercent}
 	var appliedView *topology.View
 	var countedEgress float64
 	for {
@@ -204,8 +211,8 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 			o.budget.AddLiveBytes(int(ackShare * (totalEgress - countedEgress)))
 			countedEgress = totalEgress
 			o.budget.GetSpareRate(time.Now()) // ends the budget's measurement window when it is due
-			load, sample := o.liveServer.GetLoad(), meter.Read(time.Now())
-			collector.update(sample)
+			load, sample := o.liveServer.GetLoad(), readResources(time.Now())
+			collector.Update(sample, minHeapGrowth)
 			sample.ElasticTime = o.pacer.GetCPUTime()
 			o.pacer.Update(sample.At, o.hall.Tick(ingest.Observations{
 				Audiences: o.directory.GetAudiences(),

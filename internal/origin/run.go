@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -20,7 +18,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
 	"github.com/vokalo-live/vokalo/internal/monitor"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
-	"github.com/vokalo-live/vokalo/internal/resource"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -33,21 +30,6 @@ const (
 	minHeapGrowth                              = 64 << 20
 	minCollectionPercent, maxCollectionPercent = 25, 200
 )
-
-// collectorTuner sets the garbage collector's target from the live heap, unless the GOGC variable is set.
-type collectorTuner struct{ percent int }
-
-func (c *collectorTuner) update(sample resource.Sample) {
-	percent := minCollectionPercent
-	// Each change stops the world, so the target moves in steps of two.
-	for percent < maxCollectionPercent && sample.Memory*float64(percent)/100 < minHeapGrowth {
-		percent *= 2
-	}
-	if percent != c.percent && os.Getenv("GOGC") == "" {
-		c.percent = percent
-		debug.SetGCPercent(percent)
-	}
-}
 
 // warmUpDuration covers the relays' redial and one whole segment. If the peer restarted sooner, neither hall could cut
 // the segments in progress. See journal/rolling-restart.md.

@@ -21,6 +21,7 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 	meter := resource.NewMeter()
 	defer meter.Close()
 	resource.LimitCollector(meter.Read(time.Now()))
+	collector := resource.CollectorTuner{MinPercent: 100, MaxPercent: 400}
 	usage := promauto.With(registerer).NewGaugeVec(prometheus.GaugeOpts{
 		Name: "vokalo_relay_usage_ratio", Help: "Estimated need of the admitted load, as a share of what it may use.",
 	}, []string{"resource"})
@@ -37,6 +38,7 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 			observed.Delivery, observed.Delay = r.edge.TakeObservations()
 			observed.Delivery.WriteLag = max(observed.Delivery.WriteLag, r.hls.TakeWriteLag())
 			observed.Resources = meter.Read(time.Now())
+			collector.Update(observed.Resources, encoderHeapGrowth*float64(r.encoderCount.Load()))
 			observed.Resources.ElasticTime = r.public.GetBusyTime()
 			resources := r.control.Tick(observed.Resources.At, &observed)
 			cpuUsage.Set(resources.Usage.CPU)

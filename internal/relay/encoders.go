@@ -14,6 +14,9 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
+// encoderHeapGrowth is about two seconds of one encoder's garbage: packaging allocates each byte three times.
+const encoderHeapGrowth = 2 << 20
+
 // serveEncoders takes stock encoders until ctx ends, and publishes them through
 // this relay's own gateway. They cannot be handed off, so only owned relays take them.
 func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *auth.Keys, mux *http.ServeMux, metrics *encoder.Metrics) error {
@@ -61,5 +64,9 @@ func (r *relay) admitEncoder() (release func(), err error) {
 	if !r.admission.AdmitEncoder() {
 		return nil, &wire.Refusal{Code: wire.CodeUnavailable, Message: "this relay is rented, starting or draining: point the encoder at another owned relay"}
 	}
-	return r.admission.ReleaseEncoder, nil
+	r.encoderCount.Add(1)
+	return func() {
+		r.encoderCount.Add(-1)
+		r.admission.ReleaseEncoder()
+	}, nil
 }

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -49,6 +50,8 @@ type relay struct {
 	hls       *hls.Server
 	public    *httpserver.PublicServer
 	control   *control.Core
+
+	encoderCount atomic.Int32
 
 	keys        *auth.Keys
 	certificate *httpserver.Certificate

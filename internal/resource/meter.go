@@ -2,6 +2,7 @@ package resource
 
 import (
 	"math"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -56,4 +57,23 @@ func GetDescriptorLimit() float64 {
 		panic(err) // it fails only for an unknown resource or a bad pointer
 	}
 	return float64(min(limit.Cur, 1<<30))
+}
+
+// CollectorTuner keeps the garbage collector's target within its bounds, unless the GOGC variable is set.
+type CollectorTuner struct {
+	MinPercent, MaxPercent int
+	percent                int
+}
+
+// Update lets sample's memory grow by minGrowth bytes between two collections.
+func (c *CollectorTuner) Update(sample Sample, minGrowth float64) {
+	percent := c.MinPercent
+	// Each change stops the world, so the target moves in steps of two.
+	for percent < c.MaxPercent && sample.Memory*float64(percent)/100 < minGrowth {
+		percent *= 2
+	}
+	if percent != c.percent && os.Getenv("GOGC") == "" {
+		c.percent = percent
+		debug.SetGCPercent(percent)
+	}
 }

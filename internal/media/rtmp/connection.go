@@ -15,7 +15,7 @@ import (
 const (
 	protocolVersion = 3
 	handshakeSize   = 1536
-	readBufferSize  = 32 << 10
+	mediaBufferSize = 96 << 10 // takes a chunk of deferred input in one call
 	maxCommandSize  = 16 << 10 // also bounds all memory before the publish command is accepted
 	windowSize      = 2_500_000
 	// ffmpeg adopts the server's chunk size, and makes two system calls for each chunk. See journal/video-packaging.md.
@@ -39,7 +39,7 @@ type connection struct {
 
 func newConnection(transport io.ReadWriter) *connection {
 	c := &connection{transport: transport, chunkSize: defaultChunkSize}
-	c.messages = newMessageReader(bufio.NewReaderSize(c, readBufferSize), maxCommandSize)
+	c.messages = newMessageReader(bufio.NewReader(c), maxCommandSize)
 	return c
 }
 
@@ -146,6 +146,7 @@ func (p *publication) ReadSample() (media.Sample, error) {
 	}
 	if !p.isAccepted {
 		p.isAccepted, c.isPublishing, c.messages.sizeLimit = true, true, segment.MaxPayloadSize
+		c.messages.source = bufio.NewReaderSize(c.messages.source, mediaBufferSize)
 		p.onAccept()
 		if err := c.acceptPublish(); err != nil {
 			return media.Sample{}, err

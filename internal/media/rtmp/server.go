@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
@@ -44,7 +43,6 @@ type server struct {
 	handler                  Handler
 	handshaking, negotiating *pendingPool
 	poller                   *rawio.Poller
-	acceptedCount            atomic.Int32 // connections whose encoder has been accepted
 }
 
 // Serve handles the connections of listener, which may be a TLS listener, until
@@ -115,9 +113,6 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn, leavePool
 	defer func() {
 		transport.stopClosing()
 		transport.Close()
-		if isAccepted {
-			s.acceptedCount.Add(-1)
-		}
 	}()
 	socket.SetDeadline(time.Now().Add(setupTimeout))
 	c := newConnection(transport)
@@ -135,7 +130,7 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn, leavePool
 		source := &publication{connection: c}
 		source.onAccept = func() {
 			leavePool()
-			if !isAccepted && s.acceptedCount.Add(1) > rawio.UnpolledCount {
+			if !isAccepted { // even one encoder's frames are more frequent than the poller's wake-ups
 				transport.moveToPoller(ctx, s.poller)
 			}
 			isAccepted, source.deferrer = true, transport.deferrer

@@ -21,7 +21,6 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 
 	"github.com/vokalo-live/vokalo/internal/media"
-	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 )
 
 func startServer(t *testing.T, handler Handler) (address string) {
@@ -118,17 +117,6 @@ func TestEveryCommandIsAnsweredAndTheConnectionCanPublishAgain(t *testing.T) {
 	close(stored)
 	e.requirePublish()
 	e.requireAnswers(encodeCommand("closeStream", 0), "onStatus 0 NetStream.Unpublish.Success")
-}
-
-// The server's cleanup also requires that the end of its context closes the polled connections.
-func TestPolledConnectionsCanPublishAgain(t *testing.T) {
-	address := startServer(t, readToEnd)
-	for range rawio.UnpolledCount + 2 {
-		e := dialServer(t, address).exchangeHandshake()
-		e.requirePublish()
-		e.requireAnswers(encodeCommand("closeStream", 0), "onStatus 0 NetStream.Unpublish.Success")
-		e.requirePublish()
-	}
 }
 
 func TestOnlyAWrongKeyGetsBadName(t *testing.T) {

@@ -16,9 +16,6 @@ import (
 // batchThreshold is half of the initial receive window, so batching never limits throughput.
 const batchThreshold = 32 << 10
 
-// UnpolledCount connections cause fewer wake-ups than a Poller's timer, so only those beyond it should be adopted.
-const UnpolledCount = 8
-
 // Deferrer is a connection whose reader can say that it has no use for input yet.
 type Deferrer interface {
 	// DeferInput keeps arrivals within delay from waking a Read. It saves a system call and a wake-up for each.

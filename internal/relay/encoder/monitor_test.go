@@ -97,3 +97,29 @@ func TestOnlyAnUnauthorizedEncoderGetsAKeyError(t *testing.T) {
 		}
 	}
 }
+
+type deferralRecorder struct {
+	media.Source
+	delay time.Duration
+}
+
+func (r *deferralRecorder) DeferInput(delay time.Duration) { r.delay = delay }
+
+func TestInputIsDeferredOnlyWhileTheNextChunkIsIncomplete(t *testing.T) {
+	const chunkDuration = 200 * time.Millisecond
+	for name, test := range map[string]struct {
+		size                    int
+		burstDuration, expected time.Duration
+	}{
+		"steady":       {10_000, chunkDuration, chunkDuration - deferralMargin},
+		"high bitrate": {4*maxDeferredSize - 1, chunkDuration, chunkDuration / 4},
+		"catching up":  {10_000, time.Second, 0},
+	} {
+		recorder, chunk := &deferralRecorder{delay: -1}, media.Chunk{}
+		chunk.Duration, chunk.Parts = chunkDuration, [][]byte{make([]byte, test.size)}
+		(&watchedSource{source: recorder, decodeTime: test.burstDuration}).deferInput(&chunk)
+		if recorder.delay != test.expected {
+			t.Errorf("%s: the delay is %v, expected %v", name, recorder.delay, test.expected)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 )
@@ -21,7 +22,9 @@ const (
 	minBurstGap = 10 * time.Millisecond
 	// maxDeferredSize is the initial receive window, so that deferred input never stops the sender.
 	maxDeferredSize = 64 << 10
-	maxDeferral     = 150 * time.Millisecond
+	maxDeferral     = 200*time.Millisecond - deferralMargin
+	// deferralMargin covers the time for which the previous chunk waited for the poller, and some jitter.
+	deferralMargin = budget.WakeInterval + 5*time.Millisecond
 )
 
 // watchedSource blocks gate while source is silent. An encoder that sends long fragments, or a picture every few
@@ -71,11 +74,15 @@ func (s *watchedSource) deferInput(chunk *media.Chunk) {
 	if !canDefer {
 		return
 	}
+	if s.decodeTime-s.burstStart > 2*chunk.Duration { // the encoder is catching up
+		deferrer.DeferInput(0)
+		return
+	}
 	size := 1
 	for _, part := range chunk.Parts {
 		size += len(part)
 	}
-	deferrer.DeferInput(min(chunk.Duration*3/4, chunk.Duration*maxDeferredSize/time.Duration(size), maxDeferral))
+	deferrer.DeferInput(min(chunk.Duration-deferralMargin, chunk.Duration*maxDeferredSize/time.Duration(size), maxDeferral))
 }
 
 func (s *watchedSource) addFrame(decodeTime, waited time.Duration) {

@@ -19,6 +19,8 @@ import (
 const (
 	// lingerTimeout lets the broadcaster read an error record before a close can reset the connection.
 	lingerTimeout = time.Second
+	// Up to unpolledSessionCount broadcasters cause fewer wake-ups than a poller's timer.
+	unpolledSessionCount = 8
 )
 
 const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + wire.IngestProtocol + "\r\n\r\n"
@@ -26,7 +28,7 @@ const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade
 // prepareSocket moves a hijacked connection to the gateway's poller, if that saves wake-ups.
 func (g *Gateway) prepareSocket(socket net.Conn) net.Conn {
 	adopt := rawio.Wrap
-	if g.sessionCount.Load() > rawio.UnpolledCount {
+	if g.sessionCount.Load() > unpolledSessionCount {
 		adopt = g.poller.Adopt
 	}
 	return rawsocket.ReplaceTransport(socket, adopt)
