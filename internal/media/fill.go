@@ -30,7 +30,7 @@ func (p *Packager) startDeferredAudio() {
 }
 
 // fillVideo extends the first video track with black frames as far as there is audio, until a keyframe arrives.
-// It starts to when no picture has arrived for maxFrameDuration, since browsers do not play audio without video.
+// It starts to when no picture has arrived for maxFrameDuration, and freezeVideo could not repeat one.
 func (p *Packager) fillVideo() {
 	isActive := func(t *track) bool { return len(t.queue) > 0 || p.planner.start-t.clock.last <= maxFrameDuration }
 	if p.black == nil && p.planner.offset == 0 && !p.flushing && !slices.ContainsFunc(p.videos, isActive) {

@@ -27,7 +27,7 @@ type Chunk struct {
 
 // Packager turns one encoder connection's samples into chunks. Its output depends on the samples alone.
 // It uses every video track and the first audio track. Every rendition has video and audio: black frames
-// stand in for video that has not started, and silence for any audio that is missing.
+// stand in for video that has not started, its last keyframe for video that has stopped, and silence for any audio that is missing.
 type Packager struct {
 	// SequenceNumber is Numbers.Sequence of the next segment. It may be set before the first Add.
 	SequenceNumber uint64
@@ -144,7 +144,9 @@ func (p *Packager) addVideo(t *track, sample Sample) error {
 			// A picture stays queued until the next gives its duration, so waiting for its slices adds no delay.
 			last := &t.queue[len(t.queue)-1]
 			last.Data = append(last.Data, piece.Data...)
-			p.queuedSize += len(piece.Data)
+			if p.queuedSize += len(piece.Data); last.Keyframe {
+				t.keyframe.Data = last.Data
+			}
 		}
 	}
 	return err
@@ -160,8 +162,12 @@ func (p *Packager) addPicture(t *track, sample *Sample) (err error) {
 	}
 	if t.acceptsSlices {
 		p.stopBlack(sample.DecodeTime)
-		t.queue = append(t.queue, *sample)
-		p.queuedSize += len(sample.Data)
+		if t.frozen = nil; sample.Keyframe {
+			t.keyframe = *sample
+		}
+		p.queuePicture(t, sample)
+	} else if t.frozen != nil {
+		return nil
 	} else if len(t.queue) == 0 {
 		t.hasDropped = true
 	}
@@ -170,6 +176,11 @@ func (p *Packager) addPicture(t *track, sample *Sample) (err error) {
 		t.horizon = sample.DecodeTime + sample.Duration
 	}
 	return nil
+}
+
+func (p *Packager) queuePicture(t *track, sample *Sample) {
+	t.queue, t.latestPresentation = append(t.queue, *sample), max(t.latestPresentation, sample.DecodeTime+sample.CompositionOffset)
+	p.queuedSize += len(sample.Data)
 }
 
 func (p *Packager) isStalled(t *track) bool {
@@ -181,6 +192,7 @@ func (p *Packager) isWaitedFor(t *track) bool { return !p.flushing && !p.isStall
 
 func (p *Packager) buildChunks() (chunks []Chunk) {
 	for p.started || p.tryStart() {
+		p.freezeVideo()
 		p.fillVideo()
 		p.startDeferredAudio()
 		if p.needsLayout() {

@@ -33,6 +33,10 @@ type track struct {
 	isEntering    bool
 	hasDropped    bool // a picture, before the first keyframe
 	acceptsSlices bool // the last picture was queued
+
+	keyframe           Sample        // the latest that was queued
+	latestPresentation time.Duration // of the queued pictures
+	frozen             *frozenSource // non-nil while it supplies the pictures
 }
 
 // applyConfig sets the Config of a picture to the one that decodes it. It

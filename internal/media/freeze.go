@@ -1,0 +1,80 @@
+package media
+
+import (
+	"slices"
+	"time"
+)
+
+// While audio continues without video, the last keyframe is repeated, since browsers do not play audio without video.
+const (
+	// freezeTimeout is how far video may fall behind its usual skew before that. It is below what players buffer.
+	freezeTimeout = time.Second
+	// freezeIntervalCount is the same limit in frame intervals, for slow video.
+	freezeIntervalCount = 3
+	// freezeMargin keeps the repeats behind the timestamp of a picture that returns.
+	freezeMargin        = 200 * time.Millisecond
+	frozenFrameDuration = 100 * time.Millisecond
+	frozenFrameCount    = 20 // in one group of pictures, which lets viewers join
+)
+
+// frozenSource repeats a track's last keyframe.
+type frozenSource struct {
+	encoder    *skipEncoder
+	next       time.Duration // decode time
+	frameIndex uint32
+}
+
+// hasStopped reports whether t had a steady frame rate, and has had no picture for too long while audio arrived.
+func (p *Packager) hasStopped(t *track) bool {
+	timeout := stallTimeout
+	if monitor := &p.timeline.monitor; monitor.hasBaseline {
+		timeout = min(freezeTimeout+2*monitor.uncertainty, stallTimeout)
+	}
+	return t.frozen == nil && t.clock.sampleCount > freezeIntervalCount &&
+		p.timeline.getOppositePosition(Video)-t.horizon > max(timeout, freezeIntervalCount*t.clock.interval)
+}
+
+// freezeVideo extends the video tracks with repeats once all of them have stopped, each until its next keyframe.
+// The repeats replace the decoder's references, so the pictures before that keyframe are dropped.
+func (p *Packager) freezeVideo() {
+	if p.flushing || p.black != nil || !p.hasAudio {
+		return
+	}
+	if !slices.ContainsFunc(p.videos, func(t *track) bool { return t.layoutConfig != nil && !p.hasStopped(t) }) {
+		start := p.planner.start
+		for _, t := range p.videos {
+			start = max(start, t.horizon, t.clock.last+t.clock.interval)
+		}
+		for _, t := range p.videos {
+			t.startFreeze(start)
+		}
+	}
+	for _, t := range p.videos {
+		for t.frozen != nil && t.frozen.next < p.timeline.getOppositePosition(Video)-freezeMargin {
+			p.queuePicture(t, t.buildFrozenFrame())
+		}
+	}
+}
+
+// startFreeze does nothing if the last keyframe cannot be continued; fillVideo then supplies black frames.
+func (t *track) startFreeze(start time.Duration) {
+	keyframe := t.keyframe
+	if t.keyframe.Data = nil; keyframe.Data == nil || t.layoutConfig == nil { // it is examined only once
+		return
+	}
+	if encoder := newSkipEncoder(&keyframe); encoder != nil && encoder.encodePicture(1) != nil {
+		t.keyframe, t.frozen, t.frameConfig, t.acceptsSlices = keyframe, &frozenSource{encoder: encoder, next: start}, nil, false
+	}
+}
+
+func (t *track) buildFrozenFrame() *Sample {
+	frame, source := t.keyframe, t.frozen
+	if source.frameIndex > 0 {
+		frame.Keyframe, frame.Data = false, source.encoder.encodePicture(source.frameIndex)
+	}
+	frame.DecodeTime, frame.Duration = source.next, 0
+	frame.CompositionOffset = max(frame.CompositionOffset, t.latestPresentation+time.Millisecond-frame.DecodeTime)
+	t.horizon, t.clock.last = frame.DecodeTime, max(t.clock.last, frame.DecodeTime)
+	source.next, source.frameIndex = source.next+frozenFrameDuration, (source.frameIndex+1)%frozenFrameCount
+	return &frame
+}

@@ -1,0 +1,65 @@
+//go:build video
+
+package video
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/relay/hls"
+)
+
+// stopVideo drops the pictures from 6.5 to 13.5 s. With it, ffmpeg does not hold back the audio either.
+const (
+	stopVideo      = `-t 18 -vf select=not(between(t\,6.5\,13.5)) -fps_mode passthrough -g 30 -sc_threshold 0 `
+	noInterleaving = "-max_interleave_delta 100000 "
+)
+
+// ffmpeg must decode the generated pictures without a message, and each must equal the last keyframe.
+func TestStoppedVideoRepeatsItsKeyframe(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	for stream, arguments := range map[string]string{
+		"cavlc":     "-profile:v baseline",
+		"cabac":     "-tune zerolatency -s 1280x720 -qp 40",
+		"reordered": "-preset medium -crf 15",
+	} {
+		t.Run(stream, func(t *testing.T) {
+			t.Parallel()
+			path := encodeFile(t, "input.mp4", testPicture+testTone+encodeVideo+encodeAudio+stopVideo+arguments)
+			publishRTMP(noInterleaving)(t, c, stream, path)
+			input, _ := decodeFrames(t, path, 0)
+			stored, _ := decodeStored(t, c.readEndedStream(t, stream), 0)
+			const keyframeIndex, stoppedIndex, returnedIndex = 180, 195, 210
+			repeats := stored[stoppedIndex : len(stored)-len(input)+returnedIndex]
+			if len(repeats) < 60 || slices.ContainsFunc(repeats, func(picture frame) bool { return picture.hash != input[keyframeIndex].hash }) {
+				t.Fatalf("expected 7 s of the picture %v, got %v", input[keyframeIndex], repeats)
+			}
+			checkFrames(t, "pictures", slices.Delete(stored, stoppedIndex, stoppedIndex+len(repeats)), slices.Delete(input, stoppedIndex, returnedIndex), true)
+		})
+	}
+}
+
+// It measures time, so it does not run in parallel with other tests.
+func TestBrowsersPlayOnWhileVideoIsStopped(t *testing.T) {
+	const stream = "stopped"
+	c := startCluster(t, 1)
+	path := encodeFile(t, "input.mp4", testPicture+testTone+encodeVideo+encodeAudio+stopVideo+"-t 24 "+lowLatency)
+	browsers := map[string]*page{"native": openPage(t, c.edgeURLs[0]+"/watch/"+stream), "hls.js": openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream))}
+	startProcess(t, newFFmpeg(formatCopy(path)+noInterleaving+"-f flv", c.formatRTMPURL(t, stream)))
+	for _, browser := range browsers {
+		browser.waitForPlayback(t, 0.3)
+	}
+	start := time.Now()
+	for _, browser := range browsers {
+		browser.resetMeasurement(t)
+	}
+	for name, browser := range browsers {
+		m := browser.waitForPlayback(t, 15)
+		t.Logf("%s: %.1f s played in %.1f s, with %d stalls and %d frames", name, m.PlayedSeconds, time.Since(start).Seconds(), m.StallCount, m.FrameCount)
+		if m.StallCount > 0 || m.FrameCount < 7*10+6*30 {
+			t.Errorf("%s: expected no stall, and the full frame rate before and after the stop", name)
+		}
+	}
+}
