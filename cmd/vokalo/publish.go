@@ -43,6 +43,8 @@ func newPublishCommand() *cobra.Command {
 			options.OnEvent = func(event client.PublisherEvent) { printPublisherEvent(command.OutOrStdout(), event) }
 			if video.isSet() {
 				return video.publish(command, options, duration, ackTimeout)
+			} else if video.ladder {
+				return errors.New("--ladder needs --input, --rtmp-listen or --clip")
 			}
 			return publishSynthetic(command.Context(), options, duration, ackTimeout)
 		},

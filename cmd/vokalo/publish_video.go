@@ -2,19 +2,21 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/media/transcode"
 	"github.com/vokalo-live/vokalo/internal/relay/encoder"
 )
 
 // videoFlags are the flags of `vokalo publish` that select real video.
 type videoFlags struct {
-	input, rtmpListen, bitrates string
-	clip                        bool
+	input, rtmpListen, bitrates, ffmpeg string
+	clip, ladder                        bool
 }
 
 func (f *videoFlags) addFlags(command *cobra.Command) {
@@ -23,6 +25,9 @@ func (f *videoFlags) addFlags(command *cobra.Command) {
 	flags.StringVar(&f.rtmpListen, "rtmp-listen", "", "take an RTMP encoder at this loopback address, such as 127.0.0.1:1935")
 	flags.BoolVar(&f.clip, "clip", false, "loop the built-in test clip")
 	flags.StringVar(&f.bitrates, "bitrate", "", "peak bit/s of each video rendition with its audio, such as 700k,3M (default: derived from the input)")
+	flags.BoolVar(&f.ladder, "ladder", false, "add lower renditions to a one-rendition input, with ffmpeg")
+	flags.StringVar(&f.ffmpeg, "ffmpeg", "ffmpeg", "path or name of ffmpeg, for --ladder")
+	command.MarkFlagsMutuallyExclusive("ladder", "kbps")
 	command.MarkFlagsMutuallyExclusive("input", "rtmp-listen", "clip", "kbps")
 	command.MarkFlagsMutuallyExclusive("bitrate", "kbps")
 }
@@ -35,6 +40,12 @@ func (f *videoFlags) publish(command *cobra.Command, publisher client.PublisherO
 		return err
 	}
 	ctx := command.Context()
+	if f.ladder {
+		options.Ladders = &encoder.Ladders{IsDemanded: func(string) bool { return true }}
+		if options.Ladders.Pool, err = transcode.NewPool(ctx, f.ffmpeg); err != nil {
+			return fmt.Errorf("--ladder needs ffmpeg: %w", err)
+		}
+	}
 	if duration > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, duration)

@@ -137,6 +137,7 @@ func (v *validator) checkRelay(relay Relay) {
 	v.require(relay.RTMPSListen == "" || relay.TLS.CertificateFile != "", "relay.rtmps_listen", "needs relay.tls")
 	v.require(relay.Tier != topology.TierCloud || relay.RTMPListen+relay.RTMPSListen == "", "relay.rtmp_listen",
 		"a cloud relay cannot take RTMP or RTMPS, because stock encoders cannot be handed off")
+	v.require(relay.TranscodeCores >= 0, "relay.transcode_cores", "expected a positive number, got %v", relay.TranscodeCores)
 	v.require(relay.StopWindow >= 0 && relay.StopWindow <= maxStopWindow, "relay.stop_window", "expected a duration up to %v, got %v", maxStopWindow, relay.StopWindow)
 	v.require(relay.MaxRequestRate >= 0, "relay.max_request_rate", "expected a positive rate, got %d", relay.MaxRequestRate)
 }

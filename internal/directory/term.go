@@ -133,6 +133,7 @@ func (t *term) runMaintenance(ctx context.Context) {
 	t.mutex.Lock()
 	t.tracker.SetNextCapacityIn(nextCapacityIn)
 	maintenance := t.tracker.PlanMaintenance(t.state, t.getElapsed())
+	t.tracker.UpdateLadderStreams(t.state, time.Now())
 	t.mutex.Unlock()
 	if maintenance.IsEmpty() {
 		return

@@ -15,8 +15,12 @@ type Layout struct {
 	// video and audio together, or 0; it is not a declaration.
 	Renditions []segment.Rendition
 
-	tracks [][]*track // by rendition
-	inits  [][]byte   // by rendition
+	// DerivedCount of Renditions, the first ones, were added by Derive.
+	DerivedCount int
+
+	soleVideo, audio *Config
+	tracks           [][]*track // by rendition
+	inits            [][]byte   // by rendition
 }
 
 // newLayout arranges audio and those of videos that have a layoutConfig.
@@ -26,7 +30,10 @@ func newLayout(videos []*track, audio *track) *Layout {
 		x, y := a.layoutConfig, b.layoutConfig
 		return cmp.Or(cmp.Compare(x.Width*x.Height, y.Width*y.Height), cmp.Compare(x.Bitrate, y.Bitrate), cmp.Compare(a.id, b.id))
 	})
-	layout := &Layout{}
+	layout := &Layout{audio: audio.layoutConfig}
+	if len(videos) == 1 && videos[0].layoutConfig != blackConfig {
+		layout.soleVideo = videos[0].layoutConfig
+	}
 	for _, video := range videoTracks {
 		// 720p names the shorter side, so that a rendition keeps its name when a phone is rotated.
 		name := fmt.Sprintf("%dp", min(video.layoutConfig.Width, video.layoutConfig.Height))

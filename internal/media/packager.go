@@ -23,6 +23,8 @@ type Chunk struct {
 	segment.Chunk
 	Layout    *Layout       // changes only at Offset 0
 	StartTime time.Duration // on the decode timeline, which starts at 0 and has no gaps
+
+	context *chunkContext // nil unless Packager.OnPicture is set
 }
 
 // Packager turns one encoder connection's samples into chunks. Its output depends on the samples alone.
@@ -31,6 +33,10 @@ type Chunk struct {
 type Packager struct {
 	// SequenceNumber is Numbers.Sequence of the next segment. It may be set before the first Add.
 	SequenceNumber uint64
+	// OnPicture, if set before the first Add, gets each picture of an input with one video track, with
+	// its packaged times. It is called as early as possible, and before the picture's chunk is returned.
+	OnPicture     func(Sample)
+	reportedUntil time.Duration
 
 	timeline timeline
 	tracks   []*track // audio, then videos
@@ -143,7 +149,7 @@ func (p *Packager) addVideo(t *track, sample Sample) error {
 		case t.acceptsSlices && len(t.queue) > 0:
 			// A picture stays queued until the next gives its duration, so waiting for its slices adds no delay.
 			last := &t.queue[len(t.queue)-1]
-			last.Data = append(last.Data, piece.Data...)
+			t.isSliced, last.Data = true, append(last.Data, piece.Data...)
 			if p.queuedSize += len(piece.Data); last.Keyframe {
 				t.keyframe.Data = last.Data
 			}
@@ -208,8 +214,10 @@ func (p *Packager) buildChunks() (chunks []Chunk) {
 		if p.isStalled(p.audio) {
 			p.fillAudio(end)
 		}
+		p.reportPictures(end)
 		chunks = append(chunks, p.buildChunk(end, cut))
 	}
+	p.reportPictures(p.planner.start)
 	return chunks
 }
 
@@ -327,7 +335,9 @@ func (p *Packager) buildChunk(end time.Duration, cut bool) Chunk {
 	}
 	chunk.BeforeKeyframe = cut && p.isKeyframeAt(end)
 	chunk.Last = cut && !chunk.EndsSegment()
-	p.fragmentNumber++
+	if p.fragmentNumber++; p.OnPicture != nil {
+		chunk.context = &chunkContext{slices.Clone(p.audio.run), p.SequenceNumber, p.fragmentNumber}
+	}
 	for index := range p.layout.tracks {
 		chunk.Parts = append(chunk.Parts, p.buildPart(index, &chunk))
 	}

@@ -66,7 +66,7 @@ func (p *Packager) setOrigin(videoStart time.Duration) {
 	default:
 		p.origin = min(videoStart, audio.queue[0].DecodeTime)
 	}
-	p.planner.start = p.origin
+	p.planner.start, p.reportedUntil = p.origin, p.origin
 	if black := (&blackSource{next: p.origin}); videoStart == noTime {
 		p.black = black
 	} else if videoStart-p.origin > maxAudioLead {

@@ -33,6 +33,7 @@ type track struct {
 	isEntering    bool
 	hasDropped    bool // a picture, before the first keyframe
 	acceptsSlices bool // the last picture was queued
+	isSliced      bool // some picture was spread over several samples
 
 	keyframe           Sample        // the latest that was queued
 	latestPresentation time.Duration // of the queued pictures

@@ -40,7 +40,10 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 			observed.Resources = meter.Read(time.Now())
 			collector.Update(observed.Resources, encoderHeapGrowth*float64(r.encoderCount.Load()))
 			observed.Resources.ElasticTime = r.public.GetBusyTime()
+			coreLimit := observed.Resources.CoreLimit
+			observed.Resources.CoreLimit = r.subtractTranscoding(coreLimit)
 			resources := r.control.Tick(observed.Resources.At, &observed)
+			r.limitTranscoding(coreLimit, resources.Usage.CPU)
 			cpuUsage.Set(resources.Usage.CPU)
 			memoryUsage.Set(resources.Usage.Memory)
 			descriptorUsage.Set(resources.Usage.Descriptors)
@@ -52,5 +55,7 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 
 // getReport implements topology.Reporter.
 func (r *relay) getReport(includeStreams bool) topology.Report {
-	return r.control.GetReport(time.Now(), includeStreams)
+	report := r.control.GetReport(time.Now(), includeStreams)
+	r.reportLadders(&report)
+	return report
 }

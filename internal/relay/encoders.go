@@ -30,7 +30,7 @@ func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *
 			}
 			return r.admitEncoder()
 		},
-		StopWindow: settings.StopWindow, Logger: r.logger, Metrics: metrics,
+		StopWindow: settings.StopWindow, Logger: r.logger, Metrics: metrics, Ladders: r.ladders,
 	}
 	mux.Handle("POST "+encoder.PostPath, adapter)
 	mux.Handle("PUT "+encoder.PostPath, adapter)

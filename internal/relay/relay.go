@@ -51,7 +51,9 @@ type relay struct {
 	public    *httpserver.PublicServer
 	control   *control.Core
 
-	encoderCount atomic.Int32
+	encoderCount   atomic.Int32
+	ladders        *encoder.Ladders
+	transcodeCores float64 // 0 for the default
 
 	keys        *auth.Keys
 	certificate *httpserver.Certificate
@@ -99,6 +101,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	r.control.Duties = control.Duties{
 		Edge: r.edge, HLS: r.hls, Gateway: r.gateway, Parent: r.parent, Upstream: r.upstream, Table: r.upstream.Table, ReportNow: r.directory.ReportNow,
 	}
+	r.startLadders(serving, node.Relay)
 	r.registerMonitoring(registerer)
 	if err := r.serveEncoders(serving, node.Relay, keys, mux, encoder.NewMetrics(registerer)); err != nil {
 		return err

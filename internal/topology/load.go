@@ -31,6 +31,8 @@ type Report struct {
 	Encoders      int `json:"encoders,omitempty"`      // RTMP and HTTP POST connections; each is also one of some gateway's Broadcasters
 	Subscriptions int `json:"subscriptions,omitempty"` // held by downstream relays
 
+	CanTranscode bool `json:"can_transcode,omitempty"` // the relay has ffmpeg
+
 	DeliveryDelay time.Duration `json:"delivery_delay,omitempty"` // recent worst, from the end of capture to the write to a viewer
 	AckBacklog    int           `json:"ack_backlog,omitempty"`    // segments that are live but not acknowledged (relay) or not synced (origin)
 	Repairing     bool          `json:"repairing,omitempty"`      // an origin has not caught up with its peer

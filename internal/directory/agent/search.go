@@ -33,11 +33,15 @@ func IsFinal(err error) bool {
 	return err == nil || isRefused
 }
 
+// minSurgeViewerCount more viewers, on top of a quarter more, bring the report of streams forward.
+const minSurgeViewerCount = 5
+
 // leaderSearch is the state of a round: the attempts to deliver one heartbeat to whichever replica leads.
 type leaderSearch struct {
-	leaderIndex int
-	roundCount  int
-	isInOutage  bool
+	leaderIndex         int
+	roundCount          int
+	isInOutage          bool
+	reportedViewerCount int // as of the latest heartbeat with streams
 
 	heartbeat *protocol.Heartbeat // nil between rounds
 	startedAt time.Time
@@ -90,6 +94,11 @@ func (s *Session) Advance(now time.Time, reporter topology.Reporter) (attempts [
 		r.heartbeat = s.makeHeartbeat(reporter, r.roundCount%heartbeatsPerStreamReport == 0)
 		r.startedAt, r.isHedged, r.failure, r.isReportDue = now, false, nil, false
 		r.roundCount++
+		if viewerCount := r.heartbeat.Report.Viewers; r.heartbeat.HasStreams {
+			r.reportedViewerCount = viewerCount
+		} else if viewerCount >= r.reportedViewerCount*5/4+minSurgeViewerCount {
+			r.roundCount, r.isReportDue = 0, true // the leader learns at once which stream surges
+		}
 		for index := range r.retryAt {
 			r.retryAt[index] = now.Add(hedgeDelay)
 		}

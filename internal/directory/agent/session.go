@@ -24,16 +24,17 @@ const (
 )
 
 // Session decides one process's heartbeats, and holds what their replies say. It performs no I/O and reads no clock.
-// GetView, GetLoads, GetAudiences, GetPlayback and IsActivated are safe for concurrent use; the other methods are not.
+// GetView, GetLoads, GetAudiences, NeedsLadder, GetPlayback and IsActivated are safe for concurrent use; the other methods are not.
 type Session struct {
 	description topology.Node
 	bootID      uint64
 	random      *rand.Rand
 	logger      *slog.Logger
 
-	view      atomic.Pointer[topology.View]
-	loads     atomic.Pointer[topology.Loads]
-	audiences atomic.Pointer[map[string]int]
+	view          atomic.Pointer[topology.View]
+	loads         atomic.Pointer[topology.Loads]
+	audiences     atomic.Pointer[map[string]int]
+	ladderStreams atomic.Pointer[[]string]
 	// isViewSettled is set once the directory has answered with a view or has been found unreachable.
 	isViewSettled atomic.Bool
 	// incarnation is this process's, or 0 while it is not activated.
@@ -51,7 +52,14 @@ func NewSession(description topology.Node, replicaCount int, cachedView *topolog
 	s.bootID, s.search.retryAt = s.random.Uint64(), make([]time.Time, replicaCount)
 	s.view.Store(cachedView)
 	s.audiences.Store(new(map[string]int))
+	s.ladderStreams.Store(new([]string))
 	return s
+}
+
+// NeedsLadder reports whether stream is in the latest protocol.HeartbeatReply.LadderStreams.
+func (s *Session) NeedsLadder(stream string) bool {
+	_, found := slices.BinarySearch(*s.ladderStreams.Load(), stream)
+	return found
 }
 
 // GetView returns the latest view, or nil before the first.
@@ -118,7 +126,7 @@ func (s *Session) applyReply(now time.Time, heartbeat *protocol.Heartbeat, reply
 	if heartbeat.HasStreams {
 		s.audiences.Store(new(reply.Audiences))
 	}
-	if reply.Loads != nil {
+	if s.ladderStreams.Store(new(reply.LadderStreams)); reply.Loads != nil {
 		s.loads.Store(reply.Loads.Expand(now))
 	}
 	return s.updateActivation(reply) || reply.Delta != nil || reply.Loads != nil, false, nil

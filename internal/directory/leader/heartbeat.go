@@ -44,6 +44,9 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 		if role == topology.RoleOrigin {
 			reply.Audiences = t.countAudiences(heartbeat.Report.Streams)
 		} else if role == topology.RoleRelay {
+			if heartbeat.Report.Encoders > 0 || heartbeat.Report.CanTranscode {
+				reply.LadderStreams = t.ladderStreams
+			}
 			reply.Loads = t.SampleLoads(node.Region)
 			reply.Loads.NextCapacityIn, reply.Loads.ClusterTime = t.nextCapacityIn, t.getClusterTime(now)
 		}

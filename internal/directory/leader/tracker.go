@@ -77,6 +77,7 @@ type Tracker struct {
 	idle, settled bool
 	loads         loadIndex
 
+	ladderStreams  []string
 	showTimers     map[string]showTimer
 	deltas         deltaCache
 	nextCapacityIn time.Duration

@@ -43,6 +43,8 @@ type HeartbeatReply struct {
 	Loads *Loads          `json:"loads,omitempty"` // for relays
 	// Audiences has the viewer count of each watched stream that the heartbeat lists with AwaitsUpgrade.
 	Audiences map[string]int `json:"audiences,omitempty"`
+	// LadderStreams are the hot and announced streams in name order, for a relay that has encoders or can transcode.
+	LadderStreams []string `json:"ladder_streams,omitempty"`
 }
 
 // Loads is the wire form of topology.Loads. Rates are rounded down.

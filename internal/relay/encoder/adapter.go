@@ -38,6 +38,7 @@ type Adapter struct {
 	StopWindow time.Duration
 	Logger     *slog.Logger
 	Metrics    *Metrics
+	Ladders    *Ladders
 }
 
 // HandleRTMP publishes an encoder whose stream key is "STREAM?token=TOKEN", with the optional parameters bitrate and lower.
@@ -113,7 +114,7 @@ func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token str
 		return err
 	}
 	defer release()
-	options := Options{Publisher: a.Publisher, LimitsWait: true, Metrics: a.Metrics, Logger: a.Logger.With("protocol", protocol)}
+	options := Options{Publisher: a.Publisher, LimitsWait: true, Metrics: a.Metrics, Ladders: a.Ladders, Logger: a.Logger.With("protocol", protocol)}
 	if protocol == "rtmp" { // the answer to a POST says that the broadcast is stored and over
 		options.StopWindow = cmp.Or(a.StopWindow, defaultStopWindow)
 	}

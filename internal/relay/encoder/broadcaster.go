@@ -29,6 +29,9 @@ type epochPublisher interface {
 	Epoch() uint32
 	Write(client.Chunk) error
 	RestartTimeline(captureTime time.Time) error
+	PrepareLadder(context.Context, []client.Rendition) error
+	CancelLadder()
+	SwitchLadder() error
 	Suspend(context.Context) error
 	Close(context.Context) error
 }
@@ -76,7 +79,7 @@ type broadcaster struct {
 
 func getEndTime(chunk *media.Chunk) time.Duration { return chunk.StartTime + chunk.Duration }
 
-func (b *broadcaster) addChunk(ctx context.Context, chunk media.Chunk) error {
+func (b *broadcaster) addChunk(ctx context.Context, chunk media.Chunk, arrivedAt time.Time) error {
 	end := getEndTime(&chunk)
 	if delay := b.clock.getDelay(end, time.Now(), b.options.Recorded); delay > 0 {
 		select {
@@ -86,7 +89,7 @@ func (b *broadcaster) addChunk(ctx context.Context, chunk media.Chunk) error {
 		}
 	}
 	now := time.Now()
-	b.needsAnchor = b.clock.addArrival(end, now) || b.needsAnchor
+	b.needsAnchor = b.clock.addArrival(end, arrivedAt) || b.needsAnchor
 	if b.clock.paceOrigin.IsZero() && chunk.EndsSegment() {
 		b.clock.startPacing(end, now)
 	}
@@ -237,7 +240,7 @@ func (b *broadcaster) activateEpoch(publisher epochPublisher) {
 	now, end := time.Now(), getEndTime(&b.backlog[len(b.backlog)-1])
 	b.current.publisher, b.needsAnchor = publisher, true
 	b.discontinuityNumber = cmp.Or(b.discontinuityNumber, uint64(publisher.Epoch()))
-	b.current.limiter = wire.NewBitrateLimiter(b.current.renditions)
+	b.current.limiter = b.current.newLimiter()
 	if b.options.Recorded {
 		b.clock = captureClock{origin: now.Add(-end)}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const (
@@ -87,18 +88,41 @@ type declaration struct {
 	renditions []segment.Rendition
 	floors     []uint64 // bit/s by rendition, below which lowering does not go
 	limit      uint64   // bit/s of any rendition
+	// derivedCount of renditions, the first ones, are transcoded. Their bitrates are never raised or lowered.
+	derivedCount int
+}
+
+func addStatedMargin(bitrate uint64) uint64 {
+	return uint64(statedMargin*float64(bitrate)) + containerBitrate
+}
+
+func (d declaration) newLimiter() wire.BitrateLimiter { return wire.NewBitrateLimiter(d.renditions) }
+
+// replaceDerived returns d with the transcoded renditions of layout, or with none if layout is nil.
+func (d declaration) replaceDerived(layout *media.Layout) declaration {
+	next := declaration{limit: d.limit}
+	if layout != nil {
+		next.derivedCount = layout.DerivedCount
+		for _, rendition := range layout.Renditions[:layout.DerivedCount] {
+			rendition.Bitrate = addStatedMargin(rendition.Bitrate)
+			next.renditions, next.floors = append(next.renditions, rendition), append(next.floors, rendition.Bitrate)
+		}
+	}
+	next.renditions, next.floors = append(next.renditions, d.renditions[d.derivedCount:]...), append(next.floors, d.floors[d.derivedCount:]...)
+	return next
 }
 
 // newDeclaration returns the first declaration of a layout. In order of preference it uses overrides, tokenBitrate for
 // the highest rendition, the encoder's statement, or an estimate. tokenBitrate, unless it is 0, also caps every rendition.
 func newDeclaration(firstSegment []media.Chunk, overrides []uint64, tokenBitrate uint64) (declaration, error) {
-	d := declaration{renditions: slices.Clone(firstSegment[0].Layout.Renditions), limit: min(cmp.Or(tokenBitrate, segment.MaxBitrate), segment.MaxBitrate)}
+	layout := firstSegment[0].Layout
+	d := declaration{renditions: slices.Clone(layout.Renditions[layout.DerivedCount:]), limit: min(cmp.Or(tokenBitrate, segment.MaxBitrate), segment.MaxBitrate)}
 	if len(overrides) > 0 && len(overrides) != len(d.renditions) {
 		return d, media.NewInputError("bitrate lists %d values, but the encoder sends %d renditions", len(overrides), len(d.renditions))
 	}
-	for index, measured := range measureBitrates(firstSegment) {
+	for index, measured := range measureBitrates(firstSegment)[layout.DerivedCount:] {
 		rendition := &d.renditions[index]
-		estimate := estimateBitrate(*rendition, measureFrameRate(firstSegment, index))
+		estimate := estimateBitrate(*rendition, measureFrameRate(firstSegment, layout.DerivedCount+index))
 		switch {
 		case len(overrides) > 0:
 			rendition.Bitrate = overrides[index]
@@ -107,20 +131,20 @@ func newDeclaration(firstSegment []media.Chunk, overrides []uint64, tokenBitrate
 		case rendition.Bitrate > segment.MaxBitrate:
 			return d, newBitrateError(rendition.Name, float64(rendition.Bitrate), d.limit)
 		case rendition.Bitrate > 0:
-			rendition.Bitrate = uint64(statedMargin*float64(rendition.Bitrate)) + containerBitrate
+			rendition.Bitrate = addStatedMargin(rendition.Bitrate)
 		default:
 			rendition.Bitrate = max(estimate, uint64(measuredMargin*measured))
 		}
 		d.floors = append(d.floors, min(estimate, rendition.Bitrate))
 	}
-	return d.clamp(), nil
+	return d.replaceDerived(layout).clamp(), nil
 }
 
 // raise returns the declaration that replaces d, given the segment that exceeded it.
 func (d declaration) raise(excessiveSegment []media.Chunk) (declaration, error) {
 	d.renditions = slices.Clone(d.renditions)
-	for index, measured := range measureBitrates(excessiveSegment) {
-		rendition := &d.renditions[index]
+	for index, measured := range measureBitrates(excessiveSegment)[d.derivedCount:] {
+		rendition := &d.renditions[d.derivedCount+index]
 		if rendition.Bitrate == d.limit && measured > float64(d.limit) {
 			return d, newBitrateError(rendition.Name, measured, d.limit)
 		}

@@ -43,8 +43,9 @@ type Options struct {
 	// FinishTimeout bounds the wait for admission, and then for acknowledgements, when the input ends. 0 means 10 s.
 	FinishTimeout time.Duration
 	Logger        *slog.Logger
-	// Metrics may be nil.
+	// Metrics and Ladders may be nil.
 	Metrics *Metrics
+	Ladders *Ladders
 }
 
 // Publish broadcasts source until it ends or fails, the cluster stops the
@@ -110,6 +111,16 @@ func (b *broadcaster) finishAfterStopWindow() {
 // readSource returns the error that ended the input or the broadcast.
 func (b *broadcaster) readSource(ctx context.Context, source *watchedSource) error {
 	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now())}
+	sender := b.startSender(ctx, &packager)
+	err := packageSource(ctx, source, &packager, sender)
+	if err = cmp.Or(sender.close(), err); err == io.EOF {
+		return cmp.Or(b.sendRemainder(), err)
+	}
+	return err
+}
+
+// packageSource passes the chunks of source to sender, and returns the error of either.
+func packageSource(ctx context.Context, source *watchedSource, packager *media.Packager, sender *chunkSender) error {
 	start := time.Now()
 	lastOutput := start
 	for {
@@ -123,18 +134,17 @@ func (b *broadcaster) readSource(ctx context.Context, source *watchedSource) err
 			err = media.NewInputError("no keyframe arrived in %v: set the keyframe interval to 1 or 2 s", keyframeTimeout)
 		}
 		if err != nil {
-			chunks, b.inputLost = packager.Flush(), err != io.EOF
+			chunks = packager.Flush()
 		}
 		for index := range chunks {
-			if sendErr := b.addChunk(ctx, chunks[index]); sendErr != nil {
+			if sendErr := sender.sendChunk(ctx, chunks[index], err != nil && err != io.EOF); sendErr != nil {
 				return sendErr
 			}
-			lastOutput = time.Now()
-			source.deferInput(&chunks[index])
+			if lastOutput = time.Now(); sender.stage == nil || !sender.stage.isTranscoding.Load() { // a transcoder needs each picture at once
+				source.deferInput(&chunks[index])
+			}
 		}
-		if err == io.EOF {
-			return cmp.Or(b.sendRemainder(), err)
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 	}

@@ -37,6 +37,13 @@ type fakeEpoch struct {
 func (e *fakeEpoch) Epoch() uint32                 { return 1 }
 func (e *fakeEpoch) Suspend(context.Context) error { return e.suspendErr }
 
+func (e *fakeEpoch) CancelLadder()       {}
+func (e *fakeEpoch) SwitchLadder() error { return client.ErrNoLadder }
+
+func (e *fakeEpoch) PrepareLadder(context.Context, []client.Rendition) error {
+	return errors.ErrUnsupported
+}
+
 func (e *fakeEpoch) Close(context.Context) error {
 	e.ended = true
 	return nil
@@ -273,7 +280,7 @@ func TestCleanStopEndsBroadcastOnlyAfterStopWindow(t *testing.T) {
 		ended := make(chan time.Time, 1)
 		err := publishThrough(t.Context(), r, Options{StopWindow: window, Logger: slog.New(slog.DiscardHandler)}, func(_ context.Context, options client.PublisherOptions) (epochPublisher, error) {
 			options.OnEvent(client.PublisherEvent{Kind: client.PublisherConnected})
-			return closeRecorder{ended}, nil
+			return closeRecorder{ended: ended}, nil
 		})
 		stoppedAt := time.Now()
 		if delay := (<-ended).Sub(stoppedAt); err != nil || delay != window {
@@ -283,7 +290,10 @@ func TestCleanStopEndsBroadcastOnlyAfterStopWindow(t *testing.T) {
 }
 
 // closeRecorder is an epochPublisher that sends the time of its Close.
-type closeRecorder struct{ ended chan<- time.Time }
+type closeRecorder struct {
+	epochPublisher
+	ended chan<- time.Time
+}
 
 func (closeRecorder) Epoch() uint32                   { return 1 }
 func (closeRecorder) Write(client.Chunk) error        { return nil }

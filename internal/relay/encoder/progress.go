@@ -19,16 +19,18 @@ var diskSpaceReason = "origin_" + wire.LimitDiskSpace.String()
 
 // epochProgress follows the events of one epoch's publisher. It is safe for concurrent use.
 type epochProgress struct {
-	unackedCount atomic.Int64           // complete segments
-	relay        atomic.Pointer[string] // base URL of the latest gateway
-	isAttached   atomic.Bool
-	isLow        atomic.Bool // only the lowest rendition is sent
+	unackedCount   atomic.Int64           // complete segments
+	relay          atomic.Pointer[string] // base URL of the latest gateway
+	isAttached     atomic.Bool
+	isLow          atomic.Bool  // only the lowest rendition is sent
+	renditionCount atomic.Int64 // that Write takes
 }
 
 // prepareEpoch returns the options that open next. onRefusal, unless it is nil, is called when the cluster makes next wait.
 func (b *broadcaster) prepareEpoch(next *epoch, onRefusal func()) client.PublisherOptions {
 	options, progress := b.options.Publisher, new(epochProgress)
 	options.Renditions, next.progress = next.renditions, progress
+	progress.renditionCount.Store(int64(len(next.renditions)))
 	if previous := b.current.progress; previous != nil && previous.relay.Load() != nil {
 		// After a handoff the configured entry may be draining, and would take no new epoch.
 		options.Entries = slices.Concat([]string{*previous.relay.Load()}, options.Entries)
@@ -41,8 +43,8 @@ func (b *broadcaster) prepareEpoch(next *epoch, onRefusal func()) client.Publish
 		case client.PublisherAcked, client.PublisherLost:
 			progress.unackedCount.Add(-int64(event.Last - event.First + 1))
 		case client.PublisherConnected, client.PublisherLadderChanged:
-			if isLow := len(event.Renditions) < len(options.Renditions); progress.isLow.Swap(isLow) != isLow {
-				b.logger.Info("the number of renditions on air changed", "on_air", len(event.Renditions), "sent_by_encoder", len(options.Renditions))
+			if isLow := len(event.Renditions) < int(progress.renditionCount.Load()); progress.isLow.Swap(isLow) != isLow {
+				b.logger.Info("the number of renditions on air changed", "on_air", len(event.Renditions), "sent_by_encoder", progress.renditionCount.Load())
 			}
 			progress.relay.Store(&event.Relay)
 			progress.isAttached.Store(true)

@@ -1,0 +1,45 @@
+package leader
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+)
+
+// A running viewer is never lowered, so a stream needs its ladder long before the relays are full.
+const (
+	// A stream is hot if its viewers, at least minHotViewerCount, could take hotCapacityShare of the relays' limits, or if it has hotViewerCount.
+	minHotViewerCount = 10
+	hotCapacityShare  = 0.05
+	hotViewerCount    = 5000
+	// saleLeadTime is how long before a sale opens its stream counts as announced.
+	saleLeadTime = 10 * time.Minute
+	// maxLadderStreamCount bounds a heartbeat's reply.
+	maxLadderStreamCount = 128
+)
+
+// UpdateLadderStreams sets protocol.HeartbeatReply.LadderStreams of later replies. Call it after PlanMaintenance.
+func (t *Tracker) UpdateLadderStreams(replicated *state.State, wallTime time.Time) {
+	var limit float64
+	for _, session := range t.loads.all {
+		limit += session.Report.Limit
+	}
+	audiences := map[string]int{}
+	for name, total := range t.streams {
+		rate := float64(total.ViewerCount) * float64(total.Bitrates.Highest) / 8
+		if total.ViewerCount >= hotViewerCount || total.ViewerCount >= minHotViewerCount && rate >= hotCapacityShare*limit {
+			audiences[name] = total.ViewerCount
+		}
+	}
+	for _, sale := range replicated.Sales {
+		if wallTime.After(sale.Opens.Add(-saleLeadTime)) && wallTime.Before(sale.Ends) {
+			audiences[sale.Stream] = max(audiences[sale.Stream], sale.ExpectedViewers)
+		}
+	}
+	names := slices.SortedFunc(maps.Keys(audiences), func(a, b string) int { return cmp.Or(cmp.Compare(audiences[b], audiences[a]), cmp.Compare(a, b)) })
+	t.ladderStreams = names[:min(len(names), maxLadderStreamCount)]
+	slices.Sort(t.ladderStreams)
+}

@@ -1,0 +1,288 @@
+package encoder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/media/transcode"
+	"github.com/vokalo-live/vokalo/internal/segment"
+)
+
+const (
+	// idleTimeout is how long a ladder outlasts the demand for it. Removing it moves its viewers to the source.
+	idleTimeout = 5 * time.Minute
+	// failureTimeout is how long a job may be of no use before it is given up, and failureBackoff the time until the next.
+	failureTimeout, failureBackoff = 15 * time.Second, 30 * time.Second
+	// prepareTimeout bounds one wait for the cluster to admit a ladder. retryDelay follows that, or a lack of CPU.
+	prepareTimeout, retryDelay = 5 * time.Second, 2 * time.Second
+	// maxRungShare of the source's declared bitrate is the most that a rendition is worth encoding at.
+	maxRungShare = 0.6
+)
+
+// ladderStage decides when one input has transcoded renditions. Its times are on the decode timeline.
+type ladderStage struct {
+	*broadcaster
+	source       transcode.Source
+	sourceLayout *media.Layout
+
+	job           *transcode.Job // nil unless transcoding
+	isTranscoding atomic.Bool    // job is not nil
+	jobVideo      *media.Config
+	audioBitrate  uint64
+	ladder        *derivedLadder // nil until job has output
+	isOnAir       bool           // chunks have ladder's layout
+
+	change                           *ladderChange // nil unless one is in progress
+	demandedUntil, usefulAt, retryAt time.Duration
+	layoutDeadline                   time.Time
+	problem                          error
+}
+
+// ladderChange is a call of PrepareLadder, for the ladder if it is not on air, and otherwise for the source alone.
+type ladderChange struct {
+	publisher   epochPublisher
+	declaration declaration
+	cancel      context.CancelFunc
+	done        chan struct{}
+	err         error // set before done is closed
+}
+
+func (s *ladderStage) setProblem(err error) {
+	if fmt.Sprint(err) == fmt.Sprint(s.problem) {
+		return
+	} else if err != nil && s.problem == nil {
+		s.logger.Warn("the stream needs a ladder and has none", "reason", err)
+	}
+	s.problem = err
+	s.options.Ladders.setProblem(s, err)
+}
+
+// extendChunk adds the transcoded parts to chunk while the ladder is on air, and starts, switches and stops that ladder.
+func (s *ladderStage) extendChunk(chunk *packagedChunk) {
+	now, ladders := chunk.StartTime, s.options.Ladders
+	isDemanded := ladders.IsDemanded(s.options.Publisher.Stream)
+	isNeeded := isDemanded && len(chunk.Layout.Renditions) == 1 && chunk.Layout.Renditions[0].Width > 0
+	if !isNeeded && s.problem != nil {
+		s.setProblem(nil)
+	}
+	if ladders.Pool == nil {
+		if isNeeded {
+			s.setProblem(ladders.Unavailable)
+		}
+		return
+	}
+	if isDemanded {
+		s.demandedUntil = now + idleTimeout
+	}
+	if chunk.Layout != s.sourceLayout {
+		s.changeLayout(chunk, isNeeded)
+	} else if s.job == nil && isNeeded && now >= s.retryAt {
+		s.startJob(chunk)
+	}
+	if s.job != nil {
+		s.advanceJob(chunk)
+	}
+	s.source.Release(getEndTime(&chunk.Chunk), s.job)
+}
+
+// changeLayout gives the new epoch its ladder from the first chunk if it can, so that no viewer is moved to the source.
+func (s *ladderStage) changeLayout(chunk *packagedChunk, isNeeded bool) {
+	s.cancelChange()
+	video := chunk.Layout.GetSoleVideo()
+	isNeeded = video != nil && (isNeeded || s.isOnAir)
+	s.sourceLayout, s.ladder, s.isOnAir, s.layoutDeadline = chunk.Layout, nil, false, chunk.packagedAt.Add(layoutWait)
+	if !isNeeded || s.job == nil && chunk.StartTime < s.retryAt {
+		s.stopJob()
+		return
+	}
+	if s.job == nil || !video.IsEqual(s.jobVideo) {
+		s.startJob(chunk)
+	}
+	if s.job != nil {
+		s.job.WaitForPictures(getEndTime(&chunk.Chunk), s.layoutDeadline)
+		if s.isOnAir = s.deriveLadder() && s.job.GetFailure() != transcode.ErrOpenGroups; s.isOnAir {
+			s.setProblem(nil)
+		}
+	}
+}
+
+func (s *ladderStage) startJob(chunk *packagedChunk) {
+	video, declared := chunk.Layout.GetSoleVideo(), s.current.declaration
+	if s.current.layout != chunk.Layout {
+		declared, _ = newDeclaration([]media.Chunk{chunk.Chunk}, s.options.Bitrates, auth.PeekPublishRight(s.options.Publisher.Token).Bitrate) // startEpoch reports an error
+	}
+	if s.audioBitrate = chunk.Layout.GetAudio().Bitrate; s.audioBitrate == 0 {
+		s.audioBitrate = max(typicalAudioBitrate, uint64(8*float64(chunk.GetAudioSize())/max(chunk.Duration, 200*time.Millisecond).Seconds()))
+	}
+	plan, err := transcode.Plan{}, errors.New("the encoder has announced several video tracks")
+	if video != nil {
+		maxBitrate := (maxRungShare*float64(declared.renditions[len(declared.renditions)-1].Bitrate)-containerBitrate)/statedMargin - float64(s.audioBitrate)
+		plan, err = transcode.NewPlan(video, s.source.GetFrameInterval(video), uint64(max(maxBitrate, 0)))
+	}
+	var job *transcode.Job
+	if err == nil {
+		job, err = s.options.Ladders.Pool.StartJob(&s.source, plan, chunk.StartTime, s.job, s.logger)
+	}
+	if err != nil {
+		s.stopJob()
+		if s.retryAt = chunk.StartTime + retryDelay; err != transcode.ErrSmallSource {
+			s.setProblem(err)
+		}
+		return
+	}
+	s.job, s.jobVideo, s.ladder, s.usefulAt = job, video, nil, chunk.StartTime
+	s.isTranscoding.Store(true)
+	s.logger.Info("transcoding started", "rungs", plan.Rungs, "cores", fmt.Sprintf("%.2f", plan.EstimateCores()))
+}
+
+// stopJob must not be called while chunks of the ladder are still to come.
+func (s *ladderStage) stopJob() {
+	if s.cancelChange(); s.job != nil {
+		s.job.Stop()
+	}
+	s.job, s.ladder, s.isOnAir = nil, nil, false
+	s.isTranscoding.Store(false)
+}
+
+// deriveLadder reports whether the job's renditions are known.
+func (s *ladderStage) deriveLadder() bool {
+	if s.ladder == nil {
+		if configs := s.job.GetConfigs(); configs != nil {
+			s.ladder = newDerivedLadder(s.sourceLayout.Derive(configs, s.audioBitrate))
+		}
+	}
+	return s.ladder != nil
+}
+
+// findStopReason reports whether the job should stop at now, and its failure if that is why.
+func (s *ladderStage) findStopReason(now time.Duration) (mustStop bool, failure error) {
+	if failure = s.job.GetFailure(); failure == transcode.ErrOpenGroups || now-s.usefulAt > failureTimeout {
+		return true, cmp.Or(failure, errors.New("ffmpeg does not keep up with the source: give the machine more CPU"))
+	}
+	return now > s.demandedUntil, nil
+}
+
+func (s *ladderStage) advanceJob(chunk *packagedChunk) {
+	now, end := chunk.StartTime, getEndTime(&chunk.Chunk)
+	mustStop, failure := s.findStopReason(now)
+	needsChange := s.deriveLadder() && mustStop == s.isOnAir
+	isSwitchable := s.prepareChange(needsChange, now) && chunk.Offset == 0 && chunk.Keyframe && len(s.backlog) == 0
+	if mustStop && (!s.isOnAir || isSwitchable && s.switchLadder(s.sourceLayout)) {
+		if s.stopJob(); failure != nil {
+			s.retryAt = now + failureBackoff
+			s.setProblem(failure)
+		}
+		return
+	}
+	var deadline time.Time
+	if s.isOnAir || isSwitchable {
+		deadline = s.getDeadline(chunk)
+	}
+	pictures, isComplete := s.job.WaitForPictures(end, deadline)
+	if !s.isOnAir {
+		earlier := countPicturesBefore(pictures, now)
+		if isComplete && len(pictures) > earlier && pictures[earlier][0].Keyframe && isSwitchable && s.switchLadder(s.ladder.layout) {
+			s.job.Consume(earlier)
+			pictures, s.isOnAir = pictures[earlier:], true
+			s.setProblem(nil)
+		} else {
+			// A job that waits only for admission or for a keyframe is of use.
+			if s.job.Consume(len(pictures)); len(pictures) > 0 && !isSwitchable && s.ladder != nil && !s.ladder.hasMissedSwitch {
+				s.usefulAt = now
+			} else if isSwitchable {
+				s.ladder.hasMissedSwitch = true
+			}
+			return
+		}
+	}
+	consumedCount := s.ladder.addParts(&chunk.Chunk, pictures)
+	if s.job.Consume(consumedCount); (isComplete || consumedCount > 0) && s.ladder.missedKeyframeCount < 2 {
+		s.usefulAt = now
+	}
+}
+
+// getDeadline returns when chunk is sent, with or without its transcoded pictures.
+func (s *ladderStage) getDeadline(chunk *packagedChunk) time.Time {
+	now := time.Now()
+	deadline := now.Add(max(chunk.packagedAt.Add(maxSourceDelay).Sub(now), s.clock.getDelay(getEndTime(&chunk.Chunk), now, s.options.Recorded)))
+	if s.isOnAir && s.current.layout != s.ladder.layout && s.layoutDeadline.After(deadline) && !chunk.EndsSegment() {
+		return s.layoutDeadline
+	}
+	return deadline
+}
+
+// prepareChange starts or cancels the reservation for a change, and reports whether it is held.
+func (s *ladderStage) prepareChange(isNeeded bool, now time.Duration) bool {
+	current := &s.current
+	if !isNeeded || s.change != nil && s.change.publisher != current.publisher {
+		s.cancelChange()
+	}
+	if s.change == nil {
+		expectedLayout, next := s.sourceLayout, (*media.Layout)(nil)
+		if !isNeeded || now < s.retryAt || current.publisher == nil || current.progress.isLow.Load() {
+			return false
+		} else if s.isOnAir {
+			expectedLayout = s.ladder.layout
+		} else {
+			next = s.ladder.layout
+		}
+		if current.layout == expectedLayout {
+			s.change = startChange(s.openContext, current.publisher, current.replaceDerived(next).clamp())
+		}
+		return false
+	}
+	select {
+	case <-s.change.done:
+	default:
+		return false
+	}
+	if err := s.change.err; err != nil {
+		if s.change, s.retryAt = nil, now+retryDelay; !s.isOnAir {
+			s.setProblem(fmt.Errorf("the cluster did not admit the renditions: %w", err))
+		}
+		return false
+	}
+	return true
+}
+
+func startChange(ctx context.Context, publisher epochPublisher, next declaration) *ladderChange {
+	change := &ladderChange{publisher: publisher, declaration: next, done: make(chan struct{})}
+	ctx, change.cancel = context.WithTimeout(ctx, prepareTimeout)
+	go func(renditions []segment.Rendition) {
+		defer close(change.done)
+		defer change.cancel()
+		change.err = publisher.PrepareLadder(ctx, renditions)
+	}(next.renditions)
+	return change
+}
+
+func (s *ladderStage) cancelChange() {
+	if s.change != nil {
+		s.change.cancel()
+		<-s.change.done
+		s.change.publisher.CancelLadder()
+		s.change = nil
+	}
+}
+
+// switchLadder makes the next chunk, which must have layout, start the prepared epoch. It reports whether it could.
+func (s *ladderStage) switchLadder(layout *media.Layout) bool {
+	current, next := &s.current, s.change.declaration
+	if err := current.publisher.SwitchLadder(); err != nil {
+		s.logger.Info("the change of ladder is postponed", "error", err)
+		s.cancelChange()
+		return false
+	}
+	s.change = nil
+	current.progress.renditionCount.Store(int64(len(next.renditions)))
+	s.discontinuityNumber++ // each index has another initialization segment
+	current.layout, current.declaration, current.usage, current.limiter = layout, next, usageWindow{}, next.newLimiter()
+	s.logger.Info("changed the ladder", "epoch", current.publisher.Epoch(), "renditions", next.renditions)
+	return true
+}

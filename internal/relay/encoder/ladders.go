@@ -1,0 +1,123 @@
+package encoder
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/media/transcode"
+)
+
+// Ladders adds transcoded renditions to the one-rendition inputs of a process.
+type Ladders struct {
+	// Pool is nil if nothing can be transcoded, and Unavailable then says why.
+	Pool        *transcode.Pool
+	Unavailable error
+	// IsDemanded reports whether a stream should have a ladder now. It must be safe for concurrent use.
+	IsDemanded func(stream string) bool
+
+	mutex    sync.Mutex
+	problems map[*ladderStage]string
+}
+
+// ListProblems says, for each input that should have a ladder and has none, why not.
+func (l *Ladders) ListProblems() []string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Sorted(maps.Values(l.problems))
+}
+
+func (l *Ladders) setProblem(stage *ladderStage, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.problems == nil {
+		l.problems = map[*ladderStage]string{}
+	}
+	if delete(l.problems, stage); err != nil {
+		l.problems[stage] = fmt.Sprintf("stream %q: %v", stage.options.Publisher.Stream, err)
+	}
+}
+
+// chunkQueueLength covers layoutWait, so that the input is read, and its pictures reach the transcoder, meanwhile.
+const chunkQueueLength = 16
+
+type packagedChunk struct {
+	media.Chunk
+	packagedAt  time.Time
+	isInputLost bool
+}
+
+// chunkSender takes an input's chunks to its broadcaster. With a transcoder it does so in a goroutine of its
+// own: a chunk's renditions may need later pictures of the input, which the caller must go on reading.
+type chunkSender struct {
+	*broadcaster
+	stage *ladderStage       // nil without Options.Ladders
+	queue chan packagedChunk // nil without a transcoder
+	done  chan struct{}
+	err   error // set before done is closed
+}
+
+func (b *broadcaster) startSender(ctx context.Context, packager *media.Packager) *chunkSender {
+	s := &chunkSender{broadcaster: b}
+	if b.options.Ladders == nil {
+		return s
+	}
+	if s.stage = (&ladderStage{broadcaster: b}); b.options.Ladders.Pool == nil {
+		return s
+	}
+	packager.OnPicture = s.stage.source.AddPicture
+	s.queue, s.done = make(chan packagedChunk, chunkQueueLength), make(chan struct{})
+	go func() {
+		defer close(s.done)
+		for chunk := range s.queue {
+			if s.err = s.forwardChunk(ctx, chunk); s.err != nil {
+				return
+			}
+		}
+	}()
+	return s
+}
+
+// sendChunk returns the error that ended the broadcast, which may be that of an earlier chunk.
+func (s *chunkSender) sendChunk(ctx context.Context, chunk media.Chunk, isInputLost bool) error {
+	packaged := packagedChunk{chunk, time.Now(), isInputLost}
+	if s.queue == nil {
+		return s.forwardChunk(ctx, packaged)
+	}
+	select {
+	case <-s.done:
+		return s.err
+	default:
+	}
+	select {
+	case s.queue <- packaged:
+		return nil
+	case <-s.done:
+		return s.err
+	}
+}
+
+func (s *chunkSender) forwardChunk(ctx context.Context, chunk packagedChunk) error {
+	if s.inputLost = chunk.isInputLost; s.stage != nil {
+		s.stage.extendChunk(&chunk)
+	}
+	return s.addChunk(ctx, chunk.Chunk, chunk.packagedAt)
+}
+
+// close waits for the queued chunks, and stops the transcoder. The broadcaster is then the caller's again.
+func (s *chunkSender) close() error {
+	if s.queue != nil {
+		s.stage.source.Close()
+		close(s.queue)
+		<-s.done
+	}
+	if s.stage != nil {
+		s.stage.stopJob()
+		s.stage.setProblem(nil)
+	}
+	return s.err
+}

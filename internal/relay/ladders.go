@@ -1,0 +1,67 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/media/transcode"
+	"github.com/vokalo-live/vokalo/internal/relay/encoder"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+const (
+	// defaultTranscodeShare of the relay's cores bounds transcoding, unless relay.transcode_cores is set.
+	defaultTranscodeShare = 0.5
+	// spareTranscodeShare of the cores that admitted clients leave may go to new jobs. The rest stays open to viewers and failovers.
+	spareTranscodeShare = 0.75
+	// minRelayShare of its cores stays the relay's in its own estimates, even if its limit falls below what running jobs reserved.
+	minRelayShare = 0.25
+	// maxListedLadderProblems bounds a heartbeat.
+	maxListedLadderProblems = 3
+)
+
+// startLadders leaves the relay working without transcoding if ffmpeg is missing or unfit.
+func (r *relay) startLadders(ctx context.Context, settings config.Relay) {
+	r.ladders = &encoder.Ladders{IsDemanded: r.directory.NeedsLadder, Unavailable: errors.New("relay.ffmpeg is not set")}
+	if r.transcodeCores = settings.TranscodeCores; settings.FFmpeg == "" {
+		return
+	}
+	pool, err := transcode.NewPool(ctx, settings.FFmpeg)
+	if err != nil {
+		r.ladders.Unavailable = fmt.Errorf("relay.ffmpeg: %w", err)
+		r.logger.Error("transcoding is off", "error", r.ladders.Unavailable)
+		return
+	}
+	pool.SetLimits(0, 0) // until the first control tick
+	r.ladders.Pool = pool
+}
+
+// subtractTranscoding returns the part of coreLimit that transcoding has not reserved.
+func (r *relay) subtractTranscoding(coreLimit float64) float64 {
+	if r.ladders.Pool == nil {
+		return coreLimit
+	}
+	return max(coreLimit-r.ladders.Pool.GetReservedCores(), minRelayShare*coreLimit)
+}
+
+// limitTranscoding takes the relay's share of its usable CPU that admitted clients need.
+func (r *relay) limitTranscoding(coreLimit, cpuUsage float64) {
+	if r.ladders.Pool != nil {
+		r.ladders.Pool.SetLimits(cmp.Or(r.transcodeCores, defaultTranscodeShare*coreLimit), spareTranscodeShare*(1-cpuUsage)*r.subtractTranscoding(coreLimit))
+	}
+}
+
+func (r *relay) reportLadders(report *topology.Report) {
+	report.CanTranscode = r.ladders.Pool != nil
+	if problems := r.ladders.ListProblems(); len(problems) > 0 {
+		detail := "has no ladder for " + strings.Join(problems[:min(len(problems), maxListedLadderProblems)], "; ")
+		if unlistedCount := len(problems) - maxListedLadderProblems; unlistedCount > 0 {
+			detail += fmt.Sprintf("; and %d more", unlistedCount)
+		}
+		report.Faults = append(report.Faults, topology.Fault{Kind: topology.FaultLadderMissing, Detail: detail})
+	}
+}
