@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: test-saturation audit help build release test-restart test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-hls bench-ingest bench-origin bench-storm
+.PHONY: test-saturation audit help build release test-restart test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-hls bench-ingest bench-ladder bench-origin bench-storm
 
 SEED ?= $(shell date +%s)
 COUNT ?= 1
@@ -68,6 +68,9 @@ test-mutations: ## Check that the deterministic simulator fails when one of six 
 
 bench-ingest: build ## Measure sellers per relay core, by RTMP and natively, beside nginx's RTMP module
 	go run ./bench/ingest $(ARGS)
+
+bench-ladder: ## Measure reach with and without transcoding, and the delay that it adds to the source; needs ffmpeg
+	go test -v -count $(COUNT) -timeout 30m -tags video,slow -run 'TestLadder(Reach|SourceDelay)' ./test/video
 
 bench-origin: ## Measure acknowledged ingest beside the raw disk
 	go run ./bench/origin

@@ -50,7 +50,7 @@ type Relay struct {
 	TLS                  TLS           `yaml:"tls,omitempty"`
 	RTMPListen           string        `yaml:"rtmp_listen,omitempty" help:"listener for stock encoders, on owned relays only (default: off)"`
 	RTMPSListen          string        `yaml:"rtmps_listen,omitempty" help:"the same with the TLS certificate (default: off)"`
-	StopWindow           time.Duration `yaml:"stop_window,omitempty" help:"how long viewers wait for an RTMP encoder that has stopped cleanly, up to 25s (default 10s)"`
+	StopWindow           time.Duration `yaml:"stop_window,omitempty" help:"how long viewers wait for a stock encoder that has stopped cleanly, up to 25s (default 10s)"`
 	FFmpeg               string        `yaml:"ffmpeg,omitempty" help:"path or name of ffmpeg, which gives hot and announced one-rendition streams a ladder (default: no transcoding)"`
 	TranscodeCores       float64       `yaml:"transcode_cores,omitempty" help:"most cores for all transcoding (default: half of the relay's)"`
 	RequirePlaybackToken bool          `yaml:"require_playback_token,omitempty" help:"set the whole cluster's playback policy to token when this relay starts"`

@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// maxStopWindow ends a broadcast before the origins expire it.
-	maxStopWindow = timing.BroadcastGrace - 5*time.Second
-
 	maxWebhookCount        = 16
 	minWebhookSecretLength = 16
 	sampleSecret           = "replace-with-a-random-secret" // of deploy/vokalo.yaml
@@ -138,7 +135,7 @@ func (v *validator) checkRelay(relay Relay) {
 	v.require(relay.Tier != topology.TierCloud || relay.RTMPListen+relay.RTMPSListen == "", "relay.rtmp_listen",
 		"a cloud relay cannot take RTMP or RTMPS, because stock encoders cannot be handed off")
 	v.require(relay.TranscodeCores >= 0, "relay.transcode_cores", "expected a positive number, got %v", relay.TranscodeCores)
-	v.require(relay.StopWindow >= 0 && relay.StopWindow <= maxStopWindow, "relay.stop_window", "expected a duration up to %v, got %v", maxStopWindow, relay.StopWindow)
+	v.require(relay.StopWindow >= 0 && relay.StopWindow <= timing.MaxStopWindow, "relay.stop_window", "expected a duration up to %v, got %v", timing.MaxStopWindow, relay.StopWindow)
 	v.require(relay.MaxRequestRate >= 0, "relay.max_request_rate", "expected a positive rate, got %d", relay.MaxRequestRate)
 }
 

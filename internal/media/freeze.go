@@ -67,6 +67,14 @@ func (t *track) startFreeze(start time.Duration) {
 	}
 }
 
+// shortenReordering moves a picture's decode time towards its presentation time, if the pause lies between
+// them. An encoder with B-frames gives its first pictures after a pause the decode times of the last ones before it.
+func (t *track) shortenReordering(sample *Sample) {
+	if t.isReturning = (t.frozen != nil || t.isReturning) && sample.CompositionOffset > freezeTimeout; t.isReturning {
+		sample.DecodeTime, sample.CompositionOffset = sample.DecodeTime+sample.CompositionOffset-freezeMargin, freezeMargin
+	}
+}
+
 func (t *track) buildFrozenFrame() *Sample {
 	frame, source := t.keyframe, t.frozen
 	if source.frameIndex > 0 {

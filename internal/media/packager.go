@@ -159,6 +159,7 @@ func (p *Packager) addVideo(t *track, sample Sample) error {
 }
 
 func (p *Packager) addPicture(t *track, sample *Sample) (err error) {
+	t.shortenReordering(sample)
 	p.timeline.retime(&t.clock, sample)
 	if t.acceptsSlices, err = t.applyConfig(sample); err != nil {
 		return err
@@ -185,7 +186,9 @@ func (p *Packager) addPicture(t *track, sample *Sample) (err error) {
 }
 
 func (p *Packager) queuePicture(t *track, sample *Sample) {
-	t.queue, t.latestPresentation = append(t.queue, *sample), max(t.latestPresentation, sample.DecodeTime+sample.CompositionOffset)
+	if t.queue = append(t.queue, *sample); sample.CompositionOffset <= freezeTimeout {
+		t.latestPresentation = max(t.latestPresentation, sample.DecodeTime+sample.CompositionOffset)
+	}
 	p.queuedSize += len(sample.Data)
 }
 

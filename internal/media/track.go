@@ -36,7 +36,8 @@ type track struct {
 	isSliced      bool // some picture was spread over several samples
 
 	keyframe           Sample        // the latest that was queued
-	latestPresentation time.Duration // of the queued pictures
+	latestPresentation time.Duration // of the queued pictures, except any that is shown only after a pause
+	isReturning        bool          // the pictures after a freeze still have decode times from before it
 	frozen             *frozenSource // non-nil while it supplies the pictures
 }
 

@@ -40,10 +40,9 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 			observed.Resources = meter.Read(time.Now())
 			collector.Update(observed.Resources, encoderHeapGrowth*float64(r.encoderCount.Load()))
 			observed.Resources.ElasticTime = r.public.GetBusyTime()
-			coreLimit := observed.Resources.CoreLimit
-			observed.Resources.CoreLimit = r.subtractTranscoding(coreLimit)
+			r.subtractTranscoding(&observed.Resources)
 			resources := r.control.Tick(observed.Resources.At, &observed)
-			r.limitTranscoding(coreLimit, resources.Usage.CPU)
+			r.limitTranscoding(observed.Resources, resources.Usage.CPU)
 			cpuUsage.Set(resources.Usage.CPU)
 			memoryUsage.Set(resources.Usage.Memory)
 			descriptorUsage.Set(resources.Usage.Descriptors)
@@ -55,7 +54,5 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 
 // getReport implements topology.Reporter.
 func (r *relay) getReport(includeStreams bool) topology.Report {
-	report := r.control.GetReport(time.Now(), includeStreams)
-	r.reportLadders(&report)
-	return report
+	return r.control.GetReport(time.Now(), includeStreams)
 }

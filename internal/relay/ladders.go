@@ -10,6 +10,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/media/transcode"
 	"github.com/vokalo-live/vokalo/internal/relay/encoder"
+	"github.com/vokalo-live/vokalo/internal/resource"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -40,18 +41,18 @@ func (r *relay) startLadders(ctx context.Context, settings config.Relay) {
 	r.ladders.Pool = pool
 }
 
-// subtractTranscoding returns the part of coreLimit that transcoding has not reserved.
-func (r *relay) subtractTranscoding(coreLimit float64) float64 {
-	if r.ladders.Pool == nil {
-		return coreLimit
+// subtractTranscoding lowers sample.CoreLimit to what transcoding has not reserved.
+func (r *relay) subtractTranscoding(sample *resource.Sample) {
+	if r.ladders.Pool != nil {
+		sample.CoreLimit = min(sample.CoreLimit, max(sample.CoreLimitWithChildren-r.ladders.Pool.GetReservedCores(), minRelayShare*sample.CoreLimit))
 	}
-	return max(coreLimit-r.ladders.Pool.GetReservedCores(), minRelayShare*coreLimit)
 }
 
-// limitTranscoding takes the relay's share of its usable CPU that admitted clients need.
-func (r *relay) limitTranscoding(coreLimit, cpuUsage float64) {
-	if r.ladders.Pool != nil {
-		r.ladders.Pool.SetLimits(cmp.Or(r.transcodeCores, defaultTranscodeShare*coreLimit), spareTranscodeShare*(1-cpuUsage)*r.subtractTranscoding(coreLimit))
+// limitTranscoding takes the share of sample.CoreLimit that admitted clients need.
+func (r *relay) limitTranscoding(sample resource.Sample, cpuUsage float64) {
+	if pool := r.ladders.Pool; pool != nil {
+		spareCores := sample.CoreLimitWithChildren - pool.GetReservedCores() - cpuUsage*sample.CoreLimit
+		pool.SetLimits(cmp.Or(r.transcodeCores, defaultTranscodeShare*sample.CoreLimitWithChildren), spareTranscodeShare*spareCores)
 	}
 }
 

@@ -74,6 +74,7 @@ func (r *relay) listFaults(now time.Time) []topology.Fault {
 func (r *relay) makeHeartbeat(includeStreams bool) topology.Report {
 	report, now := r.getReport(includeStreams), time.Now()
 	report.WallTime, report.Faults, report.Events = now.UnixMilli(), r.listFaults(now), r.events.TakeEvents()
+	r.reportLadders(&report)
 	if includeStreams {
 		report.Streams = r.gateway.AddIngests(now, report.Streams)
 	}

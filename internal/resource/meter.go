@@ -27,7 +27,7 @@ func NewMeter() *Meter {
 
 // Read returns the current values. Those that the system does not offer stay 0.
 func (m *Meter) Read(now time.Time) Sample {
-	sample := Sample{At: now, CoreLimit: float64(runtime.GOMAXPROCS(0)), DescriptorLimit: GetDescriptorLimit()}
+	sample := Sample{At: now, CoreLimit: float64(runtime.GOMAXPROCS(0)), CoreLimitWithChildren: float64(runtime.NumCPU()), DescriptorLimit: GetDescriptorLimit()}
 	var usage unix.Rusage
 	if unix.Getrusage(unix.RUSAGE_SELF, &usage) == nil {
 		sample.CPUTime = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

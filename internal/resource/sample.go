@@ -15,6 +15,8 @@ type Sample struct {
 	// newcomers. Meter leaves it 0; the caller sets it.
 	ElasticTime time.Duration
 	CoreLimit   float64 // the lower of this process's part of the cgroup's quota and the cores that the process may run on
+	// CoreLimitWithChildren is CoreLimit for the process and its children together, which GOMAXPROCS does not bound.
+	CoreLimitWithChildren float64
 
 	Memory          float64 // bytes of live heap and stacks
 	MemoryLimit     float64 // bytes; the lower of the cgroup's limit and the machine's memory

@@ -128,7 +128,9 @@ func (r *systemReader) fillSample(sample *Sample) {
 			}
 			cores = r.sharers.getAvailableCores(sample.At, cores)
 		}
-		sample.CoreLimit = selectLimit(sample.CoreLimit, cores)
+		if sample.CoreLimit = selectLimit(sample.CoreLimit, cores); cores > 0 {
+			sample.CoreLimitWithChildren = min(sample.CoreLimitWithChildren, cores)
+		}
 		count := parseNamedField(r.readFields(directory+"/cpu.stat"), "nr_throttled")
 		if previous, isKnown := r.throttledCounts[directory]; isKnown {
 			r.throttledTime += time.Duration(max(count-previous, 0)*period) * time.Microsecond

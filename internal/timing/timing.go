@@ -95,3 +95,6 @@ const (
 	// BroadcastGrace is how long a broadcast without a broadcaster counts as interrupted before it expires.
 	BroadcastGrace = 30 * time.Second
 )
+
+// MaxStopWindow is the longest wait for a stock encoder that has stopped. Its broadcast then ends before the origins expire it.
+const MaxStopWindow = BroadcastGrace - 5*time.Second

@@ -10,10 +10,10 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 )
 
-// stopVideo drops the pictures from 6.5 to 13.5 s. With it, ffmpeg does not hold back the audio either.
+// stopVideo drops the pictures from 6.5 to 13.5 s of everySecond, and keeps ffmpeg from holding back the audio meanwhile.
 const (
-	stopVideo      = `-t 18 -vf select=not(between(t\,6.5\,13.5)) -fps_mode passthrough -g 30 -sc_threshold 0 `
-	noInterleaving = "-max_interleave_delta 100000 "
+	everySecond = "-g 30 -sc_threshold 0 "
+	stopVideo   = `-bsf:v noise=drop=between(n\,195\,404) -max_interleave_delta 100000 `
 )
 
 // ffmpeg must decode the generated pictures without a message, and each must equal the last keyframe.
@@ -27,16 +27,17 @@ func TestStoppedVideoRepeatsItsKeyframe(t *testing.T) {
 	} {
 		t.Run(stream, func(t *testing.T) {
 			t.Parallel()
-			path := encodeFile(t, "input.mp4", testPicture+testTone+encodeVideo+encodeAudio+stopVideo+arguments)
-			publishRTMP(noInterleaving)(t, c, stream, path)
+			path := encodeFile(t, "input.mp4", testPicture+testTone+encodeVideo+encodeAudio+everySecond+"-t 18 "+arguments)
+			publishRTMP(stopVideo)(t, c, stream, path)
 			input, _ := decodeFrames(t, path, 0)
 			stored, _ := decodeStored(t, c.readEndedStream(t, stream), 0)
-			const keyframeIndex, stoppedIndex, returnedIndex = 180, 195, 210
+			const keyframeIndex, stoppedIndex, returnedIndex = 180, 195, 420
 			repeats := stored[stoppedIndex : len(stored)-len(input)+returnedIndex]
 			if len(repeats) < 60 || slices.ContainsFunc(repeats, func(picture frame) bool { return picture.hash != input[keyframeIndex].hash }) {
 				t.Fatalf("expected 7 s of the picture %v, got %v", input[keyframeIndex], repeats)
 			}
-			checkFrames(t, "pictures", slices.Delete(stored, stoppedIndex, stoppedIndex+len(repeats)), slices.Delete(input, stoppedIndex, returnedIndex), true)
+			const reorderedIndex = stoppedIndex - 4 // later pictures may be decoded after the stop
+			checkFrames(t, "pictures", slices.Delete(stored, reorderedIndex, stoppedIndex+len(repeats)), slices.Delete(input, reorderedIndex, returnedIndex), true)
 		})
 	}
 }
@@ -45,9 +46,9 @@ func TestStoppedVideoRepeatsItsKeyframe(t *testing.T) {
 func TestBrowsersPlayOnWhileVideoIsStopped(t *testing.T) {
 	const stream = "stopped"
 	c := startCluster(t, 1)
-	path := encodeFile(t, "input.mp4", testPicture+testTone+encodeVideo+encodeAudio+stopVideo+"-t 24 "+lowLatency)
+	path := encodeFile(t, "input.mp4", testPicture+testTone+encodeVideo+encodeAudio+"-t 24 "+lowLatency)
 	browsers := map[string]*page{"native": openPage(t, c.edgeURLs[0]+"/watch/"+stream), "hls.js": openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream))}
-	startProcess(t, newFFmpeg(formatCopy(path)+noInterleaving+"-f flv", c.formatRTMPURL(t, stream)))
+	startProcess(t, newFFmpeg(formatCopy(path)+stopVideo+"-f flv", c.formatRTMPURL(t, stream)))
 	for _, browser := range browsers {
 		browser.waitForPlayback(t, 0.3)
 	}

@@ -84,7 +84,7 @@ func publishFile(t *testing.T, c *testCluster, stream string, paths ...string) {
 }
 
 func publishLocalRTMP(t *testing.T, c *testCluster, stream string, paths ...string) {
-	publisher := startProcess(t, c.newPublishCommand(t, stream, "--rtmp-listen", "127.0.0.1:0"))
+	publisher := startProcess(t, c.newPublishCommand(t, stream, "--rtmp-listen", "127.0.0.1:0", "--stop-window", "1s"))
 	var server string
 	waitUntil(t, "the publisher listens", func() (found bool) {
 		_, server, found = strings.Cut(publisher.getOutput(), "server=")

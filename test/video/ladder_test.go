@@ -140,7 +140,9 @@ func (w *crowd) checkPromises(t *testing.T) (counts map[string]int) {
 				break
 			}
 		}
-		counts[rendition]++
+		if counts[rendition]++; len(segments) > 0 && time.Since(segments[len(segments)-1].receivedAt) > maxLatencySeconds*time.Second {
+			t.Errorf("viewer %d was admitted, and no longer gets segments", index)
+		}
 	}
 	return counts
 }
@@ -194,24 +196,21 @@ func checkLadder(t *testing.T, epoch storedEpoch, expectedSizes ...string) (late
 func TestHotStreamSurvivesItsTranscoderOnFullEdges(t *testing.T) {
 	const stream = "hot"
 	script, path := writeTranscoderScript(t), encodeFile(t, "input.mp4", sellerVideo)
-	c := startCluster(t, 3, withTranscoder(script.path, 40))
+	c := startCluster(t, 3, withTranscoder(script.path, 80))
 	seller, viewers := c.startSeller(t, stream, path), &crowd{keeper: map[string]int{}}
-	viewers.surge(t, c, stream, 12, 0)
+	viewers.surge(t, c, stream, 10, 0)
 	waitUntil(t, "the ladder is on air", func() bool { return len(c.readFirstHall(t, stream)) > 1 })
-	viewers.surge(t, c, stream, 250, 3*time.Second)
+	viewers.surge(t, c, stream, 300, 2*time.Second)
 	time.Sleep(5 * time.Second)
 	before := viewers.checkPromises(t)
-	if before["queued"] == 0 || before["360p"] == 0 {
-		t.Fatalf("the viewers are %v, expected some at 360p and some in the queue", before)
+	if before["queued"] == 0 || before["360p"] < 10 {
+		t.Fatalf("the viewers are %v, expected 10 or more at 360p and some in the queue", before)
 	}
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP, syscall.SIGKILL} {
 		script.sendSignal(t, signal)
 		time.Sleep(4300 * time.Millisecond) // the signals fall at different points of a group of pictures
 	}
-	after := viewers.checkPromises(t)
-	if t.Logf("viewers before the faults: %v; after: %v", before, after); after["queued"] > before["queued"] {
-		t.Errorf("admitted viewers were queued")
-	}
+	t.Logf("viewers before the faults: %v; after: %v", before, viewers.checkPromises(t))
 	seller.command.Process.Signal(os.Interrupt)
 	epochs := c.readEndedStream(t, stream)
 	if len(epochs) != 2 {

@@ -4,8 +4,13 @@ package video
 
 import (
 	"fmt"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
 )
 
 // TestLadderReach is `make bench-ladder`. A crowd arrives for a one-rendition RTMP seller, and the relays hold 70% of
@@ -60,4 +65,37 @@ func (w *crowd) computeReach(start, end time.Time) float64 {
 		}
 	}
 	return delivered.Seconds() / demanded.Seconds()
+}
+
+// TestLadderSourceDelay reports how long after its arrival at the relay a part of the source reaches a viewer.
+func TestLadderSourceDelay(t *testing.T) {
+	const stream, phaseDuration = "delay", 8 * time.Second
+	script := writeTranscoderScript(t)
+	c := startCluster(t, 1, withTranscoder(script.path, 1000))
+	c.startSeller(t, stream, encodeFile(t, "input.mp4", sellerVideo))
+	viewer, err := client.NewViewer(client.ViewerOptions{Entries: c.edgeURLs, Stream: stream, Parts: true})
+	requireNoError(t, err)
+	defer viewer.Close()
+	measure := func(phase string, duration time.Duration) {
+		var delays []time.Duration
+		for start := time.Now(); time.Since(start) < duration; {
+			event, err := viewer.ReadEvent(t.Context())
+			if requireNoError(t, err); event.Kind == client.ViewerPart {
+				delays = append(delays, time.Since(event.Part.CaptureTime.Add(event.Part.Duration)).Round(time.Millisecond))
+			}
+		}
+		if slices.Sort(delays); phase != "" {
+			t.Logf("%s: median=%v max=%v", phase, delays[len(delays)/2], delays[len(delays)-1])
+		}
+	}
+	measure("", 2*time.Second)
+	measure("no ladder", phaseDuration)
+	_, err = c.Admin.AddSale(t.Context(), admin.Sale{Stream: stream, Opens: time.Now(), Ends: time.Now().Add(time.Hour), ExpectedViewers: 100})
+	requireNoError(t, err)
+	measure("change of ladder", 5*time.Second)
+	measure("ladder", phaseDuration)
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
+		script.sendSignal(t, signal)
+		measure("transcoder "+signal.String(), phaseDuration/2)
+	}
 }

@@ -3,6 +3,7 @@ package transcode
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -47,7 +48,8 @@ type Job struct {
 	overdueAt   time.Time // zero unless a wait has timed out since its start or its latest output
 }
 
-// StartJob encodes source from decodeTime on, if the pool has the CPU. It stops replaced, which may be nil, and takes over its reservation.
+// StartJob encodes source from decodeTime on, in all rungs of plan or only the lowest, as the pool's CPU allows.
+// It stops replaced, which may be nil, and takes over its reservation.
 func (p *Pool) StartJob(source *Source, plan Plan, decodeTime time.Duration, replaced *Job, logger *slog.Logger) (*Job, error) {
 	return p.startJob(&Job{source: source, plan: plan, launch: p.launchProcess, logger: logger}, decodeTime, replaced)
 }
@@ -58,10 +60,16 @@ func (p *Pool) startJob(job *Job, decodeTime time.Duration, replaced *Job) (*Job
 		replaced.stop()
 		releasedCores, replaced.cores = replaced.cores, 0
 	}
-	job.pool, job.cores = p, job.plan.EstimateCores()
-	if err := p.exchangeCores(releasedCores, job.cores); err != nil {
+	err := p.exchangeCores(releasedCores, job.plan.EstimateCores())
+	if err != nil && len(job.plan.Rungs) > 1 {
+		job.plan.Rungs = job.plan.Rungs[:1]
+		err = p.exchangeCores(0, job.plan.EstimateCores())
+	}
+	if err != nil {
 		return nil, err
 	}
+	job.pool, job.cores = p, job.plan.EstimateCores()
+	job.logger.Info("transcoding started", "rungs", job.plan.Rungs, "cores", fmt.Sprintf("%.2f", job.cores))
 	job.source.mutex.Lock()
 	job.nextIndex = job.source.findIndex(decodeTime)
 	job.source.mutex.Unlock()

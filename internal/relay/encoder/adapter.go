@@ -34,7 +34,7 @@ type Adapter struct {
 	// Admit checks a publish token and the relay's state. It returns a release
 	// function for an accepted encoder, or else a *wire.Refusal.
 	Admit func(stream, token string) (release func(), err error)
-	// StopWindow is Options.StopWindow for RTMP. 0 means 10 s.
+	// StopWindow is Options.StopWindow. 0 means DefaultStopWindow.
 	StopWindow time.Duration
 	Logger     *slog.Logger
 	Metrics    *Metrics
@@ -115,9 +115,8 @@ func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token str
 	}
 	defer release()
 	options := Options{Publisher: a.Publisher, LimitsWait: true, Metrics: a.Metrics, Ladders: a.Ladders, Logger: a.Logger.With("protocol", protocol)}
-	if protocol == "rtmp" { // the answer to a POST says that the broadcast is stored and over
-		options.StopWindow = cmp.Or(a.StopWindow, defaultStopWindow)
-	}
+	// The answer to a POST says that its body is stored.
+	options.StopWindow, options.ConfirmsStorage = cmp.Or(a.StopWindow, DefaultStopWindow), protocol == "http"
 	options.Publisher.Stream, options.Publisher.Token = stream, token
 	options.Publisher.AcceptLower = query.Get("lower") == "1"
 	if options.Bitrates, err = ParseBitrates(query.Get("bitrate")); err == nil {

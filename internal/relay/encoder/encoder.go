@@ -17,8 +17,6 @@ import (
 
 const (
 	defaultFinishTimeout = 10 * time.Second
-	// defaultStopWindow lets a seller press stop and start in an encoder.
-	defaultStopWindow = 10 * time.Second
 	// keyframeTimeout is above the longest keyframe interval that encoders use by default.
 	keyframeTimeout = 30 * time.Second
 )
@@ -35,8 +33,11 @@ type Options struct {
 	// EndOnCancel makes the end of the context end the broadcast. Otherwise viewers wait for the host to return.
 	EndOnCancel bool
 	// StopWindow, if positive, is how long a broadcast stays open after source has ended, so that viewers
-	// wait for an encoder that starts again. Publish then returns at once, and ends the broadcast in the background.
+	// wait for an encoder that starts again. Publish then returns, and ends the broadcast in the background.
 	StopWindow time.Duration
+	// ConfirmsStorage makes Publish wait for the last acknowledgements before it starts StopWindow.
+	ConfirmsStorage bool
+	stops           *stopGroup // nil if nothing waits for the end of StopWindow
 	// LimitsWait is for an encoder that takes an open connection for being on air. Publish then fails instead of
 	// waiting for disk space, or for longer than maxAdmissionWait.
 	LimitsWait bool
@@ -74,9 +75,8 @@ func publishThrough(ctx context.Context, source media.Source, options Options, o
 	err := b.readSource(ctx, &watchedSource{source: source, gate: b.gate, keyframes: &keyframes, logger: b.logger})
 	ended := err == io.EOF || ctx.Err() != nil && options.EndOnCancel
 	cancelOpen(nil)
-	if ended && options.StopWindow > 0 && b.opening == nil && b.current.publisher != nil {
-		go b.finishAfterStopWindow()
-		return nil
+	if err == io.EOF && options.StopWindow > 0 && b.opening == nil && b.current.publisher != nil {
+		return b.startStopWindow()
 	}
 	finishContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), options.FinishTimeout)
 	defer cancel()
@@ -87,24 +87,6 @@ func publishThrough(ctx context.Context, source media.Source, options Options, o
 		return cmp.Or(finishErr, fmt.Errorf("nothing was published: stopped before a relay of %v admitted the broadcast: %w", options.Publisher.Entries, err))
 	default:
 		return finishErr
-	}
-}
-
-// finishAfterStopWindow treats the end of the input as silence, and then ends the epoch. If the encoder
-// has started again by then, its epoch has superseded this one and is not affected.
-func (b *broadcaster) finishAfterStopWindow() {
-	attachedDuration := min(silenceTimeout, b.options.StopWindow) // in which the last segments are acknowledged
-	time.Sleep(attachedDuration)
-	if b.options.StopWindow > attachedDuration {
-		b.gate.arm()
-		b.gate.block()
-		time.Sleep(b.options.StopWindow - attachedDuration)
-		b.gate.disarm(true)
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), b.options.FinishTimeout)
-	defer cancel()
-	if err := b.finish(ctx, true); err != nil && !isFenced(err) {
-		b.logger.Warn("a stopped broadcast did not end cleanly", "error", err)
 	}
 }
 

@@ -283,8 +283,8 @@ func TestCleanStopEndsBroadcastOnlyAfterStopWindow(t *testing.T) {
 			return closeRecorder{ended: ended}, nil
 		})
 		stoppedAt := time.Now()
-		if delay := (<-ended).Sub(stoppedAt); err != nil || delay != window {
-			t.Errorf("got error %v, and the end %v after the stop; expected %v", err, delay, window)
+		if delay := (<-ended).Sub(stoppedAt); err != nil || delay != window+restartAllowance {
+			t.Errorf("got error %v, and the end %v after the stop; expected %v", err, delay, window+restartAllowance)
 		}
 	})
 }

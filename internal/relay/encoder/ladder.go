@@ -138,7 +138,6 @@ func (s *ladderStage) startJob(chunk *packagedChunk) {
 	}
 	s.job, s.jobVideo, s.ladder, s.usefulAt = job, video, nil, chunk.StartTime
 	s.isTranscoding.Store(true)
-	s.logger.Info("transcoding started", "rungs", plan.Rungs, "cores", fmt.Sprintf("%.2f", plan.EstimateCores()))
 }
 
 // stopJob must not be called while chunks of the ladder are still to come.
