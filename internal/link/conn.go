@@ -96,6 +96,9 @@ func (c *Conn) start(options Options, peerClock time.Duration) {
 	c.options = options
 	c.health.Start(c.getClock(), peerClock)
 	c.socket.SetDeadline(time.Time{})
+	if socket, ok := c.socket.Conn.(*rawio.Conn); ok {
+		socket.TuneForLongPath()
+	}
 	c.socket.BeginCoalescing()
 	if options.BatchReads {
 		c.SetReadBatching(true)

@@ -71,3 +71,14 @@ func WriteAndClose(descriptor int, data []byte) {
 	callSocket(unix.SYS_SENDTO, descriptor, data, unix.MSG_NOSIGNAL|unix.MSG_MORE)
 	Close(descriptor)
 }
+
+// longPathRoundTrip is where loss-based congestion control starts to limit video: at 40 ms and 0.5% loss
+// it carries about 5 Mbit/s, too little for a link between relays, or for a viewer to catch up after a failover.
+const longPathRoundTrip = 10 * time.Millisecond
+
+// TuneForLongPath selects BBR on a long path, if the system permits it. Elsewhere its pacing timers would only cost CPU.
+func TuneForLongPath(descriptor int) {
+	if info, err := GetTCPInfo(descriptor); err == nil && time.Duration(info.Min_rtt)*time.Microsecond > longPathRoundTrip {
+		unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") // on an error the system's default stays
+	}
+}

@@ -43,3 +43,6 @@ func WriteAndClose(descriptor int, data []byte) {
 	Write(descriptor, data)
 	Close(descriptor)
 }
+
+// TuneForLongPath does nothing here.
+func TuneForLongPath(int) {}

@@ -22,7 +22,7 @@ type Connection interface {
 	IsPeerUnreachable() bool
 	// IsReceiverFull reports whether the peer's own window, and not the path, holds the backlog back.
 	IsReceiverFull() bool
-	// TuneForLongPath is called once, when the media is large enough for congestion control to matter.
+	// TuneForLongPath is called once, when the media is large or prompt enough for congestion control to matter.
 	TuneForLongPath()
 	// Close ends the connection. With abort, it also discards the backlog.
 	Close(abort bool)

@@ -159,7 +159,7 @@ func (w *Worker) observeStep(v *Viewer, next step, now time.Time) {
 		w.delivery.WriteLag = max(w.delivery.WriteLag, now.Sub(arrivedAt)-max(entry.Duration-timing.NominalSegmentDuration, 0))
 		w.delay = max(w.delay, now.Sub(endedAt))
 	}
-	if !v.isTuned && len(entry.Payload) >= largeSegmentSize {
+	if !v.isTuned && (v.cursor.hasParts || len(entry.Payload) >= largeSegmentSize) {
 		v.isTuned = true
 		v.connection.TuneForLongPath()
 	}

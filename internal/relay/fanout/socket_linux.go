@@ -12,17 +12,8 @@ import (
 // reachabilityTimeout is how long a peer may leave data or window probes unanswered.
 const reachabilityTimeout = 5 * time.Second
 
-// longPathRoundTrip is where loss-based congestion control starts to limit video: at 40 ms and
-// 0.5% loss it carries about 5 Mbit/s, too little for a viewer to catch up after a failover.
-const longPathRoundTrip = 10 * time.Millisecond
-
-// TuneForLongPath selects BBR on a long path. Elsewhere its pacing timers would only cost CPU.
-func (s *Socket) TuneForLongPath() {
-	info, err := unix.GetsockoptTCPInfo(s.GetDescriptor(), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err == nil && time.Duration(info.Min_rtt)*time.Microsecond > longPathRoundTrip {
-		unix.SetsockoptString(s.GetDescriptor(), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") // CheckBBR reports why this would fail
-	}
-}
+// TuneForLongPath implements Connection. CheckBBR reports why it would have no effect.
+func (s *Socket) TuneForLongPath() { rawio.TuneForLongPath(s.GetDescriptor()) }
 
 // GetBacklog returns the bytes that the kernel holds unacknowledged.
 func (s *Socket) GetBacklog() int {
