@@ -24,8 +24,8 @@ the last commit. Both halls and the gateway compare resends in memory instead; `
 | --- | --- | --- | --- |
 | Model, link 10% used: p50, p99, ms | | 207, 235 | 104, 126 |
 | Model, link 92% used | | 319, 519 | 176, 348 |
-| `auction`: p50, p99, worst, s | | 0.30, 0.57, 1.28 (one run) | 0.16, 0.36 to 0.40, 1.1 to 1.2 |
-| `auction`: goodput | | 0.987 | 0.992 to 0.995 |
+| `auction`: p50, p99, worst, s | | 0.30, 0.57, 1.28 (one run) | 0.16 to 0.18, 0.36 to 0.49, 1.0 to 1.3 (eight runs) |
+| `auction`: goodput | | 0.987 | 0.980 to 0.999 |
 | Edge CPU at 150 KB/s, µs per viewer-second: plain, TLS | 33 to 37, 104 to 116 | 75, 144 | 101, 176 |
 | The same at MTU 1,500, on another machine | 47 to 52, 115 to 122 | 110, 171 | 172, 247 |
 | Fragmented MP4 bytes a second, beyond those at 200 ms | | | 840 |
@@ -88,10 +88,10 @@ uplink stalled; now the link must be late too. A permanent second feed was not b
 | Capture of the part | 100 | 100 | | Shorter parts |
 | Broadcaster, gateway, origin, parent and edge, with no queue | 5 | 20 | `vokalo watch --parts` on `vokalo up` | Nothing here; real paths add their one-way delay |
 | The edge's link, behind a keyframe that is 30% of a second | 55 | 230 | The model gives 76 and 248 at 92%; these edges run at about 86% | Spare capacity, smaller keyframes or periodic intra refresh |
-| The parents' links behind the same keyframe, and the four faults | 0 | 15 to 50 | The remainder | A second feed |
-| **Measured** | **160** | **365 to 400** | | |
+| The parents' links behind the same keyframe, and the four faults | 0 | 15 to 55 | The remainder | A second feed |
+| **Measured** | **160** | **365 to 405** in seven of eight runs | | |
 
-The worst part, 1.1 to 1.2 s, is that of a viewer whose relay froze: 0.8 s of silence, a handshake, and catching up on a full link.
+The worst part, 1.0 to 1.3 s, is that of a viewer whose relay froze: 0.8 s of silence, a handshake, and catching up on a full link.
 
 On five machines joined by a user-space tunnel, p50 and p99 were alike (0.15 and 0.43 s, with the first send order), but a few viewers were up to 3 s late
 for many seconds in one run of two. The tunnel's own connections had full send queues at the time; the cause was not established.
