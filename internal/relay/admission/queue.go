@@ -105,9 +105,13 @@ func (c *Controller) enqueue(now time.Time, entry queueSize, waited time.Duratio
 	return Decision{Action: Queue, RetryAfter: hint, EstimatedWait: c.estimateWait(now, waited, hint)}
 }
 
-// estimateWait is the sooner of the client's turn by churn and the next boot.
+// estimateWait is the sooner of the client's turn by churn and the next boot. If none is announced, one is assumed
+// defaultBootTime after the client's arrival. Once that has passed, the client is expected to wait as long again.
 func (c *Controller) estimateWait(now time.Time, waited, retryAfter time.Duration) time.Duration {
-	estimate := defaultBootTime
+	estimate := defaultBootTime - waited
+	if estimate <= 0 {
+		estimate = waited
+	}
 	if untilCapacity := c.cluster.nextCapacityAt.Sub(now); untilCapacity > 0 {
 		estimate = untilCapacity
 	}
