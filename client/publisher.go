@@ -27,6 +27,8 @@ type Publisher struct {
 	startedAt time.Time       // the origin of the machine's instants
 	values    context.Context // OpenPublisher's, without its deadline; for options.Dial
 
+	discoverer discoverer
+
 	opened  chan struct{} // closed after the first PublisherConnected
 	settled chan struct{} // a segment has left the buffer
 	done    chan struct{} // closed after err is set and the last event is delivered
@@ -62,8 +64,9 @@ func OpenPublisher(ctx context.Context, options PublisherOptions) (*Publisher, e
 		options: options, startedAt: time.Now(), values: context.WithoutCancel(ctx), timerAt: race.Never,
 		opened: make(chan struct{}), settled: make(chan struct{}, 1), done: make(chan struct{}),
 	}
+	p.discoverer = discoverer{dialer: newViewerDialer(options.Dial, options.TLSConfig), entries: options.Entries}
 	p.machine = publishing.NewShow(publishing.Config{
-		Entries: options.Entries, Retention: options.ResendBuffer, Seed: rand.Uint64(),
+		Entries: options.Entries, Discovered: p.discoverer.getDiscovered, Retention: options.ResendBuffer, Seed: rand.Uint64(),
 		Request: wire.IngestRequest{
 			Stream: options.Stream, Token: options.Token, Pinned: options.Pinned, Ladder: wire.LadderTerms{AcceptLower: options.AcceptLower},
 			Broadcast: segment.Broadcast{Format: options.Format, Renditions: options.Renditions},

@@ -47,6 +47,9 @@ func (p publisherObserver) OnWait(_ time.Duration, outcome race.Outcome) {
 			event.Kind = PublisherQueued
 		}
 	}
+	if p.discoverer.takeTurn() {
+		go func() { p.discoverer.fetchEntries(p.values, outcome.Relay, nil).close() }()
+	}
 	p.lastFailure = event.Err
 	p.queueEvent(event)
 }

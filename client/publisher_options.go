@@ -18,6 +18,7 @@ const DefaultResendBuffer = 90 * time.Second
 // PublisherOptions describes a broadcast and how to reach the cluster.
 type PublisherOptions struct {
 	// Entries are base URLs of relays, such as "http://192.0.2.1:8080". Some may be down.
+	// One is enough: with fewer than three, a publisher that has to wait discovers more.
 	Entries []string
 	Stream  string
 	Token   string // publish token for Stream

@@ -35,8 +35,9 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 		return nil, err
 	}
 	v := &Viewer{driver: viewerDriver{dialer: newViewerDialer(options.Dial, options.TLSConfig), inputs: make(chan viewerInput)}, start: time.Now()}
-	v.queue.hasParts = options.Parts
-	v.machine = playback.NewMachine(playback.Config{Entries: options.Entries, Seed: rand.Uint64(), Request: wire.WatchRequest{
+	v.driver.discoverer = discoverer{dialer: v.driver.dialer, entries: options.Entries}
+	v.queue.hasParts, v.queue.startDiscovery = options.Parts, v.driver.startDiscovery
+	v.machine = playback.NewMachine(playback.Config{Entries: options.Entries, Discovered: v.driver.discoverer.getDiscovered, Seed: rand.Uint64(), Request: wire.WatchRequest{
 		Stream: options.Stream, Rendition: options.Rendition, AcceptLower: options.AcceptLower,
 		Pinned: options.Pinned, Token: options.Token, After: options.After, Parts: options.Parts,
 	}}, &v.driver, &v.queue)
@@ -82,6 +83,9 @@ func (v *Viewer) handleInput(input viewerInput) {
 		if input.socket != nil || input.response.Status == http.StatusOK {
 			v.driver.keepSocket(input.socket)
 		}
+		if input.response.Status == http.StatusOK {
+			v.driver.stopDiscovery()
+		}
 		v.machine.HandleResponse(now, input.connection, *input.response)
 	default:
 		v.machine.HandleData(now, input.connection, input.data)
@@ -95,6 +99,7 @@ func (v *Viewer) handleInput(input viewerInput) {
 func (v *Viewer) Close() {
 	v.machine.Stop()
 	v.driver.readers.Wait()
+	v.driver.stopDiscovery()
 	v.driver.keepSocket(nil)
 	v.queue = viewerQueue{err: ErrViewerClosed}
 }
@@ -108,6 +113,8 @@ type viewerQueue struct {
 	renditions []Rendition
 	payload    []byte
 	hasParts   bool
+	// startDiscovery is called whenever the viewer has to wait.
+	startDiscovery func(relay string)
 	// isPartComplete says that the latest payload was reported by OnPart.
 	isPartComplete bool
 }
@@ -140,6 +147,7 @@ func (q *viewerQueue) OnWait(delay time.Duration, relay string, refusal *Refusal
 	}
 	q.relay = relay
 	q.addEvent(event)
+	q.startDiscovery(relay)
 }
 
 func (q *viewerQueue) OnPayload(_ *Segment, offset int, data []byte) {

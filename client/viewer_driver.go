@@ -21,6 +21,24 @@ type viewerDriver struct {
 	readers sync.WaitGroup
 	// kept is the idle connection of the latest refusal, or nil.
 	kept *viewerSocket
+
+	discoverer discoverer
+	// discovery is the latest request for entries, until its socket is taken; or nil.
+	discovery *viewerDiscovery
+}
+
+// viewerDiscovery is a request for entries on the connection of a refusal, which the retry then uses in turn.
+type viewerDiscovery struct {
+	relay  string
+	cancel context.CancelFunc
+	socket chan *viewerSocket // receives the idle socket, or nil
+}
+
+// awaitSocket cancels the request if ctx ends first.
+func (d *viewerDiscovery) awaitSocket(ctx context.Context) *viewerSocket {
+	defer d.cancel()
+	defer context.AfterFunc(ctx, d.cancel)()
+	return <-d.socket
 }
 
 // viewerInput is a response, data or a failure.
@@ -52,9 +70,10 @@ func (d *viewerDriver) Open(connection *playback.Connection) {
 	handle := &viewerConnection{cancel: cancel, proceed: make(chan struct{}, 1)}
 	connection.Handle = handle
 	relay, target := connection.Relay, connection.Target
-	var kept *viewerSocket
-	if d.kept != nil && d.kept.relay == relay {
-		kept, d.kept = d.kept, nil
+	kept := d.takeSocket(relay)
+	var discovery *viewerDiscovery
+	if kept == nil && d.discovery != nil && d.discovery.relay == relay {
+		discovery, d.discovery = d.discovery, nil
 	}
 	deliver := func(input viewerInput) bool {
 		input.connection = connection
@@ -71,6 +90,9 @@ func (d *viewerDriver) Open(connection *playback.Connection) {
 		return ctx.Err() == nil
 	}
 	d.readers.Go(func() {
+		if discovery != nil {
+			kept = discovery.awaitSocket(ctx)
+		}
 		err := d.readResponse(ctx, relay, target, kept, deliver)
 		if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
 			err = urlError.Err // the URL may contain a token
@@ -81,6 +103,35 @@ func (d *viewerDriver) Open(connection *playback.Connection) {
 			deliver(viewerInput{err: err})
 		}
 	})
+}
+
+// takeSocket returns the idle connection if it is to relay, or else nil.
+func (d *viewerDriver) takeSocket(relay string) (socket *viewerSocket) {
+	if d.kept != nil && d.kept.relay == relay {
+		socket, d.kept = d.kept, nil
+	}
+	return socket
+}
+
+// startDiscovery asks relay for entries if that is due, on the connection that its refusal has left open.
+func (d *viewerDriver) startDiscovery(relay string) {
+	if !d.discoverer.takeTurn() {
+		return
+	}
+	d.stopDiscovery()
+	ctx, cancel := context.WithCancel(context.Background())
+	socket, started := d.takeSocket(relay), &viewerDiscovery{relay: relay, cancel: cancel, socket: make(chan *viewerSocket, 1)}
+	d.discovery = started
+	go func() { started.socket <- d.discoverer.fetchEntries(ctx, relay, socket) }()
+}
+
+// stopDiscovery cancels a discovery whose socket nobody has taken, and closes that.
+func (d *viewerDriver) stopDiscovery() {
+	if d.discovery != nil {
+		d.discovery.cancel()
+		(<-d.discovery.socket).close()
+		d.discovery = nil
+	}
 }
 
 // keepSocket replaces the idle connection by socket, which may be nil.
@@ -101,23 +152,9 @@ func (d *viewerDriver) SetReading(connection *playback.Connection, isReading boo
 
 // readResponse makes one request, on kept unless that is nil or closed, and delivers its response until deliver returns false.
 func (d *viewerDriver) readResponse(ctx context.Context, relay, target string, kept *viewerSocket, deliver func(viewerInput) bool) error {
-	socket := kept
-	var response *http.Response
-	request, err := http.NewRequest(http.MethodGet, relay+target, nil)
+	socket, response, err := d.dialer.sendRequest(ctx, relay, target, kept)
 	if err != nil {
-		kept.close()
 		return err
-	}
-	if kept != nil {
-		response, err = kept.sendRequest(ctx, request)
-	}
-	if kept == nil || err != nil {
-		if socket, err = d.dialer.openSocket(ctx, relay, request.URL); err != nil {
-			return err
-		}
-		if response, err = socket.sendRequest(ctx, request); err != nil {
-			return err
-		}
 	}
 	head := playback.Response{Status: response.StatusCode, Location: response.Header.Get("Location")}
 	if head.Status != http.StatusOK {

@@ -23,6 +23,7 @@ type Broadcast = segment.Broadcast
 type ViewerOptions struct {
 	// Entries are base URLs of relays, such as "https://edge1.example.com". Some may
 	// be down. If the first is HTTPS, the viewer follows no relay to plain HTTP.
+	// One is enough: with fewer than three, a viewer that has to wait discovers more.
 	Entries []string
 	Stream  string
 	Token   string // playback token, if the cluster requires one

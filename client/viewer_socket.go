@@ -37,6 +37,26 @@ func newViewerDialer(dial DialFunc, tlsConfig *tls.Config) viewerDialer {
 	return d
 }
 
+// sendRequest makes one request, on kept unless that is nil or closed. It returns the socket that has the response.
+func (d viewerDialer) sendRequest(ctx context.Context, relay, target string, kept *viewerSocket) (*viewerSocket, *http.Response, error) {
+	request, err := http.NewRequest(http.MethodGet, relay+target, nil)
+	if err != nil {
+		kept.close()
+		return nil, nil, err
+	}
+	if kept != nil {
+		if response, err := kept.sendRequest(ctx, request); err == nil {
+			return kept, response, nil
+		}
+	}
+	socket, err := d.openSocket(ctx, relay, request.URL)
+	if err != nil {
+		return nil, nil, err
+	}
+	response, err := socket.sendRequest(ctx, request)
+	return socket, response, err
+}
+
 // openSocket connects to location, whose base URL is relay. The first request performs the TLS handshake.
 func (d viewerDialer) openSocket(ctx context.Context, relay string, location *url.URL) (*viewerSocket, error) {
 	isSecure, port := location.Scheme == "https", "80"

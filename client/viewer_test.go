@@ -138,7 +138,7 @@ func TestQueuedViewerKeepsItsConnectionAndReplacesAClosedOne(t *testing.T) {
 	}
 	entry.Close() // waits for the handler
 	if count := len(slices.Compact(addresses)); count != 2 {
-		t.Errorf("5 requests used %d connections, expected 2", count)
+		t.Errorf("4 joins and a discovery used %d connections, expected 2", count)
 	}
 }
 

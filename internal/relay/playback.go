@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/relay/discovery"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/relay/replay"
 	"github.com/vokalo-live/vokalo/internal/resource"
@@ -20,7 +21,7 @@ const (
 	maxReplayShare  = 0.25
 )
 
-// addPlaybackRoutes serves HLS and replay. It must be called before the control loop starts.
+// addPlaybackRoutes serves HLS, replay and discovery. It must be called before the control loop starts.
 func (r *relay) addPlaybackRoutes(mux *http.ServeMux, keys *auth.Keys, registerer prometheus.Registerer) {
 	r.hls = hls.NewServer(hls.Options{
 		Self: r.self, Keys: keys, Table: r.upstream.Table, Admit: r.edge.Admit, IsLost: r.upstream.IsLost,
@@ -28,6 +29,7 @@ func (r *relay) addPlaybackRoutes(mux *http.ServeMux, keys *auth.Keys, registere
 		SpareConnectionCount: int(spareDescriptorShare * resource.GetDescriptorLimit()), Logger: r.logger, Sessions: &r.sessions, Registerer: registerer,
 	})
 	r.hls.AddRoutes(mux)
+	(&discovery.Server{Self: r.self, GetView: r.directory.GetView, CheckReadiness: r.checkReadiness, Limiter: r.limiter}).AddRoutes(mux)
 	addHeadRoutes(mux, r.edge.CheckAccess)
 	replay.NewServer(replay.Options{
 		PublicURL: r.self.PublicURL, Keys: keys, GetView: r.directory.GetView,

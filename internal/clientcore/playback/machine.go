@@ -33,6 +33,8 @@ var ErrSilence = fmt.Errorf("no byte for %v, or for %v within a record or betwee
 type Config struct {
 	// Entries holds one or more base URLs without a trailing slash.
 	Entries []string
+	// Discovered are tried after Entries.
+	Discovered race.Discovered
 	// Request is the first request. The machine maintains its Ticket, After,
 	// PartCount, PartChecksum, Current and Handoff.
 	Request wire.WatchRequest

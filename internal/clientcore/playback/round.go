@@ -22,7 +22,7 @@ const (
 
 // scheduleRound replaces the round by one that starts at the given instant.
 func (m *Machine) scheduleRound(start time.Duration) {
-	entries := race.ShuffleRelays(&m.random, m.config.Entries)
+	entries := append(race.ShuffleRelays(&m.random, m.config.Entries), m.config.Discovered.List()...)
 	switch {
 	case m.isResuming:
 		m.race.ScheduleRound(start, m.fallbacks, []string{m.previousRelay}, entries)

@@ -20,6 +20,8 @@ const (
 type Config struct {
 	// Entries holds one or more base URLs without a trailing slash.
 	Entries []string
+	// Discovered are tried after Entries.
+	Discovered race.Discovered
 	// Request is the first request. The machine maintains its Grant, Ticket and Handoff.
 	Request wire.IngestRequest
 	// Retention is how long unacknowledged media is kept.

@@ -37,7 +37,7 @@ var errNoGrant = errors.New("the response has status 200 and no grant")
 
 // listAlternatives returns the fallbacks and entries, without the current relay.
 func (m *Machine) listAlternatives() []string {
-	return slices.DeleteFunc(slices.Concat(m.current.session.Fallbacks, m.config.Entries), func(relay string) bool { return relay == m.current.Relay })
+	return slices.DeleteFunc(slices.Concat(m.current.session.Fallbacks, m.config.Entries, m.config.Discovered.List()), func(relay string) bool { return relay == m.current.Relay })
 }
 
 // scheduleResume starts a round at start. It includes the current relay last, unless that is alive and slow
@@ -118,7 +118,7 @@ func (m *Machine) endRound(now time.Duration) {
 	if refusal := outcome.Refusal; refusal != nil && refusal.Ticket != "" {
 		m.config.Request.Ticket = refusal.Ticket
 	}
-	m.race.ScheduleRound(now+delay, race.ShuffleRelays(&m.random, m.config.Entries))
+	m.race.ScheduleRound(now+delay, race.ShuffleRelays(&m.random, m.config.Entries), m.config.Discovered.List())
 }
 
 // failAttempt closes an attempt and lets the next candidate start at once. cause may be nil.

@@ -64,6 +64,17 @@ func ShuffleRelays(random *rand.PCG, relays []string) []string {
 	return relays
 }
 
+// Discovered returns the entry relays that a client's driver has learned so far. It may be nil.
+type Discovered func() []string
+
+// List returns no relay if d is nil.
+func (d Discovered) List() []string {
+	if d == nil {
+		return nil
+	}
+	return d()
+}
+
 // PauseGuard keeps a pause of the client's own process from being taken for a relay's silence.
 // A timeout that is noticed late is postponed once, so that the driver can pass on what has arrived meanwhile.
 type PauseGuard struct {
