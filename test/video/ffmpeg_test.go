@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/lab/camera"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
@@ -159,34 +160,15 @@ func checkFrames(t *testing.T, description string, actual, expected []frame, che
 	}
 }
 
-// The top of a camera's picture is a row of stampBitCount black or white bars: the
-// low bits of its capture time in Unix milliseconds. probe.js reads them.
-const cameraWidth, cameraHeight, cameraFPS, stampBitCount = 320, 180, 30, 20
+const cameraFPS = camera.FrameRate
 
 // newCamera returns an ffmpeg that encodes live pictures, stamped with their capture times, and a tone.
 // The pictures are input 0 and the tone is input 1.
 func newCamera(t *testing.T, arguments, output string) *exec.Cmd {
-	input := fmt.Sprintf("-f rawvideo -pixel_format gray -video_size %dx%d -framerate %d -probesize 32 -i - ", cameraWidth, cameraHeight, cameraFPS)
-	command := newFFmpeg(input+testTone+encodeVideo+encodeAudio+arguments, output)
+	command := newFFmpeg(camera.FormatInput()+testTone+encodeVideo+encodeAudio+arguments, output)
 	pipe, err := command.StdinPipe()
 	requireNoError(t, err)
-	go func() {
-		defer pipe.Close()
-		picture := make([]byte, cameraWidth*cameraHeight)
-		for start, index := time.Now(), 0; t.Context().Err() == nil; index++ {
-			captureTime := start.Add(time.Duration(index) * time.Second / cameraFPS)
-			time.Sleep(time.Until(captureTime))
-			for x := range cameraWidth {
-				picture[x] = 255 * byte(captureTime.UnixMilli()>>(x*stampBitCount/cameraWidth)&1)
-			}
-			for y := 1; y < cameraHeight/4; y++ {
-				copy(picture[y*cameraWidth:], picture[:cameraWidth])
-			}
-			if _, err := pipe.Write(picture); err != nil {
-				return
-			}
-		}
-	}()
+	go camera.WritePictures(t.Context(), pipe)
 	return command
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
+	"github.com/vokalo-live/vokalo/web/player"
 )
 
 //go:embed hlspage.js
@@ -52,16 +53,19 @@ func openHLSPlayer(t *testing.T, url string) *page {
 	t.Helper()
 	library, err := loadHLSLibrary()
 	requireNoError(t, err)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	mux := http.NewServeMux()
+	player.AddRoutes(mux)
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/hls.min.js" {
 			w.Write(library)
 		} else {
 			fmt.Fprintf(w, `<!doctype html><video playsinline></video><script src="hls.min.js"></script><script>%s</script>`, hlsPageScript)
 		}
-	}))
+	})
+	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	browser := openPage(t, server.URL)
-	evaluateScript[bool](t, browser, fmt.Sprintf("startPlayer(%q), true", url))
+	evaluateScript[bool](t, browser, fmt.Sprintf("startPlayer(%q).then(() => true)", url))
 	t.Cleanup(func() {
 		observed := observeHLS(t, browser)
 		if t.Logf("hls.js reported %q", slices.Compact(observed.Errors)); observed.FatalError != "" {

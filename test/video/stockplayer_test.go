@@ -20,6 +20,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/lab/camera"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
@@ -77,7 +78,7 @@ func startStockPlayer(t *testing.T, name, address string) *stockPlayer {
 
 func (p *stockPlayer) recordStamp(stamp int64) {
 	now := time.Now()
-	age := time.Duration((now.UnixMilli()-stamp)%(1<<stampBitCount)) * time.Millisecond
+	age := time.Duration((now.UnixMilli()-stamp)%(1<<camera.StampBitCount)) * time.Millisecond
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// An older stamp is that of a picture that is not decoded yet.
@@ -113,7 +114,7 @@ func (p *stockPlayer) startDecoder(t *testing.T, command *exec.Cmd) {
 	p.process = startProcess(t, command)
 	go func() {
 		defer reader.Close()
-		input, picture := bufio.NewReader(reader), make([]byte, cameraWidth*cameraHeight*3/2)
+		input, picture := bufio.NewReader(reader), make([]byte, camera.Width*camera.Height*3/2)
 		for {
 			for head, _ := input.Peek(5); string(head) == "YUV4M" || string(head) == "FRAME"; head, _ = input.Peek(5) {
 				input.ReadString('\n')
@@ -122,8 +123,8 @@ func (p *stockPlayer) startDecoder(t *testing.T, command *exec.Cmd) {
 				return
 			}
 			var stamp int64
-			for bit := range stampBitCount {
-				stamp |= int64(picture[2*cameraWidth+(2*bit+1)*cameraWidth/(2*stampBitCount)]>>7) << bit
+			for bit := range camera.StampBitCount {
+				stamp |= int64(picture[2*camera.Width+(2*bit+1)*camera.Width/(2*camera.StampBitCount)]>>7) << bit
 			}
 			p.recordStamp(stamp)
 		}

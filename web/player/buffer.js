@@ -1,6 +1,6 @@
-// Appends fmp4 segments (docs/video.md) to a MediaSource, on one timeline with no holes between segments.
+// Appends the parts of fmp4 segments (docs/video.md) to a MediaSource, on one timeline with no holes between segments.
 
-/** @import {Segment} from "./records.js" */
+/** @import {Part} from "./records.js" */
 
 const PAYLOAD_VERSION = 1;
 const SEGMENT_BOX_VERSION_OFFSET = 24;
@@ -21,6 +21,12 @@ function parsePayload(payload) {
     startTime: Number(view.getBigUint64(initSize + SEGMENT_BOX_VERSION_OFFSET + 4)) / 1e6,
     fragments: payload.subarray(initSize + view.getUint32(initSize)),
   };
+}
+
+/** Returns undefined in a browser that has neither class. An iPhone has only ManagedMediaSource, from iOS 17.1. */
+export function getMediaSourceClass() {
+  const scope = /** @type {{MediaSource?: typeof MediaSource, ManagedMediaSource?: typeof MediaSource}} */ (globalThis);
+  return scope.MediaSource ?? scope.ManagedMediaSource;
 }
 
 /** @param {string} codecs */
@@ -45,12 +51,12 @@ function waitForEvent(target, type) {
 export class SegmentBuffer {
   #video;
   #codecs;
-  #source = new MediaSource();
+  #source = new /** @type {typeof MediaSource} */ (getMediaSourceClass())();
   /** @type {SourceBuffer | null} */
   #sourceBuffer = null;
   #init = new Uint8Array(0);
-  /** End of the last segment, on the element's timeline. */
-  #endTime = 0;
+  /** End of the last part, on the element's timeline. */
+  endTime = 0;
   /** @type {{time: number, captureTime: number, independent: boolean}[]} starts of the latest segments */
   #marks = [];
 
@@ -81,15 +87,30 @@ export class SegmentBuffer {
   }
 
   /**
-   * @param {Segment} segment
+   * @param {Part} part follows the previous one, unless its index is 0
    * @param {string} codecs
    */
-  async append(segment, codecs) {
-    const { init, startTime, fragments } = parsePayload(segment.payload);
+  async append(part, codecs) {
     const buffer = (this.#sourceBuffer ??= await this.#attachSource());
-    if (Math.abs(startTime + buffer.timestampOffset - this.#endTime) > CONTINUITY_TOLERANCE_SECONDS) {
+    buffer.appendBuffer(part.index === 0 ? await this.#beginSegment(buffer, part, codecs) : part.payload);
+    await waitForEvent(buffer, "updateend");
+    this.endTime += part.duration;
+    if (part.last) {
+      await this.#removePlayed(buffer);
+    }
+  }
+
+  /**
+   * Returns the fragments of part, which is the first of its segment.
+   * @param {SourceBuffer} buffer
+   * @param {Part} part
+   * @param {string} codecs
+   */
+  async #beginSegment(buffer, part, codecs) {
+    const { init, startTime, fragments } = parsePayload(part.payload);
+    if (Math.abs(startTime + buffer.timestampOffset - this.endTime) > CONTINUITY_TOLERANCE_SECONDS) {
       buffer.abort(); // frames are missing, so the browser must wait for a keyframe
-      buffer.timestampOffset = this.#endTime - startTime;
+      buffer.timestampOffset = this.endTime - startTime;
     }
     // Appending an initialization segment also makes the browser wait for a keyframe, so a repeat is skipped.
     if (init.length !== this.#init.length || init.some((byte, index) => byte !== this.#init[index])) {
@@ -101,14 +122,14 @@ export class SegmentBuffer {
       buffer.appendBuffer(init);
       await waitForEvent(buffer, "updateend");
     }
-    buffer.appendBuffer(fragments);
-    await waitForEvent(buffer, "updateend");
-    this.#marks.push({ time: this.#endTime, captureTime: segment.captureTime, independent: segment.independent });
-    this.#endTime = startTime + buffer.timestampOffset + segment.duration;
-    await this.#removePlayed(buffer);
+    this.endTime = startTime + buffer.timestampOffset;
+    this.#marks.push({ time: this.endTime, captureTime: part.captureTime, independent: part.independent });
+    return fragments;
   }
 
   async #attachSource() {
+    // A ManagedMediaSource does not open while AirPlay is offered.
+    this.#video.disableRemotePlayback ||= !globalThis.MediaSource;
     const url = URL.createObjectURL(this.#source);
     this.#video.src = url;
     await waitForEvent(this.#source, "sourceopen");

@@ -22,6 +22,11 @@ export function drawBackoff(baseMs, limitMs, failureCount) {
   return Math.min(baseMs * 2 ** failureCount, limitMs) * (0.5 + Math.random() / 2);
 }
 
+/** @param {number} durationMs */
+export function sleep(durationMs) {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
+}
+
 /** A token bucket for attempts that start while another is unanswered. */
 export class HedgeBudget {
   #count = INITIAL_HEDGE_COUNT;

@@ -3,17 +3,20 @@
 /**
  * @typedef {{name: string, bitrate: number, codecs?: string, width?: number, height?: number}} Rendition
  * @typedef {{epoch: number, format: string, renditions: Rendition[]}} Broadcast
- * @typedef {{type: "session", broadcast: Broadcast, rendition: number, ticket: string, fallbacks: string[] | null}} Session
- * @typedef {object} Segment
- * @property {"segment"} type
+ * @typedef {{type: "session", broadcast: Broadcast, rendition: number, ticket: string, fallbacks: string[] | null, parts?: boolean}} Session
+ * @typedef {object} Part a part record, or a segment record as the only part of its segment
+ * @property {"part"} type
  * @property {bigint} sequence
+ * @property {number} index within the segment
+ * @property {boolean} last of its segment
  * @property {number} rendition index into the broadcast's renditions
  * @property {boolean} independent starts with a keyframe
  * @property {number} captureTime Unix time in seconds
  * @property {number} duration seconds
+ * @property {number} checksum CRC-32C of the segment's payload up to the end of this part
  * @property {number} transferTime seconds from the record's first byte to its last
  * @property {Uint8Array<ArrayBuffer>} payload
- * @typedef {Session | Segment
+ * @typedef {Session | Part
  *   | {type: "gap", last: bigint, slowConsumer: boolean}
  *   | {type: "heartbeat", interrupted: boolean}
  *   | {type: "handoff", url: string, reason: string}
@@ -25,9 +28,13 @@ const HEADER_SIZE = 5;
 const SEGMENT_HEADER_SIZE = 26;
 const MAX_BODY_SIZE = (8 << 20) + 1024;
 const SEGMENT_TYPE = 2;
-const SEGMENT_DURATION_OFFSET = 18;
+const PART_TYPE = 7;
+const DURATION_OFFSET = 18;
 const GAP_SLOW_CONSUMER = 3;
 const SILENCE_TIMEOUT_MS = 1500;
+const PART_SILENCE_TIMEOUT_MS = 800;
+/** A timeout that fires this late shows that the page was paused. It is postponed once, so that waiting input is read first. */
+const LATE_TIMER_MS = 100;
 
 /**
  * @param {number} type
@@ -42,15 +49,19 @@ function parseRecord(type, body, transferTime) {
     case 1:
       return { ...parseJSON(), type: "session" };
     case SEGMENT_TYPE:
+    case PART_TYPE:
       return {
-        type: "segment",
+        type: "part",
         sequence: view.getBigUint64(0),
+        index: type === PART_TYPE ? view.getUint8(SEGMENT_HEADER_SIZE) : 0,
+        last: type === SEGMENT_TYPE || (view.getUint8(9) & 2) !== 0,
         rendition: view.getUint8(8),
         independent: (view.getUint8(9) & 1) !== 0,
         captureTime: Number(view.getBigInt64(10)) / 1e6,
-        duration: view.getUint32(SEGMENT_DURATION_OFFSET) / 1e6,
+        duration: view.getUint32(DURATION_OFFSET) / 1e6,
+        checksum: view.getUint32(22),
         transferTime,
-        payload: body.subarray(SEGMENT_HEADER_SIZE),
+        payload: body.subarray(SEGMENT_HEADER_SIZE + (type === PART_TYPE ? 1 : 0)),
       };
     case 3:
       return { type: "gap", last: view.getBigUint64(8), slowConsumer: view.getUint8(16) === GAP_SLOW_CONSUMER };
@@ -70,6 +81,7 @@ export class Connection {
   #reader;
   #controller;
   #unread = new Uint8Array(0);
+  #silenceTimeoutMs = SILENCE_TIMEOUT_MS;
   /** @type {{type: number, body: Uint8Array<ArrayBuffer>, receivedSize: number, transferTime: number} | null} the record being read */
   #partial = null;
 
@@ -89,8 +101,8 @@ export class Connection {
   }
 
   /**
-   * Returns the next record, or "progress" for a segment that has arrived in part, which the next call continues.
-   * Rejects if the connection closes, is silent for 1.5 s, or sends a malformed record.
+   * Returns the next record, or "progress" for an incomplete media record, which the next call continues.
+   * Rejects if the connection closes, exceeds its silence timeout, or sends a malformed record.
    * @returns {Promise<ViewerRecord>}
    */
   async readRecord() {
@@ -100,13 +112,17 @@ export class Connection {
       const start = performance.now();
       partial.receivedSize += await this.#readInto(body.subarray(partial.receivedSize));
       partial.transferTime += (performance.now() - start) / 1000;
-      if (type === SEGMENT_TYPE && partial.receivedSize >= SEGMENT_HEADER_SIZE && partial.receivedSize < body.length) {
-        const duration = new DataView(body.buffer).getUint32(SEGMENT_DURATION_OFFSET) / 1e6;
+      if ((type === SEGMENT_TYPE || type === PART_TYPE) && partial.receivedSize >= SEGMENT_HEADER_SIZE && partial.receivedSize < body.length) {
+        const duration = new DataView(body.buffer).getUint32(DURATION_OFFSET) / 1e6;
         return { type: "progress", duration, transferTime: partial.transferTime, receivedShare: partial.receivedSize / body.length };
       }
     }
     this.#partial = null;
-    return parseRecord(type, body, partial.transferTime);
+    const record = parseRecord(type, body, partial.transferTime);
+    if (record.type === "session") {
+      this.#silenceTimeoutMs = record.parts ? PART_SILENCE_TIMEOUT_MS : SILENCE_TIMEOUT_MS;
+    }
+    return record;
   }
 
   async #readHeader() {
@@ -127,7 +143,14 @@ export class Connection {
    */
   async #readInto(destination) {
     if (this.#unread.length === 0) {
-      const timer = setTimeout(() => this.close(), SILENCE_TIMEOUT_MS);
+      const deadline = performance.now() + this.#silenceTimeoutMs;
+      let timer = setTimeout(() => {
+        if (performance.now() - deadline > LATE_TIMER_MS) {
+          timer = setTimeout(() => this.close(), LATE_TIMER_MS);
+        } else {
+          this.close();
+        }
+      }, this.#silenceTimeoutMs);
       const { value } = await this.#reader.read().finally(() => clearTimeout(timer));
       if (!value) {
         throw new Error("the relay closed the connection");

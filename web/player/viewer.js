@@ -1,30 +1,21 @@
 // The client side of the viewer protocol: queue, resume, handoff and choice of rendition.
 
-import { drawBackoff, HedgeBudget, LagMonitor } from "./damping.js";
+import { drawBackoff, HedgeBudget, LagMonitor, sleep } from "./damping.js";
+import { Entrance } from "./entrance.js";
 import { raceRelays } from "./race.js";
 import { Connection } from "./records.js";
 import { StepDownPolicy } from "./stepdown.js";
 
+/** @import {JoinOptions, Status} from "./entrance.js" */
 /** @import {Refusal} from "./race.js" */
-/** @import {Rendition, Segment, Session} from "./records.js" */
+/** @import {Broadcast, Part, Rendition, Session} from "./records.js" */
 
 /**
- * @typedef {object} ViewerOptions
- * @property {string[]} relays base URLs of entry relays
- * @property {string} stream
- * @property {string | (() => Promise<string>)} [token] playback token, or a function that fetches a fresh one
- * @property {string} [rendition] name of the preferred rendition; default: the highest
- * @property {boolean} [acceptLower] start at a lower rendition instead of queueing; default: true
- *
- * @typedef {object} Status
- * @property {"connecting" | "queued" | "live" | "host_reconnecting" | "offline" | "ended" | "error"} state
- * @property {number} [estimatedWaitMs] while queued, if the relay has an estimate
- * @property {string} [message] for an error
- *
  * @typedef {object} ViewerListener
  * @property {(status: Status) => void} onStatus
  * @property {(relay: string, cause: string) => void} onConnect cause is "join", "resume", "rendition" or a handoff's reason
- * @property {(segment: Segment, rendition: Rendition, format: string) => void} onSegment
+ * @property {(broadcast: Broadcast) => string} onBroadcast returns why the broadcast cannot be played, or ""
+ * @property {(part: Part, rendition: Rendition) => void} onPart
  */
 
 const JOIN_STAGGER_MS = 1000;
@@ -33,15 +24,9 @@ const ATTEMPT_TIMEOUT_MS = 3000;
 const HANDOFF_TIMEOUT_MS = 700;
 const MIN_RESUME_BACKOFF_MS = 400;
 const MAX_RESUME_BACKOFF_MS = 1000;
-const MIN_JOIN_BACKOFF_MS = 2000;
-const MAX_JOIN_BACKOFF_MS = 4000;
+/** The origins remember the end of a broadcast for this long. A later resume gets `unavailable`, where a join gets `unknown_stream`. */
+const END_RETENTION_MS = 30_000;
 const FINAL_CODES = ["bad_request", "unauthorized", "ended"];
-
-/** @param {string[]} values */
-function shuffleCopy(values) {
-  const remaining = [...values];
-  return values.map(() => remaining.splice(Math.floor(Math.random() * remaining.length), 1)[0]);
-}
 
 export class Viewer {
   #options;
@@ -50,20 +35,24 @@ export class Viewer {
   #stepDown = new StepDownPolicy();
   #hedges = new HedgeBudget();
   #lag = new LagMonitor();
-  /** Waits without a hint since the last hint or segment. */
+  #entrance;
+  /** Fruitless resumes since the last hint or part. */
   #failureCount = 0;
-  #token = "";
-  #ticket = "";
-  #cursor = 0n;
+  /** The last complete sequence, and the count and latest checksum of the parts after it. */
+  #cursor = { after: 0n, partCount: 0, checksum: 0 };
   #renditionIndex = 0;
-  #ended = false;
+  /** Name of the preferred rendition, and whether the relay has yet to be told. */
+  #preference;
+  #isSwitchPending = false;
+  /** Unix time in milliseconds, which unlike the monotonic clock advances while a phone sleeps. */
+  #lastRecordAt = 0;
   /** @type {Session | null} null until the viewer is admitted */
   #session = null;
   /** @type {string[]} relays to try before the entries */
   #candidates = [];
 
   /**
-   * @param {ViewerOptions} options
+   * @param {JoinOptions} options
    * @param {ViewerListener} listener
    * @param {AbortSignal} signal
    */
@@ -71,26 +60,35 @@ export class Viewer {
     this.#options = options;
     this.#listener = listener;
     this.#signal = signal;
+    this.#preference = options.rendition ?? "";
+    this.#entrance = new Entrance(options, listener.onStatus, signal);
+  }
+
+  /**
+   * Requests another rendition before the next keyframe.
+   * @param {string} name "" for the highest
+   */
+  setRendition(name) {
+    this.#isSwitchPending ||= name !== this.#preference || this.#stepDown.ceiling !== "";
+    this.#preference = name;
+    this.#stepDown = new StepDownPolicy();
   }
 
   /** Watches until the signal aborts. After a broadcast ends, it waits for the next. Rejects on a permanent refusal. */
   async run() {
-    await this.#refreshToken();
+    await this.#entrance.refreshToken();
     let cause = "join";
     while (!this.#signal.aborted) {
-      const resuming = this.#session !== null;
-      const result = await raceRelays({
-        relays: [...this.#candidates, ...shuffleCopy(this.#options.relays)],
-        target: this.#formatTarget(""),
-        staggerMs: resuming ? RESUME_STAGGER_MS : JOIN_STAGGER_MS,
-        hedges: this.#hedges,
-        timeoutMs: ATTEMPT_TIMEOUT_MS,
-        finalCodes: resuming ? FINAL_CODES : [...FINAL_CODES, "queued", "unknown_stream"],
-        signal: this.#signal,
-      });
+      this.#isSwitchPending = false;
+      let result = await this.#raceCandidates(this.#session !== null);
+      if (this.#session && !(result instanceof Connection) && result.code === "unavailable" && result.relay && Date.now() - this.#lastRecordAt > END_RETENTION_MS) {
+        // The resume ticket is kept unless this join shows that the broadcast is over.
+        const joined = await this.#raceCandidates(false);
+        result = joined instanceof Connection || ["unknown_stream", "unauthorized"].includes(joined.code) ? joined : result;
+      }
       if (result instanceof Connection) {
         this.#lag.recordAccept(performance.now(), false);
-        this.#listener.onConnect(result.relay, resuming ? cause : "join");
+        this.#listener.onConnect(result.relay, this.#session ? cause : "join");
         cause = await this.#readRecords(result);
       } else if (!this.#signal.aborted) {
         await this.#handleRefusal(result);
@@ -98,67 +96,64 @@ export class Viewer {
     }
   }
 
-  async #refreshToken() {
-    const { token = "" } = this.#options;
-    this.#token = typeof token === "string" ? token : await token();
+  /** @param {boolean} isResume */
+  #raceCandidates(isResume) {
+    return raceRelays({
+      relays: [...this.#candidates, ...this.#entrance.listRelays()],
+      target: this.#formatTarget("", isResume || !this.#session ? this.#entrance.ticket : ""),
+      staggerMs: isResume ? RESUME_STAGGER_MS : JOIN_STAGGER_MS,
+      hedges: this.#hedges,
+      timeoutMs: ATTEMPT_TIMEOUT_MS,
+      finalCodes: isResume ? FINAL_CODES : [...FINAL_CODES, "queued", "unknown_stream"],
+      signal: this.#signal,
+    });
   }
 
-  /** @param {string} handoffReason */
-  #formatTarget(handoffReason) {
-    const { stream, rendition = "", acceptLower = true } = this.#options;
-    const parameters = Object.entries({
-      rendition: this.#stepDown.ceiling || rendition,
-      lower: acceptLower ? "1" : "",
-      token: this.#token,
-      ticket: this.#ticket,
-      after: this.#cursor > 0n ? String(this.#cursor) : "",
+  /**
+   * @param {string} handoffReason
+   * @param {string} ticket
+   */
+  #formatTarget(handoffReason, ticket) {
+    const { after, partCount, checksum } = this.#cursor;
+    return this.#entrance.formatTarget("live", {
+      rendition: this.#stepDown.ceiling || this.#preference,
+      lower: (this.#options.acceptLower ?? true) ? "1" : "",
+      parts: "1",
+      ticket,
+      after: after > 0n ? String(after) : "",
+      part: this.#session?.parts || partCount > 0 ? String(partCount) : "",
+      checksum: partCount > 0 ? String(checksum) : "",
       current: this.#session ? String(this.#renditionIndex) : "",
       handoff: handoffReason,
     });
-    const query = new URLSearchParams(parameters.filter(([, value]) => value !== ""));
-    return `/v1/streams/${encodeURIComponent(stream)}/live?${query}`;
   }
 
   /** @param {Refusal} refusal */
   async #handleRefusal(refusal) {
-    const { code } = refusal;
-    if (code === "bad_request" && this.#stepDown.ceiling !== "") {
-      this.#stepDown.ceiling = ""; // a newer broadcast lacks that rendition
-    } else if (code === "unauthorized" && (this.#ticket !== "" || typeof this.#options.token === "function")) {
-      this.#ticket = "";
-      await this.#refreshToken();
-    } else if (code === "bad_request" || code === "unauthorized") {
-      throw new Error(refusal.message ?? code);
-    } else if (code === "ended" || code === "unknown_stream") {
-      this.#forgetBroadcast(code === "ended");
-    } else if (code === "queued") {
-      this.#ticket = refusal.ticket ?? this.#ticket;
-      this.#listener.onStatus({ state: "queued", estimatedWaitMs: refusal.estimated_wait_ms });
-    } else {
-      this.#listener.onStatus({ state: "connecting" });
+    const isOffAir = refusal.code === "ended" || refusal.code === "unknown_stream";
+    if (isOffAir) {
+      this.#forgetBroadcast();
     }
     // Over HTTPS the relay keeps the connection of a viewer that has to wait, and the browser reuses it.
-    if (this.#session === null && (code === "queued" || code === "unknown_stream")) {
-      this.#candidates = refusal.relay?.startsWith("https:") ? [refusal.relay] : [];
+    if (this.#session === null) {
+      this.#candidates = (isOffAir || refusal.code === "queued") && refusal.relay?.startsWith("https:") ? [refusal.relay] : [];
     }
-    await this.#waitToRetry(refusal.retry_after_ms);
+    await this.#entrance.handleRefusal(refusal, this.#session ? this.#drawResumeBackoff() : undefined);
   }
 
-  /** @param {number} [hintMs] */
-  #waitToRetry(hintMs) {
-    const [baseMs, limitMs] = this.#session ? [MIN_RESUME_BACKOFF_MS, MAX_RESUME_BACKOFF_MS] : [MIN_JOIN_BACKOFF_MS, MAX_JOIN_BACKOFF_MS];
-    const delay = hintMs ?? drawBackoff(baseMs, limitMs, this.#failureCount);
-    this.#failureCount = hintMs === undefined ? this.#failureCount + 1 : 0;
-    return new Promise((resolve) => setTimeout(resolve, delay));
+  #drawResumeBackoff() {
+    return drawBackoff(MIN_RESUME_BACKOFF_MS, MAX_RESUME_BACKOFF_MS, this.#failureCount++);
   }
 
-  /** @param {boolean} ended */
-  #forgetBroadcast(ended) {
-    this.#ended ||= ended;
+  #forgetBroadcast() {
     this.#session = null;
-    this.#ticket = "";
-    this.#cursor = 0n;
-    this.#listener.onStatus({ state: this.#ended ? "ended" : "offline" });
+    this.#entrance.ticket = "";
+    this.#moveCursor(0n);
+  }
+
+  /** @param {bigint} after */
+  #moveCursor(after) {
+    this.#cursor = { after, partCount: 0, checksum: 0 };
   }
 
   /**
@@ -169,36 +164,42 @@ export class Viewer {
     let skipped = false;
     for (let recordCount = 0; ; recordCount++) {
       const record = await connection.readRecord().catch(() => null);
+      if (record) {
+        this.#lastRecordAt = Date.now();
+      }
       if (record?.type === "progress") {
         recordCount--;
         connection = await this.#moveIfLate(connection, record, record.receivedShare);
       } else if (record?.type === "session") {
-        this.#session = record;
-        this.#ticket = record.ticket;
-        this.#renditionIndex = record.rendition;
+        const message = this.#handleSession(record);
+        if (message !== "") {
+          connection.close();
+          this.#forgetBroadcast();
+          await this.#entrance.handleRefusal({ code: "unsupported", message });
+          return "join";
+        }
       } else if (record?.type === "gap") {
-        this.#cursor = record.last;
+        this.#moveCursor(record.last);
         skipped ||= record.slowConsumer;
       } else if (record?.type === "heartbeat") {
         this.#listener.onStatus({ state: record.interrupted ? "host_reconnecting" : "live" });
       } else if (record?.type === "handoff") {
         connection = await this.#followHandoff(connection, record.url, record.reason);
-      } else if (record?.type === "segment") {
-        if (this.#handleSegment(record, skipped)) {
+      } else if (record?.type === "part") {
+        if (this.#handlePart(record, skipped)) {
           connection.close();
           this.#candidates = [connection.relay, ...(this.#session?.fallbacks ?? [])];
           return "rendition";
         }
-        skipped = false;
+        skipped &&= !record.last;
         connection = await this.#moveIfLate(connection, record, 1);
       } else if (record?.type !== "unknown") {
         connection.close();
         this.#candidates = [...(this.#session?.fallbacks ?? []), connection.relay];
         if (record) {
-          this.#forgetBroadcast(true);
-        }
-        if (record || recordCount < 2) {
-          await this.#waitToRetry(); // never spin on a relay that accepts and closes
+          await this.#handleRefusal({ code: "ended", relay: connection.relay });
+        } else if (recordCount < 2) {
+          await sleep(this.#drawResumeBackoff()); // never spin on a relay that accepts and closes
         }
         return "resume";
       }
@@ -206,22 +207,38 @@ export class Viewer {
   }
 
   /**
-   * @param {Segment} segment
+   * Returns why the broadcast cannot be played, or "".
+   * @param {Session} session
+   */
+  #handleSession(session) {
+    this.#session = session;
+    this.#entrance.ticket = session.ticket;
+    if (this.#cursor.partCount === 0) {
+      this.#renditionIndex = session.rendition; // inside a segment, it is that of the segment's parts
+    }
+    return this.#listener.onBroadcast(session.broadcast);
+  }
+
+  /**
+   * @param {Part} part
    * @param {boolean} skipped
    * @returns {boolean} whether to request another rendition
    */
-  #handleSegment(segment, skipped) {
-    const broadcast = this.#session?.broadcast;
-    const rendition = broadcast?.renditions[segment.rendition];
-    if (!broadcast || !rendition) {
-      throw new Error(`segment has rendition ${segment.rendition}, which no session record describes`);
+  #handlePart(part, skipped) {
+    const renditions = this.#session?.broadcast.renditions ?? [];
+    if (!renditions[part.rendition]) {
+      throw new Error(`segment ${part.sequence} has rendition ${part.rendition}, which no session record describes`);
     }
-    this.#cursor = segment.sequence;
+    if (this.#isSwitchPending && part.index === 0 && part.independent) {
+      this.#moveCursor(part.sequence - 1n); // the new rendition starts with this keyframe, so no picture is lost
+      return true;
+    }
+    this.#cursor = part.last ? { after: part.sequence, partCount: 0, checksum: 0 } : { after: part.sequence - 1n, partCount: part.index + 1, checksum: part.checksum };
     this.#failureCount = 0;
-    this.#renditionIndex = segment.rendition;
-    this.#listener.onSegment(segment, rendition, broadcast.format);
-    this.#listener.onStatus({ state: "live" });
-    return this.#stepDown.addSegment(segment, broadcast.renditions, skipped);
+    this.#renditionIndex = part.rendition;
+    this.#listener.onPart(part, renditions[part.rendition]);
+    this.#entrance.recordPlayback();
+    return this.#stepDown.addPart(part, renditions, skipped);
   }
 
   /**
@@ -252,7 +269,7 @@ export class Viewer {
   async #followHandoff(connection, relay, reason) {
     const result = await raceRelays({
       relays: [relay],
-      target: this.#formatTarget(reason),
+      target: this.#formatTarget(reason, this.#entrance.ticket),
       staggerMs: HANDOFF_TIMEOUT_MS,
       hedges: this.#hedges,
       timeoutMs: HANDOFF_TIMEOUT_MS,

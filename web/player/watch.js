@@ -1,31 +1,114 @@
-// The script of the /watch/STREAM page. Its query takes token and rendition.
+// The script of the /watch/STREAM page. Its query takes token, rendition and mode.
+// The page has its own controls, since the element's full screen would hide the status.
 
 import { describeStatus, Player } from "./player.js";
 
-const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
+const RENDER_INTERVAL_MS = 500;
+const IDLE_TIMEOUT_MS = 3000;
+
+/** @param {string} selector */
+const findElement = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
+const stage = findElement("main");
+const video = /** @type {HTMLVideoElement} */ (findElement("video"));
+const quality = /** @type {HTMLSelectElement} */ (findElement("#quality"));
 const stream = decodeURIComponent(location.pathname.split("/").at(-1) ?? "");
 const query = new URLSearchParams(location.search);
-
-/**
- * @param {string} id
- * @param {string} text
- */
-function setText(id, text) {
-  /** @type {HTMLElement} */ (document.getElementById(id)).textContent = text;
-}
 
 export const player = new Player(video, {
   relays: [location.origin],
   stream,
   token: query.get("token") ?? "",
   rendition: query.get("rendition") ?? "",
+  mode: query.get("mode") === "realtime" ? "realtime" : "smooth",
 });
 
-document.title = `${stream} · Vokalo`;
-setText("stream", stream);
-player.addEventListener("status", () => setText("status", describeStatus(player.status)));
-video.addEventListener("timeupdate", () => {
+let statusAt = 0;
+let lastInputAt = performance.now();
+let hasChosenSound = false;
+
+/**
+ * A screen reader announces every assignment to a live region, so only changes are assigned.
+ * @param {string} selector
+ * @param {string} text
+ */
+function setText(selector, text) {
+  const element = findElement(selector);
+  if (element.textContent !== text) {
+    element.textContent = text;
+  }
+}
+
+/**
+ * @param {string} selector
+ * @param {boolean} isOn
+ * @param {string} label
+ */
+function setToggle(selector, isOn, label) {
+  findElement(selector).dataset.on = String(isOn);
+  findElement(selector).setAttribute("aria-label", label);
+}
+
+function render() {
+  const { status } = player;
+  const isLive = status.state === "live";
+  const hasPicture = video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA || video.played.length > 0;
+  // The estimate counts down between refusals, which may be many seconds apart.
+  const estimatedWaitMs = status.estimatedWaitMs && Math.max(status.estimatedWaitMs - (performance.now() - statusAt), 1);
+  setText("#status", describeStatus(isLive && !hasPicture ? { state: "connecting" } : { ...status, estimatedWaitMs }));
   const latency = player.getLatency();
-  const delay = latency > 0 ? ` · ${latency.toFixed(1)} s behind capture` : "";
-  setText("details", `${player.rendition?.name ?? ""}${delay} · ${player.relay}`);
-});
+  const details = [latency > 0 && `${latency.toFixed(1)} s behind`, player.renditions.length > 1 && player.rendition?.name];
+  setText("#details", isLive && hasPicture ? details.filter(Boolean).join(" · ") : "");
+  findElement("#live").hidden = !isLive;
+  findElement("#live").classList.toggle("paused", video.paused);
+
+  // The player mutes the element when autoplay with sound is refused. If it is paused too, muted autoplay was refused.
+  setText("#prompt", video.paused ? "Tap to play" : "Tap for sound");
+  findElement("#prompt").hidden = !isLive || !hasPicture || !video.muted || hasChosenSound;
+  findElement("nav").hidden = !hasPicture || status.state === "error";
+  setToggle("#play", !video.paused, video.paused ? "Play" : "Pause");
+  setToggle("#sound", !video.muted, video.muted ? "Unmute" : "Mute");
+  findElement("#mode").setAttribute("aria-pressed", String(player.mode === "realtime"));
+  stage.classList.toggle("idle", !video.paused && performance.now() - lastInputAt > IDLE_TIMEOUT_MS);
+}
+
+function renderQuality() {
+  quality.replaceChildren(new Option("Auto", ""), ...player.renditions.map(({ name }) => new Option(name, name)).reverse());
+  quality.value = player.renditions.some(({ name }) => name === player.preferredRendition) ? player.preferredRendition : "";
+  quality.hidden = player.renditions.length < 2;
+}
+
+/** @param {boolean} isMuted */
+function chooseSound(isMuted) {
+  hasChosenSound = true;
+  video.muted = isMuted;
+}
+
+function resumePlayback() {
+  video.play().catch(() => {}); // the controls show that it is still paused
+}
+
+document.title = `${stream} · Vokalo`;
+setText("#stream", stream);
+findElement("#mode").hidden = player.transport !== "native";
+// An iPhone has full screen only for a video element, and the page fills its screen already.
+findElement("#fullscreen").hidden = !document.fullscreenEnabled;
+
+for (const [selector, handleClick] of Object.entries({
+  "#prompt": () => (chooseSound(false), resumePlayback()),
+  "#sound": () => chooseSound(!video.muted),
+  "#play": () => (video.paused ? resumePlayback() : video.pause()),
+  "#mode": () => player.setMode(player.mode === "smooth" ? "realtime" : "smooth"),
+  "#fullscreen": () => (document.fullscreenElement ? document.exitFullscreen() : stage.requestFullscreen()),
+})) {
+  findElement(selector).addEventListener("click", handleClick);
+}
+quality.addEventListener("change", () => player.setRendition(quality.value));
+// A touch wakes the controls only at its click, so it cannot also press one that was invisible.
+stage.addEventListener("click", () => ((lastInputAt = performance.now()), render()));
+stage.addEventListener("pointermove", ({ pointerType }) => pointerType === "mouse" && ((lastInputAt = performance.now()), render()));
+player.addEventListener("status", () => ((statusAt = performance.now()), render()));
+player.addEventListener("renditions", renderQuality);
+for (const type of ["loadeddata", "play", "pause", "volumechange"]) {
+  video.addEventListener(type, render);
+}
+setInterval(render, RENDER_INTERVAL_MS);
