@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: test-saturation audit help build release test-restart test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-hls bench-ingest bench-ladder bench-origin bench-storm
+.PHONY: test-saturation audit help build release test-restart test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-hls bench-latency bench-ingest bench-ladder bench-origin bench-storm
 
 SEED ?= $(shell date +%s)
 COUNT ?= 1
@@ -80,6 +80,10 @@ bench-edge: build ## Measure viewers per core beside nginx; ARGS selects other m
 
 bench-storm: build ## Flood an HTTPS edge on one core with joins while a peer fails over to it
 	go run ./bench/edge -mode storm $(ARGS)
+
+bench-latency: build ## Measure capture to screen in Chromium; ARGS takes -srs and -mediamtx binaries
+	npm --prefix web ci --no-audit --no-fund --ignore-scripts --silent
+	go run ./bench/latency $(ARGS)
 
 bench-hls: build ## Measure HLS viewers per core beside nginx
 	go run ./bench/edge -hls $(ARGS)

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/vokalo-live/vokalo/bench/internal/srs"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 )
 
@@ -26,7 +27,8 @@ type options struct {
 	runCount, mtu            int
 	firstCore, coreCount     int
 	duration, partDuration   time.Duration
-	joinRates                string
+	srsWriteInterval         time.Duration
+	joinRates, srsPath       string
 	transport, server        string
 	staticFiles, hls         bool
 }
@@ -53,6 +55,8 @@ func main() {
 	flag.BoolVar(&o.staticFiles, "static", false, "cpu: nginx serves files that are written for it, and does not proxy")
 	flag.BoolVar(&o.hls, "hls", false, "cpu and overload: the relay's viewers use HLS too")
 	flag.StringVar(&o.joinRates, "rates", "5000", "storm: joins per second, separated by commas")
+	flag.StringVar(&o.srsPath, "srs", "", "parts: an SRS binary, to measure its plain HTTP-FLV too, with one stream")
+	flag.DurationVar(&o.srsWriteInterval, "srs-interval", srs.RealtimeWriteInterval, "parts: SRS's mw_latency")
 	flag.Parse()
 
 	var err error
@@ -65,6 +69,8 @@ func main() {
 		err = errors.New("-runs and -streams must be positive, and -transport must be plain, tls or both")
 	case o.partDuration <= 0 || time.Second%o.partDuration != 0:
 		err = fmt.Errorf("-part is %v, expected a divisor of 1s", o.partDuration)
+	case o.srsPath != "" && (o.streamCount > 1 || srsFrameRate*o.partDuration%time.Second != 0):
+		err = fmt.Errorf("-srs needs -streams 1, and a -part of whole frames at %d frames/s", srsFrameRate)
 	case network.IsIsolated():
 		err = runMode(modes[*mode], o)
 	default:

@@ -20,13 +20,17 @@ func compareParts(ctx context.Context, t *testbed) error {
 	summary := ""
 	for _, secure := range t.listTransports() {
 		costs := map[string][]float64{}
-		for run := range 2 * t.runCount {
+		contenders := []contender{{"segments", t.startRelay}, {"parts", t.startRelay}}
+		if t.srsPath != "" && !secure {
+			contenders = append(contenders, contender{"srs", t.startSRS})
+		}
+		for _, c := range slices.Repeat(contenders, t.runCount) {
+			unit := c.name
 			s := setup{
-				secure: secure, hasParts: run%2 == 1, coreCount: serverCoreCount, linkMbps: cpuLinkFactor * float64(viewerCount*size) * 8 / 1e6,
+				secure: secure, hasParts: unit != "segments", coreCount: serverCoreCount, linkMbps: cpuLinkFactor * float64(viewerCount*size) * 8 / 1e6,
 				segmentSizes: slices.Repeat([]int{size}, t.streamCount),
 			}
-			unit := [...]string{"segments", "parts"}[run%2]
-			if err := t.runWithAudience(ctx, t.startRelay, s, func(a *audience) error {
+			if err := t.runWithAudience(ctx, c.start, s, func(a *audience) error {
 				cost, delays, err := measureCPU(a, viewerCount, cmp.Or(t.duration, 4*time.Second))
 				if costs[unit] = append(costs[unit], cost); err == nil {
 					fmt.Printf("%-5s %-8s %6.1f µs per viewer-second, %6.0f viewers per core; delay %s\n", formatTransport(secure), unit, cost, 1e6/cost, delays)
@@ -36,7 +40,9 @@ func compareParts(ctx context.Context, t *testbed) error {
 				return fmt.Errorf("%s: %w", unit, err)
 			}
 		}
-		summary += fmt.Sprintf(" %[1]s_segments_us=%.1[2]f %[1]s_parts_us=%.1[3]f", formatTransport(secure), getMedian(costs["segments"]), getMedian(costs["parts"]))
+		for _, c := range contenders {
+			summary += fmt.Sprintf(" %s_%s_us=%.1f", formatTransport(secure), c.name, getMedian(costs[c.name]))
+		}
 	}
 	fmt.Println(summary[1:])
 	return nil

@@ -1,0 +1,78 @@
+// Starts the player that the query names, and measures its video element from outside. The fields are described in page.go.
+/* global Hls, mpegts */
+import { Player } from "/player/player.js";
+
+const STAMP_BIT_COUNT = 20;
+const video = document.querySelector("video");
+const { player: playerName, source, stream } = Object.fromEntries(new URLSearchParams(location.search));
+const context = new OffscreenCanvas(STAMP_BIT_COUNT * 8, 16).getContext("2d", { willReadFrequently: true });
+const newMeasurement = () => ({ delays: [], bufferTimes: [], stallCount: 0, longestFrame: 0 });
+let measurement = newMeasurement();
+let previousDisplayTime = performance.now();
+/** The end of the buffer after each append, oldest first. */
+const appends = [];
+
+const { addSourceBuffer } = MediaSource.prototype;
+MediaSource.prototype.addSourceBuffer = function (type) {
+  const buffer = addSourceBuffer.call(this, type);
+  buffer.addEventListener("updateend", () => {
+    const { buffered } = video;
+    appends.push({ time: performance.now(), end: buffered.length > 0 ? buffered.end(buffered.length - 1) : 0 });
+  });
+  return buffer;
+};
+
+function readStamp() {
+  context.drawImage(video, 0, 0, STAMP_BIT_COUNT * 8, 16);
+  const { data } = context.getImageData(0, 1, STAMP_BIT_COUNT * 8, 1);
+  let stamp = 0;
+  for (let bit = 0; bit < STAMP_BIT_COUNT; bit++) {
+    stamp += data[4 * (8 * bit + 4)] > 128 ? 2 ** bit : 0;
+  }
+  return stamp;
+}
+
+function recordFrame(_, { expectedDisplayTime, mediaTime }) {
+  // If this callback is late, the element may hold a later frame, which is then not on the screen before now.
+  const displayTime = Math.max(expectedDisplayTime, performance.now());
+  measurement.delays.push(((Date.now() + displayTime - performance.now() - readStamp()) % 2 ** STAMP_BIT_COUNT) / 1000);
+  while (appends.length > 1 && appends[0].end <= mediaTime) {
+    appends.shift();
+  }
+  measurement.bufferTimes.push((displayTime - appends[0].time) / 1000);
+  measurement.longestFrame = Math.max(measurement.longestFrame, (displayTime - previousDisplayTime) / 1000);
+  previousDisplayTime = displayTime;
+  video.requestVideoFrameCallback(recordFrame);
+}
+
+video.requestVideoFrameCallback(recordFrame);
+video.addEventListener("waiting", () => measurement.stallCount++);
+globalThis.firstPicture = new Promise((resolve) => video.requestVideoFrameCallback(() => resolve(true)));
+globalThis.takeMeasurement = () => {
+  const taken = { ...measurement, longestFrame: Math.max(measurement.longestFrame, (performance.now() - previousDisplayTime) / 1000) };
+  measurement = newMeasurement();
+  return taken;
+};
+
+const startPlayer = (options) => (globalThis.player = new Player(video, { relays: source.split(","), stream, ...options }));
+({
+  smooth: () => startPlayer({}),
+  realtime: () => startPlayer({ mode: "realtime" }),
+  hls: () => startPlayer({ mode: "realtime", Hls }),
+  // The settings of MediaMTX's own page.
+  "peer-hls": () => {
+    const hls = new Hls({ maxLiveSyncPlaybackRate: 1.5 });
+    hls.on(Hls.Events.MANIFEST_PARSED, () => video.play());
+    hls.attachMedia(video);
+    hls.loadSource(source);
+  },
+  // No stash buffer, and the lowest target at which it played without stalls.
+  "peer-flv": () => {
+    const flv = mpegts.createPlayer({ type: "flv", isLive: true, url: source }, {
+      enableStashBuffer: false, liveSync: true, liveSyncTargetLatency: 0.25, liveSyncMaxLatency: 0.35, liveSyncPlaybackRate: 1.1,
+    });
+    flv.attachMediaElement(video);
+    flv.load();
+    flv.play();
+  },
+})[playerName]();
