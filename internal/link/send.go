@@ -19,6 +19,7 @@ const (
 	minReferencedSize = 1024
 	// maxRetainedSize is the capacity that a batch keeps for reuse after a burst.
 	maxRetainedSize = 2 * maxWriteSize
+	maxSparseCount  = 16
 )
 
 // flushMode says when a queued message is written at the latest.
@@ -33,21 +34,24 @@ const (
 
 // batch is a run of frames: copied bytes, with referenced payloads inserted at offsets.
 type batch struct {
-	copied     []byte
-	references []reference
-	queuedAt   time.Time
-	dueAt      time.Time // with flushLazy
-	flushMode  flushMode // the highest of its messages
+	copied      []byte
+	references  []reference
+	queuedAt    time.Time
+	dueAt       time.Time // with flushLazy
+	flushMode   flushMode // the highest of its messages
+	sparseCount int
 }
 
 // recycle returns an empty batch that reuses b's buffers. It releases a buffer
-// above maxRetainedSize once a batch leaves most of it unused.
+// above maxRetainedSize once maxSparseCount batches in a row have left most of it unused.
 func (b *batch) recycle() batch {
-	if cap(b.copied) > max(maxRetainedSize, 4*len(b.copied)) {
+	if cap(b.copied) <= max(maxRetainedSize, 4*len(b.copied)) {
+		b.sparseCount = 0
+	} else if b.sparseCount++; b.sparseCount == maxSparseCount {
 		return batch{}
 	}
 	clear(b.references)
-	return batch{copied: b.copied[:0], references: b.references[:0]}
+	return batch{copied: b.copied[:0], references: b.references[:0], sparseCount: b.sparseCount}
 }
 
 type reference struct {
@@ -221,10 +225,14 @@ func (c *Conn) writeBatch(b *batch) (err error) {
 	buffers.plaintext = buffers.plaintext[:0]
 	appendData := func(data []byte) {
 		for len(data) > 0 && err == nil {
+			if len(buffers.plaintext) == 0 && len(data) >= writeSize { // needs no copy
+				err, data = c.flush(buffers, data[:writeSize]), data[writeSize:]
+				continue
+			}
 			size := min(len(data), writeSize-len(buffers.plaintext))
 			buffers.plaintext, data = append(buffers.plaintext, data[:size]...), data[size:]
 			if len(buffers.plaintext) == writeSize {
-				err = c.flush(buffers)
+				err = c.flush(buffers, buffers.plaintext)
 			}
 		}
 	}
@@ -238,11 +246,11 @@ func (c *Conn) writeBatch(b *batch) (err error) {
 	if err != nil || len(buffers.plaintext) == 0 {
 		return err
 	}
-	return c.flush(buffers)
+	return c.flush(buffers, buffers.plaintext)
 }
 
-func (c *Conn) flush(buffers *writeBuffers) (err error) {
-	if buffers.ciphertext, err = c.socket.Collect(buffers.ciphertext[:0], c.secure, buffers.plaintext); err != nil {
+func (c *Conn) flush(buffers *writeBuffers, plaintext []byte) (err error) {
+	if buffers.ciphertext, err = c.socket.Collect(buffers.ciphertext[:0], c.secure, plaintext); err != nil {
 		return err
 	}
 	limiter := c.options.Limiter
@@ -258,7 +266,7 @@ func (c *Conn) flush(buffers *writeBuffers) (err error) {
 
 	q := &c.queue
 	q.mutex.Lock()
-	q.size -= len(buffers.plaintext)
+	q.size -= len(plaintext)
 	if q.drained != nil {
 		close(q.drained)
 		q.drained = nil

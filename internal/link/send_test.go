@@ -18,6 +18,7 @@ func TestRecycleReleasesTheBufferOfABurst(t *testing.T) {
 		{"after a burst", 10, 8 << 20, 0},
 	} {
 		written := batch{copied: make([]byte, test.size, test.capacity), references: []reference{{payload: []byte{1}}}, flushMode: flushImmediate}
+		written.sparseCount = maxSparseCount - 1
 		next := written.recycle()
 		if cap(next.copied) != test.expectedCapacity {
 			t.Errorf("%s: capacity is %d, expected %d", test.name, cap(next.copied), test.expectedCapacity)
