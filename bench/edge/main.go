@@ -15,7 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/vokalo-live/vokalo/bench/internal/srs"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 )
 
@@ -56,7 +55,7 @@ func main() {
 	flag.BoolVar(&o.hls, "hls", false, "cpu and overload: the relay's viewers use HLS too")
 	flag.StringVar(&o.joinRates, "rates", "5000", "storm: joins per second, separated by commas")
 	flag.StringVar(&o.srsPath, "srs", "", "parts: an SRS binary, to measure its plain HTTP-FLV too, with one stream")
-	flag.DurationVar(&o.srsWriteInterval, "srs-interval", srs.RealtimeWriteInterval, "parts: SRS's mw_latency")
+	flag.DurationVar(&o.srsWriteInterval, "srs-interval", 0, "parts: SRS's mw_latency; 0 is its lowest delay")
 	flag.Parse()
 
 	var err error

@@ -66,10 +66,10 @@ const startPlayer = (options) => (globalThis.player = new Player(video, { relays
     hls.attachMedia(video);
     hls.loadSource(source);
   },
-  // No stash buffer, and the lowest target at which it played without stalls.
+  // No stash buffer, and the margin of the realtime mode.
   "peer-flv": () => {
     const flv = mpegts.createPlayer({ type: "flv", isLive: true, url: source }, {
-      enableStashBuffer: false, liveSync: true, liveSyncTargetLatency: 0.25, liveSyncMaxLatency: 0.35, liveSyncPlaybackRate: 1.1,
+      enableStashBuffer: false, liveSync: true, liveSyncTargetLatency: 0.15, liveSyncMaxLatency: 0.25, liveSyncPlaybackRate: 1.1,
     });
     flv.attachMediaElement(video);
     flv.load();

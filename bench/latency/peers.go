@@ -38,7 +38,7 @@ type peer struct {
 func listPeers(o options) []peer {
 	return slices.DeleteFunc([]peer{
 		{contender{"SRS HTTP-FLV, mpegts.js", "peer-flv", "/live/" + stream + ".flv"}, o.srsPath,
-			func(rtmp, http string) string { return srs.FormatSettings(rtmp, http, srs.RealtimeWriteInterval) }, []string{"-c"}},
+			func(rtmp, http string) string { return srs.FormatSettings(rtmp, http, 0) }, []string{"-c"}},
 		{contender{"MediaMTX LL-HLS, hls.js", "peer-hls", "/live/" + stream + "/index.m3u8"}, o.mediaMTXPath,
 			func(rtmp, http string) string { return fmt.Sprintf(mediaMTXSettings, rtmp, http) }, nil},
 	}, func(p peer) bool { return p.path == "" })

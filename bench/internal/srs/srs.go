@@ -6,11 +6,9 @@ import (
 	"time"
 )
 
-// RealtimeWriteInterval is the mw_latency of SRS's own low-latency sample, conf/realtime.flv.conf.
-const RealtimeWriteInterval = 100 * time.Millisecond
-
 // FormatSettings returns a settings file for RTMP input and HTTP-FLV output at /live/STREAM.flv, with the options of
-// that sample. SRS merges a viewer's frames for writeInterval. It writes its process ID into its working directory.
+// SRS's low-latency sample. SRS merges a viewer's frames for writeInterval, or for 10 ms if that is 0; the sample has 100 ms.
+// It writes its process ID into its working directory.
 func FormatSettings(rtmpAddress, httpAddress string, writeInterval time.Duration) string {
 	return fmt.Sprintf(`max_connections 10000;
 daemon off;
