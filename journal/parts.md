@@ -83,8 +83,8 @@ uplink stalled; now the link must be late too. A permanent second feed was not b
 
 `wide-parts.yaml` with 80 ms round trips and 1% loss between all machines first had 370 misses and a p99 of 2.96 s, even before any fault. Only
 viewers' sockets selected BBR, and Reno carries about 2 Mbit/s on such a path, less than one stream's ladder. With BBR on long links between nodes, and for
-viewers of parts from their first write, it had 4 misses and 1.11 s. The two changes were not measured apart. The 4 were two viewers who were
-served by a central relay at the time; their cause was not established. With loss only on the viewers' paths it had no miss and 0.74 s.
+viewers of parts from their first write, it had 4 misses and 1.11 s. The two changes were not measured apart. The 4 were of two viewers,
+and their cause was not established. With loss only on the viewers' paths it had no miss and 0.74 s.
 
 ## Where the milliseconds go
 
