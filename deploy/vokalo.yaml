@@ -64,7 +64,7 @@ relay:
 origin:
   # a or b. Every shard needs one origin in each hall.
   hall: a
-  # From 0 to directory.shard_count - 1.
+  # From 0 to the number of shards - 1; see `vokalo shard list`.
   shard: 0
   # Delete older segments. Use one value in both halls. Default: delete nothing.
   #retention: 30d

@@ -17,7 +17,7 @@ type TicketKind uint8
 const (
 	TicketQueue           TicketKind = 1 // a position in the queue
 	TicketResume          TicketKind = 2 // an admitted viewer's right to the failover reserve
-	TicketBroadcastResume TicketKind = 3 // the same for an admitted broadcaster; Session is its epoch
+	TicketBroadcastResume TicketKind = 3 // the same for an admitted broadcaster; package forwarding defines Session
 	TicketDisplaced       TicketKind = 5 // as TicketResume, for a viewer whose stream outgrew its relay; valid for only part of the reserve
 	TicketCDN             TicketKind = 6 // the HLS segments of a stream, for a CDN
 	TicketHLS             TicketKind = 7 // an HLS session; package hls defines Session. Kind 4 was its layout in the first release

@@ -33,9 +33,10 @@ const clockTolerance = time.Minute
 
 type claims struct {
 	jwt.RegisteredClaims
-	Epoch   uint32 `json:"epoch,omitempty"`
-	Show    uint32 `json:"show,omitempty"`
-	Bitrate uint64 `json:"bitrate,omitempty"` // see PublishRight
+	Epoch      uint32 `json:"epoch,omitempty"`
+	Show       uint32 `json:"show,omitempty"`
+	AddedShard int    `json:"shard,omitempty"`
+	Bitrate    uint64 `json:"bitrate,omitempty"` // see PublishRight
 	Headroom
 }
 
@@ -107,6 +108,9 @@ type Grant struct {
 	Stream string
 	Epoch  uint32
 	Show   uint32 // ID of the show that was open, or next, when the grant was issued
+	// AddedShard stores the epoch, or is 0 for the shard that the stream had when the cluster was created.
+	// A node whose view lacks an addition therefore cannot send the epoch to the wrong shard.
+	AddedShard int
 	Headroom
 }
 
@@ -121,7 +125,7 @@ type Headroom struct {
 
 // SignGrant encodes grant. It needs the directory's keys.
 func (k *Keys) SignGrant(grant Grant) (string, error) {
-	return signClaims(k.grantPrivate, scopeGrant, grant.Stream, claims{Epoch: grant.Epoch, Show: grant.Show, Headroom: grant.Headroom})
+	return signClaims(k.grantPrivate, scopeGrant, grant.Stream, claims{Epoch: grant.Epoch, Show: grant.Show, AddedShard: grant.AddedShard, Headroom: grant.Headroom})
 }
 
 // VerifyGrant decodes a grant signed by the directory.
@@ -136,7 +140,7 @@ func (k *Keys) VerifyGrant(encoded string) (Grant, error) {
 	if err != nil {
 		return Grant{}, fmt.Errorf("invalid grant: %w", err)
 	}
-	grant := Grant{Stream: c.Subject, Epoch: c.Epoch, Show: c.Show, Headroom: c.Headroom}
+	grant := Grant{Stream: c.Subject, Epoch: c.Epoch, Show: c.Show, AddedShard: c.AddedShard, Headroom: c.Headroom}
 	k.verifiedGrants.add(encoded, grant)
 	return grant, nil
 }

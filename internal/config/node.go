@@ -66,7 +66,7 @@ type Origin struct {
 
 // Directory holds a replica's settings. Its Advertise must be one of Replicas.
 type Directory struct {
-	ShardCount  int           `yaml:"shard_count,omitempty" help:"origins per hall; fixed when the cluster is created (default 1)"`
+	ShardCount  int           `yaml:"shard_count,omitempty" help:"origins per hall when the cluster is created (default 1)"`
 	AdminListen string        `yaml:"admin_listen,omitempty" help:"listener for the admin API and the dashboard (default: off)"`
 	AdminURL    string        `yaml:"admin_url,omitempty" help:"base URL of that listener, to which a dashboard moves when its own replica fails (default: from admin_listen and advertise)"`
 	TLS         TLS           `yaml:"tls,omitempty"`

@@ -45,7 +45,7 @@ func allowOtherOrigins(handler http.Handler) http.Handler {
 			return
 		}
 		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
-		header.Set("Access-Control-Allow-Methods", "GET, POST, PATCH, DELETE")
+		header.Set("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
 		header.Set("Access-Control-Max-Age", "7200")
 		writer.WriteHeader(http.StatusNoContent)
 	})
@@ -104,6 +104,8 @@ func (s *server) newLeaderAdminHandler() http.Handler {
 		"GET /v1/history":               (*term).serveHistory,
 		"GET /v1/policy":                (*term).servePolicy,
 		"PATCH /v1/policy":              (*term).servePolicyChange,
+		"GET /v1/shards":                (*term).serveShards,
+		"PUT /v1/shards":                (*term).serveShardGrowth,
 		"GET /v1/sales":                 (*term).serveSaleList,
 		"POST /v1/sales":                (*term).serveSaleAddition,
 		"DELETE /v1/sales/{id}":         (*term).serveSaleRemoval,

@@ -36,7 +36,7 @@ func (t *term) findOriginlessShards(now time.Duration) (shards shardSet) {
 // classifyStream returns admin.Stream.State. Without the origins, the relays' reports show that a stream has not ended.
 func (t *term) classifyStream(name string, total leader.StreamTotal, originless *shardSet) string {
 	switch {
-	case total != leader.StreamTotal{} && originless[t.getStreamShard(name)]:
+	case total != leader.StreamTotal{} && originless[t.state.FindStreamShard(name)]:
 		return admin.StreamNoOrigin
 	case total.OriginCount > total.InterruptedCount:
 		return admin.StreamLive
@@ -47,8 +47,6 @@ func (t *term) classifyStream(name string, total leader.StreamTotal, originless 
 	}
 	return admin.StreamEnded
 }
-
-func (t *term) getStreamShard(name string) int { return topology.GetShard(name, t.state.ShardCount) }
 
 func (t *term) serveStreamList(request *http.Request) (any, error) {
 	query := request.URL.Query()
@@ -110,7 +108,7 @@ func (t *term) describeStream(name string, originless *shardSet) admin.Stream {
 	record, total, group := t.state.Streams[name], t.tracker.GetStreamTotals()[name], topology.GetGroup(name)
 	stream := admin.Stream{
 		Name: name, Epoch: record.Epoch, State: t.classifyStream(name, total, originless),
-		Group: group, Shard: t.getStreamShard(name), Holders: []admin.Holder{}, ViewerCount: total.ViewerCount,
+		Group: group, Shard: t.state.FindStreamShard(name), Holders: []admin.Holder{}, ViewerCount: total.ViewerCount,
 	}
 	stream.Interrupted = stream.State == admin.StreamInterrupted || stream.State == admin.StreamNoOrigin
 	stream.Open = stream.Interrupted || stream.State == admin.StreamLive

@@ -102,6 +102,7 @@ func (t *term) handleRenew(_ context.Context, _ topology.Role, request *protocol
 
 func (t *term) signGrant(grant auth.Grant) (protocol.OpenReply, error) {
 	t.mutex.Lock()
+	grant.AddedShard = t.state.FindAddedShard(grant.Stream, grant.Epoch)
 	grant.Headroom = t.tracker.ComputeHeadroom(t.state, grant.Stream)
 	t.mutex.Unlock()
 	signed, err := t.keys.SignGrant(grant)

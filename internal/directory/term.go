@@ -109,7 +109,7 @@ func (t *term) runLeader(ctx context.Context) {
 
 func (t *term) initializeCluster(ctx context.Context) {
 	t.mutex.Lock()
-	committed := t.state.ShardCount
+	committed, addedCount := t.state.ShardCount, len(t.state.ShardAdditions)
 	t.mutex.Unlock()
 	configured := t.getConfiguredShardCount()
 	if committed == 0 {
@@ -119,8 +119,8 @@ func (t *term) initializeCluster(ctx context.Context) {
 		}
 		return
 	}
-	if committed != configured {
-		t.logger.Error("directory.shard_count is ignored, because it is fixed when a cluster is created", "configured", configured, "committed", committed)
+	if configured > committed || configured < committed-addedCount {
+		t.logger.Error("directory.shard_count is ignored, because it applies only to a new cluster; use `vokalo shard grow`", "configured", configured, "committed", committed)
 	}
 	t.initialized.Store(true)
 }
@@ -152,6 +152,9 @@ func (t *term) runMaintenance(ctx context.Context) {
 	}
 	for _, process := range maintenance.Sealed {
 		t.logger.Info("node sealed", "node", process.NodeID)
+	}
+	if maintenance.AddedShard != 0 {
+		t.logger.Info("shard added", "shard", maintenance.AddedShard)
 	}
 	if moveCount := len(maintenance.Moves); moveCount > 0 {
 		t.metrics.slotMoves.Add(float64(moveCount))

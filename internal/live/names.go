@@ -36,6 +36,7 @@ const (
 
 type nameLists struct {
 	mutex  sync.Mutex
+	table  topology.ShardTable
 	shards []nameList // by shard; an origin has one
 }
 
@@ -57,10 +58,18 @@ func (t *Table) ScreenName(name string) Verdict {
 		return VerdictSubscribe
 	}
 	t.names.mutex.Lock()
-	shardCount := max(len(t.names.shards), 1)
+	table := t.names.table
 	t.names.mutex.Unlock()
-	hashes, hasList := t.getNames(topology.GetShard(name, shardCount))
-	switch _, isListed := slices.BinarySearch(hashes, hashName(name)); {
+	hasList, isListed := true, false
+	for _, assignment := range table.ListAssignments(name) {
+		hashes, isRecent := t.getNames(assignment.Shard)
+		_, isFound := slices.BinarySearch(hashes, hashName(name))
+		if hasList, isListed = hasList && isRecent, isFound && isRecent; isListed {
+			hasList = true
+			break
+		}
+	}
+	switch {
 	case hasList && !isListed:
 		return VerdictUnknown
 	case count >= maxUnconfirmedCount || !hasList && count >= maxUnscreenedCount:
@@ -100,12 +109,12 @@ func (t *Table) hashOnAirNames() (hashes []uint32) {
 	return hashes
 }
 
-// SetShardCount sets the number of lists that a relay keeps.
-func (t *Table) SetShardCount(count int) {
+// SetShardTable makes a relay keep a list for each shard of table.
+func (t *Table) SetShardTable(table topology.ShardTable) {
 	t.names.mutex.Lock()
 	defer t.names.mutex.Unlock()
-	if count != len(t.names.shards) {
-		t.names.shards = make([]nameList, count)
+	if t.names.table = table; table.Count != len(t.names.shards) {
+		t.names.shards = make([]nameList, table.Count)
 	}
 }
 

@@ -86,14 +86,15 @@ type Slot struct {
 
 // View is an immutable snapshot of the directory's placement table.
 type View struct {
-	Revision   uint64
-	ShardCount int
-	LastToken  uint64 // the highest issued; a slot that the view lacks has no valid token below it
-	Policy     Policy
-	Nodes      map[string]*Node
-	Groups     [GroupCount][]Slot
-	HotStreams map[string][]Slot // slots in addition to those of the stream's group
-	Terminated map[string]uint32 // streams recently ended by an operator, with the highest ended epoch
+	Revision       uint64
+	ShardCount     int
+	ShardAdditions []ShardAddition // see ShardTable
+	LastToken      uint64          // the highest issued; a slot that the view lacks has no valid token below it
+	Policy         Policy
+	Nodes          map[string]*Node
+	Groups         [GroupCount][]Slot
+	HotStreams     map[string][]Slot // slots in addition to those of the stream's group
+	Terminated     map[string]uint32 // streams recently ended by an operator, with the highest ended epoch
 }
 
 // HashString is the stable 64-bit hash behind groups and rendezvous choices.
@@ -113,7 +114,7 @@ func MixHash(value uint64) uint64 {
 // GetGroup returns the group that stream hashes into.
 func GetGroup(stream string) int { return int(HashString(stream) % GroupCount) }
 
-// GetShard returns the origin shard that stores stream.
+// GetShard returns the origin shard of stream in a cluster that was created with shardCount and has added none; see ShardTable.
 func GetShard(stream string, shardCount int) int { return GetGroup(stream) % shardCount }
 
 // GetSlots returns every slot that may serve stream. The caller must not modify the result.

@@ -21,6 +21,7 @@ const (
 	TypePartDemand   Type = 55
 	TypeUpgradeOffer Type = 56
 	TypeHeldParts    Type = 57
+	TypeFence        Type = 58 // gateway to origin
 )
 
 // Open attaches a broadcast. The origin answers with an OpenResult.

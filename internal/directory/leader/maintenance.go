@@ -68,6 +68,7 @@ func (t *Tracker) PlanMaintenance(replicated *state.State, now time.Duration) st
 		input.Groups[group] = [2]string{slots[0].Holder, slots[1].Holder}
 	}
 	input.HotStreams = t.listHotStreams(replicated, input.Relays)
+	maintenance.AddedShard = t.findReadyShard(replicated, nodes, now)
 	maintenance.Moves = placement.PlanMoves(input)
 	t.settled = maintenance.IsEmpty()
 	t.indexLoads(nodes, now)
@@ -151,6 +152,23 @@ func (t *Tracker) listHotStreams(replicated *state.State, relays []placement.Rel
 		streams = append(streams, stream)
 	}
 	return streams
+}
+
+// findReadyShard returns the next requested shard if both of its halls are live and in sync with each other, or 0.
+func (t *Tracker) findReadyShard(replicated *state.State, nodes []*state.Node, now time.Duration) int {
+	if replicated.ShardCount >= replicated.TargetShardCount {
+		return 0
+	}
+	halls := map[string]bool{}
+	for _, node := range nodes {
+		if session := t.GetSession(node); node.Role == topology.RoleOrigin && node.Shard == replicated.ShardCount && session.IsLive(now) && !session.Report.Repairing {
+			halls[node.Hall] = true
+		}
+	}
+	if len(halls) < len(topology.Halls) {
+		return 0
+	}
+	return replicated.ShardCount
 }
 
 // CheckReadiness returns nil if every group has a live holder and every shard a live origin in both halls. While

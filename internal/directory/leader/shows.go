@@ -69,7 +69,7 @@ func (t *Tracker) PlanShows(replicated *state.State, window, now time.Duration, 
 		}
 		situation := showSituation{
 			inputReport: input, stream: stream, terminatedEpoch: replicated.Terminated[name].Epoch, isWarm: now >= warmUpDuration,
-			isShardHeard: isShardHeard[topology.GetShard(name, max(replicated.ShardCount, 1))],
+			isShardHeard: isShardHeard[replicated.FindStreamShard(name)],
 		}
 		situation.show, situation.isOpen = replicated.Shows[name]
 		timer := t.showTimers[name]

@@ -10,15 +10,16 @@ import (
 // Delta holds the items of a view that changed after revision Base. With Base 0 it is a whole view. A nil node, an
 // empty slot list and epoch 0 each delete their item.
 type Delta struct {
-	Base       uint64                     `json:"base"`
-	Revision   uint64                     `json:"revision"`
-	ShardCount int                        `json:"shard_count"`
-	LastToken  uint64                     `json:"last_token,omitempty"`
-	Policy     topology.Policy            `json:"policy"` // whole in every delta
-	Nodes      map[string]*topology.Node  `json:"nodes,omitempty"`
-	Groups     map[int][]topology.Slot    `json:"groups,omitempty"`
-	HotStreams map[string][]topology.Slot `json:"hot_streams,omitempty"`
-	Terminated map[string]uint32          `json:"terminated,omitempty"`
+	Base           uint64                     `json:"base"`
+	Revision       uint64                     `json:"revision"`
+	ShardCount     int                        `json:"shard_count"`
+	ShardAdditions []topology.ShardAddition   `json:"shard_additions,omitempty"` // whole in every delta
+	LastToken      uint64                     `json:"last_token,omitempty"`
+	Policy         topology.Policy            `json:"policy"` // whole in every delta
+	Nodes          map[string]*topology.Node  `json:"nodes,omitempty"`
+	Groups         map[int][]topology.Slot    `json:"groups,omitempty"`
+	HotStreams     map[string][]topology.Slot `json:"hot_streams,omitempty"`
+	Terminated     map[string]uint32          `json:"terminated,omitempty"`
 }
 
 // NewDelta returns a delta with empty maps.
@@ -33,7 +34,7 @@ func NewDelta(base, revision uint64, shardCount int) *Delta {
 func DescribeView(view *topology.View) *Delta {
 	delta := NewDelta(0, view.Revision, view.ShardCount)
 	delta.LastToken, delta.Nodes, delta.HotStreams, delta.Terminated = view.LastToken, view.Nodes, view.HotStreams, view.Terminated
-	delta.Policy = view.Policy
+	delta.Policy, delta.ShardAdditions = view.Policy, view.ShardAdditions
 	for group, slots := range view.Groups {
 		delta.Groups[group] = slots
 	}
@@ -49,10 +50,11 @@ func (d *Delta) ApplyTo(base *topology.View) (*topology.View, error) {
 		}
 		view = *base
 	}
-	if d.ShardCount < 1 || d.ShardCount > topology.MaxShardCount {
-		return nil, fmt.Errorf("shard count %d is outside 1 to %d", d.ShardCount, topology.MaxShardCount)
-	}
 	view.Revision, view.ShardCount, view.LastToken, view.Policy = d.Revision, d.ShardCount, d.LastToken, d.Policy
+	view.ShardAdditions = d.ShardAdditions
+	if err := view.GetShardTable().Validate(); err != nil {
+		return nil, err
+	}
 	for group, slots := range d.Groups {
 		if group < 0 || group >= topology.GroupCount {
 			return nil, fmt.Errorf("group %d is outside 0 to %d", group, topology.GroupCount-1)

@@ -23,6 +23,8 @@ type Command struct {
 	Version int `json:"v"`
 	// Initialize sets the shard count, once.
 	Initialize int `json:"initialize,omitempty"`
+	// SetTargetShardCount requests added shards, or cancels those that are not yet in the table.
+	SetTargetShardCount int `json:"set_target_shard_count,omitempty"`
 
 	Activate    *Activation  `json:"activate,omitempty"`
 	StartDrain  *Drain       `json:"start_drain,omitempty"`
@@ -78,11 +80,13 @@ type Maintenance struct {
 	Moves  []placement.Move `json:"moves,omitempty"`
 	// IdleStreams are forgotten.
 	IdleStreams []string `json:"idle_streams,omitempty"`
+	// AddedShard, unless 0, is the next shard, whose halls are both live.
+	AddedShard int `json:"added_shard,omitempty"`
 }
 
 // IsEmpty reports whether m has nothing to commit.
 func (m *Maintenance) IsEmpty() bool {
-	return len(m.Alive)+len(m.Silent)+len(m.Sealed)+len(m.Moves)+len(m.IdleStreams) == 0
+	return len(m.Alive)+len(m.Silent)+len(m.Sealed)+len(m.Moves)+len(m.IdleStreams)+m.AddedShard == 0
 }
 
 // Open issues a stream's next epoch. A repeated request uses up another epoch, which is harmless.
@@ -143,6 +147,8 @@ func (s *State) Apply(command Command) (result Result) {
 		result.Epoch, result.Err = s.endStream(*command.End)
 	case command.Initialize != 0:
 		result.Err = s.setShardCount(command.Initialize)
+	case command.SetTargetShardCount != 0:
+		result.Err = s.setTargetShardCount(command.SetTargetShardCount)
 	case command.Activate != nil:
 		result.Err = s.activateNode(*command.Activate)
 	case command.StartDrain != nil:

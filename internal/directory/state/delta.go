@@ -17,6 +17,7 @@ const (
 	changedHotStream
 	changedTermination
 	changedPolicy
+	changedShardTable
 )
 
 // change names the item of the view that one revision modified.
@@ -44,7 +45,7 @@ func (s *State) ComputeDelta(base uint64) *protocol.Delta {
 		base, changes = 0, s.listItems()
 	}
 	delta := protocol.NewDelta(base, s.Revision, s.ShardCount)
-	delta.LastToken, delta.Policy = s.LastToken, s.Policy
+	delta.LastToken, delta.Policy, delta.ShardAdditions = s.LastToken, s.Policy, s.ShardAdditions
 	for _, item := range changes {
 		switch item.kind {
 		case changedNode:

@@ -29,8 +29,8 @@ func (s *State) validateNode(node topology.Node) error {
 		return fmt.Errorf("egress rate %v is not positive", node.EgressRate)
 	case !isRelay && (node.Tier != "" || !slices.Contains(topology.Halls[:], node.Hall)):
 		return fmt.Errorf("an origin needs hall a or b and no tier, but has hall %q and tier %q", node.Hall, node.Tier)
-	case !isRelay && (node.Shard < 0 || node.Shard >= s.ShardCount):
-		return fmt.Errorf("shard %d is outside 0 to %d", node.Shard, s.ShardCount-1)
+	case !isRelay && (node.Shard < 0 || node.Shard >= s.GetTargetShardCount()):
+		return fmt.Errorf("shard %d is outside 0 to %d; to add it, first run `vokalo shard grow %d`", node.Shard, s.GetTargetShardCount()-1, node.Shard+1)
 	}
 	return nil
 }
@@ -172,6 +172,7 @@ func (s *State) findProcess(process Process) *Node {
 func (s *State) applyMaintenance(maintenance *Maintenance) {
 	s.setAlive(maintenance.Alive, true)
 	s.setAlive(maintenance.Silent, false)
+	s.addShard(maintenance.AddedShard)
 	s.forgetStreams(maintenance.IdleStreams)
 	for _, process := range maintenance.Sealed {
 		// The seal also applies to an active relay: it may have sealed itself just before its drain was cancelled.

@@ -77,6 +77,9 @@ type State struct {
 	// Revision rises with every change of the view.
 	Revision   uint64 `json:"revision"`
 	ShardCount int    `json:"shard_count"` // 0 until Initialize
+	// ShardAdditions complete the topology.ShardTable. Shards are added until there are TargetShardCount.
+	ShardAdditions   []topology.ShardAddition `json:"shard_additions,omitempty"`
+	TargetShardCount int                      `json:"target_shard_count,omitempty"`
 	// LastToken and LastIncarnation are cluster-wide, so a record that is deleted and created again never repeats one.
 	LastToken       uint64 `json:"last_token"`
 	LastIncarnation uint64 `json:"last_incarnation"`

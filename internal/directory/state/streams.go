@@ -57,7 +57,7 @@ func (s *State) openStream(open Open) (uint32, error) {
 		return 0, fmt.Errorf("%w: stream %q has used all epochs", ErrInvalid, open.Stream)
 	}
 	s.OpenCount++
-	stream.Epoch, stream.OpenNumber = stream.Epoch+1, s.OpenCount
+	stream.Epoch, stream.OpenNumber = s.selectNextEpoch(open.Stream, stream.Epoch), s.OpenCount
 	stream.TokenIssuedAt = max(stream.TokenIssuedAt, open.TokenIssuedAt)
 	if open.NamesShow && stream.Show == 0 {
 		stream.Show = stream.Epoch

@@ -58,6 +58,8 @@ type Options struct {
 	// LowerRelayPriority runs edges and cloud relays at nice 15, so that on a saturated
 	// machine their hundreds of threads do not starve the load workers and the directory.
 	LowerRelayPriority bool
+	// AddedShardCount of the scenario's last shards are not part of the new cluster, and Start leaves out their origins.
+	AddedShardCount int
 	// EnableRTMP gives owned relays an RTMP listener.
 	EnableRTMP bool
 	// Configure, if set, may change each node's settings before they are written.
@@ -241,7 +243,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(concurrentOperationCount)
 	for _, node := range c.ListNodes() {
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && !c.IsAddedLater(node.Spec) {
 			group.Go(node.Start)
 		}
 	}
@@ -249,6 +251,11 @@ func (c *Cluster) Start(ctx context.Context) error {
 		return err
 	}
 	return c.startProvider()
+}
+
+// IsAddedLater reports whether spec is an origin of one of the AddedShardCount shards.
+func (c *Cluster) IsAddedLater(spec Spec) bool {
+	return c.AddedShardCount > 0 && spec.Tier == scenario.TierOrigin && spec.Shard >= c.Scenario.Topology.Origins.Shards-c.AddedShardCount
 }
 
 // ListNodes returns this host's nodes, removed ones included.

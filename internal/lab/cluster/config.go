@@ -185,7 +185,7 @@ func (c *Cluster) buildConfig(node *Node) config.Node {
 	}
 	switch node.Tier {
 	case scenario.TierDirectory:
-		settings.Directory = config.Directory{ShardCount: c.Scenario.Topology.Origins.Shards, AdminListen: getListenAddress(publicPortOffset)}
+		settings.Directory = config.Directory{ShardCount: c.Scenario.Topology.Origins.Shards - c.AddedShardCount, AdminListen: getListenAddress(publicPortOffset)}
 		if cloud := c.Scenario.Topology.Cloud; cloud != nil && cloud.Quota > 0 {
 			settings.Directory.Cloud = config.Cloud{Quota: cloud.Quota, NodeMbps: c.Scenario.ScaleMbps(cloud.Mbps), Secret: c.Secret}
 			for _, hostIndex := range c.Layout.ListHosts(scenario.TierCloud) {

@@ -21,7 +21,9 @@ const (
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	expectedCounts := map[scenario.Tier]int{}
 	for _, node := range c.Layout.Nodes {
-		expectedCounts[node.Tier]++
+		if !c.IsAddedLater(node.Spec) {
+			expectedCounts[node.Tier]++
+		}
 	}
 	if cloud := c.Scenario.Topology.Cloud; cloud != nil {
 		expectedCounts[scenario.TierCloud] = cloud.Initial

@@ -76,7 +76,9 @@ func (c *invariantChecker) recordSync(hall *node, key store.Key) {
 
 func (sim *simulation) checkAck(stream string, sequence segment.Sequence) {
 	key := store.Key{Stream: store.HashStream(stream), Sequence: uint64(sequence)}
-	for _, hall := range sim.getHalls(stream) {
+	shard := sim.getShardTable().ListAssignments(stream).FindShard(sequence.Epoch())
+	sim.ackCounts[shard]++
+	for _, hall := range sim.getHalls(shard) {
 		if _, isSynced := sim.invariants.synced[syncedKey{hall, key}]; !isSynced {
 			sim.addBreach(invariantBothHalls, "segment %v of stream %q is acknowledged, and %s has never synced it", sequence, stream, hall.getName())
 		}

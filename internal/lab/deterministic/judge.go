@@ -30,9 +30,11 @@ func (sim *simulation) judge(directory string) (*verify.Report, error) {
 	for end := sim.Now() + repairTimeout; sim.Now() < end && slices.ContainsFunc(sim.nodes, (*node).isRepairing); {
 		sim.RunUntil(sim.Now() + time.Second)
 	}
-	for _, request := range requests {
-		for _, n := range sim.getHalls(request.Stream) {
-			record.ReadBack = append(record.ReadBack, n.readBack(request))
+	for shard, requests := range verify.SplitByShard(requests, sim.getShardTable()) {
+		for _, request := range requests {
+			for _, n := range sim.getHalls(shard) {
+				record.ReadBack = append(record.ReadBack, n.readBack(request))
+			}
 		}
 	}
 	record.Errors = sim.errors
@@ -46,9 +48,9 @@ func (n *node) isRepairing() bool {
 	return n.tier == scenario.TierOrigin && (!n.isUp() || !n.origin.repairer.isInSync())
 }
 
-// getHalls returns the origins of stream, in the order of topology.Halls.
-func (sim *simulation) getHalls(stream string) [len(topology.Halls)]*node {
-	first := len(sim.replicas) + sim.getShard(stream)
+// getHalls returns the origins of shard, in the order of topology.Halls.
+func (sim *simulation) getHalls(shard int) [len(topology.Halls)]*node {
+	first := len(sim.replicas) + shard
 	return [...]*node{sim.nodes[first], sim.nodes[first+sim.scenario.Topology.Origins.Shards]}
 }
 

@@ -95,7 +95,9 @@ func (sim *simulation) startCluster() {
 	}
 	sim.startCloud()
 	for _, n := range sim.nodes {
-		sim.Schedule(sim.Now()+sim.DrawDuration(0, time.Second), n.start)
+		if !sim.isAddedLater(n) {
+			sim.Schedule(sim.Now()+sim.DrawDuration(0, time.Second), n.start)
+		}
 	}
 }
 

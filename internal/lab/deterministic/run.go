@@ -22,6 +22,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
 	"github.com/vokalo-live/vokalo/internal/lab/verify"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // startupTime lets the cluster elect a leader and place its slots before the first client.
@@ -56,6 +57,9 @@ type Options struct {
 	// OutputDirectory, if set, keeps the records for `vokalo verify`.
 	OutputDirectory string
 
+	// AddShardAt, unless 0, is when an operator adds the last of the scenario's shards, which the cluster lacks until then.
+	AddShardAt time.Duration
+
 	// The what-if variants of `vokalo plan`; journal/predictive-scaling.md has what each gains and costs.
 	DisableForecast, DisableCalendar bool
 	Admission                        admission.Settings
@@ -67,6 +71,8 @@ type Result struct {
 	// BrokenInvariants describes the first breach of each invariant that the judge cannot see.
 	BrokenInvariants []string
 	Statistics       Statistics
+	// AckCounts has the number of acknowledgements from each shard.
+	AckCounts map[int]int
 	// Digest is a hash of the time and order of all EventCount events.
 	EventCount, Digest uint64
 }
@@ -96,6 +102,8 @@ type simulation struct {
 	errors       []string
 	invariants   invariantChecker
 	statistics   Statistics
+	shardTable   topology.ShardTable // the latest that a replica has applied
+	ackCounts    map[int]int
 }
 
 // Run simulates the valid scenario s. The result depends only on s, options and the program.
@@ -112,7 +120,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *Re
 	sim := &simulation{
 		World: model.NewWorld(uint64(s.Seed), -startupTime), scenario: s, options: options, keys: keys,
 		demand: demand.NewPlan(s, 0, 1), recorder: verify.NewRecorder(s, 0),
-		nodesByName: map[string]*node{}, bootedAt: map[string]time.Duration{}, faultTargets: make([]targets, len(s.Faults)),
+		nodesByName: map[string]*node{}, bootedAt: map[string]time.Duration{}, ackCounts: map[int]int{}, faultTargets: make([]targets, len(s.Faults)),
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -120,6 +128,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *Re
 		}
 	}()
 	sim.startCluster()
+	sim.scheduleGrowth()
 	sim.scheduleBroadcasters()
 	sim.scheduleViewer(0)
 	sim.scheduleFaults()
@@ -132,7 +141,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *Re
 		sim.checkInvariants()
 	}
 	sim.RunUntil(s.Duration() + finalAckTimeout + time.Second)
-	result = &Result{BrokenInvariants: sim.invariants.breaches, Statistics: sim.statistics}
+	result = &Result{BrokenInvariants: sim.invariants.breaches, Statistics: sim.statistics, AckCounts: sim.ackCounts}
 	result.Report, err = sim.judge(cmp.Or(options.OutputDirectory, scratch))
 	result.EventCount, result.Digest = sim.GetDigest()
 	return result, err

@@ -108,5 +108,5 @@ func (sim *simulation) selectNodes(fault *scenario.Fault) []*node {
 }
 
 func (sim *simulation) getShard(stream string) int {
-	return topology.GetShard(stream, sim.scenario.Topology.Origins.Shards)
+	return sim.getShardTable().ListAssignments(stream).GetLatest().Shard
 }

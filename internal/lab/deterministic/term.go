@@ -35,6 +35,9 @@ type term struct {
 func startTerm(r *replicaProcess) *term {
 	t := &term{replicaProcess: r, number: r.status.Term, startedAt: r.process.Now(), tracker: leader.NewTracker(r.sim.newRandom())}
 	t.repeat(leader.MaintenanceInterval, t.runMaintenance)
+	if r.sim.options.AddShardAt != 0 { // nothing else in a run depends on shows
+		t.repeat(leader.ShowInterval, t.updateShows)
+	}
 	if r.sim.scenario.Topology.Cloud != nil {
 		t.autoscaler = startAutoscaler(t)
 	}
@@ -65,7 +68,7 @@ func (t *term) runMaintenance() {
 	if t.isCommitting {
 		return
 	}
-	command := state.Command{Initialize: t.sim.scenario.Topology.Origins.Shards}
+	command := state.Command{Initialize: t.sim.getInitialShardCount()}
 	if t.isServing() {
 		if t.autoscaler != nil {
 			t.tracker.SetNextCapacityIn(t.autoscaler.planner.Status().GetNextCapacityIn())
@@ -137,6 +140,7 @@ func (c *directoryCall) handleHeartbeat(t *term, heartbeat *protocol.Heartbeat) 
 func (c *directoryCall) sendGrant(t *term, grant auth.Grant, err error) {
 	reply := directoryReply{err: err}
 	if err == nil {
+		grant.AddedShard = t.state.FindAddedShard(grant.Stream, grant.Epoch)
 		grant.Headroom = t.tracker.ComputeHeadroom(t.state, grant.Stream)
 		reply.grant, reply.err = t.sim.keys.directory.SignGrant(grant)
 	}

@@ -52,11 +52,14 @@ func (r *run) readBack(ctx context.Context) error {
 		return err
 	}
 	begin := time.Now()
-	shardRequests := make([][]verify.ReadBackRequest, r.Scenario.Topology.Origins.Shards)
-	for _, request := range requests {
-		shard := topology.GetShard(request.Stream, len(shardRequests))
-		shardRequests[shard] = append(shardRequests[shard], request)
+	table := topology.ShardTable{Count: r.Scenario.Topology.Origins.Shards}
+	if r.AddedShardCount > 0 {
+		shards, err := r.cluster.Admin.GetShards(ctx)
+		if table = shards.ShardTable; err != nil {
+			return fmt.Errorf("get the shard table: %w", err)
+		}
 	}
+	shardRequests := verify.SplitByShard(requests, table)
 	var group sync.WaitGroup
 	for index, node := range r.cluster.Layout.Nodes {
 		if node.Tier != scenario.TierOrigin || len(shardRequests[node.Shard]) == 0 {

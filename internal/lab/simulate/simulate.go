@@ -64,6 +64,8 @@ type Options struct {
 	// Operate, if set, runs beside the load, and its context ends with the load. What it does to the cluster is not
 	// recorded as a fault, so it excuses nothing.
 	Operate func(context.Context, *cluster.Cluster)
+	// AddedShardCount of the last shards are left to Operate to add; see cluster.Options.
+	AddedShardCount int
 }
 
 // run is the state of one host's part of a run.
@@ -149,7 +151,7 @@ func (r *run) createCluster() error {
 		return err
 	}
 	r.cluster, err = cluster.New(cluster.Options{
-		Scenario: r.Scenario, Layout: layout, HostIndex: r.HostIndex, Network: links, Logger: r.logger,
+		Scenario: r.Scenario, Layout: layout, HostIndex: r.HostIndex, Network: links, Logger: r.logger, AddedShardCount: r.AddedShardCount,
 		Executable: r.NodeExecutable, KeyDirectory: r.KeyDirectory, LowerRelayPriority: !r.UseLoopback,
 		DataParent: cmp.Or(r.DataParent, r.OutputDirectory), LogDirectory: filepath.Join(r.OutputDirectory, logDirectoryName),
 	})

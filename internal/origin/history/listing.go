@@ -40,7 +40,7 @@ func (s *session) describeBroadcast(stream store.StreamID, epoch uint32) (Broadc
 			info.Ended = true
 		case index == DescriptionIndex:
 			err = s.readInto(&info, listed)
-		case listed.State != store.Expired:
+		case listed.State != store.Expired && index <= MaxSegmentIndex:
 			if info.SegmentCount == 0 {
 				info.FirstIndex, err = index, s.readInto(&info, listed)
 			}

@@ -15,6 +15,8 @@ import (
 const (
 	// MaxSegmentIndex is the highest index that a segment can have.
 	MaxSegmentIndex = store.FirstMetadataIndex - 1
+	// MovedIndex marks the first epoch that a later shard stores. It fences the lower ones.
+	MovedIndex = math.MaxUint32 - 3
 	// TerminationIndex marks a broadcast that an operator ended. It fences the epoch itself.
 	TerminationIndex = math.MaxUint32 - 2
 	// EndIndex marks a broadcast that its broadcaster ended.
@@ -55,7 +57,7 @@ func EncodeDescription(stream string, broadcast *segment.Broadcast, show uint32)
 	return &store.Record{Stream: stream, Sequence: uint64(segment.NewSequence(broadcast.Epoch, DescriptionIndex)), Header: header.EndFrame()}
 }
 
-// EncodeMarker returns the empty record of EndIndex or TerminationIndex.
+// EncodeMarker returns the empty record of EndIndex, TerminationIndex or MovedIndex.
 func EncodeMarker(stream string, epoch, index uint32) *store.Record {
 	return &store.Record{Stream: stream, Sequence: uint64(segment.NewSequence(epoch, index)), Header: wire.AppendFrameHeader(nil, headerVersion, 0)}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -115,6 +114,12 @@ func (g *Gateway) HandleFrame(frame wire.Frame) error {
 			g.hall.handleQuery(attached, query)
 		}
 		return err
+	case wire.TypeFence:
+		request, err := wire.ParseFence(frame)
+		if err == nil {
+			g.hall.handleFence(request)
+		}
+		return err
 	case wire.TypeClose:
 		request, err := wire.ParseClose(frame)
 		if err == nil {
@@ -176,8 +181,8 @@ func (h *Hall) verifyOpen(request wire.Open) (auth.Grant, error) {
 	if request.Broadcast.Epoch != grant.Epoch {
 		return grant, fmt.Errorf("the broadcast has epoch %d, and its grant has epoch %d", request.Broadcast.Epoch, grant.Epoch)
 	}
-	if view := h.options.GetView(); view != nil {
-		if shard := topology.GetShard(grant.Stream, max(view.ShardCount, 1)); shard != h.options.Node.Shard {
+	if h.options.GetView() != nil {
+		if shard := h.listAssignments(grant.Stream).ResolveShard(grant.AddedShard); shard != h.options.Node.Shard {
 			return grant, fmt.Errorf("stream %q belongs to shard %d, and this origin is shard %d", grant.Stream, shard, h.options.Node.Shard)
 		}
 	}

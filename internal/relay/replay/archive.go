@@ -27,26 +27,26 @@ var errNoHall = errors.New("no hall that has caught up with its peer answered")
 // archive reads one stream from its halls, on behalf of one request.
 type archive struct {
 	stream string
-	halls  []hall // in order of preference
+	shards []storedShard // by ascending firstEpoch; empty while the relay has no view
 }
 
-// listBroadcasts returns the union of the halls' newest broadcasts up to highestEpoch (0 for no limit), newest first.
-func (a *archive) listBroadcasts(ctx context.Context, highestEpoch uint32) ([]history.BroadcastInfo, error) {
+// listShardBroadcasts returns the union of the halls' newest broadcasts up to highestEpoch (0 for no limit), newest first.
+func (a *archive) listShardBroadcasts(ctx context.Context, halls []hall, highestEpoch uint32) ([]history.BroadcastInfo, error) {
 	type answer struct {
 		history.Listing
 		err error
 	}
-	answers := make(chan answer, len(a.halls))
+	answers := make(chan answer, len(halls))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, h := range a.halls {
+	for _, h := range halls {
 		go func() {
 			listing, err := h.listBroadcasts(ctx, a.stream, highestEpoch)
 			answers <- answer{listing, err}
 		}()
 	}
 	byEpoch, failure, answerCount := map[uint32]history.BroadcastInfo{}, errNoHall, 0
-	for range a.halls {
+	for range halls {
 		next := <-answers
 		if next.err != nil {
 			continue
@@ -84,11 +84,14 @@ func mergeInfo(info, other history.BroadcastInfo) history.BroadcastInfo {
 func (a *archive) readBatch(ctx context.Context, first, last segment.Sequence, renditions history.Renditions) ([]segment.Set, error) {
 	sets := make([]segment.Set, last-first+1)
 	isAbsent := make([]bool, len(sets))
-	failure := errNoHall
-	for _, h := range slices.Clone(a.halls) {
+	if len(a.shards) == 0 {
+		return nil, errNoHall
+	}
+	failure, shard := errNoHall, a.findShard(first.Epoch())
+	for _, h := range slices.Clone(shard.halls) {
 		results, err := h.readSegments(ctx, a.stream, first, last, renditions)
 		if err != nil {
-			failure, a.halls = err, append(slices.DeleteFunc(a.halls, func(other hall) bool { return other == h }), h)
+			failure, shard.halls = err, append(slices.DeleteFunc(shard.halls, func(other hall) bool { return other == h }), h)
 			continue
 		}
 		for _, result := range results {

@@ -39,13 +39,17 @@ type originPool struct {
 	byAddress map[string]*origin
 }
 
-// listHalls returns the stream's origins in random order, except that one which seems to be down comes last.
-func (p *originPool) listHalls(stream string) []hall {
-	view := p.getView()
-	if view == nil {
-		return nil
+func (p *originPool) listShards(stream string) (shards []storedShard) {
+	if view := p.getView(); view != nil {
+		for _, assignment := range view.GetShardTable().ListAssignments(stream) {
+			shards = append(shards, storedShard{assignment.FirstEpoch, p.listHalls(view.FindOrigins(assignment.Shard))})
+		}
 	}
-	nodes := view.FindOrigins(topology.GetShard(stream, view.ShardCount))
+	return shards
+}
+
+// listHalls returns nodes in random order, except that one which seems to be down comes last.
+func (p *originPool) listHalls(nodes [2]*topology.Node) []hall {
 	if rand.IntN(2) == 0 {
 		slices.Reverse(nodes[:])
 	}

@@ -107,7 +107,7 @@ func startServer(t *testing.T, spareRate float64, halls ...hall) *testServer {
 	token, err := keys.SignToken(auth.ScopeReplay, "shop", time.Now(), time.Hour)
 	requireNoError(t, err)
 	server := NewServer(Options{Keys: keys, Limiter: budget.NewLimiter(1e9), GetSpareRate: func() float64 { return spareRate }, Logger: slog.New(slog.DiscardHandler)})
-	server.listHalls = func(string) []hall { return slices.Clone(halls) }
+	server.listShards = func(string) []storedShard { return []storedShard{{halls: slices.Clone(halls)}} }
 	mux := http.NewServeMux()
 	server.AddRoutes(mux)
 	listener := httptest.NewServer(mux)

@@ -46,15 +46,14 @@ type Server struct {
 	limiter               *budget.Limiter
 	longSlots, shortSlots chan struct{}
 	indexes               indexCache
-	// listHalls returns the halls that store stream, in order of preference.
-	listHalls func(stream string) []hall
+	listShards            func(stream string) []storedShard
 }
 
 // NewServer returns a server that connects to origins on demand.
 func NewServer(options Options) *Server {
 	origins := &originPool{keys: options.Keys, getView: options.GetView, byAddress: map[string]*origin{}}
 	return &Server{
-		Options: options, limiter: budget.NewLimiter(minRate), listHalls: origins.listHalls,
+		Options: options, limiter: budget.NewLimiter(minRate), listShards: origins.listShards,
 		longSlots: make(chan struct{}, maxLongRequestCount), shortSlots: make(chan struct{}, maxShortRequestCount),
 	}
 }
@@ -104,7 +103,7 @@ func (s *Server) newHandler(slots chan struct{}, serve func(*exchange) error) ht
 		err := s.admitRequest(r, stream, slots)
 		if err == nil {
 			defer func() { <-slots }()
-			err = serve(&exchange{Request: r, archive: &archive{stream: stream, halls: s.listHalls(stream)}, output: output, publicURL: s.PublicURL})
+			err = serve(&exchange{Request: r, archive: &archive{stream: stream, shards: s.listShards(stream)}, output: output, publicURL: s.PublicURL})
 		}
 		var refusal *wire.Refusal
 		switch {

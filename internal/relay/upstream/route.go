@@ -98,7 +98,7 @@ func (r *Router) reconcileRoute(current *route, now time.Time) {
 			p.sendRequests(&demand)
 		}
 	}
-	current.publishStatus(now)
+	current.publishStatus(selected.isPartial, now)
 
 	state := stateSettled
 	switch {
@@ -164,8 +164,8 @@ func (r *route) isAvoided(source *Source, now time.Time) bool {
 	return now.Before(r.avoidUntil[source])
 }
 
-// publishStatus sets the stream's status to the best among the paths.
-func (r *route) publishStatus(now time.Time) {
+// publishStatus sets the stream's status to the best among the paths. With isPartial, a shard that they lack may have the stream.
+func (r *route) publishStatus(isPartial bool, now time.Time) {
 	var best wire.Status
 	isAnswerAwaited := false
 	for _, p := range r.paths {
@@ -175,7 +175,7 @@ func (r *route) publishStatus(now time.Time) {
 		}
 	}
 	// One hall's "not on air" is not final while the other has yet to answer.
-	if best.State == wire.StatePending || isAnswerAwaited && !best.State.IsOnAir() {
+	if best.State == wire.StatePending || isAnswerAwaited && !best.State.IsOnAir() || isPartial && best.State == wire.StateUnknown {
 		return
 	}
 	current := r.stream.GetStatus()

@@ -235,7 +235,7 @@ func (r *Router) SetView(view *topology.View) {
 		for _, id := range slices.Sorted(maps.Keys(holderIDs)) {
 			r.holders = append(r.holders, view.Nodes[id])
 		}
-		r.Table.SetShardCount(view.ShardCount)
+		r.Table.SetShardTable(view.GetShardTable())
 		r.reconcileAllRoutes(now)
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // failbackDelay is how long a better source must have been healthy before a working route returns to it.
@@ -25,6 +26,8 @@ type selection struct {
 	isPreferred bool
 	// isReachable is false if this relay is cut off from the stream while another relay may not be.
 	isReachable bool
+	// isPartial: the stream may be on any of several shards, and the targets are origins of only some.
+	isPartial bool
 }
 
 // selectTargets returns the sources for current. lease is that of a relay that subscribes here, if there is one.
@@ -32,7 +35,13 @@ func (r *Router) selectTargets(current *route, lease live.Lease, isStalled bool,
 	if r.view == nil {
 		return selected
 	}
-	shard := topology.GetShard(current.stream.Name, r.view.ShardCount)
+	// The stream's next epoch can appear on any later shard of its group, so those are watched too.
+	status := current.stream.GetStatus()
+	assignments := r.view.GetShardTable().ListAssignments(current.stream.Name).DropBefore(status.Broadcast.Epoch)
+	neededShards := assignments.GetShardMask() // a source must reach one of them
+	if status.State == wire.StateLive {
+		neededShards = assignments[:1].GetShardMask()
+	}
 	slots := r.rankSlots(current)
 	// A subscriber can name a lease that a hall has since reported as superseded. Repeating it would only be rejected again.
 	if lease.Token < r.newerGrants[lease.Slot].Token {
@@ -45,14 +54,16 @@ func (r *Router) selectTargets(current *route, lease live.Lease, isStalled bool,
 	}
 	if lease.Slot != "" {
 		// A parent takes the first copy from both halls, so a failed hall costs no time.
-		for _, origin := range r.acquireOrigins(shard, now) {
-			if origin.connection != nil && !current.isAvoided(origin, now) {
-				selected.targets = append(selected.targets, target{origin, lease.Slot, lease.Token})
-				selected.isReachable = selected.isReachable || origin.isHealthy
+		for _, assignment := range assignments {
+			for _, origin := range r.acquireOrigins(assignment.Shard, now) {
+				if origin.connection != nil && !current.isAvoided(origin, now) {
+					selected.targets = append(selected.targets, target{origin, lease.Slot, lease.Token})
+					selected.isReachable = selected.isReachable || origin.isHealthy && neededShards&(1<<assignment.Shard) != 0
+				}
 			}
 		}
-		if selected.isReachable {
-			selected.isPreferred = len(selected.targets) == len(topology.Halls)
+		if selected.isPartial = !selected.coversShards(assignments); selected.isReachable {
+			selected.isPreferred = len(selected.targets) == len(topology.Halls)*len(assignments)
 			return selected
 		}
 	}
@@ -60,28 +71,62 @@ func (r *Router) selectTargets(current *route, lease live.Lease, isStalled bool,
 	var candidates []target
 	for _, slot := range slots {
 		if parent := r.acquireSource(r.view.Nodes[slot.Holder], now); parent != nil && parent.isHealthy {
-			if parent.unreachableShards&(1<<shard) != 0 {
+			if neededShards&^parent.unreachableShards == 0 {
 				selected.isReachable = true // both halls seem to be down, so a handoff would not help
 			} else if !current.isAvoided(parent, now) {
 				candidates = append(candidates, target{parent, slot.ID, slot.Token})
 			}
 		}
 	}
+	slices.SortStableFunc(candidates, func(a, b target) int {
+		return cmp.Compare(a.source.unreachableShards&neededShards, b.source.unreachableShards&neededShards)
+	})
 	selected.isPreferred = len(candidates) > 0 && candidates[0].slot == slots[0].ID && lease.Slot == ""
+	selected.isPartial = selected.isPartial && len(candidates) == 0
 	if len(candidates) == 0 && lease.Slot == "" {
-		origins := r.acquireOrigins(shard, now)
-		if topology.MixHash(current.hash^r.selfHash)&1 == 1 {
-			slices.Reverse(origins)
+		for _, assignment := range assignments {
+			origins, isOverLimit := r.listDirectCandidates(current, assignment.Shard, now)
+			selected.addTargets(current, origins, isStalled, now)
+			selected.isReachable = selected.isReachable || (isOverLimit || len(origins) > 0) && neededShards&(1<<assignment.Shard) != 0
 		}
-		for _, origin := range origins {
-			if origin.isHealthy && !current.isAvoided(origin, now) {
-				candidates = append(candidates, target{source: origin})
-			} else if origin.isHealthy && len(current.paths) > 0 && !current.isOverdue(now) {
-				// The origin has its limit of direct pulls, so many relays find the parents late. This one still gets media.
-				selected.isReachable = true
-			}
+		selected.isPartial = !selected.coversShards(assignments)
+		return selected
+	}
+	selected.addTargets(current, candidates, isStalled, now)
+	selected.isReachable = selected.isReachable || len(candidates) > 0
+	return selected
+}
+
+// listDirectCandidates returns the halls of shard that current may pull from without a lease. isOverLimit means that a hall
+// has its limit of direct pulls, so that many relays find the parents late, and that this one still gets media.
+func (r *Router) listDirectCandidates(current *route, shard int, now time.Time) (candidates []target, isOverLimit bool) {
+	origins := r.acquireOrigins(shard, now)
+	if topology.MixHash(current.hash^r.selfHash)&1 == 1 {
+		slices.Reverse(origins)
+	}
+	for _, origin := range origins {
+		if origin.isHealthy && !current.isAvoided(origin, now) {
+			candidates = append(candidates, target{source: origin})
+		} else if origin.isHealthy && len(current.paths) > 0 && !current.isOverdue(now) {
+			isOverLimit = true
 		}
 	}
+	return candidates, isOverLimit
+}
+
+// coversShards reports whether each of several assignments has a healthy origin among the targets.
+func (selected *selection) coversShards(assignments topology.Assignments) bool {
+	missing := assignments.GetShardMask()
+	for _, t := range selected.targets {
+		if t.source.isHealthy {
+			missing &^= 1 << t.source.Node.Shard
+		}
+	}
+	return len(assignments) == 1 || missing == 0
+}
+
+// addTargets selects the best of candidates, or the best two for a stalled stream.
+func (selected *selection) addTargets(current *route, candidates []target, isStalled bool, now time.Time) {
 	if len(candidates) > 1 && now.Sub(candidates[0].source.healthySince) < failbackDelay &&
 		current.findPath(candidates[0]) == nil && current.findPath(candidates[1]) != nil {
 		candidates[0], candidates[1], selected.isPreferred = candidates[1], candidates[0], false
@@ -91,8 +136,6 @@ func (r *Router) selectTargets(current *route, lease live.Lease, isStalled bool,
 		count = 2
 	}
 	selected.targets = append(selected.targets, candidates[:min(count, len(candidates))]...)
-	selected.isReachable = selected.isReachable || len(candidates) > 0
-	return selected
 }
 
 // rankSlots returns the stream's slots, with the newest grants known here, in

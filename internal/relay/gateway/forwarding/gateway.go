@@ -176,6 +176,15 @@ func (g *Gateway) findShardLocked(index int) (position int, isFound bool) {
 	return slices.BinarySearchFunc(g.shards, index, func(s *Shard, index int) int { return cmp.Compare(s.Index, index) })
 }
 
+func (g *Gateway) acquireShardLocked(now time.Time, index int) *Shard {
+	position, isFound := g.findShardLocked(index)
+	if !isFound {
+		g.shards = slices.Insert(g.shards, position, newShard(g, index, now, g.random.Uint64()))
+		g.environment.StartShard(g.shards[position])
+	}
+	return g.shards[position]
+}
+
 // startSession opens s at the halls of its shard. On success, the caller must call finishSession.
 func (g *Gateway) startSession(now time.Time, s *Session, shardIndex int) *admissionError {
 	g.mutex.Lock()
@@ -187,13 +196,8 @@ func (g *Gateway) startSession(now time.Time, s *Session, shardIndex int) *admis
 		return errTooManySessions
 	}
 	g.sessionCounts[s.stream]++
-	position, isFound := g.findShardLocked(shardIndex)
-	if !isFound {
-		g.shards = slices.Insert(g.shards, position, newShard(g, shardIndex, now, g.random.Uint64()))
-		g.environment.StartShard(g.shards[position])
-	}
 	g.lastID++
-	s.id, s.shard = g.lastID, g.shards[position]
+	s.id, s.shard = g.lastID, g.acquireShardLocked(now, shardIndex)
 	s.shard.addSession(s)
 	return nil
 }
@@ -201,6 +205,9 @@ func (g *Gateway) startSession(now time.Time, s *Session, shardIndex int) *admis
 // finishSession detaches s from the halls. isEnded releases its reservation there.
 func (g *Gateway) finishSession(s *Session, isEnded bool) {
 	s.shard.removeSession(s, isEnded)
+	for _, shard := range s.fencedShards {
+		shard.removeFence(s)
+	}
 	g.mutex.Lock()
 	if g.sessionCounts[s.stream]--; g.sessionCounts[s.stream] == 0 {
 		delete(g.sessionCounts, s.stream)
@@ -212,7 +219,7 @@ func (g *Gateway) finishSession(s *Session, isEnded bool) {
 func (g *Gateway) removeShardIfEmpty(s *Shard) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if len(s.appendSessions(nil)) > 0 {
+	if s.isUsed() {
 		return false
 	}
 	g.shards = slices.DeleteFunc(g.shards, func(other *Shard) bool { return other == s })

@@ -59,6 +59,7 @@ type Exchange struct {
 	session        *Session // in phaseOpening
 
 	receivedAt  time.Time
+	addedShard  int // see auth.Grant
 	shardIndex  int
 	isResume    bool
 	hasHeadroom bool // the grant limits the bitrates
@@ -139,7 +140,7 @@ func (e *Exchange) start(now time.Time) *Response {
 	if view == nil || view.ShardCount == 0 {
 		return e.refuseAsUnavailable(errNoView)
 	}
-	e.shardIndex = topology.GetShard(request.Stream, view.ShardCount)
+	e.shardIndex = view.GetShardTable().ListAssignments(request.Stream).ResolveShard(e.addedShard)
 	// Every other request asks the origins: only they know the queue's order, and whose stream is still on air.
 	if e.early > 0 && g.wasShardFull(now, e.shardIndex) {
 		return e.queue(errEarlyRetry, min(e.early, maxOriginHint), 0)
@@ -190,7 +191,7 @@ func (e *Exchange) startAttachment(now time.Time, originGrant string) *Response 
 	s := &Session{
 		stream: request.Stream, grant: request.Grant, originGrant: originGrant, broadcast: request.Broadcast, cost: budget.ComputeGatewayCost(&request.Broadcast),
 		arrivedAt: e.receivedAt.Add(-e.waited), isAdmitted: e.isResume, hasNoAlternative: e.isResume && request.Handoff == "", wake: e.wake,
-		ladder: request.Ladder, isResume: e.isResume,
+		ladder: request.Ladder, isResume: e.isResume, addedShard: e.addedShard,
 	}
 	if request.Handoff == wire.HandoffUpstreamLost {
 		s.handoffs.movedAt = now
@@ -229,6 +230,7 @@ func (e *Exchange) finishAttachment(now time.Time) *Response {
 		}
 		g.metrics.accepts.WithLabelValues(kind).Inc()
 		g.waiting.remove(s.stream)
+		g.fenceEarlierShards(now, s)
 		g.options.Logger.Info("broadcaster connected", "stream", s.stream, "epoch", s.broadcast.Epoch, "kind", kind, "declared_bitrate", s.broadcast.SumBitrates())
 		return &Response{Session: s}
 	case verdict.failure != nil:

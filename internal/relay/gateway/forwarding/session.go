@@ -44,16 +44,18 @@ type hallState struct {
 
 // Session is one broadcaster's connection, and its attachment to both halls.
 type Session struct {
-	shard       *Shard
-	id          uint64
-	stream      string
-	grant       string
-	originGrant string // grant, or its renewal
-	broadcast   segment.Broadcast
-	ladder      wire.LadderTerms
-	cost        float64
-	arrivedAt   time.Time // of the first request, by the queue ticket
-	isResume    bool
+	shard        *Shard
+	addedShard   int      // see auth.Grant
+	fencedShards []*Shard // set at admission
+	id           uint64
+	stream       string
+	grant        string
+	originGrant  string // grant, or its renewal
+	broadcast    segment.Broadcast
+	ladder       wire.LadderTerms
+	cost         float64
+	arrivedAt    time.Time // of the first request, by the queue ticket
+	isResume     bool
 	// hasNoAlternative: a resume that follows no handoff, which is never refused because a hall is unreachable.
 	hasNoAlternative bool
 	wake             func()

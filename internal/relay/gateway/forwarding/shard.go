@@ -64,6 +64,7 @@ type Shard struct {
 	mutex        sync.RWMutex // taken after Gateway.mutex and before Session.mutex
 	links        [hallCount]Link
 	sessions     []*Session // by ascending id
+	fences       []*Session // of later shards; see fenceEarlierShards
 	cost         float64    // of all sessions
 	ingressRates [hallCount]float64
 }
@@ -88,7 +89,7 @@ func (s *Shard) Tick(now time.Time) (isRemoved bool) {
 	s.mutex.RLock()
 	links, ingressRates, cost, isUsed := s.links, s.ingressRates, s.cost, len(s.sessions) > 0
 	s.mutex.RUnlock()
-	if isUsed {
+	if s.isUsed() {
 		s.usedAt = now
 	} else if now.Sub(s.usedAt) > shardIdleTimeout && s.gateway.removeShardIfEmpty(s) {
 		return true
@@ -196,6 +197,11 @@ func (s *Shard) setLink(hall int, conn Link, ingressRate float64) {
 	s.links[hall], s.ingressRates[hall] = conn, ingressRate
 	for _, session := range s.sessions {
 		session.setLink(hall, conn)
+	}
+	for _, session := range s.fences {
+		if conn != nil {
+			conn.Send(wire.Fence{Grant: session.grant})
+		}
 	}
 }
 

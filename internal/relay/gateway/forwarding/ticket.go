@@ -23,7 +23,7 @@ func getResumeSubject(stream, grant string, broadcast segment.Broadcast) string 
 }
 
 func (g *Gateway) makeSessionRecord(s *Session, now time.Time) wire.IngestSession {
-	ticket := auth.Ticket{Kind: auth.TicketBroadcastResume, NotBefore: now, Session: uint64(s.broadcast.Epoch)}
+	ticket := auth.Ticket{Kind: auth.TicketBroadcastResume, NotBefore: now, Session: uint64(s.addedShard)<<32 | uint64(s.broadcast.Epoch)}
 	return wire.IngestSession{
 		Epoch:     s.broadcast.Epoch,
 		Ticket:    g.options.Keys.SignTicket(ticket, getResumeSubject(s.stream, s.grant, s.broadcast)),
@@ -37,7 +37,7 @@ func (e *Exchange) authenticate() (tokenIssuedAt time.Time, err error) {
 	if request.Grant != "" {
 		ticket, err := keys.VerifyTicket(request.Ticket, getResumeSubject(request.Stream, request.Grant, request.Broadcast), e.receivedAt)
 		if err == nil && ticket.Kind == auth.TicketBroadcastResume {
-			e.isResume, request.Broadcast.Epoch = true, uint32(ticket.Session)
+			e.isResume, e.addedShard, request.Broadcast.Epoch = true, int(ticket.Session>>32), uint32(ticket.Session)
 			return time.Time{}, nil
 		}
 		grant, err := keys.VerifyGrant(request.Grant)
@@ -47,7 +47,7 @@ func (e *Exchange) authenticate() (tokenIssuedAt time.Time, err error) {
 		if grant.Stream != request.Stream {
 			return time.Time{}, fmt.Errorf("the grant is for stream %q, not %q", grant.Stream, request.Stream)
 		}
-		request.Broadcast.Epoch, e.hasHeadroom = grant.Epoch, grant.Headroom != auth.Headroom{}
+		request.Broadcast.Epoch, e.addedShard, e.hasHeadroom = grant.Epoch, grant.AddedShard, grant.Headroom != auth.Headroom{}
 	}
 	if request.Grant != "" && request.Ladder.Continues >= request.Broadcast.Epoch {
 		return time.Time{}, fmt.Errorf("the grant has epoch %d, and cannot continue epoch %d", request.Broadcast.Epoch, request.Ladder.Continues)

@@ -1,0 +1,30 @@
+package directory
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+)
+
+func (t *term) serveShards(*http.Request) (any, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return admin.Shards{ShardTable: t.state.GetShardTable(), TargetCount: t.state.GetTargetShardCount()}, nil
+}
+
+func (t *term) serveShardGrowth(request *http.Request) (any, error) {
+	var growth admin.ShardGrowth
+	if err := decodeAdminBody(request, &growth); err != nil {
+		return nil, err
+	}
+	if growth.TargetCount < 1 {
+		return nil, fmt.Errorf("%w: target_count is %d, expected at least 1", state.ErrInvalid, growth.TargetCount)
+	}
+	if err := t.execute(request.Context(), state.Command{SetTargetShardCount: growth.TargetCount}); err != nil {
+		return nil, err
+	}
+	t.logger.Info("shard count requested by an operator", "target_count", growth.TargetCount)
+	return t.serveShards(request)
+}

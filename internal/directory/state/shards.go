@@ -1,0 +1,74 @@
+package state
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// showEpochReserve is the number of epochs that an open show may still use on its shard after its group has moved.
+const showEpochReserve = 1000
+
+// GetShardTable returns the committed table, which shares immutable memory with s.
+func (s *State) GetShardTable() topology.ShardTable {
+	return topology.ShardTable{Count: s.ShardCount, Additions: s.ShardAdditions}
+}
+
+// GetTargetShardCount returns the number of shards whose origins may activate.
+func (s *State) GetTargetShardCount() int { return max(s.ShardCount, s.TargetShardCount) }
+
+func (s *State) setTargetShardCount(count int) error {
+	if count < s.ShardCount || count > topology.MaxShardCount {
+		return fmt.Errorf("%w: count is %d, expected %d to %d; a shard cannot be removed", ErrInvalid, count, s.ShardCount, topology.MaxShardCount)
+	}
+	s.TargetShardCount = count
+	return nil
+}
+
+// findHighestEpoch returns a bound on every epoch that has been issued.
+func (s *State) findHighestEpoch() uint32 {
+	highest := s.EpochFloor
+	for _, stream := range s.Streams {
+		highest = max(highest, stream.Epoch)
+	}
+	return highest
+}
+
+// addShard does nothing unless shard is the next one, and an operator has requested it.
+func (s *State) addShard(shard int) {
+	if shard != s.ShardCount || shard >= s.TargetShardCount {
+		return
+	}
+	firstEpoch := (uint64(s.findHighestEpoch())/showEpochReserve+2)*showEpochReserve + 1
+	if count := len(s.ShardAdditions); count > 0 {
+		firstEpoch = max(firstEpoch, uint64(s.ShardAdditions[count-1].FirstEpoch)+1)
+	}
+	if firstEpoch <= math.MaxUint32 {
+		table := s.GetShardTable().AddShard(uint32(firstEpoch))
+		s.ShardCount, s.ShardAdditions = table.Count, table.Additions
+		s.recordChange(change{kind: changedShardTable})
+	}
+}
+
+// selectNextEpoch keeps an open show on its shard, where a takeover or a change of ladder is seamless and needs no
+// admission. Any other stream continues on the latest shard of its group. See journal/shard-growth.md.
+func (s *State) selectNextEpoch(name string, previous uint32) uint32 {
+	if _, isOpen := s.Shows[name]; isOpen {
+		return previous + 1
+	}
+	return max(previous+1, s.GetShardTable().ListAssignments(name).GetLatest().FirstEpoch)
+}
+
+// FindAddedShard returns auth.Grant.AddedShard for an epoch of a stream.
+func (s *State) FindAddedShard(name string, epoch uint32) int {
+	if assignment := s.GetShardTable().ListAssignments(name).DropBefore(epoch)[0]; assignment.FirstEpoch != 0 {
+		return assignment.Shard
+	}
+	return 0
+}
+
+// FindStreamShard returns the shard of a stream's latest epoch.
+func (s *State) FindStreamShard(name string) int {
+	return s.GetShardTable().ListAssignments(name).FindShard(s.Streams[name].Epoch)
+}

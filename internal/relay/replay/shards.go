@@ -1,0 +1,42 @@
+package replay
+
+import (
+	"context"
+	"slices"
+
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+)
+
+// storedShard holds a stream's epochs from firstEpoch until the next shard's.
+type storedShard struct {
+	firstEpoch uint32
+	halls      []hall // in order of preference
+}
+
+// findShard returns the shard of epoch. a.shards must not be empty.
+func (a *archive) findShard(epoch uint32) *storedShard {
+	index := len(a.shards) - 1
+	for index > 0 && a.shards[index].firstEpoch > epoch {
+		index--
+	}
+	return &a.shards[index]
+}
+
+// listBroadcasts returns the newest broadcasts up to highestEpoch (0 for no limit), newest first. A shard that
+// cannot answer is an error, since a shorter list would hide recordings.
+func (a *archive) listBroadcasts(ctx context.Context, highestEpoch uint32) (broadcasts []history.BroadcastInfo, err error) {
+	if len(a.shards) == 0 {
+		return nil, errNoHall
+	}
+	for _, shard := range slices.Backward(a.shards) {
+		if highestEpoch != 0 && highestEpoch < shard.firstEpoch || len(broadcasts) >= history.MaxListedBroadcasts {
+			continue
+		}
+		listed, err := a.listShardBroadcasts(ctx, shard.halls, highestEpoch)
+		if err != nil {
+			return nil, err
+		}
+		broadcasts = append(broadcasts, listed...)
+	}
+	return broadcasts[:min(len(broadcasts), history.MaxListedBroadcasts)], nil
+}
