@@ -12,8 +12,11 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 )
@@ -38,6 +41,7 @@ var modes = map[string]func(context.Context, *testbed) error{
 
 func main() {
 	var o options
+	allowedCores := listAllowedCores()
 	mode := flag.String("mode", "cpu", "cpu, parts, memory, joins, delay, overload or storm")
 	flag.StringVar(&o.executable, "binary", "bin/vokalo", "the vokalo binary")
 	flag.IntVar(&o.segmentSize, "size", 0, "bytes per one-second segment (default: by mode)")
@@ -48,7 +52,7 @@ func main() {
 	flag.IntVar(&o.runCount, "runs", 3, "runs of each case")
 	flag.IntVar(&o.mtu, "mtu", 65536, "MTU of the loopback device")
 	flag.IntVar(&o.coreCount, "cores", 8, "cores to use: 2 for the server and the rest for clients and upstream nodes")
-	flag.IntVar(&o.firstCore, "first-core", 0, "index of the first of those cores")
+	flag.IntVar(&o.firstCore, "first-core", max(slices.Index(allowedCores, true), 0), "index of the first of those cores (default: the first in this process's affinity)")
 	flag.StringVar(&o.transport, "transport", "both", "cpu, parts and memory: plain, tls or both")
 	flag.StringVar(&o.server, "server", "both", "cpu: vokalo, nginx or both")
 	flag.BoolVar(&o.staticFiles, "static", false, "cpu: nginx serves files that are written for it, and does not proxy")
@@ -62,8 +66,8 @@ func main() {
 	switch {
 	case modes[*mode] == nil:
 		err = fmt.Errorf("-mode is %q, expected cpu, parts, memory, joins, delay, overload or storm", *mode)
-	case o.coreCount <= serverCoreCount || o.firstCore < 0 || o.firstCore+o.coreCount > runtime.NumCPU():
-		err = fmt.Errorf("-cores is %d from %d, expected at least %d of this machine's %d", o.coreCount, o.firstCore, serverCoreCount+1, runtime.NumCPU())
+	case o.coreCount <= serverCoreCount || o.firstCore < 0 || o.firstCore+o.coreCount > len(allowedCores) || slices.Contains(allowedCores[o.firstCore:][:o.coreCount], false):
+		err = fmt.Errorf("-cores is %d from %d, expected at least %d consecutive ones of the %d in this process's affinity", o.coreCount, o.firstCore, serverCoreCount+1, runtime.NumCPU())
 	case o.runCount < 1 || o.streamCount < 1 || len(o.listTransports()) == 0:
 		err = errors.New("-runs and -streams must be positive, and -transport must be plain, tls or both")
 	case o.partDuration <= 0 || time.Second%o.partDuration != 0:
@@ -82,6 +86,17 @@ func main() {
 		fmt.Fprintln(os.Stderr, "bench-edge:", err)
 		os.Exit(1)
 	}
+}
+
+// listAllowedCores reports for each core index whether this process may run there.
+func listAllowedCores() []bool {
+	var set unix.CPUSet
+	unix.SchedGetaffinity(0, &set) // after a failure no core is allowed, which main reports
+	allowed := make([]bool, 64*len(set))
+	for index := range allowed {
+		allowed[index] = set.IsSet(index)
+	}
+	return allowed
 }
 
 func runMode(run func(context.Context, *testbed) error, o options) error {
