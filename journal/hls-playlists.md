@@ -76,3 +76,16 @@ The worker stays for HTTP/1.1: a prototype on `net/http` took 137 µs per viewer
 cheaper than nginx. Both transports call one core that never blocks. HTTP/2 goes through `net/http`, and its cost was not measured.
 A taken-over connection returns to `net/http` for any other request. The redirect that it used to send looped behind nginx, whose
 next connection was another taken-over one.
+
+`make bench-hls` on an idle 8-core virtual machine, in µs per viewer-second, three runs each:
+
+| Server | Plain | TLS |
+| --- | --- | --- |
+| This design | 74.6, 70.5, 73.6 | 158.6, 156.0, 179.1 |
+| nginx beside it | 88.9, 77.5, 88.4 | 264.9, 261.1, 252.3 |
+| The first release | 73.9, 77.5, 69.1 | Not run |
+| nginx beside that | 92.3, 98.7, 86.8 | |
+
+The ratio is 1.65 with TLS, and 1.20 without, which misses the target. The first release has 1.25 on that machine, though it had 1.5 on another.
+System calls are 76% of the plain profile: the segment's `splice` 39%, the playlist's `sendmsg` 21%, and reading requests 8%. Deciding the
+answers is under 8%, so only fewer requests or fewer system calls can close the gap.
