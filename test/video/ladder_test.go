@@ -4,24 +4,21 @@ package video
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/media"
-	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
@@ -36,12 +33,35 @@ func (c *testCluster) startSeller(t *testing.T, stream, path string) *process {
 	return seller
 }
 
-// transcoderScript runs ffmpeg, and records its process ID.
+func (c *testCluster) announceSale(t *testing.T, stream string) {
+	_, err := c.Admin.AddSale(t.Context(), admin.Sale{Stream: stream, Opens: time.Now().Add(5 * time.Minute), Ends: time.Now().Add(time.Hour), ExpectedViewers: 100})
+	requireNoError(t, err)
+}
+
+func (c *testCluster) waitForRenditions(t *testing.T, stream string, count int) {
+	t.Helper()
+	waitUntil(t, fmt.Sprintf("the latest epoch has %d renditions", count), func() bool {
+		epochs := c.readFirstHall(t, stream)
+		return len(epochs[len(epochs)-1].broadcast.Renditions) == count
+	})
+}
+
+func (c *testCluster) waitForLadderProblem(t *testing.T, nodeID, reason string) {
+	t.Helper()
+	waitUntil(t, "the status says "+reason, func() bool {
+		status, _ := c.Admin.GetStatus(t.Context())
+		return slices.ContainsFunc(status.Problems, func(problem admin.Problem) bool {
+			return problem.Kind == string(topology.FaultLadderMissing) && problem.Node == nodeID && strings.Contains(problem.Summary, reason)
+		})
+	})
+}
+
+// transcoderScript runs ffmpeg, and records its process ID. It fails while a file with the suffix ".broken" exists.
 type transcoderScript struct{ path string }
 
 func writeTranscoderScript(t *testing.T) transcoderScript {
 	path := filepath.Join(harness.CreateDirectory(t), "ffmpeg")
-	requireNoError(t, os.WriteFile(path, []byte("#!/bin/sh\necho $$ >\"$0.pid\"\nexec ffmpeg \"$@\"\n"), 0o700))
+	requireNoError(t, os.WriteFile(path, []byte("#!/bin/sh\ntest -e \"$0.broken\" && exit 1\necho $$ >\"$0.pid\"\nexec ffmpeg \"$@\"\n"), 0o700))
 	return transcoderScript{path}
 }
 
@@ -63,88 +83,6 @@ func withTranscoder(ffmpeg string, mbps float64) func(*cluster.Options) {
 			}
 		}
 	}
-}
-
-// receivedSegment is a segment, or with isGap a gap other than a restart, at one viewer.
-type receivedSegment struct {
-	segment.Segment // without Payload, except at the first viewer of a rendition
-	rendition       string
-	receivedAt      time.Time
-	isGap           bool
-}
-
-// crowd is a set of native viewers that accept a lower rendition.
-type crowd struct {
-	mutex    sync.Mutex
-	received [][]receivedSegment // by viewer
-	joinedAt []time.Time
-	keeper   map[string]int // by rendition, the viewer whose payloads are kept
-	ladderAt time.Time      // of the first segment of an epoch with several renditions
-}
-
-// addViewer starts a viewer that runs until the test ends.
-func (w *crowd) addViewer(t *testing.T, c *testCluster, stream string) {
-	w.mutex.Lock()
-	index := len(w.received)
-	w.received, w.joinedAt = append(w.received, nil), append(w.joinedAt, time.Now())
-	w.mutex.Unlock()
-	viewer, err := client.NewViewer(client.ViewerOptions{Entries: c.edgeURLs, Stream: stream, AcceptLower: true})
-	requireNoError(t, err)
-	go func() {
-		defer viewer.Close()
-		for event, err := viewer.ReadEvent(t.Context()); err == nil; event, err = viewer.ReadEvent(t.Context()) {
-			w.addEvent(index, event)
-		}
-	}()
-}
-
-func (w *crowd) addEvent(index int, event client.ViewerEvent) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	received := receivedSegment{Segment: event.Segment, rendition: event.Rendition.Name, receivedAt: time.Now()}
-	switch {
-	case len(event.Broadcast.Renditions) > 1 && w.ladderAt.IsZero():
-		w.ladderAt = received.receivedAt
-	case event.Kind == client.ViewerGap && event.Gap.Reason != segment.GapRestart:
-		received.isGap = true
-		w.received[index] = append(w.received[index], received)
-	case event.Kind == client.ViewerSegment:
-		if keeper, found := w.keeper[received.rendition]; !found {
-			w.keeper[received.rendition] = index
-		} else if keeper != index {
-			received.Payload = nil
-		}
-		w.received[index] = append(w.received[index], received)
-	}
-}
-
-// surge adds count viewers, evenly over duration.
-func (w *crowd) surge(t *testing.T, c *testCluster, stream string, count int, duration time.Duration) {
-	for index, start := 0, time.Now(); index < count; index++ {
-		time.Sleep(time.Until(start.Add(duration * time.Duration(index) / time.Duration(count))))
-		w.addViewer(t, c, stream)
-	}
-}
-
-// checkPromises requires that no viewer had a gap or a segment over 4 s after capture, and counts the viewers by their latest rendition.
-func (w *crowd) checkPromises(t *testing.T) (counts map[string]int) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	counts = map[string]int{}
-	for index, segments := range w.received {
-		rendition := "queued"
-		for position, s := range segments {
-			// A viewer starts at a keyframe, which may be older.
-			if rendition = s.rendition; s.isGap || position > 3 && s.receivedAt.Sub(s.CaptureTime) > maxLatencySeconds*time.Second {
-				t.Errorf("viewer %d had a gap (%t), or segment %v after %v", index, s.isGap, s.Sequence, s.receivedAt.Sub(s.CaptureTime))
-				break
-			}
-		}
-		if counts[rendition]++; len(segments) > 0 && time.Since(segments[len(segments)-1].receivedAt) > maxLatencySeconds*time.Second {
-			t.Errorf("viewer %d was admitted, and no longer gets segments", index)
-		}
-	}
-	return counts
 }
 
 func readVideoSamples(t *testing.T, payload []byte) []media.Sample {
@@ -192,6 +130,23 @@ func checkLadder(t *testing.T, epoch storedEpoch, expectedSizes ...string) (late
 	return lateCount
 }
 
+// checkLoopedSource requires that the highest renditions of epochs together are the pictures of path, repeated.
+func checkLoopedSource(t *testing.T, epochs []storedEpoch, path string) {
+	t.Helper()
+	input, _ := decodeFrames(t, path, 0)
+	var stored []frame
+	for _, epoch := range epochs {
+		pictures, _ := decodeStored(t, []storedEpoch{epoch}, len(epoch.broadcast.Renditions)-1)
+		stored = append(stored, pictures...)
+	}
+	const cutOffCount = 4 // the seller stops between reordered pictures
+	for index, picture := range stored[:len(stored)-cutOffCount] {
+		if picture.hash != input[index%len(input)].hash {
+			t.Fatalf("picture %d of the source differs from the input's", index)
+		}
+	}
+}
+
 // It measures time, so it does not run in parallel with other tests.
 func TestHotStreamSurvivesItsTranscoderOnFullEdges(t *testing.T) {
 	const stream = "hot"
@@ -199,7 +154,7 @@ func TestHotStreamSurvivesItsTranscoderOnFullEdges(t *testing.T) {
 	c := startCluster(t, 3, withTranscoder(script.path, 80))
 	seller, viewers := c.startSeller(t, stream, path), &crowd{keeper: map[string]int{}}
 	viewers.surge(t, c, stream, 10, 0)
-	waitUntil(t, "the ladder is on air", func() bool { return len(c.readFirstHall(t, stream)) > 1 })
+	c.waitForRenditions(t, stream, 3)
 	viewers.surge(t, c, stream, 300, 2*time.Second)
 	time.Sleep(5 * time.Second)
 	before := viewers.checkPromises(t)
@@ -222,15 +177,7 @@ func TestHotStreamSurvivesItsTranscoderOnFullEdges(t *testing.T) {
 	}
 
 	// The source is unchanged and whole, and a viewer of the lowest rendition got what is stored.
-	input, _ := decodeFrames(t, path, 0)
-	first, _ := decodeStored(t, epochs[:1], 0)
-	second, _ := decodeStored(t, epochs[1:], 2)
-	const cutOffCount = 4 // the seller stops between reordered pictures
-	for index, picture := range slices.Concat(first, second[:len(second)-cutOffCount]) {
-		if picture.hash != input[index%len(input)].hash {
-			t.Fatalf("picture %d of the source differs from the input's", index)
-		}
-	}
+	checkLoopedSource(t, epochs, path)
 	viewers.mutex.Lock()
 	defer viewers.mutex.Unlock()
 	for _, s := range viewers.received[viewers.keeper["360p"]] {
@@ -263,26 +210,72 @@ func TestAnnouncedStreamHasLadderOrStatusSaysWhyNot(t *testing.T) {
 			}
 		}
 	})
-	announce := func(stream string) {
-		_, err := c.Admin.AddSale(t.Context(), admin.Sale{Stream: stream, Opens: time.Now().Add(5 * time.Minute), Ends: time.Now().Add(time.Hour), ExpectedViewers: 100})
-		requireNoError(t, err)
-	}
 	c.startSeller(t, stream, path)
-	announce(stream)
-	waitUntil(t, "the ladder is on air", func() bool {
-		epochs := c.readFirstHall(t, stream)
-		return len(epochs[len(epochs)-1].broadcast.Renditions) == 3
-	})
+	c.announceSale(t, stream)
+	c.waitForRenditions(t, stream, 3)
 	for nodeID, reason := range map[string]string{"central-2": "0.01 are free", c.findRelay(t, c.edgeURLs[0]).ID: "no such file"} {
 		other := *c
 		other.rtmpAddress = cluster.GetRTMPAddress(c.FindNode(nodeID).Link.GetEndpoint())
-		announce(nodeID)
+		c.announceSale(t, nodeID)
 		other.startSeller(t, nodeID, path)
-		waitUntil(t, "the status says "+reason, func() bool {
-			status, _ := c.Admin.GetStatus(context.Background())
-			return slices.ContainsFunc(status.Problems, func(problem admin.Problem) bool {
-				return problem.Kind == string(topology.FaultLadderMissing) && problem.Node == nodeID && strings.Contains(problem.Summary, reason)
-			})
-		})
+		c.waitForLadderProblem(t, nodeID, reason)
 	}
+}
+
+// It measures time, so it does not run in parallel with other tests.
+func TestBrowsersPlayOnThroughTranscoderFaults(t *testing.T) {
+	const stream = "faults"
+	script := writeTranscoderScript(t)
+	c := startCluster(t, 1, withTranscoder(script.path, 1000))
+	c.startSeller(t, stream, encodeFile(t, "input.mp4", sellerVideo))
+	browsers := map[string]*page{"source": openPage(t, c.edgeURLs[0]+"/watch/"+stream)}
+	browsers["source"].waitForPlayback(t, 1)
+	browsers["source"].resetMeasurement(t)
+	c.announceSale(t, stream)
+	c.waitForRenditions(t, stream, 3)
+	browsers["native"] = openPage(t, c.edgeURLs[0]+"/watch/"+stream+"?rendition=360p")
+	browsers["hls.js"] = openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream)+"?rendition=360p")
+	for _, name := range []string{"native", "hls.js"} {
+		browsers[name].waitForPlayback(t, 3)
+		browsers[name].resetMeasurement(t)
+	}
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGKILL, syscall.SIGSTOP} {
+		script.sendSignal(t, signal)
+		time.Sleep(4700 * time.Millisecond)
+	}
+	for name, browser := range browsers {
+		m := browser.getMeasurement(t)
+		if t.Logf("%s: %+v", name, m); m.StallCount > 0 || m.PlayedSeconds < 13 || float64(m.FrameCount) < 0.95*30*m.PlayedSeconds || slices.Contains(m.Heights, 1280) != (name == "source") {
+			t.Errorf("%s: expected its own rendition at 30 frames/s, and no stall", name)
+		}
+	}
+}
+
+func TestLadderFollowsItsShow(t *testing.T) {
+	const stream = "follows"
+	script := writeTranscoderScript(t)
+	c := startCluster(t, 1, withTranscoder(script.path, 1000))
+	portrait, landscape := encodeFile(t, "portrait.mp4", sellerVideo), encodeFile(t, "landscape.mp4", sellerVideo+"-s 1280x720")
+	c.announceSale(t, stream)
+	seller := c.startSeller(t, stream, portrait)
+	c.waitForRenditions(t, stream, 3)
+
+	// A reconnection, with another picture size, never offers the source alone.
+	seller.kill()
+	time.Sleep(time.Second)
+	earlierCount := len(c.readFirstHall(t, stream))
+	seller = c.startSeller(t, stream, landscape)
+	waitUntil(t, "the next epoch is stored", func() bool { return len(c.readFirstHall(t, stream)) > earlierCount })
+	if renditions := c.readFirstHall(t, stream)[earlierCount].broadcast.Renditions; len(renditions) != 3 || renditions[0].Width != 640 {
+		t.Errorf("the reconnection started with %v", renditions)
+	}
+
+	// A transcoder that cannot be replaced costs the ladder, and nothing of the source.
+	requireNoError(t, os.WriteFile(script.path+".broken", nil, 0o600))
+	script.sendSignal(t, syscall.SIGKILL)
+	c.waitForRenditions(t, stream, 1)
+	c.waitForLadderProblem(t, "central-1", "exit status 1")
+	seller.command.Process.Signal(os.Interrupt)
+	epochs := c.readEndedStream(t, stream)[earlierCount:]
+	checkLoopedSource(t, epochs, landscape)
 }

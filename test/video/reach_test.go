@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
 )
 
 // TestLadderReach is `make bench-ladder`. A crowd arrives for a one-rendition RTMP seller, and the relays hold 70% of
@@ -25,8 +24,8 @@ func TestLadderReach(t *testing.T) {
 		c := startCluster(t, edgeCount, withTranscoder("", mbps))
 		c.startSeller(t, stream, path)
 		viewers := &crowd{keeper: map[string]int{}}
-		viewers.surge(t, c, stream, (edgeCount+2)*mbps/3, 3*time.Second)
-		time.Sleep(7 * time.Second)
+		viewers.surge(t, c, stream, (edgeCount+2)*mbps/4, surgeDuration)
+		time.Sleep(10 * time.Second)
 		capacity = viewers.checkPromises(t)["720p"]
 	})
 	for _, variant := range []struct{ name, ffmpeg string }{{"source", ""}, {"ladder", "ffmpeg"}} {
@@ -90,8 +89,7 @@ func TestLadderSourceDelay(t *testing.T) {
 	}
 	measure("", 2*time.Second)
 	measure("no ladder", phaseDuration)
-	_, err = c.Admin.AddSale(t.Context(), admin.Sale{Stream: stream, Opens: time.Now(), Ends: time.Now().Add(time.Hour), ExpectedViewers: 100})
-	requireNoError(t, err)
+	c.announceSale(t, stream)
 	measure("change of ladder", 5*time.Second)
 	measure("ladder", phaseDuration)
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {

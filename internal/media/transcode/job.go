@@ -97,7 +97,7 @@ func (j *Job) GetConfigs() []*media.Config {
 func (j *Job) GetFailure() error {
 	j.source.mutex.Lock()
 	defer j.source.mutex.Unlock()
-	if j.source.hasOpenGroup {
+	if j.source.openGroupCount >= 2 { // one may follow from a correction of timestamps
 		return ErrOpenGroups
 	}
 	return j.failure

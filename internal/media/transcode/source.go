@@ -20,26 +20,26 @@ type Source struct {
 	mutex   sync.Mutex    // also guards the state of every Job
 	changed chan struct{} // closed at the next change of either; nil if nothing waits
 
-	pictures   []media.Sample
-	firstIndex int
-	size       int
-	isClosed   bool
-	// keyframeTime is the presentation time of the latest keyframe. hasOpenGroup: a later picture of its configuration was shown before one.
-	keyframeTime time.Duration
-	hasOpenGroup bool
+	pictures       []media.Sample
+	firstIndex     int
+	size           int
+	isClosed       bool
+	keyframeTime   time.Duration // presentation time of the latest keyframe
+	isGroupOpen    bool          // a picture that follows that keyframe is shown before it
+	openGroupCount int           // consecutive groups of pictures before that keyframe that were open
 }
 
 // AddPicture takes the next picture in decode order. It never waits for a job.
 func (s *Source) AddPicture(picture media.Sample) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if count := len(s.pictures); count > 0 && !picture.Config.IsEqual(s.pictures[count-1].Config) {
-		s.hasOpenGroup = false
-	}
 	if presentationTime := picture.DecodeTime + picture.CompositionOffset; picture.Keyframe {
-		s.keyframeTime = presentationTime
+		if s.openGroupCount++; !s.isGroupOpen {
+			s.openGroupCount = 0
+		}
+		s.keyframeTime, s.isGroupOpen = presentationTime, false
 	} else if presentationTime < s.keyframeTime {
-		s.hasOpenGroup = true
+		s.isGroupOpen = true
 	}
 	s.pictures, s.size = append(s.pictures, picture), s.size+len(picture.Data)
 	for s.size > maxRetainedSize || len(s.pictures) > maxRetainedCount {
