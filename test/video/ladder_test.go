@@ -107,8 +107,11 @@ func checkLadder(t *testing.T, epoch storedEpoch, expectedSizes ...string) (late
 	for index := range sourceIndex {
 		pictures, audio := decodeStored(t, []storedEpoch{epoch}, index)
 		checkFrames(t, sizes[index]+" audio", audio, sourceAudio, true)
-		if !slices.EqualFunc(pictures, source, func(a, b frame) bool { return (a.presentationTime - b.presentationTime).Abs() <= time.Millisecond }) {
-			t.Errorf("%s has %d pictures, expected the source's %d at the same times", sizes[index], len(pictures), len(source))
+		missing := slices.DeleteFunc(slices.Clone(source), func(expected frame) bool {
+			return slices.ContainsFunc(pictures, func(f frame) bool { return (f.presentationTime - expected.presentationTime).Abs() <= time.Millisecond })
+		})
+		if len(missing) > 0 || len(pictures) != len(source) {
+			t.Errorf("%s has %d pictures of the source's %d up to %v, and lacks %v", sizes[index], len(pictures), len(source), source[len(source)-1].presentationTime, missing)
 		}
 		var samples, sourceSamples []media.Sample
 		for _, set := range epoch.sets {

@@ -38,8 +38,10 @@ const (
 	maxRungPixelRate   = 1280 * 720 * 30
 
 	// Cores for each million pixels per second; see journal/transcoding.md.
-	decodeCost, encodeCost = 0.006, 0.014
-	processCost            = 0.03
+	decodeCost, encodeCost = 0.005, 0.014
+	// maxJobCores leaves time to catch up, since ffmpeg 5 decodes and encodes every rung in one thread.
+	maxJobCores = 0.95
+	processCost = 0.03
 )
 
 // NewPlan returns the lowest and the highest rung that are smaller than source and have at most maxBitrate bit/s.
@@ -68,7 +70,18 @@ func NewPlan(source *media.Config, frameInterval time.Duration, maxBitrate uint6
 	default:
 		plan.Rungs = []Rung{rungs[1], rungs[count-1]}
 	}
+	if plan.EstimateCores() > maxJobCores {
+		plan.Rungs = plan.Rungs[:1]
+	}
 	return plan, nil
+}
+
+// countThreads returns the encoder's threads for rung. A second one costs a sixth more CPU, so only large pictures get it.
+func (p *Plan) countThreads(rung Rung) int {
+	if rung.Width*rung.Height*p.FrameRate > maxRungPixelRate*3/4 {
+		return 2
+	}
+	return 1
 }
 
 // EstimateCores returns the CPU that the plan needs for ordinary camera video.

@@ -40,10 +40,10 @@ func buildArguments(plan *Plan, skipCount int) []string {
 	for index, rung := range plan.Rungs {
 		graph += fmt.Sprintf("[in%d]", index)
 		scalers += fmt.Sprintf(";[in%d]scale=%d:%d:flags=bilinear,format=yuv420p,setsar=1[out%[1]d]", index, rung.Width, rung.Height)
-		outputs += fmt.Sprintf(` -map [out%d] -fps_mode passthrough -enc_time_base 1:1000 -c:v libx264 -preset veryfast -tune zerolatency -threads 2
-			-b:v %d -maxrate %[2]d -bufsize %[2]d -force_key_frames source -forced-idr 1
+		outputs += fmt.Sprintf(` -map [out%d] -fps_mode passthrough -enc_time_base 1:1000 -c:v libx264 -preset veryfast -tune zerolatency -threads %d
+			-b:v %d -maxrate %[3]d -bufsize %[3]d -force_key_frames source -forced-idr 1
 			-x264-params fps=%d:force-cfr=1:keyint=infinite:scenecut=0:vbv-init=0.5 -flush_packets 1 -flvflags no_duration_filesize -f flv pipe:%d`,
-			index, rung.Bitrate, plan.FrameRate, firstOutputDescriptor+index)
+			index, plan.countThreads(rung), rung.Bitrate, plan.FrameRate, firstOutputDescriptor+index)
 	}
 	return strings.Fields(`-nostdin -v error -copyts -protocol_whitelist pipe -probesize 32 -analyzeduration 1 -fpsprobesize 0
 		-threads 1 -noautorotate -f flv -i pipe:0 -filter_complex_threads 1 -filter_complex ` + graph + scalers + outputs)

@@ -14,6 +14,8 @@ const (
 	maxSourceDelay = 120 * time.Millisecond
 	// layoutWait replaces it within a layout's first segment, which is held until it is complete in any case.
 	layoutWait = 800 * time.Millisecond
+	// maxMisalignment is above the lag at which a job skips pictures in any case.
+	maxMisalignment = 3 * time.Second
 )
 
 // derivedLadder builds the parts of a layout's transcoded renditions. It is pure.
@@ -21,13 +23,18 @@ type derivedLadder struct {
 	layout *media.Layout
 	// limiter has only those renditions. They never exceed their declaration, which is what their viewers have reserved.
 	limiter wire.BitrateLimiter
-	// missedKeyframeCount counts the latest consecutive keyframes of the source at which they did not start with one.
-	missedKeyframeCount int
-	hasMissedSwitch     bool // its pictures were late when it could have gone on air
+	// isMisaligned: they have not started with a keyframe at any of the source's from misalignedAt on.
+	isMisaligned    bool
+	misalignedAt    time.Duration
+	hasMissedSwitch bool // its pictures were late when it could have gone on air
 }
 
 func newDerivedLadder(layout *media.Layout) *derivedLadder {
 	return &derivedLadder{layout: layout, limiter: declaration{}.replaceDerived(layout).newLimiter()}
+}
+
+func (l *derivedLadder) isOverdue(now time.Duration) bool {
+	return l.isMisaligned && now-l.misalignedAt > maxMisalignment
 }
 
 func countPicturesBefore(pictures []transcode.Picture, decodeTime time.Duration) (count int) {
@@ -39,8 +46,8 @@ func countPicturesBefore(pictures []transcode.Picture, decodeTime time.Duration)
 
 // addParts gives chunk the ladder's layout, with as many of pictures as the bitrates allow. It returns how many it has used or dropped.
 func (l *derivedLadder) addParts(chunk *media.Chunk, pictures []transcode.Picture) (consumedCount int) {
-	// Late pictures ahead of a keyframe cost every rendition a point of entry. That is accepted once in a row.
-	if late := countPicturesBefore(pictures, chunk.StartTime); chunk.Keyframe && l.missedKeyframeCount > 0 && late < len(pictures) && pictures[late][0].Keyframe {
+	// Late pictures ahead of a keyframe cost every rendition a point of entry. That is accepted for as long as a replacement may need to catch up.
+	if late := countPicturesBefore(pictures, chunk.StartTime); chunk.Keyframe && l.isOverdue(chunk.StartTime) && late < len(pictures) && pictures[late][0].Keyframe {
 		pictures, consumedCount = pictures[late:], late
 	}
 	sourceParts := chunk.Parts
@@ -52,11 +59,10 @@ func (l *derivedLadder) addParts(chunk *media.Chunk, pictures []transcode.Pictur
 		}
 	}
 	if chunk.Layout = l.layout; chunk.Keyframe {
-		if chunk.Keyframe = len(pictures) > 0 && pictures[0][0].Keyframe; chunk.Keyframe {
-			l.missedKeyframeCount = 0
-		} else {
-			l.missedKeyframeCount++
+		if chunk.Keyframe = len(pictures) > 0 && pictures[0][0].Keyframe; !l.isMisaligned {
+			l.misalignedAt = chunk.StartTime
 		}
+		l.isMisaligned = !chunk.Keyframe
 	}
 	return consumedCount + len(pictures)
 }

@@ -186,7 +186,7 @@ func (s *ladderStage) advanceJob(chunk *packagedChunk) {
 	pictures, isComplete := s.job.WaitForPictures(end, deadline)
 	if !s.isOnAir {
 		earlier := countPicturesBefore(pictures, now)
-		if isComplete && len(pictures) > earlier && pictures[earlier][0].Keyframe && isSwitchable && s.switchLadder(s.ladder.layout) {
+		if len(pictures) > earlier && pictures[earlier][0].Keyframe && isSwitchable && s.switchLadder(s.ladder.layout) {
 			s.job.Consume(earlier)
 			pictures, s.isOnAir = pictures[earlier:], true
 			s.setProblem(nil)
@@ -201,7 +201,7 @@ func (s *ladderStage) advanceJob(chunk *packagedChunk) {
 		}
 	}
 	consumedCount := s.ladder.addParts(&chunk.Chunk, pictures)
-	if s.job.Consume(consumedCount); (isComplete || consumedCount > 0) && s.ladder.missedKeyframeCount < 2 {
+	if s.job.Consume(consumedCount); (isComplete || consumedCount > 0) && !s.ladder.isOverdue(now) {
 		s.usefulAt = now
 	}
 }
