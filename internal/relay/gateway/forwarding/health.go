@@ -38,6 +38,8 @@ type inputMeter struct {
 	open, complete                  mediaTotals // windows
 	sinceKeyframe, keyframeInterval time.Duration
 	hasKeyframe                     bool
+	// isStandby: the connection holds a prepared ladder, which has no input until the change.
+	isStandby bool
 
 	chunkAt       time.Time
 	chunkDuration time.Duration
@@ -46,7 +48,7 @@ type inputMeter struct {
 }
 
 func (m *inputMeter) addChunk(chunk *segment.Chunk, format string, now time.Time) {
-	m.chunkAt, m.chunkDuration = now, chunk.Duration
+	m.chunkAt, m.chunkDuration, m.isStandby = now, chunk.Duration, false
 	if chunk.Keyframe {
 		if m.hasKeyframe {
 			m.keyframeInterval = m.sinceKeyframe
@@ -68,7 +70,7 @@ func (m *inputMeter) addChunk(chunk *segment.Chunk, format string, now time.Time
 
 // getSilence returns the time since the latest chunk if the input has stalled, or else 0.
 func (m *inputMeter) getSilence(now time.Time) time.Duration {
-	if silence := now.Sub(m.chunkAt); silence > m.chunkDuration+stallMargin {
+	if silence := now.Sub(m.chunkAt); silence > m.chunkDuration+stallMargin && !m.isStandby {
 		return silence
 	}
 	return 0
@@ -140,7 +142,7 @@ func (g *Gateway) ListIngests(now time.Time) map[string]*topology.IngestReport {
 	g.waiting.mutex.Unlock()
 	for _, s := range g.listSessions() { // a stream's latest connection comes last
 		s.mutex.Lock()
-		if s.receiver != nil {
+		if s.receiver != nil && !s.receiver.meter.isStandby {
 			report := s.receiver.meter.getReport(now)
 			report.Epoch, report.AckBacklog = s.broadcast.Epoch, len(s.tracker.segments)
 			reports[s.stream] = report

@@ -36,7 +36,7 @@ type receiver struct {
 func newReceiver(s *Session, now time.Time) *receiver {
 	limiter := wire.NewBitrateLimiter(s.broadcast.Renditions)
 	return &receiver{session: s, startedAt: now, maxChunkSize: limiter.GetMaxChunkSize(), clock: wire.NewMediaClock(now), liveBitrate: limiter, resendBitrate: limiter,
-		meter: inputMeter{chunkAt: now, chunkDuration: segment.FullDuration}}
+		meter: inputMeter{chunkAt: now, chunkDuration: segment.FullDuration, isStandby: s.ladder.Continues != 0 && !s.isResume}}
 }
 
 // CheckHeader reports whether the body of a record with this frame header may be read. If not, the session has failed.
