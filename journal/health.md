@@ -14,7 +14,7 @@ command line, the dashboard and the alert rules each derived their own opinion f
 | A dead relay's viewers counted twice | Drop reports after 1.75 s instead of 3 s; also watch the heartbeat's connection | Both. Viewers of a killed process resume at once, so no timeout is short enough, but its connection closes at once too. Viewers of a frozen one leave after 1.5 s |
 | Replicas' health | Raft's progress tracker; polling each other | Polling. Raft's view exists only on the leader, and has no names, clocks, certificates or admin URLs. A follower can then say who is missing when there is no leader |
 | Clock skew | Against the leader; against the median | The median, of the highest of three samples per node. A heartbeat can be retried for 3 s, and delay only lowers a sample |
-| An expired certificate | A committed flag in the view; zero capacity in the report | Zero capacity, as for an isolated relay: no change to the Raft log. The relay can still be named as a fallback, where a client's handshake fails and it takes the next |
+| An expired certificate | A committed flag in the view; zero capacity in the report | Both. Zero capacity alone was my first version, and corrects the totals. But fallbacks, HLS placement and small streams' redirects in a fleet above 64 relays go by the view |
 | Stream events | A typed event passed through every package; pulling from relays on demand; log records | Log records with a `stream` attribute, captured by one handler. Existing messages became events with no new plumbing, the pure cores still need only a logger, and the history outlives the gateway |
 | Closing records | A log line per close; a ring | A ring, with at most 20 lines a second from another goroutine. A fan-out worker must not block on standard error |
 | A queued RTMP encoder | Keep it connected; always disconnect | Disconnect only for disk space or after 2 minutes. ffmpeg does not reconnect, so a wait of one cloud boot must not end it |
@@ -23,7 +23,8 @@ command line, the dashboard and the alert rules each derived their own opinion f
 ## Figures
 
 `BenchmarkAddClosing`: 112 ns and no allocation per closed session, on a shared AMD EPYC; 0.002% of a core at 200 closings a second.
-The delivery path gained one counter per gap record.
+The delivery path gained one counter per gap record. Counting 40,000 streams for a status took about 10 ms under the leader's mutex (CPU profile of 37 calls),
+so the counts are reused for a second.
 
 Seconds from the failure to its name, in `test/dashboard`, on a machine with a load average of 55 to 110 on 32 cores:
 

@@ -61,7 +61,7 @@ type Relay struct {
 type Origin struct {
 	Hall      string        `yaml:"hall,omitempty" help:"a or b"`
 	Shard     int           `yaml:"shard,omitempty" help:"index of the shard, from 0"`
-	Retention time.Duration `yaml:"retention,omitempty" help:"delete segments older than this, such as 720h (default: keep everything)"`
+	Retention time.Duration `yaml:"retention,omitempty" help:"delete segments older than this, such as 30d (default: keep everything)"`
 }
 
 // Directory holds a replica's settings. Its Advertise must be one of Replicas.

@@ -56,19 +56,40 @@ func (t *term) observeHealth(status *admin.Status) health.Cluster {
 		cluster.Nodes = append(cluster.Nodes, t.describeNode(node, 0))
 		t.addNode(status, node, now)
 	}
-	originless := t.findOriginlessShards(now)
+	counts := t.countStreams(now)
+	status.StreamCount, status.QueuedStreamCount, status.StalledViewerCount = counts.openCount, counts.queuedCount, counts.stalledViewerCount
+	return cluster
+}
+
+// streamCountInterval bounds the scans of all streams, which take about 10 ms for 40,000, however many dashboards are open.
+const streamCountInterval = time.Second
+
+// streamCounts is the result of one such scan.
+type streamCounts struct {
+	expiresAt  time.Duration
+	originless shardSet
+
+	openCount, queuedCount, stalledViewerCount int
+}
+
+// countStreams needs server.mutex.
+func (t *term) countStreams(now time.Duration) *streamCounts {
+	counts, originless := &t.streamCounts, t.findOriginlessShards(now)
+	if now < counts.expiresAt && originless == counts.originless {
+		return counts
+	}
+	*counts = streamCounts{expiresAt: now + streamCountInterval, originless: originless}
 	for name, total := range t.tracker.GetStreamTotals() {
-		streamState := t.classifyStream(name, total, &originless)
-		if streamState == admin.StreamQueued {
-			status.QueuedStreamCount++
-		} else if streamState != admin.StreamEnded {
-			status.StreamCount++
-		}
-		if streamState == admin.StreamNoOrigin || streamState == admin.StreamInterrupted {
-			status.StalledViewerCount += total.ViewerCount
+		switch t.classifyStream(name, total, &originless) {
+		case admin.StreamLive:
+			counts.openCount++
+		case admin.StreamQueued:
+			counts.queuedCount++
+		case admin.StreamNoOrigin, admin.StreamInterrupted:
+			counts.openCount, counts.stalledViewerCount = counts.openCount+1, counts.stalledViewerCount+total.ViewerCount
 		}
 	}
-	return cluster
+	return counts
 }
 
 // addNode adds node to its tier's totals. It needs server.mutex.

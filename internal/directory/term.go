@@ -29,9 +29,10 @@ type term struct {
 	originActivation sync.Mutex
 
 	// server.mutex guards these.
-	tracker *leader.Tracker
-	history admin.History
-	events  health.EventStore
+	tracker      *leader.Tracker
+	history      admin.History
+	events       health.EventStore
+	streamCounts streamCounts
 
 	timelineMutex sync.Mutex // taken before server.mutex
 	timeline      health.Timeline

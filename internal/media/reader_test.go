@@ -79,6 +79,9 @@ func FuzzReader(f *testing.F) {
 		if payload, err := media.ParsePayload(data); err == nil && len(payload.Init)+len(payload.Fragments) >= len(data) {
 			t.Fatalf("the parts of a payload of %d bytes overlap", len(data))
 		}
+		if count := media.CountVideoFrames(data); count < 0 || count > len(data) {
+			t.Fatalf("%d bytes have %d frames", len(data), count)
+		}
 		packageSource(t, media.NewReader(bytes.NewReader(data)))
 	})
 }

@@ -62,6 +62,8 @@ type Node struct {
 	State       NodeState `json:"state"`
 	Alive       bool      `json:"alive"` // false while its heartbeats are overdue; it may still have clients
 
+	// HasInvalidCertificate follows the relay's FaultCertificateInvalid. It keeps its clients and slots, but no client can connect.
+	HasInvalidCertificate bool `json:"invalid_certificate,omitempty"`
 	// RequiresPlaybackToken is the relay's own setting. Its activation sets the cluster's policy to PlaybackToken.
 	RequiresPlaybackToken bool `json:"requires_playback_token,omitempty"`
 }
@@ -74,8 +76,8 @@ func (n *Node) GetResumeURL() string {
 	return n.ResumeURL
 }
 
-// IsUsable reports whether clients and leases may be sent to n.
-func (n *Node) IsUsable() bool { return n.Alive && n.State == StateActive }
+// IsUsable reports whether clients may be sent to n.
+func (n *Node) IsUsable() bool { return n.Alive && n.State == StateActive && !n.HasInvalidCertificate }
 
 // Slot is one parent position of a group or a hot stream, held by lease.
 type Slot struct {

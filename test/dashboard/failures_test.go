@@ -187,7 +187,7 @@ func TestExpiredCertificateIsNamed(t *testing.T) {
 	})
 	peer := f.startAgent("peer", new(atomic.Int64))
 	isRedirectTarget := func() bool {
-		return slices.ContainsFunc(peer.GetLoads().Relays, func(load topology.RelayLoad) bool { return load.NodeID == id && load.Free+load.ReserveFree > 0 })
+		return peer.GetView().Nodes[id].IsUsable() || slices.ContainsFunc(peer.GetLoads().Relays, func(load topology.RelayLoad) bool { return load.NodeID == id && load.Free+load.ReserveFree > 0 })
 	}
 	f.requireNamed("certificate_expiring", id, func() { harness.ReplaceCertificate(t, files, time.Now().Add(time.Hour)) })
 	harness.WaitUntil(t, "its peers may redirect to the edge", isRedirectTarget)
@@ -195,6 +195,7 @@ func TestExpiredCertificateIsNamed(t *testing.T) {
 	f.requireNotReady(id, "expired")
 	harness.WaitUntil(t, "no peer redirects to the edge", func() bool { return !isRedirectTarget() })
 	harness.ReplaceCertificate(t, files, time.Now().Add(80*24*time.Hour))
+	harness.WaitUntil(t, "the edge is usable again", func() bool { return peer.GetView().Nodes[id].IsUsable() })
 	f.waitUntilHealthy()
 }
 

@@ -77,13 +77,16 @@ export function callApi(path, method = "GET", body) {
 }
 
 /** Moves to another replica if the current one fails. Of their errors, it throws the one that says most.
+ * @param {(problems: Problem[]) => void} handleOutage called without waiting for the others, if the current replica knows no leader
  * @returns {Promise<Status>} */
-export async function fetchStatus() {
+export async function fetchStatus(handleOutage) {
   const ask = async (/** @type {string} */ url) => ({ url, status: await sendRequest(url, "status", { signal: AbortSignal.timeout(statusTimeoutMs) }) });
   try {
     const { url, status } = await ask(currentUrl).catch((error) => {
       if (error instanceof ApiError && error.status === 401) {
         throw new AggregateError([error]);
+      } else if (error instanceof ApiError && error.problems.length > 0) {
+        handleOutage(error.problems);
       }
       const others = [...new Set([ownUrl, ...replicaUrls])].filter((other) => other !== currentUrl);
       return Promise.any([Promise.reject(error), ...others.map(ask)]);

@@ -112,7 +112,7 @@ function signOut(reason) {
 
 async function pollStatus() {
   try {
-    const latest = await fetchStatus();
+    const latest = await fetchStatus((problems) => (outageProblems = problems));
     const isFirst = !status;
     if (!hasToken()) {
       return;

@@ -50,6 +50,11 @@ func (t *Tracker) PlanMaintenance(replicated *state.State, now time.Duration) st
 		if node.Role != topology.RoleRelay {
 			continue
 		}
+		if isInvalid := topology.FindFault(session.Report.Faults, topology.FaultCertificateInvalid) != nil; isInvalid && !node.HasInvalidCertificate {
+			maintenance.InvalidCertificates = append(maintenance.InvalidCertificates, process)
+		} else if !isInvalid && node.HasInvalidCertificate && session.Reported {
+			maintenance.ValidCertificates = append(maintenance.ValidCertificates, process)
+		}
 		// Only the node's own report seals it. Silence says nothing about its clients.
 		if session.Report.Sealed && node.State != topology.StateSealed {
 			maintenance.Sealed = append(maintenance.Sealed, process)

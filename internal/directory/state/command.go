@@ -78,6 +78,9 @@ type Maintenance struct {
 	Silent []Process        `json:"silent,omitempty"`
 	Sealed []Process        `json:"sealed,omitempty"`
 	Moves  []placement.Move `json:"moves,omitempty"`
+	// These set and clear topology.Node.HasInvalidCertificate.
+	InvalidCertificates []Process `json:"invalid_certificates,omitempty"`
+	ValidCertificates   []Process `json:"valid_certificates,omitempty"`
 	// IdleStreams are forgotten.
 	IdleStreams []string `json:"idle_streams,omitempty"`
 	// AddedShard, unless 0, is the next shard, whose halls are both live.
@@ -86,7 +89,7 @@ type Maintenance struct {
 
 // IsEmpty reports whether m has nothing to commit.
 func (m *Maintenance) IsEmpty() bool {
-	return len(m.Alive)+len(m.Silent)+len(m.Sealed)+len(m.Moves)+len(m.IdleStreams)+m.AddedShard == 0
+	return len(m.Alive)+len(m.Silent)+len(m.Sealed)+len(m.Moves)+len(m.InvalidCertificates)+len(m.ValidCertificates)+len(m.IdleStreams)+m.AddedShard == 0
 }
 
 // Open issues a stream's next epoch. A repeated request uses up another epoch, which is harmless.

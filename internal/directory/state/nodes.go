@@ -170,8 +170,11 @@ func (s *State) findProcess(process Process) *Node {
 }
 
 func (s *State) applyMaintenance(maintenance *Maintenance) {
-	s.setAlive(maintenance.Alive, true)
-	s.setAlive(maintenance.Silent, false)
+	getAlive, getInvalid := func(node *Node) *bool { return &node.Alive }, func(node *Node) *bool { return &node.HasInvalidCertificate }
+	s.setFlag(maintenance.Alive, getAlive, true)
+	s.setFlag(maintenance.Silent, getAlive, false)
+	s.setFlag(maintenance.InvalidCertificates, getInvalid, true)
+	s.setFlag(maintenance.ValidCertificates, getInvalid, false)
 	s.addShard(maintenance.AddedShard)
 	s.forgetStreams(maintenance.IdleStreams)
 	for _, process := range maintenance.Sealed {
@@ -187,10 +190,10 @@ func (s *State) applyMaintenance(maintenance *Maintenance) {
 	}
 }
 
-func (s *State) setAlive(processes []Process, alive bool) {
+func (s *State) setFlag(processes []Process, getFlag func(*Node) *bool, value bool) {
 	for _, process := range processes {
-		if node := s.findProcess(process); node != nil && node.Alive != alive {
-			node.Alive = alive
+		if node := s.findProcess(process); node != nil && *getFlag(node) != value {
+			*getFlag(node) = value
 			s.recordChange(change{kind: changedNode, name: node.ID})
 		}
 	}

@@ -3,13 +3,16 @@ package edge_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
@@ -250,6 +253,32 @@ func TestViewerThatStaysLateIsMoved(t *testing.T) {
 		}
 		if !slices.Equal(times, test.expectedTimes) || c.getCounter(t, "vokalo_viewer_handoffs_total", "late") != float64(len(times)) {
 			t.Errorf("%s: handed off at %v s, expected %v", name, times, test.expectedTimes)
+		}
+	}
+}
+
+func TestClosingRecordNamesTheCause(t *testing.T) {
+	for _, test := range []struct {
+		lateCount      int
+		isReceiverFull bool
+		reason         fanout.CloseReason
+		expected       string // the end of the record
+	}{
+		{0, false, fanout.CloseByPeer, `"reason":"peer_closed","resumed":true}`},
+		{0, false, fanout.CloseUnreachable, `"reason":"unreachable","resumed":true,"abnormal":true}`},
+		{1, true, fanout.CloseEnded, `"reason":"ended","cause":"slow_reader","late_write_count":1,"resumed":true,"abnormal":true}`},
+		{3, false, fanout.CloseByPeer, `"reason":"peer_closed","handoff":"late","cause":"slow_path","late_write_count":3,"resumed":true,"abnormal":true}`},
+	} {
+		c, recorder := newTestCore(t), httptest.NewRecorder()
+		c.Sessions = new(diagnosis.SessionLog)
+		v := c.joinMany("star", 1)[0]
+		for second := range test.lateCount {
+			c.setPeer("peer", linkRate)
+			v.HandleLateWrite(c.now.Add(time.Duration(second)*time.Second), test.isReceiverFull)
+		}
+		v.Release(test.reason)
+		if c.Sessions.ServeHTTP(recorder, httptest.NewRequest("GET", "/?stream=star", nil)); !strings.HasSuffix(recorder.Body.String(), test.expected+"\n") {
+			t.Errorf("the record is %s, expected the end %s", recorder.Body, test.expected)
 		}
 	}
 }

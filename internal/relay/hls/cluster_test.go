@@ -23,6 +23,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
 	"github.com/vokalo-live/vokalo/internal/live"
@@ -132,7 +133,7 @@ func (c *testCluster) startRelay(id string, table *live.Table, tlsConfig *tls.Co
 	})
 	r := &testRelay{url: self.PublicURL, Server: NewServer(Options{
 		Self: *self, Keys: c.keys, Table: table, Admit: viewers.Admit, IsLost: connectedUpstream{}.IsLost, Admission: controller,
-		Limiter: limiter, GetView: c.view.Load, Readopt: public.Readopt, SpareConnectionCount: 10, Logger: logger, Registerer: registry,
+		Limiter: limiter, GetView: c.view.Load, Readopt: public.Readopt, SpareConnectionCount: 10, Logger: logger, Sessions: new(diagnosis.SessionLog), Registerer: registry,
 	})}
 	r.AddRoutes(mux)
 	mux.HandleFunc("/other", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "other") })

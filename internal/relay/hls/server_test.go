@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"regexp"
 	"strings"
 	"testing"
@@ -95,6 +96,18 @@ func TestSessionsThatNeverFetchHoldLittleAndNotForLong(t *testing.T) {
 	c.play(first, "edge-0", 0) // it lost its reservation, and reserves on use
 	if r.sweep(reservationTimeout + time.Second); r.getReport().Viewers != 0 || len(r.sessions) != 2 || r.unusedCount+len(r.unused) != 0 {
 		t.Errorf("%d sessions are left, with the report %+v", len(r.sessions), r.getReport())
+	}
+}
+
+func TestSessionsHaveClosingRecords(t *testing.T) {
+	c, recorder := startCluster(t, "", "edge-0"), httptest.NewRecorder()
+	c.play(c.join("edge-0", "")[0], "edge-0", 0)
+	c.join("edge-0", "")
+	r := c.relays["edge-0"]
+	r.sweep(sessionTimeout + time.Second)
+	r.Sessions.ServeHTTP(recorder, httptest.NewRequest("GET", "/", nil))
+	if records := recorder.Body.String(); strings.Count(records, `"reason":"idle"`) != 1 || strings.Count(records, `"reason":"unused"`) != 1 {
+		t.Errorf("the records are %s", records)
 	}
 }
 
