@@ -118,8 +118,10 @@ func (sim *simulation) checkIntake() {
 
 func (sim *simulation) checkRefill() {
 	c, now, used := &sim.invariants, sim.Now(), 0.0
+	// An operator's drain may keep moving viewers into the reserves.
+	isDraining := slices.ContainsFunc(sim.nodes, func(n *node) bool { return n.isDraining && n.isUp() })
 	for _, n := range sim.nodes {
-		if n.relay != nil && n.isUp() && len(n.effects) == 0 {
+		if n.relay != nil && n.isUp() && len(n.effects) == 0 && !isDraining {
 			used += n.relay.getReport(false).ReserveUsed
 		}
 	}

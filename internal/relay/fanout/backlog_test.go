@@ -55,3 +55,27 @@ func TestNewcomerCatchesUpWhilePassesAreLong(t *testing.T) {
 		t.Errorf("the newcomer has %d of %d parts, expected it to be at most 2 s behind; records are %v", partCount, 6*partsPerSegment, newcomer.records)
 	}
 }
+
+// unreachableViewer is a virtualViewer whose host has vanished.
+type unreachableViewer struct {
+	virtualViewer
+	closeReason CloseReason
+}
+
+func (*unreachableViewer) IsPeerUnreachable() bool      { return true }
+func (v *unreachableViewer) Release(reason CloseReason) { v.closeReason = reason }
+
+func TestIdleUnreachableViewerIsClosedWhileHandoffsReplaceItsHeartbeats(t *testing.T) {
+	e := newVirtualEdge(t, nil)
+	v := &unreachableViewer{virtualViewer: virtualViewer{edge: e}}
+	if err := e.worker.Attach(Attachment{Connection: v, Session: v, ID: 1, Stream: testStream}); err != nil {
+		t.Fatal(err)
+	}
+	for count := 0; count < 5 && v.closeReason == ""; count++ {
+		v.viewer.SendRecord(wire.Handoff{URL: "http://other", Reason: wire.HandoffDrain})
+		e.run(time.Second)
+	}
+	if v.closeReason != CloseUnreachable {
+		t.Errorf("close reason is %q, expected %q", v.closeReason, CloseUnreachable)
+	}
+}

@@ -38,7 +38,7 @@ func (w *Worker) serve(v *Viewer, now time.Time) {
 	if len(v.records) > 0 {
 		records := v.records
 		v.records = nil
-		if !w.write(v, records, true, now) {
+		if !w.writeControl(v, records, true, now) {
 			return
 		}
 	}

@@ -121,13 +121,22 @@ func (w *Worker) sendHeartbeats(now time.Time) (nextAt time.Time) {
 			return false
 		}
 		w.plaintext = wire.Heartbeat{Interrupted: v.feed.status.State == wire.StateInterrupted}.AppendFrame(w.plaintext[:0])
-		// Heartbeats are too small to leave a backlog, so an idle viewer is checked here.
-		if w.write(v, w.plaintext, false, now) && now.Sub(v.probe.mediaAt) > 2*timing.ViewerHeartbeatInterval && v.connection.IsPeerUnreachable() {
-			w.closeViewer(v, CloseUnreachable, true)
-		}
+		w.writeControl(v, w.plaintext, false, now)
 		return true
 	})
 	return nextAt
+}
+
+// writeControl is write for heartbeats and control records. No probe follows them, so it checks an idle viewer itself.
+func (w *Worker) writeControl(v *Viewer, records []byte, isImmutable bool, now time.Time) bool {
+	if !w.write(v, records, isImmutable, now) {
+		return false
+	}
+	isGone := now.Sub(v.probe.mediaAt) > 2*timing.ViewerHeartbeatInterval && v.connection.IsPeerUnreachable()
+	if isGone {
+		w.closeViewer(v, CloseUnreachable, true)
+	}
+	return !isGone
 }
 
 // probeViewer reports whether v is still open.
