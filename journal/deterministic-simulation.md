@@ -24,6 +24,14 @@ seeds in four have 180 viewers, and the fourth fills the cluster.
 | `overload_ends_by_itself`, 2 of 2,400 | After all central relays had been silent, the slots were on full cloud relays, which rejected every subscription. Slots returned at 5 a second, so most streams had no video for up to 100 s. | One slot of each such group returns at 320 a second |
 | The same | A relay repeats `upstream_lost` every 0.5 s, and a viewer stopped reading for up to 0.7 s for each, so it never reached the media. | A viewer skips the records that have queued up |
 | `drain_incomplete`, 2 of 2,400 | A relay sealed while a partitioned broadcaster still held its connection. It took a `live` status for proof that the broadcaster had moved, but that stays as it was while the origins are unreachable. | It waits for a new segment |
+| `drain_incomplete`, 1 of 10,000 | A viewer of an idle stream had vanished, and blocked a drain. Only heartbeats checked for that, and the handoff records replaced them. | Control records check too |
+
+**Open.** Both are from a relay that is cut to 0.003 cores in a full cluster, in 1 of 10,000 seeds each, at commit `a399142`.
+
+- Seed 1938: the relay was the hot stream's gateway. It kept answering, so the broadcaster took 1.3 s to leave, and viewers at full edges missed
+  106 segments. Handing off the broadcasters before the viewers changed nothing, and was not kept.
+- Seed 5762: an edge's control tick did not run again until the limit ended, so it handed nobody off. Three viewers missed 4 segments, with 3 allowed.
+  The model runs a process's events strictly in order, which may be harsher than Go's scheduler; that was not checked.
 
 ## False alarms
 
@@ -36,6 +44,7 @@ seeds in four have 180 viewers, and the fourth fills the cluster.
 | Silence timeouts on a healthy edge | With 100 viewers an edge, a segment takes 17 ms of the link, so writes could overflow a 50 ms queue | 100 ms in seeds. An edge that small may see this in reality. |
 | `drain_incomplete` for a stalled or partitioned client | Its connection had ended earlier, and it had not noticed | The simulator records that end before a removal |
 | `reserve_is_refilled_first` when a relay returned | Newcomers got the surplus while the refill was under way | The check allows 5 s for handoffs |
+| The same during a drain of a full cluster | The drain kept moving viewers into the reserves | Not checked during an operator's drain |
 | `intake_gets_what_is_left` at a wait of 264 ms | The first limit, 250 ms, was arbitrary | The link staleness limit, 550 ms |
 | A viewer of parts "never received" its first segment | On a relay that has to fetch the stream, it starts at the next keyframe | The judge owes it the segments that begin after its admission |
 
