@@ -138,6 +138,21 @@ rounds slow, gave 0.88, 0.69 and 0.58.
 
 A control for the memory bandwidth explanation, raw appends beside two copying threads, fell into the slow periods and showed nothing.
 
+### The rounds of several seconds
+
+Sampling `/proc/vmstat` beside `/proc/diskstats` explains the bad rounds that the disk does not. While the heap grows, an 8-core virtual machine serves 220,000 to 260,000 page faults a second.
+That is 900 to 1,050 MB/s, and ingest fell to exactly that, with the disk 20 to 35% busy. The backlog then arrives as a burst, which overflowed the 512 MiB queue. `GODEBUG=madvdontneed=0` changed nothing.
+
+| Write queue | Runs | First round's p99, ms | Rounds over 1 s |
+| --- | --- | --- | --- |
+| 512 MiB | 2, on one machine | 6,102, 7,163 | Both first rounds |
+| Two seconds of the ingress | 5, on five machines | 41, 53, 242, 741, 939 | 0 of 45 |
+
+The larger queue costs no memory for live segments, which the cache holds for four seconds. The stall itself remains; reusing payload buffers would shorten it, and was not built.
+
+On these machines ingest was 0.52 to 0.65 of the disk. The disk does not bind it: in the seconds without page faults it was 70 to 85% busy, at 2,500 to 3,200 MB/s. The simulated gateways share the origin's eight cores;
+their share was not measured.
+
 ## Repair
 
 Repair is a client of the history protocol, so there is one server and one record encoding. The receiver computes its

@@ -54,7 +54,7 @@ type Options struct {
 	Node       topology.Node // ID, Hall, Shard and the link rates
 	Keys       *auth.Keys
 	FileSystem store.FileSystem
-	Store      store.Options // OnDamage is set by the origin
+	Store      store.Options // OnDamage and QueueBytes are set by the origin
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer // may be nil
 	// ReadResources, if set, replaces the measurement of this process.
@@ -81,10 +81,17 @@ type Origin struct {
 	readBatcher readBatcher
 }
 
+// The write queue holds the burst after a stall of writeQueueTime. The live cache keeps those payloads in memory anyway.
+const (
+	writeQueueTime     = 2 * time.Second
+	maxWriteQueueBytes = 4 << 30
+)
+
 // Open recovers the store. The caller must then call Serve, which closes it.
 func Open(options Options) (*Origin, error) {
 	damage := repair.NewDamageQueue()
 	options.Store.OnDamage = damage.Add
+	options.Store.QueueBytes = int64(min(writeQueueTime.Seconds()*options.Node.IngressRate, maxWriteQueueBytes))
 	opened, err := store.Open(options.FileSystem, options.Store, options.Logger)
 	if err != nil {
 		return nil, err

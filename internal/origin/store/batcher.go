@@ -11,7 +11,6 @@ import (
 const (
 	maxQueuedRecords = 16384
 	maxBatchRecords  = 8192
-	maxQueuedBytes   = 512 << 20
 	// batchBytes is the capacity of each of the two write buffers.
 	batchBytes = 64 << 20
 	// largeBatchBytes is the size from which a batch does not wait for Options.CommitInterval.
@@ -47,7 +46,7 @@ func (s *Store) Append(record *Record, done func(error)) error {
 		return ErrClosed
 	}
 	size := record.Size()
-	if queuedBytes := s.queuedBytes.Add(int64(size)); queuedBytes <= maxQueuedBytes {
+	if queuedBytes := s.queuedBytes.Add(int64(size)); queuedBytes <= s.options.QueueBytes {
 		select {
 		case s.queue <- appendRequest{record: record, size: size, done: done}:
 			if queuedBytes >= backlogBytes || len(s.queue) >= backlogRecords {

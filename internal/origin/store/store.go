@@ -51,6 +51,8 @@ type Options struct {
 	// CommitInterval is the period in which at most one small commit starts. It bounds the
 	// fdatasync rate and the block padding. The default is 60 ms.
 	CommitInterval time.Duration
+	// QueueBytes bounds the records that wait to be written. It is at least 512 MiB.
+	QueueBytes int64
 	// OnDamage is called when a read finds a damaged record. It must not block.
 	OnDamage func(Key)
 }
@@ -86,6 +88,7 @@ type Store struct {
 // Open recovers the store in fileSystem, which may be empty, and starts its goroutines.
 func Open(fileSystem FileSystem, options Options, logger *slog.Logger) (*Store, error) {
 	options.FileBytes = min(cmp.Or(options.FileBytes, 256<<20), 1<<30)
+	options.QueueBytes = max(options.QueueBytes, 512<<20)
 	options.FileRecords = cmp.Or(options.FileRecords, 32768)
 	options.CommitInterval = cmp.Or(options.CommitInterval, 60*time.Millisecond)
 	s := &Store{
@@ -169,7 +172,7 @@ type Activity struct {
 func (s *Store) GetActivity() Activity {
 	return Activity{
 		WriteTime:  time.Duration(s.writeTime.Load()),
-		QueueShare: max(float64(s.queuedBytes.Load())/maxQueuedBytes, float64(len(s.queue))/maxQueuedRecords), IsSpaceLow: s.IsSpaceLow(),
+		QueueShare: max(float64(s.queuedBytes.Load())/float64(s.options.QueueBytes), float64(len(s.queue))/maxQueuedRecords), IsSpaceLow: s.IsSpaceLow(),
 	}
 }
 
