@@ -25,7 +25,7 @@ func newStreamCommand() *cobra.Command {
 			}
 			return detail, err
 		}, console.PrintStream)
-	return newParentCommand("stream", "List, inspect and end streams", newStreamListCommand(), show, newStreamEndCommand())
+	return newParentCommand("stream", "List, inspect and end streams, and delete their recordings", newStreamListCommand(), show, newStreamEndCommand(), newDeleteRecordingsCommand(), newDeletionCommand())
 }
 
 func describeStreamAction(usage, summary string) *cobra.Command {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"os"
@@ -14,18 +15,21 @@ import (
 )
 
 func newInitCommand() *cobra.Command {
-	return &cobra.Command{
+	var clusterID string
+	command := &cobra.Command{
 		Use:   "init KEY_DIRECTORY",
 		Short: "Create the keys of a new cluster",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := auth.CreateKeys(arguments[0]); err != nil {
+			if err := auth.CreateClusterKeys(arguments[0], cmp.Or(clusterID, rand.Text())); err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Created keys in %s.\nCopy directory/, origin/ and relay/ to the nodes of that role. Keep admin/ off the nodes: it signs admin tokens.\nGive backend/ to the service that issues tokens to sellers and viewers.\n", arguments[0])
 			return nil
 		},
 	}
+	command.Flags().StringVar(&clusterID, "cluster-id", "", "`ID` of an existing cluster whose keys are lost (default: a new one)")
+	return command
 }
 
 func newAddBackendKeyCommand() *cobra.Command {

@@ -38,17 +38,25 @@ func newOriginCommand() *cobra.Command {
 func newDirectoryCommand() *cobra.Command {
 	command := newNodeCommand(topology.RoleDirectory, "Run a directory replica", directory.Run)
 	bootstrap := command.Flags().Bool("bootstrap", false, "initialise this replica of a new cluster, and exit")
-	command.MarkFlagsMutuallyExclusive("bootstrap", "check")
+	checkpointPath := command.Flags().String("restore", "", "initialise this replica from a `file` of vokalo checkpoint, and exit")
+	command.MarkFlagsMutuallyExclusive("bootstrap", "restore", "check")
 	runReplica := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if !*bootstrap {
+		if !*bootstrap && !command.Flags().Changed("restore") {
 			return runReplica(command, arguments)
 		}
 		node, err := loadConfig(command, topology.RoleDirectory)
 		if err != nil {
 			return err
 		}
-		return directory.Bootstrap(node)
+		if *bootstrap {
+			return directory.Bootstrap(node)
+		}
+		checkpoint, err := loadCheckpoint(*checkpointPath)
+		if err != nil {
+			return err
+		}
+		return directory.Restore(node, checkpoint)
 	}
 	return command
 }

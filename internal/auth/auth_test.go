@@ -153,3 +153,15 @@ func FuzzCredentials(f *testing.F) {
 		}
 	})
 }
+
+func TestRotationKeepsTheClusterID(t *testing.T) {
+	root := t.TempDir()
+	requireNoError(t, CreateClusterKeys(root, "shop"))
+	for _, step := range RotationSteps {
+		requireNoError(t, RotateKeys(root, step))
+		keys, err := LoadRoleKeys(root, topology.RoleOrigin)
+		if requireNoError(t, err); keys.ClusterID != "shop" {
+			t.Errorf("after step %s the cluster ID is %q, expected shop", step, keys.ClusterID)
+		}
+	}
+}

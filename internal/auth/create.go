@@ -15,7 +15,10 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-const certificateLifetime = 10 * 365 * 24 * time.Hour
+const (
+	certificateLifetime = 10 * 365 * 24 * time.Hour
+	authorityNamePrefix = "vokalo cluster "
+)
 
 var (
 	certifiedRoles = []topology.Role{topology.RoleAdmin, topology.RoleDirectory, topology.RoleOrigin, topology.RoleRelay}
@@ -24,14 +27,17 @@ var (
 
 // CreateKeys writes a new cluster's keys below rootDirectory, in one
 // subdirectory per role. It never overwrites existing keys.
-func CreateKeys(rootDirectory string) error {
+func CreateKeys(rootDirectory string) error { return CreateClusterKeys(rootDirectory, rand.Text()) }
+
+// CreateClusterKeys is CreateKeys for an existing cluster.
+func CreateClusterKeys(rootDirectory, clusterID string) error {
 	for _, role := range allRoles {
 		if _, err := os.Stat(filepath.Join(rootDirectory, string(role))); err == nil {
 			return fmt.Errorf("%s already contains keys; choose another directory", rootDirectory)
 		}
 	}
 	authorityKey, tokenKey, backendKey, grantKey := generateKey(), generateKey(), generateKey(), generateKey()
-	authority := newCertificateTemplate(pkix.Name{CommonName: "vokalo cluster " + rand.Text()})
+	authority := newCertificateTemplate(pkix.Name{CommonName: authorityNamePrefix + clusterID})
 	authority.IsCA, authority.BasicConstraintsValid, authority.KeyUsage = true, true, x509.KeyUsageCertSign
 	files := map[string][]byte{
 		authorityFile:      encodeCertificate(authority, authority, authorityKey, authorityKey),

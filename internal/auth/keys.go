@@ -3,6 +3,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -12,6 +13,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -37,6 +39,8 @@ const (
 // Keys holds what one role may know.
 type Keys struct {
 	Role topology.Role
+	// ClusterID is part of the name of the signing authority. A rotation keeps it.
+	ClusterID string
 	// TicketClock belongs to one relay, so relays that run in one process each need their own Keys.
 	TicketClock TicketClock
 
@@ -70,6 +74,7 @@ func LoadKeys(directory string) (*Keys, error) {
 			authority, err := x509.ParseCertificate(der)
 			if err == nil {
 				keys.authorities.AddCert(authority)
+				keys.ClusterID = cmp.Or(keys.ClusterID, strings.TrimPrefix(authority.Subject.CommonName, authorityNamePrefix))
 			}
 			return err
 		},

@@ -74,12 +74,15 @@ func getRotationDirectory(rootDirectory string) string {
 }
 
 func createGenerations(rootDirectory, workspace string) error {
+	var clusterID string
 	for _, role := range certifiedRoles {
-		if _, err := LoadRoleKeys(rootDirectory, role); err != nil {
+		keys, err := LoadRoleKeys(rootDirectory, role)
+		if err != nil {
 			return fmt.Errorf("a rotation needs the keys of every role: %w", err)
 		}
+		clusterID = keys.ClusterID
 	}
-	if err := errors.Join(os.RemoveAll(workspace), CreateKeys(filepath.Join(workspace, "new"))); err != nil {
+	if err := errors.Join(os.RemoveAll(workspace), CreateClusterKeys(filepath.Join(workspace, "new"), clusterID)); err != nil {
 		return err
 	}
 	for _, role := range allRoles {

@@ -115,6 +115,9 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 		return err
 	}
 	defer store.Close()
+	if err := store.PinClusterID(keys.ClusterID); err != nil {
+		return fmt.Errorf("data_directory and key_directory belong to different clusters: %w", err)
+	}
 	var peerURLs []string
 	for _, address := range settings.Replicas {
 		peerURLs = append(peerURLs, "https://"+address+pathRaft)

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
@@ -23,7 +24,7 @@ type term struct {
 	*server
 	number      uint64
 	startedAt   time.Time
-	initialized atomic.Bool           // the shard count is committed
+	initialized atomic.Bool           // the shard count and the identity are committed
 	autoscaler  *autoscale.Controller // nil if it is off
 	// originActivation is held from an origin's check for a vacancy until its activation is applied.
 	originActivation sync.Mutex
@@ -110,12 +111,16 @@ func (t *term) runLeader(ctx context.Context) {
 
 func (t *term) initializeCluster(ctx context.Context) {
 	t.mutex.Lock()
-	committed, addedCount := t.state.ShardCount, len(t.state.ShardAdditions)
+	committed, addedCount, isIdentified := t.state.ShardCount, len(t.state.ShardAdditions), t.state.Lineage.DirectoryID != ""
 	t.mutex.Unlock()
 	configured := t.getConfiguredShardCount()
-	if committed == 0 {
-		if err := t.execute(ctx, state.Command{Initialize: configured}); err != nil {
-			t.logger.Warn("cannot commit the shard count", "error", err)
+	if committed == 0 || !isIdentified {
+		command := state.Command{Initialize: configured}
+		if committed != 0 {
+			command = state.Command{Identify: &state.Identity{ClusterID: t.keys.ClusterID, DirectoryID: rand.Text()}}
+		}
+		if err := t.execute(ctx, command); err != nil {
+			t.logger.Warn("cannot commit the cluster's shard count and identity", "error", err)
 			time.Sleep(replica.TickInterval)
 		}
 		return

@@ -51,12 +51,13 @@ type Directory interface {
 
 // Options configures an Origin.
 type Options struct {
-	Node       topology.Node // ID, Hall, Shard and the link rates
-	Keys       *auth.Keys
-	FileSystem store.FileSystem
-	Store      store.Options // OnDamage and QueueBytes are set by the origin
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer // may be nil
+	Node        topology.Node // ID, Hall, Shard and the link rates
+	Keys        *auth.Keys
+	FileSystem  store.FileSystem
+	Checkpoints CheckpointSource // may be nil
+	Store       store.Options    // OnDamage and QueueBytes are set by the origin
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer // may be nil
 	// ReadResources, if set, replaces the measurement of this process.
 	ReadResources func(now time.Time) resource.Sample
 }
@@ -69,13 +70,14 @@ type Origin struct {
 	directory     Directory
 	readResources func(now time.Time) resource.Sample
 
-	store      *store.Store
-	changes    history.ChangeLog
-	budget     *repair.Budget
-	repairer   *repair.Repairer
-	pacer      *history.Pacer
-	egress     *budget.Limiter
-	liveServer *live.Server
+	store       *store.Store
+	checkpoints *checkpointKeeper
+	changes     history.ChangeLog
+	budget      *repair.Budget
+	repairer    *repair.Repairer
+	pacer       *history.Pacer
+	egress      *budget.Limiter
+	liveServer  *live.Server
 
 	hall        *ingest.Hall
 	readBatcher readBatcher
@@ -89,6 +91,13 @@ const (
 
 // Open recovers the store. The caller must then call Serve, which closes it.
 func Open(options Options) (*Origin, error) {
+	loaded, err := loadCheckpointFile(options.FileSystem)
+	if err != nil {
+		options.Logger.Warn("ignoring the stored checkpoint", "error", err)
+	}
+	if err := loaded.checkOwner(options.Keys.ClusterID, options.Node.Shard); err != nil {
+		return nil, err
+	}
 	damage := repair.NewDamageQueue()
 	options.Store.OnDamage = damage.Add
 	options.Store.QueueBytes = int64(min(writeQueueTime.Seconds()*options.Node.IngressRate, maxWriteQueueBytes))
@@ -102,6 +111,7 @@ func Open(options Options) (*Origin, error) {
 		egress:      budget.NewLimiter(EgressShare * options.Node.EgressRate),
 		readBatcher: readBatcher{conns: map[*link.Conn]struct{}{}},
 	}
+	o.checkpoints = newCheckpointKeeper(options, opened, loaded.Checkpoint)
 	liveTable := live.NewOriginTable()
 	o.hall = ingest.New(ingest.Options{
 		Node: o.node, Keys: o.keys, Store: newAsynchronousStore(opened), LiveTable: liveTable, Now: time.Now, Logger: o.logger, Registerer: options.Registerer,
@@ -110,7 +120,9 @@ func Open(options Options) (*Origin, error) {
 		HandleAttach:    func(rate float64) { o.budget.AddBroadcast(rate, time.Now()) },
 		HandleDurable:   func(key store.Key) { o.changes.Add(key, time.Now()) },
 	})
-	o.repairer = repair.New(repair.Options{Store: opened, Budget: o.budget, Pacer: o.pacer, Damage: damage, OnRepaired: o.hall.ApplyRepairedRecord, Logger: o.logger})
+	o.repairer = repair.New(repair.Options{
+		Store: opened, Budget: o.budget, Pacer: o.pacer, Damage: damage, OnRepaired: o.hall.ApplyRepairedRecord, FollowPeer: o.checkpoints.followPeer, Logger: o.logger,
+	})
 	o.liveServer = live.NewServer(liveTable, live.ServerOptions{Admit: func(request wire.Subscribe, load live.Load) bool {
 		return AdmitSubscription(request, load, o.node.EgressRate)
 	}})
@@ -138,7 +150,10 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	repairOptions, historyOptions := liveOptions, liveOptions
 	repairOptions.Bulk, repairOptions.Timeout = true, repair.LinkTimeout
 	historyOptions.Bulk, historyOptions.Timeout, historyOptions.HeartbeatInterval = true, history.LinkTimeout, history.LinkHeartbeatInterval
-	historyServer := &history.Server{Store: o.store, Changes: &o.changes, Pacer: o.pacer, HasCaughtUp: o.repairer.HasCaughtUp, GetStatus: o.getHistoryStatus}
+	historyServer := &history.Server{
+		Store: o.store, Changes: &o.changes, Pacer: o.pacer, HasCaughtUp: o.repairer.HasCaughtUp, GetStatus: o.getHistoryStatus,
+		GetCheckpoint: o.checkpoints.current.Load, WaitForDeletions: o.checkpoints.waitForDeletions,
+	}
 	serveHistory := func(class history.Class) func(*link.Conn) {
 		return func(conn *link.Conn) { historyServer.Serve(conn, class) }
 	}
@@ -166,6 +181,7 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	var tasks sync.WaitGroup
 	tasks.Go(func() { link.Serve(ctx, listener, o.keys, handlers, o.logger) })
 	tasks.Go(func() { peerClient.Run(ctx) })
+	tasks.Go(func() { o.checkpoints.run(ctx, o.pacer) })
 	tasks.Go(func() { repair.RunScrubber(ctx, o.store, o.pacer, scrubShare*o.node.IngressRate, o.logger) })
 	o.runControlLoop(ctx)
 	cancel()
@@ -202,6 +218,7 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 	var countedEgress float64
 	for {
 		changed := o.directory.WatchChanges()
+		o.checkpoints.followDirectory()
 		if view := o.directory.GetView(); view != appliedView {
 			appliedView = view
 			o.liveServer.FenceView(view)
@@ -233,7 +250,10 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 }
 
 func (o *Origin) getHistoryStatus() history.Status {
-	return history.Status{CaughtUp: o.repairer.IsInSync(), RepairedRecords: o.repairer.GetRepairedCount(), MaxReads: o.liveServer.GetMaxSendCount()}
+	return history.Status{
+		CaughtUp: o.repairer.IsInSync(), RepairedRecords: o.repairer.GetRepairedCount(), MaxReads: o.liveServer.GetMaxSendCount(),
+		IsCheckpointConfirmed: o.checkpoints.isConfirmed(), CheckpointVersion: o.checkpoints.current.Load().GetID().Version,
+	}
 }
 
 // GetReport is the origin's topology.Reporter.
@@ -242,6 +262,7 @@ func (o *Origin) GetReport(includeStreams bool) topology.Report {
 	report := topology.Report{
 		ParentRate: load.LeasedRate + load.DirectRate, Subscriptions: load.Subscriptions,
 		Repairing: !o.repairer.IsInSync(), DiskFree: uint64(o.store.GetFreeBytes()), WallTime: time.Now().UnixMilli(), Faults: o.listFaults(),
+		Checkpoint: o.checkpoints.getReport(),
 	}
 	o.hall.FillReport(&report, includeStreams)
 	return report

@@ -42,6 +42,8 @@ type Report struct {
 	ClusterTime         int64 `json:"cluster_time,omitempty"`
 	IsClockSynchronized bool  `json:"clock_synchronized,omitempty"`
 
+	Checkpoint *CheckpointReport `json:"checkpoint,omitempty"` // of an origin
+
 	WallTime int64   `json:"wall_time,omitempty"` // Unix milliseconds
 	Faults   []Fault `json:"faults,omitempty"`
 	// Events are those since the previous heartbeat. They are lost with a heartbeat that no leader answers.

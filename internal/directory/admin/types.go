@@ -23,7 +23,8 @@ const (
 type Status struct {
 	Health Severity `json:"health"`
 	// Problems is in descending order of severity, with each kind contiguous.
-	Problems []Problem `json:"problems"`
+	Problems  []Problem `json:"problems"`
+	ClusterID string    `json:"cluster_id"`
 	// Leader is the node ID of the directory leader.
 	Leader     string `json:"leader"`
 	Term       uint64 `json:"term"`

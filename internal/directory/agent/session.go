@@ -24,7 +24,7 @@ const (
 )
 
 // Session decides one process's heartbeats, and holds what their replies say. It performs no I/O and reads no clock.
-// GetView, GetLoads, GetAudiences, NeedsLadder, GetPlayback and IsActivated are safe for concurrent use; the other methods are not.
+// GetView, GetCheckpoint, GetLoads, GetAudiences, NeedsLadder, GetPlayback and IsActivated are safe for concurrent use; the other methods are not.
 type Session struct {
 	description topology.Node
 	bootID      uint64
@@ -33,6 +33,7 @@ type Session struct {
 
 	view          atomic.Pointer[topology.View]
 	loads         atomic.Pointer[topology.Loads]
+	checkpoint    atomic.Pointer[topology.Checkpoint]
 	audiences     atomic.Pointer[map[string]int]
 	ladderStreams atomic.Pointer[[]string]
 	// isViewSettled is set once the directory has answered with a view or has been found unreachable.
@@ -64,6 +65,9 @@ func (s *Session) NeedsLadder(stream string) bool {
 
 // GetView returns the latest view, or nil before the first.
 func (s *Session) GetView() *topology.View { return s.view.Load() }
+
+// GetCheckpoint returns the latest checkpoint that the directory has sent, or nil.
+func (s *Session) GetCheckpoint() *topology.Checkpoint { return s.checkpoint.Load() }
 
 // GetLoads returns the latest loads, or nil before the first.
 func (s *Session) GetLoads() *topology.Loads { return s.loads.Load() }
@@ -123,13 +127,20 @@ func (s *Session) applyReply(now time.Time, heartbeat *protocol.Heartbeat, reply
 		s.view.Store(view)
 		s.isViewSettled.Store(true)
 	}
+	if reply.Checkpoint != nil {
+		checkpoint := new(topology.Checkpoint)
+		if err := json.Unmarshal(reply.Checkpoint, checkpoint); err != nil {
+			return false, false, fmt.Errorf("decode the checkpoint: %w", err)
+		}
+		s.checkpoint.Store(checkpoint)
+	}
 	if heartbeat.HasStreams {
 		s.audiences.Store(new(reply.Audiences))
 	}
 	if s.ladderStreams.Store(new(reply.LadderStreams)); reply.Loads != nil {
 		s.loads.Store(reply.Loads.Expand(now))
 	}
-	return s.updateActivation(reply) || reply.Delta != nil || reply.Loads != nil, false, nil
+	return s.updateActivation(reply) || reply.Delta != nil || reply.Loads != nil || reply.Checkpoint != nil, false, nil
 }
 
 // updateActivation reports whether IsActivated changed. A process that another one has displaced never activates

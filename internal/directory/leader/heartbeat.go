@@ -20,7 +20,11 @@ func MakeActivation(role topology.Role, heartbeat *protocol.Heartbeat) (state.Co
 	if node.Role != role || node.ID != heartbeat.NodeID {
 		return state.Command{}, fmt.Errorf("%w: node %q with a certificate of role %s cannot activate %s %q", ErrForbidden, heartbeat.NodeID, role, node.Role, node.ID)
 	}
-	return state.Command{Activate: &state.Activation{Node: node, BootID: heartbeat.BootID, PreviousIncarnation: node.Incarnation}}, nil
+	activation := &state.Activation{Node: node, BootID: heartbeat.BootID, PreviousIncarnation: node.Incarnation}
+	if stored := heartbeat.Report.Checkpoint; stored != nil {
+		activation.Checkpoint = stored.CheckpointID
+	}
+	return state.Command{Activate: activation}, nil
 }
 
 // IsStaleActivation reports whether an activation failed with err only because it expected an earlier incarnation.
@@ -38,6 +42,11 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 			return reply, fmt.Errorf("%w: node %q has role %s, but the certificate has role %s", ErrForbidden, node.ID, node.Role, role)
 		}
 		reply.Incarnation, reply.Activated = node.Incarnation, node.BootID == heartbeat.BootID
+		if stored := heartbeat.Report.Checkpoint; reply.Activated && stored != nil && role == topology.RoleOrigin {
+			if reply.Checkpoint, err = t.checkpoints.encodeCheckpoint(replicated, stored.CheckpointID); err != nil {
+				return protocol.HeartbeatReply{}, err
+			}
+		}
 		if reply.Activated {
 			t.RecordHeartbeat(node, heartbeat.Revision, heartbeat.Report, heartbeat.HasStreams, now)
 		}

@@ -73,7 +73,7 @@ func (t *Tracker) PlanMaintenance(replicated *state.State, now time.Duration) st
 		input.Groups[group] = [2]string{slots[0].Holder, slots[1].Holder}
 	}
 	input.HotStreams = t.listHotStreams(replicated, input.Relays)
-	maintenance.AddedShard = t.findReadyShard(replicated, nodes, now)
+	maintenance.AddedShard, maintenance.Recovery = t.findReadyShard(replicated, nodes, now), t.planRecovery(replicated, now)
 	maintenance.Moves = placement.PlanMoves(input)
 	t.settled = maintenance.IsEmpty()
 	t.indexLoads(nodes, now)

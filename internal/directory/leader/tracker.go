@@ -68,9 +68,10 @@ type StreamTotal struct {
 
 // Tracker holds the soft state of one term.
 type Tracker struct {
-	sessions map[string]*Session
-	streams  map[string]StreamTotal
-	random   *rand.Rand
+	checkpoints checkpointCache
+	sessions    map[string]*Session
+	streams     map[string]StreamTotal
+	random      *rand.Rand
 	// massSilenceStart is the last time at which no node or most nodes were being heard.
 	massSilenceStart time.Duration
 	// idle and settled describe the last PlanMaintenance.

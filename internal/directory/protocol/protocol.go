@@ -41,6 +41,8 @@ type HeartbeatReply struct {
 	// Delta is an encoded Delta, present if Revision is above the node's.
 	Delta json.RawMessage `json:"delta,omitempty"`
 	Loads *Loads          `json:"loads,omitempty"` // for relays
+	// Checkpoint is an encoded topology.Checkpoint, present if an origin reports an earlier one.
+	Checkpoint json.RawMessage `json:"checkpoint,omitempty"`
 	// Audiences has the viewer count of each watched stream that the heartbeat lists with AwaitsUpgrade.
 	Audiences map[string]int `json:"audiences,omitempty"`
 	// LadderStreams are the hot and announced streams in name order, for a relay that has encoders or can transcode.

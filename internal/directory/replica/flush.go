@@ -24,11 +24,16 @@ type Update struct {
 }
 
 // NewBootstrapUpdate returns the disk contents of a founding member of a group of replicaCount.
-func NewBootstrapUpdate(replicaCount int) Update {
+func NewBootstrapUpdate(replicaCount int) Update { return NewRestoreUpdate(replicaCount, 0, nil) }
+
+// NewRestoreUpdate is NewBootstrapUpdate for a group that starts from snapshot. With a version above that of every earlier
+// restore, its position is above all of the lost group's, so a replica that has kept such a log is sent the snapshot.
+func NewRestoreUpdate(replicaCount int, version uint64, snapshot []byte) Update {
+	position := Position{Term: bootstrapPosition.Term + version<<24, Index: bootstrapPosition.Index + version<<34}
 	return Update{
-		HardState: &raftpb.HardState{Term: new(bootstrapPosition.Term), Commit: new(bootstrapPosition.Index)},
-		Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-			Term: new(bootstrapPosition.Term), Index: new(bootstrapPosition.Index), ConfState: makeConfState(replicaCount),
+		HardState: &raftpb.HardState{Term: new(position.Term), Commit: new(position.Index)},
+		Snapshot: &raftpb.Snapshot{Data: snapshot, Metadata: &raftpb.SnapshotMetadata{
+			Term: new(position.Term), Index: new(position.Index), ConfState: makeConfState(replicaCount),
 		}},
 	}
 }

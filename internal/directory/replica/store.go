@@ -57,6 +57,13 @@ func OpenStore(dataDirectory, identity string) (*Store, error) {
 	return &Store{database}, nil
 }
 
+// PinClusterID records clusterID at first use, and refuses any other afterwards.
+func (s *Store) PinClusterID(clusterID string) error {
+	return s.database.Update(func(transaction *bbolt.Tx) error {
+		return pinValue(transaction.Bucket(metadataBucket), "cluster_id", clusterID)
+	})
+}
+
 // pinValue stores expected under key at first use, and compares it afterwards.
 func pinValue(bucket *bbolt.Bucket, key, expected string) error {
 	if stored := bucket.Get([]byte(key)); stored != nil && string(stored) != expected {

@@ -22,7 +22,8 @@ var (
 type Command struct {
 	Version int `json:"v"`
 	// Initialize sets the shard count, once.
-	Initialize int `json:"initialize,omitempty"`
+	Initialize int       `json:"initialize,omitempty"`
+	Identify   *Identity `json:"identify,omitempty"`
 	// SetTargetShardCount requests added shards, or cancels those that are not yet in the table.
 	SetTargetShardCount int `json:"set_target_shard_count,omitempty"`
 
@@ -40,6 +41,8 @@ type Command struct {
 
 	Open *Open `json:"open,omitempty"`
 	End  *End  `json:"end,omitempty"`
+	// DeleteRecordings names a stream.
+	DeleteRecordings *string `json:"delete_recordings,omitempty"`
 
 	UpdateShows    *ShowUpdate    `json:"update_shows,omitempty"`
 	RecordDelivery *EventDelivery `json:"record_delivery,omitempty"`
@@ -56,6 +59,8 @@ type Activation struct {
 	BootID uint64        `json:"boot_id"`
 	// PreviousIncarnation must be the record's, so that a delayed request of a dead process cannot displace a live one.
 	PreviousIncarnation uint64 `json:"previous_incarnation"`
+	// Checkpoint is the one that an origin has.
+	Checkpoint topology.CheckpointID `json:"checkpoint,omitzero"`
 }
 
 // Drain starts or cancels the drain of a relay.
@@ -84,12 +89,13 @@ type Maintenance struct {
 	// IdleStreams are forgotten.
 	IdleStreams []string `json:"idle_streams,omitempty"`
 	// AddedShard, unless 0, is the next shard, whose halls are both live.
-	AddedShard int `json:"added_shard,omitempty"`
+	AddedShard int       `json:"added_shard,omitempty"`
+	Recovery   *Recovery `json:"recovery,omitempty"`
 }
 
 // IsEmpty reports whether m has nothing to commit.
 func (m *Maintenance) IsEmpty() bool {
-	return len(m.Alive)+len(m.Silent)+len(m.Sealed)+len(m.Moves)+len(m.InvalidCertificates)+len(m.ValidCertificates)+len(m.IdleStreams)+m.AddedShard == 0
+	return len(m.Alive)+len(m.Silent)+len(m.Sealed)+len(m.Moves)+len(m.InvalidCertificates)+len(m.ValidCertificates)+len(m.IdleStreams)+m.AddedShard == 0 && m.Recovery == nil
 }
 
 // Open issues a stream's next epoch. A repeated request uses up another epoch, which is harmless.
@@ -116,7 +122,7 @@ type SaleAddition struct {
 // Result is the outcome of a Command. A command with an error has changed nothing.
 type Result struct {
 	Err   error
-	Epoch uint32 // of Open and End
+	Epoch uint32 // of Open, End and DeleteRecordings
 	Show  uint32 // of Open
 }
 
@@ -150,6 +156,10 @@ func (s *State) Apply(command Command) (result Result) {
 		result.Epoch, result.Err = s.endStream(*command.End)
 	case command.Initialize != 0:
 		result.Err = s.setShardCount(command.Initialize)
+	case command.Identify != nil:
+		s.setIdentity(*command.Identify)
+	case command.DeleteRecordings != nil:
+		result.Epoch, result.Err = s.deleteRecordings(*command.DeleteRecordings)
 	case command.SetTargetShardCount != 0:
 		result.Err = s.setTargetShardCount(command.SetTargetShardCount)
 	case command.Activate != nil:

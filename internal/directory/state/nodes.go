@@ -40,9 +40,12 @@ func (s *State) activateNode(activation Activation) error {
 	if err := s.validateNode(activation.Node); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
+	if err := s.checkOriginCheckpoint(activation.Checkpoint); err != nil {
+		return err
+	}
 	previous := s.Nodes[id]
 	if previous == nil {
-		if autoscale.IsLaunchedID(id) {
+		if autoscale.IsLaunchedID(id) && !s.IsRecovering {
 			return fmt.Errorf("%w: instance %q was never ordered or has been removed", ErrInvalid, id)
 		}
 		if len(s.Nodes) >= maxNodeCount {
@@ -129,6 +132,9 @@ func (s *State) setInstanceState(id string, state topology.NodeState) error {
 	if node := s.Nodes[id]; node != nil && node.State != state && node.State != StateOrdered {
 		return fmt.Errorf("%w: instance %q is %s and cannot become %s", ErrConflict, id, node.State, state)
 	}
+	if s.Nodes[id] == nil && state == StateBarred && s.IsRecovering {
+		return fmt.Errorf("%w: instance %q may have clients from before the directory was restored", ErrConflict, id)
+	}
 	s.Nodes[id] = &Node{Node: topology.Node{ID: id, Role: topology.RoleRelay, Tier: topology.TierCloud, State: state}}
 	return nil
 }
@@ -175,6 +181,7 @@ func (s *State) applyMaintenance(maintenance *Maintenance) {
 	s.setFlag(maintenance.Silent, getAlive, false)
 	s.setFlag(maintenance.InvalidCertificates, getInvalid, true)
 	s.setFlag(maintenance.ValidCertificates, getInvalid, false)
+	s.applyRecovery(maintenance.Recovery)
 	s.addShard(maintenance.AddedShard)
 	s.forgetStreams(maintenance.IdleStreams)
 	for _, process := range maintenance.Sealed {

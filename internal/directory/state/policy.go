@@ -49,6 +49,7 @@ func (s *State) applyRelayPolicy(node *Node) {
 func (s *State) setPolicy(policy topology.Policy) {
 	if policy != s.Policy {
 		s.Policy = policy
+		s.recordCheckpointChange()
 		s.recordChange(change{kind: changedPolicy})
 	}
 }

@@ -23,6 +23,7 @@ func (s *State) setTargetShardCount(count int) error {
 		return fmt.Errorf("%w: count is %d, expected %d to %d; a shard cannot be removed", ErrInvalid, count, s.ShardCount, topology.MaxShardCount)
 	}
 	s.TargetShardCount = count
+	s.recordCheckpointChange()
 	return nil
 }
 
@@ -47,6 +48,7 @@ func (s *State) addShard(shard int) {
 	if firstEpoch <= math.MaxUint32 {
 		table := s.GetShardTable().AddShard(uint32(firstEpoch))
 		s.ShardCount, s.ShardAdditions = table.Count, table.Additions
+		s.recordCheckpointChange()
 		s.recordChange(change{kind: changedShardTable})
 	}
 }

@@ -89,6 +89,14 @@ type State struct {
 
 	Policy topology.Policy `json:"policy"`
 
+	// See topology.Checkpoint.
+	ClusterID  string                       `json:"cluster_id,omitempty"`
+	Lineage    topology.Lineage             `json:"lineage,omitzero"`
+	EpochBound uint32                       `json:"epoch_bound,omitempty"`
+	Deletions  map[string]topology.Deletion `json:"deletions,omitempty"`
+	// IsRecovering is set after a restore, while cloud instances without a record may have clients.
+	IsRecovering bool `json:"recovering,omitempty"`
+
 	Nodes      map[string]*Node                      `json:"nodes"`
 	Groups     [topology.GroupCount][2]topology.Slot `json:"groups"`
 	HotStreams map[string][]topology.Slot            `json:"hot_streams"`

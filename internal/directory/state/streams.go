@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -53,6 +54,8 @@ func (s *State) openStream(open Open) (uint32, error) {
 		return 0, fmt.Errorf("%w: %w", ErrInvalid, err)
 	case stream.RevokedAt != 0 && open.TokenIssuedAt <= stream.RevokedAt:
 		return 0, topology.ErrRevoked
+	case s.isAwaitingOrigins():
+		return 0, errors.New("no origin has joined the restored directory yet")
 	case stream.Epoch == math.MaxUint32:
 		return 0, fmt.Errorf("%w: stream %q has used all epochs", ErrInvalid, open.Stream)
 	}
@@ -63,6 +66,7 @@ func (s *State) openStream(open Open) (uint32, error) {
 		stream.Show = stream.Epoch
 	}
 	s.Streams[open.Stream] = stream
+	s.raiseEpochBound(stream.Epoch)
 	return stream.Epoch, nil
 }
 
@@ -75,6 +79,7 @@ func (s *State) endStream(end End) (uint32, error) {
 		// TokenIssuedAt covers the token in use even if the leader's clock is behind the issuer's.
 		stream.RevokedAt = max(stream.RevokedAt, end.RevokeAt, stream.TokenIssuedAt)
 		s.Streams[end.Stream] = stream
+		s.recordCheckpointChange()
 	} else if !found {
 		return 0, fmt.Errorf("%w: stream %q", ErrNotFound, end.Stream)
 	}
@@ -112,6 +117,7 @@ func (s *State) addSale(addition SaleAddition) error {
 		return fmt.Errorf("%w: the calendar already has %d sales", ErrConflict, maxSaleCount)
 	}
 	s.Sales[sale.ID] = sale
+	s.recordCheckpointChange()
 	return nil
 }
 
@@ -120,5 +126,6 @@ func (s *State) removeSale(id string) error {
 		return fmt.Errorf("%w: sale %q", ErrNotFound, id)
 	}
 	delete(s.Sales, id)
+	s.recordCheckpointChange()
 	return nil
 }

@@ -202,7 +202,7 @@ func (c *Cluster) addNode(spec Spec, link network.Link) (*Node, error) {
 		dataDirectory: filepath.Join(c.directory, spec.ID),
 		logPath:       filepath.Join(c.LogDirectory, spec.ID+".log"),
 	}
-	configPath := node.dataDirectory + ".yaml"
+	configPath := node.GetConfigPath()
 	settings := c.buildConfig(node)
 	if err := c.prepareDisk(settings, configPath, spec.Tier); err != nil {
 		return nil, fmt.Errorf("prepare node %s: %w", spec.ID, err)

@@ -78,6 +78,12 @@ type process struct {
 	exited  chan struct{}
 }
 
+// GetDataDirectory returns the path of the node's disk.
+func (n *Node) GetDataDirectory() string { return n.dataDirectory }
+
+// GetConfigPath returns the path of the node's config file.
+func (n *Node) GetConfigPath() string { return n.dataDirectory + ".yaml" }
+
 // GetState returns the node's present state.
 func (n *Node) GetState() State {
 	n.mutex.Lock()

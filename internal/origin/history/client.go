@@ -175,6 +175,9 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	return callJSON[Status](ctx, c, wire.AppendFrameHeader(nil, typeGetStatus, 0))
 }
 
+// GetOriginID returns the node ID of the origin.
+func (c *Client) GetOriginID() string { return c.conn.PeerID }
+
 func callJSON[T any](ctx context.Context, c *Client, request []byte) (answer T, err error) {
 	err = c.call(ctx, request, func(frame wire.Frame) (err error) {
 		answer, err = wire.ParseJSONFrame[T](frame)

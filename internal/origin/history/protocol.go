@@ -18,6 +18,7 @@ const (
 	typeGetStatus      wire.Type = 66 // empty; answered by typeJSON
 	typeGetInventory   wire.Type = 67 // empty; answered by typeRanges
 	typeGetChanges     wire.Type = 68 // empty; answered by typeRanges
+	typeGetCheckpoint  wire.Type = 69 // empty; answered by JSON in typePart frames
 
 	typeDone        wire.Type = 80
 	typeError       wire.Type = 81 // the message
@@ -40,7 +41,7 @@ const (
 	// NotYet means that the hall has caught up with its peer and has no such segment, so it was
 	// never acknowledged. The broadcaster may still deliver it.
 	NotYet
-	// Gone means that retention has deleted the segment.
+	// Gone means that retention or an operator has deleted the segment.
 	Gone
 	// Unknown means that the segment may exist: the hall has not caught up with its peer since it
 	// started, or its own copy is damaged. Ask the other hall, or ask again later.
@@ -105,7 +106,10 @@ type Status struct {
 	CaughtUp        bool   `json:"caught_up"`
 	RepairedRecords uint64 `json:"repaired_records"`
 	// MaxReads is the most times that one rendition of one segment was sent to relays.
-	MaxReads int `json:"max_reads"`
+	MaxReads          int    `json:"max_reads"`
+	CheckpointVersion uint64 `json:"checkpoint_version,omitempty"`
+	// IsCheckpointConfirmed is false while the checkpoint may be that of an old disk.
+	IsCheckpointConfirmed bool `json:"checkpoint_confirmed,omitempty"`
 }
 
 type listRequest struct {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -18,8 +19,11 @@ type Server struct {
 	Pacer   *Pacer
 	// HasCaughtUp reports whether the hall has compared inventories with its peer, and copied the
 	// difference, since it started. Until then its disk may be old, so absence proves nothing.
-	HasCaughtUp func() bool
-	GetStatus   func() Status
+	HasCaughtUp   func() bool
+	GetStatus     func() Status
+	GetCheckpoint func() *topology.Checkpoint
+	// WaitForDeletions returns an error if a reader with role could still be sent a deleted recording.
+	WaitForDeletions func(role topology.Role) error
 }
 
 // session is the state of one connection.
@@ -62,7 +66,14 @@ func (s *Server) Serve(conn *link.Conn, class Class) {
 }
 
 func (s *session) handleRequest(frame wire.Frame) error {
+	if s.class == ClassReplay && (frame.Type == typeRead || frame.Type == typeListBroadcasts) {
+		if err := s.WaitForDeletions(s.conn.PeerRole); err != nil {
+			return err
+		}
+	}
 	switch frame.Type {
+	case typeGetCheckpoint:
+		return s.sendCheckpoint()
 	case typeRead:
 		request, err := parseReadRequest(frame)
 		if err != nil {

@@ -41,6 +41,8 @@ type Options struct {
 	Damage *DamageQueue
 	// OnRepaired is called when a copied record is durable. It must not block.
 	OnRepaired func(*store.Record)
+	// FollowPeer is called before each poll of the peer's changes.
+	FollowPeer func(context.Context, *history.Client) error
 	Logger     *slog.Logger
 }
 

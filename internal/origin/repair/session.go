@@ -64,6 +64,9 @@ func (s *session) compareInventory(ctx context.Context) error {
 
 func (s *session) followChanges(ctx context.Context) error {
 	for !s.Damage.overflowed.Load() {
+		if err := s.FollowPeer(ctx, s.peer); err != nil {
+			return err
+		}
 		ranges, err := s.peer.GetChanges(ctx)
 		if err != nil {
 			return err
@@ -131,7 +134,11 @@ func visitMissing(local *store.Store, keys store.Range, visit func(store.Key) er
 	var visitedCount uint64
 	visitUpTo := func(count uint64) error {
 		for ; visitedCount < count; visitedCount++ {
-			if err := visit(store.Key{Stream: keys.Stream, Sequence: keys.First + visitedCount}); err != nil {
+			key := store.Key{Stream: keys.Stream, Sequence: keys.First + visitedCount}
+			if local.IsDeleted(key) {
+				continue
+			}
+			if err := visit(key); err != nil {
 				return err
 			}
 		}
@@ -173,6 +180,7 @@ func (g *appendGroup) add(ctx context.Context, record *store.Record) error {
 		case err == nil:
 			g.repairedCount.Add(1)
 			g.OnRepaired(record)
+		case errors.Is(err, store.ErrExpired): // deleted since it was requested
 		case errors.Is(err, store.ErrConflict):
 			// A broadcaster sent the halls different bytes. Neither copy was acknowledged.
 			g.Logger.Warn("the halls differ", "stream", record.Stream, "sequence", record.Sequence)

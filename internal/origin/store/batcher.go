@@ -33,7 +33,7 @@ type appendRequest struct {
 }
 
 // Append queues record and never blocks. If it returns nil, done is called exactly once: with nil
-// after the record is durable (a repeat of the same bytes included), or with ErrConflict, ErrFull
+// after the record is durable (a repeat of the same bytes included), or with ErrConflict, ErrFull, ErrExpired
 // or the store's failure. done runs on a goroutine of the store and must not block. The caller
 // must not modify the record before then.
 func (s *Store) Append(record *Record, done func(error)) error {
@@ -164,7 +164,9 @@ func (b *batcher) run(batches chan<- *batch) {
 func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
 	key, record, filling := request.record.Key(), request.record, b.filling
 	frame := filling.buffer[filling.length:]
-	request.record = nil
+	if request.record = nil; b.store.IsDeleted(key) {
+		return false, ErrExpired
+	}
 	indexed, err := b.findExisting(key)
 	if err != nil {
 		return false, b.store.handleIndexError(err)

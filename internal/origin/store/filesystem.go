@@ -23,6 +23,8 @@ type FileSystem interface {
 	CreateFile(name string, direct bool) (File, error)
 	// OpenFile opens a file for ReadAt and Sync.
 	OpenFile(name string) (File, error)
+	// ZeroExtents durably zeroes parts of a file. Its size and time of modification stay.
+	ZeroExtents(name string, extents []Extent) error
 	RenameFile(oldName, newName string) error
 	RemoveFile(name string) error
 	// SyncDirectory makes earlier creations, renames and removals durable.
@@ -38,6 +40,9 @@ type File interface {
 	Truncate(size int64) error
 	Sync() error
 }
+
+// Extent is a range of a file's bytes.
+type Extent struct{ Offset, Size int64 }
 
 // FileInfo describes a file of a FileSystem.
 type FileInfo struct {
@@ -132,6 +137,26 @@ func (d *Directory) OpenFile(name string) (File, error) {
 		return nil, err
 	}
 	return diskFile{file}, nil
+}
+
+// ZeroExtents implements FileSystem.
+func (d *Directory) ZeroExtents(name string, extents []Extent) error {
+	file, err := os.OpenFile(filepath.Join(d.path, name), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	for _, extent := range extents {
+		if err == nil && punchHole(file, extent) != nil {
+			_, err = file.WriteAt(make([]byte, extent.Size), extent.Offset)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	// Retention goes by the time of modification.
+	return errors.Join(os.Chtimes(file.Name(), time.Time{}, info.ModTime()), file.Sync())
 }
 
 // RenameFile implements FileSystem.

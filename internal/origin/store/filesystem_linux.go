@@ -24,3 +24,8 @@ func syncData(file *os.File) error {
 // requestHugePages makes the buffer physically contiguous, so that a direct write needs fewer
 // block requests. It is advice only.
 func requestHugePages(buffer []byte) { unix.Madvise(buffer, unix.MADV_HUGEPAGE) }
+
+// punchHole zeroes extent, and frees its whole blocks. Not every file system supports it.
+func punchHole(file *os.File, extent Extent) error {
+	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, extent.Offset, extent.Size)
+}

@@ -2,7 +2,10 @@
 
 package store
 
-import "os"
+import (
+	"errors"
+	"os"
+)
 
 func enableDirectIO(*os.File) {}
 
@@ -10,3 +13,5 @@ func enableDirectIO(*os.File) {}
 func syncData(file *os.File) error { return file.Sync() }
 
 func requestHugePages([]byte) {}
+
+func punchHole(*os.File, Extent) error { return errors.ErrUnsupported }

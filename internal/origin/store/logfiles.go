@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,6 +37,7 @@ type logFiles struct {
 	totalBytes     int64
 	retentionFloor uint32
 	damaged        map[Key]location // found by reads; removed when the key is appended again
+	deletions      atomic.Pointer[Deletions]
 }
 
 func newLogFiles() *logFiles {
@@ -62,7 +64,7 @@ func (l *logFiles) clearDamage(appended []entry) {
 func (l *logFiles) locate(indexed entry) (logFile, State) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	if indexed.file < l.retentionFloor {
+	if indexed.file < l.retentionFloor || l.getDeletions().contains(indexed.key) {
 		return logFile{}, Expired
 	}
 	file := l.byNumber[indexed.file]
@@ -70,6 +72,20 @@ func (l *logFiles) locate(indexed entry) (logFile, State) {
 		return file, Damaged
 	}
 	return file, Present
+}
+
+func (l *logFiles) getDeletions() Deletions {
+	if deletions := l.deletions.Load(); deletions != nil {
+		return *deletions
+	}
+	return nil
+}
+
+// find returns the zero value if there is no such file.
+func (l *logFiles) find(number uint32) logFile {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.byNumber[number]
 }
 
 func (l *logFiles) getState(indexed entry) State {

@@ -36,6 +36,7 @@ func (w *logWriter) run(batches <-chan *batch) {
 			w.store.completeRequest(request, err)
 		}
 		clear(next.requests)
+		w.store.batchCount.Add(1)
 		if w.file.size >= w.store.options.FileBytes || w.recordCount >= w.store.options.FileRecords {
 			w.sealFile()
 		}

@@ -18,7 +18,7 @@ const (
 	Present State = iota
 	// Damaged means that its bytes are missing or failed their checksum.
 	Damaged
-	// Expired means that retention deleted it.
+	// Expired means that retention or an operator deleted it.
 	Expired
 )
 

@@ -16,7 +16,7 @@ type runFile struct {
 
 // recoverState loads the directory and returns the number of the next log file. It tolerates any
 // state that a crash, or a copy of a running store, can leave. Existing log files are never
-// written again, so a torn tail needs no truncation.
+// appended to again, so a torn tail needs no truncation.
 func (s *Store) recoverState() (nextFileNumber uint32, err error) {
 	// After a process crash, names and data may be visible without being durable.
 	if err := s.fileSystem.SyncDirectory(); err != nil {
@@ -131,6 +131,7 @@ func (s *Store) scanLogFile(file logFile) error {
 	if err != nil {
 		return err
 	}
+	s.scannedFiles = append(s.scannedFiles, file.number)
 	s.index.insert(file.number, entries)
 	s.index.seal()
 	return nil

@@ -31,8 +31,8 @@ var (
 	ErrClosed = errors.New("store is closed")
 	// ErrDamaged means that a record is indexed but unreadable. It can be appended again.
 	ErrDamaged = errors.New("record is damaged")
-	// ErrExpired means that retention deleted the record.
-	ErrExpired = errors.New("record was deleted by retention")
+	// ErrExpired means that retention or an operator deleted the record.
+	ErrExpired = errors.New("record was deleted")
 )
 
 // Options configures a Store. The zero value is the production default and deletes nothing.
@@ -69,8 +69,13 @@ type Store struct {
 	queueMutex  sync.RWMutex // held for writing to close queue
 	queueClosed bool
 	queue       chan appendRequest
-	queuedBytes atomic.Int64 // accepted by Append and not yet completed
-	writeTime   atomic.Int64 // see Activity
+	queuedBytes atomic.Int64  // accepted by Append and not yet completed
+	writeTime   atomic.Int64  // see Activity
+	batchCount  atomic.Uint64 // of completed commits
+
+	// Owned by Erase.
+	erased       Deletions
+	scannedFiles []uint32 // by Open
 
 	backlogSignal chan struct{} // the queue should not wait for the end of Options.CommitInterval
 	flushSignal   chan struct{}

@@ -27,7 +27,7 @@ type Disk struct {
 }
 
 // Hook runs before each mutating operation ("create", "write", "truncate", "sync", "rename",
-// "remove", "sync_directory"), outside the disk's lock. It may block. An error fails the operation.
+// "remove", "zero", "sync_directory"), outside the disk's lock. It may block. An error fails the operation.
 type Hook func(operation, name string) error
 
 type inode struct {
@@ -154,6 +154,25 @@ func (d *Disk) OpenFile(name string) (store.File, error) {
 		return nil, fs.ErrNotExist
 	}
 	return &file{disk: d, name: name, node: d.files[name]}, nil
+}
+
+// ZeroExtents implements store.FileSystem. Each extent is one operation, and is durable at once.
+func (d *Disk) ZeroExtents(name string, extents []store.Extent) error {
+	for _, extent := range extents {
+		err := d.mutate("zero", name, func() error {
+			node := d.files[name]
+			if node == nil {
+				return fs.ErrNotExist
+			}
+			clear(node.data[extent.Offset:][:extent.Size])
+			node.synced = node.data
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // RenameFile implements store.FileSystem.

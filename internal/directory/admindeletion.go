@@ -1,0 +1,73 @@
+package directory
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+const (
+	// confirmationTimeout covers two heartbeats of an origin, and is below the timeout of an admin.Client's attempt.
+	confirmationTimeout  = 1200 * time.Millisecond
+	confirmationInterval = 20 * time.Millisecond
+)
+
+func (t *term) serveRecordingDeletion(request *http.Request) (any, error) {
+	name, deadline := request.PathValue("name"), time.Now().Add(confirmationTimeout)
+	result, err := t.commit(request.Context(), state.Command{DeleteRecordings: &name})
+	if err != nil {
+		return nil, err
+	}
+	t.logger.Info("recordings deleted by an operator", "stream", name, "epoch", result.Epoch)
+	for {
+		deletion, err := t.describeDeletion(name)
+		if len(deletion.UnconfirmedOrigins) == 0 || time.Now().After(deadline) {
+			return deletion, err
+		}
+		time.Sleep(confirmationInterval)
+	}
+}
+
+func (t *term) serveDeletion(request *http.Request) (any, error) {
+	return t.describeDeletion(request.PathValue("name"))
+}
+
+func (t *term) describeDeletion(name string) (admin.Deletion, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	ordered, found := t.state.Deletions[name]
+	if !found {
+		return admin.Deletion{}, fmt.Errorf("%w: no recording of stream %q has been deleted", state.ErrNotFound, name)
+	}
+	deletion := admin.Deletion{Stream: name, Epoch: ordered.Epoch, UnconfirmedOrigins: []string{}, UnerasedOrigins: []string{}}
+	addOrigin := func(id string, report topology.CheckpointReport) {
+		if report.Version < ordered.Version {
+			deletion.UnconfirmedOrigins = append(deletion.UnconfirmedOrigins, id)
+		}
+		if report.ErasedVersion < ordered.Version {
+			deletion.UnerasedOrigins = append(deletion.UnerasedOrigins, id)
+		}
+	}
+	for _, assignment := range t.state.GetShardTable().ListAssignments(name) {
+		for _, hall := range topology.Halls {
+			id, report := fmt.Sprintf("hall %s of shard %d", hall, assignment.Shard), topology.CheckpointReport{}
+			for _, node := range t.state.Nodes {
+				if node.Role != topology.RoleOrigin || node.Hall != hall || node.Shard != assignment.Shard {
+					continue
+				}
+				if id = node.ID; t.tracker.GetSession(node) != nil && t.tracker.GetSession(node).Report.Checkpoint != nil {
+					report = *t.tracker.GetSession(node).Report.Checkpoint
+				}
+			}
+			addOrigin(id, report)
+		}
+	}
+	slices.Sort(deletion.UnconfirmedOrigins)
+	slices.Sort(deletion.UnerasedOrigins)
+	return deletion, nil
+}
