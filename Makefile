@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: test-saturation audit help build release test-restart test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-hls bench-latency bench-ingest bench-ladder bench-origin bench-storm
+.PHONY: test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-hls bench-latency bench-ingest bench-ladder bench-origin bench-storm
 
 SEED ?= $(shell date +%s)
 COUNT ?= 1
@@ -51,6 +51,9 @@ test-video: ## Test real encoders, players and the dashboard; needs ffmpeg, OBS,
 
 test-restart: ## Restart every node twice under load, while rotating the keys
 	go test -v -count 1 -tags slow -run RollingRestart ./test/operations
+
+test-growth: ## Add a shard under load, and kill a hall
+	go test -v -count 1 -tags slow -run ShardIsAdded ./test/operations
 
 test-saturation: ## Saturate the cores under a full cluster, and check that it recovers; needs four idle cores
 	go test -v -count 1 -tags slow ./test/saturation
