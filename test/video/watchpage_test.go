@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,8 +18,12 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 	"github.com/vokalo-live/vokalo/test/internal/browser"
+	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
 const (
@@ -153,26 +158,28 @@ func TestWatchPageExplainsTokenErrors(t *testing.T) {
 	p.saveScreenshot(t, "phone-token")
 }
 
+// hlsEmbedding takes a relay's URL and a stream. It plays through hls.js if that is loaded.
+const hlsEmbedding = `<video playsinline crossorigin></video><p id="status"></p><script type="module">
+	import { Player, describeStatus } from "%[1]s/player/player.js";
+	window.player = new Player(document.querySelector("video"), { relays: ["%[1]s"], stream: %[2]q, Hls: window.Hls });
+	window.states = [];
+	player.addEventListener("status", () => {
+		states.push(player.status.state);
+		document.getElementById("status").textContent = describeStatus(player.status);
+	});
+</script>`
+
 // Both HLS players wait in the queue, start under the default autoplay policy, and follow a second broadcast.
 func TestPlayerOverHLS(t *testing.T) {
 	t.Parallel()
 	library, err := loadHLSLibrary()
 	requireNoError(t, err)
-	const embedding = `<video playsinline crossorigin></video><p id="status"></p><script type="module">
-		import { Player, describeStatus } from "%[1]s/player/player.js";
-		window.player = new Player(document.querySelector("video"), { relays: ["%[1]s"], stream: %[2]q, Hls: window.Hls });
-		window.states = [];
-		player.addEventListener("status", () => {
-			states.push(player.status.state);
-			document.getElementById("status").textContent = describeStatus(player.status);
-		});
-	</script>`
 	for name, preamble := range map[string]string{"hls.js": string(library), "built-in": "delete window.MediaSource"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const stream = "crowded"
 			c, closeViewers := startFullCluster(t, stream)
-			p := openShopperPage(t, serveHTML(t, fmt.Sprintf(embedding, c.edgeURLs[0], stream)), preamble)
+			p := openShopperPage(t, serveHTML(t, fmt.Sprintf(hlsEmbedding, c.edgeURLs[0], stream)), preamble)
 			waitForStatus(t, p, "You are in the queue. Estimated wait: ")
 			p.waitForCondition(t, `states[0] === "connecting" && player.transport === "hls"`)
 			p.resetMeasurement(t) // a refusal is an error of the element
@@ -188,4 +195,55 @@ func TestPlayerOverHLS(t *testing.T) {
 			p.waitForPlayback(t, 1)
 		})
 	}
+}
+
+// hls.js fails for good while no relay answers, so the player must join again.
+func TestPlayerOverHLSSurvivesARestartOfEveryNode(t *testing.T) {
+	t.Parallel()
+	const stream = "outage"
+	library, err := loadHLSLibrary()
+	requireNoError(t, err)
+	c := startCluster(t, 1)
+	p := openShopperPage(t, serveHTML(t, fmt.Sprintf(hlsEmbedding, c.edgeURLs[0], stream)), string(library))
+	publisher := startProcess(t, c.newPublishCommand(t, stream, "--clip"))
+	p.waitForPlayback(t, 1)
+	publisher.kill()
+	for _, node := range c.ListNodes() {
+		node.Kill()
+	}
+	waitForStatus(t, p, "Connecting")
+	for _, node := range c.ListNodes() {
+		requireNoError(t, node.Start())
+	}
+	c.startPipeline(t, stream, newCamera(t, lowLatency+fmp4Output, "-"))
+	p.waitForCondition(t, videoElement+`.videoHeight === 180 && player.status.state === "live"`)
+	p.resetMeasurement(t)
+	p.waitForPlayback(t, 1)
+}
+
+// Over HTTP/1.1 a browser opens six connections to a host, so the seventh player would never connect.
+func TestSevenPlayersOnAPageOverHTTPS(t *testing.T) {
+	t.Parallel()
+	const stream = "secure"
+	library, err := loadHLSLibrary()
+	requireNoError(t, err)
+	files := harness.WriteCertificate(t)
+	c := startCluster(t, 1, func(options *cluster.Options) {
+		options.Configure = func(node *config.Node) {
+			if relay := &node.Relay; relay.Tier == topology.TierEdge {
+				relay.TLS, relay.PublicURL = files, strings.Replace(relay.PublicURL, "http:", "https:", 1)
+			}
+		}
+	})
+	startProcess(t, newCamera(t, lowLatency+"-f flv", c.formatRTMPURL(t, stream)))
+	p := &page{ctx: browser.OpenTab(t, chromedp.Flag("ignore-certificate-errors", true))}
+	url := strings.Replace(c.edgeURLs[0], "http:", "https:", 1) + "/watch/" + stream
+	requireNoError(t, chromedp.Do(p.ctx, chromedp.Navigate(url), chromedp.Evaluate[chromedp.Void](string(library)+";undefined")))
+	// The page's own player and six more use the native protocol, and the last uses hls.js.
+	evaluateScript[chromedp.Void](t, p, fmt.Sprintf(`import("/player/player.js").then(({ Player }) => {
+		window.players = Array.from({ length: 7 }, (_, index) =>
+			new Player(document.body.appendChild(document.createElement("video")), { relays: [origin], stream: %q, Hls: index === 6 ? Hls : undefined }));
+	})`, stream))
+	p.waitForCondition(t, `[...document.querySelectorAll("video")].every((video) => video.getVideoPlaybackQuality().totalVideoFrames > 90)`)
+	p.waitForCondition(t, `players.every((player) => player.relay === origin) && performance.getEntriesByType("navigation")[0].nextHopProtocol === "h2"`)
 }
