@@ -7,6 +7,8 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -14,7 +16,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/media/clip"
 	"github.com/vokalo-live/vokalo/internal/media/rtmp"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -120,6 +124,49 @@ func TestInputIsDeferredOnlyWhileTheNextChunkIsIncomplete(t *testing.T) {
 		(&watchedSource{source: recorder, decodeTime: test.burstDuration}).deferInput(&chunk)
 		if recorder.delay != test.expected {
 			t.Errorf("%s: the delay is %v, expected %v", name, recorder.delay, test.expected)
+		}
+	}
+}
+
+// multitrackSource repeats each video sample on a second track.
+type multitrackSource struct {
+	source   media.Source
+	repeated *media.Sample
+}
+
+func (s *multitrackSource) ReadSample() (sample media.Sample, err error) {
+	if s.repeated != nil {
+		sample, s.repeated = *s.repeated, nil
+		sample.Track += 10
+	} else if sample, err = s.source.ReadSample(); err == nil && sample.Config.Kind == media.Video {
+		s.repeated = new(sample)
+	}
+	return sample, err
+}
+
+func TestLowerParameterReachesTheGateway(t *testing.T) {
+	for streamKey, expected := range map[string]string{"shop?token=t&lower=1": "1", "shop?token=t": ""} {
+		values := make(chan string, 1)
+		gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			select {
+			case values <- request.URL.Query().Get("lower"):
+			default:
+			}
+			(&wire.Refusal{Code: wire.CodeUnauthorized}).WriteResponse(w)
+		}))
+		defer gateway.Close()
+		source, err := clip.NewLoop()
+		if err != nil {
+			t.Fatal(err)
+		}
+		adapter := Adapter{
+			Publisher: client.PublisherOptions{Entries: []string{gateway.URL}}, Logger: slog.New(slog.DiscardHandler),
+			Admit: func(string, string) (func(), error) { return func() {}, nil },
+		}
+		if err := adapter.HandleRTMP(t.Context(), streamKey, &multitrackSource{source: source}); len(values) == 0 {
+			t.Fatalf("%s: the gateway got no request; error %v", streamKey, err)
+		} else if actual := <-values; actual != expected {
+			t.Errorf("%s: lower is %q, expected %q", streamKey, actual, expected)
 		}
 	}
 }
