@@ -67,9 +67,12 @@ func (w *workload) sendBadRequests(random *rand.Rand) {
 	buildViewerRequest := func(stream, query string) request {
 		return request{method: "GET", target: "/v1/streams/" + stream + "/live?" + query}
 	}
-	var session sessionRecord
+	var session struct {
+		sessionRecord
+		Rendition int
+	}
 	w.waitUntil("a probe has a resume ticket", func() bool {
-		answer := w.sendProbe(random, func(url.Values) request { return buildViewerRequest("stream-3", "token="+w.playToken) })
+		answer := w.sendProbe(random, func(url.Values) request { return buildViewerRequest("stream-3", "rendition=none&token="+w.playToken) })
 		if !answer.isAccepted() {
 			return false
 		}
@@ -77,6 +80,7 @@ func (w *workload) sendBadRequests(random *rand.Rand) {
 		_, body, err := readRecord(silenceReader{answer})
 		return err == nil && json.Unmarshal(body, &session) == nil
 	})
+	w.addExpectation("unknown rendition", fmt.Sprint(session.Rendition), fmt.Sprint(len(renditionNames)-1))
 	alteredTicket := []byte(session.Ticket)
 	alteredTicket[len(alteredTicket)/2] = map[bool]byte{false: 'A', true: 'B'}[alteredTicket[len(alteredTicket)/2] == 'A']
 	const badRequest, unauthorized = "400 bad_request", "401 unauthorized"
@@ -90,7 +94,6 @@ func (w *workload) sendBadRequests(random *rand.Rand) {
 		{"ticket of another stream", "stream-0", "ticket=" + session.Ticket, unauthorized},
 		{"cursor that is no number", "stream-0", "after=x&token=" + w.playToken, badRequest},
 		{"negative current", "stream-3", "current=-1&ticket=" + session.Ticket, badRequest},
-		{"unknown rendition", "stream-3", "rendition=none&token=" + w.playToken, badRequest},
 		{"long stream name", strings.Repeat("n", 129), "token=" + w.playToken, badRequest},
 	} {
 		probe(c.name, buildViewerRequest(c.stream, c.query), c.expected)
