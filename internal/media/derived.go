@@ -39,7 +39,7 @@ func (l *Layout) GetAudio() *Config { return l.audio }
 
 // Derive returns a layout that has a rendition for each of videos, in ascending order, before l's own. audioBitrate is in bit/s.
 func (l *Layout) Derive(videos []*Config, audioBitrate uint64) *Layout {
-	derived := &Layout{DerivedCount: len(videos)}
+	derived := &Layout{DerivedCount: len(videos), Source: l}
 	for _, video := range videos {
 		width, height := video.getUprightSize()
 		derived.Renditions = append(derived.Renditions, segment.Rendition{

@@ -15,8 +15,9 @@ type Layout struct {
 	// video and audio together, or 0; it is not a declaration.
 	Renditions []segment.Rendition
 
-	// DerivedCount of Renditions, the first ones, were added by Derive.
+	// DerivedCount of Renditions, the first ones, were added by Derive to those of Source.
 	DerivedCount int
+	Source       *Layout
 
 	soleVideo, audio *Config
 	tracks           [][]*track // by rendition

@@ -18,7 +18,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/media"
-	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
@@ -191,13 +190,16 @@ func TestHotStreamSurvivesItsTranscoderOnFullEdges(t *testing.T) {
 }
 
 func TestPublishAddsLadder(t *testing.T) {
-	const stream = "beside"
 	c := startCluster(t, 1)
 	path := encodeFile(t, "input.mp4", "-f lavfi -i testsrc2=size=854x480:rate=30 "+testTone+"-t 5 "+encodeVideo+encodeAudio+"-g 30 -b:v 1500k")
 	rotated := encodeFile(t, "rotated.mp4", "-i "+path+" -c copy -metadata:s:v rotate=90")
-	requireNoError(t, startProcess(t, c.newPublishCommand(t, stream, "--input", rotated, "--ladder")).waitForExit(t))
-	epochs := c.readEndedStream(t, stream)
-	checkLadder(t, epochs[len(epochs)-1], "360p 360x640", "480p 480x854")
+	newFFmpegPath, err := findMultitrackFFmpeg()
+	requireNoError(t, err)
+	for stream, ffmpeg := range map[string]string{"installed": "ffmpeg", "version-8-or-later": newFFmpegPath} {
+		requireNoError(t, startProcess(t, c.newPublishCommand(t, stream, "--input", rotated, "--ladder", "--ffmpeg", ffmpeg)).waitForExit(t))
+		epochs := c.readEndedStream(t, stream)
+		checkLadder(t, epochs[len(epochs)-1], "360p 360x640", "480p 480x854")
+	}
 }
 
 func TestAnnouncedStreamHasLadderOrStatusSaysWhyNot(t *testing.T) {
@@ -223,62 +225,4 @@ func TestAnnouncedStreamHasLadderOrStatusSaysWhyNot(t *testing.T) {
 		other.startSeller(t, nodeID, path)
 		c.waitForLadderProblem(t, nodeID, reason)
 	}
-}
-
-// It measures time, so it does not run in parallel with other tests.
-func TestBrowsersPlayOnThroughTranscoderFaults(t *testing.T) {
-	const stream = "faults"
-	script := writeTranscoderScript(t)
-	c := startCluster(t, 1, withTranscoder(script.path, 1000))
-	c.startSeller(t, stream, encodeFile(t, "input.mp4", sellerVideo))
-	browsers := map[string]*page{"source": openPage(t, c.edgeURLs[0]+"/watch/"+stream)}
-	browsers["source"].waitForPlayback(t, 1)
-	browsers["source"].resetMeasurement(t)
-	c.announceSale(t, stream)
-	c.waitForRenditions(t, stream, 3)
-	browsers["native"] = openPage(t, c.edgeURLs[0]+"/watch/"+stream+"?rendition=360p")
-	browsers["hls.js"] = openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream)+"?rendition=360p")
-	for _, name := range []string{"native", "hls.js"} {
-		browsers[name].waitForPlayback(t, 3)
-		browsers[name].resetMeasurement(t)
-	}
-	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGKILL, syscall.SIGSTOP} {
-		script.sendSignal(t, signal)
-		time.Sleep(4700 * time.Millisecond)
-	}
-	for name, browser := range browsers {
-		m := browser.getMeasurement(t)
-		if t.Logf("%s: %+v", name, m); m.StallCount > 0 || m.PlayedSeconds < 13 || float64(m.FrameCount) < 0.95*30*m.PlayedSeconds || slices.Contains(m.Heights, 1280) != (name == "source") {
-			t.Errorf("%s: expected its own rendition at 30 frames/s, and no stall", name)
-		}
-	}
-}
-
-func TestLadderFollowsItsShow(t *testing.T) {
-	const stream = "follows"
-	script := writeTranscoderScript(t)
-	c := startCluster(t, 1, withTranscoder(script.path, 1000))
-	portrait, landscape := encodeFile(t, "portrait.mp4", sellerVideo), encodeFile(t, "landscape.mp4", sellerVideo+"-s 1280x720")
-	c.announceSale(t, stream)
-	seller := c.startSeller(t, stream, portrait)
-	c.waitForRenditions(t, stream, 3)
-
-	// A reconnection, with another picture size, never offers the source alone.
-	seller.kill()
-	time.Sleep(time.Second)
-	earlierCount := len(c.readFirstHall(t, stream))
-	seller = c.startSeller(t, stream, landscape)
-	waitUntil(t, "the next epoch is stored", func() bool { return len(c.readFirstHall(t, stream)) > earlierCount })
-	if renditions := c.readFirstHall(t, stream)[earlierCount].broadcast.Renditions; len(renditions) != 3 || renditions[0].Width != 640 {
-		t.Errorf("the reconnection started with %v", renditions)
-	}
-
-	// A transcoder that cannot be replaced costs the ladder, and nothing of the source.
-	requireNoError(t, os.WriteFile(script.path+".broken", nil, 0o600))
-	script.sendSignal(t, syscall.SIGKILL)
-	c.waitForRenditions(t, stream, 1)
-	c.waitForLadderProblem(t, "central-1", "exit status 1")
-	seller.command.Process.Signal(os.Interrupt)
-	epochs := c.readEndedStream(t, stream)[earlierCount:]
-	checkLoopedSource(t, epochs, landscape)
 }

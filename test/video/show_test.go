@@ -3,12 +3,15 @@
 package video
 
 import (
+	"encoding/json"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
+	"github.com/vokalo-live/vokalo/internal/relay/hls"
+	"github.com/vokalo-live/vokalo/internal/relay/replay"
 )
 
 func TestCleanStopContinuesTheShow(t *testing.T) {
@@ -32,5 +35,35 @@ func TestCleanStopContinuesTheShow(t *testing.T) {
 				checkFrames(t, "show "+show, pictures, expected, false)
 			}
 		})
+	}
+}
+
+func TestShowAndPlayersSurviveARestartOfEveryNode(t *testing.T) {
+	t.Parallel()
+	const stream = "outage"
+	c := startCluster(t, 1)
+	path := encodeFile(t, "input.mp4", standardInput)
+	native, library := openPage(t, c.edgeURLs[0]+"/watch/"+stream), openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream))
+	c.startSeller(t, stream, path)
+	native.waitForPlayback(t, 2)
+	library.waitForPlayback(t, 2)
+	for _, node := range c.ListNodes() {
+		node.Kill()
+	}
+	time.Sleep(4 * time.Second) // longer than the players' buffers
+	for _, node := range c.ListNodes() {
+		requireNoError(t, node.Start())
+	}
+	requireNoError(t, c.WaitUntilReady(t.Context()))
+	native.resetMeasurement(t)
+	library.resetMeasurement(t)
+	c.startSeller(t, stream, path)
+	native.waitForPlayback(t, 4)
+	library.waitForPlayback(t, 4)
+	evaluateScript[string](t, library, `observed.fatalError = ""`) // hls.js gives up when no relay answers, and the module joins again
+	var listing replay.Listing
+	requireNoError(t, json.Unmarshal(c.runReplay(t, stream, "--json"), &listing))
+	if broadcasts := listing.Broadcasts; len(broadcasts) != 2 || broadcasts[0].Show != 1 || broadcasts[1].Show != 1 {
+		t.Errorf("got the broadcasts %+v, expected two of show 1", broadcasts)
 	}
 }

@@ -73,6 +73,7 @@ type broadcaster struct {
 	backlog         []media.Chunk   // starts with the first chunk of the oldest segment that is not sent whole
 	sentCount       int             // chunks of backlog that the current epoch has taken
 	droppedDuration time.Duration
+	refusedLayout   *media.Layout // the latest that removeDerived has replaced
 
 	discontinuityNumber uint64 // media.Numbers.Discontinuity of current; 0 until the first epoch is open
 }
@@ -203,7 +204,7 @@ func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 				b.logger.Warn("left an epoch before it was stored", "epoch", previous.publisher.Epoch(), "error", err)
 			}
 		}
-		publisher, err := b.open(b.openContext, options)
+		publisher, err := b.openUnlessLadderWaits(options, next.derivedCount > 0)
 		opening <- openResult{publisher, err}
 	}()
 	return nil
@@ -213,7 +214,7 @@ func isFenced(err error) bool {
 	return errors.Is(err, client.ErrSuperseded) || errors.Is(err, client.ErrBroadcastEnded)
 }
 
-// awaitEpoch reports whether the epoch being opened is open within wait.
+// awaitEpoch reports whether the epoch being opened is open, or must be opened with other renditions, within wait.
 func (b *broadcaster) awaitEpoch(wait time.Duration) (opened bool, err error) {
 	var result openResult
 	select {
@@ -225,7 +226,10 @@ func (b *broadcaster) awaitEpoch(wait time.Duration) (opened bool, err error) {
 			return false, nil
 		}
 	}
-	if b.opening = nil; result.err != nil {
+	if b.opening = nil; result.err == errLadderQueued {
+		b.removeDerived()
+		return true, nil
+	} else if result.err != nil {
 		if refusal, ok := errors.AsType[*wire.Refusal](context.Cause(b.openContext)); ok {
 			return false, refusal
 		}

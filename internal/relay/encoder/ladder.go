@@ -80,6 +80,9 @@ func (s *ladderStage) extendChunk(chunk *packagedChunk) {
 	if isDemanded {
 		s.demandedUntil = now + idleTimeout
 	}
+	if s.isOnAir && s.ladder.layout == s.refusedLayout {
+		s.ladder, s.isOnAir = nil, false
+	}
 	if chunk.Layout != s.sourceLayout {
 		s.changeLayout(chunk, isNeeded)
 	} else if s.job == nil && isNeeded && now >= s.retryAt {

@@ -2,12 +2,14 @@ package encoder
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/transcode"
 )
@@ -39,6 +41,41 @@ func (l *Ladders) setProblem(stage *ladderStage, err error) {
 	}
 	if delete(l.problems, stage); err != nil {
 		l.problems[stage] = fmt.Sprintf("stream %q: %v", stage.options.Publisher.Stream, err)
+	}
+}
+
+var errLadderQueued = errors.New("the cluster has no capacity for the transcoded renditions")
+
+// openUnlessLadderWaits returns errLadderQueued instead of waiting in the queue, if the epoch hasDerived renditions: its source alone may fit.
+func (b *broadcaster) openUnlessLadderWaits(options client.PublisherOptions, hasDerived bool) (epochPublisher, error) {
+	if !hasDerived {
+		return b.open(b.openContext, options)
+	}
+	ctx, cancel := context.WithCancelCause(b.openContext)
+	defer cancel(nil)
+	forwardEvent := options.OnEvent
+	options.OnEvent = func(event client.PublisherEvent) {
+		if forwardEvent(event); event.Kind == client.PublisherQueued {
+			cancel(errLadderQueued)
+		}
+	}
+	publisher, err := b.open(ctx, options)
+	if err != nil && context.Cause(ctx) == errLadderQueued {
+		err = errLadderQueued
+	}
+	return publisher, err
+}
+
+// removeDerived gives up the current epoch, which is not open, and reduces its chunks to their source.
+func (b *broadcaster) removeDerived() {
+	b.refusedLayout, b.current.layout = b.current.layout, nil
+	for index := range b.backlog {
+		if chunk := &b.backlog[index]; chunk.Layout == b.refusedLayout {
+			chunk.Parts, chunk.Layout = chunk.Parts[chunk.Layout.DerivedCount:], chunk.Layout.Source
+		}
+	}
+	if b.discontinuityNumber != 0 {
+		b.discontinuityNumber++
 	}
 }
 
