@@ -58,3 +58,27 @@ func TestAudioContinuesWhileVideoIsStopped(t *testing.T) {
 		}
 	})
 }
+
+func TestPictureThatIsReorderedAcrossAStopKeepsItsTime(t *testing.T) {
+	const start, end = 4500 * time.Millisecond, 9 * time.Second
+	loop, _ := clip.NewLoop()
+	var input []media.Sample
+	var returned media.Sample
+	for sample, _ := loop.ReadSample(); sample.DecodeTime < end+2*time.Second; sample, _ = loop.ReadSample() {
+		if sample.Duration = 0; sample.Config.Kind == media.Video && sample.DecodeTime >= start && returned.Data == nil {
+			if sample.DecodeTime < end || !sample.Keyframe {
+				continue
+			}
+			returned = sample
+			sample.DecodeTime, sample.CompositionOffset = start, sample.DecodeTime+sample.CompositionOffset-start
+		}
+		input = append(input, sample)
+	}
+	video := readTrack(t, packageSamples(t, input), 0, media.Video)
+	picture := video[slices.IndexFunc(video, func(picture media.Sample) bool {
+		return picture.DecodeTime > start && isSameFrame(picture.Data, returned)
+	})]
+	if actual, expected := picture.DecodeTime+picture.CompositionOffset, returned.DecodeTime+returned.CompositionOffset; (actual - expected).Abs() > 30*time.Millisecond {
+		t.Errorf("the picture is shown at %v, expected %v", actual, expected)
+	}
+}
