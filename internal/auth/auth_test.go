@@ -9,18 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/testutil"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // keyring holds one snapshot of every role's keys.
 type keyring struct{ admin, directory, origin, relay *Keys }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testutil.RequireNoError
 
 func loadKeyring(t testing.TB, root string) keyring {
 	loadRole := func(role topology.Role) *Keys {

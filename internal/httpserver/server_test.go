@@ -17,18 +17,14 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 const plainRequest = "GET / HTTP/1.1\r\nHost: test\r\n\r\n"
 
 var logger = slog.New(slog.DiscardHandler)
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testutil.RequireNoError
 
 // startServer returns a function that opens a connection and sends text.
 func startServer(t *testing.T, limits Limits) func(text string) net.Conn {

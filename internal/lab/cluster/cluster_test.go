@@ -16,25 +16,14 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 const launcherVariable = "CLUSTER_TEST_LAUNCHER"
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testutil.RequireNoError
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
-}
+var waitUntil = testutil.WaitUntil
 
 // startScriptCluster starts a cluster whose nodes all run a shell script.
 func startScriptCluster(t *testing.T, directory, script string) *Cluster {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 const baseScenario = `name: fixture
@@ -111,12 +112,7 @@ func (f *fixture) addFault(index int, node string, startS, endS float64) *FaultE
 	return &f.host.Faults[len(f.host.Faults)-1]
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testutil.RequireNoError
 
 // saveHost writes one host's directory, in which the recorder is the only worker.
 func (f *fixture) saveHost(hostCount int) string {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 var (
@@ -121,11 +122,4 @@ func countFiles(fileSystem store.FileSystem, suffix string) (count int) {
 	return count
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
+var waitUntil = testutil.WaitUntil

@@ -18,16 +18,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vokalo-live/vokalo/internal/platform/readiness"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 const testTimeout = 30 * time.Second
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testutil.RequireNoError
 
 func listen(t *testing.T) *net.TCPListener {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
@@ -69,14 +65,7 @@ func connect(t *testing.T, version uint16) (server *Socket, client, clientTCP ne
 	return acceptSocket(t, listener, version != 0), client, clientTCP
 }
 
-func waitUntil(t *testing.T, description string, isTrue func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isTrue(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
-}
+var waitUntil = testutil.WaitUntil
 
 // pollInput returns the result of DiscardInput after an event.
 func pollInput(s *Socket) error {

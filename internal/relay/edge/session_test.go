@@ -15,6 +15,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -26,12 +27,7 @@ type connectedUpstream struct{}
 func (connectedUpstream) IsIsolated() bool   { return false }
 func (connectedUpstream) IsLost(string) bool { return false }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testutil.RequireNoError
 
 func loadKeys(t *testing.T) *auth.Keys {
 	keyDirectory := t.TempDir()

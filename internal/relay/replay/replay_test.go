@@ -21,17 +21,13 @@ import (
 	"github.com/vokalo-live/vokalo/internal/media/clip"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 var testBroadcast = segment.Broadcast{Epoch: 1, Format: segment.FormatFMP4, Renditions: []segment.Rendition{{Name: "360p", Bitrate: 1e6}}}
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testutil.RequireNoError
 
 // packageClip returns the clip as 8 segments of 30 pictures. Only the pictures 0, 90 and 180 are marked as keyframes.
 func packageClip(t testing.TB) (sets []segment.Set, pictures []string) {

@@ -17,10 +17,11 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/lab/simulate/load"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 // WaitTimeout bounds every wait for a condition. It is generous, since no test asserts a time with it.
-const WaitTimeout = 45 * time.Second
+const WaitTimeout = testutil.WaitTimeout
 
 const binaryVariable = "VOKALO_TEST_BINARY"
 
@@ -67,22 +68,10 @@ func buildAndRun(m *testing.M) error {
 }
 
 // WaitUntil polls isDone, and fails the test after WaitTimeout.
-func WaitUntil(t *testing.T, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(WaitTimeout); !isDone(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %v waiting until %s", WaitTimeout, description)
-		}
-	}
-}
+var WaitUntil = testutil.WaitUntil
 
 // RequireNoError ends the test if err is not nil.
-func RequireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var RequireNoError = testutil.RequireNoError
 
 // StartCluster returns a ready cluster on loopback, with two central relays and no cloud. It applies each of modifiers
 // to the options first. When the test ends, it fails the test if a node crashed or logged a token.
