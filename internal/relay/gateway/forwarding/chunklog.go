@@ -3,43 +3,66 @@ package forwarding
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// maxLoggedChunks covers a broadcaster's resend buffer of 90 s at 100 ms a chunk.
-const maxLoggedChunks = 1024
-
-// chunkLog remembers the unacknowledged chunks of one connection, once relays have requested parts. A hall forgets
-// the parts that it has shown when it restarts, and would then store a resend with other bytes.
+// chunkLog remembers the bytes of one connection's unacknowledged segments. A hall forgets the parts that it has shown
+// when it restarts, and would then store a resend with other bytes. The log does not depend on a hall's report of
+// part demand, which arrives only after the first part has been shown.
 type chunkLog struct {
-	isEnabled bool
-	chunks    []loggedChunk // oldest first
+	segments []loggedSegment // least recently started first
 }
 
-type loggedChunk struct {
-	index, checksum  uint32
-	offset, duration time.Duration
+type loggedSegment struct {
+	index           uint32
+	longest         segment.Extent // of all copies
+	live, requested segment.Extent // of the latest copy of each kind
 }
 
-// checkChunk records chunk, whose encoding is encoded, and returns an error if it differs from an earlier copy.
-func (l *chunkLog) checkChunk(chunk *segment.Chunk, encoded []byte) error {
-	if !l.isEnabled {
-		return nil
+// checkChunk records chunk, and returns an error if its copy of the segment does not begin with the longest earlier
+// one. That is known at the copy's last chunk at the latest, however the copies are divided into chunks.
+func (l *chunkLog) checkChunk(chunk *segment.Chunk, isRequested bool) error {
+	logged := l.findOrAddSegment(chunk.Anchor.Index)
+	current, longest := &logged.live, &logged.longest
+	if isRequested {
+		current = &logged.requested
 	}
-	added := loggedChunk{index: chunk.Anchor.Index, checksum: segment.ComputeChecksum(encoded), offset: chunk.Offset, duration: chunk.Duration}
-	for _, earlier := range l.chunks {
-		if earlier == added {
-			return nil
-		} else if earlier.index == added.index && earlier.offset == added.offset && earlier.duration == added.duration {
-			return fmt.Errorf("the chunk at offset %v of segment %d was sent earlier with different bytes", added.offset, added.index)
+	if chunk.Offset == 0 {
+		*current = segment.Extent{}
+	} else if chunk.Offset != current.Duration {
+		return nil // no hall adds it to a segment
+	}
+	isLonger := chunk.Offset+chunk.Duration >= longest.Duration
+	isConflict := longest.Duration > 0 && !chunk.Anchor.CaptureTime.Equal(longest.CaptureTime) || chunk.EndsSegment() && !isLonger
+	for rendition, data := range chunk.Parts {
+		if remainingSize := int(longest.Sizes[rendition]) - int(current.Sizes[rendition]); remainingSize > len(data) {
+			isConflict = isConflict || isLonger
+		} else if remainingSize > 0 && segment.ExtendChecksum(current.Checksums[rendition], data[:remainingSize]) != longest.Checksums[rendition] {
+			isConflict = true
 		}
 	}
-	l.chunks = append(l.chunks[max(len(l.chunks)+1-maxLoggedChunks, 0):], added)
+	if isConflict {
+		return fmt.Errorf("the first %v of segment %d were sent earlier with different bytes", longest.Duration, logged.index)
+	}
+	if current.AddChunk(chunk); isLonger {
+		*longest = *current
+	}
 	return nil
 }
 
+// findOrAddSegment's result is valid until the next call.
+func (l *chunkLog) findOrAddSegment(index uint32) *loggedSegment {
+	for position := len(l.segments) - 1; position >= 0; position-- {
+		if l.segments[position].index == index {
+			return &l.segments[position]
+		}
+	}
+	l.segments = append(l.segments[max(len(l.segments)+1-wire.MaxPendingSegments, 0):], loggedSegment{index: index})
+	return &l.segments[len(l.segments)-1]
+}
+
 func (l *chunkLog) removeSegment(index uint32) {
-	l.chunks = slices.DeleteFunc(l.chunks, func(logged loggedChunk) bool { return logged.index == index })
+	l.segments = slices.DeleteFunc(l.segments, func(logged loggedSegment) bool { return logged.index == index })
 }

@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -8,27 +9,46 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-func TestChunkLogRefusesOnlyOtherBytes(t *testing.T) {
-	log := chunkLog{isEnabled: true}
-	checkChunk := func(index uint32, offset time.Duration, payload string) error {
-		chunk := segment.Chunk{Anchor: segment.Anchor{Index: index}, Offset: offset, Duration: 100 * time.Millisecond, Parts: [][]byte{[]byte(payload)}}
-		return log.checkChunk(&chunk, wire.EncodeChunk(&chunk))
+// logCopy logs one chunk per field of text, with 100 ms per byte, and returns the first error. Ten bytes end a segment.
+func logCopy(log *chunkLog, index uint32, isRequested bool, text string) error {
+	chunk := segment.Chunk{Anchor: segment.Anchor{Index: index}}
+	for payload := range strings.FieldsSeq(text) {
+		chunk.Offset += chunk.Duration
+		chunk.Duration, chunk.Parts = time.Duration(len(payload))*100*time.Millisecond, [][]byte{[]byte(payload)}
+		if err := log.checkChunk(&chunk, isRequested); err != nil {
+			return err
+		}
 	}
-	for _, err := range []error{checkChunk(0, 0, "a"), checkChunk(0, time.Millisecond, "b"), checkChunk(1, 0, "c"), checkChunk(0, 0, "a")} {
-		if err != nil {
+	return nil
+}
+
+func TestChunkLogRefusesOnlyOtherBytes(t *testing.T) {
+	for resend, isRefused := range map[string]bool{
+		"ab cd ef ghij": false, "abc defghij": false, "a": false, "abcdefghij": false, "ab cd xyz": false,
+		"xb cd": true, "ab cx": true, "abx defghij": true, "a b c xe": true, "xbcdefghij": true,
+	} {
+		for _, isRequested := range []bool{false, true} {
+			var log chunkLog
+			for _, err := range []error{logCopy(&log, 0, false, "ab cd"), logCopy(&log, 1, false, "zz"), logCopy(&log, 0, false, "a")} {
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			if err := logCopy(&log, 0, isRequested, resend); (err != nil) != isRefused {
+				t.Errorf("resend %q of \"ab cd\", isRequested %v: error %v, expected one: %v", resend, isRequested, err, isRefused)
+			}
+		}
+	}
+}
+
+func TestChunkLogIsBounded(t *testing.T) {
+	var log chunkLog
+	for index := range uint32(2 * wire.MaxPendingSegments) {
+		if err := logCopy(&log, index, false, "a"); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if checkChunk(0, 0, "other") == nil {
-		t.Error("a resend with other bytes was accepted")
-	}
-	if log.removeSegment(0); len(log.chunks) != 1 {
-		t.Errorf("%d chunks are left after the ack, expected 1", len(log.chunks))
-	}
-	for index := range uint32(2 * maxLoggedChunks) {
-		checkChunk(index+2, 0, "")
-	}
-	if len(log.chunks) != maxLoggedChunks {
-		t.Errorf("the log has %d chunks, expected %d", len(log.chunks), maxLoggedChunks)
+	if log.removeSegment(wire.MaxPendingSegments); len(log.segments) != wire.MaxPendingSegments-1 {
+		t.Errorf("the log has %d segments after an ack, expected %d", len(log.segments), wire.MaxPendingSegments-1)
 	}
 }

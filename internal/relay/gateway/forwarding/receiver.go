@@ -112,7 +112,7 @@ func (r *receiver) handleChunkLocked(frame wire.Frame, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	if err := s.chunks.checkChunk(chunk, encoded); err != nil {
+	if err := s.chunks.checkChunk(chunk, prefix.Requested); err != nil {
 		return err
 	}
 	r.forwarded = forwardedChunk{prefix: wire.ChunkPrefix{ID: s.id, Age: prefix.Age}, encoded: encoded, endsSegment: chunk.EndsSegment()}

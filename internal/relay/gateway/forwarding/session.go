@@ -127,7 +127,6 @@ func (s *Session) handleStoredLocked(_ time.Time, hall int, stored wire.Stored) 
 
 func (s *Session) handlePartDemandLocked(_ time.Time, hall int, demand wire.PartDemand) {
 	s.halls[hall].hasPartDemand = demand.IsActive
-	s.chunks.isEnabled = s.chunks.isEnabled || demand.IsActive
 }
 
 func (s *Session) handleUpgradeOfferLocked(time.Time, int, wire.UpgradeOffer) {
