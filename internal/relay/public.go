@@ -18,6 +18,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
+	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/resource"
 )
@@ -91,7 +92,7 @@ func (r *relay) newPublicServer(handler http.Handler, listeners publicListeners,
 func hasSession(keys *auth.Keys, target string, now time.Time) bool {
 	path, rawQuery, _ := strings.Cut(target, "?")
 	path, isStream := strings.CutPrefix(path, "/v1/streams/")
-	stream, _, _ := strings.Cut(path, "/")
+	stream, resourcePath, _ := strings.Cut(path, "/")
 	encoded := hls.FindTicket(target)
 	if encoded == "" {
 		query, _ := url.ParseQuery(rawQuery) // the handler refuses a malformed one
@@ -99,6 +100,8 @@ func hasSession(keys *auth.Keys, target string, now time.Time) bool {
 	}
 	if !isStream || encoded == "" {
 		return false
+	} else if resourcePath == "ingest" {
+		return forwarding.IsResumeTicket(keys, encoded, stream, now)
 	}
 	ticket, err := keys.VerifyTicket(encoded, stream, now)
 	return err == nil && ticket.Kind != auth.TicketQueue

@@ -26,15 +26,18 @@ func TestOnlyAdmittedClientsHaveASession(t *testing.T) {
 	sign := func(kind auth.TicketKind) string {
 		return keys.SignTicket(auth.Ticket{Kind: kind, NotBefore: now}, "shop")
 	}
+	broadcasterTicket := "grant." + keys.SignTicket(auth.Ticket{Kind: auth.TicketBroadcastResume, NotBefore: now}, "shop/ingest")
 	for target, expected := range map[string]bool{
-		"/v1/streams/shop/live?after=1&ticket=" + sign(auth.TicketResume):    true,
-		"/v1/streams/shop/ingest?ticket=" + sign(auth.TicketBroadcastResume): true,
-		"/v1/streams/shop/hls/" + sign(auth.TicketHLS) + "/0/live.m3u8":      true,
-		"/v1/streams/shop/live?ticket=" + sign(auth.TicketQueue):             false,
-		"/v1/streams/other/live?ticket=" + sign(auth.TicketResume):           false,
-		"/v1/streams/shop/hls/forged/0/live.m3u8":                            false,
-		"/v1/streams/shop/live": false,
-		"*":                     false,
+		"/v1/streams/shop/live?after=1&ticket=" + sign(auth.TicketResume): true,
+		"/v1/streams/shop/ingest?ticket=" + broadcasterTicket:             true,
+		"/v1/streams/other/ingest?ticket=" + broadcasterTicket:            false,
+		"/v1/streams/shop/ingest?ticket=" + sign(auth.TicketResume):       false,
+		"/v1/streams/shop/hls/" + sign(auth.TicketHLS) + "/0/live.m3u8":   true,
+		"/v1/streams/shop/live?ticket=" + sign(auth.TicketQueue):          false,
+		"/v1/streams/other/live?ticket=" + sign(auth.TicketResume):        false,
+		"/v1/streams/shop/hls/forged/0/live.m3u8":                         false,
+		"/v1/streams/shop/live":                                           false,
+		"*":                                                               false,
 	} {
 		if hasSession(keys, target, now) != expected {
 			t.Errorf("hasSession(%q) is %v", target, !expected)

@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
@@ -22,11 +23,26 @@ func getResumeSubject(stream, grant string, broadcast segment.Broadcast) string 
 	return string(e.EndFrame())
 }
 
-func (g *Gateway) makeSessionRecord(s *Session, now time.Time) wire.IngestSession {
+// ticketSeparator, which is not in base64url, joins the two signatures of a resume ticket. The first covers getResumeSubject,
+// and authenticates. The second covers only the stream, because a listener sets a request's priority from its target alone.
+const ticketSeparator = "."
+
+func (s *Session) signResumeTicket(keys *auth.Keys, now time.Time) string {
 	ticket := auth.Ticket{Kind: auth.TicketBroadcastResume, NotBefore: now, Session: uint64(s.addedShard)<<32 | uint64(s.broadcast.Epoch)}
+	return keys.SignTicket(ticket, getResumeSubject(s.stream, s.grant, s.broadcast)) + ticketSeparator + keys.SignTicket(ticket, getQueueSubject(s.stream))
+}
+
+// IsResumeTicket reports whether encoded was issued to an admitted broadcaster of stream. It does not authenticate a request.
+func IsResumeTicket(keys *auth.Keys, encoded, stream string, now time.Time) bool {
+	_, streamTicket, _ := strings.Cut(encoded, ticketSeparator)
+	ticket, err := keys.VerifyTicket(streamTicket, getQueueSubject(stream), now)
+	return err == nil && ticket.Kind == auth.TicketBroadcastResume
+}
+
+func (g *Gateway) makeSessionRecord(s *Session, now time.Time) wire.IngestSession {
 	return wire.IngestSession{
 		Epoch:     s.broadcast.Epoch,
-		Ticket:    g.options.Keys.SignTicket(ticket, getResumeSubject(s.stream, s.grant, s.broadcast)),
+		Ticket:    s.signResumeTicket(g.options.Keys, now),
 		Fallbacks: append([]string{}, g.options.Capacity.PickFallbacks()...),
 	}
 }
@@ -35,7 +51,8 @@ func (g *Gateway) makeSessionRecord(s *Session, now time.Time) wire.IngestSessio
 func (e *Exchange) authenticate() (tokenIssuedAt time.Time, err error) {
 	keys, request := e.gateway.options.Keys, &e.request
 	if request.Grant != "" {
-		ticket, err := keys.VerifyTicket(request.Ticket, getResumeSubject(request.Stream, request.Grant, request.Broadcast), e.receivedAt)
+		grantTicket, _, _ := strings.Cut(request.Ticket, ticketSeparator)
+		ticket, err := keys.VerifyTicket(grantTicket, getResumeSubject(request.Stream, request.Grant, request.Broadcast), e.receivedAt)
 		if err == nil && ticket.Kind == auth.TicketBroadcastResume {
 			e.isResume, e.addedShard, request.Broadcast.Epoch = true, int(ticket.Session>>32), uint32(ticket.Session)
 			return time.Time{}, nil
