@@ -58,7 +58,7 @@ func TestPageSharesOneHTTP2Connection(t *testing.T) {
 			t.Errorf("HEAD %s got %s", path, response.Status)
 		}
 	}
-	if _, metrics := fetchURL(t, http.MethodGet, c.ListAddresses(scenario.TierEdge, cluster.GetMonitorURL)[0]+"/metrics"); !strings.Contains(metrics, `vokalo_viewer_requests_total{decision="admit"} 0`) {
+	if _, metrics := fetchURL(t, http.MethodGet, c.ListAddresses(scenario.TierEdge, cluster.GetMonitorURL)[0]+"/metrics"); !strings.Contains(metrics, `vokalo_viewer_requests_total{decision="admitted"} 0`) {
 		t.Error("HEAD admitted a viewer")
 	}
 	var players []io.ReadCloser
