@@ -30,7 +30,7 @@ seeds in four have 180 viewers, and the fourth fills the cluster.
 
 - Seed 1938: the relay was the hot stream's gateway. It kept answering, so the broadcaster took 1.3 s to leave, and viewers at full edges missed
   106 segments. Handing off the broadcasters before the viewers changed nothing, and was not kept.
-- Seed 5762: an edge's control tick did not run again until the limit ended, so it handed nobody off. Three viewers missed 4 segments, with 3 allowed.
+- Seed 5762: an edge handed nobody off in 4.9 s; its ticks seem to have waited behind its other events. Three viewers missed 4 segments, with 3 allowed.
   The model runs a process's events strictly in order, which may be harsher than Go's scheduler; that was not checked.
 
 ## False alarms
@@ -43,6 +43,7 @@ seeds in four have 180 viewers, and the fourth fills the cluster.
 | A drain took 11 s, with 10 s allowed | A slow viewer of parts was 11 s behind, and so was its handoff record. Promise 5 has no deadline. | Seeds allow 20 s |
 | Silence timeouts on a healthy edge | With 100 viewers an edge, a segment takes 17 ms of the link, so writes could overflow a 50 ms queue | 100 ms in seeds. An edge that small may see this in reality. |
 | `drain_incomplete` for a stalled or partitioned client | Its connection had ended earlier, and it had not noticed | The simulator records that end before a removal |
+| The same for a broadcaster that two faults had cut off for 16 s | Promise 5 counts it as gone | Likewise |
 | `reserve_is_refilled_first` when a relay returned | Newcomers got the surplus while the refill was under way | The check allows 5 s for handoffs |
 | The same during a drain of a full cluster | The drain kept moving viewers into the reserves | Not checked during an operator's drain |
 | `intake_gets_what_is_left` at a wait of 264 ms | The first limit, 250 ms, was arbitrary | The link staleness limit, 550 ms |

@@ -32,7 +32,7 @@ type broadcaster struct {
 	relay                  *node          // nil while it is not attached
 	relayProcess           *model.Process // that accepted it
 	isAdmitted, hasStopped bool
-	admittedAt             time.Duration
+	admittedAt, heardAt    time.Duration
 	writable               []*broadcasterConnection // whose output has been requested
 
 	captureTimer *model.Timer
@@ -195,6 +195,7 @@ func (b *broadcaster) RequestOutput(exchange *publishing.Connection) {
 
 func (c *broadcasterConnection) Receive(message model.Message) {
 	machine, now := c.broadcaster.machine, c.broadcaster.sim.Now()
+	c.broadcaster.heardAt = now
 	if response, isResponse := message.Value.(*race.Response); isResponse {
 		machine.HandleResponse(now, c.exchange, *response)
 		return

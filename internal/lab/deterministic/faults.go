@@ -21,6 +21,8 @@ const (
 	// removalDelay is from a decision to remove a node until its process ends. It exceeds the time before a removal
 	// within which the judge blames a lost connection on it, so a client that leaves just before the seal is no violation.
 	removalDelay = 150 * time.Millisecond
+	// broadcasterGoneTime is the condition of promise 5 in docs/promises.md.
+	broadcasterGoneTime = 16 * time.Second
 )
 
 // faultEffects holds the throttles and CPU limits that are in effect on one host.
@@ -245,10 +247,11 @@ func (n *node) scheduleRemoval(remove func()) {
 			v.Record.RecordDisconnect(sim.Now())
 		}
 	}
-	// A gateway must wait for a silent broadcaster, unless it has restarted since or the stream has been taken over.
+	// A gateway must wait for a silent broadcaster, unless it has restarted since, the stream has been taken over or
+	// the silence has lasted for broadcasterGoneTime.
 	for index, b := range sim.broadcasters {
 		isSuccessor := func(other *broadcaster) bool { return other.planned == b.planned && other.isAdmitted }
-		if b.relay == n && (b.relayProcess != n.process || slices.ContainsFunc(sim.broadcasters[index+1:], isSuccessor)) {
+		if b.relay == n && (b.relayProcess != n.process || sim.Now()-b.heardAt >= broadcasterGoneTime || slices.ContainsFunc(sim.broadcasters[index+1:], isSuccessor)) {
 			b.record.RecordDisconnect(sim.Now())
 		}
 	}
