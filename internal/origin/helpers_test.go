@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"reflect"
@@ -161,6 +162,7 @@ func (s testShard) dial(address string, service link.Service) *testLink {
 				l.held.Store(&held)
 				continue
 			}
+			frame.Body = bytes.Clone(frame.Body) // the link reuses its buffer
 			l.messages <- decodeMessage(frame)
 		}
 	}()
