@@ -26,5 +26,6 @@ globalThis.startPlayer = async (address) => {
   }
   const { Player } = await import("/player/player.js");
   const mode = searchParams.get("latency") === "low" ? "realtime" : "smooth";
-  new Player(video, { Hls: ObservedHls, relays: [origin], stream, mode, token: searchParams.get("token") ?? "", acceptLower: searchParams.has("lower") });
+  new Player(video, { Hls: ObservedHls, relays: [origin], stream, mode, token: searchParams.get("token") ?? "",
+    rendition: searchParams.get("rendition") ?? "", acceptLower: searchParams.has("lower") });
 };
