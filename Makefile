@@ -34,9 +34,10 @@ test-audit: ## Check the promises from outside under overlapping faults, with a 
 fuzz: ## Run each fuzz target for FUZZ_TIME
 	.ci/fuzz $(FUZZ_TIME)
 
-audit: ## Check the promises from outside with SEED: overlapping faults on a -race build, then the 4 s at three times the load
-	go test ./test/audit -count 1 -v -timeout 20m -seed $(SEED) -race-nodes
+audit: ## Check the promises from outside with SEED: overlapping faults on a -race build over TLS, then the 4 s at three times the load and under a standing queue
+	go test ./test/audit -count 1 -v -timeout 20m -seed $(SEED) -race-nodes -tls
 	go test ./test/audit -count 1 -v -timeout 20m -seed $(SEED) -timeliness -scale 3
+	go test ./test/audit -count 1 -v -timeout 20m -seed $(SEED) -timeliness -tls -faults standing
 
 lint: ## Run gofmt, go vet and staticcheck on all Go code
 	@unformatted=$$(gofmt -l bench client cmd internal test web/*/*.go); test -z "$$unformatted" || { echo "gofmt: $$unformatted"; exit 1; }

@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"flag"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -19,6 +20,8 @@ var (
 	timelinessFlag = flag.Bool("timeliness", false, "inject one fault at a time and judge the 4 s promise; needs an idle machine")
 	faultsFlag     = flag.String("faults", "", "inject only the faults whose name matches this regular expression")
 	raceNodesFlag  = flag.Bool("race-nodes", false, "build the nodes with the race detector")
+	tlsFlag        = flag.Bool("tls", false, "serve all clients over TLS, with resume ports")
+	executableFlag = flag.String("vokalo", "", "path of a prebuilt vokalo command (default: build it from this tree)")
 )
 
 func TestAudit(t *testing.T) {
@@ -46,11 +49,7 @@ func TestAudit(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	executable := filepath.Join(t.TempDir(), "vokalo")
-	build := exec.Command("go", "build", "-buildvcs=false", map[bool]string{false: "-race=false", true: "-race"}[*raceNodesFlag], "-o", executable, "../../cmd/vokalo")
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %v\n%s", build, err, output)
-	}
+	executable := buildExecutable(t)
 	history.start = time.Now()
 	go history.recordStalls(t.Context())
 	c := startCluster(t.Context(), t, executable, directory, history, relayMbpsPerScale**scaleFlag)
@@ -70,7 +69,7 @@ func TestAudit(t *testing.T) {
 		delete(checks, "coverage")
 	}
 	if *timelinessFlag {
-		checks["timeliness"] = checkTimeliness
+		maps.Copy(checks, singleFaultChecks)
 	}
 	c.recordCrashesInLogs()
 	events := history.getEvents()
@@ -83,13 +82,32 @@ func TestAudit(t *testing.T) {
 	logSummary(t, events)
 }
 
+// buildExecutable returns the path of the vokalo command.
+func buildExecutable(t *testing.T) string {
+	if *executableFlag != "" {
+		if *raceNodesFlag {
+			t.Fatal("-race-nodes has no effect on -vokalo; build that command with -race instead")
+		}
+		return *executableFlag
+	}
+	executable := filepath.Join(t.TempDir(), "vokalo")
+	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", *raceNodesFlag), "-o", executable, "../../cmd/vokalo")
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %v\n%s", build, err, output)
+	}
+	return executable
+}
+
 // runWorkload reports whether it got as far as reading the halls.
 func runWorkload(c *cluster, seed uint64) bool {
 	ctx, stopClients := context.WithCancel(c.ctx)
 	w := &workload{cluster: c, seed: seed, scale: *scaleFlag, clientContext: ctx, publishers: map[string]*publisher{}}
 	defer w.clients.Wait()
 	defer stopClients()
+	w.requirePlaybackTokens()
 	w.startClients()
+	w.startHLSPlayers()
+	w.clients.Go(w.probeAccessContinuously)
 	w.sendFutureCursor() // before the faults, because a failover would hide its effect
 	for _, name := range []string{"grants-0", "grants-1"} {
 		w.clients.Go(func() { w.requestGrantsContinuously(name) })
@@ -97,6 +115,7 @@ func runWorkload(c *cluster, seed uint64) bool {
 	if w.injectFaults(regexp.MustCompile(*faultsFlag), !*timelinessFlag); c.t.Failed() {
 		return false
 	}
+	w.probeReplayToken()
 	w.waitUntilRecovered()
 	w.killNodes(w.origins...) // under load, so that the latest acks are checked too
 	stopClients()

@@ -23,7 +23,11 @@ var safetyChecks = map[string]check{
 	"durability": checkDurability, "ack_timing": checkAckTiming, "content": checkContent, "order": checkOrder,
 	"end": checkEnd, "rendition": checkRendition, "session": checkSession, "hint": checkHint, "removal": checkRemoval,
 	"epoch": checkEpoch, "protocol": checkProtocol, "coverage": checkCoverage,
+	"part_order": checkPartOrder, "part_content": checkPartContent, "playlist": checkPlaylists, "hls_content": checkHLSContent,
 }
+
+// singleFaultChecks hold only while one node fails at a time.
+var singleFaultChecks = map[string]check{"timeliness": checkTimeliness, "hls_session": checkHLSSession}
 
 func listViolations(c check, history []event) (violations []string) {
 	c(history, func(e event, format string, arguments ...any) {
@@ -300,7 +304,7 @@ func countEvents(history []event) map[string]int {
 // checkCoverage fails a run in which the other checks had nothing to judge.
 func checkCoverage(history []event, report reportFunc) {
 	counts := countEvents(history)
-	for name := range strings.FieldsSeq("acked stored segment gap ended granted expectation hall_down removable silent raised refused:queued accepted:resume") {
+	for name := range strings.FieldsSeq("acked stored segment gap ended granted expectation hall_down removable silent raised refused:queued accepted:resume part playlist hls_segment") {
 		if counts[name] == 0 {
 			report(event{}, "the history has no %s event", name)
 		}

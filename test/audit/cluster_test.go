@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -44,7 +45,8 @@ type cluster struct {
 	network                             *network
 	nodes                               []*node
 	replicas, origins, centrals, edges  []*node
-	relayIDs                            map[string]string // by public URL
+	relayIDs                            map[string]string // by the base URL of an entry port or a resume port
+	tlsConfig                           *tls.Config       // nil without -tls
 	entryURLs                           []string
 	adminToken, publishToken, playToken string
 	httpClient                          *http.Client
@@ -56,7 +58,6 @@ func startCluster(ctx context.Context, t *testing.T, executable, directory strin
 		keyDirectory: filepath.Join(directory, "keys"),
 		network:      &network{partitions: map[*partition]struct{}{}},
 		relayIDs:     map[string]string{},
-		httpClient:   &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}},
 	}
 	c.runCommand("init", c.keyDirectory)
 	c.adminToken, c.publishToken, c.playToken = c.signToken("admin"), c.signToken("publish", "*"), c.signToken("play", "*")
@@ -65,6 +66,11 @@ func startCluster(ctx context.Context, t *testing.T, executable, directory strin
 	if runtime.GOOS == "linux" { // an address of its own keeps other programs off the ports of a node that is down
 		host = fmt.Sprintf("127.%d.%d.%d", 128+rand.IntN(100), rand.IntN(256), 1+rand.IntN(254))
 	}
+	relayScheme, tlsSettings := "http://", ""
+	if *tlsFlag {
+		relayScheme, tlsSettings = "https://", c.createCertificate(host)
+	}
+	c.httpClient = &http.Client{Timeout: 3 * time.Second, CheckRedirect: c.checkRedirect, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: c.tlsConfig}}
 	port := 10000 + rand.IntN(20000) // below the ephemeral range
 	allocateAddress := func() string {
 		for port++; port < 32768; port++ {
@@ -100,9 +106,14 @@ func startCluster(ctx context.Context, t *testing.T, executable, directory strin
 	}
 	for tier, relays := range map[string][]*node{"central": c.centrals, "edge": c.edges} {
 		for index, relay := range relays {
-			c.writeConfig(relay, fmt.Sprintf("egress_mbps: %d\nrelay:\n  tier: %s\n  region: region-%d\n  public_url: %s\n  public_listen: %s\n  require_playback_token: true",
-				relayMbps*map[string]int{"central": 2, "edge": 1}[tier], tier, index%2, relay.publicURL, strings.TrimPrefix(relay.publicURL, "http://")))
+			address := strings.TrimPrefix(relay.publicURL, "http://")
+			relay.publicURL = relayScheme + address
+			c.writeConfig(relay, fmt.Sprintf("egress_mbps: %d\nrelay:\n  tier: %s\n  region: region-%d\n  public_url: %s\n  public_listen: %s%s",
+				relayMbps*map[string]int{"central": 2, "edge": 1}[tier], tier, index%2, relay.publicURL, address, tlsSettings))
 			c.relayIDs[relay.publicURL] = relay.id
+			if *tlsFlag {
+				c.relayIDs[formatResumeURL(relay)] = relay.id
+			}
 		}
 	}
 	for _, edge := range c.edges {
@@ -224,9 +235,15 @@ func (c *cluster) callAdmin(method, path string, result any) bool {
 
 // fetchURL returns status 0 if there is no complete answer.
 func (c *cluster) fetchURL(method, url, token string) (status int, body []byte) {
-	request, err := http.NewRequestWithContext(c.ctx, method, url, nil)
+	return c.fetchURLWithBody(method, url, token, "")
+}
+
+func (c *cluster) fetchURLWithBody(method, url, token, requestBody string) (status int, body []byte) {
+	request, err := http.NewRequestWithContext(c.ctx, method, url, strings.NewReader(requestBody))
 	c.requireNoError(err)
-	request.Header.Set("Authorization", "Bearer "+token)
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return 0, nil

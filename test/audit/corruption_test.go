@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -23,7 +24,7 @@ func buildCorrectHistory() (history []event) {
 	}
 	addSegment := func(kind eventKind, node string, sequence uint64) {
 		for rendition := range renditionNames {
-			addEvents(event{Kind: kind, Node: node, Sequence: sequence, Rendition: rendition, Digest: sequence + uint64(rendition), Since: time.Duration(len(history)) * 100 * time.Millisecond})
+			addEvents(event{Kind: kind, Node: node, Sequence: sequence, Rendition: rendition, Digest: sequence + uint64(rendition), PayloadDigest: sequence + uint64(rendition), PrefixDigests: []uint64{7}, Since: time.Duration(len(history)) * 100 * time.Millisecond})
 		}
 	}
 	addEvents(event{Kind: kindGranted, Sequence: 1}, event{Kind: kindExpectation, Detail: "401", Expected: "401"})
@@ -31,7 +32,9 @@ func buildCorrectHistory() (history []event) {
 	addEvents(event{Kind: kindHallDown, Node: "origin-0"})
 	addSegment(kindSent, "", first)
 	addEvents(event{Kind: kindHallUp, Node: "origin-0"}, event{Kind: kindAcked, Sequence: first}, event{Kind: kindKilling, Node: "edge-0"})
-	addViewerEvents(event{Kind: kindSegment, Sequence: first, Digest: first + 2}, event{Kind: kindClosedByNode, Node: "edge-0"}, event{Kind: kindAccepted, Node: "edge-1", Detail: "resume"})
+	addEvents(event{Kind: kindChunkSent, Sequence: first, Rendition: 2, Digest: 7}, event{Kind: kindChunkSent, Sequence: first, Rendition: 2, Digest: 8})
+	addViewerEvents(event{Kind: kindPart, Sequence: first, Digest: 7})
+	addViewerEvents(event{Kind: kindSegment, Sequence: first, Digest: first + 2, Detail: "parts"}, event{Kind: kindClosedByNode, Node: "edge-0"}, event{Kind: kindAccepted, Node: "edge-1", Detail: "resume"})
 	addEvents(event{Kind: kindGranted, Sequence: 2, Since: time.Second})
 	addSegment(kindSent, "", 2*first)
 	addViewerEvents(event{Kind: kindGap, Sequence: first + 1, Last: 2*first - 1, Detail: "restart"}, event{Kind: kindLeft, Node: "edge-1"})
@@ -39,6 +42,8 @@ func buildCorrectHistory() (history []event) {
 	addViewerEvents(event{Kind: kindAccepted, Node: "edge-2", Detail: "drain"}, event{Kind: kindSegment, Sequence: 2 * first, Digest: 2*first + 2})
 	addEvents(event{Kind: kindEndSent, Sequence: 2 * first})
 	addViewerEvents(event{Kind: kindEnded})
+	addEvents(event{Kind: kindPlaylist, Index: 3, Last: 5}, event{Kind: kindPlaylist, Index: 4, Last: 6}, event{Kind: kindHLSError, Detail: "503"})
+	addEvents(event{Kind: kindHLSSegment, PayloadDigest: first}, event{Kind: kindHLSSegment, PayloadDigest: 2 * first, Detail: "marked"})
 	addEvents(event{Kind: kindRaised, Sequence: 3 * first})
 	addSegment(kindStored, "origin-0", first)
 	addSegment(kindStored, "origin-1", first)
@@ -47,10 +52,8 @@ func buildCorrectHistory() (history []event) {
 
 // TestChecksDetectCorruption changes the last event of one kind in a correct history, and expects a violation.
 func TestChecksDetectCorruption(t *testing.T) {
-	checks := map[string]check{"timeliness": checkTimeliness}
-	for name, c := range safetyChecks {
-		checks[name] = c
-	}
+	checks := maps.Clone(safetyChecks)
+	maps.Copy(checks, singleFaultChecks)
 	deleteEvent := func(e *event) { *e = event{} }
 	isTested := map[string]bool{}
 	for _, c := range []struct {
@@ -80,6 +83,16 @@ func TestChecksDetectCorruption(t *testing.T) {
 		{"protocol", "a probe is accepted", kindExpectation, func(e *event) { e.Detail = "200" }},
 		{"protocol", "a node crashes", kindKilling, func(e *event) { e.Kind = kindNodeFailed }},
 		{"coverage", "nobody was queued", kindRefused, deleteEvent},
+		{"part_order", "the first part is missing", kindPart, func(e *event) { e.Index++ }},
+		{"part_content", "bytes that nobody sent", kindPart, func(e *event) { e.Digest = 9 }},
+		{"part_content", "other bytes were acked", kindPart, func(e *event) { e.Digest = 8 }},
+		{"playlist", "the numbers jump", kindPlaylist, func(e *event) { e.Index, e.Last = 7, 9 }},
+		{"playlist", "the numbers fall", kindPlaylist, func(e *event) { e.Index, e.Last = 3, 4 }},
+		{"playlist", "404", kindHLSError, func(e *event) { e.Detail = "404" }},
+		{"hls_content", "bytes that nobody sent", kindHLSSegment, func(e *event) { e.PayloadDigest = 9 }},
+		{"hls_content", "duplicate", kindHLSSegment, func(e *event) { e.PayloadDigest = 1 << 32 }},
+		{"hls_content", "unmarked gap", kindHLSSegment, func(e *event) { e.Detail = "" }},
+		{"hls_session", "no variant is left", kindHLSError, func(e *event) { e.Kind = kindHLSLost }},
 		{"timeliness", "late segment", kindSegment, func(e *event) { e.At += maxDelay }},
 		{"timeliness", "missed segment", kindGap, func(e *event) { e.Detail = "source" }},
 	} {
@@ -119,6 +132,8 @@ func TestChecksLimitTheirExceptions(t *testing.T) {
 	lateSent, lateSegment := event{Kind: kindSent, Sequence: second, Since: 2 * maxDelay}, event{Kind: kindSegment, Class: classNormal, Sequence: second, At: 2 * maxDelay}
 	newcomer := event{Kind: kindAccepted, Class: classNormal, Client: "newcomer"}
 	lateNewcomer := event{Kind: kindStopped, Class: classNormal, Client: "newcomer", At: 2 * maxDelay}
+	part0, part1 := event{Kind: kindPart, Sequence: first + 1, Digest: 7}, event{Kind: kindPart, Sequence: first + 1, Index: 1}
+	whole, chunkSent := event{Kind: kindSegment, Sequence: first + 1}, event{Kind: kindChunkSent, Sequence: first + 1, Digest: 7}
 	for _, c := range []struct {
 		name              string
 		check             check
@@ -132,6 +147,11 @@ func TestChecksLimitTheirExceptions(t *testing.T) {
 		{"closed after the change", checkSession, []event{raised, closed}, []event{raised, high, closed}},
 		{"closed after joining the raised epoch", checkSession,
 			[]event{raised, {Kind: kindJoined, Sequence: first}, closed}, []event{raised, {Kind: kindJoined, Sequence: second}, closed}},
+		{"repeated part", checkPartOrder, []event{part0, part1}, []event{part0, part0}},
+		{"whole segment after its parts", checkPartOrder, []event{whole}, []event{part0, whole}},
+		{"end within a segment", checkPartOrder, []event{part0, gap, gone}, []event{part0, gone}},
+		{"rendition changes within a segment", checkPartOrder, []event{part0, part1}, []event{part0, {Kind: kindPart, Sequence: first + 1, Index: 1, Rendition: 1}}},
+		{"other bytes acked after both halls restarted", checkPartContent, []event{chunkSent, part0, {Kind: kindRecordLost, Sequence: first + 1}}, []event{chunkSent, part0}},
 		{"never resumed", checkTimeliness, []event{stopped}, []event{lateStopped}},
 		{"no first segment", checkTimeliness, []event{newcomer, lateNewcomer}, []event{newcomer, {Kind: kindSent, Sequence: first + 2}, lateNewcomer}},
 		{"stalled before a takeover", checkTimeliness, []event{{Kind: kindSent, Sequence: second}, high}, []event{lateSent, lateSegment}},

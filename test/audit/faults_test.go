@@ -87,7 +87,37 @@ func (w *workload) listFaultGroups(isOverlapping bool) [][]fault {
 
 // listIsolatedFaults returns the cases whose documented result holds only while no node fails.
 func (w *workload) listIsolatedFaults() []fault {
-	return []fault{{"takeover and reconnect at oversized bitrates", w.declareOversizedBitrates}, {"conflicting bytes for a viewer", w.sendConflictToViewer}}
+	faults := []fault{
+		{"takeover and reconnect at oversized bitrates", w.declareOversizedBitrates}, {"conflicting bytes for a viewer", w.sendConflictToViewer},
+		{"halls restart within a segment", w.restartHallsWithinSegment},
+	}
+	if *faultsFlag != "" { // it takes minutes, so it runs only when -faults selects it
+		faults = append(faults, fault{"standing queue", w.failRelaysUnderQueue})
+	}
+	return faults
+}
+
+// failRelaysUnderQueue injects one fault after another while newcomers wait for any capacity that becomes free.
+func (w *workload) failRelaysUnderQueue(random *rand.Rand) {
+	const faultCount, reserveRefillTime = 12, 6 * time.Second
+	ctx, stopCrowd := context.WithCancel(w.clientContext)
+	defer stopCrowd()
+	w.startCrowd(ctx, random)
+	relays := slices.Concat(w.centrals, w.edges)
+	for range faultCount {
+		startIndex := len(w.getEvents())
+		time.Sleep(reserveRefillTime)
+		w.waitUntilQueued(ctx, startIndex)
+		switch relay := relays[random.IntN(len(relays))]; random.IntN(3) {
+		case 0:
+			w.pauseNode(relay, random)
+		case 1:
+			w.partitionNode(relay, w.nodes, random)
+		default:
+			w.restartNodes(diskKept, random, relay)
+		}
+	}
+	time.Sleep(reserveRefillTime)
 }
 
 // injectFaults runs every fault that matches filter once, in an order that the seed determines.

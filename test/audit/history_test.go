@@ -26,19 +26,28 @@ const (
 	kindStall        eventKind = "audit_stalled" // this process was not scheduled for Duration
 
 	// Publishers and halls. There is one event per rendition of a sent or stored segment.
-	kindSent    eventKind = "sent" // recorded before the last chunk is written; Since is the start of the capture
-	kindAcked   eventKind = "acked"
-	kindEndSent eventKind = "end_sent" // the publisher or an operator ends the epoch of Sequence; Detail is empty for an end record
-	kindStored  eventKind = "stored"
-	kindSilent  eventKind = "silent" // the publisher stops writing and reading; Since is its last write
-	kindRaised  eventKind = "raised" // recorded before the epoch of Sequence is attached with higher bitrates
+	kindSent      eventKind = "sent"       // recorded before the last chunk is written; Since is the start of the capture
+	kindChunkSent eventKind = "chunk_sent" // Digest covers the segment up to the end of the chunk
+	kindAcked     eventKind = "acked"
+	kindEndSent   eventKind = "end_sent" // the publisher or an operator ends the epoch of Sequence; Detail is empty for an end record
+	kindStored    eventKind = "stored"
+	kindSilent    eventKind = "silent" // the publisher stops writing and reading; Since is its last write
+	kindRaised    eventKind = "raised" // recorded before the epoch of Sequence is attached with higher bitrates
 
 	// Viewers.
 	kindJoined  eventKind = "joined" // the first session record; Sequence is the first of its epoch
 	kindSegment eventKind = "segment"
-	kindGap     eventKind = "gap" // from Sequence to Last; Detail is the reason
+	kindPart    eventKind = "part" // Digest covers the segment so far; a segment event with Detail "parts" follows the last
+	kindGap     eventKind = "gap"  // from Sequence to Last; Detail is the reason
 	kindEnded   eventKind = "ended"
 	kindStopped eventKind = "stopped" // the audit stops the viewer, which need not have a connection
+
+	// HLS players. Client names one session.
+	kindPlaylist   eventKind = "playlist"    // Node listed the numbers Index to Last
+	kindHLSSegment eventKind = "hls_segment" // Index is its number; Detail is "marked" after a gap, a discontinuity or a skip
+	kindHLSError   eventKind = "hls_error"   // Detail is the status of an answer within a session
+	kindHLSLost    eventKind = "hls_lost"    // a player with redundant variants lost a segment or its session
+	kindRecordLost eventKind = "record_lost" // both halls have restarted within the segment Sequence, and its broadcaster reconnects
 
 	// Nodes.
 	kindFault      eventKind = "fault"       // a scheduled fault begins; for the reader of the history
@@ -52,21 +61,24 @@ const (
 
 // event is one observation. At is monotonic time since the start of the run, and orders the history.
 type event struct {
-	At        time.Duration `json:"at"`
-	Kind      eventKind     `json:"kind"`
-	Client    string        `json:"client,omitempty"`
-	Class     viewerClass   `json:"class,omitempty"`
-	Node      string        `json:"node,omitempty"`
-	Stream    string        `json:"stream,omitempty"`
-	Sequence  uint64        `json:"sequence,omitempty"`
-	Last      uint64        `json:"last,omitempty"`
-	Rendition int           `json:"rendition,omitempty"`
-	Digest    uint64        `json:"digest,omitempty"`
-	Since     time.Duration `json:"since,omitempty"`
-	Duration  time.Duration `json:"duration,omitempty"`
-	IsResume  bool          `json:"resume,omitempty"`
-	Detail    string        `json:"detail,omitempty"`
-	Expected  string        `json:"expected,omitempty"`
+	At            time.Duration `json:"at"`
+	Kind          eventKind     `json:"kind"`
+	Client        string        `json:"client,omitempty"`
+	Class         viewerClass   `json:"class,omitempty"`
+	Node          string        `json:"node,omitempty"`
+	Stream        string        `json:"stream,omitempty"`
+	Sequence      uint64        `json:"sequence,omitempty"`
+	Last          uint64        `json:"last,omitempty"`
+	Rendition     int           `json:"rendition,omitempty"`
+	Digest        uint64        `json:"digest,omitempty"`
+	Index         uint64        `json:"index,omitempty"` // of a part, or in a playlist
+	PayloadDigest uint64        `json:"payload_digest,omitempty"`
+	PrefixDigests []uint64      `json:"prefix_digests,omitempty"` // of a sent segment, up to the end of each chunk
+	Since         time.Duration `json:"since,omitempty"`
+	Duration      time.Duration `json:"duration,omitempty"`
+	IsResume      bool          `json:"resume,omitempty"`
+	Detail        string        `json:"detail,omitempty"`
+	Expected      string        `json:"expected,omitempty"`
 }
 
 func (e event) String() string {

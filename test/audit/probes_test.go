@@ -30,14 +30,21 @@ func readIngestError(answer *response, stopsAtAck bool) string {
 		if err != nil {
 			return ""
 		}
-		var refusal struct{ Code string }
-		if recordType == ingestError && json.Unmarshal(body, &refusal) == nil {
-			return refusal.Code
+		if recordType == ingestError {
+			return parseErrorCode(body)
 		}
 		if status, _ := parseStatus(body); stopsAtAck && recordType == ingestStatus && len(status.acked) > 0 {
 			return "acked"
 		}
 	}
+}
+
+func parseErrorCode(body []byte) string {
+	var refusal struct{ Code string }
+	if err := json.Unmarshal(body, &refusal); err != nil {
+		return err.Error()
+	}
+	return refusal.Code
 }
 
 // probeAttach attaches a grant that must be refused, at once or by an error record.
@@ -77,7 +84,7 @@ func (w *workload) sendBadRequests(random *rand.Rand) {
 			return false
 		}
 		defer answer.connection.Close()
-		_, body, err := readRecord(silenceReader{answer})
+		_, body, err := readRecord(silenceReader{answer, viewerSilenceTimeout})
 		return err == nil && json.Unmarshal(body, &session) == nil
 	})
 	w.addExpectation("unknown rendition", fmt.Sprint(session.Rendition), fmt.Sprint(len(renditionNames)-1))
@@ -90,6 +97,7 @@ func (w *workload) sendBadRequests(random *rand.Rand) {
 		{"truncated token", "stream-0", "token=" + w.playToken[:len(w.playToken)-8], unauthorized},
 		{"token of another stream", "stream-0", "token=" + w.signToken("play", "stream-3"), unauthorized},
 		{"publish token for viewing", "stream-0", "token=" + w.publishToken, unauthorized},
+		{"replay token for viewing", "stream-0", "token=" + w.signToken("replay", "*"), unauthorized},
 		{"altered ticket", "stream-3", "ticket=" + string(alteredTicket), unauthorized},
 		{"ticket of another stream", "stream-0", "ticket=" + session.Ticket, unauthorized},
 		{"cursor that is no number", "stream-0", "after=x&token=" + w.playToken, badRequest},
@@ -131,8 +139,7 @@ func (w *workload) sendFutureCursor() {
 	p := w.startPublisher(ctx, "future-cursor", "")
 	w.waitUntilAcked(p)
 	startViewer := func(cursor uint64) *viewer {
-		name := w.createClientName("viewer")
-		v := &viewer{cluster: w.cluster, name: name, stream: p.stream, class: classPinned, pinnedURL: w.entryURLs[0], requestedRendition: 2, random: w.newRandom(name)}
+		v := w.createViewer(p.stream, classPinned, 2, w.entryURLs[0])
 		v.cursor.Store(cursor)
 		w.clients.Go(func() { v.watchStream(ctx) })
 		return v

@@ -203,17 +203,8 @@ func (p *publisher) captureChunks() {
 		}
 		buffered := p.unacked[next.index]
 		buffered.chunks = append(buffered.chunks, next)
+		recordSentChunks(p.addOwnEvent, p.epoch.Load()<<32|next.index, buffered.chunks, next.captureTime.Sub(p.start))
 		if p.chunkCount++; len(buffered.chunks) == chunksPerSegment {
-			for rendition := range renditionBitrates {
-				var payload []byte
-				for _, c := range buffered.chunks {
-					payload = append(payload, c.parts[rendition]...)
-				}
-				p.addOwnEvent(event{
-					Kind: kindSent, Sequence: p.epoch.Load()<<32 | next.index, Rendition: rendition, Since: next.captureTime.Sub(p.start),
-					Digest: computeDigest(uint64(next.captureTime.UnixMicro()), uint64(segmentDuration.Microseconds()), payload),
-				})
-			}
 			p.capturedCount.Add(1)
 		}
 		p.sendChunks(false, next)

@@ -14,9 +14,9 @@ import (
 
 // Record types of docs/viewer-protocol.md and docs/ingest-protocol.md.
 const (
-	viewerSession, viewerSegment, viewerGap, viewerHeartbeat, viewerHandoff, viewerEnd = 1, 2, 3, 4, 5, 6
-	ingestSession, ingestStatus, ingestHandoff, ingestError                            = 16, 17, 18, 19
-	ingestChunk, ingestPending, ingestEnd                                              = 24, 25, 26
+	viewerSession, viewerSegment, viewerGap, viewerHeartbeat, viewerHandoff, viewerEnd, viewerPart = 1, 2, 3, 4, 5, 6, 7
+	ingestSession, ingestStatus, ingestHandoff, ingestError                                        = 16, 17, 18, 19
+	ingestChunk, ingestPending, ingestEnd                                                          = 24, 25, 26
 )
 
 const (
@@ -88,6 +88,7 @@ type chunk struct {
 	number      int       // within the segment
 	parts       [][]byte
 	extraAge    time.Duration // as if it had waited in a stalled uplink
+	isFresh     bool          // its age is 0, whenever it is sent
 }
 
 func (c chunk) encodeRecord(isRequested bool) []byte {
@@ -103,12 +104,33 @@ func (c chunk) encodeRecord(isRequested bool) []byte {
 	}
 	offset := time.Duration(c.number) * chunkDuration
 	age := c.extraAge + max(0, time.Since(c.captureTime.Add(offset+chunkDuration)))
+	if c.isFresh {
+		age = 0
+	}
 	body := appendUints(nil, requested, uint64(age.Microseconds()), c.index, uint64(c.captureTime.UnixMicro()),
 		uint64(offset.Microseconds()), uint64(chunkDuration.Microseconds()), flags, uint64(len(c.parts)))
 	for _, part := range c.parts {
 		body = append(appendUints(body, uint64(len(part))), part...)
 	}
 	return encodeRecord(ingestChunk, body)
+}
+
+// recordSentChunks records the last of chunks, which are the start of a segment, and the segment if it is complete.
+func recordSentChunks(addEvent func(event), sequence uint64, chunks []chunk, since time.Duration) {
+	for rendition := range renditionNames {
+		e := event{Kind: kindChunkSent, Sequence: sequence, Rendition: rendition, Since: since}
+		var payload []byte
+		var prefixDigests []uint64
+		for index, c := range chunks {
+			payload = append(payload, c.parts[rendition]...)
+			e.Digest = computeDigest(uint64(c.captureTime.UnixMicro()), uint64(index+1)*uint64(chunkDuration.Microseconds()), payload)
+			prefixDigests = append(prefixDigests, e.Digest)
+		}
+		if addEvent(e); len(chunks) == chunksPerSegment {
+			e.Kind, e.PrefixDigests, e.PayloadDigest = kindSent, prefixDigests, computeDigest(0, 0, payload)
+			addEvent(e)
+		}
+	}
 }
 
 func encodePending(skipped, abandoned []uint64) []byte {

@@ -3,12 +3,14 @@ package audit
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -55,6 +57,21 @@ func (r *response) getRetryDelay() time.Duration {
 	return max(100*time.Millisecond, time.Duration(r.RetryAfterMS)*time.Millisecond)
 }
 
+// getRelayID returns "" if no relay has the scheme, host and port of target.
+func (c *cluster) getRelayID(target *url.URL) string {
+	return c.relayIDs[target.Scheme+"://"+target.Host]
+}
+
+// checkRedirect keeps an http.Client at this cluster's nodes.
+func (c *cluster) checkRedirect(next *http.Request, previous []*http.Request) error {
+	isReplica := slices.ContainsFunc(c.replicas, func(n *node) bool { return n.publicURL == "http://"+next.URL.Host })
+	if c.getRelayID(next.URL) == "" && !isReplica || len(previous) > 10 {
+		c.addEvent(event{Kind: kindMalformed, Detail: fmt.Sprintf("redirect %d is to %s", len(previous), next.URL)})
+		return http.ErrUseLastResponse
+	}
+	return nil
+}
+
 // sendRequest follows redirects, and returns nil if a relay does not answer. It dials only this cluster's relays.
 func (c *cluster) sendRequest(ctx context.Context, r request, relayURL string) *response {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
@@ -73,12 +90,12 @@ func (c *cluster) sendRequest(ctx context.Context, r request, relayURL string) *
 
 func (c *cluster) exchangeHeaders(ctx context.Context, r request, url string) (answer *response, location string) {
 	httpRequest, err := http.NewRequest(r.method, url, nil)
-	if err != nil || c.relayIDs["http://"+httpRequest.Host] == "" {
+	if err != nil || c.getRelayID(httpRequest.URL) == "" {
 		c.addEvent(event{Kind: kindMalformed, Client: r.client, Detail: "URL of no relay: " + url})
 		return nil, ""
 	}
 	httpRequest.Header = r.header
-	answer = &response{relayURL: "http://" + httpRequest.Host, relayID: c.relayIDs["http://"+httpRequest.Host]}
+	answer = &response{relayURL: httpRequest.URL.Scheme + "://" + httpRequest.Host, relayID: c.getRelayID(httpRequest.URL)}
 	var dialer net.Dialer
 	if r.hasSmallReceiveBuffer {
 		dialer.Control = func(_, _ string, socket syscall.RawConn) (err error) {
@@ -92,7 +109,11 @@ func (c *cluster) exchangeHeaders(ctx context.Context, r request, url string) (a
 	if err != nil {
 		return nil, ""
 	}
-	stopClosing := context.AfterFunc(ctx, func() { connection.Close() })
+	socket := connection
+	stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
+	if c.tlsConfig != nil {
+		connection = tls.Client(socket, c.tlsConfig)
+	}
 	reader := bufio.NewReader(connection)
 	var httpResponse *http.Response
 	if err = httpRequest.Write(connection); err == nil {
@@ -109,7 +130,11 @@ func (c *cluster) exchangeHeaders(ctx context.Context, r request, url string) (a
 		return nil, ""
 	}
 	if answer.status = httpResponse.StatusCode; answer.status == http.StatusTemporaryRedirect {
-		return nil, httpResponse.Header.Get("Location")
+		location = httpResponse.Header.Get("Location")
+		if next, err := httpResponse.Location(); err == nil && c.getRelayID(next) == answer.relayID && (r.isResume || httpRequest.URL.Query().Has("handoff")) {
+			c.addEvent(event{Kind: kindMalformed, Client: r.client, Node: answer.relayID, Detail: "an admitted client was redirected from " + answer.relayURL + " to " + location})
+		}
+		return nil, location
 	}
 	body, err := io.ReadAll(httpResponse.Body)
 	if err != nil {

@@ -25,7 +25,7 @@ const (
 	classDisplaced viewerClass = "displaced" // as normal, but the cluster cannot carry it, so its timeliness is not judged
 )
 
-const viewerSilenceTimeout = 1500 * time.Millisecond
+const viewerSilenceTimeout, partSilenceTimeout = 1500 * time.Millisecond, 800 * time.Millisecond
 
 var gapReasons = map[byte]string{1: "source", 2: "restart", 3: "slow_consumer", 4: "unavailable"}
 
@@ -36,10 +36,13 @@ type viewer struct {
 	class              viewerClass
 	requestedRendition int
 	pinnedURL          string
+	requestsParts      bool
 	random             *rand.Rand
 
 	session          sessionRecord // its Ticket is a queue ticket until the first session record
 	isAdmitted       bool
+	hasParts         bool // by the latest session record
+	partial          partialSegment
 	currentRendition int
 	segmentCount     int
 	cursor           atomic.Uint64
@@ -67,6 +70,16 @@ func (v *viewer) buildRequest(handoffReason string) request {
 	}
 	if cursor := v.cursor.Load(); cursor != 0 {
 		query.Set("after", fmt.Sprint(cursor))
+	}
+	if v.requestsParts {
+		query.Set("parts", "1")
+	}
+	if v.hasParts {
+		query.Set("part", fmt.Sprint(v.partial.partCount))
+	}
+	if v.partial.partCount > 0 {
+		query.Set("checksum", fmt.Sprint(v.partial.checksum))
+		query.Set("current", fmt.Sprint(v.partial.rendition))
 	}
 	if handoffReason != "" {
 		query.Set("handoff", handoffReason)
@@ -120,11 +133,14 @@ func (v *viewer) watchStream(ctx context.Context) {
 	v.addOwnEvent(event{Kind: kindStopped}, &response{})
 }
 
-// silenceReader fails a read after viewerSilenceTimeout without a byte.
-type silenceReader struct{ *response }
+// silenceReader fails a read after timeout without a byte.
+type silenceReader struct {
+	*response
+	timeout time.Duration
+}
 
 func (r silenceReader) Read(buffer []byte) (int, error) {
-	if err := r.connection.SetReadDeadline(time.Now().Add(viewerSilenceTimeout)); err != nil {
+	if err := r.connection.SetReadDeadline(time.Now().Add(r.timeout)); err != nil {
 		return 0, err
 	}
 	return r.reader.Read(buffer)
@@ -138,7 +154,11 @@ func (v *viewer) readConnection(ctx context.Context, current *response) (next *r
 		current.connection.Close()
 	}()
 	for recordCount := 0; ctx.Err() == nil; recordCount++ {
-		recordType, body, err := readRecord(silenceReader{current})
+		reader := silenceReader{current, viewerSilenceTimeout}
+		if v.hasParts {
+			reader.timeout = partSilenceTimeout
+		}
+		recordType, body, err := readRecord(reader)
 		if err == nil && recordCount == 0 && recordType != viewerSession {
 			err = fmt.Errorf("%w: the first record has type %d", errMalformed, recordType)
 		}
@@ -178,13 +198,14 @@ func (v *viewer) handleRecord(ctx context.Context, current *response, recordType
 		var session struct {
 			sessionRecord
 			Rendition int
+			Parts     bool
 			Broadcast struct{ Epoch uint64 }
 		}
 		if err = json.Unmarshal(body, &session); err == nil {
 			if !v.isAdmitted {
 				v.addOwnEvent(event{Kind: kindJoined, Sequence: session.Broadcast.Epoch << 32}, current)
 			}
-			v.session, v.currentRendition, v.isAdmitted = session.sessionRecord, session.Rendition, true
+			v.session, v.currentRendition, v.hasParts, v.isAdmitted = session.sessionRecord, session.Rendition, session.Parts, true
 		}
 	case viewerHeartbeat:
 		v.isInterrupted.Store(len(body) > 0 && body[0]&1 != 0)
@@ -197,23 +218,44 @@ func (v *viewer) handleRecord(ctx context.Context, current *response, recordType
 		gap := event{Kind: kindGap, Sequence: binary.BigEndian.Uint64(body), Last: binary.BigEndian.Uint64(body[8:]), Detail: gapReasons[body[16]]}
 		v.addOwnEvent(gap, current)
 		v.cursor.Store(gap.Last)
+		v.partial = partialSegment{}
+	case viewerPart:
+		if !v.hasParts {
+			return handoff, fmt.Errorf("%w: a part in a session without parts", errMalformed)
+		}
+		received, isLast, err := v.partial.addPart(body)
+		if err != nil {
+			return handoff, err
+		}
+		v.addOwnEvent(received, current)
+		if !isLast {
+			v.cursor.Store(received.Sequence - 1)
+			break
+		}
+		received.Detail = "parts"
+		v.handleSegment(ctx, current, received)
 	case viewerSegment:
 		received, err := parseSegment(body)
 		if err != nil {
 			return handoff, err
 		}
-		received.Kind = kindSegment
-		v.addOwnEvent(received, current)
-		v.cursor.Store(received.Sequence)
-		v.currentRendition = received.Rendition
-		if v.segmentCount++; v.class == classSlow {
-			waitForDuration(ctx, 2500*time.Millisecond)
-		} else if v.class == classStalling && v.segmentCount%8 == 0 {
-			waitForDuration(ctx, 9*time.Second)
-		}
+		v.handleSegment(ctx, current, received)
 	}
 	if err != nil {
 		err = fmt.Errorf("%w: type %d: %v", errMalformed, recordType, err)
 	}
 	return handoff, err
+}
+
+func (v *viewer) handleSegment(ctx context.Context, current *response, received event) {
+	v.partial = partialSegment{}
+	received.Kind = kindSegment
+	v.addOwnEvent(received, current)
+	v.cursor.Store(received.Sequence)
+	v.currentRendition = received.Rendition
+	if v.segmentCount++; v.class == classSlow {
+		waitForDuration(ctx, 2500*time.Millisecond)
+	} else if v.class == classStalling && v.segmentCount%8 == 0 {
+		waitForDuration(ctx, 9*time.Second)
+	}
 }

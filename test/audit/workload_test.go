@@ -66,9 +66,15 @@ func (w *workload) waitForOutcome(p *publisher, expected string) {
 	w.addExpectation(p.name+" outcome", *p.outcome.Load(), expected)
 }
 
-func (w *workload) startViewer(ctx context.Context, stream string, class viewerClass, rendition int, pinnedURL string, delay time.Duration) *viewer {
+func (w *workload) createViewer(stream string, class viewerClass, rendition int, pinnedURL string) *viewer {
 	name := w.createClientName("viewer")
-	v := &viewer{cluster: w.cluster, name: name, stream: stream, class: class, requestedRendition: rendition, pinnedURL: pinnedURL, random: w.newRandom(name)}
+	return &viewer{cluster: w.cluster, name: name, stream: stream, class: class, requestedRendition: rendition, pinnedURL: pinnedURL, random: w.newRandom(name)}
+}
+
+// startViewer starts a viewer that requests parts with a probability of a half.
+func (w *workload) startViewer(ctx context.Context, stream string, class viewerClass, rendition int, pinnedURL string, delay time.Duration) *viewer {
+	v := w.createViewer(stream, class, rendition, pinnedURL)
+	v.requestsParts = v.random.IntN(2) == 0
 	w.clients.Go(func() {
 		waitForDuration(ctx, delay)
 		v.watchStream(ctx)
@@ -112,19 +118,21 @@ func (w *workload) startClients() {
 // startCrowd adds viewers of stream-0 until newcomers are queued. They leave when ctx ends.
 func (w *workload) startCrowd(ctx context.Context, random *rand.Rand) {
 	startIndex := len(w.getEvents())
-	addViewers := func(count int, spread time.Duration) {
-		for index := range count {
-			class := classNormal
-			if index%4 == 0 {
-				class = classFlexible
-			}
-			w.startViewer(ctx, "stream-0", class, 2, "", time.Duration(random.Int64N(int64(spread))))
+	for index := range crowdViewerCount * w.scale {
+		class := classNormal
+		if index%4 == 0 {
+			class = classFlexible
 		}
+		w.startViewer(ctx, "stream-0", class, 2, "", time.Duration(random.Int64N(int64(3*time.Second))))
 	}
-	addViewers(crowdViewerCount*w.scale, 3*time.Second)
 	time.Sleep(4 * time.Second)
+	w.waitUntilQueued(ctx, startIndex)
+}
+
+// waitUntilQueued adds viewers of stream-0 until the history from startIndex has a queued newcomer.
+func (w *workload) waitUntilQueued(ctx context.Context, startIndex int) {
 	w.waitUntil("a newcomer is queued", func() bool {
-		addViewers(1, time.Millisecond)
+		w.startViewer(ctx, "stream-0", classFlexible, 2, "", 0)
 		return slices.ContainsFunc(w.getEvents()[startIndex:], func(e event) bool { return e.Kind == kindRefused && e.Detail == "queued" })
 	})
 }
