@@ -19,7 +19,7 @@ import (
 var onAir = wire.Status{State: wire.StateLive, Broadcast: segment.Broadcast{Epoch: 1, Format: "test", Renditions: []segment.Rendition{{Name: "only", Bitrate: 8000}}}}
 
 func publishSegment(stream *Stream, epoch, index uint32) {
-	stream.Publish(segment.Set{{Sequence: segment.NewSequence(epoch, index), Payload: make([]byte, 2000)}}, 0)
+	stream.PublishParts(segment.NewSingleParts(segment.Set{{Sequence: segment.NewSequence(epoch, index), Payload: make([]byte, 2000)}}), 0)
 }
 
 // startOrigin serves stream "star", and returns a function that connects as a relay.
@@ -155,8 +155,8 @@ func TestFutureCursorDoesNotBlockSubscription(t *testing.T) {
 	table, sink := NewOriginTable(), &recordingSink{}
 	stream := table.Acquire("star")
 	table.Subscribe("star", Lease{}, sink).Request(0, segment.NewSequence(2, 1000))
-	stream.Publish(segment.Set{{Sequence: segment.NewSequence(2, 0)}}, time.Second)  // captured before the request
-	stream.Publish(segment.Set{{Sequence: segment.NewSequence(2, 1)}}, -time.Second) // and after it
+	stream.PublishParts(segment.NewSingleParts(segment.Set{{Sequence: segment.NewSequence(2, 0)}}), time.Second)  // captured before the request
+	stream.PublishParts(segment.NewSingleParts(segment.Set{{Sequence: segment.NewSequence(2, 1)}}), -time.Second) // and after it
 	if expected := []uint32{1}; !slices.Equal(sink.indexes, expected) {
 		t.Fatalf("delivered %v, expected %v", sink.indexes, expected)
 	}

@@ -93,11 +93,6 @@ func (s *Stream) applyStatusLocked(status wire.Status) {
 	}
 }
 
-// Publish shows set as segments of one part each; see PublishParts.
-func (s *Stream) Publish(set segment.Set, age time.Duration) {
-	s.PublishParts(segment.NewSingleParts(set), age)
-}
-
 // PublishParts shows freshly cut parts, whose capture ended age ago. Their bytes must never change afterwards.
 func (s *Stream) PublishParts(prefixes segment.PrefixSet, age time.Duration) {
 	now := s.table.Now()

@@ -129,7 +129,8 @@ func packageSamples(t testingT, samples []media.Sample) (segments []packagedSegm
 		}
 		chunk.Anchor, maxChunkDuration = anchor, max(maxChunkDuration, chunk.Duration)
 		anchor, offset = chunk.GetNextPosition()
-		set, err := cutter.Add(&chunk.Chunk)
+		prefixes, err := cutter.Cut(&chunk.Chunk)
+		set := prefixes.GetSet()
 		if err != nil {
 			t.Fatalf("%v", err)
 		}

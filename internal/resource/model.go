@@ -144,9 +144,6 @@ func (m *Model) Observe(sample Sample, load Load, isLate bool) Condition {
 	return m.condition
 }
 
-// GetCondition returns the result of the latest Observe.
-func (m *Model) GetCondition() Condition { return m.condition }
-
 // GetCores returns the cores that the process can count on, or 0 before the first Observe.
 func (m *Model) GetCores() float64 { return min(m.sample.CoreLimit, m.grantedCores) }
 
@@ -161,9 +158,6 @@ func (m *Model) GetCoresForElasticWork() float64 {
 
 // Usage is the share of the usable amount of each resource that a load needs.
 type Usage struct{ CPU, Memory, Descriptors float64 }
-
-// GetMax returns the share of the scarcest resource.
-func (u Usage) GetMax() float64 { return max(u.CPU, u.Memory, u.Descriptors) }
 
 // GetUsage returns what the process would need under load.
 func (m *Model) GetUsage(load Load) Usage {

@@ -84,12 +84,6 @@ type openSegment struct {
 // NewCutter returns a cutter for broadcast.
 func NewCutter(broadcast Broadcast) *Cutter { return &Cutter{broadcast: broadcast} }
 
-// Add is Cut for a caller that needs only complete segments.
-func (c *Cutter) Add(chunk *Chunk) (Set, error) {
-	prefixes, err := c.Cut(chunk)
-	return prefixes.GetSet(), err
-}
-
 // Cut copies chunk. If that ends a part, it returns the segment's parts so far, which never change afterwards.
 // A chunk at offset 0 restarts its segment. A chunk that does not continue an open segment is ignored:
 // it is a repeat, or its predecessor will be resent.

@@ -27,7 +27,8 @@ func drawChunks(t *rapid.T) (chunks []Chunk) {
 func cutAll(t rapid.TB, chunks []Chunk) map[Sequence]Set {
 	cutter, sets := NewCutter(twoRenditions), map[Sequence]Set{}
 	for _, chunk := range chunks {
-		set, err := cutter.Add(&chunk)
+		prefixes, err := cutter.Cut(&chunk)
+		set := prefixes.GetSet()
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -84,7 +85,7 @@ func TestCutterRefusesInvalidChunks(t *testing.T) {
 		"late offset":  {Offset: time.Second, Duration: time.Second, Parts: [][]byte{{1}, {2}}},
 		"oversized":    {Duration: time.Second, Parts: [][]byte{{1}, make([]byte, MaxPayloadSize+1)}},
 	} {
-		if _, err := NewCutter(twoRenditions).Add(&chunk); err == nil {
+		if _, err := NewCutter(twoRenditions).Cut(&chunk); err == nil {
 			t.Errorf("%s: expected an error", name)
 		}
 	}

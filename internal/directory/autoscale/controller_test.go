@@ -3,6 +3,7 @@ package autoscale_test
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -62,8 +63,8 @@ func TestControllerRentsAndReturnsInstances(t *testing.T) {
 			}
 		}
 		time.Sleep(10 * time.Second)
-		_, remainingCount := provider.SumUsage(cloud.Entries(), time.Hour)
-		if relays := state.Observe().Relays; len(cloud.Entries()) != 3 || remainingCount != 0 || len(relays) != 1 {
+		hasInstance := slices.ContainsFunc(cloud.Entries(), func(entry provider.Entry) bool { return !entry.Terminated })
+		if relays := state.Observe().Relays; len(cloud.Entries()) != 3 || hasInstance || len(relays) != 1 {
 			t.Errorf("ledger is %+v and relays are %+v, expected 3 terminated instances and only the edge", cloud.Entries(), relays)
 		}
 	})

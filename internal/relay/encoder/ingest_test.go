@@ -59,7 +59,8 @@ func (e *fakeEpoch) Write(c client.Chunk) error {
 	chunk.Duration, chunk.BeforeKeyframe, chunk.Last, chunk.Parts = c.Duration, c.BeforeKeyframe, c.Last, c.Parts
 	e.next.Anchor, e.next.Offset = chunk.GetNextPosition()
 	_, clockErr := e.clock.Charge(&chunk, time.Now())
-	set, cutErr := e.cutter.Add(&chunk)
+	prefixes, cutErr := e.cutter.Cut(&chunk)
+	set := prefixes.GetSet()
 	if set != nil {
 		e.segments = append(e.segments, set[0])
 		e.onEvent(client.PublisherEvent{Kind: client.PublisherAcked})

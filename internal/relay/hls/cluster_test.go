@@ -200,7 +200,7 @@ func (c *testCluster) buildSet(isIndependent bool) (set segment.Set) {
 
 func (c *testCluster) publish(count int) {
 	for range count {
-		c.stream.Publish(c.buildSet(true), 0)
+		c.stream.PublishParts(segment.NewSingleParts(c.buildSet(true)), 0)
 	}
 }
 

@@ -26,7 +26,7 @@ func TestSessionPlaysToTheEnd(t *testing.T) {
 			c.play(variant, "edge-0", 1)
 			c.fetch(variant+"?_HLS_msn=106", http.StatusBadRequest)
 			set := c.buildSet(true)
-			time.AfterFunc(20*time.Millisecond, func() { c.stream.Publish(set, 0) })
+			time.AfterFunc(20*time.Millisecond, func() { c.stream.PublishParts(segment.NewSingleParts(set), 0) })
 			c.play(variant+"?_HLS_msn=104", "edge-0", 1)
 			if response, init := c.fetch(directory+"1.mp4", http.StatusOK); init != string(media.AppendInit(nil, nil)) || (response.ProtoMajor == 2) != (protocol == "h2") {
 				t.Fatalf("got the initialization segment %q over %s", init, response.Proto)
@@ -120,12 +120,12 @@ func TestJoinWaitsUntilItsPlayerWouldStartAtKeyframe(t *testing.T) {
 		sets = append(sets, c.buildSet(kind == 'K'))
 	}
 	for _, set := range sets[:3] {
-		c.stream.Publish(set, 0)
+		c.stream.PublishParts(segment.NewSingleParts(set), 0)
 	}
 	variant := c.join("edge-0", "")[0]
 	time.AfterFunc(50*time.Millisecond, func() {
 		for _, set := range sets[3:] {
-			c.stream.Publish(set, 0)
+			c.stream.PublishParts(segment.NewSingleParts(set), 0)
 		}
 	})
 	if uris := c.play(variant, "edge-0", 0); len(uris) != playlist.StartCount || len(c.listURIs(running)) != 10 {

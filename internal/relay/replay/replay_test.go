@@ -52,7 +52,8 @@ func packageSamples(t testing.TB, samples []media.Sample) (sets []segment.Set) {
 	cutter := segment.NewCutter(testBroadcast)
 	for _, chunk := range append(chunks, packager.Flush()...) {
 		chunk.Anchor.Index = uint32(len(sets))
-		set, err := cutter.Add(&chunk.Chunk)
+		prefixes, err := cutter.Cut(&chunk.Chunk)
+		set := prefixes.GetSet()
 		if requireNoError(t, err); set != nil {
 			sets = append(sets, set)
 		}

@@ -41,7 +41,7 @@ func TestManagerPullsOverARealLinkAndReportsItsLoss(t *testing.T) {
 	go link.Serve(t.Context(), listener, originKeys, map[link.Service]link.Handler{link.ServiceLive: handler}, logger)
 	stream, payload := table.Acquire(testStream), make([]byte, largeDeliverySize)
 	stream.SetStatus(wire.Status{State: wire.StateLive, Broadcast: testBroadcast})
-	stream.Publish(segment.Set{{Sequence: segment.NewSequence(1, 0), Payload: payload, Checksum: segment.ComputeChecksum(payload)}}, 0)
+	stream.PublishParts(segment.NewSingleParts(segment.Set{{Sequence: segment.NewSequence(1, 0), Payload: payload, Checksum: segment.ComputeChecksum(payload)}}), 0)
 
 	lost := make(chan []string, 1000)
 	manager := NewManager(t.Context(), Options{

@@ -105,21 +105,3 @@ func (l *Ledger) ListInstances() []Instance {
 
 // Entries returns a copy of every record, in launch order.
 func (l *Ledger) Entries() []Entry { return slices.Clone(l.entries) }
-
-// SumUsage returns the node-seconds from launch to termination up to end, and
-// the number of instances that still exist at end.
-func SumUsage(entries []Entry, end time.Duration) (nodeSeconds float64, remainingCount int) {
-	for _, entry := range entries {
-		if entry.LaunchedAt > end {
-			continue
-		}
-		until := end
-		if entry.Terminated && entry.TerminatedAt <= end {
-			until = entry.TerminatedAt
-		} else {
-			remainingCount++
-		}
-		nodeSeconds += (until - entry.LaunchedAt).Seconds()
-	}
-	return nodeSeconds, remainingCount
-}

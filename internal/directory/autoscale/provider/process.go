@@ -172,7 +172,7 @@ func (p *Process) stopRelay(id string) error {
 	return nil
 }
 
-// Entries returns a copy of the ledger; SumUsage totals it.
+// Entries returns a copy of the ledger.
 func (p *Process) Entries() []Entry {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -80,7 +80,15 @@ func TestProcessInjectsDelaysRefusalsAndQuota(t *testing.T) {
 		if calls, expected := listCalls(), []string{"start initial", "start a", "stop a", "stop initial"}; !slices.Equal(calls, expected) {
 			t.Errorf("calls are %v, expected %v", calls, expected)
 		}
-		nodeSeconds, remainingCount := SumUsage(p.Entries(), 110*time.Second)
+		nodeSeconds, remainingCount := 0.0, 0
+		for _, entry := range p.Entries() {
+			end := entry.TerminatedAt
+			if !entry.Terminated {
+				end = 110 * time.Second
+				remainingCount++
+			}
+			nodeSeconds += (end - entry.LaunchedAt).Seconds()
+		}
 		if expected := 110.0 + 90 + 100 + 39; nodeSeconds != expected || remainingCount != 2 {
 			t.Errorf("usage is %v s with %d remaining, expected %v s with 2", nodeSeconds, remainingCount, expected)
 		}

@@ -138,7 +138,8 @@ func (c *mockCluster) serveBroadcaster(w http.ResponseWriter, r *http.Request) {
 			var chunk segment.Chunk
 			wire.ParseIngestChunk(frame, &chunk)
 			status.ReceivedCount++
-			set, _ := cutter.Add(&chunk)
+			prefixes, _ := cutter.Cut(&chunk)
+			set := prefixes.GetSet()
 			if !c.storeSet(request, set) {
 				socket.Write(wire.AppendJSONFrame(nil, wire.TypeIngestError, wire.Refusal{Code: wire.CodeSuperseded}))
 				io.Copy(io.Discard, input)
