@@ -41,7 +41,7 @@ type Closing struct {
 	EndedAt   time.Time `json:"ended_at"`
 	Reason    string    `json:"reason"`
 	Handoff   string    `json:"handoff,omitempty"` // the reason of the latest handoff that it was sent
-	// Cause names the latest thing that cost a viewer media or time: the reason of a gap, or what limited a late write.
+	// Cause names the latest event that cost a viewer media or time: the reason of a gap, or what limited a late write.
 	Cause          string `json:"cause,omitempty"`
 	GapCount       uint32 `json:"gap_count,omitempty"`
 	LateWriteCount uint32 `json:"late_write_count,omitempty"`

@@ -90,7 +90,7 @@ const (
 	// IngestKeepaliveInterval is a broadcaster's longest silence, and IngestIdleTimeout the silence after which a gateway closes.
 	IngestKeepaliveInterval = 1500 * time.Millisecond
 	IngestIdleTimeout       = 6 * time.Second
-	// IngestLiveWindow is the age above which a segment is stored, but not shown.
+	// IngestLiveWindow is the age above which a segment that is sent again is only stored. An origin shows none above Retention.
 	IngestLiveWindow = 3 * time.Second
 	// BroadcastGrace is how long a broadcast without a broadcaster counts as interrupted before it expires.
 	BroadcastGrace = 30 * time.Second

@@ -59,18 +59,18 @@ func (c *publicConnection) answerViewer(request *wire.WatchRequest, outcome edge
 	case outcome.Refusal != nil:
 		c.refuse(outcome.Refusal, "", outcome.IsRetriedHere())
 		return
-	case outcome.Grant == nil:
+	case outcome.Acceptance == nil:
 		request.Hops++
 		c.refuse(nil, outcome.RedirectURL+request.FormatTarget(), false)
 		return
 	}
-	session, record := r.edge.OpenSession(request, outcome.Grant)
-	head, socket := record.AppendFrame(nil), &viewerSocket{relay: r, socket: c.socket, sessionID: outcome.Grant.SessionID}
+	session, record := r.edge.OpenSession(request, outcome.Acceptance)
+	head, socket := record.AppendFrame(nil), &viewerSocket{relay: r, socket: c.socket, sessionID: outcome.Acceptance.SessionID}
 	r.limiter.Charge(r.process.Now(), budget.GetWireSize(responseHeadSize+len(head)))
 	c.socket.Receiver = socket
 	c.socket.Send(acceptedResponse, responseHeadSize)
 	c.socket.Write(head)
-	if err := r.worker.Attach(session.NewAttachment(socket, request, outcome.Grant)); err != nil {
+	if err := r.worker.Attach(session.NewAttachment(socket, request, outcome.Acceptance)); err != nil {
 		r.sim.addError(r.getName(), err)
 	}
 	if r.isWorkerWoken = true; c.socket.IsClosed() {

@@ -21,8 +21,8 @@ const (
 	partWriteRate = segment.NominalPartRate - 1
 )
 
-// Grant is an admitted viewer's reservation. Its holder must release it with admission.Controller.ReleaseViewer.
-type Grant struct {
+// Acceptance is an admitted viewer's reservation. Its holder must release it with admission.Controller.ReleaseViewer.
+type Acceptance struct {
 	SessionID   uint64
 	Broadcast   segment.Broadcast
 	Rendition   int // to be sent
@@ -34,7 +34,7 @@ type Grant struct {
 
 // Outcome is the answer to a viewer's request. Exactly one field is set.
 type Outcome struct {
-	Grant       *Grant
+	Acceptance  *Acceptance
 	RedirectURL string // base URL; repeat the request there with one more hop
 	Refusal     *wire.Refusal
 }
@@ -99,7 +99,7 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 	c.metrics.decisions[decision.Action].Inc()
 	switch decision.Action {
 	case admission.Admit:
-		return Outcome{Grant: &Grant{
+		return Outcome{Acceptance: &Acceptance{
 			SessionID: join.sessionID, Broadcast: join.broadcast, Rendition: decision.Rendition, Requested: query.Requested,
 			Reservation: query.GetReservation(decision.Rendition), Fallbacks: c.Admission.PickFallbacks(), Resumed: query.Resume,
 		}}

@@ -83,10 +83,10 @@ func (c *testCore) setPeer(id string, free float64) {
 // join returns nil and the outcome unless the viewer is admitted.
 func (c *testCore) join(request wire.WatchRequest) (*testViewer, edge.Outcome) {
 	outcome := c.Decide(&edge.Join{Request: &request}, liveStatus)
-	if outcome.Grant == nil {
+	if outcome.Acceptance == nil {
 		return nil, outcome
 	}
-	session, record := c.OpenSession(&request, outcome.Grant)
+	session, record := c.OpenSession(&request, outcome.Acceptance)
 	v := &testViewer{Session: session, rendition: record.Rendition, records: []wire.Session{record}}
 	session.Attach(v)
 	return v, outcome
@@ -156,14 +156,14 @@ func TestRefusalsHaveTheirCodeAndAreCounted(t *testing.T) {
 }
 
 func TestPendingStreamIsDecidedOnTheSecondCall(t *testing.T) {
-	for expectedGrant, status := range map[bool]wire.Status{true: liveStatus, false: {}} {
+	for isAcceptanceExpected, status := range map[bool]wire.Status{true: liveStatus, false: {}} {
 		c := newTestCore(t)
 		request := c.newResume("star", "")
 		join := edge.Join{Request: &request}
 		if outcome := c.Decide(&join, wire.Status{}); outcome != (edge.Outcome{}) || !join.IsResume() {
 			t.Fatalf("first outcome = %+v, expected none", outcome)
 		}
-		if outcome := c.Decide(&join, status); (outcome.Grant != nil) != expectedGrant || (outcome.Refusal != nil) == expectedGrant {
+		if outcome := c.Decide(&join, status); (outcome.Acceptance != nil) != isAcceptanceExpected || (outcome.Refusal != nil) == isAcceptanceExpected {
 			t.Errorf("second outcome = %+v for status %+v", outcome, status)
 		}
 	}

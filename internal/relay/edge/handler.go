@@ -35,15 +35,15 @@ func (e *Edge) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else {
 		outcome = e.Admit(r.Context(), &request)
 	}
-	if outcome.Grant == nil {
+	if outcome.Acceptance == nil {
 		writeShortResponse(w, &request, outcome)
 		return
 	}
 	if r.ProtoMajor > 1 {
-		e.serveStream(w, r, &request, outcome.Grant)
+		e.serveStream(w, r, &request, outcome.Acceptance)
 		return
 	}
-	e.attach(&request, outcome.Grant, func(head []byte) (fanout.Socket, error) {
+	e.attach(&request, outcome.Acceptance, func(head []byte) (fanout.Socket, error) {
 		conn, _, err := http.NewResponseController(w).Hijack()
 		if err != nil {
 			return fanout.Socket{}, err
@@ -60,10 +60,10 @@ func (e *Edge) FindShortcut(target string) func(*httpserver.Socket) {
 	}
 	status := e.Table.PeekStatus(request.Stream)
 	respond := func(socket *httpserver.Socket) {
-		if outcome := e.admitWithStatus(context.Background(), &request, status); outcome.Grant == nil {
+		if outcome := e.admitWithStatus(context.Background(), &request, status); outcome.Acceptance == nil {
 			socket.Refuse(func(w http.ResponseWriter) { writeShortResponse(w, &request, outcome) })
 		} else {
-			e.attach(&request, outcome.Grant, func(head []byte) (fanout.Socket, error) { return fanout.OpenDescriptor(socket.Descriptor, head) })
+			e.attach(&request, outcome.Acceptance, func(head []byte) (fanout.Socket, error) { return fanout.OpenDescriptor(socket.Descriptor, head) })
 		}
 	}
 	if status.State == wire.StatePending {
@@ -89,9 +89,9 @@ func writeShortResponse(w http.ResponseWriter, request *wire.WatchRequest, outco
 }
 
 // attach begins an admitted viewer's response on the socket that open returns, and passes that to a worker.
-func (e *Edge) attach(request *wire.WatchRequest, grant *Grant, open func(head []byte) (fanout.Socket, error)) {
+func (e *Edge) attach(request *wire.WatchRequest, acceptance *Acceptance, open func(head []byte) (fanout.Socket, error)) {
 	now := time.Now()
-	s, record := e.OpenSession(request, grant)
+	s, record := e.OpenSession(request, acceptance)
 	head := record.AppendFrame(append(make([]byte, 0, typicalHeadSize), responseHead...))
 	e.Limiter.Charge(now, budget.GetWireSize(len(head)))
 	socket, err := open(head)
@@ -99,20 +99,20 @@ func (e *Edge) attach(request *wire.WatchRequest, grant *Grant, open func(head [
 		s.Release(fanout.CloseWriteError)
 		return
 	}
-	e.postAttachment(s, s.NewAttachment(&socket, request, grant))
+	e.postAttachment(s, s.NewAttachment(&socket, request, acceptance))
 }
 
 // serveStream is attach for an HTTP/2 stream, whose connection other requests share. It returns when the response ends.
-func (e *Edge) serveStream(w http.ResponseWriter, r *http.Request, request *wire.WatchRequest, grant *Grant) {
+func (e *Edge) serveStream(w http.ResponseWriter, r *http.Request, request *wire.WatchRequest, acceptance *Acceptance) {
 	w.Header().Set("Content-Type", ContentType)
 	w.Header().Set("Cache-Control", "no-store")
-	s, record := e.OpenSession(request, grant)
+	s, record := e.OpenSession(request, acceptance)
 	head := record.AppendFrame(nil)
 	e.Limiter.Charge(time.Now(), budget.GetWireSize(len(head)))
 	peer, _ := netip.ParseAddrPort(r.RemoteAddr) // net/http formats it
 	pipe, controller := fanout.NewPipe(head, admission.HashNetwork(peer.Addr())), http.NewResponseController(w)
-	worker := e.postAttachment(s, s.NewAttachment(pipe, request, grant))
-	defer worker.Post(func() { worker.HandlePeerClose(grant.SessionID, pipe) })
+	worker := e.postAttachment(s, s.NewAttachment(pipe, request, acceptance))
+	defer worker.Post(func() { worker.HandlePeerClose(acceptance.SessionID, pipe) })
 	pipe.Drain(r.Context(), func(batch [][]byte) error {
 		controller.SetWriteDeadline(time.Now().Add(streamWriteTimeout))
 		for _, data := range batch {

@@ -37,9 +37,9 @@ func TestResumeWithIndexOfEarlierLadderIsNeverLowered(t *testing.T) {
 		c := newTestCore(t)
 		v, _ := c.join(c.newResume("star", "high"))
 		request := wire.WatchRequest{Stream: "star", Ticket: v.records[0].Ticket, AcceptLower: true, Current: v.rendition, Pinned: true}
-		grant := c.Decide(&edge.Join{Request: &request}, status).Grant
-		if name := grant.Broadcast.Renditions[grant.Rendition].Name; name != expectedName {
-			t.Errorf("a viewer of high resumes at %s of epoch %d, expected %s", name, grant.Broadcast.Epoch, expectedName)
+		acceptance := c.Decide(&edge.Join{Request: &request}, status).Acceptance
+		if name := acceptance.Broadcast.Renditions[acceptance.Rendition].Name; name != expectedName {
+			t.Errorf("a viewer of high resumes at %s of epoch %d, expected %s", name, acceptance.Broadcast.Epoch, expectedName)
 		}
 	}
 }

@@ -23,8 +23,8 @@ func (c *testCore) fillWithPartViewers(t *testing.T) (viewers []*testViewer) {
 		if v == nil {
 			return viewers
 		}
-		if expected := budget.ComputeViewerCost(liveStatus.Broadcast.Renditions[0].Bitrate, true); outcome.Grant.Reservation.Cost != expected {
-			t.Fatalf("a viewer reserves %.0f B/s, expected %.0f", outcome.Grant.Reservation.Cost, expected)
+		if expected := budget.ComputeViewerCost(liveStatus.Broadcast.Renditions[0].Bitrate, true); outcome.Acceptance.Reservation.Cost != expected {
+			t.Fatalf("a viewer reserves %.0f B/s, expected %.0f", outcome.Acceptance.Reservation.Cost, expected)
 		}
 		viewers = append(viewers, v)
 	}

@@ -56,28 +56,28 @@ type Session struct {
 	isResumed, wasReceiverFull bool
 }
 
-// OpenSession takes over grant's reservation, and returns the session and the first record of its response.
+// OpenSession takes over acceptance's reservation, and returns the session and the first record of its response.
 // The caller must call Release, whether or not it calls Attach first.
-func (c *Core) OpenSession(request *wire.WatchRequest, grant *Grant) (*Session, wire.Session) {
+func (c *Core) OpenSession(request *wire.WatchRequest, acceptance *Acceptance) (*Session, wire.Session) {
 	s := &Session{
 		// The request's strings are cloned so that they do not keep its whole line in memory.
-		core: c, id: grant.SessionID, stream: strings.Clone(request.Stream), requestedName: strings.Clone(request.Rendition),
-		broadcast: grant.Broadcast, rendition: grant.Rendition, requested: grant.Requested,
-		reservation: grant.Reservation, fallbacks: grant.Fallbacks, acceptsLower: request.AcceptLower, requestsParts: request.Parts,
-		startedAt: c.now(), isResumed: grant.Resumed,
+		core: c, id: acceptance.SessionID, stream: strings.Clone(request.Stream), requestedName: strings.Clone(request.Rendition),
+		broadcast: acceptance.Broadcast, rendition: acceptance.Rendition, requested: acceptance.Requested,
+		reservation: acceptance.Reservation, fallbacks: acceptance.Fallbacks, acceptsLower: request.AcceptLower, requestsParts: request.Parts,
+		startedAt: c.now(), isResumed: acceptance.Resumed,
 	}
-	if grant.Resumed && request.Handoff == wire.HandoffOverload {
+	if acceptance.Resumed && request.Handoff == wire.HandoffOverload {
 		s.lateMovedAt = c.now()
 	}
-	return s, s.newRecord(auth.TicketResume, grant.Rendition)
+	return s, s.newRecord(auth.TicketResume, acceptance.Rendition)
 }
 
 func (s *Session) hasParts() bool { return s.reservation.ExtraWriteRate > 0 }
 
-// NewAttachment describes the session, which was opened for request and grant, to the fan-out.
-func (s *Session) NewAttachment(connection fanout.Connection, request *wire.WatchRequest, grant *Grant) fanout.Attachment {
+// NewAttachment describes the session, which was opened for request and acceptance, to the fan-out.
+func (s *Session) NewAttachment(connection fanout.Connection, request *wire.WatchRequest, acceptance *Acceptance) fanout.Attachment {
 	return fanout.Attachment{
-		Connection: connection, ID: s.id, Session: s, Stream: s.stream, Epoch: grant.Broadcast.Epoch, Rendition: uint8(grant.Rendition), Resumed: grant.Resumed,
+		Connection: connection, ID: s.id, Session: s, Stream: s.stream, Epoch: acceptance.Broadcast.Epoch, Rendition: uint8(acceptance.Rendition), Resumed: acceptance.Resumed,
 		Parts: s.hasParts(), After: request.After, PartCount: request.PartCount, PartRendition: uint8(request.Current), PartChecksum: request.PartChecksum,
 	}
 }

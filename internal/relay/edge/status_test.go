@@ -19,8 +19,8 @@ func TestJoinOfAColdStreamWaitsForItsStatus(t *testing.T) {
 			defer time.AfterFunc(answerDelay, func() { stream.SetStatus(liveStatus) }).Stop()
 			request := c.newResume("star", "")
 			outcome := (&edge.Edge{Core: c.Core}).Admit(t.Context(), &request)
-			expectedGrant := answerDelay < timing.StatusTimeout
-			if elapsed := time.Since(start); (outcome.Grant != nil) != expectedGrant || elapsed != min(answerDelay, timing.StatusTimeout) {
+			isAcceptanceExpected := answerDelay < timing.StatusTimeout
+			if elapsed := time.Since(start); (outcome.Acceptance != nil) != isAcceptanceExpected || elapsed != min(answerDelay, timing.StatusTimeout) {
 				t.Errorf("with an answer after %v: outcome = %+v after %v", answerDelay, outcome, elapsed)
 			}
 		})

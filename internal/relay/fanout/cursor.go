@@ -27,12 +27,12 @@ type cursor struct {
 	partRendition uint8
 	hasParts      bool      // the viewer is sent parts; otherwise its window has only complete segments
 	joinedAt      time.Time // when the viewer entered its current rendition here
-	resumed       bool      // it was admitted earlier, elsewhere, so even without a sequence it is owed all that is still on time
-	slow          bool      // its socket has been full since its last segment
-	started       bool      // it has been sent a segment by this relay
+	isResumed     bool      // it was admitted earlier, elsewhere, so even without a sequence it is owed all that is still on time
+	isSlow        bool      // its socket has been full since its last segment
+	isStarted     bool      // it has been sent a segment by this relay
 }
 
-// step is the next thing to send.
+// step is the media that a viewer is sent next.
 type step struct {
 	entry     *live.Entry // nil if there is nothing now
 	firstPart int         // of entry; the earlier ones have been sent
@@ -55,7 +55,7 @@ func (c *cursor) canContinue(entry *live.Entry) bool {
 
 func (c *cursor) selectNext(window live.Window, now time.Time) step {
 	index, newest := window.FindAfter(c.sequence), len(window)-1
-	if c.sequence == 0 && c.resumed {
+	if c.sequence == 0 && c.isResumed {
 		if deadline := c.joinedAt.Add(rewindTimeout); now.Before(deadline) {
 			return step{retryAt: deadline}
 		}
@@ -78,32 +78,32 @@ func (c *cursor) selectNext(window live.Window, now time.Time) step {
 		return step{}
 	}
 	reason := segment.GapSource
-	if !c.started {
+	if !c.isStarted {
 		reason = segment.GapUnavailable
 	}
-	expired, skipsToNewest := false, c.slow || c.afterGap != 0 && c.sequence < c.afterGap+repeatedSkipDistance
-	for index < newest && (now.Sub(window[index].EndedAt) > timing.MaxSegmentAge || expired && skipsToNewest) {
-		index, expired, reason = index+1, true, segment.GapUnavailable
+	isExpired, skipsToNewest := false, c.isSlow || c.afterGap != 0 && c.sequence < c.afterGap+repeatedSkipDistance
+	for index < newest && (now.Sub(window[index].EndedAt) > timing.MaxSegmentAge || isExpired && skipsToNewest) {
+		index, isExpired, reason = index+1, true, segment.GapUnavailable
 	}
 	entry := window[index]
 	if c.sequence == 0 || entry.Sequence == c.sequence+1 {
 		return step{entry: entry, firstPart: c.partCount}
 	}
-	restarted := entry.Sequence.Epoch() != c.sequence.Epoch()
+	isRestart := entry.Sequence.Epoch() != c.sequence.Epoch()
 	switch {
-	case restarted:
+	case isRestart:
 		reason = segment.GapRestart
-	case c.slow:
+	case c.isSlow:
 		reason = segment.GapSlowConsumer
 	}
 	// Wait only for a predecessor that could still arrive, and only while waiting does not make entry late.
-	missingPredecessor := entry.Sequence.Index() > 0 && (index == 0 || window[index-1].Sequence != entry.Sequence-1 || !window[index-1].IsComplete)
+	lacksPredecessor := entry.Sequence.Index() > 0 && (index == 0 || window[index-1].Sequence != entry.Sequence-1 || !window[index-1].IsComplete)
 	deadline := c.getArrival(entry)
 	if deadline.Before(c.joinedAt) {
 		deadline = c.joinedAt
 	}
 	deadline = deadline.Add(live.HoleTimeout)
-	if missingPredecessor && !c.slow && now.Before(deadline) && now.Sub(entry.EndedAt) < timing.MaxSegmentAge-live.HoleTimeout {
+	if lacksPredecessor && !c.isSlow && now.Before(deadline) && now.Sub(entry.EndedAt) < timing.MaxSegmentAge-live.HoleTimeout {
 		return step{retryAt: deadline}
 	}
 	return step{entry: entry, gap: segment.Gap{First: c.sequence + 1, Last: entry.Sequence - 1, Reason: reason}}
@@ -122,10 +122,10 @@ func (c *cursor) skipTo(last segment.Sequence) (gap segment.Gap) {
 
 // advance records that entry's parts before endPart have been sent, and reports whether that completes the segment.
 func (c *cursor) advance(entry *live.Entry, endPart int) (isComplete bool) {
-	if c.started && entry.Sequence > c.sequence+1 {
+	if c.isStarted && entry.Sequence > c.sequence+1 {
 		c.afterGap = entry.Sequence
 	}
-	c.sequence, c.partCount, c.slow, c.started = entry.Sequence, 0, false, true
+	c.sequence, c.partCount, c.isSlow, c.isStarted = entry.Sequence, 0, false, true
 	if isComplete = entry.IsComplete && endPart == len(entry.Boundaries); !isComplete {
 		c.sequence, c.partCount, c.partRendition, c.partChecksum = entry.Sequence-1, endPart, entry.Rendition, entry.Boundaries[endPart-1].Checksum
 	}

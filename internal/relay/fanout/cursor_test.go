@@ -26,9 +26,9 @@ func newWindow(indexes ...uint32) (window live.Window) {
 
 func TestSelectNext(t *testing.T) {
 	const nothing, wait = -1, -2
-	at := func(index uint32) cursor { return cursor{sequence: segment.NewSequence(1, index), started: true} }
+	at := func(index uint32) cursor { return cursor{sequence: segment.NewSequence(1, index), isStarted: true} }
 	slow := at(1)
-	slow.slow = true
+	slow.isSlow = true
 	skipped := at(1)
 	skipped.advance(newWindow(3)[0], 1)
 	for name, test := range map[string]struct {
@@ -43,13 +43,13 @@ func TestSelectNext(t *testing.T) {
 		"newcomer starts at the newest":      {cursor{joinedAt: getTime(6.5)}, newWindow(4, 5, 6), 6.5, 6, 0},
 		"newcomer is owed later arrivals":    {cursor{joinedAt: getTime(4.5)}, newWindow(4, 5, 6), 6, 4, 0},
 		"newcomer skips a stale segment":     {cursor{joinedAt: getTime(9)}, newWindow(4), 9, nothing, 0},
-		"resume without a cursor rewinds":    {cursor{joinedAt: getTime(6), resumed: true}, newWindow(3, 4, 5, 6), 6.3, 4, 0},
+		"resume without a cursor rewinds":    {cursor{joinedAt: getTime(6), isResumed: true}, newWindow(3, 4, 5, 6), 6.3, 4, 0},
 		"waits for a hole":                   {at(4), newWindow(4, 6), 6.1, wait, 0},
 		"marks a lasting hole":               {at(4), newWindow(4, 6), 6.9, 6, segment.GapSource},
 		"skips only what is too old":         {at(1), newWindow(2, 3, 4, 5), 5.5, 3, segment.GapUnavailable},
 		"skips to live at a second expiry":   {skipped, newWindow(4, 5, 6, 7), 7.5, 7, segment.GapUnavailable},
 		"skips a slow viewer to live":        {slow, newWindow(2, 3, 4, 5), 5.5, 5, segment.GapSlowConsumer},
-		"marks a restart without waiting":    {cursor{sequence: 7, started: true}, newWindow(0), 0, 0, segment.GapRestart},
+		"marks a restart without waiting":    {cursor{sequence: 7, isStarted: true}, newWindow(0), 0, 0, segment.GapRestart},
 		"sends the newest even if it is old": {at(1), newWindow(2), 9, 2, 0},
 	} {
 		next, index := test.cursor.selectNext(test.window, getTime(test.now)), nothing
@@ -78,7 +78,7 @@ func TestCursorOrdersAndMarksAnyArrivals(t *testing.T) {
 			}
 			sequence := segment.NewSequence(epoch-uint32(random.IntN(20)/19), uint32(head-random.IntN(4)))
 			window.Insert(&live.Entry{Prefix: segment.NewSinglePart(segment.Segment{Sequence: sequence}), EndedAt: now, ArrivedAt: now}, now)
-			c.slow = random.IntN(10) == 0
+			c.isSlow = random.IntN(10) == 0
 			for next := c.selectNext(window, now); next.entry != nil && random.IntN(4) > 0; next = c.selectNext(window, now) {
 				expected := segment.Gap{}
 				if c.sequence != 0 && next.entry.Sequence != c.sequence+1 {

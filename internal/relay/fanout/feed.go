@@ -154,7 +154,7 @@ func (g *group) remove(v *Viewer) {
 // viewer is behind for a reason of its own.
 func (g *group) getDueAge(now time.Time) time.Duration {
 	v := g.next
-	if v == nil || v.generation == g.generation || !v.cursor.started || v.cursor.slow {
+	if v == nil || v.generation == g.generation || !v.cursor.isStarted || v.cursor.isSlow {
 		return 0
 	}
 	if index := g.window.FindAfter(v.cursor.sequence); index < len(g.window) {

@@ -148,13 +148,13 @@ func (w *Worker) observeStep(v *Viewer, next step, now time.Time) {
 	if v.cursor.hasParts {
 		arrivedAt, endedAt = entry.GetPartArrival(next.firstPart), entry.GetPartEnd(next.firstPart)
 	}
-	if v.cursor.slow {
+	if v.cursor.isSlow {
 		if v.probe.blockedAt = now; now.Sub(endedAt) >= lateWriteAge {
 			v.session.HandleLateWrite(now, v.connection.IsReceiverFull())
 		}
 	}
-	// A viewer that is catching up after its own socket was full, says nothing about the worker.
-	if v.cursor.started && now.Sub(v.probe.blockedAt) > timing.MaxSegmentAge && arrivedAt.After(v.cursor.joinedAt) {
+	// A viewer that is catching up after its own socket was full says nothing about the worker.
+	if v.cursor.isStarted && now.Sub(v.probe.blockedAt) > timing.MaxSegmentAge && arrivedAt.After(v.cursor.joinedAt) {
 		// The pass of a longer segment takes longer on a link that keeps up.
 		w.delivery.WriteLag = max(w.delivery.WriteLag, now.Sub(arrivedAt)-max(entry.Duration-timing.NominalSegmentDuration, 0))
 		w.delay = max(w.delay, now.Sub(endedAt))
@@ -185,7 +185,7 @@ func (w *Worker) advanceViewer(v *Viewer, next step, endPart, size int, now time
 	}
 }
 
-// writeSegment reports what write does.
+// writeSegment writes next as one record, after its gap if it has one. Its result is that of write.
 func (w *Worker) writeSegment(v *Viewer, next step, now time.Time) bool {
 	record := next.entry.Record
 	w.advanceViewer(v, next, len(next.entry.Boundaries), len(record), now)
@@ -196,7 +196,7 @@ func (w *Worker) writeSegment(v *Viewer, next step, now time.Time) bool {
 	return w.write(v, w.plaintext, false, now)
 }
 
-// writeParts writes up to maxPartCount parts that are due in one write. It reports what write does.
+// writeParts writes up to maxPartCount parts that are due in one write. Its result is that of write.
 func (w *Worker) writeParts(v *Viewer, next step, maxPartCount int, now time.Time) bool {
 	window := v.group.window
 	if next.gap.Reason == 0 && next.entry == window[len(window)-1] && next.firstPart == len(next.entry.Boundaries)-1 {
@@ -259,6 +259,6 @@ func (w *Worker) deferBlocked(v *Viewer, hasProgressed bool, now time.Time) {
 		v.retryDelay = 0
 	}
 	v.retryDelay = min(max(2*v.retryDelay, minRetryDelay), maxRetryDelay)
-	v.cursor.slow = v.cursor.slow || now.Sub(v.probe.mediaAt) > probeDelay
+	v.cursor.isSlow = v.cursor.isSlow || now.Sub(v.probe.mediaAt) > probeDelay
 	w.deferViewer(v, now.Add(v.retryDelay))
 }

@@ -62,13 +62,13 @@ func (s *Server) handleJoin(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	outcome := s.Admit(r.Context(), &j.WatchRequest)
-	switch grant, refusal := outcome.Grant, outcome.Refusal; {
-	case grant != nil:
-		j.claim.id, j.claim.granted, j.claim.requested = grant.SessionID>>claimIDShift, grant.Rendition, max(grant.Requested, grant.Rendition)
+	switch acceptance, refusal := outcome.Acceptance, outcome.Refusal; {
+	case acceptance != nil:
+		j.claim.id, j.claim.granted, j.claim.requested = acceptance.SessionID>>claimIDShift, acceptance.Rendition, max(acceptance.Requested, acceptance.Rendition)
 		if !j.claim.canFailOver {
 			j.claim.requested = j.claim.granted
 		}
-		j.claim.requestedHash = playlist.NewLadder(grant.Broadcast.Renditions)[j.claim.requested]
+		j.claim.requestedHash = playlist.NewLadder(acceptance.Broadcast.Renditions)[j.claim.requested]
 		ticket := j.claim.signTicket(s.Keys, j.Stream)
 		s.mutex.Lock()
 		if previous := s.sessions[ticket]; previous != nil { // one resume ticket, twice in a millisecond
@@ -76,9 +76,9 @@ func (s *Server) handleJoin(w http.ResponseWriter, r *http.Request) {
 		}
 		added := s.addSession(j.Stream, ticket, j.claim, getInstant())
 		added.feed.startStore(j.claim.granted, now)
-		s.adoptGrant(added, grant, getInstant())
+		s.adoptAcceptance(added, acceptance, getInstant())
 		s.mutex.Unlock()
-		s.writeMultivariant(w, j, ticket, grant.Broadcast.Renditions)
+		s.writeMultivariant(w, j, ticket, acceptance.Broadcast.Renditions)
 	case refusal == nil:
 		s.redirectJoin(w, j, outcome.RedirectURL)
 	case refusal.Code == wire.CodeQueued && s.hasCDNCapacity():

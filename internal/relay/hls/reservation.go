@@ -50,8 +50,8 @@ func (s *session) getCost(variantIndex int) float64 {
 	return 0
 }
 
-// place sets a placement, and the budget that goes with it.
-func (s *Server) place(current *session, next placement) {
+// placeSession sets a placement, and the budget that goes with it.
+func (s *Server) placeSession(current *session, next placement) {
 	rate := 4 * budget.ComputeHLSPlaylistCost(current.claim.hasParts) // several variants' playlists
 	if next.isReserved {
 		rate = max(rate, budgetFactor*current.reservation.Cost)
@@ -64,13 +64,13 @@ func (s *Server) place(current *session, next placement) {
 func (s *Server) placeAt(current *session, node *topology.Node, ceiling int) {
 	s.releaseReservation(current)
 	baseURL := formatSessionURL(node.GetResumeURL(), current.feed.stream, sessionName{ticket: current.ticket})
-	s.place(current, placement{node: node, Destination: playlist.Destination{BaseURL: baseURL, Ceiling: ceiling}})
+	s.placeSession(current, placement{node: node, Destination: playlist.Destination{BaseURL: baseURL, Ceiling: ceiling}})
 }
 
 // placeHere leaves the reservation to the session's next request for a segment.
 func (s *Server) placeHere(current *session) {
 	s.releaseReservation(current)
-	s.place(current, placement{Destination: playlist.Destination{Ceiling: current.placement.Load().Ceiling}})
+	s.placeSession(current, placement{Destination: playlist.Destination{Ceiling: current.placement.Load().Ceiling}})
 }
 
 // placeAtCDN reports whether there is a CDN.
@@ -79,7 +79,7 @@ func (s *Server) placeAtCDN(current *session) bool {
 	if cdnURL != "" {
 		s.releaseReservation(current)
 		baseURL := cdnURL + streamPrefix + current.feed.stream + "/" + cdnDirectory
-		s.place(current, placement{Destination: playlist.Destination{BaseURL: baseURL, IsLabelled: true, Ceiling: current.claim.requested}})
+		s.placeSession(current, placement{Destination: playlist.Destination{BaseURL: baseURL, IsLabelled: true, Ceiling: current.claim.requested}})
 	}
 	return cdnURL != ""
 }
@@ -89,7 +89,7 @@ func (s *Server) placeNewSession(current *session, r *request) {
 	switch node := s.getRelayIndex().nodesByHash[r.segmentRelay]; {
 	case r.kind == resourceMedia && (r.name.Kind != playlist.KindInit || r.holders == ""):
 		// The request's variant is the one that the holder of the playlist has chosen.
-		s.place(current, placement{Destination: playlist.Destination{Ceiling: current.claim.granted}})
+		s.placeSession(current, placement{Destination: playlist.Destination{Ceiling: current.claim.granted}})
 	case current.claim.isOverflow:
 		s.placeAtCDN(current)
 	case node != nil && node.ID != s.Self.ID && node.IsUsable():
@@ -110,14 +110,14 @@ func (s *Server) holdReservation(current *session, held admission.Reservation, b
 	if current.pricedEpoch, current.isDisplaced = broadcast.Epoch, false; !current.placement.Load().isReserved {
 		current.reservedAt = now
 	}
-	s.place(current, placement{isReserved: true, Destination: playlist.Destination{Ceiling: ceiling}})
+	s.placeSession(current, placement{isReserved: true, Destination: playlist.Destination{Ceiling: ceiling}})
 }
 
 func (s *Server) releaseReservation(current *session) {
 	if p := current.placement.Load(); p.isReserved {
 		s.Admission.ReleaseViewer(current.reservation)
 		current.reservation = admission.Reservation{}
-		s.place(current, placement{Destination: p.Destination})
+		s.placeSession(current, placement{Destination: p.Destination})
 	}
 	s.forgetUnused(current)
 }
@@ -129,9 +129,9 @@ func (s *Server) setPlaylistCost(current *session, next admission.Reservation) {
 	}
 }
 
-// adoptGrant gives a newcomer's reservation to its session, as one that is not used yet.
-func (s *Server) adoptGrant(current *session, grant *edge.Grant, now instant) {
-	s.holdReservation(current, grant.Reservation, &grant.Broadcast, current.claim.granted, now)
+// adoptAcceptance gives a newcomer's reservation to its session, as one that is not used yet.
+func (s *Server) adoptAcceptance(current *session, acceptance *edge.Acceptance, now instant) {
+	s.holdReservation(current, acceptance.Reservation, &acceptance.Broadcast, current.claim.granted, now)
 	current.unusedCost = current.reservation.Cost
 	s.unused, s.unusedRate = append(s.unused, current), s.unusedRate+current.unusedCost
 	s.unusedCount++

@@ -134,7 +134,7 @@ func (s *Server) acquireSession(r *request, now instant) (*session, error) {
 func (s *Server) addSession(stream, ticket string, c claim, now instant) *session {
 	added := &session{claim: c, ticket: strings.Clone(ticket), feed: s.acquireFeed(stream, now), copyCount: 1, startedAt: time.Now()}
 	added.activeAt.Store(int64(now))
-	s.place(added, placement{Destination: playlist.Destination{Ceiling: c.getCeiling()}})
+	s.placeSession(added, placement{Destination: playlist.Destination{Ceiling: c.getCeiling()}})
 	s.sessions[added.ticket] = added
 	if c.hasParts {
 		added.feed.partSessionCount++

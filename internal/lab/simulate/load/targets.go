@@ -78,7 +78,7 @@ func (w *worker) selectTargets(faultIndex int) targets {
 }
 
 // countOwnViewerTargets returns this worker's part of a selection of viewers. A
-// count is dealt over the workers whose hosts seat viewers of the target's region.
+// count is divided among the workers whose hosts run viewers of the target's region.
 func (w *worker) countOwnViewerTargets(target scenario.Target, candidateCount int) int {
 	if target.Select == "" {
 		return candidateCount
