@@ -109,7 +109,8 @@ func (p *Publisher) callQuietly(call func(now time.Duration)) {
 		if delay > minAlignedDelay {
 			delay = time.Until(budget.AlignWake(p.startedAt.Add(deadline)))
 		}
-		if p.timerAt = deadline; p.timer == nil {
+		p.timerAt = deadline
+		if p.timer == nil {
 			p.timer = time.AfterFunc(delay, p.advanceMachine)
 		} else {
 			p.timer.Reset(delay)
@@ -143,7 +144,8 @@ func (p *Publisher) stopLocked(err error) {
 	if p.isStopped {
 		return
 	}
-	if p.isStopped, p.err = true, err; p.timer != nil {
+	p.isStopped, p.err = true, err
+	if p.timer != nil {
 		p.timer.Stop()
 	}
 	p.effects = append(p.effects, func() { close(p.done) })

@@ -192,7 +192,8 @@ func (q *viewerQueue) OnDisconnect(cause error) {
 }
 
 func (q *viewerQueue) OnFinish(err error) {
-	if q.err = err; err == nil {
+	q.err = err
+	if err == nil {
 		q.err = io.EOF
 	}
 }

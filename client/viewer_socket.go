@@ -31,7 +31,8 @@ func newViewerDialer(dial DialFunc, tlsConfig *tls.Config) viewerDialer {
 	if d.dial == nil {
 		d.dial = new(net.Dialer).DialContext
 	}
-	if d.tlsConfig.NextProtos = []string{"http/1.1"}; d.tlsConfig.ClientSessionCache == nil {
+	d.tlsConfig.NextProtos = []string{"http/1.1"}
+	if d.tlsConfig.ClientSessionCache == nil {
 		d.tlsConfig.ClientSessionCache = tls.NewLRUClientSessionCache(sessionCacheSize)
 	}
 	return d
@@ -92,7 +93,8 @@ func (s *viewerSocket) sendRequest(ctx context.Context, request *http.Request) (
 	if err = request.Write(s.conn); err == nil {
 		response, err = http.ReadResponse(bufio.NewReader(limited), request)
 	}
-	if limited.N = math.MaxInt64; err != nil {
+	limited.N = math.MaxInt64
+	if err != nil {
 		s.close()
 	}
 	return response, err

@@ -67,7 +67,8 @@ func fetchLatestCheckpoint(ctx context.Context, addresses []string, keys *auth.K
 			originIDs[hall.GetOriginID()] = true
 			hall.Close()
 		}
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return nil, 0, fmt.Errorf("origin %s: %w", address, err)
 		}
 		if checkpoints[index].GetID().Version > latest.GetID().Version {

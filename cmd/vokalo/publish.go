@@ -87,7 +87,8 @@ func printPublisherEvent(output io.Writer, event client.PublisherEvent) {
 	var line string
 	switch event.Kind {
 	case client.PublisherAcked, client.PublisherLost:
-		if line = event.First.String(); event.Last != event.First {
+		line = event.First.String()
+		if event.Last != event.First {
 			line += " to " + event.Last.String()
 		}
 	case client.PublisherConnected:

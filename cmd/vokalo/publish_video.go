@@ -58,7 +58,8 @@ func (f *videoFlags) publish(command *cobra.Command, publisher client.PublisherO
 	case f.clip:
 		return encoder.PublishClip(ctx, options)
 	case f.rtmpListen != "":
-		if options.StopWindow = f.stopWindow; f.stopWindow < 0 || f.stopWindow > timing.MaxStopWindow {
+		options.StopWindow = f.stopWindow
+		if f.stopWindow < 0 || f.stopWindow > timing.MaxStopWindow {
 			return fmt.Errorf("--stop-window is %v, expected 0 to %v", f.stopWindow, timing.MaxStopWindow)
 		}
 		return encoder.PublishLocalRTMP(ctx, f.rtmpListen, options)

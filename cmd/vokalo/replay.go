@@ -121,7 +121,8 @@ func openReplay(ctx context.Context, httpClient *http.Client, relays []string, t
 		refusal := &wire.Refusal{Code: response.Status}
 		json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(refusal) // another server's error keeps its status
 		response.Body.Close()
-		if failures = append(failures, fmt.Errorf("%s: %w", relay, refusal)); response.StatusCode < http.StatusInternalServerError {
+		failures = append(failures, fmt.Errorf("%s: %w", relay, refusal))
+		if response.StatusCode < http.StatusInternalServerError {
 			break
 		}
 	}
@@ -147,7 +148,8 @@ func saveFiles(command *cobra.Command, path string, open func(index int) (*http.
 		} else {
 			err = saveReplay(command.OutOrStdout(), target, response.Body)
 		}
-		if response.Body.Close(); err != nil {
+		response.Body.Close()
+		if err != nil {
 			return err
 		}
 	}

@@ -73,7 +73,8 @@ func printEvents(ctx context.Context, viewer *client.Viewer, hasParts bool, segm
 		case err != nil:
 			return err
 		case event.Kind == client.ViewerSegment:
-			if segmentCount++; hasParts {
+			segmentCount++
+			if hasParts {
 				continue
 			}
 			_, err = payloads.Write(event.Segment.Payload)

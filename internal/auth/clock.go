@@ -29,7 +29,8 @@ func (c *TicketClock) Synchronize(receivedAt, clusterTime time.Time) {
 	own, _ := c.Read(receivedAt)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isSynchronized = true; own.Sub(clusterTime).Abs() > maxClockError {
+	c.isSynchronized = true
+	if own.Sub(clusterTime).Abs() > maxClockError {
 		c.local, c.cluster = receivedAt, clusterTime
 	}
 }

@@ -148,7 +148,8 @@ func (l *SessionLog) flush(first int, logger, eventLogger *slog.Logger) (next in
 		if c.Kind == KindBroadcaster {
 			return
 		}
-		if viewerCount++; !c.IsAbnormal {
+		viewerCount++
+		if !c.IsAbnormal {
 			normal = appendBounded(normal, *c, maxLoggedClosings)
 			return
 		}

@@ -40,7 +40,8 @@ func (s *server) serveAdmin(ctx context.Context) error {
 func allowOtherOrigins(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
-		if header.Set("Access-Control-Allow-Origin", "*"); request.Method != http.MethodOptions {
+		header.Set("Access-Control-Allow-Origin", "*")
+		if request.Method != http.MethodOptions {
 			handler.ServeHTTP(writer, request)
 			return
 		}

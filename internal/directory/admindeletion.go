@@ -60,7 +60,8 @@ func (t *term) describeDeletion(name string) (admin.Deletion, error) {
 				if node.Role != topology.RoleOrigin || node.Hall != hall || node.Shard != assignment.Shard {
 					continue
 				}
-				if id = node.ID; t.tracker.GetSession(node) != nil && t.tracker.GetSession(node).Report.Checkpoint != nil {
+				id = node.ID
+				if t.tracker.GetSession(node) != nil && t.tracker.GetSession(node).Report.Checkpoint != nil {
 					report = *t.tracker.GetSession(node).Report.Checkpoint
 				}
 			}

@@ -91,7 +91,8 @@ func (p *peerTable) record(index int, replica admin.Replica) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	known := &p.peers[index]
-	if known.replica, known.heardAt = replica, time.Since(p.startedAt); !replica.Time.IsZero() {
+	known.replica, known.heardAt = replica, time.Since(p.startedAt)
+	if !replica.Time.IsZero() {
 		known.clock.AddSample(replica.Time.UnixMilli(), known.heardAt)
 	}
 }

@@ -93,7 +93,8 @@ func (s *PublicServer) acceptSockets(raw syscall.RawConn, target *endpoint) {
 	var startedAt time.Time
 	hasParked := false
 	accept := func(listener uintptr) bool {
-		if startedAt = time.Now(); hasParked {
+		startedAt = time.Now()
+		if hasParked {
 			parker.wokeAt = startedAt
 		}
 		descriptor, peer, acceptErr = rawio.Accept(int(listener))
@@ -137,7 +138,8 @@ func (s *PublicServer) adoptListener(listener *net.TCPListener, port Port) (*os.
 	if err != nil {
 		return nil, nil, err
 	}
-	if s.listeners = append(s.listeners, file); port == ResumePort {
+	s.listeners = append(s.listeners, file)
+	if port == ResumePort {
 		s.resumeAddress = getAddress(listener.Addr())
 	}
 	raw, _ := file.SyscallConn() // fails only for a nil file

@@ -89,7 +89,8 @@ func (c *clientConn) beginWork() {
 
 func (c *clientConn) Write(data []byte) (int, error) {
 	server := c.socket.server
-	if c.endTurn(); c.isHandshaking && !c.isAnswered {
+	c.endTurn()
+	if c.isHandshaking && !c.isAnswered {
 		c.isAnswered = true
 		server.silent.removeConn(c.TCPConn)
 		server.answered.addConn(c.TCPConn)

@@ -148,7 +148,8 @@ func (d *dispatcher) submit(next task) {
 	d.mutex.Lock()
 	evicted, hasEvicted := d.queue.Push(time.Since(d.start), next.getClass(), next, d.maxCount)
 	d.mutex.Unlock()
-	if alarm.Signal(d.arrivals); hasEvicted {
+	alarm.Signal(d.arrivals)
+	if hasEvicted {
 		evicted.drop(closeQueueFull)
 	}
 }
@@ -156,7 +157,8 @@ func (d *dispatcher) submit(next task) {
 func (d *dispatcher) setHeadroom(headroom intake.Headroom, maxCount int) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.budget.SetHeadroom(headroom); !d.isStopped {
+	d.budget.SetHeadroom(headroom)
+	if !d.isStopped {
 		d.maxCount = maxCount
 	}
 }

@@ -80,7 +80,8 @@ func (c *clientConn) beginRequest() (wasRefused bool, retryAt time.Time) {
 func (c *clientConn) beginRefusal(hint time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isRefusing, c.wasRefused = true, true; hint > 0 {
+	c.isRefusing, c.wasRefused = true, true
+	if hint > 0 {
 		now := time.Now()
 		c.retryAt, c.idleDeadline = now.Add(minRetryInterval), now.Add(hint+retryGrace)
 	}
@@ -129,7 +130,8 @@ func (r *publicResponse) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 		return nil, nil, err
 	}
 	if readopted, ok := conn.(*readoptedConn); ok {
-		if conn = readopted.Conn; len(readopted.unread) > 0 {
+		conn = readopted.Conn
+		if len(readopted.unread) > 0 {
 			// The hijacker expects every byte that was read from the socket to be buffered.
 			size := buffered.Reader.Buffered() + len(readopted.unread)
 			buffered.Reader = bufio.NewReaderSize(buffered.Reader, size)

@@ -13,7 +13,8 @@ type Spacer struct{ busyUntil time.Time }
 
 // Schedule returns when to write a message that is queued now. All links of a process wait for the same instants.
 func (s *Spacer) Schedule(now time.Time) (dueAt time.Time) {
-	if dueAt = now; now.Before(s.busyUntil) {
+	dueAt = now
+	if now.Before(s.busyUntil) {
 		dueAt = alarm.Align(now, timing.LinkWriteSpacing)
 	}
 	s.busyUntil = dueAt.Add(timing.LinkWriteSpacing)

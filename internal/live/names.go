@@ -113,7 +113,8 @@ func (t *Table) hashOnAirNames() (hashes []uint32) {
 func (t *Table) SetShardTable(table topology.ShardTable) {
 	t.names.mutex.Lock()
 	defer t.names.mutex.Unlock()
-	if t.names.table = table; table.Count != len(t.names.shards) {
+	t.names.table = table
+	if table.Count != len(t.names.shards) {
 		t.names.shards = make([]nameList, table.Count)
 	}
 }

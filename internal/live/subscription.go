@@ -136,7 +136,8 @@ func (s *Subscription) setPartSinkLocked(rendition uint8, partSink PartSink, now
 		return false
 	}
 	change := 1
-	if q.partSink = partSink; partSink == nil {
+	q.partSink = partSink
+	if partSink == nil {
 		change, r.partsIdleSince = -1, now
 	}
 	r.partRequestCount += change

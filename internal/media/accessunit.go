@@ -135,7 +135,8 @@ func (a *assembler) addSample(sample Sample) ([]picturePiece, error) {
 	var head []byte // of the last piece, from earlier samples
 	finishPiece := func() {
 		if count := len(a.pieces); count > 0 {
-			if a.pieces[count-1].Data = data[pieceStart:start:start]; head != nil {
+			a.pieces[count-1].Data = data[pieceStart:start:start]
+			if head != nil {
 				a.pieces[count-1].Data = append(head, data[pieceStart:start]...)
 			}
 		}
@@ -176,7 +177,8 @@ func (a *assembler) addSample(sample Sample) ([]picturePiece, error) {
 	if len(a.pieces) > 0 && start == position {
 		start = len(data) // padding stays with its frame
 	}
-	if finishPiece(); start < position {
+	finishPiece()
+	if start < position {
 		a.prefix, a.isPrefixKeyframe = append(a.prefix, data[start:position]...), a.isPrefixKeyframe || sample.Keyframe && len(a.pieces) == 0
 	}
 	if len(a.prefix) > segment.MaxPayloadSize {

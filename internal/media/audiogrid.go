@@ -82,7 +82,8 @@ func (g *audioGrid) appendFrame(queue []Sample, sample *Sample) []Sample {
 		}
 		g.startWindow()
 	}
-	if g.mustAlign = false; !sample.Config.IsEqual(g.config) {
+	g.mustAlign = false
+	if !sample.Config.IsEqual(g.config) {
 		g.startRun(sample.Config, g.getEnd())
 	}
 	return g.appendData(queue, sample.Data)

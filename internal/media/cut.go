@@ -81,7 +81,8 @@ func (c *cutPlanner) findBoundary(frames []Sample, horizon time.Duration, isHori
 	segmentStart, lastKeyframe, hasPicture := c.start-c.offset, c.lastKeyframe, c.hasKeyframe
 	for previous := c.start; ; previous = end {
 		for ; len(frames) > 0 && frames[0].DecodeTime <= previous; frames = frames[1:] {
-			if hasPicture = true; frames[0].Keyframe {
+			hasPicture = true
+			if frames[0].Keyframe {
 				lastKeyframe = frames[0].DecodeTime
 			}
 		}

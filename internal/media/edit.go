@@ -25,7 +25,8 @@ func parseEditList(elst []byte, movieTimescale, mediaTimescale int64) (edits []e
 	var start time.Duration
 	for range min(fields.getUint32(), maxEditCount) {
 		ticks, mediaTicks := fields.getUint(size), fields.getUint(size)
-		if fields.getBytes(4); fields.truncated || movieTimescale == 0 {
+		fields.getBytes(4)
+		if fields.truncated || movieTimescale == 0 {
 			break
 		}
 		duration := max(convertFromTicks(int64(ticks), movieTimescale), 0)
@@ -58,7 +59,8 @@ func applyEditList(edits []edit, samples []storedSample, limit int) (edited []st
 		if len(edits) > 1 {
 			selected = slices.Clone(selected)
 		}
-		if e.compressHidden(e.shiftSamples(selected)); edited == nil {
+		e.compressHidden(e.shiftSamples(selected))
+		if edited == nil {
 			edited = selected
 		} else {
 			edited = append(edited, selected...)

@@ -67,7 +67,8 @@ func ShiftSamples(file []byte, shift time.Duration) ([]byte, error) {
 			return nil, fmt.Errorf("a sample has track %d, expected 1 to %d", sample.Track, len(runs))
 		}
 		run := runs[sample.Track-1]
-		if sample.DecodeTime += shift; len(run) > 0 { // the fragments may have a pause between them
+		sample.DecodeTime += shift
+		if len(run) > 0 { // the fragments may have a pause between them
 			run[len(run)-1].Duration = sample.DecodeTime - run[len(run)-1].DecodeTime
 		}
 		if sample.DecodeTime >= 0 {

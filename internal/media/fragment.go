@@ -72,7 +72,8 @@ func (f *fragmentParser) parseRun(run *trackRun, defaults fragmentDefaults, base
 		if track.configs != nil {
 			sample := track.advance(duration, compositionOffset)
 			sample.config, sample.position, sample.size = track.getConfig(defaults.descriptionIndex), f.nextPosition, size
-			if sample.isKeyframe = track.kind == Audio || sampleFlags&sampleIsNonSync == 0; size > 0 {
+			sample.isKeyframe = track.kind == Audio || sampleFlags&sampleIsNonSync == 0
+			if size > 0 {
 				run.samples = append(run.samples, sample)
 			}
 		}

@@ -59,7 +59,8 @@ func (p *Packager) freezeVideo() {
 // startFreeze does nothing if the last keyframe cannot be continued; fillVideo then supplies black frames.
 func (t *track) startFreeze(start time.Duration) {
 	keyframe := t.keyframe
-	if t.keyframe.Data = nil; keyframe.Data == nil || t.layoutConfig == nil { // it is examined only once
+	t.keyframe.Data = nil
+	if keyframe.Data == nil || t.layoutConfig == nil { // it is examined only once
 		return
 	}
 	if encoder := newSkipEncoder(&keyframe); encoder != nil && encoder.encodePicture(1) != nil {

@@ -181,7 +181,8 @@ func applyParameterSets(config *Config, frame []byte) (*Config, error) {
 		return nil, err
 	}
 	// What the container stated remains true while the picture size does.
-	if applied.Transform = config.Transform; applied.Width == config.Width && applied.Height == config.Height {
+	applied.Transform = config.Transform
+	if applied.Width == config.Width && applied.Height == config.Height {
 		applied.PixelAspect = cmp.Or(applied.PixelAspect, config.PixelAspect)
 	}
 	return applied, nil

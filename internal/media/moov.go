@@ -43,7 +43,8 @@ func parseMovie(moov []byte) (tracks []*inputTrack, err error) {
 		codecErrors[track.kind] = cmp.Or(codecErrors[track.kind], err)
 		for trex := range listBoxes(findBox(moov, "mvex"), "trex") {
 			fields := fieldReader{rest: trex}
-			if fields.getBytes(4); fields.getUint32() == track.id {
+			fields.getBytes(4)
+			if fields.getUint32() == track.id {
 				track.defaults = fragmentDefaults{fields.getUint32(), fields.getUint32(), fields.getUint32(), fields.getUint32()}
 			}
 		}
@@ -204,7 +205,8 @@ func getDescriptor(fields *fieldReader, expectedTag uint64) []byte {
 	tag, size := fields.getUint(1), uint64(0)
 	for range 4 {
 		b := fields.getUint(1)
-		if size = size<<7 | b&0x7f; b&0x80 == 0 {
+		size = size<<7 | b&0x7f
+		if b&0x80 == 0 {
 			break
 		}
 	}

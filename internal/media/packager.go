@@ -79,7 +79,8 @@ func (p *Packager) Add(sample Sample) ([]Chunk, error) {
 
 // Flush returns the remaining chunks, the last of which ends its segment. The Packager must not be used afterwards.
 func (p *Packager) Flush() []Chunk {
-	if p.flushing = true; p.tracks == nil {
+	p.flushing = true
+	if p.tracks == nil {
 		return nil
 	}
 	return p.buildChunks()
@@ -112,7 +113,8 @@ func (p *Packager) getTrack(sample *Sample) (*track, error) {
 
 func (p *Packager) addAudio(sample *Sample) error {
 	t := p.audio
-	if t.inputConfig = sample.Config; len(sample.Data) == 0 {
+	t.inputConfig = sample.Config
+	if len(sample.Data) == 0 {
 		return nil
 	} else if len(sample.Data) > maxAudioFrameSize {
 		return NewInputError("an AAC frame has %d bytes, limit %d", len(sample.Data), maxAudioFrameSize)
@@ -150,7 +152,8 @@ func (p *Packager) addVideo(t *track, sample Sample) error {
 			// A picture stays queued until the next gives its duration, so waiting for its slices adds no delay.
 			last := &t.queue[len(t.queue)-1]
 			t.isSliced, last.Data = true, append(last.Data, piece.Data...)
-			if p.queuedSize += len(piece.Data); last.Keyframe {
+			p.queuedSize += len(piece.Data)
+			if last.Keyframe {
 				t.keyframe.Data = last.Data
 			}
 		}
@@ -169,7 +172,8 @@ func (p *Packager) addPicture(t *track, sample *Sample) (err error) {
 	}
 	if t.acceptsSlices {
 		p.stopBlack(sample.DecodeTime)
-		if t.frozen = nil; sample.Keyframe {
+		t.frozen = nil
+		if sample.Keyframe {
 			t.keyframe = *sample
 		}
 		p.queuePicture(t, sample)
@@ -186,7 +190,8 @@ func (p *Packager) addPicture(t *track, sample *Sample) (err error) {
 }
 
 func (p *Packager) queuePicture(t *track, sample *Sample) {
-	if t.queue = append(t.queue, *sample); sample.CompositionOffset <= freezeTimeout {
+	t.queue = append(t.queue, *sample)
+	if sample.CompositionOffset <= freezeTimeout {
 		t.latestPresentation = max(t.latestPresentation, sample.DecodeTime+sample.CompositionOffset)
 	}
 	p.queuedSize += len(sample.Data)
@@ -328,7 +333,8 @@ func (p *Packager) buildChunk(end time.Duration, cut bool) Chunk {
 			if t == lead && sample.Keyframe {
 				planner.addKeyframe(sample.DecodeTime)
 			}
-			if sample.DecodeTime -= p.origin; t.kind == Video && sample.Config != blackConfig {
+			sample.DecodeTime -= p.origin
+			if t.kind == Video && sample.Config != blackConfig {
 				p.queuedSize -= len(sample.Data)
 			}
 		}
@@ -338,7 +344,8 @@ func (p *Packager) buildChunk(end time.Duration, cut bool) Chunk {
 	}
 	chunk.BeforeKeyframe = cut && p.isKeyframeAt(end)
 	chunk.Last = cut && !chunk.EndsSegment()
-	if p.fragmentNumber++; p.OnPicture != nil {
+	p.fragmentNumber++
+	if p.OnPicture != nil {
 		chunk.context = &chunkContext{slices.Clone(p.audio.run), p.SequenceNumber, p.fragmentNumber}
 	}
 	for index := range p.layout.tracks {

@@ -211,7 +211,8 @@ func (r *Reader) setMovie(moov []byte) (err error) {
 		if err != nil {
 			return err
 		}
-		if sampleLimit -= len(samples); len(samples) > 0 {
+		sampleLimit -= len(samples)
+		if len(samples) > 0 {
 			r.unread = append(r.unread, trackRun{track, samples})
 		}
 		if len(samples) > 0 || isFragmented {

@@ -38,7 +38,8 @@ func newSkipEncoder(keyframe *Sample) *skipEncoder {
 		return nil
 	}
 	header := parseSliceHeader(slice, &e.sps)
-	if e.orderCount = header.orderCount; !header.isValid || !e.parsePPS(pps) {
+	e.orderCount = header.orderCount
+	if !header.isValid || !e.parsePPS(pps) {
 		return nil
 	}
 	return e
@@ -85,7 +86,8 @@ func (e *skipEncoder) encodePicture(number uint32) []byte {
 	w.putGolomb(0, sliceTypeP, e.ppsID)
 	w.putBits(int(e.sps.Log2MaxFrameNumMinus4)+4, number)
 	if e.sps.PicOrderCntType == 0 {
-		if w.putBits(int(e.sps.Log2MaxPicOrderCntLsbMinus4)+4, e.orderCount+2*number); e.hasBottomOrder {
+		w.putBits(int(e.sps.Log2MaxPicOrderCntLsbMinus4)+4, e.orderCount+2*number)
+		if e.hasBottomOrder {
 			w.putGolomb(0)
 		}
 	}
@@ -98,10 +100,12 @@ func (e *skipEncoder) encodePicture(number uint32) []byte {
 	} else if e.isWeighted {
 		w.putBits(2, 0b10)
 	}
-	if w.putBits(1, 0); e.isCABAC { // sliding-window marking
+	w.putBits(1, 0)
+	if e.isCABAC { // sliding-window marking
 		w.putGolomb(skipInitIndex)
 	}
-	if w.putGolomb(uint32(max(2*(skipQP-e.initialQP)-1, 0))); e.hasDeblockingControl {
+	w.putGolomb(uint32(max(2*(skipQP-e.initialQP)-1, 0)))
+	if e.hasDeblockingControl {
 		w.putGolomb(1) // no deblocking
 	}
 	if macroblockCount := (e.sps.PicWidthInMbsMinus1 + 1) * (e.sps.PicHeightInMapUnitsMinus1 + 1); e.isCABAC {
@@ -143,7 +147,8 @@ func appendEscaped(unit, payload []byte) []byte {
 		if zeroCount == 2 && value <= 3 {
 			unit, zeroCount = append(unit, 3), 0
 		}
-		if unit, zeroCount = append(unit, value), zeroCount+1; value != 0 {
+		unit, zeroCount = append(unit, value), zeroCount+1
+		if value != 0 {
 			zeroCount = 0
 		}
 	}

@@ -89,7 +89,8 @@ func parseSampleTable(track *inputTrack, base int64, limit int) ([]storedSample,
 		if number == nextOpenKeyframe {
 			nextOpenKeyframe = openKeyframes.getUint32()
 		}
-		if position, remainingInChunk = position+int64(sample.size), remainingInChunk-1; sample.size > 0 {
+		position, remainingInChunk = position+int64(sample.size), remainingInChunk-1
+		if sample.size > 0 {
 			samples = append(samples, sample)
 		}
 	}

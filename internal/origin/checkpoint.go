@@ -55,7 +55,8 @@ func newCheckpointKeeper(options Options, opened *store.Store, loaded *topology.
 		source: options.Checkpoints, shard: options.Node.Shard, disk: options.FileSystem, store: opened, logger: options.Logger, saved: loaded,
 		saveSignal: make(chan struct{}, 1), eraseSignal: make(chan struct{}, 1), confirmed: make(chan struct{}),
 	}
-	if k.confirm = sync.OnceFunc(func() { close(k.confirmed) }); k.source == nil {
+	k.confirm = sync.OnceFunc(func() { close(k.confirmed) })
+	if k.source == nil {
 		k.confirm()
 	}
 	k.adopt(loaded)

@@ -28,7 +28,8 @@ const (
 // startLadders leaves the relay working without transcoding if ffmpeg is missing or unfit.
 func (r *relay) startLadders(ctx context.Context, settings config.Relay) {
 	r.ladders = &encoder.Ladders{IsDemanded: r.directory.NeedsLadder, Unavailable: errors.New("relay.ffmpeg is not set")}
-	if r.transcodeCores = settings.TranscodeCores; settings.FFmpeg == "" {
+	r.transcodeCores = settings.TranscodeCores
+	if settings.FFmpeg == "" {
 		return
 	}
 	pool, err := transcode.NewPool(ctx, settings.FFmpeg)

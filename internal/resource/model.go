@@ -66,7 +66,8 @@ func (e *estimator) learn(load *Load, measured, weight float64) {
 	predicted, squareSum := e.predict(load), 0.0
 	var shares [MaxClassCount + 1]float64
 	for class := range shares {
-		if shares[class] = e.costs[class] / predicted; class < MaxClassCount {
+		shares[class] = e.costs[class] / predicted
+		if class < MaxClassCount {
 			shares[class] *= load[class]
 		}
 		squareSum += shares[class] * shares[class]

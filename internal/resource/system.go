@@ -128,7 +128,8 @@ func (r *systemReader) fillSample(sample *Sample) {
 			}
 			cores = r.sharers.getAvailableCores(sample.At, cores)
 		}
-		if sample.CoreLimit = selectLimit(sample.CoreLimit, cores); cores > 0 {
+		sample.CoreLimit = selectLimit(sample.CoreLimit, cores)
+		if cores > 0 {
 			sample.CoreLimitWithChildren = min(sample.CoreLimitWithChildren, cores)
 		}
 		count := parseNamedField(r.readFields(directory+"/cpu.stat"), "nr_throttled")

@@ -72,7 +72,8 @@ func isMediaType(recordType wire.Type) bool {
 
 // parseHeader sets isInBody once the frame's header, and that of a segment or a part, are complete.
 func (p *parser) parseHeader(input []byte) (rest []byte, err error) {
-	if input = p.fillHeader(input, wire.FrameHeaderSize); p.headerSize < wire.FrameHeaderSize {
+	input = p.fillHeader(input, wire.FrameHeaderSize)
+	if p.headerSize < wire.FrameHeaderSize {
 		return input, nil
 	}
 	if p.recordType, p.size, err = wire.ParseFrameHeader(p.header[:]); err != nil {
@@ -83,7 +84,8 @@ func (p *parser) parseHeader(input []byte) (rest []byte, err error) {
 		if p.recordType == wire.TypeSegment {
 			headerSize = min(p.size, wire.SegmentHeaderSize)
 		}
-		if input = p.fillHeader(input, wire.FrameHeaderSize+headerSize); int(p.headerSize) < wire.FrameHeaderSize+headerSize {
+		input = p.fillHeader(input, wire.FrameHeaderSize+headerSize)
+		if int(p.headerSize) < wire.FrameHeaderSize+headerSize {
 			return input, nil
 		}
 		if p.media, err = parseMediaHeader(p.recordType, p.header[wire.FrameHeaderSize:p.headerSize]); err != nil {

@@ -24,7 +24,8 @@ func (m *Machine) HandleData(now time.Duration, connection *Connection, data []b
 			return
 		}
 		next, rest, err := connection.parser.parseNext(data)
-		if data = rest; err == nil && next.recordType != 0 {
+		data = rest
+		if err == nil && next.recordType != 0 {
 			err = m.handlePiece(now, connection, next)
 		}
 		if err != nil {
@@ -85,7 +86,8 @@ func (m *Machine) handleSession(now time.Duration, connection *Connection, body 
 	m.closeAttempts()
 	m.closeActive()
 	// Inside a segment, Current names the rendition of its parts.
-	if m.active, m.previousRelay = connection, connection.Relay; m.config.Request.PartCount == 0 {
+	m.active, m.previousRelay = connection, connection.Relay
+	if m.config.Request.PartCount == 0 {
 		m.config.Request.Current = session.Rendition
 	}
 	m.race, m.lastByteAt, m.keptRelay, connection.Target = race.Race[*Connection]{}, now, "", ""

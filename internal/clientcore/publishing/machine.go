@@ -181,9 +181,11 @@ func (m *Machine) accept(now time.Duration, connection *Connection) {
 	case stateHandingOff:
 		cause = string(m.handoffReason)
 	case stateResuming:
-		if cause = CauseResume; !previous.isClosed {
+		cause = CauseResume
+		if !previous.isClosed {
 			m.observer.OnDisconnect(previous.Relay, m.findFault(now))
-			if connection.replacesStalled = true; previous.replacesStalled {
+			connection.replacesStalled = true
+			if previous.replacesStalled {
 				timeout = min(2*previous.progress.timeout, maxProgressTimeout)
 			}
 		}

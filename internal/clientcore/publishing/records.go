@@ -34,7 +34,8 @@ func (m *Machine) applyFrame(now time.Duration, c *Connection, frame wire.Frame)
 			return err
 		}
 		session.Fallbacks = race.FilterAllowedURLs(session.Fallbacks, m.config.Entries[0])
-		if c.session = session; c != m.current {
+		c.session = session
+		if c != m.current {
 			m.accept(now, c)
 		}
 	case wire.TypeIngestStatus:

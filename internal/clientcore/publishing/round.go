@@ -79,7 +79,8 @@ func (m *Machine) advanceRound(now time.Duration) {
 		}
 		if relay, isDue := m.race.TakeCandidate(now, m.pacing.stagger); isDue {
 			request := m.config.Request
-			if request.Handoff = m.handoffReason; m.current != nil {
+			request.Handoff = m.handoffReason
+			if m.current != nil {
 				request.Ticket = m.current.session.Ticket
 			}
 			m.openAttempt(race.Attempt{Relay: relay, Target: request.FormatTarget(), OpenedAt: now}, request)

@@ -60,7 +60,8 @@ func (s *Show) newEpoch(renditions []segment.Rendition, terms wire.LadderTerms, 
 	config := s.config
 	config.Request.Broadcast.Renditions, config.Request.Ladder, config.Seed = renditions, terms, s.random.Uint64()
 	e := &epoch{show: s}
-	if e.Machine = NewMachine(config, s.driver, e); preferredRelay != "" {
+	e.Machine = NewMachine(config, s.driver, e)
+	if preferredRelay != "" {
 		e.race.ScheduleRound(0, []string{preferredRelay}, config.Entries)
 	}
 	return e
@@ -171,7 +172,8 @@ func (s *Show) applyTransitions(now time.Duration) {
 	}
 	if next := s.next; next != nil && (next.state == stateFinished || next.isRefused) {
 		s.isTokenRefused = next.refusal != nil && next.refusal.Code == wire.CodeUnauthorized
-		if s.CancelLadder(); !s.isUpgrade {
+		s.CancelLadder()
+		if !s.isUpgrade {
 			s.observer.OnLadderLost(next.refusal)
 		}
 	}
@@ -203,7 +205,8 @@ func (s *Show) startUpgrade() {
 // PrepareLadder attaches an epoch with renditions beside the open one, in place of any that was prepared
 // earlier. It retries until ShowObserver.OnLadderReady or OnLadderLost, or until CancelLadder.
 func (s *Show) PrepareLadder(renditions []segment.Rendition) {
-	if s.CancelLadder(); !s.isFinished {
+	s.CancelLadder()
+	if !s.isFinished {
 		s.next, s.isUpgrade = s.newEpoch(renditions, wire.LadderTerms{Continues: s.GetEpoch()}, s.GetRelay()), false
 	}
 }
@@ -256,7 +259,8 @@ func (s *Show) Write(now, captureEnd time.Duration, chunk segment.Chunk) error {
 	chunk.Parts = chunk.Parts[:len(s.GetRenditions())]
 	err := s.current.Write(captureEnd, chunk)
 	if err == nil && chunk.BeforeKeyframe {
-		if s.announcesKeyframes = true; !chunk.Last {
+		s.announcesKeyframes = true
+		if !chunk.Last {
 			s.upgradeIfReady(now)
 		}
 	}

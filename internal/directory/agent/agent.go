@@ -118,7 +118,8 @@ func (a *Agent) Run(ctx context.Context, reporter topology.Reporter) error {
 		err := a.runRound(ctx, reporter, results, func(attempt Attempt) {
 			workers.Go(func() { a.client.sendHeartbeat(roundContext, attempt, results) })
 		})
-		if cancelRound(); err != nil {
+		cancelRound()
+		if err != nil {
 			return err
 		}
 	}

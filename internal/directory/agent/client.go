@@ -66,7 +66,8 @@ type attemptResult struct {
 func (c *leaderClient) sendHeartbeat(ctx context.Context, attempt Attempt, results chan<- attemptResult) {
 	result := attemptResult{attempt: attempt}
 	body, err := protocol.EncodeBody(attempt.Heartbeat)
-	if result.err = err; err == nil {
+	result.err = err
+	if err == nil {
 		result.err = c.postBody(ctx, attempt.ReplicaIndex, protocol.PathHeartbeat, body, &result.reply)
 	}
 	select {

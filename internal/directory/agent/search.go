@@ -87,7 +87,8 @@ func (s *Session) EndExpiredRound(now time.Time) bool {
 // Advance returns the attempts to start now, and when to call it again. Call it after every other method too.
 func (s *Session) Advance(now time.Time, reporter topology.Reporter) (attempts []Attempt, deadline time.Time) {
 	r := &s.search
-	if s.EndExpiredRound(now); r.heartbeat == nil {
+	s.EndExpiredRound(now)
+	if r.heartbeat == nil {
 		if now.Before(r.nextRoundAt) && !r.isReportDue {
 			return nil, r.nextRoundAt
 		}

@@ -31,8 +31,10 @@ func (t *Timeline) Update(now time.Time, problems []admin.Problem) (changes Chan
 			current.startedAt = now
 		}
 		problem.Since = current.startedAt.UTC().Truncate(time.Second)
-		if current.problem = problem; now.Sub(current.startedAt) >= Kinds[findKind(problem.Kind)].HoldTime {
-			if changes.Active = append(changes.Active, problem); !current.isListed {
+		current.problem = problem
+		if now.Sub(current.startedAt) >= Kinds[findKind(problem.Kind)].HoldTime {
+			changes.Active = append(changes.Active, problem)
+			if !current.isListed {
 				changes.Started, current.isListed = append(changes.Started, problem), true
 			}
 		}

@@ -53,7 +53,8 @@ func (t *Tracker) planRecovery(replicated *state.State, now time.Duration) *stat
 			recovery.Streams = append(recovery.Streams, name)
 		}
 	}
-	if slices.Sort(recovery.Streams); len(recovery.Streams) == 0 && !recovery.IsFinished {
+	slices.Sort(recovery.Streams)
+	if len(recovery.Streams) == 0 && !recovery.IsFinished {
 		return nil
 	}
 	return recovery

@@ -76,7 +76,8 @@ func (t *Tracker) PlanShows(replicated *state.State, window, now time.Duration, 
 		if input.isLive || !situation.isShardHeard || timer.grantedEpoch != stream.Epoch {
 			timer = showTimer{activeAt: now, grantedEpoch: stream.Epoch}
 		}
-		if situation.isExpired = now-timer.activeAt >= window+reportDelay; situation.isOpen {
+		situation.isExpired = now-timer.activeAt >= window+reportDelay
+		if situation.isOpen {
 			timers[name] = timer
 		}
 		if event := situation.findEvent(); event.Type != "" && len(changes) < maxShowChangeCount {

@@ -140,7 +140,8 @@ func (s *State) deleteRecordings(name string) (uint32, error) {
 	}
 	epoch, err := s.endStream(End{Stream: name})
 	if err == nil && epoch > s.Deletions[name].Epoch {
-		if s.recordCheckpointChange(); s.Deletions == nil {
+		s.recordCheckpointChange()
+		if s.Deletions == nil {
 			s.Deletions = map[string]topology.Deletion{}
 		}
 		s.Deletions[name] = topology.Deletion{Epoch: epoch, Version: s.Lineage.Version}

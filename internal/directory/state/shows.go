@@ -104,7 +104,8 @@ func (s *State) changeShow(change ShowChange) bool {
 	}
 	switch change.Type {
 	case EventStarted:
-		if stream.Show = change.Show; s.Shows == nil {
+		stream.Show = change.Show
+		if s.Shows == nil {
 			s.Shows = map[string]Show{}
 		}
 		s.Shows[change.Stream] = Show{Epoch: change.Epoch}

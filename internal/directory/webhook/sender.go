@@ -127,7 +127,8 @@ func (r *receiver) deliverNextBatch(ctx context.Context, queue Queue) {
 	if len(queued) == 0 {
 		return
 	}
-	if r.droppedCount.Add(float64(lostCount)); lostCount > 0 {
+	r.droppedCount.Add(float64(lostCount))
+	if lostCount > 0 {
 		r.logger.Error("webhook events dropped", "count", lostCount, "error", "the queue was full")
 	}
 	events := make([]Event, len(queued))

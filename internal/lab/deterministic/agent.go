@@ -73,7 +73,8 @@ func (a *directoryAgent) handleReply(attempt agent.Attempt, reply directoryReply
 	outcome := a.HandleReply(a.process.Now(), attempt, reply.heartbeat, reply.err)
 	if outcome.Err != nil {
 		// A cloud instance whose order was cancelled waits to be terminated.
-		if a.timer.Set(model.Never); a.node.tier != scenario.TierCloud {
+		a.timer.Set(model.Never)
+		if a.node.tier != scenario.TierCloud {
 			a.node.sim.addError(a.node.getName(), outcome.Err)
 		}
 		return

@@ -116,7 +116,8 @@ func (b *broadcaster) captureChunk() {
 		Anchor: segment.Anchor{CaptureTime: model.Epoch.Add(b.captureStart)}, Duration: shape.GetStart(position+1) - shape.GetStart(position),
 		Keyframe: position == 0, BeforeKeyframe: endsSegment, Parts: b.parts,
 	}
-	if b.chunkIndex++; endsSegment {
+	b.chunkIndex++
+	if endsSegment {
 		b.record.RecordCapture(uint64(sequence), b.captureStart)
 		b.record.RecordRenditionCount(b.sim.Now(), len(b.machine.GetRenditions()))
 		b.captureStart, b.chunkIndex, b.sim.isOnAir[b.planned.ID] = captureEnd, 0, captureEnd < b.planned.End
@@ -222,7 +223,8 @@ func (b *broadcaster) OnConnect(relay, cause string) {
 	if b.relay != nil {
 		b.sim.statistics.BroadcasterHandoffCount++
 	}
-	if b.recordAccept(relay); !b.isAdmitted {
+	b.recordAccept(relay)
+	if !b.isAdmitted {
 		b.isAdmitted, b.admittedAt, b.captureStart = true, now, now.Truncate(time.Microsecond)
 		b.captureTimer.Set(b.captureStart + b.sim.scenario.Broadcasters.GetShape().GetStart(1))
 	}
@@ -269,14 +271,16 @@ func (b *broadcaster) OnLadderChange(relay string, epoch uint32, renditions []se
 }
 
 func (b *broadcaster) OnFinish(_ string, refusal *wire.Refusal) {
-	if b.hasStopped = true; refusal == nil {
+	b.hasStopped = true
+	if refusal == nil {
 		return
 	}
 	b.trace("stopped refusal=%v", refusal)
 	now, isSuperseded := b.sim.Now(), refusal.Code == wire.CodeSuperseded
 	switch {
 	case b.isAdmitted:
-		if b.record.RecordEnd(now, isSuperseded); !isSuperseded {
+		b.record.RecordEnd(now, isSuperseded)
+		if !isSuperseded {
 			b.sim.scheduleBroadcast(b.planned, now+rejoinDelay)
 		}
 	case !isSuperseded:

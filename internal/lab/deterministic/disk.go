@@ -123,7 +123,8 @@ func (w *diskWriter) Append(record *store.Record, done func(error)) error {
 
 func (w *diskWriter) appendStored(record *storedRecord, done func(error)) {
 	w.origin.process.Charge(getTransferCost(record.size))
-	if w.queued = append(w.queued, pendingAppend{record, done}); w.syncing == nil {
+	w.queued = append(w.queued, pendingAppend{record, done})
+	if w.syncing == nil {
 		w.startSync()
 	}
 }
@@ -137,7 +138,8 @@ func (w *diskWriter) startSync() {
 			o.sim.invariants.recordSync(o.node, pending.record.key)
 			pending.done(err)
 		}
-		if w.syncing = nil; len(w.queued) > 0 {
+		w.syncing = nil
+		if len(w.queued) > 0 {
 			w.startSync()
 		}
 	})

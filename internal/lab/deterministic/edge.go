@@ -73,7 +73,8 @@ func (c *publicConnection) answerViewer(request *wire.WatchRequest, outcome edge
 	if err := r.worker.Attach(session.NewAttachment(socket, request, outcome.Acceptance)); err != nil {
 		r.sim.addError(r.getName(), err)
 	}
-	if r.isWorkerWoken = true; c.socket.IsClosed() {
+	r.isWorkerWoken = true
+	if c.socket.IsClosed() {
 		socket.HandleClose(io.EOF)
 	}
 }

@@ -133,7 +133,8 @@ func (v *viewer) applyFault(index int) {
 	}
 	sim, fault := v.sim, &v.sim.scenario.Faults[index]
 	v.trace("fault %d: %s", index, fault.Action)
-	if v.Record.MarkTargeted(sim.Now(), index); fault.Action == scenario.ActionKill {
+	v.Record.MarkTargeted(sim.Now(), index)
+	if fault.Action == scenario.ActionKill {
 		v.endSession(sim.Now(), false, sim.getRestartTime(fault))
 	} else {
 		sim.holdFault(fault, v.process, &v.effects, v.applyEffects, func() {})
@@ -163,7 +164,8 @@ func (b *broadcaster) applyFault(index int) {
 func (sim *simulation) applyNodeFault(index int, n *node, backup disk) {
 	fault := &sim.scenario.Faults[index]
 	event := &verify.FaultEvent{FaultIndex: index, Node: n.getName(), Start: sim.Now(), Skipped: n.isRemoved}
-	if sim.faultEvents = append(sim.faultEvents, event); n.isRemoved {
+	sim.faultEvents = append(sim.faultEvents, event)
+	if n.isRemoved {
 		return
 	}
 	sim.trace(n.getName(), "fault %d: %s %s %v", index, fault.Action, fault.Direction, fault.From)
@@ -197,7 +199,8 @@ func (n *node) killByFault(fault *scenario.Fault, backup disk, recordEnd func())
 		n.retire()
 		return
 	}
-	if n.stopCount++; fault.Disk != scenario.DiskKept {
+	n.stopCount++
+	if fault.Disk != scenario.DiskKept {
 		sim.trace(n.getName(), "disk replaced by an %s one", fault.Disk)
 		n.disk = backup.clone()
 	}
@@ -261,7 +264,8 @@ func (n *node) scheduleRemoval(remove func()) {
 func (n *node) removeDrained(fault *scenario.Fault, event *verify.FaultEvent, drain *state.Drain) {
 	sim := n.sim
 	n.kill(false)
-	if event.End = sim.Now(); fault.RejoinAfterS == nil || n.tier == scenario.TierCloud {
+	event.End = sim.Now()
+	if fault.RejoinAfterS == nil || n.tier == scenario.TierCloud {
 		n.retire()
 		return
 	}

@@ -26,7 +26,8 @@ func (sim *simulation) startFlood(fault *scenario.Fault, target *node) {
 	var send func()
 	send = func() {
 		request := wire.WatchRequest{Stream: fault.Stream}
-		if count++; fault.Stream == scenario.UnknownStream {
+		count++
+		if fault.Stream == scenario.UnknownStream {
 			request.Stream = fmt.Sprintf("flood-%s-%d", target.getName(), count)
 		}
 		c, url := new(floodConnection), target.description.PublicURL

@@ -20,7 +20,8 @@ func (sim *simulation) isAddedLater(n *node) bool {
 
 // scheduleGrowth follows docs/growth.md: the operator requests the shard, and then starts its origins.
 func (sim *simulation) scheduleGrowth() {
-	if sim.shardTable.Count = sim.getInitialShardCount(); sim.options.AddShardAt == 0 {
+	sim.shardTable.Count = sim.getInitialShardCount()
+	if sim.options.AddShardAt == 0 {
 		return
 	}
 	sim.Schedule(sim.options.AddShardAt, func() {

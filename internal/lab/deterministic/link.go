@@ -151,7 +151,8 @@ func (l *nodeLink) HandleClose(err error) {
 		return
 	}
 	l.isClosed, l.pending, l.writing = true, nil, nil
-	if l.socket.Reset(); l.heartbeats != nil {
+	l.socket.Reset()
+	if l.heartbeats != nil {
 		l.heartbeats.Set(model.Never)
 		l.owner.logger.Info("link closed", "peer", l.getPeer().getName(), "error", err)
 	}
@@ -161,7 +162,8 @@ func (l *nodeLink) HandleClose(err error) {
 func (l *nodeLink) preparePending() []byte {
 	const initialSize = 1024
 	if len(l.pending) == 0 {
-		if l.pendingAt = l.owner.sim.Now(); cap(l.pending) < initialSize/16 {
+		l.pendingAt = l.owner.sim.Now()
+		if cap(l.pending) < initialSize/16 {
 			l.pending = make([]byte, 0, initialSize)
 		}
 	}
@@ -169,14 +171,16 @@ func (l *nodeLink) preparePending() []byte {
 }
 
 func (l *nodeLink) markDue() {
-	if l.isLazy = false; !l.isDue {
+	l.isLazy = false
+	if !l.isDue {
 		l.isDue, l.owner.dueLinks = true, append(l.owner.dueLinks, l)
 	}
 }
 
 func (l *nodeLink) SendDeferred(message wire.Message) {
 	if start := len(l.pending); !l.isClosed {
-		if l.pending = message.AppendFrame(l.preparePending()); l.observeSent != nil {
+		l.pending = message.AppendFrame(l.preparePending())
+		if l.observeSent != nil {
 			l.observeSent(l.pending[start:])
 		}
 	}
@@ -189,7 +193,8 @@ func (l *nodeLink) Send(message wire.Message) {
 
 func (l *nodeLink) appendParts(prefix, payload []byte) {
 	if !l.isClosed {
-		if l.pending = append(append(l.preparePending(), prefix...), payload...); l.observeSent != nil {
+		l.pending = append(append(l.preparePending(), prefix...), payload...)
+		if l.observeSent != nil {
 			l.observeSent(prefix)
 		}
 	}

@@ -147,7 +147,8 @@ func (n *node) start() {
 		return
 	}
 	n.sim.trace(n.getName(), "process started")
-	if n.process = n.host.Start(); n.pauseCount > 0 {
+	n.process = n.host.Start()
+	if n.pauseCount > 0 {
 		n.process.Pause()
 	}
 	switch n.tier {

@@ -147,7 +147,8 @@ func (c *publicConnection) refuse(refusal *wire.Refusal, location string, isKept
 	s.charge(requestCost, budget.GetWireSize(size))
 	s.refusalSeconds += averageWeight * ((c.cpuTime + requestCost).Seconds() - s.refusalSeconds)
 	s.refusalWireSize += averageWeight * (float64(c.wireSize+budget.GetWireSize(size)) - s.refusalWireSize)
-	if c.socket.Send(response, size); !isKeptAlive {
+	c.socket.Send(response, size)
+	if !isKeptAlive {
 		c.socket.Close()
 	}
 	c.wasRefused = true

@@ -71,7 +71,8 @@ func (r *replicaProcess) flush() {
 	for _, id := range slices.Sorted(maps.Keys(r.waiters)) {
 		r.completeProposal(id, state.Result{Err: replica.ErrOutcomeUnknown})
 	}
-	if r.status, r.term = status, nil; status.Leading {
+	r.status, r.term = status, nil
+	if status.Leading {
 		r.term = startTerm(r)
 	}
 }

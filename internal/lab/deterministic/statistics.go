@@ -25,7 +25,8 @@ type Statistics struct {
 }
 
 func (s *Statistics) recordWait(wait time.Duration, isServed bool) {
-	if s.Waits = append(s.Waits, wait); !isServed {
+	s.Waits = append(s.Waits, wait)
+	if !isServed {
 		s.NeverServedCount++
 	}
 }

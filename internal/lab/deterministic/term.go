@@ -150,7 +150,8 @@ func (c *directoryCall) sendGrant(t *term, grant auth.Grant, err error) {
 func (c *directoryCall) sendReply(reply directoryReply) {
 	size := callSize
 	if heartbeat := reply.heartbeat; heartbeat != nil {
-		if size += len(heartbeat.Delta) / deltaFraction; heartbeat.Loads != nil {
+		size += len(heartbeat.Delta) / deltaFraction
+		if heartbeat.Loads != nil {
 			size += callItemSize * len(heartbeat.Loads.NodeIDs)
 		}
 	}

@@ -242,14 +242,16 @@ func (v *viewer) OnAccept(relay string, session *wire.Session) {
 }
 
 func (v *viewer) OnRefusal(relay string, refusal *wire.Refusal) {
-	if v.wasRefused = true; v.IsAdmitted {
+	v.wasRefused = true
+	if v.IsAdmitted {
 		v.trace("resume refused relay=%s refusal=%q hint_ms=%d", relay, refusal.Error(), refusal.RetryAfterMillis)
 	}
 	v.Viewer.OnRefusal(relay, refusal)
 }
 
 func (v *viewer) OnWait(delay time.Duration, relay string, refusal *wire.Refusal, cause error) {
-	if v.isQueued = v.isQueued || refusal != nil && refusal.Code == wire.CodeQueued; v.IsAdmitted {
+	v.isQueued = v.isQueued || refusal != nil && refusal.Code == wire.CodeQueued
+	if v.IsAdmitted {
 		v.trace("no relay accepted delay=%v cause=%v", delay, cause)
 	}
 	v.Viewer.OnWait(delay, relay, refusal, cause)

@@ -122,7 +122,8 @@ func (r *Result) addTimeline(timeline *verify.Timeline, loweredCounts []int) {
 		sendingS, demandedS = sendingS+float64(sample.Broadcasters), demandedS+float64(sample.Broadcasters+sample.QueuedBroadcasters)
 		r.Timeline, r.PeakQueueLength = append(r.Timeline, sample), max(r.PeakQueueLength, sample.Queued)
 	}
-	if r.OnAirShare = 1; demandedS > 0 {
+	r.OnAirShare = 1
+	if demandedS > 0 {
 		r.OnAirShare = sendingS / demandedS
 	}
 }

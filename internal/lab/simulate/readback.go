@@ -55,7 +55,8 @@ func (r *run) readBack(ctx context.Context) error {
 	table := topology.ShardTable{Count: r.Scenario.Topology.Origins.Shards}
 	if r.AddedShardCount > 0 {
 		shards, err := r.cluster.Admin.GetShards(ctx)
-		if table = shards.ShardTable; err != nil {
+		table = shards.ShardTable
+		if err != nil {
 			return fmt.Errorf("get the shard table: %w", err)
 		}
 	}

@@ -113,7 +113,8 @@ func (r *run) computeFullLadderShare() float64 {
 	var onAirCount, fullCount float64
 	for _, record := range r.clients.Broadcasters {
 		if count := len(record.Broadcasts); count > 0 && record.Span.To >= r.scenario.Duration() {
-			if onAirCount++; record.Broadcasts[count-1].OmittedRenditions == 0 {
+			onAirCount++
+			if record.Broadcasts[count-1].OmittedRenditions == 0 {
 				fullCount++
 			}
 		}

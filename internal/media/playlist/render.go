@@ -167,7 +167,8 @@ func (r *renderer) appendURI(i *Item, name Name) {
 	if leg := &r.Legs[0]; leg.BaseURL == "" {
 		r.appendLocalDirectory(r.rendition)
 	} else {
-		if r.appendText(leg.BaseURL); leg.IsLabelled {
+		r.appendText(leg.BaseURL)
+		if leg.IsLabelled {
 			r.appendText(i.Label)
 			r.appendText("/")
 		}
@@ -182,7 +183,8 @@ func (r *renderer) appendParts(i *Item) {
 		r.buffer = strconv.AppendFloat(append(r.buffer, "#EXT-X-PART:DURATION="...), part.Duration.Seconds(), 'f', 5, 64)
 		r.appendText(`,URI="`)
 		r.appendURI(i, Name{Kind: KindPart, Sequence: i.PartSequence, PartIndex: index})
-		if r.appendText(`"`); part.Independent {
+		r.appendText(`"`)
+		if part.Independent {
 			r.appendText(",INDEPENDENT=YES")
 		}
 		r.appendText("\n")

@@ -126,7 +126,8 @@ func (w *Window) Advance(now time.Duration, isFinal bool) (changed bool) {
 	if !changed && now-w.changedAt >= slideInterval && len(w.listed) > 0 && sumDurations(w.listed[1:]) >= minListedDuration {
 		w.listed, changed = w.listed[1:], true
 	}
-	if w.isEnded = isFinal; changed {
+	w.isEnded = isFinal
+	if changed {
 		w.changedAt = now
 	}
 	return changed
@@ -229,11 +230,13 @@ func newFiller(last *Item, duration time.Duration) *Item {
 
 // numberItem prepares added to be listed after last, which is nil for the first item.
 func numberItem(added, last *Item, isDiscontinuous bool) *Item {
-	if added.Listed = added.Source; last != nil {
+	added.Listed = added.Source
+	if last != nil {
 		added.Listed = Numbers{Media: last.Listed.Media + 1, Discontinuity: last.Listed.Discontinuity}
 		added.shift = last.shift
 	}
-	if added.isDiscontinuous = isDiscontinuous; isDiscontinuous {
+	added.isDiscontinuous = isDiscontinuous
+	if isDiscontinuous {
 		added.Listed.Discontinuity++
 		added.shift = (last.shift + last.StartTime + last.Duration - added.StartTime).Round(time.Millisecond)
 	}

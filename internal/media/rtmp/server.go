@@ -117,7 +117,8 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn, leavePool
 	socket.SetDeadline(time.Now().Add(setupTimeout))
 	c := newConnection(transport)
 	err := c.exchangeHandshake()
-	if leavePool(); err != nil {
+	leavePool()
+	if err != nil {
 		return err
 	}
 	leavePool = s.negotiating.add(socket, getSourcePrefix(socket.RemoteAddr()))
@@ -142,7 +143,8 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn, leavePool
 			nextKey.Go(func() { streamKey, err = c.readStreamKey() })
 		}
 		failure := s.handler(ctx, streamKey, source)
-		if nextKey.Wait(); !source.isUnpublished {
+		nextKey.Wait()
+		if !source.isUnpublished {
 			return reportFailure(c, transport.Conn, failure)
 		}
 	}

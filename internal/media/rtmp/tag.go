@@ -141,7 +141,8 @@ func (d *demultiplexer) addEnhanced(p packet, packetType byte, rest []byte) erro
 		if arrangement != multitrackOneTrack {
 			size = int(getUint24(takeBytes(3)))
 		}
-		if p.body = takeBytes(size); truncated {
+		p.body = takeBytes(size)
+		if truncated {
 			return errTruncatedTag
 		}
 		if string(codec) != expectedCodec {
@@ -211,12 +212,14 @@ func (d *demultiplexer) dropAudio() error {
 
 // addVideo takes NAL units. Without a sequence header, the parameter sets among them make the configuration.
 func (d *demultiplexer) addVideo(p packet, sample media.Sample) error {
-	if sample.Data = media.ConvertAnnexB(sample.Data); sample.Config == nil {
+	sample.Data = media.ConvertAnnexB(sample.Data)
+	if sample.Config == nil {
 		if d.parameterSets == nil {
 			d.parameterSets = map[trackKey][]byte{}
 		}
 		record, pending := media.CollectParameterSets(d.parameterSets[p.trackKey], sample.Data)
-		if d.parameterSets[p.trackKey] = pending; record == nil {
+		d.parameterSets[p.trackKey] = pending
+		if record == nil {
 			return nil
 		}
 		if err := d.setConfig(packet{trackKey: p.trackKey, body: record}); err != nil {

@@ -59,7 +59,8 @@ func (p *Pool) launchProcess(ctx context.Context, plan *Plan, skipCount int) (st
 	}
 	defer func() {
 		for index, file := range command.ExtraFiles {
-			if file.Close(); err != nil {
+			file.Close()
+			if err != nil {
 				started.outputs[index].Close()
 			}
 		}

@@ -35,7 +35,8 @@ func (j *Job) supervise(ctx context.Context) {
 			return
 		}
 		j.source.mutex.Lock()
-		if j.failure, delay = err, min(max(2*delay, firstRetryDelay), maxRetryDelay); j.hasOutput {
+		j.failure, delay = err, min(max(2*delay, firstRetryDelay), maxRetryDelay)
+		if j.hasOutput {
 			delay = 0
 		}
 		j.hasOutput = false

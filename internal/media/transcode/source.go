@@ -34,7 +34,8 @@ func (s *Source) AddPicture(picture media.Sample) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if presentationTime := picture.DecodeTime + picture.CompositionOffset; picture.Keyframe {
-		if s.openGroupCount++; !s.isGroupOpen {
+		s.openGroupCount++
+		if !s.isGroupOpen {
 			s.openGroupCount = 0
 		}
 		s.keyframeTime, s.isGroupOpen = presentationTime, false
@@ -79,7 +80,8 @@ func (s *Source) GetFrameInterval(config *media.Config) time.Duration {
 			intervals = append(intervals, s.pictures[index].DecodeTime-s.pictures[index-1].DecodeTime)
 		}
 	}
-	if slices.Sort(intervals); len(intervals) == 0 {
+	slices.Sort(intervals)
+	if len(intervals) == 0 {
 		return 0
 	}
 	return intervals[len(intervals)/2]

@@ -23,7 +23,8 @@ func (s *session) listBroadcasts(request listRequest) (Listing, error) {
 		if err != nil {
 			return listing, err
 		}
-		if s.Pacer.Charge(time.Now(), s.class, entrySize*info.SegmentCount); info.SegmentCount > 0 {
+		s.Pacer.Charge(time.Now(), s.class, entrySize*info.SegmentCount)
+		if info.SegmentCount > 0 {
 			listing.Broadcasts = append(listing.Broadcasts, info)
 		}
 	}

@@ -40,7 +40,8 @@ func (s *Server) readParts(listed store.Entry, renditions Renditions) (record *s
 	for index, size := range sizes {
 		if renditions>>index&1 != 0 {
 			record.Parts[index], err = s.Store.ReadPart(listed, offset, size)
-			if readSize += size; err != nil || segment.ComputeChecksum(record.Parts[index]) != set[index].Checksum {
+			readSize += size
+			if err != nil || segment.ComputeChecksum(record.Parts[index]) != set[index].Checksum {
 				return nil, readSize
 			}
 		}

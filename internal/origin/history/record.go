@@ -51,7 +51,8 @@ func EncodeSegment(stream string, set segment.Set) *store.Record {
 // EncodeDescription returns the record that describes broadcast and fences lower epochs.
 func EncodeDescription(stream string, broadcast *segment.Broadcast, show uint32) *store.Record {
 	header := wire.BeginFrame(nil, headerVersion)
-	if header.PutBroadcast(broadcast); show != 0 { // a grant of the first release names no show, and its record must not change
+	header.PutBroadcast(broadcast)
+	if show != 0 { // a grant of the first release names no show, and its record must not change
 		header.PutUint(uint64(show))
 	}
 	return &store.Record{Stream: stream, Sequence: uint64(segment.NewSequence(broadcast.Epoch, DescriptionIndex)), Header: header.EndFrame()}
@@ -101,7 +102,8 @@ func DecodeDescription(record *store.Record) (broadcast segment.Broadcast, show 
 	if err != nil {
 		return broadcast, 0, err
 	}
-	if broadcast = header.GetBroadcast(); len(header.GetRest()) > 0 {
+	broadcast = header.GetBroadcast()
+	if len(header.GetRest()) > 0 {
 		show = header.GetUint32()
 	}
 	return broadcast, show, header.Err()

@@ -50,7 +50,8 @@ func (g *Gateway) handleChunk(attached *attachment, prefix wire.ChunkPrefix) err
 	g.hall.mutex.Lock()
 	defer g.hall.mutex.Unlock()
 	g.hall.activateLocked(attached)
-	if attached.isAdmitted = true; cut.record != nil {
+	attached.isAdmitted = true
+	if cut.record != nil {
 		g.hall.handleSegmentLocked(attached, cut)
 	} else if prefixes != nil && attached.state == attachmentAccepted {
 		g.hall.handlePartsLocked(attached, cut)

@@ -152,7 +152,8 @@ func (g *Gateway) handleOpen(request wire.Open) {
 		isResume: request.Resume, isAdmitted: request.Resume, arrivedAt: request.ArrivedAt, headroom: grant.Headroom,
 		cutter: segment.NewCutter(request.Broadcast),
 	}
-	if opened.minimumRate = opened.rate; request.Ladder.AcceptLower {
+	opened.minimumRate = opened.rate
+	if request.Ladder.AcceptLower {
 		opened.minimumRate = budget.ComputeIngestCost(&segment.Broadcast{Renditions: request.Broadcast.Renditions[:1]})
 	}
 	if request.Ladder.FullBitrate > request.Broadcast.SumBitrates() {
@@ -204,11 +205,13 @@ func (h *Hall) decideOpenLocked(opened *attachment) {
 	}
 	h.sendOpenResult(opened.gateway, opened.id, result)
 	held := opened.held
-	if opened.held = nil; result.Outcome != wire.OpenAccepted {
+	opened.held = nil
+	if result.Outcome != wire.OpenAccepted {
 		opened.state = attachmentStopped
 		return
 	}
-	if opened.reportPartDemand(); opened.state == attachmentAccepted {
+	opened.reportPartDemand()
+	if opened.state == attachmentAccepted {
 		h.startBroadcastLocked(opened)
 	}
 	for _, cut := range held {

@@ -87,7 +87,8 @@ func (f *liveFilter) recordParts(prefixes segment.PrefixSet) (open *openSegment,
 	} else if !prefixes.BeginsWith(&f.open[position].cut) {
 		return nil, true
 	}
-	if f.open[position].cut = prefixes.GetExtent(); f.latestParts == nil || sequence >= f.latestParts[0].Sequence {
+	f.open[position].cut = prefixes.GetExtent()
+	if f.latestParts == nil || sequence >= f.latestParts[0].Sequence {
 		f.latestParts = prefixes
 	}
 	return &f.open[position], false
@@ -101,7 +102,8 @@ func (f *liveFilter) completeParts(prefixes segment.PrefixSet) (shown segment.Ex
 	} else if !prefixes.BeginsWith(&f.open[position].cut) {
 		return shown, true
 	}
-	if shown = f.open[position].shown; f.latestParts != nil && f.latestParts[0].Sequence <= prefixes[0].Sequence {
+	shown = f.open[position].shown
+	if f.latestParts != nil && f.latestParts[0].Sequence <= prefixes[0].Sequence {
 		f.latestParts = nil
 	}
 	f.open = slices.Delete(f.open, position, position+1)

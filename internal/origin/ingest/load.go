@@ -50,7 +50,8 @@ func readSummary(index Index, stream store.StreamID) (summary storedSummary, err
 	}
 	epoch := segment.Sequence(highest).Epoch()
 	terminations, err := index.List(history.NewKey(stream, epoch, history.TerminationIndex).Range(), 1)
-	if summary.lowestEpoch = epoch + uint32(len(terminations)); err != nil {
+	summary.lowestEpoch = epoch + uint32(len(terminations))
+	if err != nil {
 		return summary, err
 	}
 	ends, err := index.List(history.NewKey(stream, epoch, history.EndIndex).Range(), 1)

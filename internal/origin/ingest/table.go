@@ -264,7 +264,8 @@ func (t *table) setState(stream *streamState, next wire.StreamState, now time.Ti
 
 // updateLoads adds stream to the totals, or with sign -1 removes it.
 func (t *table) updateLoads(stream *streamState, sign int) {
-	if t.reserved.rate += float64(sign) * stream.getReservedRate(); stream.State.IsOnAir() {
+	t.reserved.rate += float64(sign) * stream.getReservedRate()
+	if stream.State.IsOnAir() {
 		t.reserved.count += sign
 	}
 	if stream.State == wire.StateLive {

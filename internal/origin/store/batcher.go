@@ -164,7 +164,8 @@ func (b *batcher) run(batches chan<- *batch) {
 func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
 	key, record, filling := request.record.Key(), request.record, b.filling
 	frame := filling.buffer[filling.length:]
-	if request.record = nil; b.store.IsDeleted(key) {
+	request.record = nil
+	if b.store.IsDeleted(key) {
 		return false, ErrExpired
 	}
 	indexed, err := b.findExisting(key)

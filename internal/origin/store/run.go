@@ -120,7 +120,8 @@ func openRun(fileSystem FileSystem, firstFile, lastFile uint32, size int64) (*ru
 	r.references.Store(1)
 	trailer, trailerNumber := make([]byte, runBlockSize), max(int(size/runBlockSize)-1, 0)
 	if err = r.readBlocks(trailer, trailerNumber); err == nil {
-		if r.entryCount = int(binary.BigEndian.Uint64(trailer)); r.getBlockCount() == trailerNumber {
+		r.entryCount = int(binary.BigEndian.Uint64(trailer))
+		if r.getBlockCount() == trailerNumber {
 			return r, nil
 		}
 		err = &damagedRunError{r.getName(), fmt.Errorf("entry count %d does not match the size %d", r.entryCount, size)}

@@ -47,7 +47,8 @@ func (t *Timer) Reset(deadline time.Time) {
 	s := getScheduler()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if t.deadline = deadline; t.index < 0 {
+	t.deadline = deadline
+	if t.index < 0 {
 		heap.Push(&s.timers, t)
 	} else {
 		heap.Fix(&s.timers, t.index)
@@ -126,7 +127,8 @@ func (s *scheduler) run() {
 		s.mutex.Lock()
 		for now := time.Now(); len(s.timers) > 0 && !s.timers[0].deadline.After(now); {
 			t := s.timers[0]
-			if due = append(due, t); t.interval > 0 {
+			due = append(due, t)
+			if t.interval > 0 {
 				t.deadline = Align(now, t.interval)
 				heap.Fix(&s.timers, 0)
 			} else {

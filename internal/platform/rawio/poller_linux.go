@@ -169,7 +169,8 @@ func (c *polledConn) SetReadDeadline(deadline time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isExpired.Store(false)
-	if c.deadline = deadline; deadline.IsZero() || c.descriptor < 0 {
+	c.deadline = deadline
+	if deadline.IsZero() || c.descriptor < 0 {
 		c.deadlineTimer.Stop()
 	} else {
 		c.deadlineTimer.Reset(deadline)

@@ -43,7 +43,8 @@ func (i *input) read(data []byte) (int, error) {
 		return 0, unix.EAGAIN
 	}
 	size, err := rawio.Read(int(i.descriptor), data)
-	if i.isDrained = size < len(data); size == 0 && err == nil {
+	i.isDrained = size < len(data)
+	if size == 0 && err == nil {
 		err = io.EOF
 	}
 	return size, err
@@ -120,7 +121,8 @@ func (s *Socket) GetUnsentSize() int { return len(s.unsent) }
 
 // SetUnsent keeps the rest of a write that the caller made to the descriptor. data must never change.
 func (s *Socket) SetUnsent(data []byte) {
-	if s.unsent = data; len(data) == 0 {
+	s.unsent = data
+	if len(data) == 0 {
 		s.unsent = nil
 	}
 }
@@ -148,7 +150,8 @@ func (s *Socket) DiscardInput() error {
 	buffer := make([]byte, 512)
 	for total := 0; total <= maxDiscardedSize; {
 		size, err := s.Read(buffer)
-		if total += size; errors.Is(err, unix.EAGAIN) {
+		total += size
+		if errors.Is(err, unix.EAGAIN) {
 			return nil
 		} else if err != nil {
 			return err

@@ -52,7 +52,8 @@ func (p *Pool) IsEmpty() bool { return len(p.copies) == 0 }
 
 // Add copies data to a pipe. It returns nil at a limit of the pool or the system; the caller then writes data itself.
 func (p *Pool) Add(now time.Time, data []byte) *Copy {
-	if p.CloseExpired(now); len(data) > MaxSize || len(p.copies) == maxCopyCount {
+	p.CloseExpired(now)
+	if len(data) > MaxSize || len(p.copies) == maxCopyCount {
 		return nil
 	}
 	descriptor, ok := createFilledPipe(data)

@@ -41,7 +41,8 @@ func (p *popularity) decay(elapsed time.Duration) {
 	p.pending = 0
 	p.total *= kept
 	for hash, count := range p.counts {
-		if p.counts[hash] = count * kept; count < 0.3 {
+		p.counts[hash] = count * kept
+		if count < 0.3 {
 			delete(p.counts, hash)
 		}
 	}

@@ -24,7 +24,8 @@ func (p *partition) remove(s *Session) {
 	p.sessions = removeBySwap(p.sessions, s.index)
 	audience := p.byStream[s.stream]
 	audience[len(audience)-1].streamIndex = s.streamIndex
-	if p.byStream[s.stream] = removeBySwap(audience, s.streamIndex); len(audience) == 1 {
+	p.byStream[s.stream] = removeBySwap(audience, s.streamIndex)
+	if len(audience) == 1 {
 		delete(p.byStream, s.stream)
 	}
 }

@@ -164,7 +164,8 @@ func (b *broadcaster) writeChunk(chunk *media.Chunk) error {
 	err := publisher.Write(client.Chunk{
 		Duration: chunk.Duration, Keyframe: chunk.Keyframe, BeforeKeyframe: chunk.BeforeKeyframe, Last: chunk.Last, Parts: chunk.Parts,
 	})
-	if b.sentCount++; chunk.EndsSegment() {
+	b.sentCount++
+	if chunk.EndsSegment() {
 		b.current.progress.unackedCount.Add(1)
 		b.current.usage.addSegment(b.backlog[:b.sentCount])
 		b.backlog, b.sentCount = slices.Delete(b.backlog, 0, b.sentCount), 0
@@ -226,7 +227,8 @@ func (b *broadcaster) awaitEpoch(wait time.Duration) (opened bool, err error) {
 			return false, nil
 		}
 	}
-	if b.opening = nil; result.err == errLadderQueued {
+	b.opening = nil
+	if result.err == errLadderQueued {
 		b.removeDerived()
 		return true, nil
 	} else if result.err != nil {

@@ -58,8 +58,10 @@ func (l *derivedLadder) addParts(chunk *media.Chunk, pictures []transcode.Pictur
 			break
 		}
 	}
-	if chunk.Layout = l.layout; chunk.Keyframe {
-		if chunk.Keyframe = len(pictures) > 0 && pictures[0][0].Keyframe; !l.isMisaligned {
+	chunk.Layout = l.layout
+	if chunk.Keyframe {
+		chunk.Keyframe = len(pictures) > 0 && pictures[0][0].Keyframe
+		if !l.isMisaligned {
 			l.misalignedAt = chunk.StartTime
 		}
 		l.isMisaligned = !chunk.Keyframe
@@ -71,7 +73,8 @@ func (l *derivedLadder) buildParts(chunk *media.Chunk, pictures []transcode.Pict
 	run := make([]media.Sample, len(pictures))
 	for rung := range l.layout.DerivedCount {
 		for index, picture := range pictures {
-			if run[index] = picture[rung]; index+1 < len(pictures) {
+			run[index] = picture[rung]
+			if index+1 < len(pictures) {
 				run[index].Duration = pictures[index+1][rung].DecodeTime - picture[rung].DecodeTime
 			} else if run[index].Duration == 0 {
 				run[index].Duration = getEndTime(chunk) - picture[rung].DecodeTime

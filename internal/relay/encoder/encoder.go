@@ -122,7 +122,8 @@ func packageSource(ctx context.Context, source *watchedSource, packager *media.P
 			if sendErr := sender.sendChunk(ctx, chunks[index], err != nil && err != io.EOF); sendErr != nil {
 				return sendErr
 			}
-			if lastOutput = time.Now(); sender.stage == nil || !sender.stage.isTranscoding.Load() { // a transcoder needs each picture at once
+			lastOutput = time.Now()
+			if sender.stage == nil || !sender.stage.isTranscoding.Load() { // a transcoder needs each picture at once
 				source.deferInput(&chunks[index])
 			}
 		}

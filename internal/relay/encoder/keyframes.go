@@ -46,7 +46,8 @@ func (m *keyframeMonitor) addSample(sample media.Sample) {
 		// A jump of the encoder's clock counts as at most a second.
 		next.sinceKeyframe = previous.sinceKeyframe + min(max(sample.DecodeTime-previous.decodeTime, 0), time.Second)
 	}
-	if m.tracks[sample.Track] = next; next.sinceKeyframe > longKeyframeInterval {
+	m.tracks[sample.Track] = next
+	if next.sinceKeyframe > longKeyframeInterval {
 		m.hasWarned = true
 		m.logger.Warn("the encoder's keyframe interval is over 4 s, and new viewers wait that long for a picture: set it to 1 or 2 s (OBS: Settings, Output, Keyframe Interval; ffmpeg: -g)")
 		if m.metrics != nil {

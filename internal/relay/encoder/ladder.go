@@ -134,7 +134,8 @@ func (s *ladderStage) startJob(chunk *packagedChunk) {
 	}
 	if err != nil {
 		s.stopJob()
-		if s.retryAt = chunk.StartTime + retryDelay; err != transcode.ErrSmallSource {
+		s.retryAt = chunk.StartTime + retryDelay
+		if err != transcode.ErrSmallSource {
 			s.setProblem(err)
 		}
 		return
@@ -145,7 +146,8 @@ func (s *ladderStage) startJob(chunk *packagedChunk) {
 
 // stopJob must not be called while chunks of the ladder are still to come.
 func (s *ladderStage) stopJob() {
-	if s.cancelChange(); s.job != nil {
+	s.cancelChange()
+	if s.job != nil {
 		s.job.Stop()
 	}
 	s.job, s.ladder, s.isOnAir = nil, nil, false
@@ -176,7 +178,8 @@ func (s *ladderStage) advanceJob(chunk *packagedChunk) {
 	needsChange := s.deriveLadder() && mustStop == s.isOnAir
 	isSwitchable := s.prepareChange(needsChange, now) && chunk.Offset == 0 && chunk.Keyframe && len(s.backlog) == 0
 	if mustStop && (!s.isOnAir || isSwitchable && s.switchLadder(s.sourceLayout)) {
-		if s.stopJob(); failure != nil {
+		s.stopJob()
+		if failure != nil {
 			s.retryAt = now + failureBackoff
 			s.setProblem(failure)
 		}
@@ -195,7 +198,8 @@ func (s *ladderStage) advanceJob(chunk *packagedChunk) {
 			s.setProblem(nil)
 		} else {
 			// A job that waits only for admission or for a keyframe is of use.
-			if s.job.Consume(len(pictures)); len(pictures) > 0 && !isSwitchable && s.ladder != nil && !s.ladder.hasMissedSwitch {
+			s.job.Consume(len(pictures))
+			if len(pictures) > 0 && !isSwitchable && s.ladder != nil && !s.ladder.hasMissedSwitch {
 				s.usefulAt = now
 			} else if isSwitchable {
 				s.ladder.hasMissedSwitch = true
@@ -204,7 +208,8 @@ func (s *ladderStage) advanceJob(chunk *packagedChunk) {
 		}
 	}
 	consumedCount := s.ladder.addParts(&chunk.Chunk, pictures)
-	if s.job.Consume(consumedCount); (isComplete || consumedCount > 0) && !s.ladder.isOverdue(now) {
+	s.job.Consume(consumedCount)
+	if (isComplete || consumedCount > 0) && !s.ladder.isOverdue(now) {
 		s.usefulAt = now
 	}
 }
@@ -245,7 +250,8 @@ func (s *ladderStage) prepareChange(isNeeded bool, now time.Duration) bool {
 		return false
 	}
 	if err := s.change.err; err != nil {
-		if s.change, s.retryAt = nil, now+retryDelay; !s.isOnAir {
+		s.change, s.retryAt = nil, now+retryDelay
+		if !s.isOnAir {
 			s.setProblem(fmt.Errorf("the cluster did not admit the renditions: %w", err))
 		}
 		return false

@@ -39,7 +39,8 @@ func (l *Ladders) setProblem(stage *ladderStage, err error) {
 	if l.problems == nil {
 		l.problems = map[*ladderStage]string{}
 	}
-	if delete(l.problems, stage); err != nil {
+	delete(l.problems, stage)
+	if err != nil {
 		l.problems[stage] = fmt.Sprintf("stream %q: %v", stage.options.Publisher.Stream, err)
 	}
 }
@@ -55,7 +56,8 @@ func (b *broadcaster) openUnlessLadderWaits(options client.PublisherOptions, has
 	defer cancel(nil)
 	forwardEvent := options.OnEvent
 	options.OnEvent = func(event client.PublisherEvent) {
-		if forwardEvent(event); event.Kind == client.PublisherQueued {
+		forwardEvent(event)
+		if event.Kind == client.PublisherQueued {
 			cancel(errLadderQueued)
 		}
 	}
@@ -103,7 +105,8 @@ func (b *broadcaster) startSender(ctx context.Context, packager *media.Packager)
 	if b.options.Ladders == nil {
 		return s
 	}
-	if s.stage = (&ladderStage{broadcaster: b}); b.options.Ladders.Pool == nil {
+	s.stage = (&ladderStage{broadcaster: b})
+	if b.options.Ladders.Pool == nil {
 		return s
 	}
 	packager.OnPicture = s.stage.source.AddPicture
@@ -139,7 +142,8 @@ func (s *chunkSender) sendChunk(ctx context.Context, chunk media.Chunk, isInputL
 }
 
 func (s *chunkSender) forwardChunk(ctx context.Context, chunk packagedChunk) error {
-	if s.inputLost = chunk.isInputLost; s.stage != nil {
+	s.inputLost = chunk.isInputLost
+	if s.stage != nil {
 		s.stage.extendChunk(&chunk)
 	}
 	return s.addChunk(ctx, chunk.Chunk, chunk.packagedAt)

@@ -45,7 +45,8 @@ func (s *watchedSource) ReadSample() (media.Sample, error) {
 	// The time spent on sending the burst, which is paced, counts towards the expected pause.
 	start := time.Now()
 	timeout := silenceTimeout + max(s.decodeTime-s.burstStart-start.Sub(s.burstArrivedAt), 0)
-	if s.gate.arm(); s.timer == nil {
+	s.gate.arm()
+	if s.timer == nil {
 		s.timer = time.AfterFunc(timeout, func() {
 			if s.gate.block() {
 				s.logger.Warn("the encoder sends no media; its uplink may have stalled")

@@ -39,7 +39,8 @@ func (b *broadcaster) lowerDeclaration() bool {
 		return false
 	}
 	lowered, isWorthwhile := current.lower(current.usage.peaks)
-	if current.usage = (usageWindow{}); !isWorthwhile {
+	current.usage = (usageWindow{})
+	if !isWorthwhile {
 		return false
 	}
 	ctx, cancel := context.WithCancel(b.openContext)

@@ -61,7 +61,8 @@ func (w *Worker) Attach(a Attachment) error {
 	if previous := w.byID[a.ID]; previous != nil {
 		w.closeViewer(previous, CloseReplaced, true)
 	}
-	if w.byID[a.ID] = v; socket != nil {
+	w.byID[a.ID] = v
+	if socket != nil {
 		w.byDescriptor[socket.GetDescriptor()] = v
 	}
 	v.probe.network = a.Connection.GetPeerNetwork()

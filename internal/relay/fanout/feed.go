@@ -62,7 +62,8 @@ func (s partSink) HandleParts(entry *live.Entry, _ int) {
 }
 
 func (f *feed) closeSubscriptions() {
-	if f.subscription.Close(); f.partSubscription != nil {
+	f.subscription.Close()
+	if f.partSubscription != nil {
 		f.partSubscription.Close()
 	}
 }
@@ -72,7 +73,8 @@ func (f *feed) applyStatus(status wire.Status) {
 		return
 	}
 	isNewEpoch := status.Broadcast.Epoch > f.status.Broadcast.Epoch
-	if f.status = status; isNewEpoch {
+	f.status = status
+	if isNewEpoch {
 		f.epochAt = f.worker.table.Now()
 	} else if status.State.IsOnAir() {
 		return
@@ -122,7 +124,8 @@ func (f *feed) releaseGroup(g *group) {
 	if g.userCount--; g.userCount > 0 {
 		return
 	}
-	if f.groups[getGroupIndex(g.rendition, g.hasParts)] = nil; g.hasParts {
+	f.groups[getGroupIndex(g.rendition, g.hasParts)] = nil
+	if g.hasParts {
 		f.partSubscription.Cancel(g.rendition)
 	} else {
 		f.subscription.Cancel(g.rendition)

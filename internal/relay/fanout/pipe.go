@@ -73,7 +73,8 @@ func (p *Pipe) Write(data []byte, isImmutable bool, _ *[]byte) (wireSize int, er
 func (p *Pipe) Close(abort bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isClosed = true; abort {
+	p.isClosed = true
+	if abort {
 		p.queue = nil
 	}
 	p.notify()

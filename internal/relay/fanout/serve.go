@@ -149,7 +149,8 @@ func (w *Worker) observeStep(v *Viewer, next step, now time.Time) {
 		arrivedAt, endedAt = entry.GetPartArrival(next.firstPart), entry.GetPartEnd(next.firstPart)
 	}
 	if v.cursor.isSlow {
-		if v.probe.blockedAt = now; now.Sub(endedAt) >= lateWriteAge {
+		v.probe.blockedAt = now
+		if now.Sub(endedAt) >= lateWriteAge {
 			v.session.HandleLateWrite(now, v.connection.IsReceiverFull())
 		}
 	}
@@ -177,7 +178,8 @@ func (w *Worker) appendGap(v *Viewer, buffer []byte, next step) []byte {
 // advanceViewer records that next's parts before endPart, which have size bytes as records, are being written.
 func (w *Worker) advanceViewer(v *Viewer, next step, endPart, size int, now time.Time) {
 	isComplete := v.cursor.advance(next.entry, endPart)
-	if v.probe.recordMedia(next.entry, size, isComplete, now); isComplete {
+	v.probe.recordMedia(next.entry, size, isComplete, now)
+	if isComplete {
 		w.totals.SegmentCount++
 	}
 	if v.cursor.hasParts {

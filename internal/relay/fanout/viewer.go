@@ -106,7 +106,8 @@ func (v *Viewer) Move(rendition uint8) {
 func (v *Viewer) StartParts() {
 	pending := v.upgrade
 	v.cursor.hasParts = true
-	if v.Move(v.group.rendition); pending != nil {
+	v.Move(v.group.rendition)
+	if pending != nil {
 		v.Upgrade(pending.rendition)
 	}
 }

@@ -162,7 +162,8 @@ func (w *Worker) Close() {
 	for len(w.viewers) > 0 {
 		w.closeViewer(w.viewers[0], CloseShutdown, true)
 	}
-	if w.pipes.CloseAll(); w.watcher != nil {
+	w.pipes.CloseAll()
+	if w.watcher != nil {
 		w.watcher.Close()
 	}
 }
@@ -190,7 +191,8 @@ func (w *Worker) serveBatch(now time.Time) (limited bool) {
 	for ; w.hasWork() && w.unchargedBytes < allowance && count < maxBatchViewers; count++ {
 		if !w.ready.isEmpty() {
 			v := w.ready.pop()
-			if v.scheduled = false; v.index >= 0 {
+			v.scheduled = false
+			if v.index >= 0 {
 				w.serve(v, now)
 			}
 		}
@@ -241,7 +243,8 @@ func (w *Worker) advancePass(now time.Time) {
 
 // startPass has every viewer of g served once more.
 func (w *Worker) startPass(g *group) {
-	if g.generation++; !g.scheduled {
+	g.generation++
+	if !g.scheduled {
 		g.scheduled = true
 		w.passes.push(g)
 	}

@@ -92,7 +92,8 @@ func (w *worker) readRequests(c *connection) {
 		}
 		c.received = slices.Grow(c.received, 1)
 		size, err = c.Read(c.received[len(c.received):cap(c.received)])
-		if c.received = c.received[:len(c.received)+size]; size == 0 && err == unix.EAGAIN {
+		c.received = c.received[:len(c.received)+size]
+		if size == 0 && err == unix.EAGAIN {
 			return
 		} else if size == 0 {
 			w.closeConnection(c)
@@ -114,7 +115,8 @@ func (w *worker) returnConnection(c *connection) {
 
 // handleRequest takes the results of parseTarget.
 func (w *worker) handleRequest(c *connection, request request, err error) {
-	if c.activeAt = w.now; err != nil {
+	c.activeAt = w.now
+	if err != nil {
 		w.sendResponse(c, newClientError(wire.CodeBadRequest, err))
 		return
 	}
@@ -137,7 +139,8 @@ func (w *worker) sendResponse(c *connection, answer *response) {
 	if c.head.isLast {
 		answer = answer.cloneAsLast()
 	}
-	if c.unsent, c.source, c.exchange.waitsFor = *answer, answer, nil; c.head.method == http.MethodHead {
+	c.unsent, c.source, c.exchange.waitsFor = *answer, answer, nil
+	if c.head.method == http.MethodHead {
 		c.unsent.body = nil
 	}
 	if len(c.unsent.head)+len(c.unsent.body) > maxUnqueuedSize {
@@ -159,7 +162,8 @@ func (w *worker) writePiece(c *connection, limit int) {
 		_, err = c.Write(u.head, body, true, &w.scratch)
 		size = len(u.head) + len(body)
 	}
-	if w.chargeWrite(size); size > 0 {
+	w.chargeWrite(size)
+	if size > 0 {
 		c.activeAt = w.now
 	}
 	headSize := min(size, len(u.head))

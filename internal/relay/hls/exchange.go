@@ -45,7 +45,8 @@ type exchange struct {
 // begin returns the answer to r, or nil if e must wait.
 func (s *Server) begin(e *exchange, r request, isHead bool, now instant) *response {
 	current := e.session
-	if *e = (exchange{request: r, isHead: isHead, receivedAt: now}); r.kind == resourceSteering {
+	*e = (exchange{request: r, isHead: isHead, receivedAt: now})
+	if r.kind == resourceSteering {
 		e.session = current
 		return s.answerSteering(&r, now)
 	}
@@ -55,7 +56,8 @@ func (s *Server) begin(e *exchange, r request, isHead bool, now instant) *respon
 			return newClientError(wire.CodeUnauthorized, err)
 		}
 	}
-	if e.session = current; r.kind == resourcePlaylist && r.variantIndex > current.claim.requested {
+	e.session = current
+	if r.kind == resourcePlaylist && r.variantIndex > current.claim.requested {
 		return newClientError(wire.CodeBadRequest, fmt.Errorf("variant %d is above the session's highest, %d", r.variantIndex, current.claim.requested))
 	}
 	current.activeAt.Store(int64(now))
@@ -241,7 +243,8 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 	}
 	switch {
 	case p.isReserved:
-		if current.fetchedAt.Store(int64(now)); current.isCDN && current.getBudgetDebt(now) > budgetBurst/3 {
+		current.fetchedAt.Store(int64(now))
+		if current.isCDN && current.getBudgetDebt(now) > budgetBurst/3 {
 			s.mutex.Lock()
 			s.addCopy(current, now)
 			s.mutex.Unlock()

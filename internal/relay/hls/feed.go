@@ -85,7 +85,8 @@ func (f *feed) publishSnapshot() {
 func (f *feed) HandleStatus(status wire.Status) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.status.State = status.State; status.State.IsOnAir() {
+	f.status.State = status.State
+	if status.State.IsOnAir() {
 		f.status, f.offAirAt = status, 0
 		f.ladder, f.previousLadder = playlist.NewLadder(status.Broadcast.Renditions), playlist.NewLadder(status.Previous.Renditions)
 	} else if status.State > wire.StateUnknown && f.offAirAt == 0 {
@@ -120,11 +121,13 @@ func (f *feed) HandleParts(entry *live.Entry, _ int) {
 		v.insert(added)
 		v.expire(now)
 	}
-	if item.Ladder = f.ladder; prefix.Sequence.Epoch() < broadcast.Epoch {
+	item.Ladder = f.ladder
+	if prefix.Sequence.Epoch() < broadcast.Epoch {
 		item.Ladder = f.previousLadder
 	}
 	item.EndedAt, item.ArrivedAt, item.Label = endedAt, now, signCDNTicket(f.keys, f.stream, prefix.CaptureTime, time.Now())
-	if f.segmentAt = now; prefix.IsComplete {
+	f.segmentAt = now
+	if prefix.IsComplete {
 		f.window.Insert(item)
 		f.window.Advance(now, false)
 	} else {

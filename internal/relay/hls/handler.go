@@ -56,7 +56,8 @@ func (s *Server) writeResponse(w http.ResponseWriter, r *http.Request, answer *r
 		header["Content-Encoding"], header["Content-Length"] = []string{"gzip"}, []string{strconv.Itoa(len(body))}
 	}
 	header["Date"] = nil
-	if w.WriteHeader(status); r.Method == http.MethodHead {
+	w.WriteHeader(status)
+	if r.Method == http.MethodHead {
 		body = nil
 	}
 	s.Limiter.Charge(time.Now(), budget.GetWireSize(len(answer.head)))

@@ -164,7 +164,8 @@ func (s *Server) writeMultivariant(w http.ResponseWriter, j *join, ticket string
 	// A handshake costs as much as many seconds of serving, so the join's connection is used again: for everything if it is
 	// multiplexed, and otherwise for steering, which can wait behind newcomers if the player needs a new connection.
 	if holders[0].ID == s.Self.ID {
-		if steeringURL = s.Self.PublicURL; j.isMultiplexed && j.claim.canFailOver {
+		steeringURL = s.Self.PublicURL
+		if j.isMultiplexed && j.claim.canFailOver {
 			pathways[0].baseURL = s.Self.PublicURL
 		}
 	}

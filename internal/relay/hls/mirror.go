@@ -16,7 +16,8 @@ type mirror struct {
 // sendMirror tries to send all of c's response by reference, and returns the size that it sent.
 func (w *worker) sendMirror(c *connection, limit int) (size int) {
 	source := c.source
-	if c.source = nil; source == nil || c.IsEncrypted() || len(c.unsent.body) < sharedpipe.MinSize || len(c.unsent.body) > limit {
+	c.source = nil
+	if source == nil || c.IsEncrypted() || len(c.unsent.body) < sharedpipe.MinSize || len(c.unsent.body) > limit {
 		return 0
 	}
 	m := w.mirrors[source]

@@ -70,7 +70,8 @@ func newRelayIndex(view *topology.View) *relayIndex {
 		if node.Role != topology.RoleRelay {
 			continue
 		}
-		if r.nodesByHash[formatNodeHash(node)] = node; !node.IsUsable() {
+		r.nodesByHash[formatNodeHash(node)] = node
+		if !node.IsUsable() {
 			continue
 		}
 		r.nodesByURL[node.PublicURL], r.nodesByURL[node.GetResumeURL()] = node, node

@@ -107,7 +107,8 @@ func (s *Server) holdReservation(current *session, held admission.Reservation, b
 	current.reservation = admission.Reservation{ExtraWriteRate: current.claim.getExtraWriteRate()}.Reprice(current.computeCosts(broadcast), ceiling, requested)
 	s.Admission.ChangeReservation(held, current.reservation)
 	s.setPlaylistCost(current, admission.Reservation{})
-	if current.pricedEpoch, current.isDisplaced = broadcast.Epoch, false; !current.placement.Load().isReserved {
+	current.pricedEpoch, current.isDisplaced = broadcast.Epoch, false
+	if !current.placement.Load().isReserved {
 		current.reservedAt = now
 	}
 	s.placeSession(current, placement{isReserved: true, Destination: playlist.Destination{Ceiling: ceiling}})
@@ -200,7 +201,8 @@ func (s *Server) tryReprice(current *session, ceiling int, now instant) bool {
 func (s *Server) reserveOnUse(current *session, variantIndex, hopCount int, now instant) {
 	p := current.placement.Load()
 	ceiling := max(p.Ceiling, variantIndex)
-	if s.forgetUnused(current); current.isRemoved.Load() || p.isReserved && (ceiling == p.Ceiling || s.tryReprice(current, ceiling, now)) {
+	s.forgetUnused(current)
+	if current.isRemoved.Load() || p.isReserved && (ceiling == p.Ceiling || s.tryReprice(current, ceiling, now)) {
 		return
 	}
 	s.releaseReservation(current)
@@ -223,7 +225,8 @@ func (s *Server) reserveOnUse(current *session, variantIndex, hopCount int, now 
 // addCopy reserves one more copy for a CDN whose caches pull more than is reserved.
 func (s *Server) addCopy(current *session, now instant) {
 	if p := current.placement.Load(); p.isReserved && current.copyCount < maxCopyCount {
-		if current.copyCount++; !s.tryReprice(current, p.Ceiling, now) {
+		current.copyCount++
+		if !s.tryReprice(current, p.Ceiling, now) {
 			current.copyCount--
 		}
 	}

@@ -65,7 +65,8 @@ func (t *retryTable) take(identity uint64, now instant) (arrivedAt instant) {
 }
 
 func (t *retryTable) dropFirst(identity uint64, count int) {
-	if t.count -= count; count == len(t.byIdentity[identity]) {
+	t.count -= count
+	if count == len(t.byIdentity[identity]) {
 		delete(t.byIdentity, identity)
 	} else {
 		t.byIdentity[identity] = t.byIdentity[identity][count:]

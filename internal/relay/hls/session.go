@@ -191,7 +191,8 @@ func (s *Server) releaseFeed(f *feed) {
 		return
 	}
 	f.close()
-	if delete(s.feeds, f); s.feedsByStream[f.stream] == f {
+	delete(s.feeds, f)
+	if s.feedsByStream[f.stream] == f {
 		delete(s.feedsByStream, f.stream)
 	}
 }

@@ -71,7 +71,8 @@ func (r *relayIndex) buildManifest(self *topology.Node, request *request, c clai
 	nodes = r.drawHolders(c.id, nodes)
 	for _, node := range nodes {
 		id := formatNodeHash(node)
-		if manifest.Priority = append(manifest.Priority, id); slices.Contains(listedIDs, id) {
+		manifest.Priority = append(manifest.Priority, id)
+		if slices.Contains(listedIDs, id) {
 			continue
 		}
 		clone := pathwayClone{BaseID: listedIDs[0], ID: id}

@@ -56,7 +56,8 @@ type blockedSet struct {
 func (w *worker) post(call func()) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.inbox = append(w.inbox, call); !w.isRunning {
+	w.inbox = append(w.inbox, call)
+	if !w.isRunning {
 		w.isRunning = true
 		go w.run()
 	}
@@ -186,7 +187,8 @@ func (w *worker) serveQueue() (mayWriteMore bool) {
 	pieceSize, count := limiter.GetBatchSize(), 0
 	for ; len(w.queue) > 0 && w.unchargedSize < allowance && count < maxBatchCount; count++ {
 		c := w.queue[0]
-		if w.queue[0], w.queue = nil, w.queue[1:]; c.phase == phaseClosed {
+		w.queue[0], w.queue = nil, w.queue[1:]
+		if c.phase == phaseClosed {
 			continue
 		}
 		w.server.recordWriteLag(w.now - c.queuedAt)

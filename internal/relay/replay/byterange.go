@@ -80,7 +80,8 @@ func (e *exchange) serveFileRange(m remuxer, ranges []selection) error {
 	}
 	e.output.response.Header().Set("ETag", fmt.Sprintf(`"%08x-%d"`, index.checksum, len(index.pieces)))
 	reader := &fileReader{exchange: e, index: index}
-	if e.serveContent(io.NewSectionReader(reader, 0, index.pieces[len(index.pieces)-1].end)); reader.err != nil {
+	e.serveContent(io.NewSectionReader(reader, 0, index.pieces[len(index.pieces)-1].end))
+	if reader.err != nil {
 		cache.remove(index)
 		e.output.hasStarted = true // the head has been written
 	}
@@ -93,7 +94,8 @@ func (e *exchange) buildIndex(key string, m remuxer, ranges []selection) (*fileI
 	var end int64
 	err := e.archive.readRanges(e.Context(), ranges, true, func(stored *segment.Segment) (err error) {
 		before := m
-		if buffer, err = m.appendSegment(buffer[:0], stored); before.videoConfig.IsEqual(m.videoConfig) {
+		buffer, err = m.appendSegment(buffer[:0], stored)
+		if before.videoConfig.IsEqual(m.videoConfig) {
 			m.videoConfig = before.videoConfig // a configuration may alias its segment's payload
 		}
 		end, index.checksum = end+int64(len(buffer)), segment.ExtendChecksum(index.checksum, buffer)

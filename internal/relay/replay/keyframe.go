@@ -65,7 +65,8 @@ func (e *exchange) readPredecessor(next *segment.Segment) (*segment.Segment, err
 	}
 	before, beforeErr := media.ParsePayload(previous.Payload)
 	after, afterErr := media.ParsePayload(next.Payload)
-	if before.Numbers.Sequence++; beforeErr != nil || afterErr != nil || before.Numbers != after.Numbers {
+	before.Numbers.Sequence++
+	if beforeErr != nil || afterErr != nil || before.Numbers != after.Numbers {
 		return nil, nil
 	}
 	return previous, nil

@@ -43,7 +43,8 @@ func (m *remuxer) appendSegment(buffer []byte, stored *segment.Segment) ([]byte,
 		return nil, err
 	}
 	if m.fragmentNumber == 0 {
-		if buffer = append(buffer, payload.Init...); m.start < 0 {
+		buffer = append(buffer, payload.Init...)
+		if m.start < 0 {
 			m.start = payload.StartTime
 		}
 	} else if stored.Sequence.Epoch() != m.epoch && payload.StartTime != m.segmentEnd {

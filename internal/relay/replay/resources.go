@@ -76,7 +76,8 @@ func serveFile(e *exchange) error {
 	}
 	r := files[index][0]
 	e.output.response.Header().Set("Accept-Ranges", "bytes")
-	if e.output.setContentType(hls.MediaType); e.Method == http.MethodHead {
+	e.output.setContentType(hls.MediaType)
+	if e.Method == http.MethodHead {
 		return nil
 	}
 	ranges, start, err := e.extendToKeyframe(r)

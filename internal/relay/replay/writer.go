@@ -46,7 +46,8 @@ func (w *pacedWriter) Write(data []byte) (size int, err error) {
 		w.extendDeadline()
 		w.hasStarted = true
 		written, err := w.response.Write(piece)
-		if size += written; err != nil {
+		size += written
+		if err != nil {
 			return size, err
 		}
 	}

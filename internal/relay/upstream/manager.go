@@ -109,7 +109,8 @@ func (m *Manager) serveLink(source *Source, conn *link.Conn) {
 		frame, err := conn.Receive()
 		now := time.Now()
 		if err == nil {
-			if ChargeAcks(m.options.Limiter, now, frame); m.options.BatchReads && len(frame.Body) >= largeDeliverySize {
+			ChargeAcks(m.options.Limiter, now, frame)
+			if m.options.BatchReads && len(frame.Body) >= largeDeliverySize {
 				m.hasLargeMedia.Store(true)
 			}
 			err = connection.HandleFrame(now, frame)

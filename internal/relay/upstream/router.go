@@ -158,7 +158,8 @@ func (r *Router) Tick(now time.Time) {
 	}
 	r.routes = slices.DeleteFunc(r.routes, func(each *route) bool { return each.state == stateClosed })
 	slices.Sort(lost)
-	if r.lostStreams.Store(&lost); len(lost) > 0 {
+	r.lostStreams.Store(&lost)
+	if len(lost) > 0 {
 		r.driver.HandOff(lost)
 	}
 	for _, shard := range r.Table.ListStaleNameShards(now) {

@@ -62,7 +62,8 @@ func (r *Router) selectTargets(current *route, lease live.Lease, isStalled bool,
 				}
 			}
 		}
-		if selected.isPartial = !selected.coversShards(assignments); selected.isReachable {
+		selected.isPartial = !selected.coversShards(assignments)
+		if selected.isReachable {
 			selected.isPreferred = len(selected.targets) == len(topology.Halls)*len(assignments)
 			return selected
 		}

@@ -20,7 +20,8 @@ const (
 
 // PrintStatus prints the cluster's summary.
 func PrintStatus(output io.Writer, status admin.Status) {
-	if printProblems(output, status); status.Leader == "" {
+	printProblems(output, status)
+	if status.Leader == "" {
 		return
 	}
 	readiness := "yes"

@@ -107,7 +107,8 @@ func (p *Process) dispatch(work task) {
 }
 
 func (p *Process) execute(work task) {
-	if work.run(); p.AfterEvent != nil && !p.isKilled {
+	work.run()
+	if p.AfterEvent != nil && !p.isKilled {
 		p.AfterEvent()
 	}
 }
@@ -169,7 +170,8 @@ func (p *Process) NewTimer(call func()) *Timer {
 // Set replaces the deadline.
 func (t *Timer) Set(deadline time.Duration) {
 	world := t.process.Host.world
-	if t.deadline = deadline; max(deadline, world.now) < t.eventAt {
+	t.deadline = deadline
+	if max(deadline, world.now) < t.eventAt {
 		t.eventAt = max(deadline, world.now)
 		world.push(deadline, (*timerEvent)(t))
 	}
@@ -198,7 +200,8 @@ func (e *timerEvent) run() {
 	if t.eventAt != now || t.process.isKilled {
 		return // an earlier deadline has replaced this event
 	}
-	if t.eventAt = Never; t.deadline > now {
+	t.eventAt = Never
+	if t.deadline > now {
 		t.Set(t.deadline)
 	} else {
 		t.process.dispatch((*timerCall)(t))

@@ -158,7 +158,8 @@ func (s *Socket) Send(value any, size int) {
 
 // SetReading suspends or continues input.
 func (s *Socket) SetReading(isReading bool) {
-	if s.isHeld = !isReading; isReading && s.unread.getLength() > 0 {
+	s.isHeld = !isReading
+	if isReading && s.unread.getLength() > 0 {
 		s.host.world.Schedule(s.host.world.now, s.scheduleRead)
 	}
 }

@@ -83,7 +83,8 @@ func (w *World) pop() event {
 	first, count := w.events[0], len(w.events)-1
 	moved := w.events[count]
 	w.events[count] = event{}
-	if w.events = w.events[:count]; count == 0 {
+	w.events = w.events[:count]
+	if count == 0 {
 		return first
 	}
 	index := 0

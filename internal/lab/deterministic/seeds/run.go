@@ -23,7 +23,8 @@ import (
 // A panic of the product is a failure, and has no result.
 func Run(ctx context.Context, seed int64, options deterministic.Options) (failures []string, result *deterministic.Result, err error) {
 	s, conditions := Generate(seed)
-	if options.Conditions = conditions; options.Trace != nil {
+	options.Conditions = conditions
+	if options.Trace != nil {
 		fmt.Fprintf(options.Trace, "seed %d: %+v\n", seed, conditions)
 	}
 	result, err = deterministic.Run(ctx, s, options)
@@ -67,7 +68,8 @@ func RunSeries(ctx context.Context, series Series, output io.Writer) (runCount i
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			if runCount++; len(failures) > 0 {
+			runCount++
+			if len(failures) > 0 {
 				failed = append(failed, seed)
 				fmt.Fprintf(output, "Seed %d failed: %q\n", seed, failures)
 			}

@@ -99,7 +99,8 @@ func (v *viewer) closeIdleSockets(keptCount int) {
 }
 
 func (e *exchange) handleInput(now time.Duration, data []byte) {
-	if e.request = nil; !e.isStreaming {
+	e.request = nil
+	if !e.isStreaming {
 		data = e.receiveHead(now, data)
 	}
 	if !e.isStreaming || e.socket.exchange != e {
@@ -147,7 +148,8 @@ func (e *exchange) handleFailure(now time.Duration, err error) {
 	if err == io.EOF && e.head != nil {
 		e.receiveHead(now, nil)
 	}
-	if e.isReusable = false; failed.exchange == e {
+	e.isReusable = false
+	if failed.exchange == e {
 		e.handler.handleFailure(now, err)
 	}
 }

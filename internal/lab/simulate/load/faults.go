@@ -93,7 +93,8 @@ func (w *worker) runFaults(ctx context.Context) {
 		} else {
 			resolved[index] = w.selectTargets(index)
 		}
-		if fault.end = w.getNow() + scenario.Seconds(fault.ForS); fault.RestartAfterS != nil {
+		fault.end = w.getNow() + scenario.Seconds(fault.ForS)
+		if fault.RestartAfterS != nil {
 			fault.end += scenario.Seconds(*fault.RestartAfterS)
 		}
 		w.fireFault(ctx, fault, resolved[index])

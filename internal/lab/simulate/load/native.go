@@ -42,7 +42,8 @@ func (p *nativePlayer) Close(connection *playback.Connection) {
 // arrives, so a held socket leaves the poller only when it becomes ready.
 func (p *nativePlayer) SetReading(connection *playback.Connection, isReading bool) {
 	held := connection.Handle.(*nativeRequest).exchange.socket
-	if held.isHeld = !isReading; isReading {
+	held.isHeld = !isReading
+	if isReading {
 		held.updateInterest()
 	}
 }
@@ -52,7 +53,8 @@ func (r *nativeRequest) handleResponse(now time.Duration, head *response) {
 }
 
 func (r *nativeRequest) handleBody(now time.Duration, data []byte, isLast bool) {
-	if r.machine.HandleData(now, r.connection, data); isLast {
+	r.machine.HandleData(now, r.connection, data)
+	if isLast {
 		r.handleFailure(now, io.EOF)
 	}
 }

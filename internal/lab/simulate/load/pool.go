@@ -177,7 +177,8 @@ func (p *Pool) Wait(ctx context.Context) error {
 	results := make(chan error, len(p.workers))
 	for index, worker := range p.workers {
 		go func() {
-			if <-worker.exited; worker.err != nil {
+			<-worker.exited
+			if worker.err != nil {
 				results <- fmt.Errorf("load worker %d: %w", index, worker.err)
 				return
 			}

@@ -26,7 +26,8 @@ type response struct {
 // the start of the body. isAtEnd says that the relay has closed the connection.
 func parseResponse(input []byte, isAtEnd bool) (result response, rest []byte, err error) {
 	head, body, isComplete := bytes.Cut(input, []byte("\r\n\r\n"))
-	if result.contentLength = -1; isComplete {
+	result.contentLength = -1
+	if isComplete {
 		if result, err = parseHead(head); err != nil {
 			return response{}, nil, err
 		}

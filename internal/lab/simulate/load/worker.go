@@ -194,7 +194,8 @@ func (w *worker) getStatus(channel string) *Status {
 	defer w.mutex.Unlock()
 	for id, sessions := range w.broadcasts {
 		for _, session := range sessions {
-			if addClient(session.relay, id, ClientCounts{Broadcasters: 1}); session.isAdmitted {
+			addClient(session.relay, id, ClientCounts{Broadcasters: 1})
+			if session.isAdmitted {
 				status.AdmittedBroadcasters++
 			} else {
 				status.QueuedBroadcasters++

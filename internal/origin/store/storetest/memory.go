@@ -97,7 +97,8 @@ func (d *Disk) ModifyFiles(modify func(name string, data []byte) []byte) {
 	for _, name := range slices.Sorted(maps.Keys(d.files)) {
 		node := d.files[name]
 		node.data = modify(name, append([]byte{}, node.data...))
-		if node.synced = node.data; node.data == nil {
+		node.synced = node.data
+		if node.data == nil {
 			delete(d.files, name)
 			delete(d.durableFiles, name)
 		}

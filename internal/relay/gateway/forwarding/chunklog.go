@@ -46,7 +46,8 @@ func (l *chunkLog) checkChunk(chunk *segment.Chunk, isRequested bool) error {
 	if isConflict {
 		return fmt.Errorf("the first %v of segment %d were sent earlier with different bytes", longest.Duration, logged.index)
 	}
-	if current.AddChunk(chunk); isLonger {
+	current.AddChunk(chunk)
+	if isLonger {
 		*longest = *current
 	}
 	return nil

@@ -30,7 +30,8 @@ func (f *heldFilter) filterChunk(chunk *segment.Chunk) (isHeld bool, err error) 
 		*f = heldFilter{}
 		return false, nil
 	}
-	if f.received.AddChunk(chunk); f.received.Duration < expected.Duration {
+	f.received.AddChunk(chunk)
+	if f.received.Duration < expected.Duration {
 		return true, nil
 	}
 	if !f.received.CaptureTime.Equal(expected.CaptureTime) || f.received.Sizes != expected.Sizes || f.received.Checksums != expected.Checksums {

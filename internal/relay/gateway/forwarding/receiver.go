@@ -66,7 +66,8 @@ func (s *Session) HandleFrame(now time.Time, frame wire.Frame) (isEnded bool) {
 	switch frame.Type {
 	case wire.TypeIngestChunk:
 		s.heardAt = now
-		if s.receivedCount++; s.hasPartDemandLocked() {
+		s.receivedCount++
+		if s.hasPartDemandLocked() {
 			s.wake()
 		}
 		err = s.receiver.handleChunkLocked(frame, now)

@@ -241,7 +241,8 @@ func (s *Session) Poll(now time.Time, buffer []byte) Output {
 		buffer, s.hasUpgradeOffer = wire.AppendFrameHeader(buffer, wire.TypeIngestUpgrade, 0), false
 	}
 	handoff, failure, isTimedOut := s.handoff, s.failure, now.Sub(s.heardAt) > wire.IngestIdleTimeout
-	if s.handoff = nil; isTimedOut && failure == nil {
+	s.handoff = nil
+	if isTimedOut && failure == nil {
 		s.closeReason = cmp.Or(s.closeReason, closeIdleTimeout)
 	}
 	silence, stallDuration := s.receiver.meter.takeStallChange(now)

@@ -193,7 +193,8 @@ func (p *Player) HandleResponse(now time.Duration, request *Request, response Re
 	switch {
 	case response.Status/100 == 3 && err == nil && request.redirectCount < maxRedirects:
 		redirected := p.startRequest(target, request.kind)
-		if redirected.redirectCount = request.redirectCount + 1; request.kind == kindSteering {
+		redirected.redirectCount = request.redirectCount + 1
+		if request.kind == kindSteering {
 			p.steering = redirected
 		} else {
 			p.request = redirected
@@ -213,7 +214,8 @@ func (p *Player) HandleBody(now time.Duration, request *Request, data []byte, is
 	} else if sequence, isOwn := p.playlist.segments[0].getSequence(); isOwn {
 		p.observer.OnPayload(sequence, request.size, data)
 	}
-	if request.size += len(data); len(request.body) > maxPlaylistSize {
+	request.size += len(data)
+	if len(request.body) > maxPlaylistSize {
 		p.HandleFailure(now, request)
 	} else if isLast && p.closeRequest(request) {
 		if err := p.completeRequest(now, request); err != nil {
@@ -356,8 +358,10 @@ func (p *Player) handleError(now time.Duration, request *Request, response Respo
 		return
 	}
 	failures := &p.failures
-	if failures.count++; request.kind == kindMultivariant {
-		if p.entryIndex = (p.entryIndex + 1) % len(p.config.Entries); failures.count%len(p.config.Entries) == 0 {
+	failures.count++
+	if request.kind == kindMultivariant {
+		p.entryIndex = (p.entryIndex + 1) % len(p.config.Entries)
+		if failures.count%len(p.config.Entries) == 0 {
 			p.nextRequestAt = now + retryDelay
 		}
 		return

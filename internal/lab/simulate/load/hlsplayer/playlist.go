@@ -63,7 +63,8 @@ func findAttribute(list, name string) string {
 		if strings.HasPrefix(rest, `"`) {
 			value, terminator = rest[1:], `"`
 		}
-		if value, list, _ = strings.Cut(value, terminator); key == name {
+		value, list, _ = strings.Cut(value, terminator)
+		if key == name {
 			return value
 		}
 		list = strings.TrimPrefix(list, ",")
