@@ -49,7 +49,8 @@ type Publisher struct {
 	isStopped    bool
 }
 
-// A timer beyond minAlignedDelay is rounded up, so that the publishers of one process share their wake-ups.
+// A timer beyond minAlignedDelay is rounded down, so that the publishers of one process share their wake-ups.
+// The deadline has usually moved by then. Otherwise the timer is set again, exactly.
 const minAlignedDelay = 300 * time.Millisecond
 
 // OpenPublisher starts a new broadcast, which supersedes any earlier one of the
@@ -107,7 +108,7 @@ func (p *Publisher) callQuietly(call func(now time.Duration)) {
 	if deadline := p.machine.GetDeadline(); deadline < p.timerAt {
 		delay := deadline - now
 		if delay > minAlignedDelay {
-			delay = time.Until(budget.AlignWake(p.startedAt.Add(deadline)))
+			delay = time.Until(budget.AlignWake(p.startedAt.Add(deadline - budget.WakeInterval)))
 		}
 		p.timerAt = deadline
 		if p.timer == nil {
