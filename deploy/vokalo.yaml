@@ -54,8 +54,12 @@ relay:
   # For stock encoders, on owned relays only. RTMPS needs tls. Default: off.
   #rtmp_listen: :1935
   #rtmps_listen: :1936
-  # How long viewers wait for an RTMP encoder that has stopped cleanly, before its broadcast ends. Up to 25s. Default: 10s.
+  # How long viewers wait for a stock encoder that has stopped cleanly, before its broadcast ends. Up to 25s. Default: 10s.
   #stop_window: 10s
+  # Adds lower renditions to hot and announced streams that have one; see docs/transcoding.md. Default: off.
+  #ffmpeg: /usr/bin/ffmpeg
+  # The most cores for all transcoding. Default: half of the relay's.
+  #transcode_cores: 4
   # When this relay starts, it does `vokalo policy set --playback token` for the whole cluster. false changes nothing.
   #require_playback_token: true
   # Requests per second from one address. Default: 20000.
@@ -70,7 +74,7 @@ origin:
   #retention: 30d
 
 directory:
-  # Origins per hall. Fixed when the cluster is created.
+  # Origins per hall when the cluster is created. `vokalo shard grow` adds more.
   shard_count: 1
   # The admin API and the dashboard. Without tls, the admin token crosses the network in clear. Default: off.
   admin_listen: 127.0.0.1:7401
@@ -79,6 +83,8 @@ directory:
   #tls:
     #certificate_file: /etc/vokalo/tls/fullchain.pem
     #key_file: /etc/vokalo/tls/privkey.pem
+  # How long a show stays open for a broadcaster that lost its connection. From 30s to 1h. Default: 30s.
+  #show_window: 30s
   # Autoscaling; see docs/scaling.md. Default: off.
   #cloud:
     #quota: 40

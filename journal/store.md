@@ -148,7 +148,7 @@ That is 900 to 1,050 MB/s, and ingest fell to exactly that, with the disk 20 to 
 | 512 MiB | 2, on one machine | 6,102, 7,163 | Both first rounds |
 | Two seconds of the ingress | 5, on five machines | 41, 53, 242, 741, 939 | 0 of 45 |
 
-The larger queue costs no memory for live segments, which the cache holds for four seconds. The stall itself remains; reusing payload buffers would shorten it, and was not built.
+Over all runs, the 512 MiB queue overflowed in 9 of 81 rounds. The larger queue costs no memory for live segments, which the cache holds for four seconds. The stall itself remains; reusing payload buffers would shorten it, and was not built.
 
 On these machines ingest was 0.52 to 0.65 of the disk. The disk does not bind it: in the seconds without page faults it was 70 to 85% busy, at 2,500 to 3,200 MB/s. The simulated gateways share the origin's eight cores;
 their share was not measured.
