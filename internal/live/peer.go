@@ -82,7 +82,7 @@ func (p *Peer) HandleFrame(frame wire.Frame) error {
 	case wire.TypeRequest:
 		request, err := wire.ParseRequest(frame)
 		if remote := p.subscribers[request.ID]; err == nil && remote != nil {
-			remote.handleRequest(request)
+			remote.handleRequestLocked(request)
 		}
 		return err
 	case wire.TypeUnsubscribe:

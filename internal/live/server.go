@@ -33,6 +33,8 @@ type ServerOptions struct {
 	Admit func(request wire.Subscribe, load Load) bool
 	// LargeRate, unless 0, is the growth of one subscription, in bytes per second, above which ShedIncreases may end it.
 	LargeRate float64
+	// GetIncreaseExcess, if set, is as for ShedIncreases. A request that adds over LargeRate is refused while it is positive.
+	GetIncreaseExcess func(Load) float64
 }
 
 // Load is what a Server has promised, in wire bytes per second.
@@ -131,11 +133,20 @@ func (s *Server) ShedIncreases(getExcess func(Load) float64) {
 	}
 	slices.SortFunc(increased, compareSerials)
 	for _, candidate := range slices.Backward(increased) {
-		if getExcess(s.getLoadLocked()) > 0 {
-			candidate.peer.link.Send(wire.Rejection{ID: candidate.id})
-			s.removeLocked(candidate)
-		}
+		s.shedIfExcessLocked(candidate, getExcess)
 	}
+}
+
+func (s *Server) shedIfExcessLocked(candidate *subscriber, getExcess func(Load) float64) (isShed bool) {
+	if isShed = getExcess != nil && getExcess(s.getLoadLocked()) > 0; isShed {
+		candidate.peer.link.Send(wire.Rejection{ID: candidate.id})
+		s.removeLocked(candidate)
+	}
+	return isShed
+}
+
+func (s *Server) isLargeIncrease(rate int64) bool {
+	return s.options.LargeRate > 0 && float64(rate) > s.options.LargeRate
 }
 
 func (s *Server) removeLocked(removed *subscriber) {

@@ -22,13 +22,15 @@ func publishSegment(stream *Stream, epoch, index uint32) {
 	stream.PublishParts(segment.NewSingleParts(segment.Set{{Sequence: segment.NewSequence(epoch, index), Payload: make([]byte, 2000)}}), 0)
 }
 
+func admitAll(wire.Subscribe, Load) bool { return true }
+
 // startOrigin serves stream "star", and returns a function that connects as a relay.
 func startOrigin(t *testing.T) (*Stream, func(nodeID string) *link.Conn) {
-	_, stream, dial := startServer(t, func(wire.Subscribe, Load) bool { return true })
+	_, stream, dial := startServer(t, ServerOptions{Admit: admitAll})
 	return stream, dial
 }
 
-func startServer(t *testing.T, admit func(wire.Subscribe, Load) bool) (*Server, *Stream, func(nodeID string) *link.Conn) {
+func startServer(t *testing.T, serverOptions ServerOptions) (*Server, *Stream, func(nodeID string) *link.Conn) {
 	directory := t.TempDir()
 	if err := auth.CreateKeys(directory); err != nil {
 		t.Fatal(err)
@@ -45,7 +47,7 @@ func startServer(t *testing.T, admit func(wire.Subscribe, Load) bool) (*Server, 
 		t.Fatal(err)
 	}
 	table, options := NewOriginTable(), getOptions(topology.RoleOrigin, "origin")
-	server := NewServer(table, ServerOptions{Admit: admit})
+	server := NewServer(table, serverOptions)
 	handler := link.Handler{Options: options, Roles: []topology.Role{topology.RoleRelay}, Serve: server.Serve}
 	go link.Serve(t.Context(), listener, options.Keys, map[link.Service]link.Handler{link.ServiceLive: handler}, slog.New(slog.DiscardHandler))
 	stream := table.Acquire("star")
@@ -98,7 +100,7 @@ func TestNewerTokenFencesTheOldHolder(t *testing.T) {
 
 func TestHigherBitratesNeverOverbookAParent(t *testing.T) {
 	const subscriberCount, limit = 5, 25000.0 // bytes per second: all five at first, and two after the rise
-	server, stream, dial := startServer(t, func(_ wire.Subscribe, load Load) bool { return load.LeasedRate+load.StreamRate < limit })
+	server, stream, dial := startServer(t, ServerOptions{Admit: func(_ wire.Subscribe, load Load) bool { return load.LeasedRate+load.StreamRate < limit }})
 	conn := dial("edge")
 	for id := range uint64(subscriberCount) {
 		conn.Send(wire.Subscribe{ID: id + 1, Stream: "star", Slot: "7.0", Token: 1})
@@ -119,6 +121,28 @@ func TestHigherBitratesNeverOverbookAParent(t *testing.T) {
 	}
 	for range 3 + 1 { // those that were shed, and the new one
 		expectFrame(t, conn, wire.TypeRejection)
+	}
+	if load := server.GetLoad(); load.Subscriptions != 2 || load.LeasedRate > limit {
+		t.Errorf("load is %+v, expected 2 subscriptions within %.0f B/s", load, limit)
+	}
+}
+
+func TestLargeRequestBeyondTheLimitGetsNoCachedSegment(t *testing.T) {
+	const largeRate, limit = 50000.0, 150000.0 // bytes per second: one subscription of the high rendition fits
+	server, stream, dial := startServer(t, ServerOptions{Admit: admitAll, LargeRate: largeRate, GetIncreaseExcess: func(load Load) float64 { return load.LeasedRate - limit }})
+	status, sequence := onAir, segment.NewSequence(2, 0)
+	status.Broadcast.Epoch, status.Broadcast.Renditions = 2, []segment.Rendition{{Name: "low", Bitrate: 8000}, {Name: "high", Bitrate: 800000}}
+	stream.SetStatus(status)
+	stream.PublishParts(segment.NewSingleParts(segment.Set{{Sequence: sequence, Payload: make([]byte, 100)}, {Sequence: sequence, Rendition: 1, Payload: make([]byte, 2000)}}), 0)
+	conn := dial("edge")
+	for index, c := range []struct {
+		rendition uint8
+		expected  wire.Type
+	}{{1, wire.TypeDelivery}, {1, wire.TypeRejection}, {0, wire.TypeDelivery}} {
+		conn.Send(wire.Subscribe{ID: uint64(index + 1), Stream: "star", Slot: "7.0", Token: 1})
+		conn.Send(wire.Request{ID: uint64(index + 1), Rendition: c.rendition})
+		expectFrame(t, conn, wire.TypeStreamStatus)
+		expectFrame(t, conn, c.expected)
 	}
 	if load := server.GetLoad(); load.Subscriptions != 2 || load.LeasedRate > limit {
 		t.Errorf("load is %+v, expected 2 subscriptions within %.0f B/s", load, limit)

@@ -23,7 +23,12 @@ type subscriber struct {
 	prefix      []byte
 }
 
-func (p *subscriber) handleRequest(request wire.Request) {
+// handleRequestLocked reserves before it sends: the cached segments that a request gets at once would delay every other
+// stream on a link that has no capacity for it, even if ShedIncreases then ended the subscription.
+func (p *subscriber) handleRequestLocked(request wire.Request) {
+	if isLarge := p.reserveRequest(request); isLarge && p.server.shedIfExcessLocked(p, p.server.options.GetIncreaseExcess) {
+		return
+	}
 	if request.Cancel {
 		p.subscription.Cancel(request.Rendition)
 	} else if request.Parts {
@@ -31,11 +36,17 @@ func (p *subscriber) handleRequest(request wire.Request) {
 	} else {
 		p.subscription.Request(request.Rendition, request.After)
 	}
+}
+
+// reserveRequest reports whether request has raised the rate by more than ServerOptions.LargeRate.
+func (p *subscriber) reserveRequest(request wire.Request) (isLarge bool) {
 	stream := p.subscription.stream
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	p.requests[request.Rendition].isActive, p.requests[request.Rendition].hasParts = !request.Cancel, request.Parts
+	previous := p.rate
 	p.updateRate()
+	return p.server.isLargeIncrease(p.rate - previous)
 }
 
 // updateRate reserves the requested renditions. Before the first request it
@@ -58,7 +69,7 @@ func (p *subscriber) setRate(rate int64) {
 	if p.slot.ID == "" {
 		total = &p.server.directRate
 	}
-	if large := p.server.options.LargeRate; large > 0 && float64(rate-p.rate) > large {
+	if p.server.isLargeIncrease(rate - p.rate) {
 		p.markIncrease()
 	}
 	total.Add(rate - p.rate)

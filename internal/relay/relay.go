@@ -157,7 +157,7 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 		Fence:      func(slot topology.Slot) { r.parent.Fence(slot) },
 		HandleLost: func(streams []string) { r.edge.HandOffStreams(streams) },
 	})
-	r.parent = live.NewServer(r.upstream.Table, live.ServerOptions{NodeID: node.ID, Admit: r.control.AdmitSubscription, LargeRate: admission.LargeSubscriptionShare * self.EgressRate})
+	r.parent = live.NewServer(r.upstream.Table, r.control.GetParentOptions())
 	r.gateway = gateway.New(node.ID, r.directory, forwarding.Options{
 		Keys: keys, Capacity: control.GatewayCapacity{Admission: r.admission, Now: time.Now},
 		Limiter: r.limiter, EgressRate: self.EgressRate, Logger: logger, Sessions: &r.sessions, Registerer: registerer,

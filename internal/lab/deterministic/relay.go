@@ -45,7 +45,7 @@ func startRelay(n *node) *relayProcess {
 	r.control = control.NewCore(now(), control.Options{Self: self, Admission: r.admission, Limiter: r.limiter, Clock: &keys.TicketClock, Logger: n.logger})
 	r.router = upstream.NewRouter(self, r, n.logger)
 	r.router.Table.Now = now
-	r.parent = live.NewServer(r.router.Table, live.ServerOptions{NodeID: self.ID, Admit: r.control.AdmitSubscription, LargeRate: admission.LargeSubscriptionShare * self.EgressRate})
+	r.parent = live.NewServer(r.router.Table, r.control.GetParentOptions())
 	r.gateway = forwarding.New(forwarding.Options{
 		Keys: keys, Capacity: control.GatewayCapacity{Admission: r.admission, Now: now}, Limiter: r.limiter, EgressRate: self.EgressRate, Logger: n.logger,
 		HandleTimeout: func(stream string) { r.control.HandleBroadcasterTimeout(now(), stream) },
