@@ -72,8 +72,9 @@ func TestConnectionsLeaveLinkCreditForResumes(t *testing.T) {
 
 func TestQueueOrder(t *testing.T) {
 	for waited, expected := range map[time.Duration][]string{
-		maxOrderedWait:     {"resume 1", "resume 2", "retry", "join 1", "join 2"},
-		maxOrderedWait + 1: {"resume 2", "resume 1", "retry", "join 2", "join 1"},
+		maxOrderedWaits[Resume]:     {"resume 1", "resume 2", "retry", "join 1", "join 2"},
+		maxOrderedWaits[Resume] + 1: {"resume 2", "resume 1", "retry", "join 1", "join 2"},
+		maxOrderedWaits[Join] + 1:   {"resume 2", "resume 1", "retry", "join 2", "join 1"},
 	} {
 		var queue Queue[string]
 		queue.Push(0, Join, "join 1", 10)
@@ -88,6 +89,50 @@ func TestQueueOrder(t *testing.T) {
 		}
 		if !slices.Equal(order, expected) {
 			t.Errorf("after %v the order is %q, expected %q", waited, order, expected)
+		}
+	}
+}
+
+// simulateJoins offers arrivalRate joins per second for duration to a queue that runs 250 per second. It returns the
+// waits of those that ran, in the order of running, and the number that expired.
+func simulateJoins(arrivalRate int, duration time.Duration) (waits []time.Duration, expiredCount int) {
+	var queue Queue[time.Duration]
+	budget, arrivalAt := NewBudget(0, 0, testHeadroom), time.Duration(0)
+	for now := time.Duration(0); now < duration+MaxWait; now += time.Second / 250 {
+		for ; arrivalAt <= min(now, duration); arrivalAt += time.Second / time.Duration(arrivalRate) {
+			queue.Push(arrivalAt, Join, arrivalAt, math.MaxInt)
+		}
+		for _, isFound := queue.PopExpired(now); isFound; _, isFound = queue.PopExpired(now) {
+			expiredCount++
+		}
+		if queuedAt, isFound, _ := queue.PopRunnable(now, budget); isFound {
+			waits = append(waits, now-queuedAt)
+		}
+	}
+	return waits, expiredCount
+}
+
+func TestQueueAbsorbsABriefShortage(t *testing.T) {
+	// The excess is 200 joins, or 0.8 s of work.
+	if waits, expiredCount := simulateJoins(270, 10*time.Second); expiredCount > 0 || slices.Max(waits) > time.Second {
+		t.Errorf("%d joins expired and the longest wait is %v, expected 0 and at most 1 s", expiredCount, slices.Max(waits))
+	}
+}
+
+func TestOnlyTheExcessOfALongShortageIsLate(t *testing.T) {
+	// The excess is 600 joins, of which the queue holds 250. The last 0.3 s of the backlog run newest first.
+	waits, expiredCount := simulateJoins(270, 30*time.Second)
+	lateCount := len(slices.DeleteFunc(waits, func(wait time.Duration) bool { return wait <= time.Second }))
+	if lateCount+expiredCount > 400 {
+		t.Errorf("%d joins waited over 1 s and %d expired, expected at most 400 in all", lateCount, expiredCount)
+	}
+}
+
+func TestFloodDoesNotDelayTheJoinsThatRun(t *testing.T) {
+	for _, arrivalRate := range []int{400, 1000, 7000} {
+		waits, _ := simulateJoins(arrivalRate, 10*time.Second)
+		if longest := slices.Max(waits[5*250 : 10*250]); longest > 10*time.Millisecond {
+			t.Errorf("at %d joins per second, one that ran between 5 and 10 s waited %v, expected at most 10 ms", arrivalRate, longest)
 		}
 	}
 }

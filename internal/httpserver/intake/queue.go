@@ -1,6 +1,8 @@
 package intake
 
 import (
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/timing"
@@ -9,10 +11,16 @@ import (
 const (
 	// MaxWait is the longest wait of a task. A later answer could come after its client's timeout.
 	MaxWait = timing.IntakeTimeout
-	// maxOrderedWait is the wait of a class's oldest task up to which that class runs in order of arrival. Beyond it the
-	// newest runs first: it is the most likely to have a client, which has not yet started a hedged attempt.
-	maxOrderedWait = 100 * time.Millisecond
+	// maxOverdueRatio is the ratio of a class's overdue tasks to its other tasks above which the newest runs first. It is
+	// about the share of arrivals that the relay cannot serve.
+	maxOverdueRatio = 0.25
 )
+
+// maxOrderedWaits is the wait after which a task of each class is overdue. Until then tasks run in order of arrival, so the
+// queue absorbs a shortage of that much work and drops nothing. A resume's client starts a hedged attempt much sooner.
+var maxOrderedWaits = [classCount]time.Duration{
+	Resume: 100 * time.Millisecond, Retry: 100 * time.Millisecond, Join: time.Second, Invalid: 100 * time.Millisecond,
+}
 
 // Queue holds waiting tasks by class. The zero value is empty.
 type Queue[Task any] struct {
@@ -63,20 +71,31 @@ func (q *Queue[Task]) PopRunnable(now time.Duration, budget *Budget) (task Task,
 			continue
 		}
 		class, waited := Class(index), now-entries[0].queuedAt
-		switch classDelay := budget.GetDelay(class); {
-		case classDelay > 0:
-			if classDelay = max(min(classDelay, MaxWait-waited), 1); delay == 0 || classDelay < delay {
-				delay = classDelay
-			}
-		case waited <= maxOrderedWait:
-			return q.popOldest(class), true, 0
-		default:
-			last := len(entries) - 1
-			task, entries[last], q.entries[class] = entries[last].task, entry[Task]{}, entries[:last]
-			return task, true, 0
+		classDelay := budget.GetDelay(class)
+		if classDelay == 0 {
+			return q.popNext(now, class), true, 0
+		}
+		if classDelay = max(min(classDelay, MaxWait-waited), 1); delay == 0 || classDelay < delay {
+			delay = classDelay
 		}
 	}
 	return task, false, delay
+}
+
+// popNext removes and returns the oldest task of class that is not overdue. Above maxOverdueRatio it takes the newest,
+// which is the most likely to have a client: order of arrival would then delay every answer and prevent no drop.
+func (q *Queue[Task]) popNext(now time.Duration, class Class) Task {
+	entries := q.entries[class]
+	index := sort.Search(len(entries), func(index int) bool { return now-entries[index].queuedAt <= maxOrderedWaits[class] })
+	if index == 0 {
+		return q.popOldest(class)
+	}
+	if float64(index) > maxOverdueRatio*float64(len(entries)-index) {
+		index = len(entries) - 1
+	}
+	task := entries[index].task
+	q.entries[class] = slices.Delete(entries, index, index+1)
+	return task
 }
 
 func (q *Queue[Task]) popOldest(class Class) (task Task) {
