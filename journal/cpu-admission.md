@@ -29,6 +29,15 @@ priority. With them, `vokalo simulate` runs edges at nice 15, where a busy loop 
 At equal priority the relays need less than their fair share, and hardly notice: four runs on idle machines had no miss, and a p99 of at most 0.82 s throughout. On a machine with other work, two
 runs failed when the load generator stalled for 2.5 and 6.5 s, well after the busy loops; in one of them the loops had not started at all. The check needs idle cores.
 
+Later, on idle 8-core virtual machines, with the test's scenario, loops and limits:
+
+| Links | Runs | Goodput before, and from 10 s after | Delivery p99 |
+| --- | --- | --- | --- |
+| Unshaped | 3 | 0.855 to 0.856; 0.874 to 0.875 | 0.8 s throughout, and no miss |
+| Shaped, edges at nice 15 | 5 | 0.855 to 0.857; 0.897 to 0.927 | Up to 18 s meanwhile; about 3 s at the end, under 1.5 s after 8 to 9 s, and at most 1.0 s from 10 s on |
+
+The shaped runs pass with about a second to spare. What takes the time is the 2 s of backlog, which has only the unreserved part of the link to clear in.
+
 ## Joins beyond the handshake rate
 
 In `https-sale.yaml`, three edges get 267 joins a second each. On virtual machines where an RSA-2048 signature takes 1.75 ms, an edge answered 220 to 285 a second, and

@@ -31,14 +31,16 @@ const (
 	maxDeliveryP99                            = 1.5 // seconds; a full link needs 1
 )
 
-var outputFlag = flag.String("output", "", "directory for the run's records (default: a temporary one)")
+var (
+	outputFlag = flag.String("output", "", "directory for the run's records (default: a temporary one)")
+	shapedFlag = flag.Bool("shaped", false, "shape the links, which needs root and runs the edges at nice 15, far below the busy loops")
+)
 
 func TestMain(m *testing.M) { harness.RunTests(m) }
 
 func TestClusterRecoversFromSaturatedCores(t *testing.T) {
 	outputDirectory := cmp.Or(*outputFlag, filepath.Join(harness.CreateDirectory(t), "run"))
-	// With shaped links the edges would run at nice 15, far below the busy loops and the load generator.
-	simulation := exec.CommandContext(t.Context(), harness.GetBinary(), "simulate", "testdata/saturation.yaml", "--unshaped", "--output", outputDirectory)
+	simulation := exec.CommandContext(t.Context(), harness.GetBinary(), "simulate", "testdata/saturation.yaml", fmt.Sprintf("--unshaped=%t", !*shapedFlag), "--output", outputDirectory)
 	progress, err := simulation.StdoutPipe()
 	harness.RequireNoError(t, err)
 	simulation.Stderr = simulation.Stdout
