@@ -40,4 +40,34 @@ Both conditions in the same tick was a wrong guess. In a model with random drops
 With that, the carrier case keeps its 935 Mbit/s, and an edge throttled to half cut its limit to 38% within 2 s, with no miss.
 
 One isolation no longer cuts the rate: a partition of 5 s would leave the edge below its capacity for 35 s, and the reserve short for the next failure.
-The recovery after a cut still takes 10 s and then 4% a second. Faster probing was not tried; each probe of a link that is still slow makes viewers late.
+
+## Restoring the rate
+
+**Problem.** The rate returned after 10 s, at 4% a second, whatever the link did: up to 34 s after a short fault, and during a long one it
+overloaded the link again. In one run an edge at a tenth was refilled to 44 of its 30 Mbit/s, and cut a second time.
+
+| Option | Result |
+| --- | --- |
+| A faster ramp | Rejected on paper: it probes with admitted viewers, who need the reserve when the probe fails. |
+| Padding, or probes between relays | Rejected on paper: more bytes on a slow link, and a change of protocol. |
+| Write the same bytes at twice the rate, and time their delivery | Chosen. The estimates were 131 to 151 Mbit/s on a link of 150, and mostly 21 to 29 on one of 30. |
+| The same, with a pause of 0.4 s to make a burst of parts | Removed. Parts took 0.5 s longer, and a healthy link of 300 Mbit/s measured 167 to 215, which held the rate down. |
+
+Wrong guesses:
+
+- **The first cut is below the link's rate.** It was 59 and 78 Mbit/s on a link of 30, because late viewers leave by themselves before a second cut. A probe now also lowers the rate, as far as that moves nobody.
+- **Parts queue as segments do.** Their busy time is the sum of ten waits: 20 to 62 ms over the baseline on a healthy link, and 240 to 550 on a halved one.
+  One of two runs was not restored within 15 s, and the other took 14 s. Their time now counts a third. Two runs were then restored after about 5 and 6 s.
+
+`slow-edge.yaml` on one 8-core virtual machine, seeds 207, 1 and 2; times are from the relay's log, to about half a second:
+
+| Link | Full rate again after | Worst delivery | Missed segments |
+| --- | --- | --- | --- |
+| A tenth, for 20 s | 5.7, 4.2 and 6.4 s | 3.1, 2.9 and 2.9 s in the whole run | 1, 0 and 0 in the whole run |
+| Half, for 25 s, with a queue | 2.5, 2.5 and 5.4 s | | |
+
+With the ramp alone, seed 207 missed 10 segments, 2 beyond the allowance, and its worst delivery was 4.8 s; an earlier draft of the scenario passed twice. The scenario's goodput does not tell the two apart
+(0.710 and 0.712), so `linkprobe_test.go` is the regression test of the recovery. With 15 streams and no dominant one, the rate returned within 4 to 8 s.
+No viewer on the link at a tenth stayed behind, before or after this change: the cut's handoffs and the clients' own timeouts move them.
+
+Not solved: a cut for lost upstreams, which may be the inbound link, still uses the ramp. Probes were not run on long or lossy paths, or with HLS players.

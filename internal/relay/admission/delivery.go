@@ -16,6 +16,8 @@ const (
 	impairmentTime = 4 * time.Second
 	impairedDelay  = 120 * time.Millisecond
 	impairedGrowth = 0.05
+	// The busy time of parts is the sum of ten shorter waits. Divided by this, it reacts to a queue as a whole segment's does.
+	partsDeliveryDivisor = 3
 )
 
 // HashNetwork identifies the /24 or /48 of a client's address.
@@ -35,6 +37,7 @@ type PathMonitor struct {
 	impairedAt     time.Time
 	busyTime       time.Duration // as of the latest Observe
 	usualBusyTime  time.Duration // per segment
+	deliveryTime   time.Duration // busy time per segment between the latest two calls of Observe
 	segmentCount   int32         // since the latest Observe
 	hasObservation bool
 }
@@ -52,9 +55,12 @@ func (p *PathMonitor) Observe(now time.Time, busyTime time.Duration, growth floa
 		p.impairedAt = now
 	}
 	p.usualBusyTime = min(added/segmentCount, p.usualBusyTime+(added/segmentCount-p.usualBusyTime)/16)
-	p.busyTime, p.segmentCount, p.hasObservation = busyTime, 0, true
+	p.busyTime, p.deliveryTime, p.segmentCount, p.hasObservation = busyTime, added/segmentCount, 0, true
 	return now.Sub(p.impairedAt) < impairmentTime
 }
+
+// GetDeliveryTime returns how long a segment stayed unacknowledged, as of the latest Observe.
+func (p *PathMonitor) GetDeliveryTime() time.Duration { return p.deliveryTime }
 
 // Delivery is what the fan-out observed since the previous observation. It leaves out viewers that do not read, and
 // those that are catching up after a burst from upstream.
@@ -65,6 +71,9 @@ type Delivery struct {
 	// Sums over all samples; see AddPathSample.
 	networks     [networkBucketCount]struct{ sampleCount, impairedCount float32 }
 	pathLateness float64
+
+	// Sums of AddDeliveryTime, in seconds and samples.
+	deliveryTime, deliveryCount float64
 
 	WriteLag time.Duration // longest wait of a segment for its turn
 }
@@ -87,6 +96,15 @@ func (d *Delivery) AddPathSample(network uint64, isImpaired bool, lateness float
 	d.pathLateness += lateness
 }
 
+// AddDeliveryTime records a result of PathMonitor.GetDeliveryTime for a viewer that is sent parts or whole segments.
+func (d *Delivery) AddDeliveryTime(deliveryTime time.Duration, hasParts bool) {
+	if hasParts {
+		deliveryTime /= partsDeliveryDivisor
+	}
+	d.deliveryTime += deliveryTime.Seconds()
+	d.deliveryCount++
+}
+
 // Add merges other into d.
 func (d *Delivery) Add(other Delivery) { d.addScaled(&other, 1) }
 
@@ -96,6 +114,8 @@ func (d *Delivery) addScaled(other *Delivery, weight float64) {
 	d.Growth += weight * other.Growth
 	d.SquaredGrowth += weight * other.SquaredGrowth
 	d.pathLateness += weight * other.pathLateness
+	d.deliveryTime += weight * other.deliveryTime
+	d.deliveryCount += weight * other.deliveryCount
 	for index, bucket := range other.networks {
 		d.networks[index].sampleCount += float32(weight) * bucket.sampleCount
 		d.networks[index].impairedCount += float32(weight) * bucket.impairedCount

@@ -20,9 +20,16 @@ const (
 	maxKeptShare  = 0.8
 
 	evidenceHoldoff  = 2500 * time.Millisecond
-	recoveryDelay    = 10 * time.Second
-	recoveryRate     = 0.04 // of the configured rate, per second
 	minLinkRateShare = 0.05
+	// Without a probe's result, the rate grows by recoveryRate of the configured rate per second, from recoveryDelay after a cut.
+	// Probes that find the link still slow suspend that until maxRecoveryDelay, since their baseline may be out of date.
+	recoveryRate     = 0.04
+	recoveryDelay    = 10 * time.Second
+	maxRecoveryDelay = time.Minute
+	// A cut within probeTrustTime of a probe's raise ends probing until the rate is restored: a policer passes bursts at any rate.
+	probeTrustTime = 5 * time.Second
+	// idleGrowth is the factor per round of probes whose writes are smooth and do not queue.
+	idleGrowth = 1.25
 
 	// minIsolatedShare of the link must have been in use for an isolation to say anything about its rate.
 	minIsolatedShare = 0.15
@@ -40,14 +47,20 @@ type LinkEvidence struct {
 	// IsVoid: the process was paused or late for lack of CPU, which makes viewers and peers late on any link.
 	IsVoid               bool
 	Reserved, ViewerRate float64
+	// BurstSize is the most wire bytes that were written back to back, at PacingRate.
+	BurstSize, PacingRate float64
 }
 
-// LinkEstimator notices a link that carries less than is configured. It cuts the rate at once and restores it slowly.
+// LinkEstimator notices a link that carries less than is configured. It cuts the rate at once, and restores what probes confirm.
 type LinkEstimator struct {
 	configuredRate, rate     float64
 	accumulated              Delivery
 	observedAt, cutAt        time.Time
 	ignoreUntil, congestedAt time.Time
+
+	probe                        linkProbe
+	isProbing, isProbeDistrusted bool
+	raisedAt, queueingAt         time.Time // by a probe's result
 
 	isolatedAt, emptiedAt time.Time // emptiedAt: when an isolation last cost half of the load
 	reservedAtIsolation   float64
@@ -67,14 +80,47 @@ func (e *LinkEstimator) Observe(now time.Time, evidence *LinkEvidence) float64 {
 	}
 	if now.Before(e.ignoreUntil) {
 		e.accumulated, e.reservedAtIsolation, e.congestedAt = Delivery{}, 0, time.Time{}
-	} else if kept := min(e.judgeDelivery(now, evidence), e.judgeIsolation(now, evidence)); kept < 1 {
-		e.rate = max(kept*min(evidence.Reserved/fillShare, e.rate), minLinkRateShare*e.configuredRate)
+		e.probe.startRound(now)
+	} else if byDelivery, byIsolation := e.judgeDelivery(now, evidence), e.judgeIsolation(now, evidence); min(byDelivery, byIsolation) < 1 {
+		e.rate = max(min(byDelivery, byIsolation)*min(evidence.Reserved/fillShare, e.rate), minLinkRateShare*e.configuredRate)
 		e.cutAt, e.ignoreUntil = now, now.Add(evidenceHoldoff)
+		e.isProbeDistrusted = e.isProbeDistrusted || now.Sub(e.raisedAt) < probeTrustTime
+		// Probes measure the outbound link by its viewers. The cause of an isolation may be the inbound one.
+		e.isProbing = byIsolation == 1 && evidence.ViewerRate >= evidence.Reserved/2 && !e.isProbeDistrusted
+	} else {
+		e.applyProbe(now, evidence.Reserved, e.probe.observe(now, evidence, e.rate < e.configuredRate))
 	}
-	if now.Sub(e.cutAt) > recoveryDelay {
-		e.rate = min(e.rate+recoveryRate*e.configuredRate*elapsed.Seconds(), e.configuredRate)
+	if now.Sub(e.cutAt) > recoveryDelay && now.Sub(e.queueingAt) > 2*probeRoundTime {
+		e.rate += recoveryRate * e.configuredRate * elapsed.Seconds()
+	}
+	if e.rate >= e.configuredRate {
+		e.rate, e.isProbing, e.isProbeDistrusted = e.configuredRate, false, false
 	}
 	return e.rate
+}
+
+func (e *LinkEstimator) applyProbe(now time.Time, reserved float64, result probeResult) {
+	if !e.isProbing {
+		return
+	}
+	if result.isIdle {
+		result.rate = idleGrowth * e.rate
+	}
+	if result.rate > e.rate {
+		e.rate, e.raisedAt = result.rate, now
+	}
+	if result.isQueueing && now.Sub(e.cutAt) < maxRecoveryDelay {
+		// A cut is rough. This keeps newcomers from what the link does not have, and moves nobody.
+		e.rate, e.queueingAt = min(e.rate, max(result.likelyRate, reserved/fillShare, minLinkRateShare*e.configuredRate)), now
+	}
+}
+
+// GetProbeRate returns the least pacing rate that the probes need, or 0.
+func (e *LinkEstimator) GetProbeRate() float64 {
+	if !e.isProbing || e.observedAt.Add(TickInterval).Before(e.ignoreUntil) {
+		return 0
+	}
+	return probeFactor * e.rate
 }
 
 // judgeDelivery returns the share of the reserved rate to keep, by what the viewers received.

@@ -73,9 +73,9 @@ type Core struct {
 	loads *topology.Loads
 	state topology.NodeState
 
-	estimator *admission.LinkEstimator
-	linkRate  float64
-	timedOut  timedOutBroadcasters
+	estimator            *admission.LinkEstimator
+	linkRate, pacingRate float64
+	timedOut             timedOutBroadcasters
 
 	tickCount              int
 	tickedAt, overloadedAt time.Time

@@ -105,16 +105,21 @@ func (c *Core) updateCapacity(now time.Time, observed *Observations) admission.R
 	reserved := report.ViewerRate + report.GatewayRate + report.ParentRate
 	linkRate := c.estimator.Observe(now, &admission.LinkEvidence{
 		Delivery: observed.Delivery, Reserved: reserved, ViewerRate: report.ViewerRate,
+		BurstSize: c.Limiter.TakeLargestBurst(), PacingRate: c.pacingRate,
 		IsIsolated: c.Upstream.IsIsolated() || c.Parent.IsLateAtMostPeers(),
 		IsVoid:     isTickLate || resources.Condition == resource.Starved && (isLate || resources.Usage.CPU > 1),
 	})
 	if linkRate < c.linkRate {
 		c.Logger.Warn("link delivers less than is reserved", "mbps", linkRate*8/1e6, "reserved_mbps", reserved*8/1e6)
 	}
+	if linkRate > c.linkRate && linkRate == c.Self.EgressRate {
+		c.Logger.Info("link rate restored", "mbps", linkRate*8/1e6)
+	}
 	c.linkRate = linkRate
 	c.Admission.SetLinkRate(linkRate)
 	// Clients that cannot be moved are still served, so pacing stays above what is reserved.
-	c.Limiter.SetRate(admission.PaceShare * min(pacingHeadroom*max(linkRate, reserved)+controlShare*c.Self.EgressRate, c.Self.EgressRate))
+	c.pacingRate = admission.PaceShare * min(max(pacingHeadroom*max(linkRate, reserved)+controlShare*c.Self.EgressRate, c.estimator.GetProbeRate()), c.Self.EgressRate)
+	c.Limiter.SetRate(c.pacingRate)
 	return resources
 }
 

@@ -184,6 +184,7 @@ func (w *Worker) sampleLateness(v *Viewer, backlog int, now time.Time) {
 		return
 	}
 	w.delivery.AddPathSample(p.network, isImpaired, float64(p.lateness))
+	w.delivery.AddDeliveryTime(p.path.GetDeliveryTime(), v.cursor.hasParts)
 	if backlog == 0 {
 		w.delivery.AddSample(0, float64(-previous))
 	} else {

@@ -1,0 +1,104 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+const testBaseline = 60 * time.Millisecond
+
+// probedLink is a relay with a standing queue behind a FIFO link. Its load follows the estimator's rate at each tick.
+type probedLink struct {
+	estimator *LinkEstimator
+	now       time.Time
+	// isSmooth: the writes are ten bursts a second, as with parts. isPolicer: bursts pass at any rate.
+	isSmooth, isPolicer bool
+	reserved, backlog   float64
+	overloadedTime      time.Duration // during which reserved exceeded the link's rate
+}
+
+// run lets the link carry linkRate for duration, and returns the estimator's last rate.
+func (l *probedLink) run(duration time.Duration, linkRate float64) (rate float64) {
+	for range duration / TickInterval {
+		l.now = l.now.Add(TickInterval)
+		evidence := LinkEvidence{Reserved: l.reserved, ViewerRate: l.reserved, BurstSize: l.reserved}
+		evidence.PacingRate = PaceShare * min(max(l.estimator.GetProbeRate(), 1.1*l.estimator.rate), testRate)
+		if l.isSmooth {
+			evidence.BurstSize /= 10
+		}
+		// Viewers skip what is over a segment behind.
+		l.backlog = min(max(l.backlog+(l.reserved-linkRate)*TickInterval.Seconds(), 0), l.reserved)
+		meanDelay, lateness := l.backlog/linkRate, l.backlog/l.reserved
+		if !l.isPolicer {
+			meanDelay += max(l.reserved/linkRate-l.reserved/evidence.PacingRate, 0) / 2
+		}
+		if l.reserved > linkRate {
+			l.overloadedTime += TickInterval
+		}
+		for network := range uint64(50) {
+			evidence.AddSample(lateness, lateness)
+			evidence.AddPathSample(network, lateness > 0, lateness)
+			evidence.AddDeliveryTime(testBaseline+time.Duration(meanDelay*float64(time.Second)), false)
+		}
+		rate = l.estimator.Observe(l.now, &evidence)
+		l.reserved = fillShare * rate
+	}
+	return rate
+}
+
+func newProbedLink() *probedLink {
+	l := &probedLink{estimator: NewLinkEstimator(testRate), now: time.Unix(1000, 0), reserved: fillShare * testRate}
+	l.run(10*time.Second, testRate)
+	return l
+}
+
+func TestCutEndsSoonAfterItsCauseAndNotBefore(t *testing.T) {
+	// Smooth writes measure no rate, and need more rounds from the lowest one.
+	for isSmooth, timeout := range map[bool]time.Duration{false: 9 * time.Second, true: 16 * time.Second} {
+		for _, factor := range []float64{0.1, 0.3, 0.5, 0.7} {
+			for _, slowTime := range []time.Duration{0, 9 * time.Second, 50 * time.Second} {
+				l := newProbedLink()
+				l.isSmooth = isSmooth
+				l.run(6*time.Second, factor*testRate) // until the load has been cut
+				l.overloadedTime = 0
+				if rate := l.run(slowTime, factor*testRate); l.overloadedTime > 0 || slowTime > 0 && rate < 0.5*factor*testRate {
+					t.Errorf("isSmooth %t, factor %g for %v: rate = %.0f, and the link was overloaded again for %v", isSmooth, factor, slowTime, rate, l.overloadedTime)
+				}
+				if rate := l.run(timeout, testRate); rate != testRate {
+					t.Errorf("isSmooth %t, factor %g for %v: rate = %.0f after %v, expected %.0f", isSmooth, factor, slowTime, rate, timeout, testRate)
+				}
+			}
+		}
+	}
+}
+
+func TestProbesFollowALinkThatRecoversInPart(t *testing.T) {
+	l := newProbedLink()
+	l.run(10*time.Second, 0.2*testRate)
+	l.overloadedTime = 0
+	if rate := l.run(20*time.Second, 0.6*testRate); rate < 0.4*testRate || l.overloadedTime > 0 {
+		t.Fatalf("rate = %.0f on a link of %.0f, which was overloaded for %v", rate, 0.6*testRate, l.overloadedTime)
+	}
+}
+
+func TestPolicerMisleadsOnlyOneProbe(t *testing.T) {
+	l := newProbedLink()
+	l.isPolicer = true
+	for elapsed := time.Duration(0); !l.estimator.isProbeDistrusted; elapsed += TickInterval {
+		if l.run(TickInterval, 0.4*testRate); elapsed > 20*time.Second {
+			t.Fatal("probes are still trusted after 20 s")
+		}
+	}
+	if rate := l.estimator.rate; l.run(recoveryDelay, 0.4*testRate) > rate {
+		t.Fatalf("rate rose from %.0f to %.0f after a probe had proved wrong", rate, l.estimator.rate)
+	}
+}
+
+func TestOutdatedBaselineDoesNotHoldTheRateDown(t *testing.T) {
+	l := newProbedLink()
+	l.run(2*time.Second, 0.5*testRate)
+	l.estimator.probe.baseline = -1 // as if every path had become a second longer
+	if rate := l.run(maxRecoveryDelay+30*time.Second, testRate); rate != testRate {
+		t.Fatalf("rate = %.0f, expected %.0f", rate, testRate)
+	}
+}
