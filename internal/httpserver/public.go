@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -68,6 +69,8 @@ type PublicServer struct {
 	// silent holds the handshakes whose ClientHello is incomplete, and answered the others, which have cost more.
 	silent, answered *waitingSet
 	ready            *readyListener
+	// See CountEntryConnections.
+	servedCount, closedCount atomic.Uint64
 
 	mutex         sync.Mutex
 	listeners     []*os.File
@@ -121,6 +124,12 @@ func (s *PublicServer) GetBusyTime() time.Duration {
 	s.dispatcher.mutex.Lock()
 	defer s.dispatcher.mutex.Unlock()
 	return s.dispatcher.busyTime
+}
+
+// CountEntryConnections returns how many connections to the entry port have had their turn, and how many were closed
+// while they waited for it. Those known to have a session or an invalid request are in neither total.
+func (s *PublicServer) CountEntryConnections() (servedCount, closedCount uint64) {
+	return s.servedCount.Load(), s.closedCount.Load()
 }
 
 // Close closes the listeners, and every connection that has not been hijacked.

@@ -239,6 +239,9 @@ func TestAbandonedConnectionIsNotSigned(t *testing.T) {
 	if expectStatus(t, s.dial(EntryPort), "/", http.StatusOK); s.signatureCount.Load() != 1 {
 		t.Error("the abandoned connection got a signature")
 	}
+	if servedCount, closedCount := s.CountEntryConnections(); servedCount != 1 || closedCount != 1 {
+		t.Errorf("servedCount = %d and closedCount = %d, expected 1 each", servedCount, closedCount)
+	}
 }
 
 func TestDelayedClientHelloWaitsForAnotherTurn(t *testing.T) {

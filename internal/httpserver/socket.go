@@ -29,12 +29,17 @@ type Socket struct {
 
 func (s *Socket) getClass() intake.Class { return s.class }
 
+func (s *Socket) isJoin() bool { return s.port == EntryPort && s.class == intake.Join }
+
 // drop resets the connection, which takes one packet and leaves no state in the kernel.
 func (s *Socket) drop(reason closeReason) {
 	startedAt := time.Now()
 	rawio.DiscardOnClose(s.Descriptor)
 	rawio.Close(s.Descriptor)
 	s.server.metrics.countClose(reason)
+	if s.isJoin() {
+		s.server.closedCount.Add(1)
+	}
 	s.server.dispatcher.chargeTask(Cost{CPUTime: s.acceptTime + getCPUTimeSince(startedAt)})
 }
 
@@ -51,6 +56,9 @@ func (s *Socket) run() {
 			s.drop(closeExpired)
 			return
 		}
+	}
+	if s.isJoin() {
+		server.servedCount.Add(1)
 	}
 	if s.tlsConfig == nil && s.serveShortcut() {
 		return

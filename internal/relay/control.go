@@ -40,6 +40,7 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 			observed.Resources = meter.Read(time.Now())
 			collector.Update(observed.Resources, encoderHeapGrowth*float64(r.encoderCount.Load()))
 			observed.Resources.ElasticTime = r.public.GetBusyTime()
+			observed.Connections.Served, observed.Connections.Closed = r.public.CountEntryConnections()
 			r.subtractTranscoding(&observed.Resources)
 			resources := r.control.Tick(observed.Resources.At, &observed)
 			r.limitTranscoding(observed.Resources, resources.Usage.CPU)

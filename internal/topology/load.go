@@ -25,6 +25,8 @@ type Report struct {
 	QueuedRate         float64 `json:"queued_rate,omitempty"` // requested by clients that this relay queued for lack of relay capacity
 	QueuedViewers      int     `json:"queued_viewers,omitempty"`
 	QueuedBroadcasters int     `json:"queued_broadcasters,omitempty"`
+	// UnansweredRate estimates what the viewers would request whose connections this relay closes for lack of CPU or link rate.
+	UnansweredRate float64 `json:"unanswered_rate,omitempty"`
 
 	Viewers       int `json:"viewers,omitempty"`
 	Broadcasters  int `json:"broadcasters,omitempty"`

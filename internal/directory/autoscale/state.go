@@ -52,7 +52,7 @@ type Load struct {
 	// Deficit is the extra rate that viewers running below their requested rendition need.
 	Deficit float64
 	// Queued is the rate, at the requested renditions, of clients waiting for relay
-	// capacity. It excludes broadcasters that wait for a full origin.
+	// capacity, in the queue or unanswered. It excludes broadcasters that wait for a full origin.
 	Queued float64
 	// ViewerCount is the number of attached viewers.
 	ViewerCount int

@@ -98,6 +98,7 @@ type Controller struct {
 
 	refill     refill
 	intake     intakeMeter
+	unanswered unansweredMeter
 	tickets    ticketLedger
 	queue      queue
 	popularity popularity
@@ -333,7 +334,7 @@ func (c *Controller) FillReport(report *topology.Report) {
 	report.ViewerRate, report.GatewayRate, report.ParentRate = c.viewerRate, c.gatewayRate, c.parentRate
 	report.Deficit = max(c.deficit, 0)
 	report.Viewers, report.Broadcasters = c.viewerCount, c.broadcasterCount
-	report.QueuedRate = c.queue.total.rate
+	report.QueuedRate, report.UnansweredRate = c.queue.total.rate, c.getUnansweredRate()
 	report.QueuedViewers, report.QueuedBroadcasters = c.queue.total.viewerCount, c.queue.total.broadcasterCount
 	if c.accepting {
 		report.Free, report.ReserveFree = c.getAdvertisedCapacity(), max(c.getFreeCapacity(c.limits.resume), 0)

@@ -52,6 +52,7 @@ func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision
 	defer c.mutex.Unlock()
 	c.requestCount++
 	c.intake.recordRequest(request)
+	c.unanswered.recordRequest(request)
 	if request.Resume {
 		return c.admitResumingViewer(now, request)
 	}

@@ -35,9 +35,10 @@ const (
 
 // Observations are the measurements of one tick.
 type Observations struct {
-	Delivery  admission.Delivery // of native and HLS viewers
-	Delay     time.Duration      // worst, from the end of capture to a write
-	Resources resource.Sample    // the zero value for a relay that only its link limits
+	Delivery    admission.Delivery // of native and HLS viewers
+	Delay       time.Duration      // worst, from the end of capture to a write
+	Connections admission.ConnectionCounts
+	Resources   resource.Sample // the zero value for a relay that only its link limits
 }
 
 // Tick must be called every admission.TickInterval. It returns the state of the relay's resources.
@@ -55,6 +56,7 @@ func (c *Core) Tick(now time.Time, observed *Observations) admission.ResourceSta
 		return c.Admission.GetIncreaseExcess()
 	})
 	resources := c.updateCapacity(now, observed)
+	c.Admission.ObserveConnections(now, observed.Connections)
 	c.Admission.Tick(now)
 	c.Admission.SetSilentPeers(c.Upstream.ListUnhealthySources())
 	isWriteLate := observed.Delivery.WriteLag > admission.MaxWriteLag
