@@ -112,3 +112,46 @@ Several ran side by side on the 32-core machine. No run in this table recorded a
 | With the fix of 13 | Default, 106 to 127 s | 403, 501 to 505 | Passed |
 | c89b53e, one machine per run | Default; `-race-nodes`; `-timeliness -scale 3` | 601 to 605, 794664308; 606; 606 | **794664308 failed** (finding 15); the others passed, longest timed delay 2.08 s |
 | 7840019, one machine per run | Default; `-race-nodes`; `-timeliness -scale 3` with the origin, central, drain and takeover faults | 794664308, 701 to 719; 721; 720 | Passed |
+
+## Parts, HLS, TLS and the playback policy
+
+After overload control, parts, ladders and HLS had been rewritten, a reader who wrote none of it compared the documents with the
+checks again. The audit gained part viewers, HLS players, `-tls`, probes of the policy, a restart of the halls within a segment, and a standing queue.
+On the rewritten product the unchanged audit failed one expectation only: an unknown rendition now gets the highest, as documented. The probe
+now requires that rendition.
+
+| | Finding | Found by | State |
+| --- | --- | --- | --- |
+| 16 | Both halls restarted within a segment, and the broadcaster resent other bytes on the same connection. They were acked, although viewers had been shown the first ones. The gateway logged chunks only after a hall had reported demand for parts, which follows the first shown part. By reading, a resend with other chunk boundaries also passed | `-faults within`, every run | Fixed: the gateway compares the running checksum of every unacked segment (`TestChunkLogRefusesOnlyOtherBytes`) |
+| 17 | The resume port recognised no broadcaster's ticket, since that was signed together with the grant. Every resume went to the entry port, behind the newcomers, and a chain exceeded 5 redirects. The listener's unit test signed a ticket that no gateway issues | Seed 2, `-tls` | Fixed: the ticket has a second signature, for the stream alone. The audit now reports any such redirect |
+| 18 | After the reconnect at oversized bitrates, viewers of other streams on central relays missed up to three segments. This is finding 12's thin margin | Seed 8, `-timeliness`, twice | See below |
+
+For 17, passing the request's headers to the listener would have kept the ticket's form. It would not have helped plain HTTP, where the
+priority is set from the request line.
+
+In 18 a full parent accepted a request, queued its cached segments, and shed the subscription at the next tick. Its links went stale, the edges
+moved to the next parent, and that repeated. Node links go before viewers, so the parents' own viewers got nothing for 4 s.
+The parent now applies the same limit before it sends. Wrong guess: that the rewrite had caused it.
+
+| `-timeliness -faults oversized`, side by side on the same seeds | Failed runs | Longest delay of a run: median, highest |
+| --- | --- | --- |
+| 65937c9, with the audit of 572e87b | 1 of 9 | 2.85 s, 4.01 s |
+| Before the change, with that audit | 0 of 9 | 2.98 s, 3.74 s |
+| Before the change, with the extended audit | 0 of 18 | 2.71 s, 3.14 s |
+| After it | 0 of 18 | 2.07 s, 2.92 s |
+
+An undisturbed run has 2.0 s, because a newcomer's first segment is that old.
+
+### Runs
+
+Each run had a 6-core machine of its own, except those in the table above and where stated.
+
+| Product | Run | Seeds | Result |
+| --- | --- | --- | --- |
+| 1e30447, audit not yet extended | Default | 1 (three times), 2, 3, 4, 6, 7, 10 | **All failed** on the unknown rendition, and on nothing else |
+| The same | `-faults forgotten`; `-timeliness`; `-timeliness -scale 3` | 5; 8; 9 | Passed; **failed** (18, and that rendition); **failed** (only that rendition) |
+| Before the fix of 16 | Default; `-tls`; `-race-nodes -tls`; `-faults within`; `-timeliness -faults 'origin\|within'` | 1, 3; 1, 2; 10; 4; 8 | **All failed** (16; seed 2 also 17) |
+| The same | `-timeliness` with `-tls -faults standing`; `-faults edge`; `-tls -faults central` | 5; 6; 7 | Passed |
+| With the fix of 16 | `-tls -faults within`; `-timeliness -faults oversized` | 4; 11 to 13 | **13 failed** (18: one viewer of the oversized stream itself missed a segment); the others passed |
+| With the fix of 17 | Default; `-tls`; `-timeliness -scale 3`, also with `-faults standing` | 1, 25; 1, 2, 21, 22; 23, 24 | Passed |
+| The same | `-timeliness -tls` | 8 | **Failed** (18) |

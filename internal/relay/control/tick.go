@@ -3,7 +3,6 @@ package control
 import (
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/resource"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -51,10 +50,7 @@ func (c *Core) Tick(now time.Time, observed *Observations) admission.ResourceSta
 		c.deliveryDelay.Store(int64(c.worstDelay))
 		c.worstDelay = 0
 	}
-	c.Parent.ShedIncreases(func(load live.Load) float64 {
-		c.Admission.SetParentRate(load.LeasedRate)
-		return c.Admission.GetIncreaseExcess()
-	})
+	c.Parent.ShedIncreases(c.getIncreaseExcess)
 	resources := c.updateCapacity(now, observed)
 	c.Admission.ObserveConnections(now, observed.Connections)
 	c.Admission.Tick(now)
