@@ -15,6 +15,9 @@ import (
 // ticketPeriod is how long one key encrypts session tickets. A ticket is accepted in the next period too.
 const ticketPeriod = 12 * time.Hour
 
+// handshakeStackSize, in bytes, makes the runtime allocate the 32 KiB that ML-KEM needs.
+const handshakeStackSize = 20 << 10
+
 // droppedError ends a handshake that got no turn.
 type droppedError closeReason
 
@@ -60,8 +63,18 @@ func acquireTurn(hello *tls.ClientHelloInfo) error {
 	return nil
 }
 
+// growStack makes the calling goroutine's stack large enough for a handshake while it has no frames to copy. Otherwise it
+// doubles up to three times within crypto/tls. index must be 0; it keeps the compiler from removing the frame.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [handshakeStackSize]byte
+	return frame[index]
+}
+
 // runHandshake starts within a turn, and delivers the connection if it succeeds.
 func (c *clientConn) runHandshake() {
+	growStack(0)
 	server := c.socket.server
 	server.silent.addConn(c.TCPConn)
 	c.SetDeadline(time.Now().Add(readTimeout))
