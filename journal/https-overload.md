@@ -44,6 +44,8 @@ With two processors and 267 joins a second, the process took 3.32, 3.33 and 3.03
 So a relay with a quota of at most one core now uses one. On virtual machines with slower processors, 4 ms per join had made the busiest region's
 edges of `https-sale.yaml` sign 200 of 267 joins a second, and the slowest first answers take 15 s. No order of service cures that deficit.
 
+[A crowd on one core](crowd-on-one-core.md) revises the order of service, for a deficit that is small and brief.
+
 ## Resumes
 
 Before the handshake, a server knows only the port, the address and the ClientHello. A mark in the server name would need wildcard

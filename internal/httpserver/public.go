@@ -118,6 +118,13 @@ func (s *PublicServer) GetRefusalCost() Cost {
 	return s.dispatcher.refusalCost
 }
 
+// GetJoinWait returns how long the oldest join has waited for its turn, or 0 if none waits.
+func (s *PublicServer) GetJoinWait() time.Duration {
+	s.dispatcher.mutex.Lock()
+	defer s.dispatcher.mutex.Unlock()
+	return s.dispatcher.queue.GetLongestWait(time.Since(s.dispatcher.start), intake.Join)
+}
+
 // GetBusyTime returns the total CPU time of accepting, handshakes and refusals, without that of garbage collection.
 // This work stops when admitted work needs the CPU.
 func (s *PublicServer) GetBusyTime() time.Duration {

@@ -73,7 +73,7 @@ func (c *Controller) ObserveResources(sample resource.Sample, subscriptionCount 
 func (c *Controller) HasSpareCPU() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.resources.GetUsage(c.getLoad()).CPU < spareCPUUsage
+	return c.resources.GetUsage(c.getLoad()).CPU < spareCPUUsage && !c.intake.isShortOfCPU()
 }
 
 // convertLimitToUsage returns the usage of the other resources that corresponds to limit, a rate on the link.

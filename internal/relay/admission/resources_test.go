@@ -83,3 +83,31 @@ func TestRelayThatIsBusyWithHandshakesAsksForFewRedirects(t *testing.T) {
 		}
 	}
 }
+
+func TestHandshakesThatSaturateTheCPUSuspendOptionalWork(t *testing.T) {
+	c, sample := newTestCluster(1, 1), resource.Sample{CoreLimit: 1}
+	relay := c.relays["edge-0"]
+	relay.AdmitViewer(c.now, &ViewerRequest{Stream: "star", Costs: testCosts}) // redirects are counted in viewers of a known cost
+	for _, phase := range []struct {
+		handshakeCores float64
+		joinWait       time.Duration
+		tickCount      int
+		expected       bool
+	}{
+		{0.8, shortageWait, 40, true}, {0.95, 0, 4, false}, {0.95, 0, 40, false}, {0.7, 0, 1, true},
+		{0.7, time.Second, 40, false},            // the process gets only 0.7 cores
+		{refusalCPUShare, time.Second, 40, true}, // joins wait for the link
+	} {
+		relay.SetJoinWait(phase.joinWait)
+		for range phase.tickCount {
+			c.tick()
+			sample.CPUTime += time.Duration(phase.handshakeCores * float64(TickInterval))
+			sample.At, sample.ElasticTime = c.now, sample.CPUTime
+			relay.ObserveResources(sample, 0, false)
+		}
+		var report topology.Report
+		if relay.FillReport(&report); relay.HasSpareCPU() != phase.expected || !phase.expected && report.Free > 0 {
+			t.Errorf("after phase %+v, HasSpareCPU() = %v and Free = %.0f, which must be 0 without spare CPU", phase, relay.HasSpareCPU(), report.Free)
+		}
+	}
+}
