@@ -205,7 +205,8 @@ func (s *Server) fenceLocked(grant topology.Slot) *slotState {
 	slot := s.slots[grant.ID]
 	if slot == nil {
 		slot = &slotState{subscribers: map[*subscriber]struct{}{}}
-		if slot.ID = grant.ID; grant.ID != "" {
+		slot.ID = grant.ID
+		if grant.ID != "" {
 			slot.Token = s.lastToken
 		}
 		s.slots[grant.ID] = slot

@@ -96,7 +96,8 @@ func (p *subscriber) HandleStatus(status wire.Status) {
 		p.renditions = status.Broadcast.Renditions
 	}
 	previous := p.rate
-	if p.updateRate(); previous > 0 && p.rate > previous {
+	p.updateRate()
+	if previous > 0 && p.rate > previous {
 		p.markIncrease()
 	}
 	p.peer.link.Send(wire.StreamStatus{ID: p.id, Status: status})

@@ -137,7 +137,8 @@ func (s *Session) applyReply(now time.Time, heartbeat *protocol.Heartbeat, reply
 	if heartbeat.HasStreams {
 		s.audiences.Store(new(reply.Audiences))
 	}
-	if s.ladderStreams.Store(new(reply.LadderStreams)); reply.Loads != nil {
+	s.ladderStreams.Store(new(reply.LadderStreams))
+	if reply.Loads != nil {
 		s.loads.Store(reply.Loads.Expand(now))
 	}
 	return s.updateActivation(reply) || reply.Delta != nil || reply.Loads != nil || reply.Checkpoint != nil, false, nil

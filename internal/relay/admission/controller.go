@@ -132,13 +132,6 @@ func (c *Controller) SetAccepting(accepting bool) {
 	c.accepting = accepting && !c.sealed
 }
 
-// IsAccepting reports whether the relay is open.
-func (c *Controller) IsAccepting() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.accepting
-}
-
 // Seal closes the relay for good if it has no client, and reports whether this call did so.
 // Every client reserves before it attaches, so none can attach afterwards.
 func (c *Controller) Seal() bool {

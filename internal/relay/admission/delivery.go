@@ -90,7 +90,8 @@ func (d *Delivery) AddSample(lateness, growth float64) {
 // AddPathSample records the result of PathMonitor.Observe for a viewer in network, a result of HashNetwork.
 func (d *Delivery) AddPathSample(network uint64, isImpaired bool, lateness float64) {
 	bucket := &d.networks[network%networkBucketCount]
-	if bucket.sampleCount++; isImpaired {
+	bucket.sampleCount++
+	if isImpaired {
 		bucket.impairedCount++
 	}
 	d.pathLateness += lateness

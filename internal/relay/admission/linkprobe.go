@@ -44,7 +44,8 @@ func (p *linkProbe) startRound(now time.Time) { *p = linkProbe{baseline: p.basel
 
 // observe returns a result at the end of each round. Unless isCut, it only learns the baseline.
 func (p *linkProbe) observe(now time.Time, evidence *LinkEvidence, isCut bool) (result probeResult) {
-	if p.burstSize = max(p.burstSize, evidence.BurstSize); p.pacingRate == 0 || evidence.PacingRate < p.pacingRate {
+	p.burstSize = max(p.burstSize, evidence.BurstSize)
+	if p.pacingRate == 0 || evidence.PacingRate < p.pacingRate {
 		p.pacingRate = evidence.PacingRate
 	}
 	elapsed := now.Sub(p.startedAt)

@@ -75,7 +75,8 @@ func NewLinkEstimator(configuredRate float64) *LinkEstimator {
 // Observe returns the rate to admit and pace by.
 func (e *LinkEstimator) Observe(now time.Time, evidence *LinkEvidence) float64 {
 	elapsed := min(now.Sub(e.observedAt), time.Second)
-	if e.observedAt = now; evidence.IsVoid || isAdmissionDisabled {
+	e.observedAt = now
+	if evidence.IsVoid || isAdmissionDisabled {
 		e.ignoreUntil = now.Add(evidenceHoldoff)
 	}
 	if now.Before(e.ignoreUntil) {
@@ -130,7 +131,8 @@ func (e *LinkEstimator) judgeDelivery(now time.Time, evidence *LinkEvidence) flo
 	if !evidence.IsIsolated && evidence.ViewerRate < evidence.Reserved/2 {
 		return 1
 	}
-	if e.accumulated.addScaled(&evidence.Delivery, 1); e.accumulated.SampleCount < minSampleCount {
+	e.accumulated.addScaled(&evidence.Delivery, 1)
+	if e.accumulated.SampleCount < minSampleCount {
 		return 1
 	}
 	seen := e.accumulated

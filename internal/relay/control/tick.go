@@ -46,7 +46,8 @@ func (c *Core) Tick(now time.Time, observed *Observations) admission.ResourceSta
 	isDraining := c.state == topology.StateDraining
 	c.HLS.Tick(isDraining)
 	c.timedOut.update(now, c.Table, isDraining)
-	if c.worstDelay = max(c.worstDelay, observed.Delay); c.tickCount%delayTicks == 0 {
+	c.worstDelay = max(c.worstDelay, observed.Delay)
+	if c.tickCount%delayTicks == 0 {
 		c.deliveryDelay.Store(int64(c.worstDelay))
 		c.worstDelay = 0
 	}

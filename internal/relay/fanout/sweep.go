@@ -61,7 +61,8 @@ func (p *probe) recordArrival(arrivedAt, now time.Time) {
 
 // recordMedia notes a write of size bytes of entry, which complete it if isComplete.
 func (p *probe) recordMedia(entry *live.Entry, size int, isComplete bool, now time.Time) {
-	if p.mediaAt, p.openSize = now, p.openSize+size; !isComplete {
+	p.mediaAt, p.openSize = now, p.openSize+size
+	if !isComplete {
 		return
 	}
 	size, p.openSize = p.openSize, 0
@@ -201,7 +202,8 @@ func (w *Worker) refreshBacklog(v *Viewer, now time.Time) int {
 		backlog = 0
 	}
 	if backlog == 0 || backlog < p.backlog {
-		if p.progressAt = now; p.isHeld {
+		p.progressAt = now
+		if p.isHeld {
 			p.isHeld = false
 			w.delivery.AddSample(float64(p.lateness), float64(p.heldChange))
 		}
@@ -218,7 +220,8 @@ func (w *Worker) pollSockets() {
 		events, hasMore = w.watcher.Poll()
 		for _, event := range events {
 			if v := w.byDescriptor[event.Descriptor]; v != nil {
-				if v.socket.HandleEvent(event); event.IsHungUp || v.socket.DiscardInput() != nil {
+				v.socket.HandleEvent(event)
+				if event.IsHungUp || v.socket.DiscardInput() != nil {
 					w.closeViewer(v, CloseByPeer, true)
 				}
 			}
