@@ -45,6 +45,7 @@ const (
 	maxElasticShare    = 0.25
 	elasticProbeFactor = 2
 	// minGrantedCores keeps a nearly idle process, whose use says nothing about the supply, from refusing everything after one delay.
+	// It does not apply to a process that uses all of Sample.CoreLimit.
 	minGrantedCores = 0.02
 )
 
@@ -90,6 +91,7 @@ type Model struct {
 	// grantedCores is what the process got while it was starved and late; +Inf otherwise.
 	grantedCores float64
 	isShort      bool // the latest interval set grantedCores
+	isSaturated  bool // in the latest interval, the process used all of its quota
 }
 
 // NewModel returns a model of the classes whose initial costs are given, which expects an Observe every interval.
@@ -113,6 +115,7 @@ func (m *Model) Observe(sample Sample, load Load, isLate bool) Condition {
 	if previous.At.IsZero() || elapsed <= 0 {
 		return m.condition
 	}
+	m.isSaturated = isQuotaSaturated(previous, sample)
 	if m.condition = ClassifyInterval(previous, sample, m.interval); m.condition == Paused {
 		return Paused
 	}
@@ -126,7 +129,9 @@ func (m *Model) Observe(sample Sample, load Load, isLate bool) Condition {
 	if m.isShort = m.condition == Starved && isLate && elasticCores < maxElasticShare*usedCores; m.isShort {
 		// The use shows the supply and not the demand, so the costs stay as they are.
 		kept := math.Pow(starvedKeptShare, min(elapsed.Seconds(), 1))
-		m.grantedCores = max(min(usedCores, kept*predicted), minGrantedCores)
+		if m.grantedCores = min(usedCores, kept*predicted); !m.isSaturated {
+			m.grantedCores = max(m.grantedCores, minGrantedCores)
+		}
 		return Starved
 	}
 	recoveryTime := grantRecoveryTime
@@ -194,10 +199,16 @@ func (m *Model) GetHeadroom(load, unit Load, maxUsage float64) float64 {
 }
 
 // GetExcessShare returns the share of load that must leave for the CPU usage to fall to targetUsage. It is 0 unless
-// load needs more than all of GetCores. Memory and descriptors only bound admission, since a client's share is already allocated.
+// load needs more than all of GetCores, or more than saturatedShare of a quota that is used up.
+// Memory and descriptors only bound admission, since a client's share is already allocated.
 func (m *Model) GetExcessShare(load Load, targetUsage float64) float64 {
 	cores, marginal := m.GetCores(), m.cpu.getMarginal(&load)
-	if cores <= 0 || marginal <= 0 || m.cpu.predict(&load) <= cores {
+	maxCores := cores
+	if m.isSaturated {
+		// Measurements stop at the quota, so the estimate of a load that needs more approaches it from below.
+		maxCores = min(cores, saturatedShare*m.sample.CoreLimit)
+	}
+	if cores <= 0 || marginal <= 0 || m.cpu.predict(&load) <= maxCores {
 		return 0
 	}
 	return min((m.cpu.predict(&load)-targetUsage*usableCPUShare*cores)/marginal, 1)

@@ -197,3 +197,30 @@ func TestElasticWorkShowsThatAShortageHasEnded(t *testing.T) {
 	}
 	requireNear(t, "cores for elastic work 1.5 s later", p.GetCoresForElasticWork(), 1, 0)
 }
+
+func TestLateProcessShedsUnderAQuotaBelowMinGrantedCores(t *testing.T) {
+	p, load := newTestProcess(), Load{100}
+	p.run(20*time.Second, load, 0.006, 0, 0, false)
+	p.sample.CoreLimit = 0.01 // the estimate says that load fits
+	p.run(testInterval, load, p.sample.CoreLimit, 0, 0, true)
+	if excess := p.GetExcessShare(load, 1); excess <= 0 {
+		t.Fatalf("excess = %g while late with the whole quota in use, expected more than 0", excess)
+	}
+}
+
+func TestSaturatedQuotaCausesExcessBeforeWorkIsLate(t *testing.T) {
+	p, load := newTestProcess(), Load{5000}
+	p.run(20*time.Second, load, 0.2, 0, 0, false)
+	p.sample.CoreLimit = 0.21
+	p.run(testInterval, load, 0.18, 0, 0, false)
+	requireNear(t, "excess with part of the quota unused", p.GetExcessShare(load, 1), 0, 0)
+	p.run(testInterval, load, 0.21, 0, 0, false)
+	requireNear(t, "excess with the whole quota in use", p.GetExcessShare(load, 1), 0.16, 0.2)
+}
+
+func TestIdleProcessKeepsMinGrantedCoresAfterADelay(t *testing.T) {
+	p, load := newTestProcess(), Load{100}
+	p.run(20*time.Second, load, 0.006, 0, 0, false)
+	p.run(testInterval, load, 0.006, 0, 0.9, true)
+	requireNear(t, "cores", p.GetCores(), minGrantedCores, 0)
+}

@@ -49,9 +49,8 @@ func ClassifyInterval(previous, current Sample, expectedInterval time.Duration) 
 	elapsed := current.At.Sub(previous.At)
 	used, waited := current.CPUTime-previous.CPUTime, current.WaitTime-previous.WaitTime
 	throttled := current.ThrottledTime - previous.ThrottledTime
-	isSaturated := current.CoreLimit > 0 && used.Seconds() >= saturatedShare*current.CoreLimit*elapsed.Seconds()
 	switch delay := elapsed - expectedInterval; {
-	case isSaturated:
+	case isQuotaSaturated(previous, current):
 		return Starved
 	case delay > pauseDelay && used+waited+throttled < delay/2:
 		return Paused
@@ -59,4 +58,10 @@ func ClassifyInterval(previous, current Sample, expectedInterval time.Duration) 
 		return Starved
 	}
 	return Running
+}
+
+// isQuotaSaturated reports whether the process used saturatedShare of its CoreLimit between two samples.
+func isQuotaSaturated(previous, current Sample) bool {
+	used, elapsed := current.CPUTime-previous.CPUTime, current.At.Sub(previous.At)
+	return current.CoreLimit > 0 && used.Seconds() >= saturatedShare*current.CoreLimit*elapsed.Seconds()
 }
