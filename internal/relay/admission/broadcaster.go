@@ -112,8 +112,13 @@ func (c *Controller) PickGatewayFallbacks() []string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	urls := c.pickFallbacks()
-	if central := c.cluster.gateways[0].draw(c.random); central != nil && len(urls) > 0 && !slices.Contains(urls, central.GetResumeURL()) && !slices.Contains(urls, central.PublicURL) {
-		urls[0] = central.GetResumeURL()
+	central := c.cluster.gateways[0].draw(c.random)
+	if central == nil || len(urls) == 0 {
+		return urls
 	}
+	if index := slices.Index(urls, central.GetResumeURL()); index >= 0 {
+		urls[index] = urls[0]
+	}
+	urls[0] = central.GetResumeURL()
 	return urls
 }

@@ -129,6 +129,8 @@ func (c *Controller) PickBroadcasterTarget(reason wire.HandoffReason, cost float
 	switch {
 	case reason == wire.HandoffDrain:
 		target = c.drawDrainTarget(cost, central, cloud, edge)
+	case reason == wire.HandoffOverload && central.getTotal() >= cost:
+		target = central.draw(c.random)
 	case reason != wire.HandoffRebalance:
 		target = c.drawResumeTarget()
 	case c.self.Tier == topology.TierCentral:
