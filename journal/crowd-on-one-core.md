@@ -62,3 +62,17 @@ its fan-out took 0.80 and 1.06 s, against 1.37 to 1.56 s.
 | HLS playlists on the join's connection with HTTP/1.1 | An estimated 4% | A player's second connection would wait behind the crowd |
 | Several parts per write | An estimated 3% | Heartbeats every 350 ms allow only three writes a second in place of five, and `realtime` players would stall |
 | Redirecting newcomers before the link is full | Not measured | An edge may use only its even share of the others' spare CPU, an estimated 45 joins a second |
+
+## Result
+
+The three changes together ran only while CPU time was withheld, so they are not shown to meet the limit. Builds alternated:
+
+| Build | Edges | Edge's CPU s in 9 s | Full handshakes | Per CPU s | `join_answer_p99_s` | `part_delay_p99_s` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 1 | 7.4 | 1,358 | 184 | 17.2 | 0.52 |
+| After, two runs | 1 | 8.3, 7.8 | 1,773, 1,695 | 214, 217 | 11.0, 12.3 | 1.85, 1.89 |
+| Before | 2 | 8.2 | 2,100 | 256 | 6.15 | 0.38 |
+| After, two runs | 2 | 8.3, 7.0 | 2,133, 1,602 | 257, 229 | 6.05, 11.4 | 1.40, 1.44 |
+
+The same build varies more between runs than the builds differ. That also weakens the single runs above; the gain of the order of arrival
+is shown in virtual time by `TestQueueAbsorbsABriefShortage`.
