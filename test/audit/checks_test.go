@@ -313,12 +313,15 @@ func checkCoverage(history []event, report reportFunc) {
 
 // checkTimeliness requires that a viewer that reads at full speed has every segment within maxDelay of the start of its
 // capture, from its admission until it leaves, also while it has no connection. Only a takeover may skip segments,
-// and only those that are not late yet.
+// and only those that are not late yet. A half-shown segment that was incomplete at an operator's end is not owed.
 func checkTimeliness(history []event, report reportFunc) {
 	sent, lastSent, nextOwed := indexSentSegments(history), map[string]uint64{}, map[string]uint64{}
+	lastParts, firstAfterEnd := map[string]uint64{}, map[string]uint64{}
 	for _, e := range history {
 		if e.Kind == kindSent {
 			lastSent[e.Stream] = max(lastSent[e.Stream], e.Sequence)
+		} else if e.Kind == kindEndSent && e.Detail == "operator" {
+			firstAfterEnd[e.Stream] = lastSent[e.Stream] + 1
 		}
 		if e.Class != classNormal && e.Class != classFlexible {
 			continue
@@ -336,7 +339,12 @@ func checkTimeliness(history []event, report reportFunc) {
 				report(e, "no segment for %v", e.At-next.Since)
 			}
 			nextOwed[e.Client] = e.Sequence + 1
+		case kindPart:
+			lastParts[e.Client] = e.Sequence
 		case kindGap:
+			if first, isEnded := firstAfterEnd[e.Stream]; isEnded && e.Sequence >= first && e.Last == e.Sequence && lastParts[e.Client] == e.Sequence {
+				continue
+			}
 			if e.Detail != "restart" || e.Sequence>>32 == (e.Last+1)>>32 || e.Last&math.MaxUint32 != math.MaxUint32 {
 				report(e, "missed segments")
 			}

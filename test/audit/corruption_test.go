@@ -133,6 +133,7 @@ func TestChecksLimitTheirExceptions(t *testing.T) {
 	newcomer := event{Kind: kindAccepted, Class: classNormal, Client: "newcomer"}
 	lateNewcomer := event{Kind: kindStopped, Class: classNormal, Client: "newcomer", At: 2 * maxDelay}
 	part0, part1 := event{Kind: kindPart, Sequence: first + 1, Digest: 7}, event{Kind: kindPart, Sequence: first + 1, Index: 1}
+	lastPart, lastGap := event{Kind: kindPart, Class: classNormal, Sequence: first + 2}, event{Kind: kindGap, Class: classNormal, Sequence: first + 2, Last: first + 2}
 	whole, chunkSent := event{Kind: kindSegment, Sequence: first + 1}, event{Kind: kindChunkSent, Sequence: first + 1, Digest: 7}
 	for _, c := range []struct {
 		name              string
@@ -152,6 +153,9 @@ func TestChecksLimitTheirExceptions(t *testing.T) {
 		{"end within a segment", checkPartOrder, []event{part0, gap, gone}, []event{part0, gone}},
 		{"rendition changes within a segment", checkPartOrder, []event{part0, part1}, []event{part0, {Kind: kindPart, Sequence: first + 1, Index: 1, Rendition: 1}}},
 		{"other bytes acked after both halls restarted", checkPartContent, []event{chunkSent, part0, {Kind: kindRecordLost, Sequence: first + 1}}, []event{chunkSent, part0}},
+		{"half-shown segment without an operator's end", checkTimeliness, []event{lastPart, operatorEnd, lastGap}, []event{lastPart, lastGap}},
+		{"unshown segment at an operator's end", checkTimeliness, []event{operatorEnd, lastPart, lastGap}, []event{operatorEnd, lastGap}},
+		{"complete segment at an operator's end", checkTimeliness, []event{lastPart, operatorEnd, lastGap}, []event{lastPart, {Kind: kindSent, Sequence: first + 2}, operatorEnd, lastGap}},
 		{"never resumed", checkTimeliness, []event{stopped}, []event{lateStopped}},
 		{"no first segment", checkTimeliness, []event{newcomer, lateNewcomer}, []event{newcomer, {Kind: kindSent, Sequence: first + 2}, lateNewcomer}},
 		{"stalled before a takeover", checkTimeliness, []event{{Kind: kindSent, Sequence: second}, high}, []event{lateSent, lateSegment}},
