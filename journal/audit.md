@@ -124,7 +124,7 @@ now requires that rendition.
 | --- | --- | --- | --- |
 | 16 | Both halls restarted within a segment, and the broadcaster resent other bytes on the same connection. They were acked, although viewers had been shown the first ones. The gateway logged chunks only after a hall had reported demand for parts, which follows the first shown part. By reading, a resend with other chunk boundaries also passed | `-faults within`, every run | Fixed: the gateway compares the running checksum of every unacked segment (`TestChunkLogRefusesOnlyOtherBytes`) |
 | 17 | The resume port recognised no broadcaster's ticket, since that was signed together with the grant. Every resume went to the entry port, behind the newcomers, and a chain exceeded 5 redirects. The listener's unit test signed a ticket that no gateway issues | Seed 2, `-tls` | Fixed: the ticket has a second signature, for the stream alone. The audit now reports any such redirect |
-| 18 | After the reconnect at oversized bitrates, viewers of other streams on central relays missed up to three segments. This is finding 12's thin margin | Seed 8, `-timeliness`, twice | See below |
+| 18 | After the reconnect at oversized bitrates, viewers of other streams on central relays missed up to three segments. This is finding 12's thin margin | Seed 8, `-timeliness`, twice; seed 45 after the change below | **Open**; reduced |
 
 For 17, passing the request's headers to the listener would have kept the ticket's form. It would not have helped plain HTTP, where the
 priority is set from the request line.
@@ -140,7 +140,13 @@ The parent now applies the same limit before it sends. Wrong guess: that the rew
 | Before the change, with the extended audit | 0 of 18 | 2.71 s, 3.14 s |
 | After it | 0 of 18 | 2.07 s, 2.92 s |
 
-An undisturbed run has 2.0 s, because a newcomer's first segment is that old.
+A run without a disturbance has about 2.0 s. The change does not close the finding. Of the full `-timeliness` runs at `-scale 1`, 2 of 2 failed in this
+way before it, and 1 of 5 after it: ten viewers of one central relay missed segments, with up to 6.1 s between a capture and the next segment. The short runs do not
+reproduce that. The inferred remaining cause is that a parent's catch-up and second-source traffic is neither reserved nor limited, and
+goes before its viewers. Not tried: a minimum share of the link for a central relay's viewers, or pacing catch-up as bulk traffic.
+
+Seed 35 failed through the audit's own fault. An operator's end cut off a half-shown segment, and `timeliness` counted the gap that promise 2
+requires as a miss. It now excuses only a gap of that one segment, and only if the segment was incomplete when the end was requested.
 
 ### Runs
 
@@ -155,3 +161,9 @@ Each run had a 6-core machine of its own, except those in the table above and wh
 | With the fix of 16 | `-tls -faults within`; `-timeliness -faults oversized` | 4; 11 to 13 | **13 failed** (18: one viewer of the oversized stream itself missed a segment); the others passed |
 | With the fix of 17 | Default; `-tls`; `-timeliness -scale 3`, also with `-faults standing` | 1, 25; 1, 2, 21, 22; 23, 24 | Passed |
 | The same | `-timeliness -tls` | 8 | **Failed** (18) |
+| 98c3b1e, with the change for 18 | Default; `-tls`, also with `-scale 3`, or `-faults forgotten`; `-race-nodes`, also with `-tls` | 1, 38; 33, 37, 34; 32, 31 | Passed |
+| The same | `-timeliness`; with `-tls`; with `-tls -faults standing` | 8; 35; 36 | **35 failed** (the audit's fault); the others passed |
+| The same, three runs per machine | `-timeliness -faults 'overload\|pause edge\|oversized'` | 18 seeds | Passed; longest delay 3.03 s |
+| c599f7e; 46 and 47 briefly shared a machine with 8 and 35 above | Default; `-tls`; `-race-nodes -tls` | 1 (three times), 46; 42, 47; 41 | Passed |
+| The same | `-timeliness`; with `-tls`; with `-scale 3`; with `-tls -faults standing` | 8; 8, 45; 43; 44 | **45 failed** (18); the others passed |
+| 78b1e67 | Default, 141 and 154 s; `-tls`; `-timeliness` with only the operator's end, a takeover or the standing queue | 1 (twice); 1, 52; 35, 51, 53 | Passed |
