@@ -26,12 +26,35 @@ seeds in four have 180 viewers, and the fourth fills the cluster.
 | `drain_incomplete`, 2 of 2,400 | A relay sealed while a partitioned broadcaster still held its connection. It took a `live` status for proof that the broadcaster had moved, but that stays as it was while the origins are unreachable. | It waits for a new segment |
 | `drain_incomplete`, 1 of 10,000 | A viewer of an idle stream had vanished, and blocked a drain. Only heartbeats checked for that, and the handoff records replaced them. | Control records check too |
 
-**Open.** Both are from a relay that is cut to 0.003 cores in a full cluster, in 1 of 10,000 seeds each, at commit `a399142`.
+## A relay at 0.003 cores in a full cluster
 
-- Seed 1938: the relay was the hot stream's gateway. It kept answering, so the broadcaster took 1.3 s to leave, and viewers at full edges missed
-  106 segments. Handing off the broadcasters before the viewers changed nothing, and was not kept.
-- Seed 5762: an edge handed nobody off in 4.9 s; its ticks seem to have waited behind its other events. Three viewers missed 4 segments, with 3 allowed.
-  The model runs a process's events strictly in order, which may be harsher than Go's scheduler; that was not checked.
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 5762 at `a7ed287`: an edge handed nobody off, and three viewers missed 4 segments | The estimate of the load was 99% of the quota, since no measurement exceeds the quota. Late writes should have lowered the capacity, but `minGrantedCores` (0.02) was above the quota. | That minimum does not apply while the quota is used up. With only this change the seed passes, and shedding starts after 2.2 s. A relay with a used-up quota now also sheds from an estimate of 90%. |
+| 1938 at `a399142`: 106 misses after the hot stream's gateway starved | The drawn central relay was already the broadcaster's last fallback, and stayed last. It resumed at a full edge. | The central relay goes first, also in an overload handoff. With that order forced during this fault, the seed passes. |
+
+The first guesses, a tick that never ran and a broadcaster that left too slowly, were not the causes.
+
+For more examples, `replaceFault` was changed to make every fault of a relay a CPU limit of 1 to 5 s, and only seeds of 2 modulo 8 were run.
+The rows are from different commits, and the counts are too small to rank them.
+
+| Build | Failed seeds |
+| --- | --- |
+| Before | 3 of 512 |
+| No minimum, and the central relay first | 2 of 1,024 |
+| **Also shedding from 90%** | 2 of 1,024 |
+| Also handing off broadcasters before viewers; not kept | 1 of 1,024 |
+
+At `53c8838`, seeds 0 to 9,999 pass and all six mutations are detected: refill by seed 19, fencing 6, sealing 7, both halls 6, gap marks 6 and intake 37.
+`scenarios/starved.yaml` passed with these fixes in one run of real processes on five machines (seed 202).
+
+**Open.** That kind of fault can still fail a seed after a change to the product.
+
+- In both failures of the bold row, a viewer that stayed got one gap and was then skipped to the newest segment (`repeatedSkipDistance`), so it missed 4 or 5.
+  That skip discards segments that could still be on time. A shorter skip would slow the recovery from saturation, and was not tried.
+- A viewer does not leave a relay that sends whole records late, since its lag counts only the time within records. Moving after an `unavailable` gap was not tried.
+- A starved relay's tick waited up to 3 s behind its other events. The model runs them strictly in order, which may be harsher than Go's scheduler; that was not checked.
+- In one failure of the second row, a starved gateway knew of its overload after 0.2 s, but its broadcasters left by their own timeout after 1 s. Three viewers got a segment late.
 
 ## False alarms
 
