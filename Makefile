@@ -3,7 +3,7 @@
 
 SEED ?= $(shell date +%s)
 COUNT ?= 1
-FUZZ_TIME ?= 5s
+FUZZ_TIME ?= 20000x
 UNIT_PACKAGES = ./client/... ./cmd/... ./internal/...
 
 help: ## List the targets
@@ -31,7 +31,7 @@ test-alerts: ## Test every alert rule; needs promtool
 test-audit: ## Check the promises from outside under overlapping faults, with a fixed seed
 	go test -count 1 ./test/audit -seed 1
 
-fuzz: ## Run each fuzz target for FUZZ_TIME
+fuzz: ## Run each fuzz target for FUZZ_TIME, a count such as 20000x or a duration
 	.ci/fuzz $(FUZZ_TIME)
 
 audit: ## Check the promises from outside with SEED: overlapping faults on a -race build over TLS, then the 4 s at three times the load and under a standing queue
