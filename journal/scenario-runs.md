@@ -1,7 +1,7 @@
 # Scenario runs before the final commit
 
 Every whole single-machine run from commit `ae100c7` on, except those made to compare the two sides of one fix, which are in that fix's entry.
-`docs/results.md` has the final commit's. Earlier runs on the files' own seeds also passed for `flash-sale`, `announced-sale`, `cold-burst`,
+`first-release-results.md` has the first release's. Earlier runs on the files' own seeds also passed for `flash-sale`, `announced-sale`, `cold-burst`,
 `split-ownership`, `lost-disks` and `miss-storm`; `seller-surge` once had 2 misses from a false isolation at startup, and `origin-overload` was always void on 8 cores.
 
 | Scenario | Commit | Seed | Cores | Verdict | Goodput | Reach | Wait p99, s | Delivery p99, s | Ack p99, s | Cloud node-s | Peak viewers |
@@ -81,3 +81,24 @@ real fault, fixed in `f96d8be`. The void runs on 8 cores are stalls of the load 
 captured during that stall.
 
 Chaos seeds 142 to 189 all passed on `b429e17` and on `f96d8be`, seeds 300 to 329 on `526f57e`, and seeds 400 to 429 on `c89b53e`.
+
+## While HTTPS, parts and the new HLS were being built
+
+`docs/results.md` has the runs of `78b1e67`. Before it:
+
+| Scenario | Commit | Seed | Machines × cores | Result |
+| --- | --- | --- | --- | --- |
+| `https-sale` | `ae03e09`, the first release's nodes | 200 | 5 × 8 | Void. Goodput 0.11, 2.8 million misses, 3,350 dropped sessions; the autoscaler cancelled all ten boots |
+| `flash-sale`, `split-ownership`, `lost-disks`, `miss-storm`, `gateway-faults`, `hall-faults` | `f4617ed` | 1101 | 1 to 8 × 8 | Pass |
+| `origin-overload` | `f4617ed` | 1101 | 4 × 8 | Fail: 1,898 misses, ack p99 76 s. Every unhealthy link went from one machine to one other. Not reproduced on one or three |
+| `real-crowd` | `4bc0330` | 201 | 1 × 32 | Stopped after a minute: the hypervisor took 30 to 39% of the CPU time |
+
+The ramp of `real-crowd` alone, on an otherwise idle machine of 32 cores, alternating, three runs each. The figure is `join_answer_p99_s`.
+
+| Length | Earlier commit | Later commit |
+| --- | --- | --- |
+| 85 s | `7c739e0`: 12.6, 9.36, 10.5 (two void) | `6c42634`: 5.02, 6.39, 5.0 |
+| 70 s, on a host that withheld CPU | `6c42634`: 6.53, 6.36, 8.37 (one void) | `1e30447`: 14.4, 6.04, 4.87 (all void; the first had 54 misses) |
+
+We had guessed that only the slower 8-core machines would miss that limit. The 32-core machine misses it too, although it passes `https-sale`:
+part viewers and HLS players take the CPU that the handshakes need.
