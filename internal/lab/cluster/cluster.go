@@ -77,6 +77,8 @@ type Cluster struct {
 	Mux *http.ServeMux
 	// Secret is derived from the keys, and so is the same on every host.
 	Secret string
+	// Site is the link of topology.site_mbps. It is nil without that key, and on a host outside the site.
+	Site network.Site
 	// BeforeCloudStart, if set before Start, sees each cloud relay before its process starts.
 	BeforeCloudStart func(*Node) error
 
@@ -108,7 +110,7 @@ func New(options Options) (_ *Cluster, err error) {
 			c.Close()
 		}
 	}()
-	for _, step := range []func() error{c.createDirectories, c.loadKeys, c.createCertificate, c.startService, c.addOwnedNodes} {
+	for _, step := range []func() error{c.createDirectories, c.loadKeys, c.createCertificate, c.startService, c.addSite, c.addOwnedNodes} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -165,6 +167,20 @@ func (c *Cluster) startService() error {
 	return nil
 }
 
+func (c *Cluster) addSite() (err error) {
+	if c.Scenario.Topology.SiteMbps > 0 && c.Layout.Nodes[0].HostIndex == c.HostIndex {
+		c.Site, err = c.Network.AttachSite(NewSiteSpec(c.Scenario).GetRates())
+	}
+	return err
+}
+
+func (c *Cluster) attachLink(node Assignment) (network.Link, error) {
+	if c.Site != nil && node.Tier.IsInSite() {
+		return c.Site.Attach(node.LinkIndex, node.GetRates())
+	}
+	return c.Network.Attach(node.LinkIndex, node.GetRates())
+}
+
 // addOwnedNodes attaches all links first, because every config names other nodes.
 func (c *Cluster) addOwnedNodes() error {
 	c.endpoints = make([]network.Endpoint, len(c.Layout.Nodes))
@@ -175,7 +191,7 @@ func (c *Cluster) addOwnedNodes() error {
 		group.Go(func() (err error) {
 			if node.HostIndex != c.HostIndex {
 				c.endpoints[index], err = network.GetSharedEndpoint(c.Layout.Hosts[node.HostIndex].Address, node.LinkIndex)
-			} else if links[index], err = c.Network.Attach(node.LinkIndex, node.GetRates()); err == nil {
+			} else if links[index], err = c.attachLink(node); err == nil {
 				c.endpoints[index] = links[index].GetEndpoint()
 			}
 			return err

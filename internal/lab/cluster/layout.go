@@ -73,6 +73,11 @@ func NewLayout(s *scenario.Scenario, hosts []Host) (*Layout, error) {
 		}
 		layout.Nodes = append(layout.Nodes, Assignment{Spec: spec, HostIndex: hostIndex, LinkIndex: linkCounts[hostIndex]})
 		linkCounts[hostIndex]++
+		siteHostIndex := layout.Nodes[0].HostIndex
+		if s.Topology.SiteMbps > 0 && spec.Tier.IsInSite() && hostIndex != siteHostIndex {
+			return nil, fmt.Errorf("topology.site_mbps needs one host to run all of directory+origin+central, "+
+				"but hosts %d and %d share them", siteHostIndex, hostIndex)
+		}
 	}
 	return layout, nil
 }

@@ -61,6 +61,11 @@ func NewCloudSpec(s *scenario.Scenario, id string) Spec {
 	return newRelaySpec(id, scenario.TierCloud, "", s.ScaleMbps(s.Topology.Cloud.Mbps), s.Topology.Cloud.CPUCores)
 }
 
+// NewSiteSpec describes the link of topology.site_mbps.
+func NewSiteSpec(s *scenario.Scenario) Spec {
+	return Spec{ID: string(scenario.TierSite), Tier: scenario.TierSite, EgressMbps: s.ScaleMbps(s.Topology.SiteMbps)}
+}
+
 func newRelaySpec(id string, tier scenario.Tier, region string, mbps, cpuCores float64) Spec {
 	return Spec{ID: id, Tier: tier, Region: region, IngressMbps: mbps, EgressMbps: mbps, CPUCores: cpuCores}
 }

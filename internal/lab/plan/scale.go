@@ -72,6 +72,7 @@ func (w weights) scaleTopology(nodes *scenario.Topology) {
 			*size *= float64(count) / float64(max(keptCount, 1)) / w.client
 		}
 	}
+	nodes.SiteMbps /= w.client
 	edges, edgeCount, keptEdgeCount := &nodes.Edges, 0, 0
 	edges.PerRegion = mapCopy(edges.PerRegion, func(region *scenario.Region) {
 		edgeCount += region.EdgeCount

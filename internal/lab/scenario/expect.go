@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -21,7 +22,29 @@ type Window struct {
 	ToS   float64 `yaml:"to_s" required:"true"`
 	// CeilingViewerS is the denominator of goodput; 0 means the demand.
 	CeilingViewerS float64 `yaml:"ceiling_viewer_s,omitempty"`
-	Min            float64 `yaml:"min"`
+	// Channel restricts a reach window to the viewers of one named channel.
+	Channel string  `yaml:"channel,omitempty"`
+	Min     float64 `yaml:"min"`
+}
+
+// Describe returns the window's interval, and its channel if it has one.
+func (w Window) Describe() string {
+	description := fmt.Sprintf("%g-%g s", w.FromS, w.ToS)
+	if w.Channel != "" {
+		description += " of " + w.Channel
+	}
+	return description
+}
+
+// GetCeiling returns the viewer-seconds by which the window's on-time segments are divided.
+func (s *Scenario) GetCeiling(window Window) float64 {
+	switch {
+	case window.CeilingViewerS > 0:
+		return window.CeilingViewerS
+	case window.Channel != "":
+		return s.Channels[s.FindChannel(window.Channel)].Viewers.Integrate(window.FromS, window.ToS)
+	}
+	return s.IntegrateViewers(window.FromS, window.ToS)
 }
 
 // Limit is a bound on one scalar metric.
@@ -44,6 +67,8 @@ var isMinimumByDefault = map[string]bool{
 	"part_delay_p50_s":         false,
 	"part_delay_p99_s":         false,
 	"part_delay_worst_s":       false,
+	"hls_part_delay_p99_s":     false,
+	"early_handoff_share":      false,
 	"first_part_p99_s":         false,
 	"ack_p99_s":                false,
 	"acked_share":              true,

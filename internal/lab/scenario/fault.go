@@ -22,7 +22,7 @@ const UnknownStream = "unknown"
 type Tier string
 
 // The tiers. TierRelay matches edge, central and cloud. FromOtherRegions and
-// FromAll are valid only in Fault.From.
+// FromAll are valid only in Fault.From. TierSite, the link of Topology.SiteMbps, is valid only in Target.
 const (
 	TierEdge         Tier = "edge"
 	TierCentral      Tier = "central"
@@ -32,6 +32,7 @@ const (
 	TierDirectory    Tier = "directory"
 	TierBroadcaster  Tier = "broadcaster"
 	TierViewer       Tier = "viewer"
+	TierSite         Tier = "site"
 	FromOtherRegions Tier = "other_regions"
 	FromAll          Tier = "all"
 )
@@ -40,6 +41,9 @@ const (
 func (t Tier) IsRelay() bool {
 	return t == TierEdge || t == TierCentral || t == TierCloud || t == TierRelay
 }
+
+// IsInSite reports whether the tier's nodes are behind the link of Topology.SiteMbps.
+func (t Tier) IsInSite() bool { return t == TierDirectory || t == TierOrigin || t == TierCentral }
 
 // IsClient reports whether faults on the tier act in the load generator.
 func (t Tier) IsClient() bool { return t == TierBroadcaster || t == TierViewer }
@@ -83,7 +87,7 @@ const (
 )
 
 // Fault is one scheduled fault. Parse sets Disk for a kill, and Direction for a
-// partition or throttle, when the file omits them.
+// partition or throttle of a node or client, when the file omits them.
 type Fault struct {
 	ID     string  `yaml:"id,omitempty"`
 	AtS    float64 `yaml:"at_s" required:"true"`

@@ -49,6 +49,9 @@ func (s *Scenario) applyDefaults() {
 		s.Viewers.Players.Segments = 1
 	}
 	for index := range s.Faults {
+		if s.targetsSite(index) {
+			continue
+		}
 		switch fault := &s.Faults[index]; fault.Action {
 		case ActionKill:
 			fault.Disk = cmp.Or(fault.Disk, DiskKept)
@@ -58,6 +61,15 @@ func (s *Scenario) applyDefaults() {
 			fault.Direction = cmp.Or(fault.Direction, DirectionOutbound)
 		}
 	}
+}
+
+// targetsSite follows same_as to earlier faults only, so it also ends on an invalid scenario.
+func (s *Scenario) targetsSite(faultIndex int) bool {
+	target := s.Faults[faultIndex].Target
+	if earlierIndex := s.FindFault(target.SameAs); earlierIndex >= 0 && earlierIndex < faultIndex {
+		return s.targetsSite(earlierIndex)
+	}
+	return target.Tier == TierSite
 }
 
 // Marshal returns the scenario as a file that Parse reads back unchanged.

@@ -82,6 +82,14 @@ func TestErrorsNameFileKeyAndCause(t *testing.T) {
 		"faults: [{at_s: 1, action: kill, target: {tier: edge}, for_s: 1}]":       "faults[0].for_s: does not apply",
 		"faults: [{at_s: 1, action: pause, target: {tier: edges}, for_s: 1}]":     `faults[0].target.tier: "edges" is not one of`,
 		"faults: [{at_s: 1, action: drain, target: {tier: origin}, within_s: 1}]": "drain needs a relay",
+
+		"faults: [{at_s: 1, action: partition, target: {tier: site}, for_s: 1}]":      "site needs topology.site_mbps",
+		"faults: [{at_s: 1, action: kill, target: {tier: site}}]":                     `faults[0].action: "kill" is not one of`,
+		"faults: [{at_s: 1, action: partition, target: {tier: site}, from: [edge]}]":  "from: does not apply to tier site",
+		"faults: [{at_s: 1, action: throttle, target: {tier: site, select: random}}]": "site excludes every other key",
+		"expect: {reach: [{from_s: 0, to_s: 1, channel: other}]}":                     `"other" is not a named channel`,
+		"expect: {goodput: [{from_s: 0, to_s: 1, channel: star}]}":                    "channel: applies only to reach",
+		"viewers: {players: {hls_low_latency: 1}}":                                    "needs topology.tls.http2",
 	} {
 		_, err := Parse("test.yaml", []byte(minimalFile+suffix))
 		if err == nil || !strings.HasPrefix(err.Error(), "test.yaml: ") || !strings.Contains(err.Error(), expected) {

@@ -36,7 +36,9 @@ type Rendition struct {
 // Topology lists the nodes of the cluster.
 type Topology struct {
 	// TLS is nil when clients use plaintext.
-	TLS       *TLS      `yaml:"tls,flow,omitempty"`
+	TLS *TLS `yaml:"tls,flow,omitempty"`
+	// SiteMbps limits what the directory, origins and central relays together send to all others; 0 is no limit.
+	SiteMbps  float64   `yaml:"site_mbps,omitempty"`
 	Edges     Edges     `yaml:"edges" required:"true"`
 	Central   Central   `yaml:"central,omitempty"`
 	Origins   Origins   `yaml:"origins" required:"true"`
@@ -48,6 +50,8 @@ type Topology struct {
 // TLS describes the relays' certificate.
 type TLS struct {
 	Key KeyType `yaml:"key" required:"true"`
+	// HTTP2 makes every viewer offer h2 beside http/1.1.
+	HTTP2 bool `yaml:"http2,omitempty"`
 }
 
 // KeyType is the algorithm of a certificate's key.
@@ -175,10 +179,11 @@ type Viewers struct {
 
 // Players holds the share of each kind of player.
 type Players struct {
-	Segments    float64 `yaml:"segments,omitempty"`
-	Parts       float64 `yaml:"parts,omitempty"`
-	HLSSteering float64 `yaml:"hls_steering,omitempty"`
-	HLSPlain    float64 `yaml:"hls_plain,omitempty"`
+	Segments      float64 `yaml:"segments,omitempty"`
+	Parts         float64 `yaml:"parts,omitempty"`
+	HLSSteering   float64 `yaml:"hls_steering,omitempty"`
+	HLSPlain      float64 `yaml:"hls_plain,omitempty"`
+	HLSLowLatency float64 `yaml:"hls_low_latency,omitempty"`
 }
 
 // Player is a kind of player.
@@ -190,15 +195,19 @@ const (
 	PlayerParts
 	PlayerHLSSteering
 	PlayerHLSPlain
+	PlayerHLSLowLatency
 )
 
 // ListShares returns the shares, indexed by Player.
 func (p Players) ListShares() []float64 {
-	return []float64{p.Segments, p.Parts, p.HLSSteering, p.HLSPlain}
+	return []float64{p.Segments, p.Parts, p.HLSSteering, p.HLSPlain, p.HLSLowLatency}
 }
 
 // IsHLS reports whether the player is a stock HLS player.
-func (p Player) IsHLS() bool { return p == PlayerHLSSteering || p == PlayerHLSPlain }
+func (p Player) IsHLS() bool { return p >= PlayerHLSSteering }
+
+// ReadsParts reports whether the player receives a segment while it is being captured.
+func (p Player) ReadsParts() bool { return p == PlayerParts || p == PlayerHLSLowLatency }
 
 // IgnoreHint is the share of viewers that retry every RetryS regardless of the hint.
 type IgnoreHint struct {
@@ -265,6 +274,9 @@ func (s *Scenario) FindRegion(name string) int {
 	}
 	return -1
 }
+
+// UsesHTTP2 reports whether viewers offer HTTP/2.
+func (s *Scenario) UsesHTTP2() bool { return s.Topology.TLS != nil && s.Topology.TLS.HTTP2 }
 
 // GetBoot returns the outcome of the launch with the given index, counted from 0.
 func (c *Cloud) GetBoot(launchIndex int) Boot {

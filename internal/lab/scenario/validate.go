@@ -126,6 +126,9 @@ func (v *validator) checkTopology() {
 	v.checkRate("topology.origins.ingress_mbps", topology.Origins.IngressMbps)
 	v.checkRate("topology.origins.egress_mbps", topology.Origins.EgressMbps)
 	v.checkRange("topology.directory.replicas", float64(topology.Directory.Replicas), 1, 9)
+	if topology.SiteMbps != 0 {
+		v.checkRate("topology.site_mbps", topology.SiteMbps)
+	}
 	if topology.TLS != nil {
 		checkChoice(v, "topology.tls.key", topology.TLS.Key, KeyECDSA, KeyRSA2048)
 	}
@@ -227,6 +230,7 @@ func (v *validator) checkViewers() {
 		totalShare += share
 	}
 	v.checkTotalShare("viewers.players", totalShare)
+	v.require(viewers.Players.HLSLowLatency == 0 || v.UsesHTTP2(), "viewers.players.hls_low_latency", "needs topology.tls.http2")
 	v.checkLength("viewers.give_up", len(viewers.GiveUp), 0)
 	totalShare = 0
 	for index, giveUp := range viewers.GiveUp {
@@ -270,6 +274,10 @@ func (v *validator) checkExpect() {
 			v.require(window.ToS > window.FromS && window.ToS <= v.DurationS, key+".to_s", "%g must be above from_s (%g) and at most duration_s (%g)", window.ToS, window.FromS, v.DurationS)
 			v.require(window.CeilingViewerS >= 0, key+".ceiling_viewer_s", "%g must not be negative", window.CeilingViewerS)
 			v.require(metric == "goodput" || window.CeilingViewerS == 0, key+".ceiling_viewer_s", "applies only to goodput")
+			if window.Channel != "" {
+				v.require(metric == "reach", key+".channel", "applies only to reach")
+				v.require(v.FindChannel(window.Channel) >= 0, key+".channel", "%q is not a named channel", window.Channel)
+			}
 			v.checkRange(key+".min", window.Min, 0, 100)
 		}
 	}

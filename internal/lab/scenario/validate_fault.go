@@ -29,6 +29,11 @@ func (v *validator) checkFaults() {
 		} else {
 			v.checkTarget(key+".target", fault.Target)
 		}
+		if tier == TierSite {
+			v.checkSiteFault(key, fault)
+		} else {
+			v.checkLinkOptions(key, fault)
+		}
 		v.checkFaultOptions(key, fault)
 		v.require(fault.Action != ActionDrain && fault.Action != ActionFlood || tier.IsRelay(), key+".target.tier", "%s needs a relay, got %q", fault.Action, tier)
 		v.require(fault.Action != ActionCPULimit || !tier.IsClient(), key+".target.tier", "cpu_limit needs a node, got %q", tier)
@@ -42,7 +47,8 @@ func (v *validator) checkFaults() {
 }
 
 func (v *validator) checkTarget(key string, target Target) {
-	checkChoice(v, key+".tier", target.Tier, targetTiers...)
+	checkChoice(v, key+".tier", target.Tier, slices.Concat(targetTiers, []Tier{TierSite})...)
+	v.require(target.Tier != TierSite || target == Target{Tier: TierSite}, key, "tier site excludes every other key")
 	v.require(target.Region == "" || v.FindRegion(target.Region) >= 0, key+".region", "%q is not in topology.edges.per_region", target.Region)
 	v.require(target.Channel == "" || v.FindChannel(target.Channel) >= 0, key+".channel", "%q is not a named channel", target.Channel)
 	if target.Hall != "" {
@@ -56,6 +62,24 @@ func (v *validator) checkTarget(key string, target Target) {
 	v.checkRange(key+".share", target.Share, 0, 1)
 	v.require(target.Count == 0 || target.Share == 0, key, "count and share exclude each other")
 	v.require(target.Select != "" || target.Count == 0 && target.Share == 0, key+".select", "is required with count or share")
+}
+
+func (v *validator) checkSiteFault(key string, fault Fault) {
+	v.require(v.Topology.SiteMbps > 0, key+".target.tier", "site needs topology.site_mbps")
+	checkChoice(v, key+".action", fault.Action, ActionPartition, ActionThrottle)
+	v.require(len(fault.From) == 0, key+".from", "does not apply to tier site")
+	v.require(fault.Direction == "", key+".direction", "does not apply to tier site")
+}
+
+// checkLinkOptions checks the peers and the direction of a fault on a node or client.
+func (v *validator) checkLinkOptions(key string, fault Fault) {
+	v.require(fault.Action != ActionPartition || len(fault.From) > 0, key+".from", "is required for a partition")
+	for _, tier := range fault.From {
+		checkChoice(v, key+".from", tier, slices.Concat(targetTiers, []Tier{FromOtherRegions, FromAll})...)
+	}
+	if fault.Direction != "" {
+		checkChoice(v, key+".direction", fault.Direction, DirectionBoth, DirectionInbound, DirectionOutbound)
+	}
 }
 
 func (v *validator) checkFaultOptions(key string, fault Fault) {
@@ -76,15 +100,8 @@ func (v *validator) checkFaultOptions(key string, fault Fault) {
 	if isApplicable("for_s", fault.ForS != 0, ActionPause, ActionPartition, ActionThrottle, ActionCPULimit, ActionFlood) {
 		v.checkRange(key+".for_s", fault.ForS, 0.001, MaxDurationS)
 	}
-	if isApplicable("from", len(fault.From) > 0, ActionPartition) {
-		v.require(len(fault.From) > 0, key+".from", "is required for a partition")
-		for _, tier := range fault.From {
-			checkChoice(v, key+".from", tier, slices.Concat(targetTiers, []Tier{FromOtherRegions, FromAll})...)
-		}
-	}
-	if isApplicable("direction", fault.Direction != "", ActionPartition, ActionThrottle) {
-		checkChoice(v, key+".direction", fault.Direction, DirectionBoth, DirectionInbound, DirectionOutbound)
-	}
+	isApplicable("from", len(fault.From) > 0, ActionPartition)
+	isApplicable("direction", fault.Direction != "", ActionPartition, ActionThrottle)
 	if isApplicable("factor", fault.Factor != 0, ActionThrottle) {
 		v.checkRange(key+".factor", fault.Factor, 1e-6, 1)
 	}

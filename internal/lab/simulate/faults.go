@@ -30,6 +30,10 @@ type injector struct {
 	mutex  sync.Mutex
 	nodes  map[string]*nodeFaults
 	events []verify.FaultEvent
+
+	siteMutex sync.Mutex
+	// siteFaults holds the faults in effect on the site's link, by fault index.
+	siteFaults map[int]linkFault
 }
 
 // nodeFaults holds the faults that are in effect on one node.
@@ -91,6 +95,10 @@ func (i *injector) runFaults(ctx context.Context) []verify.FaultEvent {
 					i.logger.Info("fault", "index", index, "action", fault.Action, "tier", tier)
 				}
 			})
+			continue
+		}
+		if i.scenario.ResolveTarget(index).Tier == scenario.TierSite {
+			group.Go(func() { i.runSiteFault(ctx, index) })
 			continue
 		}
 		group.Go(func() {

@@ -1,6 +1,7 @@
 package simulate
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/verify"
 )
 
 // unlimitedBaseRate is the rate that a throttle multiplies on a link without a
@@ -57,19 +59,21 @@ func combineLinkFaults(node cluster.Spec, faults []linkFault, baseRate float64, 
 func (i *injector) setLinkFault(node *nodeFaults, faultIndex int, fault *linkFault) error {
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
-	if fault == nil {
-		delete(node.linkFaults, faultIndex)
-	} else {
-		node.linkFaults[faultIndex] = *fault
-	}
-	return i.updateLink(node)
+	return i.changeLink(node.Spec, node.Link, node.linkFaults, faultIndex, fault)
 }
 
-// updateLink requires node.mutex.
-func (i *injector) updateLink(node *nodeFaults) error {
-	faults := slices.Collect(maps.Values(node.linkFaults))
-	settings := combineLinkFaults(node.Spec, faults, unlimitedBaseRate/i.scenario.ByteDivisor, i.clientEndpoints)
-	return errors.Join(node.Link.SetRates(settings.rates), node.Link.SetBlocked(settings.inbound, settings.outbound))
+// changeLink sets faults[faultIndex], or deletes it if fault is nil, and applies all of faults to link.
+func (i *injector) changeLink(
+	spec cluster.Spec, link network.Shaper, faults map[int]linkFault, faultIndex int, fault *linkFault,
+) error {
+	if fault == nil {
+		delete(faults, faultIndex)
+	} else {
+		faults[faultIndex] = *fault
+	}
+	baseRate := unlimitedBaseRate / i.scenario.ByteDivisor
+	settings := combineLinkFaults(spec, slices.Collect(maps.Values(faults)), baseRate, i.clientEndpoints)
+	return errors.Join(link.SetRates(settings.rates), link.SetBlocked(settings.inbound, settings.outbound))
 }
 
 // extendPartitions makes the partitions in effect cover a node that is about to start.
@@ -82,10 +86,36 @@ func (i *injector) extendPartitions(added *cluster.Node) error {
 		node.mutex.Lock()
 		for index, fault := range node.linkFaults {
 			fault.knownNodes = append(slices.Clip(fault.knownNodes), nodeState{Spec: added.Spec, Endpoint: added.Link.GetEndpoint()})
-			node.linkFaults[index] = fault
-			errs = append(errs, i.updateLink(node))
+			errs = append(errs, i.changeLink(node.Spec, node.Link, node.linkFaults, index, &fault))
 		}
 		node.mutex.Unlock()
 	}
 	return errors.Join(errs...)
+}
+
+// runSiteFault applies a fault to the site's link at its time, if this host has the site.
+func (i *injector) runSiteFault(ctx context.Context, faultIndex int) {
+	fault := i.scenario.Faults[faultIndex]
+	if i.cluster.Site == nil || !i.clock.waitUntil(ctx, scenario.Seconds(fault.AtS)) {
+		return
+	}
+	if fault.Action == scenario.ActionPartition {
+		fault.From, fault.Direction = []scenario.Tier{scenario.FromAll}, scenario.DirectionBoth
+	} else {
+		fault.Direction = scenario.DirectionOutbound
+	}
+	event := verify.FaultEvent{FaultIndex: faultIndex, Node: string(scenario.TierSite)}
+	i.logger.Info("fault", "index", faultIndex, "action", fault.Action, "node", event.Node)
+	err := i.setSiteFault(faultIndex, &linkFault{Fault: fault})
+	if err == nil {
+		i.holdFault(ctx, &event)
+	}
+	i.addEvent(event, errors.Join(err, i.setSiteFault(faultIndex, nil)))
+}
+
+// setSiteFault adds a fault to the site's link, or removes it if fault is nil.
+func (i *injector) setSiteFault(faultIndex int, fault *linkFault) error {
+	i.siteMutex.Lock()
+	defer i.siteMutex.Unlock()
+	return i.changeLink(cluster.NewSiteSpec(i.scenario), i.cluster.Site, i.siteFaults, faultIndex, fault)
 }

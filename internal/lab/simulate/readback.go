@@ -33,14 +33,26 @@ const (
 	finalSampleTimeout = 10 * time.Second
 )
 
+func liftRates(link network.Shaper) error {
+	if err := link.SetRates(network.Rates{}); !errors.Is(err, network.ErrUnshaped) {
+		return err
+	}
+	return nil
+}
+
 // readBack lifts the shaping, waits for repair, and reads the acked segments of
 // this host's broadcasters from each hall alone.
 func (r *run) readBack(ctx context.Context) error {
+	if r.cluster.Site != nil {
+		if err := liftRates(r.cluster.Site); err != nil {
+			return err
+		}
+	}
 	for _, node := range r.cluster.ListNodes() {
 		if node.Tier != scenario.TierOrigin {
 			continue
 		}
-		if err := node.Link.SetRates(network.Rates{}); err != nil && !errors.Is(err, network.ErrUnshaped) {
+		if err := liftRates(node.Link); err != nil {
 			return err
 		}
 		if err := r.sampleOriginReads(node, finalSampleTimeout); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/lab/report"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/lab/verify"
 )
 
@@ -68,6 +69,11 @@ func (r *run) readLinkCounters() map[string]linkCounters {
 			counters[node.ID] = linkCounters{inbound, outbound}
 		}
 	}
+	if site := r.cluster.Site; site != nil {
+		if inbound, outbound, err := site.ReadCounters(); err == nil {
+			counters[string(scenario.TierSite)] = linkCounters{inbound, outbound}
+		}
+	}
 	return counters
 }
 
@@ -83,6 +89,9 @@ func (r *run) writeUsage(counters map[string]linkCounters) error {
 	}
 	for _, node := range r.cluster.ListNodes() {
 		addRow(node.ID, string(node.Tier), node.GetUsage())
+	}
+	if r.cluster.Site != nil {
+		addRow(string(scenario.TierSite), string(scenario.TierSite), cluster.Usage{})
 	}
 	for index, command := range r.load.commands {
 		addRow(fmt.Sprintf("load-%d", index), "load", cluster.Usage{}.Add(command.ProcessState))

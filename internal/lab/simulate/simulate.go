@@ -128,6 +128,9 @@ func Run(ctx context.Context, options Options) (err error) {
 }
 
 func (r *run) createCluster() error {
+	if r.Scenario.UsesHTTP2() {
+		return errors.New("topology.tls.http2: the load generator has no HTTP/2 client yet")
+	}
 	if len(r.Hosts) == 0 {
 		r.Hosts = []cluster.Host{{}}
 	}
@@ -169,7 +172,8 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	r.exchange.getOnAir = r.load.GetOnAir
 	r.exchange.registerHandlers(r.cluster.Mux)
 	r.injector = &injector{
-		scenario: r.Scenario, cluster: r.cluster, logger: r.logger, nodes: map[string]*nodeFaults{},
+		scenario: r.Scenario, cluster: r.cluster, logger: r.logger,
+		nodes: map[string]*nodeFaults{}, siteFaults: map[int]linkFault{},
 		observe: r.observeFault, beforeKill: r.sampleBeforeKill, clientEndpoints: r.load.listClientEndpoints(r.cluster),
 	}
 	r.cluster.BeforeCloudStart = r.injector.extendPartitions

@@ -97,7 +97,7 @@ func (r *run) listOwnContacts(h *history) []contact {
 }
 
 // listContacts returns the faults that touch a client: those that target it, a
-// relay that it is attached to, or an origin or broadcaster of its stream.
+// relay that it is attached to, an origin or broadcaster of its stream, or the site.
 func (r *run) listContacts(h *history) []contact {
 	contacts := r.listOwnContacts(h)
 	if !h.Name.IsBroadcaster {
@@ -107,7 +107,7 @@ func (r *run) listContacts(h *history) []contact {
 	}
 	for _, entry := range r.faults {
 		touched := contact{entry.event.FaultIndex, entry.fault, entry.span, entry.span.To}
-		if r.isOriginOf(entry.node, h.Name.Stream) {
+		if entry.node.Tier == scenario.TierSite || r.isOriginOf(entry.node, h.Name.Stream) {
 			contacts = append(contacts, touched)
 		}
 		for _, connection := range slices.Concat(h.Attachments, h.Dependencies) {

@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -149,10 +148,10 @@ func checkLimits(expect scenario.Expect, metrics Metrics) []LimitResult {
 		results = append(results, LimitResult{name, value, limit, isMinimum, value == limit || value > limit == isMinimum})
 	}
 	for index, window := range expect.Goodput {
-		addResult(fmt.Sprintf("goodput %g-%g s", window.FromS, window.ToS), metrics.Goodput[index], window.Min, true)
+		addResult("goodput "+window.Describe(), metrics.Goodput[index], window.Min, true)
 	}
 	for index, window := range expect.Reach {
-		addResult(fmt.Sprintf("reach %g-%g s", window.FromS, window.ToS), metrics.Reach[index], window.Min, true)
+		addResult("reach "+window.Describe(), metrics.Reach[index], window.Min, true)
 	}
 	for _, limit := range expect.ListLimits() {
 		for _, metric := range metrics.ListScalars() {
@@ -174,9 +173,14 @@ func (r *run) checkCompleteness(timeline Timeline) {
 	if hasReadLimit && r.countOriginReads() == 0 {
 		r.addProblem("origin_reads_per_segment has a limit, but no origin reported a read")
 	}
-	hasPartLimit := slices.ContainsFunc(r.scenario.Expect.ListLimits(), func(limit scenario.Limit) bool { return strings.Contains(limit.Metric, "part_") })
-	if hasPartLimit && sumCounts(r.clients.PartDelay.Counts) == 0 {
-		r.addProblem("a part metric has a limit, but no parts player received a part")
+	for _, limit := range r.scenario.Expect.ListLimits() {
+		player, delays := "parts", &r.clients.PartDelay
+		if strings.HasPrefix(limit.Metric, "hls_") {
+			player, delays = "hls_low_latency", &r.clients.HLSPartDelay
+		}
+		if strings.Contains(limit.Metric, "part_") && sumCounts(delays.Counts) == 0 {
+			r.addProblem("%s has a limit, but no %s player received a part", limit.Metric, player)
+		}
 	}
 	for index, fault := range r.scenario.Faults {
 		if fault.Action == scenario.ActionKill && r.scenario.ResolveTarget(index).Tier == scenario.TierViewer {

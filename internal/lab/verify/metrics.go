@@ -12,6 +12,8 @@ const (
 	minGroupShare = 0.02
 	// caughtUpDelay is the ack delay at which a stream has caught up after a fault.
 	caughtUpDelay = time.Second
+	// earlyHandoffAge is how long after an accept a handoff counts in early_handoff_share.
+	earlyHandoffAge = 5 * time.Second
 )
 
 // Metrics holds the figures that docs/scenarios.md defines. Latencies are in
@@ -29,11 +31,13 @@ type Metrics struct {
 	PartDelayP50S         float64   `json:"part_delay_p50_s"`
 	PartDelayP99S         float64   `json:"part_delay_p99_s"`
 	PartDelayWorstS       float64   `json:"part_delay_worst_s"`
+	HLSPartDelayP99S      float64   `json:"hls_part_delay_p99_s"`
 	FirstPartP99S         float64   `json:"first_part_p99_s"`
 	AckP99S               float64   `json:"ack_p99_s"`
 	AckedShare            float64   `json:"acked_share"`
 	FullLadderShareAtEnd  float64   `json:"full_ladder_share_at_end"`
 	GroupFairness         float64   `json:"group_fairness"`
+	EarlyHandoffShare     float64   `json:"early_handoff_share"`
 	OriginReadsPerSegment int       `json:"origin_reads_per_segment"`
 	CloudNodeS            float64   `json:"cloud_node_s"`
 	CloudNodesAtEnd       int       `json:"cloud_nodes_at_end"`
@@ -59,11 +63,13 @@ func (m Metrics) ListScalars() []Scalar {
 		{"part_delay_p50_s", m.PartDelayP50S},
 		{"part_delay_p99_s", m.PartDelayP99S},
 		{"part_delay_worst_s", m.PartDelayWorstS},
+		{"hls_part_delay_p99_s", m.HLSPartDelayP99S},
 		{"first_part_p99_s", m.FirstPartP99S},
 		{"ack_p99_s", m.AckP99S},
 		{"acked_share", m.AckedShare},
 		{"full_ladder_share_at_end", m.FullLadderShareAtEnd},
 		{"group_fairness", m.GroupFairness},
+		{"early_handoff_share", m.EarlyHandoffShare},
 		{"origin_reads_per_segment", float64(m.OriginReadsPerSegment)},
 		{"cloud_node_s", m.CloudNodeS},
 		{"cloud_nodes_at_end", float64(m.CloudNodesAtEnd)},
@@ -84,6 +90,7 @@ func (r *run) computeMetrics(details *Details) Metrics {
 		PartDelayP50S:         float64(r.clients.PartDelay.getPercentile(50)) / 1000,
 		PartDelayP99S:         getP99(&r.clients.PartDelay),
 		PartDelayWorstS:       float64(r.clients.PartDelay.Max) / 1000,
+		HLSPartDelayP99S:      getP99(&r.clients.HLSPartDelay),
 		FirstPartP99S:         getP99(&r.clients.FirstPart),
 		AckP99S:               getP99(r.measureAckDelays(details)),
 		FullLadderShareAtEnd:  r.computeFullLadderShare(),
@@ -92,6 +99,8 @@ func (r *run) computeMetrics(details *Details) Metrics {
 		PeakBroadcasters:      slices.Max(r.countSendingBroadcasters()),
 	}
 	metrics.Goodput, metrics.Reach = r.computeWindows()
+	counters := r.clients.Counters
+	metrics.EarlyHandoffShare = float64(counters.EarlyHandoffs) / float64(max(1, counters.NativeViewersAdmitted))
 	metrics.AckedShare = computeRatio(float64(details.SegmentsAcked), r.scenario.Broadcasters.Count.Integrate(0, r.scenario.DurationS))
 	for _, second := range r.clients.Seconds {
 		metrics.PeakViewers = max(metrics.PeakViewers, second.Receiving)
@@ -135,10 +144,7 @@ func (r *run) computeWindows() (goodput, reach []float64) {
 	goodput, reach = []float64{}, []float64{}
 	for index, window := range slices.Concat(s.Expect.Goodput, s.Expect.Reach) {
 		onTime := *growToIndex(&r.clients.Windows, index)
-		ceiling := window.CeilingViewerS
-		if ceiling == 0 {
-			ceiling = s.IntegrateViewers(window.FromS, window.ToS)
-		}
+		ceiling := s.GetCeiling(window)
 		viewerShare := computeRatio(float64(sumCounts(onTime)), ceiling)
 		if index >= len(s.Expect.Goodput) {
 			reach = append(reach, viewerShare)

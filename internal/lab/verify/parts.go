@@ -65,7 +65,7 @@ func (v *Viewer) checkPartialSegment(now time.Duration, next Segment) int {
 
 // completeParts accounts for the chunks that arrive with a segment's last byte.
 func (v *Viewer) completeParts(now time.Duration, completed Segment) {
-	if v.history.Player == scenario.PlayerParts {
+	if v.history.Player.ReadsParts() {
 		v.recordPartDelays(now, completed.CapturedAt, v.checkPartialSegment(now, completed), v.shard.recorder.scenario.Broadcasters.GetShape().CountChunks()-1)
 		v.parts.count = 0
 	}
@@ -87,10 +87,14 @@ func (v *Viewer) recordPartDelays(now, segmentCapturedAt time.Duration, firstInd
 	if firstIndex == 0 {
 		v.recordFirstPart(now)
 	}
+	delays := &v.shard.tally.PartDelay
+	if v.history.Player.IsHLS() {
+		delays = &v.shard.tally.HLSPartDelay
+	}
 	for index := firstIndex; index <= lastIndex; index++ {
 		capturedAt := segmentCapturedAt + v.shard.recorder.scenario.Broadcasters.GetShape().GetStart(index)
 		if capturedAt > v.history.Attachments[0].Span.From {
-			v.shard.tally.PartDelay.addMilliseconds(now - capturedAt)
+			delays.addMilliseconds(now - capturedAt)
 		}
 	}
 }

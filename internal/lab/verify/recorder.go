@@ -20,8 +20,19 @@ type Recorder struct {
 	workerIndex int
 	duration    time.Duration
 	// windows holds the goodput windows, then the reach windows.
-	windows []interval
+	windows []metricWindow
 	shards  [shardCount]shard
+}
+
+// metricWindow selects the on-time segments of a goodput or reach figure.
+type metricWindow struct {
+	span interval
+	// stream is empty if every stream counts.
+	stream string
+}
+
+func (w metricWindow) contains(stream string, captureEnd time.Duration) bool {
+	return w.span.contains(captureEnd) && (w.stream == "" || w.stream == stream)
 }
 
 // shard holds the state of the clients that share one lock.
@@ -45,7 +56,8 @@ type finisher interface{ Finish(now time.Duration) }
 func NewRecorder(s *scenario.Scenario, workerIndex int) *Recorder {
 	recorder := &Recorder{scenario: s, workerIndex: workerIndex, duration: s.Duration()}
 	for _, window := range slices.Concat(s.Expect.Goodput, s.Expect.Reach) {
-		recorder.windows = append(recorder.windows, interval{scenario.Seconds(window.FromS), scenario.Seconds(window.ToS) - 1})
+		span := interval{scenario.Seconds(window.FromS), scenario.Seconds(window.ToS) - 1}
+		recorder.windows = append(recorder.windows, metricWindow{span, window.Channel})
 	}
 	for index := range recorder.shards {
 		recorder.shards[index] = shard{

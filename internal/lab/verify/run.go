@@ -104,6 +104,9 @@ func (r *run) buildIndexes() {
 			r.nodes[address] = &node
 		}
 	}
+	if r.scenario.Topology.SiteMbps > 0 {
+		addNode(Node{Name: string(scenario.TierSite), Tier: scenario.TierSite})
+	}
 	var earliest, latest time.Duration
 	for _, host := range r.hosts {
 		for _, node := range host.Nodes {

@@ -17,7 +17,7 @@ type tally struct {
 	Counters Counters
 
 	// Latencies of viewers that are not exempt, in milliseconds.
-	JoinAnswer, Wait, FirstSegment, Delivery, PartDelay, FirstPart histogram
+	JoinAnswer, Wait, FirstSegment, Delivery, PartDelay, HLSPartDelay, FirstPart histogram
 	// Windows holds the goodput windows of the scenario, then its reach windows.
 	// Each counts on-time segments by rendition.
 	Windows [][]int64
@@ -47,6 +47,9 @@ type Counters struct {
 	ConnectionsLost  int64 `json:"connections_lost"`
 	// UnansweredJoins counts the connections that a relay closed before the TLS handshake.
 	UnansweredJoins int64 `json:"unanswered_joins"`
+	// EarlyHandoffs and NativeViewersAdmitted are the terms of early_handoff_share.
+	EarlyHandoffs         int64 `json:"early_handoffs"`
+	NativeViewersAdmitted int64 `json:"native_viewers_admitted"`
 }
 
 func (c *Counters) merge(other Counters) {
@@ -60,6 +63,8 @@ func (c *Counters) merge(other Counters) {
 	c.HandoffsDeclined += other.HandoffsDeclined
 	c.ConnectionsLost += other.ConnectionsLost
 	c.UnansweredJoins += other.UnansweredJoins
+	c.EarlyHandoffs += other.EarlyHandoffs
+	c.NativeViewersAdmitted += other.NativeViewersAdmitted
 }
 
 // secondTally aggregates the viewers' events of one second of the run.
@@ -149,6 +154,7 @@ func (t *tally) merge(other *tally) {
 	t.FirstSegment.merge(other.FirstSegment)
 	t.Delivery.merge(other.Delivery)
 	t.PartDelay.merge(other.PartDelay)
+	t.HLSPartDelay.merge(other.HLSPartDelay)
 	t.FirstPart.merge(other.FirstPart)
 	for index, counts := range other.Windows {
 		addCounts(growToIndex(&t.Windows, index), counts)

@@ -112,6 +112,9 @@ func (v *Viewer) RecordAccept(now time.Duration, relay string, rendition int) {
 			v.minRendition = max(rendition, min(v.requestedRendition, len(v.shard.recorder.scenario.Renditions)-1-v.omittedRenditions))
 		}
 	}
+	if !v.history.Player.IsHLS() {
+		v.countNativeAccept(now)
+	}
 	if !v.history.isAdmitted() {
 		v.recordAnswer(now)
 		v.shard.tally.Counters.ViewersAdmitted++
@@ -125,6 +128,16 @@ func (v *Viewer) RecordAccept(now time.Duration, relay string, rendition int) {
 		}
 	}
 	v.attach(now, relay)
+}
+
+// countNativeAccept counts an accept at now toward early_handoff_share, before it is added to the history.
+func (v *Viewer) countNativeAccept(now time.Duration) {
+	counters, attachments := &v.shard.tally.Counters, v.history.Attachments
+	if !v.history.isAdmitted() {
+		counters.NativeViewersAdmitted++
+	} else if v.history.isAttached() && now-attachments[len(attachments)-1].Span.From <= earlyHandoffAge {
+		counters.EarlyHandoffs++
+	}
 }
 
 // RecordRefusal records that relay answered a join or resume with anything but an
@@ -283,7 +296,7 @@ func (v *Viewer) recordOnTime(segment Segment) {
 	if captureEnd := segment.CapturedAt + SegmentDuration; captureEnd >= v.arrival {
 		*growToIndex(&v.shard.getSecond(captureEnd).OnTime, segment.Rendition)++
 		for index, window := range v.shard.recorder.windows {
-			if window.contains(captureEnd) {
+			if window.contains(v.history.Name.Stream, captureEnd) {
 				*growToIndex(growToIndex(&tally.Windows, index), segment.Rendition)++
 			}
 		}

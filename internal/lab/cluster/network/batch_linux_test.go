@@ -53,7 +53,7 @@ func TestBatchingCarriesConnection(t *testing.T) {
 		setMTU := func(deviceIndex int) error {
 			return netlink.LinkSetMTU(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: deviceIndex}}, 9000)
 		}
-		requireNoError(t, setMTU(host.routerDeviceIndex))
+		requireNoError(t, setMTU(host.routerDevice.Attrs().Index))
 		requireNoError(t, runInNamespace(host.namespace, func() error { return setMTU(host.nodeDeviceIndex) }))
 		requireNoError(t, runInNamespace(host.namespace, start))
 		t.Cleanup(func() { requireNoError(t, runInNamespace(host.namespace, batcher.Close)) })

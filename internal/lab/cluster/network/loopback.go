@@ -44,7 +44,7 @@ func (l *loopback) Attach(index int, _ Rates) (Link, error) {
 		var reservation net.Listener
 		if reservation, err = reservePorts(endpoint); err == nil {
 			l.reservations = append(l.reservations, reservation)
-			return loopbackLink{endpoint}, nil
+			return loopbackLink{endpoint: endpoint}, nil
 		}
 	}
 	return nil, fmt.Errorf("no free loopback ports for node %d: %w", index, err)
@@ -99,13 +99,27 @@ func (*loopback) AddFloodAddresses() (netip.Prefix, error) {
 
 func (*loopback) GetLauncherAddress() netip.Addr { return loopbackAddress }
 
-type loopbackLink struct{ endpoint Endpoint }
+func (l *loopback) AttachSite(Rates) (Site, error) { return loopbackSite{Network: l}, nil }
+
+type loopbackSite struct {
+	Network
+	unshaped
+}
+
+type loopbackLink struct {
+	endpoint Endpoint
+	unshaped
+}
 
 func (l loopbackLink) GetEndpoint() Endpoint              { return l.endpoint }
 func (loopbackLink) StartProcess(command *exec.Cmd) error { return command.Start() }
-func (loopbackLink) SetRates(Rates) error                 { return ErrUnshaped }
-func (loopbackLink) SetBlocked(_, _ Peers) error          { return ErrUnshaped }
 
-func (loopbackLink) ReadCounters() (inbound, outbound Counters, err error) {
+// unshaped is the Shaper of loopback links.
+type unshaped struct{}
+
+func (unshaped) SetRates(Rates) error        { return ErrUnshaped }
+func (unshaped) SetBlocked(_, _ Peers) error { return ErrUnshaped }
+
+func (unshaped) ReadCounters() (inbound, outbound Counters, err error) {
 	return Counters{}, Counters{}, ErrUnshaped
 }

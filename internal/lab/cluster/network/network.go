@@ -76,6 +76,8 @@ type Counters struct {
 type Network interface {
 	// Attach creates the link of node number index. An index is attached once.
 	Attach(index int, rates Rates) (Link, error)
+	// AttachSite creates the network's only site.
+	AttachSite(rates Rates) (Site, error)
 	// GetLauncherAddress returns the address at which nodes reach the caller.
 	GetLauncherAddress() netip.Addr
 	// AddFloodAddresses gives the caller 1,024 further source addresses, which this host's nodes can reach.
@@ -91,6 +93,19 @@ type Link interface {
 	GetEndpoint() Endpoint
 	// StartProcess starts command behind the link.
 	StartProcess(command *exec.Cmd) error
+	Shaper
+}
+
+// Site is a group of nodes that share one further link to all other nodes and the clients.
+// Its Shaper controls that link, which traffic within the site does not cross.
+type Site interface {
+	// Attach is Network.Attach for a node of the site.
+	Attach(index int, rates Rates) (Link, error)
+	Shaper
+}
+
+// Shaper limits, cuts and measures a link.
+type Shaper interface {
 	// SetRates replaces the link's limits.
 	SetRates(rates Rates) error
 	// SetBlocked silently drops packets from inbound and packets to outbound,

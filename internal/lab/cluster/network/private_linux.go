@@ -3,6 +3,7 @@ package network
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 
 	"github.com/vishvananda/netlink"
 )
@@ -39,8 +40,8 @@ type privateAddressing struct{}
 
 func (privateAddressing) getEndpoint(index int) (Endpoint, error) { return getPrivateEndpoint(index) }
 
-func (privateAddressing) configureRouter(_ int, endpoint Endpoint, device netlink.Link) error {
-	if err := netlink.RouteAdd(newRoute(device, newHostPrefix(endpoint.Address), privateLauncherAddress)); err != nil {
+func (privateAddressing) configureRouter(_ int, endpoint Endpoint, device netlink.Link, source netip.Addr) error {
+	if err := netlink.RouteAdd(newRoute(device, newHostPrefix(endpoint.Address), source)); err != nil {
 		return fmt.Errorf("add route to %s: %w", endpoint.Address, err)
 	}
 	return nil

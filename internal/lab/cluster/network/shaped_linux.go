@@ -14,7 +14,8 @@ import (
 
 // A shaped network is a star. The launcher's namespace is the router and holds
 // the clients. Each node has a namespace of its own, joined to the router by a
-// veth pair whose two ends each have their own queue and lock.
+// veth pair whose two ends each have their own queue and lock. A site
+// is a second router, in a namespace that is joined to the first in the same way.
 
 // Both ends of every pair reach each other through this next hop, which has a
 // permanent neighbour entry and belongs to no device.
@@ -33,8 +34,8 @@ const (
 // addressing is what differs between a private network and a shared address.
 type addressing interface {
 	getEndpoint(index int) (Endpoint, error)
-	// configureRouter directs the endpoint's packets to device.
-	configureRouter(index int, endpoint Endpoint, device netlink.Link) error
+	// configureRouter directs the endpoint's packets to device. source is the router's address, if it has one.
+	configureRouter(index int, endpoint Endpoint, device netlink.Link, source netip.Addr) error
 	// configureNode runs in the node's namespace.
 	configureNode(endpoint Endpoint) error
 	// restore undoes the changes to a namespace that outlives the launcher.
@@ -75,67 +76,120 @@ func (s *shaped) AddFloodAddresses() (netip.Prefix, error) {
 }
 
 func (s *shaped) Attach(index int, rates Rates) (Link, error) {
+	return s.attachNode(index, rates, nil)
+}
+
+// attachNode joins a node to site, or to the launcher's namespace if site is nil.
+func (s *shaped) attachNode(index int, rates Rates, site *shapedLink) (Link, error) {
 	endpoint, err := s.addressing.getEndpoint(index)
 	if err != nil {
 		return nil, err
 	}
-	namespace, err := createNamespace()
-	if err != nil {
-		return nil, fmt.Errorf("create the network namespace of node %d: %w", index, err)
+	link := &shapedLink{endpoint: endpoint, site: site}
+	err = s.connectLink(link, fmt.Sprintf("%s%d", routerDevicePrefix, index))
+	if err == nil {
+		err = s.addRoutes(index, link)
 	}
-	link := &shapedLink{endpoint: endpoint, namespace: namespace}
-	if err := s.connectLink(index, link); err != nil {
-		namespace.Close()
+	if err == nil {
+		err = runInNamespace(link.namespace, func() error { return s.addressing.configureNode(endpoint) })
+	}
+	if err != nil {
 		return nil, fmt.Errorf("create the link of node %d: %w", index, err)
+	}
+	return link, link.SetRates(rates)
+}
+
+// addRoutes directs the packets of node number index through each router on its path.
+func (s *shaped) addRoutes(index int, link *shapedLink) error {
+	outermost := link
+	if link.site != nil {
+		outermost = link.site
+		err := link.runInRouter(func() error {
+			return s.addressing.configureRouter(index, link.endpoint, link.routerDevice, netip.Addr{})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return s.addressing.configureRouter(index, link.endpoint, outermost.routerDevice, s.launcherAddress)
+}
+
+// connectLink creates the link's namespace and its veth pair, whose end in the router is deviceName.
+func (s *shaped) connectLink(link *shapedLink, deviceName string) (err error) {
+	if link.namespace, err = createNamespace(); err != nil {
+		return fmt.Errorf("create a network namespace: %w", err)
 	}
 	s.mutex.Lock()
 	s.links = append(s.links, link)
 	s.mutex.Unlock()
-	return link, link.SetRates(rates)
-}
-
-func (s *shaped) connectLink(index int, link *shapedLink) error {
 	if err := runInNamespace(link.namespace, func() error { return writeSysctls(namespaceSysctls...) }); err != nil {
 		return err
 	}
+	if err := link.runInRouter(func() error { return link.addPair(deviceName) }); err != nil {
+		return err
+	}
+	return runInNamespace(link.namespace, link.configureNodeDevice)
+}
+
+func (l *shapedLink) addPair(deviceName string) error {
 	attributes := netlink.NewLinkAttrs()
-	attributes.Name = fmt.Sprintf("%s%d", routerDevicePrefix, index)
+	attributes.Name = deviceName
 	attributes.MTU = MTU
 	attributes.HardwareAddr = routerHardwareAddress
 	attributes.NumTxQueues, attributes.NumRxQueues = 1, 1
 	pair := netlink.NewVeth(attributes)
 	pair.PeerName, pair.PeerHardwareAddr = nodeDeviceName, nodeHardwareAddress
-	pair.PeerNamespace = netlink.NsFd(link.namespace)
+	pair.PeerNamespace = netlink.NsFd(l.namespace)
 	if err := netlink.LinkAdd(pair); err != nil {
 		return fmt.Errorf("add veth pair: %w", err)
 	}
-	link.routerDeviceIndex = pair.Index
-	if err := activateDevice(pair, nodeHardwareAddress); err != nil {
+	l.routerDevice = pair
+	return activateDevice(pair, nodeHardwareAddress)
+}
+
+// configureNodeDevice runs in the link's namespace. A site has no address.
+func (l *shapedLink) configureNodeDevice() error {
+	device, err := netlink.LinkByName(nodeDeviceName)
+	if err != nil {
 		return err
 	}
-	if err := s.addressing.configureRouter(index, link.endpoint, pair); err != nil {
+	l.nodeDeviceIndex = device.Attrs().Index
+	if _, err := activateLoopback(); err != nil {
 		return err
 	}
-	return runInNamespace(link.namespace, func() error {
-		device, err := netlink.LinkByName(nodeDeviceName)
-		if err != nil {
+	if l.endpoint.Address.IsValid() {
+		if err := addAddress(device, l.endpoint.Address); err != nil {
 			return err
 		}
-		link.nodeDeviceIndex = device.Attrs().Index
-		if _, err := activateLoopback(); err != nil {
-			return err
-		}
-		if err := addAddress(device, link.endpoint.Address); err != nil {
-			return err
-		}
-		if err := activateDevice(device, routerHardwareAddress); err != nil {
-			return err
-		}
-		if err := netlink.RouteAdd(newRoute(device, nil, link.endpoint.Address)); err != nil {
-			return fmt.Errorf("add default route: %w", err)
-		}
-		return s.addressing.configureNode(link.endpoint)
-	})
+	}
+	if err := activateDevice(device, routerHardwareAddress); err != nil {
+		return err
+	}
+	if err := netlink.RouteAdd(newRoute(device, nil, l.endpoint.Address)); err != nil {
+		return fmt.Errorf("add default route: %w", err)
+	}
+	return nil
+}
+
+func (s *shaped) AttachSite(rates Rates) (Site, error) {
+	uplink := &shapedLink{}
+	err := s.connectLink(uplink, routerDevicePrefix+"-site")
+	if err == nil {
+		err = runInNamespace(uplink.namespace, func() error { return writeSysctls(sysctl{"ipv4/ip_forward", "1"}) })
+	}
+	if err != nil {
+		return nil, fmt.Errorf("create the link of the site: %w", err)
+	}
+	return shapedSite{uplink, s}, uplink.SetRates(rates)
+}
+
+type shapedSite struct {
+	*shapedLink
+	network *shaped
+}
+
+func (s shapedSite) Attach(index int, rates Rates) (Link, error) {
+	return s.network.attachNode(index, rates, s.shapedLink)
 }
 
 func (s *shaped) Close() error {
@@ -194,13 +248,23 @@ func newRoute(device netlink.Link, destination *net.IPNet, source netip.Addr) *n
 }
 
 type shapedLink struct {
-	endpoint          Endpoint
-	namespace         netns.NsHandle
-	routerDeviceIndex int
-	nodeDeviceIndex   int
+	endpoint  Endpoint
+	namespace netns.NsHandle
+	// site is the link of the site that holds routerDevice; nil if the launcher's namespace does.
+	site            *shapedLink
+	routerDevice    netlink.Link
+	nodeDeviceIndex int
 
 	mutex sync.Mutex
 	rates Rates
+}
+
+// runInRouter calls function in the namespace of l.routerDevice.
+func (l *shapedLink) runInRouter(function func() error) error {
+	if l.site == nil {
+		return function()
+	}
+	return runInNamespace(l.site.namespace, function)
 }
 
 func (l *shapedLink) GetEndpoint() Endpoint { return l.endpoint }
@@ -213,7 +277,8 @@ func (l *shapedLink) SetRates(rates Rates) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if rates.Inbound != l.rates.Inbound {
-		if err := setDeviceRate(l.routerDeviceIndex, rates.Inbound); err != nil {
+		err := l.runInRouter(func() error { return setDeviceRate(l.routerDevice.Attrs().Index, rates.Inbound) })
+		if err != nil {
 			return err
 		}
 		l.rates.Inbound = rates.Inbound
@@ -232,14 +297,19 @@ func (l *shapedLink) SetRates(rates Rates) error {
 func (l *shapedLink) SetBlocked(inbound, outbound Peers) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if err := setDropFilter(l.routerDeviceIndex, outbound, destinationFields); err != nil {
+	err := l.runInRouter(func() error { return setDropFilter(l.routerDevice.Attrs().Index, outbound, destinationFields) })
+	if err != nil {
 		return err
 	}
 	return runInNamespace(l.namespace, func() error { return setDropFilter(l.nodeDeviceIndex, inbound, sourceFields) })
 }
 
 func (l *shapedLink) ReadCounters() (inbound, outbound Counters, err error) {
-	if inbound, err = readDeviceCounters(l.routerDeviceIndex); err != nil {
+	err = l.runInRouter(func() (err error) {
+		inbound, err = readDeviceCounters(l.routerDevice.Attrs().Index)
+		return err
+	})
+	if err != nil {
 		return inbound, outbound, err
 	}
 	err = runInNamespace(l.namespace, func() (err error) {

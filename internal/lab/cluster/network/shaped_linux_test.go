@@ -43,7 +43,11 @@ func skipUnlessIsolated(t testing.TB) {
 	}
 }
 
-func attachLink(t testing.TB, network Network, rates Rates) *shapedLink {
+type attacher interface {
+	Attach(index int, rates Rates) (Link, error)
+}
+
+func attachLink(t testing.TB, network attacher, rates Rates) *shapedLink {
 	t.Helper()
 	skipUnlessIsolated(t)
 	link, err := network.Attach(int(nextIndex.Add(1)), rates)
@@ -143,6 +147,53 @@ func TestPartitionIsSilentAndSelective(t *testing.T) {
 		requireNoError(t, target.SetBlocked(Peers{}, Peers{}))
 		expectReachable(t, target, blocked)
 		expectReachable(t, nil, target)
+	})
+}
+
+func TestSiteLinkCarriesOnlyWhatLeavesTheSite(t *testing.T) {
+	const payloadSize = 100_000
+	runOnBothNetworks(t, func(t *testing.T, network Network) {
+		site, err := network.AttachSite(Rates{Outbound: 1e7})
+		requireNoError(t, err)
+		t.Cleanup(func() { netlink.LinkDel(site.(shapedSite).routerDevice) })
+		inside, neighbour := attachLink(t, site, Rates{Inbound: 1e8, Outbound: 1e8}), attachLink(t, site, Rates{})
+		outside := attachLink(t, network, Rates{})
+		for _, link := range []*shapedLink{inside, outside} {
+			serveConnections(t, link, func(connection net.Conn) { connection.Write(make([]byte, payloadSize)) })
+		}
+		for _, path := range []struct {
+			name           string
+			client, server *shapedLink
+			isCounted      bool
+		}{
+			{"within the site", neighbour, inside, false},
+			{"into the site", inside, outside, false},
+			{"to a node", outside, inside, true},
+			{"to a client", nil, inside, true},
+		} {
+			_, before, _ := site.ReadCounters()
+			connection, err := dialLink(path.client, path.server, 20*time.Second)
+			requireNoError(t, err)
+			_, err = io.CopyN(io.Discard, connection, payloadSize)
+			requireNoError(t, err)
+			connection.Close()
+			_, after, err := site.ReadCounters()
+			requireNoError(t, err)
+			if counted := after.Bytes - before.Bytes; (counted >= payloadSize) != path.isCounted {
+				t.Errorf("%d bytes %s added %d bytes to the site's link", payloadSize, path.name, counted)
+			}
+		}
+
+		requireNoError(t, site.SetBlocked(Peers{All: true}, Peers{All: true}))
+		expectSilence(t, nil, inside)
+		expectSilence(t, inside, outside)
+		expectReachable(t, neighbour, inside)
+		expectReachable(t, nil, outside)
+		requireNoError(t, site.SetBlocked(Peers{}, Peers{}))
+		expectReachable(t, outside, inside)
+		requireNoError(t, inside.SetBlocked(Peers{}, Peers{Endpoints: []Endpoint{outside.endpoint}}))
+		expectSilence(t, outside, inside)
+		expectReachable(t, nil, inside)
 	})
 }
 

@@ -85,12 +85,12 @@ func (s *sharedAddressing) getEndpoint(index int) (Endpoint, error) {
 	return GetSharedEndpoint(s.address, index)
 }
 
-func (s *sharedAddressing) configureRouter(index int, endpoint Endpoint, device netlink.Link) error {
+func (s *sharedAddressing) configureRouter(index int, endpoint Endpoint, device netlink.Link, source netip.Addr) error {
 	prefix := "ipv4/conf/" + device.Attrs().Name
 	if err := writeSysctls(sysctl{prefix + "/forwarding", "1"}, sysctl{prefix + "/accept_local", "1"}, sysctl{prefix + "/rp_filter", "0"}); err != nil {
 		return err
 	}
-	route := newRoute(device, newHostPrefix(s.address), s.address)
+	route := newRoute(device, newHostPrefix(s.address), source)
 	route.Table, route.Congctl = firstPortTable+index, congestionControl
 	if err := netlink.RouteAdd(route); err != nil {
 		return fmt.Errorf("add route to table %d: %w", route.Table, err)

@@ -23,6 +23,9 @@ const (
 	viewersPerWorker = 10000
 	// tlsViewersPerWorker keeps the handshakes of a failover or a surge well within the limit on stalls.
 	tlsViewersPerWorker = 1250
+	// viewersPerBurst is a worker's share while a host has at most maxBurstWorkers. A fault may make all of
+	// them resume at one instant.
+	viewersPerBurst = 1500
 	// broadcasterWeight is the number of viewers that a broadcaster displaces.
 	broadcasterWeight = 12
 	// A worker is given about joinsPerBurst joins within burstWindowS, unless that
@@ -130,7 +133,8 @@ func (c Config) countHostWorkers(host int) int {
 	if s.Topology.TLS != nil {
 		capacity = tlsViewersPerWorker
 	}
-	return int(math.Ceil(max(1, peak/capacity, min(maxBurstWorkers, burst/joinsPerBurst))))
+	burstWorkers := min(maxBurstWorkers, max(burst/joinsPerBurst, peak/viewersPerBurst))
+	return int(math.Ceil(max(1, peak/capacity, burstWorkers)))
 }
 
 // getShare returns the fraction of hosts that equal host.

@@ -207,8 +207,17 @@ func TestHostsShareEveryClientOnce(t *testing.T) {
 			}
 		}
 	}
-	if !slices.Equal(indexes, []int{0, 1, 2, 3, 4, 5, 6}) || config.CountWorkers() != 7 || len(viewerCounts) != 45020 || len(broadcasterCounts) != 5 {
-		t.Fatalf("workers %v have %d viewers and %d broadcasters, expected 0 to 6, 45020 and 5", indexes, len(viewerCounts), len(broadcasterCounts))
+	// The hosts have 11, 0, 16 (maxBurstWorkers) and 1 workers.
+	const workerCount = 28
+	expectedIndexes := make([]int, workerCount)
+	for index := range expectedIndexes {
+		expectedIndexes[index] = index
+	}
+	if !slices.Equal(indexes, expectedIndexes) || config.CountWorkers() != workerCount {
+		t.Fatalf("workers are %v of %d, expected %v", indexes, config.CountWorkers(), expectedIndexes)
+	}
+	if len(viewerCounts) != 45020 || len(broadcasterCounts) != 5 {
+		t.Fatalf("workers have %d viewers and %d broadcasters, expected 45020 and 5", len(viewerCounts), len(broadcasterCounts))
 	}
 	for id, count := range viewerCounts {
 		if count != 1 || broadcasterCounts[int(id)] > 1 {
