@@ -83,6 +83,13 @@ func (s *Stream) BeginBroadcast(status wire.Status) {
 }
 
 func (s *Stream) applyStatusLocked(status wire.Status) {
+	isOver := s.status.State == wire.StateEnded || s.status.State == wire.StateExpired
+	isUnrelated := status.Broadcast.Epoch > s.status.Broadcast.Epoch && status.Previous.Epoch == 0
+	if isOver && isUnrelated { // no viewer is owed its segments, and an operator may have deleted them
+		for index := range s.renditions {
+			s.renditions[index].window = nil
+		}
+	}
 	s.status = status
 	s.isOnAir.Store(status.State.IsOnAir())
 	if status.State > wire.StateUnknown {

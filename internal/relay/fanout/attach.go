@@ -43,7 +43,7 @@ func (w *Worker) Attach(a Attachment) error {
 		w.feeds[a.Stream] = f
 	}
 	v := &Viewer{connection: a.Connection, socket: socket, session: a.Session, id: a.ID, epoch: a.Epoch, feed: f, index: len(w.viewers), wroteAt: now}
-	v.cursor = cursor{sequence: a.After, isResumed: a.Resumed, hasParts: a.Parts}
+	v.cursor = cursor{sequence: a.After, firstEpoch: a.Epoch, isResumed: a.Resumed, hasParts: a.Parts}
 	rendition, after := a.Rendition, a.After
 	if a.Resumed {
 		after = max(after, live.OldestCursor)

@@ -21,6 +21,8 @@ const (
 type cursor struct {
 	sequence segment.Sequence // last sent or skipped; 0 before the first segment
 	afterGap segment.Sequence // the first segment sent after the latest gap; 0 if none
+	// firstEpoch is the lowest in which the viewer may start. In an earlier one, its index may name another rendition.
+	firstEpoch uint32
 	// partCount parts of the next sequence have been sent. They are of partRendition, and end with partChecksum.
 	partCount     int
 	partChecksum  uint32
@@ -54,6 +56,9 @@ func (c *cursor) canContinue(entry *live.Entry) bool {
 }
 
 func (c *cursor) selectNext(window live.Window, now time.Time) step {
+	if c.sequence == 0 && c.firstEpoch != 0 {
+		window = window[window.FindAfter(segment.NewSequence(c.firstEpoch, 0)-1):]
+	}
 	index, newest := window.FindAfter(c.sequence), len(window)-1
 	if c.sequence == 0 && c.isResumed {
 		if deadline := c.joinedAt.Add(rewindTimeout); now.Before(deadline) {

@@ -96,3 +96,19 @@ func TestCursorOrdersAndMarksAnyArrivals(t *testing.T) {
 		}
 	}
 }
+
+func TestNewcomerStartsInItsOwnEpoch(t *testing.T) {
+	const nextEpoch = 1 << 32 // added to an index of epoch 1
+	previous, first := newEntry(7, 0, 100), newEntry(nextEpoch, 0, 100)
+	now := previous.EndedAt
+	first.ArrivedAt = now.Add(time.Second)
+	for _, hasParts := range []bool{false, true} {
+		newcomer := cursor{firstEpoch: 2, hasParts: hasParts, joinedAt: now}
+		if next := newcomer.selectNext(live.Window{previous}, now); next.entry != nil {
+			t.Errorf("a newcomer to epoch 2 gets %v, expected nothing", next.entry.Sequence)
+		}
+		if next := newcomer.selectNext(live.Window{previous, first}, now); next.entry != first || next.gap.Reason != 0 {
+			t.Errorf("a newcomer to epoch 2 gets %+v, expected its first segment without a gap", next)
+		}
+	}
+}

@@ -137,6 +137,7 @@ func (w *Worker) followBroadcast(v *Viewer, now time.Time) {
 		return
 	}
 	v.epoch = f.status.Broadcast.Epoch
+	v.cursor.firstEpoch = v.epoch
 	w.schedule(v)
 	v.session.HandleBroadcast(v, &f.status.Broadcast)
 }
