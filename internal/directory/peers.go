@@ -10,6 +10,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/health"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
 )
 
 const (
@@ -37,6 +38,7 @@ func (s *server) describeSelf() admin.Replica {
 	self := admin.Replica{
 		ID: s.settings.ID, Address: s.settings.Advertise, AdminURL: s.settings.GetAdminURL(), Phase: status.Phase.String(), Term: status.Term,
 		Time: now.UTC(), Faults: append(s.keys.ListFaults(now), s.certificate.ListFaults(now)...),
+		StateVersion: state.LatestVersion,
 	}
 	if status.Leader != 0 {
 		self.LeaderAddress = s.settings.Replicas[status.Leader-1]

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,6 +60,12 @@ func (t *term) getElapsed() time.Duration { return time.Since(t.startedAt) }
 
 // commit returns after command is applied. The error is the command's own, or says that its outcome is unknown.
 func (t *term) commit(ctx context.Context, command state.Command) (state.Result, error) {
+	t.mutex.Lock()
+	err := t.state.CheckVersion(command)
+	t.mutex.Unlock()
+	if err != nil {
+		return state.Result{}, err
+	}
 	data, err := state.EncodeCommand(command)
 	if err != nil {
 		return state.Result{}, fmt.Errorf("%w: %w", state.ErrInvalid, err)
@@ -104,6 +111,7 @@ func (t *term) runLeader(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+			t.upgradeState(ctx)
 			t.runMaintenance(ctx)
 		}
 	}
@@ -128,7 +136,22 @@ func (t *term) initializeCluster(ctx context.Context) {
 	if configured > committed || configured < committed-addedCount {
 		t.logger.Error("directory.shard_count is ignored, because it applies only to a new cluster; use `vokalo shard grow`", "configured", configured, "committed", committed)
 	}
+	t.upgradeState(ctx)
 	t.initialized.Store(true)
+}
+
+// upgradeState raises the version of the state once every replica implements it.
+func (t *term) upgradeState(ctx context.Context) {
+	t.mutex.Lock()
+	isUpgraded := t.state.IsUpgraded()
+	t.mutex.Unlock()
+	isEarlier := func(replica admin.Replica) bool { return replica.StateVersion < state.LatestVersion }
+	if isUpgraded || slices.ContainsFunc(t.listReplicas(), isEarlier) {
+		return
+	}
+	if t.execute(ctx, state.Command{Upgrade: state.LatestVersion}) == nil {
+		t.logger.Info("state version raised", "version", state.LatestVersion)
+	}
 }
 
 func (t *term) runMaintenance(ctx context.Context) {

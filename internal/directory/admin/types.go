@@ -67,6 +67,8 @@ type Replica struct {
 	Faults        []topology.Fault `json:"faults,omitempty"`
 	// ClockOffsetSeconds, in a Status, is how far its clock is ahead of the leader's.
 	ClockOffsetSeconds *float64 `json:"clock_offset_s,omitempty"`
+	// StateVersion is the highest version of the replicated state that its build implements. 0 stands for 1.
+	StateVersion int `json:"state_version,omitempty"`
 }
 
 // Tier counts the nodes of one tier, and sums their current reports. A sealed relay is not live, and the limit of

@@ -82,6 +82,7 @@ func Restore(checkpoint *topology.Checkpoint) (*State, error) {
 		return nil, fmt.Errorf("epoch_bound %d leaves no epochs", checkpoint.EpochBound)
 	}
 	s := New()
+	s.Version = LatestVersion
 	if len(checkpoint.Sales) > 0 {
 		if err := json.Unmarshal(checkpoint.Sales, &s.Sales); err != nil {
 			return nil, fmt.Errorf("sales: %w", err)

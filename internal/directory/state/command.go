@@ -16,11 +16,15 @@ var (
 	ErrInvalid  = errors.New("invalid request")
 	ErrNotFound = errors.New("not found")
 	ErrConflict = errors.New("conflict")
+	// ErrUnavailable marks a request that can succeed later.
+	ErrUnavailable = errors.New("unavailable")
 )
 
 // Command is one change. Exactly one field besides Version is set.
 type Command struct {
 	Version int `json:"v"`
+	// Upgrade raises State.Version.
+	Upgrade int `json:"upgrade,omitempty"`
 	// Initialize sets the shard count, once.
 	Initialize int       `json:"initialize,omitempty"`
 	Identify   *Identity `json:"identify,omitempty"`
@@ -128,7 +132,7 @@ type Result struct {
 
 // EncodeCommand returns the log entry for command.
 func EncodeCommand(command Command) ([]byte, error) {
-	command.Version = formatVersion
+	command.Version = baseVersion
 	return json.Marshal(command)
 }
 
@@ -139,7 +143,7 @@ func DecodeCommand(data []byte) (command Command, err error) {
 	if err := decoder.Decode(&command); err != nil {
 		return command, fmt.Errorf("decode command: %w", err)
 	}
-	return command, checkVersion("command", command.Version)
+	return command, checkVersion("command", max(command.Version, command.Upgrade))
 }
 
 // Apply executes command.
@@ -154,6 +158,8 @@ func (s *State) Apply(command Command) (result Result) {
 		s.recordDelivery(*command.RecordDelivery)
 	case command.End != nil:
 		result.Epoch, result.Err = s.endStream(*command.End)
+	case command.Upgrade != 0:
+		s.upgrade(command.Upgrade)
 	case command.Initialize != 0:
 		result.Err = s.setShardCount(command.Initialize)
 	case command.Identify != nil:

@@ -11,9 +11,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// formatVersion versions commands and snapshots.
-const formatVersion = 1
-
 // The states of a cloud instance that has never activated. Such a record is not part of any view.
 const (
 	StateOrdered = topology.NodeState(autoscale.Ordered)
@@ -117,7 +114,7 @@ type State struct {
 // New returns the state of a new cluster.
 func New() *State {
 	s := &State{
-		Version: formatVersion, Nodes: map[string]*Node{}, HotStreams: map[string][]topology.Slot{},
+		Version: baseVersion, Nodes: map[string]*Node{}, HotStreams: map[string][]topology.Slot{},
 		Terminated: map[string]Termination{}, Streams: map[string]Stream{}, Sales: map[string]Sale{},
 		Policy: topology.Policy{Playback: topology.PlaybackPublic},
 	}
@@ -142,11 +139,4 @@ func DecodeSnapshot(data []byte) (*State, error) {
 		return nil, err
 	}
 	return s, checkVersion("snapshot", s.Version)
-}
-
-func checkVersion(kind string, version int) error {
-	if version != formatVersion {
-		return fmt.Errorf("%s version %d is not the supported version %d", kind, version, formatVersion)
-	}
-	return nil
 }

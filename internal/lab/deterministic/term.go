@@ -69,7 +69,9 @@ func (t *term) runMaintenance() {
 		return
 	}
 	command := state.Command{Initialize: t.sim.getInitialShardCount()}
-	if t.isServing() {
+	if !t.state.IsUpgraded() {
+		command = state.Command{Upgrade: state.LatestVersion}
+	} else if t.isServing() {
 		if t.autoscaler != nil {
 			t.tracker.SetNextCapacityIn(t.autoscaler.planner.Status().GetNextCapacityIn())
 		}
