@@ -67,6 +67,10 @@ func (sim *simulation) scheduleFaults() {
 			})
 		}
 		sim.Schedule(scenario.Seconds(fault.AtS), func() {
+			if sim.scenario.ResolveTarget(index).Tier == scenario.TierSite {
+				sim.applySiteFault(index)
+				return
+			}
 			selected := sim.resolveTargets(fault)
 			sim.faultTargets[index] = selected
 			for _, n := range selected.nodes {

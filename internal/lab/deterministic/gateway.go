@@ -108,6 +108,7 @@ func (c *ingestConnection) poll() {
 func (c *ingestConnection) Receive(message model.Message) {
 	c.relay.process.Charge(getTransferCost(len(message.Data)))
 	c.frames.visitFrames(message.Data, func(header []byte, frame wire.Frame) bool {
+		c.relay.sim.recordIngest(c.socket, c.relay.node, frame)
 		if c.session.CheckHeader(header) && c.session.HandleFrame(c.relay.process.Now(), frame) {
 			c.HandleClose(nil)
 		}

@@ -19,6 +19,7 @@ const (
 	invariantIntake    = "intake_gets_what_is_left"
 	invariantRefill    = "reserve_is_refilled_first"
 	invariantRecovery  = "overload_ends_by_itself"
+	invariantBudget    = "recovery_has_a_budget"
 )
 
 const (

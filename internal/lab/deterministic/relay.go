@@ -139,8 +139,10 @@ func (r *relayProcess) Connect(source *upstream.Source) {
 		getAddress: func() string { return source.Node.Address },
 		serve: func(l *nodeLink) (linkHandler, error) {
 			connection := r.router.AddConnection(source, l)
+			meter := r.sim.newSubscriptionMeter(l)
 			return linkHandler{handleClose: connection.Close, handleFrame: func(frame wire.Frame) error {
 				now := r.process.Now()
+				meter.recordReceived(frame)
 				upstream.ChargeAcks(r.limiter, now, frame)
 				return connection.HandleFrame(now, frame)
 			}}, nil

@@ -47,6 +47,8 @@ type Conditions struct {
 	MaxSyncTime time.Duration
 	// PowerLossShare of the kills of nodes close no connection, and lose what has not been synced.
 	PowerLossShare float64
+	// Loads, unless zero, limits shared links that the scenario does not.
+	Loads SharedLoads
 }
 
 // Options configures a run. The zero value runs the product on its defaults.
@@ -92,6 +94,7 @@ type simulation struct {
 	replicas    []*node
 	ledger      *provider.Ledger
 	bootedAt    map[string]time.Duration
+	network     network
 
 	viewers      []*viewer // those between arrival and departure
 	broadcasters []*broadcaster
@@ -127,6 +130,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *Re
 			err = fmt.Errorf("%w at %v: %v\n%s", ErrPanic, sim.Now(), cause, debug.Stack())
 		}
 	}()
+	sim.startNetwork()
 	sim.startCluster()
 	sim.scheduleGrowth()
 	sim.scheduleBroadcasters()
@@ -138,6 +142,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *Re
 		}
 		sim.RunUntil(second - 1)
 		sim.takeSample()
+		sim.measureSharedLinks()
 		sim.checkInvariants()
 	}
 	sim.RunUntil(s.Duration() + finalAckTimeout + time.Second)

@@ -20,6 +20,8 @@ type Statistics struct {
 	SlowestDrain time.Duration
 	// LoweredCounts has, for each second, the admitted viewers that run below their requested rendition.
 	LoweredCounts []int
+	// SiteLoads has each second's load of the site's uplink, if that is limited.
+	SiteLoads []LinkLoad
 
 	drainTimes map[string]time.Duration
 }

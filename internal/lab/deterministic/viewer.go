@@ -37,6 +37,9 @@ type viewer struct {
 	connections []*viewerConnection
 	rendition   int
 	wasRefused  bool
+	// isMoved: the viewer has left a relay outside the site since its admission.
+	isMoved bool
+	relay   *node // of the latest accept
 	// servedAt is the admission, or the latest segment that was on time. isQueued holds from a hinted refusal to an accept.
 	servedAt time.Duration
 	isQueued bool
@@ -236,6 +239,8 @@ func (v *viewer) OnAccept(relay string, session *wire.Session) {
 	if !v.IsAdmitted || v.isQueued {
 		v.servedAt = v.sim.Now()
 	}
+	v.isMoved = v.IsAdmitted && (v.isMoved || !v.relay.tier.IsInSite())
+	v.relay = v.sim.nodesByName[relay]
 	v.rendition, v.isQueued = session.Rendition, false
 	v.closeIdleConnections()
 	v.Viewer.OnAccept(relay, session)
@@ -259,6 +264,9 @@ func (v *viewer) OnWait(delay time.Duration, relay string, refusal *wire.Refusal
 
 func (v *viewer) OnSegment(header *segment.Segment, size int) {
 	v.rendition = int(header.Rendition)
+	if v.isMoved {
+		v.sim.recordRecovery(v.sim.nodesByName[v.machine.GetRelay()].host, v.host, size)
+	}
 	if age := v.sim.Now() - v.sim.ConvertWallTime(header.CaptureTime); age <= verify.DeliveryDeadline {
 		v.servedAt = v.sim.Now()
 	} else {

@@ -103,18 +103,19 @@ func (h *Host) CanReach(peer *Host) bool {
 			return false
 		}
 	}
-	return !peer.isPoweredOff
+	return !peer.isPoweredOff && !h.findPath(peer).isCut()
 }
 
 func (h *Host) isRandomlyLost(peer *Host) bool {
-	rate := h.LossRate + peer.LossRate
+	rate := h.LossRate + peer.LossRate + h.findPath(peer).getLossRate(h.world.now)
 	return rate > 0 && h.world.Random.Float64() < rate
 }
 
-// carry puts wireSize bytes on h's link and on ingress, and returns when they arrive at peer.
+// carry puts wireSize bytes on h's link, the shared links and ingress, and returns when they arrive at peer.
 func (h *Host) carry(peer *Host, ingress *Link, wireSize int) time.Duration {
 	now := h.world.now
-	arrival := max(h.Egress.enqueue(now, wireSize), ingress.enqueue(now, wireSize)) + h.Delay + peer.Delay
+	arrival := max(h.Egress.enqueue(now, wireSize), ingress.enqueue(now, wireSize), h.findPath(peer).enqueue(now, wireSize))
+	arrival += h.Delay + peer.Delay
 	if jitter := h.Jitter + peer.Jitter; jitter > 0 {
 		arrival += h.world.DrawDuration(0, jitter)
 	}

@@ -64,6 +64,7 @@ type Socket struct {
 	// The sending side.
 	unsent, inFlight      queue[packet]
 	sentSize, unackedSize int
+	unsentSize            int
 	peerReader            Link // see Link.QueueLimit
 	windowSize            int  // sent, and not read by the peer
 	lastArrival           time.Duration
@@ -72,6 +73,7 @@ type Socket struct {
 	isEstablished         bool          // a packet has been sent or received
 	retransmitTimeout     time.Duration // 0 unless the head of unsent has been lost
 	isRetryScheduled      bool
+	isWindowFull          bool          // a shared link queues, so the next transmission waits for an arrival
 	stalledAt             time.Duration // of the first transmission that was not acknowledged, or Never
 
 	// The receiving side.
@@ -101,6 +103,9 @@ func (s *Socket) GetPeerHost() *Host { return s.peerHost }
 
 // GetUnackedSize returns the bytes that were written and have not reached the peer's host.
 func (s *Socket) GetUnackedSize() int { return s.unackedSize }
+
+// GetUnsentSize returns the bytes that were written and wait for their transmission.
+func (s *Socket) GetUnsentSize() int { return s.unsentSize }
 
 // GetBusyTime returns the total time for which GetUnackedSize was positive.
 func (s *Socket) GetBusyTime() time.Duration {
@@ -134,7 +139,7 @@ func (s *Socket) Write(data []byte) {
 	if s.isClosed || len(data) == 0 {
 		return
 	}
-	burstSize := len(data)
+	burstSize := s.host.findPath(s.peerHost).limitBurst(len(data))
 	if rate := s.host.Egress.Rate; rate > 0 {
 		burstSize = min(burstSize, max(int(rate*maxBurstTime.Seconds()), 4*packetPayloadSize))
 	}
@@ -215,6 +220,7 @@ func (s *Socket) enqueue(added packet) {
 			s.busySince = s.host.world.now
 		}
 		s.unackedSize += added.size
+		s.unsentSize += added.size
 		s.unsent.push(added)
 		s.transmit()
 	}
@@ -223,13 +229,19 @@ func (s *Socket) enqueue(added packet) {
 // transmit launches unsent packets until one is lost or the peer's buffer is full.
 func (s *Socket) transmit() {
 	for !s.isRetryScheduled && s.unsent.getLength() > 0 && s.windowSize < s.peerHost.ReceiveBufferSize {
+		if s.inFlight.getLength() > 0 && s.host.findPath(s.peerHost).isQueueing(s.host.world.now) {
+			s.isWindowFull = true
+			return
+		}
 		if delay := s.checkLoss(); delay > 0 {
 			s.isRetryScheduled = true
 			s.host.world.push(s.host.world.now+delay, (*socketRetry)(s))
 			return
 		}
 		s.retransmitTimeout, s.isEstablished = 0, true
-		s.launch(s.unsent.pop())
+		next := s.unsent.pop()
+		s.unsentSize -= next.size
+		s.launch(next)
 	}
 }
 
@@ -270,7 +282,9 @@ func (s *Socket) launch(sent packet) {
 	}
 	arrival := s.host.carry(s.peerHost, ingress, sent.wireSize)
 	// The receiver acknowledges about every second packet.
-	s.peerHost.AddEgress((1 + sent.size/(2*packetPayloadSize) + s.setupRoundTrips) * packetHeaderSize / 2)
+	ackSize := (1 + sent.size/(2*packetPayloadSize) + s.setupRoundTrips) * packetHeaderSize / 2
+	s.peerHost.AddEgress(ackSize)
+	s.peerHost.findPath(s.host).enqueue(s.host.world.now, ackSize)
 	arrival += time.Duration(2*s.setupRoundTrips) * (s.host.Delay + s.peerHost.Delay)
 	s.lastArrival, s.setupRoundTrips = max(s.lastArrival, arrival), 0
 	s.windowSize += sent.size
@@ -315,6 +329,10 @@ func (a *socketArrival) run() {
 		}
 	} else {
 		peer.receive(arrived)
+	}
+	if s.isWindowFull {
+		s.isWindowFull = false
+		s.transmit()
 	}
 	if onDrain := s.OnDrain; onDrain != nil {
 		s.OnDrain = nil

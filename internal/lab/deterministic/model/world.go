@@ -20,6 +20,8 @@ var Epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 // World is the event queue, and the state that all hosts share.
 type World struct {
 	Random *rand.Rand
+	// FindPath, if set, returns the shared links from one host to another. Its result for two hosts never changes.
+	FindPath func(from, to *Host) Path
 
 	now        time.Duration
 	events     []event // a 4-ary heap

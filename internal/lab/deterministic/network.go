@@ -1,0 +1,159 @@
+package deterministic
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/lab/deterministic/model"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/verify"
+)
+
+const (
+	// A link's load is its highest rate in a second of the calibrationSeconds before SharedLoads.From.
+	calibrationSeconds = 5
+	// A link queues in a second in which minQueuedShare of its bytes wait. Recovery may then add maxRecoveryShare.
+	minQueuedShare   = 0.9
+	maxRecoveryShare = 0.1
+)
+
+// SharedLoads sizes the shared links by their load: from the instant From, each has the rate of which its recent load is
+// the given share. A share of 0 leaves the link as the scenario has it.
+type SharedLoads struct {
+	From                    time.Duration
+	SiteEgress, SiteIngress float64
+	// Region applies to each region's backhaul, which carries what the site and the cloud relays send to its edges.
+	Region float64
+}
+
+// LinkLoad is one second of a shared link, in wire bytes.
+type LinkLoad struct {
+	// RecoverySize is the part of CarriedSize that a fault has added; see recovery.go.
+	CarriedSize, RecoverySize int
+	IsQueueing                bool
+}
+
+// sharedLink is a model.SharedLink with its measurements.
+type sharedLink struct {
+	*model.SharedLink
+	name        string
+	loadShare   float64
+	nominalRate float64
+	effects     faultEffects
+
+	recoverySize int // in the present second
+	carriedSizes []int
+}
+
+// network holds the links that hosts share.
+type network struct {
+	siteEgress, siteIngress *sharedLink
+	links                   []*sharedLink
+	// The paths from the site and from the cloud to a region's edges, by region.
+	sitePaths, cloudPaths   map[string]model.Path
+	egressPath, ingressPath model.Path
+	recovery                recoveryMeter
+}
+
+// startNetwork creates the shared links, unless the run has none.
+func (sim *simulation) startNetwork() {
+	n, loads := &sim.network, sim.options.Conditions.Loads
+	if sim.scenario.Topology.SiteMbps == 0 && loads == (SharedLoads{}) {
+		return
+	}
+	addLink := func(name string, loadShare float64) *sharedLink {
+		added := &sharedLink{SharedLink: sim.NewSharedLink(linkQueueLimit), name: name, loadShare: loadShare}
+		n.links = append(n.links, added)
+		return added
+	}
+	n.siteEgress = addLink("site-egress", loads.SiteEgress)
+	n.siteEgress.nominalRate = sim.convertMbps(sim.scenario.Topology.SiteMbps)
+	n.siteEgress.applyEffects()
+	n.siteIngress = addLink("site-ingress", loads.SiteIngress)
+	n.egressPath = model.Path{n.siteEgress.SharedLink}
+	n.ingressPath = model.Path{n.siteIngress.SharedLink}
+	n.sitePaths, n.cloudPaths = map[string]model.Path{}, map[string]model.Path{}
+	for _, region := range sim.scenario.Topology.Edges.PerRegion {
+		backhaul := addLink("backhaul-"+region.Name, loads.Region).SharedLink
+		n.sitePaths[region.Name] = model.Path{n.siteEgress.SharedLink, backhaul}
+		n.cloudPaths[region.Name] = model.Path{backhaul}
+	}
+	sim.FindPath = n.findPath
+}
+
+func (n *network) findPath(fromHost, toHost *model.Host) model.Path {
+	from, to := getParty(fromHost), getParty(toHost)
+	isFromSite, isToSite := from.tier.IsInSite(), to.tier.IsInSite()
+	switch {
+	case isFromSite && isToSite:
+		return nil
+	case isToSite:
+		return n.ingressPath
+	case isFromSite && to.tier == scenario.TierEdge:
+		return n.sitePaths[to.region]
+	case isFromSite:
+		return n.egressPath
+	case from.tier == scenario.TierCloud && to.tier == scenario.TierEdge:
+		return n.cloudPaths[to.region]
+	}
+	return nil
+}
+
+func (l *sharedLink) applyEffects() {
+	l.Rate = l.nominalRate * l.effects.getThrottleFactor(scenario.DirectionBoth)
+}
+
+// applySiteFault cuts the site's link in both directions, or throttles its egress.
+func (sim *simulation) applySiteFault(index int) {
+	fault, egress, ingress := &sim.scenario.Faults[index], sim.network.siteEgress, sim.network.siteIngress
+	event := &verify.FaultEvent{FaultIndex: index, Node: string(scenario.TierSite), Start: sim.Now()}
+	sim.faultEvents = append(sim.faultEvents, event)
+	sim.trace(event.Node, "fault %d: %s", index, fault.Action)
+	addCuts := func(count int) {
+		if fault.Action == scenario.ActionPartition {
+			egress.CutCount += count
+			ingress.CutCount += count
+		}
+		egress.applyEffects()
+	}
+	egress.effects = append(egress.effects, fault)
+	addCuts(1)
+	sim.Schedule(sim.Now()+scenario.Seconds(fault.ForS), func() {
+		egress.effects = removeItem(egress.effects, fault)
+		addCuts(-1)
+		sim.trace(event.Node, "fault %d ended", index)
+		event.End = sim.Now()
+	})
+}
+
+// measureSharedLinks runs at the end of every second. It also sizes the links, and checks invariantBudget.
+func (sim *simulation) measureSharedLinks() {
+	for _, l := range sim.network.links {
+		load := LinkLoad{
+			CarriedSize: l.CarriedSize, RecoverySize: l.recoverySize,
+			IsQueueing: float64(l.QueuedSize) > minQueuedShare*float64(l.CarriedSize),
+		}
+		l.CarriedSize, l.QueuedSize, l.recoverySize = 0, 0, 0
+		if l == sim.network.siteEgress {
+			sim.statistics.SiteLoads = append(sim.statistics.SiteLoads, load)
+		}
+		if l.Rate > 0 {
+			sim.checkBudget(l, load)
+		}
+		if l.loadShare > 0 && sim.Now() < sim.options.Conditions.Loads.From {
+			l.carriedSizes = append(l.carriedSizes, load.CarriedSize)
+		} else if count := len(l.carriedSizes); count > 0 {
+			l.nominalRate = float64(slices.Max(l.carriedSizes[max(count-calibrationSeconds, 0):])) / l.loadShare
+			l.carriedSizes = nil
+			l.applyEffects()
+		}
+	}
+}
+
+func (sim *simulation) checkBudget(l *sharedLink, load LinkLoad) {
+	carried, added := 100*float64(load.CarriedSize)/l.nominalRate, 100*float64(load.RecoverySize)/l.nominalRate
+	sim.trace(l.name, "load carried=%.0f%% recovery=%.1f%% queueing=%v", carried, added, load.IsQueueing)
+	if load.IsQueueing && float64(load.RecoverySize) > maxRecoveryShare*float64(load.CarriedSize) {
+		sim.addBreach(invariantBudget, "%s queued and carried %.0f%% of its rate, and recovery took %.0f%%", l.name, carried, added)
+	}
+}

@@ -1,0 +1,136 @@
+package deterministic
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/lab/deterministic/model"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// recoveryMeter finds, from the frames alone, the bytes that faults add to the shared links:
+//
+//   - a second copy of media that its relay has received, or of a chunk that a gateway has received;
+//   - catch-up, that is media whose capture had ended when a relay requested it from a cursor;
+//   - the deliveries for a moved viewer, for as long as its previous relay's subscription lingers;
+//   - what a relay in the site sends to a viewer that has moved there from outside.
+//
+// Live media that has only waited for the link is no recovery.
+type recoveryMeter struct {
+	partCounts map[deliveredKey]int
+	// routes counts a relay's subscriptions to a stream. Those of a failed link stay counted, as its route stays open.
+	routes map[routeKey]int
+	chunks map[chunkKey]struct{}
+}
+
+type routeKey struct {
+	relay  *model.Process
+	stream string
+}
+
+type deliveredKey struct {
+	routeKey
+	sequence  segment.Sequence
+	rendition uint8
+}
+
+type chunkKey struct {
+	broadcaster *model.Host
+	capturedAt  int64 // Unix microseconds
+}
+
+// subscriptionMeter observes one link of a subscriber. It is nil if that crosses no shared link.
+type subscriptionMeter struct {
+	link          *nodeLink
+	subscriptions map[uint64]*meteredSubscription
+}
+
+type meteredSubscription struct {
+	route      routeKey
+	movedUntil time.Duration
+	// rewoundAt is, by rendition, the instant of the latest request from a cursor.
+	rewoundAt [segment.MaxRenditions]time.Duration
+}
+
+// recordRecovery counts size bytes on the shared links between two hosts.
+func (sim *simulation) recordRecovery(from, to *model.Host, size int) {
+	for _, l := range sim.network.links {
+		if slices.Contains(sim.network.findPath(from, to), l.SharedLink) {
+			l.recoverySize += budget.GetWireSize(size)
+		}
+	}
+}
+
+func (sim *simulation) newSubscriptionMeter(l *nodeLink) *subscriptionMeter {
+	if sim.FindPath == nil || len(sim.FindPath(l.socket.GetPeerHost(), l.owner.host)) == 0 {
+		return nil
+	}
+	if totals := &sim.network.recovery; totals.routes == nil {
+		totals.routes, totals.partCounts = map[routeKey]int{}, map[deliveredKey]int{}
+	}
+	meter := &subscriptionMeter{link: l, subscriptions: map[uint64]*meteredSubscription{}}
+	l.observeSent = meter.recordSent
+	return meter
+}
+
+// recordSent leaves a malformed frame to the server.
+func (m *subscriptionMeter) recordSent(encoded []byte) {
+	sim := m.link.owner.sim
+	routes := sim.network.recovery.routes
+	switch frame := (wire.Frame{Type: wire.Type(encoded[0]), Body: encoded[wire.FrameHeaderSize:]}); frame.Type {
+	case wire.TypeSubscribe:
+		request, _ := wire.ParseSubscribe(frame)
+		added := &meteredSubscription{route: routeKey{m.link.owner.process, request.Stream}}
+		if routes[added.route] == 0 && request.MayUseReserve {
+			added.movedUntil = sim.Now() + timing.SubscriptionLinger
+		}
+		routes[added.route]++
+		m.subscriptions[request.ID] = added
+	case wire.TypeRequest:
+		if request, _ := wire.ParseRequest(frame); request.After != 0 {
+			m.subscriptions[request.ID].rewoundAt[request.Rendition] = sim.Now()
+		}
+	case wire.TypeUnsubscribe:
+		request, _ := wire.ParseUnsubscribe(frame)
+		routes[m.subscriptions[request.ID].route]--
+	}
+}
+
+func (m *subscriptionMeter) recordReceived(frame wire.Frame) {
+	if m == nil || frame.Type != wire.TypeDelivery {
+		return
+	}
+	sim := m.link.owner.sim
+	delivery, _ := wire.ParseDelivery(frame) // the router reports a malformed frame
+	header, subscription := &delivery.Segment, m.subscriptions[delivery.ID]
+	key := deliveredKey{subscription.route, header.Sequence, header.Rendition}
+	partCounts, endPart := sim.network.recovery.partCounts, delivery.FirstPart+delivery.PartCount
+	isDuplicate := partCounts[key] >= endPart
+	partCounts[key] = max(partCounts[key], endPart)
+	capturedAt := sim.ConvertWallTime(header.CaptureTime.Add(header.Duration))
+	isCatchUp := delivery.FirstPart == 0 && delivery.IsComplete && capturedAt < subscription.rewoundAt[header.Rendition]
+	if isDuplicate || isCatchUp || sim.Now() < subscription.movedUntil {
+		sim.recordRecovery(m.link.socket.GetPeerHost(), m.link.owner.host, len(frame.Body))
+	}
+}
+
+// recordIngest takes a frame that a gateway has read from a broadcaster's socket.
+func (sim *simulation) recordIngest(socket *model.Socket, gateway *node, frame wire.Frame) {
+	if sim.FindPath == nil || frame.Type != wire.TypeIngestChunk {
+		return
+	}
+	var chunk segment.Chunk
+	prefix, _, _ := wire.ParseIngestChunk(frame, &chunk) // the gateway reports a malformed frame
+	totals := &sim.network.recovery
+	if totals.chunks == nil {
+		totals.chunks = map[chunkKey]struct{}{}
+	}
+	key := chunkKey{socket.GetPeerHost(), chunk.Anchor.CaptureTime.Add(chunk.Offset).UnixMicro()}
+	if _, isDuplicate := totals.chunks[key]; isDuplicate || prefix.Requested {
+		sim.recordRecovery(socket.GetPeerHost(), gateway.host, len(frame.Body))
+	}
+	totals.chunks[key] = struct{}{}
+}
