@@ -107,12 +107,14 @@ func (b *resendBuffer) collect(cursor *sendCursor, now time.Duration, chunks []o
 		if s.index != cursor.index {
 			cursor.index, cursor.chunkCount = s.index, 0
 		}
-		if s.isComplete && !s.isSkipped && now-s.captureEnd >= window {
+		// A segment that is still being written can be too old already, if it is part of its source's backlog.
+		isBeingSent := !s.isComplete && cursor.chunkCount > 0
+		if !isBeingSent && !s.isSkipped && now-s.captureEnd >= window {
 			s.isSkipped, window = true, catchUpWindow
 		}
-		if s.isSkipped {
+		if s.isSkipped && s.isComplete {
 			pending.Skipped.Add(s.index)
-		} else {
+		} else if !s.isSkipped {
 			for _, chunk := range s.chunks[cursor.chunkCount:] {
 				chunks = append(chunks, outgoingChunk{bufferedChunk: chunk})
 			}

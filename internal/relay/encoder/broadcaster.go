@@ -68,6 +68,7 @@ type broadcaster struct {
 
 	clock           captureClock
 	needsAnchor     bool // the next segment must state its capture time
+	isStoredOnly    bool // the segment that is being sent is of no use to viewers
 	current         epoch
 	opening         chan openResult // non-nil while current is being opened
 	backlog         []media.Chunk   // starts with the first chunk of the oldest segment that is not sent whole
@@ -80,7 +81,8 @@ type broadcaster struct {
 
 func getEndTime(chunk *media.Chunk) time.Duration { return chunk.StartTime + chunk.Duration }
 
-func (b *broadcaster) addChunk(ctx context.Context, chunk media.Chunk, arrivedAt time.Time) error {
+func (b *broadcaster) addChunk(ctx context.Context, packaged packagedChunk) error {
+	chunk := packaged.Chunk
 	end := getEndTime(&chunk)
 	if delay := b.clock.getDelay(end, time.Now(), b.options.Recorded); delay > 0 {
 		select {
@@ -90,7 +92,11 @@ func (b *broadcaster) addChunk(ctx context.Context, chunk media.Chunk, arrivedAt
 		}
 	}
 	now := time.Now()
-	b.needsAnchor = b.clock.addArrival(end, arrivedAt) || b.needsAnchor
+	arrivedAt := packaged.packagedAt
+	if b.options.Recorded { // it is read ahead, and counts as captured when it is due
+		arrivedAt = now
+	}
+	b.clock.addArrival(end, arrivedAt, packaged.followsSilence)
 	if b.clock.paceOrigin.IsZero() && chunk.EndsSegment() {
 		b.clock.startPacing(end, now)
 	}
@@ -150,20 +156,19 @@ func (b *broadcaster) sendBacklog(wait time.Duration) error {
 
 func (b *broadcaster) writeChunk(chunk *media.Chunk) error {
 	publisher := b.current.publisher
-	if b.needsAnchor && chunk.Offset == 0 {
-		b.needsAnchor = false
-		if err := publisher.RestartTimeline(b.clock.getCaptureTime(chunk.StartTime, time.Now())); err != nil {
+	if chunk.Offset == 0 {
+		if err := b.startSegment(chunk); err != nil {
 			return err
 		}
 	}
-	for index := 0; chunk.Offset == 0 && index < len(chunk.Parts); index++ {
-		if err := media.SetDiscontinuityNumber(chunk.Parts[index], b.discontinuityNumber); err != nil {
-			return err
-		}
+	written := client.Chunk{
+		Duration: chunk.Duration, Keyframe: chunk.Keyframe, BeforeKeyframe: chunk.BeforeKeyframe, Last: chunk.Last,
+		Parts: chunk.Parts,
 	}
-	err := publisher.Write(client.Chunk{
-		Duration: chunk.Duration, Keyframe: chunk.Keyframe, BeforeKeyframe: chunk.BeforeKeyframe, Last: chunk.Last, Parts: chunk.Parts,
-	})
+	if b.isStoredOnly {
+		written.Delay = wire.IngestLiveWindow
+	}
+	err := publisher.Write(written)
 	b.sentCount++
 	if chunk.EndsSegment() {
 		b.current.progress.unackedCount.Add(1)
@@ -171,6 +176,23 @@ func (b *broadcaster) writeChunk(chunk *media.Chunk) error {
 		b.backlog, b.sentCount = slices.Delete(b.backlog, 0, b.sentCount), 0
 	}
 	return err
+}
+
+// startSegment dates and numbers the segment that begins with first.
+func (b *broadcaster) startSegment(first *media.Chunk) error {
+	for _, part := range first.Parts {
+		if err := media.SetDiscontinuityNumber(part, b.discontinuityNumber); err != nil {
+			return err
+		}
+	}
+	now := time.Now()
+	isLive, hasMoved := b.clock.startSegment(first.StartTime, now)
+	b.isStoredOnly = !isLive
+	if !hasMoved && !b.needsAnchor {
+		return nil
+	}
+	b.needsAnchor = false
+	return b.current.publisher.RestartTimeline(b.clock.getCaptureTime(first.StartTime, now))
 }
 
 // startEpoch begins to replace the current epoch with one that fits firstSegment.
@@ -248,9 +270,9 @@ func (b *broadcaster) activateEpoch(publisher epochPublisher) {
 	b.discontinuityNumber = cmp.Or(b.discontinuityNumber, uint64(publisher.Epoch()))
 	b.current.limiter = b.current.newLimiter()
 	if b.options.Recorded {
-		b.clock = captureClock{origin: now.Add(-end)}
+		b.clock = captureClock{origin: now.Add(-end), earlySince: now}
+		b.clock.startPacing(end, now)
 	}
-	b.clock.startPacing(end, now) // the gateway counts media time from here
 	b.logger.Info("broadcast opened", "epoch", publisher.Epoch(), "renditions", b.current.renditions, "dropped", b.droppedDuration)
 	b.droppedDuration = 0
 }

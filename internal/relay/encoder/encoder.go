@@ -119,7 +119,11 @@ func packageSource(ctx context.Context, source *watchedSource, packager *media.P
 			chunks = packager.Flush()
 		}
 		for index := range chunks {
-			if sendErr := sender.sendChunk(ctx, chunks[index], err != nil && err != io.EOF); sendErr != nil {
+			packaged := packagedChunk{
+				Chunk: chunks[index], packagedAt: time.Now(), isInputLost: err != nil && err != io.EOF,
+				followsSilence: source.takeSilence(),
+			}
+			if sendErr := sender.sendChunk(ctx, packaged); sendErr != nil {
 				return sendErr
 			}
 			lastOutput = time.Now()

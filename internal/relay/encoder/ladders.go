@@ -86,8 +86,9 @@ const chunkQueueLength = 16
 
 type packagedChunk struct {
 	media.Chunk
-	packagedAt  time.Time
-	isInputLost bool
+	packagedAt     time.Time
+	isInputLost    bool
+	followsSilence bool // the input was silent since the previous chunk
 }
 
 // chunkSender takes an input's chunks to its broadcaster. With a transcoder it does so in a goroutine of its
@@ -123,8 +124,7 @@ func (b *broadcaster) startSender(ctx context.Context, packager *media.Packager)
 }
 
 // sendChunk returns the error that ended the broadcast, which may be that of an earlier chunk.
-func (s *chunkSender) sendChunk(ctx context.Context, chunk media.Chunk, isInputLost bool) error {
-	packaged := packagedChunk{chunk, time.Now(), isInputLost}
+func (s *chunkSender) sendChunk(ctx context.Context, packaged packagedChunk) error {
 	if s.queue == nil {
 		return s.forwardChunk(ctx, packaged)
 	}
@@ -146,7 +146,7 @@ func (s *chunkSender) forwardChunk(ctx context.Context, chunk packagedChunk) err
 	if s.stage != nil {
 		s.stage.extendChunk(&chunk)
 	}
-	return s.addChunk(ctx, chunk.Chunk, chunk.packagedAt)
+	return s.addChunk(ctx, chunk)
 }
 
 // close waits for the queued chunks, and stops the transcoder. The broadcaster is then the caller's again.

@@ -36,6 +36,7 @@ type watchedSource struct {
 	logger    *slog.Logger
 
 	timer                  *time.Timer
+	wasSilent              bool          // since takeSilence
 	burstStart, decodeTime time.Duration // the highest decode time before the latest burst, and so far
 	burstArrivedAt         time.Time     // zero before the first frame
 }
@@ -59,6 +60,7 @@ func (s *watchedSource) ReadSample() (media.Sample, error) {
 	s.timer.Stop()
 	// A lost input leaves the gate as it is, or viewers would see the host return for a moment.
 	if s.gate.disarm(err == nil || err == io.EOF) {
+		s.wasSilent = true
 		s.logger.Info("the encoder was silent", "duration", time.Since(start))
 	}
 	if err == nil && len(sample.Data) > 0 {
@@ -66,6 +68,13 @@ func (s *watchedSource) ReadSample() (media.Sample, error) {
 		s.keyframes.addSample(sample)
 	}
 	return sample, err
+}
+
+// takeSilence reports whether a silence has ended since the previous call.
+func (s *watchedSource) takeSilence() bool {
+	wasSilent := s.wasSilent
+	s.wasSilent = false
+	return wasSilent
 }
 
 // deferInput leaves the input unread for most of the next chunk, which cannot be sent before its last frame arrives.
