@@ -46,12 +46,14 @@ func ComputeFirstSequenceNumber(now time.Time) uint64 {
 	return uint64(max(now.Sub(origin), 0) / time.Second)
 }
 
-// SetDiscontinuityNumber overwrites Numbers.Discontinuity in the first part of a packaged segment.
-// The packager leaves it 0, since it knows no epoch.
-func SetDiscontinuityNumber(part []byte, number uint64) error {
+// SetNumbers overwrites the Numbers in the first part of a packaged segment. The packager knows no epoch, and so neither
+// the discontinuity number nor the segments that a change of epoch adds.
+func SetNumbers(part []byte, numbers Numbers) error {
 	payload, err := ParsePayload(part)
 	if err == nil {
-		binary.BigEndian.PutUint64(part[len(part)-len(payload.Fragments)-8:], number)
+		fields := part[len(part)-len(payload.Fragments)-16:]
+		binary.BigEndian.PutUint64(fields, numbers.Sequence)
+		binary.BigEndian.PutUint64(fields[8:], numbers.Discontinuity)
 	}
 	return err
 }

@@ -124,3 +124,21 @@ func TestProgressMonitorSeparatesStallFromBurst(t *testing.T) {
 		t.Errorf("with heartbeats but no progress the deadline is %v, expected %v and no silence", deadline, expected)
 	}
 }
+
+func TestBacklogThatArrivesChunkByChunkIsNotSentLive(t *testing.T) {
+	buffer, cursor := resendBuffer{retention: time.Minute}, &sendCursor{}
+	var sent []int
+	var skipped wire.IndexRanges
+	for number := range 20 {
+		captureHalfSecond(&buffer, number)
+		chunks, pending := buffer.collect(cursor, getInstant(10), nil)
+		sent = append(sent, listChunkNumbers(chunks)...)
+		for index := range pending.Skipped.All {
+			skipped.Add(index)
+		}
+	}
+	expectedSent, expectedSkipped := []int{14, 15, 16, 17, 18, 19}, wire.IndexRanges{{Count: 7}}
+	if !slices.Equal(sent, expectedSent) || !slices.Equal(skipped, expectedSkipped) {
+		t.Errorf("sent %v and skipped %v, expected %v and %v", sent, skipped, expectedSent, expectedSkipped)
+	}
+}

@@ -77,6 +77,7 @@ type broadcaster struct {
 	refusedLayout   *media.Layout // the latest that removeDerived has replaced
 
 	discontinuityNumber uint64 // media.Numbers.Discontinuity of current; 0 until the first epoch is open
+	splitCount          uint64 // segments that restartSegment has added to the packager's
 }
 
 func getEndTime(chunk *media.Chunk) time.Duration { return chunk.StartTime + chunk.Duration }
@@ -136,10 +137,15 @@ func (b *broadcaster) sendBacklog(wait time.Duration) error {
 			if b.lowerDeclaration() {
 				continue
 			}
-			b.current.outgrown = b.current.limiter.Charge(&chunk.Chunk) != nil
+			if b.current.limiter.Charge(&chunk.Chunk) != nil {
+				b.current.outgrown = true
+				if err := b.closeSegment(); err != nil {
+					return err
+				}
+			}
 		}
 		if b.current.layout != chunk.Layout || b.current.outgrown {
-			// A segment is of no use until it is complete, so measuring it whole costs no latency.
+			// The next declaration is measured on a whole segment.
 			first := b.getFirstSegment()
 			if first == nil || b.inputLost {
 				return nil
@@ -180,10 +186,8 @@ func (b *broadcaster) writeChunk(chunk *media.Chunk) error {
 
 // startSegment dates and numbers the segment that begins with first.
 func (b *broadcaster) startSegment(first *media.Chunk) error {
-	for _, part := range first.Parts {
-		if err := media.SetDiscontinuityNumber(part, b.discontinuityNumber); err != nil {
-			return err
-		}
+	if err := b.numberSegment(first); err != nil {
+		return err
 	}
 	now := time.Now()
 	isLive, hasMoved := b.clock.startSegment(first.StartTime, now)
@@ -196,7 +200,6 @@ func (b *broadcaster) startSegment(first *media.Chunk) error {
 }
 
 // startEpoch begins to replace the current epoch with one that fits firstSegment.
-// The old epoch's incomplete segment is never cut, so the new one repeats its chunks.
 func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 	previous, next, reason := b.current, epoch{layout: firstSegment[0].Layout}, "new codec parameters"
 	if previous.layout == next.layout {
@@ -208,6 +211,9 @@ func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := b.restartSegment(firstSegment); err != nil {
+		return err
+	}
 	if previous.publisher != nil {
 		b.logger.Info("reopening the broadcast", "reason", reason)
 		if previous.layout != next.layout {
@@ -215,7 +221,7 @@ func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 		}
 	}
 	options, opening := b.prepareEpoch(&next, nil), make(chan openResult, 1)
-	b.current, b.opening, b.sentCount = next, opening, 0
+	b.current, b.opening = next, opening
 	go func() {
 		if previous.publisher != nil {
 			ctx, cancel := context.WithTimeout(b.openContext, suspendTimeout)

@@ -21,17 +21,19 @@ import (
 
 // fakeEpoch applies a gateway's limits, and keeps the complete segments.
 type fakeEpoch struct {
-	renditions []segment.Rendition
-	limiter    wire.BitrateLimiter
-	clock      wire.MediaClock
-	next       segment.Chunk
-	cutter     *segment.Cutter
-	segments   []segment.Segment
-	worstAge   time.Duration // of a segment's end when it was written
-	lastAge    time.Duration
-	ended      bool
-	onEvent    func(client.PublisherEvent)
-	suspendErr error
+	renditions      []segment.Rendition
+	limiter         wire.BitrateLimiter
+	clock           wire.MediaClock
+	writtenAt       time.Time
+	next            segment.Chunk
+	cutter          *segment.Cutter
+	segments        []segment.Segment
+	worstAge        time.Duration // of a segment's end when it was written
+	lastAge         time.Duration
+	storedOnlyCount int // segments
+	ended           bool
+	onEvent         func(client.PublisherEvent)
+	suspendErr      error
 }
 
 func (e *fakeEpoch) Epoch() uint32                 { return 1 }
@@ -58,7 +60,16 @@ func (e *fakeEpoch) Write(c client.Chunk) error {
 	chunk := e.next
 	chunk.Duration, chunk.BeforeKeyframe, chunk.Last, chunk.Parts = c.Duration, c.BeforeKeyframe, c.Last, c.Parts
 	e.next.Anchor, e.next.Offset = chunk.GetNextPosition()
-	_, clockErr := e.clock.Charge(&chunk, time.Now())
+	var clockErr error
+	if c.Delay < wire.IngestLiveWindow {
+		_, clockErr = e.clock.Charge(&chunk, time.Now())
+	} else if chunk.Offset == 0 {
+		e.storedOnlyCount++
+	}
+	if time.Since(e.writtenAt) > 2*silenceTimeout { // the publisher was detached, and resumes on a new connection
+		e.clock = wire.NewMediaClock(time.Now())
+	}
+	e.writtenAt = time.Now()
 	prefixes, cutErr := e.cutter.Cut(&chunk)
 	set := prefixes.GetSet()
 	if set != nil {
@@ -140,7 +151,11 @@ func (r *testRun) requireContinuity(t *testing.T, expectedEpochCount int) (start
 		t.Fatalf("got %d epochs and error %v, expected %d and none", len(r.epochs), err, expectedEpochCount)
 	}
 	var end time.Duration
+	var number uint64
 	for index, epoch := range r.epochs {
+		if epoch.next.Offset != 0 {
+			t.Errorf("epoch %d abandons a segment after %v", index, epoch.next.Offset)
+		}
 		if epoch.ended != (index == len(r.epochs)-1) {
 			t.Errorf("epoch %d of %d has ended %v", index, len(r.epochs), epoch.ended)
 		}
@@ -148,10 +163,10 @@ func (r *testRun) requireContinuity(t *testing.T, expectedEpochCount int) (start
 			payload, _ := media.ParsePayload(s.Payload)
 			if end == 0 {
 				start = payload.StartTime
-			} else if payload.StartTime != end {
-				t.Fatalf("a segment starts at %v, expected %v", payload.StartTime, end)
+			} else if payload.StartTime != end || payload.Numbers.Sequence != number+1 {
+				t.Fatalf("segment %d starts at %v, expected %d at %v", payload.Numbers.Sequence, payload.StartTime, number+1, end)
 			}
-			end = payload.StartTime + s.Duration
+			end, number = payload.StartTime+s.Duration, payload.Numbers.Sequence
 		}
 	}
 	if (end - r.duration).Abs() > 50*time.Millisecond {

@@ -32,10 +32,11 @@ func (w *usageWindow) addSegment(chunks []media.Chunk) {
 //
 // Unlike a raise, this is optional, so it must cost the broadcast nothing. The current epoch stays attached until the
 // next is admitted, and continues if the directory is down, the gateway has a queue or the token has expired. The next
-// epoch fences the current one, so every complete segment must be acknowledged first.
+// epoch fences the current one, so it starts between two segments, once all earlier ones are acknowledged.
 func (b *broadcaster) lowerDeclaration() bool {
 	current := &b.current
-	if current.usage.duration < usageWindowDuration || b.inputLost || current.progress.unackedCount.Load() > 0 {
+	isAllStored := b.sentCount == 0 && current.progress.unackedCount.Load() == 0
+	if current.usage.duration < usageWindowDuration || b.inputLost || !isAllStored {
 		return false
 	}
 	lowered, isWorthwhile := current.lower(current.usage.peaks)
@@ -55,7 +56,7 @@ func (b *broadcaster) lowerDeclaration() bool {
 	b.logger.Info("reopened the broadcast", "reason", "the stream stayed far below its declared bitrate")
 	cancel()
 	current.publisher.Suspend(ctx) // it is fenced and has nothing to wait for
-	b.current, b.sentCount = next, 0
+	b.current = next
 	b.activateEpoch(publisher)
 	return true
 }
