@@ -47,6 +47,7 @@ type Publisher struct {
 	ladderResult chan error    // of the PrepareLadder that waits, or nil
 	isClosing    bool          // Write fails
 	isStopped    bool
+	cues         cueWriter
 }
 
 // A timer beyond minAlignedDelay is rounded down, so that the publishers of one process share their wake-ups.
@@ -183,10 +184,14 @@ func (p *Publisher) GetPosition() (sequence Sequence, captureTime time.Time) {
 func (p *Publisher) Write(chunk Chunk) error {
 	delay := max(chunk.Delay, 0)
 	return p.extendTimeline(func(now time.Duration) error {
-		return p.machine.Write(now, now-delay, segment.Chunk{
+		written := segment.Chunk{
 			Anchor: segment.Anchor{CaptureTime: time.Now().Add(-delay - chunk.Duration)}, Duration: chunk.Duration,
 			Keyframe: chunk.Keyframe, BeforeKeyframe: chunk.BeforeKeyframe, Last: chunk.Last, Parts: chunk.Parts,
-		})
+		}
+		if p.options.Format == FormatFMP4 {
+			written.Parts = p.cues.insertCues(p.machine.GetEpoch(), p.machine.GetRenditions(), &written)
+		}
+		return p.machine.Write(now, now-delay, written)
 	})
 }
 

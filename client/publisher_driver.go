@@ -108,7 +108,10 @@ func (d publisherDriver) serveConnection(ctx context.Context, connection *publis
 		if err != nil {
 			return err
 		}
-		d.callMachine(func(now time.Duration) { d.machine.HandleFrame(now, connection, frame) })
+		d.callMachine(func(now time.Duration) {
+			d.cues.handleFrame(frame)
+			d.machine.HandleFrame(now, connection, frame)
+		})
 	}
 }
 

@@ -25,7 +25,8 @@ func newStreamCommand() *cobra.Command {
 			}
 			return detail, err
 		}, console.PrintStream)
-	return newParentCommand("stream", "List, inspect and end streams, and delete their recordings", newStreamListCommand(), show, newStreamEndCommand(), newDeleteRecordingsCommand(), newDeletionCommand())
+	return newParentCommand("stream", "List, inspect and end streams, post cues, and delete recordings",
+		newStreamListCommand(), show, newStreamCueCommand(), newStreamEndCommand(), newDeleteRecordingsCommand(), newDeletionCommand())
 }
 
 func describeStreamAction(usage, summary string) *cobra.Command {

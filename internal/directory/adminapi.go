@@ -55,7 +55,8 @@ func allowOtherOrigins(handler http.Handler) http.Handler {
 func (s *server) requireAdminToken(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(requestTimeout)) // both HTTP versions support it
-		if _, err := s.keys.VerifyToken(auth.GetRequestToken(request), auth.ScopeAdmin, ""); err != nil {
+		_, isCueToken := s.verifyCueToken(request)
+		if _, err := s.keys.VerifyToken(auth.GetRequestToken(request), auth.ScopeAdmin, ""); err != nil && !isCueToken {
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			writeJSON(writer, http.StatusUnauthorized, admin.Error{Message: auth.ExplainAdminTokenError(err)})
 			return
@@ -101,6 +102,7 @@ func (s *server) newLeaderAdminHandler() http.Handler {
 		"GET /v1/streams":                      (*term).serveStreamList,
 		"GET /v1/streams/{name}":               (*term).serveStream,
 		"POST /v1/streams/{name}/end":          (*term).serveStreamEnd,
+		"POST /v1/streams/{name}/cues":         (*term).serveCue,
 		"GET /v1/streams/{name}/relays":        (*term).serveStreamRelays,
 		"DELETE /v1/streams/{name}/recordings": (*term).serveRecordingDeletion,
 		"GET /v1/streams/{name}/deletion":      (*term).serveDeletion,

@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/cue"
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
@@ -51,6 +53,8 @@ func getStatusCode(err error) int {
 		return http.StatusConflict
 	case errors.Is(err, topology.ErrRevoked):
 		return http.StatusGone
+	case errors.Is(err, cue.ErrTooFrequent):
+		return http.StatusTooManyRequests
 	}
 	return http.StatusServiceUnavailable
 }
@@ -140,6 +144,8 @@ func (t *term) handleHeartbeat(ctx context.Context, role topology.Role, heartbea
 	if reply.Activated {
 		t.tracker.GetSession(t.state.Nodes[heartbeat.NodeID]).IsDisconnected, _ = ctx.Value(connectionKey{}).(*atomic.Bool)
 		t.recordEvents(heartbeat)
+		session := t.tracker.GetSession(t.state.Nodes[heartbeat.NodeID])
+		reply.Cues = t.tracker.GetCueBoard().TakeCues(t.state, session, time.Now())
 	}
 	return reply, err
 }

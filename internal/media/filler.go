@@ -58,7 +58,8 @@ func buildSilence(config *Config, origin, first, end time.Duration) (run []Sampl
 	return run
 }
 
-// ShiftSamples returns the samples of a fragmented MP4 as one fragment, with shift added to their times. It drops those that would start before 0.
+// ShiftSamples returns the cues and samples of a fragmented MP4 as one fragment, with shift added to their times.
+// It drops those that would start before 0.
 func ShiftSamples(file []byte, shift time.Duration) ([]byte, error) {
 	samples, err := ReadAllSamples(file)
 	var runs [2][]Sample
@@ -75,5 +76,5 @@ func ShiftSamples(file []byte, shift time.Duration) ([]byte, error) {
 			runs[sample.Track-1] = append(run, sample)
 		}
 	}
-	return AppendFragment(nil, 1, runs[:]), err
+	return AppendFragment(AppendShiftedCues(nil, file, shift), 1, runs[:]), err
 }

@@ -28,6 +28,7 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 	cpuUsage, memoryUsage, descriptorUsage := usage.WithLabelValues("cpu"), usage.WithLabelValues("memory"), usage.WithLabelValues("descriptors")
 	for {
 		changed := r.directory.WatchChanges()
+		r.gateway.ForwardCues(r.directory.TakeCues())
 		r.control.ApplyDirectory(time.Now(), r.directory.GetView(), r.directory.GetLoads(), r.directory.IsActivated())
 		select {
 		case <-ctx.Done():

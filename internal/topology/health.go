@@ -46,6 +46,9 @@ type IngestReport struct {
 	KeyframeIntervalMillis uint32  `json:"keyframe_ms,omitempty"`
 	SilenceMillis          uint32  `json:"silence_ms,omitempty"` // since the latest chunk, once the next is overdue
 	AckBacklog             int     `json:"backlog,omitempty"`
+
+	AcceptsCues bool   `json:"accepts_cues,omitempty"`
+	CueID       uint32 `json:"cue,omitempty"` // of the latest cue that this connection was sent
 }
 
 // StreamEvent is one of a node's log records about a stream.

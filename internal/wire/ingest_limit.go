@@ -24,8 +24,9 @@ const (
 
 // BitrateLimiter is a leaky bucket per rendition that drains with media time. It reads no clock.
 type BitrateLimiter struct {
-	renditions []segment.Rendition
-	excess     [segment.MaxRenditions]float64 // bytes
+	renditions   []segment.Rendition
+	excess       [segment.MaxRenditions]float64 // bytes
+	cueAllowance float64                        // bytes
 }
 
 // NewBitrateLimiter returns a limiter for the declared renditions.
@@ -38,7 +39,7 @@ func (l *BitrateLimiter) Charge(chunk *segment.Chunk) error {
 	for index, rendition := range l.renditions {
 		rate := float64(rendition.Bitrate) / 8
 		l.excess[index] = max(l.excess[index]+float64(len(chunk.Parts[index]))-rate*bitrateTolerance*chunk.Duration.Seconds(), 0)
-		if limit := rate*IngestBurst.Seconds() + burstAllowanceSize; l.excess[index] > limit {
+		if limit := rate*IngestBurst.Seconds() + burstAllowanceSize + l.cueAllowance; l.excess[index] > limit {
 			return fmt.Errorf("rendition %q is %.0f bytes above its declared bitrate of %d bit/s at segment %d, limit %.0f bytes",
 				rendition.Name, l.excess[index], rendition.Bitrate, chunk.Anchor.Index, limit)
 		}
@@ -51,6 +52,7 @@ func (l *BitrateLimiter) GetMaxChunkSize() int {
 	size := 0.0
 	for _, rendition := range l.renditions {
 		size += float64(rendition.Bitrate)/8*(bitrateTolerance*segment.MaxChunkDuration.Seconds()+IngestBurst.Seconds()) + 2*burstAllowanceSize
+		size += l.cueAllowance
 	}
 	return min(int(size), segment.MaxPayloadSize+burstAllowanceSize/2)
 }

@@ -130,6 +130,8 @@ type Status struct {
 	// segment, or 0. A viewer is sent the segments up to that before it follows this broadcast's renditions.
 	Previous     segment.Broadcast
 	PreviousLast segment.Sequence
+	// Show is the ID of the show of a broadcast that is on air, or 0 if that is not known.
+	Show uint32
 }
 
 // StreamStatus reports a subscription's Status.
@@ -144,7 +146,12 @@ func (m StreamStatus) AppendFrame(buffer []byte) []byte {
 	e.PutUint(m.ID)
 	e.PutUint(uint64(m.State))
 	e.PutBroadcast(&m.Broadcast)
-	e.PutUint(uint64(m.LastSequence))
+	// The two share a field: a message without Previous cannot be extended, since earlier releases take the rest for it.
+	if m.State.IsOnAir() {
+		e.PutUint(uint64(m.Show))
+	} else {
+		e.PutUint(uint64(m.LastSequence))
+	}
 	if m.Previous.Epoch != 0 {
 		e.PutBroadcast(&m.Previous)
 		e.PutUint(uint64(m.PreviousLast))
@@ -156,7 +163,11 @@ func (m StreamStatus) AppendFrame(buffer []byte) []byte {
 func ParseStreamStatus(frame Frame) (StreamStatus, error) {
 	d := NewDecoder(frame)
 	m := StreamStatus{ID: d.GetUint(), Status: Status{State: StreamState(d.GetBoundedUint(uint64(StateEnded))), Broadcast: d.GetBroadcast()}}
-	m.LastSequence = segment.Sequence(d.GetUint())
+	if m.State.IsOnAir() {
+		m.Show = d.GetUint32()
+	} else {
+		m.LastSequence = segment.Sequence(d.GetUint())
+	}
 	if len(d.GetRest()) > 0 {
 		m.Previous, m.PreviousLast = d.GetBroadcast(), segment.Sequence(d.GetUint())
 		if err := m.Previous.Validate(); err != nil || m.Previous.Epoch == 0 {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/cue"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -36,6 +37,7 @@ type Session struct {
 	checkpoint    atomic.Pointer[topology.Checkpoint]
 	audiences     atomic.Pointer[map[string]int]
 	ladderStreams atomic.Pointer[[]string]
+	cues          atomic.Pointer[map[string][]cue.Cue]
 	// isViewSettled is set once the directory has answered with a view or has been found unreachable.
 	isViewSettled atomic.Bool
 	// incarnation is this process's, or 0 while it is not activated.
@@ -61,6 +63,14 @@ func NewSession(description topology.Node, replicaCount int, cachedView *topolog
 func (s *Session) NeedsLadder(stream string) bool {
 	_, found := slices.BinarySearch(*s.ladderStreams.Load(), stream)
 	return found
+}
+
+// TakeCues returns the latest protocol.HeartbeatReply.Cues once. It is safe for concurrent use.
+func (s *Session) TakeCues() map[string][]cue.Cue {
+	if cues := s.cues.Swap(nil); cues != nil {
+		return *cues
+	}
+	return nil
 }
 
 // GetView returns the latest view, or nil before the first.
@@ -138,6 +148,7 @@ func (s *Session) applyReply(now time.Time, heartbeat *protocol.Heartbeat, reply
 		s.audiences.Store(new(reply.Audiences))
 	}
 	s.ladderStreams.Store(new(reply.LadderStreams))
+	s.cues.Store(new(reply.Cues))
 	if reply.Loads != nil {
 		s.loads.Store(reply.Loads.Expand(now))
 	}

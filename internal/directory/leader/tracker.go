@@ -78,6 +78,7 @@ type Tracker struct {
 	idle, settled bool
 	loads         loadIndex
 
+	cues           CueBoard
 	ladderStreams  []string
 	showTimers     map[string]showTimer
 	deltas         deltaCache

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/cue"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -47,6 +48,8 @@ type HeartbeatReply struct {
 	Audiences map[string]int `json:"audiences,omitempty"`
 	// LadderStreams are the hot and announced streams in name order, for a relay that has encoders or can transcode.
 	LadderStreams []string `json:"ladder_streams,omitempty"`
+	// Cues has, for each stream of a gateway, the cues after its topology.IngestReport.CueID.
+	Cues map[string][]cue.Cue `json:"cues,omitempty"`
 }
 
 // Loads is the wire form of topology.Loads. Rates are rounded down.

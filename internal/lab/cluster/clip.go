@@ -13,9 +13,17 @@ import (
 )
 
 const (
-	clipStream        = "clip"
-	clipFinishTimeout = 200 * time.Millisecond
+	clipStream          = "clip"
+	clipFinishTimeout   = 200 * time.Millisecond
+	productCardInterval = 10 * time.Second
+	cueRetryInterval    = 500 * time.Millisecond
 )
+
+var productCards = []string{
+	`{"type":"product","title":"Linen shirt","price":"$39.00"}`,
+	`{"type":"product","title":"Stoneware mug","price":"$12.00"}`,
+	`{"type":"product","title":"Canvas bag","price":"$19.00"}`,
+}
 
 // StartClip loops the built-in video clip as a stream of its own, and returns
 // the address of the page that plays it. Call stop before the nodes are stopped.
@@ -31,6 +39,7 @@ func (c *Cluster) StartClip() (watchURL string, stop func(), err error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan struct{})
+	go c.postProductCards(ctx)
 	go func() {
 		defer close(stopped)
 		if err := encoder.PublishClip(ctx, options); ctx.Err() == nil {
@@ -38,4 +47,19 @@ func (c *Cluster) StartClip() (watchURL string, stop func(), err error) {
 		}
 	}()
 	return relays[0] + player.FormatWatchPath(clipStream), func() { cancel(); <-stopped }, nil
+}
+
+// postProductCards posts productCards in turn to the clip's stream, as a shop's backend would, until ctx ends.
+func (c *Cluster) postProductCards(ctx context.Context) {
+	for index := 0; ; {
+		delay := cueRetryInterval // the stream is not open yet
+		if _, err := c.Admin.PostCue(ctx, clipStream, []byte(productCards[index])); err == nil {
+			delay, index = productCardInterval, (index+1)%len(productCards)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+	}
 }

@@ -147,6 +147,9 @@ func (t *table) attach(request *attachment, now time.Time) {
 		t.fenceAttachments(stream)
 		t.updateLoads(stream, -1)
 		status := wire.Status{Broadcast: request.broadcast}
+		if request.show != 0 { // a grant names a show that has ended until the directory learns of that
+			status.Show = max(request.show, stream.endedEpoch+1)
+		}
 		if stream.State.IsOnAir() {
 			if status.Previous = stream.Broadcast; stream.filter.newest.Epoch() == status.Previous.Epoch {
 				status.PreviousLast = stream.filter.newest

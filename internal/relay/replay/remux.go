@@ -79,5 +79,6 @@ func (m *remuxer) appendSegment(buffer []byte, stored *segment.Segment) ([]byte,
 		runs[sample.Track-1] = append(run, sample)
 	}
 	m.fragmentNumber++
+	buffer = media.AppendShiftedCues(buffer, payload.Fragments, -m.start)
 	return media.AppendFragment(buffer, m.fragmentNumber, runs[:]), nil
 }

@@ -145,6 +145,7 @@ func (g *Gateway) ListIngests(now time.Time) map[string]*topology.IngestReport {
 		if s.receiver != nil && !s.receiver.meter.isStandby {
 			report := s.receiver.meter.getReport(now)
 			report.Epoch, report.AckBacklog = s.broadcast.Epoch, len(s.tracker.segments)
+			report.AcceptsCues, report.CueID = s.broadcast.Format == segment.FormatFMP4, s.cues.lastID
 			reports[s.stream] = report
 		}
 		s.mutex.Unlock()

@@ -34,7 +34,7 @@ type receiver struct {
 }
 
 func newReceiver(s *Session, now time.Time) *receiver {
-	limiter := wire.NewBitrateLimiter(s.broadcast.Renditions)
+	limiter := s.newBitrateLimiter()
 	return &receiver{session: s, startedAt: now, maxChunkSize: limiter.GetMaxChunkSize(), clock: wire.NewMediaClock(now), liveBitrate: limiter, resendBitrate: limiter,
 		meter: inputMeter{chunkAt: now, chunkDuration: segment.FullDuration, isStandby: s.ladder.Continues != 0 && !s.isResume}}
 }
@@ -152,7 +152,7 @@ func (r *receiver) forwardRequestedLocked(now time.Time) error {
 	pending.resendOffset += chunk.Duration
 	// Requested segments need not be consecutive, so each has its own burst allowance.
 	if chunk.Offset == 0 {
-		r.resendBitrate, r.resendSize = wire.NewBitrateLimiter(s.broadcast.Renditions), 0
+		r.resendBitrate, r.resendSize = s.newBitrateLimiter(), 0
 	}
 	if err := r.resendBitrate.Charge(chunk); err != nil {
 		return err

@@ -74,6 +74,7 @@ type Session struct {
 	handoffAt       time.Time
 	handoffReason   wire.HandoffReason // of the latest
 	hasUpgradeOffer bool               // not yet sent
+	cues            cueOutbox
 
 	receivedCount uint64
 	heardAt       time.Time
@@ -237,6 +238,7 @@ func (s *Session) Poll(now time.Time, buffer []byte) Output {
 	}
 	s.mutex.Lock()
 	buffer = s.takeStatusLocked(now).AppendFrame(buffer)
+	buffer = s.cues.takeRecords(buffer)
 	if s.hasUpgradeOffer {
 		buffer, s.hasUpgradeOffer = wire.AppendFrameHeader(buffer, wire.TypeIngestUpgrade, 0), false
 	}

@@ -1,0 +1,54 @@
+package forwarding
+
+import (
+	"github.com/vokalo-live/vokalo/internal/cue"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// maxUnsentCueSize bounds the cue records of a broadcaster that does not read.
+const maxUnsentCueSize = 64 << 10
+
+// cueOutbox is the directory's cues on their way to one broadcaster.
+type cueOutbox struct {
+	lastID  uint32
+	records []byte // not yet sent
+}
+
+// ForwardCues sends the broadcasters of each stream those of its cues that their connections have not had.
+func (g *Gateway) ForwardCues(cuesByStream map[string][]cue.Cue) {
+	if len(cuesByStream) == 0 {
+		return
+	}
+	for _, session := range g.listSessions() {
+		if cues := cuesByStream[session.stream]; len(cues) > 0 {
+			session.queueCues(cues)
+		}
+	}
+}
+
+func (s *Session) queueCues(cues []cue.Cue) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, next := range cues {
+		if s.receiver != nil && cue.IsAfter(next.ID, s.cues.lastID) && len(s.cues.records) < maxUnsentCueSize {
+			s.cues.lastID = next.ID
+			s.cues.records = wire.AppendJSONFrame(s.cues.records, wire.TypeIngestCue, next)
+			s.wake()
+		}
+	}
+}
+
+// takeRecords appends the unsent records to buffer.
+func (o *cueOutbox) takeRecords(buffer []byte) []byte {
+	buffer, o.records = append(buffer, o.records...), nil
+	return buffer
+}
+
+func (s *Session) newBitrateLimiter() wire.BitrateLimiter {
+	limiter := wire.NewBitrateLimiter(s.broadcast.Renditions)
+	if s.broadcast.Format == segment.FormatFMP4 {
+		limiter.AllowCues()
+	}
+	return limiter
+}
