@@ -28,6 +28,11 @@ require (
 require golang.org/x/time v0.16.0
 
 require (
+	golang.org/x/net v0.59.0
+	golang.org/x/text v0.42.0 // indirect
+)
+
+require (
 	github.com/BurntSushi/toml v1.4.1-0.20240526193622-a339e1f7089c // indirect
 	github.com/abema/go-mp4 v1.7.1 // indirect
 	github.com/beorn7/perks v1.0.1 // indirect

@@ -1,4 +1,4 @@
-// Package recording passes what a native viewer reads to the judge. The load generator and the deterministic
+// Package recording passes what a viewer reads to the judge. The load generator and the deterministic
 // simulator both use it, so that they are judged alike.
 package recording
 

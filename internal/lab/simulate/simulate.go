@@ -128,9 +128,6 @@ func Run(ctx context.Context, options Options) (err error) {
 }
 
 func (r *run) createCluster() error {
-	if r.Scenario.UsesHTTP2() {
-		return errors.New("topology.tls.http2: the load generator has no HTTP/2 client yet")
-	}
 	if len(r.Hosts) == 0 {
 		r.Hosts = []cluster.Host{{}}
 	}

@@ -23,6 +23,8 @@ const (
 	viewersPerWorker = 10000
 	// tlsViewersPerWorker keeps the handshakes of a failover or a surge well within the limit on stalls.
 	tlsViewersPerWorker = 1250
+	// maxWorkerBitrate is the payload, in bit/s, that one worker reads and checks with well under half of a core.
+	maxWorkerBitrate = 1e9
 	// viewersPerBurst is a worker's share while a host has at most maxBurstWorkers. A fault may make all of
 	// them resume at one instant.
 	viewersPerBurst = 1500
@@ -134,7 +136,8 @@ func (c Config) countHostWorkers(host int) int {
 		capacity = tlsViewersPerWorker
 	}
 	burstWorkers := min(maxBurstWorkers, max(burst/joinsPerBurst, peak/viewersPerBurst))
-	return int(math.Ceil(max(1, peak/capacity, burstWorkers)))
+	bitrate := s.FindPeakViewers() * viewerShare * s.GetMeanKbps() * 1000 / s.ByteDivisor
+	return int(math.Ceil(max(1, peak/capacity, burstWorkers, bitrate/maxWorkerBitrate)))
 }
 
 // getShare returns the fraction of hosts that equal host.

@@ -1,18 +1,16 @@
 package load
 
 import (
-	"io"
-	"net/http"
 	"net/netip"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
+	"github.com/vokalo-live/vokalo/internal/lab/h2client"
 )
 
-// maxIdleSockets bounds the connections that one viewer keeps for later requests.
-const maxIdleSockets = 4
+// maxRepeats bounds how often a request is sent again because a connection ended under it.
+const maxRepeats = 2
 
 // getHost returns the IP:PORT of a relay's base URL.
 func getHost(relayURL string) string {
@@ -35,121 +33,80 @@ func getAddress(relayURL string) string {
 type responseHandler interface {
 	// handleResponse gets the head of a 200, or else the whole response.
 	handleResponse(now time.Duration, head *response)
-	// handleBody gets the next bytes of a 200. isLast is true if they complete its Content-Length.
+	// handleBody gets the next bytes of a 200. isLast is true if they complete it.
 	handleBody(now time.Duration, data []byte, isLast bool)
 	handleFailure(now time.Duration, err error)
 }
 
-// exchange is one HTTP/1.1 GET request and its response.
-type exchange struct {
-	handler responseHandler
-	socket  *socket
-	// request is nil from the first byte of the response.
-	request []byte
-	// lastInputAt is the time of the request, or of the latest bytes since, those of a handshake included.
-	lastInputAt time.Duration
-	// head is the part of the response read so far.
-	head []byte
-	// remainingSize counts the rest of a 200's body, and is negative if the close ends it.
-	remainingSize int
-	// isStreaming is true within the body of a 200. isReusable is true once the connection could take another request.
-	isStreaming, isKeptAlive, isReusable bool
+// protocol is the HTTP version of one socket, or the wait for the handshake that selects it.
+type protocol interface {
+	// acceptsRequest reports whether start may be called.
+	acceptsRequest() bool
+	// start sends the exchange's request as soon as the connection allows. It does not call the handler.
+	start(*exchange)
+	// finish releases an exchange that its handler has closed.
+	finish(*exchange)
+	// isStreaming reports whether what arrives next may be media.
+	isStreaming() bool
+	// handleInput is called for every read, also one that completes no plaintext.
+	handleInput(now time.Duration, plaintext []byte) error
+	// handleFailure closes the socket and fails its exchanges.
+	handleFailure(now time.Duration, err error)
 }
 
-// startExchange sends a request, on an idle connection to relay if there is one. It does not call handler.
+// exchange is one GET request and its response.
+type exchange struct {
+	handler       responseHandler
+	viewer        *viewer
+	relay, target string
+	socket        *socket
+	// stream is nil unless the socket speaks HTTP/2.
+	stream *h2client.Stream
+	// lastInputAt is the time of the request, or of the latest bytes since, those of a handshake included.
+	lastInputAt time.Duration
+	repeatCount int
+	isClosed    bool
+}
+
+// startExchange sends a request, on an open connection to relay if one accepts it. It does not call handler.
 func (v *viewer) startExchange(relay, target string, handler responseHandler) *exchange {
-	started := &exchange{handler: handler, lastInputAt: v.now, request: []byte("GET " + target + " HTTP/1.1\r\nHost: " + getHost(relay) + "\r\n\r\n")}
-	if index := slices.IndexFunc(v.sockets, func(s *socket) bool { return s.exchange == nil && s.relay == relay }); index >= 0 {
-		v.sockets[index].isReused = true
-		started.sendOn(v.sockets[index])
-	} else {
-		started.sendOn(v.openSocket(relay))
-	}
+	started := &exchange{handler: handler, viewer: v, relay: relay, target: target, lastInputAt: v.now}
+	started.send()
 	return started
 }
 
-func (e *exchange) sendOn(s *socket) {
-	e.socket, s.exchange = s, e
-	s.deferFailure(s.send(e.request))
-}
-
-// close ends the exchange, and keeps the connection if the whole response was read.
-func (e *exchange) close() {
-	s := e.socket
-	if s.exchange != e {
-		return
-	}
-	if !e.isReusable || s.viewer.player == nil {
-		s.close(e.isStreaming)
-		return
-	}
-	s.exchange = nil
-	s.viewer.closeIdleSockets(maxIdleSockets)
-}
-
-// closeIdleSockets closes the oldest idle connections beyond keptCount.
-func (v *viewer) closeIdleSockets(keptCount int) {
-	for index := len(v.sockets) - 1; index >= 0; index-- {
-		if s := v.sockets[index]; s.exchange == nil {
-			if keptCount--; keptCount < 0 {
-				s.close(false)
-			}
+func (e *exchange) send() {
+	for _, open := range e.viewer.sockets {
+		if open.relay == e.relay && open.protocol.acceptsRequest() {
+			e.sendOn(open)
+			return
 		}
 	}
+	e.sendOn(e.viewer.openSocket(e.relay))
 }
 
-func (e *exchange) handleInput(now time.Duration, data []byte) {
-	e.request = nil
-	if !e.isStreaming {
-		data = e.receiveHead(now, data)
-	}
-	if !e.isStreaming || e.socket.exchange != e {
-		return
-	}
-	if e.remainingSize >= 0 {
-		isExact := len(data) == e.remainingSize
-		data = data[:min(len(data), e.remainingSize)]
-		e.remainingSize -= len(data)
-		e.isReusable = isExact && e.isKeptAlive
-	}
-	e.handler.handleBody(now, data, e.remainingSize == 0)
+func (e *exchange) sendOn(s *socket) {
+	e.socket = s
+	s.protocol.start(e)
 }
 
-// receiveHead adds data, which is empty at the end of the input, to the response's
-// head. It returns the bytes that follow the head of a 200.
-func (e *exchange) receiveHead(now time.Duration, data []byte) []byte {
-	input := data
-	if e.head != nil {
-		input = append(e.head, data...)
+// close ends the exchange, and keeps the connection if it can serve another.
+func (e *exchange) close() {
+	if !e.isClosed {
+		e.isClosed = true
+		e.socket.protocol.finish(e)
 	}
-	head, rest, err := parseResponse(input, len(data) == 0)
-	if err != nil {
-		e.handler.handleFailure(now, err)
-		return nil
-	} else if head.Status == 0 {
-		e.head = append(e.head, data...)
-		return nil
-	}
-	e.head, e.remainingSize, e.isKeptAlive = nil, head.contentLength, head.IsKeptAlive
-	e.isStreaming = head.Status == http.StatusOK
-	e.isReusable = !e.isStreaming && head.IsKeptAlive && len(rest) == 0
-	e.handler.handleResponse(now, &head)
-	return rest
 }
 
-// handleFailure repeats a request that met a connection which the relay had closed while it was idle, as browsers do.
-func (e *exchange) handleFailure(now time.Duration, err error) {
-	failed := e.socket
-	if failed.isReused && e.request != nil {
-		failed.close(false)
-		e.sendOn(failed.viewer.openSocket(failed.relay))
-		return
-	}
-	if err == io.EOF && e.head != nil {
-		e.receiveHead(now, nil)
-	}
-	e.isReusable = false
-	if failed.exchange == e {
+// fail reports err, or else sends the request again. As in a browser, mayRepeat is true if the relay has not
+// processed the request, or may have closed the connection while it was idle.
+func (e *exchange) fail(now time.Duration, err error, mayRepeat bool) {
+	switch {
+	case e.isClosed:
+	case mayRepeat && e.repeatCount < maxRepeats:
+		e.repeatCount++
+		e.send()
+	default:
 		e.handler.handleFailure(now, err)
 	}
 }

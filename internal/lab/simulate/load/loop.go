@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/lab/hlsplayer"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
 	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 )
@@ -25,8 +26,10 @@ const (
 	maxTLSRecordSize = 16 << 10
 	// abandonedLifetime is how long a vanished viewer's socket stays silent.
 	abandonedLifetime = 20 * time.Second
-	// maxAbandonedSockets bounds those sockets in one worker; the oldest is then reset early.
-	maxAbandonedSockets = 5000
+	// lingerTime is how long the HTTP/2 connections of a viewer that left cleanly stay open.
+	lingerTime = 10 * time.Second
+	// maxDelayedCloses bounds each of those kinds of socket in one worker; the oldest is then closed early.
+	maxDelayedCloses = 5000
 )
 
 // loop runs a worker's viewers on one goroutine. Other goroutines reach
@@ -41,25 +44,45 @@ type loop struct {
 	timers timerHeap
 	// sockets is indexed by descriptor.
 	sockets []*socket
-	// failures holds the errors of new requests, which must not call the player that makes them.
-	failures []socketFailure
-	// closing lists the descriptors of viewers that have left cleanly.
-	closing []int
-	// abandoned lists silent sockets by closeAt.
-	abandoned                   []abandonedSocket
-	readBuffer, plaintextBuffer []byte
-	calls                       chan func()
-	stopped                     chan struct{}
+	// deferredCalls holds the events that arose in a call from a player, which must not be reentered.
+	deferredCalls []deferredCall
+	// These hold the sockets of viewers that have left: to be closed at once, after lingerTime, and after
+	// abandonedLifetime. An abandoned one drops its input, and closing it would tell the relay.
+	closing, lingering, abandoned closeQueue
+	readBuffer, plaintextBuffer   []byte
+	playlistDecoder               hlsplayer.Decoder
+	calls                         chan func()
+	stopped                       chan struct{}
 }
 
-type socketFailure struct {
-	socket *socket
-	err    error
+type deferredCall struct {
+	viewer *viewer
+	call   func(now time.Duration)
 }
 
-type abandonedSocket struct {
+// closeQueue lists sockets by closeAt.
+type closeQueue []delayedClose
+
+type delayedClose struct {
 	descriptor int
 	closeAt    time.Duration
+}
+
+func (q *closeQueue) add(descriptor int, closeAt time.Duration) {
+	*q = append(*q, delayedClose{descriptor, closeAt})
+}
+
+func (q closeQueue) isOverfull() bool { return len(q) > maxDelayedCloses }
+
+// closeFirst closes the first socket, if it is due by deadline or the queue is overfull, and reports whether it did.
+func (q *closeQueue) closeFirst(deadline time.Duration, isReset bool) bool {
+	isDue := len(*q) > 0 && (*q)[0].closeAt <= deadline
+	if !isDue && !q.isOverfull() {
+		return false
+	}
+	closeSocket((*q)[0].descriptor, isReset)
+	*q = (*q)[1:]
+	return true
 }
 
 func newLoop(w *worker, p *readiness.Set, t *ticker) *loop {
@@ -113,7 +136,7 @@ func (l *loop) run(ctx context.Context) {
 		if arrivalCount == maxArrivalsPerPoll {
 			nextPollAt = pollAt
 		}
-		l.reportFailures()
+		l.runDeferredCalls()
 		select {
 		case function := <-l.calls:
 			function()
@@ -142,23 +165,23 @@ func (l *loop) startArrivals(now time.Duration) (count int) {
 	return count
 }
 
-func (l *loop) reportFailures() {
-	// A failure may open the next candidate, whose own failure is appended.
-	for index := 0; index < len(l.failures); index++ {
-		failure := l.failures[index]
-		if failed := failure.socket.viewer; !failure.socket.isClosed {
-			failed.now = l.getNow()
-			failure.socket.handleFailure(failed.now, failure.err)
-			failed.finishEvent(failed.now)
-		}
-	}
-	clear(l.failures)
-	l.failures = l.failures[:0]
+// deferCall runs call after the running event, unless the viewer has no session by then.
+func (v *viewer) deferCall(call func(now time.Duration)) {
+	v.loop.deferredCalls = append(v.loop.deferredCalls, deferredCall{v, call})
 }
 
-// abandonSocket keeps a dropping socket open, since closing it would tell the relay.
-func (l *loop) abandonSocket(descriptor int) {
-	l.abandoned = append(l.abandoned, abandonedSocket{descriptor, l.getNow() + abandonedLifetime})
+func (l *loop) runDeferredCalls() {
+	// A failure may open the next candidate, whose own failure is appended.
+	for index := 0; index < len(l.deferredCalls); index++ {
+		deferred := l.deferredCalls[index]
+		if v := deferred.viewer; v.player != nil {
+			v.now = l.getNow()
+			deferred.call(v.now)
+			v.finishEvent(v.now)
+		}
+	}
+	clear(l.deferredCalls)
+	l.deferredCalls = l.deferredCalls[:0]
 }
 
 // closeDeparted closes a batch of the sockets of viewers that have left, and more until deadline.
@@ -167,15 +190,10 @@ func (l *loop) closeDeparted(arrivalCount int, deadline time.Duration) {
 	if len(l.closing) > maxClosingSockets {
 		minCount += arrivalCount
 	}
-	for count := 0; count < minCount || l.getNow() < deadline || len(l.abandoned) > maxAbandonedSockets; count++ {
-		switch {
-		case len(l.abandoned) > maxAbandonedSockets || len(l.abandoned) > 0 && l.abandoned[0].closeAt <= deadline:
-			closeSocket(l.abandoned[0].descriptor, true)
-			l.abandoned = l.abandoned[1:]
-		case len(l.closing) > 0:
-			closeSocket(l.closing[0], false)
-			l.closing = l.closing[1:]
-		default:
+	for count := 0; count < minCount || l.getNow() < deadline || l.abandoned.isOverfull(); count++ {
+		hasClosed := l.abandoned.closeFirst(deadline, true) || l.closing.closeFirst(deadline, false) ||
+			l.lingering.closeFirst(deadline, false)
+		if !hasClosed {
 			return
 		}
 	}

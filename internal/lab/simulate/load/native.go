@@ -15,7 +15,7 @@ type nativePlayer struct {
 
 func newNativePlayer(v *viewer, config playback.Config) *nativePlayer {
 	player := &nativePlayer{viewer: v}
-	player.Machine = playback.NewMachine(config, player, newViewerObserver(v))
+	player.Machine = playback.NewMachine(config, player, nativeObserver{&v.recording, v})
 	return player
 }
 
@@ -24,6 +24,9 @@ type nativeRequest struct {
 	machine    *playback.Machine
 	connection *playback.Connection
 	exchange   *exchange
+	// heldFailure is a failure that happened during a handoff, and matters only if that is declined.
+	isHeld      bool
+	heldFailure error
 }
 
 // Open implements playback.Driver.
@@ -39,9 +42,18 @@ func (p *nativePlayer) Close(connection *playback.Connection) {
 }
 
 // SetReading implements playback.Driver. Most handoffs end before more input
-// arrives, so a held socket leaves the poller only when it becomes ready.
+// arrives, so a held socket leaves the poller only when it becomes ready. An HTTP/2 connection is read on, as by a
+// browser, since it may carry the handoff's own request. The machine keeps what arrives meanwhile.
 func (p *nativePlayer) SetReading(connection *playback.Connection, isReading bool) {
-	held := connection.Handle.(*nativeRequest).exchange.socket
+	request := connection.Handle.(*nativeRequest)
+	request.isHeld = !isReading
+	if err := request.heldFailure; isReading && err != nil {
+		p.viewer.deferCall(func(now time.Duration) { request.handleFailure(now, err) })
+	}
+	held := request.exchange.socket
+	if _, isHTTP2 := held.protocol.(*http2Protocol); isHTTP2 {
+		return
+	}
 	held.isHeld = !isReading
 	if isReading {
 		held.updateInterest()
@@ -60,5 +72,9 @@ func (r *nativeRequest) handleBody(now time.Duration, data []byte, isLast bool) 
 }
 
 func (r *nativeRequest) handleFailure(now time.Duration, err error) {
+	if r.isHeld {
+		r.heldFailure = err
+		return
+	}
 	r.machine.HandleFailure(now, r.connection, err)
 }

@@ -63,7 +63,7 @@ func parseScenario(t *testing.T, extra string) *scenario.Scenario {
 func runLoad(t *testing.T, extra string, alter func(*segment.Segment)) (report *verify.Report, busiest Status) {
 	t.Parallel()
 	s := parseScenario(t, extra)
-	cluster := startMockCluster(t, s.Topology.TLS != nil, alter)
+	cluster := startMockCluster(t, s, alter)
 	config := Config{Scenario: s, EdgeURLs: cluster.urls, OutputDirectory: t.TempDir()}
 	pool, err := StartPool(t.Context(), config, func() *exec.Cmd {
 		command := exec.Command(os.Args[0])
@@ -83,6 +83,11 @@ func runLoad(t *testing.T, extra string, alter func(*segment.Segment)) (report *
 	}
 	if err := pool.Wait(t.Context()); err != nil {
 		t.Fatal(err)
+	}
+	for protocol := range cluster.protocols.Range {
+		if (protocol == "HTTP/2.0") != s.UsesHTTP2() {
+			t.Errorf("a viewer used %s, and topology.tls is %+v", protocol, s.Topology.TLS)
+		}
 	}
 	var host verify.HostRecord
 	for _, url := range cluster.urls {
@@ -113,7 +118,7 @@ func expectNoWrongRecord(t *testing.T, report *verify.Report) {
 func TestClientsJoinWatchAndLeave(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ name, topology string }{
-		{"plain", ""}, {"TLS", "  tls: {key: ecdsa}\n"},
+		{"plain", ""}, {"TLS", "  tls: {key: ecdsa}\n"}, {"HTTP2", "  tls: {key: ecdsa, http2: true}\n"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			report, status := runLoad(t, test.topology+"viewers: {unclean_exit_share: 0.5, ignore_hint: {share: 0.2, retry_s: 0.5}}", nil)

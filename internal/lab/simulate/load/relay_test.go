@@ -1,6 +1,7 @@
 package load
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"io"
 	"log"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -25,6 +27,8 @@ type mockCluster struct {
 	// alter, if set, may change each segment before it is stored.
 	alter     func(*segment.Segment)
 	nextEpoch atomic.Uint32
+	// protocols has a key for each HTTP version in which a viewer was served.
+	protocols sync.Map
 
 	mutex   sync.Mutex
 	streams map[string]*mockStream
@@ -51,10 +55,10 @@ func listenAsRelay(t *testing.T) net.Listener {
 	return listener
 }
 
-func startMockCluster(t *testing.T, useTLS bool, alter func(*segment.Segment)) *mockCluster {
+func startMockCluster(t *testing.T, s *scenario.Scenario, alter func(*segment.Segment)) *mockCluster {
 	c := &mockCluster{alter: alter, streams: map[string]*mockStream{}}
 	scheme, startServer := "http://", (*httptest.Server).Start
-	if useTLS {
+	if s.Topology.TLS != nil {
 		scheme, startServer = "https://", (*httptest.Server).StartTLS
 	}
 	c.urls = []string{scheme + listenAsRelay(t).Addr().String()}
@@ -63,6 +67,9 @@ func startMockCluster(t *testing.T, useTLS bool, alter func(*segment.Segment)) *
 		mux.HandleFunc(wire.WatchPattern, serveViewer)
 		mux.HandleFunc(wire.IngestPattern, c.serveBroadcaster)
 		server := &httptest.Server{Listener: listenAsRelay(t), Config: &http.Server{Handler: mux, ErrorLog: log.New(io.Discard, "", 0)}}
+		if s.UsesHTTP2() {
+			server.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+		}
 		startServer(server)
 		t.Cleanup(server.Close)
 		c.urls = append(c.urls, server.URL)
@@ -88,9 +95,9 @@ func (c *mockCluster) deferViewer(w http.ResponseWriter, r *http.Request) {
 func (c *mockCluster) serveViewer(w http.ResponseWriter, r *http.Request) {
 	request, _ := wire.ParseWatchRequest(r.PathValue("stream"), r.URL.RawQuery)
 	rendition := slices.Index([]string{"low", "high"}, request.Rendition)
-	socket, _, _ := http.NewResponseController(w).Hijack()
-	defer socket.Close()
-	output := wire.Session{Ticket: "resume", Rendition: rendition}.AppendFrame([]byte("HTTP/1.1 200 OK\r\n\r\n"))
+	c.protocols.Store(r.Proto, true)
+	w.Header().Set("Transfer-Encoding", "identity")
+	output := wire.Session{Ticket: "resume", Rendition: rendition}.AppendFrame(nil)
 	if request.Handoff == "" {
 		// Viewers of the low rendition move; the others are declined by silence.
 		output = wire.Handoff{URL: c.urls[2-2*rendition], Reason: wire.HandoffDrain}.AppendFrame(output)
@@ -109,7 +116,8 @@ func (c *mockCluster) serveViewer(w http.ResponseWriter, r *http.Request) {
 			}
 			output, cursor = append(wire.AppendSegmentHeader(output, &next), next.Payload...), next.Sequence
 		}
-		if _, err := socket.Write(wire.Heartbeat{}.AppendFrame(output)); err != nil {
+		w.Write(wire.Heartbeat{}.AppendFrame(output))
+		if http.NewResponseController(w).Flush() != nil || r.Context().Err() != nil {
 			return
 		}
 		output = output[:0]

@@ -18,7 +18,8 @@ type response struct {
 	// contentLength is -1 if the close ends the body.
 	contentLength int
 	// retryAfterS is 0 without a Retry-After in seconds.
-	retryAfterS int
+	retryAfterS     int
+	isGzip, isHTTP2 bool
 }
 
 // parseResponse decodes the start of an HTTP/1.1 response, without the allocations
@@ -64,6 +65,8 @@ func parseHead(head []byte) (result response, err error) {
 			result.Location = string(value)
 		case bytes.EqualFold(name, []byte("Retry-After")):
 			result.retryAfterS, _ = strconv.Atoi(string(value))
+		case bytes.EqualFold(name, []byte("Content-Encoding")):
+			result.isGzip = string(value) == "gzip"
 		case bytes.EqualFold(name, []byte("Connection")):
 			result.IsKeptAlive = !bytes.EqualFold(value, []byte("close"))
 		case bytes.EqualFold(name, []byte("Transfer-Encoding")):

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/netip"
@@ -22,18 +23,22 @@ type socket struct {
 	// descriptor is -1 if the connection was never started, or is closed.
 	descriptor int
 	tls        *tlsClient
-	// exchange is nil while the connection is idle.
-	exchange *exchange
-	// unsent is what the kernel has yet to take. deferred is a request that waits for the handshake.
-	unsent, deferred []byte
-	interest         readiness.Interest
-	// isHeld is true during a handoff. isReused is true from the second request on.
-	isHeld, isDropping, isReused, isClosed bool
+	protocol   protocol
+	// unsent is what the kernel has yet to take.
+	unsent   []byte
+	interest readiness.Interest
+	// isHeld is true during a handoff.
+	isHeld, isDropping, isClosed bool
 }
 
-// openSocket starts a connection. A failure is reported to the socket's exchange by the loop.
+// openSocket starts a connection. A failure is reported to the socket's exchanges by the loop.
 func (v *viewer) openSocket(relay string) *socket {
 	opened := &socket{viewer: v, relay: relay, descriptor: -1}
+	if v.tlsConfig == nil {
+		opened.protocol = &http1Protocol{socket: opened}
+	} else {
+		opened.protocol = &handshakeProtocol{socket: opened}
+	}
 	v.sockets = append(v.sockets, opened)
 	// In a partition the SYN is lost, and the request times out.
 	if !v.isPartitionedFrom(relay) {
@@ -45,7 +50,7 @@ func (v *viewer) openSocket(relay string) *socket {
 // deferFailure reports err, unless it is nil, after the running event.
 func (s *socket) deferFailure(err error) {
 	if err != nil {
-		s.viewer.loop.failures = append(s.viewer.loop.failures, socketFailure{s, err})
+		s.viewer.deferCall(func(now time.Duration) { s.handleFailure(now, err) })
 	}
 }
 
@@ -75,36 +80,61 @@ func (s *socket) connect() error {
 	} else if err != nil && err != unix.EINPROGRESS && err != unix.EINTR {
 		return err
 	}
-	if v.tlsConfig != nil {
-		s.tls = startTLS(v.tlsConfig, getHostName(network.GetPublicAddress(address)), &s.unsent)
+	if v.tlsConfig == nil {
+		return nil
 	}
-	return nil
+	config := v.tlsConfig.Clone()
+	config.ServerName = getHostName(network.GetPublicAddress(address))
+	if loop.scenario.UsesHTTP2() {
+		offerHTTP2(config, address.Port())
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+	}
+	s.tls = startTLS(config, &s.unsent)
+	return s.flush()
 }
 
 // close ends the connection. One that is not streaming is reset.
 func (s *socket) close(isStreaming bool) {
-	if s.isClosed {
+	loop := s.viewer.loop
+	switch descriptor := s.release(); {
+	case descriptor < 0:
+	case s.isDropping:
+		loop.abandoned.add(descriptor, loop.getNow()+abandonedLifetime)
+	case isStreaming && s.viewer.player == nil:
+		loop.closing.add(descriptor, 0)
+	default:
+		closeSocket(descriptor, !isStreaming)
+	}
+}
+
+// closeLater ends the idle HTTP/2 connection of a viewer that has left, which a browser keeps open for a while.
+func (s *socket) closeLater() {
+	if s.isDropping {
+		s.close(false)
 		return
 	}
+	s.isHeld = true
+	s.updateInterest()
+	loop := s.viewer.loop
+	loop.lingering.add(s.release(), loop.getNow()+lingerTime)
+}
+
+// release removes the socket from its viewer and the loop, and returns its descriptor, which may be -1.
+func (s *socket) release() (descriptor int) {
+	if s.isClosed {
+		return -1
+	}
 	v := s.viewer
-	s.isClosed, s.exchange = true, nil
+	s.isClosed = true
 	v.sockets = slices.DeleteFunc(v.sockets, func(other *socket) bool { return other == s })
 	if s.tls != nil {
 		s.tls.stop()
 	}
-	if s.descriptor < 0 {
-		return
+	descriptor, s.descriptor = s.descriptor, -1
+	if descriptor >= 0 {
+		v.loop.sockets[descriptor] = nil
 	}
-	v.loop.sockets[s.descriptor] = nil
-	switch {
-	case s.isDropping:
-		v.loop.abandonSocket(s.descriptor)
-	case isStreaming && v.player == nil:
-		v.loop.closing = append(v.loop.closing, s.descriptor)
-	default:
-		closeSocket(s.descriptor, !isStreaming)
-	}
-	s.descriptor = -1
+	return descriptor
 }
 
 // closeSocket sends a FIN or a reset. A reset leaves no TIME_WAIT entry: refusals
@@ -122,21 +152,22 @@ func isTransient(err error) bool {
 
 func (s *socket) isInHandshake() bool { return s.tls != nil && !s.tls.isEstablished() }
 
-// send writes plaintext as soon as the connection allows. On one machine TCP's handshake is usually complete already.
-func (s *socket) send(plaintext []byte) error {
+// Write sends plaintext as soon as TCP allows; on one machine its handshake is usually complete already.
+// TLS must be established. The loop reports a failure to the protocol, so Write returns none.
+func (s *socket) Write(plaintext []byte) (int, error) {
+	var err error
 	switch {
 	case s.descriptor < 0:
-		return nil
+		return len(plaintext), nil
+	case s.isDropping && s.viewer.player == nil: // a viewer that has vanished resets no stream
+		return len(plaintext), nil
 	case s.tls == nil:
 		s.unsent = append(s.unsent, plaintext...)
-	case s.isInHandshake():
-		s.deferred = plaintext
 	default:
-		if _, err := s.tls.session.Write(plaintext); err != nil {
-			return err
-		}
+		_, err = s.tls.session.Write(plaintext)
 	}
-	return s.flush()
+	s.deferFailure(cmp.Or(err, s.flush()))
+	return len(plaintext), nil
 }
 
 func (s *socket) flush() error {
@@ -192,20 +223,19 @@ func (s *socket) handleReady(now time.Duration) {
 }
 
 func (s *socket) handleFailure(now time.Duration, err error) {
-	if s.isInHandshake() && !s.isClosed && err != unix.ECONNREFUSED {
-		s.viewer.record.RecordUnanswered()
+	if s.isClosed {
+		return
 	}
-	if s.exchange == nil {
-		s.close(false)
-	} else {
-		s.exchange.handleFailure(now, err)
+	if s.isInHandshake() && err != unix.ECONNREFUSED {
+		s.viewer.recording.Record.RecordUnanswered()
 	}
+	s.protocol.handleFailure(now, err)
 }
 
 func (s *socket) receive(now time.Duration) error {
 	v := s.viewer
 	buffer := v.loop.readBuffer
-	isLimited := v.link.rate > 0 && s.exchange != nil && s.exchange.isStreaming
+	isLimited := v.link.rate > 0 && s.protocol.isStreaming()
 	if isLimited {
 		buffer = buffer[:min(len(buffer), max(1, v.link.getAvailable(now)))]
 	}
@@ -218,17 +248,15 @@ func (s *socket) receive(now time.Duration) error {
 		return io.EOF
 	}
 	v.link.consume(count)
-	if s.exchange != nil {
-		s.exchange.lastInputAt = now
-	}
 	data := buffer[:count]
 	if s.tls != nil {
 		data, err = s.decrypt(data)
 	}
-	if len(data) > 0 && s.exchange == nil {
-		return fmt.Errorf("%d bytes arrived on an idle connection", len(data))
-	} else if len(data) > 0 {
-		s.exchange.handleInput(now, data)
+	if err == nil || len(data) > 0 {
+		err = cmp.Or(s.protocol.handleInput(now, data), err)
+	}
+	if err == nil && s.unsent != nil && !s.isClosed {
+		err = s.flush() // the answer to a KeyUpdate
 	}
 	if isLimited && count == len(buffer) && v.player != nil {
 		v.suspend(now + linkInterval)
@@ -245,16 +273,8 @@ func (s *socket) decrypt(ciphertext []byte) ([]byte, error) {
 		} else if s.isInHandshake() {
 			return nil, s.flush()
 		}
-		request := s.deferred
-		s.deferred = nil
-		if err := s.send(request); err != nil {
-			return nil, err
-		}
 	}
 	plaintext := s.viewer.loop.plaintextBuffer
 	count, err := s.tls.decrypt(plaintext)
-	if err == nil && s.unsent != nil {
-		err = s.flush() // the answer to a KeyUpdate
-	}
 	return plaintext[:count], err
 }

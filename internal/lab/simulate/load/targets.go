@@ -69,7 +69,7 @@ func (w *worker) selectTargets(faultIndex int) targets {
 	}
 	var candidates []*viewer
 	w.visitViewers(func(v *viewer) {
-		if v.isAdmitted && matchesFilters(int(v.planned.Region), int(v.channel)) {
+		if v.recording.IsAdmitted && matchesFilters(int(v.planned.Region), int(v.channel)) {
 			candidates = append(candidates, v)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"strconv"
 	"strings"
 )
 
@@ -19,6 +20,25 @@ func newTLSConfig() *tls.Config {
 		InsecureSkipVerify: true, MinVersion: tls.VersionTLS13, NextProtos: []string{"http/1.1"},
 		ClientSessionCache: tls.NewLRUClientSessionCache(sessionCacheSize),
 	}
+}
+
+// offerHTTP2 changes the settings of a connection to port into a browser's.
+func offerHTTP2(config *tls.Config, port uint16) {
+	config.NextProtos = []string{"h2", "http/1.1"}
+	config.ClientSessionCache = portSessionCache{config.ClientSessionCache, ":" + strconv.Itoa(int(port))}
+}
+
+// portSessionCache keeps the sessions of a host's ports apart.
+type portSessionCache struct {
+	cache  tls.ClientSessionCache
+	suffix string
+}
+
+func (c portSessionCache) Get(key string) (*tls.ClientSessionState, bool) {
+	return c.cache.Get(key + c.suffix)
+}
+func (c portSessionCache) Put(key string, state *tls.ClientSessionState) {
+	c.cache.Put(key+c.suffix, state)
 }
 
 // getHostName returns the name of the relay with the given public address. A client keeps TLS sessions under it.
@@ -43,10 +63,8 @@ type tlsClient struct {
 }
 
 // startTLS appends the ClientHello to output.
-func startTLS(config *tls.Config, hostName string, output *[]byte) *tlsClient {
+func startTLS(config *tls.Config, output *[]byte) *tlsClient {
 	client := &tlsClient{output: output}
-	config = config.Clone()
-	config.ServerName = hostName
 	client.session = tls.Client(client, config)
 	client.resumeHandshake, client.stopHandshake = iter.Pull(func(yield func(struct{}) bool) {
 		client.yieldHandshake = yield
@@ -57,6 +75,10 @@ func startTLS(config *tls.Config, hostName string, output *[]byte) *tlsClient {
 }
 
 func (c *tlsClient) isEstablished() bool { return c.resumeHandshake == nil }
+
+func (c *tlsClient) selectedHTTP2() bool {
+	return c.session.ConnectionState().NegotiatedProtocol == "h2"
+}
 
 // continueHandshake consumes input until the handshake ends or needs more.
 func (c *tlsClient) continueHandshake() error {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/playback"
+	"github.com/vokalo-live/vokalo/internal/lab/recording"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
 	"github.com/vokalo-live/vokalo/internal/lab/verify"
@@ -46,17 +47,15 @@ type viewer struct {
 	faults  activeFaults
 
 	// The fields below describe the running session.
-	player     player
-	record     *verify.Viewer
-	streamHash uint64
+	player    player
+	recording recording.Viewer
 	// tlsConfig holds the TLS sessions, and is nil for plaintext.
 	tlsConfig *tls.Config
 	// now is the time of the event being handled.
-	now                  time.Duration
-	isAdmitted, hasEnded bool
-	channel              int32
-	sockets              []*socket
-	link                 tokenBucket
+	now     time.Duration
+	channel int32
+	sockets []*socket
+	link    tokenBucket
 	// A suspended viewer neither reads nor acts until resumeAt. After that, its
 	// player does not advance before the loop's next poll.
 	isSuspended                                bool
@@ -99,7 +98,7 @@ func (v *viewer) handleTimer(pollAt time.Duration) {
 func (v *viewer) advanceSession(pollAt, now time.Duration) {
 	if v.nextStallAt <= pollAt {
 		stalls := v.getClass().Stalls
-		if v.isAdmitted {
+		if v.recording.IsAdmitted {
 			v.suspend(v.nextStallAt + scenario.Seconds(stalls.ForS))
 		}
 		v.nextStallAt += scenario.Seconds(stalls.EveryS)
@@ -117,7 +116,7 @@ func (v *viewer) advanceSession(pollAt, now time.Duration) {
 
 // finishEvent follows every call to the player.
 func (v *viewer) finishEvent(now time.Duration) {
-	if v.hasEnded {
+	if v.recording.HasEnded {
 		v.endSession(now, false)
 		v.startAt = now + rejoinDelay
 	}
@@ -143,7 +142,7 @@ func (v *viewer) getDeadline() time.Duration {
 }
 
 func (v *viewer) getGiveUpTime() time.Duration {
-	if v.isAdmitted {
+	if v.recording.IsAdmitted {
 		return playback.Never
 	}
 	return v.giveUpAt
@@ -169,11 +168,12 @@ func (v *viewer) startSession(now time.Duration) {
 	if stalls := v.getClass().Stalls; stalls != nil {
 		v.nextStallAt = now + time.Duration(seed%uint64(scenario.Seconds(stalls.EveryS)))
 	}
-	v.now, v.streamHash = now, topology.HashString(stream)
+	v.now = now
+	v.recording = recording.Viewer{Environment: v, Scenario: w.scenario, StreamHash: topology.HashString(stream)}
 	if w.scenario.Topology.TLS != nil {
 		v.tlsConfig = newTLSConfig()
 	}
-	v.record = w.recorder.NewViewer(now, verify.ViewerInfo{
+	v.recording.Record = w.recorder.NewViewer(now, verify.ViewerInfo{
 		ID: session.ID, Stream: stream, AcceptLower: session.AcceptLower, Player: session.Player,
 		Region: int(session.Region), Rendition: int(session.Rendition), Class: int(session.Class),
 	})
@@ -185,7 +185,7 @@ func (v *viewer) startSession(now time.Duration) {
 		config.RetryInterval = scenario.Seconds(w.scenario.Viewers.IgnoreHint.RetryS)
 	}
 	if session.Player.IsHLS() {
-		v.player = newHLSPlayer(v, config, session.Player == scenario.PlayerHLSSteering)
+		v.player = newHLSPlayer(v, config, session.Player)
 	} else {
 		v.player = newNativePlayer(v, config)
 	}
@@ -198,9 +198,9 @@ func (v *viewer) endSession(departure time.Duration, isUnclean bool) {
 	if v.player == nil {
 		return
 	}
-	v.record.Finish(departure)
+	v.recording.Record.Finish(departure)
 	for _, open := range v.sockets {
-		if isUnclean && (open.exchange == nil || open.exchange.isStreaming) {
+		if isUnclean && open.protocol.isStreaming() {
 			open.setDropping(true)
 		}
 	}
@@ -208,7 +208,10 @@ func (v *viewer) endSession(departure time.Duration, isUnclean bool) {
 	v.player = nil
 	stopped.Stop()
 	v.closeIdleSockets(0)
-	v.record, v.tlsConfig, v.isAdmitted, v.hasEnded = nil, nil, false, false
+	for len(v.sockets) > 0 {
+		v.sockets[0].closeLater()
+	}
+	v.recording, v.tlsConfig = recording.Viewer{}, nil
 }
 
 // suspend stops the viewer's reading and its protocol timers until the given instant.
@@ -254,7 +257,7 @@ func (v *viewer) startFault(fault *activeFault) {
 		return
 	}
 	now := v.loop.getNow()
-	v.record.MarkTargeted(now, fault.index)
+	v.recording.Record.MarkTargeted(now, fault.index)
 	if fault.Action == scenario.ActionKill {
 		v.endSession(now, false)
 		v.startAt = fault.end

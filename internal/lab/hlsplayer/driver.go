@@ -1,7 +1,8 @@
 // Package hlsplayer models the stock HLS players of a scenario, as docs/scenarios.md defines them, as a state
 // machine without I/O. It knows HLS, and of the product only the entry URL and the queue ticket.
 //
-// A player makes one request at a time for playlists and segments, and another for content steering.
+// A player makes one request at a time for playlists and segments, and another for content steering. With a
+// Low-Latency playlist it keeps a blocking reload open beside the request for media.
 package hlsplayer
 
 import (
@@ -15,11 +16,23 @@ type Request struct {
 	// Handle belongs to the driver.
 	Handle any
 
-	kind          requestKind
-	redirectCount int
-	// body collects a playlist or a steering manifest. size counts a segment's bytes.
+	kind            requestKind
+	redirectCount   int
+	startedAt       time.Duration
+	isHTTP2, isGzip bool
+	// body collects a playlist or a steering manifest.
 	body []byte
-	size int
+	// media is what a request of kindSegment or kindPart fetches.
+	media download
+}
+
+// download is a segment or part, and how much of it has arrived.
+type download struct {
+	uri string
+	// offset is the position of its first byte in the segment.
+	offset, size int
+	// receivedAt is the time of its last byte.
+	receivedAt time.Duration
 }
 
 type requestKind uint8
@@ -28,14 +41,16 @@ const (
 	kindMultivariant requestKind = iota
 	kindMedia
 	kindSegment
+	kindPart
 	kindSteering
 )
 
 // Response is the head of a response.
 type Response struct {
-	Status     int
-	Location   string
-	RetryAfter time.Duration
+	Status          int
+	Location        string
+	RetryAfter      time.Duration
+	IsHTTP2, IsGzip bool
 	// Body is the whole body, unless Status is 200.
 	Body []byte
 }
@@ -50,6 +65,22 @@ type Driver interface {
 	GetLastInput(*Request) time.Duration
 }
 
+// Media is a part that has arrived, or with IsLast the segment that it completes.
+type Media struct {
+	Sequence uint64
+	// CapturedAt is the capture time of the segment's first frame.
+	CapturedAt time.Time
+	// Start and End delimit a part within the segment.
+	Start, End time.Duration
+	// Size counts the segment's bytes so far.
+	Size int
+	// ReceivedAt is the time of the last byte. A hinted part is reported only once a playlist lists it.
+	ReceivedAt time.Duration
+	IsLast     bool
+	// IsAfterMark is true if a discontinuity or a gap tag has passed since the previous Media.
+	IsAfterMark bool
+}
+
 // Observer receives a Player's events. Relays are base URLs.
 type Observer interface {
 	// OnAccept reports the relay of the segments: at the first playlist that lists the stream's own, and when it changes.
@@ -60,11 +91,12 @@ type Observer interface {
 	OnRefusal(relay string, hasHint bool)
 	// OnPayload delivers the bytes at offset of one of the stream's own segments. A failed download restarts at offset 0.
 	OnPayload(sequence uint64, offset int, data []byte)
-	// OnSegment completes that segment. isAfterMark is true if a discontinuity or a gap tag has passed since the previous one.
-	OnSegment(sequence uint64, size int, capturedAt time.Time, isAfterMark bool)
+	// OnMedia completes a part of that segment, or all of it.
+	OnMedia(Media)
 	// OnDisconnect reports a failed download.
 	OnDisconnect()
-	// OnEnd is the last event: the playlist has ended, is gone, or has moved past the player's position.
+	// OnEnd is the last event: the playlist has ended, is gone, has moved past the player's position,
+	// or is a Low-Latency one that came without HTTP/2.
 	OnEnd()
 }
 

@@ -29,7 +29,7 @@ type testDriver struct {
 func startPlayer(t *testing.T, useSteering bool) *testDriver {
 	d := &testDriver{T: t}
 	entries := []*url.URL{{Scheme: "http", Host: "a", Path: "/index.m3u8"}, {Scheme: "http", Host: "b", Path: "/index.m3u8"}}
-	d.player = New(Config{Entries: entries, UseSteering: useSteering}, d, d)
+	d.player = New(Config{Entries: entries, UseSteering: useSteering, Decoder: &Decoder{}}, d, d)
 	d.player.Advance(0)
 	return d
 }
@@ -55,8 +55,12 @@ func (d *testDriver) OnPayload(uint64, int, []byte)        {}
 func (d *testDriver) OnDisconnect()                        { d.addEvent("disconnect") }
 func (d *testDriver) OnEnd()                               { d.addEvent("end") }
 
-func (d *testDriver) OnSegment(sequence uint64, _ int, capturedAt time.Time, isAfterMark bool) {
-	d.addEvent("segment", sequence-firstSequence, capturedAt.Second(), isAfterMark)
+func (d *testDriver) OnMedia(media Media) {
+	if media.IsLast {
+		d.addEvent("segment", media.Sequence-firstSequence, media.CapturedAt.Second(), media.IsAfterMark)
+	} else {
+		d.addEvent("part", media.Sequence-firstSequence, media.Start, media.Size, media.ReceivedAt, media.IsAfterMark)
+	}
 }
 
 // respond answers the open request for address.
@@ -74,7 +78,7 @@ func (d *testDriver) respond(address string, response Response) {
 
 func (d *testDriver) serve(address, body string) {
 	d.Helper()
-	d.respond(address, Response{Status: 200, Body: []byte(body)})
+	d.respond(address, Response{Status: 200, IsHTTP2: true, Body: []byte(body)})
 }
 
 func (d *testDriver) serveSegments(relay string, indexes ...int) {
@@ -174,13 +178,14 @@ func TestSteeringSelectsAClonedPathway(t *testing.T) {
 }
 
 func FuzzPlaylists(f *testing.F) {
-	f.Add(multivariant, formatMedia("", 0, 4))
-	f.Fuzz(func(t *testing.T, first, second string) {
+	f.Add(multivariant, formatMedia("", 0, 4), formatMedia("", 1, 5))
+	f.Add(multivariant, formatLowLatency("", 5, 1), formatLowLatency("", 6, 0))
+	f.Fuzz(func(t *testing.T, first, second, third string) {
 		d := startPlayer(t, false)
-		for _, body := range []string{first, second, "payload", second} {
-			if len(d.requests) > 1 {
-				t.Fatalf("%d requests are open, expected at most 1", len(d.requests))
-			} else if len(d.requests) == 1 {
+		for _, body := range []string{first, second, "payload", third, "payload", second} {
+			if len(d.requests) > 2 {
+				t.Fatalf("%d requests are open, expected at most 2", len(d.requests))
+			} else if len(d.requests) > 0 {
 				d.serve(d.requests[0].URL.String(), body)
 			}
 		}

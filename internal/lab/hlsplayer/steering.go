@@ -58,18 +58,18 @@ func (m *steeringManifest) addClones(variants []variant) []variant {
 	return variants
 }
 
-func (p *Player) requestSteering() {
+func (p *Player) requestSteering(now time.Duration) {
 	address := *p.steeringURL
 	query := address.Query()
 	query.Set("_HLS_pathway", p.variants[p.variantIndex].pathway)
 	address.RawQuery = query.Encode()
-	p.steering = p.startRequest(&address, kindSteering)
+	p.startRequest(now, &Request{URL: &address, kind: kindSteering})
 }
 
 // handleSteering orders the variants by the manifest's priority, and selects the first that has not just failed.
-func (p *Player) handleSteering(now time.Duration, base *url.URL, body []byte) error {
+func (p *Player) handleSteering(now time.Duration, base *url.URL, text string) error {
 	var manifest steeringManifest
-	if err := json.Unmarshal(body, &manifest); err != nil {
+	if err := json.Unmarshal([]byte(text), &manifest); err != nil {
 		return err
 	}
 	if reload, err := base.Parse(manifest.ReloadURI); err == nil && manifest.ReloadURI != "" {

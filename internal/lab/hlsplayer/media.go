@@ -1,0 +1,178 @@
+package hlsplayer
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+// progress is a player's position in the media.
+type progress struct {
+	// next is what to play next. Its number is -1 before the first playlist.
+	next position
+	// size counts the bytes of the segment's earlier parts, the last of which arrived at receivedAt.
+	size       int
+	receivedAt time.Duration
+	// received is a complete download that has yet to be played; its uri is "" if there is none.
+	received    download
+	refusedHint string
+	isAfterMark bool
+}
+
+func (p *Player) receiveMedia(now time.Duration, media *download, data []byte) {
+	if sequence, isOwn := parseSequence(media.uri); isOwn {
+		p.observer.OnPayload(sequence, media.offset+media.size, data)
+	}
+	media.size += len(data)
+	media.receivedAt = now
+}
+
+// findNext returns the segment at p.next, and the URI to fetch for that position. Without a segment the URI is the
+// preload hint, or "". For a segment whose parts have all been played it is "".
+func (p *Player) findNext() (listed *listedSegment, uri string, kind requestKind) {
+	rest := p.playlist.listFrom(p.next.number)
+	switch {
+	case p.next == p.playlist.getLiveEdge() && !p.config.IgnorePreloadHints:
+		return nil, p.playlist.hintURI, kindPart
+	case len(rest) == 0 || p.next.number < 0:
+		return nil, "", kindPart
+	case p.next.partIndex < len(rest[0].parts):
+		return &rest[0], rest[0].parts[p.next.partIndex].uri, kindPart
+	case rest[0].uri == "":
+		return nil, "", kindPart
+	case p.next.partIndex == len(rest[0].parts) && p.next.partIndex > 0:
+		return &rest[0], "", kindPart
+	}
+	return &rest[0], rest[0].uri, kindSegment
+}
+
+// fetchNext plays what has been received and is listed, and requests what follows.
+func (p *Player) fetchNext(now time.Duration) {
+	for {
+		listed, uri, kind := p.findNext()
+		isReceived := uri != "" && getFileName(uri) == getFileName(p.received.uri)
+		switch {
+		case listed != nil && listed.isGap:
+			p.isAfterMark = true
+			p.passSegment()
+		case listed != nil && (isReceived || uri == ""):
+			p.playReceived(listed, uri, kind)
+		case listed == nil && p.playlist.isEnded:
+			p.end()
+			return
+		case listed == nil && (isReceived || uri == "" || uri == p.refusedHint):
+			return
+		default:
+			p.requestMedia(now, uri, kind)
+			return
+		}
+	}
+}
+
+// playReceived reports p.received, which is the part or the whole of listed with the given URI.
+// uri is "" if the playlist has closed the segment after its last part was played.
+func (p *Player) playReceived(listed *listedSegment, uri string, kind requestKind) {
+	if uri != "" {
+		p.size, p.receivedAt = p.received.offset+p.received.size, p.received.receivedAt
+		p.received = download{}
+	}
+	isFirstPiece := p.next.partIndex == 0
+	p.isAfterMark = p.isAfterMark || isFirstPiece && listed.isAfterDiscontinuity
+	media := Media{CapturedAt: listed.capturedAt, Size: p.size, ReceivedAt: p.receivedAt, IsAfterMark: p.isAfterMark}
+	if kind == kindPart && uri != "" {
+		part := listed.parts[p.next.partIndex]
+		media.Start, media.End = part.start, part.end
+		p.next.partIndex++
+	}
+	media.IsLast = kind == kindSegment || listed.uri != "" && p.next.partIndex == len(listed.parts)
+	var isOwn bool
+	if media.Sequence, isOwn = parseSequence(listed.getFirstURI()); isOwn {
+		p.observer.OnMedia(media)
+		p.isAfterMark = false
+	}
+	if media.IsLast {
+		p.failures = failureRound{}
+		p.passSegment()
+	}
+}
+
+func (p *Player) passSegment() {
+	p.next = position{number: p.next.number + 1}
+	p.size = 0
+	p.reportDependencies()
+}
+
+func (p *Player) requestMedia(now time.Duration, uri string, kind requestKind) {
+	address, err := p.playlistURL.Parse(uri)
+	if err != nil {
+		p.end()
+		return
+	}
+	if _, isOwn := parseSequence(uri); isOwn && p.isAdmitted {
+		p.setSegmentRelay(p.getRelayOf(uri))
+	}
+	media := download{uri: uri}
+	if kind == kindPart {
+		media.offset = p.size
+	}
+	p.received = download{}
+	p.startRequest(now, &Request{URL: address, kind: kind, media: media})
+}
+
+// cancelWithdrawnHint closes the request for a part if the new playlist names another for its position.
+func (p *Player) cancelWithdrawnHint() {
+	if p.fetching == nil || p.fetching.kind != kindPart {
+		return
+	}
+	listed, uri, _ := p.findNext()
+	isUnknown := listed == nil && uri == "" && !p.playlist.isEnded
+	if !isUnknown && getFileName(uri) != getFileName(p.fetching.media.uri) {
+		p.closeRequest(p.fetching)
+	}
+}
+
+// getRelayOf returns the base URL of a URI in the playlist.
+func (p *Player) getRelayOf(uri string) string {
+	scheme, rest, isAbsolute := strings.Cut(uri, "://")
+	if !isAbsolute {
+		return GetRelay(p.playlistURL)
+	}
+	host, _, _ := strings.Cut(rest, "/")
+	return uri[:len(scheme)+len("://")+len(host)]
+}
+
+func (p *Player) setSegmentRelay(relay string) {
+	if relay != p.segmentRelay {
+		p.segmentRelay = strings.Clone(relay)
+		p.observer.OnAccept(p.segmentRelay)
+	}
+}
+
+func (p *Player) reportDependencies() {
+	if !p.isAdmitted {
+		return
+	}
+	relays := []string{GetRelay(p.variants[p.variantIndex].url)}
+	addRelay := func(uri string) {
+		// OnAccept has reported the relay of the segments.
+		if relay := p.getRelayOf(uri); relay != p.segmentRelay && !slices.Contains(relays, relay) {
+			relays = append(relays, strings.Clone(relay))
+		}
+	}
+	for _, listed := range p.playlist.listFrom(p.next.number) {
+		if !listed.isGap {
+			addRelay(listed.getFirstURI())
+		}
+	}
+	if p.playlist.hintURI != "" {
+		addRelay(p.playlist.hintURI)
+	}
+	p.setDependencies(relays)
+}
+
+func (p *Player) setDependencies(relays []string) {
+	if !slices.Equal(relays, p.dependencies) {
+		p.dependencies = relays
+		p.observer.OnDependencies(slices.Clone(relays))
+	}
+}
