@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"sync"
 	"time"
 
@@ -79,6 +80,10 @@ func newBatch(buffer []byte) *batch {
 	return &batch{buffer: buffer, entries: make([]entry, 0, maxBatchRecords), positions: map[Key]int{}}
 }
 
+func (b *batch) canHold(request appendRequest) bool {
+	return b.length+frameHeaderSize+request.size <= batchBytes && len(b.requests) < maxBatchRecords
+}
+
 func (b *batch) findEntry(key Key) *entry {
 	position, found := b.positions[key]
 	if !found {
@@ -99,12 +104,18 @@ type batcher struct {
 	nextIndex, previousNextIndex map[Key]uint32
 }
 
+// newBatcher divides memory, which has twice batchBytes, between the two batches.
+func newBatcher(s *Store, memory []byte) *batcher {
+	filling, writing := newBatch(memory[:batchBytes:batchBytes]), newBatch(memory[batchBytes:])
+	return &batcher{store: s, filling: filling, writing: writing, nextIndex: map[Key]uint32{}}
+}
+
 func (s *Store) startWriters(nextFileNumber uint32) error {
 	memory, err := allocateAligned(2 * batchBytes)
 	if err != nil {
 		return err
 	}
-	b := &batcher{store: s, filling: newBatch(memory[:batchBytes:batchBytes]), writing: newBatch(memory[batchBytes:]), nextIndex: map[Key]uint32{}}
+	b := newBatcher(s, memory)
 	// Unbuffered: a completed send means that the previous batch is finished and indexed.
 	batches := make(chan *batch)
 	s.writers.Go(func() { b.run(batches) })
@@ -122,9 +133,7 @@ func (b *batcher) run(batches chan<- *batch) {
 	defer intervalTimer.Stop()
 	isIntervalOver, hasBacklog := true, false
 	swapBatches := func() {
-		b.filling, b.writing = b.writing, b.filling
-		b.filling.length, b.filling.entries, b.filling.requests = 0, b.filling.entries[:0], b.filling.requests[:0]
-		clear(b.filling.positions)
+		b.swapBatches()
 		isIntervalOver, hasBacklog = false, len(b.store.queue) > 0
 		intervalTimer.Reset(alarm.Align(time.Now(), b.store.options.CommitInterval))
 	}
@@ -145,18 +154,29 @@ func (b *batcher) run(batches chan<- *batch) {
 		case <-b.store.backlogSignal:
 			hasBacklog = true
 		case request, isOpen := <-queue:
-			isFull := b.filling.length+frameHeaderSize+request.size > batchBytes || len(b.filling.requests) >= maxBatchRecords
-			if b.filling.length > 0 && (isFull || !isOpen) {
+			if b.filling.length > 0 && !(isOpen && b.filling.canHold(request)) {
 				batches <- b.filling
 				swapBatches()
 			}
 			if !isOpen {
 				return
 			}
-			if isQueued, err := b.addRequest(request); !isQueued {
-				b.store.completeRequest(request, err)
-			}
+			b.takeRequest(request)
 		}
+	}
+}
+
+// swapBatches needs the batch that was being written to be finished.
+func (b *batcher) swapBatches() {
+	b.filling, b.writing = b.writing, b.filling
+	b.filling.length = 0
+	b.filling.entries, b.filling.requests = b.filling.entries[:0], b.filling.requests[:0]
+	clear(b.filling.positions)
+}
+
+func (b *batcher) takeRequest(request appendRequest) {
+	if isQueued, err := b.addRequest(request); !isQueued {
+		b.store.completeRequest(request, err)
 	}
 }
 
@@ -169,7 +189,9 @@ func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
 		return false, ErrExpired
 	}
 	indexed, err := b.findExisting(key)
-	if err != nil {
+	if errors.Is(err, ErrExpired) {
+		return false, err
+	} else if err != nil {
 		return false, b.store.handleIndexError(err)
 	}
 	// A repeat of a record that is being written is written again, since that write can still fail.
@@ -205,7 +227,8 @@ func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
 	return true, nil
 }
 
-// findExisting returns the index entry of key, if there is one, and raises nextIndex past key.
+// findExisting returns the index entry of key, if there is one, and raises nextIndex past key. It returns ErrExpired
+// if retention may have dropped the entry, since other bytes could then be stored under key.
 func (b *batcher) findExisting(key Key) (*entry, error) {
 	if !key.isMetadata() {
 		broadcast := key.getBroadcast()
@@ -219,10 +242,16 @@ func (b *batcher) findExisting(key Key) (*entry, error) {
 		}
 	}
 	found, err := b.store.index.findRange(key.Range(), 1)
-	if len(found) == 0 {
+	if err != nil {
 		return nil, err
+	} else if len(found) > 0 {
+		return &found[0], nil
 	}
-	return &found[0], nil
+	lastExpired, err := b.store.findLastExpired(key.Stream)
+	if err == nil && key.Sequence < lastExpired {
+		err = ErrExpired
+	}
+	return nil, err
 }
 
 func (b *batcher) getNextIndex(broadcast Key) (uint32, error) {
@@ -236,7 +265,11 @@ func (b *batcher) getNextIndex(broadcast Key) (uint32, error) {
 	if found {
 		return bound, nil
 	}
-	highest, found, err := b.store.index.findFloor(Key{Stream: broadcast.Stream, Sequence: broadcast.Sequence | (FirstMetadataIndex - 1)})
+	lastExpired, err := b.store.findLastExpired(broadcast.Stream)
+	if err != nil || lastExpired > broadcast.getLastSegment().Sequence { // any index may have had a segment
+		return FirstMetadataIndex, err
+	}
+	highest, found, err := b.store.index.findFloor(broadcast.getLastSegment())
 	if found && highest >= broadcast.Sequence {
 		bound = uint32(highest) + 1
 	}

@@ -23,7 +23,7 @@ type Deletions map[StreamID]uint32
 
 func (d Deletions) contains(key Key) bool {
 	epoch, found := d[key.Stream]
-	return found && !key.isMetadata() && uint32(key.Sequence>>32) <= epoch
+	return found && !key.isMetadata() && key.getEpoch() <= epoch
 }
 
 // SetDeletions makes the segments of deletions Expired at once, and Append refuse them. The store does not persist

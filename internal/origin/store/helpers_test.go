@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc64"
@@ -80,7 +81,11 @@ func readBack(t testing.TB, s *store.Store, expected *store.Record) error {
 		return err
 	}
 	if len(entries) == 0 {
-		return errAbsent
+		goneLimit, err := s.FindGoneLimit(expected.Key())
+		if expected.Sequence <= goneLimit {
+			return cmp.Or(err, store.ErrExpired)
+		}
+		return cmp.Or(err, errAbsent)
 	}
 	actual, err := s.Read(entries[0])
 	if err == nil && (entries[0].Digest != expected.Digest || !bytes.Equal(store.AppendRecord(nil, actual), store.AppendRecord(nil, expected))) {

@@ -14,6 +14,8 @@ type index struct {
 	memtables []*memtable // oldest first; only the last can be unsealed
 	runs      []*run      // oldest first; the index holds one reference to each
 	closed    bool
+	// highestEpoch does not cover the runs of release 5e76e0c, whose epochs are within the checkpoint's bound.
+	highestEpoch uint32
 }
 
 // insert adds durable entries of the newest log file.
@@ -25,6 +27,7 @@ func (x *index) insert(file uint32, entries []entry) {
 	}
 	for _, added := range entries {
 		x.memtables[len(x.memtables)-1].insert(added)
+		x.highestEpoch = max(x.highestEpoch, added.key.getEpoch())
 	}
 }
 
@@ -47,13 +50,18 @@ func (x *index) getOldestSealed() *memtable {
 	return x.memtables[0]
 }
 
-// install adds a run in exchange for the memtables and runs that it covers, and returns those runs.
-func (x *index) install(added *run) (replaced []*run) {
-	isCovered := func(file uint32) bool { return added.firstFile <= file && file <= added.lastFile }
+// install adds runs in exchange for the memtables and runs that they cover, and returns those runs.
+func (x *index) install(added ...*run) (replaced []*run) {
+	isCovered := func(file uint32) bool {
+		return slices.ContainsFunc(added, func(r *run) bool { return r.firstFile <= file && file <= r.lastFile })
+	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.memtables = slices.DeleteFunc(x.memtables, func(table *memtable) bool { return isCovered(table.file) })
-	runs := []*run{added}
+	for _, r := range added {
+		x.highestEpoch = max(x.highestEpoch, r.highestEpoch)
+	}
+	runs := slices.Clone(added)
 	for _, existing := range x.runs {
 		if isCovered(existing.firstFile) {
 			replaced = append(replaced, existing)
@@ -146,8 +154,8 @@ func (x *index) findFloor(limit Key) (sequence uint64, found bool, err error) {
 }
 
 // iterateNewestFirst yields the entries of each memtable and run in key order, starting with the
-// most recently written one.
-func (x *index) iterateNewestFirst() iter.Seq2[entry, error] {
+// most recently written one. It skips the runs below log file floor.
+func (x *index) iterateNewestFirst(floor uint32) iter.Seq2[entry, error] {
 	return func(yield func(entry, error) bool) {
 		var memtableSources, sources []iter.Seq2[entry, error]
 		runs, err := x.acquireSnapshot(func(table *memtable) {
@@ -158,8 +166,10 @@ func (x *index) iterateNewestFirst() iter.Seq2[entry, error] {
 			return
 		}
 		defer releaseRuns(runs)
-		for i := range runs {
-			sources = append(sources, mergeRuns(runs[i:i+1]))
+		for _, r := range runs {
+			if r.lastFile >= floor {
+				sources = append(sources, mergeRuns([]*run{r}))
+			}
 		}
 		for _, source := range slices.Backward(append(sources, memtableSources...)) {
 			for next, err := range source {

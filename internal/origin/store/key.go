@@ -43,6 +43,13 @@ func compareKeys(a, b Key) int {
 
 func (k Key) isMetadata() bool { return uint32(k.Sequence) >= FirstMetadataIndex }
 
+func (k Key) getEpoch() uint32 { return uint32(k.Sequence >> 32) }
+
+// getLastSegment returns the highest key that a segment of the same epoch can have.
+func (k Key) getLastSegment() Key {
+	return Key{Stream: k.Stream, Sequence: k.getBroadcast().Sequence | (FirstMetadataIndex - 1)}
+}
+
 // getBroadcast returns the key of index 0 in the same epoch.
 func (k Key) getBroadcast() Key { return Key{Stream: k.Stream, Sequence: k.Sequence >> 32 << 32} }
 

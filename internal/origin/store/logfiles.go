@@ -29,8 +29,8 @@ type logFile struct {
 
 func (f logFile) getName() string { return fmt.Sprintf(logNameFormat, f.number, f.salt, formatVersion) }
 
-// logFiles decides whether an index entry points at readable bytes. Index entries are never
-// deleted, so this is how retention, a truncated or missing file and a damaged record take effect.
+// logFiles decides whether an index entry points at readable bytes. Index entries outlive
+// their records, so this is how retention, a truncated or missing file and a damaged record take effect.
 type logFiles struct {
 	mutex          sync.RWMutex
 	byNumber       map[uint32]logFile
@@ -110,6 +110,12 @@ func (l *logFiles) getTotalBytes() int64 {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	return l.totalBytes
+}
+
+func (l *logFiles) getRetentionFloor() uint32 {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.retentionFloor
 }
 
 // raiseFloor expires the files below floor. It returns them and the previous floor.

@@ -24,28 +24,37 @@ type logWriter struct {
 
 func (w *logWriter) run(batches <-chan *batch) {
 	for next := range batches {
-		next.encoders.Wait()
-		err := w.store.Err()
-		if err == nil {
-			err = w.commitBatch(next)
-		}
-		if err != nil && err != ErrFull {
-			w.store.fail(err)
-		}
-		for _, request := range next.requests {
-			w.store.completeRequest(request, err)
-		}
-		clear(next.requests)
-		w.store.batchCount.Add(1)
-		if w.file.size >= w.store.options.FileBytes || w.recordCount >= w.store.options.FileRecords {
-			w.sealFile()
-		}
+		w.finishBatch(next, w.writeBatch(next))
 	}
 	w.sealFile()
 }
 
-// commitBatch returns nil, ErrFull or a fatal error.
-func (w *logWriter) commitBatch(next *batch) error {
+// finishBatch takes the result of writeBatch, and completes the batch's appends.
+func (w *logWriter) finishBatch(next *batch, err error) {
+	if err == nil {
+		err = w.syncBatch(next)
+	}
+	if err != nil && err != ErrFull {
+		w.store.fail(err)
+	}
+	for _, request := range next.requests {
+		w.store.completeRequest(request, err)
+	}
+	clear(next.requests)
+	w.store.batchCount.Add(1)
+	if w.file.size >= w.store.options.FileBytes || w.recordCount >= w.store.options.FileRecords {
+		w.sealFile()
+	}
+}
+
+func (b *batch) getPadded() []byte { return b.buffer[:(b.length+BlockSize-1)/BlockSize*BlockSize] }
+
+// writeBatch returns nil, ErrFull or a fatal error.
+func (w *logWriter) writeBatch(next *batch) error {
+	next.encoders.Wait()
+	if err := w.store.Err(); err != nil {
+		return err
+	}
 	if w.handle == nil {
 		if err := w.createFile(); err != nil {
 			return err
@@ -56,7 +65,7 @@ func (w *logWriter) commitBatch(next *batch) error {
 		setHeaderChecksum(next.buffer[added.offset:], w.file.salt)
 		added.location = location{file: w.file.number, offset: uint32(w.file.size) + added.offset}
 	}
-	padded := next.buffer[:(next.length+BlockSize-1)/BlockSize*BlockSize]
+	padded := next.getPadded()
 	clear(padded[next.length:])
 	startedAt := time.Now()
 	_, err := w.handle.WriteAt(padded, w.file.size)
@@ -70,11 +79,15 @@ func (w *logWriter) commitBatch(next *batch) error {
 		}
 		return fmt.Errorf("write %d bytes to %s: %w", len(padded), w.file.getName(), err)
 	}
+	return nil
+}
+
+func (w *logWriter) syncBatch(next *batch) error {
 	if err := w.handle.Sync(); err != nil {
 		// The page cache may hold data that the disk does not. Keep the next Open from reading it.
 		return errors.Join(fmt.Errorf("sync %s: %w", w.file.getName(), err), w.handle.Truncate(w.file.size))
 	}
-	w.file.size, w.file.modifiedAt = w.file.size+int64(len(padded)), time.Now()
+	w.file.size, w.file.modifiedAt = w.file.size+int64(len(next.getPadded())), time.Now()
 	w.recordCount += len(next.entries)
 	// The file grows first, so that no entry ever points past its end.
 	w.store.files.update(w.file)

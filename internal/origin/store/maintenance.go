@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"time"
 
@@ -28,10 +29,19 @@ func (s *Store) runFlusher() {
 		case <-s.flushSignal:
 		case <-ticker.C:
 		}
-		s.handleMaintenanceError(s.flushMemtables())
-		s.handleMaintenanceError(s.applyRetention(time.Now()))
+		s.flushAndExpire()
 		alarm.Signal(s.mergeSignal)
 	}
+}
+
+func (s *Store) flushAndExpire() {
+	s.handleMaintenanceError(s.flushMemtables())
+	s.handleMaintenanceError(s.applyRetention(time.Now()))
+}
+
+func (s *Store) compactIndex() {
+	s.handleMaintenanceError(s.expireEntries())
+	s.handleMaintenanceError(s.mergeNewestRuns())
 }
 
 // runMerger is separate from runFlusher so that a long merge does not let memtables accumulate.
@@ -41,7 +51,7 @@ func (s *Store) runMerger() {
 		case <-s.stopping:
 			return
 		case <-s.mergeSignal:
-			s.handleMaintenanceError(s.mergeNewestRuns())
+			s.compactIndex()
 		}
 	}
 }
@@ -103,12 +113,23 @@ func selectRunsToMerge(runs []*run) []*run {
 func (s *Store) mergeNewestRuns() error {
 	runs, flushedCount, err := s.acquireFlushedRuns()
 	defer releaseRuns(runs)
-	selected := selectRunsToMerge(runs[:flushedCount])
+	flushed := runs[:flushedCount]
+	selected := selectRunsToMerge(flushed[countExpiredRuns(flushed, s.files.getRetentionFloor()):])
 	if len(selected) == 0 {
 		return err
 	}
-	merged, err := writeRun(s.fileSystem, selected[0].firstFile, selected[len(selected)-1].lastFile, func(yield func(entry, error) bool) {
-		for next, err := range mergeRuns(selected) {
+	firstFile, lastFile := selected[0].firstFile, selected[len(selected)-1].lastFile
+	merged, err := writeRun(s.fileSystem, firstFile, lastFile, s.mergeUntilClosed(selected))
+	if err != nil {
+		return fmt.Errorf("merge %d index files: %w", len(selected), err)
+	}
+	return s.replaceRuns(merged)
+}
+
+// mergeUntilClosed is mergeRuns, and yields ErrClosed once the store is stopping.
+func (s *Store) mergeUntilClosed(runs []*run) iter.Seq2[entry, error] {
+	return func(yield func(entry, error) bool) {
+		for next, err := range mergeRuns(runs) {
 			select {
 			case <-s.stopping:
 				err = ErrClosed
@@ -118,65 +139,14 @@ func (s *Store) mergeNewestRuns() error {
 				return
 			}
 		}
-	})
-	if err != nil {
-		return fmt.Errorf("merge %d index files: %w", len(selected), err)
 	}
-	for _, replaced := range s.index.install(merged) {
+}
+
+// replaceRuns installs added, and deletes the runs that they cover.
+func (s *Store) replaceRuns(added ...*run) (err error) {
+	for _, replaced := range s.index.install(added...) {
 		err = errors.Join(err, s.fileSystem.RemoveFile(replaced.getName()))
 		replaced.release()
-	}
-	return err
-}
-
-// selectRetentionFloor returns the lowest file number to keep, or 0 to keep all. Files are oldest
-// first, and those above lastIndexedFile are always kept.
-func selectRetentionFloor(files []logFile, totalBytes int64, lastIndexedFile uint32, options Options, now time.Time) (floor uint32) {
-	for _, file := range files {
-		isTooOld := options.RetainFor > 0 && now.Sub(file.modifiedAt) > options.RetainFor
-		isOverSize := options.RetainBytes > 0 && totalBytes > options.RetainBytes
-		if file.number > lastIndexedFile || !(isTooOld || isOverSize) {
-			break
-		}
-		floor, totalBytes = file.number+1, totalBytes-file.size
-	}
-	return floor
-}
-
-// applyRetention deletes whole log files. Their index entries stay, which is how the store tells an
-// expired record from a lost one, and how a stream's highest epoch outlives its records.
-func (s *Store) applyRetention(now time.Time) error {
-	if s.options.RetainFor == 0 && s.options.RetainBytes == 0 {
-		return nil
-	}
-	runs, flushedCount, err := s.acquireFlushedRuns()
-	defer releaseRuns(runs)
-	if flushedCount == 0 {
-		return err
-	}
-	floor := selectRetentionFloor(s.files.list(), s.files.getTotalBytes(), runs[flushedCount-1].lastFile, s.options, now)
-	if floor == 0 {
-		return nil
-	}
-	marker, err := s.fileSystem.CreateFile(fmt.Sprintf(floorNameFormat, floor, formatVersion), false)
-	if err == nil {
-		err = errors.Join(marker.Close(), s.fileSystem.SyncDirectory())
-	}
-	if err != nil {
-		return fmt.Errorf("record retention floor %d: %w", floor, err)
-	}
-	return s.removeExpiredFiles(floor)
-}
-
-// removeExpiredFiles requires the marker file of floor to be durable.
-func (s *Store) removeExpiredFiles(floor uint32) (err error) {
-	expired, previousFloor := s.files.raiseFloor(floor)
-	for _, file := range expired {
-		s.logger.Debug("retention deletes a log file", "file", file.getName())
-		err = errors.Join(err, s.fileSystem.RemoveFile(file.getName()))
-	}
-	if previousFloor != 0 {
-		err = errors.Join(err, s.fileSystem.RemoveFile(fmt.Sprintf(floorNameFormat, min(previousFloor, floor), formatVersion)))
 	}
 	return err
 }

@@ -22,7 +22,7 @@ const (
 	Expired
 )
 
-// Entry describes a record that is or once was durable.
+// Entry describes a record that is or once was durable. That of an expired one may be gone; see FindGoneLimit.
 type Entry struct {
 	Key    Key
 	Digest uint64
@@ -70,6 +70,13 @@ func (s *Store) IterateEntries(keys Range) iter.Seq2[Entry, error] {
 func (s *Store) FindFloor(limit Key) (sequence uint64, found bool, err error) {
 	sequence, found, err = s.index.findFloor(limit)
 	return sequence, found, s.handleIndexError(err)
+}
+
+// GetHighestEpoch returns the highest epoch of any record that was ever stored.
+func (s *Store) GetHighestEpoch() uint32 {
+	s.index.mutex.RLock()
+	defer s.index.mutex.RUnlock()
+	return s.index.highestEpoch
 }
 
 // Read returns the record of an entry from List, after verifying its checksum. It fails with
@@ -153,7 +160,7 @@ func (s *Store) readUnverified(listed Entry, offset, size int) ([]byte, error) {
 func (s *Store) IterateInventory() iter.Seq2[Range, error] {
 	return func(yield func(Range, error) bool) {
 		ranges := make([]Range, 0, 2)
-		for indexed, err := range s.index.iterateNewestFirst() {
+		for indexed, err := range s.index.iterateNewestFirst(s.files.getRetentionFloor()) {
 			if err != nil {
 				yield(Range{}, s.handleIndexError(err))
 				return

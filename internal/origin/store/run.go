@@ -15,7 +15,8 @@ import (
 
 // A run is an immutable index file: the entries of consecutive log files, sorted by key. It
 // consists of blocks of entriesPerBlock entries (the last is zero-padded) followed by a trailer
-// block that holds the entry count. Each block ends with its CRC-32C, seeded with its number.
+// block that holds the entry count and the highest epoch.
+// Each block ends with its CRC-32C, seeded with its number.
 const (
 	runBlockSize    = 1024
 	entriesPerBlock = (runBlockSize - 4) / entrySize
@@ -34,6 +35,7 @@ func (e *damagedRunError) Error() string {
 type run struct {
 	firstFile, lastFile uint32
 	entryCount          int
+	highestEpoch        uint32
 	file                File
 	references          atomic.Int32
 
@@ -92,11 +94,12 @@ func writeRunBlocks(destination io.Writer, entries iter.Seq2[entry, error]) (siz
 		block, size = block[:0], size+runBlockSize
 	}
 	var entryCount uint64
+	var highestEpoch uint32
 	for next, err := range entries {
 		if err != nil {
 			return 0, err
 		}
-		block = appendEntry(block, next)
+		block, highestEpoch = appendEntry(block, next), max(highestEpoch, next.key.getEpoch())
 		if entryCount++; entryCount%entriesPerBlock == 0 {
 			finishBlock()
 		}
@@ -104,7 +107,7 @@ func writeRunBlocks(destination io.Writer, entries iter.Seq2[entry, error]) (siz
 	if len(block) > 0 {
 		finishBlock()
 	}
-	block = binary.BigEndian.AppendUint64(block, entryCount)
+	block = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(block, entryCount), highestEpoch)
 	finishBlock()
 	return size, writer.Flush()
 }
@@ -120,7 +123,7 @@ func openRun(fileSystem FileSystem, firstFile, lastFile uint32, size int64) (*ru
 	r.references.Store(1)
 	trailer, trailerNumber := make([]byte, runBlockSize), max(int(size/runBlockSize)-1, 0)
 	if err = r.readBlocks(trailer, trailerNumber); err == nil {
-		r.entryCount = int(binary.BigEndian.Uint64(trailer))
+		r.entryCount, r.highestEpoch = int(binary.BigEndian.Uint64(trailer)), binary.BigEndian.Uint32(trailer[8:])
 		if r.getBlockCount() == trailerNumber {
 			return r, nil
 		}

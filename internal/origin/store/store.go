@@ -92,6 +92,22 @@ type Store struct {
 
 // Open recovers the store in fileSystem, which may be empty, and starts its goroutines.
 func Open(fileSystem FileSystem, options Options, logger *slog.Logger) (*Store, error) {
+	s, nextFileNumber, err := recoverStore(fileSystem, options, logger)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.startWriters(nextFileNumber); err != nil {
+		s.index.close()
+		return nil, fmt.Errorf("open store: %w", err)
+	}
+	s.maintainers.Go(s.runFlusher)
+	s.maintainers.Go(s.runMerger)
+	alarm.Signal(s.flushSignal)
+	return s, nil
+}
+
+// recoverStore also returns the number of the next log file.
+func recoverStore(fileSystem FileSystem, options Options, logger *slog.Logger) (*Store, uint32, error) {
 	options.FileBytes = min(cmp.Or(options.FileBytes, 256<<20), 1<<30)
 	options.QueueBytes = max(options.QueueBytes, 512<<20)
 	options.FileRecords = cmp.Or(options.FileRecords, 32768)
@@ -111,17 +127,11 @@ func Open(fileSystem FileSystem, options Options, logger *slog.Logger) (*Store, 
 		failed:        make(chan struct{}),
 	}
 	nextFileNumber, err := s.recoverState()
-	if err == nil {
-		err = s.startWriters(nextFileNumber)
-	}
 	if err != nil {
 		s.index.close()
-		return nil, fmt.Errorf("open store: %w", err)
+		return nil, 0, fmt.Errorf("open store: %w", err)
 	}
-	s.maintainers.Go(s.runFlusher)
-	s.maintainers.Go(s.runMerger)
-	alarm.Signal(s.flushSignal)
-	return s, nil
+	return s, nextFileNumber, nil
 }
 
 // Close completes the queued appends and stops the store. It returns the failure, if any.

@@ -1,0 +1,192 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"time"
+)
+
+// Retention deletes whole log files, and then their index entries. What is left of those is the oldest run, the
+// "expired run": for each stream, its last expired segment and the metadata after that. It tells an expired record from
+// a lost one, and lets a stream's highest epoch outlive its records.
+
+// expiryRatio bounds the index: it is rewritten once it covers one expired log file for this many kept ones.
+const expiryRatio = 4
+
+// selectRetentionFloor returns the lowest file number to keep, or 0 to keep all. Files are oldest
+// first, and those above lastIndexedFile are always kept.
+func selectRetentionFloor(files []logFile, totalBytes int64, lastIndexedFile uint32, options Options, now time.Time) (floor uint32) {
+	for _, file := range files {
+		isTooOld := options.RetainFor > 0 && now.Sub(file.modifiedAt) > options.RetainFor
+		isOverSize := options.RetainBytes > 0 && totalBytes > options.RetainBytes
+		if file.number > lastIndexedFile || !(isTooOld || isOverSize) {
+			break
+		}
+		floor, totalBytes = file.number+1, totalBytes-file.size
+	}
+	return floor
+}
+
+func (s *Store) applyRetention(now time.Time) error {
+	if s.options.RetainFor == 0 && s.options.RetainBytes == 0 {
+		return nil
+	}
+	runs, flushedCount, err := s.acquireFlushedRuns()
+	defer releaseRuns(runs)
+	if flushedCount == 0 {
+		return err
+	}
+	floor := selectRetentionFloor(s.files.list(), s.files.getTotalBytes(), runs[flushedCount-1].lastFile, s.options, now)
+	if floor == 0 {
+		return nil
+	}
+	marker, err := s.fileSystem.CreateFile(fmt.Sprintf(floorNameFormat, floor, formatVersion), false)
+	if err == nil {
+		err = errors.Join(marker.Close(), s.fileSystem.SyncDirectory())
+	}
+	if err != nil {
+		return fmt.Errorf("record retention floor %d: %w", floor, err)
+	}
+	return s.removeExpiredFiles(floor)
+}
+
+// removeExpiredFiles requires the marker file of floor to be durable.
+func (s *Store) removeExpiredFiles(floor uint32) (err error) {
+	expired, previousFloor := s.files.raiseFloor(floor)
+	for _, file := range expired {
+		s.logger.Debug("retention deletes a log file", "file", file.getName())
+		err = errors.Join(err, s.fileSystem.RemoveFile(file.getName()))
+	}
+	if previousFloor != 0 {
+		err = errors.Join(err, s.fileSystem.RemoveFile(fmt.Sprintf(floorNameFormat, min(previousFloor, floor), formatVersion)))
+	}
+	return err
+}
+
+// countExpiredRuns returns 1 if runs begin with an expired run, and otherwise 0.
+func countExpiredRuns(runs []*run, floor uint32) int {
+	if len(runs) > 0 && runs[0].lastFile < floor {
+		return 1
+	}
+	return 0
+}
+
+// selectRunsToExpire returns the runs with expired entries, or nil if too few of those have accumulated.
+func selectRunsToExpire(runs []*run, floor uint32) []*run {
+	first := countExpiredRuns(runs, floor)
+	end := first
+	for end < len(runs) && runs[end].firstFile < floor {
+		end++
+	}
+	if end == first {
+		return nil
+	}
+	expiredCount, keptCount := int(floor-runs[first].firstFile), int(runs[len(runs)-1].lastFile)+1-int(floor)
+	if expiredCount*expiryRatio < keptCount {
+		return nil
+	}
+	return runs[:end]
+}
+
+// expireEntries splits the oldest runs at the retention floor.
+func (s *Store) expireEntries() error {
+	runs, flushedCount, err := s.acquireFlushedRuns()
+	defer releaseRuns(runs)
+	floor := s.files.getRetentionFloor()
+	selected := selectRunsToExpire(runs[:flushedCount], floor)
+	if len(selected) == 0 {
+		return err
+	}
+	// The kept part is written first. Until the expired run exists, Open discards it for the run that it is part of.
+	var written []*run
+	last := selected[len(selected)-1]
+	if last.lastFile >= floor {
+		entries := filterEntries(s.mergeUntilClosed([]*run{last}), func(e entry) bool { return e.file >= floor })
+		kept, err := writeRun(s.fileSystem, floor, last.lastFile, entries)
+		if err != nil {
+			return fmt.Errorf("write the index from log file %d on: %w", floor, err)
+		}
+		written = append(written, kept)
+	}
+	entries := filterEntries(s.mergeUntilClosed(selected), func(e entry) bool { return e.file < floor })
+	expired, err := writeRun(s.fileSystem, selected[0].firstFile, min(floor-1, last.lastFile), summarizeExpired(entries))
+	if err != nil {
+		releaseRuns(written)
+		return fmt.Errorf("write the index of the log files before %d: %w", floor, err)
+	}
+	return s.replaceRuns(append(written, expired)...)
+}
+
+func filterEntries(entries iter.Seq2[entry, error], isKept func(entry) bool) iter.Seq2[entry, error] {
+	return func(yield func(entry, error) bool) {
+		for next, err := range entries {
+			if (err != nil || isKept(next)) && !yield(next, err) {
+				return
+			}
+		}
+	}
+}
+
+// summarizeExpired drops every entry that precedes a segment of its stream.
+func summarizeExpired(entries iter.Seq2[entry, error]) iter.Seq2[entry, error] {
+	return func(yield func(entry, error) bool) {
+		var tail []entry // of one stream
+		yieldTail := func() bool {
+			for _, kept := range tail {
+				if !yield(kept, nil) {
+					return false
+				}
+			}
+			return true
+		}
+		for next, err := range entries {
+			if err != nil {
+				yield(entry{}, err)
+				return
+			}
+			isNextStream := len(tail) > 0 && tail[0].key.Stream != next.key.Stream
+			if isNextStream && !yieldTail() {
+				return
+			}
+			if isNextStream || !next.key.isMetadata() {
+				tail = tail[:0]
+			}
+			tail = append(tail, next)
+		}
+		yieldTail()
+	}
+}
+
+// findLastExpired returns the sequence of a stream's last segment in the expired run, or 0.
+func (s *Store) findLastExpired(stream StreamID) (uint64, error) {
+	floor := s.files.getRetentionFloor()
+	if floor == 0 {
+		return 0, nil
+	}
+	runs, err := s.index.acquireSnapshot(func(*memtable) {})
+	defer releaseRuns(runs)
+	if countExpiredRuns(runs, floor) == 0 {
+		return 0, err
+	}
+	for limit := (Key{Stream: stream, Sequence: math.MaxUint64}); ; {
+		found, err := runs[0].findFloor(limit)
+		if err != nil || found.Stream != stream {
+			return 0, err
+		} else if !found.isMetadata() {
+			return found.Sequence, nil
+		}
+		limit = found.getLastSegment()
+	}
+}
+
+// FindGoneLimit returns the highest sequence up to which the records from first on that have no entry were deleted, by
+// retention or an operator. It is below first.Sequence if first was not.
+func (s *Store) FindGoneLimit(first Key) (uint64, error) {
+	limit, err := s.findLastExpired(first.Stream)
+	if s.IsDeleted(first) {
+		limit = max(limit, first.getLastSegment().Sequence)
+	}
+	return limit, s.handleIndexError(err)
+}
