@@ -40,7 +40,9 @@ func newCheckpointCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if expected := len(topology.Halls) * latest.Shards.Count; originCount < expected && !*allowsMissing {
+		expected := len(topology.Halls) * latest.Shards.Count
+		latest.MissingOriginCount = max(expected-originCount, 0)
+		if originCount < expected && !*allowsMissing {
 			return fmt.Errorf("--origins names %d of the cluster's %d origins; add the others, or --allow-missing if they are lost", originCount, expected)
 		}
 		encoded, err := json.MarshalIndent(latest, "", "  ")
@@ -83,6 +85,7 @@ func fetchLatestCheckpoint(ctx context.Context, addresses []string, keys *auth.K
 			return nil, 0, fmt.Errorf("origin %s has a checkpoint of directory %s, and another origin an unrelated one of directory %s; see docs/recovery.md",
 				addresses[index], checkpoint.DirectoryID, latest.DirectoryID)
 		}
+		latest = latest.Merge(checkpoint) // an origin of an added shard lacks the deletions that were pruned before
 	}
 	return latest, len(originIDs), nil
 }

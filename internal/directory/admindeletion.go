@@ -41,7 +41,10 @@ func (t *term) describeDeletion(name string) (admin.Deletion, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	ordered, found := t.state.Deletions[name]
-	if !found {
+	if !found && t.state.PrunedVersion != 0 {
+		return admin.Deletion{}, fmt.Errorf("%w: stream %q is not among the latest %d deletions; all earlier ones are erased",
+			state.ErrNotFound, name, state.KeptDeletionCount)
+	} else if !found {
 		return admin.Deletion{}, fmt.Errorf("%w: no recording of stream %q has been deleted", state.ErrNotFound, name)
 	}
 	deletion := admin.Deletion{Stream: name, Epoch: ordered.Epoch, UnconfirmedOrigins: []string{}, UnerasedOrigins: []string{}}

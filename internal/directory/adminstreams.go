@@ -3,6 +3,8 @@ package directory
 import (
 	"cmp"
 	"fmt"
+	"iter"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -48,6 +50,11 @@ func (t *term) classifyStream(name string, total leader.StreamTotal, originless 
 	return admin.StreamEnded
 }
 
+// scanStreamTotals takes server.mutex itself.
+func (t *term) scanStreamTotals() iter.Seq2[string, leader.StreamTotal] {
+	return leader.Scan(&t.mutex, maps.All(t.tracker.GetStreamTotals()))
+}
+
 func (t *term) serveStreamList(request *http.Request) (any, error) {
 	query := request.URL.Query()
 	after, byViewers, search := query.Get("after"), query.Get("order") == "viewers", strings.ToLower(query.Get("search"))
@@ -65,7 +72,8 @@ func (t *term) serveStreamList(request *http.Request) (any, error) {
 	var rows []row
 	t.mutex.Lock()
 	originless := t.findOriginlessShards(t.getElapsed())
-	for name, total := range t.tracker.GetStreamTotals() {
+	t.mutex.Unlock()
+	for name, total := range t.scanStreamTotals() {
 		if t.classifyStream(name, total, &originless) != admin.StreamEnded {
 			if !byViewers {
 				total.ViewerCount = 0
@@ -73,7 +81,6 @@ func (t *term) serveStreamList(request *http.Request) (any, error) {
 			rows = append(rows, row{name, total.ViewerCount})
 		}
 	}
-	t.mutex.Unlock() // filtering and sorting 40,000 names must not delay commits
 	rows = slices.DeleteFunc(rows, func(r row) bool { return !strings.Contains(strings.ToLower(r.name), search) })
 	matchCount := len(rows)
 	rows = slices.DeleteFunc(rows, func(r row) bool { return r.name <= after })
@@ -84,9 +91,7 @@ func (t *term) serveStreamList(request *http.Request) (any, error) {
 	if len(rows) > pageSize && !byViewers {
 		page.Next = rows[pageSize-1].name
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for index := range page.Streams {
+	for index := range leader.Scan(&t.mutex, slices.All(page.Streams)) {
 		page.Streams[index] = t.describeStream(rows[index].name, &originless)
 	}
 	return page, nil

@@ -220,3 +220,10 @@ func (s *server) RestoreSnapshot(data []byte) error {
 	s.state = restored
 	return nil
 }
+
+// getState returns the present state, whose fields need mutex.
+func (s *server) getState() *state.State {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state
+}

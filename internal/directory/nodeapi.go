@@ -88,6 +88,12 @@ func adaptNodeCall[Request any](s *server, handle func(*term, context.Context, t
 }
 
 func (t *term) handleOpen(ctx context.Context, _ topology.Role, request *protocol.OpenRequest) (any, error) {
+	t.mutex.Lock()
+	err := t.tracker.CheckAuthority(t.state)
+	t.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
 	result, err := t.commit(ctx, state.Command{Open: &state.Open{Stream: request.Stream, TokenIssuedAt: request.TokenIssuedAt, NamesShow: true}})
 	if err != nil {
 		return nil, err
@@ -128,7 +134,9 @@ func (t *term) startDrain(ctx context.Context, drain state.Drain) error {
 func (t *term) handleHeartbeat(ctx context.Context, role topology.Role, heartbeat *protocol.Heartbeat) (any, error) {
 	t.metrics.heartbeats.Inc()
 	if node := heartbeat.Activate; node != nil {
-		command, err := leader.MakeActivation(role, heartbeat)
+		t.mutex.Lock()
+		command, err := t.tracker.MakeActivation(t.state, role, heartbeat)
+		t.mutex.Unlock()
 		if err == nil {
 			err = t.executeActivation(ctx, command)
 		}
@@ -138,16 +146,39 @@ func (t *term) handleHeartbeat(ctx context.Context, role topology.Role, heartbea
 			return nil, err
 		}
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	reply, err := t.tracker.AnswerHeartbeat(t.state, role, heartbeat, t.getElapsed())
-	if reply.Activated {
-		t.tracker.GetSession(t.state.Nodes[heartbeat.NodeID]).IsDisconnected, _ = ctx.Value(connectionKey{}).(*atomic.Bool)
-		t.recordEvents(heartbeat)
-		session := t.tracker.GetSession(t.state.Nodes[heartbeat.NodeID])
-		reply.Cues = t.tracker.GetCueBoard().TakeCues(t.state, session, time.Now())
+	reply, encodeCheckpoint, err := t.answerHeartbeat(ctx, role, heartbeat)
+	if encodeCheckpoint != nil {
+		reply.Checkpoint, err = encodeCheckpoint()
 	}
 	return reply, err
+}
+
+func (t *term) answerHeartbeat(
+	ctx context.Context, role topology.Role, heartbeat *protocol.Heartbeat,
+) (reply protocol.HeartbeatReply, encodeCheckpoint leader.CheckpointEncoder, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	reply, err = t.tracker.AnswerHeartbeat(t.state, role, heartbeat, t.getElapsed())
+	if err != nil || !reply.Activated {
+		return reply, nil, err
+	}
+	session := t.tracker.GetSession(t.state.Nodes[heartbeat.NodeID])
+	session.IsDisconnected, _ = ctx.Value(connectionKey{}).(*atomic.Bool)
+	t.recordEvents(heartbeat)
+	reply.Cues = t.tracker.GetCueBoard().TakeCues(t.state, session, time.Now())
+	if role == topology.RoleOrigin {
+		encodeCheckpoint = t.tracker.PrepareCheckpoint(t.state, heartbeat.Report.Checkpoint)
+	}
+	t.sumReports()
+	return reply, encodeCheckpoint, nil
+}
+
+// sumReports needs server.mutex, and releases it between batches.
+func (t *term) sumReports() {
+	for t.tracker.HasUnsummedReports() {
+		leader.YieldLock(&t.mutex)
+		t.tracker.SumReports()
+	}
 }
 
 func (t *term) executeActivation(ctx context.Context, command state.Command) error {

@@ -21,17 +21,25 @@ func (t *term) runShows(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		t.mutex.Lock()
-		changes := t.tracker.PlanShows(t.state, window, t.getElapsed(), time.Now().UTC().Truncate(time.Millisecond))
-		t.mutex.Unlock()
-		if len(changes) == 0 {
-			continue
-		}
-		err := t.execute(ctx, state.Command{UpdateShows: &state.ShowUpdate{Changes: changes, Receivers: t.webhooks.ListKeys()}})
-		if err != nil && ctx.Err() == nil {
-			t.logger.Warn("changes of shows were not committed", "count", len(changes), "error", err)
+		for hasMore := true; hasMore; {
+			hasMore = t.updateShows(ctx, window)
 		}
 	}
+}
+
+// updateShows reports whether it has committed a full batch.
+func (t *term) updateShows(ctx context.Context, window time.Duration) bool {
+	wallTime := time.Now().UTC().Truncate(time.Millisecond)
+	update := t.tracker.PlanShows(&t.mutex, t.getState(), window, t.getElapsed(), wallTime)
+	if update.IsEmpty() {
+		return false
+	}
+	update.Receivers = t.webhooks.ListKeys()
+	err := t.execute(ctx, state.Command{UpdateShows: &update})
+	if err != nil && ctx.Err() == nil {
+		t.logger.Warn("changes of shows were not committed", "count", len(update.Changes), "error", err)
+	}
+	return err == nil && max(len(update.Changes), len(update.Adopted)) == leader.MaxShowChangeCount
 }
 
 // ListEvents implements webhook.Queue.

@@ -27,6 +27,9 @@ func (t *term) getStatus() admin.Status {
 	if t.autoscaler != nil {
 		status.Autoscaler = new(t.autoscaler.Status())
 	}
+	counts := t.countStreams()
+	status.StreamCount, status.QueuedStreamCount = counts.openCount, counts.queuedCount
+	status.StalledViewerCount = counts.stalledViewerCount
 	changes := t.timeline.Update(time.Now(), health.ListProblems(t.observeHealth(&status)))
 	status.SetProblems(changes.Active)
 	for _, problem := range changes.Started {
@@ -57,8 +60,6 @@ func (t *term) observeHealth(status *admin.Status) health.Cluster {
 		cluster.Nodes = append(cluster.Nodes, t.describeNode(node, 0))
 		t.addNode(status, node, now)
 	}
-	counts := t.countStreams(now)
-	status.StreamCount, status.QueuedStreamCount, status.StalledViewerCount = counts.openCount, counts.queuedCount, counts.stalledViewerCount
 	return cluster
 }
 
@@ -73,14 +74,17 @@ type streamCounts struct {
 	openCount, queuedCount, stalledViewerCount int
 }
 
-// countStreams needs server.mutex.
-func (t *term) countStreams(now time.Duration) *streamCounts {
+// countStreams needs timelineMutex, and takes server.mutex.
+func (t *term) countStreams() *streamCounts {
+	now := t.getElapsed()
+	t.mutex.Lock()
 	counts, originless := &t.streamCounts, t.findOriginlessShards(now)
+	t.mutex.Unlock()
 	if now < counts.expiresAt && originless == counts.originless {
 		return counts
 	}
 	*counts = streamCounts{expiresAt: now + streamCountInterval, originless: originless}
-	for name, total := range t.tracker.GetStreamTotals() {
+	for name, total := range t.scanStreamTotals() {
 		switch t.classifyStream(name, total, &originless) {
 		case admin.StreamLive:
 			counts.openCount++

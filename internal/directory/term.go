@@ -31,13 +31,13 @@ type term struct {
 	originActivation sync.Mutex
 
 	// server.mutex guards these.
-	tracker      *leader.Tracker
-	history      admin.History
-	events       health.EventStore
-	streamCounts streamCounts
+	tracker *leader.Tracker
+	history admin.History
+	events  health.EventStore
 
 	timelineMutex sync.Mutex // taken before server.mutex
 	timeline      health.Timeline
+	streamCounts  streamCounts
 }
 
 func (s *server) newTerm(number uint64) *term {
@@ -162,6 +162,7 @@ func (t *term) runMaintenance(ctx context.Context) {
 	t.mutex.Lock()
 	t.tracker.SetNextCapacityIn(nextCapacityIn)
 	maintenance := t.tracker.PlanMaintenance(t.state, t.getElapsed())
+	t.sumReports()
 	t.tracker.UpdateLadderStreams(t.state, time.Now())
 	t.mutex.Unlock()
 	if maintenance.IsEmpty() {

@@ -101,6 +101,22 @@ func TestTerminationFencesEpochDurably(t *testing.T) {
 	gateway.open("shop", 4, wire.OpenAccepted)
 }
 
+// fixedCheckpoint is an origin.CheckpointSource.
+type fixedCheckpoint topology.Checkpoint
+
+func (c *fixedCheckpoint) GetCheckpoint() *topology.Checkpoint { return (*topology.Checkpoint)(c) }
+func (*fixedCheckpoint) IsActivated() bool                     { return true }
+func (*fixedCheckpoint) ReportNow()                            {}
+
+func TestTerminationThatTheViewLacksFencesUnattachedGrant(t *testing.T) {
+	checkpoint := &fixedCheckpoint{Shards: topology.ShardTable{Count: 1}, Terminations: map[string]uint32{"shop": 3}}
+	checkpoint.DirectoryID, checkpoint.Version = "directory", 1
+	setCheckpoint := func(options *origin.Options) { options.Checkpoints = checkpoint }
+	gateway := newShard(t).startHall("a", storetest.NewDisk(), setCheckpoint).dialIngest()
+	gateway.open("shop", 3, wire.OpenTerminated)
+	gateway.open("shop", 4, wire.OpenAccepted)
+}
+
 func TestRepeatIsReportedAndDifferentBytesAreRefused(t *testing.T) {
 	hall := newShard(t).startHall("a", storetest.NewDisk())
 	broadcast := hall.dialIngest().open("shop", 1, wire.OpenAccepted)

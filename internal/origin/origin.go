@@ -18,6 +18,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/origin/checkpoint"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/ingest"
 	"github.com/vokalo-live/vokalo/internal/origin/repair"
@@ -71,7 +72,7 @@ type Origin struct {
 	readResources func(now time.Time) resource.Sample
 
 	store       *store.Store
-	checkpoints *checkpointKeeper
+	checkpoints *checkpointDriver
 	changes     history.ChangeLog
 	budget      *repair.Budget
 	repairer    *repair.Repairer
@@ -91,11 +92,8 @@ const (
 
 // Open recovers the store. The caller must then call Serve, which closes it.
 func Open(options Options) (*Origin, error) {
-	loaded, err := loadCheckpointFile(options.FileSystem)
+	loaded, err := checkpoint.Load(options.FileSystem, options.Keys.ClusterID, options.Node.Shard, options.Logger)
 	if err != nil {
-		options.Logger.Warn("ignoring the stored checkpoint", "error", err)
-	}
-	if err := loaded.checkOwner(options.Keys.ClusterID, options.Node.Shard); err != nil {
 		return nil, err
 	}
 	damage := repair.NewDamageQueue()
@@ -111,17 +109,19 @@ func Open(options Options) (*Origin, error) {
 		egress:      budget.NewLimiter(EgressShare * options.Node.EgressRate),
 		readBatcher: readBatcher{conns: map[*link.Conn]struct{}{}},
 	}
-	o.checkpoints = newCheckpointKeeper(options, opened, loaded.Checkpoint)
+	o.checkpoints = newCheckpointDriver(options, opened, loaded)
 	liveTable := live.NewOriginTable()
 	o.hall = ingest.New(ingest.Options{
 		Node: o.node, Keys: o.keys, Store: newAsynchronousStore(opened), LiveTable: liveTable, Now: time.Now, Logger: o.logger, Registerer: options.Registerer,
 		GetView:         func() *topology.View { return o.directory.GetView() },
+		GetEndedEpoch:   o.checkpoints.GetEndedEpoch,
 		IsPeerReachable: func() bool { return o.repairer.IsPeerReachable() },
 		HandleAttach:    func(rate float64) { o.budget.AddBroadcast(rate, time.Now()) },
 		HandleDurable:   func(key store.Key) { o.changes.Add(key, time.Now()) },
 	})
 	o.repairer = repair.New(repair.Options{
-		Store: opened, Budget: o.budget, Pacer: o.pacer, Damage: damage, OnRepaired: o.hall.ApplyRepairedRecord, FollowPeer: o.checkpoints.followPeer, Logger: o.logger,
+		Store: opened, Budget: o.budget, Pacer: o.pacer, Damage: damage, OnRepaired: o.hall.ApplyRepairedRecord,
+		Checkpoints: o.checkpoints.Keeper, Logger: o.logger,
 	})
 	o.liveServer = live.NewServer(liveTable, live.ServerOptions{Admit: func(request wire.Subscribe, load live.Load) bool {
 		return AdmitSubscription(request, load, o.node.EgressRate)
@@ -152,7 +152,7 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	historyOptions.Bulk, historyOptions.Timeout, historyOptions.HeartbeatInterval = true, history.LinkTimeout, history.LinkHeartbeatInterval
 	historyServer := &history.Server{
 		Store: o.store, Changes: &o.changes, Pacer: o.pacer, HasCaughtUp: o.repairer.HasCaughtUp, GetStatus: o.getHistoryStatus,
-		GetCheckpoint: o.checkpoints.current.Load, WaitForDeletions: o.checkpoints.waitForDeletions,
+		GetCheckpoint: o.checkpoints.Get, WaitForDeletions: o.checkpoints.waitForDeletions,
 	}
 	serveHistory := func(class history.Class) func(*link.Conn) {
 		return func(conn *link.Conn) { historyServer.Serve(conn, class) }
@@ -181,7 +181,7 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	var tasks sync.WaitGroup
 	tasks.Go(func() { link.Serve(ctx, listener, o.keys, handlers, o.logger) })
 	tasks.Go(func() { peerClient.Run(ctx) })
-	tasks.Go(func() { o.checkpoints.run(ctx, o.pacer) })
+	tasks.Go(func() { o.runCheckpointTasks(ctx) })
 	tasks.Go(func() { repair.RunScrubber(ctx, o.store, o.pacer, scrubShare*o.node.IngressRate, o.logger) })
 	o.runControlLoop(ctx)
 	cancel()
@@ -218,7 +218,7 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 	var countedEgress float64
 	for {
 		changed := o.directory.WatchChanges()
-		o.checkpoints.followDirectory()
+		o.checkpoints.pollSource()
 		if view := o.directory.GetView(); view != appliedView {
 			appliedView = view
 			o.liveServer.FenceView(view)
@@ -250,10 +250,12 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 }
 
 func (o *Origin) getHistoryStatus() history.Status {
-	return history.Status{
-		CaughtUp: o.repairer.IsInSync(), RepairedRecords: o.repairer.GetRepairedCount(), MaxReads: o.liveServer.GetMaxSendCount(),
-		IsCheckpointConfirmed: o.checkpoints.isConfirmed(), CheckpointVersion: o.checkpoints.current.Load().GetID().Version,
+	status := history.Status{
+		CaughtUp: o.repairer.IsInSync(), RepairedRecords: o.repairer.GetRepairedCount(),
+		MaxReads: o.liveServer.GetMaxSendCount(),
 	}
+	o.checkpoints.FillStatus(&status)
+	return status
 }
 
 // GetReport is the origin's topology.Reporter.
@@ -262,7 +264,7 @@ func (o *Origin) GetReport(includeStreams bool) topology.Report {
 	report := topology.Report{
 		ParentRate: load.LeasedRate + load.DirectRate, Subscriptions: load.Subscriptions,
 		Repairing: !o.repairer.IsInSync(), DiskFree: uint64(o.store.GetFreeBytes()), WallTime: time.Now().UnixMilli(), Faults: o.listFaults(),
-		Checkpoint: o.checkpoints.getReport(),
+		Checkpoint: o.checkpoints.GetReport(),
 	}
 	o.hall.FillReport(&report, includeStreams)
 	return report

@@ -3,6 +3,8 @@ package topology
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
+	"maps"
 )
 
 // CheckpointID names one Checkpoint. The zero value stands for none.
@@ -34,19 +36,90 @@ type Deletion struct {
 	Version uint64 `json:"version"` // of the first checkpoint that has it
 }
 
+// VersionSpan is the checkpoint versions above After, up to Until. The zero value is empty.
+type VersionSpan struct {
+	After uint64 `json:"after,omitempty"`
+	Until uint64 `json:"until,omitempty"`
+}
+
+// IsEmpty reports whether s has no version.
+func (s VersionSpan) IsEmpty() bool { return s.Until <= s.After }
+
 // Checkpoint is the part of the directory's state that nodes cannot supply again. Every origin stores the latest.
 // It is immutable. See docs/recovery.md.
 type Checkpoint struct {
 	ClusterID string `json:"cluster_id"`
 	Lineage
+	// IsMergeable: later checkpoints may hold only what has changed, for Merge. An origin of release 5e76e0c drops this
+	// field, as it does Terminations, and so keeps getting whole ones.
+	IsMergeable      bool       `json:"mergeable,omitempty"`
 	Shards           ShardTable `json:"shards"`
 	TargetShardCount int        `json:"target_shard_count,omitempty"`
 	Policy           Policy     `json:"policy"`
 	// EpochBound is at least every epoch that had been issued.
-	EpochBound  uint32              `json:"epoch_bound"`
-	Revocations map[string]int64    `json:"revocations,omitempty"` // by stream: the latest refused issue time, in Unix seconds
-	Deletions   map[string]Deletion `json:"deletions,omitempty"`   // by stream
-	Sales       json.RawMessage     `json:"sales,omitempty"`       // only the directory reads it
+	EpochBound uint32 `json:"epoch_bound"`
+
+	// These are by stream, and only rise: the latest refused issue time of a token, in Unix seconds, the highest epoch
+	// that an operator ended, and the latest deletion.
+	Revocations  map[string]int64    `json:"revocations,omitempty"`
+	Terminations map[string]uint32   `json:"terminations,omitempty"`
+	Deletions    map[string]Deletion `json:"deletions,omitempty"`
+	// OmittedDeletions are the versions whose deletions may be absent.
+	OmittedDeletions VersionSpan `json:"omitted_deletions,omitzero"`
+	// Sales is read only by the directory. It is absent if it has not changed.
+	Sales json.RawMessage `json:"sales,omitempty"`
+
+	// MissingOriginCount is set only in a file of `vokalo checkpoint`: that many origins were given up as lost.
+	MissingOriginCount int `json:"missing_origin_count,omitempty"`
+}
+
+// Merge returns c with what only earlier holds. The lineage of c must include earlier, which may be nil.
+func (c *Checkpoint) Merge(earlier *Checkpoint) *Checkpoint {
+	if earlier == nil {
+		return c
+	}
+	merged := *c
+	merged.Revocations = mergeHighest(earlier.Revocations, c.Revocations, func(a, b int64) bool { return a > b })
+	merged.Terminations = mergeHighest(earlier.Terminations, c.Terminations, func(a, b uint32) bool { return a > b })
+	merged.Deletions = mergeHighest(earlier.Deletions, c.Deletions, func(a, b Deletion) bool { return a.Epoch > b.Epoch })
+	merged.OmittedDeletions = earlier.findOmitted(c.OmittedDeletions)
+	if merged.Sales == nil {
+		merged.Sales = earlier.Sales
+	}
+	return &merged
+}
+
+// findOmitted returns the shortest span with those versions of span whose deletions c may lack.
+func (c *Checkpoint) findOmitted(span VersionSpan) VersionSpan {
+	shared := VersionSpan{max(span.After, c.OmittedDeletions.After), min(span.Until, c.OmittedDeletions.Until)}
+	later := VersionSpan{max(span.After, c.Version), span.Until}
+	switch {
+	case shared.IsEmpty() && later.IsEmpty():
+		return VersionSpan{}
+	case shared.IsEmpty():
+		return later
+	case later.IsEmpty():
+		return shared
+	}
+	return VersionSpan{shared.After, later.Until}
+}
+
+// mergeHighest modifies neither map, and may return one of them.
+func mergeHighest[Item any](base, changes map[string]Item, isHigher func(a, b Item) bool) map[string]Item {
+	if len(base) == 0 {
+		return changes
+	}
+	merged, isShared := base, true
+	for name, item := range changes {
+		if !isHigher(item, base[name]) {
+			continue
+		}
+		if isShared {
+			merged, isShared = maps.Clone(base), false
+		}
+		merged[name] = item
+	}
+	return merged
 }
 
 // GetID returns the zero value for a nil c.
@@ -62,12 +135,18 @@ func (c *Checkpoint) Validate() error {
 	if c.ClusterID == "" || c.DirectoryID == "" || c.Version == 0 {
 		return errors.New("cluster_id, directory_id and version are required")
 	}
+	if count := len(Halls) * c.Shards.Count; c.MissingOriginCount < 0 || c.MissingOriginCount > count {
+		return fmt.Errorf("missing_origin_count is %d, expected 0 to %d", c.MissingOriginCount, count)
+	}
 	return errors.Join(c.Shards.Validate(), c.Policy.Validate())
 }
 
 // CheckpointReport is an origin's progress with checkpoints.
 type CheckpointReport struct {
-	CheckpointID // in force
-	// ErasedVersion is the latest whose deletions have left the disk. It starts at 0 in every process.
+	CheckpointID      // in force
+	IsMergeable  bool `json:"mergeable,omitempty"` // see Checkpoint
+	// ErasedVersion is the latest that is on the disk, and whose deletions have left it. It starts at 0 in every process.
 	ErasedVersion uint64 `json:"erased_version,omitempty"`
+	// HighestEpoch is the highest of any stream that the origin has stored.
+	HighestEpoch uint32 `json:"highest_epoch,omitempty"`
 }

@@ -66,6 +66,7 @@ type StreamReport struct {
 	Ingest *IngestReport `json:"ingest,omitempty"`
 	// An origin sets the following for every broadcast that has not ended or expired.
 	Epoch       uint32       `json:"epoch,omitempty"`
+	Show        uint32       `json:"show,omitempty"` // under which Epoch is stored
 	Interrupted bool         `json:"interrupted,omitempty"`
 	Bitrates    BitrateRange `json:"bitrates,omitzero"`
 	// AwaitsUpgrade: the broadcaster sends only its lowest rendition. The reply then has the stream's audience.

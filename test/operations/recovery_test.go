@@ -3,6 +3,7 @@ package operations
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,6 +16,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
@@ -69,6 +72,21 @@ func (o operator) requireDeleted(stream string, epoch uint32) {
 	if statusCode, _ := o.fetchRecording(stream, epoch); statusCode != http.StatusNotFound {
 		o.t.Errorf("the deleted epoch %d of %q gives status %d, expected 404", epoch, stream, statusCode)
 	}
+}
+
+// requireGone checks the answer that `vokalo export` prints.
+func (o operator) requireGone(origin *cluster.Node, stream string, epoch uint32) {
+	reader, err := history.Dial(o.t.Context(), cluster.GetNodeAddress(origin.Link.GetEndpoint()), o.GetKeys())
+	requireNoError(o.t, err)
+	defer reader.Close()
+	first := segment.NewSequence(epoch, 0)
+	checkResult := func(result history.Result) error {
+		if result.Availability != history.Gone {
+			return fmt.Errorf("%s answers %v for the deleted segment %v", origin.ID, result.Availability, result.First)
+		}
+		return nil
+	}
+	requireNoError(o.t, reader.ReadSegments(o.t.Context(), stream, first, first+1, history.AllRenditions, checkResult))
 }
 
 func TestDirectoryIsRestoredAfterTheLossOfItsMajority(t *testing.T) {
@@ -254,6 +272,16 @@ func TestDeletedRecordingsNeverReturn(t *testing.T) {
 	o.waitUntilErased("withdrawn")
 	requireErased(origins[0])
 	requireErased(origins[1])
+	origins[1].Kill()
+	requireNoError(t, origins[1].ReplaceDisk(nil))
+	origins[0].Kill()
+	for _, origin := range origins {
+		requireNoError(t, origin.Start())
+	}
+	o.waitUntilReady()
+	for _, origin := range origins {
+		o.requireGone(origin, "withdrawn", deletedEpoch)
+	}
 	o.requireRecording("kept", keptEpoch, keptVideo)
 	o.recordClip("withdrawn")
 }

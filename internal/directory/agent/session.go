@@ -112,6 +112,9 @@ func (s *Session) makeHeartbeat(reporter topology.Reporter, hasStreams bool) *pr
 		// Revision stays 0, so a cached view is replaced and never patched.
 		heartbeat.Activate = new(s.description)
 		heartbeat.Activate.Incarnation = s.recordedIncarnation
+		if cached := s.GetView(); cached != nil {
+			heartbeat.CachedRevision = cached.Revision
+		}
 	} else {
 		heartbeat.Revision = s.GetView().Revision
 	}

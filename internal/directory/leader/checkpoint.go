@@ -3,59 +3,104 @@ package leader
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
+	"math"
+	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-const (
-	// recoveryDuration is how long one leader of a restored directory waits for cloud relays and broadcasts that it has no record of.
-	recoveryDuration      = time.Minute
-	maxAdoptedStreamCount = 10_000 // in one command
-)
+// recoveryDuration is how long one leader of a restored directory waits for cloud relays that it has no record of.
+const recoveryDuration = time.Minute
 
-// checkpointCache holds the encoding of one checkpoint.
+// CheckpointEncoder returns protocol.HeartbeatReply.Checkpoint. It is safe for concurrent use, and may take long.
+type CheckpointEncoder func() (json.RawMessage, error)
+
+// checkpointCache holds the encoders of one checkpoint, by base version.
 type checkpointCache struct {
-	id      topology.CheckpointID
-	encoded json.RawMessage
+	id       topology.CheckpointID
+	encoders map[uint64]CheckpointEncoder
 }
 
-// encodeCheckpoint returns nil if an origin that has the checkpoint stored needs no other.
-func (c *checkpointCache) encodeCheckpoint(replicated *state.State, stored topology.CheckpointID) (json.RawMessage, error) {
-	switch current := replicated.Lineage.CheckpointID; {
-	case stored == current:
-		return nil, nil
-	case !replicated.Lineage.Includes(stored): // this leader may be deposed, so the origin should ask the other replicas
-		return nil, fmt.Errorf("the origin has checkpoint %+v, which is not part of this replica's %+v", stored, current)
-	case c.id != current:
-		checkpoint, err := replicated.MakeCheckpoint()
-		if err == nil {
-			c.encoded, err = json.Marshal(checkpoint)
-		}
-		if err != nil {
-			return nil, err
-		}
-		c.id = current
+// PrepareCheckpoint returns the encoder of what an origin's checkpoint lacks, or nil if it is current. It follows an
+// AnswerHeartbeat whose reply has Activated.
+func (t *Tracker) PrepareCheckpoint(replicated *state.State, stored *topology.CheckpointReport) CheckpointEncoder {
+	cache, current := &t.checkpoints, replicated.Lineage.CheckpointID
+	if stored == nil || stored.CheckpointID == current {
+		return nil
 	}
-	return c.encoded, nil
+	if cache.id != current {
+		*cache = checkpointCache{id: current, encoders: map[uint64]CheckpointEncoder{}}
+	}
+	base := replicated.FindCheckpointBase(*stored)
+	if cache.encoders[base] == nil {
+		draft := replicated.DraftCheckpoint(base)
+		cache.encoders[base] = sync.OnceValues(func() (json.RawMessage, error) {
+			checkpoint, err := draft.Complete()
+			if err != nil {
+				return nil, err
+			}
+			return json.Marshal(checkpoint)
+		})
+	}
+	return cache.encoders[base]
+}
+
+// checkStoredCheckpoint fails if this leader may be deposed, so that the origin asks the other replicas.
+func checkStoredCheckpoint(replicated *state.State, stored *topology.CheckpointReport) error {
+	if stored == nil || replicated.Lineage.Includes(stored.CheckpointID) {
+		return nil
+	}
+	return fmt.Errorf("the origin has checkpoint %+v, which is not part of this replica's %+v",
+		stored.CheckpointID, replicated.Lineage.CheckpointID)
+}
+
+// observePredecessor notes a node that knows more than this directory, which may have been bootstrapped by mistake.
+func (t *Tracker) observePredecessor(replicated *state.State, heartbeat *protocol.Heartbeat) {
+	hasLaterView := max(heartbeat.Revision, heartbeat.CachedRevision) > replicated.Revision
+	if hasLaterView || checkStoredCheckpoint(replicated, heartbeat.Report.Checkpoint) != nil {
+		t.hasPredecessor = true
+	}
+}
+
+// CheckAuthority returns an error while this directory may be older than one that the cluster has had. It must then
+// give no node a view, a checkpoint or an epoch.
+func (t *Tracker) CheckAuthority(replicated *state.State) error {
+	if replicated.IsAdopting || t.hasPredecessor {
+		return replicated.CheckConfirmation()
+	}
+	return nil
 }
 
 // planRecovery returns nil if there is nothing to commit.
 func (t *Tracker) planRecovery(replicated *state.State, now time.Duration) *state.Recovery {
-	if !replicated.IsRecovering {
+	if replicated.CheckAdoption() != nil {
+		t.recoveryStart = now
+	}
+	if !replicated.IsRecovering || now-t.recoveryStart < recoveryDuration {
 		return nil
 	}
-	recovery := &state.Recovery{IsFinished: now >= recoveryDuration}
-	for name, total := range t.streams {
-		if _, found := replicated.Streams[name]; !found && total.OriginCount > 0 && len(recovery.Streams) < maxAdoptedStreamCount {
-			recovery.Streams = append(recovery.Streams, name)
+	return &state.Recovery{IsFinished: true}
+}
+
+// planPruning returns state.Maintenance.ErasedVersion.
+func (t *Tracker) planPruning(replicated *state.State, nodes []*state.Node) uint64 {
+	erasedVersion, originCount := uint64(math.MaxUint64), 0
+	for _, node := range nodes {
+		if node.Role != topology.RoleOrigin || node.Shard >= replicated.ShardCount {
+			continue
 		}
+		stored := t.sessions[node.ID].Report.Checkpoint
+		if stored == nil || !stored.IsMergeable { // it would replace its deletions by the directory's
+			return 0
+		}
+		erasedVersion = min(erasedVersion, stored.ErasedVersion)
+		originCount++
 	}
-	slices.Sort(recovery.Streams)
-	if len(recovery.Streams) == 0 && !recovery.IsFinished {
-		return nil
+	if originCount < len(topology.Halls)*replicated.ShardCount || !replicated.CanPruneDeletions(erasedVersion) {
+		return 0
 	}
-	return recovery
+	return erasedVersion
 }

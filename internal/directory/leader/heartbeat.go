@@ -15,14 +15,23 @@ import (
 var ErrForbidden = errors.New("forbidden")
 
 // MakeActivation returns the command to commit before a heartbeat with Activate is answered. role is the sender's.
-func MakeActivation(role topology.Role, heartbeat *protocol.Heartbeat) (state.Command, error) {
+func (t *Tracker) MakeActivation(
+	replicated *state.State, role topology.Role, heartbeat *protocol.Heartbeat,
+) (state.Command, error) {
 	node := *heartbeat.Activate
 	if node.Role != role || node.ID != heartbeat.NodeID {
 		return state.Command{}, fmt.Errorf("%w: node %q with a certificate of role %s cannot activate %s %q", ErrForbidden, heartbeat.NodeID, role, node.Role, node.ID)
 	}
+	t.observePredecessor(replicated, heartbeat)
+	if err := t.CheckAuthority(replicated); err != nil && role != topology.RoleOrigin {
+		return state.Command{}, err
+	}
 	activation := &state.Activation{Node: node, BootID: heartbeat.BootID, PreviousIncarnation: node.Incarnation}
-	if stored := heartbeat.Report.Checkpoint; stored != nil {
+	if stored := heartbeat.Report.Checkpoint; stored != nil && role == topology.RoleOrigin {
 		activation.Checkpoint = stored.CheckpointID
+		if replicated.IsUpgraded() {
+			activation.HighestEpoch = stored.HighestEpoch
+		}
 	}
 	return state.Command{Activate: activation}, nil
 }
@@ -34,20 +43,20 @@ func IsStaleActivation(err error) bool { return errors.Is(err, state.ErrConflict
 // SetNextCapacityIn sets topology.Loads.NextCapacityIn of later replies.
 func (t *Tracker) SetNextCapacityIn(delay time.Duration) { t.nextCapacityIn = delay }
 
-// AnswerHeartbeat records the heartbeat of a sender with role, and returns the reply.
+// AnswerHeartbeat records the heartbeat of a sender with role, and returns the reply without Checkpoint.
 func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, heartbeat *protocol.Heartbeat, now time.Duration) (reply protocol.HeartbeatReply, err error) {
 	reply.Revision = replicated.Revision
+	t.observePredecessor(replicated, heartbeat)
+	authorityError := t.CheckAuthority(replicated)
 	if node := replicated.Nodes[heartbeat.NodeID]; node != nil && node.IsActivated() {
 		if node.Role != role {
 			return reply, fmt.Errorf("%w: node %q has role %s, but the certificate has role %s", ErrForbidden, node.ID, node.Role, role)
 		}
 		reply.Incarnation, reply.Activated = node.Incarnation, node.BootID == heartbeat.BootID
-		if stored := heartbeat.Report.Checkpoint; reply.Activated && stored != nil && role == topology.RoleOrigin {
-			if reply.Checkpoint, err = t.checkpoints.encodeCheckpoint(replicated, stored.CheckpointID); err != nil {
+		if reply.Activated {
+			if err := checkStoredCheckpoint(replicated, heartbeat.Report.Checkpoint); err != nil {
 				return protocol.HeartbeatReply{}, err
 			}
-		}
-		if reply.Activated {
 			t.RecordHeartbeat(node, heartbeat.Revision, heartbeat.Report, heartbeat.HasStreams, now)
 		}
 		if role == topology.RoleOrigin {
@@ -59,6 +68,12 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 			reply.Loads = t.SampleLoads(node.Region)
 			reply.Loads.NextCapacityIn, reply.Loads.ClusterTime = t.nextCapacityIn, t.getClusterTime(now)
 		}
+	}
+	if authorityError != nil {
+		if role == topology.RoleOrigin && !reply.Activated { // this reply makes it activate
+			return reply, nil
+		}
+		return protocol.HeartbeatReply{}, authorityError
 	}
 	if heartbeat.Revision < replicated.Revision && (reply.Activated || heartbeat.Activate == nil) {
 		reply.Delta, err = t.deltas.encodeDelta(replicated, heartbeat.Revision)

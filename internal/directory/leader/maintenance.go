@@ -76,6 +76,7 @@ func (t *Tracker) PlanMaintenance(replicated *state.State, now time.Duration) st
 	maintenance.AddedShard, maintenance.Recovery = t.findReadyShard(replicated, nodes, now), t.planRecovery(replicated, now)
 	maintenance.Moves = placement.PlanMoves(input)
 	t.settled = maintenance.IsEmpty()
+	maintenance.ErasedVersion = t.planPruning(replicated, nodes)
 	t.indexLoads(nodes, now)
 	maintenance.IdleStreams = t.listIdleStreams(replicated, now)
 	return maintenance
@@ -179,6 +180,9 @@ func (t *Tracker) findReadyShard(replicated *state.State, nodes []*state.Node, n
 // CheckReadiness returns nil if every group has a live holder and every shard a live origin in both halls. While
 // nothing is subscribed, as at cluster start, the placement must also be balanced and known to every live node.
 func (t *Tracker) CheckReadiness(replicated *state.State, now time.Duration) error {
+	if err := cmp.Or(t.CheckAuthority(replicated), replicated.CheckAdoption()); err != nil {
+		return err
+	}
 	var originHalls [topology.MaxShardCount][2]bool
 	for _, node := range replicated.Nodes {
 		session := t.GetSession(node)

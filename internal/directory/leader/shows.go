@@ -1,6 +1,10 @@
 package leader
 
 import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/state"
@@ -12,13 +16,14 @@ const (
 	ShowInterval = 500 * time.Millisecond
 	// reportDelay covers the time from an input's return until an origin's stream report has it.
 	reportDelay = 3 * time.Second
-	// maxShowChangeCount bounds one command. The rest follows in the next.
-	maxShowChangeCount = 10_000
+	// MaxShowChangeCount bounds one command. The rest follows in the next.
+	MaxShowChangeCount = 2000
 )
 
 // inputReport is what the origins say about one stream.
 type inputReport struct {
 	epoch      uint32 // the highest that is on air, or 0
+	storedShow uint32 // of epoch, or 0 if that is not known
 	isLive     bool   // an origin receives input of epoch
 	endedEpoch uint32 // the highest that was ended explicitly, or 0
 }
@@ -29,19 +34,49 @@ type showTimer struct {
 	grantedEpoch uint32
 }
 
-// collectInputs merges the origins' reports, and says which shards have an origin that reports.
-func (t *Tracker) collectInputs(now time.Duration) (inputs map[string]inputReport, isShardHeard map[int]bool) {
-	inputs, isShardHeard = map[string]inputReport{}, map[int]bool{}
-	for _, session := range t.sessions {
-		if session.node.Role != topology.RoleOrigin || !session.IsLive(now) {
+// originReports is a copy of the live origins' reports, which needs no lock.
+type originReports struct {
+	sessions     []Session
+	isShardHeard [topology.MaxShardCount]bool
+	// isComplete: every origin that is alive holds this directory's checkpoint, and has reported its broadcasts.
+	isComplete bool
+}
+
+func (t *Tracker) copyOriginReports(replicated *state.State, now time.Duration) (reports originReports) {
+	isAwaited := false
+	for _, node := range replicated.Nodes {
+		if node.Role != topology.RoleOrigin {
 			continue
 		}
-		isShardHeard[session.node.Shard] = true
+		session := t.GetSession(node)
+		if !session.IsLive(now) {
+			isAwaited = isAwaited || node.Alive
+			continue
+		}
+		reports.sessions = append(reports.sessions, *session)
+		reports.isShardHeard[node.Shard] = true
+		stored := session.Report.Checkpoint
+		hasCheckpoint := stored != nil && stored.DirectoryID == replicated.Lineage.DirectoryID
+		isAwaited = isAwaited || !hasCheckpoint || !session.hasStreams
+	}
+	reports.isComplete = len(reports.sessions) > 0 && !isAwaited
+	return reports
+}
+
+func (r *originReports) mergeInputs() map[string]inputReport {
+	inputs := map[string]inputReport{}
+	for _, session := range r.sessions {
 		for _, report := range session.streams {
-			if input := inputs[report.Stream]; report.Epoch != 0 && report.Epoch >= input.epoch {
-				input.epoch, input.isLive = report.Epoch, !report.Interrupted || input.isLive && report.Epoch == input.epoch
-				inputs[report.Stream] = input
+			input := inputs[report.Stream]
+			if report.Epoch == 0 || report.Epoch < input.epoch {
+				continue
 			}
+			if report.Epoch > input.epoch {
+				input = inputReport{epoch: report.Epoch, endedEpoch: input.endedEpoch}
+			}
+			input.storedShow = max(input.storedShow, report.Show)
+			input.isLive = input.isLive || !report.Interrupted
+			inputs[report.Stream] = input
 		}
 		for name, epoch := range session.endedEpochs {
 			input := inputs[name]
@@ -49,44 +84,77 @@ func (t *Tracker) collectInputs(now time.Duration) (inputs map[string]inputRepor
 			inputs[name] = input
 		}
 	}
-	return inputs, isShardHeard
+	for name, input := range inputs {
+		// A grant that is issued just after an explicit end still names the ended show. Replay corrects it likewise.
+		if input.storedShow != 0 && input.storedShow <= input.endedEpoch && input.endedEpoch < input.epoch {
+			input.storedShow = input.endedEpoch + 1
+			inputs[name] = input
+		}
+	}
+	return inputs
 }
 
-// PlanShows returns the changes of shows that the leader should commit now. A show ends after window without input.
+// PlanShows returns what the leader should commit now, without Receivers. A show ends after window without input.
 // That time counts only in this term, and while an origin of the stream's shard reports: silence is not an end.
-func (t *Tracker) PlanShows(replicated *state.State, window, now time.Duration, wallTime time.Time) (changes []state.ShowChange) {
-	inputs, isShardHeard := t.collectInputs(now)
-	for name := range replicated.Shows {
+//
+// lock guards t and replicated. The caller must not hold it, and calls must not overlap.
+func (t *Tracker) PlanShows(
+	lock sync.Locker, replicated *state.State, window, now time.Duration, wallTime time.Time,
+) (update state.ShowUpdate) {
+	lock.Lock()
+	reports, openShows := t.copyOriginReports(replicated, now), replicated.Shows
+	hasAuthority, isUpgraded := t.CheckAuthority(replicated) == nil, replicated.IsUpgraded()
+	update.EndsAdoption = replicated.IsAdopting && hasAuthority && reports.isComplete
+	lock.Unlock()
+	if !hasAuthority {
+		return update
+	}
+	inputs := reports.mergeInputs()
+	for name := range Scan(lock, maps.All(openShows)) {
 		if _, isReported := inputs[name]; !isReported {
 			inputs[name] = inputReport{}
 		}
 	}
-	timers := make(map[string]showTimer, len(replicated.Shows))
-	for name, input := range inputs {
+	timers := make(map[string]showTimer, len(t.showTimers))
+	update.Adopted = map[string]uint32{}
+	for name, input := range Scan(lock, maps.All(inputs)) {
 		stream, isKnown := replicated.Streams[name]
-		if !isKnown {
+		isAdopted := isUpgraded && input.epoch > stream.Epoch
+		if !isKnown && !isAdopted {
 			continue
 		}
+		if !isUpgraded {
+			input.storedShow = 0
+		}
 		situation := showSituation{
-			inputReport: input, stream: stream, terminatedEpoch: replicated.Terminated[name].Epoch, isWarm: now >= warmUpDuration,
-			isShardHeard: isShardHeard[replicated.FindStreamShard(name)],
+			inputReport: input, stream: stream, terminatedEpoch: replicated.Terminated[name].Epoch,
+			isWarm:       now >= warmUpDuration,
+			isShardHeard: input.isLive || reports.isShardHeard[replicated.FindStreamShard(name)],
 		}
 		situation.show, situation.isOpen = replicated.Shows[name]
-		timer := t.showTimers[name]
-		if input.isLive || !situation.isShardHeard || timer.grantedEpoch != stream.Epoch {
-			timer = showTimer{activeAt: now, grantedEpoch: stream.Epoch}
+		if situation.isOpen && !input.isLive {
+			timer := t.showTimers[name]
+			if !situation.isShardHeard || timer.grantedEpoch != stream.Epoch {
+				timer = showTimer{activeAt: now, grantedEpoch: stream.Epoch}
+			}
+			situation.isExpired, timers[name] = now-timer.activeAt >= window+reportDelay, timer
 		}
-		situation.isExpired = now-timer.activeAt >= window+reportDelay
-		if situation.isOpen {
-			timers[name] = timer
+		change := situation.findChange()
+		if max(len(update.Changes), len(update.Adopted)) == MaxShowChangeCount {
+			update.EndsAdoption = false
+			continue
 		}
-		if event := situation.findEvent(); event.Type != "" && len(changes) < maxShowChangeCount {
-			event.Stream, event.Time = name, wallTime
-			changes = append(changes, state.ShowChange{Event: event, GrantedEpoch: stream.Epoch})
+		if isAdopted {
+			update.Adopted[name] = input.epoch
+		}
+		if change.Type != "" {
+			change.Stream, change.Time = name, wallTime
+			update.Changes = append(update.Changes, change)
 		}
 	}
 	t.showTimers = timers
-	return changes
+	slices.SortFunc(update.Changes, func(a, b state.ShowChange) int { return cmp.Compare(a.Stream, b.Stream) })
+	return update
 }
 
 // showSituation is all that decides one stream's next event.
@@ -99,11 +167,21 @@ type showSituation struct {
 	isOpen, isWarm, isShardHeard, isExpired bool
 }
 
-// findEvent returns the next event without its stream and time, or the zero value.
+// findChange returns the next change without its stream and time, or one without a type.
+func (s showSituation) findChange() state.ShowChange {
+	change := state.ShowChange{Event: s.findEvent(), GrantedEpoch: s.stream.Epoch}
+	// A grant names the show that is open when it is issued, and its epoch can go on air after that show has timed out.
+	if change.Type == state.EventStarted && change.Epoch == s.epoch && s.storedShow != 0 {
+		change.Show, change.IsStoredShow = s.storedShow, true
+	}
+	return change
+}
+
 func (s showSituation) findEvent() state.Event {
 	id, endedEpoch := s.stream.Show, max(s.endedEpoch, s.terminatedEpoch)
+	isOtherShowOnAir := s.storedShow != 0 && s.storedShow != id && s.epoch > s.show.Epoch
 	makeEvent := func(eventType, reason string, epoch uint32) state.Event {
-		if id == 0 { // the grant is from a release without shows
+		if id == 0 { // the grant is from a release without shows, or from an earlier directory
 			id = epoch
 		}
 		return state.Event{Type: eventType, Reason: reason, Show: id, Epoch: epoch}
@@ -118,6 +196,8 @@ func (s showSituation) findEvent() state.Event {
 		return makeEvent(state.EventEnded, state.ReasonOperator, endedEpoch)
 	case endedEpoch >= s.show.Epoch:
 		return makeEvent(state.EventEnded, state.ReasonPublisher, endedEpoch)
+	case s.isLive && isOtherShowOnAir:
+		return makeEvent(state.EventEnded, state.ReasonPublisher, s.show.Epoch)
 	case s.isLive && s.show.IsInterrupted && s.epoch > s.show.Epoch:
 		return makeEvent(state.EventRecovered, state.ReasonReconnected, s.epoch)
 	case s.isLive && s.show.IsInterrupted:

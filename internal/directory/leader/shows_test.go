@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ type showFixture struct {
 func newShowFixture(t *testing.T) *showFixture {
 	f := &showFixture{t: t, state: state.New()}
 	f.state.Apply(state.Command{Initialize: 1})
+	f.state.Apply(state.Command{Upgrade: state.LatestVersion})
 	for _, hall := range topology.Halls {
 		f.state.Apply(state.Command{Activate: &state.Activation{Node: topology.Node{ID: hall, Role: topology.RoleOrigin, Hall: hall, Address: "host:1", IngressRate: 1, EgressRate: 1}, BootID: 1}})
 	}
@@ -72,7 +74,8 @@ func (f *showFixture) expectEvents(duration time.Duration, expected ...string) {
 				f.tracker.RecordHeartbeat(f.state.Nodes[topology.Halls[index]], 0, *report, true, f.now)
 			}
 		}
-		update := state.ShowUpdate{Changes: f.tracker.PlanShows(f.state, 30*time.Second, f.now, time.Time{}), Receivers: []string{"hook"}}
+		update := f.tracker.PlanShows(new(sync.Mutex), f.state, 30*time.Second, f.now, time.Time{})
+		update.Receivers = []string{"hook"}
 		f.state.Apply(state.Command{UpdateShows: &update})
 		f.state.Apply(state.Command{UpdateShows: &update})
 	}
@@ -162,4 +165,24 @@ func TestFirstReleaseStreamGetsNoStaleEvents(t *testing.T) {
 	f.issueGrant(8)
 	f.setInput(8, false, 7)
 	f.expectEvents(5*time.Second, "stream.started opened show=8 epoch=8")
+}
+
+func (f *showFixture) setStoredInput(epoch, storedShow, endedEpoch uint32) {
+	f.setInput(epoch, false, endedEpoch)
+	f.reports[0].Streams[0].Show = storedShow
+}
+
+func TestEventsNameTheShowThatIsStored(t *testing.T) {
+	f := startShow(t)
+	f.issueGrant(1) // it is attached only after the show has ended
+	f.setInput(0, false, 0)
+	f.expectEvents(time.Minute, "stream.unhealthy input_lost show=1 epoch=1", "stream.ended timeout show=1 epoch=2")
+	f.issueGrant(3)
+	f.setStoredInput(2, 1, 0)
+	f.expectEvents(5*time.Second, "stream.started opened show=1 epoch=2")
+	f.setStoredInput(3, 3, 0)
+	f.expectEvents(5*time.Second, "stream.ended publisher show=1 epoch=2", "stream.started opened show=3 epoch=3")
+	f.issueGrant(3) // before the directory has heard of the end
+	f.setStoredInput(4, 3, 3)
+	f.expectEvents(5*time.Second, "stream.ended publisher show=3 epoch=3", "stream.started opened show=4 epoch=4")
 }

@@ -4,6 +4,7 @@ package leader
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,7 @@ type Session struct {
 	leaseEnd    time.Duration
 	streams     []topology.StreamReport
 	endedEpochs map[string]uint32
+	hasStreams  bool // of this term
 }
 
 // IsLive reports whether the last heartbeat is younger than LeaseDuration.
@@ -66,6 +68,11 @@ type StreamTotal struct {
 	reportCount int
 }
 
+// hasNoCount matters while a report is partly summed, when reportCount can pass through 0.
+func (s *StreamTotal) hasNoCount() bool {
+	return s.ViewerCount|s.OriginCount|s.InterruptedCount|s.QueuedCount == 0 && s.ParentRate == 0
+}
+
 // Tracker holds the soft state of one term.
 type Tracker struct {
 	checkpoints checkpointCache
@@ -78,9 +85,15 @@ type Tracker struct {
 	idle, settled bool
 	loads         loadIndex
 
+	// hasPredecessor: a node has shown that the cluster has had another directory, or a later leader.
+	hasPredecessor bool
+	recoveryStart  time.Duration
+	// reportChanges wait to be added to streams, oldest first.
+	reportChanges []reportChange
+
 	cues           CueBoard
 	ladderStreams  []string
-	showTimers     map[string]showTimer
+	showTimers     map[string]showTimer // owned by PlanShows
 	deltas         deltaCache
 	nextCapacityIn time.Duration
 }
@@ -106,7 +119,7 @@ func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topo
 	session := t.openSession(node, now)
 	if hasStreams {
 		t.replaceStreams(session, report.Streams)
-		session.endedEpochs = report.EndedEpochs
+		session.endedEpochs, session.hasStreams = report.EndedEpochs, true
 	}
 	report.Streams, report.Events = nil, nil
 	session.Clock.AddSample(report.WallTime, now)
@@ -135,11 +148,39 @@ func (t *Tracker) closeSession(id string) {
 	}
 }
 
+// reportChange is what is left to do after a node has replaced its report of streams.
+type reportChange struct {
+	added, removed []topology.StreamReport
+	isOrigin       bool
+}
+
 func (t *Tracker) replaceStreams(session *Session, streams []topology.StreamReport) {
 	isOrigin := session.node.Role == topology.RoleOrigin
-	t.addStreams(streams, isOrigin, 1)
-	t.addStreams(session.streams, isOrigin, -1)
+	t.reportChanges = append(t.reportChanges, reportChange{streams, session.streams, isOrigin})
 	session.streams = streams
+	if len(t.reportChanges) == 1 {
+		t.SumReports()
+	}
+}
+
+// HasUnsummedReports reports whether GetStreamTotals lacks part of a report. The driver then calls SumReports, and
+// may release its lock between two calls.
+func (t *Tracker) HasUnsummedReports() bool { return len(t.reportChanges) > 0 }
+
+// SumReports adds up to ScanBatchSize streams of the latest reports to the totals.
+func (t *Tracker) SumReports() {
+	for remaining := ScanBatchSize; remaining > 0 && len(t.reportChanges) > 0; {
+		change := &t.reportChanges[0]
+		added := change.added[:min(len(change.added), remaining)]
+		removed := change.removed[:min(len(change.removed), remaining)]
+		t.addStreams(added, change.isOrigin, 1)
+		t.addStreams(removed, change.isOrigin, -1)
+		change.added, change.removed = change.added[len(added):], change.removed[len(removed):]
+		remaining -= max(len(added), len(removed))
+		if len(change.added)+len(change.removed) == 0 {
+			t.reportChanges = slices.Delete(t.reportChanges, 0, 1)
+		}
+	}
 }
 
 func (t *Tracker) addStreams(streams []topology.StreamReport, isOrigin bool, sign int) {
@@ -161,7 +202,7 @@ func (t *Tracker) addStreams(streams []topology.StreamReport, isOrigin bool, sig
 				total.InterruptedCount += sign
 			}
 		}
-		if total.reportCount == 0 {
+		if total.reportCount == 0 && total.hasNoCount() {
 			delete(t.streams, stream.Stream)
 		} else {
 			t.streams[stream.Stream] = total

@@ -28,6 +28,8 @@ type Heartbeat struct {
 	// Revision is that of the node's view, or 0 to request a whole one.
 	Revision uint64          `json:"revision"`
 	Report   topology.Report `json:"report"`
+	// CachedRevision, beside Activate, is that of the view which the node uses meanwhile.
+	CachedRevision uint64 `json:"cached_revision,omitempty"`
 	// HasStreams distinguishes an empty Report.Streams from an omitted one.
 	HasStreams bool `json:"has_streams,omitempty"`
 }
@@ -42,7 +44,7 @@ type HeartbeatReply struct {
 	// Delta is an encoded Delta, present if Revision is above the node's.
 	Delta json.RawMessage `json:"delta,omitempty"`
 	Loads *Loads          `json:"loads,omitempty"` // for relays
-	// Checkpoint is an encoded topology.Checkpoint, present if an origin reports an earlier one.
+	// Checkpoint is an encoded topology.Checkpoint, to be merged. It is present if an origin reports an earlier one.
 	Checkpoint json.RawMessage `json:"checkpoint,omitempty"`
 	// Audiences has the viewer count of each watched stream that the heartbeat lists with AwaitsUpgrade.
 	Audiences map[string]int `json:"audiences,omitempty"`

@@ -2,23 +2,15 @@ package state
 
 import (
 	"encoding/json"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
 
-	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-const (
-	// epochBoundStep is the number of one stream's epochs for which one checkpoint is enough.
-	epochBoundStep = 1000
-	// restoreEpochMargin covers the epochs that one stream got after the latest checkpoint had reached an origin.
-	restoreEpochMargin = 100_000
-	// restoreCounterShift gives each restore its own range of tokens, incarnations and revisions.
-	restoreCounterShift = 32
-)
+// epochBoundStep is the number of one stream's epochs for which one checkpoint is enough.
+const epochBoundStep = 1000
 
 // Identity is committed once by each directory that was bootstrapped or restored.
 type Identity struct {
@@ -34,10 +26,20 @@ func (s *State) setIdentity(identity Identity) {
 	}
 }
 
-// recordCheckpointChange counts only once the identity is set: replicas replay different parts of the log before that.
-func (s *State) recordCheckpointChange() {
+// checkpointChange names the large part of the checkpoint that one version modified, if any.
+type checkpointChange struct {
+	stream  string // its revocation, termination or deletion
+	isSales bool
+}
+
+// recordCheckpointChange follows a change of a field that every checkpoint has, partial or whole.
+func (s *State) recordCheckpointChange() { s.appendCheckpointChange(checkpointChange{}) }
+
+// appendCheckpointChange counts only once the identity is set: replicas replay different parts of the log before that.
+func (s *State) appendCheckpointChange(item checkpointChange) {
 	if s.Lineage.DirectoryID != "" {
 		s.Lineage.Version++
+		s.checkpointChanges = appendToHistory(s.checkpointChanges, item)
 	}
 }
 
@@ -48,104 +50,77 @@ func (s *State) raiseEpochBound(epoch uint32) {
 	}
 }
 
-// checkOriginCheckpoint refuses an origin that knows more than s: this directory would hide its recordings, or repeat epochs.
-func (s *State) checkOriginCheckpoint(stored topology.CheckpointID) error {
-	if s.Lineage.Includes(stored) {
-		return nil
+// FindCheckpointBase returns the version after which an origin needs the changes, or 0 if it needs a whole checkpoint.
+// The lineage must include stored.
+func (s *State) FindCheckpointBase(stored topology.CheckpointReport) uint64 {
+	isInHistory := s.Lineage.Version-stored.Version <= uint64(len(s.checkpointChanges))
+	if stored.IsMergeable && stored.DirectoryID == s.Lineage.DirectoryID && isInHistory {
+		return stored.Version
 	}
-	return fmt.Errorf("%w: the origin's disk has checkpoint %d of directory %s, which directory %s does not include: it was bootstrapped again "+
-		"or restored from older data; restore it from `vokalo checkpoint`, see docs/recovery.md", ErrInvalid, stored.Version, stored.DirectoryID, s.Lineage.DirectoryID)
+	return 0
 }
 
-// MakeCheckpoint returns the present checkpoint. Its cost grows with the number of streams.
-func (s *State) MakeCheckpoint() (*topology.Checkpoint, error) {
-	sales, err := json.Marshal(s.Sales)
-	checkpoint := &topology.Checkpoint{
-		ClusterID: s.ClusterID, Lineage: s.Lineage, Shards: s.GetShardTable(), TargetShardCount: s.TargetShardCount, Policy: s.Policy,
-		EpochBound: s.EpochBound, Revocations: map[string]int64{}, Deletions: maps.Clone(s.Deletions), Sales: sales,
+// CheckpointDraft is a copy of what a checkpoint is made of. Its methods need no access to the State.
+type CheckpointDraft struct {
+	checkpoint topology.Checkpoint
+	streams    map[string]Stream
+	sales      map[string]Sale // nil if the checkpoint omits them
+}
+
+// DraftCheckpoint copies the present checkpoint: with a base from FindCheckpointBase other than 0, only what an origin
+// must merge into that version.
+func (s *State) DraftCheckpoint(base uint64) *CheckpointDraft {
+	draft := &CheckpointDraft{checkpoint: topology.Checkpoint{
+		ClusterID: s.ClusterID, Lineage: s.Lineage, IsMergeable: s.IsUpgraded(), Policy: s.Policy,
+		Shards: s.GetShardTable(), TargetShardCount: s.TargetShardCount, EpochBound: s.EpochBound,
+		Terminations:     map[string]uint32{},
+		OmittedDeletions: topology.VersionSpan{Until: max(base, s.PrunedVersion)},
+	}}
+	if base != 0 {
+		s.copyChanges(draft, base)
+		return draft
 	}
-	for name, stream := range s.Streams {
+	draft.streams, draft.sales = maps.Clone(s.Streams), maps.Clone(s.Sales)
+	draft.checkpoint.Deletions = maps.Clone(s.Deletions)
+	for name, termination := range s.Terminated {
+		draft.checkpoint.Terminations[name] = termination.Epoch
+	}
+	return draft
+}
+
+func (s *State) copyChanges(draft *CheckpointDraft, base uint64) {
+	draft.streams, draft.checkpoint.Deletions = map[string]Stream{}, map[string]topology.Deletion{}
+	changes := s.checkpointChanges[len(s.checkpointChanges)-int(s.Lineage.Version-base):]
+	if slices.Contains(changes, checkpointChange{isSales: true}) {
+		draft.sales = maps.Clone(s.Sales)
+	}
+	for _, item := range changes {
+		if stream, found := s.Streams[item.stream]; found {
+			draft.streams[item.stream] = stream
+		}
+		if deletion, found := s.Deletions[item.stream]; found {
+			draft.checkpoint.Deletions[item.stream] = deletion
+		}
+		if termination, found := s.Terminated[item.stream]; found {
+			draft.checkpoint.Terminations[item.stream] = termination.Epoch
+		}
+	}
+}
+
+// Complete returns the checkpoint. Call it once.
+func (d *CheckpointDraft) Complete() (checkpoint *topology.Checkpoint, err error) {
+	checkpoint = new(d.checkpoint)
+	checkpoint.Revocations = map[string]int64{}
+	for name, stream := range d.streams {
 		if stream.RevokedAt != 0 {
 			checkpoint.Revocations[name] = stream.RevokedAt
 		}
+		if stream.RevokedEpoch > checkpoint.Terminations[name] {
+			checkpoint.Terminations[name] = stream.RevokedEpoch
+		}
+	}
+	if d.sales != nil {
+		checkpoint.Sales, err = json.Marshal(d.sales)
 	}
 	return checkpoint, err
-}
-
-// Restore returns the first state of a directory that succeeds the one that wrote checkpoint. It has no node, and
-// its epochs, tokens, incarnations and revisions are above that directory's.
-func Restore(checkpoint *topology.Checkpoint) (*State, error) {
-	if err := checkpoint.Validate(); err != nil {
-		return nil, err
-	}
-	if checkpoint.EpochBound > math.MaxUint32-2*restoreEpochMargin {
-		return nil, fmt.Errorf("epoch_bound %d leaves no epochs", checkpoint.EpochBound)
-	}
-	s := New()
-	s.Version = LatestVersion
-	if len(checkpoint.Sales) > 0 {
-		if err := json.Unmarshal(checkpoint.Sales, &s.Sales); err != nil {
-			return nil, fmt.Errorf("sales: %w", err)
-		}
-	}
-	s.ClusterID, s.Policy, s.Deletions, s.IsRecovering = checkpoint.ClusterID, checkpoint.Policy, maps.Clone(checkpoint.Deletions), true
-	s.Lineage.Version, s.Lineage.Ancestors = checkpoint.Version, append(slices.Clip(checkpoint.Ancestors), checkpoint.CheckpointID)
-	s.ShardCount, s.ShardAdditions, s.TargetShardCount = checkpoint.Shards.Count, checkpoint.Shards.Additions, checkpoint.TargetShardCount
-	first := checkpoint.Version << restoreCounterShift
-	s.Revision, s.LastToken, s.LastIncarnation = first, first, first
-	s.EpochFloor = checkpoint.EpochBound + restoreEpochMargin
-	s.EpochBound = s.EpochFloor
-	for name, revokedAt := range checkpoint.Revocations {
-		s.Streams[name] = Stream{Epoch: s.EpochFloor, RevokedAt: revokedAt}
-	}
-	return s, nil
-}
-
-// isAwaitingOrigins reports whether no origin has yet confirmed that the restored checkpoint was the latest.
-func (s *State) isAwaitingOrigins() bool {
-	if !s.IsRecovering {
-		return false
-	}
-	for _, node := range s.Nodes {
-		if node.Role == topology.RoleOrigin {
-			return false
-		}
-	}
-	return true
-}
-
-// Recovery is the leader's part of a Maintenance while State.IsRecovering.
-type Recovery struct {
-	// Streams are on air under grants of the lost directory, and get a record.
-	Streams    []string `json:"streams,omitempty"`
-	IsFinished bool     `json:"finished,omitempty"`
-}
-
-func (s *State) applyRecovery(recovery *Recovery) {
-	if recovery == nil {
-		return
-	}
-	for _, name := range recovery.Streams {
-		s.Streams[name], _ = s.findStream(name)
-	}
-	s.IsRecovering = s.IsRecovering && (!recovery.IsFinished || s.isAwaitingOrigins())
-}
-
-// deleteRecordings ends a stream's broadcast, and deletes every epoch that it has had.
-func (s *State) deleteRecordings(name string) (uint32, error) {
-	if s.Lineage.DirectoryID == "" {
-		return 0, fmt.Errorf("%w: the directory has no identity yet", ErrConflict)
-	}
-	if stream, found := s.findStream(name); !found && stream.Epoch > 0 && segment.ValidateStreamName(name) == nil { // it may have been forgotten
-		s.Streams[name] = stream
-	}
-	epoch, err := s.endStream(End{Stream: name})
-	if err == nil && epoch > s.Deletions[name].Epoch {
-		s.recordCheckpointChange()
-		if s.Deletions == nil {
-			s.Deletions = map[string]topology.Deletion{}
-		}
-		s.Deletions[name] = topology.Deletion{Epoch: epoch, Version: s.Lineage.Version}
-	}
-	return epoch, err
 }

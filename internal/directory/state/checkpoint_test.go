@@ -2,13 +2,16 @@ package state_test
 
 import (
 	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
 	"testing"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
-
-var originActivation = state.Command{Activate: &state.Activation{Node: topology.Node{ID: "origin", Role: topology.RoleOrigin, Hall: "a", Address: "origin:1"}}}
 
 func applyCommands(t *testing.T, s *state.State, commands ...state.Command) (last state.Result) {
 	t.Helper()
@@ -20,12 +23,17 @@ func applyCommands(t *testing.T, s *state.State, commands ...state.Command) (las
 	return last
 }
 
-func restoreCheckpoint(t *testing.T, lost *state.State, directoryID string) *state.State {
+func makeCheckpoint(t *testing.T, s *state.State, base uint64) *topology.Checkpoint {
 	t.Helper()
-	checkpoint, err := lost.MakeCheckpoint()
+	checkpoint, err := s.DraftCheckpoint(base).Complete()
 	if err != nil {
 		t.Fatal(err)
 	}
+	return checkpoint
+}
+
+func restoreFile(t *testing.T, checkpoint *topology.Checkpoint, directoryID string) *state.State {
+	t.Helper()
 	restored, err := state.Restore(checkpoint)
 	if err != nil {
 		t.Fatal(err)
@@ -34,27 +42,163 @@ func restoreCheckpoint(t *testing.T, lost *state.State, directoryID string) *sta
 	return restored
 }
 
+func restoreCheckpoint(t *testing.T, lost *state.State, directoryID string) *state.State {
+	return restoreFile(t, makeCheckpoint(t, lost, 0), directoryID)
+}
+
 func createIdentifiedState(t *testing.T) *state.State {
-	s := state.New()
-	applyCommands(t, s, state.Command{Initialize: 1}, state.Command{Identify: &state.Identity{ClusterID: "cluster", DirectoryID: "first"}})
+	s, identity := state.New(), &state.Identity{ClusterID: "cluster", DirectoryID: "first"}
+	applyCommands(t, s, state.Command{Initialize: 1}, state.Command{Upgrade: state.LatestVersion})
+	applyCommands(t, s, state.Command{Identify: identity})
 	return s
 }
 
+func makeOriginActivation(hall string, stored topology.CheckpointID, highestEpoch uint32) state.Command {
+	node := topology.Node{ID: hall, Role: topology.RoleOrigin, Hall: hall, Address: "origin:1"}
+	return state.Command{Activate: &state.Activation{Node: node, Checkpoint: stored, HighestEpoch: highestEpoch}}
+}
+
+// finishAdoption does what the leader does once the origins have reported onAir.
+func finishAdoption(t *testing.T, restored *state.State, onAir map[string]uint32) {
+	update := &state.ShowUpdate{Adopted: onAir, EndsAdoption: true}
+	for name, epoch := range onAir {
+		started := state.Event{Type: state.EventStarted, Stream: name, Show: 1, Epoch: epoch}
+		update.Changes = append(update.Changes, state.ShowChange{Event: started})
+	}
+	applyCommands(t, restored, makeOriginActivation("a", topology.CheckpointID{}, 0), state.Command{UpdateShows: update})
+}
+
+var openShop = state.Command{Open: &state.Open{Stream: "shop", TokenIssuedAt: 1}}
+
 func TestEpochsAndTokensRiseThroughRestores(t *testing.T) {
-	s, open := createIdentifiedState(t), state.Command{Open: &state.Open{Stream: "shop"}}
+	s := createIdentifiedState(t)
 	for _, directoryID := range []string{"second", "third"} {
 		restored := restoreCheckpoint(t, s, directoryID)
 		var highest uint32
 		for range 5000 { // after the checkpoint
-			highest = applyCommands(t, s, open).Epoch
+			highest = applyCommands(t, s, openShop).Epoch
 		}
-		if restored.Apply(open).Err == nil {
+		if restored.Apply(openShop).Err == nil {
 			t.Fatal("an epoch was issued before an origin had joined")
 		}
-		if epoch := applyCommands(t, restored, originActivation, open).Epoch; epoch <= highest || restored.LastToken < s.LastToken+1<<31 {
+		finishAdoption(t, restored, nil)
+		if epoch := applyCommands(t, restored, openShop).Epoch; epoch <= highest || restored.LastToken < s.LastToken+1<<31 {
 			t.Fatalf("epoch %d follows %d, and token %d follows %d", epoch, highest, restored.LastToken, s.LastToken)
 		}
 		s = restored
+	}
+}
+
+func TestEpochsExceedWhatAnyOriginHasStored(t *testing.T) {
+	lost := createIdentifiedState(t)
+	mistaken, repeated := restoreCheckpoint(t, lost, "mistaken"), restoreCheckpoint(t, lost, "repeated")
+	finishAdoption(t, mistaken, nil)
+	stored, unattached := applyCommands(t, mistaken, openShop).Epoch, applyCommands(t, mistaken, openShop).Epoch
+	applyCommands(t, repeated, makeOriginActivation("b", topology.CheckpointID{}, stored))
+	finishAdoption(t, repeated, nil)
+	if epoch := applyCommands(t, repeated, openShop).Epoch; epoch <= unattached {
+		t.Errorf("epoch %d follows %d", epoch, unattached)
+	}
+}
+
+func TestRestoreNeedsEveryOriginThatIsNotLostAndOneDisk(t *testing.T) {
+	file := makeCheckpoint(t, createIdentifiedState(t), 0)
+	kept, empty := file.CheckpointID, topology.CheckpointID{}
+	for _, c := range []struct {
+		disks        []topology.CheckpointID
+		missingCount int
+		isConfirmed  bool
+	}{
+		{[]topology.CheckpointID{kept}, 0, false}, {[]topology.CheckpointID{kept, empty}, 0, true},
+		{[]topology.CheckpointID{kept}, 1, true}, {[]topology.CheckpointID{empty}, 1, false},
+		{[]topology.CheckpointID{empty, empty}, 0, false}, {[]topology.CheckpointID{empty, empty}, 2, true},
+	} {
+		file.MissingOriginCount = c.missingCount
+		restored := restoreFile(t, file, "second")
+		for index, stored := range c.disks {
+			applyCommands(t, restored, makeOriginActivation(topology.Halls[index], stored, 0))
+		}
+		if err := restored.CheckConfirmation(); (err == nil) != c.isConfirmed {
+			t.Errorf("%+v gives error %v", c, err)
+		}
+	}
+}
+
+func TestRestoreKeepsTerminations(t *testing.T) {
+	s := createIdentifiedState(t)
+	applyCommands(t, s, openShop, openShop, state.Command{End: &state.End{Stream: "shop", RevokeAt: 5}})
+	for index := range 1100 { // more than a view holds
+		name := fmt.Sprint("other-", index)
+		applyCommands(t, s, state.Command{Open: &state.Open{Stream: name}}, state.Command{End: &state.End{Stream: name}})
+	}
+	restored := restoreCheckpoint(t, s, "second")
+	if epoch := makeCheckpoint(t, restored, 0).Terminations["shop"]; epoch != 2 {
+		t.Errorf("the revoked stream is ended up to epoch %d, expected 2", epoch)
+	}
+	if epoch := restored.ComputeDelta(0).Terminated["other-1099"]; epoch != 1 {
+		t.Errorf("the view has the latest ended stream with epoch %d, expected 1", epoch)
+	}
+}
+
+func TestOpenShowKeepsItsShardThroughRestores(t *testing.T) {
+	s, name := createIdentifiedState(t), "shop-0"
+	open := state.Command{Open: &state.Open{Stream: name}}
+	onAir := applyCommands(t, s, open).Epoch
+	finishAdoption(t, s, map[string]uint32{name: onAir})
+	applyCommands(t, s, state.Command{SetTargetShardCount: 2}, state.Command{Maintain: &state.Maintenance{AddedShard: 1}})
+	assignments, highest := s.GetShardTable().ListAssignments(name), onAir
+	if len(assignments) != 2 {
+		t.Fatalf("the group of %q has not moved", name)
+	}
+	for restoreCount := 1; restoreCount <= 12; restoreCount++ {
+		restored := restoreCheckpoint(t, s, fmt.Sprint(restoreCount))
+		for range 40 { // grants that are never attached, and that the checkpoint lacks
+			highest = applyCommands(t, s, open).Epoch
+		}
+		s = restored
+		finishAdoption(t, s, map[string]uint32{name: onAir})
+		onAir = applyCommands(t, s, open).Epoch
+		if shard := assignments.FindShard(onAir); onAir <= highest || (shard == 0) != (restoreCount <= 10) {
+			t.Fatalf("after %d restores, epoch %d on shard %d follows %d", restoreCount, onAir, shard, highest)
+		}
+	}
+}
+
+// TestOriginMergesChangesIntoTheWholeCheckpoint compares a directory that prunes with one that does not.
+func TestOriginMergesChangesIntoTheWholeCheckpoint(t *testing.T) {
+	random, s, unpruned := rand.New(rand.NewPCG(1, 1)), createIdentifiedState(t), createIdentifiedState(t)
+	stored, largestCount := makeCheckpoint(t, s, 0), 0
+	for step := range 3 * state.KeptDeletionCount {
+		name := fmt.Sprint("seller-", random.IntN(4*state.KeptDeletionCount))
+		commands := []state.Command{{Open: &state.Open{Stream: name, TokenIssuedAt: int64(step + 1)}}, {DeleteRecordings: &name}}
+		if step%7 == 0 {
+			commands = append(commands, state.Command{End: &state.End{Stream: name, RevokeAt: int64(step + 1)}})
+		}
+		if step%5000 == 0 {
+			sale := state.Sale{ID: name, Stream: name, Opens: time.Unix(1, 0), Ends: time.Unix(2, 0), ExpectedViewers: 1}
+			commands = append(commands, state.Command{AddSale: &state.SaleAddition{Sale: sale}})
+		}
+		applyCommands(t, s, commands...)
+		applyCommands(t, unpruned, commands...)
+		if step%500 == 499 {
+			base := s.FindCheckpointBase(topology.CheckpointReport{CheckpointID: stored.CheckpointID, IsMergeable: true})
+			sent := makeCheckpoint(t, s, base)
+			stored, largestCount = sent.Merge(stored), max(largestCount, len(sent.Deletions), len(sent.Revocations))
+			applyCommands(t, s, state.Command{Maintain: &state.Maintenance{ErasedVersion: stored.Version}})
+		}
+	}
+	expected := makeCheckpoint(t, unpruned, 0)
+	for name, epoch := range expected.Terminations {
+		if stored.Terminations[name] != epoch {
+			t.Fatalf("%q is ended up to epoch %d, expected %d", name, stored.Terminations[name], epoch)
+		}
+	}
+	if expected.Terminations = maps.Clone(stored.Terminations); !reflect.DeepEqual(stored, expected) {
+		t.Errorf("the origin has %d deletions and omits %v, expected the %d of the whole checkpoint",
+			len(stored.Deletions), stored.OmittedDeletions, len(expected.Deletions))
+	}
+	if len(s.Deletions) != state.KeptDeletionCount || largestCount > 500 {
+		t.Errorf("the directory keeps %d deletions, and sent up to %d at once", len(s.Deletions), largestCount)
 	}
 }
 
@@ -64,7 +208,7 @@ func TestRestoredDirectoryRefusesOriginsThatKnowMore(t *testing.T) {
 		{}: true, {DirectoryID: "first", Version: 1}: true, {DirectoryID: "second", Version: 2}: true, {DirectoryID: "third", Version: 3}: true,
 		{DirectoryID: "first", Version: 2}: false, {DirectoryID: "third", Version: 4}: false, {DirectoryID: "other", Version: 1}: false,
 	} {
-		if err := restored.Apply(state.Command{Activate: &state.Activation{Node: originActivation.Activate.Node, Checkpoint: stored}}).Err; (err == nil) != isAccepted {
+		if err := restored.Apply(makeOriginActivation("a", stored, 0)).Err; (err == nil) != isAccepted {
 			t.Errorf("an origin with %+v gets error %v", stored, err)
 		}
 	}
@@ -80,7 +224,8 @@ func TestRestoredDirectoryAdoptsRunningCloudRelays(t *testing.T) {
 	if barError, activationError := restored.Apply(state.Command{BarInstance: running}).Err, activateRelay(running); !errors.Is(barError, state.ErrConflict) || activationError != nil {
 		t.Fatalf("during the recovery, a bar gives %v and an activation %v", barError, activationError)
 	}
-	applyCommands(t, restored, originActivation, state.Command{Maintain: &state.Maintenance{Recovery: &state.Recovery{IsFinished: true}}})
+	finishAdoption(t, restored, nil)
+	applyCommands(t, restored, state.Command{Maintain: &state.Maintenance{Recovery: &state.Recovery{IsFinished: true}}})
 	if err := activateRelay(orphan); !errors.Is(err, state.ErrInvalid) {
 		t.Errorf("after the recovery, an unknown instance activates with error %v", err)
 	}

@@ -65,6 +65,8 @@ type Activation struct {
 	PreviousIncarnation uint64 `json:"previous_incarnation"`
 	// Checkpoint is the one that an origin has.
 	Checkpoint topology.CheckpointID `json:"checkpoint,omitzero"`
+	// HighestEpoch is the highest that an origin has stored. It needs State.IsUpgraded.
+	HighestEpoch uint32 `json:"highest_epoch,omitempty"`
 }
 
 // Drain starts or cancels the drain of a relay.
@@ -95,11 +97,14 @@ type Maintenance struct {
 	// AddedShard, unless 0, is the next shard, whose halls are both live.
 	AddedShard int       `json:"added_shard,omitempty"`
 	Recovery   *Recovery `json:"recovery,omitempty"`
+	// ErasedVersion lets deletions be pruned: every origin has stored and erased them up to it. It needs State.IsUpgraded.
+	ErasedVersion uint64 `json:"erased_version,omitempty"`
 }
 
 // IsEmpty reports whether m has nothing to commit.
 func (m *Maintenance) IsEmpty() bool {
-	return len(m.Alive)+len(m.Silent)+len(m.Sealed)+len(m.Moves)+len(m.InvalidCertificates)+len(m.ValidCertificates)+len(m.IdleStreams)+m.AddedShard == 0 && m.Recovery == nil
+	nodeCount := len(m.Alive) + len(m.Silent) + len(m.Sealed) + len(m.InvalidCertificates) + len(m.ValidCertificates)
+	return nodeCount+len(m.Moves)+len(m.IdleStreams)+m.AddedShard == 0 && m.Recovery == nil && m.ErasedVersion == 0
 }
 
 // Open issues a stream's next epoch. A repeated request uses up another epoch, which is harmless.

@@ -29,10 +29,15 @@ type change struct {
 
 func (s *State) recordChange(item change) {
 	s.Revision++
-	if len(s.changes) == 2*maxChangeCount {
-		s.changes = slices.Delete(s.changes, 0, maxChangeCount)
+	s.changes = appendToHistory(s.changes, item)
+}
+
+// appendToHistory keeps at least the latest maxChangeCount items.
+func appendToHistory[Item any](history []Item, item Item) []Item {
+	if len(history) == 2*maxChangeCount {
+		history = slices.Delete(history, 0, maxChangeCount)
 	}
-	s.changes = append(s.changes, item)
+	return append(history, item)
 }
 
 // ComputeDelta returns what turns the view at revision base into the current one. It returns the whole view if base is

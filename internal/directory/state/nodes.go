@@ -73,6 +73,9 @@ func (s *State) activateNode(activation Activation) error {
 	}
 	s.Nodes[id] = node
 	s.applyRelayPolicy(node)
+	if node.Role == topology.RoleOrigin {
+		s.recordOriginDisk(activation)
+	}
 	s.recordChange(change{kind: changedNode, name: id})
 	return nil
 }
@@ -184,6 +187,7 @@ func (s *State) applyMaintenance(maintenance *Maintenance) {
 	s.applyRecovery(maintenance.Recovery)
 	s.addShard(maintenance.AddedShard)
 	s.forgetStreams(maintenance.IdleStreams)
+	s.pruneDeletions(maintenance.ErasedVersion)
 	for _, process := range maintenance.Sealed {
 		// The seal also applies to an active relay: it may have sealed itself just before its drain was cancelled.
 		if node := s.findProcess(process); node != nil && node.State != topology.StateSealed {

@@ -7,8 +7,12 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// showEpochReserve is the number of epochs that an open show may still use on its shard after its group has moved.
-const showEpochReserve = 1000
+// The showEpochReserve epochs below an added shard's first are for the open shows of the groups that moved. The first
+// directory of a cluster uses the lower half, and each restored one its own restoredReserveSize of the upper half.
+const (
+	showEpochReserve    = 1000
+	restoredReserveSize = 50
+)
 
 // GetShardTable returns the committed table, which shares immutable memory with s.
 func (s *State) GetShardTable() topology.ShardTable {
@@ -29,7 +33,7 @@ func (s *State) setTargetShardCount(count int) error {
 
 // findHighestEpoch returns a bound on every epoch that has been issued.
 func (s *State) findHighestEpoch() uint32 {
-	highest := s.EpochFloor
+	highest := max(s.EpochFloor, s.InheritedEpochBound)
 	for _, stream := range s.Streams {
 		highest = max(highest, stream.Epoch)
 	}
@@ -56,10 +60,28 @@ func (s *State) addShard(shard int) {
 // selectNextEpoch keeps an open show on its shard, where a takeover or a change of ladder is seamless and needs no
 // admission. Any other stream continues on the latest shard of its group. See journal/shard-growth.md.
 func (s *State) selectNextEpoch(name string, previous uint32) uint32 {
-	if _, isOpen := s.Shows[name]; isOpen {
-		return previous + 1
+	next := max(previous, s.InheritedEpochBound) + 1
+	assignments := s.GetShardTable().ListAssignments(name).DropBefore(previous)
+	if _, isOpen := s.Shows[name]; isOpen && len(assignments) > 1 {
+		first, end := s.findShowReserve(assignments[1].FirstEpoch)
+		if next < end || !s.IsUpgraded() {
+			return next
+		}
+		if reserved := max(previous+1, first); reserved < end {
+			return reserved
+		}
 	}
-	return max(previous+1, s.GetShardTable().ListAssignments(name).GetLatest().FirstEpoch)
+	return max(next, assignments.GetLatest().FirstEpoch)
+}
+
+// findShowReserve returns the epochs below firstEpoch, from first to before end, that no other directory issues.
+func (s *State) findShowReserve(firstEpoch uint32) (first, end uint32) {
+	unusedSize := showEpochReserve/2 - restoredReserveSize*len(s.Lineage.Ancestors)
+	if unusedSize < 0 {
+		return 0, 0
+	}
+	end = firstEpoch - uint32(unusedSize)
+	return end - restoredReserveSize, end
 }
 
 // FindAddedShard returns auth.Grant.AddedShard for an epoch of a stream.

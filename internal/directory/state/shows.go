@@ -50,6 +50,8 @@ type ShowChange struct {
 	Event
 	// GrantedEpoch must still be Stream.Epoch for ReasonTimeout, since a later grant has continued the show.
 	GrantedEpoch uint32 `json:"granted,omitempty"`
+	// IsStoredShow: an origin stores Epoch under Show, so EventStarted sets Stream.Show. It needs State.IsUpgraded.
+	IsStoredShow bool `json:"stored,omitempty"`
 }
 
 // ShowUpdate is the leader's periodic batch of changes.
@@ -57,7 +59,14 @@ type ShowUpdate struct {
 	Changes []ShowChange `json:"changes"`
 	// Receivers are the keys of the leader's webhooks. A new one gets the events from this update on.
 	Receivers []string `json:"receivers,omitempty"`
+	// Adopted has the epochs that are on air under grants of an earlier directory. EndsAdoption clears State.IsAdopting.
+	// Both need State.IsUpgraded.
+	Adopted      map[string]uint32 `json:"adopted,omitempty"`
+	EndsAdoption bool              `json:"ends_adoption,omitempty"`
 }
+
+// IsEmpty reports whether u has nothing to commit.
+func (u *ShowUpdate) IsEmpty() bool { return len(u.Changes)+len(u.Adopted) == 0 && !u.EndsAdoption }
 
 // EventDelivery records that Receiver needs no event numbered below Next.
 type EventDelivery struct {
@@ -87,6 +96,12 @@ func (s *State) updateShows(update *ShowUpdate) {
 			s.Receivers[key] = s.FirstEvent + uint64(len(s.Events))
 		}
 	}
+	for name, epoch := range update.Adopted {
+		stream, _ := s.findStream(name)
+		stream.Epoch = max(stream.Epoch, epoch)
+		s.Streams[name] = stream
+	}
+	s.IsAdopting = s.IsAdopting && !update.EndsAdoption
 	for _, change := range update.Changes {
 		if s.changeShow(change) {
 			s.Events = append(s.Events, change.Event)
@@ -99,7 +114,8 @@ func (s *State) updateShows(update *ShowUpdate) {
 func (s *State) changeShow(change ShowChange) bool {
 	stream, isKnown := s.Streams[change.Stream]
 	show, isOpen := s.Shows[change.Stream]
-	if !isKnown || change.Show == 0 || stream.Show != 0 && stream.Show != change.Show || isOpen == (change.Type == EventStarted) {
+	isOtherShow := stream.Show != 0 && stream.Show != change.Show && !change.IsStoredShow
+	if !isKnown || change.Show == 0 || isOtherShow || isOpen == (change.Type == EventStarted) {
 		return false
 	}
 	switch change.Type {

@@ -45,6 +45,8 @@ type Stream struct {
 	TokenIssuedAt int64 `json:"t,omitempty"`
 	// RevokedAt invalidates the publish tokens issued up to and including it.
 	RevokedAt int64 `json:"r,omitempty"`
+	// RevokedEpoch is the highest that an operator ended while the stream had a revocation.
+	RevokedEpoch uint32 `json:"x,omitempty"`
 	// OpenNumber is State.OpenCount as of the stream's latest open.
 	OpenNumber uint64 `json:"n,omitempty"`
 	// Show is the ID of the stream's open show, or else of its next: the lowest epoch that may belong to it. It is 0 if no grant has named one.
@@ -83,6 +85,8 @@ type State struct {
 	// EpochFloor is the highest epoch of any forgotten stream. A stream without a record continues above it.
 	EpochFloor uint32 `json:"epoch_floor,omitempty"`
 	OpenCount  uint64 `json:"open_count,omitempty"`
+	// InheritedEpochBound is at least every epoch that an earlier directory of the cluster has issued.
+	InheritedEpochBound uint32 `json:"inherited_epoch_bound,omitempty"`
 
 	Policy topology.Policy `json:"policy"`
 
@@ -91,8 +95,15 @@ type State struct {
 	Lineage    topology.Lineage             `json:"lineage,omitzero"`
 	EpochBound uint32                       `json:"epoch_bound,omitempty"`
 	Deletions  map[string]topology.Deletion `json:"deletions,omitempty"`
-	// IsRecovering is set after a restore, while cloud instances without a record may have clients.
-	IsRecovering bool `json:"recovering,omitempty"`
+	// PrunedVersion is the highest of any deletion that only the origins still hold.
+	PrunedVersion uint64 `json:"pruned_version,omitempty"`
+
+	// The stages of a restore; see restore.go. HasWitness: an origin that had a checkpoint has joined.
+	MissingOriginCount int  `json:"missing_origin_count,omitempty"`
+	HasWitness         bool `json:"has_witness,omitempty"`
+	IsConfirmed        bool `json:"confirmed,omitempty"`
+	IsAdopting         bool `json:"adopting,omitempty"`
+	IsRecovering       bool `json:"recovering,omitempty"`
 
 	Nodes      map[string]*Node                      `json:"nodes"`
 	Groups     [topology.GroupCount][2]topology.Slot `json:"groups"`
@@ -108,7 +119,10 @@ type State struct {
 	FirstEvent uint64            `json:"first_event,omitempty"`
 	Receivers  map[string]uint64 `json:"receivers,omitempty"`
 
-	changes []change // the last one made Revision; not part of a snapshot
+	// These are not part of a snapshot.
+	changes           []change           // the last one made Revision
+	checkpointChanges []checkpointChange // the last one made Lineage.Version
+	deletionOrder     []orderedDeletion  // oldest first
 }
 
 // New returns the state of a new cluster.
@@ -138,5 +152,6 @@ func DecodeSnapshot(data []byte) (*State, error) {
 	if err := json.Unmarshal(data, s); err != nil {
 		return nil, err
 	}
+	s.orderDeletions()
 	return s, checkVersion("snapshot", s.Version)
 }

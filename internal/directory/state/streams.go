@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -54,9 +53,9 @@ func (s *State) openStream(open Open) (uint32, error) {
 		return 0, fmt.Errorf("%w: %w", ErrInvalid, err)
 	case stream.RevokedAt != 0 && open.TokenIssuedAt <= stream.RevokedAt:
 		return 0, topology.ErrRevoked
-	case s.isAwaitingOrigins():
-		return 0, errors.New("no origin has joined the restored directory yet")
-	case stream.Epoch == math.MaxUint32:
+	case s.CheckAdoption() != nil:
+		return 0, s.CheckAdoption()
+	case max(stream.Epoch, s.InheritedEpochBound) == math.MaxUint32:
 		return 0, fmt.Errorf("%w: stream %q has used all epochs", ErrInvalid, open.Stream)
 	}
 	s.OpenCount++
@@ -75,13 +74,20 @@ func (s *State) endStream(end End) (uint32, error) {
 		return 0, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	stream, found := s.findStream(end.Stream)
+	if !found && end.RevokeAt == 0 {
+		return 0, fmt.Errorf("%w: stream %q", ErrNotFound, end.Stream)
+	}
+	stream.Epoch = max(stream.Epoch, s.InheritedEpochBound)
 	if end.RevokeAt != 0 {
 		// TokenIssuedAt covers the token in use even if the leader's clock is behind the issuer's.
 		stream.RevokedAt = max(stream.RevokedAt, end.RevokeAt, stream.TokenIssuedAt)
-		s.Streams[end.Stream] = stream
-		s.recordCheckpointChange()
-	} else if !found {
-		return 0, fmt.Errorf("%w: stream %q", ErrNotFound, end.Stream)
+	}
+	if stream.RevokedAt != 0 && s.IsUpgraded() {
+		stream.RevokedEpoch = stream.Epoch
+	}
+	s.Streams[end.Stream] = stream
+	if end.RevokeAt != 0 || s.IsUpgraded() {
+		s.appendCheckpointChange(checkpointChange{stream: end.Stream})
 	}
 	if stream.Epoch > s.Terminated[end.Stream].Epoch {
 		s.recordChange(change{kind: changedTermination, name: end.Stream})
@@ -117,7 +123,7 @@ func (s *State) addSale(addition SaleAddition) error {
 		return fmt.Errorf("%w: the calendar already has %d sales", ErrConflict, maxSaleCount)
 	}
 	s.Sales[sale.ID] = sale
-	s.recordCheckpointChange()
+	s.appendCheckpointChange(checkpointChange{isSales: true})
 	return nil
 }
 
@@ -126,6 +132,6 @@ func (s *State) removeSale(id string) error {
 		return fmt.Errorf("%w: sale %q", ErrNotFound, id)
 	}
 	delete(s.Sales, id)
-	s.recordCheckpointChange()
+	s.appendCheckpointChange(checkpointChange{isSales: true})
 	return nil
 }

@@ -29,7 +29,12 @@ func (c Command) needsUpgrade() bool {
 }
 
 func (s *State) upgrade(version int) {
-	s.Version = max(s.Version, version)
+	if version <= s.Version {
+		return
+	}
+	s.Version = version
+	s.IsConfirmed = s.CheckConfirmation() == nil
+	s.recordCheckpointChange()
 }
 
 func checkVersion(kind string, version int) error {

@@ -1,6 +1,8 @@
 package deterministic
 
 import (
+	"sync"
+
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/timing"
@@ -49,7 +51,8 @@ func (sim *simulation) getShardTable() topology.ShardTable {
 }
 
 func (t *term) updateShows() {
-	if changes := t.tracker.PlanShows(t.state, timing.BroadcastGrace, t.getElapsed(), t.process.Now()); len(changes) > 0 {
-		t.commit(state.Command{UpdateShows: &state.ShowUpdate{Changes: changes}}, func(state.Result) {})
+	update := t.tracker.PlanShows(new(sync.Mutex), t.state, timing.BroadcastGrace, t.getElapsed(), t.process.Now())
+	if !update.IsEmpty() {
+		t.commit(state.Command{UpdateShows: &update}, func(state.Result) {})
 	}
 }

@@ -36,7 +36,7 @@ func startOrigin(n *node) *originProcess {
 	table.Now = now
 	o.hall = ingest.New(ingest.Options{
 		Node: self, Keys: n.sim.keys.origin, Store: o.writer, LiveTable: table, Now: now, Logger: n.logger,
-		GetView: o.agent.GetView, IsPeerReachable: o.repairer.isPeerReachable,
+		GetView: o.agent.GetView, GetEndedEpoch: func(string) uint32 { return 0 }, IsPeerReachable: o.repairer.isPeerReachable,
 		HandleAttach: func(rate float64) { o.budget.AddBroadcast(rate, now()) }, HandleDurable: func(store.Key) {},
 	})
 	o.server = live.NewServer(table, live.ServerOptions{Admit: func(request wire.Subscribe, load live.Load) bool {

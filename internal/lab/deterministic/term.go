@@ -76,6 +76,7 @@ func (t *term) runMaintenance() {
 			t.tracker.SetNextCapacityIn(t.autoscaler.planner.Status().GetNextCapacityIn())
 		}
 		maintenance := t.tracker.PlanMaintenance(t.state, t.getElapsed())
+		t.sumReports()
 		if maintenance.IsEmpty() {
 			return
 		}
@@ -84,6 +85,12 @@ func (t *term) runMaintenance() {
 	}
 	t.isCommitting = true
 	t.commit(command, func(state.Result) { t.isCommitting = false })
+}
+
+func (t *term) sumReports() {
+	for t.tracker.HasUnsummedReports() {
+		t.tracker.SumReports()
+	}
 }
 
 // directoryCall is the server's end of one request of a relay or an origin.
@@ -128,11 +135,12 @@ func (c *directoryCall) handleHeartbeat(t *term, heartbeat *protocol.Heartbeat) 
 			return
 		}
 		reply, err := t.tracker.AnswerHeartbeat(t.state, role, heartbeat, t.getElapsed())
+		t.sumReports()
 		c.sendReply(directoryReply{heartbeat: &reply, err: err})
 	}
 	if heartbeat.Activate == nil {
 		answer(state.Result{})
-	} else if command, err := leader.MakeActivation(role, heartbeat); err != nil {
+	} else if command, err := t.tracker.MakeActivation(t.state, role, heartbeat); err != nil {
 		answer(state.Result{Err: err})
 	} else {
 		t.commit(command, answer)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -41,7 +42,7 @@ const (
 	// NotYet means that the hall has caught up with its peer and has no such segment, so it was
 	// never acknowledged. The broadcaster may still deliver it.
 	NotYet
-	// Gone means that retention or an operator has deleted the segment.
+	// Gone means that retention or an operator has deleted the segment, if it ever existed.
 	Gone
 	// Unknown means that the segment may exist: the hall has not caught up with its peer since it
 	// started, or its own copy is damaged. Ask the other hall, or ask again later.
@@ -109,7 +110,8 @@ type Status struct {
 	MaxReads          int    `json:"max_reads"`
 	CheckpointVersion uint64 `json:"checkpoint_version,omitempty"`
 	// IsCheckpointConfirmed is false while the checkpoint may be that of an old disk.
-	IsCheckpointConfirmed bool `json:"checkpoint_confirmed,omitempty"`
+	IsCheckpointConfirmed bool                 `json:"checkpoint_confirmed,omitempty"`
+	OmittedDeletions      topology.VersionSpan `json:"omitted_deletions,omitzero"` // see topology.Checkpoint
 }
 
 type listRequest struct {

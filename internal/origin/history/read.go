@@ -53,6 +53,16 @@ func (s *session) sendRecords(request readRequest) error {
 		}
 		pending = append(pending, &readItem{unavailable: unavailable{first, last, availability}})
 	}
+	addAbsent := func(stream store.StreamID, first, last uint64) error {
+		goneLimit, err := s.Store.FindGoneLimit(store.Key{Stream: stream, Sequence: first})
+		if first <= goneLimit {
+			addUnavailable(first, min(last, goneLimit), Gone)
+		}
+		if last > goneLimit {
+			addUnavailable(max(first, goneLimit+1), last, absence)
+		}
+		return err
+	}
 	for _, keys := range request.ranges {
 		next, isCovered := keys.First, false
 		for listed, err := range s.Store.IterateEntries(keys) {
@@ -61,7 +71,9 @@ func (s *session) sendRecords(request readRequest) error {
 			}
 			sequence := listed.Key.Sequence
 			if sequence > next {
-				addUnavailable(next, sequence-1, absence)
+				if err := addAbsent(keys.Stream, next, sequence-1); err != nil {
+					return err
+				}
 			}
 			next, isCovered = sequence+1, sequence == keys.Last
 			if listed.State == store.Expired {
@@ -78,7 +90,9 @@ func (s *session) sendRecords(request readRequest) error {
 			}
 		}
 		if !isCovered {
-			addUnavailable(next, keys.Last, absence)
+			if err := addAbsent(keys.Stream, next, keys.Last); err != nil {
+				return err
+			}
 		}
 	}
 	return sendPending(0)

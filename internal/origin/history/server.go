@@ -3,7 +3,6 @@ package history
 import (
 	"context"
 	"fmt"
-	"iter"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/link"
@@ -29,24 +28,20 @@ type Server struct {
 // session is the state of one connection.
 type session struct {
 	*Server
-	conn          *link.Conn
-	ctx           context.Context // ends with conn
-	class         Class
-	changeCursor  uint64
-	nextInventory func() (store.Range, error, bool)
-	sendAfter     time.Time // pacing of readRequest.rate
-	frameBuffer   []byte
+	conn        *link.Conn
+	ctx         context.Context // ends with conn
+	class       Class
+	feed        *Feed
+	sendAfter   time.Time // pacing of readRequest.rate
+	frameBuffer []byte
 }
 
 // Serve answers the requests of conn until it fails. The link's options should set Bulk.
 func (s *Server) Serve(conn *link.Conn, class Class) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	current := &session{Server: s, conn: conn, ctx: ctx, class: class, changeCursor: s.Changes.getEnd()}
-	// The inventory's snapshot is taken at its first use, after changeCursor, so nothing falls between them.
-	next, stop := iter.Pull2(s.Store.IterateInventory())
-	defer stop()
-	current.nextInventory = next
+	current := &session{Server: s, conn: conn, ctx: ctx, class: class, feed: NewFeed(s.Store, s.Changes)}
+	defer current.feed.Close()
 	requests := make(chan wire.Frame)
 	go func() {
 		defer close(requests)
@@ -92,35 +87,15 @@ func (s *session) handleRequest(frame wire.Frame) error {
 		s.conn.SendWithPayload(wire.AppendJSONFrame(nil, typeJSON, s.GetStatus()), nil)
 		return nil
 	case typeGetInventory:
-		return s.sendInventoryPage()
+		ranges, err := s.feed.ReadInventory(func(size int) error { return s.Pacer.Wait(s.ctx, s.class, size) })
+		s.sendRanges(ranges)
+		return err
 	case typeGetChanges:
-		ranges, cursor, err := s.Changes.readPage(s.changeCursor, time.Now())
-		s.changeCursor = cursor
+		ranges, err := s.feed.ReadChanges(time.Now())
 		s.sendRanges(ranges)
 		return err
 	}
 	return fmt.Errorf("unknown history request of type %d", frame.Type)
-}
-
-func (s *session) sendInventoryPage() error {
-	var ranges []store.Range
-	for len(ranges) < MaxRangeCount {
-		if count := len(ranges); count > 0 {
-			if err := s.Pacer.Wait(s.ctx, s.class, entrySize*int(ranges[count-1].Last-ranges[count-1].First+1)); err != nil {
-				return err
-			}
-		}
-		keys, err, isValid := s.nextInventory()
-		if err != nil {
-			return err
-		}
-		if !isValid {
-			break
-		}
-		ranges = append(ranges, keys)
-	}
-	s.sendRanges(ranges)
-	return nil
 }
 
 func (s *session) sendRanges(ranges []store.Range) {

@@ -196,9 +196,7 @@ func (h *Hall) decideOpenLocked(opened *attachment) {
 	if stream.live == nil {
 		stream.live = h.options.LiveTable.Acquire(stream.name)
 	}
-	if view := h.options.GetView(); view != nil {
-		stream.lowestEpoch = max(stream.lowestEpoch, view.Terminated[stream.name]+1)
-	}
+	stream.lowestEpoch = max(stream.lowestEpoch, h.findEndedEpoch(stream.name)+1)
 	result := h.table.open(opened, h.options.Now())
 	if result.Outcome == wire.OpenSuperseded {
 		result.Outcome = h.classifyFence(opened)

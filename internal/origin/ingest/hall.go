@@ -49,9 +49,10 @@ type Options struct {
 	LiveTable       *live.Table
 	Now             func() time.Time
 	GetView         func() *topology.View
-	IsPeerReachable func() bool        // the hall is copying from the other one
-	HandleAttach    func(rate float64) // a broadcast of rate wire bytes per second has attached
-	HandleDurable   func(store.Key)    // a record from a gateway is durable
+	GetEndedEpoch   func(stream string) uint32 // by the checkpoint, which keeps what the view has dropped
+	IsPeerReachable func() bool                // the hall is copying from the other one
+	HandleAttach    func(rate float64)         // a broadcast of rate wire bytes per second has attached
+	HandleDurable   func(store.Key)            // a record from a gateway is durable
 	Logger          *slog.Logger
 	Registerer      prometheus.Registerer // may be nil
 }
@@ -189,10 +190,19 @@ func (h *Hall) fence(fenced *attachment, reason string) {
 
 // classifyFence tells an operator's order from a takeover. The gateway cannot: its view may be older than this one.
 func (h *Hall) classifyFence(fenced *attachment) wire.OpenOutcome {
-	if view := h.options.GetView(); view != nil && fenced.broadcast.Epoch <= view.Terminated[fenced.stream.name] {
+	if fenced.broadcast.Epoch <= h.findEndedEpoch(fenced.stream.name) {
 		return wire.OpenTerminated
 	}
 	return wire.OpenSuperseded
+}
+
+// findEndedEpoch returns the highest epoch of stream that an operator has ended, or 0.
+func (h *Hall) findEndedEpoch(stream string) uint32 {
+	epoch := h.options.GetEndedEpoch(stream)
+	if view := h.options.GetView(); view != nil {
+		epoch = max(epoch, view.Terminated[stream])
+	}
+	return epoch
 }
 
 // FillReport sets the fields of report that concern broadcasts.
@@ -218,7 +228,8 @@ func (h *Hall) FillReport(report *topology.Report, includeStreams bool) {
 		if stream.State.IsOnAir() {
 			renditions := stream.Broadcast.Renditions
 			report.Streams = append(report.Streams, topology.StreamReport{
-				Stream: stream.name, Epoch: stream.Broadcast.Epoch, Interrupted: stream.State == wire.StateInterrupted, AwaitsUpgrade: stream.awaitsUpgrade(),
+				Stream: stream.name, Epoch: stream.Broadcast.Epoch, Show: stream.show,
+				Interrupted: stream.State == wire.StateInterrupted, AwaitsUpgrade: stream.awaitsUpgrade(),
 				Bitrates: topology.BitrateRange{Lowest: renditions[0].Bitrate, Highest: renditions[len(renditions)-1].Bitrate},
 			})
 		}

@@ -11,10 +11,13 @@ import (
 // maxLoadingCount bounds the index reads that new broadcasts can have waiting. Resumes are bounded by their admission.
 const maxLoadingCount = 4096
 
+// endSearchDepth epochs cover those whose grants were issued before the directory had heard of a show's end.
+const endSearchDepth = 3
+
 // storedSummary is what a hall needs to know of a stream's stored records.
 type storedSummary struct {
 	lowestEpoch uint32
-	endedEpoch  uint32        // the highest epoch if it has an end marker, or 0
+	endedEpoch  uint32        // the highest of the last endSearchDepth epochs that has an end marker, or 0
 	recent      []store.Entry // the last segments of the highest epoch
 }
 
@@ -54,11 +57,8 @@ func readSummary(index Index, stream store.StreamID) (summary storedSummary, err
 	if err != nil {
 		return summary, err
 	}
-	ends, err := index.List(history.NewKey(stream, epoch, history.EndIndex).Range(), 1)
-	if err != nil {
+	if summary.endedEpoch, err = findEndMarker(index, stream, epoch); err != nil {
 		return summary, err
-	} else if len(ends)+len(terminations) > 0 {
-		summary.endedEpoch = epoch
 	}
 	// Lower epochs are fenced, so their segments are never compared.
 	floor, _, err := index.FindFloor(history.NewKey(stream, epoch, history.MaxSegmentIndex))
@@ -67,4 +67,24 @@ func readSummary(index Index, stream store.StreamID) (summary storedSummary, err
 		summary.recent, err = index.List(store.Range{Stream: stream, First: first, Last: floor}, recentDigestCount)
 	}
 	return summary, err
+}
+
+// findEndMarker returns storedSummary.endedEpoch.
+func findEndMarker(index Index, stream store.StreamID, highestEpoch uint32) (uint32, error) {
+	epoch := highestEpoch
+	for range endSearchDepth {
+		sequence, isFound, err := index.FindFloor(history.NewKey(stream, epoch, history.EndIndex))
+		last := segment.Sequence(sequence)
+		switch {
+		case !isFound || err != nil:
+			return 0, err
+		case last.Index() == history.EndIndex || last.Index() == history.TerminationIndex:
+			return last.Epoch(), nil
+		case last.Epoch() < epoch: // epoch has only its description
+			epoch = last.Epoch()
+		case epoch > 0:
+			epoch--
+		}
+	}
+	return 0, nil
 }

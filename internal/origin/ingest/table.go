@@ -34,6 +34,7 @@ type streamState struct {
 	filter        liveFilter
 
 	wire.Status               // of the highest epoch that was accepted; wire.StatePending before the first
+	show        uint32        // of that epoch; see auth.Grant
 	rate        float64       // reserved while the state is on air
 	changedAt   time.Time     // of State, or of the latest refusal
 	attachments []*attachment // several while a broadcaster moves between gateways
@@ -155,7 +156,8 @@ func (t *table) attach(request *attachment, now time.Time) {
 				status.PreviousLast = stream.filter.newest
 			}
 		}
-		stream.Status, stream.rate, stream.fullRate = status, request.rate, request.fullRate
+		stream.Status, stream.show = status, request.show
+		stream.rate, stream.fullRate = request.rate, request.fullRate
 		t.updateLoads(stream, 1)
 	}
 	request.state, stream.attachments = attachmentAccepted, append(stream.attachments, request)

@@ -8,16 +8,16 @@ package repair
 import (
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
-
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/origin/checkpoint"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 )
 
 const (
@@ -32,18 +32,25 @@ const (
 	maxPeerStaleness = 2 * time.Second
 )
 
+// Store is the part of store.Store that repair uses.
+type Store interface {
+	Append(record *store.Record, done func(error)) error
+	IterateEntries(keys store.Range) iter.Seq2[store.Entry, error]
+	FindGoneLimit(first store.Key) (uint64, error)
+	IsSpaceLow() bool
+}
+
 // Options configures a Repairer.
 type Options struct {
-	Store  *store.Store
+	Store  Store
 	Budget *Budget
 	Pacer  *history.Pacer
 	// Damage delivers the keys that reads have found damaged.
 	Damage *DamageQueue
 	// OnRepaired is called when a copied record is durable. It must not block.
-	OnRepaired func(*store.Record)
-	// FollowPeer is called before each poll of the peer's changes.
-	FollowPeer func(context.Context, *history.Client) error
-	Logger     *slog.Logger
+	OnRepaired  func(*store.Record)
+	Checkpoints *checkpoint.Keeper
+	Logger      *slog.Logger
 }
 
 // DamageQueue carries damaged keys from the store to a Repairer.
@@ -67,16 +74,14 @@ func (q *DamageQueue) Add(key store.Key) {
 // Repairer pulls from the peer hall.
 type Repairer struct {
 	Options
-	unsyncedBytes *semaphore.Weighted
-	current       atomic.Pointer[session]
+	unsyncedBytes atomic.Int64
+	current       atomic.Pointer[Session]
 	hasCaughtUp   atomic.Bool
 	repairedCount atomic.Uint64
 }
 
 // New returns a Repairer that has not caught up.
-func New(options Options) *Repairer {
-	return &Repairer{Options: options, unsyncedBytes: semaphore.NewWeighted(maxUnsyncedBytes)}
-}
+func New(options Options) *Repairer { return &Repairer{Options: options} }
 
 // HasCaughtUp reports whether a whole comparison has completed since the process started. From then
 // on this hall holds every acknowledged segment, even if it loses its peer.
@@ -85,7 +90,7 @@ func (r *Repairer) HasCaughtUp() bool { return r.hasCaughtUp.Load() }
 // IsPeerReachable reports whether the hall is copying from its peer.
 func (r *Repairer) IsPeerReachable() bool {
 	current := r.current.Load()
-	return current != nil && current.conn.GetStaleness() < maxPeerStaleness
+	return current != nil && current.peer.GetStaleness() < maxPeerStaleness
 }
 
 // IsInSync reports whether the peer is reachable and nothing is known to be missing.
@@ -99,20 +104,73 @@ func (r *Repairer) GetRepairedCount() uint64 { return r.repairedCount.Load() }
 
 // Serve repairs over conn until it fails or ctx ends. Calls must not overlap.
 func (r *Repairer) Serve(ctx context.Context, conn *link.Conn) {
-	current := &session{Repairer: r, conn: conn, peer: history.NewClient(conn)}
-	r.Damage.overflowed.Store(false)
-	r.current.Store(current)
-	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return current.compareInventory(groupContext) })
-	group.Go(func() error { return current.followChanges(groupContext) })
-	err := group.Wait()
-	r.current.Store(nil)
+	wake := make(chan struct{}, 1)
+	peer := Peer{ID: conn.PeerID, GetStaleness: conn.GetStaleness, Wake: func() { alarm.Signal(wake) }}
+	session := r.StartSession(peer, time.Now())
+	err := runSession(ctx, session, history.NewClient(conn), wake)
+	session.Close()
 	conn.Close()
 	if ctx.Err() == nil {
 		r.Logger.Info("repair interrupted", "peer", conn.PeerID, "error", err)
 	}
 	for errors.Is(err, store.ErrFull) && sleepContext(ctx, time.Second) == nil && r.Store.IsSpaceLow() {
 	}
+}
+
+// runSession returns the error that ends the connection.
+func runSession(ctx context.Context, session *Session, peer *history.Client, wake <-chan struct{}) error {
+	for ctx.Err() == nil {
+		request, err := session.NextRequest(time.Now())
+		if err == nil {
+			err = sendRequest(ctx, session, peer, request)
+		}
+		if err != nil {
+			return err
+		}
+		if request.Kind == RequestNothing {
+			select {
+			case <-wake:
+			case <-ctx.Done():
+			case <-time.After(time.Until(request.RetryAt)):
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+func sendRequest(ctx context.Context, session *Session, peer *history.Client, request Request) error {
+	switch request.Kind {
+	case RequestStatus:
+		status, err := peer.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		session.HandleStatus(status, time.Now())
+	case RequestCheckpoint:
+		checkpoint, err := peer.GetCheckpoint(ctx)
+		if err != nil {
+			return err
+		}
+		session.HandleCheckpoint(checkpoint)
+	case RequestChanges:
+		ranges, err := peer.GetChanges(ctx)
+		if err != nil {
+			return err
+		}
+		session.HandleChanges(ranges)
+	case RequestInventory:
+		ranges, err := peer.GetInventory(ctx)
+		if err != nil {
+			return err
+		}
+		session.HandleInventory(ranges, time.Now())
+	case RequestRecords:
+		return peer.FetchRecords(ctx, request.Ranges, request.Rate, func(record *store.Record) error {
+			session.HandleRecord(record, time.Now())
+			return nil
+		})
+	}
+	return nil
 }
 
 func sleepContext(ctx context.Context, duration time.Duration) error {

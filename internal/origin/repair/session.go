@@ -1,21 +1,21 @@
 package repair
 
 import (
-	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // A request is paced at one rate throughout, and new changes wait for it to end, so it must be short.
 const (
 	fetchDuration   = 250 * time.Millisecond
 	maxFetchRecords = 48
+	// minRecordWeight bounds the number of small records, which share the store's queue with live ingest.
+	minRecordWeight = 8 << 10
 )
 
 // getFetchRecordCount returns how many records of recordSize take fetchDuration at rate. A
@@ -27,181 +27,220 @@ func getFetchRecordCount(rate float64, recordSize int) int {
 	return int(min(max(rate*fetchDuration.Seconds()/float64(recordSize), 1), maxFetchRecords))
 }
 
-// session is the repair over one connection.
-type session struct {
-	*Repairer
-	conn       *link.Conn
-	peer       *history.Client
-	isCompared atomic.Bool
-	hasBacklog atomic.Bool // changes are being copied
+// RequestKind names a method of history.Client.
+type RequestKind uint8
+
+// The kinds, and the method of Session that takes each answer.
+const (
+	RequestNothing    RequestKind = iota
+	RequestStatus                 // HandleStatus
+	RequestCheckpoint             // HandleCheckpoint
+	RequestChanges                // HandleChanges
+	RequestInventory              // HandleInventory
+	RequestRecords                // HandleRecord, for each
+)
+
+// Request is what to ask the peer.
+type Request struct {
+	Kind RequestKind
+	// Ranges are sent at up to Rate bytes per second, for RequestRecords.
+	Ranges []store.Range
+	Rate   float64
+	// RetryAt, for RequestNothing, is when to call NextRequest again unless the session wakes its driver earlier.
+	RetryAt time.Time
 }
 
-// getRate returns the bytes per second that live work leaves of the link, the CPU and the disk.
-func (s *session) getRate() float64 {
-	now := time.Now()
-	return min(s.Budget.GetSpareRate(now), s.Pacer.GetRate(now, history.ClassRepair))
+// Peer is the link of a Session.
+type Peer struct {
+	ID           string
+	GetStaleness func() time.Duration
+	// Wake asks for a call of NextRequest. It must not block.
+	Wake func()
 }
 
-func (s *session) compareInventory(ctx context.Context) error {
-	startedAt, countBefore := time.Now(), s.GetRepairedCount()
-	for {
-		ranges, err := s.peer.GetInventory(ctx)
-		if err != nil {
-			return err
-		}
-		if len(ranges) == 0 {
-			break
-		}
-		if err := s.copyMissing(ctx, ranges, func() {}); err != nil {
-			return err
+// Session decides the repair over one connection, one request at a time. It reads no clock and waits only for the
+// local index. Calls of its methods must not overlap.
+type Session struct {
+	repairer *Repairer
+	peer     Peer
+
+	// inventory and changes take turns, so that neither delays the other for more than a request.
+	inventory, changes copyTask
+	latest             *copyTask // made the latest request
+
+	pollStep   RequestKind // the next of a poll; RequestRecords while its changes are copied
+	pollAt     time.Time
+	peerStatus history.Status
+	isLastPage bool // of the peer's changes
+
+	startedAt   time.Time
+	countBefore uint64
+	isCompared  atomic.Bool
+	hasBacklog  atomic.Bool // changes are being copied
+	failure     atomic.Pointer[error]
+}
+
+// copyTask copies what the hall lacks of one page of ranges.
+type copyTask struct {
+	ranges        []store.Range // not yet compared
+	recordLimit   int           // of the latest request
+	largestSize   int           // of recent records
+	unsyncedCount atomic.Int64
+}
+
+func (t *copyTask) start(ranges []store.Range) {
+	t.ranges, t.recordLimit, t.largestSize = ranges, 0, 0
+}
+
+func (t *copyTask) isDone() bool { return len(t.ranges) == 0 && t.unsyncedCount.Load() == 0 }
+
+// StartSession replaces the previous session, which must have been closed.
+func (r *Repairer) StartSession(peer Peer, now time.Time) *Session {
+	s := &Session{repairer: r, peer: peer, pollStep: RequestStatus, startedAt: now, countBefore: r.GetRepairedCount()}
+	r.Damage.overflowed.Store(false)
+	r.current.Store(s)
+	return s
+}
+
+// Close follows the end of the connection.
+func (s *Session) Close() { s.repairer.current.CompareAndSwap(s, nil) }
+
+// NextRequest follows the complete answer to the previous request. After an error the connection must be closed.
+func (s *Session) NextRequest(now time.Time) (Request, error) {
+	if failure := s.failure.Load(); failure != nil {
+		return Request{}, *failure
+	}
+	if s.repairer.Damage.overflowed.Load() {
+		return Request{}, errors.New("more records are damaged than the queue holds")
+	}
+	tasks := [...]*copyTask{&s.changes, &s.inventory}
+	if s.latest == &s.changes && s.pollStep == RequestRecords {
+		tasks[0], tasks[1] = tasks[1], tasks[0]
+	}
+	for _, task := range tasks {
+		if request, err := s.planTask(task, now); err != nil || request.Kind != RequestNothing {
+			s.latest = task
+			return request, err
 		}
 	}
-	s.isCompared.Store(true)
-	s.hasCaughtUp.Store(true)
-	s.Logger.Info("caught up with the peer hall", "peer", s.conn.PeerID, "records", s.GetRepairedCount()-countBefore, "duration", time.Since(startedAt))
-	return nil
+	if s.pollStep == RequestStatus {
+		return Request{RetryAt: s.pollAt}, nil
+	}
+	return Request{RetryAt: now.Add(pollInterval)}, nil
 }
 
-func (s *session) followChanges(ctx context.Context) error {
-	for !s.Damage.overflowed.Load() {
-		if err := s.FollowPeer(ctx, s.peer); err != nil {
-			return err
-		}
-		ranges, err := s.peer.GetChanges(ctx)
-		if err != nil {
-			return err
-		}
-		isLastPage := len(ranges) < history.MaxRangeCount
-		for range len(s.Damage.keys) {
-			s.hasBacklog.Store(true)
-			ranges = append(ranges, (<-s.Damage.keys).Range())
-		}
-		if err := s.copyMissing(ctx, ranges, func() { s.hasBacklog.Store(true) }); err != nil {
-			return err
-		}
-		if isLastPage {
+func (s *Session) planTask(task *copyTask, now time.Time) (Request, error) {
+	request, err := s.planFetch(task, now)
+	switch {
+	case err != nil || request.Kind != RequestNothing:
+		s.hasBacklog.Store(s.hasBacklog.Load() || task == &s.changes)
+		return request, err
+	case !task.isDone():
+		return Request{}, nil
+	case task == &s.changes:
+		return s.planPoll(now), nil
+	case !s.isCompared.Load():
+		return Request{Kind: RequestInventory}, nil
+	}
+	return Request{}, nil
+}
+
+func (s *Session) planPoll(now time.Time) Request {
+	if s.pollStep == RequestRecords {
+		s.pollStep = RequestStatus
+		if s.isLastPage {
 			s.hasBacklog.Store(false)
-			if err := sleepContext(ctx, pollInterval); err != nil {
-				return err
-			}
+			s.pollAt = now.Add(pollInterval)
 		}
 	}
-	return errors.New("more records are damaged than the queue holds")
+	if now.Before(s.pollAt) {
+		return Request{}
+	}
+	return Request{Kind: s.pollStep}
 }
 
-// copyMissing returns once the records of ranges that this hall lacked and the peer could read are durable.
-func (s *session) copyMissing(ctx context.Context, ranges []store.Range, onMissing func()) error {
-	appends := appendGroup{Repairer: s.Repairer}
-	var request []store.Range
-	recordCount, recordLimit, largestSize := 0, 1, 0
-	fetch := func() error {
-		if recordCount == 0 {
-			return nil
-		}
-		onMissing()
-		err := s.peer.FetchRecords(ctx, request, s.getRate(), func(record *store.Record) error {
-			s.Pacer.Charge(time.Now(), history.ClassRepair, record.Size())
-			largestSize = max(largestSize, record.Size())
-			return appends.add(ctx, record)
-		})
-		request, recordCount = request[:0], 0
-		// Requests grow gradually, since the first records may be metadata and so understate the size.
-		recordLimit = min(2*recordLimit, getFetchRecordCount(s.getRate(), largestSize))
-		largestSize = largestSize * 7 / 8
-		return err
+// planFetch stays within what live work leaves of the link, the CPU and the disk.
+func (s *Session) planFetch(task *copyTask, now time.Time) (Request, error) {
+	r := s.repairer
+	freeBytes := maxUnsyncedBytes - r.unsyncedBytes.Load()
+	if len(task.ranges) == 0 || freeBytes < maxUnsyncedBytes/2 {
+		return Request{}, nil
 	}
-	for _, keys := range ranges {
-		err := visitMissing(s.Store, keys, func(key store.Key) error {
-			request = store.AppendToRanges(request, key)
-			if recordCount++; recordCount < recordLimit {
-				return nil
-			}
-			return fetch()
-		})
-		if err != nil {
-			return err
-		}
+	rate := min(r.Budget.GetSpareRate(now), r.Pacer.GetRate(now, history.ClassRepair))
+	// Requests grow gradually, since the first records may be metadata and so understate the size.
+	limit := getFetchRecordCount(min(rate, float64(freeBytes)/fetchDuration.Seconds()), task.largestSize)
+	task.recordLimit, task.largestSize = min(max(2*task.recordLimit, 1), limit), task.largestSize*7/8
+	missing, rest, err := findMissing(r.Store, task.ranges, task.recordLimit)
+	if task.ranges = rest; len(missing) == 0 {
+		return Request{}, err
 	}
-	if err := fetch(); err != nil {
-		return err
-	}
-	return appends.wait()
+	return Request{Kind: RequestRecords, Ranges: missing, Rate: rate}, err
 }
 
-// visitMissing calls visit for each key of keys that local has never stored or has found damaged.
-// An expired record is not missing: copying it again would undo retention.
-func visitMissing(local *store.Store, keys store.Range, visit func(store.Key) error) error {
-	var visitedCount uint64
-	visitUpTo := func(count uint64) error {
-		for ; visitedCount < count; visitedCount++ {
-			key := store.Key{Stream: keys.Stream, Sequence: keys.First + visitedCount}
-			if local.IsDeleted(key) {
-				continue
-			}
-			if err := visit(key); err != nil {
-				return err
-			}
-		}
-		return nil
+// HandleStatus takes the answer to RequestStatus.
+func (s *Session) HandleStatus(status history.Status, now time.Time) {
+	s.peerStatus, s.pollStep = status, RequestChanges
+	if s.repairer.Checkpoints.HandlePeerStatus(status, now) {
+		s.pollStep = RequestCheckpoint
 	}
-	for listed, err := range local.IterateEntries(keys) {
-		if err != nil {
-			return err
-		}
-		if listed.State == store.Damaged {
-			continue
-		}
-		if err := visitUpTo(listed.Key.Sequence - keys.First); err != nil {
-			return err
-		}
-		visitedCount++
-	}
-	return visitUpTo(keys.Last - keys.First + 1)
 }
 
-// appendGroup pipelines appends and keeps their first error.
-type appendGroup struct {
-	*Repairer
-	pending sync.WaitGroup
-	failure atomic.Pointer[error]
+// HandleCheckpoint takes the answer to RequestCheckpoint.
+func (s *Session) HandleCheckpoint(checkpoint *topology.Checkpoint) {
+	s.repairer.Checkpoints.FollowPeer(s.peerStatus, checkpoint)
+	s.pollStep = RequestChanges
 }
 
-func (g *appendGroup) add(ctx context.Context, record *store.Record) error {
-	// The floor bounds the number of small records, which share the store's queue with live ingest.
-	weight := int64(min(max(record.Size(), 8<<10), maxUnsyncedBytes))
-	if err := g.unsyncedBytes.Acquire(ctx, weight); err != nil {
-		return err
+// HandleChanges takes the answer to RequestChanges.
+func (s *Session) HandleChanges(ranges []store.Range) {
+	s.pollStep, s.isLastPage = RequestRecords, len(ranges) < history.MaxRangeCount
+	for damage := s.repairer.Damage.keys; len(damage) > 0; {
+		s.hasBacklog.Store(true)
+		ranges = append(ranges, (<-damage).Range())
 	}
-	g.pending.Add(1)
+	s.changes.start(ranges)
+}
+
+// HandleInventory takes the answer to RequestInventory.
+func (s *Session) HandleInventory(ranges []store.Range, now time.Time) {
+	s.inventory.start(ranges)
+	if r := s.repairer; len(ranges) == 0 && s.failure.Load() == nil {
+		s.isCompared.Store(true)
+		r.hasCaughtUp.Store(true)
+		r.Logger.Info("caught up with the peer hall", "peer", s.peer.ID,
+			"records", r.GetRepairedCount()-s.countBefore, "duration", now.Sub(s.startedAt))
+	}
+}
+
+// HandleRecord takes one record of the answer to RequestRecords, and starts its append.
+func (s *Session) HandleRecord(record *store.Record, now time.Time) {
+	r, task, size := s.repairer, s.latest, record.Size()
+	r.Pacer.Charge(now, history.ClassRepair, size)
+	task.largestSize = max(task.largestSize, size)
+	weight := int64(max(size, minRecordWeight))
+	r.unsyncedBytes.Add(weight)
+	task.unsyncedCount.Add(1)
 	complete := func(err error) {
-		defer g.pending.Done()
-		g.unsyncedBytes.Release(weight)
-		switch {
-		case err == nil:
-			g.repairedCount.Add(1)
-			g.OnRepaired(record)
-		case errors.Is(err, store.ErrExpired): // deleted since it was requested
-		case errors.Is(err, store.ErrConflict):
-			// A broadcaster sent the halls different bytes. Neither copy was acknowledged.
-			g.Logger.Warn("the halls differ", "stream", record.Stream, "sequence", record.Sequence)
-		default:
-			g.failure.CompareAndSwap(nil, &err)
-		}
+		s.recordResult(record, err)
+		r.unsyncedBytes.Add(-weight)
+		task.unsyncedCount.Add(-1)
+		s.peer.Wake()
 	}
-	if err := g.Store.Append(record, complete); err != nil {
+	if err := r.Store.Append(record, complete); err != nil {
 		complete(err)
 	}
-	return g.getError()
 }
 
-func (g *appendGroup) wait() error {
-	g.pending.Wait()
-	return g.getError()
-}
-
-func (g *appendGroup) getError() error {
-	if failure := g.failure.Load(); failure != nil {
-		return *failure
+func (s *Session) recordResult(record *store.Record, err error) {
+	switch r := s.repairer; {
+	case err == nil:
+		r.repairedCount.Add(1)
+		r.OnRepaired(record)
+	case errors.Is(err, store.ErrExpired): // deleted since it was requested
+	case errors.Is(err, store.ErrConflict):
+		// A broadcaster sent the halls different bytes. Neither copy was acknowledged.
+		r.Logger.Warn("the halls differ", "stream", record.Stream, "sequence", record.Sequence)
+	default:
+		s.failure.CompareAndSwap(nil, &err)
 	}
-	return nil
 }

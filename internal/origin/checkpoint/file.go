@@ -1,4 +1,4 @@
-package origin
+package checkpoint
 
 import (
 	"bytes"
@@ -8,32 +8,42 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"math"
 
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// checkpointFileName is beside the log, so that it is part of every copy of it. gzip supplies the checksum.
-const checkpointFileName = "checkpoint.v1.json.gz"
+// FileName is beside the log, so that it is part of every copy of it. gzip supplies the checksum.
+const FileName = "checkpoint.v1.json.gz"
 
-// checkpointFile also says which cluster and shard the disk belongs to.
-type checkpointFile struct {
+// fileContent also says which cluster and shard the disk belongs to.
+type fileContent struct {
 	Shard      int                  `json:"shard"`
 	Checkpoint *topology.Checkpoint `json:"checkpoint"`
 }
 
-// loadCheckpointFile returns the zero value if there is no file, or with an error.
-func loadCheckpointFile(disk store.FileSystem) (checkpointFile, error) {
-	handle, err := disk.OpenFile(checkpointFileName)
+// Load returns the checkpoint on disk, or nil. It refuses a disk of another cluster or shard.
+func Load(disk store.FileSystem, clusterID string, shard int, logger *slog.Logger) (*topology.Checkpoint, error) {
+	content, err := readFile(disk)
+	if err != nil {
+		logger.Warn("ignoring the stored checkpoint", "error", err)
+	}
+	return content.Checkpoint, content.checkOwner(clusterID, shard)
+}
+
+// readFile returns the zero value if there is no file, or with an error.
+func readFile(disk store.FileSystem) (fileContent, error) {
+	handle, err := disk.OpenFile(FileName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return checkpointFile{}, nil
+		return fileContent{}, nil
 	} else if err != nil {
-		return checkpointFile{}, err
+		return fileContent{}, err
 	}
 	defer handle.Close()
 	var encoded []byte
-	var loaded checkpointFile
+	var loaded fileContent
 	reader, err := gzip.NewReader(io.NewSectionReader(handle, 0, math.MaxInt64))
 	if err == nil {
 		encoded, err = io.ReadAll(reader)
@@ -42,13 +52,13 @@ func loadCheckpointFile(disk store.FileSystem) (checkpointFile, error) {
 		err = json.Unmarshal(encoded, &loaded)
 	}
 	if err != nil {
-		return checkpointFile{}, fmt.Errorf("read %s: %w", checkpointFileName, err)
+		return fileContent{}, fmt.Errorf("read %s: %w", FileName, err)
 	}
 	return loaded, nil
 }
 
 // checkOwner refuses a disk of another cluster or shard, whose recordings no reader would look for here.
-func (f checkpointFile) checkOwner(clusterID string, shard int) error {
+func (f fileContent) checkOwner(clusterID string, shard int) error {
 	switch {
 	case f.Checkpoint == nil:
 	case f.Checkpoint.ClusterID != clusterID:
@@ -60,13 +70,13 @@ func (f checkpointFile) checkOwner(clusterID string, shard int) error {
 }
 
 // save replaces the file atomically and durably.
-func (f checkpointFile) save(disk store.FileSystem) error {
+func (f fileContent) save(disk store.FileSystem) error {
 	var compressed bytes.Buffer
 	writer := gzip.NewWriter(&compressed)
 	if err := errors.Join(json.NewEncoder(writer).Encode(f), writer.Close()); err != nil {
 		return err
 	}
-	const temporaryName = checkpointFileName + ".tmp"
+	const temporaryName = FileName + ".tmp"
 	handle, err := disk.CreateFile(temporaryName, false)
 	if err != nil {
 		return err
@@ -75,5 +85,5 @@ func (f checkpointFile) save(disk store.FileSystem) error {
 	if err = errors.Join(err, handle.Sync(), handle.Close()); err != nil {
 		return err
 	}
-	return errors.Join(disk.RenameFile(temporaryName, checkpointFileName), disk.SyncDirectory())
+	return errors.Join(disk.RenameFile(temporaryName, FileName), disk.SyncDirectory())
 }

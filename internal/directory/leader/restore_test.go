@@ -1,0 +1,103 @@
+package leader_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+var lostCheckpoint = topology.Checkpoint{
+	ClusterID: "cluster", Lineage: topology.Lineage{CheckpointID: topology.CheckpointID{DirectoryID: "lost", Version: 5}},
+	Shards: topology.ShardTable{Count: 1}, Policy: topology.Policy{Playback: topology.PlaybackPublic}, EpochBound: 1000,
+}
+
+func foundDirectory(t *testing.T, first *state.State) *showFixture {
+	f := &showFixture{t: t, state: first}
+	f.state.Apply(state.Command{Initialize: 1})
+	f.state.Apply(state.Command{Identify: &state.Identity{ClusterID: "cluster", DirectoryID: "new"}})
+	f.state.Apply(state.Command{Upgrade: state.LatestVersion})
+	f.changeLeader()
+	return f
+}
+
+func restoreDirectory(t *testing.T) *showFixture {
+	restored, err := state.Restore(&lostCheckpoint)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return foundDirectory(t, restored)
+}
+
+// sendHeartbeat does what the directory's server does.
+func (f *showFixture) sendHeartbeat(role topology.Role, heartbeat protocol.Heartbeat) (protocol.HeartbeatReply, error) {
+	if heartbeat.Activate != nil {
+		command, err := f.tracker.MakeActivation(f.state, role, &heartbeat)
+		if err == nil {
+			err = f.state.Apply(command).Err
+		}
+		if err != nil {
+			return protocol.HeartbeatReply{}, err
+		}
+	}
+	return f.tracker.AnswerHeartbeat(f.state, role, &heartbeat, f.now)
+}
+
+func (f *showFixture) activateOrigin(hall string, stored topology.CheckpointID) error {
+	node := topology.Node{ID: hall, Role: topology.RoleOrigin, Hall: hall, Address: "host:1"}
+	report := topology.Report{Checkpoint: &topology.CheckpointReport{CheckpointID: stored}}
+	_, err := f.sendHeartbeat(node.Role, protocol.Heartbeat{NodeID: hall, BootID: 1, Activate: &node, Report: report})
+	return err
+}
+
+// isRelayAnswered asks as a running relay with revision, and as a restarted one that has cached it.
+func (f *showFixture) isRelayAnswered(revision uint64) (isAnswered bool) {
+	node := topology.Node{ID: "edge", Role: topology.RoleRelay, Tier: topology.TierEdge, Address: "host:1", EgressRate: 1}
+	for _, heartbeat := range []protocol.Heartbeat{
+		{NodeID: node.ID, BootID: 1, Activate: &node, CachedRevision: revision}, {NodeID: node.ID, Revision: revision},
+	} {
+		reply, _ := f.sendHeartbeat(node.Role, heartbeat)
+		isAnswered = isAnswered || reply.Delta != nil
+	}
+	return isAnswered
+}
+
+func TestUnconfirmedDirectoryAnswersNoNode(t *testing.T) {
+	later := topology.CheckpointID{DirectoryID: "lost", Version: 6}
+	for name, f := range map[string]*showFixture{
+		"restored": restoreDirectory(t), "bootstrapped": foundDirectory(t, state.New()),
+	} {
+		if f.isRelayAnswered(900) {
+			t.Errorf("the %s directory gives a relay its policy before any origin has joined", name)
+		}
+		if err := f.activateOrigin("a", topology.CheckpointID{}); !errors.Is(err, state.ErrUnavailable) {
+			t.Errorf("the %s directory answers an empty origin with %v, expected that it is unavailable", name, err)
+		}
+		if err := f.activateOrigin("b", later); !errors.Is(err, state.ErrInvalid) {
+			t.Errorf("the %s directory answers an origin that knows more with %v, expected a refusal", name, err)
+		}
+		if f.isRelayAnswered(0) || f.tracker.CheckAuthority(f.state) == nil {
+			t.Errorf("the %s directory has authority, although only an empty origin has joined", name)
+		}
+	}
+}
+
+func TestRestoredDirectoryAdoptsRunningShowBeforeItIssuesEpochs(t *testing.T) {
+	f := restoreDirectory(t)
+	f.activateOrigin("a", topology.CheckpointID{})
+	if err := f.activateOrigin("b", lostCheckpoint.CheckpointID); err != nil || !f.isRelayAnswered(900) {
+		t.Fatalf("the directory is not confirmed after both origins have joined: %v", err)
+	}
+	f.setStoredInput(7, 2, 0)
+	f.reports[0].Checkpoint = &topology.CheckpointReport{CheckpointID: lostCheckpoint.CheckpointID}
+	f.expectEvents(2*time.Minute, "stream.started opened show=2 epoch=7")
+	if f.state.CheckAdoption() == nil || f.tracker.PlanMaintenance(f.state, f.now).Recovery != nil {
+		t.Fatal("the directory goes on although no origin holds its checkpoint, so the next restore would repeat epochs")
+	}
+	f.reports[0].Checkpoint.CheckpointID = f.state.Lineage.CheckpointID
+	f.expectEvents(time.Second)
+	f.issueGrant(2)
+}

@@ -1,0 +1,112 @@
+package checkpoint_test
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/origin/checkpoint"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/origin/store/storetest"
+	"github.com/vokalo-live/vokalo/internal/testutil"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// makeCheckpoint returns one in which version n has deleted the stream named by the nth letter, if n is above omitted.
+func makeCheckpoint(version, omitted uint64) *topology.Checkpoint {
+	c := &topology.Checkpoint{OmittedDeletions: topology.VersionSpan{Until: omitted}}
+	c.DirectoryID, c.Version, c.Deletions = "directory", version, map[string]topology.Deletion{}
+	for deleted := omitted + 1; deleted <= version; deleted++ {
+		c.Deletions[string(rune('a'+deleted-1))] = topology.Deletion{Epoch: 1, Version: deleted}
+	}
+	return c
+}
+
+type hall struct {
+	*checkpoint.Keeper
+	store *store.Stepper
+}
+
+func startHall(t *testing.T, loaded *topology.Checkpoint) hall {
+	disk, logger := storetest.NewDisk(), slog.New(slog.DiscardHandler)
+	opened, err := store.OpenStepper(disk, store.Options{}, logger)
+	testutil.RequireNoError(t, err)
+	t.Cleanup(opened.Close)
+	options := checkpoint.Options{Disk: disk, Store: opened.Store, Loaded: loaded, OnChange: func() {}, Logger: logger}
+	return hall{checkpoint.NewKeeper(options), opened}
+}
+
+// poll reports whether it has fetched the peer's checkpoint.
+func (h hall) poll(peer hall, at time.Duration) bool {
+	var status history.Status
+	peer.FillStatus(&status)
+	isNeeded := h.HandlePeerStatus(status, time.Unix(0, 0).Add(at))
+	if isNeeded {
+		h.FollowPeer(status, peer.Get())
+	}
+	return isNeeded
+}
+
+func (h hall) isDeleted(stream string) bool {
+	return h.store.IsDeleted(history.NewKey(store.HashStream(stream), 1, 0))
+}
+
+func TestPrunedDeletionsComeFromThePeer(t *testing.T) {
+	old, current := makeCheckpoint(2, 0), makeCheckpoint(9, 0)
+	for name, c := range map[string]struct {
+		disks     [2]*topology.Checkpoint
+		mayReplay bool
+	}{
+		"old and current":   {[2]*topology.Checkpoint{old, current}, true},
+		"empty and current": {[2]*topology.Checkpoint{nil, current}, true},
+		"both old":          {[2]*topology.Checkpoint{old, old}, false},
+		"empty and old":     {[2]*topology.Checkpoint{nil, old}, false},
+		"both empty":        {[2]*topology.Checkpoint{nil, nil}, true},
+	} {
+		a, b := startHall(t, c.disks[0]), startHall(t, c.disks[1])
+		a.FollowDirectory(makeCheckpoint(10, 6))
+		b.FollowDirectory(makeCheckpoint(10, 6))
+		if a.CheckDeletions() == nil {
+			t.Errorf("%s: the hall serves replay before it has asked its peer", name)
+		}
+		a.poll(b, 0)
+		b.poll(a, 0)
+		if a.poll(b, time.Minute) || b.poll(a, time.Minute) {
+			t.Errorf("%s: a hall fetches its peer's checkpoint again", name)
+		}
+		if (a.CheckDeletions() == nil) != c.mayReplay || (b.CheckDeletions() == nil) != c.mayReplay {
+			t.Errorf("%s: the halls give %v and %v", name, a.CheckDeletions(), b.CheckDeletions())
+		}
+		if a.isDeleted("d") != (c.disks[1] == current) || !a.isDeleted("j") {
+			t.Errorf("%s: the hall has deletions %v", name, a.Get().Deletions)
+		}
+	}
+}
+
+func TestPeerSendsOnlyWhatTheDirectoryDoesNot(t *testing.T) {
+	a, b := startHall(t, makeCheckpoint(2, 0)), startHall(t, makeCheckpoint(2, 0))
+	a.FollowDirectory(nil)
+	for version := uint64(3); version < 9; version++ { // the peer is always one ahead
+		b.FollowDirectory(makeCheckpoint(version, version-1))
+		if a.poll(b, time.Duration(version)*time.Second) {
+			t.Fatalf("the hall fetches checkpoint %d before the directory has had time to send it", version)
+		}
+		a.FollowDirectory(makeCheckpoint(version, version-1))
+	}
+	b.FollowDirectory(makeCheckpoint(9, 8))
+	if a.poll(b, 10*time.Second) || !a.poll(b, 12*time.Second) || !a.isDeleted("i") || a.GetEndedEpoch("i") != 1 {
+		t.Errorf("a hall that the directory does not reach has deletions %v", a.Get().Deletions)
+	}
+}
+
+func TestErasureIsReportedOnlyWithASavedCheckpoint(t *testing.T) {
+	h := startHall(t, nil)
+	h.FollowDirectory(makeCheckpoint(3, 0))
+	testutil.RequireNoError(t, h.Erase(t.Context(), func() error { return nil }))
+	before := h.GetReport().ErasedVersion
+	testutil.RequireNoError(t, h.Save())
+	if after := h.GetReport().ErasedVersion; before != 0 || after != 3 {
+		t.Errorf("the erased version is %d before the save and %d after it, expected 0 and 3", before, after)
+	}
+}

@@ -1,0 +1,45 @@
+package history
+
+import (
+	"iter"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/origin/store"
+)
+
+// Feed tells one connection of the peer hall which records exist. It is not safe for concurrent use.
+type Feed struct {
+	changes       *ChangeLog
+	changeCursor  uint64
+	nextInventory func() (store.Range, error, bool)
+	// Close releases the inventory's snapshot.
+	Close func()
+}
+
+// NewFeed starts the changes at the present. The inventory's snapshot is taken later, so nothing falls between them.
+func NewFeed(local *store.Store, changes *ChangeLog) *Feed {
+	f := &Feed{changes: changes, changeCursor: changes.getEnd()}
+	f.nextInventory, f.Close = iter.Pull2(local.IterateInventory())
+	return f
+}
+
+// ReadInventory returns the page for Client.GetInventory. It calls pace with the cost of each range, in bytes.
+func (f *Feed) ReadInventory(pace func(size int) error) (ranges []store.Range, err error) {
+	for len(ranges) < MaxRangeCount {
+		keys, err, isValid := f.nextInventory()
+		if err != nil || !isValid {
+			return ranges, err
+		}
+		if err := pace(entrySize * int(keys.Last-keys.First+1)); err != nil {
+			return nil, err
+		}
+		ranges = append(ranges, keys)
+	}
+	return ranges, nil
+}
+
+// ReadChanges returns the page for Client.GetChanges.
+func (f *Feed) ReadChanges(now time.Time) (ranges []store.Range, err error) {
+	ranges, f.changeCursor, err = f.changes.readPage(f.changeCursor, now)
+	return ranges, err
+}
