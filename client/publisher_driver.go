@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/publishing"
@@ -24,8 +25,9 @@ const maxIngestResponseSize = 64 << 10
 type publisherDriver struct{ *Publisher }
 
 type publisherConnection struct {
-	cancel    context.CancelFunc // closes the socket
-	hasOutput chan struct{}
+	cancel      context.CancelFunc // closes the socket
+	hasOutput   chan struct{}
+	isAbandoned atomic.Bool
 }
 
 func (d publisherDriver) Open(connection *publishing.Connection) {
@@ -39,7 +41,9 @@ func (d publisherDriver) Open(connection *publishing.Connection) {
 }
 
 func (d publisherDriver) Close(connection *publishing.Connection) {
-	d.effects = append(d.effects, connection.Handle.(*publisherConnection).cancel)
+	handle := connection.Handle.(*publisherConnection)
+	handle.isAbandoned.Store(connection.IsAbandoned)
+	d.effects = append(d.effects, handle.cancel)
 }
 
 func (d publisherDriver) RequestOutput(connection *publishing.Connection) {
@@ -47,7 +51,7 @@ func (d publisherDriver) RequestOutput(connection *publishing.Connection) {
 }
 
 // dialRelay returns a socket that is closed when ctx ends.
-func (d publisherDriver) dialRelay(ctx context.Context, request *http.Request) (net.Conn, error) {
+func (d publisherDriver) dialRelay(ctx context.Context, request *http.Request, handle *publisherConnection) (net.Conn, error) {
 	port := request.URL.Port()
 	if port == "" {
 		port = request.URL.Scheme
@@ -57,7 +61,12 @@ func (d publisherDriver) dialRelay(ctx context.Context, request *http.Request) (
 		return nil, err
 	}
 	// This skips TLS's closing alert, whose write can block on a stalled link.
-	context.AfterFunc(ctx, func() { socket.Close() })
+	context.AfterFunc(ctx, func() {
+		if tcp, canReset := socket.(interface{ SetLinger(int) error }); canReset && handle.isAbandoned.Load() {
+			tcp.SetLinger(0)
+		}
+		socket.Close()
+	})
 	if request.URL.Scheme != "https" {
 		return socket, nil
 	}
@@ -78,7 +87,7 @@ func (d publisherDriver) serveConnection(ctx context.Context, connection *publis
 	if err != nil {
 		return err
 	}
-	socket, err := d.dialRelay(ctx, request)
+	socket, err := d.dialRelay(ctx, request, connection.Handle.(*publisherConnection))
 	if err != nil {
 		return err
 	}

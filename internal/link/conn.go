@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
@@ -57,6 +58,22 @@ type Options struct {
 	BatchReads bool
 	// GetStatus, if set, supplies a value for each heartbeat; see Conn.GetPeerStatus. It must not block.
 	GetStatus func() uint64
+	// GetConditions is like GetStatus, for PeerState.Conditions.
+	GetConditions func() Conditions
+}
+
+// NewHeartbeat returns what this end reports now. backlog may be nil.
+func (o *Options) NewHeartbeat(backlog Backlog) (heartbeat Heartbeat) {
+	if o.GetStatus != nil {
+		heartbeat.Status = o.GetStatus()
+	}
+	if o.GetConditions != nil {
+		heartbeat.Conditions = o.GetConditions()
+	}
+	if backlog != nil {
+		heartbeat.BacklogDelay = backlog.GetDelay()
+	}
+	return heartbeat
 }
 
 // Conn is one connection. Any goroutine may send; one goroutine must keep calling Receive.
@@ -71,6 +88,9 @@ type Conn struct {
 	openedAt time.Time
 
 	heartbeatFrame []byte // owned by sendHeartbeat
+
+	backlog     atomic.Pointer[Backlog]
+	unsentLimit int // owned by the writer
 
 	queue     sendQueue
 	closeOnce sync.Once
@@ -112,14 +132,11 @@ func (c *Conn) start(options Options, peerClock time.Duration) {
 
 // sendHeartbeat also enforces Options.Timeout. All of a process's links send theirs in one wake-up.
 func (c *Conn) sendHeartbeat() {
-	now, status := c.getClock(), uint64(0)
+	now := c.getClock()
 	if err := c.health.CheckTimeout(now, c.GetQueueDelay(), c.options.Timeout); err != nil {
 		c.closeWithError(fmt.Errorf("link to %s: %w", c.PeerID, err))
 	}
-	if c.options.GetStatus != nil {
-		status = c.options.GetStatus()
-	}
-	c.heartbeatFrame = c.health.AppendHeartbeat(c.heartbeatFrame[:0], now, status)
+	c.heartbeatFrame = c.health.AppendHeartbeat(c.heartbeatFrame[:0], now, c.options.NewHeartbeat(c.getBacklog()))
 	c.SendWithPayload(c.heartbeatFrame, nil)
 }
 
@@ -175,6 +192,9 @@ func (c *Conn) GetPeerStaleness() time.Duration { return c.health.GetPeerStalene
 func (c *Conn) IsHealthy() bool {
 	return c != nil && !c.isClosed() && c.GetStaleness() < StalenessLimit
 }
+
+// GetPeerState returns what the peer's heartbeats show.
+func (c *Conn) GetPeerState() PeerState { return c.health.GetPeerState(c.getClock()) }
 
 // GetPeerStatus returns the peer's Options.GetStatus as of its latest heartbeat.
 func (c *Conn) GetPeerStatus() uint64 { return c.health.GetPeerStatus() }

@@ -16,6 +16,38 @@ const (
 	clockDriftLimit = 0.001
 )
 
+// Conditions is a set of flags in which a relay tells its peers of faults that it may share with them.
+type Conditions uint64
+
+// A node of an earlier release reports none.
+const (
+	// ConditionUnsteady: all its sources are late, or several queue, or that was so a moment ago.
+	ConditionUnsteady Conditions = 1 << iota
+	// ConditionShortage: its sources deliver less than it needs, and it queues the viewers of some streams.
+	ConditionShortage
+	// ConditionIngestLate: most of its broadcasters' chunks arrive late.
+	ConditionIngestLate
+)
+
+// Heartbeat is what one end of a link reports about itself.
+type Heartbeat struct {
+	Status       uint64
+	Conditions   Conditions
+	BacklogDelay time.Duration // see Backlog.GetDelay
+}
+
+// PeerState is the peer's latest Heartbeat, and its age.
+type PeerState struct {
+	Heartbeat
+	// HasHeartbeat is false until the first one arrives.
+	HasHeartbeat bool
+	// Silence is the time since its arrival, and Staleness is as for Health.GetStaleness.
+	Silence, Staleness time.Duration
+}
+
+// GetLag bounds how long ago the peer may have had media for this end that has not been received yet.
+func (s PeerState) GetLag() time.Duration { return s.Staleness + s.BacklogDelay }
+
 // Health measures from heartbeats how far behind its peer one end of a link is. It performs no I/O. Each end has
 // a link clock, which is monotonic and starts with the connection; every now is a reading of the local one.
 // One goroutine calls Start and HandleHeartbeat, and any may call the other methods.
@@ -27,6 +59,10 @@ type Health struct {
 	heardAt       atomic.Int64 // when it did arrive
 	peerStatus    atomic.Uint64
 	peerStaleness atomic.Int64
+
+	hasHeartbeat     atomic.Bool
+	peerConditions   atomic.Uint64
+	peerBacklogDelay atomic.Int64
 }
 
 // Start records the peer's hello, which carried peerClock.
@@ -37,11 +73,15 @@ func (h *Health) Start(now, peerClock time.Duration) {
 }
 
 // AppendHeartbeat appends this end's heartbeat frame.
-func (h *Health) AppendHeartbeat(buffer []byte, now time.Duration, status uint64) []byte {
+func (h *Health) AppendHeartbeat(buffer []byte, now time.Duration, heartbeat Heartbeat) []byte {
 	e := wire.BeginFrame(buffer, wire.TypeLinkHeartbeat)
 	e.PutDuration(now)
 	e.PutDuration(h.GetStaleness(now))
-	e.PutUint(status)
+	e.PutUint(heartbeat.Status)
+	if heartbeat.Conditions != 0 || heartbeat.BacklogDelay > 0 {
+		e.PutUint(uint64(heartbeat.Conditions))
+		e.PutDuration(heartbeat.BacklogDelay)
+	}
 	return e.EndFrame()
 }
 
@@ -49,6 +89,11 @@ func (h *Health) AppendHeartbeat(buffer []byte, now time.Duration, status uint64
 func (h *Health) HandleHeartbeat(now time.Duration, frame wire.Frame) error {
 	d := wire.NewDecoder(frame)
 	peerClock, peerStaleness, peerStatus := d.GetDuration(), d.GetDuration(), d.GetUint()
+	var conditions uint64
+	var backlogDelay time.Duration
+	if len(d.GetRest()) > 0 {
+		conditions, backlogDelay = d.GetUint(), d.GetDuration()
+	}
 	if err := d.Err(); err != nil {
 		return err
 	}
@@ -58,6 +103,9 @@ func (h *Health) HandleHeartbeat(now time.Duration, frame wire.Frame) error {
 	h.heardAt.Store(int64(now))
 	h.peerStaleness.Store(int64(peerStaleness))
 	h.peerStatus.Store(peerStatus)
+	h.peerConditions.Store(conditions)
+	h.peerBacklogDelay.Store(int64(backlogDelay))
+	h.hasHeartbeat.Store(true)
 	return nil
 }
 
@@ -81,6 +129,20 @@ func (h *Health) GetStaleness(now time.Duration) time.Duration {
 
 // GetPeerStaleness returns the peer's GetStaleness as of its latest heartbeat.
 func (h *Health) GetPeerStaleness() time.Duration { return time.Duration(h.peerStaleness.Load()) }
+
+// GetPeerState returns what the peer's heartbeats show.
+func (h *Health) GetPeerState(now time.Duration) PeerState {
+	return PeerState{
+		HasHeartbeat: h.hasHeartbeat.Load(),
+		Heartbeat: Heartbeat{
+			Status:       h.peerStatus.Load(),
+			Conditions:   Conditions(h.peerConditions.Load()),
+			BacklogDelay: time.Duration(h.peerBacklogDelay.Load()),
+		},
+		Silence:   now - time.Duration(h.heardAt.Load()),
+		Staleness: h.GetStaleness(now),
+	}
+}
 
 // GetPeerStatus returns the status in the peer's latest heartbeat.
 func (h *Health) GetPeerStatus() uint64 { return h.peerStatus.Load() }

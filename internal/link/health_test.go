@@ -19,7 +19,7 @@ const pathDelay = 40 * time.Millisecond
 // receiveHeartbeat passes h a heartbeat that the peer sent at peerClock, and that arrives at now.
 func receiveHeartbeat(t *testing.T, h *Health, peerClock, now time.Duration) {
 	var peer Health
-	frame := peer.AppendHeartbeat(nil, peerClock, 5)
+	frame := peer.AppendHeartbeat(nil, peerClock, Heartbeat{Status: 5})
 	if err := h.HandleHeartbeat(now, wire.Frame{Body: frame[wire.FrameHeaderSize:]}); err != nil || h.GetPeerStatus() != 5 || h.GetPeerStaleness() != peerClock {
 		t.Fatalf("heartbeat gave error %v, status %d and peer staleness %v", err, h.GetPeerStatus(), h.GetPeerStaleness())
 	}

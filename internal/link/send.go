@@ -203,6 +203,13 @@ func (c *Conn) runWriter() {
 			return
 		case <-q.wake:
 		}
+		backlog := c.getBacklog()
+		if backlog != nil {
+			if err := c.waitForKernel(backlog.GetWindow()); err != nil {
+				c.closeWithError(err)
+				return
+			}
+		}
 		q.mutex.Lock()
 		current, q.pending = q.pending, current
 		q.writingAt = current.queuedAt
@@ -215,6 +222,9 @@ func (c *Conn) runWriter() {
 		q.mutex.Lock()
 		q.writingAt = time.Time{}
 		q.mutex.Unlock()
+		if backlog != nil {
+			backlog.Refill()
+		}
 	}
 }
 

@@ -15,15 +15,20 @@ type Link interface {
 	Send(wire.Message)
 	SendWithPayload(prefix, payload []byte)
 	SendPartsSpaced(prefix, payload []byte)
+	GetQueueSize() int
+	SetBacklog(link.Backlog)
 	GetPeerStaleness() time.Duration
+	GetPeerState() link.PeerState
 }
 
 // Peer is one connected subscriber node. One goroutine calls its methods.
 type Peer struct {
-	server      *Server
-	link        Link
-	nodeID      string
-	subscribers map[uint64]*subscriber // by ID; guarded by server.mutex
+	server        *Server
+	link          Link
+	backlog       backlog
+	nodeID        string
+	subscribers   map[uint64]*subscriber // by ID; guarded by server.mutex
+	hasSubscribed bool                   // guarded by server.mutex
 }
 
 // Serve handles one link.ServiceLive connection until it fails. Its subscriptions end with it.
@@ -40,6 +45,8 @@ func (s *Server) Serve(conn *link.Conn) {
 // AddPeer starts serving node nodeID on link. The caller must Close the result.
 func (s *Server) AddPeer(nodeID string, link Link) *Peer {
 	peer := &Peer{server: s, link: link, nodeID: nodeID, subscribers: map[uint64]*subscriber{}}
+	peer.backlog.link, peer.backlog.now = link, s.table.Now
+	link.SetBacklog(&peer.backlog)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.peers[peer] = struct{}{}
@@ -83,6 +90,12 @@ func (p *Peer) HandleFrame(frame wire.Frame) error {
 		request, err := wire.ParseRequest(frame)
 		if remote := p.subscribers[request.ID]; err == nil && remote != nil {
 			remote.handleRequestLocked(request)
+		}
+		return err
+	case wire.TypeAudience:
+		audience, err := wire.ParseAudience(frame)
+		if remote := p.subscribers[audience.ID]; err == nil && remote != nil {
+			remote.subscription.setAudience(audience.ViewerCount)
 		}
 		return err
 	case wire.TypeUnsubscribe:

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -101,9 +102,10 @@ func (s *Server) subscribeLocked(peer *Peer, request wire.Subscribe) {
 		s.directPullCounts[request.Stream]++
 	}
 	s.lastSerial++
-	added := &subscriber{server: s, peer: peer, id: request.ID, serial: s.lastSerial, slot: slot}
+	added := &subscriber{server: s, peer: peer, flow: flow{id: request.ID}, serial: s.lastSerial, slot: slot}
 	added.subscription = s.table.Subscribe(request.Stream, Lease{Slot: request.Slot, Token: request.Token, MayUseReserve: request.MayUseReserve, isDirect: isDirect}, added)
 	peer.subscribers[added.id], slot.subscribers[added] = added, struct{}{}
+	peer.hasSubscribed = true
 	s.subscriptionCount++
 }
 
@@ -152,6 +154,7 @@ func (s *Server) isLargeIncrease(rate int64) bool {
 func (s *Server) removeLocked(removed *subscriber) {
 	removed.subscription.Close()
 	removed.setRate(0)
+	removed.peer.backlog.closeFlow(&removed.flow)
 	delete(removed.peer.subscribers, removed.id)
 	delete(removed.slot.subscribers, removed)
 	s.subscriptionCount--
@@ -232,17 +235,31 @@ func (s *Server) getLoadLocked() Load {
 	return Load{Subscriptions: s.subscriptionCount, LeasedRate: float64(s.leasedRate.Load()), DirectRate: float64(s.directRate.Load())}
 }
 
-// IsLateAtMostPeers reports whether most connected nodes say that they hear this one late, which points to its outbound link.
+// IsLateAtMostPeers reports whether most subscribing nodes get this one's frames late, which points to its outbound link.
 func (s *Server) IsLateAtMostPeers() bool {
+	return s.isTrueOfMostPeers(func(peer *Peer) bool {
+		return peer.link.GetPeerStaleness()+peer.backlog.GetDelay() > timing.LinkStalenessLimit
+	})
+}
+
+// HaveMostPeers reports whether most subscribing nodes report condition.
+func (s *Server) HaveMostPeers(condition link.Conditions) bool {
+	return s.isTrueOfMostPeers(func(peer *Peer) bool { return peer.link.GetPeerState().Conditions&condition != 0 })
+}
+
+// isTrueOfMostPeers leaves out the nodes that have never subscribed: they only stand by, or watch this one's heartbeats.
+func (s *Server) isTrueOfMostPeers(isTrue func(*Peer) bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	lateCount := 0
+	balance := 0
 	for peer := range s.peers {
-		if peer.link.GetPeerStaleness() > timing.LinkStalenessLimit {
-			lateCount++
+		if peer.hasSubscribed && isTrue(peer) {
+			balance++
+		} else if peer.hasSubscribed {
+			balance--
 		}
 	}
-	return 2*lateCount > len(s.peers)
+	return balance > 0
 }
 
 // GetRatesByStream returns the promised rate of each stream that has remote subscribers.

@@ -43,6 +43,7 @@ type renditionState struct {
 // Progress describes a stream's latest arrivals.
 type Progress struct {
 	ArrivedAt time.Time
+	Age       time.Duration // at ArrivedAt, since the end of capture
 	Interval  time.Duration // the media time of one arrival: a maximum that decays
 }
 
@@ -58,6 +59,18 @@ func (s *Stream) GetProgress() Progress {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.progress
+}
+
+// GetRemoteAudience returns the viewers that depend on the stream at the relays that subscribe here, at least 1 for each.
+func (s *Stream) GetRemoteAudience() (viewerCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, subscription := range s.subscriptions {
+		if subscription.lease.Slot != "" {
+			viewerCount += max(subscription.audience, 1)
+		}
+	}
+	return viewerCount
 }
 
 // HasPartDemand reports whether any subscriber requests parts. It takes no mutex.
@@ -155,7 +168,10 @@ func (s *Stream) insertLocked(entry *Entry) {
 	if firstPart == 0 && entry.IsComplete && r.partRequestCount == 0 {
 		lastPartDuration = entry.Duration
 	}
-	s.progress = Progress{ArrivedAt: entry.ArrivedAt, Interval: max(lastPartDuration, s.progress.Interval*7/8)}
+	s.progress = Progress{
+		ArrivedAt: entry.ArrivedAt, Age: entry.ArrivedAt.Sub(entry.EndedAt),
+		Interval: max(lastPartDuration, s.progress.Interval*7/8),
+	}
 	for _, subscription := range s.subscriptions {
 		subscription.offer(entry, firstPart)
 	}

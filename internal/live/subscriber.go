@@ -8,9 +8,9 @@ import (
 
 // subscriber is the Sink of one remote subscription.
 type subscriber struct {
-	server       *Server
-	peer         *Peer
-	id           uint64
+	server *Server
+	peer   *Peer
+	flow
 	serial       uint64 // order of creation on this server
 	slot         *slotState
 	subscription *Subscription
@@ -20,7 +20,6 @@ type subscriber struct {
 	requests    [segment.MaxRenditions]struct{ isActive, hasParts bool }
 	rate        int64
 	hasIncrease bool // see Server.ShedIncreases
-	prefix      []byte
 }
 
 // handleRequestLocked reserves before it sends: the cached segments that a request gets at once would delay every other
@@ -73,6 +72,7 @@ func (p *subscriber) setRate(rate int64) {
 		p.markIncrease()
 	}
 	total.Add(rate - p.rate)
+	p.peer.backlog.rate.Add(rate - p.rate)
 	p.rate = rate
 }
 
@@ -100,7 +100,7 @@ func (p *subscriber) HandleStatus(status wire.Status) {
 	if previous > 0 && p.rate > previous {
 		p.markIncrease()
 	}
-	p.peer.link.Send(wire.StreamStatus{ID: p.id, Status: status})
+	p.peer.backlog.sendStatus(&p.flow, status)
 }
 
 // HandleSegment implements Sink.
@@ -108,13 +108,8 @@ func (p *subscriber) HandleSegment(entry *Entry) { p.HandleParts(entry, 0) }
 
 // HandleParts implements PartSink.
 func (p *subscriber) HandleParts(entry *Entry, firstPart int) {
-	delivery := wire.NewDelivery(p.id, p.server.table.Now().Sub(entry.EndedAt), &entry.Prefix, firstPart)
-	p.prefix = delivery.AppendPrefix(p.prefix[:0])
-	if p.requests[entry.Rendition].hasParts {
-		p.peer.link.SendWithPayload(p.prefix, delivery.Segment.Payload)
-	} else {
-		p.peer.link.SendPartsSpaced(p.prefix, delivery.Segment.Payload)
-	}
+	priority := ComputePriority(max(p.subscription.audience, 1), float64(p.rate))
+	p.peer.backlog.sendDelivery(&p.flow, entry, firstPart, priority, p.requests[entry.Rendition].hasParts)
 	if !entry.IsComplete {
 		return
 	}

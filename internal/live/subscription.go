@@ -39,6 +39,13 @@ type Subscription struct {
 	sink     Sink
 	lease    Lease
 	requests [segment.MaxRenditions]request // guarded by stream.mutex
+	audience int                            // as another relay reports it; guarded by stream.mutex
+}
+
+func (s *Subscription) setAudience(viewerCount int) {
+	s.stream.mutex.Lock()
+	defer s.stream.mutex.Unlock()
+	s.audience = viewerCount
 }
 
 // request is a subscription's interest in one rendition.
@@ -97,7 +104,8 @@ func (s *Subscription) addRequest(rendition uint8, cursor Cursor, partSink PartS
 		if q.after = cursor.After; q.after == 0 {
 			q.after = findStartCursor(r.window, partSink != nil, now)
 		}
-		if q.after != 0 && (len(r.window) == 0 || r.window[0].Sequence > q.after+1) && (r.rewind == 0 || q.after < r.rewind) {
+		isBelowWindow := len(r.window) == 0 || r.window[0].Sequence > q.after+1
+		if q.after != 0 && q.after != FutureCursor && isBelowWindow && (r.rewind == 0 || q.after < r.rewind) {
 			r.rewind, isChanged = q.after, true
 		}
 		for _, entry := range r.window[r.window.FindAfter(q.after) : len(r.window)-len(offered)] {

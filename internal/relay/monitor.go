@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/monitor"
 	"github.com/vokalo-live/vokalo/internal/relay/control"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
@@ -66,6 +67,8 @@ func (r *relay) listFaults(now time.Time) []topology.Fault {
 	faults := append(r.keys.ListFaults(now), r.certificate.ListFaults(now)...)
 	if r.upstream.IsIsolated() {
 		faults = append(faults, topology.Fault{Kind: topology.FaultIsolated, Detail: "reaches no parent and no origin"})
+	} else if r.upstream.GetConditions()&link.ConditionShortage != 0 {
+		faults = append(faults, topology.Fault{Kind: topology.FaultUpstreamShort, Detail: "gets less from its sources than its streams need"})
 	}
 	return faults
 }

@@ -119,9 +119,12 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 		}
 	}()
 	go link.Serve(serving, linkListener, keys, map[link.Service]link.Handler{link.ServiceLive: {
-		Options: link.Options{Keys: keys, NodeID: node.ID, Limiter: r.limiter, GetStatus: r.upstream.GetUnreachableShards},
-		Roles:   []topology.Role{topology.RoleRelay},
-		Serve:   r.parent.Serve,
+		Options: link.Options{
+			Keys: keys, NodeID: node.ID, Limiter: r.limiter,
+			GetStatus: r.upstream.GetUnreachableShards, GetConditions: r.upstream.GetConditions,
+		},
+		Roles: []topology.Role{topology.RoleRelay},
+		Serve: r.parent.Serve,
 	}}, logger)
 	go r.gateway.Run(serving)
 	go r.runControlLoop(serving, registerer)
@@ -156,11 +159,13 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 		Self: self, Keys: keys, Limiter: r.limiter, Logger: logger, BatchReads: node.IsSmallRelay(),
 		Fence:      func(slot topology.Slot) { r.parent.Fence(slot) },
 		HandleLost: func(streams []string) { r.edge.HandOffStreams(streams) },
+		HandleShed: func(streams []string) { r.edge.DisplaceStreams(streams) },
 	})
 	r.parent = live.NewServer(r.upstream.Table, r.control.GetParentOptions())
 	r.gateway = gateway.New(node.ID, r.directory, forwarding.Options{
 		Keys: keys, Capacity: control.GatewayCapacity{Admission: r.admission, Now: time.Now},
 		Limiter: r.limiter, EgressRate: self.EgressRate, Logger: logger, Sessions: &r.sessions, Registerer: registerer,
+		Upstream:      r.upstream,
 		HandleTimeout: func(stream string) { r.control.HandleBroadcasterTimeout(time.Now(), stream) },
 	})
 	r.edge, err = edge.Start(ctx, edge.Options{

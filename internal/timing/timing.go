@@ -41,9 +41,13 @@ const (
 	SubscribeTimeout = 600 * time.Millisecond
 	// StatusTimeout is how long a join waits for the status of a stream that the relay does not carry yet.
 	StatusTimeout = 900 * time.Millisecond
-	// SegmentStallMargin and PartStallMargin are how far a segment or a part may be overdue before a route adds a second source.
+	// SegmentStallMargin is how far a segment may be overdue before its route is behind.
 	SegmentStallMargin = 500 * time.Millisecond
-	PartStallMargin    = RetransmissionDelay
+	// PartStallMargin replaces LinkStalenessLimit for a route whose next part is that much overdue.
+	PartStallMargin = RetransmissionDelay
+	// SteadyTime is how long after a fault a source or a relay proves nothing by being punctual. Links that a fault has cut
+	// together return within that time of each other.
+	SteadyTime = 2500 * time.Millisecond
 	// UpstreamLostTimeout is how long a stream has no source before its viewers are handed off.
 	UpstreamLostTimeout = 350 * time.Millisecond
 	// SubscriptionLinger keeps a subscription after its last viewer.
@@ -56,6 +60,8 @@ const (
 	Retention = 4 * time.Second
 	// HoleTimeout is how long the other hall, or a rewind, has to fill a hole before it becomes a gap.
 	HoleTimeout = 800 * time.Millisecond
+	// MaxBacklogAge, from the end of capture, is when a segment that waits for a link between nodes is dropped.
+	MaxBacklogAge = 2500 * time.Millisecond
 	// MaxSegmentAge, from the end of capture, is when a segment is skipped if a newer one is cached.
 	MaxSegmentAge = 2900 * time.Millisecond
 	// MaxFirstSegmentAge, from the end of capture, is the oldest segment on which a newcomer starts.

@@ -29,8 +29,10 @@ func TestInequalities(t *testing.T) {
 		{"a join outlasts an unanswered subscription", SubscribeTimeout + RouteTickInterval + treeDelay, StatusTimeout},
 		{"a join outlasts a parent's failover", parentFailover + treeDelay, StatusTimeout},
 		{"a relay can connect to an origin before it hands viewers off", connectDelay + RouteTickInterval, UpstreamLostTimeout},
-		{"one retransmission adds no source for parts", RetransmissionDelay, PartStallMargin},
-		{"the longest segment after a nominal one adds no source", MaxSegmentDuration, NominalSegmentDuration + SegmentStallMargin},
+		{"links that are cut together return within SteadyTime", LinkTimeout - 7*200*time.Millisecond + connectDelay + treeDelay, SteadyTime},
+		{"a segment that leaves a backlog is not skipped", MaxBacklogAge + treeDelay, MaxSegmentAge},
+		{"one retransmission moves no route of parts", RetransmissionDelay, PartStallMargin},
+		{"the longest segment after a nominal one is not behind", MaxSegmentDuration, NominalSegmentDuration + SegmentStallMargin},
 		{"a viewer that retries a join finds its subscription", StatusTimeout + ViewerSilenceTimeout, SubscriptionLinger},
 
 		{"a parent's failover fills a hole before it becomes a gap", parentFailover, HoleTimeout},

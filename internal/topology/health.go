@@ -13,6 +13,7 @@ const (
 	FaultCertificateInvalid  FaultKind = "certificate_invalid"
 	FaultCertificateExpiring FaultKind = "certificate_expiring"
 	FaultIsolated            FaultKind = "relay_isolated"
+	FaultUpstreamShort       FaultKind = "upstream_short"
 	FaultLadderMissing       FaultKind = "ladder_missing"
 	FaultDiskLow             FaultKind = "disk_low"
 	FaultDiskFull            FaultKind = "disk_full"

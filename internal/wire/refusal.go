@@ -28,11 +28,14 @@ var statusByCode = map[string]int{
 	CodeQueued: http.StatusServiceUnavailable, CodeUnavailable: http.StatusServiceUnavailable,
 }
 
+// ReasonSharedFault is the Refusal.Reason of a gateway that does no better than the one that a broadcaster would leave.
+const ReasonSharedFault = "shared_fault"
+
 // Refusal is the JSON body of every error response to a viewer or broadcaster.
 type Refusal struct {
 	Code                string `json:"code"`
 	Message             string `json:"message,omitempty"`
-	Reason              string `json:"reason,omitempty"` // for a queued broadcaster, what it waits for
+	Reason              string `json:"reason,omitempty"` // for a broadcaster, what it waits for
 	RetryAfterMillis    int64  `json:"retry_after_ms,omitempty"`
 	EstimatedWaitMillis int64  `json:"estimated_wait_ms,omitempty"`
 	Ticket              string `json:"ticket,omitempty"` // queue ticket

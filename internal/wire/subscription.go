@@ -25,6 +25,7 @@ const (
 	TypeRejection    Type = 39
 	TypeNamesRequest Type = 40 // to the source
 	TypeNames        Type = 41
+	TypeAudience     Type = 47 // to the source
 )
 
 // Subscribe leases a stream. The source answers with a Rejection, or with a
@@ -84,6 +85,26 @@ func ParseRequest(frame Frame) (Request, error) {
 		ID: d.GetUint(), Rendition: uint8(d.GetBoundedUint(segment.MaxRenditions - 1)), After: segment.Sequence(d.GetUint()), Cancel: d.GetBool(),
 		Parts: d.GetBool(), PartCount: int(d.GetBoundedUint(uint64(segment.MaxPartCount))),
 	}, d.Err()
+}
+
+// Audience says about how many viewers depend on a subscription. Until the first one, a source assumes 1.
+type Audience struct {
+	ID          uint64
+	ViewerCount int
+}
+
+// AppendFrame implements Message.
+func (m Audience) AppendFrame(buffer []byte) []byte {
+	e := BeginFrame(buffer, TypeAudience)
+	e.PutUint(m.ID)
+	e.PutUint(uint64(m.ViewerCount))
+	return e.EndFrame()
+}
+
+// ParseAudience decodes an Audience.
+func ParseAudience(frame Frame) (Audience, error) {
+	d := NewDecoder(frame)
+	return Audience{ID: d.GetUint(), ViewerCount: int(d.GetBoundedUint(math.MaxInt32))}, d.Err()
 }
 
 // Unsubscribe ends a subscription.

@@ -32,6 +32,9 @@ type Connection struct {
 	// Request supplies the method and headers; see wire.IngestRequest.NewHTTPRequest.
 	Request wire.IngestRequest
 
+	// IsAbandoned, at Driver.Close, says that the unsent bytes are sent again elsewhere, and should be discarded.
+	IsAbandoned bool
+
 	machine  *Machine
 	isClosed bool
 	// The rest is set once the connection is accepted.

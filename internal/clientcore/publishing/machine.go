@@ -61,6 +61,8 @@ type Machine struct {
 	pacing        roundPacing
 	handoffReason wire.HandoffReason // in stateHandingOff
 	failureCount  int                // consecutive rounds that brought neither an acceptance nor a hint
+	// stalledRoundCount rounds have failed to replace the stalled connection, and sharedFaultCount relays share its fault.
+	stalledRoundCount, sharedFaultCount int
 
 	buffer   resendBuffer
 	anchor   segment.Anchor // of the next chunk; CaptureTime is zero until the timeline starts
@@ -184,7 +186,7 @@ func (m *Machine) accept(now time.Duration, connection *Connection) {
 		cause = CauseResume
 		if !previous.isClosed {
 			m.observer.OnDisconnect(previous.Relay, m.findFault(now))
-			connection.replacesStalled = true
+			connection.replacesStalled, previous.IsAbandoned = true, true
 			if previous.replacesStalled {
 				timeout = min(2*previous.progress.timeout, maxProgressTimeout)
 			}
@@ -206,6 +208,7 @@ func (m *Machine) accept(now time.Duration, connection *Connection) {
 func (m *Machine) stopRacing() {
 	m.closeAttempts()
 	m.state, m.race, m.handoffReason, m.failureCount = stateAttached, race.Race[*Connection]{}, "", 0
+	m.stalledRoundCount = 0
 }
 
 // End sends the end record after the buffered chunks. The machine finishes when the gateway closes the connection.

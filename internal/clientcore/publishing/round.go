@@ -15,7 +15,8 @@ const (
 	// The backoff applies when no relay gave a hint.
 	minBackoff, maxBackoff = 250 * time.Millisecond, time.Second
 	// wideRaceInterval is the least time between upstream_lost handoffs for the later one to try every candidate.
-	wideRaceInterval = 8 * time.Second
+	wideRaceInterval    = 8 * time.Second
+	maxSharedFaultCount = 3
 )
 
 // roundPacing is the timing of one round's attempts.
@@ -41,14 +42,40 @@ func (m *Machine) listAlternatives() []string {
 }
 
 // scheduleResume starts a round at start. It includes the current relay last, unless that is alive and slow
-// and there is another.
+// and there is another. Once a round has failed to replace an open connection, the fault is probably common to all
+// broadcasters, so each further round tries the current relay and one other.
 func (m *Machine) scheduleResume(now, start time.Duration) {
-	relays := m.listAlternatives()
-	if m.findFault(now) != ErrGatewaySlow || len(relays) == 0 {
-		relays = append(relays, m.current.Relay)
+	var current []string
+	others := m.listAlternatives()
+	if m.findFault(now) != ErrGatewaySlow || len(others) == 0 {
+		current = []string{m.current.Relay}
 	}
-	m.state, m.pacing, m.handoffReason = stateResuming, resumePacing, ""
-	m.race.ScheduleRound(start, relays)
+	m.state, m.pacing, m.handoffReason, m.sharedFaultCount = stateResuming, resumePacing, "", 0
+	if m.stalledRoundCount == 0 || m.current.isClosed || len(others) == 0 {
+		m.race.ScheduleRound(start, others, current)
+	} else {
+		m.race.ScheduleRound(start, current, others[(m.stalledRoundCount-1)%len(others):][:1])
+	}
+}
+
+// getMoveReason tells relay that the broadcaster can stay where it is, so that it accepts only if it does better.
+func (m *Machine) getMoveReason(now time.Duration, relay string) wire.HandoffReason {
+	switch {
+	case m.state != stateResuming:
+		return m.handoffReason
+	case m.current.isClosed || relay == m.current.Relay:
+		return ""
+	case m.current.progress.isSilent(now):
+		return wire.HandoffUpstreamLost
+	}
+	return wire.HandoffOverload
+}
+
+// recordSharedFault drops the other relays from a round in which maxSharedFaultCount of them share the fault.
+func (m *Machine) recordSharedFault() {
+	if m.sharedFaultCount++; m.sharedFaultCount >= maxSharedFaultCount {
+		m.race.KeepCandidate(m.current.Relay)
+	}
 }
 
 // followHandoff starts a round for the current connection's handoff.
@@ -56,6 +83,7 @@ func (m *Machine) followHandoff(now time.Duration) {
 	c := m.current
 	handoff := *c.handoff
 	c.handoff, m.state, m.pacing, m.handoffReason = nil, stateHandingOff, handoffPacing, handoff.Reason
+	m.sharedFaultCount = 0
 	relays := race.FilterAllowedURLs([]string{handoff.URL}, m.config.Entries[0])
 	if handoff.Reason == wire.HandoffUpstreamLost {
 		// If no relay could help a moment ago, the halls are probably down. A wide race would then
@@ -79,7 +107,7 @@ func (m *Machine) advanceRound(now time.Duration) {
 		}
 		if relay, isDue := m.race.TakeCandidate(now, m.pacing.stagger); isDue {
 			request := m.config.Request
-			request.Handoff = m.handoffReason
+			request.Handoff = m.getMoveReason(now, relay)
 			if m.current != nil {
 				request.Ticket = m.current.session.Ticket
 			}
@@ -110,6 +138,10 @@ func (m *Machine) endRound(now time.Duration) {
 	if delay == 0 {
 		delay = race.DrawBackoff(&m.random, minBackoff, maxBackoff, m.failureCount)
 		m.failureCount++
+	}
+	if m.state == stateResuming && !m.current.isClosed {
+		delay = max(delay, race.DrawBackoff(&m.random, minBackoff, maxBackoff, m.stalledRoundCount))
+		m.stalledRoundCount++
 	}
 	m.observer.OnWait(delay, outcome)
 	if m.state == stateResuming {
@@ -176,6 +208,9 @@ func (m *Machine) handleRefusal(now time.Duration, attempt *Connection, refusal 
 		m.closeAttempts()
 		m.endRound(now)
 		return
+	}
+	if refusal.Reason == wire.ReasonSharedFault && m.current != nil && !m.current.isClosed {
+		m.recordSharedFault()
 	}
 	if delay := m.pacing.refusalDelay; delay > 0 {
 		now += delay/2 + time.Duration(m.random.Uint64()%uint64(delay))

@@ -90,6 +90,11 @@ func (r *Race[C]) TakeCandidate(now, stagger time.Duration) (relay string, isDue
 	return "", false
 }
 
+// KeepCandidate removes every untried relay but the given one from the round.
+func (r *Race[C]) KeepCandidate(relay string) {
+	r.candidates = slices.DeleteFunc(r.candidates, func(other string) bool { return other != relay })
+}
+
 // HasAttempt reports whether a request to relay is unanswered.
 func (r *Race[C]) HasAttempt(relay string) bool {
 	return slices.ContainsFunc(r.Attempts, func(c C) bool { return c.getAttempt().Relay == relay })

@@ -58,6 +58,7 @@ var Kinds = []Kind{
 	{KindAcksWaiting, critical, 2 * time.Second, "Its broadcasters' segments are not confirmed as stored in both halls.", "Acks are waiting"},
 	{KindRelayDown, warning, 0, "Its capacity is lost. Its clients resume at other relays; RTMP encoders must reconnect.", "A relay is down"},
 	{string(topology.FaultIsolated), warning, 3 * time.Second, "It admits no viewer, and hands its own to other relays.", "A relay is down"},
+	{string(topology.FaultUpstreamShort), warning, 0, "Viewers of the least watched streams are queued. The most watched stay on time.", "A shared link is full"},
 	{KindReplicaDown, warning, 0, "The directory has less redundancy. Without a majority, no broadcast can start.", "A replica is down"},
 	{KindReplicaCatchingUp, warning, 2 * time.Second, "It does not count as a voter yet. Restart no other replica.", "A replica is down"},
 	{string(topology.FaultPeerUnreachable), warning, 3 * time.Second, "The halls cannot repair each other. Video and acks continue.", "A hall is out of sync"},

@@ -184,7 +184,11 @@ func (b *broadcaster) Open(exchange *publishing.Connection) {
 
 func (b *broadcaster) Close(exchange *publishing.Connection) {
 	c := exchange.Handle.(*broadcasterConnection)
-	c.socket.Close()
+	if exchange.IsAbandoned {
+		c.socket.Reset()
+	} else {
+		c.socket.Close()
+	}
 	b.writable = removeItem(b.writable, c)
 }
 

@@ -35,7 +35,8 @@ func newNodeProcess(n *node, paceRate float64) nodeProcess {
 }
 
 func (p *nodeProcess) writeLinks() {
-	for _, due := range p.dueLinks {
+	for index := 0; index < len(p.dueLinks); index++ { // a refill makes its link due again
+		due := p.dueLinks[index]
 		due.isDue = false
 		due.write()
 	}
@@ -61,6 +62,7 @@ type nodeLink struct {
 	socket  *model.Socket
 	frames  frameBuffer
 	handler linkHandler
+	backlog link.Backlog // may be nil
 	// onHello is set on the dialling end until the peer has answered.
 	onHello func()
 	// observeSent, if set, sees each frame that a core sends, or its start.
@@ -108,15 +110,12 @@ func (l *nodeLink) start(hello linkHello) {
 	}
 	l.health.Start(l.getClock(), hello.clock)
 	l.heartbeats = l.owner.process.Every(interval, func() {
-		now, status := l.getClock(), uint64(0)
+		now := l.getClock()
 		if err := l.health.CheckTimeout(now, l.GetQueueDelay(), timing.LinkTimeout); err != nil {
 			l.HandleClose(err)
 			return
 		}
-		if l.options.GetStatus != nil {
-			status = l.options.GetStatus()
-		}
-		l.pending = l.health.AppendHeartbeat(l.preparePending(), now, status)
+		l.pending = l.health.AppendHeartbeat(l.preparePending(), now, l.options.NewHeartbeat(l.backlog))
 		l.markDue()
 	})
 }
@@ -246,6 +245,10 @@ func (l *nodeLink) write() {
 	process, limiter := l.owner.process, l.options.Limiter
 	for !l.isHeld && len(l.writing)+len(l.pending) > 0 {
 		if len(l.writing) == 0 {
+			if l.backlog != nil && l.socket.GetUnsentSize() >= l.backlog.GetWindow() {
+				l.isHeld, l.socket.OnDrain = true, l.continueWrite
+				return
+			}
 			// The socket keeps the written bytes, so the buffer's remainder takes the next frames.
 			l.writing, l.writingAt, l.pending = l.pending, l.pendingAt, l.pending[len(l.pending):]
 		}
@@ -264,6 +267,9 @@ func (l *nodeLink) write() {
 		process.Charge(getTransferCost(l.chargedSize))
 		l.socket.Write(l.writing[:l.chargedSize])
 		l.writing, l.chargedSize = l.writing[l.chargedSize:], 0
+		if len(l.writing) == 0 && l.backlog != nil {
+			l.backlog.Refill()
+		}
 	}
 }
 
@@ -280,6 +286,9 @@ func (l *nodeLink) GetQueueDelay() time.Duration {
 func (l *nodeLink) IsHealthy() bool                 { return !l.isClosed && l.GetStaleness() < link.StalenessLimit }
 func (l *nodeLink) GetStaleness() time.Duration     { return l.health.GetStaleness(l.getClock()) }
 func (l *nodeLink) GetPeerStaleness() time.Duration { return l.health.GetPeerStaleness() }
+func (l *nodeLink) GetPeerState() link.PeerState    { return l.health.GetPeerState(l.getClock()) }
+func (l *nodeLink) GetQueueSize() int               { return len(l.pending) + len(l.writing) }
+func (l *nodeLink) SetBacklog(backlog link.Backlog) { l.backlog = backlog }
 func (l *nodeLink) GetPeerStatus() uint64           { return l.health.GetPeerStatus() }
 
 // linkClient stands for a link.Client.

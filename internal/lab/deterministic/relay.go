@@ -48,6 +48,7 @@ func startRelay(n *node) *relayProcess {
 	r.parent = live.NewServer(r.router.Table, r.control.GetParentOptions())
 	r.gateway = forwarding.New(forwarding.Options{
 		Keys: keys, Capacity: control.GatewayCapacity{Admission: r.admission, Now: now}, Limiter: r.limiter, EgressRate: self.EgressRate, Logger: n.logger,
+		Upstream:      r.router,
 		HandleTimeout: func(stream string) { r.control.HandleBroadcasterTimeout(now(), stream) },
 	}, forwarding.Environment{Directory: r.agent, StartShard: r.startShard, Seed: sim.Random.Uint64()}, now())
 	r.edge = edge.NewCore(edge.Options{
@@ -112,7 +113,9 @@ func (r *relayProcess) accept(socket *model.Socket) {
 		return
 	}
 	socket.Receiver = firstMessageReceiver(func(message model.Message) {
-		r.serveSubscriber(r.parent, r.acceptLink(socket, message.Value.(linkHello), link.Options{Limiter: r.limiter, GetStatus: r.router.GetUnreachableShards}))
+		r.serveSubscriber(r.parent, r.acceptLink(socket, message.Value.(linkHello), link.Options{
+			Limiter: r.limiter, GetStatus: r.router.GetUnreachableShards, GetConditions: r.router.GetConditions,
+		}))
 	})
 }
 
@@ -133,9 +136,14 @@ func (r *relayProcess) HandOff(streams []string) {
 	r.isWorkerWoken = true
 }
 
+func (r *relayProcess) Displace(streams []string) {
+	r.edge.DisplaceStreams(streams)
+	r.isWorkerWoken = true
+}
+
 func (r *relayProcess) Connect(source *upstream.Source) {
 	client := &linkClient{
-		owner: &r.nodeProcess, service: link.ServiceLive, options: link.Options{Limiter: r.limiter, HeartbeatInterval: timing.LeaseRenewalInterval},
+		owner: &r.nodeProcess, service: link.ServiceLive, options: link.Options{Limiter: r.limiter, HeartbeatInterval: timing.LeaseRenewalInterval, GetConditions: r.router.GetConditions},
 		getAddress: func() string { return source.Node.Address },
 		serve: func(l *nodeLink) (linkHandler, error) {
 			connection := r.router.AddConnection(source, l)

@@ -11,9 +11,11 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
+	"github.com/vokalo-live/vokalo/internal/relay/upstream"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -35,6 +37,7 @@ type Duties struct {
 	Gateway interface { // forwarding.Gateway
 		HandOff(now time.Time, reason wire.HandoffReason, pickTarget func(cost float64) (baseURL string, ok bool)) (askedCount int)
 		GetCounts(now time.Time) forwarding.Counts
+		JudgeInput(now time.Time) (isLate bool)
 	}
 	Parent interface { // live.Server
 		FenceView(*topology.View)
@@ -42,9 +45,11 @@ type Duties struct {
 		GetLoad() live.Load
 		GetRatesByStream() map[string]float64
 		IsLateAtMostPeers() bool
+		HaveMostPeers(link.Conditions) bool
 	}
 	Upstream interface { // upstream.Manager
 		SetView(*topology.View)
+		Observe(upstream.Observations)
 		IsIsolated() bool
 		ListUnhealthySources() []string
 	}

@@ -9,9 +9,11 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
+	"github.com/vokalo-live/vokalo/internal/relay/upstream"
 	"github.com/vokalo-live/vokalo/internal/resource"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -89,6 +91,9 @@ func (p testParent) ShedIncreases(getExcess func(live.Load) float64) { getExcess
 func (p testParent) GetLoad() live.Load                              { return live.Load{Subscriptions: p.subscriptionCount} }
 func (testParent) GetRatesByStream() map[string]float64              { return map[string]float64{"cold": 5} }
 func (testParent) IsLateAtMostPeers() bool                           { return false }
+func (testParent) HaveMostPeers(link.Conditions) bool                { return false }
+func (testGateway) JudgeInput(time.Time) bool                        { return false }
+func (testUpstream) Observe(upstream.Observations)                   {}
 func (testUpstream) SetView(*topology.View)                          {}
 func (testUpstream) ListUnhealthySources() []string                  { return nil }
 func (u testUpstream) IsIsolated() bool                              { return u.isIsolated }

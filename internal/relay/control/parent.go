@@ -1,8 +1,12 @@
 package control
 
 import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/upstream"
 )
 
 // GetParentOptions returns the options of the server at which other relays subscribe.
@@ -16,4 +20,19 @@ func (c *Core) GetParentOptions() live.ServerOptions {
 func (c *Core) getIncreaseExcess(load live.Load) float64 {
 	c.Admission.SetParentRate(load.LeasedRate)
 	return c.Admission.GetIncreaseExcess()
+}
+
+// observeUpstream tells the router what the other duties know.
+func (c *Core) observeUpstream(now time.Time) {
+	observed := upstream.Observations{IsIngestLate: c.Gateway.JudgeInput(now)}
+	for _, condition := range [...]link.Conditions{link.ConditionUnsteady, link.ConditionShortage} {
+		if c.Parent.HaveMostPeers(condition) {
+			observed.Subscribers |= condition
+		}
+	}
+	if c.tickCount%refreshTicks == 0 {
+		observed.ViewerCounts = c.Edge.CountViewers()
+		c.HLS.AddViewerCounts(observed.ViewerCounts)
+	}
+	c.Upstream.Observe(observed)
 }

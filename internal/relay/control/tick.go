@@ -51,6 +51,7 @@ func (c *Core) Tick(now time.Time, observed *Observations) admission.ResourceSta
 		c.deliveryDelay.Store(int64(c.worstDelay))
 		c.worstDelay = 0
 	}
+	c.observeUpstream(now)
 	c.Parent.ShedIncreases(c.getIncreaseExcess)
 	resources := c.updateCapacity(now, observed)
 	c.Admission.ObserveConnections(now, observed.Connections)

@@ -72,6 +72,9 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 		if err := c.authenticate(join, now); err != nil {
 			return refuseAccess(err)
 		}
+		if outcome := c.screenByUpstream(join, now); outcome.Refusal != nil {
+			return outcome
+		}
 		if status.State == wire.StatePending && !query.Resume {
 			switch c.Table.ScreenName(request.Stream) {
 			case live.VerdictUnknown:

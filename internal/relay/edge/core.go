@@ -22,6 +22,10 @@ type Upstream interface {
 	IsIsolated() bool
 	// IsLost reports whether stream, although cached, has no source.
 	IsLost(stream string) bool
+	// AcceptsMovedViewers reports whether this relay is known to do better than one that has lost its upstream.
+	AcceptsMovedViewers() bool
+	// MustQueue reports whether a further viewer of stream would add load to a link that is short.
+	MustQueue(stream string) bool
 }
 
 // Options configures a Core or an Edge.

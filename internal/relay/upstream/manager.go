@@ -33,9 +33,10 @@ type Options struct {
 	Logger  *slog.Logger
 	// BatchReads reads all sources together, which delays small segments by up to timing.RouteTickInterval and saves wake-ups.
 	BatchReads bool
-	// Fence and HandleLost are Driver.Fence and Driver.HandOff.
+	// Fence, HandleLost and HandleShed are Driver.Fence, Driver.HandOff and Driver.Displace.
 	Fence      func(topology.Slot)
 	HandleLost func(streams []string)
+	HandleShed func(streams []string)
 }
 
 // Manager runs a Router on one goroutine, with real links and the real clock.
@@ -135,6 +136,7 @@ type linkDriver struct{ *Manager }
 func (d linkDriver) Wake()                     { alarm.Signal(d.wake) }
 func (d linkDriver) Fence(grant topology.Slot) { d.options.Fence(grant) }
 func (d linkDriver) HandOff(streams []string)  { d.options.HandleLost(streams) }
+func (d linkDriver) Displace(streams []string) { d.options.HandleShed(streams) }
 
 func (d linkDriver) Connect(source *Source) {
 	ctx, cancel := context.WithCancel(d.ctx)
@@ -143,7 +145,7 @@ func (d linkDriver) Connect(source *Source) {
 		GetAddress: func() string { return source.Node.Address }, PeerRole: source.Node.Role, Service: link.ServiceLive,
 		Options: link.Options{
 			Keys: d.options.Keys, NodeID: d.self.ID, Limiter: d.options.Limiter,
-			HeartbeatInterval: timing.LeaseRenewalInterval, BatchReads: d.options.BatchReads,
+			HeartbeatInterval: timing.LeaseRenewalInterval, BatchReads: d.options.BatchReads, GetConditions: d.GetConditions,
 		},
 		Serve: func(conn *link.Conn) { d.serveLink(source, conn) },
 	}

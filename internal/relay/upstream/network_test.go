@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
@@ -48,7 +49,8 @@ type node struct {
 
 	isDown, isPaused, isFull bool
 	subscribeCount           int // received
-	handedOff                []string
+	handedOff, displaced     []string
+	backlogDelay             time.Duration // as its heartbeats report it
 }
 
 // pipe is one link. It implements Link for the subscriber.
@@ -75,13 +77,14 @@ func (f queuedFrame) decode() wire.Frame {
 func (p *pipe) Send(message wire.Message) {
 	p.up = append(p.up, queuedFrame{message.AppendFrame(nil), p.server.now})
 }
-func (p *pipe) IsHealthy() bool             { return p.server.now.Sub(p.heardAt) < timing.LinkStalenessLimit }
 func (p *pipe) GetStaleness() time.Duration { return max(p.staleness, p.server.now.Sub(p.heardAt)) }
-func (p *pipe) GetPeerStatus() uint64 {
-	if p.server.router == nil {
-		return 0
+func (p *pipe) GetPeerState() link.PeerState {
+	state := link.PeerState{HasHeartbeat: true, Silence: p.server.now.Sub(p.heardAt), Staleness: p.GetStaleness()}
+	state.BacklogDelay = p.server.backlogDelay
+	if router := p.server.router; router != nil {
+		state.Status, state.Conditions = router.GetUnreachableShards(), router.GetConditions()
 	}
-	return p.server.router.GetUnreachableShards()
+	return state
 }
 
 // serverEnd implements live.Link.
@@ -92,12 +95,15 @@ func (e serverEnd) SendPartsSpaced(prefix, payload []byte) { e.SendWithPayload(p
 func (e serverEnd) SendWithPayload(prefix, payload []byte) {
 	e.down = append(e.down, queuedFrame{slices.Concat(prefix, payload), e.server.now})
 }
+func (serverEnd) GetQueueSize() int               { return 0 }
+func (serverEnd) SetBacklog(link.Backlog)         {}
 func (serverEnd) GetPeerStaleness() time.Duration { return 0 }
 
 func (*node) Wake()                       {}
 func (n *node) Connect(source *Source)    { n.sources = append(n.sources, source) }
 func (n *node) Fence(grant topology.Slot) { n.server.Fence(grant) }
 func (n *node) HandOff(streams []string)  { n.handedOff = streams }
+func (n *node) Displace(streams []string) { n.displaced = streams }
 func (n *node) Disconnect(source *Source) {
 	n.sources = slices.DeleteFunc(n.sources, func(other *Source) bool { return other == source })
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
@@ -13,13 +14,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-const (
-	// rejectionBackoff is how long a source that refused or did not answer is avoided for one stream.
-	rejectionBackoff = 2 * time.Second
-	// secondSourceTime is how long a second source is kept after media was overdue. It outlasts the
-	// detection of a silent link, so that the second source's own deliveries do not restore a failed first one.
-	secondSourceTime = 2 * timing.LinkStalenessLimit
-)
+// rejectionBackoff is how long a source that refused or did not answer is avoided for one stream.
+const rejectionBackoff = 2 * time.Second
 
 // routeState summarises a route. Every state but stateSettled is reconciled at each tick.
 type routeState uint8
@@ -27,9 +23,9 @@ type routeState uint8
 // The first that applies is the route's state.
 const (
 	stateClosed      routeState = iota + 1 // it has no demand, and is no longer in use
+	stateShed                              // a shortage has ended its subscription
 	stateUnreachable                       // no source serves the stream or confirms that its halls are down
 	stateSubscribing                       // no selected source has answered
-	stateStalled                           // media is or was overdue, so it has a second source
 	stateFallback                          // its source is not the preferred one
 	stateForgotten                         // its sources no longer know the broadcast, as after both halls restart
 	stateLingering                         // some demand ends when its linger time passes
@@ -48,19 +44,25 @@ type route struct {
 	avoidUntil     map[*Source]time.Time
 	requestedSince time.Time // zero while no rendition is requested
 	hasParts       bool      // some rendition is requested in parts
-	overdueAt      time.Time // when media was last seen to be overdue
 	forgottenSince time.Time
+
+	rate           float64 // of the requested renditions, in bytes per second
+	audience       int     // here and at subscribing relays
+	hasSubscribers bool
+	isLost         bool // its viewers are handed off
 }
 
 // path is one subscription at one source.
 type path struct {
 	target
-	connection *Connection
-	id         uint64
-	route      *route
-	openedAt   time.Time
-	status     wire.Status
-	requests   [segment.MaxRenditions]struct{ isActive, hasParts bool }
+	connection   *Connection
+	id           uint64
+	route        *route
+	openedAt     time.Time
+	paidAt       time.Time // see payForCatchUp
+	sentAudience int
+	status       wire.Status
+	requests     [segment.MaxRenditions]struct{ isActive, hasParts bool }
 }
 
 // reconcileRoute brings a route's paths in line with its demand and with the health of the sources.
@@ -74,14 +76,16 @@ func (r *Router) reconcileRoute(current *route, now time.Time) {
 		return
 	}
 	current.applyDemand(&demand, now)
+	if current.state == stateShed && demand.Lease.Slot == "" && !r.acceptsStreams(now) {
+		return
+	}
 	for _, p := range current.paths {
 		if p.status.State == wire.StatePending && now.Sub(p.openedAt) > timing.SubscribeTimeout && p.source.Node.Role == topology.RoleRelay {
 			current.avoidSource(p.source, now)
 			p.openedAt = now
 		}
 	}
-	isStalled := now.Sub(current.overdueAt) < secondSourceTime
-	selected := r.selectTargets(current, demand.Lease, isStalled, now)
+	selected := r.selectTargets(current, demand.Lease, now)
 	isAnswered := false
 	for _, t := range selected.targets {
 		if p := current.findPath(t); p == nil {
@@ -95,7 +99,7 @@ func (r *Router) reconcileRoute(current *route, now time.Time) {
 		if isAnswered && !slices.Contains(selected.targets, p.target) {
 			p.close()
 		} else {
-			p.sendRequests(&demand)
+			r.sendRequests(p, &demand, now)
 		}
 	}
 	current.publishStatus(selected.isPartial, now)
@@ -106,8 +110,6 @@ func (r *Router) reconcileRoute(current *route, now time.Time) {
 		state = stateUnreachable
 	case !isAnswered:
 		state = stateSubscribing
-	case isStalled:
-		state = stateStalled
 	case !selected.isPreferred:
 		state = stateFallback
 	case !current.forgottenSince.IsZero():
@@ -127,23 +129,57 @@ func (r *route) applyDemand(demand *live.Demand, now time.Time) {
 	} else if r.requestedSince.IsZero() {
 		r.requestedSince = now
 	}
-	if r.isOverdue(now) {
-		r.overdueAt = now
+	r.rate = 0
+	for index, rendition := range r.stream.GetStatus().Broadcast.Renditions {
+		if requested := demand.Renditions[index]; requested.Active {
+			r.rate += budget.ComputeSubscriptionCost(rendition.Bitrate, requested.Parts)
+		}
 	}
 }
 
-// isOverdue reports whether the next segment should have arrived, or the next part on a link that is also late.
-// A part that is overdue on a punctual link is late from its broadcaster, and a second source would only double the load.
-func (r *route) isOverdue(now time.Time) bool {
-	if r.requestedSince.IsZero() {
-		return false
+// getSilence returns for how long requested media has not arrived, and the usual interval between two arrivals.
+func (r *route) getSilence(now time.Time) (silence, interval time.Duration) {
+	if r.requestedSince.IsZero() || !r.stream.GetStatus().State.IsOnAir() {
+		return 0, 0
 	}
 	progress := r.stream.GetProgress()
-	silence := min(now.Sub(progress.ArrivedAt), now.Sub(r.requestedSince))
-	isSegmentOverdue := silence > max(progress.Interval, timing.NominalSegmentDuration)+timing.SegmentStallMargin
-	isPartOverdue := r.hasParts && silence > progress.Interval+timing.PartStallMargin &&
-		slices.ContainsFunc(r.paths, func(p *path) bool { return p.connection.link.GetStaleness() > timing.PartStallMargin })
-	return (isSegmentOverdue || isPartOverdue) && r.stream.GetStatus().State.IsOnAir()
+	return min(now.Sub(progress.ArrivedAt), now.Sub(r.requestedSince)), progress.Interval
+}
+
+// isBehind reports whether the next segment should have arrived, or the latest one came that late.
+func (r *route) isBehind(now time.Time) bool {
+	silence, interval := r.getSilence(now)
+	if silence > 0 {
+		silence += r.stream.GetProgress().Age
+	}
+	return silence > max(interval, timing.NominalSegmentDuration)+timing.SegmentStallMargin
+}
+
+// isLateAt reports whether source is too late for this route. Parts tolerate less than link.StalenessLimit, but a part that
+// is overdue on a punctual link is late from its broadcaster.
+func (r *route) isLateAt(source *Source, now time.Time) bool {
+	if !source.isHealthy {
+		return true
+	}
+	if !r.hasParts || source.lag <= timing.PartStallMargin {
+		return false
+	}
+	silence, interval := r.getSilence(now)
+	return silence > interval+timing.PartStallMargin
+}
+
+func (r *route) hasLateSource(now time.Time) bool {
+	return slices.ContainsFunc(r.paths, func(p *path) bool { return r.isLateAt(p.source, now) })
+}
+
+func (r *route) closePaths() {
+	for len(r.paths) > 0 {
+		r.paths[0].close()
+	}
+}
+
+func (r *route) hasPathAt(source *Source) bool {
+	return slices.ContainsFunc(r.paths, func(p *path) bool { return p.source == source })
 }
 
 func (r *route) findPath(t target) *path {
@@ -209,9 +245,7 @@ func (r *Router) handleRejection(p *path, message wire.Rejection, now time.Time)
 }
 
 func (r *Router) closeRoute(closed *route) {
-	for len(closed.paths) > 0 {
-		closed.paths[0].close()
-	}
+	closed.closePaths()
 	closed.state = stateClosed
 	delete(r.routesByName, closed.stream.Name)
 	closed.stream.Release()
@@ -226,17 +260,27 @@ func (r *Router) openPath(owner *route, t target, mayUseReserve bool, now time.T
 	c.paths[p.id] = p
 	c.pathMutex.Unlock()
 	c.link.Send(wire.Subscribe{ID: p.id, Stream: owner.stream.Name, Slot: t.slot, Token: t.token, MayUseReserve: mayUseReserve})
+	p.sendAudience()
 }
 
-func (p *path) sendRequests(demand *live.Demand) {
+// sendRequests tells p's source what has changed in demand.
+func (r *Router) sendRequests(p *path, demand *live.Demand, now time.Time) {
 	for index, rendition := range demand.Renditions {
-		if sent := &p.requests[index]; rendition.Active != sent.isActive || rendition.Parts != sent.hasParts || rendition.Rewind {
-			sent.isActive, sent.hasParts = rendition.Active, rendition.Parts
-			p.connection.link.Send(wire.Request{
-				ID: p.id, Rendition: uint8(index), Cancel: !rendition.Active, Parts: rendition.Parts,
-				After: rendition.Cursor.After, PartCount: rendition.Cursor.PartCount,
-			})
+		sent := &p.requests[index]
+		if rendition.Active == sent.isActive && rendition.Parts == sent.hasParts && !rendition.Rewind {
+			continue
 		}
+		// The first segment of a new viewer is no recovery, unless the relay is short.
+		cursor := rendition.Cursor
+		isStarting := rendition.Active && !sent.isActive && (cursor.After != 0 || r.isShort(now))
+		if (isStarting || rendition.Rewind) && !r.payForCatchUp(p, now) {
+			cursor = live.Cursor{After: live.FutureCursor}
+		}
+		sent.isActive, sent.hasParts = rendition.Active, rendition.Parts
+		p.connection.link.Send(wire.Request{
+			ID: p.id, Rendition: uint8(index), Cancel: !rendition.Active, Parts: rendition.Parts,
+			After: cursor.After, PartCount: cursor.PartCount,
+		})
 	}
 }
 

@@ -1,7 +1,8 @@
 // Package upstream keeps a relay's streams fed. However many viewers and relays
 // subscribe to a stream here, it has one route: from both halls if this relay
 // holds one of the stream's slots, else from a parent, else from an origin
-// directly. A route moves from its cursor when its source stops making progress.
+// directly. A route moves from its cursor when another source does better than its
+// own. While all do badly, it stays, and one budget pays for whatever recovery adds.
 //
 // Router makes every decision, and has no clock, socket or goroutine. Manager runs it on real links.
 package upstream
@@ -14,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -31,6 +33,8 @@ type Driver interface {
 	Fence(grant topology.Slot)
 	// HandOff is called at every tick with the streams that have no upstream, if there are any.
 	HandOff(streams []string)
+	// Displace is called at every tick with the streams that a shortage has ended, if there are any.
+	Displace(streams []string)
 }
 
 // Router owns a relay's routes. One goroutine, the owner, calls ProcessEvents and Tick. Any goroutine
@@ -49,10 +53,8 @@ type Router struct {
 	events     []func(now time.Time)
 	demanded   map[string]bool // the streams that have a demand event in events
 
-	unreachableShards atomic.Uint64
-	isIsolated        atomic.Bool
-	unhealthyIDs      atomic.Pointer[[]string]
-	lostStreams       atomic.Pointer[[]string] // sorted
+	state        atomic.Pointer[state]
+	receivedSize atomic.Int64 // of deliveries since the latest tick
 
 	// The remaining fields belong to the owner.
 	view         *topology.View
@@ -60,13 +62,24 @@ type Router struct {
 	holders      []*topology.Node    // sorted by ID
 	holdsSlot    bool
 	newerGrants  map[string]topology.Slot // by slot ID; learned from rejections, ahead of the view
-	sources      []*Source                // in order of creation
+	connected    []*Source                // in order of creation
+	sources      []*Source                // those of connected that supply media
+	standbyNode  *topology.Node           // the origin to which a relay outside the site keeps a link
+	standby      *Source
 	sourcesByID  map[string]*Source
-	routes       []*route // in order of creation; a closed one stays until the next tick
+	routes       []*route // as of rankRoutes, then in order of creation; a closed one stays until the next tick
 	routesByName map[string]*route
 	lastPathID   uint64
 	tickedAt     time.Time
 	wasTickLate  bool
+
+	recovery  recovery
+	witnesses witnesses
+	observed  Observations
+	rankedAt  time.Time
+	shortAt   time.Time // the latest evidence of a shortage
+
+	lostStreams, shedStreams []string // sorted, and never modified
 }
 
 // NewRouter returns the router of relay self, which has no source before SetView.
@@ -76,10 +89,7 @@ func NewRouter(self topology.Node, driver Driver, logger *slog.Logger) *Router {
 		newerGrants: map[string]topology.Slot{}, sourcesByID: map[string]*Source{}, routesByName: map[string]*route{}, demanded: map[string]bool{},
 	}
 	r.Table = live.NewRelayTable(r.queueDemand)
-	r.unreachableShards.Store(^uint64(0))
-	r.isIsolated.Store(true)
-	r.lostStreams.Store(new([]string))
-	r.unhealthyIDs.Store(new([]string))
+	r.state.Store(&state{unreachableShards: ^uint64(0), isIsolated: true, acceptsStreams: true})
 	return r
 }
 
@@ -126,10 +136,11 @@ func (r *Router) handleDemand(name string, now time.Time) {
 }
 
 func (r *Router) reconcileAllRoutes(now time.Time) {
-	r.publishHealth(now)
+	r.keepStandingLinks(now)
 	for _, each := range r.routes {
 		r.reconcileRoute(each, now)
 	}
+	r.publishState(now)
 }
 
 // Tick acts on the sources' health and the routes' deadlines. Call it every timing.RouteTickInterval.
@@ -138,33 +149,71 @@ func (r *Router) Tick(now time.Time) {
 	// After a delay of its own, the relay cannot tell a late peer from heartbeats that it has yet to read.
 	r.wasTickLate = now.Sub(r.tickedAt) > 3*timing.RouteTickInterval && !r.wasTickLate
 	r.tickedAt = now
-	isHealthChanged := false
-	for _, source := range slices.Clone(r.sources) {
-		isHealthChanged = !r.wasTickLate && source.updateHealth(now) || isHealthChanged
+	isHealthChanged := r.updateSources(now)
+	if now.Sub(r.rankedAt) >= rankInterval {
+		r.rankedAt = now
+		r.rankRoutes()
+		r.shedRoutes(now)
+	}
+	for _, each := range r.routes {
+		if isHealthChanged || each.state != stateSettled || each.hasParts && each.hasLateSource(now) {
+			r.reconcileRoute(each, now)
+		}
+	}
+	r.routes = slices.DeleteFunc(r.routes, func(each *route) bool { return each.state == stateClosed })
+	r.listUnfedStreams(now)
+	r.publishState(now)
+	if len(r.lostStreams) > 0 {
+		r.driver.HandOff(r.lostStreams)
+	}
+	if len(r.shedStreams) > 0 {
+		r.driver.Displace(r.shedStreams)
+	}
+	for _, shard := range r.Table.ListStaleNameShards(now) {
+		r.requestNames(shard, now)
+	}
+}
+
+// updateSources reports whether the health of a source has changed.
+func (r *Router) updateSources(now time.Time) (isHealthChanged bool) {
+	r.keepStandingLinks(now)
+	for _, source := range slices.Clone(r.connected) {
+		isChanged := !r.wasTickLate && source.updateHealth(now)
+		isHealthChanged = isHealthChanged || isChanged && source.suppliesMedia
+		// A parent whose own sources queue is as good as late. Parents do not pass that on, or they would sustain it.
+		if !r.holdsSlot && source.peer.Conditions&link.ConditionUnsteady != 0 {
+			source.unsteadyAt = now
+		}
 		source.logHealth(r.logger, now)
 		if source.connection.countPaths() == 0 && now.Sub(source.usedAt) > sourceIdleTimeout {
 			r.removeSource(source)
 		}
 	}
-	r.publishHealth(now)
-	var lost []string
+	r.recovery.update(r.sources, r.receivedSize.Swap(0), now)
+	return isHealthChanged
+}
+
+// listUnfedStreams finds the streams whose viewers must leave. While a link queues, the budget pays for their
+// subscriptions at other relays.
+func (r *Router) listUnfedStreams(now time.Time) {
+	isFaultShared := r.isFaultShared(now)
+	r.lostStreams, r.shedStreams = nil, nil
 	for _, each := range r.routes {
-		if isHealthChanged || each.state != stateSettled || each.isOverdue(now) {
-			r.reconcileRoute(each, now)
+		isUnreachable := each.state == stateUnreachable && now.Sub(each.stateSince) >= timing.UpstreamLostTimeout
+		switch {
+		case !isUnreachable || isFaultShared:
+			each.isLost = false
+		case !each.isLost:
+			each.isLost = !r.recovery.isCongested || r.recovery.tryPay(each.rate*timing.SubscriptionLinger.Seconds())
 		}
-		if each.state == stateUnreachable && now.Sub(each.stateSince) >= timing.UpstreamLostTimeout {
-			lost = append(lost, each.stream.Name)
+		if each.isLost {
+			r.lostStreams = append(r.lostStreams, each.stream.Name)
+		} else if each.state == stateShed {
+			r.shedStreams = append(r.shedStreams, each.stream.Name)
 		}
 	}
-	r.routes = slices.DeleteFunc(r.routes, func(each *route) bool { return each.state == stateClosed })
-	slices.Sort(lost)
-	r.lostStreams.Store(&lost)
-	if len(lost) > 0 {
-		r.driver.HandOff(lost)
-	}
-	for _, shard := range r.Table.ListStaleNameShards(now) {
-		r.requestNames(shard, now)
-	}
+	slices.Sort(r.lostStreams)
+	slices.Sort(r.shedStreams)
 }
 
 // requestNames asks for the names of shard's streams: at both halls if this relay is a parent, and otherwise at one parent.
@@ -189,30 +238,33 @@ func (r *Router) requestNames(shard int, now time.Time) {
 	}
 }
 
-// publishHealth keeps standing connections open, so that a failover needs no
-// handshake, and updates what other goroutines read.
-func (r *Router) publishHealth(now time.Time) {
+// keepStandingLinks keeps connections open, so that a failover needs no handshake, and has a punctual link to go by.
+func (r *Router) keepStandingLinks(now time.Time) {
 	for _, holder := range r.holders {
 		r.acquireSource(holder, now)
 	}
-	unreachable := uint64(0)
-	for shard, nodes := range r.origins {
-		if r.holdsSlot || r.self.Tier == topology.TierCentral {
+	if r.holdsSlot || r.self.Tier == topology.TierCentral {
+		for shard := range r.origins {
 			r.acquireOrigins(shard, now)
 		}
-		if !slices.ContainsFunc(nodes[:], r.isNodeHealthy) {
-			unreachable |= 1 << shard
+	}
+	r.standby = r.acquireSource(r.standbyNode, now)
+}
+
+// selectStandby spreads the relays over the origins that are alive. It returns nil if there is none.
+func (r *Router) selectStandby() (selected *topology.Node) {
+	var bestScore uint64
+	for _, halls := range r.origins {
+		for _, node := range halls {
+			if node == nil || !node.Alive {
+				continue
+			}
+			if score := topology.MixHash(r.selfHash ^ topology.HashString(node.ID)); score >= bestScore {
+				selected, bestScore = node, score
+			}
 		}
 	}
-	r.unreachableShards.Store(unreachable)
-	var unhealthyIDs []string
-	for _, source := range r.sources {
-		if !source.isHealthy {
-			unhealthyIDs = append(unhealthyIDs, source.Node.ID)
-		}
-	}
-	r.unhealthyIDs.Store(&unhealthyIDs)
-	r.isIsolated.Store(!slices.ContainsFunc(r.sources, func(source *Source) bool { return source.isHealthy }))
+	return selected
 }
 
 func (r *Router) isNodeHealthy(node *topology.Node) bool {
@@ -236,22 +288,8 @@ func (r *Router) SetView(view *topology.View) {
 		for _, id := range slices.Sorted(maps.Keys(holderIDs)) {
 			r.holders = append(r.holders, view.Nodes[id])
 		}
+		r.standbyNode = r.selectStandby()
 		r.Table.SetShardTable(view.GetShardTable())
 		r.reconcileAllRoutes(now)
 	})
-}
-
-// GetUnreachableShards returns a bit for each shard of which this relay reaches neither hall.
-func (r *Router) GetUnreachableShards() uint64 { return r.unreachableShards.Load() }
-
-// IsIsolated reports whether no parent and no origin is reachable.
-func (r *Router) IsIsolated() bool { return r.isIsolated.Load() }
-
-// ListUnhealthySources returns the IDs of the nodes that this relay pulls from, or stands ready to, and does not hear.
-func (r *Router) ListUnhealthySources() []string { return *r.unhealthyIDs.Load() }
-
-// IsLost reports whether stream had no source at the latest tick, although another relay may have one.
-func (r *Router) IsLost(stream string) bool {
-	_, isLost := slices.BinarySearch(*r.lostStreams.Load(), stream)
-	return isLost
 }

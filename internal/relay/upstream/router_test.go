@@ -132,7 +132,7 @@ func TestSingleFailuresLoseNothing(t *testing.T) {
 	}
 }
 
-func TestOverduePartAddsASourceButOneRetransmissionDoesNot(t *testing.T) {
+func TestOverduePartMovesTheRouteButOneRetransmissionDoesNot(t *testing.T) {
 	n := newNetwork(t, 1)
 	v, parent := n.startViewer(true)
 	parent.isPaused = true
@@ -149,15 +149,12 @@ func TestOverduePartAddsASourceButOneRetransmissionDoesNot(t *testing.T) {
 	}
 }
 
-func TestLateBroadcasterAddsNoSourceForParts(t *testing.T) {
+func TestLateBroadcasterAddsNoSource(t *testing.T) {
 	n := newNetwork(t, 1)
 	_, parent := n.startViewer(true)
 	n.isCapturing = false
-	if n.run(timing.NominalSegmentDuration); getOtherParent(parent).subscribeCount > 0 {
-		t.Error("a second without parts on a punctual link added a source")
-	}
-	if n.run(time.Second); getOtherParent(parent).subscribeCount != 1 {
-		t.Error("an overdue segment added no source")
+	if n.run(5 * time.Second); getOtherParent(parent).subscribeCount > 0 {
+		t.Error("overdue media on a punctual link added a source")
 	}
 }
 
@@ -262,9 +259,12 @@ func TestIdleOriginIsDisconnected(t *testing.T) {
 	if v.expectAllMedia(2 * idleDelay); source.Role != topology.RoleOrigin {
 		t.Fatalf("with full parents the source is %s, expected an origin", source.ID)
 	}
+	if len(v.sources) != 4 {
+		t.Fatalf("the edge has %d sources, expected the 2 parents and the 2 halls", len(v.sources))
+	}
 	n.findNode("parent-0").isFull, n.findNode("parent-1").isFull = false, false
-	if n.run(rejectionBackoff + sourceIdleTimeout + time.Second); len(v.sources) != 2 {
-		t.Errorf("the edge has %d sources, expected the 2 parents", len(v.sources))
+	if n.run(rejectionBackoff + sourceIdleTimeout + time.Second); len(v.sources) != 3 {
+		t.Errorf("the edge has %d sources, expected the 2 parents and its standby", len(v.sources))
 	}
 }
 

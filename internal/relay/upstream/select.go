@@ -31,7 +31,7 @@ type selection struct {
 }
 
 // selectTargets returns the sources for current. lease is that of a relay that subscribes here, if there is one.
-func (r *Router) selectTargets(current *route, lease live.Lease, isStalled bool, now time.Time) (selected selection) {
+func (r *Router) selectTargets(current *route, lease live.Lease, now time.Time) (selected selection) {
 	if r.view == nil {
 		return selected
 	}
@@ -74,7 +74,7 @@ func (r *Router) selectTargets(current *route, lease live.Lease, isStalled bool,
 		if parent := r.acquireSource(r.view.Nodes[slot.Holder], now); parent != nil && parent.isHealthy {
 			if neededShards&^parent.unreachableShards == 0 {
 				selected.isReachable = true // both halls seem to be down, so a handoff would not help
-			} else if !current.isAvoided(parent, now) {
+			} else if r.mayUse(current, parent, now) {
 				candidates = append(candidates, target{parent, slot.ID, slot.Token})
 			}
 		}
@@ -87,15 +87,60 @@ func (r *Router) selectTargets(current *route, lease live.Lease, isStalled bool,
 	if len(candidates) == 0 && lease.Slot == "" {
 		for _, assignment := range assignments {
 			origins, isOverLimit := r.listDirectCandidates(current, assignment.Shard, now)
-			selected.addTargets(current, origins, isStalled, now)
+			selected.addTarget(current, origins, r.recovery.isUnsteady, now)
 			selected.isReachable = selected.isReachable || (isOverLimit || len(origins) > 0) && neededShards&(1<<assignment.Shard) != 0
 		}
 		selected.isPartial = !selected.coversShards(assignments)
+		if len(selected.targets) == 0 {
+			r.keepLateParent(&selected, current, slots, now)
+		}
 		return selected
 	}
-	selected.addTargets(current, candidates, isStalled, now)
+	selected.addTarget(current, candidates, r.recovery.isUnsteady, now)
 	selected.isReachable = selected.isReachable || len(candidates) > 0
 	return selected
+}
+
+// mayUse reports whether current may stay at or move to candidate, which is healthy. It moves only to a source
+// that does better than its own, and only what the budget pays for.
+func (r *Router) mayUse(current *route, candidate *Source, now time.Time) bool {
+	switch {
+	case current.isAvoided(candidate, now):
+		return false
+	case current.hasPathAt(candidate):
+		if current.isLateAt(candidate, now) {
+			candidate.troubledAt = now
+			return false
+		}
+		return true
+	case candidate.isOrigin() && !candidate.isSteady(now):
+		return false
+	case !candidate.isOrigin() && len(current.paths) == 0:
+		return true
+	}
+	for _, p := range current.paths {
+		if current.isLateAt(p.source, now) && !candidate.isBetterThan(p.source, now) {
+			return false
+		}
+	}
+	return r.recovery.canAfford()
+}
+
+// keepLateParent completes a selection that has no punctual source. A link that delivers is alive: the route keeps its
+// paths, or gets one at a late parent, and is unreachable only if it falls behind.
+func (r *Router) keepLateParent(selected *selection, current *route, slots []topology.Slot, now time.Time) {
+	for _, slot := range slots {
+		parent := r.acquireSource(r.view.Nodes[slot.Holder], now)
+		if parent == nil || !parent.isQueueing() && !current.hasPathAt(parent) {
+			continue
+		}
+		if len(current.paths) == 0 && !current.isAvoided(parent, now) {
+			selected.targets, selected.isReachable, selected.isPartial = []target{{parent, slot.ID, slot.Token}}, true, false
+			return
+		}
+		isDelivering := current.hasPathAt(parent) && parent.isHeard() && !current.isBehind(now)
+		selected.isReachable = selected.isReachable || isDelivering
+	}
 }
 
 // listDirectCandidates returns the halls of shard that current may pull from without a lease. isOverLimit means that a hall
@@ -106,9 +151,9 @@ func (r *Router) listDirectCandidates(current *route, shard int, now time.Time) 
 		slices.Reverse(origins)
 	}
 	for _, origin := range origins {
-		if origin.isHealthy && !current.isAvoided(origin, now) {
+		if origin.isHealthy && r.mayUse(current, origin, now) {
 			candidates = append(candidates, target{source: origin})
-		} else if origin.isHealthy && len(current.paths) > 0 && !current.isOverdue(now) {
+		} else if origin.isHealthy && current.isAvoided(origin, now) && len(current.paths) > 0 && !current.isBehind(now) {
 			isOverLimit = true
 		}
 	}
@@ -126,17 +171,17 @@ func (selected *selection) coversShards(assignments topology.Assignments) bool {
 	return len(assignments) == 1 || missing == 0
 }
 
-// addTargets selects the best of candidates, or the best two for a stalled stream.
-func (selected *selection) addTargets(current *route, candidates []target, isStalled bool, now time.Time) {
-	if len(candidates) > 1 && now.Sub(candidates[0].source.healthySince) < failbackDelay &&
-		current.findPath(candidates[0]) == nil && current.findPath(candidates[1]) != nil {
-		candidates[0], candidates[1], selected.isPreferred = candidates[1], candidates[0], false
+// addTarget selects the first of candidates, unless the route works at a later one and it is too early to return.
+func (selected *selection) addTarget(current *route, candidates []target, isUnsteady bool, now time.Time) {
+	if len(candidates) == 0 {
+		return
 	}
-	count := 1
-	if isStalled {
-		count = 2
+	best := candidates[0]
+	inUse := 1 + slices.IndexFunc(candidates[1:], func(candidate target) bool { return current.findPath(candidate) != nil })
+	if inUse > 0 && (isUnsteady || now.Sub(best.source.troubledAt) < failbackDelay) {
+		best, selected.isPreferred = candidates[inUse], false
 	}
-	selected.targets = append(selected.targets, candidates[:min(count, len(candidates))]...)
+	selected.targets = append(selected.targets, best)
 }
 
 // rankSlots returns the stream's slots, with the newest grants known here, in

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -16,27 +17,36 @@ const (
 	sourceIdleTimeout = 10 * time.Second
 	// healthLogInterval bounds the log of a source whose health flaps, as all do on an overloaded machine.
 	healthLogInterval = 5 * time.Second
+	// maxQueueingGap, as of a few retransmissions, does not end a period in which a source queues.
+	maxQueueingGap = time.Second
 )
 
 // Link is the part of a link.Conn that a Router uses. Its methods must not block.
 type Link interface {
 	Send(wire.Message)
-	IsHealthy() bool
 	GetStaleness() time.Duration
-	GetPeerStatus() uint64
+	GetPeerState() link.PeerState
 }
 
-// Source is a parent or an origin. Its unexported fields belong to the Router's owner.
+// Source is a parent, an origin or a witness. Its unexported fields belong to the Router's owner.
 type Source struct {
 	Node topology.Node // never changes
 
-	usedAt     time.Time
-	isRemoved  bool
-	connection *Connection // nil while disconnected
+	usedAt        time.Time
+	isRemoved     bool
+	suppliesMedia bool        // false for a witness
+	connection    *Connection // nil while disconnected
 
-	isHealthy         bool // implies a connection
-	healthySince      time.Time
-	unreachableShards uint64 // a parent's Router.GetUnreachableShards
+	peer link.PeerState // the zero value while disconnected
+	// lag bounds the age of what the source has yet to deliver. While it is disconnected, that counts from healthyAt.
+	lag               time.Duration
+	isHealthy         bool   // it is connected, and lag is below link.StalenessLimit
+	unreachableShards uint64 // a healthy parent's Router.GetUnreachableShards
+
+	healthyAt, troubledAt time.Time // the latest at which it was healthy or new, and late or disconnected
+	// queueingAt is the latest time at which it delivered late, and queueingSince the start of that period.
+	queueingAt, queueingSince time.Time
+	unsteadyAt                time.Time // the latest at which it reported link.ConditionUnsteady
 
 	loggedAt            time.Time
 	unloggedChangeCount int
@@ -47,13 +57,28 @@ func (r *Router) acquireSource(node *topology.Node, now time.Time) *Source {
 	if node == nil || node.ID == r.self.ID {
 		return nil
 	}
+	source := r.acquireNode(node, now)
+	if !source.suppliesMedia {
+		source.suppliesMedia = true
+		r.sources = append(r.sources, source)
+		// A new link to an origin has no past, and would look punctual just after a fault of the whole site.
+		if standby := r.standby; source.isOrigin() && standby != nil && now.Sub(standby.healthyAt) < timing.SteadyTime {
+			source.troubledAt = standby.troubledAt
+		}
+	}
+	return source
+}
+
+// acquireNode keeps node connected, without counting it among the sources of media.
+func (r *Router) acquireNode(node *topology.Node, now time.Time) *Source {
 	source := r.sourcesByID[node.ID]
 	if source == nil || source.Node.Address != node.Address {
 		if source != nil {
 			r.removeSource(source)
 		}
-		source = &Source{Node: *node}
-		r.sources, r.sourcesByID[node.ID] = append(r.sources, source), source
+		source = &Source{Node: *node, healthyAt: now}
+		r.connected = append(r.connected, source)
+		r.sourcesByID[node.ID] = source
 		r.driver.Connect(source)
 	}
 	source.usedAt = now
@@ -73,22 +98,64 @@ func (r *Router) acquireOrigins(shard int, now time.Time) (origins []*Source) {
 // removeSource leaves the source's paths to the Close of its connection.
 func (r *Router) removeSource(source *Source) {
 	source.isRemoved, source.isHealthy = true, false
-	r.sources = slices.DeleteFunc(r.sources, func(other *Source) bool { return other == source })
+	isRemoved := func(other *Source) bool { return other == source }
+	r.sources, r.connected = slices.DeleteFunc(r.sources, isRemoved), slices.DeleteFunc(r.connected, isRemoved)
 	delete(r.sourcesByID, source.Node.ID)
 	r.driver.Disconnect(source)
 }
 
 // updateHealth reports whether anything changed that routes depend on.
 func (s *Source) updateHealth(now time.Time) (isChanged bool) {
-	isHealthy, unreachableShards := s.connection != nil && !s.isRemoved && s.connection.link.IsHealthy(), uint64(0)
+	isConnected := s.connection != nil && !s.isRemoved
+	s.peer, s.lag = link.PeerState{}, now.Sub(s.healthyAt)
+	if isConnected {
+		s.peer = s.connection.link.GetPeerState()
+		s.lag = s.peer.GetLag()
+	}
+	isHealthy, unreachableShards := isConnected && s.lag < link.StalenessLimit, uint64(0)
 	if isHealthy {
-		unreachableShards = s.connection.link.GetPeerStatus()
+		s.healthyAt, unreachableShards = now, s.peer.Status
+	} else if s.lag >= link.StalenessLimit {
+		s.troubledAt = now
+	}
+	if s.isQueueing() {
+		s.recordQueueing(now)
 	}
 	if isChanged = isHealthy != s.isHealthy || unreachableShards != s.unreachableShards; isChanged {
-		s.isHealthy, s.unreachableShards, s.healthySince = isHealthy, unreachableShards, now
+		s.isHealthy, s.unreachableShards = isHealthy, unreachableShards
 		s.unloggedChangeCount++
 	}
 	return isChanged
+}
+
+func (s *Source) recordQueueing(now time.Time) {
+	if now.Sub(s.queueingAt) > maxQueueingGap {
+		s.queueingSince = now
+	}
+	s.queueingAt = now
+}
+
+func (s *Source) isOrigin() bool { return s.Node.Role == topology.RoleOrigin }
+
+// isHeard reports whether s is alive, however late it is.
+func (s *Source) isHeard() bool {
+	return s.connection != nil && !s.isRemoved && s.peer.Silence < link.StalenessLimit
+}
+
+// isQueueing reports whether s delivers, and what it delivers is late.
+func (s *Source) isQueueing() bool {
+	return s.isHeard() && s.lag-s.peer.Silence >= punctualLag && s.lag >= link.StalenessLimit
+}
+
+func (s *Source) isSteady(now time.Time) bool {
+	return s.isHealthy && now.Sub(s.troubledAt) >= timing.SteadyTime
+}
+
+// isBetterThan reports whether s has not shared the fault of late: it has been heard since that fell behind,
+// and has not merely recovered first.
+func (s *Source) isBetterThan(late *Source, now time.Time) bool {
+	isAhead := s.lag+timing.LinkHeartbeatInterval < late.lag
+	return isAhead && (s.troubledAt.Before(late.healthyAt) || s.isSteady(now))
 }
 
 func (s *Source) logHealth(logger *slog.Logger, now time.Time) {
@@ -130,7 +197,12 @@ func (c *Connection) Close() {
 func (r *Router) setConnection(source *Source, c *Connection, now time.Time) {
 	source.connection = c
 	source.updateHealth(now)
-	r.reconcileAllRoutes(now)
+	if c == nil {
+		source.troubledAt = now
+	}
+	if source.suppliesMedia {
+		r.reconcileAllRoutes(now)
+	}
 }
 
 func (c *Connection) countPaths() int {
@@ -154,6 +226,7 @@ func (c *Connection) HandleFrame(now time.Time, frame wire.Frame) error {
 	case wire.TypeDelivery:
 		delivery, err := wire.ParseDelivery(frame)
 		if p := c.findPath(delivery.ID); err == nil && p != nil {
+			r.receivedSize.Add(int64(len(frame.Body)))
 			return p.route.stream.Deliver(now, &delivery, link.ComputeTransitDelay(c.link.GetStaleness()))
 		}
 		return err

@@ -160,6 +160,14 @@ func (c *uplinkConnection) isClosed() bool {
 	}
 }
 
+// SetLinger is that of net.TCPConn.
+func (c *uplinkConnection) SetLinger(seconds int) error {
+	if tcp, isTCP := c.Conn.(interface{ SetLinger(int) error }); isTCP {
+		return tcp.SetLinger(seconds)
+	}
+	return nil
+}
+
 // Close returns at once. A FIN that a fault would stop is sent when that ends.
 func (c *uplinkConnection) Close() error {
 	c.closeOnce.Do(func() {

@@ -35,10 +35,19 @@ type Directory interface {
 	RenewGrant(grant string, timeout time.Duration, done func(grant string, err error))
 }
 
+// Upstream is what the relay's router knows of the links that it shares with other relays.
+type Upstream interface {
+	// IsSteady is false while all sources are late or several queue, and for a moment afterwards.
+	IsSteady() bool
+	// IsIngestLate reports whether most broadcasters are late here, or at most central relays.
+	IsIngestLate() bool
+}
+
 // Options configures a Gateway.
 type Options struct {
 	Keys       *auth.Keys // of the relay role
 	Capacity   Capacity
+	Upstream   Upstream        // nil for one that is always steady
 	Limiter    *budget.Limiter // paces the links to origins; nil for none
 	EgressRate float64         // of the relay's link, in wire bytes per second; it sizes the budget for resends
 	Logger     *slog.Logger
@@ -66,6 +75,7 @@ type Gateway struct {
 	directoryFailedAt atomic.Pointer[time.Time]
 	originQueue       queueEstimate
 	waiting           waitingStreams
+	input             inputState
 
 	mutex         sync.Mutex
 	random        *rand.Rand

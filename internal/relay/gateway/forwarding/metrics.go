@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // admissionError is why a request cannot be served now.
@@ -20,6 +22,7 @@ var (
 	errNoDirectory     = &admissionError{"no_directory", "the directory is unavailable, so a new broadcast cannot start yet"}
 	errNoHall          = &admissionError{"no_hall", "this relay reaches neither hall of the stream's origin shard"}
 	errNotAccepting    = &admissionError{"not_accepting", "this relay is draining or not activated"}
+	errNoBetter        = &admissionError{wire.ReasonSharedFault, "this relay shares the fault, so a move would only add load"}
 	errShuttingDown    = &admissionError{"shutdown", "this relay is shutting down"}
 	errRelaysFull      = &admissionError{"relays_full", "no relay has capacity for this broadcast"}
 	errEarlyRetry      = &admissionError{"early_retry", "the stream's origin shard is full, and the retry hint has not passed"}

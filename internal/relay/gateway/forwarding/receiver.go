@@ -28,6 +28,7 @@ type receiver struct {
 	resendSize                 int // of the requested segment so far
 	skippedCount               int
 	meter                      inputMeter
+	delay                      delayMeter
 
 	chunk     segment.Chunk
 	forwarded forwardedChunk
@@ -128,6 +129,7 @@ func (r *receiver) handleChunkLocked(frame wire.Frame, now time.Time) error {
 		return err
 	}
 	r.meter.addChunk(chunk, s.broadcast.Format, now)
+	r.delay.addChunk(now, chunk.Anchor.CaptureTime.Add(chunk.Offset+chunk.Duration+prefix.Age))
 	var liveUntil time.Time
 	if isLive {
 		if err := s.forwardLiveLocked(chunk, &r.forwarded); err != nil {

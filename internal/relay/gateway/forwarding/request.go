@@ -188,6 +188,9 @@ func (e *Exchange) finishGrant(now time.Time, answer *directoryAnswer) *Response
 // startAttachment reserves capacity at this relay and shows originGrant to the halls. It returns nil if they decide.
 func (e *Exchange) startAttachment(now time.Time, originGrant string) *Response {
 	g, request := e.gateway, &e.request
+	if !g.acceptsMove(now, request.Handoff) {
+		return e.refuseAsUnavailable(errNoBetter)
+	}
 	s := &Session{
 		stream: request.Stream, grant: request.Grant, originGrant: originGrant, broadcast: request.Broadcast, cost: budget.ComputeGatewayCost(&request.Broadcast),
 		arrivedAt: e.receivedAt.Add(-e.waited), isAdmitted: e.isResume, hasNoAlternative: e.isResume && request.Handoff == "", wake: e.wake,
@@ -261,7 +264,10 @@ func (e *Exchange) refuseAsUnavailable(err *admissionError) *Response {
 	if e.isResume {
 		hint = unavailableResumeHint
 	}
-	return e.refuse(err.reason, &wire.Refusal{Code: wire.CodeUnavailable, Message: err.message, RetryAfterMillis: e.gateway.addJitter(hint).Milliseconds()})
+	return e.refuse(err.reason, &wire.Refusal{
+		Code: wire.CodeUnavailable, Message: err.message, Reason: err.reason,
+		RetryAfterMillis: e.gateway.addJitter(hint).Milliseconds(),
+	})
 }
 
 // RefuseMalformed counts and returns the refusal of a request that could not be parsed.

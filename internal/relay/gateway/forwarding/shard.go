@@ -107,6 +107,9 @@ func (s *Shard) Tick(now time.Time) (isRemoved bool) {
 				options.EgressRate/float64(s.gateway.environment.Directory.GetView().ShardCount)))
 		}
 	}
+	if isRecent(now, s.gateway.input.lateAt.Load(), resendLimitTime) && cost > 0 {
+		resendRate = min(resendRate, sharedResendShare*cost/float64(hallCount))
+	}
 	if path != pathLost {
 		s.resendBudget.SetRate(resendRate)
 	}

@@ -1,0 +1,186 @@
+package live
+
+import (
+	"container/heap"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// A link's queue holds windowTime of its subscriptions' rate, or minWindow bytes. That covers one spaced write.
+	windowTime = 2 * timing.LinkWriteSpacing
+	minWindow  = 4 << 10
+	// leadPerDoubling is by how much a subscription overtakes another that has half as many viewers per byte.
+	leadPerDoubling = 250 * time.Millisecond
+)
+
+// ComputePriority returns the rank of a stream with audience viewers that costs rate bytes per second.
+func ComputePriority(audience int, rate float64) float64 { return float64(audience) / max(rate, 1) }
+
+// flow is one subscription's state in its link's backlog. backlog.mutex guards it.
+type flow struct {
+	id          uint64
+	isClosed    bool
+	queuedCount int
+	lastDueAt   time.Time
+	newest      segment.Sequence // of the queued frames
+	// The frames up to skipSerial are dropped if their sequence is below skipBelow.
+	skipSerial uint64
+	skipBelow  segment.Sequence
+}
+
+// outgoing is a delivery, or without an entry a status that must follow the subscription's earlier deliveries.
+type outgoing struct {
+	flow      *flow
+	entry     *Entry
+	firstPart int
+	status    *wire.Status
+
+	queuedAt, dueAt time.Time
+	serial          uint64
+}
+
+// outgoingHeap implements heap.Interface, with the earliest dueAt first.
+type outgoingHeap []*outgoing
+
+func (h outgoingHeap) Len() int       { return len(h) }
+func (h outgoingHeap) Swap(i, j int)  { h[i], h[j] = h[j], h[i] }
+func (h *outgoingHeap) Push(item any) { *h = append(*h, item.(*outgoing)) }
+
+func (h outgoingHeap) Less(i, j int) bool {
+	if order := h[i].dueAt.Compare(h[j].dueAt); order != 0 {
+		return order < 0
+	}
+	return h[i].serial < h[j].serial
+}
+
+func (h *outgoingHeap) Pop() any {
+	last := len(*h) - 1
+	item := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return item
+}
+
+// backlog implements link.Backlog. It holds the media that one link has no room for, so that heartbeats and answers go
+// first, streams go by deadline and audience, and nothing is sent that is too late or no longer subscribed to.
+type backlog struct {
+	link Link
+	now  func() time.Time
+	rate atomic.Int64 // of the link's subscriptions
+
+	mutex      sync.Mutex // taken after a stream's mutex
+	frames     outgoingHeap
+	lastSerial uint64
+	prefix     []byte
+}
+
+// GetWindow implements link.Backlog.
+func (b *backlog) GetWindow() int {
+	return max(int(float64(b.rate.Load())*windowTime.Seconds()), minWindow)
+}
+
+// GetDelay implements link.Backlog.
+func (b *backlog) GetDelay() (delay time.Duration) {
+	now := b.now()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, frame := range b.frames {
+		if !frame.isDropped() {
+			delay = max(delay, now.Sub(frame.queuedAt))
+		}
+	}
+	return delay
+}
+
+func (b *backlog) hasRoom() bool { return b.link.GetQueueSize() < b.GetWindow() }
+
+// sendDelivery sends entry's parts from firstPart on. Unless isUrgent, the link may wait for more to write.
+func (b *backlog) sendDelivery(f *flow, entry *Entry, firstPart int, priority float64, isUrgent bool) {
+	now := b.now()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.frames) == 0 && b.hasRoom() {
+		b.writeDeliveryLocked(f, entry, firstPart, isUrgent, now)
+		return
+	}
+	lead := time.Duration(math.Log2(priority) * float64(leadPerDoubling))
+	f.newest = max(f.newest, entry.Sequence)
+	b.pushLocked(&outgoing{flow: f, entry: entry, firstPart: firstPart, queuedAt: now, dueAt: entry.EndedAt.Add(-lead)})
+}
+
+func (b *backlog) sendStatus(f *flow, status wire.Status) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if f.queuedCount == 0 {
+		b.link.Send(wire.StreamStatus{ID: f.id, Status: status})
+	} else {
+		b.pushLocked(&outgoing{flow: f, status: &status, queuedAt: b.now()})
+	}
+}
+
+// closeFlow drops what f has queued.
+func (b *backlog) closeFlow(f *flow) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	f.isClosed = true
+}
+
+// pushLocked keeps the frames of one flow in order.
+func (b *backlog) pushLocked(frame *outgoing) {
+	f := frame.flow
+	if f.queuedCount > 0 && frame.dueAt.Before(f.lastDueAt) {
+		frame.dueAt = f.lastDueAt
+	}
+	f.lastDueAt = frame.dueAt
+	f.queuedCount++
+	b.lastSerial++
+	frame.serial = b.lastSerial
+	heap.Push(&b.frames, frame)
+}
+
+// Refill implements link.Backlog.
+func (b *backlog) Refill() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for len(b.frames) > 0 && b.hasRoom() {
+		frame, now := heap.Pop(&b.frames).(*outgoing), b.now()
+		f := frame.flow
+		f.queuedCount--
+		switch {
+		case frame.isDropped():
+		case frame.entry == nil:
+			b.link.Send(wire.StreamStatus{ID: f.id, Status: *frame.status})
+		case frame.isExpired(now):
+			// Its viewers have a gap anyway, and a backlog that stayed just below the limit would take long to clear.
+			f.skipSerial, f.skipBelow = b.lastSerial, f.newest
+		default:
+			b.writeDeliveryLocked(f, frame.entry, frame.firstPart, true, now)
+		}
+	}
+}
+
+func (o *outgoing) isDropped() bool {
+	isSkipped := o.entry != nil && o.serial <= o.flow.skipSerial && o.entry.Sequence < o.flow.skipBelow
+	return isSkipped || o.flow.isClosed
+}
+
+// isExpired is false on a link that keeps up, since a failover's catch-up is old and may still be on time.
+func (o *outgoing) isExpired(now time.Time) bool {
+	return now.Sub(o.entry.EndedAt) > timing.MaxBacklogAge && now.Sub(o.queuedAt) > timing.LinkStalenessLimit
+}
+
+func (b *backlog) writeDeliveryLocked(f *flow, entry *Entry, firstPart int, isUrgent bool, now time.Time) {
+	delivery := wire.NewDelivery(f.id, now.Sub(entry.EndedAt), &entry.Prefix, firstPart)
+	b.prefix = delivery.AppendPrefix(b.prefix[:0])
+	if isUrgent {
+		b.link.SendWithPayload(b.prefix, delivery.Segment.Payload)
+	} else {
+		b.link.SendPartsSpaced(b.prefix, delivery.Segment.Payload)
+	}
+}

@@ -1,0 +1,38 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// A viewer that an upstream shortage queues retries after between one and two times shortageRetryAfter.
+const shortageRetryAfter = time.Second
+
+// screenByUpstream refuses a viewer that would only add load to a link which this relay shares with others.
+func (c *Core) screenByUpstream(join *Join, now time.Time) Outcome {
+	query := &join.query
+	if query.Handoff == wire.HandoffUpstreamLost && !c.Upstream.AcceptsMovedViewers() {
+		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay's upstream has just been late too")
+	}
+	if !c.Upstream.MustQueue(query.Stream) {
+		return Outcome{}
+	}
+	retryAfter := shortageRetryAfter + time.Duration(c.drawID()%uint64(shortageRetryAfter))
+	return Outcome{Refusal: c.newQueueRefusal(join, admission.Decision{RetryAfter: retryAfter}, now)}
+}
+
+// DisplaceStreams closes the viewers of streams that an upstream shortage has ended here. They resume at a relay that
+// carries their stream or has room for it, and are otherwise queued. It does not block.
+func (c *Core) DisplaceStreams(streams []string) {
+	c.postToPartitions(func(p *partition) {
+		for _, stream := range streams {
+			for _, s := range slices.Clone(p.byStream[stream]) {
+				s.connection.CloseWithRecord(s.newRecord(auth.TicketResume, s.connection.GetRendition()))
+			}
+		}
+	})
+}

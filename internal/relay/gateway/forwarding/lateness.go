@@ -1,0 +1,79 @@
+package forwarding
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// maxInputDelay allows one retransmission.
+	maxInputDelay = timing.RetransmissionDelay + 100*time.Millisecond
+	// baselineDrift is how fast a connection's least delay may rise, as when the broadcaster's clock is set back.
+	baselineDrift = 0.01
+	// Fewer than minLateCount late broadcasters prove nothing about the link that they share.
+	minLateCount = 4
+	// For resendLimitTime after most broadcasters were late, resends add at most sharedResendShare to live media.
+	resendLimitTime   = time.Minute
+	sharedResendShare = 0.07
+)
+
+// delayMeter measures by how much one connection's live chunks take longer than they have at best. It compares no clocks.
+type delayMeter struct {
+	baseline, delay time.Duration
+	measuredAt      time.Time
+}
+
+// addChunk takes the time at which the chunk was sent, by the broadcaster's clock.
+func (m *delayMeter) addChunk(now, sentAt time.Time) {
+	offset := now.Sub(sentAt)
+	if m.measuredAt.IsZero() {
+		m.baseline = offset
+	} else {
+		m.baseline = min(offset, m.baseline+time.Duration(baselineDrift*float64(now.Sub(m.measuredAt))))
+	}
+	m.delay, m.measuredAt = offset-m.baseline, now
+}
+
+// inputState says when most of a gateway's broadcasters were last late, and when they were last silent.
+type inputState struct{ lateAt, silentAt atomic.Pointer[time.Time] }
+
+// JudgeInput reports whether most broadcasters are late, or were within timing.SteadyTime. Call it several times a second.
+func (g *Gateway) JudgeInput(now time.Time) (isLate bool) {
+	var count, lateCount, silentCount int
+	for _, s := range g.listSessions() {
+		s.mutex.Lock()
+		if r := s.receiver; r != nil && !r.delay.measuredAt.IsZero() {
+			count++
+			if now.Sub(r.delay.measuredAt) > r.meter.chunkDuration+maxInputDelay {
+				silentCount++
+			} else if r.delay.delay > maxInputDelay {
+				lateCount++
+			}
+		}
+		s.mutex.Unlock()
+	}
+	isMost := func(part int) bool { return part >= minLateCount && 2*part > count }
+	if isMost(silentCount) {
+		g.input.silentAt.Store(&now)
+	}
+	if isMost(silentCount + lateCount) {
+		g.input.lateAt.Store(&now)
+	}
+	return isRecent(now, g.input.lateAt.Load(), timing.SteadyTime)
+}
+
+// acceptsMove reports whether this gateway is known to do better than the one that a broadcaster would leave for reason.
+// Every move costs a resend, and one to a relay outside the site two copies of the broadcast on the site's ingress.
+func (g *Gateway) acceptsMove(now time.Time, reason wire.HandoffReason) bool {
+	upstream := g.options.Upstream
+	switch reason {
+	case wire.HandoffUpstreamLost:
+		return !isRecent(now, g.input.silentAt.Load(), timing.SteadyTime) && (upstream == nil || upstream.IsSteady())
+	case wire.HandoffOverload, wire.HandoffRebalance:
+		return upstream == nil || upstream.IsSteady() && !upstream.IsIngestLate()
+	}
+	return true
+}

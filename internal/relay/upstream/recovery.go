@@ -1,0 +1,86 @@
+package upstream
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/timing"
+)
+
+const (
+	// Each received byte adds recoveryShare to the budget, which holds recoveryBurstTime of the relay's demand.
+	// Together they are the tenth that recovery may add to a second.
+	recoveryShare     = 0.07
+	recoveryBurstTime = 30 * time.Millisecond
+	// minQueueingCount sources that queue have a common cause. One alone has failed, and its streams move.
+	minQueueingCount = 2
+	// punctualLag allows for the interval between two heartbeats.
+	punctualLag = timing.LinkStalenessLimit - timing.LinkHeartbeatInterval
+)
+
+// recovery holds what a relay knows of faults that its sources share, and the one budget that pays for all that it adds
+// to their links meanwhile: moves between sources, direct pulls, catch-up, moved viewers and streams that return.
+type recovery struct {
+	// isCongested: several sources deliver late, or did within timing.SteadyTime.
+	isCongested bool
+	// isUnsteady: the relay is congested, or has no punctual source, or had no healthy one within timing.SteadyTime.
+	// The budget applies only then.
+	isUnsteady bool
+	isolatedAt time.Time
+
+	balance    float64 // bytes; one payment may overdraw it
+	demandRate float64 // of all routes, in bytes per second
+}
+
+// update judges sources, which have delivered receivedSize bytes since the last call.
+func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) {
+	queueingCount := 0
+	for _, source := range sources {
+		if now.Sub(source.queueingAt) < timing.SteadyTime || source.unsteadyAt.Equal(now) {
+			queueingCount++
+		}
+	}
+	isAnyPunctual := slices.ContainsFunc(sources, func(source *Source) bool { return source.lag < punctualLag })
+	isAnyInTime := slices.ContainsFunc(sources, func(source *Source) bool { return source.lag < link.StalenessLimit })
+	if len(sources) > 0 && !isAnyInTime {
+		r.isolatedAt = now
+	}
+	r.isCongested = queueingCount >= minQueueingCount
+	r.isUnsteady = r.isCongested || !isAnyPunctual || now.Sub(r.isolatedAt) < timing.SteadyTime
+
+	limit := r.demandRate * recoveryBurstTime.Seconds()
+	r.balance = min(r.balance+recoveryShare*float64(receivedSize), limit)
+}
+
+func (r *recovery) hasBalance() bool { return r.balance >= 0 }
+
+// canAfford reports whether the relay may add load now.
+func (r *recovery) canAfford() bool { return !r.isUnsteady || r.hasBalance() }
+
+// tryPay takes size bytes from the budget if it applies, and reports whether the relay may add them.
+func (r *recovery) tryPay(size float64) bool {
+	if !r.canAfford() {
+		return false
+	}
+	if r.isUnsteady {
+		r.balance -= size
+	}
+	return true
+}
+
+// payForCatchUp reports whether the budget pays for the cached segments that p asks for now. A parent's
+// pulls from the halls are exempt: the origins reserve and pace them, and every edge depends on them.
+func (r *Router) payForCatchUp(p *path, now time.Time) bool {
+	isHallPull := p.source.isOrigin() && p.slot != ""
+	if isHallPull || now.Equal(p.paidAt) {
+		return true
+	}
+	silence, _ := p.route.getSilence(now)
+	behind := min(silence+timing.NominalSegmentDuration, timing.Retention)
+	if !r.recovery.tryPay(p.route.rate * behind.Seconds()) {
+		return false
+	}
+	p.paidAt = now
+	return true
+}

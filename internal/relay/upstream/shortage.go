@@ -1,0 +1,112 @@
+package upstream
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// A congested relay is short once a source has queued for shortageDelay, longer than the backlog of a cut lasts,
+	// and still lags by shortageLag. It stays so until no source has queued for shortageHoldTime.
+	shortageDelay    = 6 * time.Second
+	shortageLag      = 1200 * time.Millisecond
+	shortageHoldTime = 6 * time.Second
+	// In each rankInterval, it sheds shedShare of the rate of every source that lags by that much.
+	rankInterval = time.Second
+	shedShare    = 0.15
+)
+
+// Observations is what the relay's other duties tell its Router.
+type Observations struct {
+	// ViewerCounts has this relay's own viewers by stream, or is nil if they have not been counted again.
+	ViewerCounts map[string]int
+	// Subscribers has the conditions that most subscribing relays report.
+	Subscribers link.Conditions
+	// IsIngestLate is link.ConditionIngestLate.
+	IsIngestLate bool
+}
+
+// Observe replaces the previous observations.
+func (r *Router) Observe(observed Observations) {
+	r.queueEvent(func(time.Time) {
+		if observed.ViewerCounts == nil {
+			observed.ViewerCounts = r.observed.ViewerCounts
+		}
+		r.observed = observed
+	})
+}
+
+// rankRoutes orders the routes by viewers per byte, highest first, and tells the sources of changed audiences.
+// The budget therefore goes to the most watched streams, and a shortage falls on the least watched.
+func (r *Router) rankRoutes() {
+	r.recovery.demandRate = 0
+	for _, each := range r.routes {
+		remoteAudience := each.stream.GetRemoteAudience()
+		each.hasSubscribers = remoteAudience > 0
+		each.audience = r.observed.ViewerCounts[each.stream.Name] + remoteAudience
+		r.recovery.demandRate += each.rate
+		for _, p := range each.paths {
+			p.sendAudience()
+		}
+	}
+	slices.SortStableFunc(r.routes, func(a, b *route) int {
+		return cmp.Compare(live.ComputePriority(b.audience, b.rate), live.ComputePriority(a.audience, a.rate))
+	})
+}
+
+// sendAudience reports only a change by a factor of 2.
+func (p *path) sendAudience() {
+	sent, audience := max(p.sentAudience, 1), max(p.route.audience, 1)
+	if audience >= 2*sent || 2*audience <= sent {
+		p.sentAudience = audience
+		p.connection.link.Send(wire.Audience{ID: p.id, ViewerCount: audience})
+	}
+}
+
+func (r *Router) isShort(now time.Time) bool { return now.Sub(r.shortAt) < shortageHoldTime }
+
+// shedRoutes ends the least watched streams of each source that cannot deliver them all.
+func (r *Router) shedRoutes(now time.Time) {
+	for _, source := range r.sources {
+		hasQueuedLong := now.Sub(source.queueingSince) >= shortageDelay
+		isLasting := r.isShort(now) || r.recovery.isCongested && hasQueuedLong
+		if !source.isQueueing() || !isLasting {
+			continue
+		}
+		if source.lag >= shortageLag {
+			r.shedAt(source, now)
+		} else if r.isShort(now) {
+			r.shortAt = now
+		}
+	}
+}
+
+// shedAt never sheds a route of the more watched half, or one on which other relays depend.
+func (r *Router) shedAt(source *Source, now time.Time) {
+	excess := 0.0
+	for _, each := range r.routes {
+		if each.hasPathAt(source) {
+			excess += shedShare * each.rate
+		}
+	}
+	for _, each := range slices.Backward(r.routes[(len(r.routes)+1)/2:]) {
+		if excess > 0 && each.hasPathAt(source) && !each.hasSubscribers {
+			excess -= each.rate
+			each.closePaths()
+			each.state, r.shortAt = stateShed, now
+		}
+	}
+}
+
+// acceptsStreams reports whether the relay may add a stream. In a shortage the budget lets its demand rise again.
+func (r *Router) acceptsStreams(now time.Time) bool {
+	if !r.isShort(now) {
+		return true
+	}
+	return r.recovery.hasBalance() && !slices.ContainsFunc(r.sources, (*Source).isQueueing)
+}

@@ -1,0 +1,107 @@
+package upstream
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// state is what a Router publishes for other goroutines. It is never modified.
+type state struct {
+	unreachableShards uint64
+	isIsolated        bool
+	unhealthyIDs      []string
+	conditions        link.Conditions
+
+	// isBehindShortage: most subscribers are short, so this relay's viewers would take what those lack.
+	isBehindShortage bool
+	// acceptsMoves: neither this relay nor most of its subscribers are unsteady.
+	acceptsMoves bool
+	// isSiteIngestLate: most parents, which are the preferred gateways too, report link.ConditionIngestLate.
+	isSiteIngestLate bool
+	acceptsStreams   bool
+
+	lostStreams, shedStreams []string // sorted
+}
+
+// publishState updates all that follows from the sources' health.
+func (r *Router) publishState(now time.Time) {
+	next := state{
+		isIsolated:       true,
+		isBehindShortage: r.observed.Subscribers&link.ConditionShortage != 0,
+		acceptsMoves:     !r.recovery.isUnsteady && r.observed.Subscribers&link.ConditionUnsteady == 0,
+		acceptsStreams:   r.acceptsStreams(now),
+		lostStreams:      r.lostStreams,
+		shedStreams:      r.shedStreams,
+	}
+	for shard, nodes := range r.origins {
+		if !slices.ContainsFunc(nodes[:], r.isNodeHealthy) {
+			next.unreachableShards |= 1 << shard
+		}
+	}
+	ingestLateCount := 0
+	for _, source := range r.sources {
+		if source.isHeard() && source.peer.Staleness < link.StalenessLimit {
+			next.isIsolated = false
+		} else {
+			next.unhealthyIDs = append(next.unhealthyIDs, source.Node.ID)
+		}
+		if source.peer.Conditions&link.ConditionIngestLate != 0 {
+			ingestLateCount++
+		}
+	}
+	next.isSiteIngestLate = ingestLateCount >= minQueueingCount && 2*ingestLateCount >= len(r.holders)
+	if r.recovery.isUnsteady {
+		next.conditions |= link.ConditionUnsteady
+	}
+	if r.isShort(now) {
+		next.conditions |= link.ConditionShortage
+	}
+	if r.observed.IsIngestLate {
+		next.conditions |= link.ConditionIngestLate
+	}
+	if previous := r.state.Swap(&next); (previous.conditions^next.conditions)&link.ConditionShortage != 0 {
+		r.logger.Warn("upstream shortage changed", "is_short", r.isShort(now))
+	}
+}
+
+// GetUnreachableShards returns a bit for each shard of which this relay reaches neither hall.
+func (r *Router) GetUnreachableShards() uint64 { return r.state.Load().unreachableShards }
+
+// GetConditions returns what this relay tells its peers.
+func (r *Router) GetConditions() link.Conditions { return r.state.Load().conditions }
+
+// IsIsolated reports whether no parent and no origin is reachable.
+func (r *Router) IsIsolated() bool { return r.state.Load().isIsolated }
+
+// ListUnhealthySources returns the IDs of the nodes that this relay pulls from, or stands ready to, and does not hear.
+func (r *Router) ListUnhealthySources() []string { return r.state.Load().unhealthyIDs }
+
+// IsLost reports whether stream had no source at the latest tick, although another relay may have one.
+func (r *Router) IsLost(stream string) bool {
+	_, isLost := slices.BinarySearch(r.state.Load().lostStreams, stream)
+	return isLost
+}
+
+// AcceptsMovedViewers reports whether this relay is known to do better than one that has lost its upstream.
+func (r *Router) AcceptsMovedViewers() bool { return r.state.Load().acceptsMoves }
+
+// IsSteady reports whether this relay is without link.ConditionUnsteady.
+func (r *Router) IsSteady() bool { return r.GetConditions()&link.ConditionUnsteady == 0 }
+
+// IsIngestLate reports whether this relay, or most parents, have link.ConditionIngestLate.
+func (r *Router) IsIngestLate() bool {
+	current := r.state.Load()
+	return current.conditions&link.ConditionIngestLate != 0 || current.isSiteIngestLate
+}
+
+// MustQueue reports whether a further viewer of stream would add load to a link that is short.
+func (r *Router) MustQueue(stream string) bool {
+	current := r.state.Load()
+	if _, isShed := slices.BinarySearch(current.shedStreams, stream); isShed || current.isBehindShortage {
+		return true
+	}
+	return !current.acceptsStreams && r.Table.PeekStatus(stream).State == wire.StatePending
+}
