@@ -75,7 +75,7 @@ type Machine struct {
 	race   race.Race[*Connection]
 	hedges hedgeBudget
 	lag    lagMonitor
-	// keptRelay has an open connection from a refusal, and is "" if none has. keptCount counts the retries on it.
+	// keptRelay has queued the viewer or kept its connection, and is otherwise "". keptCount counts the retries at it.
 	keptRelay string
 	keptCount int
 	// failureCount counts fruitless rounds and connections since the last media

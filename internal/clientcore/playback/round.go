@@ -14,7 +14,7 @@ const (
 	minBackoff       = 100 * time.Millisecond
 	maxBackoff       = 4 * time.Second
 	maxResumeBackoff = time.Second
-	// keptHedgeDelay replaces HedgeDelay for a retry on a kept connection, whose hedge would cost a handshake.
+	// keptHedgeDelay replaces HedgeDelay for a retry at the relay that has refused, which is known to answer.
 	keptHedgeDelay = time.Second
 	// maxPinnedKeptCount bounds a pinned viewer's consecutive retries at one relay, which may not redirect it to free capacity.
 	maxPinnedKeptCount = 8
@@ -24,6 +24,9 @@ const (
 func (m *Machine) scheduleRound(start time.Duration) {
 	entries := append(race.ShuffleRelays(&m.random, m.config.Entries), m.config.Discovered.List()...)
 	switch {
+	case m.isResuming && m.failureCount > 1:
+		// No relay has answered, so the viewer's own network may be down. Its relay then still holds its capacity.
+		m.race.ScheduleRound(start, []string{m.previousRelay}, m.fallbacks, entries)
 	case m.isResuming:
 		m.race.ScheduleRound(start, m.fallbacks, []string{m.previousRelay}, entries)
 	case m.keptRelay != "":
@@ -159,7 +162,12 @@ func (m *Machine) handleRefusal(now time.Duration, attempt *Connection, response
 	if !isDecisive {
 		return
 	}
-	if m.keptCount++; response.IsKeptAlive && (!m.config.Request.Pinned || m.keptCount%maxPinnedKeptCount != 0) {
+	m.keptCount++
+	isRetriedHere := response.IsKeptAlive || refusal.Code == wire.CodeQueued
+	if m.config.Request.Pinned {
+		isRetriedHere = response.IsKeptAlive && m.keptCount%maxPinnedKeptCount != 0
+	}
+	if isRetriedHere {
 		m.keptRelay = attempt.Relay
 	}
 	m.closeAttempts()
