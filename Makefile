@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-hls bench-latency bench-ingest bench-ladder bench-origin bench-storm
+.PHONY: test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-latency bench-ingest bench-ladder bench-origin bench-storm
 
 SEED ?= $(shell date +%s)
 COUNT ?= 1
@@ -81,6 +81,9 @@ bench-origin: ## Measure acknowledged ingest beside the raw disk
 
 bench-edge: build ## Measure viewers per core beside nginx; ARGS selects other measurements
 	go run ./bench/edge $(ARGS)
+
+bench-browser: build ## Measure viewers over HTTP/2 beside nginx, their memory, and the cost of a join
+	go run ./bench/edge -mode browser $(ARGS)
 
 bench-storm: build ## Flood an HTTPS edge on one core with joins while a peer fails over to it
 	go run ./bench/edge -mode storm $(ARGS)

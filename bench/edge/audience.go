@@ -85,7 +85,9 @@ func (a *audience) connectViewer(index, streamIndex int) (*viewer, error) {
 		return nil, err
 	}
 	v := &viewer{audience: a, index: index, streamIndex: streamIndex, socket: socket, conn: socket}
-	if a.server.secure {
+	if a.server.usesHTTP2 {
+		v.conn = tls.Client(socket, newBrowserTLSConfig())
+	} else if a.server.secure {
 		v.conn = tls.Client(socket, a.testbed.clientTLS)
 	}
 	a.mutex.Lock()
@@ -141,7 +143,7 @@ func (a *audience) joinViewers(viewerCount int, getStream func(index int) int) e
 	deadline := time.Now().Add(joinTimeout)
 	return a.runConcurrently(viewerCount, func(index int) error {
 		for {
-			if err := a.tryJoin(index, getStream(index)); err != errRefused || time.Now().After(deadline) {
+			if err := a.tryJoin(index, getStream(index)); !errors.Is(err, errRefused) || time.Now().After(deadline) {
 				return err
 			}
 			if err := sleep(a.ctx, joinRetryDelay); err != nil {

@@ -18,6 +18,8 @@ const (
 	// minDeliveredShare of the segments that are due must arrive within a measurement. The cost is per delivered
 	// segment, and a pass that a cache lock delays may straddle the end.
 	minDeliveredShare = 0.7
+	// hlsCatchUpTime lets the link carry the three segments with which every player starts.
+	hlsCatchUpTime = 5 * time.Second
 )
 
 // contender is a server under comparison.
@@ -69,6 +71,11 @@ func compareCPU(ctx context.Context, t *testbed) error {
 func measureCPU(a *audience, viewerCount int, duration time.Duration) (microseconds float64, delays string, err error) {
 	if err := a.joinViewers(viewerCount, newZipfAssignment(viewerCount, len(a.server.segmentSizes))); err != nil {
 		return 0, "", err
+	}
+	if a.server.usesHLS {
+		if err := sleep(a.ctx, hlsCatchUpTime); err != nil {
+			return 0, "", err
+		}
 	}
 	observed, err := a.observeSteadyState(duration)
 	viewerSeconds := float64(len(observed.deliveries))

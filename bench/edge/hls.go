@@ -54,6 +54,15 @@ func parseLastSegment(playlist string) (uri string, number uint64, endedAt time.
 	return uri, uint64(segment.Sequence(number).Index()), endedAt.Add(time.Duration(len(lines)/2) * time.Second), err
 }
 
+// watchRelayLikeHLSJS joins a relay over HTTP/2.
+func watchRelayLikeHLSJS(v *viewer) error {
+	target := hls.FormatEntryPath(formatStream(v.streamIndex)) + "?pin=1&steering=1"
+	if v.audience.server.hasParts {
+		target += "&latency=low"
+	}
+	return watchLikeHLSJS(v, target, nil)
+}
+
 // watchHLS joins a relay and plays with blocking reloads and content steering, as hls.js does, on one connection.
 func watchHLS(v *viewer) error {
 	reader := bufio.NewReaderSize(v.conn, 512)

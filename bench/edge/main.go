@@ -31,18 +31,20 @@ type options struct {
 	duration, partDuration   time.Duration
 	srsWriteInterval         time.Duration
 	joinRates, srsPath       string
+	caseNames                string
 	transport, server        string
 	staticFiles, hls         bool
 }
 
 var modes = map[string]func(context.Context, *testbed) error{
 	"cpu": compareCPU, "parts": compareParts, "memory": measureMemory, "joins": measureJoins, "delay": measureDelay, "overload": compareOverload, "storm": measureStorm,
+	"browser": compareBrowsers,
 }
 
 func main() {
 	var o options
 	allowedCores := listAllowedCores()
-	mode := flag.String("mode", "cpu", "cpu, parts, memory, joins, delay, overload or storm")
+	mode := flag.String("mode", "cpu", "cpu, parts, memory, joins, delay, overload, storm or browser")
 	flag.StringVar(&o.executable, "binary", "bin/vokalo", "the vokalo binary")
 	flag.IntVar(&o.segmentSize, "size", 0, "bytes per one-second segment (default: by mode)")
 	flag.IntVar(&o.viewerCount, "viewers", 0, "number of viewers (default: by mode)")
@@ -60,16 +62,19 @@ func main() {
 	flag.StringVar(&o.joinRates, "rates", "5000", "storm: joins per second, separated by commas")
 	flag.StringVar(&o.srsPath, "srs", "", "parts: an SRS binary, to measure its plain HTTP-FLV too, with one stream")
 	flag.DurationVar(&o.srsWriteInterval, "srs-interval", 0, "parts: SRS's mw_latency; 0 is its lowest delay")
+	flag.StringVar(&o.caseNames, "cases", "", "browser: the cases to run, as printed, or joins; separated by commas (default: all)")
 	flag.Parse()
 
 	var err error
 	switch {
 	case modes[*mode] == nil:
-		err = fmt.Errorf("-mode is %q, expected cpu, parts, memory, joins, delay, overload or storm", *mode)
+		err = fmt.Errorf("-mode is %q, expected cpu, parts, memory, joins, delay, overload, storm or browser", *mode)
 	case o.coreCount <= serverCoreCount || o.firstCore < 0 || o.firstCore+o.coreCount > len(allowedCores) || slices.Contains(allowedCores[o.firstCore:][:o.coreCount], false):
 		err = fmt.Errorf("-cores is %d from %d, expected at least %d consecutive ones of the %d in this process's affinity", o.coreCount, o.firstCore, serverCoreCount+1, runtime.NumCPU())
 	case o.runCount < 1 || o.streamCount < 1 || len(o.listTransports()) == 0:
 		err = errors.New("-runs and -streams must be positive, and -transport must be plain, tls or both")
+	case *mode == "browser" && (o.streamCount > 1 || o.hls):
+		err = errors.New("-streams and -hls do not apply to -mode browser")
 	case o.partDuration <= 0 || time.Second%o.partDuration != 0:
 		err = fmt.Errorf("-part is %v, expected a divisor of 1s", o.partDuration)
 	case o.srsPath != "" && (o.streamCount > 1 || srsFrameRate*o.partDuration%time.Second != 0):

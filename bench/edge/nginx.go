@@ -23,6 +23,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
+	"github.com/vokalo-live/vokalo/internal/lab/synthetic"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
@@ -132,11 +133,21 @@ func (t *testbed) startNginx(ctx context.Context, s setup) (*server, error) {
 	source := &packager{segmentSizes: s.segmentSizes, start: time.Now().Add(time.Second), spreadPolls: s.shaped}
 	go http.Serve(upstream, source)
 	nginx := &server{setup: s, address: netip.MustParseAddrPort(link.GetEndpoint().GetListenAddress(0)), watch: source.watch}
+	writeFiles := source.writeFiles
+	if s.usesHLS {
+		live := &staticLive{start: source.start, segmentSize: s.segmentSizes[0], shape: synthetic.Shape{ChunkDuration: time.Second}}
+		if s.hasParts {
+			live.shape.ChunkDuration = t.partDuration
+		}
+		writeFiles = live.writeFiles
+		nginx.watch = func(v *viewer) error { return watchLikeHLSJS(v, staticEntryPath, live.getHoldTime) }
+	}
+	usesFiles := t.staticFiles || s.usesHLS
 	var settings bytes.Buffer
 	err = template.Must(template.New("").Parse(nginxTemplate)).Execute(&settings, map[string]any{
 		"WorkerCount": s.coreCount, "AffinityMask": strings.Repeat("1", s.coreCount) + strings.Repeat("0", t.firstCore),
 		"Directory": directory, "Upstream": upstream.Addr(), "Address": nginx.address,
-		"Secure": s.secure, "Certificate": t.certificatePath, "StaticFiles": t.staticFiles,
+		"Secure": s.secure, "Certificate": t.certificatePath, "StaticFiles": usesFiles, "HTTP2": s.usesHTTP2,
 	})
 	command := exec.Command("unshare", "--mount", "sh", "-c", `mount -t tmpfs -o huge=within_size nginx "$0" && exec nginx -e stderr -c "$0.conf"`, directory)
 	command.Stderr = os.Stderr
@@ -155,8 +166,9 @@ func (t *testbed) startNginx(ctx context.Context, s setup) (*server, error) {
 		upstream.Close()
 	}
 	time.Sleep(time.Until(source.start) / 2) // a failed start shows when the players connect
-	if t.staticFiles {
-		go source.writeFiles(ctx, fmt.Sprintf("/proc/%d/root%s", nginx.processID, directory))
+	if usesFiles {
+		go writeFiles(ctx, fmt.Sprintf("/proc/%d/root%s", nginx.processID, directory))
+		time.Sleep(time.Until(source.start))
 	}
 	return nginx, nil
 }

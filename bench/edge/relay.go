@@ -99,7 +99,9 @@ func (t *testbed) startRelay(ctx context.Context, s setup) (_ *server, err error
 	}
 	edge := &server{setup: s, watch: watchPush}
 	firstSegmentDelay := 1200 * time.Millisecond
-	if s.hasParts {
+	if s.usesHLS {
+		edge.watch, firstSegmentDelay = watchRelayLikeHLSJS, firstSegmentDelay+firstPlaylistDelay
+	} else if s.hasParts {
 		edge.watch = watchParts
 	} else if t.hls {
 		edge.watch, firstSegmentDelay = watchHLS, firstSegmentDelay+firstPlaylistDelay

@@ -47,6 +47,8 @@ type testbed struct {
 type setup struct {
 	hasParts bool // the viewers request parts
 	secure   bool
+	// usesHTTP2 needs secure. With usesHLS too, the viewers are hls.js in Chromium.
+	usesHTTP2, usesHLS bool
 	// certificate, if set, replaces the testbed's.
 	certificate config.TLS
 	// hasPeer adds a second edge, and leaves one central relay.
@@ -143,9 +145,15 @@ func readCPUTime(processID int) (total time.Duration) {
 	return total
 }
 
-// readResidentSize returns the resident bytes of a process.
+// readResidentSize returns the resident bytes of a process and its main thread's children.
 func readResidentSize(processID int) int {
-	return readNumbers(fmt.Sprintf("/proc/%d/statm", processID))[1] * os.Getpagesize()
+	size := readNumbers(fmt.Sprintf("/proc/%d/statm", processID))[1] * os.Getpagesize()
+	for _, child := range readNumbers(fmt.Sprintf("/proc/%d/task/%[1]d/children", processID)) {
+		if child != 0 {
+			size += readResidentSize(child)
+		}
+	}
+	return size
 }
 
 // readPeakResidentSize returns the most resident bytes that a process has had.

@@ -42,20 +42,23 @@ func (v *viewer) close() {
 
 func readResponse(reader *bufio.Reader) (*http.Response, error) {
 	response, err := http.ReadResponse(reader, nil)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case response.StatusCode == http.StatusServiceUnavailable:
-		return nil, errRefused
-	case response.StatusCode != http.StatusOK:
-		return nil, fmt.Errorf("the server answered %s", response.Status)
 	}
-	return response, nil
+	return response, checkStatus(response.StatusCode)
 }
 
 // requestStream returns the records of the viewer protocol.
 func (v *viewer) requestStream() (*bufio.Reader, error) {
 	request := wire.WatchRequest{Stream: formatStream(v.streamIndex), Pinned: true, Parts: v.audience.server.hasParts}
+	if v.audience.server.usesHTTP2 {
+		body, err := requestOverHTTP2(v.conn, request.FormatTarget())
+		if err != nil {
+			return nil, err
+		}
+		v.markAdmitted()
+		return bufio.NewReaderSize(body, 512), nil
+	}
 	if _, err := fmt.Fprintf(v.conn, "GET %s HTTP/1.1\r\nHost: %s\r\nAccept: */*\r\n\r\n", request.FormatTarget(), serverName); err != nil {
 		return nil, err
 	}

@@ -50,7 +50,7 @@ func (p *Player) findNext() (listed *listedSegment, uri string, kind requestKind
 func (p *Player) fetchNext(now time.Duration) {
 	for {
 		listed, uri, kind := p.findNext()
-		isReceived := uri != "" && getFileName(uri) == getFileName(p.received.uri)
+		isReceived := uri != "" && uri == p.received.uri
 		switch {
 		case listed != nil && listed.isGap:
 			p.isAfterMark = true
@@ -126,7 +126,7 @@ func (p *Player) cancelWithdrawnHint() {
 	}
 	listed, uri, _ := p.findNext()
 	isUnknown := listed == nil && uri == "" && !p.playlist.isEnded
-	if !isUnknown && getFileName(uri) != getFileName(p.fetching.media.uri) {
+	if !isUnknown && uri != p.fetching.media.uri {
 		p.closeRequest(p.fetching)
 	}
 }

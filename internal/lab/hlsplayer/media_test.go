@@ -76,6 +76,15 @@ func TestHintedPartCountsFromItsOwnLastByte(t *testing.T) {
 	d.expectRequests("http://a/high.m3u8?_HLS_msn=6&_HLS_part=1", formatPartURI("http://a", 6, 1))
 }
 
+func TestPartIsFetchedAgainIfItIsListedUnderAnotherURI(t *testing.T) {
+	d := startAtLiveEdge(t)
+	d.serve(formatPartURI("http://a", 5, 1), "abc")
+	d.serve(secondPartReload, formatLowLatency("/other-rendition", 6, 0))
+	d.expectEvents()
+	d.serve(formatPartURI("http://a/other-rendition", 5, 1), "abc")
+	d.expectEvents("segment 5 5 false")
+}
+
 func TestAbandonedSegmentWithdrawsItsHint(t *testing.T) {
 	d := startAtLiveEdge(t)
 	d.respond(formatPartURI("http://a", 5, 1), Response{Status: 503})

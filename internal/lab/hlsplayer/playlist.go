@@ -105,15 +105,10 @@ func (s listedSegment) isOwn() bool {
 	return isOwn && !s.isGap
 }
 
-// getFileName returns the last element of the URI's path, which names the same bytes at every relay.
-func getFileName(uri string) string {
-	uriPath, _, _ := strings.Cut(uri, "?")
-	return uriPath[strings.LastIndexByte(uriPath, '/')+1:]
-}
-
 // parseSequence returns the sequence that starts the URI's file name. Filler has none.
 func parseSequence(uri string) (sequence uint64, isOwn bool) {
-	digits, _, _ := strings.Cut(getFileName(uri), ".")
+	uriPath, _, _ := strings.Cut(uri, "?")
+	digits, _, _ := strings.Cut(uriPath[strings.LastIndexByte(uriPath, '/')+1:], ".")
 	sequence, err := strconv.ParseUint(digits, 10, 64)
 	return sequence, err == nil && sequence>>32 > 0
 }
