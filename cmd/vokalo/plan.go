@@ -8,7 +8,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/lab/plan"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
-	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 )
 
 const maxReserveFactor = 100
@@ -51,7 +51,7 @@ func newPlanCommand() *cobra.Command {
 	flags.BoolVar(&options.DisableForecast, "no-forecast", false, "scale without the demand forecast")
 	flags.BoolVar(&options.DisableCalendar, "no-calendar", false, "scale without the sale calendar")
 	flags.BoolVar(&options.AdmitAsRequested, "admit-as-requested", false, "never admit a viewer below the requested rendition")
-	flags.Float64Var(&options.ReserveFactor, "reserve", admission.DefaultReserveFactor, "failover reserve as a multiple of the largest relay's load")
+	flags.Float64Var(&options.ReserveFactor, "reserve", ledger.DefaultReserveFactor, "failover reserve as a multiple of the largest relay's load")
 	flags.BoolVar(&options.Exact, "exact", false, "simulate every client instead of scaling a large scenario down")
 	return command
 }

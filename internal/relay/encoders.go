@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/auth"
@@ -28,7 +29,7 @@ func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *
 			if _, err := keys.VerifyPublishToken(token, stream); err != nil {
 				return nil, &wire.Refusal{Code: wire.CodeUnauthorized, Message: err.Error()}
 			}
-			return r.admitEncoder()
+			return r.admitEncoder(stream)
 		},
 		StopWindow: settings.StopWindow, Logger: r.logger, Metrics: metrics, Ladders: r.ladders,
 	}
@@ -60,13 +61,14 @@ func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *
 	return nil
 }
 
-func (r *relay) admitEncoder() (release func(), err error) {
-	if !r.admission.AdmitEncoder() {
+func (r *relay) admitEncoder(stream string) (release func(), err error) {
+	entry := r.admission.AdmitEncoder(time.Now(), stream)
+	if entry == nil {
 		return nil, &wire.Refusal{Code: wire.CodeUnavailable, Message: "this relay is rented, starting or draining: point the encoder at another owned relay"}
 	}
 	r.encoderCount.Add(1)
 	return func() {
 		r.encoderCount.Add(-1)
-		r.admission.ReleaseEncoder()
+		r.admission.Release(entry)
 	}, nil
 }

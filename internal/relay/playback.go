@@ -8,23 +8,22 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/relay/discovery"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/relay/replay"
 	"github.com/vokalo-live/vokalo/internal/resource"
-	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 const (
 	// spareDescriptorShare of the descriptor limit may go to HLS connections beyond those of the relay's sessions, such as a CDN's.
 	spareDescriptorShare = 0.02
-	// Replay gets what is unreserved below replayFillShare of the link, up to maxReplayShare.
-	replayFillShare = 0.85
-	maxReplayShare  = 0.25
+	// Replay gets what is free at the lowest priority, up to maxReplayShare of the link.
+	maxReplayShare = 0.25
 )
 
 // addPlaybackRoutes serves HLS, replay and discovery. It must be called before the control loop starts.
 func (r *relay) addPlaybackRoutes(mux *http.ServeMux, keys *auth.Keys, registerer prometheus.Registerer) {
 	r.hls = hls.NewServer(hls.Options{
-		Self: r.self, Keys: keys, Table: r.upstream.Table, Admit: r.edge.Admit, IsLost: r.upstream.IsLost,
+		Self: r.self, Keys: keys, Table: r.upstream.Table, Admit: r.edge.AdmitJoin, IsLost: r.upstream.IsLost,
 		Admission: r.admission, Limiter: r.limiter, GetView: r.directory.GetView, Readopt: r.public.Readopt,
 		SpareConnectionCount: int(spareDescriptorShare * resource.GetDescriptorLimit()), Logger: r.logger, Sessions: &r.sessions, Registerer: registerer,
 	})
@@ -39,8 +38,5 @@ func (r *relay) addPlaybackRoutes(mux *http.ServeMux, keys *auth.Keys, registere
 
 // getReplayRate returns 0 on a relay that is full or not accepting.
 func (r *relay) getReplayRate() float64 {
-	var report topology.Report
-	r.admission.FillReport(&report)
-	// The free rate follows a link that is slower than configured.
-	return max(min(replayFillShare*r.self.EgressRate-r.admission.GetReserved(), maxReplayShare*r.self.EgressRate, report.ReserveFree), 0)
+	return max(min(r.admission.GetFree(ledger.PriorityOptional), maxReplayShare*r.self.EgressRate), 0)
 }

@@ -107,11 +107,10 @@ func hasSession(keys *auth.Keys, target string, now time.Time) bool {
 	return err == nil && ticket.Kind != auth.TicketQueue
 }
 
-// updateIntake keeps the server's budget at what admitted clients leave, and tells admission what refusals cost and how long joins wait.
+// updateIntake keeps the server's budget at what admitted clients leave, and tells admission what refusals cost.
 func (r *relay) updateIntake(sample resource.Sample) {
 	headroom, cost := r.getIntakeHeadroom(sample), r.public.GetRefusalCost()
 	r.public.SetHeadroom(headroom)
-	r.admission.SetJoinWait(r.public.GetJoinWait())
 	r.admission.SetRefusalCost(cost.CPUTime.Seconds()/headroom.CoreCount, cost.WireSize)
 }
 

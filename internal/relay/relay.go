@@ -31,6 +31,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/gateway"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/relay/upstream"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -144,7 +145,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.Logger, registerer prometheus.Registerer) (r *relay, err error) {
 	self := node.Describe(topology.RoleRelay)
 	r = &relay{
-		self: self, limiter: budget.NewLimiter(self.EgressRate * admission.PaceShare),
+		self: self, limiter: budget.NewLimiter(self.EgressRate * ledger.PaceShare),
 		admission: admission.NewController(self, admission.Settings{}, rand.Uint64()),
 	}
 	r.logger = r.events.NewLogger(logger)

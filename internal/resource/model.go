@@ -6,7 +6,7 @@ import (
 )
 
 // MaxClassCount bounds the classes of a Model.
-const MaxClassCount = 8
+const MaxClassCount = 10
 
 // Load is the amount of each class, in any unit: clients, or bytes per second. The caller defines the indexes.
 type Load [MaxClassCount]float64
@@ -184,32 +184,26 @@ func (m *Model) divideByLimits(cores, memory, descriptors float64) Usage {
 	}
 }
 
-// GetHeadroom returns how many times unit can be added to load before some resource's usage reaches maxUsage.
-// It is negative if load is above that already, and +Inf if unit needs nothing that is limited.
+// GetHeadroom is GetHeadroomBelow with the same maxUsage for every resource.
 func (m *Model) GetHeadroom(load, unit Load, maxUsage float64) float64 {
-	usage := m.GetUsage(load)
-	step := m.divideByLimits(m.cpu.getMarginal(&unit), m.memory.getMarginal(&unit)+m.buffers.getMarginal(&unit), m.descriptors.getMarginal(&unit))
-	count := math.Inf(1)
-	for _, resource := range [...][2]float64{{usage.CPU, step.CPU}, {usage.Memory, step.Memory}, {usage.Descriptors, step.Descriptors}} {
-		if resource[1] > 0 {
-			count = min(count, (maxUsage-resource[0])/resource[1])
-		}
-	}
-	return count
+	return m.GetHeadroomBelow(load, unit, Usage{maxUsage, maxUsage, maxUsage})
 }
 
-// GetExcessShare returns the share of load that must leave for the CPU usage to fall to targetUsage. It is 0 unless
-// load needs more than all of GetCores, or more than saturatedShare of a quota that is used up.
-// Memory and descriptors only bound admission, since a client's share is already allocated.
-func (m *Model) GetExcessShare(load Load, targetUsage float64) float64 {
-	cores, marginal := m.GetCores(), m.cpu.getMarginal(&load)
-	maxCores := cores
-	if m.isSaturated {
-		// Measurements stop at the quota, so the estimate of a load that needs more approaches it from below.
-		maxCores = min(cores, saturatedShare*m.sample.CoreLimit)
+// GetHeadroomBelow returns how many times unit can be added to load before some resource's usage reaches maxUsage.
+// It is negative if load is above that already, and +Inf if unit needs nothing that is limited.
+func (m *Model) GetHeadroomBelow(load, unit Load, maxUsage Usage) float64 {
+	usage := m.GetUsage(load)
+	memory := m.memory.getMarginal(&unit) + m.buffers.getMarginal(&unit)
+	step := m.divideByLimits(m.cpu.getMarginal(&unit), memory, m.descriptors.getMarginal(&unit))
+	divide := func(free, step float64) float64 {
+		if step <= 0 {
+			return math.Inf(1)
+		}
+		return free / step
 	}
-	if cores <= 0 || marginal <= 0 || m.cpu.predict(&load) <= maxCores {
-		return 0
-	}
-	return min((m.cpu.predict(&load)-targetUsage*usableCPUShare*cores)/marginal, 1)
+	return min(
+		divide(maxUsage.CPU-usage.CPU, step.CPU),
+		divide(maxUsage.Memory-usage.Memory, step.Memory),
+		divide(maxUsage.Descriptors-usage.Descriptors, step.Descriptors),
+	)
 }

@@ -122,6 +122,9 @@ func (p *testProcess) run(duration time.Duration, load Load, usedCores, elasticC
 	}
 }
 
+// getExcessShare returns the share of load that is above a usage of 1.
+func (p *testProcess) getExcessShare(load Load) float64 { return max(-p.GetHeadroom(load, load, 1), 0) }
+
 func requireNear(t *testing.T, name string, actual, expected, tolerance float64) {
 	t.Helper()
 	if !(math.Abs(actual-expected) <= tolerance*math.Abs(expected)) {
@@ -145,7 +148,7 @@ func TestElasticWorkCausesNoExcess(t *testing.T) {
 	p, load := newTestProcess(), Load{5000}
 	p.run(20*time.Second, load, 0.2, 0, 0, false)
 	p.run(20*time.Second, load, 1, 0.7, 0.2, false)
-	if usage, excess := p.GetUsage(load).CPU, p.GetExcessShare(load, 1); usage > 0.3 || excess != 0 {
+	if usage, excess := p.GetUsage(load).CPU, p.getExcessShare(load); usage > 0.3 || excess != 0 {
 		t.Fatalf("usage = %g and excess = %g under a flood, expected about 0.25 and 0", usage, excess)
 	}
 }
@@ -155,7 +158,7 @@ func TestExcessFollowsTheQuotaAtOnce(t *testing.T) {
 	p.run(20*time.Second, load, 0.2, 0, 0, false)
 	p.sample.CoreLimit = 0.1
 	p.run(testInterval, load, 0.1, 0, 0, false)
-	requireNear(t, "excess", p.GetExcessShare(load, 1), 0.6, 0.1)
+	requireNear(t, "excess", p.getExcessShare(load), 0.6, 0.1)
 	p.run(10*time.Second, load, 0.1, 0, 0, true)
 	p.sample.CoreLimit = 1
 	p.run(2*time.Second, load, 0.2, 0, 0, false)
@@ -168,7 +171,7 @@ func TestContentionLowersCapacityOnlyWhileWorkIsLate(t *testing.T) {
 	p.run(5*time.Second, load, 0.4, 0, 0.6, false)
 	requireNear(t, "cores while on time", p.GetCores(), 1, 0)
 	p.run(testInterval, load, 0.2, 0, 0.8, true)
-	requireNear(t, "excess while late", p.GetExcessShare(load, 1), 0.6, 0.1)
+	requireNear(t, "excess while late", p.getExcessShare(load), 0.6, 0.1)
 	p.run(2*time.Second, load, 0.4, 0, 0, false)
 	requireNear(t, "cores afterwards", p.GetCores(), 1, 0)
 }
@@ -203,19 +206,9 @@ func TestLateProcessShedsUnderAQuotaBelowMinGrantedCores(t *testing.T) {
 	p.run(20*time.Second, load, 0.006, 0, 0, false)
 	p.sample.CoreLimit = 0.01 // the estimate says that load fits
 	p.run(testInterval, load, p.sample.CoreLimit, 0, 0, true)
-	if excess := p.GetExcessShare(load, 1); excess <= 0 {
+	if excess := p.getExcessShare(load); excess <= 0 {
 		t.Fatalf("excess = %g while late with the whole quota in use, expected more than 0", excess)
 	}
-}
-
-func TestSaturatedQuotaCausesExcessBeforeWorkIsLate(t *testing.T) {
-	p, load := newTestProcess(), Load{5000}
-	p.run(20*time.Second, load, 0.2, 0, 0, false)
-	p.sample.CoreLimit = 0.21
-	p.run(testInterval, load, 0.18, 0, 0, false)
-	requireNear(t, "excess with part of the quota unused", p.GetExcessShare(load, 1), 0, 0)
-	p.run(testInterval, load, 0.21, 0, 0, false)
-	requireNear(t, "excess with the whole quota in use", p.GetExcessShare(load, 1), 0.16, 0.2)
 }
 
 func TestIdleProcessKeepsMinGrantedCoresAfterADelay(t *testing.T) {

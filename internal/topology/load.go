@@ -44,6 +44,9 @@ type Report struct {
 	ClusterTime         int64 `json:"cluster_time,omitempty"`
 	IsClockSynchronized bool  `json:"clock_synchronized,omitempty"`
 
+	// UpgradedBefore repeats the latest Loads.UpgradedBefore in Unix milliseconds, so that it outlives a leader.
+	UpgradedBefore int64 `json:"upgraded_before,omitempty"`
+
 	Checkpoint *CheckpointReport `json:"checkpoint,omitempty"` // of an origin
 
 	WallTime int64   `json:"wall_time,omitempty"` // Unix milliseconds
@@ -102,6 +105,9 @@ type Loads struct {
 	FreeCloudCount      int           // cloud relays with free capacity, of which Relays may list only some
 	NextCapacityIn      time.Duration // until the next cloud node is expected; 0 if none is booting
 	ReceivedAt          time.Time     // by the receiver's monotonic clock
+	// UpgradedBefore is a reading of the clock of tickets, or zero. Since then the cluster has had the capacity to upgrade
+	// every viewer. HLS sessions that began before it have their requested rendition, and later ones that of their ticket.
+	UpgradedBefore time.Time
 }
 
 // ErrRevoked reports a publish token that was issued before its stream's key was revoked.

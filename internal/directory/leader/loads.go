@@ -19,17 +19,21 @@ const (
 	MaxSampleSize = uniformSampleSize + regionSampleSize + centralSampleSize + cloudSampleSize
 )
 
+// minUpgradeAge is the age below which an HLS session is not upgraded: a surge that began then has not shown its size.
+const minUpgradeAge = 12 * time.Second
+
 // loadIndex lists the usable relays as of the last PlanMaintenance. Their reports stay current through the pointers.
 type loadIndex struct {
 	all, central, freeCloud         []*Session
 	regions                         map[string][]*Session
 	queuedRate, reserveUsed, refill float64
+	upgradedBefore                  int64         // see protocol.Loads
 	clockOffset                     time.Duration // from the term's time to the Unix time of the relays' ticket clocks; 0 if unknown
 	free, reserve                   float64       // summed over all; reserve excludes free
 }
 
 func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
-	index := loadIndex{regions: map[string][]*Session{}}
+	index, deficit := loadIndex{regions: map[string][]*Session{}, upgradedBefore: t.loads.upgradedBefore}, 0.0
 	clockOffsets := map[bool][]time.Duration{} // by Report.IsClockSynchronized
 	for _, node := range nodes {
 		session := t.sessions[node.ID]
@@ -41,6 +45,8 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 			clockOffsets[report.IsClockSynchronized] = append(clockOffsets[report.IsClockSynchronized], offset)
 		}
 		index.queuedRate += session.Report.QueuedRate
+		index.upgradedBefore = max(index.upgradedBefore, session.Report.UpgradedBefore)
+		deficit += session.Report.Deficit
 		if node.State != topology.StateActive || session.Report.Sealed {
 			continue
 		}
@@ -64,6 +70,9 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 		}
 	}
 	t.loads = index
+	if deficit > 0 && index.refill >= deficit+index.queuedRate+index.reserveUsed {
+		t.loads.upgradedBefore = max(index.upgradedBefore, t.getClusterTime(now)-minUpgradeAge.Milliseconds())
+	}
 }
 
 // getClusterTime returns protocol.Loads.ClusterTime.
@@ -86,6 +95,7 @@ func (t *Tracker) SampleLoads(region string) *protocol.Loads {
 	loads := &protocol.Loads{
 		NodeIDs: make([]string, len(sample)), Rates: make([][4]int64, len(sample)), QueuedRate: int64(t.loads.queuedRate),
 		FreeCloudCount: len(t.loads.freeCloud), ReserveUsed: int64(t.loads.reserveUsed), Refill: int64(t.loads.refill),
+		UpgradedBefore: t.loads.upgradedBefore,
 	}
 	for index, session := range sample {
 		loads.NodeIDs[index] = session.node.ID

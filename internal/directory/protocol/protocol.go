@@ -61,7 +61,8 @@ type Loads struct {
 	QueuedRate     int64         `json:"queued"`
 	ReserveUsed    int64         `json:"reserve_used,omitempty"`
 	Refill         int64         `json:"refill,omitempty"`
-	ClusterTime    int64         `json:"cluster_time,omitempty"` // Unix milliseconds
+	ClusterTime    int64         `json:"cluster_time,omitempty"`    // Unix milliseconds
+	UpgradedBefore int64         `json:"upgraded_before,omitempty"` // likewise
 	FreeCloudCount int           `json:"free_cloud,omitempty"`
 	NextCapacityIn time.Duration `json:"next_capacity"`
 }
@@ -72,6 +73,9 @@ func (l *Loads) Expand(receivedAt time.Time) *topology.Loads {
 		Relays:     make([]topology.RelayLoad, min(len(l.NodeIDs), len(l.Rates))),
 		QueuedRate: float64(l.QueuedRate), FreeCloudCount: l.FreeCloudCount, NextCapacityIn: l.NextCapacityIn, ReceivedAt: receivedAt,
 		ReserveUsed: float64(l.ReserveUsed), Refill: float64(l.Refill),
+	}
+	if l.UpgradedBefore != 0 {
+		loads.UpgradedBefore = time.UnixMilli(l.UpgradedBefore)
 	}
 	if l.ClusterTime != 0 {
 		loads.ClusterTime = time.UnixMilli(l.ClusterTime)

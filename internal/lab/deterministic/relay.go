@@ -10,6 +10,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/relay/upstream"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -40,7 +41,7 @@ func startRelay(n *node) *relayProcess {
 	if err != nil {
 		panic(err)
 	}
-	r := &relayProcess{nodeProcess: newNodeProcess(n, admission.PaceShare*self.EgressRate), sourceClients: map[*upstream.Source]*linkClient{}}
+	r := &relayProcess{nodeProcess: newNodeProcess(n, ledger.PaceShare*self.EgressRate), sourceClients: map[*upstream.Source]*linkClient{}}
 	r.admission = admission.NewController(self, sim.options.Admission, sim.Random.Uint64())
 	r.control = control.NewCore(now(), control.Options{Self: self, Admission: r.admission, Limiter: r.limiter, Clock: &keys.TicketClock, Logger: n.logger})
 	r.router = upstream.NewRouter(self, r, n.logger)
@@ -168,7 +169,4 @@ func (r *relayProcess) Disconnect(source *upstream.Source) {
 // absentHLS is the HLS duty of a relay whose players all use the native protocol.
 type absentHLS struct{}
 
-func (absentHLS) Tick(bool)                      {}
-func (absentHLS) Evict(rate float64) float64     { return rate }
-func (absentHLS) HasSessions() bool              { return false }
-func (absentHLS) AddViewerCounts(map[string]int) {}
+func (absentHLS) Tick(bool) {}

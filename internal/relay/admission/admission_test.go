@@ -3,23 +3,35 @@ package admission
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const testRate = 1e6
 
-var testCosts = []float64{1000, 3000, 6400}
+var testRates = []float64{1000, 3000, 6400}
+
+func forStar(client Client) Client {
+	client.Stream = "star"
+	return client
+}
+
+func (c *Controller) getLimit(priority ledger.Priority) float64 {
+	return c.cluster.ownShares[priority] * testRate
+}
 
 // testCluster is edges that exchange loads at every tick.
 type testCluster struct {
-	now    time.Time
-	view   *topology.View
-	relays map[string]*Controller // by ID, which is also the URL
-	random *rand.Rand
+	now      time.Time
+	view     *topology.View
+	relays   map[string]*Controller // by ID, which is also the URL
+	random   *rand.Rand
+	evidence ledger.Evidence
 }
 
 func newTestCluster(count int, seed uint64) *testCluster {
@@ -51,7 +63,7 @@ func (c *testCluster) tick() {
 	}
 	for _, relay := range c.relays {
 		relay.SetLoads(&loads)
-		relay.Tick(c.now)
+		relay.Tick(c.now, &c.evidence)
 	}
 }
 
@@ -72,7 +84,7 @@ func (c *testCluster) fill() map[string][]int {
 	for range 40 {
 		for range 14 * len(c.relays) {
 			entry := fmt.Sprint("edge-", c.random.IntN(len(c.relays))*c.random.IntN(2))
-			if id, decision := c.join(entry, ViewerRequest{Stream: "star", Costs: testCosts, Requested: c.random.IntN(3)}); decision.Action == Admit {
+			if id, decision := c.join(entry, ViewerRequest{Client: Client{Stream: "star"}, Rates: testRates, Requested: c.random.IntN(3)}); decision.Action == Admit {
 				admitted[id] = append(admitted[id], decision.Rendition)
 			}
 		}
@@ -86,8 +98,8 @@ func TestSkewedSurgeFillsEveryLinkAndOverfillsNone(t *testing.T) {
 		c := newTestCluster(12, seed)
 		c.fill()
 		for id, relay := range c.relays {
-			if reserved := relay.GetReserved(); reserved < relay.limits.viewer-0.02*testRate || reserved > relay.limits.smallStream+testCosts[2] {
-				t.Fatalf("seed %d: %s has reserved %.0f, expected about %.0f", seed, id, reserved, relay.limits.viewer)
+			if reserved := relay.GetReserved(); reserved < relay.getLimit(ledger.PriorityCrowd)-0.02*testRate || reserved > relay.getLimit(ledger.PriorityNewcomer)+testRates[2] {
+				t.Fatalf("seed %d: %s has reserved %.0f, expected about %.0f", seed, id, reserved, relay.getLimit(ledger.PriorityCrowd))
 			}
 		}
 	}
@@ -100,12 +112,12 @@ func TestReserveHoldsAFailedRelaysViewersInAFullCluster(t *testing.T) {
 		failed := c.relays["edge-0"]
 		failed.SetAccepting(false)
 		for _, rendition := range displaced {
-			request := ViewerRequest{Client: Client{Resume: true}, Stream: "star", Costs: testCosts, Requested: rendition, Current: rendition}
+			request := ViewerRequest{Client: forStar(Client{Resume: true}), Rates: testRates, Requested: rendition, Current: rendition}
 			id, decision := c.join(failed.PickFallbacks()[0], request)
 			if decision.Action != Admit {
 				id, decision = c.join(failed.PickFallbacks()[1], request)
 			}
-			if decision.Action != Admit || decision.Rendition != rendition || c.relays[id].GetReserved() > lastResortShare*testRate {
+			if decision.Action != Admit || decision.Rendition != rendition || c.relays[id].GetReserved() > c.relays[id].getLimit(ledger.PriorityLastResort) {
 				t.Fatalf("seed %d: resume at rendition %d got %+v from %s", seed, rendition, decision, id)
 			}
 		}
@@ -117,14 +129,14 @@ func TestViewersOfHigherBitratesLeaveHalfOfTheReserve(t *testing.T) {
 	c.fill()
 	admittedCount := 0
 	for index := range 1000 {
-		request := ViewerRequest{Client: Client{Resume: true, Displaced: true}, Stream: "star", Costs: testCosts, Requested: 2, Current: 2}
+		request := ViewerRequest{Client: forStar(Client{Resume: true, Displaced: true}), Rates: testRates, Requested: 2, Current: 2}
 		if _, decision := c.join(fmt.Sprint("edge-", index%6), request); decision.Action == Admit {
 			admittedCount++
 		}
 	}
 	for id, relay := range c.relays {
-		if reserved := relay.GetReserved(); admittedCount == 0 || reserved > relay.limits.drain {
-			t.Errorf("%s has reserved %.0f after %d admissions, expected some admissions and at most %.0f", id, reserved, admittedCount, relay.limits.drain)
+		if reserved := relay.GetReserved(); admittedCount == 0 || reserved > relay.getLimit(ledger.PriorityDrain) {
+			t.Errorf("%s has reserved %.0f after %d admissions, expected some admissions and at most %.0f", id, reserved, admittedCount, relay.getLimit(ledger.PriorityDrain))
 		}
 	}
 }
@@ -136,9 +148,13 @@ func TestQueueServesOldestFirstAndIgnoresEarlyRetries(t *testing.T) {
 	admitted := map[string]int{}
 	clients := map[string]Client{"new": {}, "old": {Waited: 30 * time.Second}, "early": {Waited: time.Minute, Early: time.Second}}
 	for step := range 80 {
-		relay.ReleaseViewer(Reservation{Cost: 3000, RequestedCost: 3000})
+		for freed := 0.0; freed < 3000; {
+			viewers := slices.Collect(relay.ledger.ListViewers())
+			freed += viewers[len(viewers)-1].Rate
+			relay.Release(viewers[len(viewers)-1])
+		}
 		for _, name := range []string{"early", "new", "new", "new", "old", "old", "old", "old"} {
-			decision := relay.AdmitViewer(c.now, &ViewerRequest{Client: clients[name], Stream: "star", Costs: testCosts, Requested: 1})
+			decision := relay.AdmitViewer(c.now, &ViewerRequest{Client: forStar(clients[name]), Rates: testRates, Requested: 1})
 			if decision.Action == Admit && step > 20 {
 				admitted[name]++
 			} else if decision.Action != Admit && (decision.RetryAfter <= 0 || decision.EstimatedWait < decision.RetryAfter) {
@@ -155,10 +171,10 @@ func TestQueueServesOldestFirstAndIgnoresEarlyRetries(t *testing.T) {
 func TestDominantStreamDoesNotLockOutOthers(t *testing.T) {
 	c := newTestCluster(12, 1)
 	c.fill()
-	if _, decision := c.join("edge-1", ViewerRequest{Stream: "star", Costs: testCosts}); decision.Action != Queue {
+	if _, decision := c.join("edge-1", ViewerRequest{Client: Client{Stream: "star"}, Rates: testRates}); decision.Action != Queue {
 		t.Fatalf("crowd got %+v, expected the queue", decision)
 	}
-	if _, decision := c.join("edge-1", ViewerRequest{Stream: "small", Costs: testCosts}); decision.Action != Admit {
+	if _, decision := c.join("edge-1", ViewerRequest{Client: Client{Stream: "small"}, Rates: testRates}); decision.Action != Admit {
 		t.Fatalf("small stream got %+v, expected admission", decision)
 	}
 }
@@ -166,7 +182,7 @@ func TestDominantStreamDoesNotLockOutOthers(t *testing.T) {
 func TestOnlyASurgeAdmitsLowAndOnlyWithConsent(t *testing.T) {
 	c := newTestCluster(1, 1)
 	getRendition := func(acceptLower bool) int {
-		_, decision := c.join("edge-0", ViewerRequest{Stream: "star", Costs: testCosts, Requested: 2, AcceptLower: acceptLower})
+		_, decision := c.join("edge-0", ViewerRequest{Client: Client{Stream: "star"}, Rates: testRates, Requested: 2, AcceptLower: acceptLower})
 		return decision.Rendition
 	}
 	if rendition := getRendition(true); rendition != 2 {
@@ -187,7 +203,7 @@ func TestColdStreamIsGatheredOnOneEdge(t *testing.T) {
 	c := newTestCluster(12, 1)
 	targets := map[string]bool{}
 	for id := range c.relays {
-		target, _ := c.join(id, ViewerRequest{Stream: "cold"})
+		target, _ := c.join(id, ViewerRequest{Client: Client{Stream: "cold"}})
 		targets[target] = true
 	}
 	if len(targets) != 1 {
@@ -200,9 +216,9 @@ func TestClosedRelayAdmitsNobody(t *testing.T) {
 	relay := c.relays["edge-0"]
 	relay.SetAccepting(false)
 	for _, client := range []Client{{}, {Pinned: true}, {Resume: true}, {Resume: true, Hops: 9}, {Resume: true, Handoff: wire.HandoffDrain}} {
-		relay.AdmitViewer(c.now, &ViewerRequest{Client: client, Stream: "star", Costs: testCosts})
-		relay.AdmitBroadcaster(c.now, client, 1000)
-		if relay.CountClients() != 0 {
+		relay.AdmitViewer(c.now, &ViewerRequest{Client: forStar(client), Rates: testRates})
+		relay.AdmitBroadcaster(c.now, client, 1000, nil)
+		if relay.countClients() != 0 {
 			t.Fatalf("client %+v was admitted", client)
 		}
 	}
@@ -224,10 +240,10 @@ func TestPeersFollowTheView(t *testing.T) {
 	}
 }
 
-// countSpills returns how many newcomers of testCosts[0] a relay redirects before its next hint.
+// countSpills returns how many newcomers of testRates[0] a relay redirects before its next hint.
 func countSpills(relay *Controller, loads topology.Loads) (count int) {
 	relay.SetLoads(&loads)
-	for relay.drawSpillTarget(testCosts[0]) != nil {
+	for relay.drawSpillTarget(testRates[0]) != nil {
 		count++
 	}
 	return count
@@ -247,7 +263,7 @@ func TestFleetDoesNotOverrunOneFreeRelay(t *testing.T) {
 		share := 0.0
 		for _, relay := range c.relays {
 			relay.SetView(c.view)
-			share += float64(countSpills(relay, loads)) * testCosts[0] / testRate
+			share += float64(countSpills(relay, loads)) * testRates[0] / testRate
 		}
 		if share < test.minShare || share > test.maxShare {
 			t.Errorf("with QueuedRate %.0f the fleet sent %.2f of the cloud relay's link, expected %.1f to %.1f", test.queuedRate, share, test.minShare, test.maxShare)

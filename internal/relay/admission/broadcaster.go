@@ -4,108 +4,93 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// AdmitBroadcaster decides a broadcaster whose forwarding to both halls costs
-// cost. After Admit, the caller must call ReleaseBroadcaster.
-func (c *Controller) AdmitBroadcaster(now time.Time, client Client, cost float64) Decision {
+// gatewayTiers are in the order in which broadcasters prefer them.
+var gatewayTiers = [...]topology.Tier{topology.TierCentral, topology.TierCloud, topology.TierEdge}
+
+// AdmitBroadcaster decides a broadcaster whose forwarding to both halls takes rate.
+func (c *Controller) AdmitBroadcaster(now time.Time, client Client, rate float64, session ledger.Session) Decision {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.requestCount++
-	entry := queueSize{rate: cost, broadcasterCount: 1}
-	if client.Resume {
-		if decision, fits := c.decideResume(now, client, entry, c.limits.broadcaster); !fits {
-			return decision
+	c.ledger.RecordArrival(ledger.ArrivalRetry)
+	size := queueSize{rate: rate, broadcasterCount: 1}
+	added := ledger.Cost{Kind: ledger.KindSeller, Rate: max(rate-c.ledger.GetEncoderRate(client.Stream), 0)}
+	var fits bool
+	switch {
+	case client.Resume:
+		if !c.accepting || !c.fits(c.getResumePriority(client, ledger.KindSeller), added) {
+			return c.refuseResume(now, client, size)
 		}
-		return c.reserveBroadcaster(cost)
-	}
-	if client.Early > 0 {
+		fits = true
+	case client.Early > 0:
 		return c.repeatRefusal(now, client)
-	}
-	fits := c.accepting && c.getFreeCapacity(c.limits.broadcaster) > 0 && c.hasResourcesForBroadcaster(cost) && c.getReserved()+cost <= c.limits.resume
-	if !client.Pinned && client.Hops < maxJoinHops {
-		// Try the tiers in order of preference. A redirected broadcaster stays wherever it fits.
-		for index, tier := range [...]topology.Tier{topology.TierCentral, topology.TierCloud, topology.TierEdge} {
-			if fits && (tier == c.self.Tier || client.Hops > 0) {
-				break
-			}
-			// A relay that overflows has just shown the hint about its own tier to be stale.
-			if candidates := &c.cluster.gateways[index]; candidates.getTotal() >= cost/2 && (client.Hops < 2 || tier != c.self.Tier || tier == topology.TierEdge) {
-				return Decision{Action: Redirect, URL: candidates.draw(c.random).PublicURL}
-			}
+	default:
+		fits = c.accepting && c.getFree(ledger.PrioritySeller)+rate > added.Rate && c.ledger.Fits(ledger.PriorityResume, added)
+		if target := c.drawGateway(client, rate, fits); target != nil {
+			return Decision{Action: Redirect, URL: target.PublicURL}
 		}
 	}
 	switch {
 	case fits:
-		return c.reserveBroadcaster(cost)
+		entry := c.ledger.Open(now, client.Stream, ledger.Cost{Kind: ledger.KindSeller, Rate: rate})
+		entry.Session = session
+		return Decision{Action: Admit, Entry: entry}
 	case !c.accepting:
 		return c.redirectOrDecline(client, maxJoinHops)
 	}
-	return c.enqueue(now, entry, client.Waited)
+	return c.enqueue(now, size, client)
 }
 
-func (c *Controller) reserveBroadcaster(cost float64) Decision {
-	c.gatewayRate += cost
-	c.broadcasterCount++
-	return Decision{Action: Admit}
-}
-
-// ReleaseBroadcaster frees an admitted broadcaster's reservation.
-func (c *Controller) ReleaseBroadcaster(cost float64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.gatewayRate -= cost
-	if c.broadcasterCount--; c.broadcasterCount == 0 {
-		c.gatewayRate = 0 // discard rounding errors
+// drawGateway returns a better gateway for a new broadcaster, or nil. One that was redirected stays wherever it fits.
+func (c *Controller) drawGateway(client Client, rate float64, fits bool) *peer {
+	if client.Pinned || client.Hops >= maxJoinHops {
+		return nil
 	}
+	for index, tier := range gatewayTiers {
+		if fits && (tier == c.self.Tier || client.Hops > 0) {
+			return nil
+		}
+		// A relay that overflows has just shown the hint about its own tier to be stale.
+		isStale := client.Hops >= 2 && tier == c.self.Tier && tier != topology.TierEdge
+		if candidates := &c.cluster.gateways[index]; candidates.getTotal() >= rate/2 && !isStale {
+			return candidates.draw(c.random)
+		}
+	}
+	return nil
 }
 
-// AdmitEncoder counts a stock encoder as a client, which prevents Seal even after its publisher has moved to another
-// gateway. An encoder cannot be handed off, so a cloud relay takes none. After true, the caller must call ReleaseEncoder.
-func (c *Controller) AdmitEncoder() bool {
+// AdmitEncoder opens the entry of a stock encoder of stream, or returns nil. Its publisher is admitted as a broadcaster.
+// An encoder cannot be handed off, so a cloud relay takes none.
+func (c *Controller) AdmitEncoder(now time.Time, stream string) *ledger.Entry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.self.Tier == topology.TierCloud || !c.accepting {
-		return false
+		return nil
 	}
-	c.encoderCount++
-	return true
+	return c.ledger.Open(now, stream, ledger.Cost{Kind: ledger.KindEncoder})
 }
 
-// ReleaseEncoder ends an AdmitEncoder.
-func (c *Controller) ReleaseEncoder() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.encoderCount--
-}
-
-// AdmitSubscription reports whether another relay may subscribe while the parent
-// duty costs parentRate. That duty outranks the others, which are moved away to
-// free capacity, so only a link that is nearly full refuses. The subscription may add
+// AdmitSubscription reports whether another relay may subscribe; call SetSubscriptions first. That duty outranks the
+// others, which are moved away to free capacity, so only a relay that is nearly full refuses. The subscription may add
 // up to streamRate, and as much again stays free for one whose cost is not known yet.
-func (c *Controller) AdmitSubscription(parentRate, streamRate float64, isResume bool) bool {
+func (c *Controller) AdmitSubscription(streamRate float64, isResume bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.parentRate = parentRate
-	if c.sealed || c.resources.GetExcessShare(c.getLoad(), 1) > 0 && !isResume {
+	switch {
+	case c.sealed:
 		return false
+	case isResume:
+		return c.ledger.GetReserved()+2*streamRate < ledger.PaceShare*c.self.EgressRate
 	}
-	if isResume {
-		return c.getReserved()+2*streamRate < PaceShare*c.self.EgressRate
-	}
-	return c.getReserved()+2*streamRate < fillShare*c.linkRate
+	return c.ledger.Fits(ledger.PriorityResume, ledger.Cost{Kind: ledger.KindSubscriptions, Rate: max(2*streamRate, 1)})
 }
 
-// LargeSubscriptionShare of the link is the rate from which a few subscriptions that are admitted together could overbook it.
+// LargeSubscriptionShare of the link is the rate from which a few subscriptions that are admitted together could
+// overbook it.
 const LargeSubscriptionShare = 0.05
-
-// GetIncreaseExcess returns how far the reserved rate is above what higher bitrates may take; it is negative below that.
-func (c *Controller) GetIncreaseExcess() float64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.getReserved() - c.limits.displaced
-}
 
 // PickGatewayFallbacks is PickFallbacks for a broadcaster, which should first try another central relay.
 func (c *Controller) PickGatewayFallbacks() []string {

@@ -21,7 +21,7 @@ func TestDisplacedBroadcasterTriesACentralRelayFirst(t *testing.T) {
 		if urls[0] != centralID || slices.Contains(urls[1:], centralID) {
 			t.Fatalf("fallbacks = %q, expected %q at index 0 only", urls, centralID)
 		}
-		if url, _ := relay.PickBroadcasterTarget(wire.HandoffOverload, testCosts[0]); url != centralID {
+		if url := relay.drawSellerTarget(wire.HandoffOverload, testRates[0]).PublicURL; url != centralID {
 			t.Fatalf("target of an overload handoff = %q, expected %q", url, centralID)
 		}
 	}

@@ -2,18 +2,14 @@ package admission
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
-	"sort"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 const (
-	// FallbackCount is the number of relays named to each client.
-	FallbackCount = 3
-
 	// spillFactor scales a relay's even share of the free capacity elsewhere. Above
 	// 1, capacity still fills when only some relays overflow; the budget is what
 	// keeps many relays from overloading one peer on stale loads.
@@ -26,65 +22,30 @@ const (
 	// Without a hint for staleLoadsAge, every peer is assumed to have assumedFreeShare free.
 	staleLoadsAge    = 4 * time.Second
 	assumedFreeShare = 0.05
-	// fallbackCoverage is how many times its own link a region's reserves must hold for all fallbacks to stay in it.
-	fallbackCoverage = 1.5
+
+	// Shares of the capacity elsewhere that a relay may use between two hints.
+	rebalanceFactor = 0.5
+	drainFactor     = 0.25
+	handBackFactor  = 0.25
+	// Shares of its own link that a relay may move between two hints.
+	maxRebalanceShare = 0.05
+	maxLateMoveShare  = 0.01
 )
 
 // peer is another usable relay.
 type peer struct {
 	*topology.Node
-	hash   uint64
-	limits limits
+	hash         uint64
+	shares       ledger.Shares
+	isRegionEdge bool
 	// reserveFree is from the latest loads; hasLoad is false if they omit the peer.
 	reserveFree float64
 	hasLoad     bool
 }
 
-// getFreeCapacity estimates the peer's capacity below one of its limits.
-func (p *peer) getFreeCapacity(limit float64) float64 {
-	return p.reserveFree - (p.limits.resume - limit)
-}
-
-// pool draws peers at random in proportion to a weight.
-type pool struct {
-	peers  []*peer
-	totals []float64 // running sum of weights
-	budget float64   // rate that may still be sent to the pool before the next loads
-}
-
-func (p *pool) reset() { p.peers, p.totals, p.budget = p.peers[:0], p.totals[:0], 0 }
-
-func (p *pool) add(member *peer, weight float64) {
-	if weight > 0 {
-		p.peers, p.totals = append(p.peers, member), append(p.totals, p.getTotal()+weight)
-	}
-}
-
-func (p *pool) getTotal() float64 {
-	if len(p.totals) == 0 {
-		return 0
-	}
-	return p.totals[len(p.totals)-1]
-}
-
-func (p *pool) draw(random *rand.Rand) *peer {
-	if len(p.peers) == 0 {
-		return nil
-	}
-	return p.peers[sort.SearchFloat64s(p.totals, random.Float64()*p.getTotal())]
-}
-
-// drawWithinBudget draws a peer and charges cost to the budget. A budget below cost succeeds in proportion.
-func (p *pool) drawWithinBudget(random *rand.Rand, cost float64) *peer {
-	if len(p.peers) == 0 || p.budget <= 0 {
-		return nil
-	}
-	affordable := p.budget >= cost*random.Float64()
-	p.budget -= cost
-	if !affordable {
-		return nil
-	}
-	return p.draw(random)
+// getFree estimates the peer's free capacity at priority.
+func (p *peer) getFree(priority ledger.Priority) float64 {
+	return p.reserveFree - (p.shares[ledger.PriorityResume]-p.shares[priority])*p.EgressRate
 }
 
 // Pools of spill targets, in order of preference.
@@ -98,7 +59,7 @@ const (
 
 // cluster is what a relay knows of the others.
 type cluster struct {
-	shares          shares
+	ownShares       ledger.Shares
 	largestRate     float64 // of an edge or cloud relay
 	peers           []*peer
 	peersByID       map[string]*peer
@@ -108,18 +69,21 @@ type cluster struct {
 
 	fallbacks, regionFallbacks pool // by size of reserve
 
-	loadsAt            time.Time
-	spill              [spillPoolCount]pool // by capacity for newcomers
-	drain, resume      pool                 // by capacity below those limits
-	gateways           [3]pool              // central, cloud, edge; by capacity for broadcasters
-	spillRate          float64              // sum of the spill budgets
-	redirectOverhead   float64              // charged to those budgets for each newcomer, besides its cost
-	rebalance          pool                 // by this relay's share of the capacity that the peer itself does not need
-	refill             pool                 // by capacity for the viewers in this relay's reserve
-	lateMoveBudget     float64
-	cloudFreePerRelay  float64
-	queuedRatePerRelay float64
-	nextCapacityAt     time.Time
+	loadsAt                 time.Time
+	spill                   [spillPoolCount]pool // by capacity for newcomers
+	drain, resume, overload pool                 // by the capacity for clients that move for those reasons
+	outsideSite             pool                 // resume, without the central tier
+	gateways                [3]pool              // central, cloud, edge; by capacity for broadcasters
+	spillRate               float64              // sum of the spill budgets
+	redirectOverhead        float64              // charged to those budgets for each newcomer, besides its cost
+	rebalance               pool                 // by this relay's share of the capacity that the peer itself does not need
+	refill                  pool                 // by capacity for the viewers in this relay's reserve
+	lateMoveBudget          float64
+	cloudFreePerRelay       float64
+	queuedRatePerRelay      float64
+	nextCapacityAt          time.Time
+
+	upgradableBefore, upgradedBefore time.Time // see GetUpgradeTimes
 }
 
 // SetView updates the peers and the reserve. Call SetLoads afterwards.
@@ -147,18 +111,21 @@ func (c *Controller) SetView(view *topology.View) {
 	}
 	slices.SortFunc(k.peers, func(a, b *peer) int { return cmp.Compare(a.ID, b.ID) })
 	k.largestRate = largestRate
-	k.shares = shares{reserve: computeReserveShare(largestRate, totalRate, c.settings.ReserveFactor), centralCount: centralCount}
+	reserveShare := ledger.ComputeReserveShare(largestRate, totalRate, c.settings.ReserveFactor)
+	fleet := ledger.Fleet{ReserveShare: reserveShare, CentralCount: centralCount}
+	c.ledger.SetFleet(fleet)
+	k.ownShares = ledger.GetShares(c.self.Tier, fleet)
 	k.fallbacks.reset()
 	k.regionFallbacks.reset()
 	for _, p := range k.peers {
-		p.limits, p.hasLoad = k.shares.getLimits(p.Tier, p.EgressRate), false
-		k.fallbacks.add(p, p.EgressRate*k.shares.reserve)
-		if p.Tier == topology.TierEdge && p.Region == c.self.Region {
+		p.shares, p.hasLoad = ledger.GetShares(p.Tier, fleet), false
+		p.isRegionEdge = c.getSpillIndex(p) == spillRegion
+		k.fallbacks.add(p, p.EgressRate*reserveShare)
+		if p.isRegionEdge {
 			k.regionEdges = append(k.regionEdges, p)
-			k.regionFallbacks.add(p, p.EgressRate*k.shares.reserve)
+			k.regionFallbacks.add(p, p.EgressRate*reserveShare)
 		}
 	}
-	c.setLinkRate(c.linkRate)
 }
 
 // removeChangedPeers keeps the peers whose entry view shares with the previous view. Every relay applies
@@ -192,96 +159,123 @@ func (c *Controller) setLoads(loads *topology.Loads) {
 	if loads.NextCapacityIn > 0 {
 		k.nextCapacityAt = loads.ReceivedAt.Add(loads.NextCapacityIn)
 	}
+	// An upgrade follows the others' knowledge of it by one hint.
+	k.upgradableBefore = k.upgradedBefore
+	if loads.UpgradedBefore.After(k.upgradedBefore) {
+		k.upgradedBefore = loads.UpgradedBefore
+	}
+	senders := k.countSenders(loads)
+	c.fillPools(loads, senders)
+	c.setBudgets(loads, senders)
+}
+
+// fillPools weighs the peers that loads lists.
+func (c *Controller) fillPools(loads *topology.Loads, senders senderCounts) {
+	k := &c.cluster
 	for index := range k.spill {
 		k.spill[index].reset()
 	}
 	for index := range k.gateways {
 		k.gateways[index].reset()
 	}
-	k.drain.reset()
-	k.rebalance.reset()
-	k.refill.reset()
-	k.resume.reset()
+	for _, p := range [...]*pool{&k.drain, &k.rebalance, &k.refill, &k.resume, &k.overload, &k.outsideSite} {
+		p.reset()
+	}
 	for _, p := range k.peers {
 		p.hasLoad = false
 	}
-	relayCount := float64(len(k.peers) + 1)
-	sampleCount, cloudSenderCount := k.countSenders(loads)
-	regionCount := 1.0
 	for _, load := range loads.Relays {
 		p := k.peersByID[load.NodeID]
 		if p == nil {
 			continue
 		}
 		p.hasLoad, p.reserveFree = true, load.ReserveFree
-		spillIndex, gatewayIndex := spillEdge, 2
-		switch {
-		case p.Tier == topology.TierCentral:
-			spillIndex, gatewayIndex = spillCentral, 0
-		case p.Tier == topology.TierCloud:
-			spillIndex, gatewayIndex = spillCloud, 1
-		case p.Region == c.self.Region:
-			spillIndex = spillRegion
-			regionCount++
-		}
+		spillIndex := c.getSpillIndex(p)
 		k.spill[spillIndex].add(p, load.Free-minSpillShare*p.EgressRate)
-		k.gateways[gatewayIndex].add(p, p.getFreeCapacity(p.limits.broadcaster))
-		k.drain.add(p, p.getFreeCapacity(p.limits.drain))
+		k.gateways[slices.Index(gatewayTiers[:], p.Tier)].add(p, p.getFree(ledger.PrioritySeller))
+		k.drain.add(p, p.getFree(ledger.PriorityDrain))
 		k.resume.add(p, load.ReserveFree)
-		k.refill.add(p, min(load.Refill-c.meanCost, maxRefillShare*p.EgressRate))
-		switch spare := load.Spare - minSpillShare*p.EgressRate; p.Tier {
-		case topology.TierEdge:
-			k.rebalance.add(p, spare/sampleCount)
-		case topology.TierCloud:
-			k.rebalance.add(p, spare/cloudSenderCount)
+		k.refill.add(p, min(load.Refill-c.ledger.GetTypicalRate(), maxRefillShare*p.EgressRate))
+		if p.Tier == topology.TierCentral {
+			k.overload.add(p, p.getFree(ledger.PriorityDrain))
+			continue
 		}
+		k.overload.add(p, load.ReserveFree)
+		k.outsideSite.add(p, load.ReserveFree)
+		k.rebalance.add(p, (load.Spare-minSpillShare*p.EgressRate)/senders[max(spillIndex, spillEdge)])
 	}
+}
 
+func (c *Controller) getSpillIndex(p *peer) int {
+	switch {
+	case p.Tier == topology.TierCentral:
+		return spillCentral
+	case p.Tier == topology.TierCloud:
+		return spillCloud
+	case p.Region == c.self.Region:
+		return spillRegion
+	}
+	return spillEdge
+}
+
+// setBudgets gives this relay its share of each pool until the next hint.
+func (c *Controller) setBudgets(loads *topology.Loads, senders senderCounts) {
+	k, linkRate := &c.cluster, c.ledger.GetLinkRate()
+	relayCount, sampleCount := senders[spillCentral], senders[spillEdge]
 	totalFree := 0.0
 	k.spillRate, k.redirectOverhead = 0, 0
 	for index := range k.spill {
-		senderCount := sampleCount
-		switch index {
-		case spillRegion:
-			senderCount = regionCount
-		case spillCloud:
-			senderCount = cloudSenderCount
-		case spillCentral:
-			senderCount = relayCount // central relays are oversampled
-		}
-		k.spill[index].budget = k.spill[index].getTotal() * spillFactor / senderCount
+		k.spill[index].budget = k.spill[index].getTotal() * spillFactor / senders[index]
 		k.spillRate += k.spill[index].budget
-		totalFree += k.spill[index].getTotal() * relayCount / max(senderCount, sampleCount)
+		totalFree += k.spill[index].getTotal() * relayCount / max(senders[index], sampleCount)
 	}
-	if loads.QueuedRate > totalFree {
+	if rate := c.ledger.GetTypicalRate(); loads.QueuedRate > totalFree {
 		k.redirectOverhead = contendedRedirectOverhead
-		k.spillRate *= c.meanCost / (c.meanCost + contendedRedirectOverhead)
+		k.spillRate *= rate / (rate + contendedRedirectOverhead)
 	}
-	k.cloudFreePerRelay = k.spill[spillCloud].getTotal() / cloudSenderCount
+	k.cloudFreePerRelay = k.spill[spillCloud].getTotal() / senders[spillCloud]
 	k.queuedRatePerRelay = loads.QueuedRate / relayCount
-	k.rebalance.budget = min(rebalanceFactor*(k.rebalance.getTotal()-k.queuedRatePerRelay), maxRebalanceShare*c.linkRate)
-	k.lateMoveBudget = maxLateMoveShare * c.linkRate
+	k.rebalance.budget = min(rebalanceFactor*(k.rebalance.getTotal()-k.queuedRatePerRelay), maxRebalanceShare*linkRate)
+	k.lateMoveBudget = maxLateMoveShare * linkRate
 	c.planRefill(loads, sampleCount, relayCount)
-	k.resume.budget = k.resume.getTotal()
+	k.overload.budget = k.overload.getTotal()
 	k.drain.budget = drainFactor * k.drain.getTotal()
 	k.gateways[0].budget = handBackFactor * k.gateways[0].getTotal() / relayCount
 }
 
-// countSenders returns the size of the sample with this relay, which is about how many relays hear of each listed
-// edge, and how many hear of each listed cloud relay. While few have capacity, that is the whole fleet.
-func (k *cluster) countSenders(loads *topology.Loads) (sampleCount, cloudSenderCount float64) {
-	sampleCount = 1
+// senderCounts has, for each pool of spill targets, about how many relays hear of each of its members.
+type senderCounts [spillPoolCount]float64
+
+// countSenders goes by the size of the sample. All hear of the central relays, which are oversampled, and of the cloud
+// relays while few have capacity.
+func (k *cluster) countSenders(loads *topology.Loads) senderCounts {
+	relayCount := float64(len(k.peers) + 1)
+	counts := senderCounts{spillRegion: 1, spillEdge: 1, spillCentral: relayCount}
 	freeCloudCount := 0.0
 	for _, load := range loads.Relays {
-		if p := k.peersByID[load.NodeID]; p != nil {
-			sampleCount++
-			if p.Tier == topology.TierCloud && load.Free > 0 {
-				freeCloudCount++
-			}
+		p := k.peersByID[load.NodeID]
+		if p == nil {
+			continue
+		}
+		counts[spillEdge]++
+		if p.isRegionEdge {
+			counts[spillRegion]++
+		}
+		if p.Tier == topology.TierCloud && load.Free > 0 {
+			freeCloudCount++
 		}
 	}
 	listedShare := min(freeCloudCount/float64(max(loads.FreeCloudCount, 1)), 1)
-	return sampleCount, max(sampleCount, listedShare*float64(len(k.peers)+1))
+	counts[spillCloud] = max(counts[spillEdge], listedShare*relayCount)
+	return counts
+}
+
+// GetUpgradeTimes returns two readings of the ticket clock. An HLS session that began before upgradable may be upgraded
+// now. One that began after upgraded has been upgraded by no relay.
+func (c *Controller) GetUpgradeTimes() (upgradable, upgraded time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.cluster.upgradableBefore, c.cluster.upgradedBefore
 }
 
 // refreshStaleLoads keeps spilling possible, at a low rate, while the directory is down.
@@ -293,73 +287,9 @@ func (c *Controller) refreshStaleLoads(now time.Time) {
 	loads := topology.Loads{ReceivedAt: now.Add(time.Second - staleLoadsAge)}
 	for _, p := range c.cluster.peers {
 		free := assumedFreeShare * p.EgressRate
-		loads.Relays = append(loads.Relays, topology.RelayLoad{NodeID: p.ID, Free: free, ReserveFree: free + p.limits.resume - p.limits.viewer})
+		reserve := (p.shares[ledger.PriorityResume] - p.shares[ledger.PriorityCrowd]) * p.EgressRate
+		loads.Relays = append(loads.Relays, topology.RelayLoad{NodeID: p.ID, Free: free, ReserveFree: free + reserve})
 	}
 	c.setLoads(&loads)
 	c.cluster.gateways[0].budget = 0
-}
-
-// drawSpillTarget returns a relay with capacity for a newcomer or nil.
-func (c *Controller) drawSpillTarget(cost float64) *peer {
-	for index := range spillPoolCount {
-		if target := c.cluster.spill[index].drawWithinBudget(c.random, cost+c.cluster.redirectOverhead); target != nil {
-			return target
-		}
-	}
-	return nil
-}
-
-// drawResumeTarget returns a relay likely to have reserve left, or nil if there is no other relay.
-func (c *Controller) drawResumeTarget() *peer {
-	return cmp.Or(c.cluster.resume.draw(c.random), c.cluster.fallbacks.draw(c.random))
-}
-
-// findGatherTarget returns the edge of this region that gathers a cold stream, or nil if that is this relay.
-func (c *Controller) findGatherTarget(streamHash uint64, cost float64) (target *peer) {
-	var bestScore uint64
-	if c.getFreeCapacity(c.limits.smallStream) >= cost {
-		bestScore = topology.MixHash(streamHash ^ topology.HashString(c.self.ID))
-	}
-	for _, p := range c.cluster.regionEdges {
-		hasCapacity := !p.hasLoad || p.getFreeCapacity(p.limits.smallStream) >= cost
-		if score := topology.MixHash(streamHash ^ p.hash); score > bestScore && hasCapacity {
-			target, bestScore = p, score
-		}
-	}
-	return target
-}
-
-// PickFallbacks draws a client's fallbacks in proportion to the other relays'
-// reserves, within the region as far as its reserves suffice.
-func (c *Controller) PickFallbacks() []string {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.pickFallbacks()
-}
-
-func (c *Controller) pickFallbacks() []string {
-	k := &c.cluster
-	urls := make([]string, 0, FallbackCount)
-	for attempt := 0; attempt < 4*FallbackCount && len(urls) < min(FallbackCount, len(k.peers)); attempt++ {
-		source := &k.fallbacks
-		if attempt == 0 && c.random.Float64()*fallbackCoverage*c.self.EgressRate < k.regionFallbacks.getTotal() {
-			source = &k.regionFallbacks
-		}
-		if p := source.draw(c.random); p != nil && !slices.Contains(urls, p.GetResumeURL()) {
-			if urls = append(urls, p.GetResumeURL()); len(urls) == FallbackCount {
-				urls[FallbackCount-1] = p.PublicURL // for a client whose network blocks the resume port
-			}
-		}
-	}
-	return urls
-}
-
-// AreFallbacksUsable reports whether urls is still as good as what PickFallbacks would return.
-func (c *Controller) AreFallbacksUsable(urls []string) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(urls) == 0 {
-		return len(c.cluster.peers) == 0
-	}
-	return c.cluster.peerCountsByURL[urls[0]] > 0
 }

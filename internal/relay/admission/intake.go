@@ -1,6 +1,10 @@
 package admission
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+)
 
 const (
 	// Hints are sized so that punctual retries use refusalLinkShare of the link and refusalCPUShare of the CPU.
@@ -24,7 +28,8 @@ func (c *Controller) SetRefusalCost(seconds, wireSize float64) {
 
 // getRefusalRate returns the retries per second that the relay can afford.
 func (c *Controller) getRefusalRate() float64 {
-	speed := min(refusalLinkShare*c.linkRate/cmp.Or(c.queue.refusalSize, defaultRefusalSize), maxRefusalRate)
+	size := cmp.Or(c.queue.refusalSize, defaultRefusalSize)
+	speed := min(refusalLinkShare*c.ledger.GetLinkRate()/size, maxRefusalRate)
 	if c.queue.refusalTime > 0 {
 		speed = min(speed, refusalCPUShare/c.queue.refusalTime)
 	}
@@ -35,5 +40,7 @@ func (c *Controller) getRefusalRate() float64 {
 func (c *Controller) GetIntakeHeadroom() (linkRate float64, clientCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return max(intakeSpareShare*(PaceShare*c.linkRate-c.getReserved()), refusalLinkShare*c.linkRate), c.countClients()
+	linkRate = c.ledger.GetLinkRate()
+	spare := ledger.PaceShare*linkRate - c.ledger.GetReserved()
+	return max(intakeSpareShare*spare, refusalLinkShare*linkRate), c.countClients()
 }

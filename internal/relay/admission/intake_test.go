@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -22,7 +23,7 @@ func TestHintsFollowTheCostOfARefusal(t *testing.T) {
 		c.SetRefusalCost(test.seconds, test.wireSize)
 		var hint time.Duration
 		for range queuedCount {
-			hint = c.enqueue(time.Unix(0, 0), queueSize{viewerCount: 1}, 0).RetryAfter
+			hint = c.enqueue(time.Unix(0, 0), queueSize{viewerCount: 1}, Client{}).RetryAfter
 		}
 		if ratio := hint.Seconds() / test.expected.Seconds(); ratio < 0.74 || ratio > 1.26 {
 			t.Errorf("with %s, the hint is %v, expected %v with jitter", test.name, hint, test.expected)
@@ -32,9 +33,9 @@ func TestHintsFollowTheCostOfARefusal(t *testing.T) {
 
 func TestIntakeGetsOnlyTheUnreservedLink(t *testing.T) {
 	c := NewController(topology.Node{Tier: topology.TierEdge, EgressRate: 100e6}, Settings{}, 1)
-	for _, reserved := range []float64{0, 50e6, fillShare * 100e6, lastResortShare * 100e6} {
-		c.SetParentRate(reserved)
-		if rate, _ := c.GetIntakeHeadroom(); rate < refusalLinkShare*100e6 || reserved+rate > PaceShare*100e6 {
+	for _, reserved := range []float64{0, 50e6, ledger.FillShare * 100e6, 0.97 * 100e6} {
+		c.SetSubscriptions(1, reserved)
+		if rate, _ := c.GetIntakeHeadroom(); rate < refusalLinkShare*100e6 || reserved+rate > ledger.PaceShare*100e6 {
 			t.Errorf("with %.0f bytes per second reserved, handshakes and refusals get %.0f", reserved, rate)
 		}
 	}

@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+)
 
 const (
 	popularitySmoothing = 10 * time.Second
@@ -37,7 +41,7 @@ func (p *popularity) decay(elapsed time.Duration) {
 	if p.pending += elapsed; p.pending < time.Second {
 		return
 	}
-	kept := 1 - getSmoothingWeight(p.pending, popularitySmoothing)
+	kept := 1 - ledger.GetSmoothingWeight(p.pending, popularitySmoothing)
 	p.pending = 0
 	p.total *= kept
 	for hash, count := range p.counts {

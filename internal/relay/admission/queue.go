@@ -3,6 +3,8 @@ package admission
 import (
 	"math"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 )
 
 const (
@@ -14,8 +16,11 @@ const (
 
 	waitBucketCount  = 96
 	arrivalSmoothing = 2 * time.Second
-	// defaultBootTime is the wait estimated when nothing better is known.
-	defaultBootTime = 60 * time.Second
+
+	// A relay sends clients to wait elsewhere once its hints exceed affordableHint, and its queue is
+	// maxQueueImbalance times the cluster's mean.
+	affordableHint    = 3 * time.Second
+	maxQueueImbalance = 1.25
 )
 
 type queueSize struct {
@@ -40,6 +45,8 @@ type queue struct {
 	// arrivals is the smoothed cost per second of punctual requests, by how long they have waited.
 	arrivals      [waitBucketCount]float64
 	minimumBucket int
+	// turnoverRate is the rate per second that departures free, over a longer time than forecast.releaseRate.
+	turnoverRate float64
 
 	// The measured cost of one refusal, as in SetRefusalCost; 0 until then.
 	refusalTime, refusalSize float64
@@ -48,10 +55,6 @@ type queue struct {
 // Buckets widen with the wait: 0 is a first attempt, 4 is 1 s, 20 is 25 s.
 func getWaitBucket(waited time.Duration) int {
 	return min(int(math.Ceil(4*math.Sqrt(max(waited.Seconds(), 0)))), waitBucketCount-1)
-}
-
-func (q *queue) getMinimumWait() time.Duration {
-	return time.Duration(math.Pow(float64(q.minimumBucket)/4, 2) * float64(time.Second))
 }
 
 func (q *queue) recordArrival(waited time.Duration, cost float64) {
@@ -72,7 +75,7 @@ func (q *queue) setMinimumWait(supply float64) {
 }
 
 func (q *queue) advance(now time.Time, elapsed time.Duration) {
-	kept := 1 - getSmoothingWeight(elapsed, arrivalSmoothing)
+	kept := 1 - ledger.GetSmoothingWeight(elapsed, arrivalSmoothing)
 	for index := range q.arrivals {
 		q.arrivals[index] *= kept
 	}
@@ -89,35 +92,39 @@ func (q *queue) advance(now time.Time, elapsed time.Duration) {
 	}
 }
 
-// enqueue refuses a client that has waited so far, and counts it until its hinted retry.
-func (c *Controller) enqueue(now time.Time, entry queueSize, waited time.Duration) Decision {
+// drawQueueTarget returns another relay for a client to wait at, or nil. A relay keeps the clients whose retries it can
+// afford, or else its share of the cluster's queue.
+func (c *Controller) drawQueueTarget() *peer {
+	total := &c.queue.total
+	isAffordable := float64(total.viewerCount) < c.getRefusalRate()*affordableHint.Seconds()
+	if isAffordable || total.rate < maxQueueImbalance*c.cluster.queuedRatePerRelay {
+		return nil
+	}
+	return c.cluster.fallbacks.draw(c.random)
+}
+
+// enqueue refuses a client, and counts it until its hinted retry.
+func (c *Controller) enqueue(now time.Time, size queueSize, client Client) Decision {
 	q := &c.queue
-	hint := minRetryAfter + time.Duration(float64(q.total.viewerCount+q.total.broadcasterCount)/c.getRefusalRate()*float64(time.Second))
-	hint = min(hint, maxRetryAfter)
+	count := float64(q.total.viewerCount + q.total.broadcasterCount)
+	hint := min(minRetryAfter+time.Duration(count/c.getRefusalRate()*float64(time.Second)), maxRetryAfter)
 	if untilCapacity := c.cluster.nextCapacityAt.Sub(now); untilCapacity > 0 {
 		// Return soon after the next node boots, but at most double the refusals for it.
 		hint = min(hint, max(untilCapacity+minRetryAfter, hint/2))
 	}
 	hint = time.Duration(float64(hint) * (0.75 + 0.5*c.random.Float64())).Round(time.Millisecond)
 
-	q.wheel[(q.position+int((hint+wheelStep/2)/wheelStep))%wheelSize].add(entry, 1)
-	q.total.add(entry, 1)
-	return Decision{Action: Queue, RetryAfter: hint, EstimatedWait: c.estimateWait(now, waited, hint)}
+	q.wheel[(q.position+int((hint+wheelStep/2)/wheelStep))%wheelSize].add(size, 1)
+	q.total.add(size, 1)
+	return Decision{Action: Queue, RetryAfter: hint, EstimatedWait: c.estimateWait(now, client, hint)}
 }
 
-// estimateWait is the sooner of the client's turn by churn and the next boot. If none is announced, one is assumed
-// defaultBootTime after the client's arrival. Once that has passed, the client is expected to wait as long again.
-func (c *Controller) estimateWait(now time.Time, waited, retryAfter time.Duration) time.Duration {
-	estimate := defaultBootTime - waited
-	if estimate <= 0 {
-		estimate = waited
+// repeatRefusal answers a retry that came before its hint. The client is already counted in some relay's queue.
+func (c *Controller) repeatRefusal(now time.Time, client Client) Decision {
+	decision := Decision{Action: Queue, RetryAfter: min(client.Early, maxRetryAfter)}
+	decision.EstimatedWait = max(client.Estimate, decision.RetryAfter)
+	if client.Estimate == 0 {
+		decision.EstimatedWait = c.estimateWait(now, client, decision.RetryAfter)
 	}
-	if untilCapacity := c.cluster.nextCapacityAt.Sub(now); untilCapacity > 0 {
-		estimate = untilCapacity
-	}
-	if supply := c.releaseRate + c.cluster.spillRate; supply > 0 {
-		ahead := 1 - min(waited.Seconds()/max(c.queue.getMinimumWait().Seconds(), 1), 1)
-		estimate = time.Duration(min(ahead*c.queue.total.rate/supply, estimate.Seconds()) * float64(time.Second))
-	}
-	return max(estimate, retryAfter)
+	return decision
 }

@@ -1,6 +1,9 @@
 package admission
 
-import "github.com/vokalo-live/vokalo/internal/topology"
+import (
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
 
 const (
 	// refillHoldFactor times the reserve in use is withheld from newcomers. The reports of a refill's senders and
@@ -32,8 +35,8 @@ func (r *refill) advance() {
 
 // getReserveUsed returns the rate of the viewers that must leave for this relay's reserve to be whole.
 func (c *Controller) getReserveUsed() float64 {
-	used := min(-c.getFreeCapacity(c.limits.smallStream), c.viewerRate)
-	if used < c.meanCost { // the last viewer admitted may extend beyond a limit
+	used := min(-c.ledger.GetFree(ledger.PriorityKeep), c.ledger.GetViewerTotal().Rate)
+	if used < c.ledger.GetTypicalRate() { // the last viewer admitted may extend beyond a limit
 		return 0
 	}
 	return max(used, 0)
@@ -45,7 +48,7 @@ func (c *Controller) getRefillHold() float64 {
 	for _, rate := range c.refill.releases {
 		released += rate
 	}
-	if released > massReleaseShare*c.linkRate && c.refill.isQueueWaiting && len(c.cluster.peers) > 0 {
+	if released > massReleaseShare*c.ledger.GetLinkRate() && c.refill.isQueueWaiting && len(c.cluster.peers) > 0 {
 		return max(released, c.refill.hold)
 	}
 	return c.refill.hold
@@ -55,7 +58,7 @@ func (c *Controller) getRefillHold() float64 {
 // send from its own. loads lists sampleCount of the cluster's relayCount relays.
 func (c *Controller) planRefill(loads *topology.Loads, sampleCount, relayCount float64) {
 	share, used := 1/relayCount, c.getReserveUsed()
-	if free := c.getRefillCapacity(); free > 0 {
+	if free := c.getFree(ledger.PriorityBalance); free > 0 {
 		share = max(share, free/max(loads.Refill, free))
 	}
 	c.refill.hold, c.refill.isQueueWaiting = refillHoldFactor*share*loads.ReserveUsed, loads.QueuedRate > 0
@@ -63,6 +66,7 @@ func (c *Controller) planRefill(loads *topology.Loads, sampleCount, relayCount f
 		c.refill.hold = 0 // the hint only repeats this relay's own, older, state
 	}
 	if used > 0 {
-		c.cluster.refill.budget = min(used, c.cluster.refill.getTotal()*min(used/max(loads.ReserveUsed, used)*relayCount/sampleCount, 1))
+		ownShare := min(used/max(loads.ReserveUsed, used)*relayCount/sampleCount, 1)
+		c.cluster.refill.budget = min(used, ownShare*c.cluster.refill.getTotal())
 	}
 }

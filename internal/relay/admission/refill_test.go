@@ -2,30 +2,45 @@ package admission
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // fullCluster is a testCluster in which a queue stands and nobody leaves.
 type fullCluster struct {
 	*testCluster
-	renditions map[string][]int // of the viewers, by relay
+	moveCount int
 }
 
-func (c *fullCluster) release(id string) (rendition int) {
-	last := len(c.renditions[id]) - 1
-	rendition, c.renditions[id] = c.renditions[id][last], c.renditions[id][:last]
-	c.relays[id].ReleaseViewer(Reservation{}.Reprice(testCosts, rendition, rendition))
-	return rendition
+// testViewer follows each handoff at once.
+type testViewer struct {
+	cluster   *fullCluster
+	relay     *Controller
+	entry     *ledger.Entry
+	rendition int
 }
 
-func (c *fullCluster) attach(id string, client Client, rendition int) bool {
-	id, decision := c.join(id, ViewerRequest{Client: client, Stream: "star", Costs: testCosts, Requested: rendition, Current: rendition})
-	if decision.Action == Admit {
-		c.renditions[id] = append(c.renditions[id], rendition)
+func (v *testViewer) CanMove(wire.HandoffReason) bool { return true }
+
+func (v *testViewer) Move(handoff wire.Handoff) {
+	if v.cluster.attach(handoff.URL, Client{Resume: true, Handoff: handoff.Reason}, v.rendition) != nil {
+		v.relay.Release(v.entry)
+		v.cluster.moveCount++
 	}
-	return decision.Action == Admit
+}
+
+// attach returns nil unless the viewer is admitted.
+func (c *fullCluster) attach(id string, client Client, rendition int) *testViewer {
+	id, decision := c.join(id, ViewerRequest{Client: forStar(client), Rates: testRates, Requested: rendition, Current: rendition})
+	if decision.Action != Admit {
+		return nil
+	}
+	viewer := &testViewer{c, c.relays[id], decision.Entry, rendition}
+	viewer.relay.SetSession(viewer.entry, viewer)
+	return viewer
 }
 
 // run offers newcomers at every relay, and follows the handoffs. The loads are exchanged once a second.
@@ -36,13 +51,8 @@ func (c *fullCluster) run(seconds int) {
 			for range 100 {
 				c.attach(id, Client{}, c.random.IntN(3))
 			}
-			for surplus := c.relays[id].GetViewerSurplus(); surplus > 0; {
-				rendition := c.renditions[id][len(c.renditions[id])-1]
-				target, found := c.relays[id].PickViewerTarget(wire.HandoffRebalance, testCosts[rendition])
-				if !found || !c.attach(target, Client{Resume: true, Handoff: wire.HandoffRebalance}, rendition) {
-					break
-				}
-				surplus -= testCosts[c.release(id)]
+			for _, move := range c.relays[id].PlanMoves(c.now, false) {
+				move.Session.Move(move.Handoff)
 			}
 		}
 		if tick%4 == 3 {
@@ -51,7 +61,7 @@ func (c *fullCluster) run(seconds int) {
 		}
 		c.now = c.now.Add(TickInterval)
 		for _, relay := range c.relays {
-			relay.Tick(c.now)
+			relay.Tick(c.now, &c.evidence)
 		}
 	}
 }
@@ -59,15 +69,15 @@ func (c *fullCluster) run(seconds int) {
 func TestReserveIsWholeForEachOfManyFailures(t *testing.T) {
 	for seed := range uint64(8) {
 		c := &fullCluster{testCluster: newTestCluster(12, seed)}
-		c.renditions = c.fill()
-		c.run(4)
+		c.run(14)
 		for failure := range 8 {
 			// Even seeds restart the relay after 0 to 7 s. Odd ones only lose its connections.
 			id := fmt.Sprint("edge-", c.random.IntN(12))
 			failed := c.relays[id]
 			failed.SetAccepting(false)
-			for len(c.renditions[id]) > 0 {
-				if !c.attach(failed.PickFallbacks()[0], Client{Resume: true}, c.release(id)) {
+			for _, entry := range slices.Collect(failed.ledger.ListViewers()) {
+				failed.Release(entry)
+				if c.attach(failed.PickFallbacks()[0], Client{Resume: true}, entry.Session.(*testViewer).rendition) == nil {
 					t.Fatalf("seed %d: a viewer of failure %d could not resume", seed, failure)
 				}
 			}
@@ -81,8 +91,8 @@ func TestReserveIsWholeForEachOfManyFailures(t *testing.T) {
 			c.relays[id].SetAccepting(true)
 			c.run(15)
 			for id, relay := range c.relays {
-				if reserved := relay.GetReserved(); reserved > relay.limits.smallStream+2*testCosts[2] || reserved < 0.7*testRate {
-					t.Fatalf("seed %d: %s has reserved %.0f after failure %d, expected about %.0f", seed, id, reserved, failure, relay.limits.viewer)
+				if reserved := relay.GetReserved(); reserved > relay.getLimit(ledger.PriorityNewcomer)+2*testRates[2] || reserved < 0.7*testRate {
+					t.Fatalf("seed %d: %s has reserved %.0f after failure %d, expected about %.0f", seed, id, reserved, failure, relay.getLimit(ledger.PriorityCrowd))
 				}
 			}
 		}

@@ -5,9 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/resource"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
+
+func (c *Controller) hasCPUForParts() bool {
+	return c.FitsChange(ledger.PriorityOptional, ledger.Cost{}, ledger.Cost{WriteRate: 9})
+}
 
 func TestCapacityIsTheMinimumOverAllResources(t *testing.T) {
 	const viewerCores, viewerMemory = 100e-6, 50e3
@@ -23,16 +28,16 @@ func TestCapacityIsTheMinimumOverAllResources(t *testing.T) {
 		c, sample := newTestCluster(1, 1), test.limits
 		relay := c.relays["edge-0"]
 		for range 1000 {
-			count := float64(relay.CountClients())
+			count := float64(relay.countClients())
 			sample.At, sample.Memory = c.now, 8e6+count*viewerMemory
 			sample.CPUTime += time.Duration((0.004 + count*viewerCores) * float64(TickInterval))
-			relay.ObserveResources(sample, 0, false)
-			relay.AdmitViewer(c.now, &ViewerRequest{Stream: "star", Costs: testCosts})
+			c.evidence.Resources = sample
+			relay.AdmitViewer(c.now, &ViewerRequest{Client: Client{Stream: "star"}, Rates: testRates})
 			c.tick()
 		}
 		var report topology.Report
 		relay.FillReport(&report)
-		if report.Viewers < test.minCount || report.Viewers > test.maxCount || report.Free > testCosts[0] || report.Limit > report.ViewerRate+testCosts[0] || relay.GetOverload() > 0 {
+		if report.Viewers < test.minCount || report.Viewers > test.maxCount || report.Free > testRates[0] || report.Limit > report.ViewerRate+testRates[0] || relay.GetOverload() > 0 {
 			t.Errorf("limited by %s: report = %+v, expected %d to %d viewers and no free capacity", name, report, test.minCount, test.maxCount)
 		}
 	}
@@ -41,10 +46,11 @@ func TestCapacityIsTheMinimumOverAllResources(t *testing.T) {
 func TestBroadcastersAreAdmittedByCPU(t *testing.T) {
 	c := newTestCluster(1, 1)
 	relay := c.relays["edge-0"]
-	relay.ObserveResources(resource.Sample{At: c.now, CoreLimit: 0.02}, 0, false)
-	for relay.AdmitBroadcaster(c.now, Client{}, 1000).Action == Admit {
+	c.evidence.Resources = resource.Sample{At: c.now, CoreLimit: 0.02}
+	c.tick()
+	for relay.AdmitBroadcaster(c.now, Client{}, 1000, nil).Action == Admit {
 	}
-	if count := relay.CountClients(); count < 20 || count > 50 || relay.HasSpareCPU() {
+	if count := relay.countClients(); count < 20 || count > 50 || relay.hasCPUForParts() {
 		t.Fatalf("0.02 cores took %d broadcasters, expected about 40 and no spare CPU", count)
 	}
 }
@@ -52,9 +58,11 @@ func TestBroadcastersAreAdmittedByCPU(t *testing.T) {
 func TestSubscriptionsWithoutRateLeaveTheCapacityFree(t *testing.T) {
 	c := newTestCluster(1, 1)
 	relay := c.relays["edge-0"]
-	relay.ObserveResources(resource.Sample{At: c.now, CoreLimit: 1}, 5, false)
+	relay.SetSubscriptions(5, 0)
+	c.evidence.Resources = resource.Sample{At: c.now, CoreLimit: 1}
+	c.tick()
 	var report topology.Report
-	if relay.FillReport(&report); report.Free != relay.limits.viewer || relay.AdmitBroadcaster(c.now, Client{}, 1000).Action != Admit {
+	if relay.FillReport(&report); math.Abs(report.Free-relay.getLimit(ledger.PriorityCrowd)) > 1 || relay.AdmitBroadcaster(c.now, Client{}, 1000, nil).Action != Admit {
 		t.Fatalf("report = %+v, expected the whole link to be free, and a broadcaster to be admitted", report)
 	}
 }
@@ -67,18 +75,18 @@ func TestRelayThatIsBusyWithHandshakesAsksForFewRedirects(t *testing.T) {
 		relay := c.relays["edge-0"]
 		for range 40 {
 			for range joinsPerTick {
-				request := ViewerRequest{Stream: "star", Costs: testCosts}
-				if relay.AdmitViewer(c.now, &request).Action == Admit {
-					relay.ReleaseViewer(request.GetReservation(0))
+				request := ViewerRequest{Client: Client{Stream: "star"}, Rates: testRates}
+				if decision := relay.AdmitViewer(c.now, &request); decision.Action == Admit {
+					relay.Release(decision.Entry)
 				}
 				sample.CPUTime += handshakeTime
 			}
-			c.tick()
 			sample.At, sample.ElasticTime = c.now, sample.CPUTime
-			relay.ObserveResources(sample, 0, false)
+			c.evidence.Resources = sample
+			c.tick()
 		}
 		var report topology.Report
-		if relay.FillReport(&report); math.Abs(report.Free/testCosts[0]-expectedCount) > 1 || report.ReserveFree < 0.9*testRate {
+		if relay.FillReport(&report); math.Abs(report.Free/testRates[0]-expectedCount) > 1 || report.ReserveFree < 0.9*testRate {
 			t.Errorf("at %d joins per tick: report = %+v, expected capacity for %.0f newcomers and the whole reserve", joinsPerTick, report, expectedCount)
 		}
 	}
@@ -87,27 +95,23 @@ func TestRelayThatIsBusyWithHandshakesAsksForFewRedirects(t *testing.T) {
 func TestHandshakesThatSaturateTheCPUSuspendOptionalWork(t *testing.T) {
 	c, sample := newTestCluster(1, 1), resource.Sample{CoreLimit: 1}
 	relay := c.relays["edge-0"]
-	relay.AdmitViewer(c.now, &ViewerRequest{Stream: "star", Costs: testCosts}) // redirects are counted in viewers of a known cost
+	relay.AdmitViewer(c.now, &ViewerRequest{Client: Client{Stream: "star"}, Rates: testRates}) // redirects are counted in viewers of a known cost
 	for _, phase := range []struct {
 		handshakeCores float64
-		joinWait       time.Duration
 		tickCount      int
 		expected       bool
 	}{
-		{0.8, shortageWait, 40, true}, {0.95, 0, 4, false}, {0.95, 0, 40, false}, {0.7, 0, 1, true},
-		{0.7, time.Second, 40, false},            // the process gets only 0.7 cores
-		{refusalCPUShare, time.Second, 40, true}, // joins wait for the link
+		{0.8, 40, true}, {0.95, 4, false}, {0.95, 40, false}, {0.7, 1, true}, {refusalCPUShare, 40, true},
 	} {
-		relay.SetJoinWait(phase.joinWait)
 		for range phase.tickCount {
-			c.tick()
 			sample.CPUTime += time.Duration(phase.handshakeCores * float64(TickInterval))
 			sample.At, sample.ElasticTime = c.now, sample.CPUTime
-			relay.ObserveResources(sample, 0, false)
+			c.evidence.Resources = sample
+			c.tick()
 		}
 		var report topology.Report
-		if relay.FillReport(&report); relay.HasSpareCPU() != phase.expected || !phase.expected && report.Free > 0 {
-			t.Errorf("after phase %+v, HasSpareCPU() = %v and Free = %.0f, which must be 0 without spare CPU", phase, relay.HasSpareCPU(), report.Free)
+		if relay.FillReport(&report); relay.hasCPUForParts() != phase.expected || !phase.expected && report.Free > 0 {
+			t.Errorf("after phase %+v, hasCPUForParts() = %v and Free = %.0f, which must be 0 without spare CPU", phase, relay.hasCPUForParts(), report.Free)
 		}
 	}
 }

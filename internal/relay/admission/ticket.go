@@ -34,14 +34,14 @@ func (s *ticketSet) rotate(now time.Time) {
 	s.previous, s.current, s.rotatedAt = s.current, map[uint64]time.Time{}, now
 }
 
-// ticketLedger makes a queue ticket one position in the queue, however many clients present it.
+// ticketHistory makes a queue ticket one position in the queue, however many clients present it.
 // Every ticket that renews it has the same ID.
-type ticketLedger struct {
+type ticketHistory struct {
 	retries  ticketSet // the earliest retry that this relay has hinted
 	redeemed ticketSet // the time of admission
 }
 
-func (l *ticketLedger) advance(now time.Time) {
+func (l *ticketHistory) advance(now time.Time) {
 	if now.Sub(l.retries.rotatedAt) > 2*maxRetryAfter {
 		l.retries.rotate(now)
 	}
@@ -51,7 +51,7 @@ func (l *ticketLedger) advance(now time.Time) {
 }
 
 // checkRequest makes the bearer of a redeemed ticket a newcomer, and a second bearer of any other ticket early.
-func (l *ticketLedger) checkRequest(now time.Time, request *ViewerRequest) {
+func (l *ticketHistory) checkRequest(now time.Time, request *ViewerRequest) {
 	if request.TicketID == 0 {
 		return
 	}
@@ -62,7 +62,7 @@ func (l *ticketLedger) checkRequest(now time.Time, request *ViewerRequest) {
 	}
 }
 
-func (l *ticketLedger) recordDecision(now time.Time, request *ViewerRequest, decision Decision) {
+func (l *ticketHistory) recordDecision(now time.Time, request *ViewerRequest, decision Decision) {
 	switch {
 	case request.TicketID == 0:
 	case decision.Action == Admit:

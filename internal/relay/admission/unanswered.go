@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+)
 
 const (
 	// waitPerClose is the time for which one closed connection stands for a waiting viewer. A round of attempts at
@@ -33,7 +37,7 @@ type unansweredMeter struct {
 }
 
 func (m *unansweredMeter) recordRequest(request *ViewerRequest) {
-	if request.Costs != nil && !request.Resume && (request.Waited == 0 || request.Hops > 0) {
+	if request.Rates != nil && !request.Resume && (request.Waited == 0 || request.Hops > 0) {
 		m.viewerCount++
 	}
 }
@@ -44,7 +48,7 @@ func (c *Controller) ObserveConnections(now time.Time, counts ConnectionCounts) 
 	defer c.mutex.Unlock()
 	m := &c.unanswered
 	if elapsed := now.Sub(m.observedAt); elapsed > 0 && !m.observedAt.IsZero() {
-		weight := getSmoothingWeight(elapsed, unansweredSmoothing)
+		weight := ledger.GetSmoothingWeight(elapsed, unansweredSmoothing)
 		m.servedRate += weight * (float64(counts.Served-m.counts.Served)/elapsed.Seconds() - m.servedRate)
 		m.closedRate += weight * (float64(counts.Closed-m.counts.Closed)/elapsed.Seconds() - m.closedRate)
 		m.viewerRate += weight * (m.viewerCount/elapsed.Seconds() - m.viewerRate)
@@ -64,5 +68,6 @@ func (c *Controller) getUnansweredRate() float64 {
 		return 0
 	}
 	viewerShare := min(m.viewerRate/max(m.servedRate, 1), 1)
-	return min(viewerShare*m.closedRate*waitPerClose.Seconds()*c.meanCost, maxUnansweredShare*c.self.EgressRate)
+	viewerCount := viewerShare * m.closedRate * waitPerClose.Seconds()
+	return min(viewerCount*c.ledger.GetTypicalRate(), maxUnansweredShare*c.self.EgressRate)
 }

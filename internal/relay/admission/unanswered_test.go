@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -19,7 +20,7 @@ type busyEntry struct {
 
 func newBusyEntry() *busyEntry {
 	e := &busyEntry{Controller: NewController(topology.Node{Tier: topology.TierEdge, EgressRate: 1e6}, Settings{}, 1), now: time.Unix(1000, 0)}
-	e.recordRequestedCost(unansweredViewerCost)
+	e.ledger.RecordViewerRequest(ledger.Cost{Rate: unansweredViewerCost})
 	return e
 }
 
@@ -30,9 +31,9 @@ func (e *busyEntry) run(duration time.Duration, closedRate uint64, viewerShare f
 		e.now = e.now.Add(TickInterval)
 		e.counts.Served, e.counts.Closed = e.counts.Served+servedPerTick, e.counts.Closed+closedRate/4
 		for index := range servedPerTick {
-			request := ViewerRequest{Stream: "unknown"}
+			request := ViewerRequest{Client: Client{Stream: "unknown"}}
 			if float64(index) < viewerShare*servedPerTick {
-				request = ViewerRequest{Stream: "star", Costs: []float64{unansweredViewerCost}}
+				request = ViewerRequest{Client: Client{Stream: "star"}, Rates: []float64{unansweredViewerCost}}
 			}
 			e.AdmitViewer(e.now, &request)
 		}

@@ -3,6 +3,7 @@ package admission
 import (
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -18,6 +19,7 @@ const declineRetryAfter = 500 * time.Millisecond
 
 // Client is what viewers' and broadcasters' requests have in common.
 type Client struct {
+	Stream    string
 	Resume    bool               // holds a valid resume ticket
 	Handoff   wire.HandoffReason // with Resume: it is following a handoff, and can stay where it is
 	Displaced bool               // with Resume: its relay closed it because its stream changed to higher bitrates
@@ -25,34 +27,43 @@ type Client struct {
 	Hops      int
 	Waited    time.Duration // since its first arrival, by its queue ticket
 	Early     time.Duration // until the retry time of its queue ticket; 0 if punctual
+	Estimate  time.Duration // what remains of the wait that its queue ticket was told; 0 if that is not known
 }
 
 // ViewerRequest is a viewer's request to attach.
 type ViewerRequest struct {
 	Client
-	Stream         string
-	Costs          []float64 // of each rendition, ascending; nil while this relay does not carry the stream
-	Requested      int       // index into Costs
-	Current        int       // with Resume: the lowest rendition that it may get
-	AcceptLower    bool
-	ExtraWriteRate float64 // see Reservation
-	// TicketID is that of its queue ticket, or 0. AdmitViewer clears it, and Waited, if the ticket has admitted a viewer here.
+	Cost        ledger.Cost // its Rate and Deficit follow from Rates
+	Rates       []float64   // of each rendition, ascending; nil while this relay does not carry the stream
+	Requested   int         // index into Rates
+	Current     int         // with Resume: the lowest rendition that it may get
+	AcceptLower bool
+	// Entry is changed by Admit, instead of a new one being opened. It is that of an HLS session's playlists, or nil.
+	Entry *ledger.Entry
+	// ReplacesSession says that the viewer's previous connection is still attached here, and is about to be closed.
+	ReplacesSession bool
+	// TicketID is that of its queue ticket, or 0. AdmitViewer clears it, and Waited, if the ticket has been used here.
 	TicketID   uint64
 	IsRepeated bool // an earlier call for this request returned Subscribe
 }
 
-// GetReservation returns what the viewer holds once admitted at rendition.
-func (r *ViewerRequest) GetReservation(rendition int) Reservation {
-	return Reservation{ExtraWriteRate: r.ExtraWriteRate}.Reprice(r.Costs, rendition, r.Requested)
+// getCost returns what the viewer would hold at rendition. Until Rates are known, that is a typical viewer's rate.
+func (c *Controller) getCost(request *ViewerRequest, rendition int) ledger.Cost {
+	if request.Rates == nil {
+		return ledger.Cost{Kind: request.Cost.Kind, Rate: c.ledger.GetTypicalRate()}
+	}
+	return request.Cost.Reprice(request.Rates, rendition, request.Requested)
 }
 
-// AdmitViewer decides a viewer's request. After Admit, the caller must call ReleaseViewer.
+// AdmitViewer decides a viewer's request.
 func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.requestCount++
-	c.intake.recordRequest(request)
+	c.ledger.RecordArrival(request.getArrival())
 	c.unanswered.recordRequest(request)
+	if request.Rates != nil {
+		c.ledger.RecordViewerRequest(c.getCost(request, request.Requested))
+	}
 	if request.Resume {
 		return c.admitResumingViewer(now, request)
 	}
@@ -62,136 +73,158 @@ func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision
 	return decision
 }
 
+func (r *ViewerRequest) getArrival() ledger.Arrival {
+	switch {
+	case r.IsRepeated:
+	case r.Hops > 0 && !r.Resume:
+		return ledger.ArrivalRedirected
+	case r.Waited == 0:
+		return ledger.ArrivalDirect
+	}
+	return ledger.ArrivalRetry
+}
+
 func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decision {
 	if request.Early > 0 {
 		return c.repeatRefusal(now, request.Client)
 	}
-	streamHash := topology.HashString(request.Stream)
-	rendition, cost, requestedCost := request.Requested, c.meanCost, c.meanCost
-	if request.Costs != nil {
-		requestedCost = request.Costs[rendition]
-		c.recordRequestedCost(requestedCost)
-		if request.AcceptLower && !c.settings.DisableAdmitLow && c.getUpgradeCapacity() < requestedCost+c.deficit {
-			rendition = 0
-		}
-		cost = request.Costs[rendition]
+	requestedRate, rendition := c.getCost(request, request.Requested).Rate, request.Requested
+	mayLower := request.AcceptLower && !c.settings.DisableAdmitLow
+	if mayLower && c.getFree(ledger.PriorityUpgrade) < requestedRate+c.ledger.GetViewerTotal().Deficit {
+		rendition = 0
 	}
+	cost, streamHash := c.getCost(request, rendition), topology.HashString(request.Stream)
 	if !request.IsRepeated {
 		c.popularity.record(streamHash)
-		c.queue.recordArrival(request.Waited, cost)
+		c.queue.recordArrival(request.Waited, cost.Rate)
 	}
 	mayRedirect := !request.Pinned && request.Hops < maxJoinHops
-	if request.Costs == nil && mayRedirect && request.Hops == 0 && !c.popularity.isHot(streamHash) && c.self.Tier == topology.TierEdge {
-		if target := c.findGatherTarget(streamHash, cost); target != nil {
+	isCold := request.Rates == nil && !c.popularity.isHot(streamHash)
+	if isCold && mayRedirect && request.Hops == 0 && c.self.Tier == topology.TierEdge {
+		if target := c.findGatherTarget(streamHash, cost.Rate); target != nil {
 			return Decision{Action: Redirect, URL: target.PublicURL}
 		}
 	}
 
 	// The queue orders the viewers of dominant streams. Other streams pass it, and have a little capacity of their own.
-	capacity, hasWaitedEnough := c.getJoinCapacity(), c.queue.hasWaitedEnough(request.Waited)
-	if !c.popularity.isDominant(streamHash) {
-		capacity, hasWaitedEnough = capacity+c.limits.smallStream-c.limits.viewer, true
-		capacity = min(capacity, c.getFreeCapacity(c.limits.smallStream))
+	priority, isItsTurn := ledger.PriorityNewcomer, true
+	if c.popularity.isDominant(streamHash) {
+		priority, isItsTurn = ledger.PriorityCrowd, c.queue.hasWaitedEnough(request.Waited)
 	}
-	// The same capacity is asked of every rendition, or cheap ones would always overtake expensive ones.
-	fits := capacity > 0 && capacity >= max(c.meanCost, cost/2) && c.getFreeCapacity(c.limits.resume) >= min(cost, c.meanCost) &&
-		c.getReserved()+cost <= c.limits.resume && c.joinTokens > 0
+	isAdmitted := isAdmissionDisabled || isItsTurn && c.hasCapacityForNewcomer(priority, cost)
 	switch {
-	case c.accepting && (isAdmissionDisabled || hasWaitedEnough && fits):
-		if request.Costs == nil {
-			return Decision{Action: Subscribe}
-		}
-		c.joinTokens -= cost
-		return c.reserveViewer(request, rendition)
-	case mayRedirect && (hasWaitedEnough || !c.accepting):
-		if target := c.drawSpillTarget(cost); target != nil {
-			c.spilled += requestedCost
+	case c.accepting && isAdmitted && request.Rates == nil:
+		return Decision{Action: Subscribe}
+	case c.accepting && isAdmitted:
+		c.joinTokens -= cost.Rate
+		return c.reserveViewer(now, request, rendition)
+	case mayRedirect && (isItsTurn || !c.accepting):
+		if target := c.drawSpillTarget(cost.Rate); target != nil {
+			c.forecast.spilled += requestedRate
 			return Decision{Action: Redirect, URL: target.PublicURL}
 		}
 	}
 	if !c.accepting {
 		return c.redirectOrDecline(request.Client, maxJoinHops)
 	}
-	return c.enqueue(now, queueSize{rate: requestedCost, viewerCount: 1}, request.Waited)
+	// A stock HLS player always returns to the address that it was given.
+	if mayRedirect && request.Cost.Kind == ledger.KindViewer {
+		if target := c.drawQueueTarget(); target != nil {
+			return Decision{Action: Redirect, URL: target.PublicURL}
+		}
+	}
+	return c.enqueue(now, queueSize{rate: requestedRate, viewerCount: 1}, request.Client)
+}
+
+// hasCapacityForNewcomer asks the same capacity of every rendition, or cheap ones would always overtake expensive ones.
+// The last newcomer may therefore extend beyond the limit of priority.
+func (c *Controller) hasCapacityForNewcomer(priority ledger.Priority, cost ledger.Cost) bool {
+	free := c.getFree(priority)
+	if free <= 0 || free < max(c.ledger.GetTypicalRate(), cost.Rate/2) {
+		return false
+	}
+	return c.joinTokens > 0 && c.ledger.Fits(ledger.PriorityResume, cost)
 }
 
 func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) Decision {
-	rendition, cost := min(request.Current, request.Requested), c.meanCost
-	if request.Costs != nil {
-		requestedCost := request.Costs[request.Requested]
-		c.recordRequestedCost(requestedCost)
-		// A viewer is moved by rebalancing in order to be upgraded.
-		if !request.AcceptLower || request.Handoff == wire.HandoffRebalance {
-			rendition = request.Requested
-		}
-		cost = request.Costs[rendition]
-	}
-	if decision, fits := c.decideResume(now, request.Client, queueSize{rate: cost, viewerCount: 1}, c.limits.viewer); !fits {
-		return decision
-	}
-	if request.Costs == nil {
-		return Decision{Action: Subscribe}
-	}
-	// Rendition changes at a keyframe, which the new relay waits for like any upgrade.
+	rendition := request.Requested
 	if request.AcceptLower {
 		rendition = min(request.Current, request.Requested)
 	}
-	c.lastDemand += request.Costs[request.Requested] // a viewer that moves is no growth in demand
-	return c.reserveViewer(request, rendition)
+	cost := c.getCost(request, rendition)
+	if request.Handoff == wire.HandoffRebalance {
+		// It is moved in order to be upgraded, at a keyframe, which the new relay waits for like any upgrade.
+		cost = c.getCost(request, request.Requested)
+	}
+	priority := c.getResumePriority(request.Client, ledger.KindViewer)
+	var fits bool
+	switch {
+	case request.ReplacesSession:
+		fits = c.ledger.GetFree(ledger.PriorityLastResort) >= 0
+	case request.Entry != nil:
+		fits = c.fitsChange(priority, request.Entry.Cost, cost)
+	default:
+		fits = c.fits(priority, cost)
+	}
+	switch {
+	case !fits || !c.accepting:
+		return c.refuseResume(now, request.Client, queueSize{rate: cost.Rate, viewerCount: 1})
+	case request.Rates == nil:
+		return Decision{Action: Subscribe}
+	}
+	c.forecast.lastDemand += request.Rates[request.Requested] // a viewer that moves is no growth in demand
+	return c.reserveViewer(now, request, rendition)
 }
 
-// decideResume reports whether an admitted client fits here, and otherwise what
-// it should do. A rebalancing handoff may fill the link only up to joinLimit.
-func (c *Controller) decideResume(now time.Time, client Client, entry queueSize, joinLimit float64) (decision Decision, fits bool) {
-	limit := c.limits.resume
-	lastResort := client.Pinned || client.Hops >= maxResumeHops || len(c.cluster.peers) == 0
+// getResumePriority returns the priority of an admitted client of kind, which is KindViewer or KindSeller. One that can
+// stay where it is gets only capacity that it would keep.
+func (c *Controller) getResumePriority(client Client, kind ledger.Kind) ledger.Priority {
+	isCentralViewer := c.self.Tier == topology.TierCentral && kind == ledger.KindViewer
 	switch {
+	case client.Handoff == wire.HandoffRebalance && kind == ledger.KindSeller:
+		return ledger.PrioritySeller
 	case client.Handoff == wire.HandoffRebalance:
-		limit = joinLimit
-	case client.Handoff == wire.HandoffDrain:
-		limit = c.limits.drain
+		return ledger.PriorityBalance
+	case client.Handoff == wire.HandoffDrain, client.Handoff == wire.HandoffOverload && isCentralViewer:
+		return ledger.PriorityDrain
 	case client.Displaced:
-		limit = c.limits.displaced
-	case lastResort:
-		limit = lastResortShare * c.linkRate
+		return ledger.PriorityDisplaced
+	case client.Pinned, client.Hops >= maxResumeHops, len(c.cluster.peers) == 0:
+		return ledger.PriorityLastResort
 	}
+	return ledger.PriorityResume
+}
+
+// refuseResume answers an admitted client that does not fit.
+func (c *Controller) refuseResume(now time.Time, client Client, size queueSize) Decision {
+	isLastHop := client.Pinned || client.Hops >= maxResumeHops || len(c.cluster.peers) == 0
 	switch {
-	case c.accepting && c.getFreeCapacity(limit) >= min(entry.rate, c.meanCost) && c.getReserved()+entry.rate <= limit:
-		return Decision{}, true
-	case client.Handoff == wire.HandoffRebalance || client.Handoff == wire.HandoffDrain:
-		return Decision{Action: Decline, RetryAfter: declineRetryAfter}, false
-	case lastResort && c.accepting && client.Handoff == "":
-		return c.enqueue(now, entry, 0), false
+	case client.Handoff == wire.HandoffRebalance, client.Handoff == wire.HandoffDrain:
+		return Decision{Action: Decline, RetryAfter: declineRetryAfter}
+	case isLastHop && c.accepting && client.Handoff == "":
+		return c.enqueue(now, size, Client{})
 	}
-	return c.redirectOrDecline(client, maxResumeHops), false
+	return c.redirectOrDecline(client, maxResumeHops)
 }
 
 // redirectOrDecline redirects a client that this relay cannot take, or declines it at the end of its chain.
 func (c *Controller) redirectOrDecline(client Client, maxHops int) Decision {
-	if target := c.drawResumeTarget(); target != nil && !client.Pinned && client.Hops < maxHops {
-		if client.Resume {
-			return Decision{Action: Redirect, URL: target.GetResumeURL()}
-		}
-		return Decision{Action: Redirect, URL: target.PublicURL}
+	target := c.drawResumeTarget()
+	switch {
+	case target == nil, client.Pinned, client.Hops >= maxHops:
+		return Decision{Action: Decline, RetryAfter: declineRetryAfter}
+	case client.Resume:
+		return Decision{Action: Redirect, URL: target.GetResumeURL()}
 	}
-	return Decision{Action: Decline, RetryAfter: declineRetryAfter}
+	return Decision{Action: Redirect, URL: target.PublicURL}
 }
 
-// repeatRefusal answers a retry that came before its hint. The client is already counted in some relay's queue.
-func (c *Controller) repeatRefusal(now time.Time, client Client) Decision {
-	retryAfter := min(client.Early, maxRetryAfter)
-	return Decision{Action: Queue, RetryAfter: retryAfter, EstimatedWait: c.estimateWait(now, client.Waited, retryAfter)}
-}
-
-func (c *Controller) reserveViewer(request *ViewerRequest, rendition int) Decision {
-	c.changeReservation(Reservation{}, request.GetReservation(rendition))
-	c.viewerCount++
-	return Decision{Action: Admit, Rendition: rendition}
-}
-
-func (c *Controller) recordRequestedCost(cost float64) {
-	if c.meanCost == 0 {
-		c.meanCost = cost
+func (c *Controller) reserveViewer(now time.Time, request *ViewerRequest, rendition int) Decision {
+	entry, cost := request.Entry, c.getCost(request, rendition)
+	if entry == nil {
+		entry = c.ledger.Open(now, request.Stream, cost)
+	} else {
+		c.ledger.Change(now, entry, cost)
 	}
-	c.meanCost += (cost - c.meanCost) / 64
+	return Decision{Action: Admit, Entry: entry, Rendition: rendition}
 }

@@ -25,17 +25,11 @@ type Duties struct {
 	Edge interface { // edge.Core
 		UpgradeViewers()
 		RefreshSessions()
-		HandOff(reason wire.HandoffReason, rate float64) (remaining float64)
-		CountViewers() map[string]int
 	}
 	HLS interface { // hls.Server
 		Tick(isDraining bool)
-		Evict(rate float64) (remaining float64)
-		HasSessions() bool
-		AddViewerCounts(counts map[string]int)
 	}
 	Gateway interface { // forwarding.Gateway
-		HandOff(now time.Time, reason wire.HandoffReason, pickTarget func(cost float64) (baseURL string, ok bool)) (askedCount int)
 		GetCounts(now time.Time) forwarding.Counts
 		JudgeInput(now time.Time) (isLate bool)
 	}
@@ -78,21 +72,20 @@ type Core struct {
 	loads *topology.Loads
 	state topology.NodeState
 
-	estimator            *admission.LinkEstimator
-	linkRate, pacingRate float64
-	timedOut             timedOutBroadcasters
+	linkRate float64
+	timedOut timedOutBroadcasters
 
-	tickCount              int
-	tickedAt, overloadedAt time.Time
-	worstDelay             time.Duration
-	deliveryDelay          atomic.Int64 // worstDelay of the last complete period
-	isOverloaded           bool
+	tickCount     int
+	overloadedAt  time.Time
+	worstDelay    time.Duration
+	deliveryDelay atomic.Int64 // worstDelay of the last complete period
+	isOverloaded  bool
 }
 
 // NewCore returns the core of a relay that starts at now.
 func NewCore(now time.Time, options Options) *Core {
 	options.Clock.Start(now)
-	return &Core{Options: options, estimator: admission.NewLinkEstimator(options.Self.EgressRate), linkRate: options.Self.EgressRate, tickedAt: now}
+	return &Core{Options: options, linkRate: options.Self.EgressRate}
 }
 
 // ApplyDirectory acts on the agent's current state. Either of view and loads may be nil, or unchanged since the last call.
@@ -133,7 +126,8 @@ func GetOwnState(view *topology.View, self *topology.Node, isActivated bool) top
 
 // AdmitSubscription is live.ServerOptions.Admit.
 func (c *Core) AdmitSubscription(request wire.Subscribe, load live.Load) bool {
-	return request.Slot != "" && c.Admission.AdmitSubscription(load.LeasedRate, load.StreamRate, request.MayUseReserve)
+	c.Admission.SetSubscriptions(load.Subscriptions, load.LeasedRate)
+	return request.Slot != "" && c.Admission.AdmitSubscription(load.StreamRate, request.MayUseReserve)
 }
 
 // GetReport returns the relay's heartbeat.
@@ -150,8 +144,7 @@ func (c *Core) GetReport(now time.Time, includeStreams bool) topology.Report {
 		report.Free, report.ReserveFree, report.Spare, report.Refill = 0, 0, 0, 0
 	}
 	if includeStreams {
-		parentRates, viewerCounts := c.Parent.GetRatesByStream(), c.Edge.CountViewers()
-		c.HLS.AddViewerCounts(viewerCounts)
+		parentRates, viewerCounts := c.Parent.GetRatesByStream(), c.Admission.CountViewers()
 		for stream := range parentRates {
 			viewerCounts[stream] += 0
 		}

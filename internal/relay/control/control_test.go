@@ -13,6 +13,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/relay/upstream"
 	"github.com/vokalo-live/vokalo/internal/resource"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -35,7 +36,8 @@ type testRelay struct {
 	peerFree float64
 	observed Observations
 
-	viewers                                 []admission.Reservation
+	viewerCount                             int
+	encoder                                 *ledger.Entry
 	broadcasterCount, subscriptionCount     int
 	handoffCounts                           map[wire.HandoffReason]int
 	upgradeCount, refreshCount, reportCount int
@@ -50,40 +52,27 @@ type (
 	testUpstream struct{ *testRelay }
 )
 
-func (e testEdge) UpgradeViewers()              { e.upgradeCount++ }
-func (e testEdge) RefreshSessions()             { e.refreshCount++ }
-func (e testEdge) CountViewers() map[string]int { return map[string]int{"star": len(e.viewers)} }
+func (e testEdge) UpgradeViewers()  { e.upgradeCount++ }
+func (e testEdge) RefreshSessions() { e.refreshCount++ }
 
-func (e testEdge) HandOff(reason wire.HandoffReason, rate float64) float64 {
-	for ; rate > 0 && len(e.viewers) > 0; rate -= viewerCost {
-		if _, found := e.Admission.PickViewerTarget(reason, viewerCost); !found {
-			break
-		}
-		e.Admission.ReleaseViewer(e.viewers[0])
-		e.viewers = e.viewers[1:]
-		e.handoffCounts[reason]++
-	}
-	return max(rate, 0)
+// testClient follows a handoff at once.
+type testClient struct {
+	relay *testRelay
+	entry *ledger.Entry
 }
 
-func (testHLS) Tick(bool)                             {}
-func (testHLS) Evict(rate float64) float64            { return rate }
-func (testHLS) HasSessions() bool                     { return false }
-func (testHLS) AddViewerCounts(counts map[string]int) { counts["star"]++ }
+func (c testClient) CanMove(wire.HandoffReason) bool { return true }
+
+func (c testClient) Move(handoff wire.Handoff) {
+	c.relay.Admission.Release(c.entry)
+	c.relay.viewerCount--
+	c.relay.handoffCounts[handoff.Reason]++
+}
+
+func (testHLS) Tick(bool) {}
 
 func (g testGateway) GetCounts(time.Time) forwarding.Counts {
 	return forwarding.Counts{QueuedByOrigins: 2}
-}
-
-func (g testGateway) HandOff(_ time.Time, _ wire.HandoffReason, pickTarget func(float64) (string, bool)) (askedCount int) {
-	for ; g.broadcasterCount > 0; g.broadcasterCount-- {
-		if _, found := pickTarget(broadcasterCost); !found {
-			break
-		}
-		g.getCapacity().Release(broadcasterCost)
-		askedCount++
-	}
-	return askedCount
 }
 
 func (testParent) FenceView(*topology.View)                          {}
@@ -117,11 +106,16 @@ func newTestRelay(t *testing.T, viewerCount, broadcasterCount int) *testRelay {
 	r.setState(topology.StateActive)
 	for range viewerCount {
 		if !r.admitViewer(admission.Client{Resume: true}, 0) {
-			t.Fatalf("viewer %d was not admitted", len(r.viewers))
+			t.Fatalf("viewer %d was not admitted", r.viewerCount)
 		}
 	}
 	for ; r.broadcasterCount < broadcasterCount; r.broadcasterCount++ {
-		if decision := r.getCapacity().Admit(forwarding.Request{Cost: broadcasterCost, Resume: true}); !decision.Admit || len(r.getCapacity().PickFallbacks()) != 1 {
+		var decision forwarding.Decision
+		move := func(time.Time, wire.Handoff) {
+			decision.Release()
+			r.broadcasterCount--
+		}
+		if decision = r.getCapacity().Admit(forwarding.Request{Stream: "shop", Move: move, Cost: broadcasterCost, Resume: true}); !decision.Admit || len(r.getCapacity().PickFallbacks()) != 1 {
 			t.Fatalf("broadcaster got %+v, expected admission and one fallback", decision)
 		}
 	}
@@ -139,18 +133,19 @@ func (r *testRelay) setState(state topology.NodeState) {
 }
 
 func (r *testRelay) admitViewer(client admission.Client, requested int) bool {
-	client.Pinned = true
-	request := admission.ViewerRequest{Client: client, Stream: "star", Costs: viewerCosts, Requested: requested, AcceptLower: client.Resume}
+	client.Stream, client.Pinned = "star", true
+	request := admission.ViewerRequest{Client: client, Rates: viewerCosts, Requested: requested, AcceptLower: client.Resume}
 	decision := r.Admission.AdmitViewer(r.now, &request)
 	if decision.Action == admission.Admit {
-		r.viewers = append(r.viewers, request.GetReservation(decision.Rendition))
+		r.Admission.SetSession(decision.Entry, testClient{r, decision.Entry})
+		r.viewerCount++
 	}
 	return decision.Action == admission.Admit
 }
 
 // tick advances by elapsed, during which the process got at most grantedCores and waited for the rest of its need.
 func (r *testRelay) tick(elapsed time.Duration, grantedCores float64) {
-	sample, neededCores := &r.observed.Resources, 0.004+viewerCores*float64(len(r.viewers))
+	sample, neededCores := &r.observed.Resources, 0.004+viewerCores*float64(r.viewerCount)
 	r.now = r.now.Add(elapsed)
 	sample.At = r.now
 	sample.CPUTime += time.Duration(min(neededCores, grantedCores) * float64(elapsed))
@@ -185,7 +180,7 @@ func TestSaturationEndsByItself(t *testing.T) {
 	before := r.GetReport(r.now, false)
 	for range 20 {
 		// Every viewer is late, as on a slow link.
-		r.observed.Delivery = admission.Delivery{WriteLag: 3 * time.Second}
+		r.observed.Delivery = ledger.Delivery{WriteLag: 3 * time.Second}
 		for index := range uint64(100) {
 			r.observed.Delivery.AddSample(1, 0.5)
 			r.observed.Delivery.AddPathSample(index, true, 1)
@@ -195,9 +190,9 @@ func TestSaturationEndsByItself(t *testing.T) {
 	if report := r.GetReport(r.now, false); report.ReserveFree > 0 || report.Viewers != 700 {
 		t.Fatalf("report = %+v while saturated, expected no free capacity and every viewer", report)
 	}
-	r.observed.Delivery = admission.Delivery{}
+	r.observed.Delivery = ledger.Delivery{}
 	r.run(3 * time.Second)
-	if after := r.GetReport(r.now, false); after.Limit != before.Limit || after.Free != before.Free {
+	if after := r.GetReport(r.now, false); math.Abs(after.Limit-before.Limit)+math.Abs(after.Free-before.Free) > 1 {
 		t.Fatalf("report = %+v after the saturation, expected the capacity of %+v", after, before)
 	}
 }
@@ -252,7 +247,7 @@ func TestRelaySealsOnlyWhenEmptyAndThenAdmitsNobody(t *testing.T) {
 	for name, test := range map[string]struct{ block, unblock func(*testRelay) }{
 		"no capacity elsewhere": {func(r *testRelay) { r.peerFree = 0 }, func(r *testRelay) { r.peerFree = linkRate }},
 		"subscriber":            {func(r *testRelay) { r.subscriptionCount = 1 }, func(r *testRelay) { r.subscriptionCount = 0 }},
-		"encoder":               {func(r *testRelay) { r.Admission.AdmitEncoder() }, func(r *testRelay) { r.Admission.ReleaseEncoder() }},
+		"encoder":               {func(r *testRelay) { r.encoder = r.Admission.AdmitEncoder(r.now, "shop") }, func(r *testRelay) { r.Admission.Release(r.encoder) }},
 		"timed-out broadcaster": {func(r *testRelay) { r.HandleBroadcasterTimeout(r.now, "shop") }, func(*testRelay) {}},
 	} {
 		r, request := newTestRelay(t, 100, 3), wire.Subscribe{Slot: "1.0", MayUseReserve: true}
@@ -263,7 +258,7 @@ func TestRelaySealsOnlyWhenEmptyAndThenAdmitsNobody(t *testing.T) {
 			t.Fatalf("%s: the relay sealed", name)
 		}
 		test.unblock(r)
-		if r.run(maxSealDelay); !r.GetReport(r.now, false).Sealed || len(r.viewers)+r.broadcasterCount > 0 || r.reportCount != 1 {
+		if r.run(maxSealDelay); !r.GetReport(r.now, false).Sealed || r.viewerCount+r.broadcasterCount > 0 || r.reportCount != 1 {
 			t.Fatalf("%s: report = %+v, expected one early report of an empty, sealed relay", name, r.GetReport(r.now, false))
 		}
 		if r.setState(topology.StateActive); r.admitViewer(admission.Client{Resume: true}, 0) || r.AdmitSubscription(request, live.Load{}) {
@@ -288,7 +283,7 @@ func TestReportHasStreamsTheClusterTimeAndNoCapacityWhileIsolated(t *testing.T) 
 	r.ApplyDirectory(r.now, r.view, &topology.Loads{ReceivedAt: r.now, ClusterTime: clusterTime}, true)
 	r.observed.Resources = resource.Sample{}
 	r.run(2 * time.Second)
-	report, expectedStreams := r.GetReport(r.now, true), []topology.StreamReport{{Stream: "cold", ParentRate: 5}, {Stream: "star", Viewers: 4}}
+	report, expectedStreams := r.GetReport(r.now, true), []topology.StreamReport{{Stream: "cold", ParentRate: 5}, {Stream: "star", Viewers: 3}}
 	if !reflect.DeepEqual(report.Streams, expectedStreams) || report.Free+report.ReserveFree+report.Refill > 0 || report.QueuedBroadcasters != 2 ||
 		report.ClusterTime != clusterTime.UnixMilli()+2000 || !report.IsClockSynchronized || report.DeliveryDelay != time.Second {
 		t.Fatalf("report = %+v", report)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // GatewayCapacity is the forwarding.Capacity that puts the gateway duty under the relay's one budget.
@@ -15,17 +16,26 @@ type GatewayCapacity struct {
 
 // Admit implements forwarding.Capacity.
 func (c GatewayCapacity) Admit(request forwarding.Request) forwarding.Decision {
-	decision := c.Admission.AdmitBroadcaster(c.Now(), admission.Client{
-		Resume: request.Resume, Handoff: request.Handoff, Pinned: request.Pinned, Hops: request.Hops, Waited: request.Waited, Early: request.Early,
-	}, request.Cost)
+	client := admission.Client{
+		Stream: request.Stream, Resume: request.Resume, Handoff: request.Handoff,
+		Pinned: request.Pinned, Hops: request.Hops, Waited: request.Waited, Early: request.Early,
+	}
+	decision := c.Admission.AdmitBroadcaster(c.Now(), client, request.Cost, sellerSession{request.Move, c.Now})
 	return forwarding.Decision{
-		Admit: decision.Action == admission.Admit, Unavailable: decision.Action == admission.Decline,
+		Admit: decision.Action == admission.Admit, Release: func() { c.Admission.Release(decision.Entry) },
+		Unavailable: decision.Action == admission.Decline,
 		RedirectURL: decision.URL, RetryAfter: decision.RetryAfter, EstimatedWait: decision.EstimatedWait,
 	}
 }
 
-// Release implements forwarding.Capacity.
-func (c GatewayCapacity) Release(cost float64) { c.Admission.ReleaseBroadcaster(cost) }
+// sellerSession is the ledger.Session of a broadcaster.
+type sellerSession struct {
+	move func(time.Time, wire.Handoff)
+	now  func() time.Time
+}
+
+func (s sellerSession) CanMove(wire.HandoffReason) bool { return true }
+func (s sellerSession) Move(handoff wire.Handoff)       { s.move(s.now(), handoff) }
 
 // PickFallbacks implements forwarding.Capacity.
 func (c GatewayCapacity) PickFallbacks() []string { return c.Admission.PickGatewayFallbacks() }

@@ -6,6 +6,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/relay/upstream"
 )
 
@@ -18,8 +19,8 @@ func (c *Core) GetParentOptions() live.ServerOptions {
 }
 
 func (c *Core) getIncreaseExcess(load live.Load) float64 {
-	c.Admission.SetParentRate(load.LeasedRate)
-	return c.Admission.GetIncreaseExcess()
+	c.Admission.SetSubscriptions(load.Subscriptions, load.LeasedRate)
+	return -c.Admission.GetFree(ledger.PriorityDisplaced)
 }
 
 // observeUpstream tells the router what the other duties know.
@@ -31,8 +32,7 @@ func (c *Core) observeUpstream(now time.Time) {
 		}
 	}
 	if c.tickCount%refreshTicks == 0 {
-		observed.ViewerCounts = c.Edge.CountViewers()
-		c.HLS.AddViewerCounts(observed.ViewerCounts)
+		observed.ViewerCounts = c.Admission.CountViewers()
 	}
 	c.Upstream.Observe(observed)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -17,19 +18,19 @@ const (
 	unavailableRetryAfter   = 500 * time.Millisecond
 	unknownStreamRetryAfter = time.Second
 
-	// partWriteRate is the admission.Reservation.ExtraWriteRate of a viewer that is sent parts.
+	// partWriteRate is the ledger.Cost.WriteRate of a viewer that is sent parts.
 	partWriteRate = segment.NominalPartRate - 1
 )
 
-// Acceptance is an admitted viewer's reservation. Its holder must release it with admission.Controller.ReleaseViewer.
+// Acceptance is an admitted viewer's entry and terms. Its holder must pass Entry to admission.Controller.Release.
 type Acceptance struct {
-	SessionID   uint64
-	Broadcast   segment.Broadcast
-	Rendition   int // to be sent
-	Requested   int
-	Reservation admission.Reservation
-	Fallbacks   []string
-	Resumed     bool
+	SessionID uint64
+	Broadcast segment.Broadcast
+	Rendition int // to be sent
+	Requested int
+	Entry     *ledger.Entry
+	Fallbacks []string
+	Resumed   bool
 }
 
 // Outcome is the answer to a viewer's request. Exactly one field is set.
@@ -43,9 +44,12 @@ func refuse(code string, retryAfter time.Duration, format string, arguments ...a
 	return Outcome{Refusal: &wire.Refusal{Code: code, Message: fmt.Sprintf(format, arguments...), RetryAfterMillis: retryAfter.Milliseconds()}}
 }
 
-// Join is a viewer's request between two calls of Decide. The caller sets only Request.
+// Join is a viewer's request between two calls of Decide. The caller sets the exported fields.
 type Join struct {
-	Request     *wire.WatchRequest
+	Request *wire.WatchRequest
+	// Price returns the cost of a viewer of another protocol, and its rate in each rendition. It is nil for a native one.
+	Price func(renditions []segment.Rendition) (ledger.Cost, []float64)
+
 	query       admission.ViewerRequest
 	sessionID   uint64
 	ticketEpoch uint16
@@ -104,7 +108,7 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 	case admission.Admit:
 		return Outcome{Acceptance: &Acceptance{
 			SessionID: join.sessionID, Broadcast: join.broadcast, Rendition: decision.Rendition, Requested: query.Requested,
-			Reservation: query.GetReservation(decision.Rendition), Fallbacks: c.Admission.PickFallbacks(), Resumed: query.Resume,
+			Entry: decision.Entry, Fallbacks: c.Admission.PickFallbacks(), Resumed: query.Resume,
 		}}
 	case admission.Redirect:
 		return Outcome{RedirectURL: decision.URL}
@@ -114,17 +118,25 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 	return refuse(wire.CodeUnavailable, decision.RetryAfter, "this relay is not accepting, or has no free capacity for stream %q", request.Stream)
 }
 
-// IsUnknownTarget reports whether target is a viewer's request for a stream that Table.ScreenName rules out.
+// IsUnknownTarget reports whether target is a viewer's request that is certain to be refused, and so ranks below first
+// attempts. Either Table.ScreenName rules its stream out, or it comes before the hint of its queue ticket.
 func (c *Core) IsUnknownTarget(target string) bool {
 	request, isValid := wire.ParseWatchTarget(target)
-	return isValid && c.Table.ScreenName(request.Stream) == live.VerdictUnknown
+	if !isValid {
+		return false
+	}
+	return c.isEarly(&request) || c.Table.ScreenName(request.Stream) == live.VerdictUnknown
 }
 
 // authenticate fills in join's query and session ID.
 func (c *Core) authenticate(join *Join, now time.Time) error {
 	request, query := join.Request, &join.query
 	*query = admission.ViewerRequest{
-		Client: admission.Client{Pinned: request.Pinned, Hops: request.Hops}, Stream: request.Stream, AcceptLower: request.AcceptLower, Current: request.Current,
+		Client:      admission.Client{Stream: request.Stream, Pinned: request.Pinned, Hops: request.Hops},
+		AcceptLower: request.AcceptLower, Current: request.Current,
+	}
+	if join.Price != nil {
+		query.Cost, _ = join.Price(nil)
 	}
 	if request.Ticket != "" {
 		ticket, err := c.Keys.VerifyTicket(request.Ticket, request.Stream, now)
@@ -134,18 +146,20 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 		case ticket.Kind == auth.TicketResume || ticket.Kind == auth.TicketDisplaced:
 			query.Resume, query.Displaced, query.Handoff, join.sessionID = true, ticket.Kind == auth.TicketDisplaced, request.Handoff, ticket.Session
 			join.ticketEpoch = ticket.Epoch
+			query.ReplacesSession = join.Price == nil && c.isAttached(ticket.Session)
 			return nil
 		case ticket.Kind != auth.TicketQueue:
 			return fmt.Errorf("ticket of kind %d is not a viewer's", ticket.Kind)
 		}
 		waited, early := ticket.GetQueueTimes(now)
 		query.Waited, query.Early, query.TicketID = max(waited, time.Millisecond), early, ticket.Session
+		query.Estimate = getRemainingEstimate(ticket, now)
 	}
 	join.sessionID = c.drawID()
 	return c.checkToken(request.Token, request.Stream)
 }
 
-// checkStatus refuses a stream that cannot be watched, and otherwise fills in query's costs.
+// checkStatus refuses a stream that cannot be watched, and otherwise fills in query's rates.
 func (c *Core) checkStatus(join *Join, status *wire.Status) Outcome {
 	request, query := join.Request, &join.query
 	switch {
@@ -169,10 +183,16 @@ func (c *Core) checkStatus(join *Join, status *wire.Status) Outcome {
 	}
 	join.selectBroadcast(status)
 	query.Requested = resolveRendition(&join.broadcast, request.Rendition)
+	if join.Price != nil {
+		query.Cost, query.Rates = join.Price(join.broadcast.Renditions)
+		return Outcome{}
+	}
 	// A viewer that requests parts reserves their bytes in any case, so that only CPU can keep it on whole segments.
-	query.Costs, query.ExtraWriteRate = computeCosts(join.broadcast.Renditions, request.Parts), 0
-	if request.Parts && (request.PartCount > 0 || query.Resume && request.HadParts || c.Admission.HasSpareCPU()) {
-		query.ExtraWriteRate = partWriteRate
+	query.Cost, query.Rates = ledger.Cost{Kind: ledger.KindViewer}, computeRates(join.broadcast.Renditions, request.Parts)
+	withParts := ledger.Cost{Kind: ledger.KindViewer, WriteRate: partWriteRate}
+	hadParts := request.PartCount > 0 || query.Resume && request.HadParts
+	if request.Parts && (hadParts || c.Admission.FitsChange(ledger.PriorityOptional, query.Cost, withParts)) {
+		query.Cost = withParts
 	}
 	return Outcome{}
 }
@@ -201,12 +221,12 @@ func resolveRendition(broadcast *segment.Broadcast, name string) int {
 	return len(broadcast.Renditions) - 1
 }
 
-func computeCosts(renditions []segment.Rendition, hasParts bool) []float64 {
-	costs := make([]float64, len(renditions))
+func computeRates(renditions []segment.Rendition, hasParts bool) []float64 {
+	rates := make([]float64, len(renditions))
 	for index, rendition := range renditions {
-		costs[index] = budget.ComputeViewerCost(rendition.Bitrate, hasParts)
+		rates[index] = budget.ComputeViewerCost(rendition.Bitrate, hasParts)
 	}
-	return costs
+	return rates
 }
 
 func (c *Core) newQueueRefusal(join *Join, decision admission.Decision, now time.Time) *wire.Refusal {
@@ -214,6 +234,7 @@ func (c *Core) newQueueRefusal(join *Join, decision admission.Decision, now time
 	ticket, query := join.Request.Ticket, &join.query
 	if query.Early == 0 && !query.Resume {
 		renewed := auth.NewQueueTicket(now, query.Waited, decision.RetryAfter)
+		renewed.Epoch = encodeEstimate(decision)
 		renewed.Session = cmp.Or(query.TicketID, join.sessionID)
 		ticket = c.Keys.SignTicket(renewed, query.Stream)
 	}

@@ -49,36 +49,48 @@ type Core struct {
 	now     func() time.Time
 	metrics metrics
 
-	randomMutex sync.Mutex
-	random      *rand.Rand
+	mutex        sync.Mutex // guards the next two
+	sessionsByID map[uint64]*Session
+	random       *rand.Rand
 
 	partitions []*partition
 	// runOnPartitions calls call for each partition on its goroutine, one at a time, and waits.
 	// postToPartitions does the same concurrently, and does not wait.
 	runOnPartitions, postToPartitions func(call func(*partition))
+	postToPartition                   func(index int, call func())
 }
 
 // NewCore returns a core that reads the time from now, and draws session IDs from seed.
 func NewCore(options Options, now func() time.Time, seed uint64) *Core {
-	c := &Core{Options: options, now: now, metrics: newMetrics(options.Registerer), random: rand.New(rand.NewPCG(seed, 1)), partitions: []*partition{newPartition()}}
+	c := &Core{
+		Options: options, now: now, metrics: newMetrics(options.Registerer), random: rand.New(rand.NewPCG(seed, 1)),
+		sessionsByID: map[uint64]*Session{}, partitions: []*partition{newPartition()},
+	}
+	c.postToPartition = func(_ int, call func()) { call() }
 	c.runOnPartitions = func(call func(*partition)) { call(c.partitions[0]) }
 	c.postToPartitions = c.runOnPartitions
 	return c
 }
 
 func (c *Core) drawID() uint64 {
-	c.randomMutex.Lock()
-	defer c.randomMutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	return c.random.Uint64()
 }
 
-// CountViewers returns each stream's number of viewers.
-func (c *Core) CountViewers() map[string]int {
-	counts := map[string]int{}
-	c.runOnPartitions(func(p *partition) {
-		for stream, sessions := range p.byStream {
-			counts[stream] += len(sessions)
-		}
-	})
-	return counts
+// setAttached records that s has its session's connection, or with isAttached false that it no longer has.
+func (c *Core) setAttached(s *Session, isAttached bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isAttached {
+		c.sessionsByID[s.id] = s
+	} else if c.sessionsByID[s.id] == s {
+		delete(c.sessionsByID, s.id)
+	}
+}
+
+func (c *Core) isAttached(sessionID uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.sessionsByID[sessionID] != nil
 }

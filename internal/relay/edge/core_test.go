@@ -17,6 +17,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -56,6 +57,8 @@ type testCore struct {
 	now                time.Time
 	registry           *prometheus.Registry
 	isIsolated, isLost bool
+	evidence           ledger.Evidence
+	sessionID          uint64
 }
 
 func (c *testCore) IsIsolated() bool          { return c.isIsolated }
@@ -96,7 +99,7 @@ func (c *testCore) join(request wire.WatchRequest) (*testViewer, edge.Outcome) {
 
 func (c *testCore) joinMany(stream string, count int) (viewers []*testViewer) {
 	for range count {
-		c.Admission.Tick(c.now)
+		c.Admission.Tick(c.now, &c.evidence)
 		if v, _ := c.join(c.newResume(stream, "high")); v != nil {
 			viewers = append(viewers, v)
 		}
@@ -105,7 +108,8 @@ func (c *testCore) joinMany(stream string, count int) (viewers []*testViewer) {
 }
 
 func (c *testCore) newResume(stream, rendition string) wire.WatchRequest {
-	ticket := c.Keys.SignTicket(auth.Ticket{Kind: auth.TicketResume, NotBefore: c.now, Session: 1}, stream)
+	c.sessionID++
+	ticket := c.Keys.SignTicket(auth.Ticket{Kind: auth.TicketResume, NotBefore: c.now, Session: c.sessionID}, stream)
 	return wire.WatchRequest{Stream: stream, Rendition: rendition, Ticket: ticket, Pinned: true}
 }
 
@@ -120,6 +124,12 @@ func (c *testCore) getCounter(t *testing.T, name, label string) float64 {
 		}
 	}
 	return 0
+}
+
+func (c *testCore) move(isDraining bool) {
+	for _, move := range c.Admission.PlanMoves(c.now, isDraining) {
+		move.Session.Move(move.Handoff)
+	}
 }
 
 func countHandoffs(viewers []*testViewer) (count int) {
@@ -182,7 +192,7 @@ func TestOneQueueTicketHoldsOnePosition(t *testing.T) {
 	_, outcome := retry("")
 	shared := outcome.Refusal.Ticket
 	c.now = c.now.Add(20 * time.Second)
-	c.Admission.Tick(c.now)
+	c.Admission.Tick(c.now, &c.evidence)
 	_, outcome = retry(shared)
 	renewed := outcome.Refusal.Ticket
 	if _, outcome := retry(shared); renewed == shared || outcome.Refusal.Ticket != shared {
@@ -193,10 +203,10 @@ func TestOneQueueTicketHoldsOnePosition(t *testing.T) {
 		v.Release(fanout.CloseByPeer)
 	}
 	for range 2000 {
-		c.Admission.AdmitViewer(c.now, &admission.ViewerRequest{Client: admission.Client{Pinned: true, Waited: 5 * time.Second}, Stream: "star"})
+		c.Admission.AdmitViewer(c.now, &admission.ViewerRequest{Client: admission.Client{Stream: "star", Pinned: true, Waited: 5 * time.Second}})
 	}
 	c.now = c.now.Add(2 * time.Second)
-	c.Admission.Tick(c.now)
+	c.Admission.Tick(c.now, &c.evidence)
 	admittedCount := 0
 	for _, ticket := range slices.Repeat([]string{shared, renewed}, 10) {
 		if v, _ := retry(ticket); v != nil {
@@ -211,14 +221,15 @@ func TestOneQueueTicketHoldsOnePosition(t *testing.T) {
 func TestHandOffMovesTheLargestAudienceOnceAndOnlyToFreeCapacity(t *testing.T) {
 	c := newTestCore(t)
 	small, large := c.joinMany("small", 5), c.joinMany("large", 20)
-	rate := 0.39 * c.Admission.GetReserved()
-	if remaining := c.HandOff(wire.HandoffOverload, rate); remaining != rate || countHandoffs(large) > 0 {
-		t.Fatalf("%.0f of %.0f remained without capacity elsewhere", remaining, rate)
+	rate := c.Admission.GetReserved() / 25
+	c.Admission.SetSubscriptions(1, c.Admission.GetFree(ledger.PriorityDrain)+9.5*rate)
+	if c.move(false); countHandoffs(large) > 0 {
+		t.Fatalf("%d viewers were handed off without capacity elsewhere", countHandoffs(large))
 	}
 	c.setPeer("peer", linkRate)
 	for range 2 { // the second call finds them moving
-		if remaining := c.HandOff(wire.HandoffOverload, rate); remaining != 0 || countHandoffs(large) != 10 || countHandoffs(small) != 0 {
-			t.Fatalf("%d and %d handoffs left %.0f, expected 10, 0 and 0", countHandoffs(large), countHandoffs(small), remaining)
+		if c.move(false); countHandoffs(large) != 10 || countHandoffs(small) != 0 {
+			t.Fatalf("got %d and %d handoffs, expected 10 and 0", countHandoffs(large), countHandoffs(small))
 		}
 	}
 	c.now = c.now.Add(time.Second)
@@ -328,12 +339,12 @@ func TestCountsFollowAnyOrderOfAttachesAndReleases(t *testing.T) {
 		} else {
 			byStream[stream] = append(viewers, c.joinMany(stream, 1)...)
 		}
-		if count := c.CountViewers()[stream]; count != len(byStream[stream]) {
+		if count := c.Admission.CountViewers()[stream]; count != len(byStream[stream]) {
 			t.Fatalf("stream %s has %d viewers, expected %d", stream, count, len(byStream[stream]))
 		}
 	}
 	c.setPeer("peer", 100*linkRate)
-	c.HandOff(wire.HandoffDrain, linkRate)
+	c.move(true)
 	for stream, viewers := range byStream {
 		if countHandoffs(viewers) != len(viewers) {
 			t.Errorf("%d of the %d viewers of stream %s were handed off", countHandoffs(viewers), len(viewers), stream)

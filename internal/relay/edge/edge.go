@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/live"
-	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -41,6 +41,7 @@ func Start(ctx context.Context, options Options) (*Edge, error) {
 			worker.Post(func() { call(e.partitions[index]) })
 		}
 	}
+	e.postToPartition = func(index int, call func()) { e.workers[index].Post(call) }
 	return e, nil
 }
 
@@ -72,7 +73,7 @@ func (e *Edge) runOnWorkers(call func(index int)) {
 
 // TakeObservations returns what the fan-out has seen since the last call: the
 // state of the link, and the worst delay from the end of capture to a write.
-func (e *Edge) TakeObservations() (delivery admission.Delivery, delay time.Duration) {
+func (e *Edge) TakeObservations() (delivery ledger.Delivery, delay time.Duration) {
 	e.runOnWorkers(func(index int) {
 		workerDelivery, workerDelay, totals := e.workers[index].TakeObservations()
 		delivery.Add(workerDelivery)
@@ -82,18 +83,21 @@ func (e *Edge) TakeObservations() (delivery admission.Delivery, delay time.Durat
 	return delivery, delay
 }
 
-// Admit authenticates a viewer and decides its request, whichever protocol it
-// speaks. A refusal for lack of capacity needs no other node.
+// Admit authenticates a native viewer and decides its request. A refusal for lack of capacity needs no other node.
 func (e *Edge) Admit(ctx context.Context, request *wire.WatchRequest) Outcome {
-	return e.admitWithStatus(ctx, request, e.Table.PeekStatus(request.Stream))
+	return e.AdmitJoin(ctx, &Join{Request: request})
+}
+
+// AdmitJoin is Admit for a viewer of any protocol.
+func (e *Edge) AdmitJoin(ctx context.Context, join *Join) Outcome {
+	return e.admitWithStatus(ctx, join, e.Table.PeekStatus(join.Request.Stream))
 }
 
 // admitWithStatus blocks only if status is pending.
-func (e *Edge) admitWithStatus(ctx context.Context, request *wire.WatchRequest, status wire.Status) Outcome {
-	join := Join{Request: request}
-	outcome := e.Decide(&join, status)
+func (e *Edge) admitWithStatus(ctx context.Context, join *Join, status wire.Status) Outcome {
+	outcome := e.Decide(join, status)
 	if outcome == (Outcome{}) {
-		outcome = e.Decide(&join, e.awaitStatus(ctx, request.Stream, join.IsResume()))
+		outcome = e.Decide(join, e.awaitStatus(ctx, join.Request.Stream, join.IsResume()))
 	}
 	return outcome
 }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
-	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -60,7 +60,7 @@ func (e *Edge) FindShortcut(target string) func(*httpserver.Socket) {
 	}
 	status := e.Table.PeekStatus(request.Stream)
 	respond := func(socket *httpserver.Socket) {
-		if outcome := e.admitWithStatus(context.Background(), &request, status); outcome.Acceptance == nil {
+		if outcome := e.admitWithStatus(context.Background(), &Join{Request: &request}, status); outcome.Acceptance == nil {
 			socket.Refuse(func(w http.ResponseWriter) { writeShortResponse(w, &request, outcome) })
 		} else {
 			e.attach(&request, outcome.Acceptance, func(head []byte) (fanout.Socket, error) { return fanout.OpenDescriptor(socket.Descriptor, head) })
@@ -110,7 +110,7 @@ func (e *Edge) serveStream(w http.ResponseWriter, r *http.Request, request *wire
 	head := record.AppendFrame(nil)
 	e.Limiter.Charge(time.Now(), budget.GetWireSize(len(head)))
 	peer, _ := netip.ParseAddrPort(r.RemoteAddr) // net/http formats it
-	pipe, controller := fanout.NewPipe(head, admission.HashNetwork(peer.Addr())), http.NewResponseController(w)
+	pipe, controller := fanout.NewPipe(head, ledger.HashNetwork(peer.Addr())), http.NewResponseController(w)
 	worker := e.postAttachment(s, s.NewAttachment(pipe, request, acceptance))
 	defer worker.Post(func() { worker.HandlePeerClose(acceptance.SessionID, pipe) })
 	pipe.Drain(r.Context(), func(batch [][]byte) error {
@@ -123,6 +123,7 @@ func (e *Edge) serveStream(w http.ResponseWriter, r *http.Request, request *wire
 }
 
 func (e *Edge) postAttachment(s *Session, attachment fanout.Attachment) *fanout.Worker {
+	s.partitionIndex = int(s.id % uint64(len(e.workers)))
 	worker := e.workers[s.getPartitionIndex()]
 	worker.Post(func() {
 		if err := worker.Attach(attachment); err != nil {

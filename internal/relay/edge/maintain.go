@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -27,8 +28,11 @@ func (c *Core) UpgradeViewers() {
 	c.runOnPartitions(func(p *partition) {
 		now := c.now()
 		for _, s := range p.sessions {
-			if s.rendition < s.requested && !s.isLeaving(now) && c.Admission.UpgradeViewer(s.reservation) {
-				s.rendition, s.reservation.Cost = s.requested, s.reservation.RequestedCost
+			if s.rendition >= s.requested || s.isLeaving(now) {
+				continue
+			}
+			if c.Admission.TryChange(now, s.entry, s.entry.Upgrade(), ledger.PriorityUpgrade) {
+				s.rendition = s.requested
 				s.connection.Upgrade(uint8(s.rendition))
 				c.metrics.upgrades.Inc()
 			}
@@ -59,56 +63,30 @@ func (c *Core) RefreshSessions() {
 
 // startParts reports whether it has changed the session from whole segments to parts.
 func (s *Session) startParts(now time.Time) bool {
-	if !s.requestsParts || s.hasParts() || s.isLeaving(now) || !s.core.Admission.HasSpareCPU() {
+	if !s.requestsParts || s.hasParts() || s.isLeaving(now) {
 		return false
 	}
-	previous := s.reservation
-	s.reservation.ExtraWriteRate = partWriteRate
-	s.core.Admission.ChangeReservation(previous, s.reservation)
+	withParts := s.entry.Cost
+	withParts.WriteRate = partWriteRate
+	if !s.core.Admission.TryChange(now, s.entry, withParts, ledger.PriorityOptional) {
+		return false
+	}
 	s.connection.StartParts()
 	return true
 }
 
 func (s *Session) isLeaving(now time.Time) bool { return now.Sub(s.handedOffAt) < handoffInterval }
 
-// getMovedCost returns what the session's departure counts for in a handoff for reason.
-func (s *Session) getMovedCost(reason wire.HandoffReason) float64 {
-	if reason == wire.HandoffRebalance {
-		return s.reservation.RequestedCost
-	}
-	return s.reservation.Cost
-}
+// CanMove implements ledger.Session.
+func (s *Session) CanMove(wire.HandoffReason) bool { return true }
 
-// HandOff asks viewers worth rate to move, as far as there is capacity elsewhere,
-// and returns the rate that is left. Viewers that were just asked count as moving.
-func (c *Core) HandOff(reason wire.HandoffReason, rate float64) (remaining float64) {
-	c.runOnPartitions(func(p *partition) {
-		now := c.now()
-		for _, s := range p.sessions {
-			if s.isLeaving(now) {
-				rate -= s.getMovedCost(reason)
-			}
+// Move implements ledger.Session.
+func (s *Session) Move(handoff wire.Handoff) {
+	s.core.postToPartition(s.partitionIndex, func() {
+		if now := s.core.now(); s.entry.IsOpen() && !s.connection.HasUnsentRecords() {
+			s.sendHandoff(handoff, string(handoff.Reason), now)
 		}
 	})
-	if rate <= 0 {
-		return 0
-	}
-	c.runOnPartitions(func(p *partition) {
-		now := c.now()
-		for _, stream := range p.listStreamsByAudience() {
-			for _, s := range p.byStream[stream] {
-				// A viewer that ignored its last handoff is asked again at once only if everyone must go.
-				if s.isLeaving(now) || reason != wire.HandoffDrain && now.Sub(s.handedOffAt) <= 3*handoffInterval || s.connection.HasUnsentRecords() {
-					continue
-				}
-				if rate <= 0 || !s.handOff(reason, now) {
-					return
-				}
-				rate -= s.getMovedCost(reason)
-			}
-		}
-	})
-	return max(rate, 0)
 }
 
 // HandOffStreams moves the viewers of streams that have no upstream here. It does not block.
@@ -139,7 +117,7 @@ func (s *Session) HandleLateWrite(now time.Time, isReceiverFull bool) {
 	if now.Sub(s.lateSince) < lateTime || now.Sub(s.lateMovedAt) < lateMoveInterval || s.isLeaving(now) {
 		return
 	}
-	if url, found := s.core.Admission.PickLateViewerTarget(s.reservation.Cost); found {
+	if url, found := s.core.Admission.PickLateViewerTarget(s.entry.Rate); found {
 		s.lateMovedAt = now
 		s.sendHandoff(wire.Handoff{URL: url, Reason: wire.HandoffOverload}, lateHandoffLabel, now)
 	}
@@ -147,7 +125,7 @@ func (s *Session) HandleLateWrite(now time.Time, isReceiverFull bool) {
 
 // handOff reports whether there is a target with capacity for the session.
 func (s *Session) handOff(reason wire.HandoffReason, now time.Time) bool {
-	url, found := s.core.Admission.PickViewerTarget(reason, s.getMovedCost(reason))
+	url, found := s.core.Admission.PickViewerTarget(reason, s.entry.Rate)
 	if found {
 		s.sendHandoff(wire.Handoff{URL: url, Reason: reason}, string(reason), now)
 	}

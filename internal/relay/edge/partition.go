@@ -1,11 +1,5 @@
 package edge
 
-import (
-	"cmp"
-	"maps"
-	"slices"
-)
-
 // partition is the attached sessions of one goroutine. Their order depends only on the order of attaches and releases.
 type partition struct {
 	sessions []*Session
@@ -35,12 +29,4 @@ func removeBySwap(sessions []*Session, index int) []*Session {
 	sessions[index] = sessions[last]
 	sessions[last] = nil
 	return sessions[:last]
-}
-
-// listStreamsByAudience starts with the streams that have the most viewers.
-// Moving those costs the least, since the target already carries their stream.
-func (p *partition) listStreamsByAudience() []string {
-	return slices.SortedFunc(maps.Keys(p.byStream), func(a, b string) int {
-		return cmp.Or(cmp.Compare(len(p.byStream[b]), len(p.byStream[a])), cmp.Compare(a, b))
-	})
 }

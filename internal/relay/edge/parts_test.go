@@ -10,7 +10,8 @@ import (
 )
 
 func (c *testCore) setCoreLimit(cores float64) {
-	c.Admission.ObserveResources(resource.Sample{At: c.now, CoreLimit: cores}, 0, false)
+	c.evidence.Resources = resource.Sample{At: c.now, CoreLimit: cores}
+	c.Admission.Tick(c.now, &c.evidence)
 }
 
 func (v *testViewer) hasParts() bool { return v.records[len(v.records)-1].Parts }
@@ -18,13 +19,13 @@ func (v *testViewer) hasParts() bool { return v.records[len(v.records)-1].Parts 
 // fillWithPartViewers joins until the relay refuses.
 func (c *testCore) fillWithPartViewers(t *testing.T) (viewers []*testViewer) {
 	for {
-		c.Admission.Tick(c.now)
+		c.Admission.Tick(c.now, &c.evidence)
 		v, outcome := c.join(wire.WatchRequest{Stream: "star", Rendition: "low", Parts: true, Pinned: true})
 		if v == nil {
 			return viewers
 		}
-		if expected := budget.ComputeViewerCost(liveStatus.Broadcast.Renditions[0].Bitrate, true); outcome.Acceptance.Reservation.Cost != expected {
-			t.Fatalf("a viewer reserves %.0f B/s, expected %.0f", outcome.Acceptance.Reservation.Cost, expected)
+		if expected := budget.ComputeViewerCost(liveStatus.Broadcast.Renditions[0].Bitrate, true); outcome.Acceptance.Entry.Rate != expected {
+			t.Fatalf("a viewer reserves %.0f B/s, expected %.0f", outcome.Acceptance.Entry.Rate, expected)
 		}
 		viewers = append(viewers, v)
 	}

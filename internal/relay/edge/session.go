@@ -7,8 +7,8 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/diagnosis"
-	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -24,7 +24,7 @@ type Connection interface {
 	StartParts()
 }
 
-// Session is an admitted viewer's reservation and resume state. It implements fanout.Session.
+// Session is an admitted viewer's entry and resume state. It implements fanout.Session and ledger.Session.
 // Once attached, only its partition's goroutine uses it.
 type Session struct {
 	core          *Core
@@ -35,11 +35,12 @@ type Session struct {
 	requestsParts bool
 
 	connection         Connection // nil until attached
+	partitionIndex     int        // set before Attach
 	index, streamIndex int        // in its partition
 
 	broadcast            segment.Broadcast
 	rendition, requested int
-	reservation          admission.Reservation
+	entry                *ledger.Entry
 
 	fallbacks    []string
 	recordAt     time.Time // of the latest session record
@@ -56,14 +57,14 @@ type Session struct {
 	isResumed, wasReceiverFull bool
 }
 
-// OpenSession takes over acceptance's reservation, and returns the session and the first record of its response.
+// OpenSession takes over acceptance's entry, and returns the session and the first record of its response.
 // The caller must call Release, whether or not it calls Attach first.
 func (c *Core) OpenSession(request *wire.WatchRequest, acceptance *Acceptance) (*Session, wire.Session) {
 	s := &Session{
 		// The request's strings are cloned so that they do not keep its whole line in memory.
 		core: c, id: acceptance.SessionID, stream: strings.Clone(request.Stream), requestedName: strings.Clone(request.Rendition),
 		broadcast: acceptance.Broadcast, rendition: acceptance.Rendition, requested: acceptance.Requested,
-		reservation: acceptance.Reservation, fallbacks: acceptance.Fallbacks, acceptsLower: request.AcceptLower, requestsParts: request.Parts,
+		entry: acceptance.Entry, fallbacks: acceptance.Fallbacks, acceptsLower: request.AcceptLower, requestsParts: request.Parts,
 		startedAt: c.now(), isResumed: acceptance.Resumed,
 	}
 	if acceptance.Resumed && request.Handoff == wire.HandoffOverload {
@@ -72,7 +73,7 @@ func (c *Core) OpenSession(request *wire.WatchRequest, acceptance *Acceptance) (
 	return s, s.newRecord(auth.TicketResume, acceptance.Rendition)
 }
 
-func (s *Session) hasParts() bool { return s.reservation.ExtraWriteRate > 0 }
+func (s *Session) hasParts() bool { return s.entry.WriteRate > 0 }
 
 // NewAttachment describes the session, which was opened for request and acceptance, to the fan-out.
 func (s *Session) NewAttachment(connection fanout.Connection, request *wire.WatchRequest, acceptance *Acceptance) fanout.Attachment {
@@ -82,12 +83,14 @@ func (s *Session) NewAttachment(connection fanout.Connection, request *wire.Watc
 	}
 }
 
-func (s *Session) getPartitionIndex() int { return int(s.id % uint64(len(s.core.partitions))) }
+func (s *Session) getPartitionIndex() int { return s.partitionIndex }
 
 // Attach makes the session subject to upgrades and handoffs, on connection.
 func (s *Session) Attach(connection Connection) {
 	s.connection = connection
 	s.core.partitions[s.getPartitionIndex()].add(s)
+	s.core.setAttached(s, true)
+	s.core.Admission.SetSession(s.entry, s)
 }
 
 // HandleAttach implements fanout.Session.
@@ -97,8 +100,9 @@ func (s *Session) HandleAttach(v *fanout.Viewer) { s.Attach(v) }
 func (s *Session) Release(reason fanout.CloseReason) {
 	if s.connection != nil {
 		s.core.partitions[s.getPartitionIndex()].remove(s)
+		s.core.setAttached(s, false)
 	}
-	s.core.Admission.ReleaseViewer(s.reservation)
+	s.core.Admission.Release(s.entry)
 	s.core.metrics.closes.WithLabelValues(string(reason)).Inc()
 	s.core.Sessions.Add(s.describeClosing(reason))
 }
@@ -146,15 +150,29 @@ func (s *Session) HandleBroadcast(_ *fanout.Viewer, broadcast *segment.Broadcast
 	if s.acceptsLower {
 		lowest = 0
 	}
-	costs := computeCosts(broadcast.Renditions, s.requestsParts)
-	rendition, fits := s.core.Admission.RepriceViewer(s.reservation, costs, lowest, highest, requested)
+	rendition, fits := s.tryReprice(computeRates(broadcast.Renditions, s.requestsParts), lowest, highest, requested)
 	if !fits {
 		s.connection.CloseWithRecord(s.newRecord(auth.TicketDisplaced, previous))
 		return
 	}
-	s.broadcast, s.rendition, s.requested, s.reservation = *broadcast, rendition, requested, s.reservation.Reprice(costs, rendition, requested)
+	s.broadcast = *broadcast
+	s.rendition, s.requested = rendition, requested
 	if rendition != previous {
 		s.connection.Move(uint8(rendition))
 	}
 	s.connection.SendRecord(s.newRecord(auth.TicketResume, rendition))
+}
+
+// tryReprice changes the entry to the highest rendition from lowest to highest that fits, by a new broadcast's rates.
+func (s *Session) tryReprice(rates []float64, lowest, highest, requested int) (rendition int, fits bool) {
+	for rendition = highest; rendition >= lowest; rendition-- {
+		priority := ledger.PriorityDrain
+		if rendition == lowest {
+			priority = ledger.PriorityDisplaced
+		}
+		if s.core.Admission.TryChange(s.core.now(), s.entry, s.entry.Reprice(rates, rendition, requested), priority) {
+			return rendition, true
+		}
+	}
+	return 0, false
 }

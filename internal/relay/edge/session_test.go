@@ -93,16 +93,16 @@ func TestHigherBitratesNeverOverfillTheLink(t *testing.T) {
 			setBroadcast(e, "star", 1, 0.01, 0.03)
 			attachViewers(t, url, "other", 5, false)
 			attachViewers(t, url, "star", 10, test.acceptsLower)
-			for counts := e.CountViewers(); counts["star"]+counts["other"] < 15; counts = e.CountViewers() {
+			for e.CountAttached() < 15 {
 				runtime.Gosched() // a response begins before its connection reaches the worker
 			}
 			setBroadcast(e, "star", 2, 0.02, test.highShare)
 			// A worker serves the viewers that the status has scheduled between two batches of posted calls.
-			counts := e.CountViewers()
-			var report topology.Report
 			for range 100 {
-				counts = e.CountViewers()
+				e.TakeObservations()
 			}
+			counts := e.Admission.CountViewers()
+			var report topology.Report
 			e.Admission.FillReport(&report)
 			if report.ViewerRate > 0.95*linkRate || report.Deficit > 0 != test.expectsDeficit || counts["other"] != 5 || counts["star"] != test.expectedViewerCount {
 				t.Errorf("viewers = %v and report = %+v, expected %+v within the link, and 5 viewers of the other stream", counts, report, test)

@@ -16,7 +16,7 @@ type Connection interface {
 	GetBacklog() int
 	// GetBusyTime returns the total time during which the backlog was not empty.
 	GetBusyTime() time.Duration
-	// GetPeerNetwork returns admission.HashNetwork of the viewer's address.
+	// GetPeerNetwork returns ledger.HashNetwork of the viewer's address.
 	GetPeerNetwork() uint64
 	// IsPeerUnreachable tells a peer that is gone from one that only does not read.
 	IsPeerUnreachable() bool

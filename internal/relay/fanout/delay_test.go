@@ -8,7 +8,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/live"
-	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -55,7 +55,7 @@ func BenchmarkPartDelay(b *testing.B) {
 		for _, partCount := range []int{10, 8, 5, 4} {
 			load, duration := test.load, time.Second/time.Duration(partCount)
 			b.Run(fmt.Sprintf("load=%.2f/stall=%v/part=%v", load, test.stall, duration), func(b *testing.B) {
-				e := newVirtualEdge(b, budget.NewLimiter(admission.PaceShare*linkRate))
+				e := newVirtualEdge(b, budget.NewLimiter(ledger.PaceShare*linkRate))
 				e.stream.SetStatus(wire.Status{State: wire.StateLive, Broadcast: segment.Broadcast{Epoch: 2}})
 				link, meanCost := &linkModel{edge: e, rate: linkRate}, 0.0
 				for index, share := range shares {

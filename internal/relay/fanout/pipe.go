@@ -24,7 +24,7 @@ type Pipe struct {
 	isClosed bool
 }
 
-// NewPipe returns a pipe that begins with head. peerNetwork is admission.HashNetwork of the viewer's address.
+// NewPipe returns a pipe that begins with head. peerNetwork is ledger.HashNetwork of the viewer's address.
 func NewPipe(head []byte, peerNetwork uint64) *Pipe {
 	return &Pipe{peerNetwork: peerNetwork, wake: make(chan struct{}, 1), queue: [][]byte{head}, size: len(head)}
 }

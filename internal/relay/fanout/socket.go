@@ -8,7 +8,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
-	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 )
 
 // Socket is a Connection on a TCP socket, with or without TLS.
@@ -37,7 +37,7 @@ func beginResponse(socket rawsocket.Socket, head []byte) (Socket, error) {
 	return Socket{socket}, err
 }
 
-// GetPeerNetwork returns admission.HashNetwork of the viewer's address.
+// GetPeerNetwork returns ledger.HashNetwork of the viewer's address.
 func (s *Socket) GetPeerNetwork() uint64 {
 	var address netip.Addr
 	switch peer, _ := unix.Getpeername(s.GetDescriptor()); peer := peer.(type) {
@@ -46,7 +46,7 @@ func (s *Socket) GetPeerNetwork() uint64 {
 	case *unix.SockaddrInet6:
 		address = netip.AddrFrom16(peer.Addr)
 	}
-	return admission.HashNetwork(address)
+	return ledger.HashNetwork(address)
 }
 
 // Write implements Connection.

@@ -7,7 +7,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/platform/readiness"
-	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -44,8 +44,8 @@ type probe struct {
 	lateness, heldChange  float32 // undelivered share of the last sampled segment, and its change if isHeld
 	sampled, isHeld, skip bool
 
-	network   uint64 // see admission.HashNetwork
-	path      admission.PathMonitor
+	network   uint64 // see ledger.HashNetwork
+	path      ledger.PathMonitor
 	blockedAt time.Time // when a write last followed a full socket
 	arrivedAt time.Time // of the latest segment, at this relay
 	burstAt   time.Time // when a segment was last written that had arrived right after its predecessor

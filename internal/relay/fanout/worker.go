@@ -14,7 +14,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 	"github.com/vokalo-live/vokalo/internal/platform/sharedpipe"
-	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
@@ -61,7 +61,7 @@ type Worker struct {
 	limitedAt             time.Time     // when the limiter last held work back
 	unchargedBytes        int
 	ciphertext, plaintext []byte
-	delivery              admission.Delivery
+	delivery              ledger.Delivery
 	delay                 time.Duration
 	totals                Totals
 }
@@ -293,8 +293,8 @@ func (w *Worker) scheduleDeferred(now time.Time) {
 
 // TakeObservations returns and resets what the worker has seen: the state of
 // the link, the worst delay from the end of capture to a write, and its totals.
-func (w *Worker) TakeObservations() (delivery admission.Delivery, delay time.Duration, totals Totals) {
+func (w *Worker) TakeObservations() (delivery ledger.Delivery, delay time.Duration, totals Totals) {
 	delivery, delay, totals = w.delivery, w.delay, w.totals
-	w.delivery, w.delay, w.totals = admission.Delivery{}, 0, Totals{}
+	w.delivery, w.delay, w.totals = ledger.Delivery{}, 0, Totals{}
 	return delivery, delay, totals
 }

@@ -185,11 +185,9 @@ func TestHandoffKeepsOldConnectionUntilTargetAccepts(t *testing.T) {
 	c := startCluster(t, testLinkRate)
 	b := c.openBroadcaster("shop")
 	source, target := b.getGateways()
-	handOff := func() int {
-		return source.HandOff(time.Now(), wire.HandoffDrain, func(float64) (string, bool) { return target.url, true })
-	}
+	handOff := func() { source.capacity.moveLatest(wire.Handoff{URL: target.url, Reason: wire.HandoffDrain}) }
 	target.capacity.setDecide(func(forwarding.Request) forwarding.Decision { return forwarding.Decision{RetryAfter: time.Second} })
-	waitUntil(t, "a handoff is sent", func() bool { return handOff() == 1 })
+	handOff()
 	b.waitForEvent(client.PublisherHandoffDeclined)
 	b.writeChunks(3, 0)
 	b.checkComplete()

@@ -20,6 +20,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/testutil"
 	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const (
@@ -124,6 +125,7 @@ type testCapacity struct {
 	decide        func(forwarding.Request) forwarding.Decision
 	fallbacks     []string
 	reservedCount int
+	move          func(time.Time, wire.Handoff)
 }
 
 func (c *testCapacity) Admit(request forwarding.Request) forwarding.Decision {
@@ -135,11 +137,20 @@ func (c *testCapacity) Admit(request forwarding.Request) forwarding.Decision {
 	}
 	if decision.Admit {
 		c.reservedCount++
+		c.move, decision.Release = request.Move, c.release
 	}
 	return decision
 }
 
-func (c *testCapacity) Release(float64) {
+// moveLatest hands off the latest broadcaster that was admitted.
+func (c *testCapacity) moveLatest(handoff wire.Handoff) {
+	c.mutex.Lock()
+	move := c.move
+	c.mutex.Unlock()
+	move(time.Now(), handoff)
+}
+
+func (c *testCapacity) release() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.reservedCount--

@@ -9,10 +9,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
-// minUpgradeAge is the age of a ticket below which its session is not upgraded. A relay that takes over a younger session
-// knows its rendition from the ticket. For an older one it must assume the requested one, so as never to lower it.
-const minUpgradeAge = 20 * time.Second
-
 // claim is what a session's ticket certifies.
 type claim struct {
 	id uint64 // 32 bits
@@ -70,12 +66,13 @@ func (c claim) getAnchor() playlist.Anchor {
 	return playlist.Anchor{Variant: c.requested, Hash: c.requestedHash}
 }
 
-// getCeiling returns the highest rendition that another relay may have given the session by now.
-func (c claim) getCeiling() int {
-	if time.Since(c.issuedAt) < minUpgradeAge {
-		return c.granted
+// getCeiling returns the variant that c has a right to if sessions have been upgraded that began before a reading of the
+// ticket clock. The URLs of a session cannot change, so every relay must reach the same answer from its ticket alone.
+func (c claim) getCeiling(keys *auth.Keys, upgradedBefore time.Time) int {
+	if issuedAt, _ := keys.TicketClock.Read(c.issuedAt); issuedAt.Before(upgradedBefore) {
+		return c.requested
 	}
-	return c.requested
+	return c.granted
 }
 
 // cdnTicketPeriod is how long the segments of a stream share one ticket.

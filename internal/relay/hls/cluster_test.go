@@ -30,6 +30,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/testutil"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -45,13 +46,14 @@ const (
 // testCluster is Servers with the real edge, admission and public server, on one table that the test publishes to.
 // Its stream "shop" has two renditions, and starts with four segments.
 type testCluster struct {
-	t         *testing.T
-	keys      *auth.Keys
-	view      atomic.Pointer[topology.View]
-	relays    map[string]*testRelay
-	stream    *live.Stream
-	client    *http.Client
-	userAgent string
+	t              *testing.T
+	keys           *auth.Keys
+	view           atomic.Pointer[topology.View]
+	relays         map[string]*testRelay
+	stream         *live.Stream
+	client         *http.Client
+	userAgent      string
+	upgradedBefore time.Time
 
 	epoch, index uint32
 	number       uint64
@@ -130,7 +132,7 @@ func (c *testCluster) startRelay(id string, table *live.Table, tlsConfig *tls.Co
 		Headroom: intake.Headroom{CoreCount: 4, LinkRate: testLinkRate, ConnectionCount: 1000}, Limiter: limiter, Logger: logger, Registerer: registry,
 	})
 	r := &testRelay{url: self.PublicURL, Server: NewServer(Options{
-		Self: *self, Keys: c.keys, Table: table, Admit: viewers.Admit, IsLost: connectedUpstream{}.IsLost, Admission: controller,
+		Self: *self, Keys: c.keys, Table: table, Admit: viewers.AdmitJoin, IsLost: connectedUpstream{}.IsLost, Admission: controller,
 		Limiter: limiter, GetView: c.view.Load, Readopt: public.Readopt, SpareConnectionCount: 10, Logger: logger, Sessions: new(diagnosis.SessionLog), Registerer: registry,
 	})}
 	r.AddRoutes(mux)
@@ -150,12 +152,12 @@ func (c *testCluster) changeView(change func(*topology.View)) {
 	}
 	change(&view)
 	c.view.Store(&view)
-	loads := &topology.Loads{ReceivedAt: time.Now()}
+	loads := &topology.Loads{ReceivedAt: time.Now(), UpgradedBefore: c.upgradedBefore}
 	for id, r := range c.relays {
 		r.Admission.SetAccepting(view.Nodes[id].IsUsable())
 		r.Admission.SetView(&view)
 		report := r.getReport()
-		loads.Relays = append(loads.Relays, topology.RelayLoad{NodeID: id, Free: report.Free, ReserveFree: report.ReserveFree, Spare: report.Spare})
+		loads.Relays = append(loads.Relays, topology.RelayLoad{NodeID: id, Free: report.Free, ReserveFree: report.ReserveFree, Spare: report.Spare, Refill: report.Refill})
 	}
 	for _, r := range c.relays {
 		r.Admission.SetLoads(loads)
@@ -166,10 +168,10 @@ func (c *testCluster) changeView(change func(*topology.View)) {
 func (c *testCluster) fill(id string, free float64) (release func()) {
 	r := c.relays[id]
 	rate := r.getReport().Free - free
-	r.Admission.ChangeReservation(admission.Reservation{}, admission.Reservation{Cost: rate, RequestedCost: rate})
+	entry := r.Admission.Open(time.Now(), "other", ledger.Cost{Kind: ledger.KindCDN, Rate: rate})
 	c.changeView(func(*topology.View) {})
 	return func() {
-		r.Admission.ChangeReservation(admission.Reservation{Cost: rate, RequestedCost: rate}, admission.Reservation{})
+		r.Admission.Release(entry)
 		c.changeView(func(*topology.View) {})
 	}
 }
@@ -260,10 +262,18 @@ func (c *testCluster) join(id, query string) []string {
 	return c.listURIs(c.relays[id].url + FormatEntryPath("shop") + query)
 }
 
-// joinEarlier returns the playlist of variant 1 of a lowered session that is old enough for an upgrade.
+// joinEarlier returns the playlist of variant 1 of a lowered session that began a minute ago.
 func (c *testCluster) joinEarlier(holderID, segmentRelayID string) string {
-	ticket := claim{requested: 1, issuedAt: time.Now().Add(-minUpgradeAge + time.Second)}.signTicket(c.keys, "shop")
+	ticket := claim{requested: 1, issuedAt: time.Now().Add(-time.Minute)}.signTicket(c.keys, "shop")
 	return formatPlaylistURL(c.relays[holderID].url, "shop", sessionName{ticket, "x", formatNodeHash(&c.relays[segmentRelayID].Self)}, 1)
+}
+
+// allowUpgrades sends the hints of a cluster that has capacity for every upgrade.
+func (c *testCluster) allowUpgrades() {
+	c.upgradedBefore = time.Now()
+	for range 2 {
+		c.changeView(func(*topology.View) {})
+	}
 }
 
 // play requires that the last segment of a playlist is the newest, in rendition, and that relay id serves it with no redirect.

@@ -3,7 +3,6 @@ package hls
 import (
 	"fmt"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
@@ -61,10 +60,9 @@ func (s *Server) begin(e *exchange, r request, isHead bool, now instant) *respon
 		return newClientError(wire.CodeBadRequest, fmt.Errorf("variant %d is above the session's highest, %d", r.variantIndex, current.claim.requested))
 	}
 	current.activeAt.Store(int64(now))
-	if r.kind == resourcePlaylist && current.listedAt.Swap(int64(now)) == 0 {
-		current.mutex.Lock()
-		current.holders = strings.Clone(r.holders)
-		current.mutex.Unlock()
+	current.cancelledAt.Store(0)
+	if r.kind == resourcePlaylist && now-instant(current.listedAt.Swap(int64(now))) > reservationTimeout {
+		s.takeOverPlaylists(current, r.holders, now)
 	}
 	return s.answer(e, now)
 }
@@ -221,8 +219,7 @@ func (e *exchange) findVariant() (index int, ok bool) {
 	for index <= c.requested && c.getAnchor().FindRendition(current.ladder, index) < e.variantIndex {
 		index++
 	}
-	// The margin is for the clock of the relay that has upgraded the session.
-	return index, index <= c.granted || index <= c.requested && time.Since(c.issuedAt) > minUpgradeAge/2
+	return index, index <= c.requested
 }
 
 // checkPlacement returns nil if the session's reservation here covers e, and otherwise a redirect or a refusal.

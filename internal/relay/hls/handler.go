@@ -33,6 +33,7 @@ func (s *Server) handleResource(w http.ResponseWriter, r *http.Request) {
 		case <-e.waitsFor.replaced:
 		case <-time.After(e.deadline - getInstant()):
 		case <-r.Context().Done():
+			s.handleCancel(e.session, getInstant())
 			return
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -39,10 +40,10 @@ func TestPlayerLeavesCloudRelayBeforeItSeals(t *testing.T) {
 		t.Errorf("the listed URIs changed from %q to %q", before, after)
 	}
 	c.fetch(before[0], http.StatusOK)
-	if cloud.sweep(reservationTimeout + time.Second); !cloud.HasSessions() {
+	if cloud.sweep(reservationTimeout + time.Second); !cloud.Admission.HasClients() {
 		t.Error("the cloud relay may seal while a playlist lists it")
 	}
-	if cloud.sweep(sessionTimeout + time.Second); cloud.HasSessions() || cloud.Admission.HasClients() {
+	if cloud.sweep(sessionTimeout + time.Second); cloud.Admission.HasClients() {
 		t.Error("the cloud relay can never seal")
 	}
 }
@@ -51,7 +52,11 @@ func TestOverloadedRelayRedirectsSegments(t *testing.T) {
 	c := startCluster(t, "", "edge-0", "cloud-0")
 	cloud, variant := c.relays["cloud-0"], c.join("cloud-0", "")[1]
 	uris := c.play(variant, "cloud-0", 1)
-	if cloud.Evict(1) != 0 || cloud.getReport().Viewers != 0 {
+	c.fill("cloud-0", -0.6*testLinkRate)
+	for _, move := range cloud.Admission.PlanMoves(time.Now(), false) {
+		move.Session.Move(move.Handoff)
+	}
+	if cloud.getReport().Viewers != 0 {
 		t.Fatal("the session was not moved")
 	}
 	response, _ := c.fetch(uris[0], http.StatusTemporaryRedirect)
@@ -91,13 +96,39 @@ func TestLoweredSessionIsUpgradedWithinItsPlaylist(t *testing.T) {
 			if holder.sweep(0); holder.getReport().Deficit < testSegmentSize {
 				t.Errorf("the demand for the upgrade is not in %+v", holder.getReport())
 			}
-			time.Sleep(time.Second)
+			c.allowUpgrades()
 			holder.sweep(0)
 			c.publish(1)
 			if c.play(variant, "edge-0", 1); holder.getReport().Deficit > 1 || holder.getReport().ViewerRate < 2*testSegmentSize {
 				t.Errorf("after the upgrade, the report is %+v", holder.getReport())
 			}
 		})
+	}
+}
+
+func TestFailoverKeepsTheRenditionOfALoweredSession(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "edge-1", "edge-2")
+	variant := c.joinEarlier("edge-0", "edge-0")
+	takeVariant := func(id string) string { return strings.Replace(variant, c.relays["edge-0"].url, c.relays[id].url, 1) }
+	low := c.play(variant, "edge-0", 0)
+	c.changeView(func(view *topology.View) { view.Nodes["edge-0"].Alive = false })
+	c.play(takeVariant("edge-1"), "edge-1", 0)
+
+	// A relay that has served its segments before the upgrade must not lower it afterwards.
+	c.fetch(strings.Replace(low[len(low)-1], c.relays["edge-0"].url, c.relays["edge-2"].url, 1), http.StatusOK)
+	c.allowUpgrades()
+	c.play(takeVariant("edge-2"), "edge-2", 1)
+}
+
+func TestReservationOfAPlayerThatCancelsIsFreed(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	holder := c.relays["edge-0"]
+	c.play(c.join("edge-0", "")[0], "edge-0", 0)
+	for _, current := range holder.sessions {
+		holder.handleCancel(current, getInstant())
+	}
+	if holder.sweep(2 * cancelTimeout); holder.Admission.GetReserved() != 0 {
+		t.Errorf("the session still reserves %.0f", holder.Admission.GetReserved())
 	}
 }
 
@@ -113,7 +144,7 @@ func TestOverflowViewersShareCacheableURLsAndReturn(t *testing.T) {
 		t.Fatalf("two viewers got %q and %q", uris, other)
 	}
 	pull := strings.Replace(uris[len(uris)-1], cdnURL, holder.url, 1)
-	if response, body := c.fetch(pull, http.StatusOK); body != buildFragments(c.number-1, 1) || !strings.HasPrefix(response.Header.Get("Cache-Control"), "public") || holder.getReport().Viewers != 1 {
+	if response, body := c.fetch(pull, http.StatusOK); body != buildFragments(c.number-1, 1) || !strings.HasPrefix(response.Header.Get("Cache-Control"), "public") || holder.Admission.GetTotal(ledger.KindCDN).Count != 2 {
 		t.Errorf("the CDN's pull got the headers %v, with the report %+v", response.Header, holder.getReport())
 	}
 	c.fetch(strings.Replace(pull, "shop", "other", 1), http.StatusUnauthorized)

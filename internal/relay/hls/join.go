@@ -13,6 +13,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -61,7 +62,7 @@ func (s *Server) handleJoin(w http.ResponseWriter, r *http.Request) {
 			j.Ticket = s.Keys.SignTicket(ticket, j.Stream)
 		}
 	}
-	outcome := s.Admit(r.Context(), &j.WatchRequest)
+	outcome := s.Admit(r.Context(), &edge.Join{Request: &j.WatchRequest, Price: j.claim.price})
 	switch acceptance, refusal := outcome.Acceptance, outcome.Refusal; {
 	case acceptance != nil:
 		j.claim.id, j.claim.granted, j.claim.requested = acceptance.SessionID>>claimIDShift, acceptance.Rendition, max(acceptance.Requested, acceptance.Rendition)
@@ -74,7 +75,7 @@ func (s *Server) handleJoin(w http.ResponseWriter, r *http.Request) {
 		if previous := s.sessions[ticket]; previous != nil { // one resume ticket, twice in a millisecond
 			s.removeSession(previous)
 		}
-		added := s.addSession(j.Stream, ticket, j.claim, getInstant())
+		added := s.addSession(j.Stream, ticket, j.claim, acceptance.Entry, getInstant())
 		added.feed.startStore(j.claim.granted, now)
 		s.adoptAcceptance(added, acceptance, getInstant())
 		s.mutex.Unlock()

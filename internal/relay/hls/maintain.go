@@ -7,6 +7,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -14,6 +15,9 @@ const (
 	sweepInterval = time.Second
 	// reservationTimeout without a fetched segment frees a reservation, unless the stream has stalled.
 	reservationTimeout = 4 * time.Second
+	// It is freed sooner after a cancelled request, or when a Low-Latency player has made no request.
+	cancelTimeout      = 300 * time.Millisecond
+	partSilenceTimeout = partReloadTimeout + 500*time.Millisecond
 	// sessionTimeout without a request removes a session. By then every URI that names this relay has left its playlist.
 	sessionTimeout = playlist.ListedDuration + 2*time.Second
 	// goneTimeout is how long a player is told to use a redundant variant. One that is still here afterwards is served again.
@@ -28,6 +32,7 @@ func (s *Server) Tick(isDraining bool) { s.tick(getInstant(), isDraining) }
 func (s *Server) tick(now instant, isDraining bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.isDraining.Store(isDraining)
 	if !isDraining {
 		s.drainingSince = 0
 	} else if s.drainingSince == 0 {
@@ -42,22 +47,32 @@ func (s *Server) tick(now instant, isDraining bool) {
 	}
 	if isDue {
 		s.sweepSessions(now)
+		return
+	}
+	for _, current := range s.sessions {
+		s.releaseIfLeft(current, now)
 	}
 }
 
-// Every function below, except Evict, needs Server.mutex.
+// The methods of Server below need Server.mutex, except handleCancel.
 
 func (s *Server) sweepSessions(now instant) {
 	s.sweptAt, s.sweptIndex = now, s.getRelayIndex()
 	s.retries.expire(now)
-	s.surplus = s.Admission.GetViewerSurplus()
 	for _, current := range s.sessions {
 		s.maintainSession(current, now)
 	}
 	s.trimUnused()
 }
 
+func (s *Server) releaseIfLeft(current *session, now instant) {
+	if current.placement.Load().isReserved && current.hasLeft(now) {
+		s.releaseReservation(current)
+	}
+}
+
 func (s *Server) maintainSession(current *session, now instant) {
+	s.releaseIfLeft(current, now)
 	listedAt, goneAt, idle := instant(current.listedAt.Load()), instant(current.goneAt.Load()), now-instant(current.activeAt.Load())
 	// No listed URI depends on a session that was never used, or on one whose player has left for another variant.
 	isUnused := listedAt == 0 && current.fetchedAt.Load() == 0 && current.placement.Load().node == nil && s.drainingSince == 0
@@ -86,63 +101,96 @@ func (s *Server) maintainSession(current *session, now instant) {
 		}
 	case p.node != nil && !s.sweptIndex.isUsable(p.node):
 		s.leaveRelay(current, isListing, now)
-	case isListing && (p.IsLabelled || p.Ceiling < current.claim.getCeiling()):
+	case isListing && (p.IsLabelled || p.Ceiling < s.getUpgradeCeiling(current.claim)):
 		s.tryImprove(current, now)
 	}
-	s.setPlaylistCost(current, current.computePlaylistCost(isListing))
+	if !current.placement.Load().isReserved {
+		s.setPlaylistCost(current, current.computePlaylistCost(isListing && current.cancelledAt.Load() == 0))
+	}
 }
 
 // computePlaylistCost counts a viewer at the CDN, or one that waits for an upgrade, as demand that the relays do not meet.
-func (s *session) computePlaylistCost(isListing bool) admission.Reservation {
+func (s *session) computePlaylistCost(isListing bool) ledger.Cost {
+	if !isListing {
+		return ledger.Cost{}
+	}
 	p := s.placement.Load()
-	if !isListing || p.isReserved {
-		return admission.Reservation{}
-	}
-	cost, deficit := budget.ComputeHLSPlaylistCost(s.claim.hasParts), 0.0
+	cost := ledger.Cost{Rate: budget.ComputeHLSPlaylistCost(s.claim.hasParts), WriteRate: s.claim.getRequestRate() / 2}
 	if p.IsLabelled {
-		deficit = s.getCost(s.claim.requested)
+		cost.Deficit = s.getCost(s.claim.requested)
 	} else if p.node != nil && p.Ceiling < s.claim.requested {
-		deficit = s.getCost(s.claim.requested) - s.getCost(p.Ceiling)
+		cost.Deficit = s.getCost(s.claim.requested) - s.getCost(p.Ceiling)
 	}
-	return admission.Reservation{Cost: cost, RequestedCost: cost + deficit, ExtraWriteRate: s.claim.getExtraWriteRate()}
+	return cost
+}
+
+// hasLeft reports whether the player of a reserved session has gone. It sends no request for that. A wrong guess costs
+// little, since the session's next request for a segment reserves again.
+func (s *session) hasLeft(now instant) bool {
+	if cancelledAt := instant(s.cancelledAt.Load()); cancelledAt != 0 && now-cancelledAt > cancelTimeout {
+		return true
+	}
+	since := max(s.reservedAt, s.feed.stalledAt)
+	if now-max(instant(s.fetchedAt.Load()), since) > reservationTimeout {
+		return true
+	}
+	// A Low-Latency player reloads its playlist for every part.
+	listedAt := instant(s.listedAt.Load())
+	isPolling := s.claim.hasParts && s.claim.canFailOver && listedAt != 0 && s.fetchedAt.Load() != 0
+	return isPolling && now-max(instant(s.activeAt.Load()), since) > partSilenceTimeout
+}
+
+// handleCancel notes that the player of current has reset a waiting request, or closed its connection. It takes no lock.
+func (s *Server) handleCancel(current *session, now instant) {
+	if current != nil && !current.isCDN {
+		current.cancelledAt.Store(int64(now))
+	}
 }
 
 func (s *Server) maintainReservation(current *session, isListing bool, now instant) {
 	ceiling, broadcast := current.placement.Load().Ceiling, current.feed.getBroadcast()
-	isLowered := isListing && ceiling < current.claim.requested
 	if current.fetchedAt.Load() != 0 {
 		s.forgetUnused(current)
 	}
 	switch {
-	case now-max(instant(current.fetchedAt.Load()), current.reservedAt, current.feed.stalledAt) > reservationTimeout:
-		s.releaseReservation(current)
 	case broadcast == nil || current.isCDN && current.feed.isLost:
 	case current.feed.isLost:
 		s.tryHandOff(current, wire.HandoffUpstreamLost, ceiling)
 	case broadcast.Epoch > current.pricedEpoch:
-		if !s.tryReprice(current, ceiling, now) {
+		if !s.tryReprice(current, ceiling, ledger.PriorityDisplaced, now) {
 			s.releaseReservation(current)
 			current.isDisplaced = true
 		}
-	case isLowered && current.reservation.RequestedCost == current.reservation.Cost:
-		s.holdReservation(current, current.reservation, broadcast, ceiling, now) // reports the demand for an upgrade
-	case isLowered && ceiling < current.claim.getCeiling() && s.drainingSince == 0:
-		if held := current.reservation; s.Admission.UpgradeViewer(held) {
-			held.Cost = held.RequestedCost
-			s.holdReservation(current, held, broadcast, current.claim.requested, now)
+	case !isListing || ceiling == current.claim.requested || s.drainingSince != 0:
+	case ceiling < s.getUpgradeCeiling(current.claim):
+		// A failover now gives it the requested variant, so its upgrade does not wait for newcomers.
+		requested := current.claim.requested
+		if s.tryReprice(current, requested, ledger.PriorityBalance, now) || s.tryHandOff(current, wire.HandoffRebalance, requested) {
 			s.metrics.upgrades.Inc()
-		} else {
-			s.rebalance(current, current.claim.requested)
 		}
-	case isListing && !isLowered && s.drainingSince == 0:
-		s.rebalance(current, ceiling)
+	case current.entry.Deficit == 0:
+		s.holdReservation(current, broadcast, ceiling, now) // reports the demand for an upgrade
 	}
 }
 
-// rebalance moves a session while this relay's viewers sit in its reserve, or need more for their upgrades than it has.
-func (s *Server) rebalance(current *session, ceiling int) {
-	if cost := current.reservation.RequestedCost; s.surplus > 0 && s.tryHandOff(current, wire.HandoffRebalance, ceiling) {
-		s.surplus -= cost
+// CanMove implements ledger.Session. A relay that does not hold the playlists can only redirect each segment, and a
+// drain is the holder's to act on.
+func (s *session) CanMove(reason wire.HandoffReason) bool {
+	if reason == wire.HandoffOverload {
+		return true
+	}
+	return getInstant()-instant(s.listedAt.Load()) <= reservationTimeout && !s.server.isDraining.Load()
+}
+
+// Move implements ledger.Session.
+func (s *session) Move(handoff wire.Handoff) {
+	server := s.server
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	p, target := s.placement.Load(), server.getRelayIndex().nodesByURL[handoff.URL]
+	if p.isReserved && target != nil {
+		server.placeAt(s, target, p.Ceiling)
+		server.metrics.handoffs.WithLabelValues(string(handoff.Reason)).Inc()
 	}
 }
 
@@ -171,7 +219,7 @@ func (s *Server) leaveRelay(current *session, isListing bool, now instant) {
 // tryImprove brings a session back from the CDN, or upgrades one that another relay serves.
 func (s *Server) tryImprove(current *session, now instant) {
 	requested, isImproved := current.claim.requested, false
-	if s.Admission.GetUpgradeCapacity() >= current.getCost(requested) {
+	if !current.placement.Load().IsLabelled || s.Admission.GetFree(ledger.PriorityUpgrade) >= current.getCost(requested) {
 		isImproved, _ = s.tryReserve(current, requested, admission.Client{Handoff: wire.HandoffRebalance}, now)
 	}
 	if isImproved || s.tryHandOff(current, wire.HandoffRebalance, requested) {
@@ -196,27 +244,12 @@ func (s *Server) trySendAway(current *session, now instant) bool {
 	if current.feed.isLost {
 		reason = wire.HandoffUpstreamLost
 	}
-	if s.pickTarget(reason, current.reservation.Cost) == nil {
+	if s.pickTarget(reason, current.entry.Rate) == nil {
 		return false
 	}
 	current.goneAt.Store(int64(now))
 	s.releaseReservation(current)
-	s.setPlaylistCost(current, admission.Reservation{})
+	s.setPlaylistCost(current, ledger.Cost{})
 	s.metrics.handoffs.WithLabelValues(string(reason)).Inc()
 	return true
-}
-
-// Evict moves sessions worth rate wire bytes per second, as far as there is capacity elsewhere, and returns the rate that is left.
-func (s *Server) Evict(rate float64) (remaining float64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, current := range s.sessions {
-		if rate <= 0 {
-			break
-		}
-		if p, cost := current.placement.Load(), current.reservation.Cost; p.isReserved && !current.isCDN && s.tryHandOff(current, wire.HandoffOverload, p.Ceiling) {
-			rate -= cost
-		}
-	}
-	return max(rate, 0)
 }

@@ -1,18 +1,20 @@
 package hls
 
 import (
+	"strings"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// Every function of this file needs Server.mutex.
+// The methods of Server in this file need Server.mutex.
 
 const (
 	// Sessions that have not fetched a segment yet may hold unusedShare of the link, or minUnusedCount reservations.
@@ -24,28 +26,83 @@ const (
 	maxCopyCount = 64
 )
 
-// getExtraWriteRate counts a playlist request and its answer beside each segment or part.
-func (c claim) getExtraWriteRate() float64 {
+// getRequestRate counts a playlist request beside each segment or part.
+func (c claim) getRequestRate() float64 {
 	if c.hasParts {
-		return 3*segment.NominalPartRate - 1
+		return 2 * segment.NominalPartRate
 	}
 	return 2
 }
 
-// computeCosts returns the session's cost in each variant.
-func (s *session) computeCosts(broadcast *segment.Broadcast) []float64 {
-	costs, ladder := make([]float64, s.claim.requested+1), playlist.NewLadder(broadcast.Renditions)
-	for index := range costs {
-		rendition := &broadcast.Renditions[s.claim.getAnchor().FindRendition(ladder, index)]
-		costs[index] = float64(s.copyCount) * budget.ComputeHLSViewerCost(rendition.Bitrate, s.claim.hasParts)
+// price is edge.Join.Price.
+func (c claim) price(renditions []segment.Rendition) (ledger.Cost, []float64) {
+	rates := make([]float64, len(renditions))
+	for index, rendition := range renditions {
+		rates[index] = budget.ComputeHLSViewerCost(rendition.Bitrate, c.hasParts)
 	}
-	return costs
+	return ledger.Cost{Kind: ledger.KindHLS, WriteRate: c.getRequestRate()}, rates
+}
+
+// price returns the session's cost, and its rate in each variant.
+func (s *session) price(broadcast *segment.Broadcast) (ledger.Cost, []float64) {
+	cost, renditionRates := s.claim.price(broadcast.Renditions)
+	if s.isCDN {
+		cost.Kind = ledger.KindCDN
+	}
+	rates, ladder := make([]float64, s.claim.requested+1), playlist.NewLadder(broadcast.Renditions)
+	for index := range rates {
+		rates[index] = float64(s.copyCount) * renditionRates[s.claim.getAnchor().FindRendition(ladder, index)]
+	}
+	return cost, rates
+}
+
+// computeCost returns the session's cost with the variants up to ceiling.
+func (s *session) computeCost(broadcast *segment.Broadcast, ceiling int) ledger.Cost {
+	// Only the holder of the playlist can upgrade a session, so only it reports the demand for that.
+	requested := ceiling
+	if s.listedAt.Load() != 0 {
+		requested = s.claim.requested
+	}
+	cost, rates := s.price(broadcast)
+	return cost.Reprice(rates, ceiling, requested)
+}
+
+// getOwedCeiling returns the highest variant that some relay may have given the bearer of c.
+func (s *Server) getOwedCeiling(c claim) int {
+	_, upgradedBefore := s.Admission.GetUpgradeTimes()
+	return c.getCeiling(s.Keys, upgradedBefore)
+}
+
+// getUpgradeCeiling returns the highest variant that this relay may give the bearer of c.
+func (s *Server) getUpgradeCeiling(c claim) int {
+	upgradableBefore, _ := s.Admission.GetUpgradeTimes()
+	return c.getCeiling(s.Keys, upgradableBefore)
+}
+
+// takeOverPlaylists is called, without Server.mutex, when a player begins to take its playlists from this relay. What the
+// relay knew of the session may be from before an upgrade elsewhere.
+func (s *Server) takeOverPlaylists(current *session, holders string, now instant) {
+	current.mutex.Lock()
+	current.holders = strings.Clone(holders)
+	current.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	p, ceiling := current.placement.Load(), s.getOwedCeiling(current.claim)
+	switch {
+	case ceiling <= p.Ceiling, current.isRemoved.Load():
+	case p.node != nil:
+		s.placeAt(current, p.node, ceiling)
+	case p.isReserved && s.tryReprice(current, ceiling, ledger.PriorityResume, now):
+	default:
+		s.releaseReservation(current)
+		s.placeSession(current, placement{Destination: playlist.Destination{Ceiling: ceiling}})
+	}
 }
 
 // getCost returns 0 until the stream is known.
 func (s *session) getCost(variantIndex int) float64 {
 	if broadcast := s.feed.getBroadcast(); broadcast != nil {
-		return s.computeCosts(broadcast)[variantIndex]
+		return s.computeCost(broadcast, variantIndex).Rate
 	}
 	return 0
 }
@@ -54,7 +111,7 @@ func (s *session) getCost(variantIndex int) float64 {
 func (s *Server) placeSession(current *session, next placement) {
 	rate := 4 * budget.ComputeHLSPlaylistCost(current.claim.hasParts) // several variants' playlists
 	if next.isReserved {
-		rate = max(rate, budgetFactor*current.reservation.Cost)
+		rate = max(rate, budgetFactor*current.entry.Rate)
 	}
 	current.budgetRate.Store(int64(rate))
 	current.placement.Store(&next)
@@ -93,20 +150,13 @@ func (s *Server) placeNewSession(current *session, r *request) {
 	case current.claim.isOverflow:
 		s.placeAtCDN(current)
 	case node != nil && node.ID != s.Self.ID && node.IsUsable():
-		s.placeAt(current, node, current.claim.getCeiling())
+		s.placeAt(current, node, s.getOwedCeiling(current.claim))
 	}
 }
 
-// holdReservation makes the session the owner of a viewer's reservation, which it reprices for the variants up to ceiling.
-func (s *Server) holdReservation(current *session, held admission.Reservation, broadcast *segment.Broadcast, ceiling int, now instant) {
-	// Only the holder of the playlist can upgrade a session, so only it reports the demand for that.
-	requested := ceiling
-	if current.placement.Load().isReserved && current.reservation.RequestedCost > current.reservation.Cost || current.listedAt.Load() != 0 {
-		requested = current.claim.requested
-	}
-	current.reservation = admission.Reservation{ExtraWriteRate: current.claim.getExtraWriteRate()}.Reprice(current.computeCosts(broadcast), ceiling, requested)
-	s.Admission.ChangeReservation(held, current.reservation)
-	s.setPlaylistCost(current, admission.Reservation{})
+// holdReservation records that the session's entry covers the variants of broadcast up to ceiling.
+func (s *Server) holdReservation(current *session, broadcast *segment.Broadcast, ceiling int, now instant) {
+	s.Admission.Change(time.Now(), current.entry, current.computeCost(broadcast, ceiling))
 	current.pricedEpoch, current.isDisplaced = broadcast.Epoch, false
 	if !current.placement.Load().isReserved {
 		current.reservedAt = now
@@ -116,24 +166,23 @@ func (s *Server) holdReservation(current *session, held admission.Reservation, b
 
 func (s *Server) releaseReservation(current *session) {
 	if p := current.placement.Load(); p.isReserved {
-		s.Admission.ReleaseViewer(current.reservation)
-		current.reservation = admission.Reservation{}
+		s.setPlaylistCost(current, ledger.Cost{})
 		s.placeSession(current, placement{Destination: p.Destination})
 	}
 	s.forgetUnused(current)
 }
 
-func (s *Server) setPlaylistCost(current *session, next admission.Reservation) {
-	if next != current.playlistCost {
-		s.Admission.ChangeReservation(current.playlistCost, next)
-		current.playlistCost = next
+// setPlaylistCost prices a session that has no reservation.
+func (s *Server) setPlaylistCost(current *session, next ledger.Cost) {
+	if next.Kind = ledger.KindPlaylist; next != current.entry.Cost {
+		s.Admission.Change(time.Now(), current.entry, next)
 	}
 }
 
 // adoptAcceptance gives a newcomer's reservation to its session, as one that is not used yet.
 func (s *Server) adoptAcceptance(current *session, acceptance *edge.Acceptance, now instant) {
-	s.holdReservation(current, acceptance.Reservation, &acceptance.Broadcast, current.claim.granted, now)
-	current.unusedCost = current.reservation.Cost
+	s.holdReservation(current, &acceptance.Broadcast, current.claim.granted, now)
+	current.unusedCost = current.entry.Rate
 	s.unused, s.unusedRate = append(s.unused, current), s.unusedRate+current.unusedCost
 	s.unusedCount++
 	s.trimUnused()
@@ -170,14 +219,12 @@ func (s *Server) tryReserve(current *session, ceiling int, client admission.Clie
 	if broadcast == nil || current.feed.isLost {
 		return false, nil
 	}
-	client.Resume = true
-	query := admission.ViewerRequest{
-		Client: client, Stream: current.feed.stream, Costs: current.computeCosts(broadcast), Requested: ceiling, Current: ceiling,
-		ExtraWriteRate: current.claim.getExtraWriteRate(),
-	}
+	client.Stream, client.Resume = current.feed.stream, true
+	query := admission.ViewerRequest{Client: client, Requested: ceiling, Current: ceiling, Entry: current.entry}
+	query.Cost, query.Rates = current.price(broadcast)
 	switch decision := s.Admission.AdmitViewer(time.Now(), &query); decision.Action {
 	case admission.Admit:
-		s.holdReservation(current, query.GetReservation(decision.Rendition), broadcast, ceiling, now)
+		s.holdReservation(current, broadcast, ceiling, now)
 		return true, nil
 	case admission.Redirect:
 		return false, s.getRelayIndex().nodesByURL[decision.URL]
@@ -186,14 +233,13 @@ func (s *Server) tryReserve(current *session, ceiling int, client admission.Clie
 }
 
 // tryReprice changes a reservation to the present costs of the variants up to ceiling, and reports whether they fit.
-func (s *Server) tryReprice(current *session, ceiling int, now instant) bool {
+func (s *Server) tryReprice(current *session, ceiling int, priority ledger.Priority, now instant) bool {
 	broadcast := current.feed.getBroadcast()
-	costs := current.computeCosts(broadcast)
-	_, fits := s.Admission.RepriceViewer(current.reservation, costs, ceiling, ceiling, ceiling)
-	if fits {
-		s.holdReservation(current, current.reservation.Reprice(costs, ceiling, ceiling), broadcast, ceiling, now)
+	if broadcast == nil || !s.Admission.TryChange(time.Now(), current.entry, current.computeCost(broadcast, ceiling), priority) {
+		return false
 	}
-	return fits
+	s.holdReservation(current, broadcast, ceiling, now)
+	return true
 }
 
 // reserveOnUse decides a request for media that the session's placement does not settle. Afterwards the
@@ -202,7 +248,11 @@ func (s *Server) reserveOnUse(current *session, variantIndex, hopCount int, now 
 	p := current.placement.Load()
 	ceiling := max(p.Ceiling, variantIndex)
 	s.forgetUnused(current)
-	if current.isRemoved.Load() || p.isReserved && (ceiling == p.Ceiling || s.tryReprice(current, ceiling, now)) {
+	priority := ledger.PriorityResume
+	if ceiling > max(p.Ceiling, s.getOwedCeiling(current.claim)) {
+		priority = ledger.PriorityBalance // an upgrade that the cluster has not granted has no right to the reserve
+	}
+	if current.isRemoved.Load() || p.isReserved && (ceiling == p.Ceiling || s.tryReprice(current, ceiling, priority, now)) {
 		return
 	}
 	s.releaseReservation(current)
@@ -210,6 +260,8 @@ func (s *Server) reserveOnUse(current *session, variantIndex, hopCount int, now 
 	client := admission.Client{Hops: hopCount, Displaced: current.isDisplaced, Pinned: current.isCDN}
 	if current.claim.isOverflow {
 		client.Handoff = wire.HandoffDrain
+	} else if priority == ledger.PriorityBalance {
+		client.Handoff = wire.HandoffRebalance
 	}
 	isReserved, target := s.tryReserve(current, ceiling, client, now)
 	if !isReserved && target == nil && !current.isCDN && hopCount == 0 && (current.feed.isLost || current.claim.isOverflow) {
@@ -226,7 +278,7 @@ func (s *Server) reserveOnUse(current *session, variantIndex, hopCount int, now 
 func (s *Server) addCopy(current *session, now instant) {
 	if p := current.placement.Load(); p.isReserved && current.copyCount < maxCopyCount {
 		current.copyCount++
-		if !s.tryReprice(current, p.Ceiling, now) {
+		if !s.tryReprice(current, p.Ceiling, ledger.PriorityDisplaced, now) {
 			current.copyCount--
 		}
 	}

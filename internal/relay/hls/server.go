@@ -26,7 +26,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/topology"
-	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // workerRate is the link rate, in bytes per second, that one worker is given. A core can write about twice that.
@@ -37,8 +36,8 @@ type Options struct {
 	Self  topology.Node
 	Keys  *auth.Keys
 	Table *live.Table
-	// Admit is edge.Edge.Admit.
-	Admit func(context.Context, *wire.WatchRequest) edge.Outcome
+	// Admit is edge.Edge.AdmitJoin.
+	Admit func(context.Context, *edge.Join) edge.Outcome
 	// IsLost reports whether a stream has no source at this relay.
 	IsLost    func(stream string) bool
 	Admission *admission.Controller
@@ -67,6 +66,7 @@ type Server struct {
 	acceptedCount   atomic.Uint64
 	writeLag        atomic.Int64
 	isClosed        atomic.Bool
+	isDraining      atomic.Bool
 	relayIndex      atomic.Pointer[relayIndex]
 	retries         retryTable
 	metrics         metrics
@@ -85,7 +85,6 @@ type Server struct {
 
 	sweptAt    instant
 	sweptIndex *relayIndex
-	surplus    float64 // that the sweep may still move for rebalancing
 }
 
 // instant is a time on the monotonic clock that fits an atomic integer. It is never 0.
@@ -130,18 +129,6 @@ func (s *Server) countSessions() int {
 	return len(s.sessions)
 }
 
-// HasSessions reports whether a player's playlist, or a URI that it lists, may still name this relay. The relay must not seal until none does.
-func (s *Server) HasSessions() bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for _, current := range s.sessions {
-		if !current.isCDN {
-			return true
-		}
-	}
-	return false
-}
-
 // TakeWriteLag returns and resets the longest time that a write has waited for its turn on the link.
 func (s *Server) TakeWriteLag() time.Duration { return time.Duration(s.writeLag.Swap(0)) }
 
@@ -149,17 +136,6 @@ func (s *Server) recordWriteLag(lag time.Duration) {
 	// A lost race between writers drops one sample.
 	if int64(lag) > s.writeLag.Load() {
 		s.writeLag.Store(int64(lag))
-	}
-}
-
-// AddViewerCounts adds to counts each stream's number of viewers whose segments this relay serves or lists at the CDN.
-func (s *Server) AddViewerCounts(counts map[string]int) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for _, current := range s.sessions {
-		if p := current.placement.Load(); !current.isCDN && (p.isReserved || p.IsLabelled) {
-			counts[current.feed.stream]++
-		}
 	}
 }
 

@@ -61,8 +61,7 @@ func TestSessionPlaysToTheEnd(t *testing.T) {
 func TestSessionIsBoundByItsReservation(t *testing.T) {
 	c := startCluster(t, "", "edge-0")
 	r, variants := c.relays["edge-0"], c.join("edge-0", "?rendition=low")
-	counts := map[string]int{}
-	if r.AddViewerCounts(counts); len(variants) != 1 || counts["shop"] != 1 || r.getReport().Viewers != 1 || r.getReport().ViewerRate < testSegmentSize {
+	if counts := r.Admission.CountViewers(); len(variants) != 1 || counts["shop"] != 1 || r.getReport().Viewers != 1 || r.getReport().ViewerRate < testSegmentSize {
 		t.Fatalf("got the variants %q, the counts %v and the report %+v, expected one viewer", variants, counts, r.getReport())
 	}
 	c.fetch(strings.Replace(variants[0], "/0/", "/1/", 1), http.StatusBadRequest)
@@ -193,7 +192,7 @@ func TestHigherBitratesReleaseOnlySessionsThatDoNotFit(t *testing.T) {
 func TestRetryWithoutTicketKeepsItsPosition(t *testing.T) {
 	c := startCluster(t, "", "edge-0")
 	r := c.relays["edge-0"]
-	r.Admission.SetLinkRate(testSegmentSize)
+	c.fill("edge-0", -0.02*testLinkRate)
 	getWaited := func() time.Duration {
 		response, body := c.fetch(r.url+FormatEntryPath("shop"), http.StatusServiceUnavailable)
 		ticket, err := c.keys.VerifyTicket(regexp.MustCompile(`"ticket":"([^"]+)"`).FindStringSubmatch(body)[1], "shop", time.Now())

@@ -10,7 +10,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
-	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -34,6 +34,7 @@ func (p *placement) isHere() bool { return p.BaseURL == "" }
 
 // session is what one relay holds of one viewer: its playlists, its reservation, or both. It outlives its ticket for as long as it is used.
 type session struct {
+	server *Server
 	claim  claim
 	ticket string
 	feed   *feed
@@ -46,11 +47,12 @@ type session struct {
 	hasListed atomic.Bool // it has been sent a playlist
 
 	// Instants, or 0 for never.
-	activeAt  atomic.Int64
-	listedAt  atomic.Int64 // a playlist was requested
-	fetchedAt atomic.Int64 // media was served from the reservation
-	steeredAt atomic.Int64
-	goneAt    atomic.Int64 // since when its playlists get goneResponse
+	activeAt    atomic.Int64
+	listedAt    atomic.Int64 // a playlist was requested
+	fetchedAt   atomic.Int64 // media was served from the reservation
+	steeredAt   atomic.Int64
+	cancelledAt atomic.Int64 // the player cancelled a waiting request, and has sent none since
+	goneAt      atomic.Int64 // since when its playlists get goneResponse
 
 	budgetRate   atomic.Int64 // wire bytes per second
 	budgetFullAt atomic.Int64 // instant
@@ -61,14 +63,13 @@ type session struct {
 	holders     string // sessionName.holders
 
 	// Guarded by Server.mutex.
-	reservation  admission.Reservation // of a viewer, while placement.isReserved
-	playlistCost admission.Reservation // otherwise, of its playlists alone
-	reservedAt   instant
-	unusedCost   float64 // its part of Server.unusedRate
-	pricedEpoch  uint32
-	copyCount    int  // of its rendition that it reserves; above 1 only for the CDN
-	isDisplaced  bool // a new broadcast's bitrate did not fit here
-	isStaying    bool // its player ignored goneResponse
+	entry       *ledger.Entry // of a viewer while placement.isReserved, and otherwise of its playlists alone
+	reservedAt  instant
+	unusedCost  float64 // its part of Server.unusedRate
+	pricedEpoch uint32
+	copyCount   int  // of its rendition that it reserves; above 1 only for the CDN
+	isDisplaced bool // a new broadcast's bitrate did not fit here
+	isStaying   bool // its player ignored goneResponse
 }
 
 // getBudgetDebt returns how far the session's downloads are ahead of its budget.
@@ -123,18 +124,25 @@ func (s *Server) acquireSession(r *request, now instant) (*session, error) {
 		return nil, errors.New("this relay has stopped")
 	}
 	if current = s.sessions[key]; current == nil {
-		current = s.addSession(r.stream, key, c, now)
+		current = s.addSession(r.stream, key, c, nil, now)
 		current.isCDN = r.isCDN
 		s.placeNewSession(current, r)
 	}
 	return current, nil
 }
 
-// addSession and the functions below need Server.mutex.
-func (s *Server) addSession(stream, ticket string, c claim, now instant) *session {
-	added := &session{claim: c, ticket: strings.Clone(ticket), feed: s.acquireFeed(stream, now), copyCount: 1, startedAt: time.Now()}
+// addSession takes over entry, or opens one if that is nil. It and the functions below need Server.mutex.
+func (s *Server) addSession(stream, ticket string, c claim, entry *ledger.Entry, now instant) *session {
+	if entry == nil {
+		entry = s.Admission.Open(time.Now(), stream, ledger.Cost{Kind: ledger.KindPlaylist})
+	}
+	added := &session{
+		server: s, claim: c, ticket: strings.Clone(ticket), feed: s.acquireFeed(stream, now), entry: entry,
+		copyCount: 1, startedAt: time.Now(),
+	}
+	s.Admission.SetSession(entry, added)
 	added.activeAt.Store(int64(now))
-	s.placeSession(added, placement{Destination: playlist.Destination{Ceiling: c.getCeiling()}})
+	s.placeSession(added, placement{Destination: playlist.Destination{Ceiling: s.getOwedCeiling(c)}})
 	s.sessions[added.ticket] = added
 	if c.hasParts {
 		added.feed.partSessionCount++
@@ -147,7 +155,7 @@ func (s *Server) removeSession(current *session) {
 	s.Sessions.Add(s.describeClosing(current))
 	current.isRemoved.Store(true)
 	s.releaseReservation(current)
-	s.setPlaylistCost(current, admission.Reservation{})
+	s.Admission.Release(current.entry)
 	if current.claim.hasParts {
 		current.feed.partSessionCount--
 	}

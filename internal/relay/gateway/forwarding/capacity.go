@@ -8,6 +8,9 @@ import (
 
 // Request asks the relay for egress capacity for one broadcaster's connection.
 type Request struct {
+	Stream string
+	// Move asks the admitted broadcaster to move. It stays, with Cost reserved, until the target has accepted it.
+	Move    func(now time.Time, handoff wire.Handoff)
 	Cost    float64            // wire bytes per second; see budget.ComputeGatewayCost
 	Resume  bool               // the broadcaster is admitted and has a valid resume ticket
 	Handoff wire.HandoffReason // set if the resume follows a handoff, so the broadcaster still has another connection
@@ -19,7 +22,8 @@ type Request struct {
 
 // Decision answers a Request. If it neither admits nor redirects, it queues.
 type Decision struct {
-	Admit         bool          // Cost is reserved until Release
+	Admit         bool // Cost is reserved until Release is called
+	Release       func()
 	RedirectURL   string        // base URL of another relay
 	RetryAfter    time.Duration // hint for a queued broadcaster
 	EstimatedWait time.Duration
@@ -29,8 +33,6 @@ type Decision struct {
 // Capacity is the relay's admission control. Its methods are called concurrently and must not block.
 type Capacity interface {
 	Admit(Request) Decision
-	// Release returns the Cost of an admitted Request.
-	Release(cost float64)
 	// PickFallbacks returns base URLs of other relays for one broadcaster to resume at, in the order to try them.
 	PickFallbacks() []string
 }

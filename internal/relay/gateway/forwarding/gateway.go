@@ -150,25 +150,6 @@ func (g *Gateway) GetCounts(now time.Time) Counts {
 	return counts
 }
 
-// HandOff asks broadcasters to move, by shard and then in order of arrival. For each it calls
-// pickTarget with the broadcaster's cost, and stops when ok is false. It skips
-// those that were asked within handoffRetryInterval, and returns how many it asked.
-// A broadcaster stays, with its cost reserved, until the target has accepted it.
-func (g *Gateway) HandOff(now time.Time, reason wire.HandoffReason, pickTarget func(cost float64) (baseURL string, ok bool)) (askedCount int) {
-	for _, session := range g.listSessions() {
-		if !session.canHandOff(now) {
-			continue
-		}
-		target, ok := pickTarget(session.cost)
-		if !ok {
-			break
-		}
-		session.requestHandoff(now, wire.Handoff{URL: target, Reason: reason})
-		askedCount++
-	}
-	return askedCount
-}
-
 func (g *Gateway) listShards() []*Shard {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -223,7 +204,7 @@ func (g *Gateway) finishSession(s *Session, isEnded bool) {
 		delete(g.sessionCounts, s.stream)
 	}
 	g.mutex.Unlock()
-	g.options.Capacity.Release(s.cost)
+	s.release()
 }
 
 func (g *Gateway) removeShardIfEmpty(s *Shard) bool {

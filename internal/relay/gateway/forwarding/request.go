@@ -200,10 +200,12 @@ func (e *Exchange) startAttachment(now time.Time, originGrant string) *Response 
 		s.handoffs.movedAt = now
 	}
 	decision := g.options.Capacity.Admit(Request{
-		Cost: s.cost, Resume: e.isResume, Handoff: request.Handoff, Pinned: request.Pinned, Hops: request.Hops, Waited: e.waited, Early: e.early,
+		Stream: s.stream, Move: s.requestHandoff, Cost: s.cost,
+		Resume: e.isResume, Handoff: request.Handoff, Pinned: request.Pinned, Hops: request.Hops, Waited: e.waited, Early: e.early,
 	})
 	switch {
 	case decision.Admit:
+		s.release = decision.Release
 	case decision.RedirectURL != "":
 		request.Hops++
 		return &Response{Location: decision.RedirectURL + request.FormatTarget()}
@@ -213,7 +215,7 @@ func (e *Exchange) startAttachment(now time.Time, originGrant string) *Response 
 		return e.queue(errRelaysFull, decision.RetryAfter, decision.EstimatedWait)
 	}
 	if err := g.startSession(now, s, e.shardIndex); err != nil {
-		g.options.Capacity.Release(s.cost)
+		s.release()
 		return e.refuseAsUnavailable(err)
 	}
 	e.session = s

@@ -21,8 +21,6 @@ const (
 	// so that any gateway that does reach one answers first.
 	unreachableAcceptDelay = 700 * time.Millisecond
 
-	// handoffRetryInterval exceeds the time that a broadcaster spends on one handoff.
-	handoffRetryInterval = time.Second
 	// sessionRefreshInterval is the period at which a broadcaster's ticket and fallbacks are renewed.
 	sessionRefreshInterval = 15 * time.Second
 
@@ -54,6 +52,7 @@ type Session struct {
 	broadcast    segment.Broadcast
 	ladder       wire.LadderTerms
 	cost         float64
+	release      func()    // see Decision
 	arrivedAt    time.Time // of the first request, by the queue ticket
 	isResume     bool
 	// hasNoAlternative: a resume that follows no handoff, which is never refused because a hall is unreachable.
@@ -159,17 +158,10 @@ func (s *Session) failLocked(failure *wire.Refusal) {
 	}
 }
 
-// canHandOff reports whether s is connected and was not asked to move within handoffRetryInterval.
-func (s *Session) canHandOff(now time.Time) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.receiver != nil && s.failure == nil && now.Sub(s.handoffAt) >= handoffRetryInterval
-}
-
 func (s *Session) requestHandoff(now time.Time, handoff wire.Handoff) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.receiver != nil {
+	if s.receiver != nil && s.failure == nil {
 		s.handoff, s.handoffAt, s.handoffReason = &handoff, now, handoff.Reason
 		s.shard.gateway.metrics.handoffs.WithLabelValues(string(handoff.Reason)).Inc()
 		s.wake()

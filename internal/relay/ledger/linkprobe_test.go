@@ -1,4 +1,4 @@
-package admission
+package ledger
 
 import (
 	"testing"
@@ -9,7 +9,7 @@ const testBaseline = 60 * time.Millisecond
 
 // probedLink is a relay with a standing queue behind a FIFO link. Its load follows the estimator's rate at each tick.
 type probedLink struct {
-	estimator *LinkEstimator
+	estimator *linkEstimator
 	now       time.Time
 	// isSmooth: the writes are ten bursts a second, as with parts. isPolicer: bursts pass at any rate.
 	isSmooth, isPolicer bool
@@ -21,16 +21,15 @@ type probedLink struct {
 func (l *probedLink) run(duration time.Duration, linkRate float64) (rate float64) {
 	for range duration / TickInterval {
 		l.now = l.now.Add(TickInterval)
-		evidence := LinkEvidence{Reserved: l.reserved, ViewerRate: l.reserved, BurstSize: l.reserved}
-		evidence.PacingRate = PaceShare * min(max(l.estimator.GetProbeRate(), 1.1*l.estimator.rate), testRate)
+		evidence := linkEvidence{reserved: l.reserved, viewerRate: l.reserved, burstSize: l.reserved}
 		if l.isSmooth {
-			evidence.BurstSize /= 10
+			evidence.burstSize /= 10
 		}
 		// Viewers skip what is over a segment behind.
 		l.backlog = min(max(l.backlog+(l.reserved-linkRate)*TickInterval.Seconds(), 0), l.reserved)
 		meanDelay, lateness := l.backlog/linkRate, l.backlog/l.reserved
 		if !l.isPolicer {
-			meanDelay += max(l.reserved/linkRate-l.reserved/evidence.PacingRate, 0) / 2
+			meanDelay += max(l.reserved/linkRate-l.reserved/l.estimator.pacingRate, 0) / 2
 		}
 		if l.reserved > linkRate {
 			l.overloadedTime += TickInterval
@@ -40,21 +39,21 @@ func (l *probedLink) run(duration time.Duration, linkRate float64) (rate float64
 			evidence.AddPathSample(network, lateness > 0, lateness)
 			evidence.AddDeliveryTime(testBaseline+time.Duration(meanDelay*float64(time.Second)), false)
 		}
-		rate = l.estimator.Observe(l.now, &evidence)
-		l.reserved = fillShare * rate
+		rate = l.estimator.observe(l.now, &evidence)
+		l.reserved = FillShare * rate
 	}
 	return rate
 }
 
 func newProbedLink() *probedLink {
-	l := &probedLink{estimator: NewLinkEstimator(testRate), now: time.Unix(1000, 0), reserved: fillShare * testRate}
+	l := &probedLink{estimator: newLinkEstimator(testRate), now: time.Unix(1000, 0), reserved: FillShare * testRate}
 	l.run(10*time.Second, testRate)
 	return l
 }
 
 func TestCutEndsSoonAfterItsCauseAndNotBefore(t *testing.T) {
-	// Smooth writes measure no rate, and need more rounds from the lowest one.
-	for isSmooth, timeout := range map[bool]time.Duration{false: 9 * time.Second, true: 16 * time.Second} {
+	const timeout = 10 * time.Second
+	for _, isSmooth := range []bool{false, true} {
 		for _, factor := range []float64{0.1, 0.3, 0.5, 0.7} {
 			for _, slowTime := range []time.Duration{0, 9 * time.Second, 50 * time.Second} {
 				l := newProbedLink()
@@ -81,16 +80,27 @@ func TestProbesFollowALinkThatRecoversInPart(t *testing.T) {
 	}
 }
 
-func TestPolicerMisleadsOnlyOneProbe(t *testing.T) {
-	l := newProbedLink()
-	l.isPolicer = true
-	for elapsed := time.Duration(0); !l.estimator.isProbeDistrusted; elapsed += TickInterval {
-		if l.run(TickInterval, 0.4*testRate); elapsed > 20*time.Second {
-			t.Fatal("probes are still trusted after 20 s")
+func TestRateReturnsWithin10SecondsOfAnyCut(t *testing.T) {
+	for name, evidence := range map[string]linkEvidence{"no viewer is left": {}, "mostly subscribers": {reserved: 0.04 * testRate}} {
+		l := newProbedLink()
+		for l.run(TickInterval, 0.01*testRate) == testRate {
+		}
+		l.estimator.rate = minLinkRateShare * testRate
+		for range 10 * time.Second / TickInterval {
+			l.now = l.now.Add(TickInterval)
+			l.estimator.observe(l.now, &evidence)
+		}
+		if l.estimator.rate != testRate {
+			t.Errorf("%s: rate = %.0f after 10 s, expected %.0f", name, l.estimator.rate, testRate)
 		}
 	}
-	if rate := l.estimator.rate; l.run(recoveryDelay, 0.4*testRate) > rate {
-		t.Fatalf("rate rose from %.0f to %.0f after a probe had proved wrong", rate, l.estimator.rate)
+}
+
+func TestPolicerThatPassesBurstsIsCutAgain(t *testing.T) {
+	l := newProbedLink()
+	l.isPolicer = true
+	if l.run(time.Minute, 0.4*testRate); l.overloadedTime > 15*time.Second {
+		t.Fatalf("the link was overloaded for %v of a minute, expected at most 15 s", l.overloadedTime)
 	}
 }
 
@@ -98,7 +108,7 @@ func TestOutdatedBaselineDoesNotHoldTheRateDown(t *testing.T) {
 	l := newProbedLink()
 	l.run(2*time.Second, 0.5*testRate)
 	l.estimator.probe.baseline = -1 // as if every path had become a second longer
-	if rate := l.run(maxRecoveryDelay+30*time.Second, testRate); rate != testRate {
+	if rate := l.run(maxHoldTime+30*time.Second, testRate); rate != testRate {
 		t.Fatalf("rate = %.0f, expected %.0f", rate, testRate)
 	}
 }

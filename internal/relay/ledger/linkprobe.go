@@ -1,4 +1,4 @@
-package admission
+package ledger
 
 import "time"
 
@@ -32,42 +32,44 @@ type linkProbe struct {
 	deliveryTime, sampleCount float64   // the round's sums
 }
 
-// probeResult is that of one round. The zero value says nothing.
+// probeResult is that of one round.
 type probeResult struct {
 	// The link carries rate at least, and likelyRate without a margin. Both are 0 if the writes were smooth.
 	rate, likelyRate float64
 	isQueueing       bool
-	isIdle           bool // the writes were smooth, and queued for under half of queueingTime
+	isIdle           bool // the writes queued for under half of queueingTime, or there were too few to tell
 }
 
 func (p *linkProbe) startRound(now time.Time) { *p = linkProbe{baseline: p.baseline, startedAt: now} }
 
 // observe returns a result at the end of each round. Unless isCut, it only learns the baseline.
-func (p *linkProbe) observe(now time.Time, evidence *LinkEvidence, isCut bool) (result probeResult) {
-	p.burstSize = max(p.burstSize, evidence.BurstSize)
-	if p.pacingRate == 0 || evidence.PacingRate < p.pacingRate {
-		p.pacingRate = evidence.PacingRate
+func (p *linkProbe) observe(
+	now time.Time, evidence *linkEvidence, pacingRate float64, isCut bool,
+) (result probeResult, isOver bool) {
+	p.burstSize = max(p.burstSize, evidence.burstSize)
+	if p.pacingRate == 0 || pacingRate < p.pacingRate {
+		p.pacingRate = pacingRate
 	}
 	elapsed := now.Sub(p.startedAt)
 	if elapsed > sampleDelay+TickInterval/2 {
 		p.deliveryTime, p.sampleCount = p.deliveryTime+evidence.deliveryTime, p.sampleCount+evidence.deliveryCount
 	}
 	if elapsed < probeRoundTime-TickInterval/2 {
-		return result
+		return result, false
 	}
 	defer p.startRound(now)
 	if p.sampleCount < minProbeSampleCount || p.pacingRate == 0 {
-		return result
+		return probeResult{isIdle: true}, true
 	}
 	meanTime, burstTime := p.deliveryTime/p.sampleCount, p.burstSize/p.pacingRate
 	excess := max(meanTime-p.baseline, 0)
 	result.isQueueing = isCut && excess > queueingTime.Seconds()
+	result.isIdle = excess < queueingTime.Seconds()/2
 	switch {
-	case isCut && p.burstSize <= minBurstShare*evidence.Reserved:
-		result.isIdle = excess < queueingTime.Seconds()/2
+	case isCut && p.burstSize <= minBurstShare*evidence.reserved:
 	case isCut:
 		// The delay grows from 0 to d over the burst, and meanTime is also over the viewers outside it.
-		delay := 2 * excess * max(evidence.Reserved/p.burstSize, 1)
+		delay := 2 * excess * max(evidence.reserved/p.burstSize, 1)
 		if burstTime < minBurstTime.Seconds() {
 			delay = max(delay, delayResolution.Seconds())
 		}
@@ -80,5 +82,5 @@ func (p *linkProbe) observe(now time.Time, evidence *LinkEvidence, isCut bool) (
 	default:
 		p.baseline += baselineWeight * (min(meanTime, 2*p.baseline+impairedDelay.Seconds()) - p.baseline)
 	}
-	return result
+	return result, true
 }

@@ -1,4 +1,4 @@
-package admission
+package ledger
 
 import (
 	"math/rand/v2"
@@ -8,16 +8,17 @@ import (
 )
 
 const (
+	testRate        = 1e6
 	testViewerCount = 400
 	testReserved    = 0.9 * testRate
 )
 
 // testLink feeds an estimator with one sample per viewer and second.
 type testLink struct {
-	estimator *LinkEstimator
+	estimator *linkEstimator
 	now       time.Time
 	random    *rand.Rand
-	evidence  LinkEvidence // all but the samples
+	evidence  linkEvidence // all but the samples
 	viewers   [testViewerCount]struct {
 		network  uint64
 		path     PathMonitor
@@ -28,8 +29,8 @@ type testLink struct {
 
 func newTestLink(getNetwork func(viewer int) int) *testLink {
 	l := &testLink{
-		estimator: NewLinkEstimator(testRate), now: time.Unix(1000, 0), random: rand.New(rand.NewPCG(1, 1)),
-		evidence: LinkEvidence{Reserved: testReserved, ViewerRate: testReserved},
+		estimator: newLinkEstimator(testRate), now: time.Unix(1000, 0), random: rand.New(rand.NewPCG(1, 1)),
+		evidence: linkEvidence{reserved: testReserved, viewerRate: testReserved},
 	}
 	for index := range l.viewers {
 		network := getNetwork(index)
@@ -55,7 +56,7 @@ func (l *testLink) run(duration time.Duration, getLateness func(viewer int) floa
 			v.lateness = lateness
 		}
 		previous := l.estimator.rate
-		if rate = l.estimator.Observe(l.now, &evidence); rate < previous {
+		if rate = l.estimator.observe(l.now, &evidence); rate < previous {
 			return rate
 		}
 	}
@@ -89,7 +90,7 @@ func TestOwnLinkIsCutToBelowWhatItDelivered(t *testing.T) {
 		l := newTestLink(getOwnNetwork)
 		// The link drops whole segments, of other viewers each second.
 		rate := l.run(timeout, func(int) float64 { return float64(int(l.random.Float64() + 1 - deliveredShare)) })
-		if delivered := deliveredShare * testReserved; rate*fillShare > max(delivered, 0.3*testRate) || rate < delivered/2 {
+		if delivered := deliveredShare * testReserved; rate*FillShare > max(delivered, 0.3*testRate) || rate < delivered/2 {
 			t.Errorf("rate = %.0f after %v on a link that delivers %.0f", rate, timeout, delivered)
 		}
 		if rate := l.run(time.Minute, func(int) float64 { return 0 }); rate != testRate {
@@ -111,16 +112,16 @@ func TestLossyPathsDoNotCutTheLink(t *testing.T) {
 
 func TestLateViewersCountOnlyAsEvidenceAboutTheLink(t *testing.T) {
 	for name, test := range map[string]struct {
-		evidence    LinkEvidence
+		evidence    linkEvidence
 		expectedCut bool
 	}{
-		"edge":                         {LinkEvidence{ViewerRate: testReserved}, true},
-		"edge without CPU":             {LinkEvidence{ViewerRate: testReserved, IsVoid: true}, false},
-		"parent":                       {LinkEvidence{ViewerRate: 0.2 * testRate}, false},
-		"parent with late subscribers": {LinkEvidence{ViewerRate: 0.2 * testRate, IsIsolated: true}, true},
+		"edge":                         {linkEvidence{viewerRate: testReserved}, true},
+		"edge without CPU":             {linkEvidence{viewerRate: testReserved, isVoid: true}, false},
+		"parent":                       {linkEvidence{viewerRate: 0.2 * testRate}, false},
+		"parent with late subscribers": {linkEvidence{viewerRate: 0.2 * testRate, isIsolated: true}, true},
 	} {
 		l := newTestLink(getOwnNetwork)
-		l.evidence, l.evidence.Reserved = test.evidence, testReserved
+		l.evidence, l.evidence.reserved = test.evidence, testReserved
 		if rate := l.run(5*time.Second, func(int) float64 { return 1 }); rate < testRate != test.expectedCut {
 			t.Errorf("%s: rate = %.0f of %.0f", name, rate, testRate)
 		}
@@ -141,17 +142,17 @@ func TestOnlyARepeatedIsolationCutsTheLink(t *testing.T) {
 		for round := range 2 {
 			for _, step := range []struct {
 				duration time.Duration
-				evidence LinkEvidence
+				evidence linkEvidence
 			}{
-				{5 * time.Second, LinkEvidence{Reserved: testReserved}},
-				{time.Second, LinkEvidence{Reserved: testReserved, IsIsolated: true, IsVoid: isVoid}},
-				{time.Second, LinkEvidence{IsIsolated: true}},
+				{5 * time.Second, linkEvidence{reserved: testReserved}},
+				{time.Second, linkEvidence{reserved: testReserved, isIsolated: true, isVoid: isVoid}},
+				{time.Second, linkEvidence{isIsolated: true}},
 			} {
 				l.evidence = step.evidence
 				rate = l.run(step.duration, func(int) float64 { return 0 })
 			}
 			if expectedCut := round == 1 && !isVoid; rate < testRate != expectedCut {
-				t.Errorf("rate = %.0f of %.0f after isolation %d with IsVoid %t", rate, testRate, round+1, isVoid)
+				t.Errorf("rate = %.0f of %.0f after isolation %d with isVoid %t", rate, testRate, round+1, isVoid)
 			}
 		}
 	}

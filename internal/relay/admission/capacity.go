@@ -1,0 +1,139 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+const (
+	// surgeHorizon is how far ahead growth in demand is kept free of upgrades.
+	surgeHorizon = 10 * time.Second
+	// dutyHorizon is how far ahead a central relay keeps growth of its gateway and parent duties free of viewers.
+	dutyHorizon      = 40 * time.Second
+	dutySmoothing    = 8 * time.Second
+	growthSmoothing  = 1500 * time.Millisecond
+	releaseSmoothing = 3 * time.Second
+	// Subscriptions that end are expected back for parentHoldTicks: what a failure frees is not free.
+	parentHoldTicks = 40
+	// joinBurst is the link time that newcomers' first segments may occupy at once.
+	joinBurst = 600 * time.Millisecond
+)
+
+// forecast is the load that the relay expects, besides its entries.
+type forecast struct {
+	lastDemand, lastDutyRate        float64
+	spilled, released               float64 // since the latest tick
+	growth, dutyGrowth, releaseRate float64 // smoothed, per second
+
+	parentRates   [parentHoldTicks]float64 // at the latest ticks
+	position      int
+	maxParentRate float64
+}
+
+func (c *Controller) advanceForecast(elapsed time.Duration) {
+	f, viewers := &c.forecast, c.ledger.GetViewerTotal()
+	smooth := func(rate *float64, amount float64, timeConstant time.Duration) {
+		*rate += ledger.GetSmoothingWeight(elapsed, timeConstant) * (amount/elapsed.Seconds() - *rate)
+	}
+	demand := viewers.Rate + viewers.Deficit + c.queue.total.rate
+	dutyRate := c.ledger.GetReserved() - viewers.Rate
+	smooth(&f.growth, demand-f.lastDemand+f.spilled, growthSmoothing)
+	smooth(&f.dutyGrowth, dutyRate-f.lastDutyRate, dutySmoothing)
+	smooth(&f.releaseRate, f.released, releaseSmoothing)
+	smooth(&c.queue.turnoverRate, f.released, turnoverSmoothing)
+	f.lastDemand, f.lastDutyRate = demand, dutyRate
+	f.spilled, f.released = 0, 0
+
+	f.position = (f.position + 1) % parentHoldTicks
+	f.parentRates[f.position] = c.ledger.GetTotal(ledger.KindSubscriptions).Rate
+	f.maxParentRate = 0
+	for _, rate := range f.parentRates {
+		f.maxParentRate = max(f.maxParentRate, rate)
+	}
+}
+
+// GetFree returns the rate that requests of priority may take now. It is negative above that priority's limit.
+func (c *Controller) GetFree(priority ledger.Priority) float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.accepting {
+		return min(c.getFree(priority), 0)
+	}
+	return c.getFree(priority)
+}
+
+// getFree returns the ledger's free capacity, less what is expected at higher priorities.
+func (c *Controller) getFree(priority ledger.Priority) float64 {
+	free := c.ledger.GetFree(priority)
+	if priority >= ledger.PriorityKeep {
+		return free
+	}
+	free -= max(c.forecast.maxParentRate-c.ledger.GetTotal(ledger.KindSubscriptions).Rate, 0)
+	if priority == ledger.PrioritySeller || priority == ledger.PriorityOptional {
+		return free
+	}
+	if c.self.Tier == topology.TierCentral && c.cluster.largestRate > 0 {
+		// Viewers get only what the other duties will not grow into, and the
+		// reserve is sized for the viewers of the largest edge or cloud relay.
+		free -= max(c.forecast.dutyGrowth, 0) * dutyHorizon.Seconds()
+		free = min(free, c.cluster.largestRate*ledger.FillShare-c.ledger.GetViewerTotal().Rate)
+	}
+	if priority < ledger.PriorityBalance {
+		free -= c.getRefillHold()
+	}
+	if priority == ledger.PriorityUpgrade {
+		queued := max(c.queue.total.rate, c.cluster.queuedRatePerRelay)
+		expected := max(c.forecast.growth, 0)*surgeHorizon.Seconds() + queued
+		free -= max(expected-c.cluster.cloudFreePerRelay, 0)
+	}
+	if c.ledger.IsLate() {
+		return min(free, 0)
+	}
+	return free
+}
+
+// Fits reports whether a new entry with cost fits at priority.
+func (c *Controller) Fits(priority ledger.Priority, cost ledger.Cost) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.fits(priority, cost)
+}
+
+func (c *Controller) fits(priority ledger.Priority, cost ledger.Cost) bool {
+	return c.ledger.Fits(priority, cost) && c.leavesExpectedLoad(priority, cost.Rate)
+}
+
+// FitsChange reports whether TryChange would succeed for an entry whose cost is current.
+func (c *Controller) FitsChange(priority ledger.Priority, current, next ledger.Cost) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.fitsChange(priority, current, next)
+}
+
+func (c *Controller) fitsChange(priority ledger.Priority, current, next ledger.Cost) bool {
+	if isAdmissionDisabled && priority > ledger.PriorityUpgrade {
+		return true
+	}
+	return c.ledger.FitsChange(priority, current, next) && c.leavesExpectedLoad(priority, next.Rate-current.Rate)
+}
+
+// leavesExpectedLoad reports whether addedRate at priority leaves what getFree holds back.
+func (c *Controller) leavesExpectedLoad(priority ledger.Priority, addedRate float64) bool {
+	if addedRate <= 0 || priority >= ledger.PriorityKeep {
+		return true
+	}
+	// Where the link does not bind, the free rate counts typical newcomers, and a larger session is only one of them.
+	free := c.getFree(priority)
+	return free >= addedRate || free > 0 && free == c.ledger.GetFree(priority)
+}
+
+// getAdvertisedCapacity returns the rate of newcomers that other relays may send before the next hint.
+func (c *Controller) getAdvertisedCapacity() float64 {
+	capacity := max(c.getFree(ledger.PriorityCrowd), 0)
+	if rate := c.ledger.GetTypicalRate(); rate > 0 {
+		capacity = min(capacity, c.ledger.GetRedirectRate()*rate/spillFactor)
+	}
+	return capacity
+}

@@ -1,0 +1,55 @@
+package admission
+
+import "time"
+
+const (
+	// defaultBootTime after its arrival, a client is expected to get a node that has not been announced yet.
+	defaultBootTime   = 60 * time.Second
+	turnoverSmoothing = 10 * time.Second
+	// A client that has waited so far is expected to wait minRemainingShare of that again, since relays that boot may
+	// not reach its position.
+	minRemainingShare = 0.2
+	// maxEstimateChange is the most by which a retry raises or lowers the estimate that the client counts down.
+	maxEstimateChange = 1.3
+)
+
+// estimateWait returns the sooner of the client's turn by departures, and the next boot.
+func (c *Controller) estimateWait(now time.Time, client Client, retryAfter time.Duration) time.Duration {
+	estimate := defaultBootTime - client.Waited
+	if estimate <= 0 {
+		estimate = client.Waited
+	}
+	if untilCapacity := c.cluster.nextCapacityAt.Sub(now); untilCapacity > 0 {
+		estimate = untilCapacity + retryAfter
+	}
+	// The cluster's queue is served in order, and each relay's departures serve about its share of it.
+	queuedRate := max(c.cluster.queuedRatePerRelay, c.queue.total.rate/maxQueueImbalance)
+	if ahead := queuedRate * c.queue.getOlderShare(client.Waited); ahead < c.queue.turnoverRate*estimate.Seconds() {
+		estimate = time.Duration(ahead/c.queue.turnoverRate*float64(time.Second)) + retryAfter
+	}
+	estimate = max(estimate, scaleDuration(client.Waited, minRemainingShare))
+	if client.Estimate != 0 {
+		estimate = max(estimate, scaleDuration(client.Estimate, 1/maxEstimateChange))
+		estimate = min(estimate, scaleDuration(max(client.Estimate, 0), maxEstimateChange)+2*retryAfter)
+	}
+	return max(estimate, retryAfter)
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}
+
+// getOlderShare returns the share of the recent requests that have waited at least as long.
+func (q *queue) getOlderShare(waited time.Duration) float64 {
+	older, total := 0.0, 0.0
+	for bucket, rate := range q.arrivals {
+		total += rate
+		if bucket >= getWaitBucket(waited) {
+			older += rate
+		}
+	}
+	if total == 0 {
+		return 1
+	}
+	return older / total
+}

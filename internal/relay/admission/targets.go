@@ -1,0 +1,193 @@
+package admission
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// FallbackCount is the number of relays named to each client.
+	FallbackCount = 3
+	// fallbackCoverage is how many times its own link a region's reserves must hold for all fallbacks to stay in it.
+	fallbackCoverage = 1.5
+	// handBackMinShare of its link must be free on a central relay before broadcasters return to it.
+	handBackMinShare = 0.05
+)
+
+// drawSpillTarget returns a relay with capacity for a newcomer or nil.
+func (c *Controller) drawSpillTarget(rate float64) *peer {
+	for index := range spillPoolCount {
+		if target := c.cluster.spill[index].drawWithinBudget(c.random, rate+c.cluster.redirectOverhead); target != nil {
+			return target
+		}
+	}
+	return nil
+}
+
+// drawResumeTarget returns a relay likely to have reserve left, or nil if there is no other relay.
+func (c *Controller) drawResumeTarget() *peer {
+	return cmp.Or(c.cluster.resume.draw(c.random), c.cluster.fallbacks.draw(c.random))
+}
+
+// findGatherTarget returns the edge of this region that gathers a cold stream, or nil if that is this relay.
+func (c *Controller) findGatherTarget(streamHash uint64, rate float64) (target *peer) {
+	var bestScore uint64
+	if c.ledger.GetFree(ledger.PriorityNewcomer) >= rate {
+		bestScore = topology.MixHash(streamHash ^ topology.HashString(c.self.ID))
+	}
+	for _, p := range c.cluster.regionEdges {
+		hasCapacity := !p.hasLoad || p.getFree(ledger.PriorityNewcomer) >= rate
+		if score := topology.MixHash(streamHash ^ p.hash); score > bestScore && hasCapacity {
+			target, bestScore = p, score
+		}
+	}
+	return target
+}
+
+// PickViewerTarget returns the base URL to hand off a viewer of the given rate to. It returns false once the capacity
+// elsewhere is used up until the next hint.
+func (c *Controller) PickViewerTarget(reason wire.HandoffReason, rate float64) (string, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return getURL(c.drawViewerTarget(reason, rate))
+}
+
+func (c *Controller) drawViewerTarget(reason wire.HandoffReason, rate float64) (target *peer) {
+	k := &c.cluster
+	switch reason {
+	case wire.HandoffOverload:
+		return k.overload.drawWithinBudget(c.random, rate)
+	case wire.HandoffRebalance:
+		if target = k.refill.drawWithinBudget(c.random, rate); target == nil {
+			target = k.rebalance.drawWithinBudget(c.random, rate)
+		}
+		if target != nil {
+			c.refill.recordRelease(-rate) // it will not be in a reserve
+		}
+	case wire.HandoffDrain:
+		target = c.drawDrainTarget(rate, &k.spill[spillRegion], &k.spill[spillEdge], &k.spill[spillCloud])
+	default:
+		// A lost upstream may mean a full link at the central site, which a viewer there would add to.
+		return cmp.Or(k.outsideSite.draw(c.random), c.drawResumeTarget())
+	}
+	if target != nil && slices.Contains(k.silentIDs, target.ID) {
+		return nil
+	}
+	return target
+}
+
+// SetSilentPeers names the nodes to which no viewer is sent that can also stay. The load hints list a failed relay for
+// seconds, and a viewer does not read while it waits for a handoff's target, just when the failure has made it late.
+func (c *Controller) SetSilentPeers(ids []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.cluster.silentIDs = ids
+}
+
+// PickLateViewerTarget is PickViewerTarget for a viewer that is late while this relay is not overloaded. Many late
+// viewers have slow paths of their own, so only maxLateMoveShare of the link moves between two hints.
+func (c *Controller) PickLateViewerTarget(rate float64) (string, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.cluster.lateMoveBudget <= 0 {
+		return "", false
+	}
+	c.cluster.lateMoveBudget -= rate
+	return getURL(c.drawViewerTarget(wire.HandoffOverload, rate))
+}
+
+func (c *Controller) drawSellerTarget(reason wire.HandoffReason, rate float64) *peer {
+	central, cloud, edge := &c.cluster.gateways[0], &c.cluster.gateways[1], &c.cluster.gateways[2]
+	switch {
+	case reason == wire.HandoffDrain:
+		return c.drawDrainTarget(rate, central, cloud, edge)
+	case reason == wire.HandoffOverload && central.getTotal() >= rate:
+		return central.draw(c.random)
+	case reason == wire.HandoffOverload:
+		return c.drawResumeTarget()
+	}
+	target := central.drawWithinBudget(c.random, rate)
+	switch {
+	case target == nil && c.self.Tier == topology.TierCentral:
+		return c.drawDrainTarget(rate, cloud, edge)
+	case target == nil || c.self.Tier == topology.TierCentral:
+		return target
+	case target.getFree(ledger.PrioritySeller) < handBackMinShare*target.EgressRate:
+		return nil
+	}
+	return target
+}
+
+// drawDrainTarget prefers the first of preferred that could take all of this
+// relay's clients twice over, and otherwise spreads them over all free capacity.
+func (c *Controller) drawDrainTarget(rate float64, preferred ...*pool) *peer {
+	target := c.cluster.drain.drawWithinBudget(c.random, rate)
+	if target == nil {
+		return nil
+	}
+	clientRate := c.ledger.GetReserved() - c.ledger.GetTotal(ledger.KindSubscriptions).Rate
+	for _, candidates := range preferred {
+		if candidates.getTotal() >= 2*max(clientRate, rate) {
+			return candidates.draw(c.random)
+		}
+	}
+	return target
+}
+
+func getURL(target *peer) (string, bool) {
+	if target == nil {
+		return "", false
+	}
+	return target.GetResumeURL(), true
+}
+
+// GetEntryURL returns the public URL of the relay that has resumeURL, or resumeURL if that relay is no longer usable.
+func (c *Controller) GetEntryURL(resumeURL string) string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, p := range c.cluster.peers {
+		if p.GetResumeURL() == resumeURL {
+			return p.PublicURL
+		}
+	}
+	return resumeURL
+}
+
+// PickFallbacks draws a client's fallbacks in proportion to the other relays'
+// reserves, within the region as far as its reserves suffice.
+func (c *Controller) PickFallbacks() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.pickFallbacks()
+}
+
+func (c *Controller) pickFallbacks() []string {
+	k := &c.cluster
+	urls := make([]string, 0, FallbackCount)
+	for attempt := 0; attempt < 4*FallbackCount && len(urls) < min(FallbackCount, len(k.peers)); attempt++ {
+		source := &k.fallbacks
+		if attempt == 0 && c.random.Float64()*fallbackCoverage*c.self.EgressRate < k.regionFallbacks.getTotal() {
+			source = &k.regionFallbacks
+		}
+		if p := source.draw(c.random); p != nil && !slices.Contains(urls, p.GetResumeURL()) {
+			if urls = append(urls, p.GetResumeURL()); len(urls) == FallbackCount {
+				urls[FallbackCount-1] = p.PublicURL // for a client whose network blocks the resume port
+			}
+		}
+	}
+	return urls
+}
+
+// AreFallbacksUsable reports whether urls is still as good as what PickFallbacks would return.
+func (c *Controller) AreFallbacksUsable(urls []string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(urls) == 0 {
+		return len(c.cluster.peers) == 0
+	}
+	return c.cluster.peerCountsByURL[urls[0]] > 0
+}

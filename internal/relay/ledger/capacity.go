@@ -1,0 +1,107 @@
+package ledger
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/vokalo-live/vokalo/internal/resource"
+)
+
+const (
+	// typicalWeight is that of one request in Ledger.typical.
+	typicalWeight = 1.0 / 64
+	// assumedSellerShare of the link is the rate of a seller until there is one.
+	assumedSellerShare = 0.01
+)
+
+// getHeadroom returns how many times unit, which takes rate of the link, can be added before some resource reaches the
+// limit of priority. It is negative above a limit, and +Inf if unit needs nothing. Every decision about capacity is
+// made by this function.
+func (l *Ledger) getHeadroom(priority Priority, unit *resource.Load, rate float64) float64 {
+	count := l.resources.GetHeadroomBelow(l.getLoad(), *unit, l.shares.getMaxUsage(priority))
+	if rate > 0 {
+		count = min(count, (l.shares[priority]*l.link.rate-l.GetReserved())/rate)
+	}
+	if priority == PriorityOptional && l.intake.isSaturated() {
+		count = min(count, 0) // optional work would delay handshakes
+	}
+	return count
+}
+
+// GetFree returns the rate of the typical newcomers that fit at priority. Above its limit it is negative, by the rate
+// of the present load that must leave.
+func (l *Ledger) GetFree(priority Priority) float64 {
+	unit, rate := l.getTypicalNewcomer()
+	count := l.getHeadroom(priority, &unit, rate)
+	if count >= 0 {
+		return count * rate
+	}
+	load, reserved := l.getLoad(), l.GetReserved()
+	if reserved <= 0 {
+		return 0
+	}
+	return max(min(l.getHeadroom(priority, &load, reserved), 0), -1) * reserved
+}
+
+// Fits reports whether there is capacity at priority for a new entry with cost.
+func (l *Ledger) Fits(priority Priority, cost Cost) bool {
+	var unit resource.Load
+	cost.addTo(&unit, 1)
+	return l.getHeadroom(priority, &unit, cost.Rate) >= 1
+}
+
+// FitsChange reports whether there is capacity at priority in each resource of which next needs more than current.
+func (l *Ledger) FitsChange(priority Priority, current, next Cost) bool {
+	var increase resource.Load
+	next.addTo(&increase, 1)
+	current.addTo(&increase, -1)
+	isIncrease := false
+	for class, amount := range increase {
+		increase[class] = max(amount, 0)
+		isIncrease = isIncrease || amount > 0
+	}
+	return !isIncrease || l.getHeadroom(priority, &increase, next.Rate-current.Rate) >= 1
+}
+
+// RecordViewerRequest counts what a viewer has requested into the typical newcomer.
+func (l *Ledger) RecordViewerRequest(cost Cost) {
+	weight := typicalWeight
+	if l.typicalRate == 0 {
+		weight = 1
+	}
+	for class := range l.typical {
+		l.typical[class] *= 1 - weight
+	}
+	cost.addTo(&l.typical, weight)
+	l.typicalRate += weight * (cost.Rate - l.typicalRate)
+}
+
+// GetTypicalRate returns the mean rate that recent viewers have requested, or 0 if none has.
+func (l *Ledger) GetTypicalRate() float64 { return l.typicalRate }
+
+// getTypicalNewcomer takes the next clients for sellers until a viewer has asked.
+func (l *Ledger) getTypicalNewcomer() (unit resource.Load, rate float64) {
+	if l.typicalRate > 0 {
+		return l.typical, l.typicalRate
+	}
+	sellers := l.totals[KindSeller]
+	rate = cmp.Or(sellers.Rate/max(float64(sellers.Count), 1), assumedSellerShare*l.link.rate)
+	Cost{Kind: KindSeller, Rate: rate}.addTo(&unit, 1)
+	return unit, rate
+}
+
+// GetLinkRate returns the configured egress rate, or less while the link is found to be slower.
+func (l *Ledger) GetLinkRate() float64 { return l.link.rate }
+
+// IsLate reports whether admitted sessions were behind schedule at the latest Observe. Nothing should be added then.
+func (l *Ledger) IsLate() bool { return l.isLate }
+
+// GetRedirectRate returns the redirected newcomers per second whose handshakes the CPU can answer. It may be +Inf.
+func (l *Ledger) GetRedirectRate() float64 {
+	m := &l.intake
+	if m.usedCores <= busyCPUShare*m.cores || m.intakeCores <= 0 {
+		return math.Inf(1)
+	}
+	connectionTime := min(m.intakeCores/m.connectionRate, maxConnectionTime)
+	return max(m.redirectedRate+(redirectCPUShare*m.cores-m.usedCores)/connectionTime, 0)
+}

@@ -1,0 +1,155 @@
+package ledger
+
+import "time"
+
+const (
+	// Viewers are falling behind when lateness grows by congestedGrowth of a segment per
+	// segment, beyond chance, or when it has already reached congestedLateness.
+	congestedGrowth   = 0.12
+	congestedLateness = 0.7
+	minStandardErrors = 4.5
+	minSampleCount    = 20
+	sampleDecay       = 0.6 // per observation, once there are enough samples
+	// The cause is this relay's link if minImpairedShare of the viewers' paths are impaired.
+	minImpairedShare = 0.65
+	// A cut keeps catchUpFactor of the rate that was delivered, so that the backlog drains.
+	catchUpFactor = 0.85
+
+	evidenceHoldoff  = 2500 * time.Millisecond
+	minLinkRateShare = 0.05
+	// Each round of probes without queueing raises the rate: by firstStepShare of the configured rate,
+	// and then by twice the previous step. Five rounds restore it from the lowest.
+	firstStepShare = 0.035
+	// Queueing stops the raises for maxHoldTime after a cut, since the probes' baseline may be out of date.
+	maxHoldTime = time.Minute
+
+	// While the rate is cut, pacing allows for catching up, and for refusals and handshakes, which do not shrink.
+	pacingHeadroom = 1.1
+	controlShare   = 0.08
+
+	// minIsolatedShare of the link must have been in use for an isolation to say anything about its rate.
+	minIsolatedShare = 0.15
+	// One isolation may be a partition or a peer's fault. A second within isolationMemory, once the load
+	// has returned, points to the link, and keeps isolatedKeptShare of what is still reserved.
+	isolationMemory   = 30 * time.Second
+	isolatedKeptShare = 0.45
+)
+
+// linkEvidence is what a relay saw of its link during one tick.
+type linkEvidence struct {
+	Delivery
+	isIsolated bool
+	// isVoid says that the process was paused or short of CPU, which makes viewers and peers late on any link.
+	isVoid               bool
+	reserved, viewerRate float64
+	burstSize            float64
+}
+
+// linkEstimator notices a link that carries less than is configured. It cuts the rate to what was delivered, and raises
+// it while the link does not queue.
+type linkEstimator struct {
+	configuredRate, rate, pacingRate float64
+
+	accumulated                     Delivery
+	cutAt, ignoreUntil, congestedAt time.Time
+	probe                           linkProbe
+	step                            float64 // of the next raise
+
+	isolatedAt, emptiedAt time.Time // emptiedAt: when an isolation last cost half of the load
+	reservedAtIsolation   float64
+	isSameIsolation       bool // the isolation of emptiedAt has not ended
+}
+
+func newLinkEstimator(configuredRate float64) *linkEstimator {
+	return &linkEstimator{configuredRate: configuredRate, rate: configuredRate, pacingRate: PaceShare * configuredRate}
+}
+
+// observe returns the rate to admit by, and sets the pacing rate.
+func (e *linkEstimator) observe(now time.Time, evidence *linkEvidence) float64 {
+	if evidence.isVoid {
+		e.ignoreUntil = now.Add(evidenceHoldoff)
+	}
+	if now.Before(e.ignoreUntil) {
+		e.accumulated, e.reservedAtIsolation, e.congestedAt = Delivery{}, 0, time.Time{}
+		e.probe.startRound(now)
+	} else if keptShare := min(e.judgeDelivery(now, evidence), e.judgeIsolation(now, evidence)); keptShare < 1 {
+		e.rate = max(keptShare*min(evidence.reserved/FillShare, e.rate), minLinkRateShare*e.configuredRate)
+		e.cutAt, e.ignoreUntil = now, now.Add(evidenceHoldoff)
+		e.step = firstStepShare * e.configuredRate
+	} else if result, isOver := e.probe.observe(now, evidence, e.pacingRate, e.rate < e.configuredRate); isOver {
+		e.applyProbe(now, evidence.reserved, result)
+	}
+
+	// Clients that cannot be moved are still served, so pacing stays above what is reserved.
+	pacingRate := pacingHeadroom*max(e.rate, evidence.reserved) + controlShare*e.configuredRate
+	if isProbing := !now.Add(TickInterval).Before(e.ignoreUntil); isProbing {
+		pacingRate = max(pacingRate, probeFactor*e.rate)
+	}
+	e.pacingRate = PaceShare * min(pacingRate, e.configuredRate)
+	return e.rate
+}
+
+func (e *linkEstimator) applyProbe(now time.Time, reserved float64, result probeResult) {
+	raised := min(e.rate+e.step, e.configuredRate)
+	switch {
+	case now.Sub(e.cutAt) >= maxHoldTime, result.isIdle && result.rate == 0:
+		e.rate = raised
+	case result.rate > e.rate:
+		e.rate = min(raised, result.rate) // a policer passes bursts at any rate, so a measurement only bounds the step
+	case result.isQueueing:
+		// A cut is rough. This keeps newcomers from what the link does not have, and moves nobody.
+		e.rate = min(e.rate, max(result.likelyRate, reserved/FillShare, minLinkRateShare*e.configuredRate))
+	}
+	if e.rate == raised {
+		e.step = min(2*e.step, e.configuredRate)
+	} else if result.isQueueing {
+		e.step = firstStepShare * e.configuredRate
+	}
+}
+
+// judgeDelivery returns the share of the reserved rate to keep, by what the viewers received.
+func (e *linkEstimator) judgeDelivery(now time.Time, evidence *linkEvidence) float64 {
+	// Node links carry more per connection than viewers do, and so suffer first. Where they are
+	// most of the load and on time, late viewers have slow paths of their own.
+	if !evidence.isIsolated && evidence.viewerRate < evidence.reserved/2 {
+		return 1
+	}
+	e.accumulated.addScaled(&evidence.Delivery, 1)
+	if e.accumulated.SampleCount < minSampleCount {
+		return 1
+	}
+	seen := e.accumulated
+	e.accumulated = Delivery{}
+	e.accumulated.addScaled(&seen, sampleDecay)
+	impairedShare, deliveredShare := seen.summarizePaths()
+	if seen.isCongested() {
+		e.congestedAt = now
+	}
+	// Lateness grows at once, and may have stopped growing by the time that most paths have been impaired.
+	if impairedShare < minImpairedShare || now.Sub(e.congestedAt) >= impairmentTime || deliveredShare > 1-congestedGrowth {
+		return 1
+	}
+	return catchUpFactor * deliveredShare
+}
+
+// judgeIsolation is judgeDelivery for a link so slow that the relay is cut off from its upstreams or subscribers. It loses
+// its load, and then looks healthy because it is idle. A relay whose viewers had nowhere to go is not at fault.
+func (e *linkEstimator) judgeIsolation(now time.Time, evidence *linkEvidence) float64 {
+	if now.Sub(e.isolatedAt) > evidenceHoldoff {
+		e.reservedAtIsolation = 0
+	}
+	if evidence.isIsolated {
+		e.isolatedAt, e.reservedAtIsolation = now, max(e.reservedAtIsolation, evidence.reserved)
+	} else if now.Sub(e.isolatedAt) > evidenceHoldoff {
+		e.isSameIsolation = false
+	}
+	if evidence.reserved >= e.reservedAtIsolation/2 || e.reservedAtIsolation <= minIsolatedShare*e.rate || e.isSameIsolation {
+		return 1
+	}
+	isRepeated := now.Sub(e.emptiedAt) < isolationMemory
+	e.reservedAtIsolation, e.emptiedAt, e.isSameIsolation = 0, now, true
+	if isRepeated {
+		return isolatedKeptShare
+	}
+	return 1
+}

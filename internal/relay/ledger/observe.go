@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"math"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/resource"
+)
+
+// TickInterval is how often Ledger.Observe expects to be called.
+const TickInterval = 250 * time.Millisecond
+
+const (
+	// maxWriteLag is how long a segment may wait for its turn before sessions count as late. A full link needs 1 s.
+	maxWriteLag = 1250 * time.Millisecond
+	// maxTickDelay beyond TickInterval means that the whole process is behind schedule.
+	maxTickDelay = 400 * time.Millisecond
+
+	// A relay that uses over busyCPUShare of its cores asks for only as many redirects as fit below redirectCPUShare.
+	// Each costs a second handshake, while a refusal answers the client at once and keeps its connection.
+	busyCPUShare     = 0.55
+	redirectCPUShare = 0.85
+	// Above saturatedCPUShare of the cores, handshakes are about to wait. Redirects alone do not reach it.
+	saturatedCPUShare = 0.9
+	intakeSmoothing   = 750 * time.Millisecond
+	// maxConnectionTime bounds the estimate of a new connection's CPU time, in seconds, which retries inflate.
+	maxConnectionTime = 0.005
+)
+
+// Evidence is what a relay has measured during one tick.
+type Evidence struct {
+	Delivery  Delivery        // of every viewer's socket
+	Resources resource.Sample // the zero value for a relay that only its link limits
+	// IsIsolated says that the relay reaches no upstream, or that most of its subscribers hear it late.
+	IsIsolated bool
+	// BurstSize is the most wire bytes that were written back to back.
+	BurstSize float64
+}
+
+// Estimates are the result of Ledger.Observe.
+type Estimates struct {
+	LinkRate, PacingRate float64
+	Usage                resource.Usage
+	Cores                float64 // that the relay can count on
+	IntakeCores          float64 // of which handshakes and refusals may use what is left
+}
+
+// Observe updates the estimate of each resource.
+func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
+	elapsed := TickInterval
+	if !l.observedAt.IsZero() {
+		elapsed = max(now.Sub(l.observedAt), TickInterval/2)
+	}
+	l.observedAt = now
+	isTickLate := elapsed > TickInterval+maxTickDelay
+	l.isLate = evidence.Delivery.WriteLag > maxWriteLag
+
+	load := l.getLoad()
+	load[classJoins] = l.intake.requestCount / elapsed.Seconds()
+	condition := l.resources.Observe(evidence.Resources, load, l.isLate || isTickLate)
+	estimates := Estimates{
+		Usage: l.resources.GetUsage(l.getLoad()), Cores: l.resources.GetCores(),
+		IntakeCores: l.resources.GetCoresForElasticWork(),
+	}
+	l.intake.observe(evidence.Resources, estimates.IntakeCores)
+
+	isShortOfCPU := condition == resource.Starved && (l.isLate || estimates.Usage.CPU > 1)
+	estimates.LinkRate = l.link.observe(now, &linkEvidence{
+		Delivery: evidence.Delivery, isIsolated: evidence.IsIsolated, isVoid: isTickLate || isShortOfCPU,
+		reserved: l.GetReserved(), viewerRate: l.GetViewerTotal().Rate, burstSize: evidence.BurstSize,
+	})
+	estimates.PacingRate = l.link.pacingRate
+	return estimates
+}
+
+// Arrival says how a request reached the relay.
+type Arrival uint8
+
+// A retry may use a connection that was kept.
+const (
+	ArrivalRetry Arrival = iota
+	ArrivalDirect
+	ArrivalRedirected
+)
+
+// RecordArrival counts a request for admission.
+func (l *Ledger) RecordArrival(arrival Arrival) {
+	l.intake.requestCount++
+	if arrival != ArrivalRetry {
+		l.intake.connectionCount++
+	}
+	if arrival == ArrivalRedirected {
+		l.intake.redirectedCount++
+	}
+}
+
+// intakeMeter measures the work for clients that are not admitted, which has no entry and gets what the entries leave.
+type intakeMeter struct {
+	sample                                         resource.Sample
+	requestCount, connectionCount, redirectedCount float64 // since sample
+	cores                                          float64
+
+	// Moving averages.
+	connectionRate, redirectedRate float64
+	usedCores, intakeCores         float64 // by the whole process, and by handshakes and refusals
+}
+
+func (m *intakeMeter) observe(sample resource.Sample, cores float64) {
+	if elapsed := sample.At.Sub(m.sample.At); elapsed > 0 && !m.sample.At.IsZero() {
+		weight := GetSmoothingWeight(elapsed, intakeSmoothing)
+		smooth := func(rate *float64, amount float64) { *rate += weight * (amount/elapsed.Seconds() - *rate) }
+		smooth(&m.connectionRate, m.connectionCount)
+		smooth(&m.redirectedRate, m.redirectedCount)
+		smooth(&m.usedCores, (sample.CPUTime - m.sample.CPUTime).Seconds())
+		smooth(&m.intakeCores, (sample.ElasticTime - m.sample.ElasticTime).Seconds())
+	}
+	m.sample, m.cores = sample, cores
+	m.requestCount, m.connectionCount, m.redirectedCount = 0, 0, 0
+}
+
+func (m *intakeMeter) isSaturated() bool { return m.usedCores > saturatedCPUShare*m.cores }
+
+// GetSmoothingWeight returns the weight of a sample that covers elapsed, in a moving average with timeConstant.
+func GetSmoothingWeight(elapsed, timeConstant time.Duration) float64 {
+	return 1 - math.Exp(-elapsed.Seconds()/timeConstant.Seconds())
+}
