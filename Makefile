@@ -67,7 +67,7 @@ simulate-seeds: SEED = 0
 simulate-seeds: build ## Run COUNT (10,000) seeds from SEED (0) in the deterministic simulator
 	bin/vokalo simulate-seeds --seed $(SEED) --count $(COUNT)
 
-test-mutations: ## Check that the deterministic simulator fails when one of six mechanisms is undone
+test-mutations: ## Check that the deterministic simulator fails when a mechanism is undone
 	go test -v -count 1 -timeout 30m -tags slow -run Mutations ./internal/lab/deterministic/seeds
 
 bench-ingest: build ## Measure sellers per relay core, by RTMP and natively, beside nginx's RTMP module

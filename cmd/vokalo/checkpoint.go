@@ -73,19 +73,13 @@ func fetchLatestCheckpoint(ctx context.Context, addresses []string, keys *auth.K
 		if err != nil {
 			return nil, 0, fmt.Errorf("origin %s: %w", address, err)
 		}
-		if checkpoints[index].GetID().Version > latest.GetID().Version {
-			latest = checkpoints[index]
-		}
 	}
+	latest, index := topology.MergeCheckpoints(checkpoints)
 	if latest == nil {
 		return nil, 0, errors.New("none of --origins has a checkpoint")
-	}
-	for index, checkpoint := range checkpoints {
-		if !latest.Includes(checkpoint.GetID()) {
-			return nil, 0, fmt.Errorf("origin %s has a checkpoint of directory %s, and another origin an unrelated one of directory %s; see docs/recovery.md",
-				addresses[index], checkpoint.DirectoryID, latest.DirectoryID)
-		}
-		latest = latest.Merge(checkpoint) // an origin of an added shard lacks the deletions that were pruned before
+	} else if index >= 0 {
+		return nil, 0, fmt.Errorf("origin %s has a checkpoint of directory %s, and another origin an unrelated one of "+
+			"directory %s; see docs/recovery.md", addresses[index], checkpoints[index].DirectoryID, latest.DirectoryID)
 	}
 	return latest, len(originIDs), nil
 }

@@ -89,6 +89,25 @@ func (c *Checkpoint) Merge(earlier *Checkpoint) *Checkpoint {
 	return &merged
 }
 
+// MergeCheckpoints returns the latest of checkpoints with what only the others hold, or nil if all are nil.
+// unrelatedIndex is that of one which the latest does not include, or -1.
+func MergeCheckpoints(checkpoints []*Checkpoint) (latest *Checkpoint, unrelatedIndex int) {
+	for _, checkpoint := range checkpoints {
+		if checkpoint.GetID().Version > latest.GetID().Version {
+			latest = checkpoint
+		}
+	}
+	for index, checkpoint := range checkpoints {
+		if checkpoint == nil {
+			continue
+		} else if !latest.Includes(checkpoint.GetID()) {
+			return latest, index
+		}
+		latest = latest.Merge(checkpoint) // an origin of an added shard lacks the deletions that were pruned before
+	}
+	return latest, -1
+}
+
 // findOmitted returns the shortest span with those versions of span whose deletions c may lack.
 func (c *Checkpoint) findOmitted(span VersionSpan) VersionSpan {
 	shared := VersionSpan{max(span.After, c.OmittedDeletions.After), min(span.Until, c.OmittedDeletions.Until)}

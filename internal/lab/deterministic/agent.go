@@ -74,7 +74,9 @@ func (a *directoryAgent) handleReply(attempt agent.Attempt, reply directoryReply
 	if outcome.Err != nil {
 		// A cloud instance whose order was cancelled waits to be terminated.
 		a.timer.Set(model.Never)
-		if a.node.tier != scenario.TierCloud {
+		if a.node.tier == scenario.TierOrigin && a.node.sim.mayRefuseOrigin(a.node) {
+			a.node.restartAfter(func(*node) {}) // it exits, and its service starts it again
+		} else if a.node.tier != scenario.TierCloud {
 			a.node.sim.addError(a.node.getName(), outcome.Err)
 		}
 		return

@@ -1,164 +1,137 @@
 package deterministic
 
 import (
-	"bytes"
-	"cmp"
-	"maps"
-	"slices"
-	"sort"
+	"encoding/binary"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/deterministic/model"
 	"github.com/vokalo-live/vokalo/internal/lab/synthetic"
-	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/ingest"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// storedRecord is a store.Record without its Parts, which are compared with the broadcaster's bytes once. It is immutable.
-type storedRecord struct {
-	store.Record
-	key       store.Key
-	size      int
-	partCount int
-	isCorrect bool
-}
-
-// restoreParts returns the record with the broadcaster's bytes. The read-back reports one that had other bytes.
-func (r *storedRecord) restoreParts(s *scenario.Scenario) *store.Record {
-	record, sequence := r.Record, segment.Sequence(r.Sequence)
-	for index := range r.partCount {
-		record.Parts = append(record.Parts, make([]byte, s.GetSegmentBytes(index)))
-		synthetic.NewKey(topology.HashString(record.Stream), sequence, uint8(index)).Fill(record.Parts[index], 0)
-	}
-	return &record
-}
-
-// segmentStore is the durable content of an origin's disk. It implements ingest.Index.
-type segmentStore struct {
-	byStream map[store.StreamID][]*storedRecord // by ascending sequence
-	// log is in the order of writing, with the time at which each record became durable.
-	log       []*storedRecord
-	durableAt []time.Duration
-}
-
-func newSegmentStore() *segmentStore {
-	return &segmentStore{byStream: map[store.StreamID][]*storedRecord{}}
-}
+// logFileSeconds of all broadcasters fill a log file, so that every run flushes and merges index files.
+const logFileSeconds = 8
 
 func (d disk) clone() disk {
-	if s := d.segments; s != nil {
-		d.segments = &segmentStore{byStream: maps.Clone(s.byStream), log: slices.Clone(s.log), durableAt: slices.Clone(s.durableAt)}
-		for stream, records := range s.byStream {
-			d.segments.byStream[stream] = slices.Clone(records)
-		}
+	if d.segments != nil {
+		d.segments = d.segments.CopyAfterPowerLoss(nil)
 	}
 	return d
 }
 
-// listRecords returns a slice of the store, which the caller must not modify.
-func (s *segmentStore) listRecords(keys store.Range) []*storedRecord {
-	records := s.byStream[keys.Stream]
-	records = records[sort.Search(len(records), func(index int) bool { return records[index].Sequence >= keys.First }):]
-	return records[:sort.Search(len(records), func(index int) bool { return records[index].Sequence > keys.Last })]
-}
-
-// add returns store.ErrConflict if the key has other content.
-func (s *segmentStore) add(record *storedRecord, now time.Duration) error {
-	records := s.byStream[record.key.Stream]
-	index, isFound := slices.BinarySearchFunc(records, record.Sequence, func(r *storedRecord, sequence uint64) int { return cmp.Compare(r.Sequence, sequence) })
-	switch {
-	case !isFound:
-		s.byStream[record.key.Stream], s.log, s.durableAt = slices.Insert(records, index, record), append(s.log, record), append(s.durableAt, now)
-	case records[index].Digest != record.Digest || !bytes.Equal(records[index].Header, record.Header):
-		return store.ErrConflict
+// makeStandIn returns what the store holds in place of a payload that was compared with the broadcaster's bytes.
+// A run thus needs no memory for its media.
+func makeStandIn(stream string, epoch uint32, isCorrect bool) []byte {
+	verdict := "<correct>"
+	if !isCorrect {
+		verdict = "<mismatch>"
 	}
-	return nil
+	return binary.BigEndian.AppendUint32([]byte(verdict+stream), epoch)
 }
 
-func (s *segmentStore) List(keys store.Range, limit int) (entries []store.Entry, err error) {
-	records := s.listRecords(keys)
-	for _, record := range records[:min(len(records), limit)] {
-		entries = append(entries, store.Entry{Key: record.key, Digest: record.Digest, Size: record.size})
+func makePayloadKey(record *store.Record, rendition int) synthetic.Key {
+	return synthetic.NewKey(topology.HashString(record.Stream), segment.Sequence(record.Sequence), uint8(rendition))
+}
+
+// replacePayloads returns record with stand-ins.
+func (sim *simulation) replacePayloads(record *store.Record) *store.Record {
+	replaced, s := *record, sim.scenario
+	replaced.Parts = nil
+	for index, part := range record.Parts {
+		hasSize := index < len(s.Renditions) && len(part) == s.GetSegmentBytes(index)
+		isCorrect := hasSize && makePayloadKey(record, index).Matches(part, 0)
+		replaced.Parts = append(replaced.Parts, makeStandIn(record.Stream, uint32(record.Sequence>>32), isCorrect))
 	}
-	return entries, nil
+	return &replaced
 }
 
-func (s *segmentStore) FindFloor(limit store.Key) (sequence uint64, isFound bool, err error) {
-	if records := s.listRecords(store.Range{Stream: limit.Stream, Last: limit.Sequence}); len(records) > 0 {
-		return records[len(records)-1].Sequence, true, nil
+// restorePayloads gives a stored record the broadcaster's bytes. The read-back reports one that had other bytes.
+func (sim *simulation) restorePayloads(record *store.Record) {
+	for index := range record.Parts {
+		record.Parts[index] = make([]byte, sim.scenario.GetSegmentBytes(index))
+		makePayloadKey(record, index).Fill(record.Parts[index], 0)
 	}
-	return 0, false, nil
 }
 
-// diskWriter commits one process's appends in groups, one sync at a time. It implements ingest.Store.
-type diskWriter struct {
-	origin *originProcess
-	// syncing has been written, and is in the page cache. queued is only in the process.
-	syncing, queued []pendingAppend
+// originStore drives one process's store.Stepper. It implements ingest.Store and repair.Store.
+type originStore struct {
+	*store.Stepper
+	origin       *originProcess
+	timer        *model.Timer
+	isSyncing    bool
+	nextCommitAt time.Duration
 }
 
-type pendingAppend struct {
-	record *storedRecord
-	done   func(error)
-}
-
-func newDiskWriter(o *originProcess) *diskWriter { return &diskWriter{origin: o} }
-
-func (w *diskWriter) Append(record *store.Record, done func(error)) error {
-	s, sequence := w.origin.sim.scenario, segment.Sequence(record.Sequence)
-	stored := &storedRecord{Record: *record, key: record.Key(), size: record.Size(), partCount: len(record.Parts), isCorrect: len(record.Parts) <= len(s.Renditions)}
-	if sequence.Index() <= history.MaxSegmentIndex {
-		for index, part := range record.Parts {
-			key := synthetic.NewKey(topology.HashString(record.Stream), sequence, uint8(index))
-			stored.isCorrect = stored.isCorrect && len(part) == s.GetSegmentBytes(index) && key.Matches(part, 0)
+func openStore(o *originProcess) (*originStore, error) {
+	options := store.Options{FileRecords: logFileSeconds * len(o.sim.demand.Broadcasters)}
+	stepper, err := store.OpenStepper(o.disk.segments, options, o.logger)
+	if err != nil {
+		return nil, err
+	}
+	s := &originStore{Stepper: stepper, origin: o}
+	s.timer = o.process.NewTimer(s.advanceCommit)
+	// Recovery has synced what an earlier process had only written.
+	for keys, err := range s.IterateInventory() {
+		if err != nil {
+			return nil, err
+		}
+		for sequence := keys.First; sequence <= keys.Last; sequence++ {
+			o.sim.invariants.recordSync(o.node, store.Key{Stream: keys.Stream, Sequence: sequence})
 		}
 	}
-	stored.Parts = nil
-	w.appendStored(stored, done)
-	return nil
+	return s, nil
 }
 
-func (w *diskWriter) appendStored(record *storedRecord, done func(error)) {
-	w.origin.process.Charge(getTransferCost(record.size))
-	w.queued = append(w.queued, pendingAppend{record, done})
-	if w.syncing == nil {
-		w.startSync()
+func (s *originStore) Append(record *store.Record, done func(error)) error {
+	o := s.origin
+	o.process.Charge(getTransferCost(record.Size()))
+	if !s.isSyncing {
+		s.timer.Set(max(s.nextCommitAt, o.sim.Now()))
 	}
-}
-
-func (w *diskWriter) startSync() {
-	o := w.origin
-	w.syncing, w.queued = w.queued, nil
-	o.process.After(o.sim.drawSyncTime(), func() {
-		for _, pending := range w.syncing {
-			err := o.disk.segments.add(pending.record, o.sim.Now())
-			o.sim.invariants.recordSync(o.node, pending.record.key)
-			pending.done(err)
+	return s.Stepper.Append(o.sim.replacePayloads(record), func(err error) {
+		if err == nil {
+			o.sim.invariants.recordSync(o.node, record.Key())
 		}
-		w.syncing = nil
-		if len(w.queued) > 0 {
-			w.startSync()
-		}
+		done(err)
 	})
 }
 
-// interrupt leaves on the disk what survives the process: all that was written, or after a power loss a random prefix of it.
-func (w *diskWriter) interrupt(isPowerLoss bool) {
-	o, written := w.origin, w.syncing
-	if isPowerLoss {
-		written = written[:o.sim.Random.IntN(len(written)+1)]
+func (s *originStore) advanceCommit() {
+	o := s.origin
+	if s.isSyncing {
+		s.FinishCommit()
+		s.isSyncing = false
+	} else if s.StartCommit() {
+		s.isSyncing, s.nextCommitAt = true, o.sim.Now()+s.GetCommitInterval()
+		s.timer.Set(o.sim.Now() + o.sim.drawSyncTime())
+		return
 	}
-	for _, pending := range written {
-		if o.disk.segments.add(pending.record, o.sim.Now()) == nil {
-			o.sim.invariants.recordSync(o.node, pending.record.key)
-		}
+	if err := s.Err(); err != nil {
+		o.sim.addError(o.getName(), err)
+	} else if s.GetQueuedBytes() > 0 {
+		s.timer.Set(max(s.nextCommitAt, o.sim.Now()))
+	} else {
+		o.eraseDeletions()
 	}
 }
 
-func (w *diskWriter) ReadIndex(read func(ingest.Index)) {
-	o := w.origin
-	o.process.After(o.sim.drawSyncTime()/4, func() { read(o.disk.segments) })
+func (s *originStore) ReadIndex(read func(ingest.Index)) {
+	s.origin.process.After(s.origin.sim.drawSyncTime()/4, func() { read(s.Store) })
+}
+
+// readRecords returns the readable records of keys, with their stand-ins.
+func (s *originStore) readRecords(keys store.Range) (records []*store.Record) {
+	for listed, err := range s.IterateEntries(keys) {
+		if err != nil {
+			s.origin.sim.addError(s.origin.getName(), err)
+			break
+		}
+		if record, err := s.Read(listed); err == nil {
+			records = append(records, record)
+		}
+	}
+	return records
 }

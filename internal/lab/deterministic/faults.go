@@ -226,13 +226,20 @@ func (n *node) drainByFault(fault *scenario.Fault, event *verify.FaultEvent) {
 	sim, drain := n.sim, &state.Drain{NodeID: n.getName(), Cause: state.DrainByOperator}
 	n.isDraining = true
 	isOrdered := false
-	sim.commitAsOperator(state.Command{StartDrain: drain}, func(error) { isOrdered = true })
+	orderDrain := func() {
+		isOrdered = false
+		sim.commitAsOperator(state.Command{StartDrain: drain}, func(error) { isOrdered = true })
+	}
+	orderDrain()
 	var poll func()
 	poll = func() {
 		if t := sim.findTerm(); t != nil && isOrdered {
-			// The directory forgets a cloud instance once it has terminated it.
-			if record := t.state.Nodes[n.getName()]; record == nil || record.State == topology.StateSealed {
+			switch record := t.state.Nodes[n.getName()]; {
+			case record == nil && t.state.IsRecovering: // it has yet to register again
+			case record == nil || record.State == topology.StateSealed: // a terminated cloud instance is forgotten
 				event.RemovableAt = sim.Now()
+			case record.State == topology.StateActive && t.state.IsRecovering: // the restore has lost the order
+				orderDrain()
 			}
 		}
 		if event.RemovableAt == 0 && !(fault.KillAtDeadline && sim.Now() >= event.Start+scenario.Seconds(fault.WithinS)) {

@@ -24,7 +24,7 @@ func TestShardIsAddedUnderLoad(t *testing.T) {
 			s.Seed = seed
 			conditions := Conditions{MaxNodeDelay: 2 * time.Millisecond, MaxSyncTime: 10 * time.Millisecond, PowerLossShare: 0.5, ExtraQueueTime: 50 * time.Millisecond}
 			addAt := 20*time.Second + time.Duration(seed)*13700*time.Millisecond%(15*time.Second)
-			result, err := Run(t.Context(), s, Options{Conditions: conditions, AddShardAt: addAt})
+			result, err := Run(t.Context(), s, Options{Conditions: conditions, Operations: Operations{AddShardAt: addAt}})
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -15,6 +15,8 @@ import (
 // The invariants that the judge cannot see from the clients' records.
 const (
 	invariantBothHalls = "ack_after_both_syncs"
+	invariantEpoch     = "epoch_is_granted_once"
+	invariantDeletion  = "deleted_recording_never_returns"
 	invariantFencing   = "superseded_token_is_fenced"
 	invariantIntake    = "intake_gets_what_is_left"
 	invariantRefill    = "reserve_is_refilled_first"
@@ -45,7 +47,8 @@ type invariantChecker struct {
 	broken   []string // the invariants in breaches
 
 	// synced holds what each hall has ever made durable, whatever became of its disk.
-	synced map[syncedKey]struct{}
+	synced    map[syncedKey]struct{}
+	isGranted map[grantKey]bool
 	// newcomerRates has the payload rate of each second's first admissions.
 	newcomerRates []float64
 	// reserveUsedRates has the reserve in use in each second of the present run of seconds in which that is significant.
@@ -95,6 +98,7 @@ func (c *invariantChecker) recordNewcomer(now time.Duration, rate int) {
 
 // checkInvariants runs at the end of every second.
 func (sim *simulation) checkInvariants() {
+	sim.checkDeletions()
 	sim.checkIntake()
 	sim.checkRefill()
 	sim.checkRecovery()

@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -30,6 +31,7 @@ func (sim *simulation) judge(directory string) (*verify.Report, error) {
 	for end := sim.Now() + repairTimeout; sim.Now() < end && slices.ContainsFunc(sim.nodes, (*node).isRepairing); {
 		sim.RunUntil(sim.Now() + time.Second)
 	}
+	sim.checkErasures()
 	for shard, requests := range verify.SplitByShard(requests, sim.getShardTable()) {
 		for _, request := range requests {
 			for _, n := range sim.getHalls(shard) {
@@ -45,7 +47,7 @@ func (sim *simulation) judge(directory string) (*verify.Report, error) {
 }
 
 func (n *node) isRepairing() bool {
-	return n.tier == scenario.TierOrigin && (!n.isUp() || !n.origin.repairer.isInSync())
+	return n.tier == scenario.TierOrigin && !n.isRemoved && (!n.isUp() || !n.origin.repairer.IsInSync())
 }
 
 // getHalls returns the origins of shard, in the order of topology.Halls.
@@ -58,8 +60,15 @@ func (n *node) readBack(request verify.ReadBackRequest) verify.ReadBackResult {
 	result := verify.ReadBackResult{Stream: request.Stream, Hall: n.description.Hall, Shard: n.description.Shard}
 	stream := store.HashStream(request.Stream)
 	for _, span := range request.Ranges {
-		for _, stored := range n.disk.segments.listRecords(store.Range{Stream: stream, First: span.First, Last: span.Last}) {
-			if omitted := request.OmittedRenditions[segment.Sequence(stored.Sequence).Epoch()]; stored.isCorrect && stored.partCount == len(n.sim.scenario.Renditions)-omitted {
+		epoch := segment.Sequence(span.First).Epoch()
+		if n.sim.isDeleted(grantKey{request.Stream, epoch}, false) { // it is not lost; see checkErasures
+			result.Correct = append(result.Correct, span)
+			continue
+		}
+		renditionCount := len(n.sim.scenario.Renditions) - request.OmittedRenditions[epoch]
+		expected := slices.Repeat([][]byte{makeStandIn(request.Stream, epoch, true)}, renditionCount)
+		for _, stored := range n.origin.store.readRecords(store.Range{Stream: stream, First: span.First, Last: span.Last}) {
+			if slices.EqualFunc(stored.Parts, expected, bytes.Equal) {
 				result.Correct = verify.AppendSequence(result.Correct, stored.Sequence)
 			} else {
 				result.Mismatched = verify.AppendSequence(result.Mismatched, stored.Sequence)
@@ -73,6 +82,10 @@ func (sim *simulation) describeRun() verify.HostRecord {
 	record := verify.HostRecord{StreamShards: map[string]int{}}
 	for _, planned := range sim.demand.Broadcasters {
 		record.StreamShards[planned.Name] = sim.getShard(planned.Name)
+		// The judge knows one shard for each stream. For one that has had two, only invariantBothHalls judges the acks.
+		if len(sim.getShardTable().ListAssignments(planned.Name)) > 1 {
+			record.StreamShards[planned.Name] = -1
+		}
 	}
 	for _, n := range sim.nodes {
 		if n.tier != scenario.TierCloud {

@@ -10,6 +10,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/deterministic/model"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/lab/verify"
+	"github.com/vokalo-live/vokalo/internal/origin/store/storetest"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -55,10 +56,10 @@ type node struct {
 	maxSendCount          int // of all its origin processes
 }
 
-// disk is a node's data directory. A copy is a backup, since no part of it is modified in place.
+// disk is a node's data directory. Only segments is modified in place; see clone.
 type disk struct {
 	raft     replica.Update
-	segments *segmentStore
+	segments *storetest.Disk
 	view     *topology.View
 }
 

@@ -3,116 +3,185 @@ package deterministic
 import (
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/lab/deterministic/model"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/repair"
+	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// Package repair blocks on its link and its store, so this file models its effect: a hall copies what only its peer has,
-// at the rate of the product's repair.Budget.
 const (
-	repairPollInterval = 250 * time.Millisecond
-	// repairBatchTime of the spare rate is requested at once.
-	repairBatchTime = 30 * time.Millisecond
-	// After repairStalenessLimit without an answer, gateways are told not to rely on repair.
-	repairStalenessLimit = 2 * time.Second
-	repairMessageSize    = 100
+	repairRedialDelay = 250 * time.Millisecond
+	// Sizes of the history protocol's frames.
+	repairMessageSize = 100
+	repairRangeSize   = 25
 )
 
-// repairRequest asks for the records from position in the peer's log that requester lacks.
-type repairRequest struct {
-	requester *segmentStore
-	position  int
-	maxSize   int
+// repairAnswer ends the answer to a repair.Request. Each record is a message of its own before it.
+type repairAnswer struct {
+	kind       repair.RequestKind
+	status     history.Status
+	checkpoint *topology.Checkpoint
+	ranges     []store.Range
 }
 
-type repairReply struct {
-	records    []*storedRecord
-	size       int
-	position   int
-	hasBacklog bool
-}
-
-// repairer pulls from the peer hall over one connection at a time. Each connection compares the whole log.
-type repairer struct {
+// repairClient drives a repair.Session over one connection at a time.
+type repairClient struct {
 	origin     *originProcess
-	socket     *model.Socket
 	timer      *model.Timer
-	position   int
+	socket     *model.Socket
+	session    *repair.Session // nil until the peer has answered the dial
 	isAwaiting bool
-	hasBacklog bool
-	answeredAt time.Duration // model.Never before the connection's first answer
+	heardAt    time.Duration
 }
 
-func startRepairer(o *originProcess) *repairer {
-	r := &repairer{origin: o, answeredAt: model.Never}
-	r.timer = o.process.NewTimer(r.sendRequest)
-	r.timer.Set(o.sim.Now() + repairPollInterval)
-	return r
+func startRepairClient(o *originProcess) {
+	c := &repairClient{origin: o}
+	c.timer = o.process.NewTimer(c.advance)
+	c.timer.Set(o.sim.Now())
 }
 
-func (r *repairer) isPeerReachable() bool {
-	return r.answeredAt != model.Never && r.origin.sim.Now()-r.answeredAt < repairStalenessLimit
-}
-
-func (r *repairer) isInSync() bool { return r.isPeerReachable() && !r.hasBacklog }
-
-func (r *repairer) sendRequest() {
-	o := r.origin
-	if r.isAwaiting {
-		r.socket.Reset()
-		r.HandleClose(nil)
-		return
+func (c *repairClient) advance() {
+	switch {
+	case c.socket == nil:
+		c.dial()
+	case c.isAwaiting:
+		c.HandleClose(nil)
+	default:
+		c.sendRequest()
 	}
-	if r.socket == nil {
-		for _, peer := range o.sim.nodes {
-			if peer.origin != nil && peer.description.Shard == o.description.Shard && peer != o.node {
-				r.socket, r.position = o.process.Dial(peer.host, 2, r), 0
+}
+
+func (c *repairClient) dial() {
+	o := c.origin
+	if view := o.agent.GetView(); view != nil {
+		for _, peer := range view.FindOrigins(o.description.Shard) {
+			if peer != nil && peer.Hall != o.description.Hall {
+				c.socket = o.process.Dial(o.sim.nodesByName[peer.ID].host, 2, c)
+				c.send(repair.Request{})
+				return
 			}
 		}
 	}
-	if r.socket == nil {
-		r.HandleClose(nil)
+	c.timer.Set(o.sim.Now() + repairRedialDelay)
+}
+
+func (c *repairClient) send(request repair.Request) {
+	c.isAwaiting = true
+	c.socket.Send(request, repairMessageSize+repairRangeSize*len(request.Ranges))
+	c.timer.Set(c.origin.sim.Now() + repair.LinkTimeout)
+}
+
+func (c *repairClient) sendRequest() {
+	switch request, err := c.session.NextRequest(c.origin.process.Now()); {
+	case err != nil:
+		c.origin.sim.addError(c.origin.getName(), err) // the model's disks neither fill up nor fail
+		c.HandleClose(err)
+	case request.Kind == repair.RequestNothing:
+		c.timer.SetLocal(request.RetryAt)
+	default:
+		c.send(request)
+	}
+}
+
+func (c *repairClient) wake() {
+	if c.session != nil && !c.isAwaiting {
+		c.timer.Set(c.origin.sim.Now())
+	}
+}
+
+func (c *repairClient) Receive(message model.Message) {
+	o, now := c.origin, c.origin.process.Now()
+	c.heardAt = o.sim.Now()
+	answer, isComplete := message.Value.(repairAnswer)
+	if !isComplete {
+		c.session.HandleRecord(message.Value.(*store.Record), now)
+		c.timer.Set(c.heardAt + repair.LinkTimeout)
 		return
 	}
-	r.isAwaiting = true
-	r.socket.Send(&repairRequest{o.disk.segments, r.position, int(o.budget.GetSpareRate(o.process.Now()) * repairBatchTime.Seconds())}, repairMessageSize)
-	r.timer.Set(o.sim.Now() + repair.LinkTimeout)
-}
-
-func (r *repairer) HandleClose(error) {
-	r.socket, r.isAwaiting, r.answeredAt = nil, false, model.Never
-	r.timer.Set(r.origin.sim.Now() + repairPollInterval)
-}
-
-func (r *repairer) Receive(message model.Message) {
-	o, reply := r.origin, message.Value.(*repairReply)
-	r.position, r.isAwaiting, r.answeredAt = reply.position, false, o.sim.Now()
-	r.hasBacklog = reply.hasBacklog || len(reply.records) > 0
-	for _, record := range reply.records {
-		o.writer.appendStored(record, func(err error) {
-			if err == nil {
-				o.hall.ApplyRepairedRecord(record.restoreParts(o.sim.scenario))
-			}
-		})
+	switch answer.kind {
+	case repair.RequestNothing:
+		c.session = o.repairer.StartSession(repair.Peer{
+			ID: getParty(c.socket.GetPeerHost()).node.getName(), Wake: c.wake,
+			GetStaleness: func() time.Duration { return o.sim.Now() - c.heardAt },
+		}, now)
+	case repair.RequestStatus:
+		c.session.HandleStatus(answer.status, now)
+	case repair.RequestCheckpoint:
+		c.session.HandleCheckpoint(answer.checkpoint)
+	case repair.RequestChanges:
+		c.session.HandleChanges(answer.ranges)
+	case repair.RequestInventory:
+		c.session.HandleInventory(answer.ranges, now)
 	}
-	delay := repairPollInterval
-	if reply.hasBacklog {
-		delay = time.Duration(float64(reply.size) / o.budget.GetSpareRate(o.process.Now()) * float64(time.Second))
-	}
-	r.timer.Set(o.sim.Now() + delay)
+	c.isAwaiting = false
+	c.sendRequest()
 }
 
-func (o *originProcess) serveRepair(socket *model.Socket, request *repairRequest) {
-	own, reply := o.disk.segments, &repairReply{position: request.position, size: repairMessageSize}
-	for ; reply.position < len(own.log) && o.sim.Now()-own.durableAt[reply.position] >= history.ChangeDelay; reply.position++ {
-		if reply.hasBacklog = len(reply.records) > 0 && reply.size >= request.maxSize; reply.hasBacklog {
-			break
+// HandleClose also closes the connection from this end.
+func (c *repairClient) HandleClose(error) {
+	if c.session != nil {
+		c.session.Close()
+	}
+	c.socket.Reset()
+	c.socket, c.session, c.isAwaiting = nil, nil, false
+	c.timer.Set(c.origin.sim.Now() + repairRedialDelay)
+}
+
+// repairServer answers one connection of the peer hall.
+type repairServer struct {
+	origin *originProcess
+	socket *model.Socket
+	feed   *history.Feed
+}
+
+func (o *originProcess) serveRepair(socket *model.Socket) {
+	server := &repairServer{origin: o, socket: socket, feed: history.NewFeed(o.store.Store, &o.changes)}
+	socket.Receiver, o.feeds = server, append(o.feeds, server.feed)
+	socket.Send(repairAnswer{}, repairMessageSize)
+}
+
+func (s *repairServer) HandleClose(error) {}
+
+func (s *repairServer) Receive(message model.Message) {
+	o, request := s.origin, message.Value.(repair.Request)
+	answer := repairAnswer{kind: request.Kind}
+	var err error
+	switch request.Kind {
+	case repair.RequestStatus:
+		o.checkpoints.FillStatus(&answer.status)
+	case repair.RequestCheckpoint:
+		answer.checkpoint = o.checkpoints.Get()
+	case repair.RequestChanges:
+		answer.ranges, err = s.feed.ReadChanges(o.process.Now())
+	case repair.RequestInventory:
+		answer.ranges, err = s.feed.ReadInventory(func(int) error { return nil })
+	case repair.RequestRecords:
+		var records []*store.Record
+		for _, keys := range request.Ranges {
+			records = append(records, o.store.readRecords(keys)...)
 		}
-		if record := own.log[reply.position]; len(request.requester.listRecords(record.key.Range())) == 0 {
-			reply.records, reply.size = append(reply.records, record), reply.size+record.size
-		}
+		s.sendRecords(records, request.Rate)
+		return
 	}
-	o.limiter.Charge(o.process.Now(), reply.size)
-	socket.Send(reply, reply.size)
+	if err != nil {
+		s.socket.Reset()
+		return
+	}
+	s.socket.Send(answer, repairMessageSize+repairRangeSize*len(answer.ranges))
+}
+
+// sendRecords sends at rate bytes per second, and then ends the answer.
+func (s *repairServer) sendRecords(records []*store.Record, rate float64) {
+	if len(records) == 0 || s.socket.IsClosed() {
+		s.socket.Send(repairAnswer{kind: repair.RequestRecords}, repairMessageSize)
+		return
+	}
+	o, record := s.origin, records[0]
+	o.sim.restorePayloads(record)
+	wireSize := budget.GetWireSize(record.Size())
+	o.limiter.Charge(o.process.Now(), wireSize)
+	s.socket.Send(record, record.Size())
+	o.process.After(time.Duration(float64(wireSize)/rate*float64(time.Second)), func() { s.sendRecords(records[1:], rate) })
 }

@@ -59,8 +59,7 @@ type Options struct {
 	// OutputDirectory, if set, keeps the records for `vokalo verify`.
 	OutputDirectory string
 
-	// AddShardAt, unless 0, is when an operator adds the last of the scenario's shards, which the cluster lacks until then.
-	AddShardAt time.Duration
+	Operations Operations
 
 	// The what-if variants of `vokalo plan`; journal/predictive-scaling.md has what each gains and costs.
 	DisableForecast, DisableCalendar bool
@@ -107,6 +106,10 @@ type simulation struct {
 	statistics   Statistics
 	shardTable   topology.ShardTable // the latest that a replica has applied
 	ackCounts    map[int]int
+	deletions    []*deletion
+	// isRestoreMistaken: the directory may refuse an origin.
+	isRestoreMistaken   bool
+	mistakenDirectoryID string
 }
 
 // Run simulates the valid scenario s. The result depends only on s, options and the program.
@@ -131,8 +134,9 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *Re
 		}
 	}()
 	sim.startNetwork()
+	defer sim.closeStores()
 	sim.startCluster()
-	sim.scheduleGrowth()
+	sim.scheduleOperations()
 	sim.scheduleBroadcasters()
 	sim.scheduleViewer(0)
 	sim.scheduleFaults()
@@ -146,8 +150,9 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *Re
 		sim.checkInvariants()
 	}
 	sim.RunUntil(s.Duration() + finalAckTimeout + time.Second)
-	result = &Result{BrokenInvariants: sim.invariants.breaches, Statistics: sim.statistics, AckCounts: sim.ackCounts}
+	result = &Result{Statistics: sim.statistics, AckCounts: sim.ackCounts}
 	result.Report, err = sim.judge(cmp.Or(options.OutputDirectory, scratch))
+	result.BrokenInvariants = sim.invariants.breaches
 	result.EventCount, result.Digest = sim.GetDigest()
 	return result, err
 }

@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -35,7 +36,7 @@ type term struct {
 func startTerm(r *replicaProcess) *term {
 	t := &term{replicaProcess: r, number: r.status.Term, startedAt: r.process.Now(), tracker: leader.NewTracker(r.sim.newRandom())}
 	t.repeat(leader.MaintenanceInterval, t.runMaintenance)
-	if r.sim.options.AddShardAt != 0 { // nothing else in a run depends on shows
+	if operations := r.sim.options.Operations; operations.AddShardAt != 0 || len(operations.Restores) > 0 { // nothing else in a run depends on shows
 		t.repeat(leader.ShowInterval, t.updateShows)
 	}
 	if r.sim.scenario.Topology.Cloud != nil {
@@ -58,7 +59,7 @@ func (t *term) repeat(interval time.Duration, call func()) {
 
 func (t *term) getElapsed() time.Duration { return t.process.Now().Sub(t.startedAt) }
 
-func (t *term) isServing() bool { return t != nil && t.state.ShardCount != 0 }
+func (t *term) isServing() bool { return t != nil && t.state.Lineage.DirectoryID != "" }
 
 func (t *term) commit(command state.Command, done func(state.Result)) {
 	t.propose(t.number, command, done)
@@ -71,6 +72,9 @@ func (t *term) runMaintenance() {
 	command := state.Command{Initialize: t.sim.getInitialShardCount()}
 	if !t.state.IsUpgraded() {
 		command = state.Command{Upgrade: state.LatestVersion}
+	} else if t.state.ShardCount != 0 && !t.isServing() {
+		identity := state.Identity{ClusterID: t.sim.keys.directory.ClusterID, DirectoryID: fmt.Sprint(t.sim.Random.Uint64())}
+		command = state.Command{Identify: &identity}
 	} else if t.isServing() {
 		if t.autoscaler != nil {
 			t.tracker.SetNextCapacityIn(t.autoscaler.planner.Status().GetNextCapacityIn())
@@ -118,7 +122,14 @@ func (c *directoryCall) Receive(message model.Message) {
 	case *protocol.Heartbeat:
 		c.handleHeartbeat(t, request)
 	case protocol.OpenRequest:
+		if err := t.tracker.CheckAuthority(t.state); err != nil {
+			c.sendReply(directoryReply{err: err})
+			return
+		}
 		t.commit(state.Command{Open: &state.Open{Stream: request.Stream, TokenIssuedAt: request.TokenIssuedAt, NamesShow: true}}, func(result state.Result) {
+			if result.Err == nil {
+				t.sim.checkGrant(request.Stream, result.Epoch)
+			}
 			c.sendGrant(t, auth.Grant{Stream: request.Stream, Epoch: result.Epoch, Show: result.Show}, result.Err)
 		})
 	case protocol.RenewRequest:
@@ -136,6 +147,11 @@ func (c *directoryCall) handleHeartbeat(t *term, heartbeat *protocol.Heartbeat) 
 		}
 		reply, err := t.tracker.AnswerHeartbeat(t.state, role, heartbeat, t.getElapsed())
 		t.sumReports()
+		if err == nil && reply.Activated {
+			if encodeCheckpoint := t.tracker.PrepareCheckpoint(t.state, heartbeat.Report.Checkpoint); encodeCheckpoint != nil {
+				reply.Checkpoint, err = encodeCheckpoint()
+			}
+		}
 		c.sendReply(directoryReply{heartbeat: &reply, err: err})
 	}
 	if heartbeat.Activate == nil {
@@ -160,7 +176,7 @@ func (c *directoryCall) sendGrant(t *term, grant auth.Grant, err error) {
 func (c *directoryCall) sendReply(reply directoryReply) {
 	size := callSize
 	if heartbeat := reply.heartbeat; heartbeat != nil {
-		size += len(heartbeat.Delta) / deltaFraction
+		size += (len(heartbeat.Delta) + len(heartbeat.Checkpoint)) / deltaFraction
 		if heartbeat.Loads != nil {
 			size += callItemSize * len(heartbeat.Loads.NodeIDs)
 		}
@@ -183,20 +199,23 @@ func (sim *simulation) findTerm() (newest *term) {
 
 // commitAsOperator repeats command until a leader has applied it, and calls done with the command's error.
 func (sim *simulation) commitAsOperator(command state.Command, done func(error)) {
-	const retryInterval = 500 * time.Millisecond
+	sim.commitResultAsOperator(command, func(result state.Result) { done(result.Err) })
+}
+
+func (sim *simulation) commitResultAsOperator(command state.Command, done func(state.Result)) {
 	isApplied := false
 	var attempt func()
 	attempt = func() {
 		if isApplied {
 			return
 		}
-		sim.Schedule(sim.Now()+retryInterval, attempt)
-		if t := sim.findTerm(); t != nil {
+		sim.Schedule(sim.Now()+operatorRetryInterval, attempt)
+		if t := sim.findTerm(); t != nil && t.tracker.CheckAuthority(t.state) == nil {
 			t.process.After(0, func() {
 				t.commit(command, func(result state.Result) {
 					if !isApplied && !errors.Is(result.Err, replica.ErrNotLeader) && !errors.Is(result.Err, replica.ErrOutcomeUnknown) {
 						isApplied = true
-						done(result.Err)
+						done(result)
 					}
 				})
 			})

@@ -22,6 +22,8 @@ type mutation struct {
 	name, path            string
 	original, replacement string
 	expectedFailure       string
+	// second, unless empty, is a further original and its replacement, for a mechanism with two lines of defence.
+	second [2]string
 }
 
 var mutations = []mutation{
@@ -55,6 +57,22 @@ var mutations = []mutation{
 		original: "func (b *Budget) GetDelay(class Class) time.Duration {", replacement: "func (b *Budget) GetDelay(class Class) time.Duration { return 0;",
 		expectedFailure: "intake_gets_what_is_left",
 	},
+	{
+		name: "epochs", path: "internal/directory/state/restore.go",
+		original: "if s.IsConfirmed {", replacement: "if s.hasOrigin() {",
+		second:          [2]string{"s.inheritEpochs(activation.HighestEpoch)", ""},
+		expectedFailure: "epoch_is_granted_once",
+	},
+	{
+		name: "erasure", path: "internal/origin/store/erase.go",
+		original: "if len(bodies) == 0 {", replacement: "if true {",
+		expectedFailure: "deleted_recording_never_returns",
+	},
+	{
+		name: "inventory", path: "internal/origin/repair/session.go",
+		original: "s.inventory.start(ranges)", replacement: "",
+		expectedFailure: "acked_segment_lost",
+	},
 }
 
 // buildMutant returns the path of a vokalo program with m applied. It changes no file of the repository.
@@ -65,8 +83,15 @@ func buildMutant(t *testing.T, m mutation) string {
 		t.Fatal(err)
 	}
 	source, err := os.ReadFile(path)
-	if count := strings.Count(string(source), m.original); err != nil || count != 1 {
-		t.Fatalf("%s has %q %d times (error: %v), expected once; update the mutation", m.path, m.original, count, err)
+	if err != nil {
+		t.Fatal(err)
+	}
+	mutated := string(source)
+	for _, edit := range [][2]string{{m.original, m.replacement}, m.second} {
+		if count := strings.Count(mutated, edit[0]); count != 1 && edit[0] != "" {
+			t.Fatalf("%s has %q %d times, expected once; update the mutation", m.path, edit[0], count)
+		}
+		mutated = strings.Replace(mutated, edit[0], edit[1], 1)
 	}
 	directory := t.TempDir()
 	writeFile := func(name string, content []byte) string {
@@ -75,7 +100,7 @@ func buildMutant(t *testing.T, m mutation) string {
 		}
 		return filepath.Join(directory, name)
 	}
-	mutatedPath := writeFile("mutated.go", []byte(strings.Replace(string(source), m.original, m.replacement, 1)))
+	mutatedPath := writeFile("mutated.go", []byte(mutated))
 	overlay, _ := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
 	program := filepath.Join(directory, "vokalo")
 	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", writeFile("overlay.json", overlay), "-o", program, "./cmd/vokalo")

@@ -19,13 +19,13 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/simulate/chaos"
 )
 
-// Run simulates seed, and returns why it fails, or nothing. options.Conditions is replaced by the seed's.
+// Run simulates seed, and returns why it fails, or nothing. The seed replaces options.Conditions and Operations.
 // A panic of the product is a failure, and has no result.
 func Run(ctx context.Context, seed int64, options deterministic.Options) (failures []string, result *deterministic.Result, err error) {
 	s, conditions := Generate(seed)
-	options.Conditions = conditions
+	options.Conditions, options.Operations = conditions, drawOperations(s)
 	if options.Trace != nil {
-		fmt.Fprintf(options.Trace, "seed %d: %+v\n", seed, conditions)
+		fmt.Fprintf(options.Trace, "seed %d: %+v %+v\n", seed, conditions, options.Operations)
 	}
 	result, err = deterministic.Run(ctx, s, options)
 	if errors.Is(err, deterministic.ErrPanic) {

@@ -1,0 +1,94 @@
+package deterministic
+
+import (
+	"sync"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// operatorRetryInterval is how long an operator waits before they repeat a command or start a process.
+const operatorRetryInterval = 500 * time.Millisecond
+
+// Operations are what an operator does during a run, besides the scenario's drains. The zero value is nothing.
+type Operations struct {
+	// AddShardAt, unless 0, is when they add the last of the scenario's shards, which the cluster lacks until then.
+	AddShardAt time.Duration
+	// DeleteAt are the times at which they delete a random seller's recordings.
+	DeleteAt []time.Duration
+	// Restores must not overlap.
+	Restores []Restore
+}
+
+func (sim *simulation) scheduleOperations() {
+	sim.scheduleGrowth()
+	for _, at := range sim.options.Operations.DeleteAt {
+		sim.scheduleDeletion(at)
+	}
+	for _, restore := range sim.options.Operations.Restores {
+		sim.scheduleRestore(restore)
+	}
+}
+
+func (sim *simulation) getInitialShardCount() int {
+	if sim.options.Operations.AddShardAt != 0 {
+		return sim.scenario.Topology.Origins.Shards - 1
+	}
+	return sim.scenario.Topology.Origins.Shards
+}
+
+func (sim *simulation) isAddedLater(n *node) bool {
+	return n.tier == scenario.TierOrigin && n.description.Shard >= sim.getInitialShardCount()
+}
+
+// scheduleGrowth follows docs/growth.md: the operator requests the shard, and then starts its origins.
+func (sim *simulation) scheduleGrowth() {
+	sim.shardTable.Count = sim.getInitialShardCount()
+	if sim.options.Operations.AddShardAt == 0 {
+		return
+	}
+	for _, n := range sim.nodes {
+		n.isRemoved = sim.isAddedLater(n) // so that no fault starts it
+	}
+	sim.Schedule(sim.options.Operations.AddShardAt, sim.requestShard)
+}
+
+// requestShard repeats the request until the shard is added, since a restore may lose it.
+func (sim *simulation) requestShard() {
+	count := sim.scenario.Topology.Origins.Shards
+	if sim.getShardTable().Count == count {
+		return
+	}
+	sim.commitAsOperator(state.Command{SetTargetShardCount: count}, func(err error) {
+		if err != nil {
+			sim.addError("operator", err)
+		}
+		for _, n := range sim.nodes {
+			if sim.isAddedLater(n) {
+				n.isRemoved = false
+				sim.Schedule(sim.Now(), n.start)
+			}
+		}
+		sim.Schedule(sim.Now()+10*operatorRetryInterval, sim.requestShard)
+	})
+}
+
+// getShardTable returns the latest table that any replica has applied.
+func (sim *simulation) getShardTable() topology.ShardTable {
+	for _, n := range sim.replicas {
+		if n.replica != nil && n.replica.state.ShardCount > sim.shardTable.Count {
+			sim.shardTable = n.replica.state.GetShardTable()
+		}
+	}
+	return sim.shardTable
+}
+
+func (t *term) updateShows() {
+	update := t.tracker.PlanShows(new(sync.Mutex), t.state, timing.BroadcastGrace, t.getElapsed(), t.process.Now())
+	if !update.IsEmpty() {
+		t.commit(state.Command{UpdateShows: &update}, func(state.Result) {})
+	}
+}
