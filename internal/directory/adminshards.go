@@ -11,7 +11,7 @@ import (
 func (t *term) serveShards(*http.Request) (any, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return admin.Shards{ShardTable: t.state.GetShardTable(), TargetCount: t.state.GetTargetShardCount()}, nil
+	return admin.Shards{ShardTable: t.state.GetUsableShardTable(), TargetCount: t.state.GetTargetShardCount()}, nil
 }
 
 func (t *term) serveShardGrowth(request *http.Request) (any, error) {

@@ -85,6 +85,22 @@ func (t *Tracker) planRecovery(replicated *state.State, now time.Duration) *stat
 	return &state.Recovery{IsFinished: true}
 }
 
+// findSavedShardVersion returns state.Maintenance.SavedShardVersion.
+func (t *Tracker) findSavedShardVersion(replicated *state.State, nodes []*state.Node) uint64 {
+	halls := map[string]bool{}
+	for _, node := range nodes {
+		stored := t.sessions[node.ID].Report.Checkpoint
+		isAdded := node.Role == topology.RoleOrigin && node.Shard == replicated.ShardCount-1
+		if isAdded && stored != nil && stored.ErasedVersion >= replicated.PendingShardVersion {
+			halls[node.Hall] = true
+		}
+	}
+	if len(halls) < len(topology.Halls) {
+		return 0
+	}
+	return replicated.PendingShardVersion
+}
+
 // planPruning returns state.Maintenance.ErasedVersion.
 func (t *Tracker) planPruning(replicated *state.State, nodes []*state.Node) uint64 {
 	erasedVersion, originCount := uint64(math.MaxUint64), 0

@@ -74,6 +74,7 @@ func (t *Tracker) PlanMaintenance(replicated *state.State, now time.Duration) st
 	}
 	input.HotStreams = t.listHotStreams(replicated, input.Relays)
 	maintenance.AddedShard, maintenance.Recovery = t.findReadyShard(replicated, nodes, now), t.planRecovery(replicated, now)
+	maintenance.SavedShardVersion = t.findSavedShardVersion(replicated, nodes)
 	maintenance.Moves = placement.PlanMoves(input)
 	t.settled = maintenance.IsEmpty()
 	maintenance.ErasedVersion = t.planPruning(replicated, nodes)
@@ -162,7 +163,7 @@ func (t *Tracker) listHotStreams(replicated *state.State, relays []placement.Rel
 
 // findReadyShard returns the next requested shard if both of its halls are live and in sync with each other, or 0.
 func (t *Tracker) findReadyShard(replicated *state.State, nodes []*state.Node, now time.Duration) int {
-	if replicated.ShardCount >= replicated.TargetShardCount {
+	if replicated.ShardCount >= replicated.TargetShardCount || replicated.PendingShardVersion != 0 {
 		return 0
 	}
 	halls := map[string]bool{}

@@ -150,6 +150,12 @@ func TestOpenShowKeepsItsShardThroughRestores(t *testing.T) {
 	if len(assignments) != 2 {
 		t.Fatalf("the group of %q has not moved", name)
 	}
+	other := state.Command{Open: &state.Open{Stream: "shop-1"}}
+	pendingEpoch := applyCommands(t, s, other).Epoch
+	applyCommands(t, s, state.Command{Maintain: &state.Maintenance{SavedShardVersion: s.Lineage.Version}})
+	if savedEpoch := applyCommands(t, s, other).Epoch; pendingEpoch != 1 || savedEpoch != assignments[1].FirstEpoch {
+		t.Fatalf("a new show has epoch %d before the origins have saved the addition, and %d after", pendingEpoch, savedEpoch)
+	}
 	for restoreCount := 1; restoreCount <= 12; restoreCount++ {
 		restored := restoreCheckpoint(t, s, fmt.Sprint(restoreCount))
 		for range 40 { // grants that are never attached, and that the checkpoint lacks

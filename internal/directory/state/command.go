@@ -97,6 +97,8 @@ type Maintenance struct {
 	// AddedShard, unless 0, is the next shard, whose halls are both live.
 	AddedShard int       `json:"added_shard,omitempty"`
 	Recovery   *Recovery `json:"recovery,omitempty"`
+	// SavedShardVersion clears an equal State.PendingShardVersion.
+	SavedShardVersion uint64 `json:"saved_shard_version,omitempty"`
 	// ErasedVersion lets deletions be pruned: every origin has stored and erased them up to it. It needs State.IsUpgraded.
 	ErasedVersion uint64 `json:"erased_version,omitempty"`
 }
@@ -104,7 +106,8 @@ type Maintenance struct {
 // IsEmpty reports whether m has nothing to commit.
 func (m *Maintenance) IsEmpty() bool {
 	nodeCount := len(m.Alive) + len(m.Silent) + len(m.Sealed) + len(m.InvalidCertificates) + len(m.ValidCertificates)
-	return nodeCount+len(m.Moves)+len(m.IdleStreams)+m.AddedShard == 0 && m.Recovery == nil && m.ErasedVersion == 0
+	hasNoVersion := m.SavedShardVersion == 0 && m.ErasedVersion == 0
+	return nodeCount+len(m.Moves)+len(m.IdleStreams)+m.AddedShard == 0 && m.Recovery == nil && hasNoVersion
 }
 
 // Open issues a stream's next epoch. A repeated request uses up another epoch, which is harmless.

@@ -185,6 +185,9 @@ func (s *State) applyMaintenance(maintenance *Maintenance) {
 	s.setFlag(maintenance.InvalidCertificates, getInvalid, true)
 	s.setFlag(maintenance.ValidCertificates, getInvalid, false)
 	s.applyRecovery(maintenance.Recovery)
+	if maintenance.SavedShardVersion == s.PendingShardVersion {
+		s.PendingShardVersion = 0
+	}
 	s.addShard(maintenance.AddedShard)
 	s.forgetStreams(maintenance.IdleStreams)
 	s.pruneDeletions(maintenance.ErasedVersion)

@@ -19,6 +19,14 @@ func (s *State) GetShardTable() topology.ShardTable {
 	return topology.ShardTable{Count: s.ShardCount, Additions: s.ShardAdditions}
 }
 
+// GetUsableShardTable omits an addition that a restore could lose, and the recordings on its shard with it.
+func (s *State) GetUsableShardTable() topology.ShardTable {
+	if s.PendingShardVersion == 0 {
+		return s.GetShardTable()
+	}
+	return topology.ShardTable{Count: s.ShardCount - 1, Additions: s.ShardAdditions[:len(s.ShardAdditions)-1]}
+}
+
 // GetTargetShardCount returns the number of shards whose origins may activate.
 func (s *State) GetTargetShardCount() int { return max(s.ShardCount, s.TargetShardCount) }
 
@@ -42,18 +50,25 @@ func (s *State) findHighestEpoch() uint32 {
 
 // addShard does nothing unless shard is the next one, and an operator has requested it.
 func (s *State) addShard(shard int) {
-	if shard != s.ShardCount || shard >= s.TargetShardCount {
+	if shard != s.ShardCount || shard >= s.TargetShardCount || s.PendingShardVersion != 0 {
 		return
 	}
-	firstEpoch := (uint64(s.findHighestEpoch())/showEpochReserve+2)*showEpochReserve + 1
+	highest, previousFirst := s.findHighestEpoch(), uint32(0)
 	if count := len(s.ShardAdditions); count > 0 {
-		firstEpoch = max(firstEpoch, uint64(s.ShardAdditions[count-1].FirstEpoch)+1)
+		previousFirst = s.ShardAdditions[count-1].FirstEpoch
 	}
+	if s.IsUpgraded() {
+		highest = max(highest, previousFirst)
+	}
+	firstEpoch := max((uint64(highest)/showEpochReserve+2)*showEpochReserve, uint64(previousFirst)) + 1
 	if firstEpoch <= math.MaxUint32 {
 		table := s.GetShardTable().AddShard(uint32(firstEpoch))
 		s.ShardCount, s.ShardAdditions = table.Count, table.Additions
 		s.recordCheckpointChange()
 		s.recordChange(change{kind: changedShardTable})
+		if s.IsUpgraded() {
+			s.PendingShardVersion = s.Lineage.Version
+		}
 	}
 }
 
@@ -71,7 +86,7 @@ func (s *State) selectNextEpoch(name string, previous uint32) uint32 {
 			return reserved
 		}
 	}
-	return max(next, assignments.GetLatest().FirstEpoch)
+	return max(next, s.GetUsableShardTable().ListAssignments(name).GetLatest().FirstEpoch)
 }
 
 // findShowReserve returns the epochs below firstEpoch, from first to before end, that no other directory issues.

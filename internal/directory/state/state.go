@@ -79,6 +79,8 @@ type State struct {
 	// ShardAdditions complete the topology.ShardTable. Shards are added until there are TargetShardCount.
 	ShardAdditions   []topology.ShardAddition `json:"shard_additions,omitempty"`
 	TargetShardCount int                      `json:"target_shard_count,omitempty"`
+	// PendingShardVersion is that of the checkpoint with the latest addition, until both of its halls have saved it.
+	PendingShardVersion uint64 `json:"pending_shard_version,omitempty"`
 	// LastToken and LastIncarnation are cluster-wide, so a record that is deleted and created again never repeats one.
 	LastToken       uint64 `json:"last_token"`
 	LastIncarnation uint64 `json:"last_incarnation"`

@@ -79,8 +79,8 @@ func (sim *simulation) requestShard() {
 // getShardTable returns the latest table that any replica has applied.
 func (sim *simulation) getShardTable() topology.ShardTable {
 	for _, n := range sim.replicas {
-		if n.replica != nil && n.replica.state.ShardCount > sim.shardTable.Count {
-			sim.shardTable = n.replica.state.GetShardTable()
+		if n.replica != nil && n.replica.state.GetUsableShardTable().Count > sim.shardTable.Count {
+			sim.shardTable = n.replica.state.GetUsableShardTable()
 		}
 	}
 	return sim.shardTable

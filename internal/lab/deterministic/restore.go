@@ -42,9 +42,12 @@ func (sim *simulation) scheduleRestore(restore Restore) {
 			sim.restoreLatest()
 			return
 		}
-		sim.isRestoreMistaken = true
+		sim.mistakeEndsAt = sim.Now() + mistakeDuration
 		sim.restoreDirectory(backup)
-		sim.Schedule(sim.Now()+mistakeDuration, func() {
+		sim.Schedule(sim.mistakeEndsAt, func() {
+			for _, n := range sim.replicas {
+				sim.mistakenDirectoryID = cmp.Or(n.replica.state.Lineage.DirectoryID, sim.mistakenDirectoryID)
+			}
 			sim.eraseDirectory()
 			sim.restoreLatest()
 		})
@@ -53,7 +56,8 @@ func (sim *simulation) scheduleRestore(restore Restore) {
 
 // mayRefuseOrigin reports whether a restore explains that the directory refuses n. It may have lost n's shard.
 func (sim *simulation) mayRefuseOrigin(n *node) bool {
-	return sim.isRestoreMistaken || n.description.Shard >= sim.getShardTable().Count
+	isMistaken := sim.mistakeEndsAt != 0 && sim.Now() < sim.mistakeEndsAt+mistakeDuration/2 // a refusal may be late
+	return isMistaken || n.description.Shard >= sim.getShardTable().Count
 }
 
 // restartAfter stops n, passes it to modify, and starts it a moment later.
@@ -67,9 +71,6 @@ func (sim *simulation) eraseDirectory() {
 	sim.trace("operator", "directory erased")
 	sim.getShardTable()
 	for _, n := range sim.replicas {
-		if n.replica != nil && sim.isRestoreMistaken {
-			sim.mistakenDirectoryID = cmp.Or(n.replica.state.Lineage.DirectoryID, sim.mistakenDirectoryID)
-		}
 		n.kill(false)
 		n.stopCount++
 	}
@@ -96,7 +97,6 @@ func (sim *simulation) fetchCheckpoint() (latest *topology.Checkpoint, isRelated
 func (sim *simulation) restoreLatest() {
 	latest, isRelated := sim.fetchCheckpoint()
 	if latest != nil {
-		sim.isRestoreMistaken = false
 		sim.restoreDirectory(latest)
 		return
 	}

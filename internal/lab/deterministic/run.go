@@ -107,8 +107,8 @@ type simulation struct {
 	shardTable   topology.ShardTable // the latest that a replica has applied
 	ackCounts    map[int]int
 	deletions    []*deletion
-	// isRestoreMistaken: the directory may refuse an origin.
-	isRestoreMistaken   bool
+	// The latest directory from an outdated checkpoint.
+	mistakeEndsAt       time.Duration
 	mistakenDirectoryID string
 }
 

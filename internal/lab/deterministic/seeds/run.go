@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -33,7 +34,11 @@ func Run(ctx context.Context, seed int64, options deterministic.Options) (failur
 	} else if err != nil {
 		return nil, nil, fmt.Errorf("seed %d: %w", seed, err)
 	}
-	return slices.Concat(chaos.ListFailures(result.Report), result.BrokenInvariants), result, nil
+	failures = chaos.ListFailures(result.Report)
+	if HasOperations(seed) { // a deletion or a restore can keep the broadcaster that a fault names off air
+		failures = slices.DeleteFunc(failures, func(failure string) bool { return strings.HasSuffix(failure, "had no target") })
+	}
+	return slices.Concat(failures, result.BrokenInvariants), result, nil
 }
 
 // Series describes a run of consecutive seeds.
