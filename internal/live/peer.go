@@ -69,8 +69,8 @@ func (p *Peer) HandleFrame(frame wire.Frame) error {
 	s := p.server
 	if frame.Type == wire.TypeNamesRequest {
 		request, err := wire.ParseNamesRequest(frame)
-		if hashes, hasList := s.table.getNames(request.Shard); err == nil && hasList {
-			p.link.Send(wire.Names{Shard: request.Shard, Hashes: hashes})
+		if answer, isAnswered := s.answerNames(request); err == nil && isAnswered {
+			p.link.Send(answer)
 		}
 		return err
 	}

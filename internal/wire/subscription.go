@@ -224,25 +224,36 @@ func ParseRejection(frame Frame) (Rejection, error) {
 }
 
 // NamesRequest asks for the Names of one shard. A source that has no recent list does not answer.
-type NamesRequest struct{ Shard int }
+type NamesRequest struct {
+	Shard int
+	// Base identifies the list that the subscriber has, or is 0. Release 5e76e0c neither sends nor reads it.
+	Base uint64
+}
 
 // AppendFrame implements Message.
 func (m NamesRequest) AppendFrame(buffer []byte) []byte {
 	e := BeginFrame(buffer, TypeNamesRequest)
 	e.PutUint(uint64(m.Shard))
+	e.PutUint(m.Base)
 	return e.EndFrame()
 }
 
 // ParseNamesRequest decodes a NamesRequest.
 func ParseNamesRequest(frame Frame) (NamesRequest, error) {
 	d := NewDecoder(frame)
-	return NamesRequest{Shard: int(d.GetBoundedUint(topology.MaxShardCount - 1))}, d.Err()
+	m := NamesRequest{Shard: int(d.GetBoundedUint(topology.MaxShardCount - 1))}
+	if len(d.GetRest()) > 0 {
+		m.Base = d.GetUint()
+	}
+	return m, d.Err()
 }
 
 // Names lists a shard's streams that are on air, by 32-bit hashes of their names in ascending order.
 type Names struct {
 	Shard  int
 	Hashes []uint32
+	// Base, unless 0, is that of the request. Hashes are then those that only one of the two lists has.
+	Base uint64
 }
 
 // AppendFrame implements Message. It writes each hash as the difference from the previous one.
@@ -255,6 +266,7 @@ func (m Names) AppendFrame(buffer []byte) []byte {
 		e.PutUint(uint64(hash - previous))
 		previous = hash
 	}
+	e.PutUint(m.Base)
 	return e.EndFrame()
 }
 
@@ -267,6 +279,9 @@ func ParseNames(frame Frame) (Names, error) {
 	for index := range m.Hashes {
 		hash += d.GetBoundedUint(math.MaxUint32 - hash)
 		m.Hashes[index] = uint32(hash)
+	}
+	if len(d.GetRest()) > 0 {
+		m.Base = d.GetUint()
 	}
 	return m, d.Err()
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
-	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // Driver performs a Router's actions, other than sending on a Link. Its methods must not block.
@@ -233,7 +232,7 @@ func (r *Router) requestNames(shard int, now time.Time) {
 	}
 	for _, source := range sources {
 		if source.isHealthy {
-			source.connection.link.Send(wire.NamesRequest{Shard: shard})
+			source.connection.link.Send(r.Table.MakeNamesRequest(shard, source.getHallIndex()))
 		}
 	}
 }

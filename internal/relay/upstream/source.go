@@ -248,7 +248,7 @@ func (c *Connection) HandleFrame(now time.Time, frame wire.Frame) error {
 		names, err := wire.ParseNames(frame)
 		if err == nil {
 			r.queueEvent(func(now time.Time) {
-				r.Table.SetNames(names, max(slices.Index(topology.Halls[:], c.source.Node.Hall), 0), now)
+				r.Table.SetNames(names, c.source.getHallIndex(), now)
 			})
 		}
 		return err
@@ -265,3 +265,6 @@ func (c *Connection) queuePathEvent(p *path, handle func(now time.Time)) {
 		}
 	})
 }
+
+// getHallIndex returns 0 for a parent.
+func (s *Source) getHallIndex() int { return max(slices.Index(topology.Halls[:], s.Node.Hall), 0) }
