@@ -95,7 +95,7 @@ const (
 	PublisherHandoffDeclined PublisherEventKind = "handoff_declined"
 	// PublisherAcked: both halls have stored First to Last. No segment is reported twice.
 	PublisherAcked PublisherEventKind = "acked"
-	// PublisherLost: First to Last left the resend buffer, or outlasted a change of ladder, and will never be acknowledged.
+	// PublisherLost: First to Last left the resend buffer, or reached no hall before a change of ladder, and will never be acknowledged.
 	PublisherLost PublisherEventKind = "lost"
 	// PublisherLadderChanged: the broadcast continues at Relay with Renditions, from sequence First. The earlier connection is closed.
 	PublisherLadderChanged PublisherEventKind = "ladder_changed"

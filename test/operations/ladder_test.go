@@ -104,3 +104,51 @@ func TestViewersMissNothingWhenRenditionsAreAddedAndRemoved(t *testing.T) {
 	requireNoError(t, viewers.Wait())
 	requireNoError(t, publisher.Close(ctx))
 }
+
+func TestLadderChangeDuringAHallsOutageLeavesNothingUnacked(t *testing.T) {
+	const segmentDuration = 500 * time.Millisecond
+	t.Parallel()
+	o := operator{harness.StartCluster(t, 1), t}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*harness.WaitTimeout)
+	defer cancel()
+	acks := make(chan client.PublisherEvent, 100)
+	publisher, err := client.OpenPublisher(ctx, client.PublisherOptions{
+		Entries: o.ListAddresses(scenario.TierCentral, cluster.GetPublicURL), Format: client.FormatSynthetic,
+		Stream: stream, Token: o.signToken(auth.ScopePublish, stream), Renditions: renditions,
+		OnEvent: func(event client.PublisherEvent) {
+			if event.Kind == client.PublisherAcked {
+				acks <- event
+			}
+		},
+	})
+	requireNoError(t, err)
+	defer publisher.Abort()
+	hall := o.listNodes(scenario.TierOrigin)[0]
+	hall.Kill()
+	unacked := map[client.Sequence]bool{}
+	for change := range 3 {
+		if change > 0 {
+			requireNoError(t, publisher.PrepareLadder(ctx, []client.Rendition{{Name: "low", Bitrate: uint64(8000 + change)}}))
+			requireNoError(t, publisher.SwitchLadder())
+		}
+		for range 8 { // longer than a change of ladder waits for acks
+			time.Sleep(segmentDuration)
+			sequence, _ := publisher.GetPosition()
+			unacked[sequence] = true
+			chunk := client.Chunk{Duration: segmentDuration, Keyframe: true, BeforeKeyframe: true, Parts: [][]byte{{1}}}
+			requireNoError(t, publisher.Write(chunk))
+		}
+	}
+	requireNoError(t, hall.Start())
+	for len(unacked) > 0 {
+		select {
+		case event := <-acks:
+			for sequence := event.First; sequence <= event.Last; sequence++ {
+				delete(unacked, sequence)
+			}
+		case <-ctx.Done():
+			t.Fatalf("%d segments are unacknowledged", len(unacked))
+		}
+	}
+	requireNoError(t, publisher.Close(ctx))
+}

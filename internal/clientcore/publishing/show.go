@@ -33,9 +33,10 @@ type Show struct {
 	observer ShowObserver
 	random   rand.PCG
 
-	current  *epoch // takes the chunks
-	previous *epoch // waits for its last acknowledgements; current sends no chunk meanwhile
-	next     *epoch // is being attached, or waits for the switch
+	current  *epoch          // takes the chunks
+	previous *epoch          // waits for its last acknowledgements; current sends no chunk meanwhile
+	next     *epoch          // is being attached, or waits for the switch
+	earlier  []*earlierEpoch // oldest first
 	// isUpgrade: next has the whole of config's ladder, and Write switches to it by itself.
 	isUpgrade  bool
 	switchedAt time.Duration
@@ -80,7 +81,10 @@ func (s *Show) GetRelay() string { return s.current.GetRelay() }
 func (s *Show) GetPosition() (segment.Sequence, time.Time) { return s.current.GetPosition() }
 
 // CountUnacked is Machine.CountUnacked.
-func (s *Show) CountUnacked() int {
+func (s *Show) CountUnacked() int { return s.countSendable() + s.countEarlier() }
+
+// countSendable counts the unacknowledged segments of the epochs that are not fenced.
+func (s *Show) countSendable() int {
 	if s.previous != nil {
 		return s.previous.CountUnacked() + s.current.CountUnacked()
 	}
@@ -130,6 +134,11 @@ func (s *Show) HandleFrame(now time.Duration, connection *Connection, frame wire
 	if frame.Type == wire.TypeIngestUpgrade && connection == s.current.current && !connection.isClosed {
 		s.startUpgrade()
 	}
+	if frame.Type == wire.TypeIngestEarlierStatus && !connection.isClosed {
+		if err := s.applyEarlierStatus(connection, frame); err != nil {
+			connection.machine.HandleFailure(now, connection, err)
+		}
+	}
 	connection.machine.HandleFrame(now, connection, frame)
 	s.applyTransitions(now)
 }
@@ -148,7 +157,7 @@ func (s *Show) HandleFailure(now time.Duration, connection *Connection, cause er
 
 // AppendOutput is Machine.AppendOutput.
 func (s *Show) AppendOutput(now time.Duration, connection *Connection, output []byte) []byte {
-	return connection.machine.AppendOutput(now, connection, output)
+	return connection.machine.AppendOutput(now, connection, s.appendEarlierPending(connection, output))
 }
 
 // applyTransitions acts on what the machines have reported, since their observers must not call them.
@@ -159,6 +168,7 @@ func (s *Show) applyTransitions(now time.Duration) {
 	if now >= s.getHandoverDeadline() {
 		s.finishHandover()
 	}
+	s.expireEarlier(now)
 	switch current := s.current; {
 	case current.state == stateFinished:
 		s.Stop()
@@ -183,20 +193,14 @@ func (s *Show) finishHandover() {
 	previous := s.previous
 	s.previous, s.current.isHeld = nil, false
 	previous.Stop()
-	var lost wire.IndexRanges
-	for _, buffered := range previous.buffer.segments {
-		lost.Add(buffered.index)
-	}
-	if len(lost) > 0 {
-		previous.OnLoss(previous.GetRelay(), lost)
-	}
+	s.addEarlier(previous)
 	s.current.requestOutput()
 	s.observer.OnLadderChange(s.current.GetRelay(), s.current.GetEpoch(), s.GetRenditions())
 }
 
 func (s *Show) startUpgrade() {
 	ladder := s.config.Request.Broadcast.Renditions
-	if s.next == nil && len(s.GetRenditions()) < len(ladder) && !s.isTokenRefused && !s.current.isEnding && s.CountUnacked() <= maxUpgradeUnacked {
+	if s.next == nil && len(s.GetRenditions()) < len(ladder) && !s.isTokenRefused && !s.current.isEnding && s.countSendable() <= maxUpgradeUnacked {
 		s.PrepareLadder(ladder)
 		s.isUpgrade = true
 	}
@@ -242,7 +246,7 @@ func (s *Show) switchEpoch(now time.Duration) {
 
 // upgradeIfReady is called where the next chunk starts with a keyframe.
 func (s *Show) upgradeIfReady(now time.Duration) {
-	if s.next != nil && s.isUpgrade && s.next.state == stateAttached && s.current.offset == 0 && s.CountUnacked() <= maxUpgradeUnacked {
+	if s.next != nil && s.isUpgrade && s.next.state == stateAttached && s.current.offset == 0 && s.countSendable() <= maxUpgradeUnacked {
 		s.switchEpoch(now)
 	}
 }

@@ -50,12 +50,13 @@ type attachment struct {
 	// Guarded by Hall.mutex.
 	state attachmentState
 	// isAdmitted is false until a resume or a segment shows that the other hall has not refused it.
-	isAdmitted       bool
-	hasPartDemand    bool         // as last reported to the gateway
-	needsDescription bool         // the last append of the description failed
-	held             []cutSegment // cut in attachmentOpening
-	writing          []uint32     // indexes whose append is in progress
-	queries          []*pendingQuery
+	isAdmitted        bool
+	hasPartDemand     bool         // as last reported to the gateway
+	needsDescription  bool         // the last append of the description failed
+	held              []cutSegment // cut in attachmentOpening
+	writing           []uint32     // indexes whose append is in progress
+	queries           []*pendingQuery
+	earlierQueryCount int // whose index read is in progress
 }
 
 // Gateway is the hall's end of one gateway's link. Calls of its methods must not overlap; those of different gateways
@@ -112,6 +113,12 @@ func (g *Gateway) HandleFrame(frame wire.Frame) error {
 		query, err := wire.ParseQuery(frame)
 		if attached := g.attachments[query.ID]; err == nil && attached != nil {
 			g.hall.handleQuery(attached, query)
+		}
+		return err
+	case wire.TypeEarlierQuery:
+		query, err := wire.ParseEarlierQuery(frame)
+		if attached := g.attachments[query.ID]; err == nil && attached != nil {
+			g.hall.handleEarlierQuery(attached, query)
 		}
 		return err
 	case wire.TypeFence:

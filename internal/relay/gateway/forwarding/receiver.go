@@ -26,7 +26,7 @@ type receiver struct {
 	clock                      wire.MediaClock
 	liveBitrate, resendBitrate wire.BitrateLimiter
 	resendSize                 int // of the requested segment so far
-	skippedCount               int
+	skippedCount, earlierCount int
 	meter                      inputMeter
 	delay                      delayMeter
 
@@ -75,6 +75,8 @@ func (s *Session) HandleFrame(now time.Time, frame wire.Frame) (isEnded bool) {
 	case wire.TypeIngestPending:
 		s.heardAt = now
 		err = s.receiver.handlePendingLocked(frame, now)
+	case wire.TypeIngestEarlierPending:
+		err = s.receiver.handleEarlierPendingLocked(frame)
 	case wire.TypeIngestEnd:
 		s.closeReason = closeFinished
 		return true

@@ -66,6 +66,7 @@ type Session struct {
 	receiver        *receiver // nil until the connection is upgraded
 	halls           [hallCount]hallState
 	tracker         ackTracker
+	earlier         []*earlierEpoch
 	chunks          chunkLog
 	failure         *wire.Refusal // ends the session
 	closeReason     CloseReason   // "" while the session runs
@@ -85,6 +86,9 @@ func (s *Session) setLink(hall int, conn Link) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.tracker.resetHall(hall)
+	for _, earlier := range s.earlier {
+		earlier.resetHall(hall)
+	}
 	s.openLocked(hall, conn)
 }
 
@@ -230,6 +234,7 @@ func (s *Session) Poll(now time.Time, buffer []byte) Output {
 	}
 	s.mutex.Lock()
 	buffer = s.takeStatusLocked(now).AppendFrame(buffer)
+	buffer = s.appendEarlierStatusLocked(buffer, now)
 	buffer = s.cues.takeRecords(buffer)
 	if s.hasUpgradeOffer {
 		buffer, s.hasUpgradeOffer = wire.AppendFrameHeader(buffer, wire.TypeIngestUpgrade, 0), false
