@@ -116,7 +116,7 @@ func TestSeedsDetectMutations(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			// Several failures are allowed, since the first may be another consequence of the mutation.
 			output, err := exec.CommandContext(t.Context(), buildMutant(t, m),
-				"simulate-seeds", "--seed", "0", "--count", mutationSeedCount, "--max-failures", "3", "--output", "").CombinedOutput()
+				"simulate-seeds", "--seed", "0", "--count", mutationSeedCount, "--max-failures", "8", "--output", "").CombinedOutput()
 			failure := regexp.MustCompile(`Seed \d+ failed: .*(` + m.expectedFailure + `).*`).Find(output)
 			if err == nil || failure == nil {
 				t.Fatalf("no seed failed with %s (error: %v):\n%s", m.expectedFailure, err, output)

@@ -21,13 +21,15 @@ func drawOperations(s *scenario.Scenario) (operations deterministic.Operations) 
 	if random.IntN(3) > 0 {
 		operations.AddShardAt = drawTime(3, 60)
 	}
-	for range 1 + random.IntN(3) {
+	for range 1 + random.IntN(2) {
 		operations.DeleteAt = append(operations.DeleteAt, drawTime(10, 140))
 	}
 	for _, fromS := range []float64{30, 100}[random.IntN(2):] {
 		restore := deterministic.Restore{At: drawTime(fromS, fromS+30)}
 		if random.IntN(3) > 0 {
-			restore.BackupAt = drawTime(1, restore.At.Seconds())
+			// A deletion outdates the backup, even if nothing else does.
+			restore.BackupAt = restore.At - drawTime(4, 29)
+			operations.DeleteAt = append(operations.DeleteAt, restore.At-2*time.Second)
 		}
 		if random.IntN(3) > 0 {
 			restore.LostHall = findLostHall(s)
