@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,8 +24,20 @@ import (
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
-// releasedCommit wrote version 1 of every format.
-const releasedCommit = "65937c9"
+// release is a published version, whose data every later one must open.
+type release struct {
+	commit string
+	// hasCheckpoints: it also has deletions, the policy, added shards and replay tokens.
+	hasCheckpoints bool
+	// isRestored: the directory's disks are lost, and it is restored from the release's `vokalo checkpoint`.
+	isRestored bool
+}
+
+var releases = []release{
+	{commit: "65937c9"},
+	{commit: "5e76e0c", hasCheckpoints: true},
+	{commit: "5e76e0c", hasCheckpoints: true, isRestored: true},
+}
 
 // storedBroadcast is one entry of `vokalo replay --json`.
 type storedBroadcast struct {
@@ -44,22 +57,31 @@ func runProgram(t *testing.T, directory string, arguments ...string) []byte {
 	return output
 }
 
-// buildRelease builds releasedCommit from the repository's history.
-func buildRelease(t *testing.T) string {
-	if err := exec.Command("git", "cat-file", "-e", releasedCommit).Run(); err != nil && os.Getenv("CI") == "" {
-		t.Skipf("commit %s is not in this copy's history: %v", releasedCommit, err)
+// buildRelease builds commit from the repository's history.
+func buildRelease(t *testing.T, commit string) string {
+	if err := exec.Command("git", "cat-file", "-e", commit).Run(); err != nil && os.Getenv("CI") == "" {
+		t.Skipf("commit %s is not in this copy's history: %v", commit, err)
 	}
 	directory := harness.CreateDirectory(t)
-	runProgram(t, "../..", "git", "archive", "--output", filepath.Join(directory, "source.tar"), releasedCommit, "go.mod", "go.sum", "client", "cmd", "internal", "web")
+	runProgram(t, "../..", "git", "archive", "--output", filepath.Join(directory, "source.tar"), commit, "go.mod", "go.sum", "client", "cmd", "internal", "web")
 	runProgram(t, directory, "tar", "xf", "source.tar")
 	runProgram(t, directory, "go", "build", "-buildvcs=false", "-o", "release", "./cmd/vokalo")
 	return filepath.Join(directory, "release")
 }
 
-// TestDataOfTheFirstReleaseOpensWhole kills a cluster of releasedCommit, and starts this build on its keys, config files and disks.
-func TestDataOfTheFirstReleaseOpensWhole(t *testing.T) {
+func TestDataOfEachReleaseOpensWhole(t *testing.T) {
 	t.Parallel()
-	release, directory := buildRelease(t), harness.CreateDirectory(t)
+	for _, released := range releases {
+		t.Run(fmt.Sprintf("%+v", released), func(t *testing.T) {
+			t.Parallel()
+			checkReleasedData(t, released)
+		})
+	}
+}
+
+// checkReleasedData kills a cluster of the release, and starts this build on its keys, config files and disks.
+func checkReleasedData(t *testing.T, released release) {
+	release, directory := buildRelease(t, released.commit), harness.CreateDirectory(t)
 	executable, keyDirectory := filepath.Join(directory, "vokalo"), filepath.Join(directory, "keys")
 	requireNoError(t, os.Symlink(release, executable))
 	runProgram(t, "", release, "init", keyDirectory)
@@ -72,7 +94,10 @@ func TestDataOfTheFirstReleaseOpensWhole(t *testing.T) {
 		return strings.TrimSpace(string(runProgram(t, "", release, "token", scope, stream, "--keys", keyDirectory)))
 	}
 	publishToken, playToken, revokedToken := signWithRelease("publish", "*"), signWithRelease("play", "*"), signWithRelease("publish", "banned")
-	for _, arguments := range [][]string{{"shop"}, {"shop"}, {"clip", "--clip"}} {
+	if released.hasCheckpoints {
+		playToken = signWithRelease("replay", "*")
+	}
+	for _, arguments := range [][]string{{"shop"}, {"shop"}, {"clip", "--clip"}, {"withdrawn", "--clip"}} {
 		runProgram(t, "", append([]string{release, "publish", relayFlag, "--token", publishToken, "--duration", "3s"}, arguments...)...)
 	}
 	startBroadcast(t, c, "banned", revokedToken)
@@ -87,6 +112,14 @@ func TestDataOfTheFirstReleaseOpensWhole(t *testing.T) {
 		t.Fatalf("the release lists %+v, expected 2 broadcasts", stored)
 	}
 	releasedVideo := runProgram(t, "", release, "replay", "clip", relayFlag, "--token", playToken, "--output", "-")
+	o, checkpointPath := operator{c, t}, filepath.Join(directory, "checkpoint.json")
+	if released.hasCheckpoints {
+		o.runAdmin("policy", "set", "--playback", "token")
+		o.runAdmin("stream", "delete-recordings", "withdrawn", "--yes")
+		o.waitUntilErased("withdrawn")
+		origins := strings.Join(c.ListAddresses(scenario.TierOrigin, cluster.GetNodeAddress), ",")
+		runProgram(t, "", release, "checkpoint", "--keys", keyDirectory, "--output", checkpointPath, "--origins", origins)
+	}
 
 	for _, node := range c.ListNodes() {
 		node.Kill()
@@ -99,6 +132,10 @@ func TestDataOfTheFirstReleaseOpensWhole(t *testing.T) {
 			requireStoredInHall(t, c, node, stored)
 			node.Kill()
 		}
+	}
+	if released.isRestored {
+		o.foundDirectory(o.listNodes(scenario.TierDirectory), "--restore", checkpointPath)
+		o.killNodes(scenario.TierDirectory)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), harness.WaitTimeout)
 	defer cancel()
@@ -114,6 +151,12 @@ func TestDataOfTheFirstReleaseOpensWhole(t *testing.T) {
 	}
 	if _, err := openPublisher(t, c, "banned", revokedToken); err == nil || !strings.Contains(err.Error(), "revoked") {
 		t.Errorf("a revoked token gives error %v, expected a refusal", err)
+	}
+	if released.hasCheckpoints {
+		o.requireDeleted("withdrawn", 1)
+		if policy, err := c.Admin.GetPolicy(ctx); err != nil || policy.Playback != topology.PlaybackToken {
+			t.Errorf("the policy is %+v, %v, expected playback by token", policy, err)
+		}
 	}
 	if next, _ := startBroadcast(t, c, "shop", publishToken).GetPosition(); next.Epoch() <= stored[0].Broadcast.Epoch {
 		t.Errorf("a new broadcast has epoch %d, expected more than %d", next.Epoch(), stored[0].Broadcast.Epoch)
