@@ -26,9 +26,7 @@ const (
 	maxTLSRecordSize = 16 << 10
 	// abandonedLifetime is how long a vanished viewer's socket stays silent.
 	abandonedLifetime = 20 * time.Second
-	// lingerTime is how long the HTTP/2 connections of a viewer that left cleanly stay open.
-	lingerTime = 10 * time.Second
-	// maxDelayedCloses bounds each of those kinds of socket in one worker; the oldest is then closed early.
+	// maxDelayedCloses bounds the abandoned and the lingering sockets of one worker; the oldest is then closed early.
 	maxDelayedCloses = 5000
 )
 
@@ -46,7 +44,7 @@ type loop struct {
 	sockets []*socket
 	// deferredCalls holds the events that arose in a call from a player, which must not be reentered.
 	deferredCalls []deferredCall
-	// These hold the sockets of viewers that have left: to be closed at once, after lingerTime, and after
+	// These hold the sockets of viewers that have left: to be closed at once, after lingering, and after
 	// abandonedLifetime. An abandoned one drops its input, and closing it would tell the relay.
 	closing, lingering, abandoned closeQueue
 	readBuffer, plaintextBuffer   []byte
@@ -165,8 +163,8 @@ func (l *loop) startArrivals(now time.Duration) (count int) {
 	return count
 }
 
-// deferCall runs call after the running event, unless the viewer has no session by then.
-func (v *viewer) deferCall(call func(now time.Duration)) {
+// Defer implements useragent.Environment.
+func (v *viewer) Defer(call func(now time.Duration)) {
 	v.loop.deferredCalls = append(v.loop.deferredCalls, deferredCall{v, call})
 }
 

@@ -6,24 +6,24 @@ import (
 	"io"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
+	"github.com/vokalo-live/vokalo/internal/lab/useragent"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 )
 
 // socket is one of a viewer's connections, with or without TLS, outside Go's network poller.
 type socket struct {
-	viewer *viewer
-	// relay is the base URL.
-	relay string
+	viewer     *viewer
+	connection *useragent.Connection
 	// descriptor is -1 if the connection was never started, or is closed.
 	descriptor int
 	tls        *tlsClient
-	protocol   protocol
 	// unsent is what the kernel has yet to take.
 	unsent   []byte
 	interest readiness.Interest
@@ -31,17 +31,23 @@ type socket struct {
 	isHeld, isDropping, isClosed bool
 }
 
-// openSocket starts a connection. A failure is reported to the socket's exchanges by the loop.
-func (v *viewer) openSocket(relay string) *socket {
-	opened := &socket{viewer: v, relay: relay, descriptor: -1}
-	if v.tlsConfig == nil {
-		opened.protocol = &http1Protocol{socket: opened}
-	} else {
-		opened.protocol = &handshakeProtocol{socket: opened}
+func isTLS(relayURL string) bool { return strings.HasPrefix(relayURL, "https://") }
+
+// getAddress returns the IP:PORT by which a relay is recorded, whichever of its ports relayURL names.
+func getAddress(relayURL string) string {
+	address, err := netip.ParseAddrPort(useragent.GetHost(relayURL))
+	if err != nil {
+		return relayURL
 	}
+	return network.GetPublicAddress(address).String()
+}
+
+// Dial implements useragent.Environment.
+func (v *viewer) Dial(connection *useragent.Connection) useragent.Socket {
+	opened := &socket{viewer: v, connection: connection, descriptor: -1}
 	v.sockets = append(v.sockets, opened)
 	// In a partition the SYN is lost, and the request times out.
-	if !v.isPartitionedFrom(relay) {
+	if !v.isPartitionedFrom(connection.Relay) {
 		opened.deferFailure(opened.connect())
 	}
 	return opened
@@ -50,15 +56,15 @@ func (v *viewer) openSocket(relay string) *socket {
 // deferFailure reports err, unless it is nil, after the running event.
 func (s *socket) deferFailure(err error) {
 	if err != nil {
-		s.viewer.deferCall(func(now time.Duration) { s.handleFailure(now, err) })
+		s.viewer.Defer(func(now time.Duration) { s.handleFailure(now, err) })
 	}
 }
 
 func (s *socket) connect() error {
 	v, loop := s.viewer, s.viewer.loop
-	address, err := netip.ParseAddrPort(getHost(s.relay))
-	if err != nil || !address.Addr().Is4() || isTLS(s.relay) != (v.tlsConfig != nil) {
-		return loop.recordError(fmt.Errorf("relay URL is %q, expected the scenario's scheme and IPV4:PORT", s.relay))
+	address, err := netip.ParseAddrPort(useragent.GetHost(s.connection.Relay))
+	if err != nil || !address.Addr().Is4() || isTLS(s.connection.Relay) != (v.tlsConfig != nil) {
+		return loop.recordError(fmt.Errorf("relay URL is %q, expected the scenario's scheme and IPV4:PORT", s.connection.Relay))
 	}
 	descriptor, err := openSocket(unix.AF_INET)
 	if err != nil {
@@ -93,48 +99,42 @@ func (s *socket) connect() error {
 	return s.flush()
 }
 
-// close ends the connection. One that is not streaming is reset.
-func (s *socket) close(isStreaming bool) {
-	loop := s.viewer.loop
-	switch descriptor := s.release(); {
-	case descriptor < 0:
-	case s.isDropping:
-		loop.abandoned.add(descriptor, loop.getNow()+abandonedLifetime)
-	case isStreaming && s.viewer.player == nil:
-		loop.closing.add(descriptor, 0)
-	default:
-		closeSocket(descriptor, !isStreaming)
+// Close implements useragent.Socket.
+func (s *socket) Close(mode useragent.CloseMode) {
+	v, loop := s.viewer, s.viewer.loop
+	if mode == useragent.CloseAfterLinger {
+		s.isHeld = true
+		s.updateInterest()
 	}
-}
-
-// closeLater ends the idle HTTP/2 connection of a viewer that has left, which a browser keeps open for a while.
-func (s *socket) closeLater() {
-	if s.isDropping {
-		s.close(false)
-		return
-	}
-	s.isHeld = true
-	s.updateInterest()
-	loop := s.viewer.loop
-	loop.lingering.add(s.release(), loop.getNow()+lingerTime)
-}
-
-// release removes the socket from its viewer and the loop, and returns its descriptor, which may be -1.
-func (s *socket) release() (descriptor int) {
-	if s.isClosed {
-		return -1
-	}
-	v := s.viewer
-	s.isClosed = true
+	descriptor := s.descriptor
+	s.descriptor, s.isClosed = -1, true
 	v.sockets = slices.DeleteFunc(v.sockets, func(other *socket) bool { return other == s })
 	if s.tls != nil {
 		s.tls.stop()
 	}
-	descriptor, s.descriptor = s.descriptor, -1
-	if descriptor >= 0 {
-		v.loop.sockets[descriptor] = nil
+	if descriptor < 0 {
+		return
 	}
-	return descriptor
+	loop.sockets[descriptor] = nil
+	switch {
+	case s.isDropping:
+		loop.abandoned.add(descriptor, loop.getNow()+abandonedLifetime)
+	case mode == useragent.CloseAfterLinger:
+		loop.lingering.add(descriptor, loop.getNow()+useragent.LingerTime)
+	case mode == useragent.CloseOrderly && v.player == nil:
+		loop.closing.add(descriptor, 0)
+	default:
+		closeSocket(descriptor, mode == useragent.CloseReset)
+	}
+}
+
+// SetReading implements useragent.Socket. Most handoffs end before more input arrives, so a held socket leaves
+// the poller only when it becomes ready.
+func (s *socket) SetReading(isReading bool) {
+	s.isHeld = !isReading
+	if isReading {
+		s.updateInterest()
+	}
 }
 
 // closeSocket sends a FIN or a reset. A reset leaves no TIME_WAIT entry: refusals
@@ -153,7 +153,7 @@ func isTransient(err error) bool {
 func (s *socket) isInHandshake() bool { return s.tls != nil && !s.tls.isEstablished() }
 
 // Write sends plaintext as soon as TCP allows; on one machine its handshake is usually complete already.
-// TLS must be established. The loop reports a failure to the protocol, so Write returns none.
+// TLS must be established. The loop reports a failure to the connection, so Write returns none.
 func (s *socket) Write(plaintext []byte) (int, error) {
 	var err error
 	switch {
@@ -229,13 +229,13 @@ func (s *socket) handleFailure(now time.Duration, err error) {
 	if s.isInHandshake() && err != unix.ECONNREFUSED {
 		s.viewer.recording.Record.RecordUnanswered()
 	}
-	s.protocol.handleFailure(now, err)
+	s.connection.HandleFailure(now, err)
 }
 
 func (s *socket) receive(now time.Duration) error {
 	v := s.viewer
 	buffer := v.loop.readBuffer
-	isLimited := v.link.rate > 0 && s.protocol.isStreaming()
+	isLimited := v.link.rate > 0 && s.connection.IsStreaming()
 	if isLimited {
 		buffer = buffer[:min(len(buffer), max(1, v.link.getAvailable(now)))]
 	}
@@ -250,10 +250,10 @@ func (s *socket) receive(now time.Duration) error {
 	v.link.consume(count)
 	data := buffer[:count]
 	if s.tls != nil {
-		data, err = s.decrypt(data)
+		data, err = s.decrypt(now, data)
 	}
 	if err == nil || len(data) > 0 {
-		err = cmp.Or(s.protocol.handleInput(now, data), err)
+		s.connection.HandleInput(now, data)
 	}
 	if err == nil && s.unsent != nil && !s.isClosed {
 		err = s.flush() // the answer to a KeyUpdate
@@ -265,7 +265,7 @@ func (s *socket) receive(now time.Duration) error {
 }
 
 // decrypt returns the plaintext that ciphertext completes, also with an error.
-func (s *socket) decrypt(ciphertext []byte) ([]byte, error) {
+func (s *socket) decrypt(now time.Duration, ciphertext []byte) ([]byte, error) {
 	s.tls.input = ciphertext
 	if s.isInHandshake() {
 		if err := s.tls.continueHandshake(); err != nil {
@@ -273,6 +273,7 @@ func (s *socket) decrypt(ciphertext []byte) ([]byte, error) {
 		} else if s.isInHandshake() {
 			return nil, s.flush()
 		}
+		s.connection.HandleHandshake(now, s.tls.selectedHTTP2())
 	}
 	plaintext := s.viewer.loop.plaintextBuffer
 	count, err := s.tls.decrypt(plaintext)

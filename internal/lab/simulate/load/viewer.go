@@ -9,6 +9,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/recording"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
+	"github.com/vokalo-live/vokalo/internal/lab/useragent"
 	"github.com/vokalo-live/vokalo/internal/lab/verify"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -23,18 +24,6 @@ const (
 	nominalLinkXBitrate = 4
 )
 
-// player is the protocol side of a viewer's session.
-type player interface {
-	// Advance acts on the deadlines up to now.
-	Advance(now time.Duration)
-	// GetDeadline returns when to call Advance.
-	GetDeadline() time.Duration
-	// GetRelay returns the base URL of the relay that delivers the media, or "".
-	GetRelay() string
-	// Stop closes every exchange.
-	Stop()
-}
-
 // viewer is one planned viewer. It runs one session, or several in turn if its
 // channel leaves early or a fault kills it. It belongs to its loop's goroutine.
 type viewer struct {
@@ -47,7 +36,8 @@ type viewer struct {
 	faults  activeFaults
 
 	// The fields below describe the running session.
-	player    player
+	player    useragent.Player
+	agent     *useragent.Agent
 	recording recording.Viewer
 	// tlsConfig holds the TLS sessions, and is nil for plaintext.
 	tlsConfig *tls.Config
@@ -184,10 +174,13 @@ func (v *viewer) startSession(now time.Duration) {
 	if session.IgnoreHint {
 		config.RetryInterval = scenario.Seconds(w.scenario.Viewers.IgnoreHint.RetryS)
 	}
+	v.agent = &useragent.Agent{Environment: v, UsesTLS: v.tlsConfig != nil, OffersHTTP2: w.scenario.UsesHTTP2()}
 	if session.Player.IsHLS() {
-		v.player = newHLSPlayer(v, config, session.Player)
+		hlsConfig, err := recording.NewHLSConfig(config, session.Player, &v.loop.playlistDecoder)
+		w.recordError(err)
+		v.player = v.agent.NewHLSPlayer(hlsConfig, &recording.HLSObserver{Viewer: &v.recording})
 	} else {
-		v.player = newNativePlayer(v, config)
+		v.player = v.agent.NewNativePlayer(config, &v.recording)
 	}
 	v.applyFaults()
 	v.player.Advance(now)
@@ -200,18 +193,14 @@ func (v *viewer) endSession(departure time.Duration, isUnclean bool) {
 	}
 	v.recording.Record.Finish(departure)
 	for _, open := range v.sockets {
-		if isUnclean && open.protocol.isStreaming() {
+		if isUnclean && open.connection.IsStreaming() {
 			open.setDropping(true)
 		}
 	}
 	stopped := v.player
 	v.player = nil
-	stopped.Stop()
-	v.closeIdleSockets(0)
-	for len(v.sockets) > 0 {
-		v.sockets[0].closeLater()
-	}
-	v.recording, v.tlsConfig = recording.Viewer{}, nil
+	v.agent.Stop(stopped)
+	v.recording, v.agent, v.tlsConfig = recording.Viewer{}, nil, nil
 }
 
 // suspend stops the viewer's reading and its protocol timers until the given instant.
@@ -242,7 +231,7 @@ func (v *viewer) applyFaults() {
 		v.suspend(end)
 	}
 	for _, open := range v.sockets {
-		open.setDropping(v.isPartitionedFrom(open.relay))
+		open.setDropping(v.isPartitionedFrom(open.connection.Relay))
 	}
 }
 
@@ -272,3 +261,14 @@ func (v *viewer) endFault(fault *activeFault) {
 	v.faults = v.faults.remove(fault)
 	v.applyFaults()
 }
+
+// GetNow implements recording.Environment and useragent.Environment.
+func (v *viewer) GetNow() time.Duration { return v.now }
+
+// ConvertWallTime implements recording.Environment.
+func (v *viewer) ConvertWallTime(wallTime time.Time) time.Duration {
+	return v.loop.convertWallTime(wallTime)
+}
+
+// IdentifyRelay implements recording.Environment.
+func (v *viewer) IdentifyRelay(url string) string { return getAddress(url) }

@@ -1,4 +1,4 @@
-package load
+package useragent
 
 import (
 	"errors"
@@ -13,14 +13,14 @@ import (
 
 // http2Protocol runs all of a viewer's exchanges with one host and port.
 type http2Protocol struct {
-	socket *socket
-	conn   *h2client.Conn
+	connection *Connection
+	conn       *h2client.Conn
 	// isReused is true once a response has begun.
 	isReused bool
 }
 
-func newHTTP2Protocol(s *socket) *http2Protocol {
-	return &http2Protocol{socket: s, conn: h2client.NewConn(getHost(s.relay), s)}
+func newHTTP2Protocol(c *Connection) *http2Protocol {
+	return &http2Protocol{connection: c, conn: h2client.NewConn(GetHost(c.Relay), c.socket)}
 }
 
 func (p *http2Protocol) acceptsRequest() bool { return p.conn.AcceptsRequests() }
@@ -38,7 +38,7 @@ func (p *http2Protocol) finish(e *exchange) {
 // closeIfDrained closes a connection whose last stream after a GOAWAY has ended.
 func (p *http2Protocol) closeIfDrained() {
 	if !p.conn.AcceptsRequests() && p.conn.CountStreams() == 0 {
-		p.socket.close(false)
+		p.connection.close(CloseReset)
 	}
 }
 
@@ -49,7 +49,6 @@ func (p *http2Protocol) handleInput(_ time.Duration, data []byte) error {
 }
 
 func (p *http2Protocol) handleFailure(_ time.Duration, err error) {
-	p.socket.close(false)
 	p.conn.Fail(err)
 }
 
@@ -63,19 +62,19 @@ type http2Response struct {
 
 func (r *http2Response) HandleHead(head h2client.Head) {
 	e := r.exchange
-	e.lastInputAt = e.viewer.now
+	e.lastInputAt = e.agent.Environment.GetNow()
 	r.protocol.isReused = true
 	r.head = response{isGzip: head.IsGzip, isHTTP2: true}
 	r.head.Status, r.head.Location = head.Status, head.Location
 	r.head.IsKeptAlive = r.protocol.acceptsRequest()
 	r.head.retryAfterS, _ = strconv.Atoi(head.RetryAfter) // 0 without a number
 	if head.Status == http.StatusOK {
-		e.handler.handleResponse(e.viewer.now, &r.head)
+		e.handler.handleResponse(e.agent.Environment.GetNow(), &r.head)
 	}
 }
 
 func (r *http2Response) HandleData(data []byte, isLast bool) {
-	e, now := r.exchange, r.exchange.viewer.now
+	e, now := r.exchange, r.exchange.agent.Environment.GetNow()
 	e.lastInputAt = now
 	if r.head.Status == http.StatusOK {
 		e.handler.handleBody(now, data, isLast)
@@ -90,50 +89,37 @@ func (r *http2Response) HandleData(data []byte, isLast bool) {
 }
 
 func (r *http2Response) HandleReset(cause error) {
-	isStale := r.protocol.socket.isClosed && r.protocol.isReused
+	isStale := r.protocol.connection.isClosed && r.protocol.isReused
 	mayRepeat := isStale || errors.Is(cause, h2client.ErrNotProcessed)
-	r.exchange.fail(r.exchange.viewer.now, cause, mayRepeat && r.head.Status == 0)
+	r.exchange.fail(r.exchange.agent.Environment.GetNow(), cause, mayRepeat && r.head.Status == 0)
 }
 
-// handshakeProtocol holds the exchanges of a socket until TLS has selected the HTTP version.
+// handshakeProtocol holds the exchanges of a connection until TLS has selected the HTTP version.
 type handshakeProtocol struct {
-	socket  *socket
-	waiting []*exchange
+	connection *Connection
+	waiting    []*exchange
 }
 
 // acceptsRequest makes requests wait for a connection that may turn out to be HTTP/2.
-func (p *handshakeProtocol) acceptsRequest() bool { return p.socket.viewer.loop.scenario.UsesHTTP2() }
+func (p *handshakeProtocol) acceptsRequest() bool { return p.connection.agent.OffersHTTP2 }
 func (p *handshakeProtocol) isStreaming() bool    { return false }
 func (p *handshakeProtocol) start(e *exchange)    { p.waiting = append(p.waiting, e) }
 
 func (p *handshakeProtocol) finish(e *exchange) {
 	p.waiting = slices.DeleteFunc(p.waiting, func(other *exchange) bool { return other == e })
 	if len(p.waiting) == 0 {
-		p.socket.close(false)
+		p.connection.close(CloseReset)
 	}
 }
 
-func (p *handshakeProtocol) handleInput(now time.Duration, data []byte) error {
-	s := p.socket
+func (p *handshakeProtocol) handleInput(now time.Duration, _ []byte) error {
 	for _, e := range p.waiting {
 		e.lastInputAt = now
 	}
-	if s.isInHandshake() {
-		return nil
-	}
-	if s.tls.selectedHTTP2() {
-		s.protocol = newHTTP2Protocol(s)
-	} else {
-		s.protocol = &http1Protocol{socket: s}
-	}
-	for _, e := range p.waiting {
-		e.send()
-	}
-	return s.protocol.handleInput(now, data)
+	return nil
 }
 
 func (p *handshakeProtocol) handleFailure(now time.Duration, err error) {
-	p.socket.close(false)
 	for _, e := range slices.Clone(p.waiting) {
 		e.fail(now, err, false)
 	}

@@ -1,33 +1,13 @@
-package load
+package useragent
 
 import (
-	"net/netip"
-	"strings"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/lab/h2client"
 )
 
 // maxRepeats bounds how often a request is sent again because a connection ended under it.
 const maxRepeats = 2
-
-// getHost returns the IP:PORT of a relay's base URL.
-func getHost(relayURL string) string {
-	_, host, _ := strings.Cut(relayURL, "://")
-	return host
-}
-
-func isTLS(relayURL string) bool { return strings.HasPrefix(relayURL, "https://") }
-
-// getAddress returns the IP:PORT by which a relay is recorded, whichever of its ports relayURL names.
-func getAddress(relayURL string) string {
-	address, err := netip.ParseAddrPort(getHost(relayURL))
-	if err != nil {
-		return relayURL
-	}
-	return network.GetPublicAddress(address).String()
-}
 
 // responseHandler receives one response. It may close the exchange in any call, and gets no call after that.
 type responseHandler interface {
@@ -38,7 +18,7 @@ type responseHandler interface {
 	handleFailure(now time.Duration, err error)
 }
 
-// protocol is the HTTP version of one socket, or the wait for the handshake that selects it.
+// protocol is the HTTP version of one connection, or the wait for the handshake that selects it.
 type protocol interface {
 	// acceptsRequest reports whether start may be called.
 	acceptsRequest() bool
@@ -50,17 +30,17 @@ type protocol interface {
 	isStreaming() bool
 	// handleInput is called for every read, also one that completes no plaintext.
 	handleInput(now time.Duration, plaintext []byte) error
-	// handleFailure closes the socket and fails its exchanges.
+	// handleFailure fails the exchanges of a connection that has been closed.
 	handleFailure(now time.Duration, err error)
 }
 
 // exchange is one GET request and its response.
 type exchange struct {
 	handler       responseHandler
-	viewer        *viewer
+	agent         *Agent
 	relay, target string
-	socket        *socket
-	// stream is nil unless the socket speaks HTTP/2.
+	connection    *Connection
+	// stream is nil unless the connection speaks HTTP/2.
 	stream *h2client.Stream
 	// lastInputAt is the time of the request, or of the latest bytes since, those of a handshake included.
 	lastInputAt time.Duration
@@ -69,32 +49,32 @@ type exchange struct {
 }
 
 // startExchange sends a request, on an open connection to relay if one accepts it. It does not call handler.
-func (v *viewer) startExchange(relay, target string, handler responseHandler) *exchange {
-	started := &exchange{handler: handler, viewer: v, relay: relay, target: target, lastInputAt: v.now}
+func (a *Agent) startExchange(relay, target string, handler responseHandler) *exchange {
+	started := &exchange{handler: handler, agent: a, relay: relay, target: target, lastInputAt: a.Environment.GetNow()}
 	started.send()
 	return started
 }
 
 func (e *exchange) send() {
-	for _, open := range e.viewer.sockets {
-		if open.relay == e.relay && open.protocol.acceptsRequest() {
+	for _, open := range e.agent.connections {
+		if open.Relay == e.relay && open.protocol.acceptsRequest() {
 			e.sendOn(open)
 			return
 		}
 	}
-	e.sendOn(e.viewer.openSocket(e.relay))
+	e.sendOn(e.agent.connect(e.relay))
 }
 
-func (e *exchange) sendOn(s *socket) {
-	e.socket = s
-	s.protocol.start(e)
+func (e *exchange) sendOn(c *Connection) {
+	e.connection = c
+	c.protocol.start(e)
 }
 
 // close ends the exchange, and keeps the connection if it can serve another.
 func (e *exchange) close() {
 	if !e.isClosed {
 		e.isClosed = true
-		e.socket.protocol.finish(e)
+		e.connection.protocol.finish(e)
 	}
 }
 

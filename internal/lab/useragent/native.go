@@ -1,22 +1,41 @@
-package load
+package useragent
 
 import (
 	"io"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/playback"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// nativePlayer drives a playback.Machine, the state machine of client.Viewer, with a viewer's sockets.
+// nativePlayer drives a playback.Machine, the state machine of client.Viewer.
 type nativePlayer struct {
 	*playback.Machine
-	viewer *viewer
+	agent *Agent
 }
 
-func newNativePlayer(v *viewer, config playback.Config) *nativePlayer {
-	player := &nativePlayer{viewer: v}
-	player.Machine = playback.NewMachine(config, player, nativeObserver{&v.recording, v})
+// NativeObserver receives all events of a native player.
+type NativeObserver interface {
+	playback.Observer
+	playback.PartObserver
+}
+
+// NewNativePlayer returns a player of the viewer protocol, which makes its first request in the first Advance.
+func (a *Agent) NewNativePlayer(config playback.Config, observer NativeObserver) Player {
+	player := &nativePlayer{agent: a}
+	player.Machine = playback.NewMachine(config, player, idleCloser{observer, a})
 	return player
+}
+
+// idleCloser closes the connections that refusals have left open, once the viewer is accepted.
+type idleCloser struct {
+	NativeObserver
+	agent *Agent
+}
+
+func (c idleCloser) OnAccept(relay string, session *wire.Session) {
+	c.agent.closeIdleConnections(0)
+	c.NativeObserver.OnAccept(relay, session)
 }
 
 // nativeRequest is the Handle of a playback.Connection.
@@ -33,7 +52,7 @@ type nativeRequest struct {
 func (p *nativePlayer) Open(connection *playback.Connection) {
 	request := &nativeRequest{machine: p.Machine, connection: connection}
 	connection.Handle = request
-	request.exchange = p.viewer.startExchange(connection.Relay, connection.Target, request)
+	request.exchange = p.agent.startExchange(connection.Relay, connection.Target, request)
 }
 
 // Close implements playback.Driver.
@@ -41,22 +60,17 @@ func (p *nativePlayer) Close(connection *playback.Connection) {
 	connection.Handle.(*nativeRequest).exchange.close()
 }
 
-// SetReading implements playback.Driver. Most handoffs end before more input
-// arrives, so a held socket leaves the poller only when it becomes ready. An HTTP/2 connection is read on, as by a
-// browser, since it may carry the handoff's own request. The machine keeps what arrives meanwhile.
+// SetReading implements playback.Driver. An HTTP/2 connection is read on, as by a browser, since it may carry the
+// handoff's own request. The machine keeps what arrives meanwhile.
 func (p *nativePlayer) SetReading(connection *playback.Connection, isReading bool) {
 	request := connection.Handle.(*nativeRequest)
 	request.isHeld = !isReading
 	if err := request.heldFailure; isReading && err != nil {
-		p.viewer.deferCall(func(now time.Duration) { request.handleFailure(now, err) })
+		p.agent.Environment.Defer(func(now time.Duration) { request.handleFailure(now, err) })
 	}
-	held := request.exchange.socket
-	if _, isHTTP2 := held.protocol.(*http2Protocol); isHTTP2 {
-		return
-	}
-	held.isHeld = !isReading
-	if isReading {
-		held.updateInterest()
+	held := request.exchange.connection
+	if _, isHTTP2 := held.protocol.(*http2Protocol); !isHTTP2 && !held.isClosed {
+		held.socket.SetReading(isReading)
 	}
 }
 

@@ -1,4 +1,4 @@
-package load
+package useragent
 
 import (
 	"fmt"
@@ -10,12 +10,12 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/h2client"
 )
 
-// maxIdleSockets bounds the HTTP/1.1 connections that one viewer keeps for later requests.
-const maxIdleSockets = 4
+// maxIdleConnections bounds the HTTP/1.1 connections that one viewer keeps for later requests.
+const maxIdleConnections = 4
 
 // http1Protocol runs one exchange at a time.
 type http1Protocol struct {
-	socket *socket
+	connection *Connection
 	// exchange is nil while the connection is idle.
 	exchange *exchange
 	// isReused is true from the second request on.
@@ -40,32 +40,34 @@ func (p *http1Protocol) isStreaming() bool    { return p.exchange == nil || p.is
 func (p *http1Protocol) start(e *exchange) {
 	p.exchange = e
 	p.http1Response = http1Response{}
-	request := []byte("GET " + e.target + " HTTP/1.1\r\nHost: " + getHost(e.relay) + "\r\n")
-	if e.viewer.loop.scenario.UsesHTTP2() {
+	request := []byte("GET " + e.target + " HTTP/1.1\r\nHost: " + GetHost(e.relay) + "\r\n")
+	if e.agent.OffersHTTP2 {
 		for _, field := range h2client.BrowserHeaders {
 			request = fmt.Appendf(request, "%s: %s\r\n", field.Name, field.Value)
 		}
 	}
-	p.socket.Write(append(request, "\r\n"...))
+	p.connection.socket.Write(append(request, "\r\n"...))
 }
 
 func (p *http1Protocol) finish(*exchange) {
-	v := p.socket.viewer
-	if !p.isReusable || v.player == nil {
-		p.socket.close(p.isInBody)
-		return
+	switch agent := p.connection.agent; {
+	case p.isReusable && !agent.isStopped:
+		p.exchange = nil
+		p.isReused = true
+		agent.closeIdleConnections(maxIdleConnections)
+	case p.isInBody:
+		p.connection.close(CloseOrderly)
+	default:
+		p.connection.close(CloseReset)
 	}
-	p.exchange = nil
-	p.isReused = true
-	v.closeIdleSockets(maxIdleSockets)
 }
 
-// closeIdleSockets closes the oldest idle HTTP/1.1 connections beyond keptCount.
-func (v *viewer) closeIdleSockets(keptCount int) {
-	for _, s := range slices.Backward(v.sockets) {
-		if p, isHTTP1 := s.protocol.(*http1Protocol); isHTTP1 && p.exchange == nil {
+// closeIdleConnections closes the oldest idle HTTP/1.1 connections beyond keptCount.
+func (a *Agent) closeIdleConnections(keptCount int) {
+	for _, c := range slices.Backward(a.connections) {
+		if p, isHTTP1 := c.protocol.(*http1Protocol); isHTTP1 && p.exchange == nil {
 			if keptCount--; keptCount < 0 {
-				s.close(false)
+				c.close(CloseReset)
 			}
 		}
 	}
@@ -121,7 +123,6 @@ func (p *http1Protocol) receiveHead(now time.Duration, data []byte) []byte {
 }
 
 func (p *http1Protocol) handleFailure(now time.Duration, err error) {
-	p.socket.close(false)
 	e := p.exchange
 	switch {
 	case e == nil:

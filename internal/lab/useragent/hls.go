@@ -1,25 +1,21 @@
-package load
+package useragent
 
 import (
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/clientcore/playback"
 	"github.com/vokalo-live/vokalo/internal/lab/hlsplayer"
-	"github.com/vokalo-live/vokalo/internal/lab/recording"
-	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 )
 
-// hlsPlayer drives an hlsplayer.Player with a viewer's sockets.
+// hlsPlayer drives an hlsplayer.Player.
 type hlsPlayer struct {
 	*hlsplayer.Player
-	viewer *viewer
+	agent *Agent
 }
 
-func newHLSPlayer(v *viewer, native playback.Config, kind scenario.Player) *hlsPlayer {
-	config, err := recording.NewHLSConfig(native, kind, &v.loop.playlistDecoder)
-	v.loop.recordError(err)
-	player := &hlsPlayer{viewer: v}
-	player.Player = hlsplayer.New(config, player, &recording.HLSObserver{Viewer: &v.recording})
+// NewHLSPlayer returns a stock HLS player, which makes its first request in the first Advance.
+func (a *Agent) NewHLSPlayer(config hlsplayer.Config, observer hlsplayer.Observer) Player {
+	player := &hlsPlayer{agent: a}
+	player.Player = hlsplayer.New(config, player, observer)
 	return player
 }
 
@@ -34,7 +30,7 @@ type hlsRequest struct {
 func (p *hlsPlayer) Open(request *hlsplayer.Request) {
 	opened := &hlsRequest{player: p.Player, request: request}
 	request.Handle = opened
-	opened.exchange = p.viewer.startExchange(hlsplayer.GetRelay(request.URL), request.URL.RequestURI(), opened)
+	opened.exchange = p.agent.startExchange(hlsplayer.GetRelay(request.URL), request.URL.RequestURI(), opened)
 }
 
 // Close implements hlsplayer.Driver.
