@@ -3,6 +3,7 @@ package media
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -62,19 +63,28 @@ func buildSilence(config *Config, origin, first, end time.Duration) (run []Sampl
 // It drops those that would start before 0.
 func ShiftSamples(file []byte, shift time.Duration) ([]byte, error) {
 	samples, err := ReadAllSamples(file)
+	if err != nil {
+		return nil, err
+	}
+	for index := range samples {
+		samples[index].DecodeTime += shift
+	}
+	samples = slices.DeleteFunc(samples, func(sample Sample) bool { return sample.DecodeTime < 0 })
+	return appendSamples(AppendShiftedCues(nil, file, shift), samples)
+}
+
+// appendSamples appends a payload's samples, in decode order, as one fragment.
+func appendSamples(buffer []byte, samples []Sample) ([]byte, error) {
 	var runs [2][]Sample
 	for _, sample := range samples {
 		if sample.Track < 1 || sample.Track > len(runs) {
 			return nil, fmt.Errorf("a sample has track %d, expected 1 to %d", sample.Track, len(runs))
 		}
 		run := runs[sample.Track-1]
-		sample.DecodeTime += shift
 		if len(run) > 0 { // the fragments may have a pause between them
 			run[len(run)-1].Duration = sample.DecodeTime - run[len(run)-1].DecodeTime
 		}
-		if sample.DecodeTime >= 0 {
-			runs[sample.Track-1] = append(run, sample)
-		}
+		runs[sample.Track-1] = append(run, sample)
 	}
-	return AppendFragment(AppendShiftedCues(nil, file, shift), 1, runs[:]), err
+	return AppendFragment(buffer, 1, runs[:]), nil
 }

@@ -28,6 +28,9 @@ type Payload struct {
 	Init      []byte        // ftyp and moov: an HLS EXT-X-MAP resource or a MediaSource initialization segment
 	StartTime time.Duration // on the decode timeline, equal in all renditions; an epoch need not start at 0
 	Numbers   Numbers
+	// Pause is the whole seconds of long pauses that have been removed from the timeline so far. HLS adds them
+	// to the timestamps and to Numbers.Sequence, which leaves room for filler.
+	Pause     time.Duration
 	Fragments []byte // moof and mdat pairs; empty if no frame starts within the segment
 }
 
@@ -58,6 +61,19 @@ func SetNumbers(part []byte, numbers Numbers) error {
 	return err
 }
 
+// pauseSize is the bytes of Payload.Pause, which follows the segment box's version.
+const pauseSize = 3
+
+// SetPause overwrites Payload.Pause in the first part of a packaged segment. The packager leaves it 0.
+func SetPause(part []byte, pause time.Duration) error {
+	payload, err := ParsePayload(part)
+	if err == nil {
+		seconds := uint32(min(pause/time.Second, 1<<(8*pauseSize)-1))
+		binary.BigEndian.PutUint32(part[len(payload.Init)+boxHeaderSize+len(segmentBoxID):], PayloadVersion<<24|seconds)
+	}
+	return err
+}
+
 // AppendPayloadHeader appends everything that precedes a segment's first fragment.
 func AppendPayloadHeader(buffer, init []byte, startTime time.Duration, numbers Numbers) []byte {
 	w := boxWriter{append(buffer, init...)}
@@ -84,7 +100,8 @@ func ParsePayload(data []byte) (Payload, error) {
 		body, rest = boxBody, next
 	}
 	fields := fieldReader{rest: body}
-	boxID, version, startTime := fields.getBytes(len(segmentBoxID)), fields.getUint32()>>24, fields.getUint(8)
+	boxID, version := fields.getBytes(len(segmentBoxID)), fields.getUint(1)
+	pause, startTime := time.Duration(fields.getUint(pauseSize))*time.Second, fields.getUint(8)
 	numbers := Numbers{Sequence: fields.getUint(8), Discontinuity: fields.getUint(8)}
 	switch {
 	case fields.truncated || string(boxID) != segmentBoxID:
@@ -92,7 +109,10 @@ func ParsePayload(data []byte) (Payload, error) {
 	case version != PayloadVersion:
 		return Payload{}, fmt.Errorf("fmp4 payload has version %d, expected %d", version, PayloadVersion)
 	}
-	return Payload{Init: data[:initSize], StartTime: time.Duration(startTime) * time.Microsecond, Numbers: numbers, Fragments: rest}, nil
+	return Payload{
+		Init: data[:initSize], StartTime: time.Duration(startTime) * time.Microsecond, Numbers: numbers, Pause: pause,
+		Fragments: rest,
+	}, nil
 }
 
 // ParseInit returns the configuration of each track of Payload.Init.

@@ -25,7 +25,7 @@ type Item struct {
 	Listed Numbers
 
 	CaptureTime time.Time
-	StartTime   time.Duration // on the decode timeline
+	StartTime   time.Duration // on the decode timeline, with Name.Shift
 	Duration    time.Duration
 	Independent bool
 	Ladder      Ladder
@@ -39,14 +39,8 @@ type Item struct {
 	EndedAt, ArrivedAt time.Duration
 
 	shift                time.Duration // that makes StartTime continue the window's earlier items; whole milliseconds
-	isDiscontinuous      bool
+	discontinuityCount   uint64        // of the tags before it
 	durationTag, dateTag string
-}
-
-// Part is one EXT-X-PART.
-type Part struct {
-	Duration    time.Duration
-	Independent bool
 }
 
 // IsFiller reports whether i stands for media that the stream did not deliver.
@@ -72,7 +66,7 @@ type Name struct {
 	PartIndex        int
 	Offset, Duration time.Duration // of filler, from the end of the segment Sequence
 	Discontinuity    uint64
-	// Shift is added to the timestamps of a segment or of filler. Unless it is 0, the file name begins with t-MILLISECONDS_.
+	// Shift is added to the timestamps of any media. Unless it is 0, the file name begins with t-MILLISECONDS_.
 	Shift time.Duration
 }
 
@@ -143,7 +137,7 @@ func ParseName(text string) (n Name, err error) {
 		n.Offset = time.Duration(min(fields[1], uint64(maxFillerOffset.Milliseconds()))) * time.Millisecond
 		n.Duration = time.Duration(max(min(fields[2], uint64(timing.MaxSegmentDuration.Milliseconds())), 1)) * time.Millisecond
 	}
-	if string(n.Append(make([]byte, 0, 64))) != text || n.Shift != 0 && n.Kind != KindSegment && n.Kind != KindFiller {
+	if string(n.Append(make([]byte, 0, 64))) != text || n.Shift != 0 && n.Kind == KindInit {
 		return Name{}, fmt.Errorf("resource is %.40q, expected the name of a segment, a part or an initialization segment", text)
 	}
 	return n, nil

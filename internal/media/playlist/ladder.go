@@ -37,3 +37,9 @@ func (a Anchor) FindRendition(ladder Ladder, variant int) int {
 	}
 	return min(max(variant, 0), len(ladder)-1)
 }
+
+// FindLowestVariant returns the variant that carries the lowest rendition of ladder. It is negative if
+// renditions have been added below variant 0, and otherwise 0.
+func (a Anchor) FindLowestVariant(ladder Ladder) int {
+	return min(a.Variant-slices.Index(ladder, a.Hash), 0)
+}

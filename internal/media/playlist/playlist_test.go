@@ -20,6 +20,7 @@ type encoder struct {
 	epoch, index uint32
 	number       uint64
 	startTime    time.Duration
+	pause        time.Duration
 }
 
 func (e *encoder) connect(now time.Duration) {
@@ -34,6 +35,8 @@ func (e *encoder) capture(now, duration time.Duration, isIndependent bool) Item 
 		CaptureTime: time.Unix(0, int64(now-duration)), StartTime: e.startTime, Duration: duration,
 		Independent: isIndependent || e.index == 0, Label: "label", EndedAt: now, ArrivedAt: now,
 	}
+	item.Name.Shift, item.StartTime = e.pause, item.StartTime+e.pause
+	item.Source.Media += uint64(e.pause / time.Second)
 	e.index, e.number, e.startTime = e.index+1, e.number+1, e.startTime+duration
 	return item
 }
@@ -43,6 +46,7 @@ type broadcast struct {
 	encoder
 	now     time.Duration
 	windows []*Window
+	cutOff  *Window // gets no segment
 	check   func()
 }
 
@@ -66,7 +70,9 @@ func (b *broadcast) send(count int, duration time.Duration, isIndependent bool) 
 		b.wait(duration)
 		item := b.capture(b.now, duration, isIndependent)
 		for _, w := range b.windows {
-			w.Insert(item)
+			if w != b.cutOff {
+				w.Insert(item)
+			}
 			w.Advance(b.now, false)
 		}
 		b.check()
@@ -75,7 +81,7 @@ func (b *broadcast) send(count int, duration time.Duration, isIndependent bool) 
 
 func render(w *Window, legs ...Leg) string {
 	items, open := w.GetItems()
-	return string(Media{Items: items, Open: open, IsEnded: w.IsEnded(), Variant: 1, Legs: append(legs, Leg{Destination: Destination{Ceiling: 1}, FirstNumber: 1 << 62})}.Append(nil))
+	return string(Media{Items: items, Open: open, IsEnded: w.IsEnded(), Style: Style{Variant: 1}, Legs: append(legs, Leg{Destination: Destination{Ceiling: 1}, FirstNumber: 1 << 62})}.Append(nil))
 }
 
 // Whatever the encoder, the path and the handoffs do, a player sees a playlist that only grows at the end, in time.
@@ -86,18 +92,19 @@ func TestPlaylistOnlyAppendsAndNeverStandsStill(t *testing.T) {
 		var destination Destination
 		var first, last uint64
 		var changedAt time.Duration
-		seen := map[uint64]string{}
+		seen, requireConforming := map[uint64]string{}, newConformanceCheck(t)
 		b.check = func() {
 			items, _ := b.windows[0].GetItems()
 			if len(items) == 0 {
 				return
 			}
-			text := Media{Items: items, Variant: 1, Legs: route.Commit(items, nil, destination)}.Append(nil)
+			text := Media{Items: items, Style: Style{Variant: 1}, Legs: route.Commit(items, nil, destination)}.Append(nil)
+			requireConforming("http://relay/1/live.m3u8", text)
 			var parsed reference.Media
 			if err := parsed.Unmarshal(text); err != nil {
 				t.Fatalf("%v in\n%s", err, text)
 			}
-			number, discontinuity := uint64(parsed.MediaSequence), *parsed.DiscontinuitySequence
+			number := uint64(parsed.MediaSequence)
 			if number < first || last != 0 && number > last+1 {
 				t.Fatalf("the playlist begins at %d, after one from %d to %d", number, first, last)
 			}
@@ -105,10 +112,7 @@ func TestPlaylistOnlyAppendsAndNeverStandsStill(t *testing.T) {
 				first, changedAt = number, b.now
 			}
 			for _, listed := range parsed.Segments {
-				if listed.Discontinuity {
-					discontinuity++
-				}
-				entry := fmt.Sprint(listed.URI, listed.Duration, discontinuity)
+				entry := fmt.Sprint(listed.URI, listed.Duration)
 				if previous, isSeen := seen[number]; isSeen && previous != entry || listed.Duration.Round(time.Second) > time.Second {
 					t.Fatalf("segment %d is %s, and was %s", number, entry, previous)
 				}
@@ -223,10 +227,10 @@ func TestAbandonedSegmentKeepsItsParts(t *testing.T) {
 	b := newBroadcast()
 	b.send(4, time.Second, true)
 	w, prefix := b.windows[0], b.capture(b.now, 400*time.Millisecond, true)
-	prefix.Parts = []Part{{Duration: 200 * time.Millisecond, Independent: true}, {Duration: 200 * time.Millisecond}}
+	prefix.Parts = []Part{{Duration: 200 * time.Millisecond, Independent: true}, {Offset: 200 * time.Millisecond, Duration: 200 * time.Millisecond}}
 	renderParts := func() string {
 		items, open := w.GetItems()
-		text := Media{Items: items, Open: open, HasParts: true, Anchor: Anchor{Variant: 1}, Legs: []Leg{{}}}.Append(nil)
+		text := Media{Items: items, Open: open, Style: Style{Reload: ReloadParts, Anchor: Anchor{Variant: 1}}, Legs: []Leg{{}}}.Append(nil)
 		if err := new(reference.Media).Unmarshal(text); err != nil {
 			t.Fatalf("%v in\n%s", err, text)
 		}
@@ -253,7 +257,7 @@ func TestQuirksChangeOnlyURIs(t *testing.T) {
 		QuirkForgetsInit:   {"/4294967299.m4s", "/w-8589934592.m4s", "/8589934593.m4s"},
 		QuirkKeepsTimeline: {"/4294967299.m4s", "/t-4000_8589934592.m4s", "/t-4000_8589934593.m4s"},
 	} {
-		text := string(Media{Items: items, Quirk: quirk, Legs: []Leg{{Destination: Destination{BaseURL: "http://cloud/"}}}}.Append(nil))
+		text := string(Media{Items: items, Style: Style{Quirk: quirk}, Legs: []Leg{{Destination: Destination{BaseURL: "http://cloud/"}}}}.Append(nil))
 		if slices.ContainsFunc(expected, func(uri string) bool { return !strings.Contains(text, uri) }) {
 			t.Errorf("expected %q in\n%s", expected, text)
 		}

@@ -2,8 +2,8 @@ package playlist
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -14,8 +14,12 @@ const Header = "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:1\n"
 
 const (
 	blockingControl = "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"
-	// The part target is the longest chunk of the project's packager at ordinary frame rates, and the hold-back three of them.
-	partControl = "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=0.75\n#EXT-X-PART-INF:PART-TARGET=0.25\n"
+	// pollingControl's hold-back allows for a cache that keeps a playlist for up to 2 s.
+	pollingControl = "#EXT-X-SERVER-CONTROL:HOLD-BACK=4\n"
+	// partControl states PartTarget, and a hold-back of more than three parts.
+	partControl = "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=0.75\n#EXT-X-PART-INF:PART-TARGET=0.21\n"
+	// moreVariantsComment says that the session's multivariant playlist has gained lower variants.
+	moreVariantsComment = "#VOKALO-MORE-VARIANTS\n"
 	// dateTolerance is the largest error of a date that a player extrapolates. Omitting the others halves a playlist.
 	dateTolerance = 2 * time.Millisecond
 )
@@ -46,29 +50,32 @@ const (
 	QuirkKeepsTimeline
 )
 
-// Media is one version of one session's media playlist. Its URL's directory is named by Variant, and that of
-// a segment by the index of its rendition in its own epoch.
-type Media struct {
-	Items   []*Item // not empty
-	IsEnded bool
+// Reload is how a player learns of a playlist's changes.
+type Reload uint8
+
+// The zero value is an ordinary live playlist.
+const (
+	ReloadBlocking Reload = iota
+	ReloadParts           // Low-Latency HLS
+	ReloadPolling         // for a cache
+)
+
+// Style is what distinguishes the playlists of sessions that have the same segments at the same relay.
+type Style struct {
+	// Variant names the playlist's directory. It is negative for a rendition that was added below the session's lowest.
 	Variant int
 	Anchor  Anchor
 	Quirk   Quirk
-	Legs    []Leg // not empty
-
-	// With HasParts it is a Low-Latency playlist, which also lists Open, if not nil, and reports on the other variants.
-	HasParts bool
-	Open     *Item
+	Reload  Reload
 }
 
-// IsRelative reports whether every URI is in the playlist's own directory, so that the text suits any session.
-func (m *Media) IsRelative() bool {
-	if m.HasParts || m.Quirk != 0 || len(m.Legs) > 1 || m.Legs[0].BaseURL != "" {
-		return false
-	}
-	return !slices.ContainsFunc(m.Items, func(i *Item) bool {
-		return m.Anchor.FindRendition(i.Ladder, min(m.Variant, m.Legs[0].Ceiling)) != m.Variant
-	})
+// Media is one version of a media playlist. A segment's directory is the index of its rendition in its own epoch.
+type Media struct {
+	Style
+	Items   []*Item // not empty
+	Open    *Item   // listed after Items with ReloadParts, unless it is nil
+	IsEnded bool
+	Legs    []Leg // not empty
 }
 
 // renderer holds what the tags so far imply for the next item.
@@ -80,33 +87,23 @@ type renderer struct {
 	rendition int // of previous
 }
 
-// Append appends the playlist. Initialization segments are normally at the playlist's own relay, so a handoff does not reset a decoder.
+// Append appends the playlist. Initialization segments are normally at the playlist's own relay, so a handoff does
+// not reset a decoder.
 func (m Media) Append(buffer []byte) []byte {
 	r := renderer{Media: m, buffer: append(buffer, Header...)}
-	if m.HasParts {
-		r.appendText(partControl)
-	} else {
-		r.appendText(blockingControl)
-	}
+	r.appendText([...]string{blockingControl, partControl, pollingControl}[m.Reload])
 	r.appendNumber("#EXT-X-MEDIA-SEQUENCE:", m.Items[0].Listed.Media)
 	r.appendNumber("\n#EXT-X-DISCONTINUITY-SEQUENCE:", m.Items[0].Listed.Discontinuity)
 	r.appendText("\n")
+	if m.Variant >= 0 && m.findLowestVariant() < 0 {
+		r.appendText(moreVariantsComment)
+	}
 	for index, i := range m.Items {
 		r.appendItemTags(i)
-		name := i.Name
-		if m.HasParts && len(i.Parts) > 0 {
-			if len(m.Items)-index <= StartCount {
-				r.appendParts(i)
-			}
-			if i.IsFiller() {
-				name = Name{Kind: KindPrefix, Sequence: i.PartSequence, PartIndex: len(i.Parts) - 1}
-			}
+		if m.Reload == ReloadParts && len(m.Items)-index <= StartCount {
+			r.appendParts(i)
 		}
-		if m.Quirk == QuirkForgetsInit && i.isDiscontinuous && !i.IsOpaque {
-			name.Kind = KindWhole
-		} else if m.Quirk == QuirkKeepsTimeline && !i.IsOpaque && !m.HasParts {
-			name.Shift = i.shift
-		}
+		name := m.chooseName(i)
 		if i.IsOpaque && name.Kind == KindFiller {
 			r.appendText("#EXT-X-GAP\n")
 		}
@@ -116,10 +113,28 @@ func (m Media) Append(buffer []byte) []byte {
 	}
 	if m.IsEnded {
 		r.appendText("#EXT-X-ENDLIST\n")
-	} else if m.HasParts {
+	} else if m.Reload == ReloadParts {
 		r.appendLiveEdge()
 	}
 	return r.buffer
+}
+
+func (m *Media) findLowestVariant() int {
+	return m.Anchor.FindLowestVariant(m.Items[len(m.Items)-1].Ladder)
+}
+
+func (m *Media) chooseName(i *Item) Name {
+	name := i.Name
+	switch {
+	case m.Reload == ReloadParts && i.IsFiller() && len(i.Parts) > 0:
+		return Name{Kind: KindPrefix, Sequence: i.PartSequence, PartIndex: len(i.Parts) - 1, Shift: name.Shift}
+	case i.IsOpaque:
+	case m.Quirk == QuirkForgetsInit && i.discontinuityCount > 0:
+		name.Kind = KindWhole
+	case m.Quirk == QuirkKeepsTimeline && m.Reload != ReloadParts:
+		name.Shift += i.shift
+	}
+	return name
 }
 
 func (r *renderer) appendText(text string) { r.buffer = append(r.buffer, text...) }
@@ -134,9 +149,9 @@ func (r *renderer) appendItemTags(i *Item) {
 		r.Legs, isInitMoved = r.Legs[1:], r.Quirk == QuirkReloadsInit
 	}
 	previous, rendition := r.previous, r.Anchor.FindRendition(i.Ladder, min(r.Variant, r.Legs[0].Ceiling))
-	isDiscontinuous := previous != nil && i.isDiscontinuous
+	isDiscontinuous := previous != nil && i.discontinuityCount > 0
 	if isDiscontinuous {
-		r.appendText("#EXT-X-DISCONTINUITY\n")
+		r.appendText(strings.Repeat("#EXT-X-DISCONTINUITY\n", int(i.discontinuityCount)))
 	}
 	if !i.IsOpaque && (previous == nil || isDiscontinuous || rendition != r.rendition || isInitMoved) {
 		r.appendText(`#EXT-X-MAP:URI="`)
@@ -182,7 +197,7 @@ func (r *renderer) appendParts(i *Item) {
 	for index, part := range i.Parts {
 		r.buffer = strconv.AppendFloat(append(r.buffer, "#EXT-X-PART:DURATION="...), part.Duration.Seconds(), 'f', 5, 64)
 		r.appendText(`,URI="`)
-		r.appendURI(i, Name{Kind: KindPart, Sequence: i.PartSequence, PartIndex: index})
+		r.appendURI(i, Name{Kind: KindPart, Sequence: i.PartSequence, PartIndex: index, Shift: i.Name.Shift})
 		r.appendText(`"`)
 		if part.Independent {
 			r.appendText(",INDEPENDENT=YES")
@@ -199,13 +214,14 @@ func (r *renderer) appendLiveEdge() {
 		r.appendItemTags(last)
 		r.appendParts(last)
 	}
+	hint.Shift = last.Name.Shift
 	// After filler the hint is a guess, but hls.js misreads a playlist that has parts and ends with a URI.
 	r.appendText(`#EXT-X-PRELOAD-HINT:TYPE=PART,URI="`)
 	r.appendURI(last, hint)
 	r.appendText("\"\n")
-	for variant := range r.Anchor.Variant + 1 {
+	for variant := min(r.findLowestVariant(), 0); variant <= r.Anchor.Variant; variant++ {
 		if variant != r.Variant {
-			r.appendNumber(`#EXT-X-RENDITION-REPORT:URI="../`, uint64(variant))
+			r.appendText(`#EXT-X-RENDITION-REPORT:URI="../` + strconv.Itoa(variant))
 			r.appendNumber("/"+FileName+`",LAST-MSN=`, last.Listed.Media)
 			if len(last.Parts) > 0 {
 				r.appendNumber(",LAST-PART=", uint64(len(last.Parts)-1))

@@ -39,6 +39,10 @@ const (
 	shortBridgeDuration = 300 * time.Millisecond
 	// maxBridgeCount bounds the filler that is listed at once to regain the stream's own numbers.
 	maxBridgeCount = 6
+	// maxBridgedGap is the longest step in decode time that filler covers. A longer one is a discontinuity.
+	maxBridgedGap = ListedDuration
+	// maxDiscontinuityCount bounds the tags before one item.
+	maxDiscontinuityCount = 256
 	// timelineTolerance is the largest step in decode time that needs no discontinuity.
 	timelineTolerance = 100 * time.Millisecond
 )
@@ -48,6 +52,7 @@ const (
 //
 // Source numbers start at the second in which an encoder connects, and filler takes one number a second. A
 // window therefore normally returns to the source numbers after an interruption, and agrees with one that has no history.
+// Its discontinuity numbers are the source's, so it covers a hole in one timeline with filler and never with a tag.
 type Window struct {
 	listed  []*Item
 	pending []*Item // above listed, in ascending sequence
@@ -79,18 +84,29 @@ func (w *Window) Insert(added Item) {
 // Extend offers the leading parts of a segment, and reports whether the playlist changed. Only the direct successor of a segment is listed in parts.
 func (w *Window) Extend(prefix Item) (changed bool) {
 	last := w.getLast()
-	if w.isEnded || last == nil || !last.isFollowedBy(&prefix) ||
-		w.open != nil && (prefix.Name != w.open.Name || len(prefix.Parts) <= len(w.open.Parts)) {
+	if w.isEnded || last == nil || len(prefix.Parts) == 0 || !last.isFollowedBy(&prefix) {
 		return false
 	}
-	w.open = numberItem(&prefix, last, prefix.Source.Discontinuity != last.Source.Discontinuity)
+	// Filler for an abandoned segment continues the previous timeline.
+	if prefix.Source.Discontinuity != last.Source.Discontinuity {
+		return false
+	}
+	if w.open != nil && (prefix.Name != w.open.Name || len(prefix.Parts) <= len(w.open.Parts)) {
+		return false
+	}
+	lastPart := prefix.Parts[len(prefix.Parts)-1]
+	prefix.Duration = lastPart.Offset + lastPart.Duration
+	w.open = numberItem(&prefix, last, false)
 	return true
 }
 
 func (i *Item) isFollowedBy(next *Item) bool {
+	if i.IsFiller() || i.Name.Shift != next.Name.Shift {
+		return false
+	}
 	// The source numbers of fMP4 continue across the epochs of one encoder connection.
-	return !i.IsFiller() && (next.Name.Sequence == i.Name.Sequence+1 ||
-		next.Name.Sequence > i.Name.Sequence && next.Name.Sequence.Index() == 0 && next.Source.Media == i.Source.Media+1)
+	startsEpoch := next.Name.Sequence > i.Name.Sequence && next.Name.Sequence.Index() == 0
+	return next.Name.Sequence == i.Name.Sequence+1 || startsEpoch && next.Source.Media == i.Source.Media+1
 }
 
 func (w *Window) getLast() *Item {
@@ -169,29 +185,51 @@ func (w *Window) listNext(now time.Duration, isFinal bool) bool {
 	case !last.IsFiller() && !isFinal && now-next.ArrivedAt < timing.HoleTimeout:
 		return false
 	case !next.Independent && !next.IsOpaque: // its reference pictures are missing, or filler has replaced them
-	case last.IsFiller() && !isNewTimeline && next.StartTime+timelineTolerance < last.StartTime+last.Duration && now-next.EndedAt > timing.MaxSegmentAge:
+	case isNewTimeline:
+		w.bridgeTimelines(next)
+		w.appendSegment(next, true)
+	case last.computeGapTo(next) < -timelineTolerance && now-next.EndedAt > timing.MaxSegmentAge: // filler has replaced it
 	default:
-		w.bridgeTo(next)
-		last = w.getLast()
-		w.appendSegment(next, isNewTimeline || !last.IsFiller() || (next.StartTime-last.StartTime-last.Duration).Abs() > timelineTolerance)
+		w.bridgeHole(next)
+		w.appendSegment(next, w.getLast().computeGapTo(next).Abs() > timelineTolerance)
 	}
 	w.pending = w.pending[1:]
 	return true
 }
 
-// bridgeTo lists the filler that gives next its source number, if little is needed.
-func (w *Window) bridgeTo(next *Item) {
-	last := w.getLast()
-	count := next.Source.Media - last.Listed.Media - 1
-	if count == 0 || count > maxBridgeCount { // a number that falls wraps around
+// computeGapTo returns the decode time from the end of i to the start of next.
+func (i *Item) computeGapTo(next *Item) time.Duration {
+	return next.StartTime - i.StartTime - i.Duration
+}
+
+// countFreeNumbers returns the filler that would give next its source number, or 0 if that is too much or too late.
+func (w *Window) countFreeNumbers(next *Item) time.Duration {
+	if count := next.Source.Media - w.getLast().Listed.Media - 1; count <= maxBridgeCount { // a fall wraps around
+		return time.Duration(count)
+	}
+	return 0
+}
+
+// bridgeTimelines lists short filler before a discontinuity: players have waited out the gap, and would stay behind by it.
+func (w *Window) bridgeTimelines(next *Item) {
+	last, count := w.getLast(), w.countFreeNumbers(next)
+	// A date may be less than a second before the end of the previous segment.
+	available := next.CaptureTime.Sub(last.CaptureTime) - last.Duration + time.Second/2
+	for range count {
+		w.appendFiller(min(max(available/count, minLastDuration), shortBridgeDuration))
+	}
+}
+
+// bridgeHole lists filler up to the start of next, on the same timeline.
+func (w *Window) bridgeHole(next *Item) {
+	gap := w.getLast().computeGapTo(next)
+	if gap <= timelineTolerance || gap > maxBridgedGap {
 		return
 	}
-	gap := next.StartTime - last.StartTime - last.Duration
-	if next.Source.Discontinuity != last.Source.Discontinuity {
-		gap = time.Duration(count) * shortBridgeDuration // players have waited out the gap, and would stay behind by it
-	}
+	minCount := (gap + timing.MaxSegmentDuration - 1) / timing.MaxSegmentDuration
+	count := max(min(w.countFreeNumbers(next), gap/minLastDuration), minCount)
 	for range count {
-		w.appendFiller(min(max(gap/time.Duration(count), minLastDuration), timing.MaxSegmentDuration))
+		w.appendFiller(gap / count)
 	}
 }
 
@@ -222,7 +260,10 @@ func (w *Window) appendFiller(duration time.Duration) {
 func newFiller(last *Item, duration time.Duration) *Item {
 	duration = max(duration.Round(time.Millisecond), time.Millisecond)
 	return numberItem(&Item{
-		Name:   Name{Kind: KindFiller, Sequence: last.Name.Sequence, Offset: last.Name.Offset + last.Name.Duration, Duration: duration},
+		Name: Name{
+			Kind: KindFiller, Sequence: last.Name.Sequence, Shift: last.Name.Shift,
+			Offset: last.Name.Offset + last.Name.Duration, Duration: duration,
+		},
 		Source: last.Source, CaptureTime: last.CaptureTime.Add(last.Duration), StartTime: last.StartTime + last.Duration, Duration: duration,
 		Independent: true, Ladder: last.Ladder, IsOpaque: last.IsOpaque, Label: last.Label,
 	}, last, false)
@@ -235,9 +276,13 @@ func numberItem(added, last *Item, isDiscontinuous bool) *Item {
 		added.Listed = Numbers{Media: last.Listed.Media + 1, Discontinuity: last.Listed.Discontinuity}
 		added.shift = last.shift
 	}
-	added.isDiscontinuous = isDiscontinuous
 	if isDiscontinuous {
-		added.Listed.Discontinuity++
+		// The source skips numbers. Each tag counts, so repeating it reaches the number that a new window starts with.
+		added.discontinuityCount = added.Source.Discontinuity - last.Listed.Discontinuity
+		if added.discontinuityCount == 0 || added.discontinuityCount > maxDiscontinuityCount { // a fall wraps around
+			added.discontinuityCount = 1
+		}
+		added.Listed.Discontinuity += added.discontinuityCount
 		added.shift = (last.shift + last.StartTime + last.Duration - added.StartTime).Round(time.Millisecond)
 	}
 	added.dateTag, added.durationTag = formatDateTag(added.CaptureTime), formatDurationTag(added.Duration)

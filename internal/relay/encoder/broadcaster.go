@@ -67,6 +67,7 @@ type broadcaster struct {
 	gate      *dialGate
 
 	clock           captureClock
+	pauses          pauseTotal
 	needsAnchor     bool // the next segment must state its capture time
 	isStoredOnly    bool // the segment that is being sent is of no use to viewers
 	current         epoch
@@ -192,6 +193,12 @@ func (b *broadcaster) startSegment(first *media.Chunk) error {
 	now := time.Now()
 	isLive, hasMoved := b.clock.startSegment(first.StartTime, now)
 	b.isStoredOnly = !isLive
+	pause := b.pauses.startSegment(b.clock.advance, first.Keyframe)
+	for _, part := range first.Parts {
+		if err := media.SetPause(part, pause); err != nil {
+			return err
+		}
+	}
 	if !hasMoved && !b.needsAnchor {
 		return nil
 	}

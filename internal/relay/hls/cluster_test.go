@@ -28,6 +28,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/media/playlist/conformance"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
@@ -54,6 +55,7 @@ type testCluster struct {
 	client         *http.Client
 	userAgent      string
 	upgradedBefore time.Time
+	checker        *conformance.Checker
 
 	epoch, index uint32
 	number       uint64
@@ -84,6 +86,7 @@ func startCluster(t *testing.T, protocol string, nodeIDs ...string) *testCluster
 	requireNoError(t, err)
 	table, transport := live.NewOriginTable(), &http.Transport{}
 	c := &testCluster{t: t, keys: keys, relays: map[string]*testRelay{}, stream: table.Acquire("shop"), number: firstNumber, start: time.Now(), names: []string{"low", "high"}}
+	c.checker = conformance.NewChecker()
 	var tlsConfig *tls.Config
 	if protocol != "" {
 		example := httptest.NewUnstartedServer(nil)
@@ -237,6 +240,10 @@ func (c *testCluster) fetch(address string, expectedStatus int) (*http.Response,
 	requireNoError(c.t, err)
 	if response.Header.Get("Access-Control-Allow-Origin") != "*" || expectedStatus != 0 && response.StatusCode != expectedStatus {
 		c.t.Fatalf("%s: got status %d, headers %v and body %.200s, expected %d", address, response.StatusCode, response.Header, body, expectedStatus)
+	}
+	isPlaylist := response.Header.Get("Content-Type") == PlaylistType || strings.Contains(address, "/steering")
+	if isPlaylist && response.StatusCode == http.StatusOK {
+		requireNoError(c.t, c.checker.Add(address, body))
 	}
 	return response, string(body)
 }

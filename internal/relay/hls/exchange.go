@@ -6,16 +6,12 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
-	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const (
-	// reloadTimeout ends a blocking reload with the unchanged playlist, before a player takes the silence for a
-	// failure. With the 503 that the specification suggests, hls.js would give up while the broadcaster is reconnecting.
-	reloadTimeout = 1300 * time.Millisecond
-	// partReloadTimeout replaces it in a Low-Latency playlist, for which hls.js waits only 800 ms.
-	partReloadTimeout = 650 * time.Millisecond
+	// reloadTimeout ends a blocking reload with 503. It outlasts the wait for filler, so an absent broadcaster causes none.
+	reloadTimeout = 6 * time.Second
 	// mediaTimeout bounds the wait for a segment that is listed and has not arrived here, and for a stream's first playlist.
 	mediaTimeout = 3 * time.Second
 	// keyframeTimeout covers x264's default interval of 250 frames at 30 frames/s, and is below hls.js's timeout of 10 s.
@@ -87,99 +83,6 @@ func (e *exchange) mayWait(now instant, timeout time.Duration) bool {
 	return now < e.deadline && !e.waitsFor.isEnded
 }
 
-// hasPosition reports whether the playlist has the segment or the part that e blocks for.
-func (e *exchange) hasPosition() bool {
-	current := e.waitsFor
-	number := current.items[len(current.items)-1].Listed.Media
-	if e.blockPart == 0 || !e.session.claim.hasParts {
-		return e.blockNumber <= number
-	}
-	// A part beyond the end of its segment stands for the first part of the next.
-	if last := current.items[len(current.items)-1]; e.blockNumber == number && e.blockPart > len(last.Parts) && len(last.Parts) > 0 {
-		return current.open != nil
-	}
-	return e.blockNumber <= number || e.blockNumber == number+1 && current.open != nil && e.blockPart <= len(current.open.Parts)
-}
-
-func (s *Server) answerPlaylist(e *exchange, now instant) *response {
-	current, items := e.session, e.waitsFor.items
-	if current.goneAt.Load() != 0 {
-		return goneResponse
-	}
-	// After a change of ladder, the stream may advance only in a rendition that is not pulled yet.
-	p := current.placement.Load()
-	rendition := current.claim.getAnchor().FindRendition(e.waitsFor.ladder, min(e.variantIndex, p.Ceiling))
-	firstSequence := segment.Sequence(s.getStore(current.feed, rendition, now).firstSequence.Load())
-	timeout := reloadTimeout
-	if current.claim.hasParts && e.blockPart > 0 {
-		timeout = partReloadTimeout
-	}
-	if len(items) > 0 && !e.hasPosition() && e.mayWait(now, timeout) {
-		if last := items[len(items)-1].Listed.Media; e.blockNumber > last+maxBlockAhead {
-			return newRefusalResponse(&wire.Refusal{Code: wire.CodeBadRequest, Message: fmt.Sprintf("_HLS_msn is %d, more than %d beyond the last segment, %d", e.blockNumber, maxBlockAhead, last)})
-		}
-		return nil
-	}
-	if (len(items) == 0 || firstSequence == 0 && !current.hasListed.Load()) && e.mayWait(now, mediaTimeout) {
-		return nil
-	} else if len(items) == 0 && e.waitsFor.isEnded {
-		return newResponse(PlaylistType, []byte(playlist.Header+"#EXT-X-ENDLIST\n"))
-	} else if len(items) == 0 {
-		return newUnavailableResponse("the broadcast has no segment yet")
-	}
-
-	current.mutex.Lock()
-	defer current.mutex.Unlock()
-	if !current.hasListed.Load() && e.segmentRelay != "" && time.Since(current.claim.issuedAt) < maxJoinAge && !e.chooseFirstNumber(p, now) {
-		return nil
-	}
-	for len(items) > 1 && (items[0].Listed.Media < current.firstNumber || isBefore(items[0], firstSequence)) {
-		items = items[1:]
-	}
-	m := playlist.Media{Items: items, IsEnded: e.waitsFor.isEnded, Variant: e.variantIndex, Anchor: current.claim.getAnchor(), Quirk: current.claim.quirk}
-	if current.claim.hasParts {
-		m.HasParts, m.Open = true, e.waitsFor.open
-	}
-	current.hasListed.Store(true)
-	m.Legs = current.route.Commit(e.waitsFor.items, m.Open, p.Destination)
-	isShared := len(items) == len(e.waitsFor.items) && m.IsRelative()
-	if answer := e.waitsFor.shared.Load(); isShared && answer != nil {
-		return answer
-	}
-	answer := newResponse(PlaylistType, m.Append(make([]byte, 0, 256+len(items)*(40+len(p.BaseURL)))))
-	if isShared {
-		e.waitsFor.shared.Store(answer)
-	}
-	return answer
-}
-
-// isBefore reports whether i is of the same epoch as first and precedes it. An earlier epoch's rendition may have had another index.
-func isBefore(i *playlist.Item, first segment.Sequence) bool {
-	return i.Name.Sequence.Epoch() == first.Epoch() && i.Name.Sequence < first
-}
-
-// chooseFirstNumber makes a newcomer's playlist start at a keyframe, and returns false if it must wait for one. It needs session.mutex.
-func (e *exchange) chooseFirstNumber(p *placement, now instant) bool {
-	items := e.waitsFor.items
-	index, isFound := playlist.FindJoinStart(items)
-	timeout := keyframeTimeout
-	if !e.session.claim.canFailOver {
-		timeout = basicKeyframeTimeout
-	}
-	if !isFound && e.mayWait(now, timeout) {
-		e.session.activeAt.Store(int64(now))
-		e.session.listedAt.Store(int64(now))
-		e.session.fetchedAt.Store(int64(now))
-		return false
-	}
-	// Another relay may have just begun to pull the stream, and then has only what upstream had cached.
-	if isFound && !p.isHere() {
-		index = max(index, len(items)-playlist.StartCount)
-	}
-	e.session.firstNumber = items[index].Listed.Media
-	return true
-}
-
 func (s *Server) answerMedia(e *exchange, now instant) *response {
 	current, isInit := e.session, e.name.Kind == playlist.KindInit
 	if !isInit && !e.isHead && !e.waitsFor.isEnded {
@@ -193,7 +96,7 @@ func (s *Server) answerMedia(e *exchange, now instant) *response {
 			return refusal
 		}
 	}
-	answer, mayArrive := s.getStore(current.feed, e.variantIndex, now).findMedia(e.name)
+	answer, mayArrive := s.getStore(current.feed, e.variantIndex, now).findMedia(e.name, current.isCDN)
 	switch {
 	case answer == nil && mayArrive && e.mayWait(now, mediaTimeout):
 		return nil
@@ -201,9 +104,6 @@ func (s *Server) answerMedia(e *exchange, now instant) *response {
 		return newUnavailableResponse("this relay does not have %s", e.name.Append(nil))
 	case !isInit:
 		s.metrics.segments.Inc()
-	}
-	if current.isCDN {
-		return newResponseWithCaching(cacheableHeader, MediaType, answer.body)
 	}
 	return answer
 }

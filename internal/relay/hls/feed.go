@@ -31,8 +31,17 @@ type snapshot struct {
 	isEnded bool
 	// replaced is closed when there is a newer snapshot.
 	replaced chan struct{}
-	// shared is the playlist of every session that is served by this relay in the rendition that has its variant's index.
-	shared atomic.Pointer[response]
+	// shared has the responses that suit more than one request, such as the playlists by sharedKey.
+	shared sync.Map
+}
+
+// share returns the snapshot's response for key, which the first request builds.
+func (s *snapshot) share(key any, build func() *response) *response {
+	answer, isFound := s.shared.Load(key)
+	if !isFound {
+		answer, _ = s.shared.LoadOrStore(key, build())
+	}
+	return answer.(*response)
 }
 
 // feed is one stream's subscription to the live cache, its playlist window and the stores of its renditions.
@@ -111,10 +120,8 @@ func (f *feed) HandleParts(entry *live.Entry, _ int) {
 		return
 	}
 	if v := f.stores[prefix.Rendition].Load(); v != nil {
-		added := &stored{prefix: prefix, discontinuity: item.Source.Discontinuity, arrivedAt: now, headerSize: len(prefix.Payload) - len(payload.Fragments)}
-		if !item.IsOpaque {
-			added.init = newResponse(MediaType, payload.Init)
-		}
+		added := &stored{prefix: prefix, payload: payload, parts: item.Parts, arrivedAt: now}
+		added.headerSize = len(prefix.Payload) - len(payload.Fragments)
 		if prefix.IsComplete {
 			added.media = newResponse(MediaType, payload.Fragments)
 		}
@@ -148,12 +155,10 @@ func describePrefix(prefix *segment.Prefix, format string) (item playlist.Item, 
 	} else if payload, err = media.ParsePayload(prefix.Payload); err != nil {
 		return item, payload, err
 	}
-	item.StartTime, item.Source = payload.StartTime, playlist.Numbers{Media: payload.Numbers.Sequence, Discontinuity: payload.Numbers.Discontinuity}
-	if len(prefix.Boundaries) > 1 || !prefix.IsComplete {
-		for index, end := range prefix.Boundaries {
-			item.Parts = append(item.Parts, playlist.Part{Duration: end.Duration - prefix.GetStart(index).Duration, Independent: end.Independent})
-		}
-	}
+	item.Name.Shift, item.StartTime = payload.Pause, payload.StartTime+payload.Pause
+	item.Source.Media = payload.Numbers.Sequence + uint64(payload.Pause/time.Second)
+	item.Source.Discontinuity = payload.Numbers.Discontinuity
+	item.Parts = playlist.DivideIntoParts(prefix)
 	return item, payload, nil
 }
 

@@ -17,7 +17,7 @@ const (
 	reservationTimeout = 4 * time.Second
 	// It is freed sooner after a cancelled request, or when a Low-Latency player has made no request.
 	cancelTimeout      = 300 * time.Millisecond
-	partSilenceTimeout = partReloadTimeout + 500*time.Millisecond
+	partSilenceTimeout = partRecheckInterval + 500*time.Millisecond
 	// sessionTimeout without a request removes a session. By then every URI that names this relay has left its playlist.
 	sessionTimeout = playlist.ListedDuration + 2*time.Second
 	// goneTimeout is how long a player is told to use a redundant variant. One that is still here afterwards is served again.

@@ -138,9 +138,14 @@ func TestLowLatencyPlaylistServesPartsAsTheyArrive(t *testing.T) {
 	c.play(variant, "edge-0", 0)
 	whole := c.buildSet(true)[0]
 	const lastSize = 30_000
-	boundaries := []segment.Boundary{{Size: len(whole.Payload) - lastSize, Duration: time.Second / 2, Independent: true}, {Size: len(whole.Payload), Duration: time.Second}}
+	const chunkDuration = 200 * time.Millisecond
+	whole.Duration = 2 * chunkDuration
+	boundaries := []segment.Boundary{
+		{Size: len(whole.Payload) - lastSize, Duration: chunkDuration, Independent: true},
+		{Size: len(whole.Payload), Duration: whole.Duration},
+	}
 	first := segment.Prefix{Segment: whole, Boundaries: boundaries[:1]}
-	first.Payload, first.Duration = whole.Payload[:boundaries[0].Size], time.Second/2
+	first.Payload, first.Duration = whole.Payload[:boundaries[0].Size], chunkDuration
 
 	time.AfterFunc(20*time.Millisecond, func() { c.stream.PublishParts(segment.PrefixSet{first}, 0) })
 	_, text := c.fetch(variant+"?_HLS_msn=104&_HLS_part=0", http.StatusOK)
@@ -234,4 +239,22 @@ func TestSessionKeepsItsRenditionWhenLowerOnesAreAdded(t *testing.T) {
 	if c.relays["edge-0"].sweep(0); c.relays["edge-0"].getReport().ViewerRate < testSegmentSize {
 		t.Errorf("the session reserves %.0f", c.relays["edge-0"].getReport().ViewerRate)
 	}
+}
+
+func TestBlockedReloadNeverAnswersWithoutItsSegment(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	r, variant := c.relays["edge-0"], c.join("edge-0", "")[1]
+	c.play(variant, "edge-0", 1)
+	request, err := parseTarget(strings.TrimPrefix(variant, r.url) + "?_HLS_msn=104")
+	requireNoError(t, err)
+	var e exchange
+	start := getInstant()
+	if r.begin(&e, request, false, start) != nil || r.answer(&e, start+reloadTimeout-time.Millisecond) != nil {
+		t.Fatal("the reload was answered without its segment")
+	}
+	if answer := r.answer(&e, start+reloadTimeout); answer == nil || !strings.Contains(string(answer.body), wire.CodeUnavailable) {
+		t.Fatalf("got %+v after the timeout", answer)
+	}
+	r.tick(start+reloadTimeout-time.Second, false) // lists filler
+	c.fetch(variant+"?_HLS_msn=104", http.StatusOK)
 }

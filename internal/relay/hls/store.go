@@ -22,16 +22,17 @@ const (
 
 // stored is one segment of one rendition, or its leading parts. Its bytes alias the live cache's entry.
 type stored struct {
-	prefix        segment.Prefix
-	discontinuity uint64
-	arrivedAt     instant
-	headerSize    int // of the payload before its fragments; 0 if the format is not fMP4
-	init, media   *response
+	prefix     segment.Prefix
+	payload    media.Payload // has no Init unless the format is fMP4
+	parts      []playlist.Part
+	arrivedAt  instant
+	headerSize int       // of the payload before its fragments
+	media      *response // of a complete segment, which most requests get without the mutex
 	// keyframe is the payload of the latest segment, up to this one, that starts with a keyframe; nil if unknown.
 	keyframe []byte
 
 	mutex   sync.Mutex
-	derived map[playlist.Name]*response // parts and filler, built at their first request
+	derived map[derivedKey]*response
 }
 
 // store holds the media of the rendition with one index.
@@ -59,8 +60,11 @@ func (v *store) insert(added *stored) {
 	index, isRepeat := findSequence(segments, added.prefix.Sequence)
 	if added.prefix.Independent {
 		added.keyframe = added.prefix.Payload
-	} else if index > 0 && segments[index-1].discontinuity == added.discontinuity {
+	} else if index > 0 && segments[index-1].payload.Numbers.Discontinuity == added.payload.Numbers.Discontinuity {
 		added.keyframe = segments[index-1].keyframe
+	}
+	if isRepeat && len(added.parts) == 0 { // a whole copy must not take away the parts that are listed
+		added.parts = segments[index].parts
 	}
 	switch {
 	case !isRepeat:
@@ -92,12 +96,12 @@ func (v *store) expire(now instant) (becameReady bool) {
 }
 
 // findMedia returns nil if the store lacks the resource. mayArrive is false if it is too late for it.
-func (v *store) findMedia(name playlist.Name) (answer *response, mayArrive bool) {
-	segments := *v.segments.Load()
+func (v *store) findMedia(name playlist.Name, isCacheable bool) (answer *response, mayArrive bool) {
+	segments, key := *v.segments.Load(), derivedKey{name, isCacheable}
 	if name.Kind == playlist.KindInit {
 		for _, s := range slices.Backward(segments) {
-			if s.discontinuity == name.Discontinuity && s.init != nil {
-				return s.init, false
+			if s.payload.Numbers.Discontinuity == name.Discontinuity && s.payload.Init != nil {
+				return s.derive(key), false
 			}
 		}
 		return nil, true
@@ -106,47 +110,13 @@ func (v *store) findMedia(name playlist.Name) (answer *response, mayArrive bool)
 	if !isFound {
 		return nil, index > 0 || v.firstSequence.Load() == 0
 	}
-	switch s := segments[index]; {
-	case name.Kind == playlist.KindSegment && name.Shift == 0:
-		return s.media, true
-	case name.Kind == playlist.KindWhole && s.prefix.IsComplete:
-		return newResponse(MediaType, s.prefix.Payload), false
-	case (name.Kind == playlist.KindFiller || name.Kind == playlist.KindSegment) && s.prefix.IsComplete,
-		(name.Kind == playlist.KindPart || name.Kind == playlist.KindPrefix) && name.PartIndex < len(s.prefix.Boundaries):
-		return s.derive(name), false
-	default:
+	s := segments[index]
+	isPartial := name.Kind == playlist.KindPart || name.Kind == playlist.KindPrefix
+	switch {
+	case isPartial && name.PartIndex >= len(s.parts), !isPartial && !s.prefix.IsComplete:
 		return nil, !s.prefix.IsComplete
+	case key == derivedKey{name: playlist.Name{Sequence: name.Sequence}}:
+		return s.media, false
 	}
-}
-
-// derive returns a part, a prefix, filler or a shifted segment, or nil if that needs a format which this is not.
-func (s *stored) derive(name playlist.Name) *response {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if answer := s.derived[name]; answer != nil {
-		return answer
-	}
-	var err error
-	body := s.prefix.Payload[s.headerSize:]
-	if name.Kind == playlist.KindFiller {
-		body, err = media.BuildFiller(s.prefix.Payload, s.keyframe, name.Offset, name.Duration)
-	} else if name.Kind != playlist.KindSegment {
-		start, end := s.headerSize, s.prefix.Boundaries[name.PartIndex].Size
-		if name.Kind == playlist.KindPart {
-			start = max(start, s.prefix.GetStart(name.PartIndex).Size)
-		}
-		body = s.prefix.Payload[min(start, end):end]
-	}
-	if name.Shift != 0 && err == nil {
-		body, err = media.ShiftSamples(slices.Concat(s.prefix.Payload[:s.headerSize], body), name.Shift)
-	}
-	if err != nil {
-		return nil
-	}
-	// Clients choose the names, so the cache is bounded.
-	if s.derived == nil || len(s.derived) > segment.MaxPartCount {
-		s.derived = map[playlist.Name]*response{}
-	}
-	s.derived[name] = newResponse(MediaType, body)
-	return s.derived[name]
+	return s.derive(key), false
 }
