@@ -4,7 +4,8 @@
 #   provider-ec2.sh CLUSTER LAUNCH_TEMPLATE v1 launch|list|terminate [ID]
 #
 # The launch template must expose instance tags in the metadata service, and its
-# image must start a cloud relay whose node ID is the vokalo-id tag.
+# image must start a cloud relay whose node ID is the vokalo-id tag, and whose launch
+# token is the vokalo-token tag. The token is void once the relay has started.
 # AWS_COMMAND overrides the path of the AWS CLI.
 set -eu
 
@@ -28,7 +29,7 @@ launch)
 	# The client token makes a repeated launch start nothing more.
 	if ! message=$("$aws" ec2 run-instances --count 1 --client-token "$5" \
 		--launch-template "LaunchTemplateName=$launch_template" \
-		--tag-specifications "ResourceType=instance,Tags=[{Key=vokalo-cluster,Value=$cluster},{Key=vokalo-id,Value=$5}]" \
+		--tag-specifications "ResourceType=instance,Tags=[{Key=vokalo-cluster,Value=$cluster},{Key=vokalo-id,Value=$5},{Key=vokalo-token,Value=${VOKALO_LAUNCH_TOKEN:-}}]" \
 		2>&1 >/dev/null); then
 		echo "$message" >&2
 		case $message in

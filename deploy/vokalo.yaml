@@ -17,7 +17,7 @@ replicas:
   - 10.0.0.2:7400
   - 10.0.0.3:7400
 
-# Defaults: /etc/vokalo/keys/ROLE and /var/lib/vokalo/ROLE.
+# key_directory is what `vokalo issue-keys` wrote for this id. Defaults: /etc/vokalo/keys/ROLE and /var/lib/vokalo/ROLE.
 #key_directory: /etc/vokalo/keys/relay
 #data_directory: /var/lib/vokalo/relay
 
@@ -36,6 +36,8 @@ log_format: text
 relay:
   # central, cloud or edge.
   tier: edge
+  # A cloud relay exchanges this for its certificate. Set it as VOKALO_LAUNCH_TOKEN, from the launch request.
+  #launch_token: ""
   # Viewers are redirected within their region first.
   region: west
   # Where viewers and broadcasters reach this relay. Redirects and handoffs name it.

@@ -22,7 +22,8 @@ func newNodeGroupCommand() *cobra.Command {
 		func(ctx context.Context, client *admin.Client, arguments []string) (map[string]string, error) {
 			return map[string]string{"removed": arguments[0]}, client.RemoveNode(ctx, arguments[0])
 		}, printRemoval)
-	return newParentCommand("node", "List, drain and remove nodes", newNodeListCommand(), newNodeDrainCommand(), undrain, remove)
+	return newParentCommand("node", "List, drain, remove and revoke nodes",
+		newNodeListCommand(), newNodeDrainCommand(), undrain, remove, newNodeRevokeCommand())
 }
 
 func describeNodeAction(usage, summary string) *cobra.Command {

@@ -31,7 +31,7 @@ func checkResources(ctx context.Context, role topology.Role, node config.Node, w
 			failures = append(failures, fmt.Errorf("%s: %w", key, err))
 		}
 	}
-	faults, err := checkKeys(role, node.KeyDirectory)
+	faults, err := checkKeys(role, node)
 	addResult("key_directory", faults, err)
 	switch role {
 	case topology.RoleRelay:
@@ -47,12 +47,10 @@ func checkResources(ctx context.Context, role topology.Role, node config.Node, w
 	return errors.Join(failures...)
 }
 
-func checkKeys(role topology.Role, directory string) ([]topology.Fault, error) {
-	keys, err := auth.LoadKeys(directory)
-	if err != nil {
+func checkKeys(role topology.Role, node config.Node) ([]topology.Fault, error) {
+	keys, err := auth.LoadNodeKeys(node.KeyDirectory, auth.NewIdentity(node.Describe(role)))
+	if err != nil || !keys.HasCertificate() { // a cloud relay gets its certificate when it starts
 		return nil, err
-	} else if keys.Role != role {
-		return nil, fmt.Errorf("%s holds the keys of role %q, expected %q", directory, keys.Role, role)
 	}
 	return keys.ListFaults(time.Now()), keys.VerifyCertificate(time.Now())
 }
@@ -73,7 +71,7 @@ func checkCertificate(files config.TLS, urls ...string) ([]topology.Fault, error
 
 // checkProvider runs only the command's list operation, which changes nothing.
 func checkProvider(ctx context.Context, arguments []string) error {
-	command, err := provider.NewCommand(arguments)
+	command, err := provider.NewCommand(arguments, nil)
 	if err == nil {
 		_, err = command.List(ctx)
 	}

@@ -24,7 +24,9 @@ func newInitCommand() *cobra.Command {
 			if err := auth.CreateClusterKeys(arguments[0], cmp.Or(clusterID, rand.Text())); err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Created keys in %s.\nCopy directory/, origin/ and relay/ to the nodes of that role. Keep admin/ off the nodes: it signs admin tokens.\nGive backend/ to the service that issues tokens to sellers and viewers.\n", arguments[0])
+			fmt.Fprintf(command.OutOrStdout(), "Created keys in %s. Back them up, and keep them off the nodes.\n"+
+				"Give each node its own keys from `vokalo issue-keys`.\n"+
+				"Give backend/ to the service that issues tokens to sellers and viewers.\n", arguments[0])
 			return nil
 		},
 	}
@@ -41,14 +43,15 @@ func newAddBackendKeyCommand() *cobra.Command {
 			if err := auth.AddBackendKey(arguments[0]); err != nil {
 				return err
 			}
-			fmt.Fprintln(command.OutOrStdout(), "Copy relay/ to every relay and the cloud image, and restart the relays one at a time. Then give backend/ to your backend.")
+			fmt.Fprintln(command.OutOrStdout(), "Copy backend.pub to every node and the cloud image, and restart the nodes one at a time.\n"+
+				"Then give backend/ to your backend.")
 			return nil
 		},
 	}
 }
 
 func newRotateKeysCommand() *cobra.Command {
-	const distribute = "Copy each role's keys to its nodes, and restart the nodes one at a time."
+	const distribute = "Copy nodes/ID to each node and cloud/ to the cloud image, and restart the nodes one at a time."
 	instructions := map[auth.RotationStep]string{
 		auth.StepTrust:  distribute + " Then run the step switch.",
 		auth.StepSwitch: distribute + " Then give backend/ to your backend, and issue new tokens.\nRun the step retire once no old token is needed and every earlier broadcast has ended.",

@@ -24,7 +24,9 @@ func loadKeyring(t testing.TB, root string) keyring {
 		requireNoError(t, err)
 		return keys
 	}
-	return keyring{loadRole(topology.RoleAdmin), loadRole(topology.RoleDirectory), loadRole(topology.RoleOrigin), loadRole(topology.RoleRelay)}
+	admin, err := LoadSigningKeys(root)
+	requireNoError(t, err)
+	return keyring{admin, loadRole(topology.RoleDirectory), loadRole(topology.RoleOrigin), loadRole(topology.RoleRelay)}
 }
 
 func createKeyring(t testing.TB) (keyring, string) {
@@ -46,7 +48,7 @@ func connectPeers(t *testing.T, client, server *Keys, serverRole topology.Role) 
 	requireNoError(t, err)
 	defer accepted.Close()
 	err = accepted.(*tls.Conn).Handshake()
-	return GetPeerRole(new(accepted.(*tls.Conn).ConnectionState())), err
+	return GetPeer(new(accepted.(*tls.Conn).ConnectionState())).Role, err
 }
 
 // verifyCredentials returns how verifier judges issuer's certificate, token, grant and ticket.
@@ -94,7 +96,7 @@ func TestRolesAreSeparate(t *testing.T) {
 			t.Errorf("a relay served as %s", role)
 		}
 	}
-	for _, name := range []string{authorityKeyFile, tokenPrivateFile, grantPrivateFile} {
+	for _, name := range []string{authorityKeyFile, tokenPrivateFile, grantPrivateFile, sharedSecretFile, privateKeyFile} {
 		if _, err := os.Stat(filepath.Join(root, "relay", name)); err == nil {
 			t.Errorf("a relay holds %s", name)
 		}

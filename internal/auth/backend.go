@@ -37,10 +37,13 @@ func AddBackendKey(rootDirectory string) error {
 			return err
 		}
 	}
-	if err := errors.Join(os.MkdirAll(filepath.Dir(privatePath), 0o700), writeCompactKey(rootDirectory)); err != nil {
+	if err := writeCompactKey(rootDirectory); err != nil {
 		return err
 	}
-	return writeRoleFiles(filepath.Dir(privatePath), roleBackend, map[string][]byte{backendPrivateFile: encodePrivateKey(key)})
+	if err := reissueKeys(rootDirectory); err != nil {
+		return err
+	}
+	return replaceFile(privatePath, encodePrivateKey(key))
 }
 
 // LoadSigningKeys returns keys that sign tokens: the admin's, or the backend's if rootDirectory has only those.
@@ -51,10 +54,11 @@ func LoadSigningKeys(rootDirectory string) (*Keys, error) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	keys = &Keys{Role: roleBackend}
 	path := filepath.Join(rootDirectory, string(roleBackend), backendPrivateFile)
-	if backendErr := readPEMFile(path, func(der []byte) error { return setPrivateKey(&keys.tokenPrivate, der) }); backendErr != nil {
+	backendKeys, backendErr := readPEMFile(path, parsePrivateKey)
+	if backendErr != nil {
 		return nil, errors.Join(err, backendErr)
 	}
+	keys = &Keys{Identity: Identity{Role: roleBackend}, tokenPrivate: backendKeys[0]}
 	return keys, keys.loadCompactKey(rootDirectory)
 }

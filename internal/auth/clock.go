@@ -15,6 +15,7 @@ type TicketClock struct {
 	mutex          sync.RWMutex
 	local, cluster time.Time // one instant on both clocks; local is zero until Start
 	isSynchronized bool
+	renewAt        time.Time // local; see requestRenewal
 }
 
 // Start detaches the clock from the wall clock. No ticket expires from then until Synchronize.
@@ -45,9 +46,19 @@ func (c *TicketClock) Read(instant time.Time) (clusterTime time.Time, isTrusted 
 	return c.cluster.Add(instant.Sub(c.local)), c.isSynchronized
 }
 
-// GetAdjustmentTime returns the local time at which the clock was last set. Tickets from before it should be renewed.
+// GetAdjustmentTime returns the local time at which the clock was last set or the ticket key was replaced. Tickets
+// from before it must be renewed at once.
 func (c *TicketClock) GetAdjustmentTime() time.Time {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
+	if c.renewAt.After(c.local) {
+		return c.renewAt
+	}
 	return c.local
+}
+
+func (c *TicketClock) requestRenewal(now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.renewAt = now
 }

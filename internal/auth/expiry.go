@@ -34,7 +34,9 @@ func (k *Keys) ListFaults(now time.Time) []topology.Fault {
 
 // VerifyCertificate returns an error unless the node's certificate is valid at now and signed by one of its authorities.
 func (k *Keys) VerifyCertificate(now time.Time) error {
-	_, err := k.certificate.Leaf.Verify(x509.VerifyOptions{Roots: k.authorities, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}})
+	_, err := k.certificate.Leaf.Verify(x509.VerifyOptions{
+		Roots: k.authorities, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny},
+	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", certificateFile, err)
 	}

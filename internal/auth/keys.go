@@ -1,26 +1,22 @@
 // Package auth creates and loads a cluster's keys, and signs and verifies its
-// certificates, tokens, grants and tickets.
+// certificates, tokens, grants and tickets. docs/access.md says who holds what.
 package auth
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// Files of a role's key directory. All are PEM. A file of trusted keys may hold
-// several blocks, so that keys can be rotated; the first ticket secret signs.
+// Files of a key directory. All are PEM. During a rotation, each of rotatedFiles holds two blocks.
 const (
 	authorityFile      = "ca.crt"
 	authorityKeyFile   = "ca.key" // admin only
@@ -31,114 +27,171 @@ const (
 	backendPublicFile  = "backend.pub"
 	backendPrivateFile = "backend.key" // backend only
 	grantPublicFile    = "grant.pub"
-	grantPrivateFile   = "grant.key"   // directory only
-	ticketSecretFile   = "ticket.key"  // relay only
-	compactKeyFile     = "compact.key" // backend only; derived from the first ticket secret
+	// grantPrivateFile is the directory's. The keys of tickets, compact tokens and launch tokens are derived from it.
+	grantPrivateFile = "grant.key"
+	compactKeyFile   = "compact.key" // backend only
+	// sharedSecretFile exists in a cluster that an earlier release created. All of its relays signed tickets with it,
+	// and derived the key of compact tokens. The directory keeps it for as long as those are accepted.
+	sharedSecretFile = "ticket.key"
 )
 
-// Keys holds what one role may know.
+// publicFiles are in the key directory of every node.
+var publicFiles = []string{authorityFile, tokenPublicFile, backendPublicFile, grantPublicFile}
+
+// Keys holds what one node, or one tool, may know.
 type Keys struct {
-	Role topology.Role
+	Identity
 	// ClusterID is part of the name of the signing authority. A rotation keeps it.
 	ClusterID string
 	// TicketClock belongs to one relay, so relays that run in one process each need their own Keys.
 	TicketClock TicketClock
 
-	authorities    *x509.CertPool
-	certificate    tls.Certificate
-	tokenPublic    []ed25519.PublicKey
-	tokenPrivate   ed25519.PrivateKey
-	backendPublic  []ed25519.PublicKey
-	grantPublic    []ed25519.PublicKey
-	grantPrivate   ed25519.PrivateKey
-	ticketSecrets  [][]byte
-	compactKeys    [][]byte  // of compact publish tokens; the first signs
-	ticketSigners  sync.Pool // of HMACs keyed with ticketSecrets[0]
-	verifiedGrants grantCache
+	authorities   *x509.CertPool
+	certificate   tls.Certificate
+	tokenPublic   []ed25519.PublicKey
+	tokenPrivate  ed25519.PrivateKey
+	backendPublic []ed25519.PublicKey
+	grantPublic   []ed25519.PublicKey
+	grantPrivate  []ed25519.PrivateKey // the first signs
+	sharedSecrets [][]byte
+	compactKey    []byte // signs compact tokens
+
+	trust      trustStore
+	ticketKeys ticketKeyRing
+
+	verifiedGrants verificationCache[Grant]
+	// confirmedTokens has the compact tokens that the directory has verified for this relay, with their streams.
+	confirmedTokens verificationCache[struct{}]
+	// knownCDNTickets outlast a replacement of the ticket key, since playlists that name them stay in use.
+	knownCDNTickets verificationCache[struct{}]
 }
 
-// LoadRoleKeys reads role's subdirectory of a directory written by CreateKeys.
+// LoadRoleKeys returns keys of role for a tool or a simulation, from a directory written by CreateKeys. Their
+// certificate names no node. A relay's include the ticket key of a cluster that has revoked no node.
 func LoadRoleKeys(rootDirectory string, role topology.Role) (*Keys, error) {
-	return LoadKeys(filepath.Join(rootDirectory, string(role)))
+	keys, err := LoadNodeKeys(filepath.Join(rootDirectory, string(role)), Identity{Role: role})
+	if err != nil || role != topology.RoleRelay {
+		return keys, err
+	}
+	directory, err := LoadRoleKeys(rootDirectory, topology.RoleDirectory)
+	if err != nil {
+		return nil, err
+	}
+	keys.SetTicketKeys(directory.deriveTicketKeys(0))
+	return keys, nil
 }
 
-// LoadKeys reads one role's key directory.
-func LoadKeys(directory string) (*Keys, error) {
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, certificateFile), filepath.Join(directory, privateKeyFile))
+// LoadNodeKeys reads the key directory of the node with identity. If that is a role's subdirectory of what CreateKeys
+// wrote, and the authority's private key lies beside it, the node issues its own certificate. A cloud relay's keys
+// may have no certificate yet; see Enroll.
+func LoadNodeKeys(directory string, identity Identity) (*Keys, error) {
+	keys := &Keys{Identity: identity, authorities: x509.NewCertPool()}
+	err := keys.loadPublicFiles(directory)
+	if err == nil {
+		err = keys.loadCertificate(directory)
+	}
+	if err == nil {
+		err = keys.loadSecretFiles(directory)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("key directory %s (expected one role's subdirectory of what `vokalo init` wrote): %w", directory, err)
+		return nil, fmt.Errorf("key directory %s: %w", directory, err)
 	}
-	keys := &Keys{Role: getRole(certificate.Leaf), certificate: certificate, authorities: x509.NewCertPool()}
-	readers := map[string]func(der []byte) error{
-		authorityFile: func(der []byte) error {
-			authority, err := x509.ParseCertificate(der)
-			if err == nil {
-				keys.authorities.AddCert(authority)
-				keys.ClusterID = cmp.Or(keys.ClusterID, strings.TrimPrefix(authority.Subject.CommonName, authorityNamePrefix))
-			}
-			return err
-		},
-		tokenPublicFile:   func(der []byte) error { return appendPublicKey(&keys.tokenPublic, der) },
-		backendPublicFile: func(der []byte) error { return appendPublicKey(&keys.backendPublic, der) },
-		grantPublicFile:   func(der []byte) error { return appendPublicKey(&keys.grantPublic, der) },
-		tokenPrivateFile:  func(der []byte) error { return setPrivateKey(&keys.tokenPrivate, der) },
-		grantPrivateFile:  func(der []byte) error { return setPrivateKey(&keys.grantPrivate, der) },
-		ticketSecretFile: func(secret []byte) error {
-			keys.ticketSecrets = append(keys.ticketSecrets, secret)
-			keys.compactKeys = append(keys.compactKeys, deriveCompactKey(secret))
-			return nil
-		},
-	}
-	for name, read := range readers {
-		err := readPEMFile(filepath.Join(directory, name), read)
-		if owner, private := privateFileOwners[name]; (private && owner != keys.Role || isBackendFile(name)) && errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
+	if keys.Role == topology.RoleRelay && len(keys.sharedSecrets) > 0 {
+		keys.SetTicketKeys(TicketKeys{Secrets: keys.sharedSecrets})
 	}
 	return keys, nil
 }
 
-var privateFileOwners = map[string]topology.Role{
-	authorityKeyFile: topology.RoleAdmin, tokenPrivateFile: topology.RoleAdmin,
-	grantPrivateFile: topology.RoleDirectory, ticketSecretFile: topology.RoleRelay,
+// HasCertificate is false for a cloud relay that has not enrolled.
+func (k *Keys) HasCertificate() bool { return k.certificate.Leaf != nil }
+
+// HasSharedSecret reports whether these keys include the secret that all relays held in an earlier release.
+func (k *Keys) HasSharedSecret() bool { return len(k.sharedSecrets) > 0 }
+
+func (k *Keys) loadPublicFiles(directory string) error {
+	authorities, err := readPEMFile(filepath.Join(directory, authorityFile), x509.ParseCertificate)
+	if err != nil {
+		return fmt.Errorf("expected what `vokalo issue-keys` or `vokalo init` wrote: %w", err)
+	}
+	for _, authority := range authorities {
+		k.authorities.AddCert(authority)
+	}
+	k.ClusterID = strings.TrimPrefix(authorities[0].Subject.CommonName, authorityNamePrefix)
+	if k.tokenPublic, err = readPEMFile(filepath.Join(directory, tokenPublicFile), parsePublicKey); err != nil {
+		return err
+	}
+	if k.grantPublic, err = readPEMFile(filepath.Join(directory, grantPublicFile), parsePublicKey); err != nil {
+		return err
+	}
+	k.backendPublic, err = readOptionalPEMFile(filepath.Join(directory, backendPublicFile), parsePublicKey)
+	return err
 }
 
-func readPEMFile(path string, read func(der []byte) error) error {
-	data, err := os.ReadFile(path)
+func (k *Keys) loadSecretFiles(directory string) (err error) {
+	sharedPath := filepath.Join(directory, sharedSecretFile)
+	switch k.Role {
+	case topology.RoleAdmin:
+		keys, err := readPEMFile(filepath.Join(directory, tokenPrivateFile), parsePrivateKey)
+		if err != nil {
+			return err
+		}
+		k.tokenPrivate = keys[0]
+	case topology.RoleDirectory:
+		if k.grantPrivate, err = readPEMFile(filepath.Join(directory, grantPrivateFile), parsePrivateKey); err != nil {
+			return err
+		}
+		if root, isBesideAuthority := findRoot(directory, k.Role); isBesideAuthority {
+			sharedPath = getSharedSecretPath(root)
+		}
+	}
+	k.sharedSecrets, err = readOptionalPEMFile(sharedPath, parseSecret)
+	return err
+}
+
+// findRoot returns the directory that CreateKeys wrote, if directory is role's part of it and the authority's
+// private key is there.
+func findRoot(directory string, role topology.Role) (root string, isFound bool) {
+	absolute, err := filepath.Abs(directory)
+	if err != nil || role == topology.RoleAdmin || filepath.Base(absolute) != string(role) {
+		return "", false
+	}
+	root = filepath.Dir(absolute)
+	return root, hasFile(filepath.Join(root, string(topology.RoleAdmin), authorityKeyFile))
+}
+
+func (k *Keys) loadCertificate(directory string) error {
+	if root, isBesideAuthority := findRoot(directory, k.Role); isBesideAuthority {
+		files, err := issueNodeFiles(root, k.Identity)
+		if err != nil {
+			return err
+		}
+		return k.setCertificate(files[certificateFile], files[privateKeyFile])
+	}
+	chain, err := os.ReadFile(filepath.Join(directory, certificateFile))
+	if errors.Is(err, fs.ErrNotExist) && k.Tier == topology.TierCloud {
+		return nil
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("there is no certificate for %v; create its keys with `vokalo issue-keys`: %w", k.Identity, err)
+	} else if err != nil {
+		return err
+	}
+	key, err := os.ReadFile(filepath.Join(directory, privateKeyFile))
 	if err != nil {
 		return err
 	}
-	block, rest := pem.Decode(data)
-	if block == nil {
-		return fmt.Errorf("%s contains no PEM block", path)
-	}
-	for ; block != nil; block, rest = pem.Decode(rest) {
-		if err := read(block.Bytes); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-	}
-	return nil
+	return k.setCertificate(chain, key)
 }
 
-func appendPublicKey(keys *[]ed25519.PublicKey, der []byte) error {
-	parsed, err := x509.ParsePKIXPublicKey(der)
-	key, ok := parsed.(ed25519.PublicKey)
-	if !ok {
-		return errors.Join(errors.New("expected an Ed25519 public key"), err)
+// setCertificate takes a PEM chain and key, which must cover k.Identity.
+func (k *Keys) setCertificate(chain, key []byte) error {
+	certificate, err := tls.X509KeyPair(chain, key)
+	if err != nil {
+		return err
 	}
-	*keys = append(*keys, key)
-	return nil
-}
-
-func setPrivateKey(destination *ed25519.PrivateKey, der []byte) error {
-	parsed, err := x509.ParsePKCS8PrivateKey(der)
-	key, ok := parsed.(ed25519.PrivateKey)
-	if !ok {
-		return errors.Join(errors.New("expected an Ed25519 private key"), err)
+	certified := readIdentity(certificate.Leaf)
+	if !certified.Covers(k.Identity) {
+		return fmt.Errorf("the certificate is that of %v, expected %v", certified, k.Identity)
 	}
-	*destination = key
+	k.certificate, k.Identity = certificate, certified
 	return nil
 }

@@ -1,15 +1,14 @@
 package auth
 
 import (
-	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -46,7 +45,7 @@ func (k *Keys) SignPublishJWT(stream string, right PublishRight) (string, error)
 }
 
 // CanSignCompactToken reports whether k has the key for SignCompactToken.
-func (k *Keys) CanSignCompactToken() bool { return len(k.compactKeys) > 0 }
+func (k *Keys) CanSignCompactToken() bool { return k.compactKey != nil }
 
 // SignCompactToken returns right as a publish token of 39 characters.
 func (k *Keys) SignCompactToken(stream string, right PublishRight) (string, error) {
@@ -60,43 +59,61 @@ func (k *Keys) SignCompactToken(stream string, right PublishRight) (string, erro
 		}
 		header = binary.BigEndian.AppendUint32(header, uint32(field))
 	}
-	return base64.RawURLEncoding.EncodeToString(append(header, computeCompactMAC(k.compactKeys[0], header, stream)...)), nil
+	return base64.RawURLEncoding.EncodeToString(append(header, computeCompactMAC(k.compactKey, header, stream)...)), nil
 }
 
-// deriveCompactKey lets relays verify compact tokens with no further file. The result cannot sign tickets.
-func deriveCompactKey(ticketSecret []byte) []byte {
-	key, err := hkdf.Key(sha256.New, ticketSecret, nil, "vokalo compact publish token", sha256.Size)
-	if err != nil {
-		panic(err) // only a key length above 255 hash sizes fails
+func deriveCompactKey(secret []byte) []byte { return deriveKey(secret, "vokalo compact publish token") }
+
+// readCompactKey derives the key that signs compact tokens. Until RemoveSharedKeys, that is the one which relays of an
+// earlier release can verify.
+func readCompactKey(rootDirectory string) ([]byte, error) {
+	if hasSharedKeys(rootDirectory) {
+		secrets, err := readPEMFile(getSharedSecretPath(rootDirectory), parseSecret)
+		if err != nil {
+			return nil, err
+		}
+		return deriveCompactKey(secrets[0]), nil
 	}
-	return key
+	path := filepath.Join(rootDirectory, string(topology.RoleDirectory), grantPrivateFile)
+	keys, err := readPEMFile(path, parsePrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	return deriveCompactKey(keys[0].Seed()), nil
 }
 
-// writeCompactKey gives the backend the compact key of the ticket secret that now signs.
+// writeCompactKey gives the backend the key of readCompactKey.
 func writeCompactKey(rootDirectory string) error {
-	relayKeys, err := LoadRoleKeys(rootDirectory, topology.RoleRelay)
-	if err != nil {
+	key, err := readCompactKey(rootDirectory)
+	directory := filepath.Join(rootDirectory, string(roleBackend))
+	if err := errors.Join(err, os.MkdirAll(directory, 0o700)); err != nil {
 		return err
 	}
-	return replaceFile(filepath.Join(rootDirectory, string(roleBackend), compactKeyFile), encodePEM("VOKALO COMPACT TOKEN KEY", relayKeys.compactKeys[0], nil))
+	return replaceFile(filepath.Join(directory, compactKeyFile), encodePEM("VOKALO COMPACT TOKEN KEY", key))
 }
 
-// loadCompactKey reads the backend's compact key, or else derives it from the relays' keys. Both may be absent.
+// loadCompactKey reads the backend's compact key, or else derives it. Both may be impossible.
 func (k *Keys) loadCompactKey(rootDirectory string) error {
-	err := readPEMFile(filepath.Join(rootDirectory, string(roleBackend), compactKeyFile), func(key []byte) error {
-		k.compactKeys = append(k.compactKeys, key)
-		return nil
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		var relayKeys *Keys
-		if relayKeys, err = LoadRoleKeys(rootDirectory, topology.RoleRelay); err == nil {
-			k.compactKeys = relayKeys.compactKeys
+	keys, err := readOptionalPEMFile(filepath.Join(rootDirectory, string(roleBackend), compactKeyFile), parseSecret)
+	if len(keys) > 0 {
+		k.compactKey = keys[0]
+	} else if err == nil {
+		k.compactKey, err = readCompactKey(rootDirectory)
+	}
+	return ignoreAbsence(err)
+}
+
+// listCompactKeys returns the keys with which a node verifies compact tokens. A relay with its own keys has none.
+func (k *Keys) listCompactKeys() (keys [][]byte) {
+	for _, key := range k.grantPrivate {
+		keys = append(keys, deriveCompactKey(key.Seed()))
+	}
+	if !k.trust.getTrust().HasRetiredStreamKeys {
+		for _, secret := range k.sharedSecrets {
+			keys = append(keys, deriveCompactKey(secret))
 		}
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
+	return keys
 }
 
 func computeCompactMAC(key, header []byte, stream string) []byte {
@@ -116,6 +133,14 @@ func decodeCompactToken(token string) (right PublishRight, header, mac []byte) {
 	return right, data[:compactHeaderSize], data[compactHeaderSize:]
 }
 
+// ErrUnconfirmed is a relay's verdict on a compact token, whose key only the directory has; see ConfirmPublishToken.
+var ErrUnconfirmed = errors.New("the directory has not confirmed the publish token")
+
+// ConfirmPublishToken makes a relay accept token for stream, after the directory has.
+func (k *Keys) ConfirmPublishToken(token, stream string) {
+	k.confirmedTokens.add(token+" "+stream, struct{}{})
+}
+
 // VerifyPublishToken checks that token, in either format, permits publishing stream. Errors never contain the token.
 func (k *Keys) VerifyPublishToken(token, stream string) (PublishRight, error) {
 	right, header, mac := decodeCompactToken(token)
@@ -125,15 +150,22 @@ func (k *Keys) VerifyPublishToken(token, stream string) (PublishRight, error) {
 		}
 		return PeekPublishRight(token), nil
 	}
-	switch isSigned := slices.ContainsFunc(k.compactKeys, func(key []byte) bool {
-		return hmac.Equal(mac, computeCompactMAC(key, header, stream)) || hmac.Equal(mac, computeCompactMAC(key, header, AnyStream))
-	}); {
-	case !isSigned:
-		return PublishRight{}, fmt.Errorf("invalid %s token: it was not issued by this cluster for stream %q", ScopePublish, stream)
-	case time.Since(right.ExpiresAt) >= clockTolerance:
-		return PublishRight{}, fmt.Errorf("invalid %s token: it expired at %s", ScopePublish, right.ExpiresAt.UTC().Format(time.RFC3339))
+	isSigner := func(key []byte) bool {
+		return hmac.Equal(mac, computeCompactMAC(key, header, stream)) ||
+			hmac.Equal(mac, computeCompactMAC(key, header, AnyStream))
 	}
-	return right, nil
+	_, isConfirmed := k.confirmedTokens.find(token + " " + stream)
+	switch {
+	case time.Since(right.ExpiresAt) >= clockTolerance:
+		expiry := right.ExpiresAt.UTC().Format(time.RFC3339)
+		return PublishRight{}, fmt.Errorf("invalid %s token: it expired at %s", ScopePublish, expiry)
+	case isConfirmed || slices.ContainsFunc(k.listCompactKeys(), isSigner):
+		return right, nil
+	case k.Role == topology.RoleRelay:
+		return PublishRight{}, ErrUnconfirmed
+	}
+	return PublishRight{}, fmt.Errorf(
+		"invalid %s token: it was not issued by this cluster for stream %q, or its key is retired", ScopePublish, stream)
 }
 
 // PeekPublishRight returns what token states, without verifying it. A malformed token states nothing.

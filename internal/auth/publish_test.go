@@ -16,15 +16,15 @@ func newPublishRight(lifetime time.Duration) PublishRight {
 func TestPublishTokenFormatsGiveTheSameRight(t *testing.T) {
 	keys, _ := createKeyring(t)
 	foreign, _ := createKeyring(t)
-	for format, sign := range map[string]func(string, PublishRight) (string, error){"JWT": keys.admin.SignPublishJWT, "compact": keys.relay.SignCompactToken} {
+	for format, sign := range map[string]func(string, PublishRight) (string, error){"JWT": keys.admin.SignPublishJWT, "compact": keys.admin.SignCompactToken} {
 		for _, test := range []struct {
 			stream   string
 			lifetime time.Duration
 			verifier *Keys
 			isValid  bool
 		}{
-			{"shop", time.Hour, keys.relay, true}, {AnyStream, time.Hour, keys.relay, true}, {"shop", -clockTolerance / 2, keys.relay, true},
-			{"sho", time.Hour, keys.relay, false}, {"shop", -2 * clockTolerance, keys.relay, false}, {"shop", time.Hour, foreign.relay, false},
+			{"shop", time.Hour, keys.directory, true}, {AnyStream, time.Hour, keys.directory, true}, {"shop", -clockTolerance / 2, keys.directory, true},
+			{"sho", time.Hour, keys.directory, false}, {"shop", -2 * clockTolerance, keys.directory, false}, {"shop", time.Hour, foreign.directory, false},
 		} {
 			expected := newPublishRight(test.lifetime)
 			token, err := sign(test.stream, expected)
@@ -40,7 +40,7 @@ func TestPublishTokenFormatsGiveTheSameRight(t *testing.T) {
 func TestCompactTokenIsShortAndPermitsNothingElse(t *testing.T) {
 	keys, _ := createKeyring(t)
 	stream := strings.Repeat("s", 82)
-	token, err := keys.relay.SignCompactToken(stream, newPublishRight(time.Hour))
+	token, err := keys.admin.SignCompactToken(stream, newPublishRight(time.Hour))
 	requireNoError(t, err)
 	if length := len(stream + "?token=" + token); length > 128 {
 		t.Errorf("the stream key has %d characters, limit 128", length)
@@ -48,7 +48,7 @@ func TestCompactTokenIsShortAndPermitsNothingElse(t *testing.T) {
 	for index := range len(token) {
 		changed := []byte(token)
 		changed[index] ^= 1
-		if _, err := keys.relay.VerifyPublishToken(string(changed), stream); err == nil {
+		if _, err := keys.directory.VerifyPublishToken(string(changed), stream); err == nil {
 			t.Errorf("a change at index %d was accepted", index)
 		}
 	}
@@ -57,18 +57,18 @@ func TestCompactTokenIsShortAndPermitsNothingElse(t *testing.T) {
 			t.Errorf("it was accepted for scope %s", scope)
 		}
 	}
-	if _, err := keys.relay.SignCompactToken(stream, newPublishRight(200*365*24*time.Hour)); err == nil {
+	if _, err := keys.admin.SignCompactToken(stream, newPublishRight(200*365*24*time.Hour)); err == nil {
 		t.Error("an expiry beyond 32 bits was accepted")
 	}
 }
 
 func TestCompactTokenLastsUntilItsKeyIsRetired(t *testing.T) {
 	keys, root := createKeyring(t)
-	token, err := keys.relay.SignCompactToken("shop", newPublishRight(time.Hour))
+	token, err := keys.admin.SignCompactToken("shop", newPublishRight(time.Hour))
 	requireNoError(t, err)
 	for _, step := range RotationSteps {
 		requireNoError(t, RotateKeys(root, step))
-		if _, err := loadKeyring(t, root).relay.VerifyPublishToken(token, "shop"); (err == nil) != (step != StepRetire) {
+		if _, err := loadKeyring(t, root).directory.VerifyPublishToken(token, "shop"); (err == nil) != (step != StepRetire) {
 			t.Errorf("after step %s the error is %v", step, err)
 		}
 	}
@@ -84,7 +84,7 @@ func TestBackendAloneSignsCompactTokensAtEveryRotationStep(t *testing.T) {
 		requireNoError(t, err)
 		token, err := backend.SignCompactToken("shop", newPublishRight(time.Hour))
 		requireNoError(t, err)
-		_, err = loadKeyring(t, root).relay.VerifyPublishToken(token, "shop")
+		_, err = loadKeyring(t, root).directory.VerifyPublishToken(token, "shop")
 		requireNoError(t, err)
 	}
 	requireNoError(t, os.RemoveAll(filepath.Join(root, "backend")))
@@ -96,12 +96,12 @@ func TestBackendAloneSignsCompactTokensAtEveryRotationStep(t *testing.T) {
 func FuzzPublishToken(f *testing.F) {
 	keys, _ := createKeyring(f)
 	foreign, _ := createKeyring(f)
-	token, err := foreign.relay.SignCompactToken("shop", newPublishRight(time.Hour))
+	token, err := foreign.admin.SignCompactToken("shop", newPublishRight(time.Hour))
 	requireNoError(f, err)
 	f.Add(token)
 	f.Fuzz(func(t *testing.T, text string) {
 		PeekPublishRight(text)
-		if _, err := keys.relay.VerifyPublishToken(text, "shop"); err == nil {
+		if _, err := keys.directory.VerifyPublishToken(text, "shop"); err == nil {
 			t.Errorf("accepted %q", text)
 		}
 	})

@@ -26,12 +26,15 @@ const (
 // RotationSteps lists the steps in order.
 var RotationSteps = []RotationStep{StepTrust, StepSwitch, StepRetire}
 
-// trustedFiles hold both generations during a rotation, the signing one first.
-var trustedFiles = []string{authorityFile, tokenPublicFile, backendPublicFile, grantPublicFile, ticketSecretFile}
+// rotatedFiles hold both generations during a rotation, the signing one first.
+var rotatedFiles = append([]string{grantPrivateFile}, publicFiles...)
 
 // RotateKeys replaces every key below rootDirectory, one step at a time. Both generations are kept in admin/rotation,
 // and each step's files are derived from them, so an interrupted step can be repeated.
 func RotateKeys(rootDirectory string, step RotationStep) error {
+	if hasSharedKeys(rootDirectory) {
+		return fmt.Errorf("%s has the shared keys of an earlier release; run `vokalo trust retire-certificates` first", rootDirectory)
+	}
 	workspace := getRotationDirectory(rootDirectory)
 	stepPath := filepath.Join(workspace, "step")
 	recorded, err := os.ReadFile(stepPath)
@@ -57,7 +60,12 @@ func RotateKeys(rootDirectory string, step RotationStep) error {
 			return fmt.Errorf("%w; repeat the step", err)
 		}
 	}
-	if err := writeCompactKey(rootDirectory); err != nil {
+	if step == StepRetire {
+		if err := ignoreAbsence(os.Remove(getSharedSecretPath(rootDirectory))); err != nil {
+			return fmt.Errorf("%w; repeat the step", err)
+		}
+	}
+	if err := errors.Join(writeCompactKey(rootDirectory), reissueKeys(rootDirectory)); err != nil {
 		return fmt.Errorf("%w; repeat the step", err)
 	}
 	if step != StepRetire {
@@ -86,13 +94,9 @@ func createGenerations(rootDirectory, workspace string) error {
 		return err
 	}
 	for _, role := range allRoles {
-		files := map[string][]byte{}
-		for _, name := range listRoleFiles(role) {
-			data, err := os.ReadFile(filepath.Join(rootDirectory, string(role), name))
-			if err != nil && !(isBackendFile(name) && errors.Is(err, fs.ErrNotExist)) {
-				return err
-			}
-			files[name] = data
+		files, err := readRoleFiles(rootDirectory, role)
+		if err != nil {
+			return err
 		}
 		if err := writeRoleFiles(filepath.Join(workspace, "old", string(role)), role, files); err != nil {
 			return err
@@ -104,15 +108,13 @@ func createGenerations(rootDirectory, workspace string) error {
 // writeRotatedFiles takes signing keys from the first of generations, and trusted keys from all.
 func writeRotatedFiles(rootDirectory, workspace string, role topology.Role, generations []string) error {
 	files := map[string][]byte{}
-	for _, name := range listRoleFiles(role) {
-		for index, generation := range generations {
-			data, err := os.ReadFile(filepath.Join(workspace, generation, string(role), name))
-			if isBackendFile(name) && errors.Is(err, fs.ErrNotExist) {
-				continue
-			} else if err != nil {
-				return err
-			}
-			if index == 0 || slices.Contains(trustedFiles, name) {
+	for index, generation := range generations {
+		generationFiles, err := readRoleFiles(filepath.Join(workspace, generation), role)
+		if err != nil {
+			return err
+		}
+		for name, data := range generationFiles {
+			if index == 0 || slices.Contains(rotatedFiles, name) {
 				files[name] = append(files[name], strings.TrimSpace(string(data))+"\n"...)
 			}
 		}

@@ -6,7 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
-	"hash"
+	"slices"
 	"time"
 )
 
@@ -81,7 +81,11 @@ func (k *Keys) SignTicket(ticket Ticket, stream string) string {
 	data := append(make([]byte, 0, ticketBodySize+sha256.Size), byte(ticket.Kind))
 	data = binary.BigEndian.AppendUint64(data, uint64(ticket.Epoch)<<timeBits|uint64(ticket.NotBefore.UnixMilli())&(1<<timeBits-1))
 	data = binary.BigEndian.AppendUint64(data, value)
-	return base64.RawURLEncoding.EncodeToString(k.appendTicketMAC(data, 0, stream))
+	encoded := base64.RawURLEncoding.EncodeToString(k.ticketKeys.getSigningKey().appendMAC(data, stream))
+	if ticket.Kind == TicketCDN {
+		k.knownCDNTickets.add(encoded+stream, struct{}{})
+	}
+	return encoded
 }
 
 // VerifyTicket decodes a ticket that a relay of this cluster issued for stream.
@@ -90,12 +94,8 @@ func (k *Keys) VerifyTicket(encoded, stream string, now time.Time) (Ticket, erro
 	if err != nil || len(data) != ticketBodySize+ticketMACSize {
 		return Ticket{}, errors.New("ticket is malformed")
 	}
-	authentic := false
-	for index := 0; index < len(k.ticketSecrets) && !authentic; index++ {
-		authentic = hmac.Equal(data, k.appendTicketMAC(data[:ticketBodySize:ticketBodySize], index, stream))
-	}
-	if !authentic {
-		return Ticket{}, errors.New("ticket was not issued by this cluster for this stream")
+	if err := k.authenticateTicket(data, encoded, stream); err != nil {
+		return Ticket{}, err
 	}
 	timeField := binary.BigEndian.Uint64(data[1:])
 	ticket := Ticket{Kind: TicketKind(data[0]), NotBefore: time.UnixMilli(int64(timeField & (1<<timeBits - 1))), Epoch: uint16(timeField >> timeBits)}
@@ -118,20 +118,25 @@ func (k *Keys) VerifyTicket(encoded, stream string, now time.Time) (Ticket, erro
 	return ticket, nil
 }
 
-func (k *Keys) appendTicketMAC(body []byte, secretIndex int, stream string) []byte {
-	var mac hash.Hash
-	if secretIndex == 0 {
-		mac, _ = k.ticketSigners.Get().(hash.Hash)
+// authenticateTicket checks the MAC of data, which is the decoding of encoded.
+func (k *Keys) authenticateTicket(data []byte, encoded, stream string) error {
+	isCDN := TicketKind(data[0]) == TicketCDN
+	if isCDN {
+		if _, isKnown := k.knownCDNTickets.find(encoded + stream); isKnown {
+			return nil
+		}
 	}
-	if mac == nil {
-		mac = hmac.New(sha256.New, k.ticketSecrets[secretIndex])
+	keys := k.ticketKeys.listKeys()
+	isSigner := func(key *ticketKey) bool {
+		return hmac.Equal(data, key.appendMAC(data[:ticketBodySize:ticketBodySize], stream))
 	}
-	mac.Reset()
-	mac.Write(body)
-	mac.Write([]byte(stream))
-	signed := mac.Sum(body)[:ticketBodySize+ticketMACSize]
-	if secretIndex == 0 {
-		k.ticketSigners.Put(mac)
+	switch {
+	case len(keys) == 0:
+		return ErrNoTicketKey
+	case !slices.ContainsFunc(keys, isSigner):
+		return errors.New("ticket was not issued by this cluster for this stream, or its key was replaced")
+	case isCDN:
+		k.knownCDNTickets.add(encoded+stream, struct{}{})
 	}
-	return signed
+	return nil
 }

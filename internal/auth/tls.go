@@ -2,21 +2,12 @@ package auth
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// A certificate's only name is its role, so the ordinary host name check
-// verifies that a server has the role that the client expects.
-func getServerName(role topology.Role) string { return string(role) + ".vokalo.invalid" }
-
-func getRole(certificate *x509.Certificate) topology.Role {
-	return topology.Role(certificate.Subject.CommonName)
-}
-
-// NewServerConfig returns a TLS configuration that requires a client
-// certificate of this cluster. The server must check GetPeerRole for each operation.
+// NewServerConfig returns a TLS configuration that requires a client certificate of this cluster. The server must
+// check GetPeer's role and CheckPeer for each operation.
 func (k *Keys) NewServerConfig() *tls.Config {
 	config := k.newConfig()
 	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, k.authorities
@@ -24,21 +15,33 @@ func (k *Keys) NewServerConfig() *tls.Config {
 	return config
 }
 
-// NewClientConfig returns a TLS configuration that accepts only a server of serverRole.
+// NewClientConfig returns a TLS configuration that accepts only a server of serverRole that passes CheckPeer.
 func (k *Keys) NewClientConfig(serverRole topology.Role) *tls.Config {
 	config := k.newConfig()
 	config.ServerName, config.RootCAs = getServerName(serverRole), k.authorities
+	config.VerifyConnection = func(state tls.ConnectionState) error { return k.CheckPeer(GetPeer(&state)) }
 	return config
 }
 
 func (k *Keys) newConfig() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{k.certificate}, DynamicRecordSizingDisabled: true}
+	config := &tls.Config{MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true}
+	if k.HasCertificate() {
+		config.Certificates = []tls.Certificate{k.certificate}
+	}
+	return config
 }
 
-// GetPeerRole returns the verified role of a connection's peer, or "".
-func GetPeerRole(state *tls.ConnectionState) topology.Role {
+// GetPeer returns the verified identity of a connection's peer, or the zero value.
+func GetPeer(state *tls.ConnectionState) Identity {
 	if state == nil || len(state.VerifiedChains) == 0 {
-		return ""
+		return Identity{}
 	}
-	return getRole(state.VerifiedChains[0][0])
+	chain := state.VerifiedChains[0]
+	identity := readIdentity(chain[0])
+	isIssuedByReplica := len(chain) > 2
+	isCloudRelay := identity.Role == topology.RoleRelay && identity.Tier == topology.TierCloud && !identity.IsShared()
+	if isIssuedByReplica && !isCloudRelay {
+		return Identity{}
+	}
+	return identity
 }

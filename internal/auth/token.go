@@ -53,7 +53,10 @@ func parseClaims(keys []ed25519.PublicKey, scope Scope, token string, options ..
 	for _, key := range keys {
 		set.Keys = append(set.Keys, key)
 	}
-	options = append(options, jwt.WithValidMethods([]string{"EdDSA"}), jwt.WithAudience(string(scope)), jwt.WithLeeway(clockTolerance))
+	defaults := []jwt.ParserOption{
+		jwt.WithValidMethods([]string{"EdDSA"}), jwt.WithAudience(string(scope)), jwt.WithLeeway(clockTolerance),
+	}
+	options = append(defaults, options...)
 	_, err = jwt.ParseWithClaims(token, &c, func(*jwt.Token) (any, error) { return set, nil }, options...)
 	return c, err
 }
@@ -84,6 +87,20 @@ func (k *Keys) VerifyToken(token string, scope Scope, stream string) (issuedAt t
 		return time.Time{}, fmt.Errorf("the %s token is for stream %q, not %q", scope, c.Subject, stream)
 	}
 	return c.IssuedAt.Time, nil
+}
+
+// replayGrace is how long after its token's expiry an origin still serves a download. The relay refuses to start one.
+const replayGrace = 12 * time.Hour
+
+// VerifyReplayToken is an origin's check of a token that a relay has passed on. It returns the token's stream, which
+// may be AnyStream.
+func (k *Keys) VerifyReplayToken(token string) (stream string, err error) {
+	options := []jwt.ParserOption{jwt.WithExpirationRequired(), jwt.WithLeeway(replayGrace)}
+	c, err := parseClaims(k.getTokenKeys(ScopeReplay), ScopeReplay, token, options...)
+	if err != nil {
+		return "", fmt.Errorf("invalid %s token: %w", ScopeReplay, err)
+	}
+	return c.Subject, nil
 }
 
 // getTokenKeys returns the keys that may sign for scope. Each key that is tried costs a verification, so the likelier comes first.
@@ -125,7 +142,10 @@ type Headroom struct {
 
 // SignGrant encodes grant. It needs the directory's keys.
 func (k *Keys) SignGrant(grant Grant) (string, error) {
-	return signClaims(k.grantPrivate, scopeGrant, grant.Stream, claims{Epoch: grant.Epoch, Show: grant.Show, AddedShard: grant.AddedShard, Headroom: grant.Headroom})
+	if len(k.grantPrivate) == 0 {
+		return "", fmt.Errorf("the keys of %v cannot sign a grant", k.Identity)
+	}
+	return signClaims(k.grantPrivate[0], scopeGrant, grant.Stream, claims{Epoch: grant.Epoch, Show: grant.Show, AddedShard: grant.AddedShard, Headroom: grant.Headroom})
 }
 
 // VerifyGrant decodes a grant signed by the directory.

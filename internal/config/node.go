@@ -17,7 +17,7 @@ const Version = 1
 type Node struct {
 	Version       int      `yaml:"version" required:"true"`
 	ID            string   `yaml:"id" help:"name that is unique in the cluster; for a cloud relay, its instance ID"`
-	KeyDirectory  string   `yaml:"key_directory" help:"this role's subdirectory of what vokalo init wrote (default /etc/vokalo/keys/ROLE)"`
+	KeyDirectory  string   `yaml:"key_directory" help:"what vokalo issue-keys wrote for this node (default /etc/vokalo/keys/ROLE)"`
 	DataDirectory string   `yaml:"data_directory" help:"created if absent (default /var/lib/vokalo/ROLE)"`
 	Listen        string   `yaml:"listen" help:"node-to-node listener, mutual TLS (default: the port of advertise, on all addresses)"`
 	Advertise     string   `yaml:"advertise" help:"host:port at which other nodes reach this one"`
@@ -43,6 +43,7 @@ type TLS struct {
 type Relay struct {
 	Tier                 topology.Tier `yaml:"tier,omitempty" help:"central, cloud or edge"`
 	Region               string        `yaml:"region,omitempty" help:"viewers are redirected within their region first"`
+	LaunchToken          string        `yaml:"launch_token,omitempty"` // with which a cloud relay gets its certificate
 	PublicListen         string        `yaml:"public_listen,omitempty" help:"listener for clients (default: the port of the public URL, on all addresses)"`
 	PublicURL            string        `yaml:"public_url,omitempty" help:"base URL at which clients reach this relay"`
 	ResumeListen         string        `yaml:"resume_listen,omitempty" help:"listener for admitted clients that resume or follow a handoff (default: the port of the resume URL)"`

@@ -44,7 +44,16 @@ func (v *validator) checkChoice(key, value string, choices ...string) {
 }
 
 func (v *validator) checkName(key, value string) {
-	v.require(namePattern.MatchString(value), key, "expected 1 to 128 letters, digits, '-', '_' and '.', got %q", value)
+	err := ValidateName(value)
+	v.require(err == nil, key, "%v", err)
+}
+
+// ValidateName checks a node's ID or region.
+func ValidateName(value string) error {
+	if !namePattern.MatchString(value) {
+		return fmt.Errorf("expected 1 to 128 letters, digits, '-', '_' and '.', got %q", value)
+	}
+	return nil
 }
 
 // checkListener accepts an empty address, and an empty host for all addresses.

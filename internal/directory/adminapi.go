@@ -109,6 +109,8 @@ func (s *server) newLeaderAdminHandler() http.Handler {
 		"GET /v1/history":                      (*term).serveHistory,
 		"GET /v1/policy":                       (*term).servePolicy,
 		"PATCH /v1/policy":                     (*term).servePolicyChange,
+		"GET /v1/trust":                        (*term).serveTrust,
+		"POST /v1/trust/withdrawals":           (*term).serveWithdrawal,
 		"GET /v1/shards":                       (*term).serveShards,
 		"PUT /v1/shards":                       (*term).serveShardGrowth,
 		"GET /v1/sales":                        (*term).serveSaleList,

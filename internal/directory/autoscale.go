@@ -11,7 +11,7 @@ import (
 )
 
 // newProvider returns nil if the autoscaler is off.
-func newProvider(cloud config.Cloud) (provider.Provider, error) {
+func newProvider(cloud config.Cloud, signToken provider.TokenSigner) (provider.Provider, error) {
 	switch {
 	case cloud.Quota == 0:
 		return nil, nil
@@ -20,9 +20,9 @@ func newProvider(cloud config.Cloud) (provider.Provider, error) {
 	case (len(cloud.URLs) > 0) == (len(cloud.Command) > 0):
 		return nil, errors.New("set exactly one of urls and command")
 	case len(cloud.URLs) > 0:
-		return provider.NewClient(cloud.URLs, cloud.Secret)
+		return provider.NewClient(cloud.URLs, cloud.Secret, signToken)
 	}
-	return provider.NewCommand(cloud.Command)
+	return provider.NewCommand(cloud.Command, signToken)
 }
 
 func (t *term) observeCluster() autoscale.Observation {

@@ -5,6 +5,7 @@ package directory
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -41,16 +42,17 @@ const (
 
 // server is one running replica.
 type server struct {
-	settings    config.Node
-	keys        *auth.Keys
-	logger      *slog.Logger
-	peerClient  *http.Client
-	cloud       provider.Provider // nil if the autoscaler is off
-	node        *replica.Node
-	metrics     *metrics
-	webhooks    *webhook.Sender
-	certificate *httpserver.Certificate // of the admin listener
-	peers       peerTable
+	settings       config.Node
+	keys           *auth.Keys
+	logger         *slog.Logger
+	peerClient     *http.Client
+	cloud          provider.Provider // nil if the autoscaler is off
+	node           *replica.Node
+	metrics        *metrics
+	webhooks       *webhook.Sender
+	certificate    *httpserver.Certificate // of the admin listener
+	peers          peerTable
+	sharedKeyUsers sharedKeyUsers
 
 	// mutex guards state and the soft state of every term. Only the Raft goroutine modifies state.
 	mutex sync.Mutex
@@ -94,16 +96,13 @@ func openStore(settings config.Node) (*replica.Store, uint8, error) {
 
 // Run serves until ctx ends, and then returns nil. It returns an error if it cannot start or its disk fails.
 func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registerer prometheus.Registerer) error {
-	keys, err := auth.LoadKeys(settings.KeyDirectory)
+	keys, err := loadKeys(settings)
 	if err != nil {
 		return err
 	}
-	if keys.Role != topology.RoleDirectory {
-		return fmt.Errorf("key_directory %s has the keys of role %q, expected %q", settings.KeyDirectory, keys.Role, topology.RoleDirectory)
-	}
 	s := &server{settings: settings, keys: keys, logger: logger, peerClient: protocol.NewHTTPClient(keys), state: state.New()}
 	defer s.peerClient.CloseIdleConnections()
-	if s.cloud, err = newProvider(settings.Directory.Cloud); err != nil {
+	if s.cloud, err = newProvider(settings.Directory.Cloud, keys.SignLaunchToken); err != nil {
 		return fmt.Errorf("directory.cloud: %w", err)
 	}
 	if s.certificate, err = httpserver.LoadCertificate(settings.Directory.TLS, logger); err != nil {
@@ -146,6 +145,10 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 	return group.Wait()
 }
 
+func loadKeys(settings config.Node) (*auth.Keys, error) {
+	return auth.LoadNodeKeys(settings.KeyDirectory, auth.Identity{Role: topology.RoleDirectory, NodeID: settings.ID})
+}
+
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
 
 // runReplica runs the Raft node, and a term for each period of leadership.
@@ -167,8 +170,10 @@ func (s *server) runReplica(ctx context.Context) error {
 }
 
 func (s *server) newNodeServer() *http.Server {
+	tlsConfig := s.keys.NewServerConfig()
+	tlsConfig.ClientAuth = tls.VerifyClientCertIfGiven // for protocol.PathEnroll; every other endpoint requires a role
 	return &http.Server{
-		Handler: s.newNodeHandler(), TLSConfig: s.keys.NewServerConfig(), ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+		Handler: s.newNodeHandler(), TLSConfig: tlsConfig, ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1024, SendPingTimeout: 15 * time.Second, WriteByteTimeout: 15 * time.Second},
 	}
@@ -203,7 +208,9 @@ func (s *server) Apply(data []byte) (any, error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.state.Apply(command), nil
+	result := s.state.Apply(command)
+	s.keys.SetTrust(s.state.Trust)
+	return result, nil
 }
 
 // EncodeSnapshot implements replica.StateMachine. It needs no lock, because it runs in the only writer's goroutine.
@@ -218,6 +225,7 @@ func (s *server) RestoreSnapshot(data []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.state = restored
+	s.keys.SetTrust(restored.Trust)
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -85,13 +86,37 @@ func TestSealedCloudInstanceCannotRestart(t *testing.T) {
 	}
 }
 
-func TestSecondProcessWithSameIDDisplacesFirst(t *testing.T) {
+func TestSecondProcessWithSameIDWaitsForTheFirstToStop(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 1, config.Directory{})
 	first := cluster.startRelay("twin", topology.TierCentral)
 	waitUntil(t, "the first process is activated", first.IsActivated)
 	second := cluster.startRelay("twin", topology.TierCentral)
-	waitUntil(t, "only the second process is activated", func() bool { return second.IsActivated() && !first.IsActivated() })
+	waitUntil(t, "the status names the second process", func() bool {
+		return slices.ContainsFunc(cluster.getStatus().Problems, func(problem admin.Problem) bool {
+			return problem.Kind == string(topology.FaultDuplicateNode) && problem.Node == "twin"
+		})
+	})
+	if !first.IsActivated() || second.IsActivated() {
+		t.Fatal("the second process has displaced the first")
+	}
+	first.stop()
+	waitUntil(t, "the second process is activated", second.IsActivated)
+}
+
+func TestDisplacedProcessDoesNotActivateAgain(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, config.Directory{})
+	path := newProxy(t)
+	path.target.Store(&cluster.addresses[0])
+	settings := cluster.describeRelay("twin", topology.TierCentral)
+	settings.Replicas = []string{path.address}
+	first := cluster.startNode(settings)
+	waitUntil(t, "the first process is activated", first.IsActivated)
+	path.blocked.Store(true)
+	second := cluster.startRelay("twin", topology.TierCentral)
+	waitUntil(t, "the second process is activated", second.IsActivated)
+	path.blocked.Store(false)
 	cluster.startRelay("witness", topology.TierEdge)
 	waitUntil(t, "the first process has sent another heartbeat", func() bool { return first.getRecord("witness").Alive })
 	if first.IsActivated() || !second.IsActivated() {
@@ -111,7 +136,7 @@ func TestStreamsAreReportedSpreadEndedAndRevoked(t *testing.T) {
 			t.Fatalf("epoch %d, error %v; expected epoch %d", epoch, err, expected)
 		}
 	}
-	if _, err := relay.OpenBroadcast(ctx, "<b>/\n", time.Now()); err == nil || !strings.Contains(err.Error(), "stream name") {
+	if _, err := relay.OpenBroadcast(ctx, "<b>/\n", cluster.signPublishToken(time.Now())); err == nil || !strings.Contains(err.Error(), "stream name") {
 		t.Fatalf("error %v, expected a refusal of the stream name", err)
 	}
 	origin.report.Store(&topology.Report{Streams: []topology.StreamReport{{Stream: "star", Epoch: 2}, {Stream: "other", Epoch: 1}}})
@@ -130,10 +155,10 @@ func TestStreamsAreReportedSpreadEndedAndRevoked(t *testing.T) {
 	stream, err := cluster.admin.EndStream(ctx, "star", true)
 	requireNoError(t, err)
 	waitUntil(t, "the origin sees the termination", func() bool { return origin.GetView().Terminated["star"] == 2 })
-	if _, err := relay.OpenBroadcast(ctx, "star", stream.RevokedAt); !errors.Is(err, topology.ErrRevoked) {
+	if _, err := relay.OpenBroadcast(ctx, "star", cluster.signPublishToken(stream.RevokedAt)); !errors.Is(err, topology.ErrRevoked) {
 		t.Fatalf("error %v, expected ErrRevoked", err)
 	}
-	_, err = relay.OpenBroadcast(ctx, "star", stream.RevokedAt.Add(time.Second))
+	_, err = relay.OpenBroadcast(ctx, "star", cluster.signPublishToken(stream.RevokedAt.Add(time.Second)))
 	requireNoError(t, err)
 	_, err = cluster.admin.GetStream(ctx, "a/b\n")
 	requireStatusCode(t, err, http.StatusNotFound)

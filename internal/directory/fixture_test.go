@@ -131,6 +131,12 @@ func (c *testCluster) loadKeys(role topology.Role) *auth.Keys {
 	return keys
 }
 
+func (c *testCluster) signPublishToken(issuedAt time.Time) string {
+	token, err := c.loadKeys(topology.RoleAdmin).SignToken(auth.ScopePublish, auth.AnyStream, issuedAt, time.Hour)
+	requireNoError(c.t, err)
+	return token
+}
+
 // startTask runs task until the returned function is called or the test ends.
 func startTask(t testing.TB, task func(context.Context)) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -199,10 +205,11 @@ func (c *testCluster) waitUntilCaughtUp() {
 // testNode is the agent of a relay or an origin.
 type testNode struct {
 	*agent.Agent
-	settings config.Node
-	report   atomic.Pointer[topology.Report]
-	runError chan error
-	stop     func()
+	publishToken string
+	settings     config.Node
+	report       atomic.Pointer[topology.Report]
+	runError     chan error
+	stop         func()
 }
 
 func (c *testCluster) describeRelay(id string, tier topology.Tier) config.Node {
@@ -227,9 +234,12 @@ func (c *testCluster) startNode(settings config.Node) *testNode {
 	if settings.Origin.Hall != "" {
 		role = topology.RoleOrigin
 	}
-	nodeAgent, err := agent.New(settings, c.loadKeys(role), discardLogger)
+	keys, err := auth.LoadNodeKeys(filepath.Join(c.keyRoot, string(role)), auth.NewIdentity(settings.Describe(role)))
+	requireNoError(c.t, err)
+	nodeAgent, err := agent.New(settings, keys, discardLogger)
 	requireNoError(c.t, err)
 	node := &testNode{Agent: nodeAgent, settings: settings, runError: make(chan error, 1)}
+	node.publishToken = c.signPublishToken(time.Now())
 	node.report.Store(&topology.Report{Limit: 9e7, Free: 9e7, ReserveFree: 9.3e7})
 	node.stop = startTask(c.t, func(ctx context.Context) {
 		node.runError <- nodeAgent.Run(ctx, func(includeStreams bool) topology.Report {
@@ -263,7 +273,7 @@ func (n *testNode) countSlots(holder string) (count int) {
 }
 
 func (n *testNode) openEpoch(ctx context.Context, keys *auth.Keys, stream string) (uint32, error) {
-	encoded, err := n.OpenBroadcast(ctx, stream, time.Now())
+	encoded, err := n.OpenBroadcast(ctx, stream, n.publishToken)
 	if err != nil {
 		return 0, err
 	}

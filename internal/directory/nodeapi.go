@@ -20,21 +20,32 @@ import (
 // newNodeHandler returns the endpoints of the mutual-TLS listener.
 func (s *server) newNodeHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+pathRaft, requireRole(s.node, topology.RoleDirectory))
-	mux.Handle("GET "+pathReplica, requireRole(http.HandlerFunc(s.serveReplicaStatus), topology.RoleDirectory))
-	mux.Handle("/v1/", requireRole(s.requireAdminToken(s.newLeaderAdminHandler()), topology.RoleDirectory))
-	mux.Handle("POST "+protocol.PathHeartbeat, requireRole(adaptNodeCall(s, (*term).handleHeartbeat), topology.RoleRelay, topology.RoleOrigin))
-	mux.Handle("POST "+protocol.PathOpen, requireRole(adaptNodeCall(s, (*term).handleOpen), topology.RoleRelay))
-	mux.Handle("POST "+protocol.PathRenew, requireRole(adaptNodeCall(s, (*term).handleRenew), topology.RoleRelay))
-	mux.Handle("POST "+protocol.PathDrain, requireRole(adaptNodeCall(s, (*term).handleDrain), topology.RoleRelay))
+	mux.Handle("POST "+pathRaft, s.requireRole(s.node, topology.RoleDirectory))
+	mux.Handle("GET "+pathReplica, s.requireRole(http.HandlerFunc(s.serveReplicaStatus), topology.RoleDirectory))
+	mux.Handle("/v1/", s.requireRole(s.requireAdminToken(s.newLeaderAdminHandler()), topology.RoleDirectory))
+	mux.Handle("POST "+protocol.PathHeartbeat, s.requireRole(adaptNodeCall(s, (*term).handleHeartbeat), topology.RoleRelay, topology.RoleOrigin))
+	mux.Handle("POST "+protocol.PathOpen, s.requireRole(adaptNodeCall(s, (*term).handleOpen), topology.RoleRelay))
+	mux.Handle("POST "+protocol.PathRenew, s.requireRole(adaptNodeCall(s, (*term).handleRenew), topology.RoleRelay))
+	mux.Handle("POST "+protocol.PathDrain, s.requireRole(adaptNodeCall(s, (*term).handleDrain), topology.RoleRelay))
+	mux.Handle("POST "+protocol.PathCheckToken, s.requireRole(adaptNodeCall(s, (*term).handleTokenCheck), topology.RoleRelay))
+	mux.HandleFunc("POST "+protocol.PathEnroll, s.serveEnroll)
 	return mux
 }
 
-func requireRole(handler http.Handler, roles ...topology.Role) http.Handler {
+// requireRole also refuses a certificate that has been withdrawn since the connection opened.
+func (s *server) requireRole(handler http.Handler, roles ...topology.Role) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if role := auth.GetPeerRole(request.TLS); !slices.Contains(roles, role) {
-			http.Error(writer, fmt.Sprintf("the certificate has role %q, expected one of %q", role, roles), http.StatusForbidden)
+		peer := auth.GetPeer(request.TLS)
+		err := s.keys.CheckPeer(peer)
+		if err == nil && !slices.Contains(roles, peer.Role) {
+			err = fmt.Errorf("the certificate has role %q, expected one of %q", peer.Role, roles)
+		}
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusForbidden)
 			return
+		}
+		if peer.Role == topology.RoleDirectory && peer.IsShared() {
+			s.sharedKeyUsers.recordCall(replicaName, peer)
 		}
 		handler.ServeHTTP(writer, request)
 	})
@@ -60,7 +71,7 @@ func getStatusCode(err error) int {
 }
 
 // adaptNodeCall serves handle on the leader.
-func adaptNodeCall[Request any](s *server, handle func(*term, context.Context, topology.Role, *Request) (any, error)) http.Handler {
+func adaptNodeCall[Request any](s *server, handle func(*term, context.Context, auth.Identity, *Request) (any, error)) http.Handler {
 	call := func(request *http.Request) ([]byte, error) {
 		current, err := s.getTerm()
 		if err != nil {
@@ -70,7 +81,7 @@ func adaptNodeCall[Request any](s *server, handle func(*term, context.Context, t
 		if err := protocol.DecodeBody(request.Body, &decoded); err != nil {
 			return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
 		}
-		reply, err := handle(current, request.Context(), auth.GetPeerRole(request.TLS), &decoded)
+		reply, err := handle(current, request.Context(), auth.GetPeer(request.TLS), &decoded)
 		if err != nil {
 			return nil, err
 		}
@@ -87,14 +98,18 @@ func adaptNodeCall[Request any](s *server, handle func(*term, context.Context, t
 	})
 }
 
-func (t *term) handleOpen(ctx context.Context, _ topology.Role, request *protocol.OpenRequest) (any, error) {
+func (t *term) handleOpen(ctx context.Context, peer auth.Identity, request *protocol.OpenRequest) (any, error) {
+	issuedAt, err := t.findIssueTime(peer, request)
+	if err != nil {
+		return nil, err
+	}
 	t.mutex.Lock()
-	err := t.tracker.CheckAuthority(t.state)
+	err = t.tracker.CheckAuthority(t.state)
 	t.mutex.Unlock()
 	if err != nil {
 		return nil, err
 	}
-	result, err := t.commit(ctx, state.Command{Open: &state.Open{Stream: request.Stream, TokenIssuedAt: request.TokenIssuedAt, NamesShow: true}})
+	result, err := t.commit(ctx, state.Command{Open: &state.Open{Stream: request.Stream, TokenIssuedAt: issuedAt, NamesShow: true}})
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +117,7 @@ func (t *term) handleOpen(ctx context.Context, _ topology.Role, request *protoco
 	return t.signGrant(auth.Grant{Stream: request.Stream, Epoch: result.Epoch, Show: result.Show})
 }
 
-func (t *term) handleRenew(_ context.Context, _ topology.Role, request *protocol.RenewRequest) (any, error) {
+func (t *term) handleRenew(_ context.Context, _ auth.Identity, request *protocol.RenewRequest) (any, error) {
 	grant, err := t.keys.VerifyGrant(request.Grant)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
@@ -119,7 +134,10 @@ func (t *term) signGrant(grant auth.Grant) (protocol.OpenReply, error) {
 	return protocol.OpenReply{Grant: signed}, err
 }
 
-func (t *term) handleDrain(ctx context.Context, _ topology.Role, request *protocol.DrainRequest) (any, error) {
+func (t *term) handleDrain(ctx context.Context, peer auth.Identity, request *protocol.DrainRequest) (any, error) {
+	if err := checkCaller(peer, request.NodeID); err != nil {
+		return nil, err
+	}
 	return struct{}{}, t.startDrain(ctx, state.Drain{NodeID: request.NodeID, Cause: state.DrainByNode, Incarnation: request.Incarnation})
 }
 
@@ -131,12 +149,18 @@ func (t *term) startDrain(ctx context.Context, drain state.Drain) error {
 	return err
 }
 
-func (t *term) handleHeartbeat(ctx context.Context, role topology.Role, heartbeat *protocol.Heartbeat) (any, error) {
+func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbeat *protocol.Heartbeat) (any, error) {
+	if err := checkCaller(peer, heartbeat.NodeID); err != nil {
+		return nil, err
+	}
 	t.metrics.heartbeats.Inc()
 	if node := heartbeat.Activate; node != nil {
 		t.mutex.Lock()
-		command, err := t.tracker.MakeActivation(t.state, role, heartbeat)
+		command, err := t.tracker.MakeActivation(t.state, peer.Role, heartbeat)
 		t.mutex.Unlock()
+		if err == nil {
+			err = t.checkActivation(peer, heartbeat)
+		}
 		if err == nil {
 			err = t.executeActivation(ctx, command)
 		}
@@ -146,7 +170,14 @@ func (t *term) handleHeartbeat(ctx context.Context, role topology.Role, heartbea
 			return nil, err
 		}
 	}
-	reply, encodeCheckpoint, err := t.answerHeartbeat(ctx, role, heartbeat)
+	t.addDuplicateFault(heartbeat)
+	reply, encodeCheckpoint, err := t.answerHeartbeat(ctx, peer.Role, heartbeat)
+	if reply.Activated {
+		t.sharedKeyUsers.recordCall(heartbeat.NodeID, peer)
+	}
+	if reply.Activated && peer.Role == topology.RoleRelay {
+		reply.TicketKeys = t.keys.GetTicketKeys()
+	}
 	if encodeCheckpoint != nil {
 		reply.Checkpoint, err = encodeCheckpoint()
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
@@ -18,7 +17,7 @@ func Restore(settings config.Node, checkpoint *topology.Checkpoint) error {
 	if err != nil {
 		return fmt.Errorf("invalid checkpoint: %w", err)
 	}
-	keys, err := auth.LoadKeys(settings.KeyDirectory)
+	keys, err := loadKeys(settings)
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,8 @@ type term struct {
 	tracker *leader.Tracker
 	history admin.History
 	events  health.EventStore
+	// contestedAt has, by node, the time at which a second process last tried to activate.
+	contestedAt map[string]time.Duration
 
 	timelineMutex sync.Mutex // taken before server.mutex
 	timeline      health.Timeline
@@ -42,6 +44,7 @@ type term struct {
 
 func (s *server) newTerm(number uint64) *term {
 	t := &term{server: s, number: number, startedAt: time.Now(), tracker: leader.NewTracker(newRandom())}
+	t.contestedAt = map[string]time.Duration{}
 	if s.cloud != nil {
 		t.autoscaler = autoscale.NewController(newScalingSettings(s.settings.Directory.Cloud), observe.State{Observer: t.observeCluster, Execute: t.execute}, s.cloud, s.logger)
 	}

@@ -33,15 +33,16 @@ func newHandshakeConfig(base *tls.Config, getTicketKeys func(period int64) [][32
 		}
 		return base.GetCertificate(hello)
 	}
-	var keyedPeriod atomic.Int64
+	var keyedSecond atomic.Int64 // the keys are read again each second, since a revocation replaces them
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if err := acquireTurn(hello); err != nil {
 			return nil, err
 		}
-		if period := time.Now().Unix() / int64(ticketPeriod.Seconds()); getTicketKeys != nil && keyedPeriod.Load() != period {
+		if second := time.Now().Unix(); getTicketKeys != nil && keyedSecond.Load() != second {
+			period := second / int64(ticketPeriod.Seconds())
 			// The next period's keys are for tickets from a relay whose clock is ahead.
 			config.SetSessionTicketKeys(slices.Concat(getTicketKeys(period), getTicketKeys(period-1), getTicketKeys(period+1)))
-			keyedPeriod.Store(period)
+			keyedSecond.Store(second)
 		}
 		return nil, nil
 	}

@@ -80,6 +80,7 @@ func (o *Options) NewHeartbeat(backlog Backlog) (heartbeat Heartbeat) {
 type Conn struct {
 	PeerID   string
 	PeerRole topology.Role
+	Peer     auth.Identity // what its certificate names
 
 	options  Options
 	socket   *rawsocket.CoalescingConn

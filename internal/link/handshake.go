@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -48,8 +49,16 @@ func (c *Conn) readHello() (hello, error) {
 	d := wire.NewDecoder(frame)
 	peer := hello{service: Service(d.GetString()), nodeID: d.GetString(), clock: d.GetDuration()}
 	state := c.secure.ConnectionState()
-	c.PeerID, c.PeerRole = peer.nodeID, auth.GetPeerRole(&state)
+	c.Peer = auth.GetPeer(&state)
+	c.PeerID, c.PeerRole = cmp.Or(c.Peer.NodeID, peer.nodeID), c.Peer.Role
 	return peer, d.Err()
+}
+
+// closeOnRevocation returns when c is closed, which it causes as soon as keys refuse the peer's certificate.
+func (c *Conn) closeOnRevocation(keys *auth.Keys) {
+	if err := keys.WaitForRevocation(c.Peer, c.Done()); err != nil {
+		c.closeWithError(err)
+	}
 }
 
 // Dial connects to service on a node of peerRole.
@@ -73,6 +82,7 @@ func Dial(ctx context.Context, address string, peerRole topology.Role, service S
 		return nil, fmt.Errorf("open %s link to %s %s: %w", service, peerRole, address, err)
 	}
 	c.start(options, peer.clock)
+	go c.closeOnRevocation(options.Keys)
 	return c, nil
 }
 
@@ -104,7 +114,7 @@ func Serve(ctx context.Context, listener net.Listener, keys *auth.Keys, handlers
 			c := newConn(socket, func(s net.Conn) *tls.Conn { return tls.Server(s, config) })
 			defer c.Close()
 			defer context.AfterFunc(ctx, c.Close)()
-			if handler, err := c.accept(handlers); err != nil {
+			if handler, err := c.accept(keys, handlers); err != nil {
 				logger.Debug("link refused", "remote", socket.RemoteAddr(), "error", err)
 			} else {
 				handler.Serve(c)
@@ -113,7 +123,7 @@ func Serve(ctx context.Context, listener net.Listener, keys *auth.Keys, handlers
 	}
 }
 
-func (c *Conn) accept(handlers map[Service]Handler) (Handler, error) {
+func (c *Conn) accept(keys *auth.Keys, handlers map[Service]Handler) (Handler, error) {
 	c.socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	peer, err := c.readHello()
 	if err != nil {
@@ -123,9 +133,13 @@ func (c *Conn) accept(handlers map[Service]Handler) (Handler, error) {
 	if !slices.Contains(handler.Roles, c.PeerRole) {
 		return Handler{}, fmt.Errorf("role %q may not use service %q", c.PeerRole, peer.service)
 	}
+	if err := keys.CheckPeer(c.Peer); err != nil {
+		return Handler{}, err
+	}
 	if err := c.writeHello(peer.service, handler.Options.NodeID); err != nil {
 		return Handler{}, err
 	}
 	c.start(handler.Options, peer.clock)
+	go c.closeOnRevocation(keys)
 	return handler, nil
 }

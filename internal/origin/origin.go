@@ -151,6 +151,7 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	repairOptions.Bulk, repairOptions.Timeout = true, repair.LinkTimeout
 	historyOptions.Bulk, historyOptions.Timeout, historyOptions.HeartbeatInterval = true, history.LinkTimeout, history.LinkHeartbeatInterval
 	historyServer := &history.Server{
+		Keys:  o.keys,
 		Store: o.store, Changes: &o.changes, Pacer: o.pacer, HasCaughtUp: o.repairer.HasCaughtUp, GetStatus: o.getHistoryStatus,
 		GetCheckpoint: o.checkpoints.Get, WaitForDeletions: o.checkpoints.waitForDeletions,
 	}

@@ -40,12 +40,9 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 	if err := validateSettings(settings); err != nil {
 		return err
 	}
-	keys, err := auth.LoadKeys(settings.KeyDirectory)
+	keys, err := auth.LoadNodeKeys(settings.KeyDirectory, auth.NewIdentity(settings.Describe(topology.RoleOrigin)))
 	if err != nil {
 		return err
-	}
-	if keys.Role != topology.RoleOrigin {
-		return fmt.Errorf("key_directory %s holds the keys of role %q, expected %q", settings.KeyDirectory, keys.Role, topology.RoleOrigin)
 	}
 	disk, err := store.OpenDirectory(filepath.Join(settings.DataDirectory, storeDirectoryName))
 	if err != nil {

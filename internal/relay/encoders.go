@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
-	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/media/rtmp"
@@ -20,14 +19,14 @@ const encoderHeapGrowth = 2 << 20
 
 // serveEncoders takes stock encoders until ctx ends, and publishes them through
 // this relay's own gateway. They cannot be handed off, so only owned relays take them.
-func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, keys *auth.Keys, mux *http.ServeMux, metrics *encoder.Metrics) error {
+func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, mux *http.ServeMux, metrics *encoder.Metrics) error {
 	gateway := encoder.NewLocalListener()
 	go r.public.Serve(gateway) // ends when the server closes
 	adapter := &encoder.Adapter{
 		Publisher: client.PublisherOptions{Entries: []string{encoder.LocalURL}, Dial: gateway.Dial, Pinned: true},
 		Admit: func(stream, token string) (func(), error) {
-			if _, err := keys.VerifyPublishToken(token, stream); err != nil {
-				return nil, &wire.Refusal{Code: wire.CodeUnauthorized, Message: err.Error()}
+			if refusal := r.directory.AuthorizePublisher(ctx, stream, token); refusal != nil {
+				return nil, refusal
 			}
 			return r.admitEncoder(stream)
 		},

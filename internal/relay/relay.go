@@ -6,7 +6,6 @@ package relay
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -64,12 +63,9 @@ type relay struct {
 
 // Run serves until ctx ends, and then drains before it returns.
 func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer prometheus.Registerer) error {
-	keys, err := auth.LoadKeys(node.KeyDirectory)
+	keys, err := agent.LoadKeys(ctx, node, auth.NewIdentity(node.Describe(topology.RoleRelay)), logger)
 	if err != nil {
 		return err
-	}
-	if keys.Role != topology.RoleRelay {
-		return fmt.Errorf("key_directory %s holds the keys of role %q, expected relay", node.KeyDirectory, keys.Role)
 	}
 	go growDescriptorTable()
 	linkListener, err := net.Listen("tcp", node.Listen)
@@ -104,7 +100,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	}
 	r.startLadders(serving, node.Relay)
 	r.registerMonitoring(registerer)
-	if err := r.serveEncoders(serving, node.Relay, keys, mux, encoder.NewMetrics(registerer)); err != nil {
+	if err := r.serveEncoders(serving, node.Relay, mux, encoder.NewMetrics(registerer)); err != nil {
 		return err
 	}
 

@@ -56,6 +56,7 @@ type Checkpoint struct {
 	Shards           ShardTable `json:"shards"`
 	TargetShardCount int        `json:"target_shard_count,omitempty"`
 	Policy           Policy     `json:"policy"`
+	Trust            Trust      `json:"trust,omitzero"`
 	// EpochBound is at least every epoch that had been issued.
 	EpochBound uint32 `json:"epoch_bound"`
 

@@ -19,6 +19,8 @@ const (
 	FaultDiskFull            FaultKind = "disk_full"
 	FaultDiskSlow            FaultKind = "disk_slow"
 	FaultPeerUnreachable     FaultKind = "halls_disconnected"
+	// FaultDuplicateNode is added by the directory, while it refuses a second process with the node's certificate.
+	FaultDuplicateNode FaultKind = "duplicate_node"
 )
 
 // Fault is one active condition of a node.

@@ -93,6 +93,7 @@ type View struct {
 	ShardAdditions []ShardAddition // see ShardTable
 	LastToken      uint64          // the highest issued; a slot that the view lacks has no valid token below it
 	Policy         Policy
+	Trust          Trust
 	Nodes          map[string]*Node
 	Groups         [GroupCount][]Slot
 	HotStreams     map[string][]Slot // slots in addition to those of the stream's group

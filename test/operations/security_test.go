@@ -205,7 +205,7 @@ func (c *securedCluster) testDirectoryRoles(t *testing.T) {
 	requireNoError(t, err)
 	leaderURL := "https://" + cluster.GetNodeAddress(c.FindNode(status.Leader).Link.GetEndpoint())
 	for _, tlsConfig := range []*tls.Config{anonymous, foreign} {
-		if response, _, err := callReplica(tlsConfig, http.MethodPost, leaderURL+protocol.PathHeartbeat, nil); err == nil {
+		if response, _, err := callReplica(tlsConfig, http.MethodPost, leaderURL+protocol.PathHeartbeat, nil); err == nil && response.StatusCode != http.StatusForbidden {
 			t.Errorf("a client without a certificate of the cluster got %s", response.Status)
 		}
 	}

@@ -39,9 +39,14 @@ func TestCheckVerifiesKeysAndCertificates(t *testing.T) {
 	}
 	requireContains(t, requireSuccess(t, check()...), "tier: edge")
 	requireFailure(t, "key_directory: key directory", check("--key-directory", keys)...)
-	requireFailure(t, `role "origin"`, check("--key-directory", filepath.Join(keys, "origin"))...)
+	requireFailure(t, "create its keys with `vokalo issue-keys`", check("--key-directory", filepath.Join(keys, "origin"))...)
+	for kind, expected := range map[string]string{"origin": `origin "node"`, "central": `central relay "node"`} {
+		issued := strings.TrimSpace(requireSuccess(t, "issue-keys", keys, kind, "node"))
+		requireFailure(t, "the certificate is that of "+expected, check("--key-directory", issued)...)
+	}
+	requireSuccess(t, check("--key-directory", strings.TrimSpace(requireSuccess(t, "issue-keys", keys, "edge", "node")))...)
 	requireFailure(t, "relay.tls: open", check("--tls-key-file", files.KeyFile+".absent")...)
-	requireFailure(t, "does not match", check("--tls-key-file", filepath.Join(keys, "relay", "node.key"))...)
+	requireFailure(t, "does not match", check("--tls-key-file", filepath.Join(keys, "admin", "node.key"))...)
 	requireFailure(t, "not edge.invalid", check("--public-url", "https://edge.invalid")...)
 	harness.ReplaceCertificate(t, files, time.Now().Add(-time.Hour))
 	requireFailure(t, "relay.tls: the node has an HTTPS certificate that expired", check()...)

@@ -22,7 +22,7 @@ import (
 // requestTimeout bounds OpenBroadcast, RenewGrant and RequestDrain, whatever their context allows.
 const requestTimeout = 15 * time.Second
 
-// Agent is a node's cached access to the directory. Only OpenBroadcast, RenewGrant and RequestDrain wait for the network.
+// Agent is a node's cached access to the directory. Only its methods that take a context wait for the network.
 // It is safe for concurrent use.
 type Agent struct {
 	*Session // only Run may call the methods that are not safe for concurrent use
@@ -31,6 +31,10 @@ type Agent struct {
 	cache   viewCache
 	changes signal
 	wake    chan struct{}
+
+	keys            *auth.Keys // follow the directory's revocations and ticket keys
+	ticketKeys      *ticketKeyCache
+	tokenCheckSlots chan struct{}
 }
 
 // New returns the agent of the node that settings describes, in the role of keys. GetView returns the view cached in
@@ -45,13 +49,25 @@ func New(settings config.Node, keys *auth.Keys, logger *slog.Logger) (*Agent, er
 	agent := &Agent{
 		client: newLeaderClient(protocol.NewHTTPClient(keys), settings.Replicas, logger),
 		cache:  newViewCache(settings.DataDirectory), wake: make(chan struct{}, 1),
+		keys: keys, ticketKeys: newTicketKeyCache(settings.DataDirectory),
+		tokenCheckSlots: make(chan struct{}, maxConcurrentTokenChecks),
+	}
+	if err := agent.ticketKeys.loadInto(keys); err != nil && !errors.Is(err, os.ErrNotExist) {
+		logger.Warn("ignoring the cached ticket key", "error", err)
 	}
 	view, err := agent.cache.loadView()
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		logger.Warn("ignoring the cached view", "error", err)
 	}
 	agent.Session = NewSession(settings.Describe(keys.Role), len(settings.Replicas), view, rand.Uint64(), logger)
+	agent.applyTrust()
 	return agent, nil
+}
+
+func (a *Agent) applyTrust() {
+	if view := a.GetView(); view != nil {
+		a.keys.SetTrust(view.Trust)
+	}
 }
 
 // WatchChanges returns a channel that is closed when the view, the loads or the activation next change.
@@ -66,11 +82,11 @@ func (a *Agent) ReportNow() {
 }
 
 // OpenBroadcast commits the stream's next epoch and returns its signed grant. It waits through a leader change.
-func (a *Agent) OpenBroadcast(ctx context.Context, stream string, tokenIssuedAt time.Time) (string, error) {
+func (a *Agent) OpenBroadcast(ctx context.Context, stream, token string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var reply protocol.OpenReply
-	err := a.client.callLeader(ctx, protocol.PathOpen, protocol.OpenRequest{Stream: stream, TokenIssuedAt: tokenIssuedAt.Unix()}, &reply)
+	err := a.client.callLeader(ctx, protocol.PathOpen, protocol.NewOpenRequest(stream, token), &reply)
 	if refusal, ok := errors.AsType[*RefusalError](err); ok && refusal.StatusCode == http.StatusGone {
 		return "", topology.ErrRevoked
 	}
@@ -111,6 +127,7 @@ func (a *Agent) Run(ctx context.Context, reporter topology.Reporter) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	workers.Go(func() { a.runCacheWriter(ctx) })
+	workers.Go(func() { a.runTicketKeyWriter(ctx) })
 	results := make(chan attemptResult)
 	for ctx.Err() == nil {
 		// A round's attempts are cancelled when it ends.
@@ -139,8 +156,12 @@ func (a *Agent) runRound(ctx context.Context, reporter topology.Reporter, result
 		case <-a.wake:
 			a.RequestReport()
 		case result := <-results:
+			if result.err == nil { // first, so that an activated relay never lacks them
+				a.applyTicketKeys(result.reply.TicketKeys)
+			}
 			outcome := a.HandleReply(time.Now(), result.attempt, &result.reply, result.err)
 			if outcome.HasChanged {
+				a.applyTrust()
 				a.changes.notifyAll()
 			}
 			if outcome.IsAnswered {

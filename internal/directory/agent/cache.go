@@ -43,28 +43,40 @@ func (c viewCache) saveView(view *topology.View) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(c.path+".tmp", data, 0o600); err != nil {
+	return replaceFile(c.path, data)
+}
+
+func replaceFile(path string, data []byte) error {
+	if err := os.WriteFile(path+".tmp", data, 0o600); err != nil {
 		return err
 	}
-	return os.Rename(c.path+".tmp", c.path)
+	return os.Rename(path+".tmp", path)
 }
 
 // runCacheWriter saves new views until ctx ends, and the last one then. A slow disk never delays a heartbeat.
 func (a *Agent) runCacheWriter(ctx context.Context) {
 	var saved *topology.View
-	for {
-		stopping, changed := ctx.Err() != nil, a.WatchChanges()
-		if view := a.GetView(); view != saved && a.IsActivated() {
-			if err := a.cache.saveView(view); err != nil {
-				a.logger.Warn("cannot cache the view", "error", err)
-			}
-			saved = view
-			select {
-			case <-ctx.Done():
-			case <-time.After(minimumWriteInterval + time.Duration(len(view.Nodes))*writeIntervalPerNode):
-			}
+	a.followChanges(ctx, func() {
+		view := a.GetView()
+		if view == saved || !a.IsActivated() {
+			return
 		}
-		if stopping {
+		saved = view
+		if err := a.cache.saveView(view); err != nil {
+			a.logger.Warn("cannot cache the view", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(minimumWriteInterval + time.Duration(len(view.Nodes))*writeIntervalPerNode):
+		}
+	})
+}
+
+// followChanges calls step at once, after each change, and a last time when ctx has ended.
+func (a *Agent) followChanges(ctx context.Context, step func()) {
+	for {
+		isStopping, changed := ctx.Err() != nil, a.WatchChanges()
+		if step(); isStopping {
 			return
 		}
 		select {

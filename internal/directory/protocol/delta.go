@@ -15,7 +15,8 @@ type Delta struct {
 	ShardCount     int                        `json:"shard_count"`
 	ShardAdditions []topology.ShardAddition   `json:"shard_additions,omitempty"` // whole in every delta
 	LastToken      uint64                     `json:"last_token,omitempty"`
-	Policy         topology.Policy            `json:"policy"` // whole in every delta
+	Policy         topology.Policy            `json:"policy"`         // whole in every delta
+	Trust          topology.Trust             `json:"trust,omitzero"` // whole in every delta
 	Nodes          map[string]*topology.Node  `json:"nodes,omitempty"`
 	Groups         map[int][]topology.Slot    `json:"groups,omitempty"`
 	HotStreams     map[string][]topology.Slot `json:"hot_streams,omitempty"`
@@ -35,6 +36,7 @@ func DescribeView(view *topology.View) *Delta {
 	delta := NewDelta(0, view.Revision, view.ShardCount)
 	delta.LastToken, delta.Nodes, delta.HotStreams, delta.Terminated = view.LastToken, view.Nodes, view.HotStreams, view.Terminated
 	delta.Policy, delta.ShardAdditions = view.Policy, view.ShardAdditions
+	delta.Trust = view.Trust
 	for group, slots := range view.Groups {
 		delta.Groups[group] = slots
 	}
@@ -51,7 +53,7 @@ func (d *Delta) ApplyTo(base *topology.View) (*topology.View, error) {
 		view = *base
 	}
 	view.Revision, view.ShardCount, view.LastToken, view.Policy = d.Revision, d.ShardCount, d.LastToken, d.Policy
-	view.ShardAdditions = d.ShardAdditions
+	view.ShardAdditions, view.Trust = d.ShardAdditions, d.Trust
 	if err := view.GetShardTable().Validate(); err != nil {
 		return nil, err
 	}

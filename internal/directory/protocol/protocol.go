@@ -6,16 +6,19 @@ import (
 	"encoding/json"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/cue"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // The endpoints. A replica that is not the leader answers 503.
 const (
-	PathHeartbeat = "/node/v1/heartbeat" // Heartbeat -> HeartbeatReply
-	PathRenew     = "/node/v1/renew"     // RenewRequest -> OpenReply
-	PathOpen      = "/node/v1/open"      // OpenRequest -> OpenReply; 410 if the token is revoked
-	PathDrain     = "/node/v1/drain"     // DrainRequest -> an empty object
+	PathHeartbeat  = "/node/v1/heartbeat"   // Heartbeat -> HeartbeatReply
+	PathRenew      = "/node/v1/renew"       // RenewRequest -> OpenReply
+	PathOpen       = "/node/v1/open"        // OpenRequest -> OpenReply; 410 if the token is revoked or invalid
+	PathDrain      = "/node/v1/drain"       // DrainRequest -> an empty object
+	PathCheckToken = "/node/v1/check-token" // OpenRequest -> TokenReply; it opens nothing
+	PathEnroll     = "/node/v1/enroll"      // EnrollRequest -> EnrollReply; the caller has no certificate yet
 )
 
 // Heartbeat renews all of a node's leases, and asks for the changes of the view.
@@ -44,6 +47,8 @@ type HeartbeatReply struct {
 	// Delta is an encoded Delta, present if Revision is above the node's.
 	Delta json.RawMessage `json:"delta,omitempty"`
 	Loads *Loads          `json:"loads,omitempty"` // for relays
+	// TicketKeys are for an activated relay.
+	TicketKeys auth.TicketKeys `json:"ticket_keys,omitzero"`
 	// Checkpoint is an encoded topology.Checkpoint, to be merged. It is present if an origin reports an earlier one.
 	Checkpoint json.RawMessage `json:"checkpoint,omitempty"`
 	// Audiences has the viewer count of each watched stream that the heartbeat lists with AwaitsUpgrade.
@@ -87,10 +92,35 @@ func (l *Loads) Expand(receivedAt time.Time) *topology.Loads {
 	return loads
 }
 
-// OpenRequest asks for a stream's next epoch. The relay has verified the publish token.
+// OpenRequest asks for a stream's next epoch.
 type OpenRequest struct {
-	Stream        string `json:"stream"`
-	TokenIssuedAt int64  `json:"issued"` // Unix seconds
+	Stream string `json:"stream"`
+	Token  string `json:"token,omitempty"` // the broadcaster's publish token
+	// TokenIssuedAt, in Unix seconds, replaces Token between nodes with shared certificates.
+	TokenIssuedAt int64 `json:"issued"`
+}
+
+// NewOpenRequest returns the request for a broadcaster with token.
+func NewOpenRequest(stream, token string) OpenRequest {
+	return OpenRequest{Stream: stream, Token: token, TokenIssuedAt: auth.PeekPublishRight(token).IssuedAt.Unix()}
+}
+
+// TokenReply is the verdict on a publish token's signature and expiry.
+type TokenReply struct {
+	IsValid bool   `json:"valid"`
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// EnrollRequest exchanges a cloud instance's launch token for a certificate of PublicKey, an Ed25519 key.
+type EnrollRequest struct {
+	NodeID    string `json:"node"`
+	Token     string `json:"token"`
+	PublicKey []byte `json:"public_key"`
+}
+
+// EnrollReply has the instance's certificate and its issuer's, in PEM.
+type EnrollReply struct {
+	Certificates string `json:"certificates"`
 }
 
 // RenewRequest asks for the same grant with the stream's present headroom.

@@ -71,7 +71,7 @@ type CheckpointDraft struct {
 // must merge into that version.
 func (s *State) DraftCheckpoint(base uint64) *CheckpointDraft {
 	draft := &CheckpointDraft{checkpoint: topology.Checkpoint{
-		ClusterID: s.ClusterID, Lineage: s.Lineage, IsMergeable: s.IsUpgraded(), Policy: s.Policy,
+		ClusterID: s.ClusterID, Lineage: s.Lineage, IsMergeable: s.IsUpgraded(), Policy: s.Policy, Trust: s.Trust,
 		Shards: s.GetShardTable(), TargetShardCount: s.TargetShardCount, EpochBound: s.EpochBound,
 		Terminations:     map[string]uint32{},
 		OmittedDeletions: topology.VersionSpan{Until: max(base, s.PrunedVersion)},

@@ -55,6 +55,9 @@ type Command struct {
 	RemoveSale string        `json:"remove_sale,omitempty"`
 
 	ChangePolicy *PolicyChange `json:"change_policy,omitempty"`
+
+	Withdraw *Withdrawal `json:"withdraw,omitempty"`
+	Enroll   *Enrollment `json:"enroll,omitempty"`
 }
 
 // Activation gives a process a new incarnation.
@@ -198,6 +201,10 @@ func (s *State) Apply(command Command) (result Result) {
 		result.Err = s.removeSale(command.RemoveSale)
 	case command.ChangePolicy != nil:
 		result.Err = s.changePolicy(*command.ChangePolicy)
+	case command.Withdraw != nil:
+		result.Err = s.withdrawCredentials(*command.Withdraw)
+	case command.Enroll != nil:
+		result.Err = s.enrollInstance(*command.Enroll)
 	default:
 		result.Err = fmt.Errorf("%w: the command is empty", ErrInvalid)
 	}

@@ -51,6 +51,7 @@ func (s *State) ComputeDelta(base uint64) *protocol.Delta {
 	}
 	delta := protocol.NewDelta(base, s.Revision, s.ShardCount)
 	delta.LastToken, delta.Policy, delta.ShardAdditions = s.LastToken, s.Policy, s.ShardAdditions
+	delta.Trust = s.Trust
 	for _, item := range changes {
 		switch item.kind {
 		case changedNode:

@@ -43,6 +43,9 @@ func (s *State) activateNode(activation Activation) error {
 	if err := s.checkOriginCheckpoint(activation.Checkpoint); err != nil {
 		return err
 	}
+	if s.Trust.IsRevoked(id) {
+		return fmt.Errorf("%w: node %q is revoked; its replacement needs another id", ErrInvalid, id)
+	}
 	previous := s.Nodes[id]
 	if previous == nil {
 		if autoscale.IsLaunchedID(id) && !s.IsRecovering {
@@ -138,7 +141,10 @@ func (s *State) setInstanceState(id string, state topology.NodeState) error {
 	if s.Nodes[id] == nil && state == StateBarred && s.IsRecovering {
 		return fmt.Errorf("%w: instance %q may have clients from before the directory was restored", ErrConflict, id)
 	}
-	s.Nodes[id] = &Node{Node: topology.Node{ID: id, Role: topology.RoleRelay, Tier: topology.TierCloud, State: state}}
+	if s.Nodes[id] == nil {
+		s.Nodes[id] = &Node{Node: topology.Node{ID: id, Role: topology.RoleRelay, Tier: topology.TierCloud}}
+	}
+	s.Nodes[id].State = state
 	return nil
 }
 

@@ -43,6 +43,7 @@ func Restore(checkpoint *topology.Checkpoint) (*State, error) {
 	s.IsAdopting, s.IsRecovering = true, true
 	s.MissingOriginCount = checkpoint.MissingOriginCount
 	s.ClusterID, s.Policy = checkpoint.ClusterID, checkpoint.Policy
+	s.Trust = checkpoint.Trust
 	s.Lineage.Version = checkpoint.Version
 	s.Lineage.Ancestors = append(slices.Clip(checkpoint.Ancestors), checkpoint.CheckpointID)
 	s.ShardCount, s.ShardAdditions = checkpoint.Shards.Count, checkpoint.Shards.Additions

@@ -33,6 +33,8 @@ type Node struct {
 	// BootID is a random number of the process that has Incarnation. It makes activation idempotent.
 	BootID     uint64     `json:"boot_id,omitempty"`
 	DrainCause DrainCause `json:"drain_cause,omitempty"`
+	// EnrolledKey is the public key on which an ordered instance has spent its launch token.
+	EnrolledKey []byte `json:"enrolled_key,omitempty"`
 }
 
 // IsActivated reports whether any process of the node has ever activated.
@@ -91,6 +93,7 @@ type State struct {
 	InheritedEpochBound uint32 `json:"inherited_epoch_bound,omitempty"`
 
 	Policy topology.Policy `json:"policy"`
+	Trust  topology.Trust  `json:"trust,omitzero"`
 
 	// See topology.Checkpoint.
 	ClusterID  string                       `json:"cluster_id,omitempty"`

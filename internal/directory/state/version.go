@@ -25,7 +25,7 @@ func (s *State) CheckVersion(command Command) error {
 
 // needsUpgrade reports whether c has a field that baseVersion lacks, other than Upgrade.
 func (c Command) needsUpgrade() bool {
-	return false
+	return c.Withdraw != nil || c.Enroll != nil
 }
 
 func (s *State) upgrade(version int) {

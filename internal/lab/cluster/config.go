@@ -101,12 +101,12 @@ func (c *Cluster) loadKeys() (err error) {
 	if c.keys, err = auth.LoadRoleKeys(c.KeyDirectory, topology.RoleAdmin); err != nil {
 		return err
 	}
-	// A ticket is a keyed hash, so only the holders of these keys can compute it.
-	relayKeys, err := auth.LoadRoleKeys(c.KeyDirectory, topology.RoleRelay)
+	// An Ed25519 signature is deterministic, and only the holders of these keys can compute it.
+	signed, err := c.keys.SignToken(auth.ScopePlay, "launcher secret", time.Unix(0, 0), 0)
 	if err != nil {
 		return err
 	}
-	digest := sha256.Sum256([]byte(relayKeys.SignTicket(auth.Ticket{NotBefore: time.Unix(0, 0)}, "launcher secret")))
+	digest := sha256.Sum256([]byte(signed))
 	c.Secret = hex.EncodeToString(digest[:])
 	return nil
 }

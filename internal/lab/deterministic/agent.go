@@ -120,8 +120,8 @@ func (a *directoryAgent) startCall(request any, timeout time.Duration, done func
 }
 
 // OpenBroadcast implements forwarding.Directory.
-func (a *directoryAgent) OpenBroadcast(stream string, tokenIssuedAt time.Time, timeout time.Duration, done func(string, error)) {
-	a.startCall(protocol.OpenRequest{Stream: stream, TokenIssuedAt: tokenIssuedAt.Unix()}, timeout, done)
+func (a *directoryAgent) OpenBroadcast(stream, token string, timeout time.Duration, done func(string, error)) {
+	a.startCall(protocol.NewOpenRequest(stream, token), timeout, done)
 }
 
 // RenewGrant implements forwarding.Directory.

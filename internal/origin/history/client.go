@@ -36,7 +36,7 @@ type Client struct {
 	mutex  sync.Mutex      // held for a whole request
 }
 
-// Dial connects to the link listener of an origin. The keys of any role are accepted.
+// Dial connects to the link listener of an origin. The keys of any role are accepted; see WithReplayToken.
 func Dial(ctx context.Context, address string, keys *auth.Keys) (*Client, error) {
 	options := link.Options{Keys: keys, NodeID: "history-client", HeartbeatInterval: LinkHeartbeatInterval, Timeout: LinkTimeout}
 	conn, err := link.Dial(ctx, address, topology.RoleOrigin, link.ServiceHistory, options)
@@ -135,6 +135,7 @@ func (c *Client) FetchRecords(ctx context.Context, ranges []store.Range, rate fl
 func (c *Client) read(ctx context.Context, request readRequest, handleUnavailable func(Result) error, handleRecord func(*store.Record) error) error {
 	var record *store.Record // the one whose parts are arriving
 	var partCount int
+	request.token = getReplayToken(ctx)
 	return c.call(ctx, request.AppendFrame(nil), func(frame wire.Frame) (err error) {
 		switch {
 		case frame.Type == typeUnavailable && record == nil:
@@ -166,7 +167,7 @@ func (c *Client) read(ctx context.Context, request readRequest, handleUnavailabl
 // ListBroadcasts returns the newest broadcasts of stream that have stored segments and an epoch of
 // at most highestEpoch; 0 means no limit.
 func (c *Client) ListBroadcasts(ctx context.Context, stream string, highestEpoch uint32) (Listing, error) {
-	request := listRequest{Stream: stream, HighestEpoch: cmp.Or(highestEpoch, math.MaxUint32)}
+	request := listRequest{Stream: stream, HighestEpoch: cmp.Or(highestEpoch, math.MaxUint32), Token: getReplayToken(ctx)}
 	return callJSON[Listing](ctx, c, wire.AppendJSONFrame(nil, typeListBroadcasts, request))
 }
 

@@ -117,12 +117,14 @@ type Status struct {
 type listRequest struct {
 	Stream       string `json:"stream"`
 	HighestEpoch uint32 `json:"highest_epoch"`
+	Token        string `json:"token,omitempty"` // see WithReplayToken
 }
 
 type readRequest struct {
 	renditions Renditions
 	rate       uint64 // wire bytes per second that the answer may use; 0 is unlimited
 	ranges     []store.Range
+	token      string // see WithReplayToken; an earlier release neither sends nor reads it
 }
 
 func (m readRequest) AppendFrame(buffer []byte) []byte {
@@ -130,6 +132,7 @@ func (m readRequest) AppendFrame(buffer []byte) []byte {
 	e.PutUint(uint64(m.renditions))
 	e.PutUint(m.rate)
 	putRanges(&e, m.ranges)
+	e.PutString(m.token)
 	return e.EndFrame()
 }
 
@@ -137,8 +140,11 @@ func parseReadRequest(frame wire.Frame) (readRequest, error) {
 	d := wire.NewDecoder(frame)
 	request := readRequest{renditions: Renditions(d.GetBoundedUint(uint64(HeadersOnly))), rate: d.GetBoundedUint(math.MaxInt64)}
 	var err error
-	request.ranges, err = getRanges(&d)
-	return request, err
+	if request.ranges, err = getRanges(&d); err != nil || len(d.GetRest()) == 0 {
+		return request, err
+	}
+	request.token = d.GetString()
+	return request, d.Err()
 }
 
 func putRanges(e *wire.Encoder, ranges []store.Range) {

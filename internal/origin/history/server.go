@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -13,6 +14,7 @@ import (
 
 // Server answers history and repair requests from one store.
 type Server struct {
+	Keys    *auth.Keys
 	Store   *store.Store
 	Changes *ChangeLog
 	Pacer   *Pacer
@@ -61,7 +63,11 @@ func (s *Server) Serve(conn *link.Conn, class Class) {
 }
 
 func (s *session) handleRequest(frame wire.Frame) error {
-	if s.class == ClassReplay && (frame.Type == typeRead || frame.Type == typeListBroadcasts) {
+	readsRecordings := frame.Type == typeRead || frame.Type == typeListBroadcasts
+	if s.needsToken() && !readsRecordings {
+		return fmt.Errorf("a relay may not send a history request of type %d", frame.Type)
+	}
+	if s.class == ClassReplay && readsRecordings {
 		if err := s.WaitForDeletions(s.conn.PeerRole); err != nil {
 			return err
 		}
@@ -71,12 +77,18 @@ func (s *session) handleRequest(frame wire.Frame) error {
 		return s.sendCheckpoint()
 	case typeRead:
 		request, err := parseReadRequest(frame)
+		if err == nil {
+			err = s.authorizeRead(request.token, request.ranges...)
+		}
 		if err != nil {
 			return err
 		}
 		return s.sendRecords(request)
 	case typeListBroadcasts:
 		request, err := wire.ParseJSONFrame[listRequest](frame)
+		if err == nil {
+			err = s.authorizeRead(request.Token, store.Range{Stream: store.HashStream(request.Stream)})
+		}
 		if err != nil {
 			return err
 		}

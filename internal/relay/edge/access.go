@@ -24,7 +24,7 @@ func (c *Core) checkToken(token, stream string) error {
 }
 
 func refuseAccess(err error) Outcome {
-	if errors.Is(err, errPolicyUnknown) {
+	if errors.Is(err, errPolicyUnknown) || errors.Is(err, auth.ErrNoTicketKey) {
 		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "%v", err)
 	}
 	return refuse(wire.CodeUnauthorized, 0, "%v", err)

@@ -27,7 +27,7 @@ type rawConnection struct {
 }
 
 func (c *testCluster) makeRequest(stream string) wire.IngestRequest {
-	grant, err := (&testDirectory{cluster: c}).OpenBroadcast(c.t.Context(), stream, time.Now())
+	grant, err := (&testDirectory{cluster: c}).OpenBroadcast(c.t.Context(), stream, "")
 	requireNoError(c.t, err)
 	return wire.IngestRequest{Stream: stream, Token: c.signToken(stream), Grant: grant, Broadcast: segment.Broadcast{Format: "raw", Renditions: testRenditions}}
 }
@@ -91,7 +91,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 	requireNoError(t, err)
 	expiredToken, err := c.keys[topology.RoleAdmin].SignToken(auth.ScopePublish, "shop", time.Now().Add(-2*time.Hour), time.Hour)
 	requireNoError(t, err)
-	cappedToken, err := c.keys[topology.RoleRelay].SignCompactToken("shop", auth.PublishRight{IssuedAt: time.Now(), ExpiresAt: time.Now().Add(time.Hour), Bitrate: 1000})
+	cappedToken, err := c.keys[topology.RoleAdmin].SignCompactToken("shop", auth.PublishRight{IssuedAt: time.Now(), ExpiresAt: time.Now().Add(time.Hour), Bitrate: 1000})
 	requireNoError(t, err)
 	for _, test := range []struct {
 		modify     func(*wire.IngestRequest)

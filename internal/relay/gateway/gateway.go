@@ -28,7 +28,8 @@ const Pattern = wire.IngestPattern
 type Directory interface {
 	GetView() *topology.View
 	WatchChanges() <-chan struct{}
-	OpenBroadcast(ctx context.Context, stream string, tokenIssuedAt time.Time) (grant string, err error)
+	OpenBroadcast(ctx context.Context, stream, token string) (grant string, err error)
+	AuthorizePublisher(ctx context.Context, stream, token string) *wire.Refusal
 	RenewGrant(ctx context.Context, grant string) (string, error)
 }
 
@@ -103,8 +104,8 @@ func (g *Gateway) addWorker() (done func()) {
 // asynchronousDirectory implements forwarding.Directory.
 type asynchronousDirectory struct{ Directory }
 
-func (d asynchronousDirectory) OpenBroadcast(stream string, tokenIssuedAt time.Time, timeout time.Duration, done func(string, error)) {
-	go callWithTimeout(timeout, func(ctx context.Context) { done(d.Directory.OpenBroadcast(ctx, stream, tokenIssuedAt)) })
+func (d asynchronousDirectory) OpenBroadcast(stream, token string, timeout time.Duration, done func(string, error)) {
+	go callWithTimeout(timeout, func(ctx context.Context) { done(d.Directory.OpenBroadcast(ctx, stream, token)) })
 }
 
 func (d asynchronousDirectory) RenewGrant(grant string, timeout time.Duration, done func(string, error)) {

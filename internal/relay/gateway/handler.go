@@ -23,9 +23,18 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	defer g.addWorker()()
 	parsed.Token = auth.GetRequestToken(request)
 	wake := make(chan struct{}, 1)
-	response := waitForResponse(request.Context(), g.NewExchange(parsed, func() { alarm.Signal(wake) }), wake)
+	signal := func() { alarm.Signal(wake) }
+	exchange := g.NewExchange(parsed, signal)
+	response := waitForResponse(request.Context(), exchange, wake)
+	if response != nil && response.NeedsTokenCheck {
+		if refusal := g.directory.AuthorizePublisher(request.Context(), parsed.Stream, parsed.Token); refusal != nil {
+			response = exchange.RefuseToken(refusal)
+		} else {
+			response = waitForResponse(request.Context(), g.NewExchange(parsed, signal), wake)
+		}
+	}
 	switch {
-	case response == nil:
+	case response == nil || response.NeedsTokenCheck:
 		(&wire.Refusal{Code: wire.CodeUnavailable, Message: "the request was cancelled"}).WriteResponse(w)
 	case response.Refusal != nil:
 		response.Refusal.WriteResponse(w)

@@ -108,7 +108,15 @@ func (*testDirectory) GetAudiences() map[string]int { return nil }
 
 func (*testDirectory) RenewGrant(_ context.Context, grant string) (string, error) { return grant, nil }
 
-func (d *testDirectory) OpenBroadcast(_ context.Context, stream string, _ time.Time) (string, error) {
+func (d *testDirectory) AuthorizePublisher(_ context.Context, stream, token string) *wire.Refusal {
+	if _, err := d.cluster.keys[topology.RoleDirectory].VerifyPublishToken(token, stream); err != nil {
+		return &wire.Refusal{Code: wire.CodeUnauthorized, Message: err.Error()}
+	}
+	d.cluster.keys[topology.RoleRelay].ConfirmPublishToken(token, stream)
+	return nil
+}
+
+func (d *testDirectory) OpenBroadcast(_ context.Context, stream, _ string) (string, error) {
 	c := d.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -243,7 +251,10 @@ func startCluster(t *testing.T, ingressRate float64) *testCluster {
 	}
 	keyDirectory := t.TempDir() + "/keys"
 	requireNoError(t, auth.CreateKeys(keyDirectory))
-	for _, role := range []topology.Role{topology.RoleAdmin, topology.RoleDirectory, topology.RoleOrigin, topology.RoleRelay} {
+	signer, signerErr := auth.LoadSigningKeys(keyDirectory)
+	requireNoError(t, signerErr)
+	c.keys[topology.RoleAdmin] = signer
+	for _, role := range []topology.Role{topology.RoleDirectory, topology.RoleOrigin, topology.RoleRelay} {
 		keys, err := auth.LoadRoleKeys(keyDirectory, role)
 		requireNoError(t, err)
 		c.keys[role] = keys

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -103,6 +104,7 @@ func (s *Server) newHandler(slots chan struct{}, serve func(*exchange) error) ht
 		err := s.admitRequest(r, stream, slots)
 		if err == nil {
 			defer func() { <-slots }()
+			r = r.WithContext(history.WithReplayToken(r.Context(), auth.GetRequestToken(r)))
 			err = serve(&exchange{Request: r, archive: &archive{stream: stream, shards: s.listShards(stream)}, output: output, publicURL: s.PublicURL})
 		}
 		var refusal *wire.Refusal

@@ -21,10 +21,14 @@ const (
 	maxListBytes = 1 << 20
 )
 
+// LaunchTokenHeader carries the token of a launch; see TokenSigner.
+const LaunchTokenHeader = "Vokalo-Launch-Token"
+
 // Client is a Provider backed by one NewHandler server per host.
 type Client struct {
 	baseURLs   []string
 	secret     string
+	signToken  TokenSigner
 	httpClient *http.Client
 	isDown     []atomic.Bool // by host: its latest list failed
 
@@ -33,12 +37,12 @@ type Client struct {
 }
 
 // NewClient returns a Provider that spreads instances over the servers at baseURLs.
-func NewClient(baseURLs []string, secret string) (*Client, error) {
+func NewClient(baseURLs []string, secret string, signToken TokenSigner) (*Client, error) {
 	if len(baseURLs) == 0 {
 		return nil, errors.New("provider client needs at least one URL")
 	}
 	// The zero Transport uses no proxy, so the secret goes only to baseURLs.
-	c := &Client{secret: secret, isDown: make([]atomic.Bool, len(baseURLs)), httpClient: &http.Client{
+	c := &Client{secret: secret, signToken: signToken, isDown: make([]atomic.Bool, len(baseURLs)), httpClient: &http.Client{
 		Timeout: requestTimeout, Transport: &http.Transport{IdleConnTimeout: time.Minute},
 	}}
 	for _, baseURL := range baseURLs {
@@ -71,7 +75,7 @@ func (c *Client) Launch(ctx context.Context, id string) error {
 	}
 	slices.SortStableFunc(hostIndexes, func(a, b int) int { return len(lists[a]) - len(lists[b]) })
 	for _, hostIndex := range hostIndexes {
-		_, err = c.sendRequest(ctx, http.MethodPut, c.baseURLs[hostIndex]+instancesPath+"/"+id)
+		_, err = c.sendRequest(ctx, http.MethodPut, c.baseURLs[hostIndex]+instancesPath+"/"+id, c.signToken(id))
 		if !errors.Is(err, ErrRefused) {
 			break
 		}
@@ -94,7 +98,7 @@ func (c *Client) Terminate(ctx context.Context, id string) error {
 		return err
 	}
 	return c.callHosts(func(hostIndex int) error {
-		_, err := c.sendRequest(ctx, http.MethodDelete, c.baseURLs[hostIndex]+instancesPath+"/"+id)
+		_, err := c.sendRequest(ctx, http.MethodDelete, c.baseURLs[hostIndex]+instancesPath+"/"+id, "")
 		return err
 	})
 }
@@ -114,7 +118,7 @@ func (c *Client) listHosts(ctx context.Context, skipDown bool) ([][]Instance, er
 }
 
 func (c *Client) listHost(ctx context.Context, baseURL string) ([]Instance, error) {
-	body, err := c.sendRequest(ctx, http.MethodGet, baseURL+instancesPath)
+	body, err := c.sendRequest(ctx, http.MethodGet, baseURL+instancesPath, "")
 	if err != nil {
 		return nil, err
 	}
@@ -141,12 +145,15 @@ func (c *Client) callHosts(call func(hostIndex int) error) error {
 	return errors.Join(errs...)
 }
 
-func (c *Client) sendRequest(ctx context.Context, method, requestURL string) ([]byte, error) {
+func (c *Client) sendRequest(ctx context.Context, method, requestURL, launchToken string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, requestURL, nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.secret)
+	if launchToken != "" {
+		request.Header.Set(LaunchTokenHeader, launchToken)
+	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return nil, err

@@ -19,7 +19,7 @@ func startHost(t *testing.T, quota int, secret string) (*Process, *httptest.Serv
 func TestClientSpreadsInstancesOverHosts(t *testing.T) {
 	small, smallServer := startHost(t, 1, "secret")
 	large, largeServer := startHost(t, 3, "secret")
-	client, err := NewClient([]string{smallServer.URL, largeServer.URL + "/"}, "secret")
+	client, err := NewClient([]string{smallServer.URL, largeServer.URL + "/"}, "secret", signTestToken)
 	requireNoError(t, err)
 	requireInstances(t, client)
 	for _, id := range []string{"a", "a", "b", "c", "d", "b"} {
@@ -37,7 +37,7 @@ func TestClientSpreadsInstancesOverHosts(t *testing.T) {
 	requireInstances(t, client, Instance{"a", Booting}, Instance{"b", Booting}, Instance{"d", Booting})
 
 	_, failingServer := startHost(t, 1, "another secret")
-	client, err = NewClient([]string{largeServer.URL, failingServer.URL}, "secret")
+	client, err = NewClient([]string{largeServer.URL, failingServer.URL}, "secret", signTestToken)
 	requireNoError(t, err)
 	if instances, err := client.List(t.Context()); err == nil {
 		t.Errorf("list with one failing host returned %v with no error", instances)
@@ -58,7 +58,7 @@ func TestLaunchAvoidsHostThatIsDown(t *testing.T) {
 		w.WriteHeader(http.StatusBadGateway)
 	}))
 	defer failingServer.Close()
-	client, err := NewClient([]string{failingServer.URL, healthyServer.URL}, "secret")
+	client, err := NewClient([]string{failingServer.URL, healthyServer.URL}, "secret", signTestToken)
 	requireNoError(t, err)
 	isDown.Store(true)
 	requireNoError(t, errors.Join(client.Launch(t.Context(), "a"), client.Launch(t.Context(), "b")))
@@ -88,7 +88,7 @@ func TestHandlerRequiresTheSecret(t *testing.T) {
 
 func TestNewClientRejectsInvalidURLs(t *testing.T) {
 	for _, baseURLs := range [][]string{nil, {"no-scheme"}, {"file:///tmp"}} {
-		if _, err := NewClient(baseURLs, "secret"); err == nil {
+		if _, err := NewClient(baseURLs, "secret", signTestToken); err == nil {
 			t.Errorf("URLs %q were accepted", baseURLs)
 		}
 	}

@@ -25,17 +25,22 @@ const (
 //	v1 launch ID     exit 0 when started or already existing, 75 when refused, 69 when throttled
 //	v1 list          print one "ID STATE" line per instance
 //	v1 terminate ID  exit 0 when terminated or unknown
-type Command struct{ arguments []string }
+//
+// A launch has its token in the variable VOKALO_LAUNCH_TOKEN.
+type Command struct {
+	arguments []string
+	signToken TokenSigner
+}
 
-// NewCommand returns a Provider that runs arguments[0] with arguments[1:].
-func NewCommand(arguments []string) (*Command, error) {
+// NewCommand returns a Provider that runs arguments[0] with arguments[1:]. Only Launch needs signToken.
+func NewCommand(arguments []string, signToken TokenSigner) (*Command, error) {
 	if len(arguments) == 0 {
 		return nil, errors.New("provider command is empty")
 	}
 	if _, err := exec.LookPath(arguments[0]); err != nil {
 		return nil, fmt.Errorf("provider command: %w", err)
 	}
-	return &Command{arguments: slices.Clone(arguments)}, nil
+	return &Command{arguments: slices.Clone(arguments), signToken: signToken}, nil
 }
 
 // Launch implements Provider.
@@ -43,7 +48,7 @@ func (c *Command) Launch(ctx context.Context, id string) error {
 	if err := ValidateID(id); err != nil {
 		return err
 	}
-	_, err := c.runHook(ctx, "launch", id)
+	_, err := c.runHook(ctx, []string{"VOKALO_LAUNCH_TOKEN=" + c.signToken(id)}, "launch", id)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == refusedExitCode {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	} else if ok && exit.ExitCode() == throttledExitCode {
@@ -54,7 +59,7 @@ func (c *Command) Launch(ctx context.Context, id string) error {
 
 // List implements Provider.
 func (c *Command) List(ctx context.Context) ([]Instance, error) {
-	output, err := c.runHook(ctx, "list")
+	output, err := c.runHook(ctx, nil, "list")
 	if err != nil {
 		return nil, err
 	}
@@ -70,14 +75,15 @@ func (c *Command) Terminate(ctx context.Context, id string) error {
 	if err := ValidateID(id); err != nil {
 		return err
 	}
-	_, err := c.runHook(ctx, "terminate", id)
+	_, err := c.runHook(ctx, nil, "terminate", id)
 	return err
 }
 
-func (c *Command) runHook(ctx context.Context, operation ...string) (string, error) {
+func (c *Command) runHook(ctx context.Context, variables []string, operation ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, c.arguments[0], slices.Concat(c.arguments[1:], []string{"v1"}, operation)...)
+	command.Env = append(command.Environ(), variables...)
 	var stdout, stderr boundedBuffer
 	command.Stdout, command.Stderr, command.WaitDelay = &stdout, &stderr, time.Second
 	if err := command.Run(); err != nil {

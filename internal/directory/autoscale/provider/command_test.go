@@ -2,6 +2,9 @@ package provider
 
 import (
 	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,7 +20,7 @@ func TestEC2ExampleFollowsTheProtocol(t *testing.T) {
 	writeState := func(name, content string) {
 		requireNoError(t, os.WriteFile(filepath.Join(stateDirectory, name), []byte(content), 0o600))
 	}
-	hook, err := NewCommand([]string{"sh", "../../../../deploy/provider-ec2.sh", "production", "relay-template"})
+	hook, err := NewCommand([]string{"sh", "../../../../deploy/provider-ec2.sh", "production", "relay-template"}, signTestToken)
 	requireNoError(t, err)
 
 	requireInstances(t, hook)
@@ -58,7 +61,7 @@ func TestEC2ExampleFollowsTheProtocol(t *testing.T) {
 }
 
 func TestCommandRejectsInvalidInput(t *testing.T) {
-	if _, err := NewCommand([]string{filepath.Join(t.TempDir(), "missing")}); err == nil {
+	if _, err := NewCommand([]string{filepath.Join(t.TempDir(), "missing")}, signTestToken); err == nil {
 		t.Error("a missing executable was accepted")
 	}
 	for script, expected := range map[string]string{
@@ -67,7 +70,7 @@ func TestCommandRejectsInvalidInput(t *testing.T) {
 		"echo a running; echo a running": "listed twice",
 		"head -c 1100000 /dev/zero":      "exceeds",
 	} {
-		hook, err := NewCommand([]string{"sh", "-c", script})
+		hook, err := NewCommand([]string{"sh", "-c", script}, signTestToken)
 		requireNoError(t, err)
 		if _, err := hook.List(t.Context()); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("script %q returned %v, expected an error containing %q", script, err, expected)
@@ -89,4 +92,35 @@ func FuzzParseInstanceLines(f *testing.F) {
 			t.Fatalf("%d fields gave %d instances", fieldCount, len(instances))
 		}
 	})
+}
+
+func signTestToken(id string) string { return "token-of-" + id }
+
+func TestLaunchCarriesItsToken(t *testing.T) {
+	hook, err := NewCommand([]string{"sh", "-c", `test "$VOKALO_LAUNCH_TOKEN" = "token-of-$2"`}, signTestToken)
+	if err == nil {
+		err = hook.Launch(t.Context(), "auto-1")
+	}
+	if err != nil {
+		t.Errorf("the command did not get the token: %v", err)
+	}
+
+	tokens := make(chan string, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			tokens <- r.Header.Get(LaunchTokenHeader)
+		}
+		io.WriteString(w, `{"instances":[]}`)
+	}))
+	defer server.Close()
+	client, err := NewClient([]string{server.URL}, "secret", signTestToken)
+	if err == nil {
+		err = client.Launch(t.Context(), "auto-2")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if token := <-tokens; token != "token-of-auto-2" {
+		t.Errorf("the HTTP provider got token %q, expected token-of-auto-2", token)
+	}
 }

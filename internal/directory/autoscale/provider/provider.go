@@ -44,6 +44,10 @@ type Provider interface {
 	Terminate(ctx context.Context, id string) error
 }
 
+// TokenSigner returns the single-use token with which the instance id gets its certificate. A Provider for a real
+// cloud passes it to the instance with each launch.
+type TokenSigner func(id string) string
+
 var (
 	// ErrRefused reports a launch that the provider rejected, such as one over quota.
 	ErrRefused = errors.New("launch refused")

@@ -29,6 +29,8 @@ type Response struct {
 	Location string // of a redirect
 	Grant    *wire.IngestGrant
 	Session  *Session // the connection is upgraded; the driver must call Session.Close in the end
+	// NeedsTokenCheck: the driver must ask the directory about the token, and then start a new Exchange or call RefuseToken.
+	NeedsTokenCheck bool
 }
 
 // exchangePhase names what an Exchange waits for.
@@ -132,8 +134,12 @@ func (e *Exchange) getDirectoryAnswer(now time.Time, timeout time.Duration) *dir
 func (e *Exchange) start(now time.Time) *Response {
 	g, request := e.gateway, &e.request
 	e.receivedAt = now
-	tokenIssuedAt, err := e.authenticate()
-	if err != nil {
+	switch err := e.authenticate(); {
+	case errors.Is(err, auth.ErrNoTicketKey):
+		return e.refuseAsUnavailable(errNoView)
+	case errors.Is(err, auth.ErrUnconfirmed):
+		return &Response{NeedsTokenCheck: true}
+	case err != nil:
 		return e.refuse(reasonCredentials, &wire.Refusal{Code: wire.CodeUnauthorized, Message: err.Error()})
 	}
 	view := g.environment.Directory.GetView()
@@ -151,7 +157,7 @@ func (e *Exchange) start(now time.Time) *Response {
 		}
 		// This commits the stream's next epoch. The grant fences nobody until it is attached.
 		e.setPhase(now, phaseGranting)
-		g.environment.Directory.OpenBroadcast(request.Stream, tokenIssuedAt, grantTimeout, e.setDirectoryAnswer)
+		g.environment.Directory.OpenBroadcast(request.Stream, request.Token, grantTimeout, e.setDirectoryAnswer)
 		return nil
 	}
 	if refusal := checkTermination(view, request.Stream, request.Broadcast.Epoch); refusal != nil {
@@ -259,6 +265,14 @@ func (e *Exchange) refuse(reason string, refusal *wire.Refusal) *Response {
 	e.gateway.metrics.refusals.WithLabelValues(refusal.Code, reason).Inc()
 	e.recordRefusal(reason, refusal)
 	return &Response{Refusal: refusal}
+}
+
+// RefuseToken counts and returns the refusal that followed Response.NeedsTokenCheck.
+func (e *Exchange) RefuseToken(refusal *wire.Refusal) *Response {
+	if refusal.Code == wire.CodeUnauthorized {
+		return e.refuse(reasonCredentials, refusal)
+	}
+	return e.refuseAsUnavailable(errNoDirectory)
 }
 
 func (e *Exchange) refuseAsUnavailable(err *admissionError) *Response {

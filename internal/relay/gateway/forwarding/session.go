@@ -229,7 +229,8 @@ type Output struct {
 // Poll appends to buffer the records that are due, always with a status. Calls must not overlap.
 func (s *Session) Poll(now time.Time, buffer []byte) Output {
 	g := s.shard.gateway
-	if !now.Before(s.refreshAt) {
+	hasStaleTicket := s.refreshAt.Add(-sessionRefreshInterval).Before(g.options.Keys.TicketClock.GetAdjustmentTime())
+	if hasStaleTicket || !now.Before(s.refreshAt) {
 		buffer, s.refreshAt = g.makeSessionRecord(s, now).AppendFrame(buffer), now.Add(sessionRefreshInterval)
 	}
 	s.mutex.Lock()

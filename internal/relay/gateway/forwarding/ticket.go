@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -48,26 +49,28 @@ func (g *Gateway) makeSessionRecord(s *Session, now time.Time) wire.IngestSessio
 }
 
 // authenticate checks the request's grant, ticket and token. A resume ticket replaces the token, which may have expired meanwhile.
-func (e *Exchange) authenticate() (tokenIssuedAt time.Time, err error) {
+func (e *Exchange) authenticate() error {
 	keys, request := e.gateway.options.Keys, &e.request
 	if request.Grant != "" {
 		grantTicket, _, _ := strings.Cut(request.Ticket, ticketSeparator)
 		ticket, err := keys.VerifyTicket(grantTicket, getResumeSubject(request.Stream, request.Grant, request.Broadcast), e.receivedAt)
 		if err == nil && ticket.Kind == auth.TicketBroadcastResume {
 			e.isResume, e.addedShard, request.Broadcast.Epoch = true, int(ticket.Session>>32), uint32(ticket.Session)
-			return time.Time{}, nil
+			return nil
+		} else if errors.Is(err, auth.ErrNoTicketKey) {
+			return err
 		}
 		grant, err := keys.VerifyGrant(request.Grant)
 		if err != nil {
-			return time.Time{}, err
+			return err
 		}
 		if grant.Stream != request.Stream {
-			return time.Time{}, fmt.Errorf("the grant is for stream %q, not %q", grant.Stream, request.Stream)
+			return fmt.Errorf("the grant is for stream %q, not %q", grant.Stream, request.Stream)
 		}
 		request.Broadcast.Epoch, e.addedShard, e.hasHeadroom = grant.Epoch, grant.AddedShard, grant.Headroom != auth.Headroom{}
 	}
 	if request.Grant != "" && request.Ladder.Continues >= request.Broadcast.Epoch {
-		return time.Time{}, fmt.Errorf("the grant has epoch %d, and cannot continue epoch %d", request.Broadcast.Epoch, request.Ladder.Continues)
+		return fmt.Errorf("the grant has epoch %d, and cannot continue epoch %d", request.Broadcast.Epoch, request.Ladder.Continues)
 	}
 	request.Handoff = ""
 	if ticket, err := keys.VerifyTicket(request.Ticket, getQueueSubject(request.Stream), e.receivedAt); err == nil && ticket.Kind == auth.TicketQueue {
@@ -76,10 +79,10 @@ func (e *Exchange) authenticate() (tokenIssuedAt time.Time, err error) {
 	right, err := keys.VerifyPublishToken(request.Token, request.Stream)
 	for _, rendition := range request.Broadcast.Renditions {
 		if right.Bitrate > 0 && rendition.Bitrate > right.Bitrate {
-			return time.Time{}, fmt.Errorf("rendition %q declares %d bit/s, but the publish token permits %d", rendition.Name, rendition.Bitrate, right.Bitrate)
+			return fmt.Errorf("rendition %q declares %d bit/s, but the publish token permits %d", rendition.Name, rendition.Bitrate, right.Bitrate)
 		}
 	}
-	return right.IssuedAt, err
+	return err
 }
 
 // queue returns a refusal with a hint. A resume keeps its resume ticket, and an early retry its queue ticket.

@@ -1,0 +1,164 @@
+package agent
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// tokenCheckTimeout bounds AuthorizePublisher, and tokenCheckHint is the retry hint after it.
+	tokenCheckTimeout = 1500 * time.Millisecond
+	tokenCheckHint    = time.Second
+	// maxConcurrentTokenChecks bounds what a flood of invented tokens at one relay costs the directory.
+	maxConcurrentTokenChecks = 64
+)
+
+// LoadKeys returns the keys of the node with identity. At a cloud relay's first start, it waits until the directory
+// has exchanged the launch token for a certificate, or ctx ends.
+func LoadKeys(ctx context.Context, settings config.Node, identity auth.Identity, logger *slog.Logger) (*auth.Keys, error) {
+	keys, err := auth.LoadNodeKeys(settings.KeyDirectory, identity)
+	if err != nil || keys.HasCertificate() {
+		return keys, err
+	}
+	return keys, keys.Enroll(settings.DataDirectory, func(publicKey ed25519.PublicKey) ([]byte, error) {
+		if settings.Relay.LaunchToken == "" {
+			return nil, errors.New("key_directory has no certificate, and relay.launch_token (VOKALO_LAUNCH_TOKEN) is empty")
+		}
+		client := newLeaderClient(protocol.NewHTTPClient(keys), settings.Replicas, logger)
+		defer client.httpClient.CloseIdleConnections()
+		request := protocol.EnrollRequest{NodeID: settings.ID, Token: settings.Relay.LaunchToken, PublicKey: publicKey}
+		return client.requestCertificate(ctx, request)
+	})
+}
+
+// requestCertificate asks the replicas in turn, since no heartbeat has found the leader yet.
+func (c *leaderClient) requestCertificate(ctx context.Context, request protocol.EnrollRequest) ([]byte, error) {
+	body, err := protocol.EncodeBody(request)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		for index := range c.replicas {
+			var reply protocol.EnrollReply
+			attemptContext, cancel := context.WithTimeout(ctx, roundTimeout)
+			err = c.postBody(attemptContext, index, protocol.PathEnroll, body, &reply)
+			cancel()
+			if IsFinal(err) {
+				return []byte(reply.Certificates), err
+			}
+		}
+		c.logger.Warn("waiting for a certificate from the directory", "error", err)
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(outageRetryInterval):
+		}
+	}
+}
+
+// AuthorizePublisher returns nil if token permits publishing stream. It asks the directory once about a compact token.
+func (a *Agent) AuthorizePublisher(ctx context.Context, stream, token string) *wire.Refusal {
+	_, err := a.keys.VerifyPublishToken(token, stream)
+	if err == nil {
+		return nil
+	} else if !errors.Is(err, auth.ErrUnconfirmed) {
+		return &wire.Refusal{Code: wire.CodeUnauthorized, Message: err.Error()}
+	}
+	reply, err := a.requestTokenCheck(ctx, protocol.OpenRequest{Stream: stream, Token: token})
+	if err != nil {
+		return &wire.Refusal{
+			Code: wire.CodeUnavailable, RetryAfterMillis: tokenCheckHint.Milliseconds(),
+			Message: "the directory, which checks the publish token, is unavailable",
+		}
+	} else if !reply.IsValid {
+		return &wire.Refusal{Code: wire.CodeUnauthorized, Message: reply.Refusal}
+	}
+	a.keys.ConfirmPublishToken(token, stream)
+	return nil
+}
+
+func (a *Agent) requestTokenCheck(ctx context.Context, request protocol.OpenRequest) (reply protocol.TokenReply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, tokenCheckTimeout)
+	defer cancel()
+	select {
+	case a.tokenCheckSlots <- struct{}{}:
+		defer func() { <-a.tokenCheckSlots }()
+	case <-ctx.Done():
+		return reply, ctx.Err()
+	}
+	err = a.client.callLeader(ctx, protocol.PathCheckToken, request, &reply)
+	return reply, err
+}
+
+// ticketKeyCache keeps the latest ticket keys on disk, so that a relay which restarts during a directory outage
+// accepts its peers' tickets. The file name carries the format version.
+type ticketKeyCache struct {
+	path   string
+	latest atomic.Pointer[auth.TicketKeys] // nil until the directory has sent some
+}
+
+func newTicketKeyCache(dataDirectory string) *ticketKeyCache {
+	return &ticketKeyCache{path: filepath.Join(dataDirectory, "ticket-keys.v1")}
+}
+
+func (c *ticketKeyCache) loadInto(keys *auth.Keys) error {
+	data, err := os.ReadFile(c.path)
+	if err != nil {
+		return err
+	}
+	var cached auth.TicketKeys
+	if err := json.Unmarshal(data, &cached); err != nil {
+		return fmt.Errorf("%s: %w", c.path, err)
+	}
+	keys.SetTicketKeys(cached)
+	return nil
+}
+
+// applyTicketKeys takes the keys of a heartbeat's reply. The first replace the cached ones at once, which may have
+// been withdrawn long ago.
+func (a *Agent) applyTicketKeys(next auth.TicketKeys) {
+	current := a.ticketKeys.latest.Load()
+	switch {
+	case len(next.Secrets) == 0:
+		return
+	case current == nil:
+		a.keys.SetTicketKeys(next)
+	case next.Generation > current.Generation:
+		a.keys.ReplaceTicketKeys(next)
+		a.logger.Info("replacing the ticket key", "generation", next.Generation)
+	case next.Generation < current.Generation || next.Equal(*current):
+		return
+	default: // a step of a rotation
+		a.keys.SetTicketKeys(next)
+	}
+	a.ticketKeys.latest.Store(&next)
+}
+
+// runTicketKeyWriter saves new ticket keys until ctx ends.
+func (a *Agent) runTicketKeyWriter(ctx context.Context) {
+	var saved *auth.TicketKeys
+	a.followChanges(ctx, func() {
+		latest := a.ticketKeys.latest.Load()
+		if latest == saved {
+			return
+		}
+		saved = latest
+		data, err := json.Marshal(latest)
+		if err := errors.Join(err, replaceFile(a.ticketKeys.path, data)); err != nil {
+			a.logger.Warn("cannot cache the ticket key", "error", err)
+		}
+	})
+}

@@ -1,0 +1,24 @@
+package topology
+
+import "slices"
+
+// Trust lists the credentials that the cluster has withdrawn. The directory commits it, and every node applies it with
+// its next view. It is immutable. See docs/access.md.
+type Trust struct {
+	// Generation numbers the ticket key, and rises with every withdrawal of a certificate. From generation 1 on, nodes
+	// refuse the certificates that all nodes of a role shared in earlier releases.
+	Generation uint64 `json:"generation,omitempty"`
+	// RevokedIDs are sorted.
+	RevokedIDs []string `json:"revoked,omitempty"`
+	// HasRetiredStreamKeys refuses the compact publish tokens whose key relays held in earlier releases.
+	HasRetiredStreamKeys bool `json:"retired_stream_keys,omitempty"`
+}
+
+// IsRevoked reports whether every certificate that names nodeID is refused.
+func (t Trust) IsRevoked(nodeID string) bool {
+	_, isFound := slices.BinarySearch(t.RevokedIDs, nodeID)
+	return isFound
+}
+
+// AcceptsSharedCertificates reports whether a node may present a certificate that names only its role.
+func (t Trust) AcceptsSharedCertificates() bool { return t.Generation == 0 }
