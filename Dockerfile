@@ -1,10 +1,10 @@
-# docker build --build-arg VERSION=v1.0.0 -t vokalo .
+# docker build --build-arg VERSION="$(git describe --tags --always --dirty)" -t vokalo .
 FROM golang:1.26 AS build
 WORKDIR /source
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-ARG VERSION=development
+ARG VERSION
 RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X main.releaseVersion=$VERSION" -o /vokalo ./cmd/vokalo && mkdir /data
 # The image's user is not root, and needs this capability for ports below 1024. BuildKit copies it with the file.
 RUN apt-get update -qq && apt-get install -y -qq libcap2-bin && setcap cap_net_bind_service=+ep /vokalo

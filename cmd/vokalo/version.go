@@ -5,25 +5,40 @@ import (
 	"io"
 	"runtime"
 	"runtime/debug"
+	"strings"
 
 	"github.com/spf13/cobra"
 )
 
-// releaseVersion is set by deploy/release.sh.
+// releaseVersion is set by the Makefile and deploy/release.sh.
 var releaseVersion string
 
+// archivedCommit is replaced by `git archive`; see .gitattributes.
+const archivedCommit = "$Format:%h$"
+
 func getVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && releaseVersion == "" {
-		return info.Main.Version
+	info, _ := debug.ReadBuildInfo()
+	return selectVersion(releaseVersion, archivedCommit, info)
+}
+
+// selectVersion returns the release or commit that the build knows. info may be nil.
+func selectVersion(release, archived string, info *debug.BuildInfo) string {
+	switch {
+	case release != "":
+		return release
+	case !strings.HasPrefix(archived, "$"):
+		return archived
+	case info != nil && info.Main.Version != "" && info.Main.Version != "(devel)":
+		return info.Main.Version // a tag, or a pseudo-version that ends with the commit
 	}
-	return releaseVersion
+	return "unknown"
 }
 
 func newVersionCommand() *cobra.Command {
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "version",
-		Short: "Print the version",
+		Short: "Print the release or commit",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			build := map[string]string{"version": getVersion(), "go": runtime.Version(), "platform": runtime.GOOS + "/" + runtime.GOARCH}

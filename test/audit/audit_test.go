@@ -28,6 +28,20 @@ func TestAudit(t *testing.T) {
 	if testing.Short() {
 		t.Skip("-short is set, and the audit takes over a minute")
 	}
+	checks := maps.Clone(safetyChecks)
+	if *faultsFlag != "" {
+		delete(checks, "coverage")
+	}
+	if *timelinessFlag {
+		maps.Copy(checks, singleFaultChecks)
+	}
+	runAudit(t, buildExecutable(t), checks, func(w *workload) {
+		w.injectFaults(regexp.MustCompile(*faultsFlag), !*timelinessFlag)
+	})
+}
+
+// runAudit starts a cluster of executable, calls disturb under load, and applies checks to the history.
+func runAudit(t *testing.T, executable string, checks map[string]check, disturb func(*workload)) {
 	seed := *seedFlag
 	if seed == 0 {
 		seed = 1 + rand.Uint64N(1e9)
@@ -49,8 +63,6 @@ func TestAudit(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	executable := buildExecutable(t)
-	history.start = time.Now()
 	go history.recordStalls(t.Context())
 	c := startCluster(t.Context(), t, executable, directory, history, relayMbpsPerScale**scaleFlag)
 
@@ -58,18 +70,11 @@ func TestAudit(t *testing.T) {
 	isComplete := make(chan bool, 1)
 	go func() {
 		defer close(isComplete)
-		isComplete <- runWorkload(c, seed)
+		isComplete <- runWorkload(c, seed, disturb)
 	}()
-	checks := maps.Clone(safetyChecks)
 	if !<-isComplete {
 		delete(checks, "durability")
 		delete(checks, "coverage")
-	}
-	if *faultsFlag != "" {
-		delete(checks, "coverage")
-	}
-	if *timelinessFlag {
-		maps.Copy(checks, singleFaultChecks)
 	}
 	c.recordCrashesInLogs()
 	events := history.getEvents()
@@ -99,7 +104,7 @@ func buildExecutable(t *testing.T) string {
 }
 
 // runWorkload reports whether it got as far as reading the halls.
-func runWorkload(c *cluster, seed uint64) bool {
+func runWorkload(c *cluster, seed uint64, disturb func(*workload)) bool {
 	ctx, stopClients := context.WithCancel(c.ctx)
 	w := &workload{cluster: c, seed: seed, scale: *scaleFlag, clientContext: ctx, publishers: map[string]*publisher{}}
 	defer w.clients.Wait()
@@ -112,7 +117,7 @@ func runWorkload(c *cluster, seed uint64) bool {
 	for _, name := range []string{"grants-0", "grants-1"} {
 		w.clients.Go(func() { w.requestGrantsContinuously(name) })
 	}
-	if w.injectFaults(regexp.MustCompile(*faultsFlag), !*timelinessFlag); c.t.Failed() {
+	if disturb(w); c.t.Failed() {
 		return false
 	}
 	w.probeReplayToken()

@@ -30,6 +30,8 @@ type node struct {
 	id, role                           string
 	listenAddress, advertiseAddress    string
 	publicURL, monitorURL              string // publicURL is the admin API of a replica
+	rtmpAddress                        string // of a central relay
+	executable, keyDirectory           string
 	configPath, dataDirectory, logPath string
 	process                            *os.Process
 	processID                          atomic.Int64
@@ -88,6 +90,7 @@ func startCluster(ctx context.Context, t *testing.T, executable, directory strin
 			nodes = append(nodes, &node{
 				id: id, role: role, listenAddress: allocateAddress(), advertiseAddress: allocateAddress(),
 				publicURL: "http://" + allocateAddress(), monitorURL: "http://" + allocateAddress(),
+				executable: executable, keyDirectory: filepath.Join(c.keyDirectory, role),
 				configPath: filepath.Join(directory, id+".yaml"), dataDirectory: filepath.Join(directory, id), logPath: filepath.Join(directory, id+".log"),
 			})
 		}
@@ -108,8 +111,11 @@ func startCluster(ctx context.Context, t *testing.T, executable, directory strin
 		for index, relay := range relays {
 			address := strings.TrimPrefix(relay.publicURL, "http://")
 			relay.publicURL = relayScheme + address
-			c.writeConfig(relay, fmt.Sprintf("egress_mbps: %d\nrelay:\n  tier: %s\n  region: region-%d\n  public_url: %s\n  public_listen: %s%s",
-				relayMbps*map[string]int{"central": 2, "edge": 1}[tier], tier, index%2, relay.publicURL, address, tlsSettings))
+			if tier == "central" {
+				relay.rtmpAddress = allocateAddress()
+			}
+			c.writeConfig(relay, fmt.Sprintf("egress_mbps: %d\nrelay:\n  rtmp_listen: %q\n  tier: %s\n  region: region-%d\n  public_url: %s\n  public_listen: %s%s",
+				relayMbps*map[string]int{"central": 2, "edge": 1}[tier], relay.rtmpAddress, tier, index%2, relay.publicURL, address, tlsSettings))
 			c.relayIDs[relay.publicURL] = relay.id
 			if *tlsFlag {
 				c.relayIDs[formatResumeURL(relay)] = relay.id
@@ -169,7 +175,7 @@ func (c *cluster) signToken(arguments ...string) string {
 
 func (c *cluster) writeConfig(n *node, roleSettings string) {
 	text := fmt.Sprintf("version: 1\nid: %s\nlisten: %s\nadvertise: %s\nmonitor_listen: %s\nkey_directory: %q\ndata_directory: %q\nreplicas: [%s, %s, %s]\n%s\n",
-		n.id, n.listenAddress, n.advertiseAddress, strings.TrimPrefix(n.monitorURL, "http://"), filepath.Join(c.keyDirectory, n.role), n.dataDirectory,
+		n.id, n.listenAddress, n.advertiseAddress, strings.TrimPrefix(n.monitorURL, "http://"), n.keyDirectory, n.dataDirectory,
 		c.replicas[0].advertiseAddress, c.replicas[1].advertiseAddress, c.replicas[2].advertiseAddress, roleSettings)
 	c.requireNoError(os.WriteFile(n.configPath, []byte(text), 0o600))
 }
@@ -178,7 +184,7 @@ func (c *cluster) startNode(n *node) {
 	logFile, err := os.OpenFile(n.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	c.requireNoError(err)
 	defer logFile.Close()
-	command := exec.Command(c.executable, n.role, "--config", n.configPath)
+	command := exec.Command(n.executable, n.role, "--config", n.configPath, "--key-directory", n.keyDirectory)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = append(os.Environ(), "GOMAXPROCS=2")
 	c.recordHallState(n, kindHallUp)

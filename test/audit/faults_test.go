@@ -211,20 +211,25 @@ func (c *cluster) restartNodes(disk diskState, random *rand.Rand, nodes ...*node
 }
 
 func (c *cluster) terminateRelay(relay *node) {
-	c.addEvent(event{Kind: kindFault, Node: relay.id, Detail: "SIGTERM"})
-	relay.isExitExpected.Store(true)
-	c.requireNoError(relay.process.Signal(syscall.SIGTERM))
-	c.waitUntil(relay.id+" exits after SIGTERM", func() bool {
+	c.terminateNode(relay)
+	c.addEvent(event{Kind: kindRemovable, Node: relay.id})
+	c.startNode(relay)
+	c.waitUntilActive(relay)
+}
+
+// terminateNode sends SIGTERM, and waits for the exit.
+func (c *cluster) terminateNode(n *node) {
+	c.addEvent(event{Kind: kindFault, Node: n.id, Detail: "SIGTERM"})
+	n.isExitExpected.Store(true)
+	c.requireNoError(n.process.Signal(syscall.SIGTERM))
+	c.waitUntil(n.id+" exits after SIGTERM", func() bool {
 		select {
-		case <-relay.exited:
+		case <-n.exited:
 			return true
 		default:
 			return false
 		}
 	})
-	c.addEvent(event{Kind: kindRemovable, Node: relay.id})
-	c.startNode(relay)
-	c.waitUntilActive(relay)
 }
 
 // drainRelay drains a relay that has a viewer and a publisher that ignore handoffs and leave one after the other.

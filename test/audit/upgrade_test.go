@@ -1,0 +1,135 @@
+//go:build slow
+
+package audit
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// previousRelease is the commit from which CHANGELOG.md's first upgrade steps start.
+const previousRelease = "5e76e0c"
+
+// TestUpgrade follows those steps under the audit's load. One node is down at a time, so every check applies.
+func TestUpgrade(t *testing.T) {
+	checks := maps.Clone(safetyChecks)
+	maps.Copy(checks, singleFaultChecks)
+	checks["coverage"] = checkUpgradeCoverage
+	release, executable := buildRelease(t), buildExecutable(t)
+	runAudit(t, release, checks, func(w *workload) { w.upgradeCluster(executable) })
+}
+
+func checkUpgradeCoverage(history []event, report reportFunc) {
+	counts := countEvents(history)
+	for name := range strings.FieldsSeq("acked stored segment part ended granted hall_down removable playlist hls_segment") {
+		if counts[name] == 0 {
+			report(event{}, "the history has no %s event", name)
+		}
+	}
+}
+
+// buildRelease builds previousRelease from the repository's history.
+func buildRelease(t *testing.T) string {
+	directory := t.TempDir()
+	script := `git -C ../.. archive "$0" | tar -x -C "$1" && go build -C "$1" -buildvcs=false -o vokalo ./cmd/vokalo`
+	if output, err := exec.Command("sh", "-c", script, previousRelease, directory).CombinedOutput(); err != nil {
+		t.Fatalf("build %s: %v\n%s", previousRelease, err, output)
+	}
+	return filepath.Join(directory, "vokalo")
+}
+
+func (w *workload) upgradeCluster(executable string) {
+	encoder := w.startEncoder(w.centrals[0], w.centrals[1])
+	replayToken := w.signToken("replay", "*")
+	runNewCommand := func(arguments ...string) string {
+		command := exec.Command(executable, arguments...)
+		command.Env = append(os.Environ(), "VOKALO_KEYS="+w.keyDirectory, "VOKALO_ADMIN="+w.replicas[0].publicURL)
+		output, err := command.CombinedOutput()
+		if err != nil {
+			w.requireNoError(fmt.Errorf("vokalo %v: %w: %s", arguments, err, output))
+		}
+		return strings.TrimSpace(string(output))
+	}
+
+	// The encoder's relay comes after the one to which it reconnects.
+	centrals := append(slices.Clone(w.centrals[1:]), w.centrals[0])
+	for _, n := range slices.Concat(w.replicas, w.origins, w.edges[:3], centrals, w.edges[3:]) {
+		kind, _, _ := strings.Cut(n.id, "-")
+		w.upgradeNode(n, executable, runNewCommand("issue-keys", w.keyDirectory, kind, n.id), n == w.centrals[0])
+		w.probeExistingTokens(n.id, replayToken)
+	}
+
+	w.addEvent(event{Kind: kindFault, Detail: "retire the shared certificates"})
+	runNewCommand("trust", "retire-certificates")
+	time.Sleep(6 * time.Second) // the ticket key is replaced within 5 s
+	w.probeExistingTokens("retire-certificates", replayToken)
+	encoder.verifyRecording(replayToken)
+	newToken := runNewCommand("token", "publish", "*")
+	w.addExpectation("a new stream key", w.openBroadcast(w.edges[0], "new-seller", newToken), "200")
+	w.requireNoSharedSecretOnRelays()
+}
+
+// upgradeNode gives n its new binary and keys in one restart, and waits until every node is ready.
+func (w *workload) upgradeNode(n *node, executable, issuedDirectory string, hasEncoder bool) {
+	w.terminateNode(n)
+	w.recordHallState(n, kindHallDown)
+	if n.role == "relay" && !hasEncoder {
+		w.addEvent(event{Kind: kindRemovable, Node: n.id})
+	}
+	// The copy lies apart from the authority's key, as on a machine of its own.
+	n.executable, n.keyDirectory = executable, n.dataDirectory+".keys"
+	w.requireNoError(os.CopyFS(n.keyDirectory, os.DirFS(issuedDirectory)))
+	w.startNode(n)
+	for _, other := range w.nodes {
+		w.waitUntil(other.id+" is ready after the upgrade of "+n.id, func() bool {
+			status, _ := w.fetchURL("GET", other.monitorURL+"/readyz", "")
+			return status == http.StatusOK
+		})
+	}
+}
+
+// probeExistingTokens requires that an old and an upgraded relay each let a seller in and serve the archive.
+func (w *workload) probeExistingTokens(step, replayToken string) {
+	for _, relay := range []*node{w.edges[0], w.edges[5]} {
+		name := fmt.Sprintf("at %s after %s", relay.id, step)
+		w.addExpectation("an existing stream key "+name, w.openBroadcast(relay, "late-seller", w.publishToken), "200")
+		w.waitUntil("the archive is listed "+name, func() bool {
+			status, body := w.fetchURL("GET", relay.publicURL+"/v1/streams/stream-0/broadcasts", replayToken)
+			return status == http.StatusOK && strings.Contains(string(body), "segment_count")
+		})
+	}
+}
+
+// openBroadcast returns the status of a request for a grant. It repeats the request after a 503.
+func (w *workload) openBroadcast(relay *node, stream, token string) string {
+	var status int
+	w.waitUntil(relay.id+" answers a request for a grant", func() bool {
+		status, _ = w.fetchURL("POST", relay.publicURL+"/v1/streams/"+stream+"/ingest", token)
+		return status != 0 && status != http.StatusServiceUnavailable
+	})
+	return fmt.Sprint(status)
+}
+
+// requireNoSharedSecretOnRelays searches the relays' keys and disks for the old ticket.key, which is stored in base64.
+func (w *workload) requireNoSharedSecretOnRelays() {
+	file, err := os.ReadFile(filepath.Join(w.keyDirectory, "directory", "ticket.key"))
+	w.requireNoError(err)
+	secret := strings.Split(string(file), "\n")[1]
+	for _, relay := range slices.Concat(w.centrals, w.edges) {
+		paths, err := filepath.Glob(relay.dataDirectory + "*/*")
+		w.requireNoError(err)
+		for _, path := range paths {
+			if data, _ := os.ReadFile(path); strings.Contains(string(data), secret) {
+				w.t.Errorf("%s still has the shared secret", path)
+			}
+		}
+	}
+}
