@@ -14,7 +14,6 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
-	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
 )
 
 // Port says whom a listener of a PublicServer is for.
@@ -44,7 +43,7 @@ const (
 func (s *PublicServer) ServePort(listener *net.TCPListener, port Port) error {
 	_, raw, err := s.adoptListener(listener, port)
 	if err == nil {
-		s.acceptSockets(raw, &endpoint{port, s.tlsConfig, s.ready.addConn})
+		s.acceptSockets(raw, &endpoint{port, s.tlsConfig, serveHTTPS})
 		err = http.ErrServerClosed
 	}
 	return err
@@ -61,10 +60,8 @@ func (s *PublicServer) ListenTLS(listener *net.TCPListener, config *tls.Config) 
 	ready := newReadyListener(listener.Addr(), func() { file.Close() })
 	go func() {
 		defer ready.Close()
-		s.acceptSockets(raw, &endpoint{encoderPort, newHandshakeConfig(config, s.options.GetTicketKeys), func(conn net.Conn) {
+		s.acceptSockets(raw, &endpoint{encoderPort, newHandshakeConfig(config, s.options.GetTicketKeys), func(conn *tls.Conn, _ *clientConn) {
 			conn.SetDeadline(time.Time{})
-			transport := conn.(*tls.Conn).NetConn().(*rawsocket.CoalescingConn)
-			transport.Conn = transport.Conn.(*clientConn).TCPConn
 			ready.addConn(conn)
 		}})
 	}()
@@ -76,7 +73,7 @@ type endpoint struct {
 	port      Port
 	tlsConfig *tls.Config // nil without TLS
 	// deliver takes a connection that has had its turn and its handshake.
-	deliver func(net.Conn)
+	deliver func(*tls.Conn, *clientConn)
 }
 
 // acceptSockets returns when raw is closed.
@@ -108,7 +105,7 @@ func (s *PublicServer) acceptSockets(raw syscall.RawConn, target *endpoint) {
 			continue
 		}
 		delay := s.dispatcher.chargeConnection()
-		s.routeSocket(&Socket{Descriptor: descriptor, server: s, peer: peer, endpoint: target, class: intake.Join, acceptTime: getCPUTimeSince(startedAt)})
+		s.routeSocket(&socket{descriptor: descriptor, server: s, peer: peer, endpoint: target, class: intake.Join, acceptTime: getCPUTimeSince(startedAt)})
 		switch {
 		case delay > 0 && target.port != ResumePort:
 			if delayedAt.IsZero() {
@@ -130,7 +127,7 @@ func (s *PublicServer) adoptListener(listener *net.TCPListener, port Port) (*os.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	select {
-	case <-s.ready.closed:
+	case <-s.closed:
 		return nil, nil, http.ErrServerClosed
 	default:
 	}
@@ -139,16 +136,13 @@ func (s *PublicServer) adoptListener(listener *net.TCPListener, port Port) (*os.
 		return nil, nil, err
 	}
 	s.listeners = append(s.listeners, file)
-	if port == ResumePort {
-		s.resumeAddress = getAddress(listener.Addr())
-	}
 	raw, _ := file.SyscallConn() // fails only for a nil file
 	controlErr := raw.Control(func(descriptor uintptr) { err = rawio.ConfigureListener(int(descriptor)) })
 	return file, raw, errors.Join(controlErr, err)
 }
 
 // routeSocket queues socket in its class. Plain HTTP is cheaper to serve than to queue, unless the budget is short.
-func (s *PublicServer) routeSocket(socket *Socket) {
+func (s *PublicServer) routeSocket(socket *socket) {
 	switch {
 	case socket.port == encoderPort:
 		socket.class = intake.Retry
@@ -161,10 +155,9 @@ func (s *PublicServer) routeSocket(socket *Socket) {
 		return
 	default:
 		_, rest, _ := strings.Cut(socket.peekHead(), " ")
-		switch target, _, isComplete := strings.Cut(rest, " "); {
-		case isComplete && s.options.HasSession(target):
-			socket.class = intake.Resume
-		case rest == "" || isComplete && s.options.IsUnknown != nil && s.options.IsUnknown(target):
+		if target, _, isComplete := strings.Cut(rest, " "); isComplete {
+			socket.class = s.classifyRequest(target, intake.Join)
+		} else if rest == "" {
 			socket.class = intake.Invalid
 		}
 	}

@@ -177,11 +177,8 @@ func (d *dispatcher) stop() {
 	}
 }
 
-// chargeTask accounts for a handshake's or a refusal's cost.
+// chargeTask accounts for a handshake's or a refusal's cost. Whoever writes its bytes charges the link's limiter.
 func (d *dispatcher) chargeTask(cost Cost) {
-	if cost.WireSize > 0 {
-		d.limiter.Charge(time.Now(), int(cost.WireSize))
-	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.budget.ChargeTask(int(cost.WireSize))

@@ -79,19 +79,17 @@ func (c *clientConn) runHandshake() {
 	server := c.socket.server
 	server.silent.addConn(c.TCPConn)
 	c.SetDeadline(time.Now().Add(readTimeout))
-	secure := tls.Server(&rawsocket.CoalescingConn{Conn: c}, c.socket.tlsConfig)
-	c.isHandshaking = true
+	transport := &rawsocket.CoalescingConn{Conn: c}
+	secure := tls.Server(transport, c.socket.tlsConfig)
 	err := secure.Handshake()
-	c.isHandshaking = false
 	c.endTurn()
 	server.silent.removeConn(c.TCPConn)
 	server.answered.removeConn(c.TCPConn)
-	c.mutex.Lock()
-	c.chargeLocked(0, maxRefusalTime)
-	c.mutex.Unlock()
+	c.chargeWork(0, maxRefusalTime)
 	if err == nil {
 		server.metrics.countHandshake(c.socket.port, secure.ConnectionState().DidResume)
-		c.socket.deliver(secure)
+		transport.Conn = c.TCPConn
+		c.socket.deliver(secure, c)
 		return
 	}
 	if dropped, isDropped := errors.AsType[droppedError](err); isDropped {
@@ -100,10 +98,15 @@ func (c *clientConn) runHandshake() {
 		server.metrics.countClose(closeHandshakeFailed)
 		server.options.Logger.Debug("TLS handshake failed", "address", c.socket.peer, "error", err)
 	}
-	if header, isHeader := errors.AsType[tls.RecordHeaderError](err); isHeader && header.Conn != nil && isWord(string(header.RecordHeader[:3]), "") {
+	if header, isHeader := errors.AsType[tls.RecordHeaderError](err); isHeader && header.Conn != nil && isUpperCase(header.RecordHeader[:3]) {
 		c.TCPConn.Write([]byte(plainRequestResponse)) // the connection is closed in any case
 	}
 	c.Close()
+}
+
+// isUpperCase reports whether text could start the method of an HTTP request.
+func isUpperCase(text []byte) bool {
+	return !slices.ContainsFunc(text, func(character byte) bool { return character < 'A' || character > 'Z' })
 }
 
 const plainRequestResponse = "HTTP/1.0 400 Bad Request\r\n\r\nthe request is plain HTTP, and this port expects HTTPS\n"

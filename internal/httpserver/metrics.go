@@ -1,6 +1,8 @@
 package httpserver
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -12,13 +14,13 @@ const (
 	closeQueueFull       closeReason = "queue_full"
 	closeExpired         closeReason = "expired"   // it waited for intake.MaxWait
 	closeAbandoned       closeReason = "abandoned" // the client closed it while it waited
-	closeEvicted         closeReason = "evicted"   // it was the oldest of a full waitingSet
+	closeEvicted         closeReason = "evicted"   // it was the oldest of too many handshakes or idle connections
 	closeHandshakeFailed closeReason = "handshake_failed"
 	closeNoDescriptor    closeReason = "no_descriptor"
 )
 
 type publicMetrics struct {
-	closes                       map[closeReason]prometheus.Counter
+	closes                       map[closeReason]*atomic.Uint64
 	refusals, handshakes         *prometheus.CounterVec
 	acceptFailures, acceptDelays prometheus.Counter
 }
@@ -29,15 +31,20 @@ func newPublicMetrics(registerer prometheus.Registerer, s *PublicServer) publicM
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
 	}
 	m := publicMetrics{
-		closes:         map[closeReason]prometheus.Counter{},
+		closes:         map[closeReason]*atomic.Uint64{},
 		refusals:       newCounters("vokalo_public_refusals_total", "Redirects and error responses to clients, by the refusal's code.", "reason"),
 		handshakes:     newCounters("vokalo_public_handshakes_total", "Completed TLS handshakes with clients.", "port", "kind"),
 		acceptDelays:   newCounters("vokalo_public_accept_delays_total", "Pauses in accepting because connections alone exceed the link budget.").WithLabelValues(),
 		acceptFailures: newCounters("vokalo_public_accept_failures_total", "Failed accept calls, as when no descriptor is free.").WithLabelValues(),
 	}
-	closes := newCounters("vokalo_public_unanswered_total", "Clients' connections that were closed without an answer.", "reason")
-	for _, reason := range []closeReason{closeQueueFull, closeExpired, closeAbandoned, closeEvicted, closeHandshakeFailed, closeNoDescriptor} {
-		m.closes[reason] = closes.WithLabelValues(string(reason))
+	for _, reason := range []closeReason{
+		closeQueueFull, closeExpired, closeAbandoned, closeEvicted, closeHandshakeFailed, closeNoDescriptor,
+	} {
+		m.closes[reason] = new(atomic.Uint64)
+		factory.NewCounterFunc(prometheus.CounterOpts{
+			Name: "vokalo_public_unanswered_total", Help: "Clients' connections that were closed without an answer.",
+			ConstLabels: prometheus.Labels{"reason": string(reason)},
+		}, func() float64 { return float64(s.countCloses(reason)) })
 	}
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "vokalo_public_busy_seconds_total", Help: "CPU time of accepting, handshakes and refusals."},
 		func() float64 { return s.GetBusyTime().Seconds() })
@@ -50,7 +57,15 @@ func newPublicMetrics(registerer prometheus.Registerer, s *PublicServer) publicM
 	return m
 }
 
-func (m *publicMetrics) countClose(reason closeReason) { m.closes[reason].Inc() }
+func (s *PublicServer) countCloses(reason closeReason) uint64 {
+	count := s.metrics.closes[reason].Load()
+	if reason == closeEvicted {
+		count += s.options.Engine.CountEvictions()
+	}
+	return count
+}
+
+func (m *publicMetrics) countClose(reason closeReason) { m.closes[reason].Add(1) }
 func (m *publicMetrics) countRefusal(reason string)    { m.refusals.WithLabelValues(reason).Inc() }
 
 func (m *publicMetrics) countHandshake(port Port, isResumed bool) {

@@ -2,11 +2,9 @@ package httpserver
 
 import (
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/netip"
 	"os"
 	"runtime"
 	"sync"
@@ -17,10 +15,11 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 )
 
 const (
-	// Shares of intake.Headroom.ConnectionCount. The idle set may reach twice its share for minEvictionAge.
+	// Shares of intake.Headroom.ConnectionCount. The idle connections may reach twice their share for a second.
 	queuedShare    = 0.2
 	handshakeShare = 0.05 // for each of the two sets
 	idleShare      = 0.6
@@ -34,12 +33,16 @@ const (
 
 // PublicOptions configures a PublicServer.
 type PublicOptions struct {
-	Handler http.Handler
-	// Shortcut, if set, is offered the first request of each connection without TLS.
-	Shortcut Shortcut
+	// Engine owns the connections from the end of their handshakes.
+	Engine *delivery.Engine
+	// A request is offered to ServeSession, and then, within the budget, to Serve and to Handler. The first two may be nil.
+	// They report whether they have taken it, and run as a delivery.Handler does. ServeSession takes only the requests of
+	// running sessions, whose own budget limits them.
+	ServeSession, Serve func(*delivery.Exchange) bool
+	Handler             http.Handler
 	// HasSession reports whether a request's target proves that the cluster has admitted its client. It must not block.
 	HasSession func(target string) bool
-	// IsUnknown, if set, reports whether target is known to name nothing. Without TLS, such requests run last. It must not block.
+	// IsUnknown, if set, reports whether target is known to name nothing. Where the target is visible, such requests run last. It must not block.
 	IsUnknown func(target string) bool
 	// EntryURL is the base URL to which the resume port redirects any other request.
 	EntryURL string
@@ -60,33 +63,34 @@ type PublicOptions struct {
 // connections that admitted clients leave; what exceeds them waits briefly and is then closed before it costs more.
 // A handler that hijacks gets a *net.TCPConn, or a *tls.Conn on a *rawsocket.CoalescingConn on one.
 type PublicServer struct {
-	Server
-	options    PublicOptions
-	dispatcher *dispatcher
-	metrics    publicMetrics
-	tlsConfig  *tls.Config
-	misuse     *rateLimiter
+	options          PublicOptions
+	dispatcher       *dispatcher
+	metrics          publicMetrics
+	tlsConfig        *tls.Config
+	limiter          *rateLimiter
+	misuse           *rateLimiter
+	overRateResponse *delivery.Response
 	// silent holds the handshakes whose ClientHello is incomplete, and answered the others, which have cost more.
 	silent, answered *waitingSet
-	ready            *readyListener
+	closed           chan struct{}
+	closeOnce        sync.Once
 	// See CountEntryConnections.
 	servedCount, closedCount atomic.Uint64
 
-	mutex         sync.Mutex
-	listeners     []*os.File
-	resumeAddress netip.AddrPort
+	mutex     sync.Mutex
+	listeners []*os.File
 }
 
 // NewPublic returns a server that runs until Close.
 func NewPublic(options PublicOptions) *PublicServer {
 	s := &PublicServer{
-		Server: New(options.Handler, Limits{MaxRequestRate: options.MaxRequestRate}, options.Logger), options: options,
+		options: options, limiter: newRateLimiter(options.MaxRequestRate), closed: make(chan struct{}),
 		dispatcher: newDispatcher(options.Limiter, options.Headroom), misuse: newRateLimiter(maxMisuseRate),
 		silent: newWaitingSet(0, 0, ""), answered: newWaitingSet(0, 0, ""),
-		ready: newReadyListener(&net.TCPAddr{}, func() {}),
 	}
+	s.overRateResponse = delivery.RecordResponse(func(w http.ResponseWriter) { writeOverRate(w, options.MaxRequestRate) })
 	s.metrics = newPublicMetrics(options.Registerer, s)
-	for _, set := range []*waitingSet{s.silent, s.answered, s.waiting} {
+	for _, set := range []*waitingSet{s.silent, s.answered} {
 		set.onEviction = func() { s.metrics.countClose(closeEvicted) }
 	}
 	if options.TLS != nil {
@@ -94,10 +98,8 @@ func NewPublic(options PublicOptions) *PublicServer {
 			s.tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 		}
 	}
-	s.Handler, s.ConnContext = s.wrapHandler(s.Handler), addClientConn
 	s.SetHeadroom(options.Headroom)
-	s.dispatcher.startWorkers(s.ready.closed)
-	go s.Serve(s.ready) // ends at Close
+	s.dispatcher.startWorkers(s.closed)
 	return s
 }
 
@@ -108,7 +110,7 @@ func (s *PublicServer) SetHeadroom(headroom intake.Headroom) {
 	handshakeCount := min(getCount(handshakeShare), maxHandshakeCount*runtime.GOMAXPROCS(0))
 	s.silent.setMaxCount(handshakeCount)
 	s.answered.setMaxCount(handshakeCount)
-	s.waiting.setMaxCount(getCount(idleShare))
+	s.options.Engine.SetMaxIdleCount(getCount(idleShare))
 }
 
 // GetRefusalCost returns the mean cost of recent refusals, with their handshakes. It is zero before the first.
@@ -116,13 +118,6 @@ func (s *PublicServer) GetRefusalCost() Cost {
 	s.dispatcher.mutex.Lock()
 	defer s.dispatcher.mutex.Unlock()
 	return s.dispatcher.refusalCost
-}
-
-// GetJoinWait returns how long the oldest join has waited for its turn, or 0 if none waits.
-func (s *PublicServer) GetJoinWait() time.Duration {
-	s.dispatcher.mutex.Lock()
-	defer s.dispatcher.mutex.Unlock()
-	return s.dispatcher.queue.GetLongestWait(time.Since(s.dispatcher.start), intake.Join)
 }
 
 // GetBusyTime returns the total CPU time of accepting, handshakes and refusals, without that of garbage collection.
@@ -139,16 +134,15 @@ func (s *PublicServer) CountEntryConnections() (servedCount, closedCount uint64)
 	return s.servedCount.Load(), s.closedCount.Load()
 }
 
-// Close closes the listeners, and every connection that has not been hijacked.
-func (s *PublicServer) Close() error {
+// Close closes the listeners, and the connections that wait for the budget.
+func (s *PublicServer) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	err := errors.Join(s.ready.Close(), s.Server.Close())
+	s.closeOnce.Do(func() { close(s.closed) })
 	for _, file := range s.listeners {
 		file.Close() // fails only if it is closed already
 	}
 	s.dispatcher.stop()
-	return err
 }
 
 // readyListener passes connections that have had their turn to their protocol's server.

@@ -22,7 +22,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
-	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -50,6 +50,7 @@ func startPublicServer(t *testing.T, isSecure bool, configure func(*PublicOption
 		HasSession: func(target string) bool { return strings.Contains(target, "session") }, EntryURL: "https://entry.test",
 		MaxRequestRate: 1000, Headroom: ampleHeadroom, Limiter: budget.NewLimiter(1e12), Logger: logger,
 	}
+	options.Engine = delivery.StartEngine(t.Context(), options.Limiter, 1)
 	if isSecure {
 		root := t.TempDir()
 		requireNoError(t, auth.CreateKeys(root))
@@ -179,7 +180,7 @@ func TestResumesPassAndJoinsAreClosedUnsignedWithoutBudget(t *testing.T) {
 		joins = append(joins, s.dialTCP(EntryPort))
 		joins[len(joins)-1].Write(hello)
 	}
-	waitUntil(t, "20 joins are evicted", func() bool { return getCount(s.metrics.closes[closeQueueFull]) == 20 })
+	waitUntil(t, "20 joins are evicted", func() bool { return s.countCloses(closeQueueFull) == 20 })
 	expectStatus(t, s.dial(ResumePort), "/session", http.StatusOK)
 	for _, conn := range joins {
 		if size, err := conn.Read(make([]byte, 1)); size > 0 || os.IsTimeout(err) {
@@ -298,9 +299,11 @@ func TestQueuedClientRetriesOnItsConnectionWithinTheBudget(t *testing.T) {
 	expectStatus(t, conn, "/queued", http.StatusServiceUnavailable)
 	waitUntil(t, "the refusal is recorded", func() bool { return s.GetRefusalCost().WireSize > 0 })
 	first, refusedAt := s.GetRefusalCost(), time.Now()
-	if charged := s.options.Limiter.GetTotal(); first.WireSize < 1500 || charged != first.WireSize || first.CPUTime <= 0 {
-		t.Errorf("a handshake and a refusal cost %+v, and the link was charged %.0f bytes", first, charged)
+	if first.WireSize < 1500 || first.CPUTime <= 0 {
+		t.Errorf("a handshake and a refusal cost %+v", first)
 	}
+	const recordOverhead = 2 * 22 // of the head and the body
+	waitUntil(t, "the link is charged", func() bool { return s.options.Limiter.GetTotal() == first.WireSize+recordOverhead })
 	expectStatus(t, conn, "/queued", http.StatusServiceUnavailable)
 	expectStatus(t, conn, "/queued", http.StatusServiceUnavailable)
 	if elapsed := time.Since(refusedAt); elapsed < minRetryInterval || s.GetRefusalCost().WireSize >= first.WireSize || s.signatureCount.Load() != 1 {
@@ -317,10 +320,10 @@ func TestQueuedClientRetriesOnItsConnectionWithinTheBudget(t *testing.T) {
 
 func TestRefusedConnectionIsKeptOnlyForItsHintAndWithinTheLimit(t *testing.T) {
 	t.Parallel()
-	s := startPublicServer(t, true, func(options *PublicOptions) { options.Headroom.ConnectionCount = 2 }) // 1 idle
+	s := startPublicServer(t, true, func(options *PublicOptions) { options.Headroom.ConnectionCount = 4 }) // 2 idle
 	conn := s.dial(EntryPort)
 	expectStatus(t, conn, "/queued", http.StatusServiceUnavailable)
-	waitUntil(t, "the connection is idle", func() bool { return s.waiting.countConns() == 1 })
+	expectStatus(t, s.dial(EntryPort), "/", http.StatusOK)
 	if !expectStatus(t, s.dial(EntryPort), "/queued", http.StatusServiceUnavailable).Close {
 		t.Error("a connection beyond the limit was kept")
 	}
@@ -354,32 +357,36 @@ func TestPlainRequestToTLSPortGetsAnExplanation(t *testing.T) {
 	}
 }
 
-func TestShortcutSharesListenerAndRateLimit(t *testing.T) {
-	skipUnlessLinux(t)
+func TestOnlyRunningSessionsAreExemptFromTheRateLimit(t *testing.T) {
 	s := startPublicServer(t, false, func(options *PublicOptions) {
 		options.MaxRequestRate = 1
-		options.Shortcut = func(target string) func(*Socket) {
-			if target != "/short" {
-				return nil
-			}
-			return func(socket *Socket) {
-				socket.Refuse((&wire.Refusal{Code: wire.CodeQueued, Message: "shortcut"}).WriteResponse)
+		newServer := func(target string) func(*delivery.Exchange) bool {
+			return func(x *delivery.Exchange) bool {
+				isMatch := x.Target == target
+				if isMatch {
+					x.Respond(&delivery.Response{Status: http.StatusOK, Body: []byte(target)}, delivery.ClassControl)
+				}
+				return isMatch
 			}
 		}
+		options.Serve, options.ServeSession = newServer("/short"), newServer("/running")
 	})
 	fetchBody := func(target string) string {
 		_, body, err := fetchResponse(s.dial(EntryPort), target)
 		requireNoError(t, err)
 		return body
 	}
-	if short, other := fetchBody("/short"), fetchBody("/other"); !strings.Contains(short, "shortcut") || other != "handler" {
-		t.Errorf("bodies are %q and %q, expected shortcut and handler", short, other)
+	if short, other := fetchBody("/short"), fetchBody("/other"); short != "/short" || other != "handler" {
+		t.Errorf("bodies are %q and %q, expected /short and handler", short, other)
 	}
 	if s.options.Limiter.GetTotal() < connectionWireSize {
-		t.Error("the refusal was not charged to the link")
+		t.Error("the connection was not charged to the link")
 	}
 	for range 100 {
 		if strings.Contains(fetchBody("/short"), "exceeds the limit") {
+			if body := fetchBody("/running"); body != "/running" {
+				t.Errorf("a running session got %q", body)
+			}
 			return
 		}
 	}
@@ -392,29 +399,25 @@ func (s *waitingSet) countConns() int {
 	return s.queue.Len()
 }
 
-func TestReadoptedConnectionKeepsItsInputAndItsPort(t *testing.T) {
+func TestHijackedConnectionKeepsItsInput(t *testing.T) {
 	t.Parallel()
 	for _, isSecure := range []bool{false, true} {
-		var server atomic.Pointer[testServer]
 		s := startPublicServer(t, isSecure, func(options *PublicOptions) {
-			handler := options.Handler
-			options.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				next, isHijack := strings.CutPrefix(r.URL.Path, "/session/hijack")
-				if !isHijack {
-					handler.ServeHTTP(w, r)
-					return
+			options.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				conn, buffered, err := http.NewResponseController(w).Hijack()
+				if err == nil {
+					defer conn.Close()
+					io.CopyN(conn, buffered, int64(len("early late")))
 				}
-				conn, _, _ := http.NewResponseController(w).Hijack()
-				socket, _ := rawsocket.Adopt(conn)
-				conn, _ = socket.Release()
-				server.Load().Readopt(conn, []byte("GET "+next+" HTTP/1.1\r\nHost: test\r\n\r\n"))
 			})
 		})
-		server.Store(s)
 		conn := s.dial(EntryPort)
-		expectStatus(t, conn, "/session/hijack/session/hijack/queued", http.StatusServiceUnavailable)
-		expectStatus(t, conn, "/", http.StatusOK)
-		expectStatus(t, s.dial(ResumePort), "/session/hijack/join", http.StatusTemporaryRedirect)
+		io.WriteString(conn, "GET / HTTP/1.1\r\nHost: test\r\nUpgrade: echo\r\n\r\nearly")
+		early, _ := io.ReadAll(io.LimitReader(conn, int64(len("early"))))
+		io.WriteString(conn, " late")
+		if late, err := io.ReadAll(conn); string(early)+string(late) != "early late" {
+			t.Errorf("isSecure is %v: the echo is %q and %q, with error %v", isSecure, early, late, err)
+		}
 	}
 }
 

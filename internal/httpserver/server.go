@@ -21,7 +21,7 @@ const (
 	idleTimeout  = 30 * time.Second
 	// maxStreamCount is the least that RFC 9113 recommends.
 	maxStreamCount = 100
-	// An HTTP/2 peer that has sent nothing for pingTimeout is pinged, and closed after another. That frees the reservation of a viewer that vanished.
+	// An HTTP/2 peer that has sent nothing for pingTimeout is pinged, and closed after another.
 	pingTimeout = 5 * time.Second
 )
 
@@ -40,21 +40,25 @@ type Server struct {
 	waiting *waitingSet
 }
 
+func writeOverRate(writer http.ResponseWriter, maxRequestRate int) {
+	refusal := wire.Refusal{
+		Code: wire.CodeUnavailable, RetryAfterMillis: 1000,
+		Message: fmt.Sprintf("this address exceeds the limit of %d requests per second", maxRequestRate),
+	}
+	writer.Header().Set("Connection", "close")
+	refusal.WriteResponse(writer)
+}
+
 // New returns a server for handler.
 func New(handler http.Handler, limits Limits, logger *slog.Logger) Server {
 	limiter, waiting := newRateLimiter(limits.MaxRequestRate), newWaitingSet(limits.MaxWaitingCount, minEvictionAge, evictionResponse)
-	refusal := wire.Refusal{
-		Code: wire.CodeUnavailable, RetryAfterMillis: 1000,
-		Message: fmt.Sprintf("this address exceeds the limit of %d requests per second", limits.MaxRequestRate),
-	}
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if limiter.allowRequest(request.RemoteAddr, time.Since(limiter.start)) {
 				handler.ServeHTTP(writer, request)
 				return
 			}
-			writer.Header().Set("Connection", "close")
-			refusal.WriteResponse(writer)
+			writeOverRate(writer, limits.MaxRequestRate)
 		}),
 		ConnState:      waiting.recordState,
 		MaxHeaderBytes: maxHeaderBytes, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"crypto/tls"
 	"net"
 	"net/netip"
 	"os"
@@ -8,15 +9,17 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
+	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 )
 
-// maxPeekSize is the longest request head that a Shortcut can take.
+// maxPeekSize is the longest request line by which a connection without TLS is classified.
 const maxPeekSize = 2048
 
-// Socket is an accepted connection that has no goroutine, no buffer and no entry in the runtime's poller.
-type Socket struct {
-	// Descriptor is a non-blocking TCP socket.
-	Descriptor int
+// socket is an accepted connection that has no goroutine, no buffer and no entry in the runtime's poller.
+type socket struct {
+	// descriptor is a non-blocking TCP socket.
+	descriptor int
 
 	server *PublicServer
 	peer   netip.Addr
@@ -27,15 +30,15 @@ type Socket struct {
 	startedAt  time.Time     // of run
 }
 
-func (s *Socket) getClass() intake.Class { return s.class }
+func (s *socket) getClass() intake.Class { return s.class }
 
-func (s *Socket) isJoin() bool { return s.port == EntryPort && s.class == intake.Join }
+func (s *socket) isJoin() bool { return s.port == EntryPort && s.class == intake.Join }
 
 // drop resets the connection, which takes one packet and leaves no state in the kernel.
-func (s *Socket) drop(reason closeReason) {
+func (s *socket) drop(reason closeReason) {
 	startedAt := time.Now()
-	rawio.DiscardOnClose(s.Descriptor)
-	rawio.Close(s.Descriptor)
+	rawio.DiscardOnClose(s.descriptor)
+	rawio.Close(s.descriptor)
 	s.server.metrics.countClose(reason)
 	if s.isJoin() {
 		s.server.closedCount.Add(1)
@@ -43,12 +46,12 @@ func (s *Socket) drop(reason closeReason) {
 	s.server.dispatcher.chargeTask(Cost{CPUTime: s.acceptTime + getCPUTimeSince(startedAt)})
 }
 
-func (s *Socket) run() {
+func (s *socket) run() {
 	s.startedAt = time.Now()
 	server := s.server
 	if s.isQueued {
 		// The kernel's figure includes the wait in the listener's backlog.
-		switch silence, isClosed := rawio.GetPeerState(s.Descriptor); {
+		switch silence, isClosed := rawio.GetPeerState(s.descriptor); {
 		case isClosed:
 			s.drop(closeAbandoned)
 			return
@@ -60,26 +63,45 @@ func (s *Socket) run() {
 	if s.isJoin() {
 		server.servedCount.Add(1)
 	}
-	if s.tlsConfig == nil && s.serveShortcut() {
+	if s.tlsConfig == nil {
+		cost := Cost{CPUTime: s.acceptTime, WireSize: connectionWireSize}
+		server.dispatcher.chargeTask(Cost{CPUTime: cost.CPUTime})
+		s.serveHTTP(rawsocket.FromDescriptor(s.descriptor), false, cost)
 		return
 	}
 	conn, err := s.openConn()
-	switch {
-	case err != nil:
+	if err != nil {
 		server.metrics.countClose(closeNoDescriptor)
-	case s.tlsConfig == nil:
-		s.deliver(conn)
-	default:
-		released := make(chan struct{})
-		conn.released = released
-		go conn.runHandshake()
-		<-released
+		return
 	}
+	released := make(chan struct{})
+	conn.released = released
+	go conn.runHandshake()
+	<-released
 }
 
-// openConn replaces the socket by a connection, and closes Descriptor in any case.
-func (s *Socket) openConn() (*clientConn, error) {
-	file := os.NewFile(uintptr(s.Descriptor), "")
+// serveHTTP passes the connection, which has cost the relay cost so far, to the delivery engine.
+func (s *socket) serveHTTP(connection rawsocket.Socket, isMultiplexed bool, cost Cost) {
+	s.server.options.Engine.AddConnection(&delivery.TCPSocket{Socket: connection}, delivery.ConnectionOptions{
+		Handler: &client{server: s.server, peer: s.peer, port: s.port, workStart: time.Now(), cost: cost},
+		Peer:    s.peer, IsMultiplexed: isMultiplexed,
+	})
+}
+
+// serveHTTPS is the endpoint.deliver of HTTP.
+func serveHTTPS(secure *tls.Conn, c *clientConn) {
+	isMultiplexed := secure.ConnectionState().NegotiatedProtocol == "h2"
+	connection, err := rawsocket.Adopt(secure)
+	if err != nil {
+		c.socket.server.metrics.countClose(closeNoDescriptor)
+		return
+	}
+	c.socket.serveHTTP(connection, isMultiplexed, c.cost)
+}
+
+// openConn replaces the socket by a connection, and closes descriptor in any case.
+func (s *socket) openConn() (*clientConn, error) {
+	file := os.NewFile(uintptr(s.descriptor), "")
 	defer file.Close()
 	conn, err := net.FileConn(file)
 	if err != nil {
@@ -90,25 +112,8 @@ func (s *Socket) openConn() (*clientConn, error) {
 	return &clientConn{TCPConn: tcp, socket: s, workStart: s.startedAt.Add(-s.acceptTime), cost: Cost{WireSize: connectionWireSize}}, nil
 }
 
-func (s *Socket) peekHead() string {
+func (s *socket) peekHead() string {
 	var head [maxPeekSize]byte
-	size, _ := rawio.Peek(s.Descriptor, head[:]) // an error shows at the next read
+	size, _ := rawio.Peek(s.descriptor, head[:]) // an error shows at the next read
 	return string(head[:size])
-}
-
-// serveShortcut leaves the request unread unless it reports true.
-func (s *Socket) serveShortcut() bool {
-	server, head := s.server, s.peekHead()
-	target, isSimple := parseSimpleGet(head)
-	if !isSimple || server.options.Shortcut == nil {
-		return false
-	}
-	respond := server.options.Shortcut(target)
-	if respond == nil || !server.limiter.allowAddress(s.peer, time.Since(server.limiter.start)) {
-		return false
-	}
-	var discarded [maxPeekSize]byte
-	rawio.Read(s.Descriptor, discarded[:len(head)]) // closing a socket with unread data would reset it
-	respond(s)
-	return true
 }

@@ -49,12 +49,6 @@ func (s *waitingSet) setMaxCount(maxCount int) {
 	s.maxCount = maxCount
 }
 
-func (s *waitingSet) isNearlyFull() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.queue.Len() >= s.maxCount-s.maxCount/8
-}
-
 // recordState is an http.Server.ConnState that keeps the new and idle connections in the set.
 func (s *waitingSet) recordState(conn net.Conn, state http.ConnState) {
 	if state == http.StateNew || state == http.StateIdle {
@@ -96,9 +90,6 @@ func (s *waitingSet) removeLocked(conn net.Conn) {
 
 func (s *waitingSet) evictConn(conn net.Conn) {
 	s.onEviction()
-	if readopted, ok := conn.(*readoptedConn); ok {
-		conn = readopted.Conn
-	}
 	if secure, ok := conn.(*tls.Conn); ok {
 		secure.NetConn().Close() // a write could wait for the handshake
 		return

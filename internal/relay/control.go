@@ -37,7 +37,6 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 		case <-ticker.C:
 			var observed control.Observations
 			observed.Delivery, observed.Delay = r.edge.TakeObservations()
-			observed.Delivery.WriteLag = max(observed.Delivery.WriteLag, r.hls.TakeWriteLag())
 			observed.Resources = meter.Read(time.Now())
 			collector.Update(observed.Resources, encoderHeapGrowth*float64(r.encoderCount.Load()))
 			observed.Resources.ElasticTime = r.public.GetBusyTime()

@@ -21,7 +21,9 @@ const encoderHeapGrowth = 2 << 20
 // this relay's own gateway. They cannot be handed off, so only owned relays take them.
 func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, mux *http.ServeMux, metrics *encoder.Metrics) error {
 	gateway := encoder.NewLocalListener()
-	go r.public.Serve(gateway) // ends when the server closes
+	localServer := &http.Server{Handler: mux}
+	context.AfterFunc(ctx, func() { localServer.Close() })
+	go localServer.Serve(gateway)
 	adapter := &encoder.Adapter{
 		Publisher: client.PublisherOptions{Entries: []string{encoder.LocalURL}, Dial: gateway.Dial, Pinned: true},
 		Admit: func(stream, token string) (func(), error) {

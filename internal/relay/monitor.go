@@ -11,7 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/monitor"
 	"github.com/vokalo-live/vokalo/internal/relay/control"
-	"github.com/vokalo-live/vokalo/internal/relay/fanout"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -20,7 +20,7 @@ func (r *relay) registerMonitoring(registerer prometheus.Registerer) {
 	monitor.RegisterReadiness(registerer, r.checkReadiness)
 	monitor.RegisterSessions(registerer, &r.sessions)
 	bbrAvailable := promauto.With(registerer).NewGauge(prometheus.GaugeOpts{Name: "vokalo_relay_bbr_available", Help: "1 if the relay may select BBR for distant viewers."})
-	if err := fanout.CheckBBR(); err != nil {
+	if err := delivery.CheckBBR(); err != nil {
 		r.logger.Warn("BBR is not available, so distant viewers on lossy paths may fall behind", "error", err)
 	} else {
 		bbrAvailable.Set(1)

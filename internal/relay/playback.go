@@ -24,15 +24,15 @@ const (
 func (r *relay) addPlaybackRoutes(mux *http.ServeMux, keys *auth.Keys, registerer prometheus.Registerer) {
 	r.hls = hls.NewServer(hls.Options{
 		Self: r.self, Keys: keys, Table: r.upstream.Table, Admit: r.edge.AdmitJoin, IsLost: r.upstream.IsLost,
-		Admission: r.admission, Limiter: r.limiter, GetView: r.directory.GetView, Readopt: r.public.Readopt,
+		Admission: r.admission, GetView: r.directory.GetView,
 		SpareConnectionCount: int(spareDescriptorShare * resource.GetDescriptorLimit()), Logger: r.logger, Sessions: &r.sessions, Registerer: registerer,
 	})
 	r.hls.AddRoutes(mux)
-	(&discovery.Server{Self: r.self, GetView: r.directory.GetView, CheckReadiness: r.checkReadiness, Limiter: r.limiter}).AddRoutes(mux)
+	(&discovery.Server{Self: r.self, GetView: r.directory.GetView, CheckReadiness: r.checkReadiness}).AddRoutes(mux)
 	addHeadRoutes(mux, r.edge.CheckAccess)
 	replay.NewServer(replay.Options{
 		PublicURL: r.self.PublicURL, Keys: keys, GetView: r.directory.GetView,
-		Limiter: r.limiter, GetSpareRate: r.getReplayRate, Logger: r.logger,
+		GetSpareRate: r.getReplayRate, Logger: r.logger,
 	}).AddRoutes(mux)
 }
 

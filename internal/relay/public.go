@@ -18,6 +18,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/resource"
@@ -79,7 +80,9 @@ func (l publicListeners) close() {
 
 func (r *relay) newPublicServer(handler http.Handler, listeners publicListeners, settings config.Relay, keys *auth.Keys, registerer prometheus.Registerer) *httpserver.PublicServer {
 	return httpserver.NewPublic(httpserver.PublicOptions{
-		Handler: answerPreflights(handler), Shortcut: r.edge.FindShortcut, IsUnknown: r.edge.IsUnknownTarget, EntryURL: settings.PublicURL,
+		Engine: r.engine, ServeSession: r.hls.ServeSession, Handler: answerPreflights(handler),
+		Serve:     func(x *delivery.Exchange) bool { return r.edge.ServeViewer(x) || r.hls.ServeResource(x) },
+		IsUnknown: r.edge.IsUnknownTarget, EntryURL: settings.PublicURL,
 		HasSession: func(target string) bool { return hasSession(keys, target, time.Now()) },
 		TLS:        listeners.certificate.NewConfig(), GetTicketKeys: keys.DeriveTLSTicketKeys,
 		MaxRequestRate: cmp.Or(settings.MaxRequestRate, defaultMaxRequestRate),

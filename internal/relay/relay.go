@@ -25,6 +25,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/control"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/encoder"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway"
@@ -33,7 +34,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/relay/upstream"
 	"github.com/vokalo-live/vokalo/internal/topology"
-	"github.com/vokalo-live/vokalo/internal/wire"
 	"github.com/vokalo-live/vokalo/web/player"
 )
 
@@ -45,6 +45,7 @@ type relay struct {
 	admission *admission.Controller
 	upstream  *upstream.Manager
 	parent    *live.Server
+	engine    *delivery.Engine
 	edge      *edge.Edge
 	gateway   *gateway.Gateway
 	hls       *hls.Server
@@ -88,13 +89,12 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	}
 	r.keys, r.certificate = keys, listeners.certificate
 	mux := http.NewServeMux()
-	mux.Handle(wire.WatchPattern, r.edge)
 	mux.Handle(gateway.Pattern, r.gateway)
-	r.public = r.newPublicServer(mux, listeners, node.Relay, keys, registerer)
-	defer r.public.Close()
 	player.AddRoutes(mux)
 	r.addPlaybackRoutes(mux, keys, registerer)
 	defer r.hls.Close()
+	r.public = r.newPublicServer(mux, listeners, node.Relay, keys, registerer)
+	defer r.public.Close()
 	r.control.Duties = control.Duties{
 		Edge: r.edge, HLS: r.hls, Gateway: r.gateway, Parent: r.parent, Upstream: r.upstream, Table: r.upstream.Table, ReportNow: r.directory.ReportNow,
 	}
@@ -165,9 +165,10 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 		Upstream:      r.upstream,
 		HandleTimeout: func(stream string) { r.control.HandleBroadcasterTimeout(time.Now(), stream) },
 	})
-	r.edge, err = edge.Start(ctx, edge.Options{
-		Keys: keys, Table: r.upstream.Table, Upstream: r.upstream, Admission: r.admission, Limiter: r.limiter,
-		EgressRate: self.EgressRate, GetPlayback: r.directory.GetPlayback, Logger: logger, Sessions: &r.sessions, Registerer: registerer,
-	})
-	return r, err
+	r.engine = delivery.StartEngine(ctx, r.limiter, self.EgressRate)
+	r.edge = edge.New(edge.Options{
+		Keys: keys, Table: r.upstream.Table, Upstream: r.upstream, Admission: r.admission,
+		GetPlayback: r.directory.GetPlayback, Logger: logger, Sessions: &r.sessions, Registerer: registerer,
+	}, r.engine)
+	return r, nil
 }

@@ -1,17 +1,19 @@
 package deterministic
 
 import (
+	"encoding/binary"
 	"io"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/clientcore/race"
 	"github.com/vokalo-live/vokalo/internal/lab/deterministic/model"
 	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/timing"
-	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -65,41 +67,50 @@ func (c *publicConnection) answerViewer(request *wire.WatchRequest, outcome edge
 		return
 	}
 	session, record := r.edge.OpenSession(request, outcome.Acceptance)
-	head, socket := record.AppendFrame(nil), &viewerSocket{relay: r, socket: c.socket, sessionID: outcome.Acceptance.SessionID}
-	r.limiter.Charge(r.process.Now(), budget.GetWireSize(responseHeadSize+len(head)))
+	socket := &viewerSocket{relay: r, socket: c.socket}
+	r.limiter.Charge(r.process.Now(), budget.GetWireSize(responseHeadSize))
 	c.socket.Receiver = socket
 	c.socket.Send(acceptedResponse, responseHeadSize)
-	c.socket.Write(head)
-	if err := r.worker.Attach(session.NewAttachment(socket, request, outcome.Acceptance)); err != nil {
-		r.sim.addError(r.getName(), err)
-	}
-	r.isWorkerWoken = true
+	var address [16]byte // each session is in a network of its own
+	binary.LittleEndian.PutUint64(address[:], outcome.Acceptance.SessionID)
+	r.worker.Do(func() {
+		var exchange *delivery.Exchange
+		socket.connection, exchange = r.worker.AddStream(socket, netip.AddrFrom16(address))
+		exchange.StartStream(nil, record.AppendFrame(nil))
+		r.worker.Attach(session.NewAttachment(exchange, request, outcome.Acceptance))
+	})
 	if c.socket.IsClosed() {
 		socket.HandleClose(io.EOF)
 	}
 }
 
-// viewerSocket implements fanout.Connection. Its send buffer takes whatever the fan-out's own limits allow.
+// viewerSocket implements delivery.Socket. Its send buffer takes whatever the fan-out's own limits allow.
 type viewerSocket struct {
-	relay     *relayProcess
-	socket    *model.Socket
-	sessionID uint64
+	relay      *relayProcess
+	socket     *model.Socket
+	connection *delivery.Connection
+	readErr    error
 }
 
 func (s *viewerSocket) Receive(model.Message) {}
 
-func (s *viewerSocket) HandleClose(error) { s.relay.worker.HandlePeerClose(s.sessionID, s) }
+func (s *viewerSocket) HandleClose(error) {
+	s.readErr = io.EOF
+	s.relay.worker.Post(s.connection.HandleReady)
+}
 
-func (s *viewerSocket) Write(data []byte, isImmutable bool, _ *[]byte) (wireSize int, err error) {
+func (s *viewerSocket) Read([]byte) (int, error) { return 0, s.readErr }
+
+func (s *viewerSocket) Write(_, data []byte, isShared bool, _ *[]byte) (written int, err error) {
 	if s.socket.IsClosed() {
 		return 0, io.ErrClosedPipe
 	}
-	if !isImmutable {
+	if !isShared {
 		data = append([]byte(nil), data...)
 	}
 	s.relay.process.Charge(getTransferCost(len(data)))
 	s.socket.Write(data)
-	return budget.GetWireSize(len(data)), nil
+	return len(data), nil
 }
 
 func (s *viewerSocket) Flush() (int, error)        { return 0, nil }
@@ -109,9 +120,6 @@ func (s *viewerSocket) GetBusyTime() time.Duration { return s.socket.GetBusyTime
 func (s *viewerSocket) IsPeerUnreachable() bool    { return s.socket.GetStallTime() >= unreachableTime }
 func (s *viewerSocket) IsReceiverFull() bool       { return s.socket.IsReceiverFull() }
 func (s *viewerSocket) TuneForLongPath()           {}
-
-// GetPeerNetwork puts each session in a network of its own.
-func (s *viewerSocket) GetPeerNetwork() uint64 { return topology.MixHash(s.sessionID) }
 
 func (s *viewerSocket) Close(abort bool) {
 	if abort {

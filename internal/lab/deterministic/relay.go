@@ -7,6 +7,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/control"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
@@ -53,10 +54,10 @@ func startRelay(n *node) *relayProcess {
 		HandleTimeout: func(stream string) { r.control.HandleBroadcasterTimeout(now(), stream) },
 	}, forwarding.Environment{Directory: r.agent, StartShard: r.startShard, Seed: sim.Random.Uint64()}, now())
 	r.edge = edge.NewCore(edge.Options{
-		Keys: keys, Table: r.router.Table, Upstream: r.router, Admission: r.admission, Limiter: r.limiter,
-		EgressRate: self.EgressRate, GetPlayback: r.agent.GetPlayback, Logger: n.logger,
+		Keys: keys, Table: r.router.Table, Upstream: r.router, Admission: r.admission,
+		GetPlayback: r.agent.GetPlayback, Logger: n.logger,
 	}, now, sim.Random.Uint64())
-	r.worker = fanout.NewWorker(r.router.Table, r.limiter)
+	r.worker = fanout.NewWorker(r.router.Table, delivery.NewWorker(r.limiter, now))
 	r.worker.Wake = func() { r.isWorkerWoken = true }
 	r.workerTimer = r.process.NewTimer(r.worker.Wake)
 	r.control.Duties = control.Duties{

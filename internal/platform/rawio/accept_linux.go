@@ -13,11 +13,16 @@ import (
 // deferSeconds is how long the kernel holds back a connection that has sent nothing.
 const deferSeconds = 1
 
-// ConfigureListener makes a listening socket report a connection when its first bytes have arrived.
+// maxUnsentSize bounds what the kernel holds for a client beyond the bytes in flight. It takes a segment in one write.
+const maxUnsentSize = 512 << 10
+
+// ConfigureListener makes a listening socket report a connection when its first bytes have arrived, and sets the
+// options of its connections.
 func ConfigureListener(listener int) error {
 	return errors.Join(
 		unix.SetsockoptInt(listener, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferSeconds),
-		unix.SetsockoptInt(listener, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1), // connections inherit it
+		unix.SetsockoptInt(listener, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1), // connections inherit these
+		unix.SetsockoptInt(listener, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize),
 	)
 }
 

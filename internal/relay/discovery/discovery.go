@@ -8,9 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
-	"time"
 
-	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -22,8 +20,6 @@ const (
 	// Central relays are listed only while there are fewer than minEdgeCount usable edges.
 	minEdgeCount = 3
 	cacheControl = "public, max-age=10, stale-while-revalidate=60, stale-if-error=86400"
-	// headSize is a response's head, in bytes.
-	headSize = 256
 )
 
 // Server has no state but a cache. Set the exported fields before AddRoutes.
@@ -33,7 +29,6 @@ type Server struct {
 	GetView func() *topology.View
 	// CheckReadiness returns nil while the relay takes clients.
 	CheckReadiness func() error
-	Limiter        *budget.Limiter
 
 	latest atomic.Pointer[response]
 }
@@ -77,7 +72,6 @@ func (s *Server) serveHealth(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *Server) writeJSON(w http.ResponseWriter, body []byte) {
-	s.Limiter.Charge(time.Now(), budget.GetWireSize(headSize+len(body)))
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.Write(body) // a write error means that the client has left

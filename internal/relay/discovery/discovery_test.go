@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -50,7 +49,7 @@ func TestResponsesFollowTheViewAndReadiness(t *testing.T) {
 	var view *topology.View
 	readiness, mux := errors.New("cannot read /etc/secret"), http.NewServeMux()
 	(&Server{
-		Self: topology.Node{Region: "north"}, GetView: func() *topology.View { return view }, CheckReadiness: func() error { return readiness }, Limiter: budget.NewLimiter(1e6),
+		Self: topology.Node{Region: "north"}, GetView: func() *topology.View { return view }, CheckReadiness: func() error { return readiness },
 	}).AddRoutes(mux)
 	checkResponse := func(path string, expectedStatus int, expectedCaching string) []byte {
 		t.Helper()

@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
@@ -34,8 +33,6 @@ type Options struct {
 	Table       *live.Table
 	Upstream    Upstream
 	Admission   *admission.Controller
-	Limiter     *budget.Limiter
-	EgressRate  float64
 	GetPlayback func() topology.Playback // returns "" while the policy is not known
 	Logger      *slog.Logger
 	Sessions    *diagnosis.SessionLog // nil for none

@@ -1,8 +1,13 @@
 package edge
 
-// CountAttached returns the number of sessions that have their connection.
-func (c *Core) CountAttached() int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return len(c.sessionsByID)
+// CountInEpoch returns the number of stream's sessions that are priced for epoch.
+func (c *Core) CountInEpoch(stream string, epoch uint32) (count int) {
+	c.runOnPartitions(func(p *partition) {
+		for _, s := range p.byStream[stream] {
+			if s.broadcast.Epoch == epoch {
+				count++
+			}
+		}
+	})
+	return count
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/diagnosis"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -76,9 +77,9 @@ func (c *Core) OpenSession(request *wire.WatchRequest, acceptance *Acceptance) (
 func (s *Session) hasParts() bool { return s.entry.WriteRate > 0 }
 
 // NewAttachment describes the session, which was opened for request and acceptance, to the fan-out.
-func (s *Session) NewAttachment(connection fanout.Connection, request *wire.WatchRequest, acceptance *Acceptance) fanout.Attachment {
+func (s *Session) NewAttachment(exchange *delivery.Exchange, request *wire.WatchRequest, acceptance *Acceptance) fanout.Attachment {
 	return fanout.Attachment{
-		Connection: connection, ID: s.id, Session: s, Stream: s.stream, Epoch: acceptance.Broadcast.Epoch, Rendition: uint8(acceptance.Rendition), Resumed: acceptance.Resumed,
+		Exchange: exchange, ID: s.id, Session: s, Stream: s.stream, Epoch: acceptance.Broadcast.Epoch, Rendition: uint8(acceptance.Rendition), Resumed: acceptance.Resumed,
 		Parts: s.hasParts(), After: request.After, PartCount: request.PartCount, PartRendition: uint8(request.Current), PartChecksum: request.PartChecksum,
 	}
 }

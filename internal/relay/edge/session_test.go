@@ -2,8 +2,8 @@ package edge_test
 
 import (
 	"log/slog"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"runtime"
 	"testing"
 
@@ -11,8 +11,11 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/httpserver"
+	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/testutil"
@@ -43,16 +46,23 @@ func loadKeys(t *testing.T) *auth.Keys {
 func startEdge(t *testing.T) (*edge.Edge, string) {
 	shared := admission.NewController(topology.Node{Tier: topology.TierEdge, EgressRate: linkRate}, admission.Settings{DisableAdmitLow: true}, 1)
 	shared.SetAccepting(true)
-	started, err := edge.Start(t.Context(), edge.Options{
-		Keys: loadKeys(t), GetPlayback: func() topology.Playback { return topology.PlaybackPublic }, Table: live.NewOriginTable(), Upstream: connectedUpstream{}, Admission: shared, Limiter: budget.NewLimiter(linkRate),
-		Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
+	limiter, logger := budget.NewLimiter(linkRate), slog.New(slog.DiscardHandler)
+	engine := delivery.StartEngine(t.Context(), limiter, linkRate)
+	started := edge.New(edge.Options{
+		Keys: loadKeys(t), GetPlayback: func() topology.Playback { return topology.PlaybackPublic }, Table: live.NewOriginTable(), Upstream: connectedUpstream{}, Admission: shared,
+		Logger: logger, Registerer: prometheus.NewRegistry(),
+	}, engine)
+	server := httpserver.NewPublic(httpserver.PublicOptions{
+		Engine: engine, Serve: started.ServeViewer, Handler: http.NotFoundHandler(), HasSession: func(string) bool { return false },
+		MaxRequestRate: 100_000, Headroom: intake.Headroom{CoreCount: 1e6, LinkRate: 1e12, ConnectionCount: 1000},
+		Limiter: limiter, Logger: logger,
 	})
-	requireNoError(t, err)
-	mux := http.NewServeMux()
-	mux.Handle(wire.WatchPattern, started)
-	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
-	return started, server.URL
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	requireNoError(t, err)
+	url := "http://" + listener.Addr().String()
+	go server.ServePort(listener, httpserver.EntryPort)
+	return started, url
 }
 
 // setBroadcast gives the stream two renditions that take the given shares of the link.
@@ -93,13 +103,9 @@ func TestHigherBitratesNeverOverfillTheLink(t *testing.T) {
 			setBroadcast(e, "star", 1, 0.01, 0.03)
 			attachViewers(t, url, "other", 5, false)
 			attachViewers(t, url, "star", 10, test.acceptsLower)
-			for e.CountAttached() < 15 {
-				runtime.Gosched() // a response begins before its connection reaches the worker
-			}
 			setBroadcast(e, "star", 2, 0.02, test.highShare)
-			// A worker serves the viewers that the status has scheduled between two batches of posted calls.
-			for range 100 {
-				e.TakeObservations()
+			for e.CountInEpoch("star", 1) > 0 {
+				runtime.Gosched()
 			}
 			counts := e.Admission.CountViewers()
 			var report topology.Report

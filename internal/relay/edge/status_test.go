@@ -18,7 +18,7 @@ func TestJoinOfAColdStreamWaitsForItsStatus(t *testing.T) {
 			stream := c.Table.Acquire("star")
 			defer time.AfterFunc(answerDelay, func() { stream.SetStatus(liveStatus) }).Stop()
 			request := c.newResume("star", "")
-			outcome := (&edge.Edge{Core: c.Core}).Admit(t.Context(), &request)
+			outcome := (&edge.Edge{Core: c.Core}).AdmitJoin(t.Context(), &edge.Join{Request: &request})
 			isAcceptanceExpected := answerDelay < timing.StatusTimeout
 			if elapsed := time.Since(start); (outcome.Acceptance != nil) != isAcceptanceExpected || elapsed != min(answerDelay, timing.StatusTimeout) {
 				t.Errorf("with an answer after %v: outcome = %+v after %v", answerDelay, outcome, elapsed)

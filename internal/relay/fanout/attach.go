@@ -1,23 +1,26 @@
 package fanout
 
 import (
+	"sync/atomic"
+	"time"
+
 	"github.com/vokalo-live/vokalo/internal/live"
-	"github.com/vokalo-live/vokalo/internal/platform/readiness"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
-// maxEventCount is the batch size of Worker.watcher.
-const maxEventCount = 256
+// attachCount orders the connections of a session across workers.
+var attachCount atomic.Uint64
 
 // Attachment describes a viewer whose response has begun.
 type Attachment struct {
-	Connection Connection
-	ID         uint64 // of the session; a second connection replaces the first
-	Session    Session
-	Stream     string
-	Epoch      uint32 // of the ladder that Rendition is an index into
-	Rendition  uint8
-	Resumed    bool
+	Exchange  *delivery.Exchange
+	ID        uint64 // of the session; a second connection replaces the first
+	Session   Session
+	Stream    string
+	Epoch     uint32 // of the ladder that Rendition is an index into
+	Rendition uint8
+	Resumed   bool
 	// Parts says that the viewer is sent parts. Its position is after segment After, and after PartCount parts of the
 	// next, which are of rendition PartRendition and end with PartChecksum.
 	Parts         bool
@@ -27,13 +30,11 @@ type Attachment struct {
 	PartChecksum  uint32
 }
 
-// Attach takes over a connection. It calls Session.Release when that ends, also if it fails now.
-func (w *Worker) Attach(a Attachment) error {
-	socket, _ := a.Connection.(*Socket)
-	if err := w.watchSocket(socket); err != nil {
-		a.Connection.Close(true)
-		a.Session.Release(CloseWriteError)
-		return err
+// Attach takes over an exchange of w. It calls Session.Release when that ends, or at once if it has, and then returns nil.
+func (w *Worker) Attach(a Attachment) *Viewer {
+	if a.Exchange.IsClosed() {
+		a.Session.Release(CloseByPeer)
+		return nil
 	}
 	now := w.table.Now()
 	f := w.feeds[a.Stream]
@@ -42,7 +43,11 @@ func (w *Worker) Attach(a Attachment) error {
 		f.subscription = w.table.Subscribe(a.Stream, live.Lease{MayUseReserve: a.Resumed}, f)
 		w.feeds[a.Stream] = f
 	}
-	v := &Viewer{connection: a.Connection, socket: socket, session: a.Session, id: a.ID, epoch: a.Epoch, feed: f, index: len(w.viewers), wroteAt: now}
+	v := &Viewer{
+		exchange: a.Exchange, session: a.Session, id: a.ID, order: attachCount.Add(1), epoch: a.Epoch, feed: f,
+		index: len(w.viewers), wroteAt: now, mediaAt: now,
+	}
+	v.retryTask.Run = func(time.Time) { w.schedule(v) }
 	v.cursor = cursor{sequence: a.After, firstEpoch: a.Epoch, isResumed: a.Resumed, hasParts: a.Parts}
 	rendition, after := a.Rendition, a.After
 	if a.Resumed {
@@ -58,42 +63,40 @@ func (w *Worker) Attach(a Attachment) error {
 	}
 	f.viewerCount++
 	w.viewers = append(w.viewers, v)
-	if previous := w.byID[a.ID]; previous != nil {
-		w.closeViewer(previous, CloseReplaced, true)
-	}
+	w.CloseReplacedViewer(v)
 	w.byID[a.ID] = v
-	if socket != nil {
-		w.byDescriptor[socket.GetDescriptor()] = v
-	}
-	v.probe.network = a.Connection.GetPeerNetwork()
+	a.Exchange.SetProducer((*producer)(v))
 	a.Session.HandleAttach(v)
 	w.schedule(v)
-	return nil
+	w.scheduleSweep()
+	return v
 }
 
-// watchSocket has sweep notice when the peer closes socket, which may be nil.
-func (w *Worker) watchSocket(socket *Socket) error {
-	if socket == nil {
-		return nil
-	}
-	if w.watcher == nil {
-		watcher, err := readiness.NewSet(maxEventCount)
-		if err != nil {
-			return err
-		}
-		w.watcher = watcher
-	}
-	return w.watcher.SetInterest(socket.GetDescriptor(), 0, readiness.Read|readiness.OnChange)
-}
-
-// HandlePeerClose ends the viewer with session ID id, if connection is still its own. A Socket needs no such call.
-func (w *Worker) HandlePeerClose(id uint64, connection Connection) {
-	if v := w.byID[id]; v != nil && v.connection == connection {
-		w.closeViewer(v, CloseByPeer, true)
+// CloseReplacedViewer ends w's connection of the session of successor, which may be of any worker, if it is older.
+func (w *Worker) CloseReplacedViewer(successor *Viewer) {
+	if v := w.byID[successor.id]; v != nil && v.order < successor.order {
+		v.exchange.Abort()
+		w.removeViewer(v, CloseReplaced)
 	}
 }
 
-func (w *Worker) closeViewer(v *Viewer, reason CloseReason, abort bool) {
+// producer is a Viewer as a delivery.Producer.
+type producer Viewer
+
+func (p *producer) HandleDrained() {
+	v := (*Viewer)(p)
+	v.noteBlocked(v.feed.worker.Now())
+	v.feed.worker.schedule(v)
+}
+
+func (p *producer) HandleClose(reason CloseReason) { p.feed.worker.removeViewer((*Viewer)(p), reason) }
+
+// removeViewer follows the end of v's exchange.
+func (w *Worker) removeViewer(v *Viewer, reason CloseReason) {
+	if !v.isOpen() {
+		return
+	}
+	v.retryTask.Cancel()
 	f := v.feed
 	v.group.remove(v)
 	f.releaseGroup(v.group)
@@ -109,9 +112,5 @@ func (w *Worker) closeViewer(v *Viewer, reason CloseReason, abort bool) {
 	w.viewers[len(w.viewers)-1] = nil
 	w.viewers, v.index = w.viewers[:len(w.viewers)-1], -1
 	delete(w.byID, v.id)
-	if v.socket != nil {
-		delete(w.byDescriptor, v.socket.GetDescriptor())
-	}
-	v.connection.Close(abort)
 	v.session.Release(reason)
 }

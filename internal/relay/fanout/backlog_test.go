@@ -11,7 +11,7 @@ import (
 // newFullEdge returns an edge whose link carries a tenth more than the viewers that it returns.
 func newFullEdge(t *testing.T, hasParts bool) (*virtualEdge, []*virtualViewer) {
 	const viewerCount, partSize = 100, 1000
-	e := newVirtualEdge(t, budget.NewLimiter(1.1*viewerCount*partsPerSegment*(partSize+wire.PartOverhead)))
+	e := newVirtualEdge(t, budget.NewLimiter(1.1*viewerCount*partsPerSegment*float64(budget.GetWireSize(partSize+wire.PartOverhead))))
 	e.partSize = partSize
 	viewers := make([]*virtualViewer, viewerCount)
 	for index := range viewers {
@@ -56,21 +56,25 @@ func TestNewcomerCatchesUpWhilePassesAreLong(t *testing.T) {
 	}
 }
 
-// unreachableViewer is a virtualViewer whose host has vanished.
-type unreachableViewer struct {
-	virtualViewer
-	closeReason CloseReason
+// The link has a tenth to spare, so one segment per pass would leave the viewer two segments behind for 20 s.
+func TestMovedViewerReturnsToTheLiveEdgeOnAFullLink(t *testing.T) {
+	for _, hasParts := range []bool{false, true} {
+		e, viewers := newFullEdge(t, hasParts)
+		moved := viewers[0]
+		moved.disconnect()
+		e.streamParts(2*partsPerSegment, 4*partsPerSegment)
+		moved.connect(e)
+		e.run(3 * partDuration)
+		if after := moved.position.After.Index(); after != 3 {
+			t.Errorf("hasParts is %v: the viewer is at segment %d, expected 3; records are %v", hasParts, after, moved.records)
+		}
+	}
 }
-
-func (*unreachableViewer) IsPeerUnreachable() bool      { return true }
-func (v *unreachableViewer) Release(reason CloseReason) { v.closeReason = reason }
 
 func TestIdleUnreachableViewerIsClosedWhileHandoffsReplaceItsHeartbeats(t *testing.T) {
 	e := newVirtualEdge(t, nil)
-	v := &unreachableViewer{virtualViewer: virtualViewer{edge: e}}
-	if err := e.worker.Attach(Attachment{Connection: v, Session: v, ID: 1, Stream: testStream}); err != nil {
-		t.Fatal(err)
-	}
+	v := e.attachViewer(false)
+	v.isUnreachable = true
 	for count := 0; count < 5 && v.closeReason == ""; count++ {
 		v.viewer.SendRecord(wire.Handoff{URL: "http://other", Reason: wire.HandoffDrain})
 		e.run(time.Second)

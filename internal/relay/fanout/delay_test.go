@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -27,8 +28,8 @@ type modelViewer struct {
 	link *linkModel
 }
 
-func (v *modelViewer) Write(data []byte, _ bool, _ *[]byte) (int, error) {
-	l, wireSize := v.link, budget.GetWireSize(len(data))
+func (v *modelViewer) Write(_, data []byte, _ bool, _ *[]byte) (int, error) {
+	l, written := v.link, len(data)
 	if l.writeCount++; l.busyUntil.Before(l.edge.now) {
 		l.busyUntil = l.edge.now
 	}
@@ -40,7 +41,7 @@ func (v *modelViewer) Write(data []byte, _ bool, _ *[]byte) (int, error) {
 		}
 		data = data[wire.FrameHeaderSize+size:]
 	}
-	return wireSize, nil
+	return written, nil
 }
 
 // BenchmarkPartDelay reports, in virtual time, the delay that the send order gives on a 300 Mbit/s link.
@@ -65,7 +66,9 @@ func BenchmarkPartDelay(b *testing.B) {
 					for range int(share * load * linkRate / meanCost) {
 						v := &modelViewer{link: link}
 						e.lastID++
-						e.worker.Attach(Attachment{Connection: v, Session: v, ID: e.lastID, Stream: testStream, Rendition: uint8(index), Parts: true, After: live.OldestCursor})
+						_, exchange := e.worker.AddStream(v, netip.Addr{})
+						exchange.StartStream(nil, nil)
+						e.worker.Attach(Attachment{Exchange: exchange, Session: v, ID: e.lastID, Stream: testStream, Rendition: uint8(index), Parts: true, After: live.OldestCursor})
 					}
 				}
 				cutter, chunk := segment.NewCutter(segment.Broadcast{Epoch: 2, Renditions: renditions}), segment.Chunk{Anchor: segment.Anchor{CaptureTime: e.now}, Duration: duration}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -35,11 +36,27 @@ type group struct {
 	hasParts   bool
 	window     live.Window
 	latestPart partRecord
-	mirror     mirror
 	next       *Viewer // nil if the ring is empty
 	userCount  int     // viewers in the ring, or waiting to be upgraded into it
 	generation uint32  // counts arrivals; a pass ends at a viewer that has seen the current one
-	scheduled  bool    // in Worker.passes
+
+	task     delivery.Task // serves the next viewer
+	deadline time.Time     // of task
+	isInPass bool
+}
+
+// partRecord is the record of an entry's last part, which most viewers of a pass are sent.
+type partRecord struct {
+	entry  *live.Entry
+	record []byte // never modified
+}
+
+func (g *group) getLatestPartRecord(entry *live.Entry) []byte {
+	if g.latestPart.entry != entry {
+		part := entry.GetPart(len(entry.Boundaries) - 1)
+		g.latestPart = partRecord{entry, wire.AppendPart(make([]byte, 0, wire.PartOverhead), &part)}
+	}
+	return g.latestPart.record
 }
 
 // HandleStatus implements live.Sink.
@@ -47,7 +64,7 @@ func (f *feed) HandleStatus(status wire.Status) { f.worker.Post(func() { f.apply
 
 // HandleSegment implements live.Sink.
 func (f *feed) HandleSegment(entry *live.Entry) {
-	f.worker.post(message{feed: f, entry: entry})
+	f.worker.Post(func() { f.applyEntry(entry, false) })
 }
 
 // partSink is the sink of a feed's partSubscription.
@@ -58,7 +75,7 @@ func (partSink) HandleStatus(wire.Status) {}
 
 // HandleParts implements live.PartSink.
 func (s partSink) HandleParts(entry *live.Entry, _ int) {
-	s.worker.post(message{feed: s.feed, entry: entry, hasParts: true})
+	s.worker.Post(func() { s.applyEntry(entry, true) })
 }
 
 func (f *feed) closeSubscriptions() {
@@ -92,13 +109,8 @@ func (f *feed) applyStatus(status wire.Status) {
 
 func (f *feed) applyEntry(entry *live.Entry, hasParts bool) {
 	g := f.groups[getGroupIndex(entry.Rendition, hasParts)]
-	if g == nil || !g.window.Insert(entry, f.worker.table.Now()) {
-		return
-	}
-	g.generation++
-	if !g.scheduled {
-		g.scheduled = true
-		f.worker.passes.push(g)
+	if g != nil && g.window.Insert(entry, f.worker.table.Now()) {
+		f.worker.startPass(g)
 	}
 }
 
@@ -106,7 +118,9 @@ func (f *feed) applyEntry(entry *live.Entry, hasParts bool) {
 func (f *feed) acquireGroup(rendition uint8, hasParts bool, after segment.Sequence) *group {
 	index := getGroupIndex(rendition, hasParts)
 	if f.groups[index] == nil {
-		f.groups[index] = &group{rendition: rendition, hasParts: hasParts, generation: 1}
+		g := &group{rendition: rendition, hasParts: hasParts, generation: 1}
+		g.task.Run = func(now time.Time) { f.worker.advancePass(g, now) }
+		f.groups[index] = g
 	}
 	if !hasParts {
 		f.subscription.Request(rendition, after)
@@ -151,19 +165,6 @@ func (g *group) remove(v *Viewer) {
 		g.next = v.ringNext
 	}
 	v.ringPrevious, v.ringNext = nil, nil
-}
-
-// getDueAge returns the age of the segment that is due to the next viewer of the pass. It is 0 if none is, or if that
-// viewer is behind for a reason of its own.
-func (g *group) getDueAge(now time.Time) time.Duration {
-	v := g.next
-	if v == nil || v.generation == g.generation || !v.cursor.isStarted || v.cursor.isSlow {
-		return 0
-	}
-	if index := g.window.FindAfter(v.cursor.sequence); index < len(g.window) {
-		return now.Sub(g.window[index].EndedAt)
-	}
-	return 0
 }
 
 // takeNext returns the next viewer of the pass, or nil once it is complete.

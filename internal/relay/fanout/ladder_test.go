@@ -20,7 +20,7 @@ func TestViewerFinishesItsEpochBeforeItFollowsAnotherLadder(t *testing.T) {
 		Previous: segment.Broadcast{Epoch: 1}, PreviousLast: last.Sequence,
 	})
 	f.deliver(newEntry(nextEpoch, 0, 10))
-	f.waitUntil("the viewer waits for the last segment", func() bool { return v.viewer.deferred })
+	f.waitUntil("the viewer waits for the last segment", func() bool { return v.viewer.retryTask.IsWaiting() })
 	f.deliver(last)
 	v.expectSegment(last)
 	f.waitUntil("the viewer has moved", func() bool { return v.viewer.GetRendition() == 1 })

@@ -3,12 +3,15 @@ package fanout
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -34,7 +37,7 @@ type virtualEdge struct {
 func newVirtualEdge(t testing.TB, limiter *budget.Limiter) *virtualEdge {
 	e, table := &virtualEdge{TB: t, now: start, partSize: 20, keyframeInterval: 1}, live.NewRelayTable(func(string) {})
 	table.Now = func() time.Time { return e.now }
-	e.worker, e.stream = NewWorker(table, limiter), table.Acquire(testStream)
+	e.worker, e.stream = NewWorker(table, delivery.NewWorker(limiter, table.Now)), table.Acquire(testStream)
 	e.stream.SetStatus(wire.Status{State: wire.StateLive, Broadcast: segment.Broadcast{Epoch: 1}})
 	for rendition := range uint8(2) {
 		table.Subscribe(testStream, live.Lease{}, &virtualViewer{}).Request(rendition, 0) // so that the stream caches
@@ -69,8 +72,8 @@ func (e *virtualEdge) deliverPart(index, part int, suffix string) {
 		})
 	}
 	for rendition := range prefixes {
-		delivery := wire.NewDelivery(0, 0, &prefixes[rendition], 0)
-		if err := e.stream.Deliver(e.now, &delivery, 0); err != nil {
+		delivered := wire.NewDelivery(0, 0, &prefixes[rendition], 0)
+		if err := e.stream.Deliver(e.now, &delivered, 0); err != nil {
 			e.Fatal(err)
 		}
 	}
@@ -84,14 +87,18 @@ func (e *virtualEdge) streamParts(first, end int) {
 	}
 }
 
-// virtualViewer is a Connection and a Session. It checks promise 2 on what it is sent, across connections.
+// virtualViewer is a delivery.Socket and a Session. It checks promise 2 on what it is sent, across connections.
 type virtualViewer struct {
-	edge     *virtualEdge
-	viewer   *Viewer
-	position Attachment // its cursor fields
-	records  []string
-	writes   []time.Time
-	parts    []segment.Part
+	edge          *virtualEdge
+	viewer        *Viewer
+	connection    *delivery.Connection
+	readErr       error
+	isUnreachable bool
+	closeReason   CloseReason
+	position      Attachment // its cursor fields
+	records       []string
+	writes        []time.Time
+	parts         []segment.Part
 }
 
 func (e *virtualEdge) attachViewer(hasParts bool) *virtualViewer {
@@ -101,20 +108,29 @@ func (e *virtualEdge) attachViewer(hasParts bool) *virtualViewer {
 	return v
 }
 
+func (v *virtualViewer) disconnect() {
+	v.readErr = io.EOF
+	v.edge.worker.Do(v.connection.HandleReady)
+	v.readErr = nil
+}
+
 // connect joins at e, or resumes there.
 func (v *virtualViewer) connect(e *virtualEdge) {
 	if v.viewer != nil {
-		v.edge.worker.HandlePeerClose(v.position.ID, v)
+		v.disconnect()
 	}
 	attachment := v.position
-	attachment.Connection, attachment.Session, attachment.Stream, attachment.Resumed = v, v, testStream, v.viewer != nil
-	if v.edge = e; e.worker.Attach(attachment) != nil {
-		e.Fatal("the viewer was not attached")
-	}
+	attachment.Session, attachment.Stream, attachment.Resumed = v, testStream, v.viewer != nil
+	v.edge = e
+	e.worker.Do(func() {
+		v.connection, attachment.Exchange = e.worker.AddStream(v, netip.Addr{})
+		attachment.Exchange.StartStream(nil, nil)
+		e.worker.Attach(attachment)
+	})
 	e.run(0)
 }
 
-func (v *virtualViewer) Write(data []byte, _ bool, _ *[]byte) (int, error) {
+func (v *virtualViewer) Write(_, data []byte, _ bool, _ *[]byte) (int, error) {
 	v.writes = append(v.writes, v.edge.now)
 	reader := wire.NewFrameReader(bytes.NewReader(data))
 	for frame, err := reader.ReadFrame(); err == nil; frame, err = reader.ReadFrame() {
@@ -174,15 +190,15 @@ func (*virtualViewer) Flush() (int, error)                         { return 0, n
 func (*virtualViewer) GetUnsentSize() int                          { return 0 }
 func (*virtualViewer) GetBacklog() int                             { return 0 }
 func (*virtualViewer) GetBusyTime() time.Duration                  { return 0 }
-func (*virtualViewer) GetPeerNetwork() uint64                      { return 0 }
-func (*virtualViewer) IsPeerUnreachable() bool                     { return false }
+func (v *virtualViewer) Read([]byte) (int, error)                  { return 0, v.readErr }
+func (v *virtualViewer) IsPeerUnreachable() bool                   { return v.isUnreachable }
 func (*virtualViewer) IsReceiverFull() bool                        { return false }
 func (*virtualViewer) TuneForLongPath()                            {}
 func (*virtualViewer) Close(bool)                                  {}
 func (v *virtualViewer) HandleAttach(viewer *Viewer)               { v.viewer = viewer }
 func (*virtualViewer) HandleLateWrite(time.Time, bool)             {}
 func (*virtualViewer) HandleBroadcast(*Viewer, *segment.Broadcast) {}
-func (*virtualViewer) Release(CloseReason)                         {}
+func (v *virtualViewer) Release(reason CloseReason)                { v.closeReason = reason }
 func (*virtualViewer) HandleStatus(wire.Status)                    {}
 func (*virtualViewer) HandleSegment(*live.Entry)                   {}
 
@@ -292,10 +308,22 @@ func TestSilenceOfAPartViewerIsShort(t *testing.T) {
 	}
 }
 
+func TestHeartbeatWaitsForTheLastWakeUp(t *testing.T) {
+	e := newVirtualEdge(t, nil)
+	v := e.attachViewer(false)
+	e.run(3 * wire.HeartbeatInterval)
+	if len(v.writes) < 3 {
+		t.Fatalf("%d heartbeats were sent in 3 intervals", len(v.writes))
+	}
+	if silence := v.writes[1].Sub(v.writes[0]); silence < wire.HeartbeatInterval-budget.WakeInterval || silence > wire.HeartbeatInterval {
+		t.Errorf("the silence lasted %v, expected at most one wake interval less than %v", silence, wire.HeartbeatInterval)
+	}
+}
+
 // 100 viewers use 80% of the link. 15 newcomers then need the bytes of 1.2 s of the remainder.
 func TestCatchUpYieldsToOtherViewers(t *testing.T) {
 	const partSize = 1000
-	e := newVirtualEdge(t, budget.NewLimiter(125*partsPerSegment*(partSize+wire.PartOverhead)))
+	e := newVirtualEdge(t, budget.NewLimiter(125*partsPerSegment*float64(budget.GetWireSize(partSize+wire.PartOverhead))))
 	e.partSize = partSize
 	var viewers, newcomers []*virtualViewer
 	for range 100 {

@@ -4,90 +4,76 @@ import (
 	"math"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const (
-	// A full socket is retried sooner while it makes progress.
+	// A viewer with a backlog in the kernel is retried at growing intervals.
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = 320 * time.Millisecond
 	holePollDelay = 100 * time.Millisecond
-	// largeSegmentSize needs several round trips, so that congestion control matters.
-	largeSegmentSize = 64 << 10
-	// The link, and not the CPU, counts as the bottleneck for linkBoundTime after the limiter has held work back.
-	linkBoundTime = 2 * budget.WakeInterval
 	// A segment of lastTurnAge would be skipped before its viewer's next turn on a full link.
 	lastTurnAge = timing.MaxSegmentAge - timing.NominalSegmentDuration
-	// A viewer whose next part is catchUpAge older than the mean of the last partAgeSampleCount gets catchUpPartCount per turn.
-	catchUpAge         = 300 * time.Millisecond
-	partAgeSampleCount = 64
-	catchUpPartCount   = 3
 )
 
-// serve writes what is due to v, as far as its socket takes it.
-func (w *Worker) serve(v *Viewer, now time.Time) {
-	if v.connection.GetUnsentSize() > 0 {
-		wireSize, err := v.connection.Flush()
-		if !w.finishWrite(v, wireSize, err, now) {
-			return
-		}
+// serve writes what is due to v, as far as its connection takes it, and reports whether v needs another turn.
+// While the link is the bottleneck, a turn is one segment or part: every viewer gets its oldest before any gets its next,
+// which minimises the worst delay. Otherwise one write of all that is due saves CPU. See journal/parts.md.
+func (w *Worker) serve(v *Viewer, now time.Time) (hasMore bool) {
+	v.servedAt = now
+	if !w.writeRecords(v, now) {
+		return false
 	}
-	if len(v.records) > 0 {
-		records := v.records
-		v.records = nil
-		if !w.writeControl(v, records, true, now) {
-			return
-		}
+	isLinkBound := w.IsLinkBound()
+	maxPartCount := math.MaxInt
+	if isLinkBound {
+		maxPartCount = 1
 	}
-	for next := v.selectNext(now); ; {
-		if next.entry == nil {
-			w.handleNothingDue(v, next, now)
-			return
-		}
+	next := v.selectNext(now)
+	for next.entry != nil {
 		// Bounding the kernel's buffer keeps a slow viewer near the live edge, and its memory small.
-		if v.probe.backlog > 0 && w.refreshBacklog(v, now) > v.getBacklogLimit(next) {
-			w.deferBlocked(v, false, now)
-			return
+		if v.exchange.IsBacklogAbove(v.getBacklogLimit(next)) {
+			v.noteBlocked(now)
+			v.retryDelay = min(max(2*v.retryDelay, minRetryDelay), maxRetryDelay)
+			w.SetTimer(&v.retryTask, now.Add(v.retryDelay))
+			return false
 		}
 		w.observeStep(v, next, now)
-		maxPartCount, isWritten := w.computeMaxPartCount(v, next, now), false
+		isWritten := false
 		if v.cursor.hasParts {
 			isWritten = w.writeParts(v, next, maxPartCount, now)
 		} else {
 			isWritten = w.writeSegment(v, next, now)
 		}
 		if !isWritten {
-			return
+			return false
 		}
-		if next = v.selectNext(now); next.entry != nil && maxPartCount < math.MaxInt && now.Sub(next.entry.EndedAt) < lastTurnAge {
-			w.startPass(v.group)
-			return
+		next = v.selectNext(now)
+		if isLinkBound && next.entry != nil && now.Sub(next.entry.EndedAt) < lastTurnAge {
+			return true
 		}
 	}
+	w.handleNothingDue(v, next, now)
+	return false
 }
 
-// computeMaxPartCount bounds the parts of one turn. While the link is the bottleneck, every viewer gets its oldest part before
-// any gets its next, which minimises the worst delay; only a viewer that is behind the others gets more. Otherwise one write
-// of all that is due saves CPU. See journal/parts.md.
-func (w *Worker) computeMaxPartCount(v *Viewer, next step, now time.Time) int {
-	isLinkBound := now.Sub(w.limitedAt) <= linkBoundTime
-	if !v.cursor.hasParts && isLinkBound {
-		return 1 // a whole segment
-	} else if !v.cursor.hasParts {
-		return math.MaxInt
+// writeRecords sends v's control records, and reports whether its connection takes more.
+func (w *Worker) writeRecords(v *Viewer, now time.Time) bool {
+	if v.exchange.AwaitDrain() {
+		v.noteBlocked(now)
+		return false
 	}
-	age := now.Sub(next.entry.GetPartEnd(next.firstPart))
-	w.meanPartAge += (min(age, timing.MaxSegmentAge) - w.meanPartAge) / partAgeSampleCount
-	switch {
-	case !isLinkBound:
-		return math.MaxInt
-	case age > w.meanPartAge+catchUpAge:
-		return catchUpPartCount
-	}
-	return 1
+	records := v.records
+	v.records = nil
+	return len(records) == 0 || w.write(v, records, true, now)
+}
+
+// noteBlocked follows a time in which v's connection has taken nothing.
+func (v *Viewer) noteBlocked(now time.Time) {
+	v.cursor.isSlow = v.cursor.isSlow || now.Sub(v.mediaAt) > delivery.ProbeDelay
 }
 
 // selectNext also completes an upgrade, if the next record starts a segment with a keyframe.
@@ -106,9 +92,10 @@ func (v *Viewer) selectNext(now time.Time) step {
 	return next
 }
 
+// getBacklogLimit returns the argument of delivery.Exchange.IsBacklogAbove.
 func (v *Viewer) getBacklogLimit(next step) int {
 	if v.cursor.hasParts {
-		return v.probe.completeSize
+		return 0
 	}
 	return len(next.entry.Record)
 }
@@ -118,12 +105,12 @@ func (w *Worker) handleNothingDue(v *Viewer, next step, now time.Time) {
 	if v.epoch < v.feed.status.Broadcast.Epoch {
 		w.followBroadcast(v, now)
 	} else if !next.retryAt.IsZero() {
-		w.deferViewer(v, now.Add(holePollDelay))
+		w.SetTimer(&v.retryTask, now.Add(holePollDelay))
 	} else if state := v.feed.status.State; state == wire.StateEnded || state == wire.StateExpired {
 		records := w.appendGap(v, nil, step{gap: v.cursor.skipTo(v.feed.status.LastSequence)})
-		if w.write(v, wire.End{}.AppendFrame(records), true, now) {
-			w.closeViewer(v, CloseEnded, false)
-		}
+		v.exchange.Write(wire.End{}.AppendFrame(records), true)
+		v.exchange.End()
+		w.removeViewer(v, CloseEnded)
 	}
 }
 
@@ -133,7 +120,7 @@ func (w *Worker) followBroadcast(v *Viewer, now time.Time) {
 	f := v.feed
 	isOwed := v.cursor.sequence != 0 && v.cursor.sequence < f.status.PreviousLast && f.status.Previous.Epoch == v.epoch
 	if isOwed && min(now.Sub(f.epochAt), now.Sub(v.cursor.joinedAt)) < live.HoleTimeout {
-		w.deferViewer(v, now.Add(holePollDelay))
+		w.SetTimer(&v.retryTask, now.Add(holePollDelay))
 		return
 	}
 	v.epoch = f.status.Broadcast.Epoch
@@ -150,20 +137,16 @@ func (w *Worker) observeStep(v *Viewer, next step, now time.Time) {
 		arrivedAt, endedAt = entry.GetPartArrival(next.firstPart), entry.GetPartEnd(next.firstPart)
 	}
 	if v.cursor.isSlow {
-		v.probe.blockedAt = now
+		v.blockedAt = now
 		if now.Sub(endedAt) >= lateWriteAge {
-			v.session.HandleLateWrite(now, v.connection.IsReceiverFull())
+			v.session.HandleLateWrite(now, v.exchange.IsReceiverFull())
 		}
 	}
 	// A viewer that is catching up after its own socket was full says nothing about the worker.
-	if v.cursor.isStarted && now.Sub(v.probe.blockedAt) > timing.MaxSegmentAge && arrivedAt.After(v.cursor.joinedAt) {
+	if v.cursor.isStarted && now.Sub(v.blockedAt) > timing.MaxSegmentAge && arrivedAt.After(v.cursor.joinedAt) {
 		// The pass of a longer segment takes longer on a link that keeps up.
-		w.delivery.WriteLag = max(w.delivery.WriteLag, now.Sub(arrivedAt)-max(entry.Duration-timing.NominalSegmentDuration, 0))
+		w.RecordWriteLag(now.Sub(arrivedAt) - max(entry.Duration-timing.NominalSegmentDuration, 0))
 		w.delay = max(w.delay, now.Sub(endedAt))
-	}
-	if !v.isTuned && (v.cursor.hasParts || len(entry.Payload) >= largeSegmentSize) {
-		v.isTuned = true
-		v.connection.TuneForLongPath()
 	}
 }
 
@@ -179,7 +162,10 @@ func (w *Worker) appendGap(v *Viewer, buffer []byte, next step) []byte {
 // advanceViewer records that next's parts before endPart, which have size bytes as records, are being written.
 func (w *Worker) advanceViewer(v *Viewer, next step, endPart, size int, now time.Time) {
 	isComplete := v.cursor.advance(next.entry, endPart)
-	v.probe.recordMedia(next.entry, size, isComplete, now)
+	v.mediaAt = now
+	v.exchange.MarkMedia(delivery.Media{
+		Size: size, IsPart: v.cursor.hasParts, EndsSegment: isComplete, ArrivedAt: next.entry.ArrivedAt,
+	})
 	if isComplete {
 		w.totals.SegmentCount++
 	}
@@ -193,10 +179,10 @@ func (w *Worker) writeSegment(v *Viewer, next step, now time.Time) bool {
 	record := next.entry.Record
 	w.advanceViewer(v, next, len(next.entry.Boundaries), len(record), now)
 	if next.gap.Reason == 0 {
-		return w.writeShared(v, next, record, now)
+		return w.write(v, record, true, now)
 	}
-	w.plaintext = append(w.appendGap(v, w.plaintext[:0], next), record...)
-	return w.write(v, w.plaintext, false, now)
+	w.records = append(w.appendGap(v, w.records[:0], next), record...)
+	return w.write(v, w.records, false, now)
 }
 
 // writeParts writes up to maxPartCount parts that are due in one write. Its result is that of write.
@@ -205,9 +191,9 @@ func (w *Worker) writeParts(v *Viewer, next step, maxPartCount int, now time.Tim
 	if next.gap.Reason == 0 && next.entry == window[len(window)-1] && next.firstPart == len(next.entry.Boundaries)-1 {
 		record := v.group.getLatestPartRecord(next.entry)
 		w.advanceViewer(v, next, next.firstPart+1, len(record), now)
-		return w.writeShared(v, next, record, now)
+		return w.write(v, record, true, now)
 	}
-	records, partCount := w.plaintext[:0], 0
+	records, partCount := w.records[:0], 0
 	for next.entry != nil && partCount < maxPartCount {
 		records = w.appendGap(v, records, next)
 		start, endPart := len(records), next.firstPart+min(len(next.entry.Boundaries)-next.firstPart, maxPartCount-partCount)
@@ -217,51 +203,19 @@ func (w *Worker) writeParts(v *Viewer, next step, maxPartCount int, now time.Tim
 		}
 		partCount += endPart - next.firstPart
 		w.advanceViewer(v, next, endPart, len(records)-start, now)
-		if v.probe.backlog > 0 {
+		if v.exchange.HasBacklog() {
 			break // serve checks the backlog before each further segment
 		}
 		next = v.selectNext(now)
 	}
-	w.plaintext = records
+	w.records = records
 	return w.write(v, records, false, now)
 }
 
-// writeShared is write for the immutable record of next's segment or last part.
-func (w *Worker) writeShared(v *Viewer, next step, record []byte, now time.Time) bool {
-	if copied := w.findMirror(v, next.entry, record, now); copied != nil {
-		return w.finishWrite(v, v.socket.writeMirror(copied), nil, now)
-	}
-	return w.write(v, record, true, now)
-}
-
-// write reports whether all of data was written and v is still open.
-func (w *Worker) write(v *Viewer, data []byte, isImmutable bool, now time.Time) bool {
-	wireSize, err := v.connection.Write(data, isImmutable, &w.ciphertext)
-	return w.finishWrite(v, wireSize, err, now)
-}
-
-func (w *Worker) finishWrite(v *Viewer, wireSize int, err error, now time.Time) bool {
-	if err != nil {
-		w.closeViewer(v, CloseWriteError, true)
-		return false
-	}
-	if wireSize > 0 {
-		w.unchargedBytes += wireSize
-		v.wroteAt = now
-	}
-	if v.connection.GetUnsentSize() > 0 {
-		w.deferBlocked(v, wireSize > 0, now)
-		return false
-	}
+// write reports whether all of data was written and v is still open. See delivery.Exchange.Write.
+func (w *Worker) write(v *Viewer, data []byte, isShared bool, now time.Time) bool {
+	v.wroteAt = now
 	v.retryDelay = 0
-	return true
-}
-
-func (w *Worker) deferBlocked(v *Viewer, hasProgressed bool, now time.Time) {
-	if hasProgressed {
-		v.retryDelay = 0
-	}
-	v.retryDelay = min(max(2*v.retryDelay, minRetryDelay), maxRetryDelay)
-	v.cursor.isSlow = v.cursor.isSlow || now.Sub(v.probe.mediaAt) > probeDelay
-	w.deferViewer(v, now.Add(v.retryDelay))
+	v.exchange.Write(data, isShared)
+	return !v.exchange.AwaitDrain()
 }

@@ -3,6 +3,7 @@ package fanout
 import (
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -12,7 +13,7 @@ const (
 	lateWriteAge = 1500 * time.Millisecond
 )
 
-// Session is the owner's state of one viewer. Its methods run on the worker's goroutine.
+// Session is the owner's state of one viewer. Its methods run under the worker's lock.
 type Session interface {
 	// HandleAttach is called first, unless the connection could not be attached.
 	HandleAttach(*Viewer)
@@ -26,29 +27,27 @@ type Session interface {
 }
 
 // CloseReason says why a viewer's connection ended. It is a metric label.
-type CloseReason string
+type CloseReason = delivery.CloseReason
 
 // Only after CloseEnded does a viewer not need to resume.
 const (
-	CloseByPeer      CloseReason = "peer_closed"
-	CloseWriteError  CloseReason = "write_error"
-	CloseUnreachable CloseReason = "unreachable"
-	CloseStalled     CloseReason = "stalled"
+	CloseByPeer                  = delivery.CloseByPeer
+	CloseWriteError              = delivery.CloseWriteError
+	CloseUnreachable             = delivery.CloseUnreachable
+	CloseStalled                 = delivery.CloseStalled
 	CloseReplaced    CloseReason = "replaced"  // by a newer connection of the same session
 	CloseDisplaced   CloseReason = "displaced" // by CloseWithRecord
 	CloseEnded       CloseReason = "ended"
-	CloseShutdown    CloseReason = "shutdown"
 )
 
-// Viewer is one attached connection. It costs a cursor, not a queue. Its
-// methods may be called only on its worker's goroutine.
+// Viewer is one attached response. It costs a cursor, not a queue. Its methods need its worker's lock.
 type Viewer struct {
-	connection Connection
-	socket     *Socket // connection, if it is one
-	cursor     cursor
-	session    Session
-	id         uint64
-	epoch      uint32 // whose rendition indexes group and upgrade have
+	exchange *delivery.Exchange
+	cursor   cursor
+	session  Session
+	id       uint64
+	order    uint64 // see attachCount
+	epoch    uint32 // whose rendition indexes group and upgrade have
 
 	feed                   *feed
 	group, upgrade         *group // upgrade is the group to move to at the next keyframe
@@ -56,19 +55,21 @@ type Viewer struct {
 	generation             uint32
 	index                  int // in Worker.viewers; -1 once closed
 
-	records   []byte // control records not yet written
-	scheduled bool   // in Worker.ready
-	isTuned   bool
-	deferred  bool // in Worker.deferred
+	records  []byte // control records not yet written
+	isBehind bool   // in Worker.behind
 
-	retryAt    time.Time
+	retryTask  delivery.Task
 	retryDelay time.Duration
+	servedAt   time.Time // of its latest turn
 	wroteAt    time.Time // of any record
-	probe      probe
+	mediaAt    time.Time // of a segment or a part
+	blockedAt  time.Time // when a write last followed a full socket
 
 	gapCount  uint32
 	gapReason segment.GapReason // of the latest
 }
+
+func (v *Viewer) isOpen() bool { return v.index >= 0 }
 
 // GetGaps returns the number of gap records written, and the reason of the latest.
 func (v *Viewer) GetGaps() (count uint32, latest segment.GapReason) { return v.gapCount, v.gapReason }
@@ -78,8 +79,11 @@ func (v *Viewer) GetRendition() int { return int(v.group.rendition) }
 
 // SendRecord queues a control record, to be written between two media records.
 func (v *Viewer) SendRecord(record wire.Message) {
+	if w := v.feed.worker; len(v.records) == 0 {
+		w.addressed.Push(v)
+		w.Schedule(&w.controlTask, time.Time{})
+	}
 	v.records = record.AppendFrame(v.records)
-	v.feed.worker.schedule(v)
 }
 
 // HasUnsentRecords reports whether control records are waiting. Owners check
@@ -115,13 +119,13 @@ func (v *Viewer) StartParts() {
 // CloseWithRecord writes a last control record and closes v's connection, or resets it if its socket is full.
 // Its session is released at once.
 func (v *Viewer) CloseWithRecord(record wire.Message) {
-	w, isWritten := v.feed.worker, false
-	if v.connection.GetUnsentSize() == 0 {
-		wireSize, err := v.connection.Write(record.AppendFrame(nil), true, &w.ciphertext)
-		w.unchargedBytes += wireSize
-		isWritten = err == nil && v.connection.GetUnsentSize() == 0
+	if v.exchange.IsBlocked() {
+		v.exchange.Abort()
+	} else {
+		v.exchange.Write(record.AppendFrame(nil), true)
+		v.exchange.End()
 	}
-	w.closeViewer(v, CloseDisplaced, !isWritten)
+	v.feed.worker.removeViewer(v, CloseDisplaced)
 }
 
 func (v *Viewer) completeUpgrade(now time.Time) {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http/httptest"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
 	"github.com/vokalo-live/vokalo/internal/platform/sharedpipe"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -40,7 +42,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, limiter *budget.Limiter) *fixture {
 	table := live.NewRelayTable(func(string) {})
-	worker := NewWorker(table, limiter)
+	worker := NewWorker(table, delivery.NewWorker(limiter, time.Now))
 	var err error
 	f := &fixture{T: t, worker: worker, stream: table.Acquire(testStream)}
 	if f.listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
@@ -72,24 +74,17 @@ func newEntry(index int, rendition uint8, size int) *live.Entry {
 // deliver passes the segment of entry to the stream, as an upstream link does.
 func (f *fixture) deliver(entry *live.Entry) {
 	prefix := segment.NewSinglePart(entry.Segment)
-	delivery := wire.NewDelivery(0, 0, &prefix, 0)
-	if err := f.stream.Deliver(time.Now(), &delivery, 0); err != nil {
+	delivered := wire.NewDelivery(0, 0, &prefix, 0)
+	if err := f.stream.Deliver(time.Now(), &delivered, 0); err != nil {
 		f.Fatal(err)
 	}
 }
 
-// runOnWorker calls call on the worker's goroutine, after everything posted earlier.
-func (f *fixture) runOnWorker(call func()) {
-	done := make(chan struct{})
-	f.worker.Post(func() { call(); close(done) })
-	<-done
-}
-
-// waitUntil polls condition on the worker's goroutine.
+// waitUntil polls condition under the worker's lock.
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.Helper()
 	for deadline, met := time.Now().Add(testTimeout), false; !met; time.Sleep(time.Millisecond) {
-		if f.runOnWorker(func() { met = condition() }); !met && time.Now().After(deadline) {
+		if f.worker.Do(func() { met = condition() }); !met && time.Now().After(deadline) {
 			f.Fatalf("timeout until %s", description)
 		}
 	}
@@ -99,9 +94,10 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 type testViewer struct {
 	*fixture
 	viewer   *Viewer
+	socket   *delivery.TCPSocket
 	conn     net.Conn
 	reader   *wire.FrameReader
-	released int // on the worker's goroutine
+	released int // under the worker's lock
 }
 
 // HandleBroadcast follows the rendition called "source", if there is one.
@@ -147,11 +143,13 @@ func (f *fixture) attachSession(id uint64, tlsVersion uint16) *testViewer {
 		}
 		v.conn, server = secureClient, secureServer
 	}
-	socket, err := OpenConn(server, []byte(testHead))
+	socket, err := rawsocket.Adopt(server)
 	if err == nil {
-		f.runOnWorker(func() {
-			err = f.worker.Attach(Attachment{Connection: &socket, ID: id, Session: v, Stream: testStream, Epoch: 1})
-			v.viewer = f.worker.byID[id]
+		v.socket = &delivery.TCPSocket{Socket: socket}
+		f.worker.Do(func() {
+			_, exchange := f.worker.AddStream(v.socket, netip.Addr{})
+			exchange.StartStream(nil, []byte(testHead))
+			v.viewer = f.worker.Attach(Attachment{Exchange: exchange, ID: id, Session: v, Stream: testStream, Epoch: 1})
 		})
 	}
 	head := make([]byte, len(testHead))
@@ -226,7 +224,7 @@ func TestStalledViewerDelaysNobodyAndResumesAfterGap(t *testing.T) {
 			reading.expectSegment(entries[index])
 		}
 		f.waitUntil("the segments that it missed are too old", func() bool {
-			if held := stalled.viewer.socket.GetUnsentSize(); held > len(entries[0].Record) {
+			if held := stalled.socket.GetUnsentSize(); held > len(entries[0].Record) {
 				f.Errorf("the stalled viewer holds %d bytes, expected less than one segment", held)
 			}
 			return time.Since(entries[2].EndedAt) > timing.MaxSegmentAge
@@ -244,8 +242,8 @@ func TestSlowViewerGetsControlRecordBetweenSegments(t *testing.T) {
 	runOnTransports(t, func(f *fixture, tlsVersion uint16) {
 		v, first, second := f.attachViewer(tlsVersion), newEntry(0, 0, largeSize), newEntry(1, 0, largeSize)
 		f.deliver(first)
-		f.waitUntil("the write is partial", func() bool { return v.viewer.socket.GetUnsentSize() > 0 })
-		f.runOnWorker(func() { v.viewer.SendRecord(wire.Handoff{URL: "http://192.0.2.1"}) })
+		f.waitUntil("the write is partial", func() bool { return v.socket.GetUnsentSize() > 0 })
+		f.worker.Do(func() { v.viewer.SendRecord(wire.Handoff{URL: "http://192.0.2.1"}) })
 		f.deliver(second)
 		v.expectSegment(first)
 		v.expectRecord(wire.TypeHandoff)
@@ -258,7 +256,7 @@ func TestClosedViewerIsReleased(t *testing.T) {
 		v := f.attachViewer(tlsVersion)
 		v.conn.Close()
 		f.waitUntil("the worker forgets the viewer and its stream", func() bool {
-			return v.released == 1 && len(f.worker.viewers)+len(f.worker.feeds)+len(f.worker.byID)+len(f.worker.byDescriptor) == 0
+			return v.released == 1 && len(f.worker.viewers)+len(f.worker.feeds)+len(f.worker.byID) == 0
 		})
 	})
 }
@@ -291,7 +289,7 @@ func TestUpgradeWaitsForKeyframe(t *testing.T) {
 		f.deliver(entries[1])
 		f.deliver(entries[0])
 		if v.expectSegment(entries[expectedRendition]); index == 0 {
-			f.runOnWorker(func() { v.viewer.Upgrade(1) })
+			f.worker.Do(func() { v.viewer.Upgrade(1) })
 		}
 	}
 }
@@ -303,7 +301,7 @@ func TestPacedPassesKeepOrderAndRate(t *testing.T) {
 	for range viewerCount {
 		viewers = append(viewers, f.attachViewer(0))
 	}
-	f.waitUntil("the joins are served", func() bool { return !f.worker.hasWork() })
+	f.waitUntil("the joins are served", func() bool { return f.worker.behind.IsEmpty() })
 	begin := time.Now()
 	for index := range segmentCount {
 		entry := newEntry(index, 0, size)
@@ -311,9 +309,9 @@ func TestPacedPassesKeepOrderAndRate(t *testing.T) {
 		for _, v := range viewers {
 			v.expectSegment(entry)
 		}
-		f.runOnWorker(func() {
+		f.worker.Do(func() {
 			for position := 1; position < viewerCount; position++ {
-				if viewers[position].viewer.probe.segmentAt.Before(viewers[position-1].viewer.probe.segmentAt) {
+				if viewers[position].viewer.mediaAt.Before(viewers[position-1].viewer.mediaAt) {
 					t.Errorf("segment %d went to viewer %d before viewer %d", index, position, position-1)
 				}
 			}
@@ -323,21 +321,4 @@ func TestPacedPassesKeepOrderAndRate(t *testing.T) {
 	if elapsed, least := time.Since(begin), time.Second*(viewerCount*segmentCount-2)*size/rate; elapsed < least {
 		t.Errorf("the writes took %v, expected at least %v at the limiter's rate", elapsed, least)
 	}
-}
-
-func TestHeartbeatWaitsForTheLastWakeUp(t *testing.T) {
-	f := newFixture(t, nil)
-	v := f.attachViewer(0).viewer
-	f.runOnWorker(func() {
-		wroteAt := v.wroteAt
-		sweptAt := wroteAt.Add(wire.HeartbeatInterval - sweepInterval + time.Millisecond)
-		f.worker.sweep(sweptAt)
-		dueAt := f.worker.sendHeartbeats(sweptAt)
-		if silence := dueAt.Sub(wroteAt); v.wroteAt != wroteAt || silence != wire.HeartbeatInterval-budget.WakeInterval {
-			t.Errorf("the heartbeat is due after %v, expected one wake interval before %v", silence, wire.HeartbeatInterval)
-		}
-		if nextAt := f.worker.sendHeartbeats(dueAt); v.wroteAt != dueAt || !nextAt.IsZero() {
-			t.Errorf("the last write is at %v and the next call at %v, expected a write at %v and no call", v.wroteAt, nextAt, dueAt)
-		}
-	})
 }

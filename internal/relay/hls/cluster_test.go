@@ -30,6 +30,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/playlist/conformance"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -65,7 +66,8 @@ type testCluster struct {
 
 type testRelay struct {
 	*Server
-	url string
+	url     string
+	limiter *budget.Limiter
 }
 
 type connectedUpstream struct{}
@@ -124,20 +126,21 @@ func (c *testCluster) startRelay(id string, table *live.Table, tlsConfig *tls.Co
 		self.PublicURL = "https://" + listener.Addr().String()
 	}
 	controller, limiter, registry, logger := admission.NewController(*self, admission.Settings{}, 1), budget.NewLimiter(testLinkRate), prometheus.NewRegistry(), slog.New(slog.DiscardHandler)
-	viewers, err := edge.Start(c.t.Context(), edge.Options{
+	engine := delivery.StartEngine(c.t.Context(), limiter, testLinkRate)
+	viewers := edge.New(edge.Options{
 		GetPlayback: func() topology.Playback { return topology.PlaybackPublic }, Keys: c.keys, Table: table, Upstream: connectedUpstream{},
-		Admission: controller, Limiter: limiter, Registerer: registry,
-	})
-	requireNoError(c.t, err)
+		Admission: controller, Registerer: registry,
+	}, engine)
 	mux := http.NewServeMux()
+	r := &testRelay{url: self.PublicURL, limiter: limiter, Server: NewServer(Options{
+		Self: *self, Keys: c.keys, Table: table, Admit: viewers.AdmitJoin, IsLost: connectedUpstream{}.IsLost, Admission: controller,
+		GetView: c.view.Load, SpareConnectionCount: 10, Logger: logger, Sessions: new(diagnosis.SessionLog), Registerer: registry,
+	})}
 	public := httpserver.NewPublic(httpserver.PublicOptions{
+		Engine: engine, ServeSession: r.ServeSession, Serve: r.ServeResource,
 		Handler: mux, HasSession: func(string) bool { return true }, TLS: tlsConfig, MaxRequestRate: 100_000,
 		Headroom: intake.Headroom{CoreCount: 4, LinkRate: testLinkRate, ConnectionCount: 1000}, Limiter: limiter, Logger: logger, Registerer: registry,
 	})
-	r := &testRelay{url: self.PublicURL, Server: NewServer(Options{
-		Self: *self, Keys: c.keys, Table: table, Admit: viewers.AdmitJoin, IsLost: connectedUpstream{}.IsLost, Admission: controller,
-		Limiter: limiter, GetView: c.view.Load, Readopt: public.Readopt, SpareConnectionCount: 10, Logger: logger, Sessions: new(diagnosis.SessionLog), Registerer: registry,
-	})}
 	r.AddRoutes(mux)
 	mux.HandleFunc("/other", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "other") })
 	go public.ServePort(listener, httpserver.EntryPort)

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -71,7 +72,7 @@ func (s *Server) answer(e *exchange, now instant) (answer *response) {
 	} else {
 		answer = s.answerMedia(e, now)
 	}
-	if answer != nil && !e.session.chargeBudget(now, answer.getWireSize()) {
+	if answer != nil && !e.session.chargeBudget(now, budget.GetWireSize(answer.GetSize())) {
 		return overBudgetResponse
 	}
 	return answer

@@ -9,6 +9,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -49,6 +50,7 @@ type feed struct {
 	stream  string
 	keys    *auth.Keys
 	current atomic.Pointer[snapshot]
+	changes delivery.Signal // fires when current is replaced
 	stores  [segment.MaxRenditions]atomic.Pointer[store]
 
 	// Guarded by Server.mutex.
@@ -88,6 +90,7 @@ func (f *feed) publishSnapshot() {
 	next := &snapshot{status: f.status, ladder: f.ladder, isEnded: f.window.IsEnded(), replaced: make(chan struct{})}
 	next.items, next.open = f.window.GetItems()
 	close(f.current.Swap(next).replaced)
+	f.changes.Fire()
 }
 
 // HandleStatus implements live.Sink.

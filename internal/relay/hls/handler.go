@@ -1,108 +1,108 @@
 package hls
 
 import (
-	"bytes"
-	"compress/gzip"
 	"net/http"
-	"strconv"
-	"strings"
-	"sync"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// handleResource passes an HTTP/1.1 connection to a worker, and answers other requests itself.
-func (s *Server) handleResource(w http.ResponseWriter, r *http.Request) {
-	if r.ProtoMajor == 1 {
-		if conn, buffered, err := http.NewResponseController(w).Hijack(); err == nil {
-			s.takeOverConnection(conn, buffered.Reader, r)
-			return
-		}
+// connectionsPerSession are kept open on average: without HTTP/2, one each for playlists, segments and steering.
+const connectionsPerSession = 3
+
+// ServeSession is ServeResource for the playlists and media of a running session, and for those on a connection that
+// has served one. The session's budget limits them.
+func (s *Server) ServeSession(x *delivery.Exchange) bool {
+	if !x.IsRead() {
+		return false
 	}
-	request, err := parseTarget(r.URL.RequestURI())
-	if err != nil {
-		s.writeResponse(w, r, newClientError(wire.CodeBadRequest, err))
+	r, err := parseTarget(x.Target)
+	if err != nil || r.kind == resourceSteering {
+		return false
+	}
+	current, _ := x.GetConnectionState().(*session)
+	if current == nil {
+		s.mutex.RLock()
+		current = s.sessions[r.ticket]
+		s.mutex.RUnlock()
+	}
+	if current != nil {
+		s.serveRequest(x, r, current)
+	}
+	return current != nil
+}
+
+// ServeResource answers x if it is for a resource of a session or of the CDN, and reports whether it is. It needs the
+// lock of x's worker, and does not block.
+func (s *Server) ServeResource(x *delivery.Exchange) bool {
+	r, err := parseTarget(x.Target)
+	switch {
+	case !x.IsRead() || err == errForeignTarget:
+		return false
+	case err != nil:
+		x.Respond(newClientError(wire.CodeBadRequest, err), delivery.ClassControl)
+	default:
+		s.serveRequest(x, r, nil)
+	}
+	return true
+}
+
+// servedRequest is an exchange on a client's connection. While it waits, it is a delivery.Waiter and a delivery.Producer.
+type servedRequest struct {
+	exchange
+	server *Server
+	client *delivery.Exchange
+}
+
+// serveRequest tries likely, which may be nil, before it looks r's session up.
+func (s *Server) serveRequest(x *delivery.Exchange, r request, likely *session) {
+	served := &servedRequest{exchange: exchange{session: likely}, server: s, client: x}
+	now := x.GetWorker().Now()
+	answer := s.begin(&served.exchange, r, x.Method == http.MethodHead, convertTime(now))
+	if served.session != nil && served.session != x.GetConnectionState() {
+		x.KeepConnection(served.session, connectionsPerSession*s.countSessions()+s.SpareConnectionCount)
+	}
+	served.respondOrWait(answer, now)
+}
+
+func convertTime(at time.Time) instant { return at.Sub(clockOrigin) }
+
+func (r *servedRequest) respondOrWait(answer *response, now time.Time) {
+	if answer != nil {
+		r.client.Respond(answer, r.getClass(answer))
 		return
 	}
-	var e exchange
-	answer := s.begin(&e, request, r.Method == http.MethodHead, getInstant())
-	for ; answer == nil; answer = s.answer(&e, getInstant()) {
-		select {
-		case <-e.waitsFor.replaced:
-		case <-time.After(e.deadline - getInstant()):
-		case <-r.Context().Done():
-			s.handleCancel(e.session, getInstant())
-			return
-		}
-	}
-	s.writeResponse(w, r, answer)
-}
-
-// writeResponse sends answer through net/http, paced as a worker would pace it.
-func (s *Server) writeResponse(w http.ResponseWriter, r *http.Request, answer *response) {
-	statusLine, fields, _ := strings.Cut(string(answer.head), "\r\n")
-	status, _ := strconv.Atoi(statusLine[len("HTTP/1.1 "):][:3])
-	header, body := w.Header(), answer.body
-	for line := range strings.SplitSeq(fields, "\r\n") {
-		// In HTTP/2, Connection: close would end the streams of a page's other players.
-		if name, value, isField := strings.Cut(line, ": "); isField && name != "Connection" {
-			header[name] = []string{value}
-		}
-	}
-	// Apple's authoring specification requires gzip, and its players use HTTP/2.
-	if len(body) > minCompressedSize && header.Get("Content-Type") == PlaylistType && strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
-		body = compressPlaylist(body)
-		header["Content-Encoding"], header["Content-Length"] = []string{"gzip"}, []string{strconv.Itoa(len(body))}
-	}
-	header["Date"] = nil
-	w.WriteHeader(status)
-	if r.Method == http.MethodHead {
-		body = nil
-	}
-	s.Limiter.Charge(time.Now(), budget.GetWireSize(len(answer.head)))
-	for len(body) > 0 {
-		size := min(len(body), s.Limiter.GetBatchSize())
-		if len(answer.body) > maxUnqueuedSize {
-			s.waitForLink(size)
-		} else {
-			s.Limiter.Charge(time.Now(), size)
-		}
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(connectionTimeout)) // every net/http writer supports it
-		if _, err := w.Write(body[:size]); err != nil {
-			return
-		}
-		body = body[size:]
+	f := r.session.feed
+	r.client.SetProducer(r)
+	f.changes.Wait(r.client.GetWorker(), r, now.Add(r.deadline-convertTime(now)))
+	if f.current.Load() != r.waitsFor {
+		f.changes.Fire()
 	}
 }
 
-// waitForLink returns when size bytes may be written, and charges them. Waiters go one at a time, in about their order of arrival.
-func (s *Server) waitForLink(size int) {
-	queuedAt := time.Now()
-	s.linkMutex.Lock()
-	defer s.linkMutex.Unlock()
-	for allowance, delay := s.Limiter.GetAllowance(time.Now()); allowance <= 0; allowance, delay = s.Limiter.GetAllowance(time.Now()) {
-		time.Sleep(delay)
+func (r *servedRequest) getClass(answer *response) delivery.Class {
+	switch {
+	case r.kind != resourceMedia || r.name.Kind == playlist.KindInit || answer.IsRefusal():
+		return delivery.ClassControl
+	case r.name.Kind == playlist.KindPart:
+		return delivery.ClassPart
 	}
-	s.Limiter.Charge(time.Now(), budget.GetWireSize(size))
-	s.recordWriteLag(time.Since(queuedAt))
+	return delivery.ClassSegment
 }
 
-// minCompressedSize exempts the playlists of one relay's whole segments, which are the most frequent, and for which gzip would save no packet.
-const minCompressedSize = 700
+// Retry implements delivery.Waiter.
+func (r *servedRequest) Retry(now time.Time) {
+	if !r.client.IsClosed() {
+		r.respondOrWait(r.server.answer(&r.exchange, convertTime(now)), now)
+	}
+}
 
-var compressors = sync.Pool{New: func() any {
-	compressor, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // the level is valid
-	return compressor
-}}
+// HandleDrained implements delivery.Producer.
+func (r *servedRequest) HandleDrained() {}
 
-func compressPlaylist(body []byte) []byte {
-	var buffer bytes.Buffer
-	compressor := compressors.Get().(*gzip.Writer)
-	defer compressors.Put(compressor)
-	compressor.Reset(&buffer)
-	compressor.Write(body) // a buffer does not fail
-	compressor.Close()
-	return buffer.Bytes()
+// HandleClose implements delivery.Producer.
+func (r *servedRequest) HandleClose(delivery.CloseReason) {
+	r.server.handleCancel(r.session, convertTime(r.client.GetWorker().Now()))
 }

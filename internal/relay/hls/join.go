@@ -20,9 +20,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// joinWireSize is the egress of a response's head. The public server charges connections and refusals.
-const joinWireSize = 380
-
 // join is one request for a multivariant playlist.
 type join struct {
 	wire.WatchRequest
@@ -171,7 +168,6 @@ func (s *Server) writeMultivariant(w http.ResponseWriter, j *join, ticket string
 		}
 	}
 	body := renderMultivariant(j.Stream, name, steeringURL, pathways, renditions[:j.claim.requested+1])
-	s.Limiter.Charge(time.Now(), joinWireSize+budget.GetWireSize(len(body)))
 	w.Header().Set("Content-Type", PlaylistType)
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))

@@ -1,10 +1,6 @@
 package hls
 
 import (
-	"bufio"
-	"bytes"
-	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
@@ -38,32 +34,6 @@ func FuzzParseTarget(f *testing.F) {
 		r, err := parseTarget(target)
 		if err == nil && (r.kind == 0 || r.variantIndex < 0 || r.variantIndex >= segment.MaxRenditions || segment.ValidateStreamName(r.stream) != nil) {
 			t.Fatalf("%q gave %+v", target, r)
-		}
-	})
-}
-
-// A connection that stays open must agree with net/http on where the next request starts.
-func FuzzParseHead(f *testing.F) {
-	f.Add([]byte("GET /a?b HTTP/1.1\r\nHost: x\r\nConnection: keep-alive\r\n\r\nGET"))
-	f.Add([]byte("GET /a HTTP/1.1\nHost: x\ncontent-LENGTH: 3\n\nabc"))
-	f.Add([]byte("GET /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"))
-	f.Add([]byte("GET //other.example/ HTTP/1.1\r\n\r\n"))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		h, size, err := parseHead(data)
-		if err != nil || size == 0 {
-			return
-		}
-		if strings.ContainsAny(h.target, "\r\n \\") || strings.HasPrefix(h.target, "//") {
-			t.Fatalf("target %q cannot go into a Location header", h.target)
-		}
-		source := bytes.NewReader(data)
-		reader := bufio.NewReader(source)
-		reference, err := http.ReadRequest(reader)
-		if err != nil || h.isLast {
-			return
-		}
-		if referenceSize := len(data) - source.Len() - reader.Buffered(); referenceSize != size || reference.ContentLength != 0 || reference.RequestURI != h.target {
-			t.Fatalf("got %+v of %d bytes, but net/http read %d bytes: %+v", h, size, referenceSize, reference)
 		}
 	})
 }

@@ -9,9 +9,7 @@ package hls
 import (
 	"context"
 	"log/slog"
-	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,16 +18,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
-
-// workerRate is the link rate, in bytes per second, that one worker is given. A core can write about twice that.
-const workerRate = 1e9
 
 // Options configures a Server. Every field is required.
 type Options struct {
@@ -41,11 +35,8 @@ type Options struct {
 	// IsLost reports whether a stream has no source at this relay.
 	IsLost    func(stream string) bool
 	Admission *admission.Controller
-	Limiter   *budget.Limiter
 	// GetView returns nil until the relay knows the cluster.
 	GetView func() *topology.View
-	// Readopt is httpserver.PublicServer.Readopt.
-	Readopt func(conn net.Conn, unread []byte)
 	// SpareConnectionCount connections are kept open in addition to those of this relay's own sessions.
 	SpareConnectionCount int
 	Logger               *slog.Logger
@@ -61,16 +52,11 @@ type metrics struct {
 // Server is one relay's HLS duty. Locks are taken in the order Server, session, live.Stream, feed.
 type Server struct {
 	Options
-	workers         []*worker
-	connectionCount atomic.Int64
-	acceptedCount   atomic.Uint64
-	writeLag        atomic.Int64
-	isClosed        atomic.Bool
-	isDraining      atomic.Bool
-	relayIndex      atomic.Pointer[relayIndex]
-	retries         retryTable
-	metrics         metrics
-	linkMutex       sync.Mutex // held by the net/http handler whose turn on the link is next
+	isClosed   atomic.Bool
+	isDraining atomic.Bool
+	relayIndex atomic.Pointer[relayIndex]
+	retries    retryTable
+	metrics    metrics
 
 	mutex         sync.RWMutex
 	sessions      map[string]*session // by session.ticket
@@ -97,9 +83,6 @@ func getInstant() instant { return time.Since(clockOrigin) }
 // NewServer returns a server whose owner calls Tick every admission.TickInterval.
 func NewServer(options Options) *Server {
 	s := &Server{Options: options, sessions: map[string]*session{}, feedsByStream: map[string]*feed{}, feeds: map[*feed]struct{}{}}
-	for range min(1+int(options.Self.EgressRate/workerRate), runtime.GOMAXPROCS(0)) {
-		s.workers = append(s.workers, &worker{server: s})
-	}
 	factory := promauto.With(options.Registerer)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: "vokalo_hls_" + name + "_total", Help: help})
@@ -116,27 +99,15 @@ func NewServer(options Options) *Server {
 	return s
 }
 
-// AddRoutes registers the multivariant playlist and the resources of sessions and of the CDN.
+// AddRoutes registers the multivariant playlist. ServeResource answers the requests that follow it.
 func (s *Server) AddRoutes(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+streamPrefix+"{stream}/"+entryName, s.handleJoin)
-	mux.HandleFunc("GET "+streamPrefix+"{stream}/"+sessionDirectory, s.handleResource)
-	mux.HandleFunc("GET "+streamPrefix+"{stream}/"+cdnDirectory, s.handleResource)
 }
 
 func (s *Server) countSessions() int {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return len(s.sessions)
-}
-
-// TakeWriteLag returns and resets the longest time that a write has waited for its turn on the link.
-func (s *Server) TakeWriteLag() time.Duration { return time.Duration(s.writeLag.Swap(0)) }
-
-func (s *Server) recordWriteLag(lag time.Duration) {
-	// A lost race between writers drops one sample.
-	if int64(lag) > s.writeLag.Load() {
-		s.writeLag.Store(int64(lag))
-	}
 }
 
 // Close ends every session and connection.

@@ -72,8 +72,8 @@ func TestSessionIsBoundByItsReservation(t *testing.T) {
 			t.Fatal("the session has no budget")
 		}
 	}
-	if downloadCount < int(budgetBurst.Seconds()) || r.Limiter.GetTotal() < float64(downloadCount*testSegmentSize) {
-		t.Errorf("%d segments were served, and %.0f bytes were charged to the limiter", downloadCount, r.Limiter.GetTotal())
+	if downloadCount < int(budgetBurst.Seconds()) || r.limiter.GetTotal() < float64(downloadCount*testSegmentSize) {
+		t.Errorf("%d segments were served, and %.0f bytes were charged to the limiter", downloadCount, r.limiter.GetTotal())
 	}
 	if r.sweep(sessionTimeout + time.Second); len(r.sessions)+len(r.feeds)+len(r.feedsByStream) > 0 || r.getReport().ViewerRate != 0 {
 		t.Errorf("an expired session left state: %+v", r.getReport())
@@ -168,7 +168,7 @@ func TestConnectionAnswersPipelinedAndMalformedRequests(t *testing.T) {
 	c := startCluster(t, "", "edge-0")
 	url := c.relays["edge-0"].url
 	request := " " + strings.TrimPrefix(c.listURIs(c.join("edge-0", "")[0])[0], url) + " HTTP/1.1\r\nHost: relay\r\n\r\n"
-	for _, malformed := range []string{"GET\r\n", "GET / HTTP/1.1\r\nX: " + strings.Repeat("x", maxHeadSize-len("GET / HTTP/1.1\r\nX: "))} {
+	for status, malformed := range map[string]string{"400": "GET\r\n\r\n", "431": "GET / HTTP/1.1\r\nX: " + strings.Repeat("x", 20_000)} {
 		conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
 		requireNoError(t, err)
 		defer conn.Close()
@@ -176,7 +176,7 @@ func TestConnectionAnswersPipelinedAndMalformedRequests(t *testing.T) {
 		requireNoError(t, err)
 		answers, err := io.ReadAll(conn)
 		requireNoError(t, err)
-		if statuses := fmt.Sprintf("%s", regexp.MustCompile(`HTTP/1.1 \d+`).FindAll(answers, -1)); statuses != "[HTTP/1.1 200 HTTP/1.1 200 HTTP/1.1 200 HTTP/1.1 400]" || len(answers)/testSegmentSize != 1 {
+		if statuses := fmt.Sprintf("%s", regexp.MustCompile(`HTTP/1.1 \d+`).FindAll(answers, -1)); statuses != "[HTTP/1.1 200 HTTP/1.1 200 HTTP/1.1 200 HTTP/1.1 "+status+"]" || len(answers)/testSegmentSize != 1 {
 			t.Errorf("got %s in %d bytes", statuses, len(answers))
 		}
 	}
@@ -252,7 +252,7 @@ func TestBlockedReloadNeverAnswersWithoutItsSegment(t *testing.T) {
 	if r.begin(&e, request, false, start) != nil || r.answer(&e, start+reloadTimeout-time.Millisecond) != nil {
 		t.Fatal("the reload was answered without its segment")
 	}
-	if answer := r.answer(&e, start+reloadTimeout); answer == nil || !strings.Contains(string(answer.body), wire.CodeUnavailable) {
+	if answer := r.answer(&e, start+reloadTimeout); answer == nil || !strings.Contains(string(answer.Body), wire.CodeUnavailable) {
 		t.Fatalf("got %+v after the timeout", answer)
 	}
 	r.tick(start+reloadTimeout-time.Second, false) // lists filler

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/clip"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
@@ -103,7 +102,7 @@ func startServer(t *testing.T, spareRate float64, halls ...hall) *testServer {
 	requireNoError(t, err)
 	token, err := keys.SignToken(auth.ScopeReplay, "shop", time.Now(), time.Hour)
 	requireNoError(t, err)
-	server := NewServer(Options{Keys: keys, Limiter: budget.NewLimiter(1e9), GetSpareRate: func() float64 { return spareRate }, Logger: slog.New(slog.DiscardHandler)})
+	server := NewServer(Options{Keys: keys, GetSpareRate: func() float64 { return spareRate }, Logger: slog.New(slog.DiscardHandler)})
 	server.listShards = func(string) []storedShard { return []storedShard{{halls: slices.Clone(halls)}} }
 	mux := http.NewServeMux()
 	server.AddRoutes(mux)
@@ -167,8 +166,8 @@ func TestFileHasExactlyTheDecodablePictures(t *testing.T) {
 			if !slices.EqualFunc(actual, test.expected, strings.HasSuffix) || samples[0].DecodeTime > 50*time.Millisecond {
 				t.Errorf("got %d pictures from %v, expected %d from time 0", len(actual), samples[0].DecodeTime, len(test.expected))
 			}
-			if server.Limiter.GetTotal() < float64(len(file)) {
-				t.Errorf("%.0f of %d bytes were charged to the node's limiter", server.Limiter.GetTotal(), len(file))
+			if server.limiter.GetTotal() < float64(len(file)) {
+				t.Errorf("%.0f of %d bytes were charged to the limiter of replays", server.limiter.GetTotal(), len(file))
 			}
 		})
 	}

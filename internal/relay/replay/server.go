@@ -34,8 +34,6 @@ type Options struct {
 	Keys      *auth.Keys
 	// GetView returns nil until the relay knows the cluster.
 	GetView func() *topology.View
-	// Limiter is the node's.
-	Limiter *budget.Limiter
 	// GetSpareRate returns the wire bytes per second that all replays together may use. At 0, new ones are refused.
 	GetSpareRate func() float64
 	Logger       *slog.Logger

@@ -16,7 +16,7 @@ const (
 	maxPieceSize = 64 << 10
 )
 
-// pacedWriter writes a response at the spare rate, and only while live traffic leaves the link's queue short.
+// pacedWriter writes a response at the spare rate. The delivery engine sends live media first.
 type pacedWriter struct {
 	server     *Server
 	ctx        context.Context
@@ -37,12 +37,10 @@ func (w *pacedWriter) Write(data []byte) (size int, err error) {
 	for size < len(data) {
 		s.limiter.SetRate(max(s.GetSpareRate(), minRate))
 		piece := data[size:min(len(data), size+min(s.limiter.GetBatchSize(), maxPieceSize))]
-		for _, limiter := range [...]*budget.Limiter{s.limiter, s.Limiter} {
-			if err := w.awaitAllowance(limiter); err != nil {
-				return size, err
-			}
-			limiter.Charge(time.Now(), budget.GetWireSize(len(piece)))
+		if err := w.awaitAllowance(s.limiter); err != nil {
+			return size, err
 		}
+		s.limiter.Charge(time.Now(), budget.GetWireSize(len(piece)))
 		w.extendDeadline()
 		w.hasStarted = true
 		written, err := w.response.Write(piece)
@@ -54,7 +52,7 @@ func (w *pacedWriter) Write(data []byte) (size int, err error) {
 	return size, nil
 }
 
-// awaitAllowance waits until limiter's queue is shorter than the one at which live writers wake, so that they go first.
+// awaitAllowance waits until limiter's queue has room for a batch.
 func (w *pacedWriter) awaitAllowance(limiter *budget.Limiter) error {
 	for {
 		_, delay := limiter.GetAllowance(time.Now())

@@ -1,4 +1,4 @@
-package fanout
+package delivery
 
 import (
 	"time"
@@ -12,18 +12,18 @@ import (
 // reachabilityTimeout is how long a peer may leave data or window probes unanswered.
 const reachabilityTimeout = 5 * time.Second
 
-// TuneForLongPath implements Connection. CheckBBR reports why it would have no effect.
-func (s *Socket) TuneForLongPath() { rawio.TuneForLongPath(s.GetDescriptor()) }
+// TuneForLongPath implements Socket. CheckBBR reports why it would have no effect.
+func (s *TCPSocket) TuneForLongPath() { rawio.TuneForLongPath(s.GetDescriptor()) }
 
 // GetBacklog returns the bytes that the kernel holds unacknowledged.
-func (s *Socket) GetBacklog() int {
+func (s *TCPSocket) GetBacklog() int {
 	var backlog int32
 	unix.RawSyscall(unix.SYS_IOCTL, uintptr(s.GetDescriptor()), unix.SIOCOUTQ, uintptr(unsafe.Pointer(&backlog))) // an error shows at the next write
 	return int(backlog)
 }
 
 // IsPeerUnreachable tells a peer that is gone from one that only does not read: the latter still answers.
-func (s *Socket) IsPeerUnreachable() bool {
+func (s *TCPSocket) IsPeerUnreachable() bool {
 	info, err := rawio.GetTCPInfo(s.GetDescriptor())
 	if err != nil {
 		return true
@@ -33,13 +33,13 @@ func (s *Socket) IsPeerUnreachable() bool {
 }
 
 // IsReceiverFull reports whether the peer's own window, and not the path, holds the backlog back.
-func (s *Socket) IsReceiverFull() bool {
+func (s *TCPSocket) IsReceiverFull() bool {
 	info, err := rawio.GetTCPInfo(s.GetDescriptor())
 	return err != nil || info.Snd_wnd < (info.Unacked+1)*info.Snd_mss
 }
 
 // GetBusyTime returns the total time during which the kernel has held bytes that were not acknowledged.
-func (s *Socket) GetBusyTime() time.Duration {
+func (s *TCPSocket) GetBusyTime() time.Duration {
 	info, _ := rawio.GetTCPInfo(s.GetDescriptor()) // an error shows at the next write
 	return time.Duration(info.Busy_time) * time.Microsecond
 }

@@ -1,4 +1,4 @@
-package fanout
+package delivery
 
 import (
 	"time"
@@ -6,18 +6,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func (s *Socket) TuneForLongPath() {}
+func (s *TCPSocket) TuneForLongPath() {}
 
 // GetBacklog returns the bytes that the kernel holds unacknowledged.
-func (s *Socket) GetBacklog() int {
+func (s *TCPSocket) GetBacklog() int {
 	backlog, _ := unix.GetsockoptInt(s.GetDescriptor(), unix.SOL_SOCKET, unix.SO_NWRITE) // an error shows at the next write
 	return backlog
 }
 
 // IsPeerUnreachable is false here: a vanished peer is closed by stallTimeout.
-func (s *Socket) IsPeerUnreachable() bool { return false }
+func (s *TCPSocket) IsPeerUnreachable() bool { return false }
 
 // IsReceiverFull is false here: slow readers count as signs of a slow link.
-func (s *Socket) IsReceiverFull() bool { return false }
+func (s *TCPSocket) IsReceiverFull() bool { return false }
 
-func (s *Socket) GetBusyTime() time.Duration { return 0 }
+func (s *TCPSocket) GetBusyTime() time.Duration { return 0 }

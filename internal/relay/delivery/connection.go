@@ -1,0 +1,336 @@
+package delivery
+
+import (
+	"bytes"
+	"container/list"
+	"io"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+	"github.com/vokalo-live/vokalo/internal/platform/readiness"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+)
+
+const (
+	// A connection without an exchange is closed after firstRequestTimeout, after idleTimeout once it has had one, and
+	// retryGrace after the hint of a refusal.
+	firstRequestTimeout = 5 * time.Second
+	idleTimeout         = 30 * time.Second
+	retryGrace          = 3 * time.Second
+	// minEvictionAge protects a burst of joins that connect before they send, until there are twice too many.
+	minEvictionAge = time.Second
+
+	inputBufferSize = 64 << 10
+
+	// A connection pays one credit for each request or frame that it sends, and is not read while it has none. It earns
+	// creditRate a second, responseCredit for each response that is no refusal, and one for creditedOutputSize bytes.
+	// So a client that is being served can send what that takes, and any other costs little, whatever it sends.
+	maxCredit          = 400
+	creditRate         = 200
+	responseCredit     = 2
+	creditedOutputSize = 2 << 10
+)
+
+// Handler answers the requests of a connection. Its methods run under the worker's lock, and must not block.
+type Handler interface {
+	// ServeExchange must see to it that x gets a response or is aborted, now or later.
+	ServeExchange(x *Exchange)
+	// HandleRefusal is called when response, a redirect or an error, is queued.
+	HandleRefusal(x *Exchange, response *Response)
+}
+
+// ConnectionOptions describes a client's connection.
+type ConnectionOptions struct {
+	Handler       Handler
+	Peer          netip.Addr
+	IsMultiplexed bool // HTTP/2; otherwise HTTP/1.1
+}
+
+// framer is one version of HTTP.
+type framer interface {
+	// consumeInput handles the complete requests or frames at the start of data, and returns their size.
+	consumeInput(data []byte) (size int)
+	// isReading reports whether there is a use, or room, for more input.
+	isReading() bool
+	// handleInputEnd follows the client's last input.
+	handleInputEnd()
+	// releaseInput notes that size bytes of a request's body have left x.upload.
+	releaseInput(x *Exchange, size int)
+	// sendContinue tells a client that waits for it to send the body of x.
+	sendContinue(x *Exchange)
+	// takeOutput frames what exchanges have queued, of which pacedLimit bytes may be paced. See Socket.Write.
+	takeOutput(pacedLimit int) (head, body []byte, isShared bool)
+	// getWindow returns how many bytes of x's body the client accepts.
+	getWindow(x *Exchange) int
+	// finishExchange closes x, whose response has been framed.
+	finishExchange(x *Exchange)
+	// abortExchange closes x, and tells the client.
+	abortExchange(x *Exchange, reason CloseReason)
+	// shutDown closes a connection that has no exchange, in good order.
+	shutDown()
+}
+
+// Connection is one client's socket, and the exchanges on it. Its methods need its worker's lock.
+type Connection struct {
+	ConnectionOptions
+	worker    *Worker
+	socket    Socket
+	tcp       *TCPSocket // socket, if it is one
+	framer    framer
+	exchanges []*Exchange // in the order of their requests
+	input     []byte      // received and not consumed
+	task      Task        // writes paced output
+	probe     probe
+	state     any // see Exchange.KeepConnection
+
+	index       int           // in Worker.connections; -1 once closed
+	idleElement *list.Element // in Worker.idle
+	activeAt    time.Time     // when an exchange last closed
+	wroteAt     time.Time     // when the kernel last took output
+	idleTimeout time.Duration
+	credit      int
+	interest    readiness.Interest
+
+	isReadable, isUrgent bool // in the worker's queue of that name
+	isHungUp             bool
+	hasInputEnded        bool
+	isKept               bool
+	isLast               bool // it takes no further request, and closes after its exchanges
+	isBlocked            bool // the socket or the client's flow control holds output back
+	hasStream            bool
+	isTuned              bool
+}
+
+// AddConnection takes over socket, and handles the requests that have arrived.
+func (w *Worker) AddConnection(socket Socket, options ConnectionOptions) *Connection {
+	c := w.newConnection(socket, options)
+	c.readInput()
+	c.watchSocket()
+	return c
+}
+
+// AddStream takes over socket, whose client has made its one request by other means, and returns the exchange.
+func (w *Worker) AddStream(socket Socket, peer netip.Addr) (*Connection, *Exchange) {
+	c := w.newConnection(socket, ConnectionOptions{Peer: peer})
+	c.isLast = true
+	x := c.openExchange(Request{})
+	c.watchSocket()
+	return c, x
+}
+
+func (w *Worker) newConnection(socket Socket, options ConnectionOptions) *Connection {
+	c := &Connection{
+		ConnectionOptions: options, worker: w, socket: socket, index: len(w.connections),
+		activeAt: w.now, wroteAt: w.now, idleTimeout: firstRequestTimeout, credit: maxCredit,
+	}
+	c.tcp, _ = socket.(*TCPSocket)
+	c.task.Run = func(time.Time) { c.flush(w.pieceSize) }
+	c.probe.network = ledger.HashNetwork(options.Peer)
+	w.connections = append(w.connections, c)
+	w.SetTimer(&w.sweeper, alarm.Align(w.now, SweepInterval))
+	if options.IsMultiplexed {
+		c.framer = newHTTP2Framer(c)
+	} else {
+		c.framer = &http1Framer{Connection: c}
+	}
+	return c
+}
+
+// watchSocket comes after the first response of a connection that then closes, which saves a refusal a system call.
+func (c *Connection) watchSocket() {
+	w := c.worker
+	if c.isLast && c.isUrgent {
+		c.flush(0)
+	}
+	switch {
+	case c.isClosed():
+	case w.isClosed:
+		c.close(CloseShutdown, true)
+	case c.tcp != nil && w.poller.addSocket(c) != nil:
+		c.close(CloseWriteError, true)
+	default:
+		c.settle()
+	}
+}
+
+func (c *Connection) isClosed() bool { return c.index < 0 }
+
+// HandleReady has the worker read from the socket, and continue a partial write.
+func (c *Connection) HandleReady() {
+	if c.isClosed() {
+		return
+	}
+	c.markReadable()
+	if c.socket.GetUnsentSize() > 0 {
+		c.worker.Schedule(&c.task, c.findDeadline())
+	}
+}
+
+func (c *Connection) markReadable() {
+	if !c.isReadable {
+		c.isReadable = true
+		c.worker.readable.Push(c)
+	}
+}
+
+func (c *Connection) markUrgent() {
+	if !c.isUrgent {
+		c.isUrgent = true
+		c.worker.urgent.Push(c)
+	}
+}
+
+func (c *Connection) addCredit(credit int) {
+	if c.credit <= 0 && c.credit+credit > 0 {
+		c.markReadable()
+	}
+	c.credit = min(c.credit+credit, maxCredit)
+}
+
+// readInput handles up to one buffer of input.
+func (c *Connection) readInput() {
+	if c.isClosed() {
+		return
+	}
+	if c.credit <= 0 {
+		if c.isHungUp && !slices.ContainsFunc(c.exchanges, (*Exchange).hasBody) {
+			c.close(CloseByPeer, true)
+		}
+		return
+	}
+	data, err := c.fillBuffer()
+	isFull := len(data) == inputBufferSize
+	consumedSize := c.framer.consumeInput(data)
+	if consumedSize == 0 && len(data) > len(c.input) {
+		c.credit--
+	}
+	if c.input = nil; consumedSize < len(data) {
+		c.input = bytes.Clone(data[consumedSize:])
+	}
+	switch {
+	case c.isClosed():
+	case err != nil && err != io.EOF:
+		c.close(CloseByPeer, true)
+	case c.credit <= 0: // addCredit continues
+	case err == io.EOF:
+		c.hasInputEnded = true
+		c.framer.handleInputEnd()
+	case isFull && consumedSize > 0:
+		c.markReadable()
+	case c.isHungUp && !c.framer.isReading() && !slices.ContainsFunc(c.exchanges, (*Exchange).hasBody):
+		c.close(CloseByPeer, true)
+	}
+}
+
+// fillBuffer returns c.input and what the socket has, in the worker's buffer.
+func (c *Connection) fillBuffer() (data []byte, err error) {
+	w := c.worker
+	if w.input == nil {
+		w.input = make([]byte, inputBufferSize)
+	}
+	size := copy(w.input, c.input)
+	if c.hasInputEnded {
+		return w.input[:size], io.EOF
+	}
+	for isReading := c.framer.isReading(); isReading && size < len(w.input); {
+		var added int
+		added, err = c.socket.Read(w.input[size:])
+		size += added
+		isReading = added > 0 && err == nil
+	}
+	return w.input[:size], err
+}
+
+func (c *Connection) openExchange(request Request) *Exchange {
+	x := &Exchange{Request: request, connection: c}
+	if request.contentLength != 0 {
+		x.upload = newUpload()
+	}
+	c.exchanges = append(c.exchanges, x)
+	c.leaveIdleList()
+	return x
+}
+
+// serveExchange passes x, whose Fields are in the worker's buffer, to the handler.
+func (c *Connection) serveExchange(x *Exchange) {
+	c.Handler.ServeExchange(x)
+	if x.hasResponse || x.producer != nil {
+		x.Fields = nil
+	} else {
+		x.Fields = slices.Clone(x.Fields)
+	}
+}
+
+// handleRefusal reports whether the connection should end with response.
+func (c *Connection) handleRefusal(x *Exchange, response *Response) (isLast bool) {
+	if c.Handler != nil {
+		c.Handler.HandleRefusal(x, response)
+	}
+	if hint := response.GetRetryAfter(); hint > 0 && !c.isKept {
+		c.idleTimeout = hint + retryGrace
+	}
+	// Evicting the oldest instead would close every connection of a long queue just before its retry.
+	maxCount := int(c.worker.maxIdleCount.Load())
+	return c.worker.idle.Len() >= maxCount-maxCount/8
+}
+
+func (c *Connection) leaveIdleList() {
+	if c.idleElement != nil {
+		c.worker.idle.Remove(c.idleElement)
+		c.idleElement = nil
+	}
+}
+
+// enterIdleList closes the oldest idle connections beyond the limit. Refusing the newest instead would let clients
+// that stay silent lock out those that send at once.
+func (c *Connection) enterIdleList() {
+	w := c.worker
+	if c.idleElement != nil || c.isKept {
+		return
+	}
+	c.idleElement = w.idle.PushBack(c)
+	for maxCount := int(w.maxIdleCount.Load()); w.idle.Len() > maxCount; {
+		oldest := w.idle.Front().Value.(*Connection)
+		if w.now.Sub(oldest.activeAt) < minEvictionAge && w.idle.Len() <= 2*maxCount {
+			return
+		}
+		w.evictedCount.Add(1)
+		oldest.close(CloseStalled, false)
+	}
+}
+
+// close ends the connection and its exchanges. See Socket.Close.
+func (c *Connection) close(reason CloseReason, isAbort bool) {
+	if !c.isClosed() {
+		c.detach()
+		c.socket.Close(isAbort)
+		c.closeExchanges(reason)
+	}
+}
+
+func (c *Connection) closeExchanges(reason CloseReason) {
+	for len(c.exchanges) > 0 {
+		c.exchanges[len(c.exchanges)-1].close(reason)
+	}
+}
+
+// detach removes the connection from its worker, but for the queues, whose readers skip it.
+func (c *Connection) detach() {
+	w := c.worker
+	lastIndex := len(w.connections) - 1
+	w.connections[lastIndex].index = c.index
+	w.connections[c.index] = w.connections[lastIndex]
+	w.connections[lastIndex] = nil
+	w.connections = w.connections[:lastIndex]
+	c.index = -1
+	c.task.Cancel()
+	c.leaveIdleList()
+	if c.isKept {
+		w.sessionCount.Add(-1)
+	}
+	if c.interest != 0 {
+		w.poller.forgetSocket(c)
+	}
+}
