@@ -44,6 +44,8 @@ const (
 	// A process that spends maxElasticShare of its CPU time on elastic work has enough for its admitted clients.
 	maxElasticShare    = 0.25
 	elasticProbeFactor = 2
+	// supplySmoothing outlasts the resolution of the kernel's counters, and a burst of another process.
+	supplySmoothing = time.Second
 	// minGrantedCores keeps a nearly idle process, whose use says nothing about the supply, from refusing everything after one delay.
 	// It does not apply to a process that uses all of Sample.CoreLimit.
 	minGrantedCores = 0.02
@@ -91,7 +93,8 @@ type Model struct {
 	// grantedCores is what the process got while it was starved and late; +Inf otherwise.
 	grantedCores float64
 	isShort      bool // the latest interval set grantedCores
-	isSaturated  bool // in the latest interval, the process used all of its quota
+	// Moving averages, in cores.
+	used, waited, foreign float64
 }
 
 // NewModel returns a model of the classes whose initial costs are given, which expects an Observe every interval.
@@ -107,7 +110,7 @@ func NewModel(costs []Cost, interval time.Duration) *Model {
 }
 
 // Observe learns from the interval that ends with sample, and returns its condition. isLate says that work for admitted
-// clients was behind schedule. Waiting for a core lowers the capacity only then: a busy machine that keeps up is no fault.
+// clients was behind schedule. What the process got then is all that it counts on.
 func (m *Model) Observe(sample Sample, load Load, isLate bool) Condition {
 	previous := m.sample
 	m.sample = sample
@@ -115,10 +118,10 @@ func (m *Model) Observe(sample Sample, load Load, isLate bool) Condition {
 	if previous.At.IsZero() || elapsed <= 0 {
 		return m.condition
 	}
-	m.isSaturated = isQuotaSaturated(previous, sample)
 	if m.condition = ClassifyInterval(previous, sample, m.interval); m.condition == Paused {
 		return Paused
 	}
+	m.observeSupply(previous, sample)
 	usedCores := (sample.CPUTime - previous.CPUTime).Seconds() / elapsed.Seconds()
 	elasticCores := min((sample.ElasticTime-previous.ElasticTime).Seconds()/elapsed.Seconds(), usedCores)
 	weight := 1 - math.Exp(-elapsed.Seconds()/learningTime.Seconds())
@@ -129,7 +132,7 @@ func (m *Model) Observe(sample Sample, load Load, isLate bool) Condition {
 	if m.isShort = m.condition == Starved && isLate && elasticCores < maxElasticShare*usedCores; m.isShort {
 		// The use shows the supply and not the demand, so the costs stay as they are.
 		kept := math.Pow(starvedKeptShare, min(elapsed.Seconds(), 1))
-		if m.grantedCores = min(usedCores, kept*predicted); !m.isSaturated {
+		if m.grantedCores = min(usedCores, kept*predicted); !isQuotaSaturated(previous, sample) {
 			m.grantedCores = max(m.grantedCores, minGrantedCores)
 		}
 		return Starved
@@ -151,7 +154,25 @@ func (m *Model) Observe(sample Sample, load Load, isLate bool) Condition {
 }
 
 // GetCores returns the cores that the process can count on, or 0 before the first Observe.
-func (m *Model) GetCores() float64 { return min(m.sample.CoreLimit, m.grantedCores) }
+func (m *Model) GetCores() float64 { return min(m.sample.CoreLimit, m.grantedCores, m.getSupply()) }
+
+func (m *Model) observeSupply(previous, current Sample) {
+	seconds := current.At.Sub(previous.At).Seconds()
+	weight := 1 - math.Exp(-seconds/supplySmoothing.Seconds())
+	m.used += weight * ((current.CPUTime-previous.CPUTime).Seconds()/seconds - m.used)
+	m.waited += weight * ((current.WaitTime-previous.WaitTime).Seconds()/seconds - m.waited)
+	m.foreign += weight * ((current.ForeignTime-previous.ForeignTime).Seconds()/seconds - m.foreign)
+}
+
+// getSupply returns the cores that the machine has for the process, whatever its quota. That is what the others leave
+// or, if it is more, what its processors would get at the present ratio of running to waiting.
+func (m *Model) getSupply() float64 {
+	if m.sample.CoreCount == 0 || m.used <= 0 {
+		return math.Inf(1)
+	}
+	contended := math.Ceil(m.sample.CoreLimit) * m.used / (m.used + m.waited)
+	return max(m.sample.CoreCount-m.foreign, contended, m.used, minGrantedCores)
+}
 
 // GetCoresForElasticWork is GetCores for the budget of elastic work. While the process is on time it may try to use more
 // than it is known to get, which shows when a shortage has ended.

@@ -217,3 +217,51 @@ func TestIdleProcessKeepsMinGrantedCoresAfterADelay(t *testing.T) {
 	p.run(testInterval, load, 0.006, 0, 0.9, true)
 	requireNear(t, "cores", p.GetCores(), minGrantedCores, 0)
 }
+
+func TestLostCPULowersCapacityBeforeWorkIsLate(t *testing.T) {
+	for name, test := range map[string]struct{ foreignCores, waitShare, expectedCores float64 }{
+		"its own threads wait for each other": {0, 0.6, 1},
+		"half of the core is stolen":          {0.5, 0.4, 0.5},
+		"it preempts the others":              {0.6, 0.1, 0.8},
+	} {
+		p, load := newTestProcess(), Load{5000}
+		p.sample.CoreCount = 1
+		p.run(20*time.Second, load, 0.4, 0, 0, false)
+		for range 3 * time.Second / testInterval {
+			p.sample.ForeignTime += time.Duration(test.foreignCores * float64(testInterval))
+			p.run(testInterval, load, 0.4, 0, test.waitShare, false)
+		}
+		requireNear(t, "cores when "+name, p.GetCores(), test.expectedCores, 0.06)
+	}
+}
+
+func TestReaderCountsStealAndPressureOnItsOwnCores(t *testing.T) {
+	root, now := t.TempDir(), time.Unix(1000, 0)
+	writeFiles(t, root, map[string]string{
+		"proc/self/status": "Name:\tx\nCpus_allowed_list:\t1-2,5\nMems_allowed_list:\t0\n",
+		"proc/self/cgroup": "0::/\n", "proc/self/mountinfo": "1 0 0:1 / /u rw - cgroup2 none rw\n",
+		"u/cpu.pressure": "some avg10=0 total=1000\nfull avg10=0 total=5\n",
+		"proc/stat":      "cpu  9 0 0 0 0 0 0 9\ncpu0 0 0 0 0 0 0 0 0\ncpu1 0 0 0 0 0 0 0 0\nintr 5\n",
+	})
+	reader := newSystemReader(root)
+	defer reader.close()
+	reader.fillSample(&Sample{At: now})
+	writeFiles(t, root, map[string]string{
+		"u/cpu.pressure": "some avg10=0 total=8000\nfull avg10=0 total=5\n",
+		"proc/stat":      "cpu  99 0 0 0 0 0 0 99\ncpu0 70 0 0 0 0 0 0 70\ncpu1 30 0 10 40 0 0 0 20\nintr 5\n",
+	})
+	sample := Sample{At: now, CPUTime: 100 * time.Millisecond}
+	reader.fillSample(&sample)
+	if sample.CoreCount != 1 || sample.ForeignTime != 500*time.Millisecond || sample.WaitTime != 57*time.Millisecond {
+		t.Errorf("sample = %+v, expected 1 core, 500 ms of others' time, and 50 ms of steal with 7 ms of pressure", sample)
+	}
+}
+
+func FuzzParseCoreTimes(f *testing.F) {
+	f.Add("cpu  1 2\ncpu0 1 2 3 4 5 6 7 8\n", "0-3,8")
+	f.Fuzz(func(t *testing.T, stat, list string) {
+		if _, count := parseCoreTimes(stat, parseCoreList(list)); count > len(stat) {
+			t.Fatalf("found %d cores in %d bytes", count, len(stat))
+		}
+	})
+}

@@ -9,12 +9,16 @@ type Sample struct {
 	At time.Time
 
 	CPUTime       time.Duration // user and system
-	WaitTime      time.Duration // runnable without a core, summed over threads
+	WaitTime      time.Duration // runnable without a core, summed over threads, or on a core that the hypervisor withheld
 	ThrottledTime time.Duration // total length of the cgroup periods in which the quota ran out
 	// ElasticTime is the part of CPUTime that only uses what admitted clients leave, such as the handshakes of
 	// newcomers. Meter leaves it 0; the caller sets it.
 	ElasticTime time.Duration
 	CoreLimit   float64 // the lower of this process's part of the cgroup's quota and the cores that the process may run on
+	// Other processes and the hypervisor have taken ForeignTime of the CoreCount cores that the process may run on.
+	// CoreCount is 0 if that is not known.
+	CoreCount   float64
+	ForeignTime time.Duration
 	// CoreLimitWithChildren is CoreLimit for the process and its children together, which GOMAXPROCS does not bound.
 	CoreLimitWithChildren float64
 

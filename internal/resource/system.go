@@ -18,9 +18,10 @@ const discoveryInterval = 2 * time.Second
 // systemReader reads Linux's /proc and cgroup files, and finds nothing on other systems.
 // The files of every sample stay open, which also keeps them readable when descriptors run out.
 type systemReader struct {
-	root   string
-	files  map[string]*os.File // by path below root; nil for a file that does not exist
-	buffer [1024]byte
+	root       string
+	files      map[string]*os.File // by path below root; nil for a file that does not exist
+	buffer     [1024]byte
+	statBuffer [32 << 10]byte // holds the lines of about 400 cores
 
 	discoveredAt                      time.Time
 	membership                        string   // content of /proc/self/cgroup
@@ -30,6 +31,11 @@ type systemReader struct {
 	throttledCounts                   map[string]float64       // by cgroup directory
 	waitTime, throttledTime           time.Duration
 	sharers                           quotaSharers
+
+	isCoreAllowed                      func(core int) bool // nil for all
+	coreCount                          int
+	coreTimes                          coreTimes
+	cpuTime, foreignTime, pressureTime time.Duration
 }
 
 func newSystemReader(root string) *systemReader {
@@ -54,6 +60,14 @@ func (r *systemReader) closeFile(path string) {
 
 // readFields returns the words at the start of a file, or nil if it cannot be read.
 func (r *systemReader) readFields(path string) []string {
+	if text := r.readText(path, r.buffer[:]); text != "" {
+		return strings.Fields(text)
+	}
+	return nil
+}
+
+// readText returns as much of the start of a file as fits buffer, or "" if it cannot be read.
+func (r *systemReader) readText(path string, buffer []byte) string {
 	file, isKnown := r.files[path]
 	if !isKnown {
 		var err error
@@ -62,13 +76,13 @@ func (r *systemReader) readFields(path string) []string {
 		}
 	}
 	if file == nil {
-		return nil
+		return ""
 	}
-	size, err := unix.Pread(int(file.Fd()), r.buffer[:], 0)
+	size, err := unix.Pread(int(file.Fd()), buffer, 0)
 	if err != nil {
-		return nil
+		return ""
 	}
-	return strings.Fields(string(r.buffer[:size]))
+	return string(buffer[:size])
 }
 
 // parseField returns 0 for a field that is missing, negative or "max", which is how the kernel writes "no limit".
@@ -110,6 +124,10 @@ func (r *systemReader) fillSample(sample *Sample) {
 		r.threadWaitTimes[path] = time.Duration(parseField(fields, 1))
 		r.waitTime += max(r.threadWaitTimes[path]-previous, 0)
 	}
+	if len(r.threadWaitTimes) == 0 {
+		r.readPressure()
+	}
+	r.readMachine(sample)
 	for depth, directory := range r.cpuDirectories {
 		fields := r.readFields(directory + "/cpu.max")
 		if fields == nil { // version 1
@@ -159,6 +177,9 @@ func (r *systemReader) discover() {
 			r.memoryDirectories = findCgroupDirectories(r.membership, string(mounts), "memory")
 		}
 	}
+	_, allowedCores, _ := strings.Cut(r.readText("proc/self/status", r.statBuffer[:]), "Cpus_allowed_list:")
+	allowedCores, _, _ = strings.Cut(allowedCores, "\n")
+	r.isCoreAllowed = parseCoreList(allowedCores)
 	r.memoryLimit = 1024 * parseNamedField(r.readFields("proc/meminfo"), "MemTotal:")
 	for _, directory := range r.memoryDirectories {
 		for _, name := range [...]string{"/memory.max", "/memory.high", "/memory.limit_in_bytes"} {
