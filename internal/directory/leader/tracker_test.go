@@ -183,3 +183,24 @@ func TestStreamRecordsAreBoundedAndNoEpochRepeats(t *testing.T) {
 		}
 	}
 }
+
+func TestUpgradeTimeAdvancesOnlyWithCapacityForEveryUpgrade(t *testing.T) {
+	f, start := newFleet(6), time.Unix(1_800_000_000, 0)
+	run := func(report topology.Report) int64 {
+		report.ClusterTime = start.Add(f.now).UnixMilli()
+		f.report = report
+		f.runFor(time.Second, f.ids)
+		return f.tracker.SampleLoads("").UpgradedBefore
+	}
+	if got := run(topology.Report{Deficit: 100, Refill: 150, QueuedRate: 100}); got != 0 {
+		t.Fatalf("UpgradedBefore = %d while a queue takes the capacity, expected 0", got)
+	}
+	granted := run(topology.Report{Deficit: 100, Refill: 150})
+	if age := start.Add(f.now).Sub(time.UnixMilli(granted)); age < 10*time.Second || age > 15*time.Second {
+		t.Fatalf("UpgradedBefore is %v ago with capacity for all, expected about 12 s", age)
+	}
+	f.tracker = leader.NewTracker(rand.New(rand.NewPCG(2, 0)))
+	if got := run(topology.Report{Deficit: 100, UpgradedBefore: granted}); got != granted {
+		t.Fatalf("UpgradedBefore = %d at a new leader, expected the relays' %d", got, granted)
+	}
+}

@@ -54,6 +54,7 @@ type invariantChecker struct {
 	// reserveUsedRates has the reserve in use in each second of the present run of seconds in which that is significant.
 	reserveUsedRates []float64
 	intakeTimes      map[*relayProcess]time.Duration
+	ledgerSamples    map[*relayProcess][]ledgerSample // of the latest seconds without a fault at that relay
 	// faultSeenAt is the latest check at which a fault was in effect.
 	faultSeenAt time.Duration
 }
@@ -101,6 +102,7 @@ func (sim *simulation) checkInvariants() {
 	sim.checkDeletions()
 	sim.checkIntake()
 	sim.checkRefill()
+	sim.checkLedgers()
 	sim.checkRecovery()
 }
 

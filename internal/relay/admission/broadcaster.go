@@ -92,18 +92,14 @@ func (c *Controller) AdmitSubscription(streamRate float64, isResume bool) bool {
 // overbook it.
 const LargeSubscriptionShare = 0.05
 
-// PickGatewayFallbacks is PickFallbacks for a broadcaster, which should first try another central relay.
-func (c *Controller) PickGatewayFallbacks() []string {
+// PickGatewayFallbacks is PickFallbacks for a broadcaster, which should first try two other central relays.
+func (c *Controller) PickGatewayFallbacks() (urls []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	urls := c.pickFallbacks()
-	central := c.cluster.gateways[0].draw(c.random)
-	if central == nil || len(urls) == 0 {
-		return urls
+	for attempt := 0; attempt < 4*FallbackCount && len(urls) < FallbackCount-1; attempt++ {
+		if p := c.cluster.gateways[0].draw(c.random); p != nil && !slices.Contains(urls, p.GetResumeURL()) {
+			urls = append(urls, p.GetResumeURL())
+		}
 	}
-	if index := slices.Index(urls, central.GetResumeURL()); index >= 0 {
-		urls[index] = urls[0]
-	}
-	urls[0] = central.GetResumeURL()
-	return urls
+	return c.appendFallbacks(urls)
 }

@@ -69,19 +69,21 @@ type cluster struct {
 
 	fallbacks, regionFallbacks pool // by size of reserve
 
-	loadsAt                 time.Time
-	spill                   [spillPoolCount]pool // by capacity for newcomers
-	drain, resume, overload pool                 // by the capacity for clients that move for those reasons
-	outsideSite             pool                 // resume, without the central tier
-	gateways                [3]pool              // central, cloud, edge; by capacity for broadcasters
-	spillRate               float64              // sum of the spill budgets
-	redirectOverhead        float64              // charged to those budgets for each newcomer, besides its cost
-	rebalance               pool                 // by this relay's share of the capacity that the peer itself does not need
-	refill                  pool                 // by capacity for the viewers in this relay's reserve
-	lateMoveBudget          float64
-	cloudFreePerRelay       float64
-	queuedRatePerRelay      float64
-	nextCapacityAt          time.Time
+	loadsAt       time.Time
+	spill         [spillPoolCount]pool // by capacity for newcomers
+	drain, resume pool                 // by capacity at those priorities
+	// A viewer at a central relay loads the link that the whole site shares, so it goes there last.
+	outsideSite, outsideDrain pool    // resume and drain, without the central tier
+	centralDrain              pool    // the rest of drain
+	gateways                  [3]pool // central, cloud, edge; by capacity for broadcasters
+	spillRate                 float64 // sum of the spill budgets
+	redirectOverhead          float64 // charged to those budgets for each newcomer, besides its cost
+	rebalance                 pool    // by this relay's share of the capacity that the peer itself does not need
+	refill                    pool    // by capacity for the viewers in this relay's reserve
+	lateMoveBudget            float64
+	cloudFreePerRelay         float64
+	queuedRatePerRelay        float64
+	nextCapacityAt            time.Time
 
 	upgradableBefore, upgradedBefore time.Time // see GetUpgradeTimes
 }
@@ -111,6 +113,12 @@ func (c *Controller) SetView(view *topology.View) {
 	}
 	slices.SortFunc(k.peers, func(a, b *peer) int { return cmp.Compare(a.ID, b.ID) })
 	k.largestRate = largestRate
+	outsideCount := len(k.peers)
+	for _, p := range k.peers {
+		if p.Tier == topology.TierCentral {
+			outsideCount--
+		}
+	}
 	reserveShare := ledger.ComputeReserveShare(largestRate, totalRate, c.settings.ReserveFactor)
 	fleet := ledger.Fleet{ReserveShare: reserveShare, CentralCount: centralCount}
 	c.ledger.SetFleet(fleet)
@@ -120,7 +128,9 @@ func (c *Controller) SetView(view *topology.View) {
 	for _, p := range k.peers {
 		p.shares, p.hasLoad = ledger.GetShares(p.Tier, fleet), false
 		p.isRegionEdge = c.getSpillIndex(p) == spillRegion
-		k.fallbacks.add(p, p.EgressRate*reserveShare)
+		if p.Tier != topology.TierCentral || outsideCount < FallbackCount {
+			k.fallbacks.add(p, p.EgressRate*reserveShare)
+		}
 		if p.isRegionEdge {
 			k.regionEdges = append(k.regionEdges, p)
 			k.regionFallbacks.add(p, p.EgressRate*reserveShare)
@@ -178,7 +188,7 @@ func (c *Controller) fillPools(loads *topology.Loads, senders senderCounts) {
 	for index := range k.gateways {
 		k.gateways[index].reset()
 	}
-	for _, p := range [...]*pool{&k.drain, &k.rebalance, &k.refill, &k.resume, &k.overload, &k.outsideSite} {
+	for _, p := range [...]*pool{&k.drain, &k.rebalance, &k.refill, &k.resume, &k.outsideSite, &k.outsideDrain, &k.centralDrain} {
 		p.reset()
 	}
 	for _, p := range k.peers {
@@ -197,10 +207,10 @@ func (c *Controller) fillPools(loads *topology.Loads, senders senderCounts) {
 		k.resume.add(p, load.ReserveFree)
 		k.refill.add(p, min(load.Refill-c.ledger.GetTypicalRate(), maxRefillShare*p.EgressRate))
 		if p.Tier == topology.TierCentral {
-			k.overload.add(p, p.getFree(ledger.PriorityDrain))
+			k.centralDrain.add(p, p.getFree(ledger.PriorityDrain))
 			continue
 		}
-		k.overload.add(p, load.ReserveFree)
+		k.outsideDrain.add(p, p.getFree(ledger.PriorityDrain))
 		k.outsideSite.add(p, load.ReserveFree)
 		k.rebalance.add(p, (load.Spare-minSpillShare*p.EgressRate)/senders[max(spillIndex, spillEdge)])
 	}
@@ -238,7 +248,7 @@ func (c *Controller) setBudgets(loads *topology.Loads, senders senderCounts) {
 	k.rebalance.budget = min(rebalanceFactor*(k.rebalance.getTotal()-k.queuedRatePerRelay), maxRebalanceShare*linkRate)
 	k.lateMoveBudget = maxLateMoveShare * linkRate
 	c.planRefill(loads, sampleCount, relayCount)
-	k.overload.budget = k.overload.getTotal()
+	k.outsideSite.budget, k.centralDrain.budget = k.outsideSite.getTotal(), k.centralDrain.getTotal()
 	k.drain.budget = drainFactor * k.drain.getTotal()
 	k.gateways[0].budget = handBackFactor * k.gateways[0].getTotal() / relayCount
 }

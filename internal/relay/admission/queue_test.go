@@ -13,3 +13,32 @@ func TestEstimateCountsDownAndThenGrowsWithoutAnnouncedCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestEstimateMovesSmoothlyFromWhatTheClientWasTold(t *testing.T) {
+	c := newTestCluster(1, 1)
+	relay, client := c.relays["edge-0"], Client{Waited: 5 * time.Second, Estimate: 40 * time.Second}
+	for _, untilCapacity := range []time.Duration{time.Second, 200 * time.Second} {
+		relay.cluster.nextCapacityAt = c.now.Add(untilCapacity)
+		if estimate := relay.estimateWait(c.now, client, time.Second); estimate < 30*time.Second || estimate > 55*time.Second {
+			t.Errorf("with a boot in %v, an estimate of 40 s becomes %v", untilCapacity, estimate)
+		}
+	}
+}
+
+func TestQueueOfOneRelaySpreadsOverTheCluster(t *testing.T) {
+	const queuedCount = 1200
+	c := newTestCluster(12, 1)
+	c.fill()
+	for range 80 { // those clients do not retry
+		c.tick()
+	}
+	for range 8 {
+		for range queuedCount / 8 {
+			c.join("edge-0", ViewerRequest{Client: Client{Stream: "star"}, Rates: testRates, Requested: 2})
+		}
+		c.tick()
+	}
+	if count := c.relays["edge-0"].queue.total.viewerCount; count == 0 || count > queuedCount/6 {
+		t.Fatalf("the entry relay holds %d of %d clients, expected about a twelfth", count, queuedCount)
+	}
+}

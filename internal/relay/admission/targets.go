@@ -60,7 +60,10 @@ func (c *Controller) drawViewerTarget(reason wire.HandoffReason, rate float64) (
 	k := &c.cluster
 	switch reason {
 	case wire.HandoffOverload:
-		return k.overload.drawWithinBudget(c.random, rate)
+		if target = k.outsideSite.drawWithinBudget(c.random, rate); target == nil {
+			target = k.centralDrain.drawWithinBudget(c.random, rate)
+		}
+		return target
 	case wire.HandoffRebalance:
 		if target = k.refill.drawWithinBudget(c.random, rate); target == nil {
 			target = k.rebalance.drawWithinBudget(c.random, rate)
@@ -69,9 +72,8 @@ func (c *Controller) drawViewerTarget(reason wire.HandoffReason, rate float64) (
 			c.refill.recordRelease(-rate) // it will not be in a reserve
 		}
 	case wire.HandoffDrain:
-		target = c.drawDrainTarget(rate, &k.spill[spillRegion], &k.spill[spillEdge], &k.spill[spillCloud])
+		target = c.drawDrainTarget(rate, &k.spill[spillRegion], &k.spill[spillEdge], &k.spill[spillCloud], &k.outsideDrain)
 	default:
-		// A lost upstream may mean a full link at the central site, which a viewer there would add to.
 		return cmp.Or(k.outsideSite.draw(c.random), c.drawResumeTarget())
 	}
 	if target != nil && slices.Contains(k.silentIDs, target.ID) {
@@ -162,12 +164,11 @@ func (c *Controller) GetEntryURL(resumeURL string) string {
 func (c *Controller) PickFallbacks() []string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.pickFallbacks()
+	return c.appendFallbacks(make([]string, 0, FallbackCount))
 }
 
-func (c *Controller) pickFallbacks() []string {
+func (c *Controller) appendFallbacks(urls []string) []string {
 	k := &c.cluster
-	urls := make([]string, 0, FallbackCount)
 	for attempt := 0; attempt < 4*FallbackCount && len(urls) < min(FallbackCount, len(k.peers)); attempt++ {
 		source := &k.fallbacks
 		if attempt == 0 && c.random.Float64()*fallbackCoverage*c.self.EgressRate < k.regionFallbacks.getTotal() {

@@ -10,8 +10,9 @@ import (
 
 // Redirect chains are bounded. A resume may search longer, since its alternative is a dropped session.
 const (
-	maxJoinHops   = 3
-	maxResumeHops = 5
+	maxJoinHops    = 3
+	maxResumeHops  = 5
+	maxOutsideHops = 2
 )
 
 // declineRetryAfter is the hint for a client that should try another relay first.
@@ -203,6 +204,11 @@ func (c *Controller) refuseResume(now time.Time, client Client, size queueSize) 
 		return Decision{Action: Decline, RetryAfter: declineRetryAfter}
 	case isLastHop && c.accepting && client.Handoff == "":
 		return c.enqueue(now, size, Client{})
+	}
+	// The hints about the other tiers may be stale, so only a viewer's first hops avoid the central one.
+	avoidsSite := size.viewerCount > 0 && client.Hops < maxOutsideHops && !client.Pinned
+	if outside := &c.cluster.outsideSite; avoidsSite && outside.getTotal() > size.rate {
+		return Decision{Action: Redirect, URL: outside.draw(c.random).GetResumeURL()}
 	}
 	return c.redirectOrDecline(client, maxResumeHops)
 }

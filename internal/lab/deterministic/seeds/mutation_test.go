@@ -33,6 +33,16 @@ var mutations = []mutation{
 		expectedFailure: "reserve_is_refilled_first",
 	},
 	{
+		name: "ledger_leak", path: "internal/relay/edge/session.go",
+		original: "s.core.Admission.Release(s.entry)", replacement: "if reason != fanout.CloseUnreachable { s.core.Admission.Release(s.entry) }",
+		expectedFailure: "ledger_matches_what_is_carried",
+	},
+	{
+		name: "ledger_price", path: "internal/relay/ledger/ledger.go",
+		original: "c.Rate = rates[rendition]", replacement: "c.Rate = 0.8 * rates[rendition]",
+		expectedFailure: "ledger_matches_what_is_carried",
+	},
+	{
 		name: "fencing", path: "internal/live/server.go",
 		original: `if grant.ID != "" && grant.Token > slot.Token {`, replacement: "if false {",
 		expectedFailure: "superseded_token_is_fenced",
