@@ -42,9 +42,11 @@ func (c *Controller) advanceForecast(elapsed time.Duration) {
 	smooth(&f.growth, demand-f.lastDemand+f.spilled, growthSmoothing)
 	smooth(&f.dutyGrowth, dutyRate-f.lastDutyRate, dutySmoothing)
 	smooth(&f.releaseRate, f.released, releaseSmoothing)
-	smooth(&c.queue.turnoverRate, f.released, turnoverSmoothing)
+	smooth(&c.queue.departureRate, f.released, turnoverSmoothing)
+	smooth(&c.queue.servedRate, c.queue.served, turnoverSmoothing)
 	f.lastDemand, f.lastDutyRate = demand, dutyRate
 	f.spilled, f.released = 0, 0
+	c.queue.served = 0
 
 	f.position = (f.position + 1) % parentHoldTicks
 	f.parentRates[f.position] = c.ledger.GetTotal(ledger.KindSubscriptions).Rate

@@ -8,7 +8,7 @@ const (
 	turnoverSmoothing = 10 * time.Second
 	// A client that has waited so far is expected to wait minRemainingShare of that again, since relays that boot may
 	// not reach its position.
-	minRemainingShare = 0.2
+	minRemainingShare = 0.35
 	// maxEstimateChange is the most by which a retry raises or lowers the estimate that the client counts down.
 	maxEstimateChange = 1.3
 )
@@ -24,8 +24,10 @@ func (c *Controller) estimateWait(now time.Time, client Client, retryAfter time.
 	}
 	// The cluster's queue is served in order, and each relay's departures serve about its share of it.
 	queuedRate := max(c.cluster.queuedRatePerRelay, c.queue.total.rate/maxQueueImbalance)
-	if ahead := queuedRate * c.queue.getOlderShare(client.Waited); ahead < c.queue.turnoverRate*estimate.Seconds() {
-		estimate = time.Duration(ahead/c.queue.turnoverRate*float64(time.Second)) + retryAfter
+	// Departures may go to higher priorities, and what a boot has served does not recur.
+	turnoverRate := min(c.queue.departureRate, c.queue.servedRate)
+	if ahead := queuedRate * c.queue.getOlderShare(client.Waited); ahead < turnoverRate*estimate.Seconds() {
+		estimate = time.Duration(ahead/turnoverRate*float64(time.Second)) + retryAfter
 	}
 	estimate = max(estimate, scaleDuration(client.Waited, minRemainingShare))
 	if client.Estimate != 0 {

@@ -45,8 +45,8 @@ type queue struct {
 	// arrivals is the smoothed cost per second of punctual requests, by how long they have waited.
 	arrivals      [waitBucketCount]float64
 	minimumBucket int
-	// turnoverRate is the rate per second that departures free, over a longer time than forecast.releaseRate.
-	turnoverRate float64
+	// Departures free departureRate per second, and queued clients get servedRate, of which served is since the latest tick.
+	departureRate, servedRate, served float64
 
 	// The measured cost of one refusal, as in SetRefusalCost; 0 until then.
 	refusalTime, refusalSize float64

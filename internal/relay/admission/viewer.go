@@ -118,6 +118,9 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 		return Decision{Action: Subscribe}
 	case c.accepting && isAdmitted:
 		c.joinTokens -= cost.Rate
+		if request.Waited > 0 {
+			c.queue.served += requestedRate
+		}
 		return c.reserveViewer(now, request, rendition)
 	case mayRedirect && (isItsTurn || !c.accepting):
 		if target := c.drawSpillTarget(cost.Rate); target != nil {
