@@ -67,7 +67,8 @@ type cluster struct {
 	regionEdges     []*peer
 	silentIDs       []string
 
-	fallbacks, regionFallbacks pool // by size of reserve
+	// By size of reserve. Only lastFallbacks has the central relays, unless there are too few others.
+	fallbacks, regionFallbacks, lastFallbacks pool
 
 	loadsAt       time.Time
 	spill         [spillPoolCount]pool // by capacity for newcomers
@@ -124,6 +125,7 @@ func (c *Controller) SetView(view *topology.View) {
 	c.ledger.SetFleet(fleet)
 	k.ownShares = ledger.GetShares(c.self.Tier, fleet)
 	k.fallbacks.reset()
+	k.lastFallbacks.reset()
 	k.regionFallbacks.reset()
 	for _, p := range k.peers {
 		p.shares, p.hasLoad = ledger.GetShares(p.Tier, fleet), false
@@ -131,6 +133,7 @@ func (c *Controller) SetView(view *topology.View) {
 		if p.Tier != topology.TierCentral || outsideCount < FallbackCount {
 			k.fallbacks.add(p, p.EgressRate*reserveShare)
 		}
+		k.lastFallbacks.add(p, p.EgressRate*(p.shares[ledger.PriorityResume]-p.shares[ledger.PriorityCrowd]))
 		if p.isRegionEdge {
 			k.regionEdges = append(k.regionEdges, p)
 			k.regionFallbacks.add(p, p.EgressRate*reserveShare)

@@ -28,11 +28,12 @@ func (c *testCluster) runMoves(duration time.Duration) (moves []Move, elapsed ti
 	return moves, elapsed
 }
 
-func TestBalanceMovesTheOldestViewerOfAnyKindAndNoneThatIsNew(t *testing.T) {
+func TestBalanceMovesTheOldestNativeViewerAndNoneThatIsNew(t *testing.T) {
 	c := newTestCluster(6, 1)
-	c.addViewer("edge-0", "oldest", ledger.KindHLS, 0.05*testRate)
+	c.addViewer("edge-0", "stock player", ledger.KindHLS, 0.01*testRate)
+	c.addViewer("edge-0", "oldest", ledger.KindViewer, 0.05*testRate)
 	c.tick()
-	c.addViewer("edge-0", "newer", ledger.KindViewer, c.relays["edge-0"].getLimit(ledger.PriorityKeep)-0.01*testRate)
+	c.addViewer("edge-0", "newer", ledger.KindViewer, c.relays["edge-0"].getLimit(ledger.PriorityKeep)-0.02*testRate)
 	moves, elapsed := c.runMoves(time.Minute)
 	if len(moves) != 1 || moves[0].Session != namedSession("oldest") || elapsed < 5*time.Second {
 		t.Fatalf("got the moves %v after %v, expected that of the oldest viewer after at least 5 s", moves, elapsed)

@@ -173,6 +173,8 @@ func (c *Controller) appendFallbacks(urls []string) []string {
 		source := &k.fallbacks
 		if attempt == 0 && c.random.Float64()*fallbackCoverage*c.self.EgressRate < k.regionFallbacks.getTotal() {
 			source = &k.regionFallbacks
+		} else if len(urls) == FallbackCount-1 {
+			source = &k.lastFallbacks
 		}
 		if p := source.draw(c.random); p != nil && !slices.Contains(urls, p.GetResumeURL()) {
 			if urls = append(urls, p.GetResumeURL()); len(urls) == FallbackCount {

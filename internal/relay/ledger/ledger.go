@@ -84,11 +84,13 @@ func (e *Entry) HasEncoder() bool { return len(e.stream.encoders) > 0 }
 type stream struct {
 	name        string
 	entryCount  int
-	viewers     list.List // of *Entry, by the time of the latest admission or handoff
+	viewers     [KindHLS + 1]list.List // of *Entry by kind, by the time of the latest admission or handoff
 	sellerCount int
 	sellerRate  float64 // of the latest seller
 	encoders    []*Entry
 }
+
+func (s *stream) countViewers() int { return s.viewers[KindViewer].Len() + s.viewers[KindHLS].Len() }
 
 // Total is the sum of the entries of one or more kinds.
 type Total struct {
@@ -186,7 +188,7 @@ func (l *Ledger) addToTotal(cost Cost, sign int) {
 func (l *Ledger) getList(entry *Entry) *list.List {
 	switch entry.Kind {
 	case KindViewer, KindHLS:
-		return &entry.stream.viewers
+		return &entry.stream.viewers[entry.Kind]
 	case KindSeller:
 		return &l.sellers
 	}
@@ -272,23 +274,26 @@ func (l *Ledger) GetReserved() (rate float64) {
 func (l *Ledger) CountViewers() map[string]int {
 	counts := map[string]int{}
 	for name, owner := range l.streams {
-		if count := owner.viewers.Len(); count > 0 {
+		if count := owner.countViewers(); count > 0 {
 			counts[name] = count
 		}
 	}
 	return counts
 }
 
-// ListViewers yields the viewers in the order in which to move them. The largest audience comes first, since a target
-// already carries its stream, and within it the viewer that was admitted or asked longest ago.
+// ListViewers yields the viewers in the order in which to move them. Native ones come first: they stay if their target
+// declines, and leave no playlist behind. Then the largest audience does, since a target already carries its stream,
+// and within it the viewer that was admitted or asked longest ago.
 func (l *Ledger) ListViewers() iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
 		streams := slices.SortedFunc(maps.Values(l.streams), func(a, b *stream) int {
-			return cmp.Or(cmp.Compare(b.viewers.Len(), a.viewers.Len()), cmp.Compare(a.name, b.name))
+			return cmp.Or(cmp.Compare(b.countViewers(), a.countViewers()), cmp.Compare(a.name, b.name))
 		})
-		for _, owner := range streams {
-			if !yieldEntries(&owner.viewers, yield) {
-				return
+		for _, kind := range [...]Kind{KindViewer, KindHLS} {
+			for _, owner := range streams {
+				if !yieldEntries(&owner.viewers[kind], yield) {
+					return
+				}
 			}
 		}
 	}
