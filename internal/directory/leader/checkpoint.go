@@ -7,13 +7,20 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/directory/placement"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// recoveryDuration is how long one leader of a restored directory waits for cloud relays that it has no record of.
-const recoveryDuration = time.Minute
+const (
+	// registrationDuration is how long the relays have to register with a restored directory before it places the slots.
+	registrationDuration = 4 * time.Second
+	// recoveryDuration is how long one leader of a restored directory waits for cloud relays that it has no record of.
+	recoveryDuration = time.Minute
+)
+
+var errRegistering = fmt.Errorf("%w: the nodes are registering with the restored directory", state.ErrUnavailable)
 
 // CheckpointEncoder returns protocol.HeartbeatReply.Checkpoint. It is safe for concurrent use, and may take long.
 type CheckpointEncoder func() (json.RawMessage, error)
@@ -65,13 +72,40 @@ func (t *Tracker) observePredecessor(replicated *state.State, heartbeat *protoco
 	}
 }
 
-// CheckAuthority returns an error while this directory may be older than one that the cluster has had. It must then
-// give no node a view, a checkpoint or an epoch.
-func (t *Tracker) CheckAuthority(replicated *state.State) error {
+// checkConfirmation returns an error while this directory may be older than one that the cluster has had.
+func (t *Tracker) checkConfirmation(replicated *state.State) error {
 	if replicated.IsAdopting || t.hasPredecessor {
 		return replicated.CheckConfirmation()
 	}
 	return nil
+}
+
+// CheckAuthority returns an error while this directory must give no node a view, a checkpoint or an epoch. A view from
+// before the nodes have registered again would take a running tree apart.
+func (t *Tracker) CheckAuthority(replicated *state.State) error {
+	err := t.checkConfirmation(replicated)
+	if err == nil && isUnplaced(replicated) && !t.hasNothingToPlace {
+		return errRegistering
+	}
+	return err
+}
+
+// isUnplaced reports whether a restored directory has yet to place its first slot.
+func isUnplaced(replicated *state.State) bool {
+	return replicated.IsAdopting && replicated.Groups[0][0].Token == 0
+}
+
+// planMoves waits for the registration after a restore. Otherwise the first edges to register would get every slot.
+func (t *Tracker) planMoves(replicated *state.State, input placement.Input, now time.Duration) []placement.Move {
+	if t.checkConfirmation(replicated) != nil {
+		t.registrationStart = now
+	}
+	if isUnplaced(replicated) && now-t.registrationStart < registrationDuration {
+		return nil
+	}
+	moves := placement.PlanMoves(input)
+	t.hasNothingToPlace = t.hasNothingToPlace || len(moves) == 0
+	return moves
 }
 
 // planRecovery returns nil if there is nothing to commit.

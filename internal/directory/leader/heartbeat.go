@@ -23,7 +23,7 @@ func (t *Tracker) MakeActivation(
 		return state.Command{}, fmt.Errorf("%w: node %q with a certificate of role %s cannot activate %s %q", ErrForbidden, heartbeat.NodeID, role, node.Role, node.ID)
 	}
 	t.observePredecessor(replicated, heartbeat)
-	if err := t.CheckAuthority(replicated); err != nil && role != topology.RoleOrigin {
+	if err := t.checkConfirmation(replicated); err != nil && role != topology.RoleOrigin {
 		return state.Command{}, err
 	}
 	activation := &state.Activation{Node: node, BootID: heartbeat.BootID, PreviousIncarnation: node.Incarnation}
@@ -70,7 +70,8 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 		}
 	}
 	if authorityError != nil {
-		if role == topology.RoleOrigin && !reply.Activated { // this reply makes it activate
+		mayActivate := role == topology.RoleOrigin || t.checkConfirmation(replicated) == nil
+		if mayActivate && !reply.Activated { // this reply makes it do so
 			return reply, nil
 		}
 		return protocol.HeartbeatReply{}, authorityError

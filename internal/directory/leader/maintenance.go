@@ -75,7 +75,7 @@ func (t *Tracker) PlanMaintenance(replicated *state.State, now time.Duration) st
 	input.HotStreams = t.listHotStreams(replicated, input.Relays)
 	maintenance.AddedShard, maintenance.Recovery = t.findReadyShard(replicated, nodes, now), t.planRecovery(replicated, now)
 	maintenance.SavedShardVersion = t.findSavedShardVersion(replicated, nodes)
-	maintenance.Moves = placement.PlanMoves(input)
+	maintenance.Moves = t.planMoves(replicated, input, now)
 	t.settled = maintenance.IsEmpty()
 	maintenance.ErasedVersion = t.planPruning(replicated, nodes)
 	t.indexLoads(nodes, now)

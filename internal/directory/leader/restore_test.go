@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -88,8 +89,15 @@ func TestUnconfirmedDirectoryAnswersNoNode(t *testing.T) {
 func TestRestoredDirectoryAdoptsRunningShowBeforeItIssuesEpochs(t *testing.T) {
 	f := restoreDirectory(t)
 	f.activateOrigin("a", topology.CheckpointID{})
-	if err := f.activateOrigin("b", lostCheckpoint.CheckpointID); err != nil || !f.isRelayAnswered(900) {
-		t.Fatalf("the directory is not confirmed after both origins have joined: %v", err)
+	f.activateOrigin("b", lostCheckpoint.CheckpointID)
+	for ; !f.isRelayAnswered(900); f.now += leader.MaintenanceInterval {
+		f.state.Apply(state.Command{Maintain: new(f.tracker.PlanMaintenance(f.state, f.now))})
+		if f.now > 5*time.Second {
+			t.Fatalf("the directory answers no relay after both origins have joined: %v", f.tracker.CheckAuthority(f.state))
+		}
+	}
+	if holder := f.state.Groups[0][0].Holder; f.now < 3*time.Second || holder == "" {
+		t.Fatalf("the first view comes after %v with holder %q, expected that all relays have time to register", f.now, holder)
 	}
 	f.setStoredInput(7, 2, 0)
 	f.reports[0].Checkpoint = &topology.CheckpointReport{CheckpointID: lostCheckpoint.CheckpointID}

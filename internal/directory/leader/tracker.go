@@ -87,7 +87,9 @@ type Tracker struct {
 
 	// hasPredecessor: a node has shown that the cluster has had another directory, or a later leader.
 	hasPredecessor bool
-	recoveryStart  time.Duration
+	// These concern a restore; see checkpoint.go.
+	registrationStart, recoveryStart time.Duration
+	hasNothingToPlace                bool
 	// reportChanges wait to be added to streams, oldest first.
 	reportChanges []reportChange
 

@@ -13,7 +13,8 @@ import (
 
 // A restored directory passes three stages; see docs/recovery.md.
 //
-//  1. Until the origins have confirmed that its checkpoint was the latest (IsConfirmed), it tells no node anything.
+//  1. Until the origins have confirmed that its checkpoint was the latest (IsConfirmed), and the relays have then had
+//     time to register, it tells no node anything.
 //  2. Until they hold its own checkpoint and have reported their broadcasts (IsAdopting), it issues no epoch.
 //  3. For a while longer (IsRecovering), it accepts cloud instances that it has no record of.
 

@@ -14,9 +14,9 @@ import (
 
 const (
 	// mistakeDuration is how long an operator takes to notice that a restore was outdated.
-	mistakeDuration = 12 * time.Second
+	mistakeDuration = 16 * time.Second
 	// The most watched seller reconnects takeoverDelay after each restore, and so asks for an epoch.
-	takeoverDelay = 7 * time.Second
+	takeoverDelay = 10 * time.Second
 )
 
 // Restore is the loss of every replica's disk, and the procedure of docs/recovery.md.
