@@ -55,7 +55,7 @@ type server struct {
 	sharedKeyUsers sharedKeyUsers
 
 	// mutex guards state and the soft state of every term. Only the Raft goroutine modifies state.
-	mutex sync.Mutex
+	mutex timedMutex
 	state *state.State
 	term  atomic.Pointer[term] // nil unless this replica is serving as the leader
 }

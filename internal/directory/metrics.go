@@ -32,6 +32,10 @@ func newMetrics(s *server, registerer prometheus.Registerer) *metrics {
 	addCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
 	}
+	s.mutex.holdSeconds = factory.NewHistogram(prometheus.HistogramOpts{
+		Name: prefix + "mutex_hold_seconds", Help: "Time for which one step kept heartbeats and commits waiting.",
+		Buckets: []float64{0.0001, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1},
+	})
 	return &metrics{
 		heartbeats: addCounter("heartbeats_total", "Heartbeats received as the leader."),
 		opens:      addCounter("opens_total", "Epochs granted as the leader."),

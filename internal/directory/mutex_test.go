@@ -1,0 +1,138 @@
+package directory_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/directory"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+const (
+	targetStreamCount, targetRelayCount, targetDeletionCount = 40_000, 800, 100_000
+	targetCentralCount                                       = 32
+)
+
+// restoreAgedDirectory runs one replica from a checkpoint with targetDeletionCount deleted and revoked streams.
+func restoreAgedDirectory(b *testing.B, registry *prometheus.Registry) (*testCluster, *topology.Checkpoint) {
+	cluster := startCluster(b, 1, config.Directory{})
+	replica := cluster.replicas[0]
+	replica.stop()
+	checkpoint := &topology.Checkpoint{
+		ClusterID: cluster.loadKeys(topology.RoleAdmin).ClusterID, IsMergeable: true, EpochBound: 1000,
+		Shards: topology.ShardTable{Count: 1}, Policy: topology.Policy{Playback: topology.PlaybackPublic},
+		Deletions: map[string]topology.Deletion{}, Revocations: map[string]int64{},
+	}
+	checkpoint.DirectoryID, checkpoint.Version = "lost", targetDeletionCount
+	for version := range uint64(targetDeletionCount) {
+		name := fmt.Sprint("former-seller-", version)
+		checkpoint.Deletions[name], checkpoint.Revocations[name] = topology.Deletion{Epoch: 3, Version: version + 1}, 1
+	}
+	settings := replica.settings
+	settings.DataDirectory = b.TempDir()
+	settings.Listen, settings.Directory.AdminListen = findFreeAddress(), findFreeAddress()
+	replica.nodeProxy.target.Store(&settings.Listen)
+	replica.adminProxy.target.Store(&settings.Directory.AdminListen)
+	requireNoError(b, directory.Restore(settings, checkpoint))
+	startTask(b, func(ctx context.Context) { requireNoError(b, directory.Run(ctx, settings, discardLogger, registry)) })
+	return cluster, checkpoint
+}
+
+// startLoadedOrigin reports every stream, and each checkpoint as erased.
+func startLoadedOrigin(b *testing.B, cluster *testCluster, hall string, stored topology.CheckpointID) *testNode {
+	var report topology.Report
+	for index := range targetStreamCount {
+		report.Streams = append(report.Streams, topology.StreamReport{Stream: fmt.Sprint("seller-", index), Epoch: 1, Show: 1})
+	}
+	origin := cluster.startOrigin(hall, 0)
+	startTask(b, func(ctx context.Context) {
+		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			if sent := origin.GetCheckpoint(); sent != nil {
+				stored = sent.CheckpointID
+			}
+			report.Checkpoint = &topology.CheckpointReport{CheckpointID: stored, IsMergeable: true, ErasedVersion: stored.Version}
+			origin.report.Store(new(report))
+		}
+	})
+	return origin
+}
+
+func startLoadedRelay(cluster *testCluster, index int) *testNode {
+	tier, streamCount := topology.TierEdge, 300
+	if index < targetCentralCount {
+		tier, streamCount = topology.TierCentral, 2*targetStreamCount/targetCentralCount
+	}
+	report := topology.Report{Limit: 9e7, Free: 4e7, ReserveFree: 4.3e7, Viewers: 3000}
+	for stream := range streamCount {
+		name := fmt.Sprint("seller-", (index*1250+stream)%targetStreamCount)
+		report.Streams = append(report.Streams, topology.StreamReport{Stream: name, Viewers: 3})
+	}
+	relay := cluster.startRelay(fmt.Sprintf("%s-%03d", tier, index), tier)
+	relay.report.Store(&report)
+	return relay
+}
+
+// BenchmarkMutexHold reports how long the directory holds its mutex at the target's size and age, with all streams on
+// one shard. It covers a restore with its adoption and pruning, deletions and an operator's queries, the loss of 300
+// edges, and that of both origins. Run it with -benchtime 1x.
+func BenchmarkMutexHold(b *testing.B) {
+	registry := prometheus.NewRegistry()
+	cluster, checkpoint := restoreAgedDirectory(b, registry)
+	var origins, relays []*testNode
+	for index := range targetRelayCount {
+		relays = append(relays, startLoadedRelay(cluster, index))
+	}
+	for _, hall := range topology.Halls {
+		origins = append(origins, startLoadedOrigin(b, cluster, hall, checkpoint.CheckpointID))
+	}
+	waitUntil(b, "every stream is adopted", func() bool {
+		status := cluster.getStatus()
+		return status.Ready && status.StreamCount == targetStreamCount
+	})
+	deletionCount := 0
+	operateFor := func(duration time.Duration) {
+		for end := time.Now().Add(duration); time.Now().Before(end); deletionCount++ {
+			cluster.getStatus()
+			_, err := cluster.admin.ListStreams(b.Context(), "", targetStreamCount)
+			requireNoError(b, err)
+			_, err = cluster.admin.DeleteRecordings(b.Context(), fmt.Sprint("seller-", deletionCount))
+			requireNoError(b, err)
+			_, err = cluster.admin.GetStream(b.Context(), "seller-39999")
+			requireNoError(b, err)
+		}
+	}
+	for b.Loop() {
+		operateFor(20 * time.Second)
+		b.ReportMetric(float64(len(origins[0].GetCheckpoint().Deletions)), "deletions/checkpoint")
+		for _, node := range slices.Concat(relays[targetRelayCount-300:], origins) {
+			go node.stop()
+		}
+		operateFor(10 * time.Second)
+	}
+	reportHoldTimes(b, registry)
+}
+
+func reportHoldTimes(b *testing.B, registry *prometheus.Registry) {
+	families, err := registry.Gather()
+	requireNoError(b, err)
+	for _, family := range families {
+		if family.GetName() != "vokalo_directory_mutex_hold_seconds" {
+			continue
+		}
+		histogram := family.Metric[0].Histogram
+		b.ReportMetric(float64(histogram.GetSampleCount()), "holds")
+		b.ReportMetric(histogram.GetSampleSum(), "held-s")
+		for _, bucket := range histogram.Bucket {
+			if milliseconds := 1000 * bucket.GetUpperBound(); milliseconds >= 2 && milliseconds <= 10 {
+				longerCount := histogram.GetSampleCount() - bucket.GetCumulativeCount()
+				b.ReportMetric(float64(longerCount), fmt.Sprintf("over-%.0fms", milliseconds))
+			}
+		}
+	}
+}
