@@ -26,7 +26,8 @@ func restoreAgedDirectory(b *testing.B, registry *prometheus.Registry) (*testClu
 	replica.stop()
 	checkpoint := &topology.Checkpoint{
 		ClusterID: cluster.loadKeys(topology.RoleAdmin).ClusterID, IsMergeable: true, EpochBound: 1000,
-		Shards: topology.ShardTable{Count: 1}, Policy: topology.Policy{Playback: topology.PlaybackPublic},
+		MissingOriginCount: len(topology.Halls), // a test node's first report has no checkpoint
+		Shards:             topology.ShardTable{Count: 1}, Policy: topology.Policy{Playback: topology.PlaybackPublic},
 		Deletions: map[string]topology.Deletion{}, Revocations: map[string]int64{},
 	}
 	checkpoint.DirectoryID, checkpoint.Version = "lost", targetDeletionCount
@@ -68,7 +69,7 @@ func startLoadedRelay(cluster *testCluster, index int) *testNode {
 	if index < targetCentralCount {
 		tier, streamCount = topology.TierCentral, 2*targetStreamCount/targetCentralCount
 	}
-	report := topology.Report{Limit: 9e7, Free: 4e7, ReserveFree: 4.3e7, Viewers: 3000}
+	report := topology.Report{Limit: 9e7, Free: 4e7, ReserveFree: 4.3e7, Viewers: 3000, Subscriptions: streamCount}
 	for stream := range streamCount {
 		name := fmt.Sprint("seller-", (index*1250+stream)%targetStreamCount)
 		report.Streams = append(report.Streams, topology.StreamReport{Stream: name, Viewers: 3})

@@ -67,8 +67,10 @@ func checkStoredCheckpoint(replicated *state.State, stored *topology.CheckpointR
 // observePredecessor notes a node that knows more than this directory, which may have been bootstrapped by mistake.
 func (t *Tracker) observePredecessor(replicated *state.State, heartbeat *protocol.Heartbeat) {
 	hasLaterView := max(heartbeat.Revision, heartbeat.CachedRevision) > replicated.Revision
-	if hasLaterView || checkStoredCheckpoint(replicated, heartbeat.Report.Checkpoint) != nil {
-		t.hasPredecessor = true
+	isRefused := checkStoredCheckpoint(replicated, heartbeat.Report.Checkpoint) != nil
+	t.hasPredecessor = t.hasPredecessor || hasLaterView || isRefused
+	if isRefused {
+		t.refusedOrigin, t.hasNewRefusal = heartbeat.NodeID, true
 	}
 }
 
@@ -84,10 +86,14 @@ func (t *Tracker) checkConfirmation(replicated *state.State) error {
 // before the nodes have registered again would take a running tree apart.
 func (t *Tracker) CheckAuthority(replicated *state.State) error {
 	err := t.checkConfirmation(replicated)
-	if err == nil && isUnplaced(replicated) && !t.hasNothingToPlace {
-		return errRegistering
+	switch {
+	case err != nil || !isUnplaced(replicated) || t.hasNothingToPlace:
+		return err
+	case t.refusedOrigin != "":
+		return fmt.Errorf("%w: origin %q has had a later checkpoint than the restored one; see docs/recovery.md",
+			state.ErrUnavailable, t.refusedOrigin)
 	}
-	return err
+	return errRegistering
 }
 
 // isUnplaced reports whether a restored directory has yet to place its first slot.
@@ -96,9 +102,10 @@ func isUnplaced(replicated *state.State) bool {
 }
 
 // planMoves waits for the registration after a restore. Otherwise the first edges to register would get every slot.
+// An origin that knows more restarts the wait: it may belong to a shard that the checkpoint lacks.
 func (t *Tracker) planMoves(replicated *state.State, input placement.Input, now time.Duration) []placement.Move {
-	if t.checkConfirmation(replicated) != nil {
-		t.registrationStart = now
+	if t.checkConfirmation(replicated) != nil || t.hasNewRefusal {
+		t.registrationStart, t.hasNewRefusal = now, false
 	}
 	if isUnplaced(replicated) && now-t.registrationStart < registrationDuration {
 		return nil

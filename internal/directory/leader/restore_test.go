@@ -109,3 +109,17 @@ func TestRestoredDirectoryAdoptsRunningShowBeforeItIssuesEpochs(t *testing.T) {
 	f.expectEvents(time.Second)
 	f.issueGrant(2)
 }
+
+func TestOriginOfAnUnknownShardRefutesTheRestore(t *testing.T) {
+	f := restoreDirectory(t)
+	f.activateOrigin("a", topology.CheckpointID{})
+	f.activateOrigin("b", lostCheckpoint.CheckpointID) // it was cut off while the shard was added
+	later := &topology.CheckpointReport{CheckpointID: topology.CheckpointID{DirectoryID: "lost", Version: 9}}
+	for ; f.now < time.Minute; f.now += time.Second {
+		f.sendHeartbeat(topology.RoleOrigin, protocol.Heartbeat{NodeID: "added", Report: topology.Report{Checkpoint: later}})
+		f.state.Apply(state.Command{Maintain: new(f.tracker.PlanMaintenance(f.state, f.now))})
+		if f.isRelayAnswered(900) {
+			t.Fatalf("a relay gets a view after %v", f.now)
+		}
+	}
+}

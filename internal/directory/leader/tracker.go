@@ -89,7 +89,8 @@ type Tracker struct {
 	hasPredecessor bool
 	// These concern a restore; see checkpoint.go.
 	registrationStart, recoveryStart time.Duration
-	hasNothingToPlace                bool
+	refusedOrigin                    string // the latest
+	hasNewRefusal, hasNothingToPlace bool
 	// reportChanges wait to be added to streams, oldest first.
 	reportChanges []reportChange
 

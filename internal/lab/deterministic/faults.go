@@ -235,7 +235,7 @@ func (n *node) drainByFault(fault *scenario.Fault, event *verify.FaultEvent) {
 	poll = func() {
 		if t := sim.findTerm(); t != nil && isOrdered {
 			switch record := t.state.Nodes[n.getName()]; {
-			case record == nil && t.state.IsRecovering: // it has yet to register again
+			case record == nil && t.state.IsRecovering && !n.isRemoved: // it has yet to register again
 			case record == nil || record.State == topology.StateSealed: // a terminated cloud instance is forgotten
 				event.RemovableAt = sim.Now()
 			case record.State == topology.StateActive && t.state.IsRecovering: // the restore has lost the order
@@ -261,11 +261,13 @@ func (n *node) scheduleRemoval(remove func()) {
 			v.Record.RecordDisconnect(sim.Now())
 		}
 	}
-	// A gateway must wait for a silent broadcaster, unless it has restarted since, the stream has been taken over or
+	// A gateway must wait for a silent broadcaster, unless it has restarted since, the stream has been taken over or ended, or
 	// the silence has lasted for broadcasterGoneTime.
 	for index, b := range sim.broadcasters {
 		isSuccessor := func(other *broadcaster) bool { return other.planned == b.planned && other.isAdmitted }
-		if b.relay == n && (b.relayProcess != n.process || sim.Now()-b.heardAt >= broadcasterGoneTime || slices.ContainsFunc(sim.broadcasters[index+1:], isSuccessor)) {
+		isGone := b.relayProcess != n.process || sim.Now()-b.heardAt >= broadcasterGoneTime
+		isEnded := sim.isDeleted(grantKey{b.planned.Name, b.machine.GetEpoch()}, false)
+		if b.relay == n && (isGone || isEnded || slices.ContainsFunc(sim.broadcasters[index+1:], isSuccessor)) {
 			b.record.RecordDisconnect(sim.Now())
 		}
 	}

@@ -126,6 +126,23 @@ func (sim *simulation) restoreDirectory(file *topology.Checkpoint) {
 		n.start()
 	}
 	sim.scheduleBroadcast(&sim.demand.Broadcasters[0], sim.Now()+takeoverDelay)
+	sim.Schedule(sim.Now()+takeoverDelay, sim.requestUnusedGrant)
+}
+
+// requestUnusedGrant stands for a seller that is queued, so that no origin learns of its epoch.
+func (sim *simulation) requestUnusedGrant() {
+	const stream = "queued-seller"
+	t := sim.findTerm()
+	if t == nil || t.tracker.CheckAuthority(t.state) != nil {
+		return
+	}
+	t.process.After(0, func() {
+		t.commit(state.Command{Open: &state.Open{Stream: stream}}, func(result state.Result) {
+			if result.Err == nil {
+				sim.checkGrant(stream, result.Epoch)
+			}
+		})
+	})
 }
 
 // grantKey names one epoch.

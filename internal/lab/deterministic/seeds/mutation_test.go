@@ -3,7 +3,9 @@
 package seeds
 
 import (
+	"cmp"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,8 +24,8 @@ type mutation struct {
 	name, path            string
 	original, replacement string
 	expectedFailure       string
-	// second, unless empty, is a further original and its replacement, for a mechanism with two lines of defence.
-	second [2]string
+	// further edits undo the mechanism's other lines of defence.
+	further []mutation
 }
 
 var mutations = []mutation{
@@ -70,7 +72,10 @@ var mutations = []mutation{
 	{
 		name: "epochs", path: "internal/directory/state/restore.go",
 		original: "if s.IsConfirmed {", replacement: "if s.hasOrigin() {",
-		second:          [2]string{"s.inheritEpochs(activation.HighestEpoch)", ""},
+		further: []mutation{
+			{path: "internal/directory/state/restore.go", original: "s.inheritEpochs(activation.HighestEpoch)"},
+			{path: "internal/directory/leader/checkpoint.go", original: " || t.hasNewRefusal {", replacement: " {"},
+		},
 		expectedFailure: "epoch_is_granted_once",
 	},
 	{
@@ -88,30 +93,26 @@ var mutations = []mutation{
 // buildMutant returns the path of a vokalo program with m applied. It changes no file of the repository.
 func buildMutant(t *testing.T, m mutation) string {
 	t.Helper()
-	path, err := filepath.Abs(filepath.Join(repositoryRoot, m.path))
-	if err != nil {
-		t.Fatal(err)
-	}
-	source, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	mutated := string(source)
-	for _, edit := range [][2]string{{m.original, m.replacement}, m.second} {
-		if count := strings.Count(mutated, edit[0]); count != 1 && edit[0] != "" {
-			t.Fatalf("%s has %q %d times, expected once; update the mutation", m.path, edit[0], count)
-		}
-		mutated = strings.Replace(mutated, edit[0], edit[1], 1)
-	}
-	directory := t.TempDir()
+	directory, replacements := t.TempDir(), map[string]string{}
 	writeFile := func(name string, content []byte) string {
 		if err := os.WriteFile(filepath.Join(directory, name), content, 0o600); err != nil {
 			t.Fatal(err)
 		}
 		return filepath.Join(directory, name)
 	}
-	mutatedPath := writeFile("mutated.go", []byte(mutated))
-	overlay, _ := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
+	for index, edit := range append([]mutation{m}, m.further...) {
+		path, err := filepath.Abs(filepath.Join(repositoryRoot, edit.path))
+		if err != nil {
+			t.Fatal(err)
+		}
+		source, err := os.ReadFile(cmp.Or(replacements[path], path))
+		if count := strings.Count(string(source), edit.original); err != nil || count != 1 {
+			t.Fatalf("%s has %q %d times (error: %v), expected once; update the mutation", edit.path, edit.original, count, err)
+		}
+		mutated := strings.Replace(string(source), edit.original, edit.replacement, 1)
+		replacements[path] = writeFile(fmt.Sprint("mutated", index, ".go"), []byte(mutated))
+	}
+	overlay, _ := json.Marshal(map[string]map[string]string{"Replace": replacements})
 	program := filepath.Join(directory, "vokalo")
 	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", writeFile("overlay.json", overlay), "-o", program, "./cmd/vokalo")
 	build.Dir = repositoryRoot
