@@ -57,13 +57,7 @@ func (c *client) ServeExchange(x *delivery.Exchange) {
 
 // classifyRequest returns the class of a request for target, which is otherwise if nothing is known of it.
 func (s *PublicServer) classifyRequest(target string, otherwise intake.Class) intake.Class {
-	switch {
-	case s.options.HasSession(target):
-		return intake.Resume
-	case s.options.IsUnknown != nil && s.options.IsUnknown(target):
-		return intake.Invalid
-	}
-	return otherwise
+	return intake.ClassifyRequest(target, otherwise, s.options.HasSession, s.options.IsUnknown)
 }
 
 func (c *client) serveRequest(x *delivery.Exchange) {

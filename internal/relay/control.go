@@ -11,7 +11,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/control"
 	"github.com/vokalo-live/vokalo/internal/resource"
-	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // runControlLoop is the one goroutine that passes the directory's updates and the measurements to the control core.
@@ -29,20 +28,19 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 	for {
 		changed := r.directory.WatchChanges()
 		r.gateway.ForwardCues(r.directory.TakeCues())
-		r.control.ApplyDirectory(time.Now(), r.directory.GetView(), r.directory.GetLoads(), r.directory.IsActivated())
+		r.ApplyDirectory()
 		select {
 		case <-ctx.Done():
 			return
 		case <-changed:
 		case <-ticker.C:
 			var observed control.Observations
-			observed.Delivery, observed.Delay = r.edge.TakeObservations()
 			observed.Resources = meter.Read(time.Now())
 			collector.Update(observed.Resources, encoderHeapGrowth*float64(r.encoderCount.Load()))
 			observed.Resources.ElasticTime = r.public.GetBusyTime()
 			observed.Connections.Served, observed.Connections.Closed = r.public.CountEntryConnections()
 			r.subtractTranscoding(&observed.Resources)
-			resources := r.control.Tick(observed.Resources.At, &observed)
+			resources := r.Tick(&observed)
 			r.limitTranscoding(observed.Resources, resources.Usage.CPU)
 			cpuUsage.Set(resources.Usage.CPU)
 			memoryUsage.Set(resources.Usage.Memory)
@@ -51,9 +49,4 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 			r.updateIntake(observed.Resources)
 		}
 	}
-}
-
-// getReport implements topology.Reporter.
-func (r *relay) getReport(includeStreams bool) topology.Report {
-	return r.control.GetReport(time.Now(), includeStreams)
 }

@@ -20,7 +20,7 @@ func (r *relay) requestDrain(ctx context.Context) error {
 	for {
 		requestContext, cancel := context.WithTimeout(ctx, drainRequestTimeout)
 		err := r.directory.RequestDrain(requestContext)
-		hasClients := r.admission.HasClients()
+		hasClients := r.Admission.HasClients()
 		if err == nil || !hasClients || ctx.Err() != nil {
 			cancel()
 			return err

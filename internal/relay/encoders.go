@@ -63,13 +63,13 @@ func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, mux *h
 }
 
 func (r *relay) admitEncoder(stream string) (release func(), err error) {
-	entry := r.admission.AdmitEncoder(time.Now(), stream)
+	entry := r.Admission.AdmitEncoder(time.Now(), stream)
 	if entry == nil {
 		return nil, &wire.Refusal{Code: wire.CodeUnavailable, Message: "this relay is rented, starting or draining: point the encoder at another owned relay"}
 	}
 	r.encoderCount.Add(1)
 	return func() {
 		r.encoderCount.Add(-1)
-		r.admission.Release(entry)
+		r.Admission.Release(entry)
 	}, nil
 }

@@ -27,7 +27,7 @@ func (r *relay) registerMonitoring(registerer prometheus.Registerer) {
 	}
 	addGauge := func(name, help string, labels prometheus.Labels, getValue func(topology.Report) float64) {
 		promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "vokalo_relay_" + name, Help: help, ConstLabels: labels},
-			func() float64 { return getValue(r.getReport(false)) })
+			func() float64 { return getValue(r.GetReport(false)) })
 	}
 	for duty, getRate := range map[string]func(topology.Report) float64{
 		"edge":    func(report topology.Report) float64 { return report.ViewerRate },
@@ -65,17 +65,17 @@ func (r *relay) checkReadiness() error {
 
 func (r *relay) listFaults(now time.Time) []topology.Fault {
 	faults := append(r.keys.ListFaults(now), r.certificate.ListFaults(now)...)
-	if r.upstream.IsIsolated() {
+	if r.Upstream.IsIsolated() {
 		faults = append(faults, topology.Fault{Kind: topology.FaultIsolated, Detail: "reaches no parent and no origin"})
-	} else if r.upstream.GetConditions()&link.ConditionShortage != 0 {
+	} else if r.Upstream.GetConditions()&link.ConditionShortage != 0 {
 		faults = append(faults, topology.Fault{Kind: topology.FaultUpstreamShort, Detail: "gets less from its sources than its streams need"})
 	}
 	return faults
 }
 
-// makeHeartbeat implements topology.Reporter. Unlike getReport, it has the relay's health.
+// makeHeartbeat implements topology.Reporter. Unlike GetReport, it has the relay's health.
 func (r *relay) makeHeartbeat(includeStreams bool) topology.Report {
-	report, now := r.getReport(includeStreams), time.Now()
+	report, now := r.GetReport(includeStreams), time.Now()
 	report.WallTime, report.Faults, report.Events = now.UnixMilli(), r.listFaults(now), r.events.TakeEvents()
 	r.reportLadders(&report)
 	if includeStreams {

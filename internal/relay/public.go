@@ -7,10 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/url"
 	"runtime"
-	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -18,9 +15,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
-	"github.com/vokalo-live/vokalo/internal/relay/delivery"
-	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
-	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/resource"
 )
 
@@ -80,46 +74,24 @@ func (l publicListeners) close() {
 
 func (r *relay) newPublicServer(handler http.Handler, listeners publicListeners, settings config.Relay, keys *auth.Keys, registerer prometheus.Registerer) *httpserver.PublicServer {
 	return httpserver.NewPublic(httpserver.PublicOptions{
-		Engine: r.engine, ServeSession: r.hls.ServeSession, Handler: answerPreflights(handler),
-		Serve:     func(x *delivery.Exchange) bool { return r.edge.ServeViewer(x) || r.hls.ServeResource(x) },
-		IsUnknown: r.edge.IsUnknownTarget, EntryURL: settings.PublicURL,
-		HasSession: func(target string) bool { return hasSession(keys, target, time.Now()) },
-		TLS:        listeners.certificate.NewConfig(), GetTicketKeys: keys.DeriveTLSTicketKeys,
+		Engine: r.Engine, ServeSession: r.ServeSession, Serve: r.ServeRequest, Handler: answerPreflights(handler),
+		HasSession: r.HasSession, IsUnknown: r.Edge.IsUnknownTarget, EntryURL: settings.PublicURL,
+		TLS: listeners.certificate.NewConfig(), GetTicketKeys: keys.DeriveTLSTicketKeys,
 		MaxRequestRate: cmp.Or(settings.MaxRequestRate, defaultMaxRequestRate),
-		Headroom:       r.getIntakeHeadroom(resource.Sample{CoreLimit: 1, DescriptorLimit: resource.GetDescriptorLimit()}), Limiter: r.limiter, Logger: r.logger, Registerer: registerer,
+		Headroom:       r.getIntakeHeadroom(resource.Sample{CoreLimit: 1, DescriptorLimit: resource.GetDescriptorLimit()}), Limiter: r.Limiter, Logger: r.logger, Registerer: registerer,
 	})
-}
-
-// hasSession reports whether target has a valid ticket of an admitted client: in its ticket parameter, or in the path
-// of an HLS resource.
-func hasSession(keys *auth.Keys, target string, now time.Time) bool {
-	path, rawQuery, _ := strings.Cut(target, "?")
-	path, isStream := strings.CutPrefix(path, "/v1/streams/")
-	stream, resourcePath, _ := strings.Cut(path, "/")
-	encoded := hls.FindTicket(target)
-	if encoded == "" {
-		query, _ := url.ParseQuery(rawQuery) // the handler refuses a malformed one
-		encoded = query.Get("ticket")
-	}
-	if !isStream || encoded == "" {
-		return false
-	} else if resourcePath == "ingest" {
-		return forwarding.IsResumeTicket(keys, encoded, stream, now)
-	}
-	ticket, err := keys.VerifyTicket(encoded, stream, now)
-	return err == nil && ticket.Kind != auth.TicketQueue
 }
 
 // updateIntake keeps the server's budget at what admitted clients leave, and tells admission what refusals cost.
 func (r *relay) updateIntake(sample resource.Sample) {
 	headroom, cost := r.getIntakeHeadroom(sample), r.public.GetRefusalCost()
 	r.public.SetHeadroom(headroom)
-	r.admission.SetRefusalCost(cost.CPUTime.Seconds()/headroom.CoreCount, cost.WireSize)
+	r.Admission.SetRefusalCost(cost.CPUTime.Seconds()/headroom.CoreCount, cost.WireSize)
 }
 
 func (r *relay) getIntakeHeadroom(sample resource.Sample) intake.Headroom {
 	coreCount, memoryLimit, descriptorLimit := sample.CoreLimit, sample.MemoryLimit, sample.DescriptorLimit
-	linkRate, clientCount := r.admission.GetIntakeHeadroom()
+	linkRate, clientCount := r.Admission.GetIntakeHeadroom()
 	count := max(usableDescriptorShare*descriptorLimit-float64(descriptorsPerClient*clientCount), minIntakeDescriptorShare*descriptorLimit)
 	if memoryLimit > 0 {
 		count = min(count, intakeMemoryShare*memoryLimit/intakeConnectionSize)

@@ -22,35 +22,28 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/link"
-	"github.com/vokalo-live/vokalo/internal/live"
-	"github.com/vokalo-live/vokalo/internal/relay/admission"
-	"github.com/vokalo-live/vokalo/internal/relay/control"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
-	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/encoder"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
-	"github.com/vokalo-live/vokalo/internal/relay/hls"
-	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/relay/upstream"
+	"github.com/vokalo-live/vokalo/internal/relay/wiring"
+	"github.com/vokalo-live/vokalo/internal/resource"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/web/player"
 )
 
+// spareDescriptorShare of the descriptor limit may go to HLS connections beyond those of the relay's sessions, such as a CDN's.
+const spareDescriptorShare = 0.02
+
+// relay gives the wired cores their sockets, goroutines and clock.
 type relay struct {
+	*wiring.Relay
 	self      topology.Node
 	logger    *slog.Logger
 	directory *agent.Agent
-	limiter   *budget.Limiter
-	admission *admission.Controller
-	upstream  *upstream.Manager
-	parent    *live.Server
-	engine    *delivery.Engine
-	edge      *edge.Edge
 	gateway   *gateway.Gateway
-	hls       *hls.Server
 	public    *httpserver.PublicServer
-	control   *control.Core
 
 	encoderCount   atomic.Int32
 	ladders        *encoder.Ladders
@@ -91,13 +84,10 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	mux := http.NewServeMux()
 	mux.Handle(gateway.Pattern, r.gateway)
 	player.AddRoutes(mux)
-	r.addPlaybackRoutes(mux, keys, registerer)
-	defer r.hls.Close()
+	r.addPlaybackRoutes(mux, keys)
+	defer r.HLS.Close()
 	r.public = r.newPublicServer(mux, listeners, node.Relay, keys, registerer)
 	defer r.public.Close()
-	r.control.Duties = control.Duties{
-		Edge: r.edge, HLS: r.hls, Gateway: r.gateway, Parent: r.parent, Upstream: r.upstream, Table: r.upstream.Table, ReportNow: r.directory.ReportNow,
-	}
 	r.startLadders(serving, node.Relay)
 	r.registerMonitoring(registerer)
 	if err := r.serveEncoders(serving, node.Relay, mux, encoder.NewMetrics(registerer)); err != nil {
@@ -116,12 +106,9 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 		}
 	}()
 	go link.Serve(serving, linkListener, keys, map[link.Service]link.Handler{link.ServiceLive: {
-		Options: link.Options{
-			Keys: keys, NodeID: node.ID, Limiter: r.limiter,
-			GetStatus: r.upstream.GetUnreachableShards, GetConditions: r.upstream.GetConditions,
-		},
-		Roles: []topology.Role{topology.RoleRelay},
-		Serve: r.parent.Serve,
+		Options: r.GetParentLinkOptions(),
+		Roles:   []topology.Role{topology.RoleRelay},
+		Serve:   r.Parent.Serve,
 	}}, logger)
 	go r.gateway.Run(serving)
 	go r.runControlLoop(serving, registerer)
@@ -140,35 +127,30 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 
 func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.Logger, registerer prometheus.Registerer) (r *relay, err error) {
 	self := node.Describe(topology.RoleRelay)
-	r = &relay{
-		self: self, limiter: budget.NewLimiter(self.EgressRate * ledger.PaceShare),
-		admission: admission.NewController(self, admission.Settings{}, rand.Uint64()),
-	}
+	r = &relay{self: self}
 	r.logger = r.events.NewLogger(logger)
 	go r.sessions.Run(ctx, logger, r.logger)
 	logger = r.logger
-	r.control = control.NewCore(time.Now(), control.Options{Self: self, Admission: r.admission, Limiter: r.limiter, Clock: &keys.TicketClock, Logger: logger})
 	if r.directory, err = agent.New(node, keys, logger); err != nil {
 		return nil, err
 	}
-	// The manager calls back only about streams, and it has none before the listeners start.
-	r.upstream = upstream.NewManager(ctx, upstream.Options{
-		Self: self, Keys: keys, Limiter: r.limiter, Logger: logger, BatchReads: node.IsSmallRelay(),
-		Fence:      func(slot topology.Slot) { r.parent.Fence(slot) },
-		HandleLost: func(streams []string) { r.edge.HandOffStreams(streams) },
-		HandleShed: func(streams []string) { r.edge.DisplaceStreams(streams) },
+	drivers := wiring.Drivers{
+		StartUpstream: func(options upstream.Options) *upstream.Router {
+			options.BatchReads = node.IsSmallRelay()
+			return upstream.NewManager(ctx, options).Router
+		},
+		StartGateway: func(options forwarding.Options) *forwarding.Gateway {
+			r.gateway = gateway.New(node.ID, r.directory, options)
+			return r.gateway.Gateway
+		},
+		StartEngine: func(limiter *budget.Limiter) *delivery.Engine {
+			return delivery.StartEngine(ctx, limiter, self.EgressRate)
+		},
+	}
+	r.Relay = wiring.New(wiring.Options{
+		Drivers: drivers, Self: self, Keys: keys, Directory: r.directory, Now: time.Now, Seed: rand.Uint64(),
+		SpareConnectionCount: int(spareDescriptorShare * resource.GetDescriptorLimit()),
+		Logger:               logger, Sessions: &r.sessions, Registerer: registerer,
 	})
-	r.parent = live.NewServer(r.upstream.Table, r.control.GetParentOptions())
-	r.gateway = gateway.New(node.ID, r.directory, forwarding.Options{
-		Keys: keys, Capacity: control.GatewayCapacity{Admission: r.admission, Now: time.Now},
-		Limiter: r.limiter, EgressRate: self.EgressRate, Logger: logger, Sessions: &r.sessions, Registerer: registerer,
-		Upstream:      r.upstream,
-		HandleTimeout: func(stream string) { r.control.HandleBroadcasterTimeout(time.Now(), stream) },
-	})
-	r.engine = delivery.StartEngine(ctx, r.limiter, self.EgressRate)
-	r.edge = edge.New(edge.Options{
-		Keys: keys, Table: r.upstream.Table, Upstream: r.upstream, Admission: r.admission,
-		GetPlayback: r.directory.GetPlayback, Logger: logger, Sessions: &r.sessions, Registerer: registerer,
-	}, r.engine)
 	return r, nil
 }

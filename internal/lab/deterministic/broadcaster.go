@@ -28,6 +28,9 @@ type broadcaster struct {
 	planned *demand.Broadcaster
 	record  *verify.Broadcaster
 	machine *publishing.Show
+	encoder *stockEncoder // nil for a native broadcaster
+
+	gatewayService, encoderService service
 
 	relay                  *node          // nil while it is not attached
 	relayProcess           *model.Process // that accepted it
@@ -70,7 +73,14 @@ func (sim *simulation) scheduleBroadcast(planned *demand.Broadcaster, start time
 	}
 	sim.Schedule(start, func() {
 		s := sim.scenario
-		b := &broadcaster{planned: planned, record: sim.recorder.NewBroadcaster(sim.Now(), int64(planned.ID), planned.Name), parts: make([][]byte, len(s.Renditions))}
+		var encoder *stockEncoder
+		if sim.usesStockEncoder(planned) {
+			if encoder = sim.connectEncoder(planned); encoder == nil {
+				sim.scheduleBroadcast(planned, sim.Now()+rejoinDelay)
+				return
+			}
+		}
+		b := &broadcaster{encoder: encoder, planned: planned, record: sim.recorder.NewBroadcaster(sim.Now(), int64(planned.ID), planned.Name), parts: make([][]byte, len(s.Renditions))}
 		sim.initializeClient(&b.client, scenario.TierBroadcaster, int64(planned.ID), planned.Region)
 		b.applyEffects()
 		request := wire.IngestRequest{Stream: planned.Name, Token: sim.keys.publishToken, Broadcast: segment.Broadcast{Format: segment.FormatSynthetic}}
@@ -78,10 +88,17 @@ func (sim *simulation) scheduleBroadcast(planned *demand.Broadcaster, start time
 		for index, rendition := range s.Renditions {
 			request.Broadcast.Renditions = append(request.Broadcast.Renditions, segment.Rendition{Name: rendition.Name, Bitrate: uint64(s.GetBitrate(index))})
 		}
+		entries := sim.listEntries(planned.Entries)
+		if encoder == nil {
+			b.process = b.host.Start()
+		} else {
+			b.process = encoder.startPublisher(b)
+			entries, request.Pinned = []string{encoder.relay.description.PublicURL}, true
+		}
 		b.machine = publishing.NewShow(publishing.Config{
-			Entries: sim.listEntries(planned.Entries), Request: request, Retention: scenario.Seconds(s.Broadcasters.ResendBufferS), Seed: sim.Random.Uint64(),
+			Entries: entries, Request: request, Retention: scenario.Seconds(s.Broadcasters.ResendBufferS), Seed: sim.Random.Uint64(),
 		}, b, b)
-		b.process, sim.broadcasters = b.host.Start(), append(sim.broadcasters, b)
+		sim.broadcasters = append(sim.broadcasters, b)
 		b.process.AfterEvent, b.captureTimer = b.finishEvent, b.process.NewTimer(b.captureChunk)
 		b.timer = b.process.NewTimer(func() { b.machine.Advance(sim.Now()) })
 		b.timer.Set(sim.Now())
@@ -178,8 +195,7 @@ func (b *broadcaster) stop() {
 
 func (b *broadcaster) Open(exchange *publishing.Connection) {
 	c := &broadcasterConnection{broadcaster: b, exchange: exchange}
-	c.socket, exchange.Handle = b.dialRelay(exchange.Relay, c), c
-	b.sendRequest(c.socket, exchange.Relay, exchange.Target, &exchange.Request)
+	c.socket, exchange.Handle = b.requestIngest(exchange.Relay, exchange.Target, &exchange.Request, c), c
 }
 
 func (b *broadcaster) Close(exchange *publishing.Connection) {
@@ -254,6 +270,7 @@ func (b *broadcaster) OnHandoffDeclined(_ string, reason wire.HandoffReason, out
 }
 
 func (b *broadcaster) OnAck(_ string, epoch uint32, indexes wire.IndexRanges) {
+	b.recordAckService()
 	for index := range indexes.All {
 		sequence := segment.NewSequence(epoch, index)
 		b.record.RecordAck(b.sim.Now(), uint64(sequence), uint64(sequence))

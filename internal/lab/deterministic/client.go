@@ -17,13 +17,6 @@ const (
 	requestOverhead = 80
 )
 
-// httpRequest stands for the bytes of a client's request, and of the handshakes before it.
-type httpRequest struct {
-	isResumePort bool
-	target       string
-	ingest       *wire.IngestRequest // a broadcaster's headers; nil for a viewer
-}
-
 // client is what a viewer and a broadcaster share. Each session has its own process.
 type client struct {
 	party
@@ -36,7 +29,7 @@ type client struct {
 }
 
 func (sim *simulation) initializeClient(c *client, tier scenario.Tier, id int64, regionIndex int) {
-	c.sim, c.id, c.party = sim, id, party{tier: tier, region: sim.scenario.Topology.Edges.PerRegion[regionIndex].Name}
+	c.sim, c.id, c.party = sim, id, party{tier: tier, clientID: id, region: sim.scenario.Topology.Edges.PerRegion[regionIndex].Name}
 	c.host = sim.newHost(&c.party, sim.options.Conditions.MaxClientDelay, sim.options.Conditions.ClientLossRate)
 }
 
@@ -54,17 +47,15 @@ func (sim *simulation) listEntries(entries [demand.EntryCount]int32) []string {
 	return urls
 }
 
-func (c *client) dialRelay(url string, receiver model.Receiver) *model.Socket {
-	roundTripCount := 1
+// requestIngest opens a connection with a broadcaster's request.
+func (c *client) requestIngest(url, target string, headers *wire.IngestRequest, receiver model.Receiver) *model.Socket {
+	relay, roundTripCount := c.sim.nodesByName[url], 1
 	if c.sim.scenario.Topology.TLS != nil {
 		roundTripCount++
 	}
-	return c.process.Dial(c.sim.nodesByName[url].host, roundTripCount, receiver)
-}
-
-func (c *client) sendRequest(socket *model.Socket, url, target string, ingest *wire.IngestRequest) {
-	isResumePort := url == getParty(socket.GetPeerHost()).node.description.ResumeURL
-	socket.Send(&httpRequest{isResumePort, target, ingest}, requestOverhead+len(target))
+	socket := c.process.Dial(relay.host, roundTripCount, receiver)
+	socket.Send(&ingestRequest{url == relay.description.ResumeURL, target, headers}, requestOverhead+len(target))
+	return socket
 }
 
 // GetNow implements recording.Environment.

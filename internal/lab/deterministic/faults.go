@@ -132,7 +132,7 @@ func (sim *simulation) getRestartTime(fault *scenario.Fault) time.Duration {
 }
 
 func (v *viewer) applyFault(index int) {
-	if v.machine == nil {
+	if v.player == nil {
 		return
 	}
 	sim, fault := v.sim, &v.sim.scenario.Faults[index]
@@ -256,8 +256,8 @@ func (n *node) drainByFault(fault *scenario.Fault, event *verify.FaultEvent) {
 func (n *node) scheduleRemoval(remove func()) {
 	sim := n.sim
 	for _, v := range sim.viewers {
-		isOpen := func(c *viewerConnection) bool { return c.socket.GetPeerHost() == n.host && !c.socket.IsPeerClosed() }
-		if v.machine != nil && sim.nodesByName[v.machine.GetRelay()] == n && !slices.ContainsFunc(v.connections, isOpen) {
+		isOpen := func(c *viewerSocket) bool { return c.socket.GetPeerHost() == n.host && !c.socket.IsPeerClosed() }
+		if v.player != nil && sim.nodesByName[v.player.GetRelay()] == n && !slices.ContainsFunc(v.sockets, isOpen) {
 			v.Record.RecordDisconnect(sim.Now())
 		}
 	}

@@ -12,11 +12,25 @@ import (
 // floodTimeout is how long a flood's connection waits for an answer.
 const floodTimeout = 2 * time.Second
 
-// floodConnection closes once it is answered.
-type floodConnection struct{ socket *model.Socket }
+// floodConnection makes one request, and closes once it is answered.
+type floodConnection struct {
+	socket *model.Socket
+	target string
+}
 
-func (c *floodConnection) Receive(model.Message) { c.socket.Close() }
-func (c *floodConnection) HandleClose(error)     {}
+func (c *floodConnection) sendRequest() {
+	c.socket.Write([]byte("GET " + c.target + " HTTP/1.1\r\nHost: relay\r\n\r\n"))
+}
+
+func (c *floodConnection) Receive(message model.Message) {
+	if _, isHandshake := message.Value.(serverFinished); isHandshake {
+		c.sendRequest()
+	} else {
+		c.socket.Close()
+	}
+}
+
+func (c *floodConnection) HandleClose(error) {}
 
 // startFlood sends fault's requests to target, each on a new connection.
 func (sim *simulation) startFlood(fault *scenario.Fault, target *node) {
@@ -30,9 +44,11 @@ func (sim *simulation) startFlood(fault *scenario.Fault, target *node) {
 		if fault.Stream == scenario.UnknownStream {
 			request.Stream = fmt.Sprintf("flood-%s-%d", target.getName(), count)
 		}
-		c, url := new(floodConnection), target.description.PublicURL
-		c.socket = source.dialRelay(url, c)
-		source.sendRequest(c.socket, url, request.FormatTarget(), nil)
+		c := &floodConnection{target: request.FormatTarget()}
+		c.socket = source.connectViewer(target.description.PublicURL, false, c)
+		if sim.scenario.Topology.TLS == nil {
+			c.sendRequest()
+		}
 		sim.Schedule(sim.Now()+floodTimeout, c.socket.Close)
 		if next := sim.Now() + scenario.Seconds(sim.Random.ExpFloat64()/fault.RequestsPerS); next < end {
 			sim.Schedule(next, send)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/clientcore/race"
+	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
 	"github.com/vokalo-live/vokalo/internal/lab/deterministic/model"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
@@ -14,8 +15,11 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// lingerTimeout lets a broadcaster read an error record before the close.
-const lingerTimeout = time.Second
+const (
+	// lingerTimeout lets a broadcaster read an error record before the close.
+	lingerTimeout    = time.Second
+	responseHeadSize = 160
+)
 
 // startShard implements forwarding.Environment.StartShard.
 func (r *relayProcess) startShard(shard *forwarding.Shard) {
@@ -44,9 +48,18 @@ func (r *relayProcess) startShard(shard *forwarding.Shard) {
 	})
 }
 
+// ingestRequest stands for the bytes of a broadcaster's request, and of the handshakes before it.
+type ingestRequest struct {
+	isResumePort bool
+	target       string
+	headers      *wire.IngestRequest
+}
+
 // ingestConnection drives a forwarding.Exchange, and then its forwarding.Session. Both are nil once it is over.
 type ingestConnection struct {
-	*publicConnection
+	relay    *relayProcess
+	socket   *model.Socket
+	cost     intakeCost // of the connection
 	exchange *forwarding.Exchange
 	session  *forwarding.Session
 	timer    *model.Timer
@@ -54,21 +67,52 @@ type ingestConnection struct {
 	isEnding bool // the last record has been written
 }
 
-func (c *publicConnection) serveBroadcaster() {
-	r, request := c.relay, *c.request.ingest
-	httpRequest, err := request.NewHTTPRequest(r.description.PublicURL + c.request.target)
+func (r *relayProcess) acceptBroadcaster(socket *model.Socket, request *ingestRequest) {
+	c := &ingestConnection{relay: r, socket: socket}
+	socket.Receiver = c
+	class := intake.Join
+	if request.isResumePort {
+		class = intake.Resume
+	}
+	if socket.GetPeerHost() == r.host { // a stock encoder's publisher
+		c.serveRequest(request)
+		return
+	}
+	r.intake.submitConnection(socket, class, func(cost intakeCost) {
+		c.cost = cost
+		c.serveRequest(request)
+	})
+}
+
+func (c *ingestConnection) serveRequest(received *ingestRequest) {
+	r, request := c.relay, *received.headers
+	r.process.Charge(requestCost)
+	httpRequest, err := request.NewHTTPRequest(r.description.PublicURL + received.target)
 	if err == nil {
 		request, err = wire.ParseIngestRequest(request.Stream, httpRequest)
 	}
 	if err != nil {
-		c.refuse(r.gateway.RefuseMalformed(err), "", false)
+		c.refuse(r.Gateway.RefuseMalformed(err), "")
 		return
 	}
-	request.Token = c.request.ingest.Token
-	connection := &ingestConnection{publicConnection: c}
-	connection.timer, c.socket.Receiver = r.process.NewTimer(connection.poll), connection
-	connection.exchange = r.gateway.NewExchange(request, func() { connection.timer.Set(r.sim.Now()) })
-	connection.poll()
+	request.Token = received.headers.Token
+	c.timer = r.process.NewTimer(c.poll)
+	c.exchange = r.Gateway.NewExchange(request, func() { c.timer.Set(r.sim.Now()) })
+	c.poll()
+}
+
+// refuse answers with refusal, or if that is nil with a redirect to location.
+func (c *ingestConnection) refuse(refusal *wire.Refusal, location string) {
+	response := &race.Response{Status: http.StatusTemporaryRedirect, Location: location}
+	if refusal != nil {
+		response.Status = http.StatusServiceUnavailable // clients go by the body
+		response.Body, _ = json.Marshal(refusal)        // a refusal has only strings and integers
+	}
+	r, size := c.relay, responseHeadSize+len(location)+len(response.Body)
+	r.limiter.Charge(r.process.Now(), budget.GetWireSize(size))
+	r.intake.recordRefusal(c.cost, budget.GetWireSize(size))
+	c.socket.Send(response, size)
+	c.socket.Close()
 }
 
 func (c *ingestConnection) poll() {
@@ -86,7 +130,7 @@ func (c *ingestConnection) poll() {
 			c.socket.Send(&race.Response{Status: http.StatusOK, Body: body}, responseHeadSize+len(body))
 			c.socket.Close()
 		case response.Session == nil:
-			c.refuse(response.Refusal, response.Location, false)
+			c.refuse(response.Refusal, response.Location)
 		}
 	}
 	if c.session == nil || c.isEnding {

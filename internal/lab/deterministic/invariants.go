@@ -54,7 +54,6 @@ type invariantChecker struct {
 	// reserveUsedRates has the reserve in use in each second of the present run of seconds in which that is significant.
 	reserveUsedRates []float64
 	intakeTimes      map[*relayProcess]time.Duration
-	ledgerSamples    map[*relayProcess][]ledgerSample // of the latest seconds without a fault at that relay
 	// faultSeenAt is the latest check at which a fault was in effect.
 	faultSeenAt time.Duration
 }
@@ -129,7 +128,7 @@ func (sim *simulation) checkRefill() {
 	isDraining := slices.ContainsFunc(sim.nodes, func(n *node) bool { return n.isDraining && n.isUp() })
 	for _, n := range sim.nodes {
 		if n.relay != nil && n.isUp() && len(n.effects) == 0 && !isDraining {
-			used += n.relay.getReport(false).ReserveUsed
+			used += n.relay.GetReport(false).ReserveUsed
 		}
 	}
 	significant, count := significantReserveShare*sim.edges[0].description.EgressRate, len(c.reserveUsedRates)

@@ -23,9 +23,10 @@ const (
 
 // party is what a partition needs to know of a host's owner.
 type party struct {
-	tier   scenario.Tier
-	region string
-	node   *node // nil for a client
+	tier     scenario.Tier
+	region   string
+	node     *node // nil for a client
+	clientID int64
 }
 
 func getParty(host *model.Host) *party { return host.Owner.(*party) }

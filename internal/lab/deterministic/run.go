@@ -18,6 +18,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale/provider"
 	"github.com/vokalo-live/vokalo/internal/lab/deterministic/model"
+	"github.com/vokalo-live/vokalo/internal/lab/hlsplayer"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
 	"github.com/vokalo-live/vokalo/internal/lab/verify"
@@ -47,6 +48,10 @@ type Conditions struct {
 	MaxSyncTime time.Duration
 	// PowerLossShare of the kills of nodes close no connection, and lose what has not been synced.
 	PowerLossShare float64
+	// SendBufferSize bounds the unacknowledged bytes of a relay's connection to a viewer; 0 is unlimited.
+	SendBufferSize int
+	// StockEncoderShare of the unnamed channels come from a stock encoder at an edge.
+	StockEncoderShare float64
 	// Loads, unless zero, limits shared links that the scenario does not.
 	Loads SharedLoads
 }
@@ -95,9 +100,10 @@ type simulation struct {
 	bootedAt    map[string]time.Duration
 	network     network
 
-	viewers      []*viewer // those between arrival and departure
-	broadcasters []*broadcaster
-	isOnAir      []bool // by demand.Broadcaster.ID
+	viewers         []*viewer // those between arrival and departure
+	playlistDecoder hlsplayer.Decoder
+	broadcasters    []*broadcaster
+	isOnAir         []bool // by demand.Broadcaster.ID
 
 	faultTargets []targets
 	faultEvents  []*verify.FaultEvent

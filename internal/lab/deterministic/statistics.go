@@ -16,6 +16,8 @@ type Statistics struct {
 	RequestCount                                int
 	ViewerHandoffCount, BroadcasterHandoffCount int
 	LaunchCount                                 int
+	// PartialWriteCount counts the writes to viewers that a send buffer did not take whole.
+	PartialWriteCount int
 	// SlowestDrain is the longest time that a relay spent in one drain, in whole seconds.
 	SlowestDrain time.Duration
 	// LoweredCounts has, for each second, the admitted viewers that run below their requested rendition.
@@ -66,7 +68,7 @@ func (sim *simulation) takeSample() {
 
 // traceLoad writes the relay's report, with rates as percentages of its link.
 func (r *relayProcess) traceLoad() {
-	report, percent := r.getReport(false), 100/r.description.EgressRate
+	report, percent := r.GetReport(false), 100/r.description.EgressRate
 	r.sim.trace(r.getName(), "load viewers=%d/%.0f%% gateway=%d/%.0f%% parent=%d/%.0f%% free=%.0f%% reserve_free=%.0f%% reserve_used=%.0f%% queued=%d delay=%v",
 		report.Viewers, percent*report.ViewerRate, report.Broadcasters, percent*report.GatewayRate, report.Subscriptions, percent*report.ParentRate,
 		percent*report.Free, percent*report.ReserveFree, percent*report.ReserveUsed, report.QueuedViewers, report.DeliveryDelay.Round(time.Millisecond))

@@ -38,7 +38,7 @@ func (sim *simulation) resolveTargets(fault *scenario.Fault) (selected targets) 
 	case scenario.TierBroadcaster:
 		var ids []int
 		for _, b := range sim.broadcasters {
-			if id := b.planned.ID; sim.isOnAir[id] && matchesClient(&b.client, id) && !slices.Contains(ids, id) {
+			if id := b.planned.ID; sim.isOnAir[id] && b.encoder == nil && matchesClient(&b.client, id) && !slices.Contains(ids, id) {
 				ids = append(ids, id)
 			}
 		}
@@ -65,8 +65,8 @@ func (sim *simulation) selectNodes(fault *scenario.Fault) []*node {
 		}
 	}
 	for _, v := range sim.viewers {
-		if v.machine != nil {
-			countClient(sim.nodesByName[v.machine.GetRelay()], int(v.session.Channel), scenario.SelectMostViewers)
+		if v.player != nil {
+			countClient(sim.nodesByName[v.player.GetRelay()], int(v.session.Channel), scenario.SelectMostViewers)
 		}
 	}
 	for _, b := range sim.broadcasters {
@@ -101,7 +101,7 @@ func (sim *simulation) selectNodes(fault *scenario.Fault) []*node {
 		case n.process.IsPaused():
 			return -1
 		case target.Select == scenario.SelectMostSubscribers && n.relay != nil:
-			return n.relay.getReport(false).Subscriptions
+			return n.relay.GetReport(false).Subscriptions
 		}
 		return scores[n]
 	})

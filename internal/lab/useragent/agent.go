@@ -117,6 +117,9 @@ func (c *Connection) close(mode CloseMode) {
 // IsStreaming reports whether what arrives next may be media.
 func (c *Connection) IsStreaming() bool { return c.protocol.isStreaming() }
 
+// HasRequest reports whether an exchange is using the connection.
+func (c *Connection) HasRequest() bool { return c.protocol.hasRequest() }
+
 // HandleHandshake reports that TLS is established, and which version of HTTP the relay has selected.
 func (c *Connection) HandleHandshake(now time.Duration, isHTTP2 bool) {
 	c.HandleInput(now, nil)

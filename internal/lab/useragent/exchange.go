@@ -26,6 +26,7 @@ type protocol interface {
 	start(*exchange)
 	// finish releases an exchange that its handler has closed.
 	finish(*exchange)
+	hasRequest() bool
 	// isStreaming reports whether what arrives next may be media.
 	isStreaming() bool
 	// handleInput is called for every read, also one that completes no plaintext.

@@ -35,6 +35,7 @@ type http1Response struct {
 }
 
 func (p *http1Protocol) acceptsRequest() bool { return p.exchange == nil }
+func (p *http1Protocol) hasRequest() bool     { return p.exchange != nil }
 func (p *http1Protocol) isStreaming() bool    { return p.exchange == nil || p.isInBody }
 
 func (p *http1Protocol) start(e *exchange) {

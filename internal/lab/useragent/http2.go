@@ -24,6 +24,7 @@ func newHTTP2Protocol(c *Connection) *http2Protocol {
 }
 
 func (p *http2Protocol) acceptsRequest() bool { return p.conn.AcceptsRequests() }
+func (p *http2Protocol) hasRequest() bool     { return p.conn.CountStreams() > 0 }
 func (p *http2Protocol) isStreaming() bool    { return true }
 
 func (p *http2Protocol) start(e *exchange) {
@@ -102,6 +103,7 @@ type handshakeProtocol struct {
 
 // acceptsRequest makes requests wait for a connection that may turn out to be HTTP/2.
 func (p *handshakeProtocol) acceptsRequest() bool { return p.connection.agent.OffersHTTP2 }
+func (p *handshakeProtocol) hasRequest() bool     { return true }
 func (p *handshakeProtocol) isStreaming() bool    { return false }
 func (p *handshakeProtocol) start(e *exchange)    { p.waiting = append(p.waiting, e) }
 

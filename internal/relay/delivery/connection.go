@@ -46,6 +46,7 @@ type ConnectionOptions struct {
 	Handler       Handler
 	Peer          netip.Addr
 	IsMultiplexed bool // HTTP/2; otherwise HTTP/1.1
+	IsEncrypted   bool // of a Socket that is no TCPSocket
 }
 
 // framer is one version of HTTP.
@@ -125,7 +126,9 @@ func (w *Worker) newConnection(socket Socket, options ConnectionOptions) *Connec
 		ConnectionOptions: options, worker: w, socket: socket, index: len(w.connections),
 		activeAt: w.now, wroteAt: w.now, idleTimeout: firstRequestTimeout, credit: maxCredit,
 	}
-	c.tcp, _ = socket.(*TCPSocket)
+	if c.tcp, _ = socket.(*TCPSocket); c.tcp != nil {
+		c.IsEncrypted = c.tcp.IsEncrypted()
+	}
 	c.task.Run = func(time.Time) { c.flush(w.pieceSize) }
 	c.probe.network = ledger.HashNetwork(options.Peer)
 	w.connections = append(w.connections, c)

@@ -82,9 +82,7 @@ func (x *Exchange) GetPeer() netip.Addr { return x.connection.Peer }
 func (x *Exchange) IsMultiplexed() bool { return x.connection.IsMultiplexed }
 
 // IsEncrypted reports whether x's connection has TLS.
-func (x *Exchange) IsEncrypted() bool {
-	return x.connection.tcp != nil && x.connection.tcp.IsEncrypted()
-}
+func (x *Exchange) IsEncrypted() bool { return x.connection.IsEncrypted }
 
 // IsClosed reports whether x is over.
 func (x *Exchange) IsClosed() bool { return x.isClosed }

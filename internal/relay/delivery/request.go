@@ -33,6 +33,9 @@ func (r *Request) IsRead() bool {
 	return r.contentLength == 0 && (r.Method == http.MethodGet || r.Method == http.MethodHead)
 }
 
+// GetField returns the first value of the header field called name, or "".
+func (r *Request) GetField(name string) string { return findField(r.Fields, name) }
+
 // findField returns the first value of the field called name, or "".
 func findField(fields []Field, name string) string {
 	for _, field := range fields {

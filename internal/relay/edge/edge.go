@@ -3,8 +3,6 @@
 package edge
 
 import (
-	"context"
-	"math/rand/v2"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/live"
@@ -21,9 +19,9 @@ type Edge struct {
 	workers []*fanout.Worker
 }
 
-// New returns an edge that serves its viewers on engine's workers.
-func New(options Options, engine *delivery.Engine) *Edge {
-	e := &Edge{Core: NewCore(options, time.Now, rand.Uint64())}
+// New returns an edge that serves its viewers on engine's workers. now and seed are as for NewCore.
+func New(options Options, engine *delivery.Engine, now func() time.Time, seed uint64) *Edge {
+	e := &Edge{Core: NewCore(options, now, seed)}
 	e.partitions = nil
 	for _, worker := range engine.Workers {
 		e.workers = append(e.workers, fanout.NewWorker(options.Table, worker))
@@ -58,39 +56,53 @@ func (e *Edge) TakeObservations() (evidence ledger.Delivery, delay time.Duration
 	return evidence, delay
 }
 
-// AdmitJoin authenticates a viewer and decides its request. It blocks only while the stream's status is pending, and a
-// refusal for lack of capacity needs no other node.
-func (e *Edge) AdmitJoin(ctx context.Context, join *Join) Outcome {
-	outcome := e.Decide(join, e.Table.PeekStatus(join.Request.Stream))
-	if outcome == (Outcome{}) {
-		outcome = e.Decide(join, e.awaitStatus(ctx, join.Request.Stream, join.IsResume()))
+// AdmitJoin authenticates a viewer, decides its request and passes the outcome to answer, under the lock of x's worker.
+// That is at once unless the stream's status is pending, and never if x closes meanwhile. A refusal for lack of
+// capacity needs no other node.
+func (e *Edge) AdmitJoin(x *delivery.Exchange, join *Join, answer func(Outcome)) {
+	if outcome := e.Decide(join, e.Table.PeekStatus(join.Request.Stream)); outcome != (Outcome{}) {
+		answer(outcome)
+		return
 	}
-	return outcome
+	AwaitStatus(e.Table, x, join.Request.Stream, join.IsResume(), func(status wire.Status) {
+		answer(e.Decide(join, status))
+	})
 }
 
-// statusSink passes on a stream's first definite status.
-type statusSink chan wire.Status
+// AwaitStatus joins the stream's one upstream subscription. It calls done under the lock of x's worker with the
+// first definite status, or with a pending one after timing.StatusTimeout, unless x has closed by then.
+func AwaitStatus(table *live.Table, x *delivery.Exchange, stream string, isResume bool, done func(wire.Status)) {
+	wait := &statusWait{exchange: x, worker: x.GetWorker(), done: done}
+	wait.timer.Run = func(time.Time) { wait.finish(wire.Status{}) }
+	wait.worker.SetTimer(&wait.timer, wait.worker.Now().Add(timing.StatusTimeout))
+	wait.subscription = table.Subscribe(stream, live.Lease{MayUseReserve: isResume}, wait)
+}
 
-func (s statusSink) HandleSegment(*live.Entry) {}
+// statusWait is a live.Sink for one request. Its worker's lock guards it.
+type statusWait struct {
+	exchange     *delivery.Exchange
+	worker       *delivery.Worker
+	done         func(wire.Status)
+	timer        delivery.Task
+	subscription *live.Subscription // nil once finished
+}
 
-func (s statusSink) HandleStatus(status wire.Status) {
+func (w *statusWait) HandleSegment(*live.Entry) {}
+
+func (w *statusWait) HandleStatus(status wire.Status) {
 	if status.State != wire.StatePending {
-		select {
-		case s <- status:
-		default:
-		}
+		w.worker.Post(func() { w.finish(status) })
 	}
 }
 
-// awaitStatus joins the stream's one upstream subscription and is woken by its answer.
-func (e *Edge) awaitStatus(ctx context.Context, stream string, isResume bool) wire.Status {
-	sink := make(statusSink, 1)
-	defer e.Table.Subscribe(stream, live.Lease{MayUseReserve: isResume}, sink).Close()
-	select {
-	case status := <-sink:
-		return status
-	case <-ctx.Done():
-	case <-time.After(timing.StatusTimeout):
+func (w *statusWait) finish(status wire.Status) {
+	if w.subscription == nil {
+		return
 	}
-	return wire.Status{}
+	w.timer.Cancel()
+	if !w.exchange.IsClosed() {
+		w.done(status)
+	}
+	w.subscription.Close()
+	w.subscription = nil
 }

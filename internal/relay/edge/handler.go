@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"context"
 	"net/http"
 	"strings"
 
@@ -35,19 +34,7 @@ func (e *Edge) ServeViewer(x *delivery.Exchange) bool {
 		e.answerViewer(x, &request, refuse(wire.CodeBadRequest, 0, "%v", err))
 		return true
 	}
-	join := &Join{Request: &request}
-	if outcome := e.Decide(join, e.Table.PeekStatus(request.Stream)); outcome != (Outcome{}) {
-		e.answerViewer(x, &request, outcome)
-		return true
-	}
-	go func() {
-		status := e.awaitStatus(context.Background(), request.Stream, join.IsResume())
-		x.GetWorker().Do(func() {
-			if !x.IsClosed() {
-				e.answerViewer(x, &request, e.Decide(join, status))
-			}
-		})
-	}()
+	e.AdmitJoin(x, &Join{Request: &request}, func(outcome Outcome) { e.answerViewer(x, &request, outcome) })
 	return true
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -51,7 +52,7 @@ func startEdge(t *testing.T) (*edge.Edge, string) {
 	started := edge.New(edge.Options{
 		Keys: loadKeys(t), GetPlayback: func() topology.Playback { return topology.PlaybackPublic }, Table: live.NewOriginTable(), Upstream: connectedUpstream{}, Admission: shared,
 		Logger: logger, Registerer: prometheus.NewRegistry(),
-	}, engine)
+	}, engine, time.Now, 1)
 	server := httpserver.NewPublic(httpserver.PublicOptions{
 		Engine: engine, Serve: started.ServeViewer, Handler: http.NotFoundHandler(), HasSession: func(string) bool { return false },
 		MaxRequestRate: 100_000, Headroom: intake.Headroom{CoreCount: 1e6, LinkRate: 1e12, ConnectionCount: 1000},

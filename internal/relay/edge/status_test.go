@@ -1,29 +1,46 @@
 package edge_test
 
 import (
+	"net/netip"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
+// idleSocket is the connection of a client that sends nothing more.
+type idleSocket struct{ delivery.Socket }
+
+func (idleSocket) GetUnsentSize() int         { return 0 }
+func (idleSocket) GetBacklog() int            { return 0 }
+func (idleSocket) GetBusyTime() time.Duration { return 0 }
+
 func TestJoinOfAColdStreamWaitsForItsStatus(t *testing.T) {
+	const step = 10 * time.Millisecond
 	for _, answerDelay := range []time.Duration{100 * time.Millisecond, 2 * timing.StatusTimeout} {
-		synctest.Test(t, func(t *testing.T) {
-			c, start := newTestCore(t), time.Now()
-			stream := c.Table.Acquire("star")
-			defer time.AfterFunc(answerDelay, func() { stream.SetStatus(liveStatus) }).Stop()
-			request := c.newResume("star", "")
-			outcome := (&edge.Edge{Core: c.Core}).AdmitJoin(t.Context(), &edge.Join{Request: &request})
-			isAcceptanceExpected := answerDelay < timing.StatusTimeout
-			if elapsed := time.Since(start); (outcome.Acceptance != nil) != isAcceptanceExpected || elapsed != min(answerDelay, timing.StatusTimeout) {
-				t.Errorf("with an answer after %v: outcome = %+v after %v", answerDelay, outcome, elapsed)
-			}
+		c, start := newTestCore(t), time.Now()
+		stream, request := c.Table.Acquire("star"), c.newResume("star", "")
+		worker := delivery.NewWorker(nil, func() time.Time { return start })
+		var outcome *edge.Outcome
+		worker.Do(func() {
+			_, x := worker.AddStream(idleSocket{}, netip.Addr{})
+			(&edge.Edge{Core: c.Core}).AdmitJoin(x, &edge.Join{Request: &request}, func(o edge.Outcome) { outcome = &o })
 		})
+		var elapsed time.Duration
+		for outcome == nil {
+			if elapsed += step; elapsed == answerDelay {
+				stream.SetStatus(liveStatus)
+			}
+			worker.Step(start.Add(elapsed))
+		}
+		isAcceptanceExpected := answerDelay < timing.StatusTimeout
+		if (outcome.Acceptance != nil) != isAcceptanceExpected || elapsed != min(answerDelay, timing.StatusTimeout) {
+			t.Errorf("with an answer after %v: outcome = %+v after %v", answerDelay, outcome, elapsed)
+		}
 	}
 }
 

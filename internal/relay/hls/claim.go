@@ -48,8 +48,8 @@ func (c claim) signTicket(keys *auth.Keys, stream string) string {
 	return keys.SignTicket(auth.Ticket{Kind: auth.TicketHLS, NotBefore: c.issuedAt, Session: value}, stream)
 }
 
-func verifyClaim(keys *auth.Keys, encoded, stream string) (claim, error) {
-	ticket, err := keys.VerifyTicket(encoded, stream, time.Now())
+func verifyClaim(keys *auth.Keys, encoded, stream string, now time.Time) (claim, error) {
+	ticket, err := keys.VerifyTicket(encoded, stream, now)
 	if err == nil && ticket.Kind != auth.TicketHLS {
 		err = errors.New("ticket is not an HLS session")
 	}
@@ -86,8 +86,8 @@ func signCDNTicket(keys *auth.Keys, stream string, captureTime, now time.Time) s
 	return keys.SignTicket(auth.Ticket{Kind: auth.TicketCDN, NotBefore: captureTime.Truncate(cdnTicketPeriod)}, stream)
 }
 
-func verifyCDNTicket(keys *auth.Keys, encoded, stream string) error {
-	ticket, err := keys.VerifyTicket(encoded, stream, time.Now())
+func verifyCDNTicket(keys *auth.Keys, encoded, stream string, now time.Time) error {
+	ticket, err := keys.VerifyTicket(encoded, stream, now)
 	if err == nil && ticket.Kind != auth.TicketCDN {
 		err = errors.New("ticket is not for a CDN")
 	}

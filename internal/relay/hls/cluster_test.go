@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -130,18 +131,18 @@ func (c *testCluster) startRelay(id string, table *live.Table, tlsConfig *tls.Co
 	viewers := edge.New(edge.Options{
 		GetPlayback: func() topology.Playback { return topology.PlaybackPublic }, Keys: c.keys, Table: table, Upstream: connectedUpstream{},
 		Admission: controller, Registerer: registry,
-	}, engine)
+	}, engine, time.Now, rand.Uint64())
 	mux := http.NewServeMux()
 	r := &testRelay{url: self.PublicURL, limiter: limiter, Server: NewServer(Options{
 		Self: *self, Keys: c.keys, Table: table, Admit: viewers.AdmitJoin, IsLost: connectedUpstream{}.IsLost, Admission: controller,
-		GetView: c.view.Load, SpareConnectionCount: 10, Logger: logger, Sessions: new(diagnosis.SessionLog), Registerer: registry,
+		Now: time.Now, Seed: rand.Uint64(), GetView: c.view.Load, SpareConnectionCount: 10, Logger: logger, Sessions: new(diagnosis.SessionLog), Registerer: registry,
 	})}
 	public := httpserver.NewPublic(httpserver.PublicOptions{
-		Engine: engine, ServeSession: r.ServeSession, Serve: r.ServeResource,
+		Engine: engine, ServeSession: r.ServeSession,
+		Serve:   func(x *delivery.Exchange) bool { return r.ServeJoin(x) || r.ServeResource(x) },
 		Handler: mux, HasSession: func(string) bool { return true }, TLS: tlsConfig, MaxRequestRate: 100_000,
 		Headroom: intake.Headroom{CoreCount: 4, LinkRate: testLinkRate, ConnectionCount: 1000}, Limiter: limiter, Logger: logger, Registerer: registry,
 	})
-	r.AddRoutes(mux)
 	mux.HandleFunc("/other", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "other") })
 	go public.ServePort(listener, httpserver.EntryPort)
 	c.t.Cleanup(func() { public.Close(); r.Close() })
@@ -219,10 +220,10 @@ func (r *testRelay) sweep(elapsed time.Duration) {
 	isDraining := r.GetView().Nodes[r.Self.ID].State == topology.StateDraining
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if now := getInstant(); isDraining {
+	if now := r.getInstant(); isDraining {
 		r.drainingSince = cmp.Or(r.drainingSince, now)
 	}
-	r.sweepSessions(getInstant() + elapsed)
+	r.sweepSessions(r.getInstant() + elapsed)
 }
 
 func (r *testRelay) getReport() (report topology.Report) {

@@ -30,8 +30,6 @@ type snapshot struct {
 	items   []*playlist.Item
 	open    *playlist.Item
 	isEnded bool
-	// replaced is closed when there is a newer snapshot.
-	replaced chan struct{}
 	// shared has the responses that suit more than one request, such as the playlists by sharedKey.
 	shared sync.Map
 }
@@ -49,6 +47,7 @@ func (s *snapshot) share(key any, build func() *response) *response {
 type feed struct {
 	stream  string
 	keys    *auth.Keys
+	clock   clock
 	current atomic.Pointer[snapshot]
 	changes delivery.Signal // fires when current is replaced
 	stores  [segment.MaxRenditions]atomic.Pointer[store]
@@ -71,9 +70,9 @@ type feed struct {
 	segmentAt      instant
 }
 
-func newFeed(table *live.Table, keys *auth.Keys, stream string, now instant) *feed {
-	f := &feed{stream: stream, keys: keys, segmentAt: now}
-	f.current.Store(&snapshot{replaced: make(chan struct{})})
+func newFeed(table *live.Table, keys *auth.Keys, source clock, stream string, now instant) *feed {
+	f := &feed{stream: stream, keys: keys, clock: source, segmentAt: now}
+	f.current.Store(&snapshot{})
 	f.subscription = table.Subscribe(stream, live.Lease{MayUseReserve: true}, f)
 	return f
 }
@@ -87,9 +86,9 @@ func (f *feed) getBroadcast() *segment.Broadcast {
 
 // publishSnapshot needs f.mutex.
 func (f *feed) publishSnapshot() {
-	next := &snapshot{status: f.status, ladder: f.ladder, isEnded: f.window.IsEnded(), replaced: make(chan struct{})}
+	next := &snapshot{status: f.status, ladder: f.ladder, isEnded: f.window.IsEnded()}
 	next.items, next.open = f.window.GetItems()
-	close(f.current.Swap(next).replaced)
+	f.current.Store(next)
 	f.changes.Fire()
 }
 
@@ -102,7 +101,7 @@ func (f *feed) HandleStatus(status wire.Status) {
 		f.status, f.offAirAt = status, 0
 		f.ladder, f.previousLadder = playlist.NewLadder(status.Broadcast.Renditions), playlist.NewLadder(status.Previous.Renditions)
 	} else if status.State > wire.StateUnknown && f.offAirAt == 0 {
-		f.offAirAt = getInstant()
+		f.offAirAt = f.clock.getInstant()
 	}
 	f.publishSnapshot()
 }
@@ -116,8 +115,8 @@ func (f *feed) HandleSegment(entry *live.Entry) {
 func (f *feed) HandleParts(entry *live.Entry, _ int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	prefix, endedAt := entry.Prefix, entry.EndedAt.Sub(clockOrigin)
-	now, broadcast := getInstant(), &f.status.Broadcast
+	prefix, endedAt := entry.Prefix, f.clock.convertTime(entry.EndedAt)
+	now, broadcast := f.clock.getInstant(), &f.status.Broadcast
 	item, payload, err := describePrefix(&prefix, broadcast.Format)
 	if err != nil || prefix.Duration > media.MaxSegmentDuration || f.window.IsEnded() {
 		return
@@ -135,7 +134,7 @@ func (f *feed) HandleParts(entry *live.Entry, _ int) {
 	if prefix.Sequence.Epoch() < broadcast.Epoch {
 		item.Ladder = f.previousLadder
 	}
-	item.EndedAt, item.ArrivedAt, item.Label = endedAt, now, signCDNTicket(f.keys, f.stream, prefix.CaptureTime, time.Now())
+	item.EndedAt, item.ArrivedAt, item.Label = endedAt, now, signCDNTicket(f.keys, f.stream, prefix.CaptureTime, f.clock.now())
 	f.segmentAt = now
 	if prefix.IsComplete {
 		f.window.Insert(item)

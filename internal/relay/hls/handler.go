@@ -60,14 +60,12 @@ type servedRequest struct {
 func (s *Server) serveRequest(x *delivery.Exchange, r request, likely *session) {
 	served := &servedRequest{exchange: exchange{session: likely}, server: s, client: x}
 	now := x.GetWorker().Now()
-	answer := s.begin(&served.exchange, r, x.Method == http.MethodHead, convertTime(now))
+	answer := s.begin(&served.exchange, r, x.Method == http.MethodHead, s.convertTime(now))
 	if served.session != nil && served.session != x.GetConnectionState() {
 		x.KeepConnection(served.session, connectionsPerSession*s.countSessions()+s.SpareConnectionCount)
 	}
 	served.respondOrWait(answer, now)
 }
-
-func convertTime(at time.Time) instant { return at.Sub(clockOrigin) }
 
 func (r *servedRequest) respondOrWait(answer *response, now time.Time) {
 	if answer != nil {
@@ -76,7 +74,7 @@ func (r *servedRequest) respondOrWait(answer *response, now time.Time) {
 	}
 	f := r.session.feed
 	r.client.SetProducer(r)
-	f.changes.Wait(r.client.GetWorker(), r, now.Add(r.deadline-convertTime(now)))
+	f.changes.Wait(r.client.GetWorker(), r, now.Add(r.deadline-r.server.convertTime(now)))
 	if f.current.Load() != r.waitsFor {
 		f.changes.Fire()
 	}
@@ -95,7 +93,7 @@ func (r *servedRequest) getClass(answer *response) delivery.Class {
 // Retry implements delivery.Waiter.
 func (r *servedRequest) Retry(now time.Time) {
 	if !r.client.IsClosed() {
-		r.respondOrWait(r.server.answer(&r.exchange, convertTime(now)), now)
+		r.respondOrWait(r.server.answer(&r.exchange, r.server.convertTime(now)), now)
 	}
 }
 
@@ -104,5 +102,5 @@ func (r *servedRequest) HandleDrained() {}
 
 // HandleClose implements delivery.Producer.
 func (r *servedRequest) HandleClose(delivery.CloseReason) {
-	r.server.handleCancel(r.session, convertTime(r.client.GetWorker().Now()))
+	r.server.handleCancel(r.session, r.server.convertTime(r.client.GetWorker().Now()))
 }

@@ -125,7 +125,7 @@ func TestReservationOfAPlayerThatCancelsIsFreed(t *testing.T) {
 	holder := c.relays["edge-0"]
 	c.play(c.join("edge-0", "")[0], "edge-0", 0)
 	for _, current := range holder.sessions {
-		holder.handleCancel(current, getInstant())
+		holder.handleCancel(current, holder.getInstant())
 	}
 	if holder.sweep(2 * cancelTimeout); holder.Admission.GetReserved() != 0 {
 		t.Errorf("the session still reserves %.0f", holder.Admission.GetReserved())

@@ -101,7 +101,7 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
-	isNewcomer := !current.hasListed.Load() && e.segmentRelay != "" && time.Since(current.claim.issuedAt) < maxJoinAge
+	isNewcomer := !current.hasListed.Load() && e.segmentRelay != "" && current.server.Now().Sub(current.claim.issuedAt) < maxJoinAge
 	if isNewcomer && !e.chooseFirstNumber(p, now) {
 		return nil
 	}

@@ -27,7 +27,7 @@ const (
 )
 
 // Tick advances playlists, and expires, upgrades and hands off sessions.
-func (s *Server) Tick(isDraining bool) { s.tick(getInstant(), isDraining) }
+func (s *Server) Tick(isDraining bool) { s.tick(s.getInstant(), isDraining) }
 
 func (s *Server) tick(now instant, isDraining bool) {
 	s.mutex.Lock()
@@ -40,7 +40,7 @@ func (s *Server) tick(now instant, isDraining bool) {
 	}
 	// A change of the view or a lost upstream may leave players without segments, so neither waits for the interval.
 	isDue := now-s.sweptAt >= sweepInterval || s.getRelayIndex() != s.sweptIndex && now-s.sweptAt >= sweepInterval/2
-	for f := range s.feeds {
+	for _, f := range s.feeds {
 		f.tick(now)
 		f.isLost = s.IsLost(f.stream)
 		isDue = isDue || f.isLost
@@ -49,7 +49,7 @@ func (s *Server) tick(now instant, isDraining bool) {
 		s.sweepSessions(now)
 		return
 	}
-	for _, current := range s.sessions {
+	for _, current := range s.listSessions() {
 		s.releaseIfLeft(current, now)
 	}
 }
@@ -59,7 +59,7 @@ func (s *Server) tick(now instant, isDraining bool) {
 func (s *Server) sweepSessions(now instant) {
 	s.sweptAt, s.sweptIndex = now, s.getRelayIndex()
 	s.retries.expire(now)
-	for _, current := range s.sessions {
+	for _, current := range s.listSessions() {
 		s.maintainSession(current, now)
 	}
 	s.trimUnused()
@@ -179,7 +179,7 @@ func (s *session) CanMove(reason wire.HandoffReason) bool {
 	if reason == wire.HandoffOverload {
 		return true
 	}
-	return getInstant()-instant(s.listedAt.Load()) <= reservationTimeout && !s.server.isDraining.Load()
+	return s.server.getInstant()-instant(s.listedAt.Load()) <= reservationTimeout && !s.server.isDraining.Load()
 }
 
 // Move implements ledger.Session.

@@ -1,10 +1,10 @@
 package hls
 
 import (
-	"net/http"
 	"strings"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 )
 
 // basicPlayers stop when their playlist fails, or open every variant that is listed. They are given neither redundant
@@ -17,13 +17,13 @@ var basicPlayers = []struct {
 }
 
 // identifyPlayer takes a player that it does not know to follow the specification.
-func identifyPlayer(header http.Header) (canFailOver bool, quirk playlist.Quirk) {
-	agent := header.Get("User-Agent")
+func identifyPlayer(request *delivery.Request) (canFailOver bool, quirk playlist.Quirk) {
+	agent := request.GetField("User-Agent")
 	for _, player := range basicPlayers {
 		if strings.Contains(agent, player.agent) {
 			return false, player.quirk
 		}
 	}
 	// Chrome's built-in player requests as a media element does; a script's player does not.
-	return !strings.Contains(agent, "Chrome/") || header.Get("Sec-Fetch-Dest") != "video" && header.Get("Range") == "", 0
+	return !strings.Contains(agent, "Chrome/") || request.GetField("Sec-Fetch-Dest") != "video" && request.GetField("Range") == "", 0
 }

@@ -2,7 +2,6 @@ package hls
 
 import (
 	"strings"
-	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
@@ -156,7 +155,7 @@ func (s *Server) placeNewSession(current *session, r *request) {
 
 // holdReservation records that the session's entry covers the variants of broadcast up to ceiling.
 func (s *Server) holdReservation(current *session, broadcast *segment.Broadcast, ceiling int, now instant) {
-	s.Admission.Change(time.Now(), current.entry, current.computeCost(broadcast, ceiling))
+	s.Admission.Change(s.Now(), current.entry, current.computeCost(broadcast, ceiling))
 	current.pricedEpoch, current.isDisplaced = broadcast.Epoch, false
 	if !current.placement.Load().isReserved {
 		current.reservedAt = now
@@ -175,7 +174,7 @@ func (s *Server) releaseReservation(current *session) {
 // setPlaylistCost prices a session that has no reservation.
 func (s *Server) setPlaylistCost(current *session, next ledger.Cost) {
 	if next.Kind = ledger.KindPlaylist; next != current.entry.Cost {
-		s.Admission.Change(time.Now(), current.entry, next)
+		s.Admission.Change(s.Now(), current.entry, next)
 	}
 }
 
@@ -222,7 +221,7 @@ func (s *Server) tryReserve(current *session, ceiling int, client admission.Clie
 	client.Stream, client.Resume = current.feed.stream, true
 	query := admission.ViewerRequest{Client: client, Requested: ceiling, Current: ceiling, Entry: current.entry}
 	query.Cost, query.Rates = current.price(broadcast)
-	switch decision := s.Admission.AdmitViewer(time.Now(), &query); decision.Action {
+	switch decision := s.Admission.AdmitViewer(s.Now(), &query); decision.Action {
 	case admission.Admit:
 		s.holdReservation(current, broadcast, ceiling, now)
 		return true, nil
@@ -235,7 +234,7 @@ func (s *Server) tryReserve(current *session, ceiling int, client admission.Clie
 // tryReprice changes a reservation to the present costs of the variants up to ceiling, and reports whether they fit.
 func (s *Server) tryReprice(current *session, ceiling int, priority ledger.Priority, now instant) bool {
 	broadcast := current.feed.getBroadcast()
-	if broadcast == nil || !s.Admission.TryChange(time.Now(), current.entry, current.computeCost(broadcast, ceiling), priority) {
+	if broadcast == nil || !s.Admission.TryChange(s.Now(), current.entry, current.computeCost(broadcast, ceiling), priority) {
 		return false
 	}
 	s.holdReservation(current, broadcast, ceiling, now)

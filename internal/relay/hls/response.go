@@ -44,14 +44,11 @@ func markAsLast(answer *response) *response {
 	return answer
 }
 
-func writeRefusal(w http.ResponseWriter, refusal *wire.Refusal) {
-	w.Header().Set("Access-Control-Allow-Origin", "*")
-	w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
-	refusal.WriteResponse(w)
-}
-
 func newRefusalResponse(refusal *wire.Refusal) *response {
-	return delivery.RecordResponse(func(w http.ResponseWriter) { writeRefusal(w, refusal) })
+	return delivery.RecordResponse(func(w http.ResponseWriter) {
+		w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
+		refusal.WriteResponse(w)
+	})
 }
 
 // newClientError closes the connection, so that a client that keeps failing meets the listener's limits.

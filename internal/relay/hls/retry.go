@@ -2,11 +2,12 @@ package hls
 
 import (
 	"hash/maphash"
-	"net"
-	"net/http"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 )
 
 const (
@@ -29,9 +30,12 @@ type retry struct{ arrivedAt, dueAt instant }
 
 var identitySeed = maphash.MakeSeed()
 
-func computeIdentity(r *http.Request, stream string) uint64 {
-	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	return maphash.Comparable(identitySeed, [...]string{host, r.Header.Get("X-Forwarded-For"), r.UserAgent(), stream})
+func computeIdentity(x *delivery.Exchange, stream string) uint64 {
+	type identity struct {
+		peer                            netip.Addr
+		forwardedFor, userAgent, stream string
+	}
+	return maphash.Comparable(identitySeed, identity{x.GetPeer(), x.GetField("X-Forwarded-For"), x.GetField("User-Agent"), stream})
 }
 
 func (t *retryTable) add(identity uint64, added retry) {

@@ -7,9 +7,9 @@
 package hls
 
 import (
-	"context"
 	"log/slog"
-	"net/http"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +21,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -31,7 +32,7 @@ type Options struct {
 	Keys  *auth.Keys
 	Table *live.Table
 	// Admit is edge.Edge.AdmitJoin.
-	Admit func(context.Context, *edge.Join) edge.Outcome
+	Admit func(*delivery.Exchange, *edge.Join, func(edge.Outcome))
 	// IsLost reports whether a stream has no source at this relay.
 	IsLost    func(stream string) bool
 	Admission *admission.Controller
@@ -39,9 +40,12 @@ type Options struct {
 	GetView func() *topology.View
 	// SpareConnectionCount connections are kept open in addition to those of this relay's own sessions.
 	SpareConnectionCount int
-	Logger               *slog.Logger
-	Sessions             *diagnosis.SessionLog // nil for none
-	Registerer           prometheus.Registerer
+	// Now and Seed are the only sources of time and of randomness.
+	Now        func() time.Time
+	Seed       uint64
+	Logger     *slog.Logger
+	Sessions   *diagnosis.SessionLog // nil for none
+	Registerer prometheus.Registerer
 }
 
 type metrics struct {
@@ -52,6 +56,7 @@ type metrics struct {
 // Server is one relay's HLS duty. Locks are taken in the order Server, session, live.Stream, feed.
 type Server struct {
 	Options
+	clock
 	isClosed   atomic.Bool
 	isDraining atomic.Bool
 	relayIndex atomic.Pointer[relayIndex]
@@ -61,7 +66,11 @@ type Server struct {
 	mutex         sync.RWMutex
 	sessions      map[string]*session // by session.ticket
 	feedsByStream map[string]*feed    // those that new sessions join
-	feeds         map[*feed]struct{}
+	// feeds and ordered are in the order of creation, so that a tick does not depend on a map's. ordered has the
+	// sessions, and until the next tick also removed ones.
+	feeds         []*feed
+	ordered       []*session
+	random        *rand.Rand
 	drainingSince instant // 0 while not draining
 
 	// unused lists newcomers in order of admission. unusedCount of them have not fetched a segment, and reserve unusedRate.
@@ -73,16 +82,12 @@ type Server struct {
 	sweptIndex *relayIndex
 }
 
-// instant is a time on the monotonic clock that fits an atomic integer. It is never 0.
-type instant = time.Duration
-
-var clockOrigin = time.Now().Add(-time.Hour)
-
-func getInstant() instant { return time.Since(clockOrigin) }
-
 // NewServer returns a server whose owner calls Tick every admission.TickInterval.
 func NewServer(options Options) *Server {
-	s := &Server{Options: options, sessions: map[string]*session{}, feedsByStream: map[string]*feed{}, feeds: map[*feed]struct{}{}}
+	s := &Server{
+		Options: options, clock: newClock(options.Now), random: rand.New(rand.NewPCG(options.Seed, 0)),
+		sessions: map[string]*session{}, feedsByStream: map[string]*feed{},
+	}
 	factory := promauto.With(options.Registerer)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: "vokalo_hls_" + name + "_total", Help: help})
@@ -99,9 +104,16 @@ func NewServer(options Options) *Server {
 	return s
 }
 
-// AddRoutes registers the multivariant playlist. ServeResource answers the requests that follow it.
-func (s *Server) AddRoutes(mux *http.ServeMux) {
-	mux.HandleFunc("GET "+streamPrefix+"{stream}/"+entryName, s.handleJoin)
+func (s *Server) drawID() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.random.Uint64()
+}
+
+// listSessions needs Server.mutex. A loop over the result may remove the session that it visits.
+func (s *Server) listSessions() []*session {
+	s.ordered = slices.DeleteFunc(s.ordered, func(listed *session) bool { return listed.isRemoved.Load() })
+	return s.ordered
 }
 
 func (s *Server) countSessions() int {

@@ -49,7 +49,7 @@ func TestSessionPlaysToTheEnd(t *testing.T) {
 				t.Errorf("the session still reserves %.0f", r.getReport().ViewerRate)
 			}
 			c.stream.SetStatus(wire.Status{State: wire.StateEnded, Broadcast: c.stream.GetStatus().Broadcast})
-			r.tick(getInstant()+endDelay, false)
+			r.tick(r.getInstant()+endDelay, false)
 			if _, text := c.fetch(variant, http.StatusOK); !strings.HasSuffix(text, "8589934592.m4s\n#EXT-X-ENDLIST\n") || strings.Contains(text, "DISCONTINUITY\n") {
 				t.Fatalf("the last playlist is\n%s", text)
 			}
@@ -210,7 +210,7 @@ func TestRetryWithoutTicketKeepsItsPosition(t *testing.T) {
 	getWaited()
 	for _, retries := range r.retries.byIdentity {
 		retries[0].arrivedAt -= time.Minute
-		retries[0].dueAt = getInstant()
+		retries[0].dueAt = r.getInstant()
 	}
 	c.userAgent = "another player"
 	other := getWaited()
@@ -218,7 +218,7 @@ func TestRetryWithoutTicketKeepsItsPosition(t *testing.T) {
 	if returned, newcomer := getWaited(), getWaited(); returned < time.Minute || max(other, newcomer) > 30*time.Second {
 		t.Errorf("the player that returned has waited %v, and the newcomers %v and %v", returned, other, newcomer)
 	}
-	if r.retries.expire(getInstant() + time.Minute); r.retries.count+len(r.retries.byIdentity) != 0 {
+	if r.retries.expire(r.getInstant() + time.Minute); r.retries.count+len(r.retries.byIdentity) != 0 {
 		t.Error("positions do not expire")
 	}
 }
@@ -248,7 +248,7 @@ func TestBlockedReloadNeverAnswersWithoutItsSegment(t *testing.T) {
 	request, err := parseTarget(strings.TrimPrefix(variant, r.url) + "?_HLS_msn=104")
 	requireNoError(t, err)
 	var e exchange
-	start := getInstant()
+	start := r.getInstant()
 	if r.begin(&e, request, false, start) != nil || r.answer(&e, start+reloadTimeout-time.Millisecond) != nil {
 		t.Fatal("the reload was answered without its segment")
 	}

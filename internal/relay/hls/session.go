@@ -2,6 +2,7 @@ package hls
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -101,7 +102,7 @@ func (s *session) matches(r *request) bool {
 func (s *Server) acquireSession(r *request, now instant) (*session, error) {
 	key, c := r.ticket, claim{granted: r.variantIndex, requested: r.variantIndex}
 	if r.isCDN {
-		if err := verifyCDNTicket(s.Keys, r.ticket, r.stream); err != nil {
+		if err := verifyCDNTicket(s.Keys, r.ticket, r.stream, s.Now()); err != nil {
 			return nil, err
 		}
 		key = cdnDirectory + r.stream + "/" + strconv.Itoa(r.variantIndex) // a ticket has no slash
@@ -114,7 +115,7 @@ func (s *Server) acquireSession(r *request, now instant) (*session, error) {
 	}
 	if !r.isCDN {
 		var err error
-		if c, err = verifyClaim(s.Keys, r.ticket, r.stream); err != nil {
+		if c, err = verifyClaim(s.Keys, r.ticket, r.stream, s.Now()); err != nil {
 			return nil, err
 		}
 	}
@@ -134,16 +135,17 @@ func (s *Server) acquireSession(r *request, now instant) (*session, error) {
 // addSession takes over entry, or opens one if that is nil. It and the functions below need Server.mutex.
 func (s *Server) addSession(stream, ticket string, c claim, entry *ledger.Entry, now instant) *session {
 	if entry == nil {
-		entry = s.Admission.Open(time.Now(), stream, ledger.Cost{Kind: ledger.KindPlaylist})
+		entry = s.Admission.Open(s.Now(), stream, ledger.Cost{Kind: ledger.KindPlaylist})
 	}
 	added := &session{
 		server: s, claim: c, ticket: strings.Clone(ticket), feed: s.acquireFeed(stream, now), entry: entry,
-		copyCount: 1, startedAt: time.Now(),
+		copyCount: 1, startedAt: s.Now(),
 	}
 	s.Admission.SetSession(entry, added)
 	added.activeAt.Store(int64(now))
 	s.placeSession(added, placement{Destination: playlist.Destination{Ceiling: s.getOwedCeiling(c)}})
 	s.sessions[added.ticket] = added
+	s.ordered = append(s.ordered, added)
 	if c.hasParts {
 		added.feed.partSessionCount++
 		added.feed.updateRequests()
@@ -187,8 +189,9 @@ func (s *Server) describeClosing(current *session) diagnosis.Closing {
 func (s *Server) acquireFeed(stream string, now instant) *feed {
 	f := s.feedsByStream[stream]
 	if f == nil || f.current.Load().isEnded {
-		f = newFeed(s.Table, s.Keys, strings.Clone(stream), now)
-		s.feedsByStream[f.stream], s.feeds[f] = f, struct{}{}
+		f = newFeed(s.Table, s.Keys, s.clock, strings.Clone(stream), now)
+		s.feedsByStream[f.stream] = f
+		s.feeds = append(s.feeds, f)
 	}
 	f.sessionCount++
 	return f
@@ -199,7 +202,7 @@ func (s *Server) releaseFeed(f *feed) {
 		return
 	}
 	f.close()
-	delete(s.feeds, f)
+	s.feeds = slices.DeleteFunc(s.feeds, func(other *feed) bool { return other == f })
 	if s.feedsByStream[f.stream] == f {
 		delete(s.feedsByStream, f.stream)
 	}

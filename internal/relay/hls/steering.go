@@ -43,7 +43,7 @@ func (s *Server) answerSteering(r *request, now instant) *response {
 	if current.matches(r) {
 		c = current.claim
 		current.steeredAt.Store(int64(now))
-	} else if c, err = verifyClaim(s.Keys, r.ticket, r.stream); err != nil {
+	} else if c, err = verifyClaim(s.Keys, r.ticket, r.stream, s.Now()); err != nil {
 		return newClientError(wire.CodeUnauthorized, err)
 	}
 	if r.holders == "" {

@@ -30,6 +30,9 @@ func (h *Host) Start() *Process {
 	return h.process
 }
 
+// StartGuest runs a further process on h, which accepts no connection.
+func (h *Host) StartGuest() *Process { return &Process{Host: h, busyUntil: h.world.now} }
+
 // Now returns the time by the host's clock. It has no monotonic reading.
 func (p *Process) Now() time.Time {
 	h := p.Host

@@ -247,6 +247,9 @@ func (s *Socket) transmit() {
 
 // checkLoss returns the delay until the next attempt if the head of unsent would be lost now, and otherwise 0.
 func (s *Socket) checkLoss() time.Duration {
+	if s.isLoopback() {
+		return 0
+	}
 	world, roundTrip := s.host.world, 2*(s.host.Delay+s.peerHost.Delay)
 	isSent, isAcked := s.host.CanReach(s.peerHost), s.peerHost.CanReach(s.host)
 	if isSent && isAcked {
@@ -272,7 +275,22 @@ func (s *Socket) checkLoss() time.Duration {
 	return s.retransmitTimeout
 }
 
+// isLoopback reports whether the connection stays within one host, and so crosses no link.
+func (s *Socket) isLoopback() bool { return s.host == s.peerHost }
+
 func (s *Socket) launch(sent packet) {
+	arrival := s.host.world.now
+	if !s.isLoopback() {
+		arrival = s.carry(sent)
+	}
+	s.lastArrival, s.setupRoundTrips = max(s.lastArrival, arrival), 0
+	s.windowSize += sent.size
+	s.inFlight.push(sent)
+	s.host.world.push(s.lastArrival, (*socketArrival)(s))
+}
+
+// carry loads the links with sent and its acknowledgements, and returns when it arrives.
+func (s *Socket) carry(sent packet) time.Duration {
 	ingress := &s.peerHost.Ingress
 	if ingress.QueueLimit == 0 {
 		if s.sentSize += sent.size; s.sentSize > readerBurstSize {
@@ -285,11 +303,7 @@ func (s *Socket) launch(sent packet) {
 	ackSize := (1 + sent.size/(2*packetPayloadSize) + s.setupRoundTrips) * packetHeaderSize / 2
 	s.peerHost.AddEgress(ackSize)
 	s.peerHost.findPath(s.host).enqueue(s.host.world.now, ackSize)
-	arrival += time.Duration(2*s.setupRoundTrips) * (s.host.Delay + s.peerHost.Delay)
-	s.lastArrival, s.setupRoundTrips = max(s.lastArrival, arrival), 0
-	s.windowSize += sent.size
-	s.inFlight.push(sent)
-	s.host.world.push(s.lastArrival, (*socketArrival)(s))
+	return arrival + time.Duration(2*s.setupRoundTrips)*(s.host.Delay+s.peerHost.Delay)
 }
 
 // The tasks of a socket.

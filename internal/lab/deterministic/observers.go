@@ -1,0 +1,152 @@
+package deterministic
+
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/clientcore/playback"
+	"github.com/vokalo-live/vokalo/internal/lab/hlsplayer"
+	"github.com/vokalo-live/vokalo/internal/lab/recording"
+	"github.com/vokalo-live/vokalo/internal/lab/useragent"
+	"github.com/vokalo-live/vokalo/internal/lab/verify"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+func (v *viewer) newPlayer(config playback.Config) useragent.Player {
+	if !v.session.Player.IsHLS() {
+		return v.agent.NewNativePlayer(config, v)
+	}
+	hlsConfig, err := recording.NewHLSConfig(config, v.session.Player, &v.sim.playlistDecoder)
+	if err != nil {
+		panic(err) // the simulator names the relays
+	}
+	return v.agent.NewHLSPlayer(hlsConfig, &hlsObserver{recording.HLSObserver{Viewer: &v.Viewer}, v})
+}
+
+// noteAccept and noteSegment keep the evidence for the statistics and the invariants, of every kind of player.
+func (v *viewer) noteAccept(relay string, rendition int, isHandoff bool) {
+	sim := v.sim
+	v.trace("accepted relay=%s rendition=%d", relay, rendition)
+	if v.wasRefused && !v.IsAdmitted {
+		sim.statistics.recordWait(sim.Now()-v.session.Arrival, true)
+	}
+	if !v.IsAdmitted {
+		sim.invariants.recordNewcomer(sim.Now(), sim.scenario.GetSegmentBytes(rendition))
+	} else if isHandoff {
+		sim.statistics.ViewerHandoffCount++
+	}
+	if !v.IsAdmitted || v.isQueued {
+		v.servedAt = sim.Now()
+	}
+	v.isMoved = v.IsAdmitted && (v.isMoved || !v.relay.tier.IsInSite())
+	v.relay = sim.nodesByName[relay]
+	v.rendition, v.isQueued, v.isResuming = rendition, false, false
+}
+
+func (v *viewer) noteSegment(sequence segment.Sequence, rendition, size int, capturedAt time.Time) {
+	sim := v.sim
+	v.rendition = rendition
+	if v.isMoved {
+		sim.recordRecovery(v.relay.host, v.host, size)
+	}
+	if age := sim.Now() - sim.ConvertWallTime(capturedAt); age > verify.DeliveryDeadline {
+		v.trace("late segment sequence=%v age=%v", sequence, age)
+		return
+	}
+	v.servedAt = sim.Now()
+	v.recordSegmentService(size)
+}
+
+func (v *viewer) OnAccept(relay string, session *wire.Session) {
+	if v.IsAdmitted && v.isResuming && !v.isQueued {
+		v.checkFailover(relay, session.Rendition)
+	}
+	v.noteAccept(relay, session.Rendition, v.player.GetRelay() != "")
+	v.grantedRendition = session.Rendition
+	v.Viewer.OnAccept(relay, session)
+}
+
+func (v *viewer) OnSession(session *wire.Session) { v.grantedRendition = session.Rendition }
+
+func (v *viewer) OnRefusal(relay string, refusal *wire.Refusal) {
+	v.wasRefused = true
+	if v.IsAdmitted {
+		v.trace("resume refused relay=%s refusal=%q hint_ms=%d", relay, refusal.Error(), refusal.RetryAfterMillis)
+	}
+	v.Viewer.OnRefusal(relay, refusal)
+}
+
+func (v *viewer) OnWait(delay time.Duration, relay string, refusal *wire.Refusal, cause error) {
+	v.isQueued = v.isQueued || refusal != nil && refusal.Code == wire.CodeQueued
+	if v.IsAdmitted {
+		v.trace("no relay accepted delay=%v cause=%v", delay, cause)
+	}
+	v.Viewer.OnWait(delay, relay, refusal, cause)
+}
+
+func (v *viewer) OnSegment(header *segment.Segment, size int) {
+	v.noteSegment(header.Sequence, int(header.Rendition), size, header.CaptureTime)
+	v.Viewer.OnSegment(header, size)
+}
+
+func (v *viewer) OnGap(gap segment.Gap) {
+	v.trace("gap first=%v last=%v reason=%v", gap.First, gap.Last, gap.Reason)
+	v.Viewer.OnGap(gap)
+}
+
+func (v *viewer) OnHandoffDeclined() {
+	v.trace("handoff declined")
+	v.Viewer.OnHandoffDeclined()
+}
+
+func (v *viewer) OnDisconnect(cause error) {
+	v.trace("disconnected cause=%v", cause)
+	v.isResuming = true
+	v.Viewer.OnDisconnect(cause)
+}
+
+// hlsObserver is the hlsplayer.Observer of a viewer.
+type hlsObserver struct {
+	recording.HLSObserver
+	viewer *viewer
+}
+
+// OnAccept takes a newcomer's rendition to be the lowest, since a playlist does not state it.
+func (o *hlsObserver) OnAccept(relay string) {
+	v, rendition := o.viewer, 0
+	if v.IsAdmitted {
+		rendition = v.rendition
+	}
+	v.noteAccept(relay, rendition, !v.isResuming)
+	o.HLSObserver.OnAccept(relay)
+}
+
+func (o *hlsObserver) OnDependencies(relays []string) {
+	o.viewer.trace("depends on relays=%v", relays)
+	o.HLSObserver.OnDependencies(relays)
+}
+
+func (o *hlsObserver) OnRefusal(relay string, hasHint bool) {
+	v := o.viewer
+	v.wasRefused, v.isQueued = true, hasHint
+	if v.IsAdmitted {
+		v.trace("refused relay=%s", relay)
+	}
+	o.HLSObserver.OnRefusal(relay, hasHint)
+}
+
+func (o *hlsObserver) OnMedia(media hlsplayer.Media) {
+	v, s := o.viewer, o.viewer.sim.scenario
+	for rendition := range s.Renditions {
+		if media.IsLast && media.Size == s.GetSegmentBytes(rendition) {
+			v.noteSegment(segment.Sequence(media.Sequence), rendition, media.Size, media.CapturedAt)
+		}
+	}
+	o.HLSObserver.OnMedia(media)
+}
+
+func (o *hlsObserver) OnDisconnect() {
+	o.viewer.trace("download failed")
+	o.viewer.isResuming = true
+	o.HLSObserver.OnDisconnect()
+}
