@@ -156,7 +156,24 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 		query.Estimate = getRemainingEstimate(ticket, now)
 	}
 	join.sessionID = c.drawID()
-	return c.checkToken(request.Token, request.Stream)
+	err := c.checkToken(request.Token, request.Stream)
+	if err != nil && request.Ticket != "" && c.Keys.PermitsWaitingViewer(request.Token, request.Stream, now) {
+		return nil
+	}
+	return err
+}
+
+// refuseUnknownStream gives a viewer with a token a ticket, so that its wait for the seller outlasts the token. The
+// ticket has no position in the queue.
+func (c *Core) refuseUnknownStream(join *Join) Outcome {
+	stream := join.Request.Stream
+	outcome := refuse(wire.CodeUnknownStream, unknownStreamRetryAfter, "nobody is broadcasting stream %q", stream)
+	if join.Request.Token != "" {
+		ticket := auth.NewQueueTicket(c.now(), 0, 0)
+		ticket.Session = join.sessionID
+		outcome.Refusal.Ticket = c.Keys.SignTicket(ticket, stream)
+	}
+	return outcome
 }
 
 // checkStatus refuses a stream that cannot be watched, and otherwise fills in query's rates.
@@ -167,7 +184,7 @@ func (c *Core) checkStatus(join *Join, status *wire.Status) Outcome {
 		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay has no upstream for stream %q", request.Stream)
 	case status.State.IsOnAir():
 	case !query.Resume:
-		return refuse(wire.CodeUnknownStream, unknownStreamRetryAfter, "nobody is broadcasting stream %q", request.Stream)
+		return c.refuseUnknownStream(join)
 	case status.State == wire.StateUnknown || status.Broadcast.Epoch < request.After.Epoch():
 		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "the origins do not know stream %q at present", request.Stream)
 	default:

@@ -1,0 +1,44 @@
+package edge_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/relay/edge"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+func TestOnlyAWaitingViewerOutlivesItsToken(t *testing.T) {
+	c, keyDirectory := newTestCore(t), t.TempDir()
+	requireNoError(t, auth.CreateKeys(keyDirectory))
+	signer, err := auth.LoadSigningKeys(keyDirectory)
+	requireNoError(t, err)
+	c.Keys, err = auth.LoadRoleKeys(keyDirectory, topology.RoleRelay)
+	requireNoError(t, err)
+	c.now, c.GetPlayback = time.Now(), func() topology.Playback { return topology.PlaybackToken }
+	signToken := func(stream string, age time.Duration) string {
+		token, err := signer.SignToken(auth.ScopePlay, stream, c.now.Add(-age), 5*time.Minute)
+		requireNoError(t, err)
+		return token
+	}
+	join := func(token, ticket string) *wire.Refusal {
+		request := &wire.WatchRequest{Stream: "star", Token: token, Ticket: ticket}
+		return c.Decide(&edge.Join{Request: request}, wire.Status{State: wire.StateUnknown}).Refusal
+	}
+	ticket := join(signToken("star", 0), "").Ticket
+	for name, test := range map[string]struct{ token, ticket, expectedCode string }{
+		"expired, with the ticket":  {signToken("star", time.Hour), ticket, wire.CodeUnknownStream},
+		"expired, without a ticket": {signToken("star", time.Hour), "", wire.CodeUnauthorized},
+		"expired long ago":          {signToken("star", auth.MaxWait+time.Hour), ticket, wire.CodeUnauthorized},
+		"of another stream":         {signToken("other", time.Hour), ticket, wire.CodeUnauthorized},
+		"the ticket alone":          {"", ticket, wire.CodeUnauthorized},
+	} {
+		refusal := join(test.token, test.ticket)
+		isRenewed := refusal.Ticket != ""
+		if refusal.Code != test.expectedCode || isRenewed != (test.expectedCode == wire.CodeUnknownStream) {
+			t.Errorf("%s: got %+v, expected code %q", name, refusal, test.expectedCode)
+		}
+	}
+}
