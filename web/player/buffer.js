@@ -1,31 +1,20 @@
 // Appends the parts of fmp4 segments (docs/video.md) to a MediaSource, on one timeline with no holes between segments.
 
+import { parseCues, parsePayload } from "./boxes.js";
+
+/** @import {CueSchedule} from "./cues.js" */
 /** @import {Part} from "./records.js" */
 
-const PAYLOAD_VERSION = 1;
-const SEGMENT_BOX_VERSION_OFFSET = 24;
 const CONTINUITY_TOLERANCE_SECONDS = 0.001;
+/** A frame's time is rounded, and may precede its segment's. A browser drops a frame whose time is negative. */
+export const TIMELINE_START_SECONDS = 0.005;
 const BACK_BUFFER_SECONDS = 10;
 const MAX_MARK_COUNT = 120;
 
-/** @param {Uint8Array<ArrayBuffer>} payload */
-function parsePayload(payload) {
-  const view = new DataView(payload.buffer, payload.byteOffset, payload.length);
-  const initSize = view.getUint32(0) + view.getUint32(view.getUint32(0)); // ftyp and moov
-  const version = view.getUint8(initSize + SEGMENT_BOX_VERSION_OFFSET);
-  if (version !== PAYLOAD_VERSION) {
-    throw new Error(`payload has version ${version}, expected ${PAYLOAD_VERSION}`);
-  }
-  return {
-    init: payload.subarray(0, initSize),
-    startTime: Number(view.getBigUint64(initSize + SEGMENT_BOX_VERSION_OFFSET + 4)) / 1e6,
-    fragments: payload.subarray(initSize + view.getUint32(initSize)),
-  };
-}
-
 /** Returns undefined in a browser that has neither class. An iPhone has only ManagedMediaSource, from iOS 17.1. */
 export function getMediaSourceClass() {
-  const scope = /** @type {{MediaSource?: typeof MediaSource, ManagedMediaSource?: typeof MediaSource}} */ (globalThis);
+  /** @type {{MediaSource?: typeof MediaSource, ManagedMediaSource?: typeof MediaSource}} */
+  const scope = globalThis;
   return scope.MediaSource ?? scope.ManagedMediaSource;
 }
 
@@ -43,29 +32,48 @@ function listTrackTypes(codecs) {
  * @param {EventTarget} target
  * @param {string} type
  */
-function waitForEvent(target, type) {
+export function waitForEvent(target, type) {
   return new Promise((resolve) => target.addEventListener(type, resolve, { once: true }));
+}
+
+/**
+ * Resolves to a new MediaSource once video has opened it.
+ * @param {HTMLVideoElement} video
+ */
+export async function attachSource(video) {
+  const source = new /** @type {typeof MediaSource} */ (getMediaSourceClass())();
+  // A ManagedMediaSource does not open while AirPlay is offered.
+  video.disableRemotePlayback ||= !globalThis.MediaSource;
+  const url = URL.createObjectURL(source);
+  video.src = url;
+  await waitForEvent(source, "sourceopen");
+  URL.revokeObjectURL(url);
+  return source;
 }
 
 /** One MediaSource, attached to a video element. Calls of append must not overlap. */
 export class SegmentBuffer {
   #video;
   #codecs;
-  #source = new /** @type {typeof MediaSource} */ (getMediaSourceClass())();
+  #cues;
+  /** @type {MediaSource | null} */
+  #source = null;
   /** @type {SourceBuffer | null} */
   #sourceBuffer = null;
   #init = new Uint8Array(0);
   /** End of the last part, on the element's timeline. */
-  endTime = 0;
-  /** @type {{time: number, captureTime: number, independent: boolean}[]} starts of the latest segments */
+  endTime = TIMELINE_START_SECONDS;
+  /** @type {{time: number, captureTime: number, independent: boolean, sequence: bigint}[]} the latest segments */
   #marks = [];
 
   /**
    * @param {HTMLVideoElement} video
    * @param {string} codecs
+   * @param {CueSchedule} cues gets the cues of each part
    */
-  constructor(video, codecs) {
+  constructor(video, codecs, cues) {
     this.#video = video;
+    this.#cues = cues;
     this.#codecs = codecs;
   }
 
@@ -74,7 +82,8 @@ export class SegmentBuffer {
    * @param {string} codecs
    */
   canAppend(codecs) {
-    return listTrackTypes(codecs) === listTrackTypes(this.#codecs) && this.#source.readyState === "open" && !this.#video.error;
+    const hasSameTracks = listTrackTypes(codecs) === listTrackTypes(this.#codecs);
+    return hasSameTracks && this.#source?.readyState === "open" && !this.#video.error;
   }
 
   /**
@@ -87,12 +96,16 @@ export class SegmentBuffer {
   }
 
   /**
-   * @param {Part} part follows the previous one, unless its index is 0
+   * @param {Part} part follows the previous one, unless its index is 0. A segment that comes again replaces itself.
    * @param {string} codecs
    */
   async append(part, codecs) {
-    const buffer = (this.#sourceBuffer ??= await this.#attachSource());
-    buffer.appendBuffer(part.index === 0 ? await this.#beginSegment(buffer, part, codecs) : part.payload);
+    const buffer = (this.#sourceBuffer ??= await this.#createSourceBuffer());
+    const fragments = part.index === 0 ? await this.#beginSegment(buffer, part, codecs) : part.payload;
+    for (const cue of parseCues(fragments)) {
+      this.#cues.addCue({ ...cue, time: cue.time + buffer.timestampOffset });
+    }
+    buffer.appendBuffer(fragments);
     await waitForEvent(buffer, "updateend");
     this.endTime += part.duration;
     if (part.last) {
@@ -108,8 +121,13 @@ export class SegmentBuffer {
    */
   async #beginSegment(buffer, part, codecs) {
     const { init, startTime, fragments } = parsePayload(part.payload);
-    if (Math.abs(startTime + buffer.timestampOffset - this.endTime) > CONTINUITY_TOLERANCE_SECONDS) {
-      buffer.abort(); // frames are missing, so the browser must wait for a keyframe
+    const markIndex = this.#marks.findIndex((mark) => mark.sequence === part.sequence);
+    if (markIndex >= 0) {
+      this.endTime = this.#marks.splice(markIndex)[0].time;
+    }
+    const isContinuous = Math.abs(startTime + buffer.timestampOffset - this.endTime) <= CONTINUITY_TOLERANCE_SECONDS;
+    if (markIndex >= 0 || !isContinuous || this.#marks.length === 0) {
+      buffer.abort(); // the frames do not continue the previous ones, so the browser must wait for a keyframe
       buffer.timestampOffset = this.endTime - startTime;
     }
     // Appending an initialization segment also makes the browser wait for a keyframe, so a repeat is skipped.
@@ -123,17 +141,13 @@ export class SegmentBuffer {
       await waitForEvent(buffer, "updateend");
     }
     this.endTime = startTime + buffer.timestampOffset;
-    this.#marks.push({ time: this.endTime, captureTime: part.captureTime, independent: part.independent });
+    const { captureTime, independent, sequence } = part;
+    this.#marks.push({ time: this.endTime, captureTime, independent, sequence });
     return fragments;
   }
 
-  async #attachSource() {
-    // A ManagedMediaSource does not open while AirPlay is offered.
-    this.#video.disableRemotePlayback ||= !globalThis.MediaSource;
-    const url = URL.createObjectURL(this.#source);
-    this.#video.src = url;
-    await waitForEvent(this.#source, "sourceopen");
-    URL.revokeObjectURL(url);
+  async #createSourceBuffer() {
+    this.#source = await attachSource(this.#video);
     this.#source.duration = Infinity;
     return this.#source.addSourceBuffer(formatMimeType(this.#codecs));
   }

@@ -1,6 +1,9 @@
-// What a viewer needs until it is admitted, over any transport: a token, entry relays, a ticket, and a reaction to each refusal.
+// What a viewer needs until it is admitted, over any transport: a token, entry relays, a ticket, and a reaction to
+// each refusal.
 
-import { drawBackoff, sleep } from "./damping.js";
+import { drawBackoff, HedgeBudget, sleep } from "./damping.js";
+import { getDiscovery } from "./discovery.js";
+import { raceCandidates } from "./race.js";
 
 /** @import {Refusal} from "./race.js" */
 
@@ -8,7 +11,7 @@ import { drawBackoff, sleep } from "./damping.js";
  * @typedef {object} JoinOptions
  * @property {string[]} relays base URLs of entry relays
  * @property {string} stream
- * @property {string | (() => Promise<string>)} [token] playback token, or a function that fetches a fresh one
+ * @property {string | null | (() => Promise<string | null>)} [token] playback token, or a function for a fresh one
  * @property {string} [rendition] name of the preferred rendition; default: the highest
  * @property {boolean} [acceptLower] start at a lower rendition instead of queueing; default: true
  *
@@ -19,23 +22,14 @@ import { drawBackoff, sleep } from "./damping.js";
  * @property {string} [detail] for an error: the relay's own message, for the developer
  */
 
+const JOIN_STAGGER_MS = 1000;
+const JOIN_TIMEOUT_MS = 3000;
+const JOIN_FINAL_CODES = ["bad_request", "unauthorized", "ended", "queued", "unknown_stream"];
 const MIN_BACKOFF_MS = 2000;
 const MAX_BACKOFF_MS = 4000;
 const MIN_TOKEN_BACKOFF_MS = 500;
 const MAX_TOKEN_BACKOFF_MS = 30_000;
 const TOKEN_TIMEOUT_MS = 10_000;
-/** With this many configured relays, discovery is not used. The values are those of docs/discovery.md. */
-const SUFFICIENT_RELAY_COUNT = 3;
-const MAX_DISCOVERED_COUNT = 8;
-const DISCOVERY_INTERVAL_MS = 60_000;
-const DISCOVERY_RETRY_MS = 5000;
-const DISCOVERY_TIMEOUT_MS = 3000;
-
-/** @param {string[]} values */
-function shuffleCopy(values) {
-  const remaining = [...values];
-  return values.map(() => remaining.splice(Math.floor(Math.random() * remaining.length), 1)[0]);
-}
 
 /**
  * @param {string} token
@@ -45,7 +39,24 @@ function describeTokenError(token, detail) {
   if (token === "") {
     return "This show is private. Open it with the link that you were given.";
   }
-  return /expired/.test(detail) ? "Your link to this show has expired. Ask for a new one." : "Your link is not valid for this show. Ask for a new one.";
+  if (/expired/.test(detail)) {
+    return "Your link to this show has expired. Ask for a new one.";
+  }
+  return "Your link is not valid for this show. Ask for a new one.";
+}
+
+/** @param {() => Promise<string | null>} getToken */
+async function callWithTimeout(getToken) {
+  let timer = 0;
+  /** @type {Promise<never>} */
+  const timeout = new Promise((_, reject) => {
+    timer = setTimeout(reject, TOKEN_TIMEOUT_MS, new Error(`no result after ${TOKEN_TIMEOUT_MS} ms`));
+  });
+  try {
+    return await Promise.race([getToken(), timeout]);
+  } finally {
+    clearTimeout(timer);
+  }
 }
 
 export class Entrance {
@@ -54,15 +65,16 @@ export class Entrance {
   #options;
   #reportStatus;
   #signal;
+  #hedges = new HedgeBudget();
   #token = "";
   /** Consecutive tokens of the token function that were refused, or that it failed to return. */
   #tokenFailureCount = 0;
   /** Consecutive refusals without a hint. */
   #failureCount = 0;
   #hasPlayed = false;
-  /** @type {string[]} */
-  #discovered = [];
-  #nextDiscoveryAt = 0;
+  /** The show that the viewer watched is over. The wait for another one does not report token errors. */
+  #hasEnded = false;
+  #discovery;
 
   /**
    * @param {JoinOptions} options
@@ -73,11 +85,37 @@ export class Entrance {
     this.#options = options;
     this.#reportStatus = reportStatus;
     this.#signal = signal;
+    this.#discovery = getDiscovery(options.relays);
+  }
+
+  get canRefreshToken() {
+    return typeof this.#options.token === "function";
   }
 
   /** Returns the configured relays in random order, and then the discovered ones. */
   listRelays() {
-    return [...new Set([...shuffleCopy(this.#options.relays), ...this.#discovered])];
+    return this.#discovery.listRelays();
+  }
+
+  /**
+   * Sends a newcomer's request to the first relays and then to the entries, until one decides it.
+   * @param {string[]} firstRelays
+   * @param {string} target path and query
+   */
+  async raceEntries(firstRelays, target) {
+    // A relay that is too busy to decide a join may still serve its cached list of others.
+    const timer = setTimeout(() => this.#discovery.refresh(this.listRelays()[0]), JOIN_STAGGER_MS);
+    const result = await raceCandidates({
+      candidates: [...firstRelays, ...this.listRelays()],
+      getUrl: (relay) => relay + target,
+      staggerMs: JOIN_STAGGER_MS,
+      hedges: this.#hedges,
+      timeoutMs: JOIN_TIMEOUT_MS,
+      finalCodes: JOIN_FINAL_CODES,
+      signal: this.#signal,
+    });
+    clearTimeout(timer);
+    return result;
   }
 
   /**
@@ -86,25 +124,34 @@ export class Entrance {
    * @param {Record<string, string>} parameters
    */
   formatTarget(resource, parameters) {
-    const query = new URLSearchParams(Object.entries({ token: this.#token, ...parameters }).filter(([, value]) => value !== ""));
+    const entries = Object.entries({ token: this.#token, ...parameters });
+    const query = new URLSearchParams(entries.filter(([, value]) => value !== ""));
     return `/v1/streams/${encodeURIComponent(this.#options.stream)}/${resource}?${query}`;
   }
 
   /** Resolves when there is a token, or the signal has aborted. It retries a token function that fails. */
   async refreshToken() {
-    const { token = "" } = this.#options;
+    const { token } = this.#options;
     while (!this.#signal.aborted) {
-      let timer = 0;
-      const timeout = new Promise((_, reject) => (timer = setTimeout(reject, TOKEN_TIMEOUT_MS, new Error(`no result after ${TOKEN_TIMEOUT_MS} ms`))));
       try {
-        this.#token = typeof token === "string" ? token : await Promise.race([token(), timeout]);
+        this.#token = (typeof token === "function" ? await callWithTimeout(token) : token) ?? "";
         return;
       } catch (error) {
         console.warn("vokalo: retrying options.token", error);
-      } finally {
-        clearTimeout(timer);
+        this.#reportTokenFailure("Your access to this show could not be checked. Trying again…", String(error));
       }
       await sleep(this.#drawTokenBackoff());
+    }
+  }
+
+  /**
+   * One failure is normal, for a token that has expired or a request that was lost.
+   * @param {string} message
+   * @param {string} detail
+   */
+  #reportTokenFailure(message, detail) {
+    if (this.#tokenFailureCount > 0 && !this.#hasEnded) {
+      this.#reportStatus({ state: "error", message, detail });
     }
   }
 
@@ -112,14 +159,31 @@ export class Entrance {
     return drawBackoff(MIN_TOKEN_BACKOFF_MS, MAX_TOKEN_BACKOFF_MS, this.#tokenFailureCount++);
   }
 
-  recordPlayback() {
+  /** @param {boolean} [isInterrupted] the broadcaster is reconnecting */
+  recordPlayback(isInterrupted = false) {
     this.#hasPlayed = true;
+    this.#hasEnded = false;
     this.#failureCount = this.#tokenFailureCount = 0;
-    this.#reportStatus({ state: "live" });
+    this.#reportStatus({ state: isInterrupted ? "host_reconnecting" : "live" });
   }
 
   /**
-   * Reports the status that refusal implies, and resolves when the next request is due. Rejects if no retry can succeed.
+   * Prepares the next attempt of a viewer that stays at the CDN. Its status does not change.
+   * @param {Refusal} refusal
+   */
+  recordFailedReturn({ code, ticket }) {
+    this.ticket = code === "unauthorized" ? "" : (ticket ?? this.ticket);
+    const { token } = this.#options;
+    if (code === "unauthorized" && typeof token === "function") {
+      callWithTimeout(token).then(
+        (fresh) => (this.#token = fresh ?? ""),
+        (error) => console.warn("vokalo: options.token failed", error),
+      );
+    }
+  }
+
+  /**
+   * Reports the status that refusal implies, and resolves when the next request is due. Rejects if none can succeed.
    * @param {Refusal} refusal from a relay, or with code "unsupported" for a broadcast that cannot be played
    * @param {number} [backoffMs] replaces a newcomer's backoff
    */
@@ -132,54 +196,46 @@ export class Entrance {
       throw new Error("The address of this show is not valid.", { cause: message });
     }
     if (code === "ended" || code === "unknown_stream") {
-      this.ticket = "";
-      this.#reportStatus({ state: code === "ended" || this.#hasPlayed ? "ended" : "offline" });
+      this.ticket = refusal.ticket ?? "";
+      this.#hasEnded = code === "ended" || this.#hasPlayed;
+      this.#tokenFailureCount = 0;
+      this.#reportStatus({ state: this.#hasEnded ? "ended" : "offline" });
     } else if (code === "queued") {
+      this.#tokenFailureCount = 0;
       this.ticket = refusal.ticket ?? this.ticket;
       this.#reportStatus({ state: "queued", estimatedWaitMs: refusal.estimated_wait_ms });
-    } else {
-      this.#reportStatus(code === "unsupported" ? { state: "error", message } : { state: "connecting" });
+    } else if (code === "unsupported") {
+      this.#reportStatus({ state: "error", message });
+    } else if (!this.#hasEnded) {
+      this.#reportStatus({ state: "connecting" });
     }
-    void this.#discoverRelays(refusal.relay ?? this.listRelays()[0]);
+    void this.#discovery.refresh(refusal.relay ?? this.listRelays()[0]);
     const delayMs = hintMs ?? backoffMs ?? drawBackoff(MIN_BACKOFF_MS, MAX_BACKOFF_MS, this.#failureCount);
     this.#failureCount = hintMs === undefined ? this.#failureCount + 1 : 0;
     await sleep(delayMs);
   }
 
-  /** @param {string} detail */
+  /**
+   * The relay has refused the ticket or the token. A fresh token is tried with the ticket first, which keeps the
+   * position in the queue.
+   * @param {string} detail
+   */
   async #handleUnauthorized(detail) {
     const message = describeTokenError(this.#token, detail);
-    if (this.ticket === "" && typeof this.#options.token !== "function") {
-      throw new Error(message, { cause: detail });
-    }
-    // One refusal is normal for a token that has expired. After that the function's fresh tokens are wrong.
-    if (this.ticket === "" && this.#tokenFailureCount > 0) {
-      this.#reportStatus({ state: "error", message, detail });
-    }
-    this.ticket = "";
-    await sleep(this.#drawTokenBackoff());
-    await this.refreshToken();
-  }
-
-  /**
-   * Learns other relays while the viewer waits, so that it does not depend on the configured ones.
-   * @param {string} relay has just answered, so the browser may still have a connection to it
-   */
-  async #discoverRelays(relay) {
-    const { relays } = this.#options;
-    if (relays.length >= SUFFICIENT_RELAY_COUNT || performance.now() < this.#nextDiscoveryAt) {
+    if (this.ticket === "" && !this.canRefreshToken) {
+      if (!this.#hasEnded) {
+        throw new Error(message, { cause: detail });
+      }
+      // The token does not admit the viewer to another show, so "ended" is the last state.
+      await new Promise((resolve) => this.#signal.addEventListener("abort", resolve));
       return;
     }
-    this.#nextDiscoveryAt = performance.now() + DISCOVERY_RETRY_MS;
-    try {
-      const response = await fetch(`${relay}/v1/entries`, { credentials: "omit", signal: AbortSignal.timeout(DISCOVERY_TIMEOUT_MS) });
-      const { region, regions } = /** @type {{region?: string, regions: Record<string, string[]>}} */ (await response.json());
-      const allowed = relays[0].startsWith("https:") ? /^https:\/\// : /^https?:\/\//;
-      const urls = new Set([...shuffleCopy(regions[region ?? ""] ?? []), ...shuffleCopy(Object.values(regions).flat())]);
-      this.#discovered = [...urls].filter((url) => allowed.test(url)).slice(0, MAX_DISCOVERED_COUNT);
-      this.#nextDiscoveryAt = performance.now() + DISCOVERY_INTERVAL_MS;
-    } catch {
-      // The previous list stays, and a later refusal retries.
+    if (this.ticket === "") {
+      this.#reportTokenFailure(message, detail);
+    } else if (!this.canRefreshToken || this.#tokenFailureCount > 0) {
+      this.ticket = "";
     }
+    await sleep(this.#drawTokenBackoff());
+    await this.refreshToken();
   }
 }

@@ -1,91 +1,81 @@
 // Plays HLS through hls.js or the browser's own player. Neither reports a refusal, keeps a queue ticket
 // or follows the next broadcast by itself, so this module does.
 
+import { Answer } from "./body.js";
+import { sleep } from "./damping.js";
 import { detachSource, startPlaying } from "./element.js";
 import { Entrance } from "./entrance.js";
+import { LibraryPlayback } from "./hlslibrary.js";
+import { HlsSession, SessionError } from "./hlssession.js";
+import { UNREACHABLE } from "./race.js";
+import { StepDownPolicy } from "./stepdown.js";
 
 /** @import Hls from "hls.js" */
+/** @import {CueSchedule} from "./cues.js" */
 /** @import {DelaySettings} from "./delay.js" */
 /** @import {JoinOptions} from "./entrance.js" */
+/** @import {Outcome} from "./hlslibrary.js" */
 /** @import {Refusal} from "./race.js" */
 /** @import {ViewerListener} from "./viewer.js" */
 
-const JOIN_TIMEOUT_MS = 3000;
-/** A browser's own player may wait indefinitely for a relay that has gone. */
-const NATIVE_STALL_TIMEOUT_MS = 15_000;
-const NO_RETRY = { maxNumRetry: 0, retryDelayMs: 0, maxRetryDelayMs: 0 };
-/** @type {Refusal} */
-const UNAVAILABLE = { code: "unavailable" };
-/** @type {Refusal} */
-const ENDED = { code: "ended" };
-
-const COMMON_CONFIG = {
-  maxLiveSyncPlaybackRate: 1.1,
-  liveSyncOnStallIncrease: 0,
-  // A retry without the ticket of its refusal would lose the position in the queue.
-  manifestLoadPolicy: { default: { maxTimeToFirstByteMs: JOIN_TIMEOUT_MS, maxLoadTimeMs: JOIN_TIMEOUT_MS, timeoutRetry: NO_RETRY, errorRetry: NO_RETRY } },
-  fragLoadPolicy: {
-    default: {
-      maxTimeToFirstByteMs: 1500,
-      maxLoadTimeMs: 3000,
-      timeoutRetry: { maxNumRetry: 2, retryDelayMs: 0, maxRetryDelayMs: 0 },
-      errorRetry: { maxNumRetry: 2, retryDelayMs: 200, maxRetryDelayMs: 500 },
-    },
-  },
-};
-/** Realtime mode uses Low-Latency HLS. */
-const MODE_CONFIGS = { smooth: { liveSyncDuration: 2.5, liveMaxLatencyDuration: 4.5 }, realtime: { liveSyncDuration: 0.9, liveMaxLatencyDuration: 2.5 } };
-
-/**
- * @param {string | undefined} body of an error response
- * @param {string | undefined} url that answered
- * @returns {Refusal}
- */
-function parseRefusal(body, url) {
-  try {
-    const refusal = JSON.parse(body ?? "");
-    return typeof refusal.code === "string" ? { ...refusal, relay: new URL(url ?? "").origin } : UNAVAILABLE;
-  } catch {
-    return UNAVAILABLE;
-  }
-}
+const JOIN_BODY_TIMEOUT_MS = 3000;
+/** A browser's own player may wait indefinitely for a relay that has gone. Its start may wait for two keyframes. */
+const ELEMENT_START_TIMEOUT_MS = 20_000;
+const ELEMENT_STALL_TIMEOUT_MS = 6000;
+/** Playback that fails sooner than this is restarted after a backoff, and not at once. */
+const MIN_PLAYBACK_MS = 5000;
+/** A session is given up after this many such failures in a row. */
+const MAX_FAILURE_COUNT = 3;
 
 export class HlsViewer {
   #video;
   #options;
   #settings;
+  #cues;
   #listener;
   #signal;
   #entrance;
   #preference;
-  /** @type {Hls | null} the instance that is attached to the element */
-  #hls = null;
+  #stepDown = new StepDownPolicy();
+  /** @type {HlsSession | null} it outlives a failure of playback, since it needs no token */
+  #session = null;
+  /** @type {LibraryPlayback | null} keeps its last picture on the element until the next one starts */
+  #playback = null;
+  /** @type {string[]} the relay that has queued the viewer, if any */
+  #candidates = [];
   /** Ends the current playback, to join again. */
-  #rejoin = () => {};
+  #interrupt = () => {};
 
   /**
    * @param {HTMLVideoElement} video
    * @param {JoinOptions & {Hls?: typeof Hls}} options without Hls, the browser's own player is used
-   * @param {DelaySettings} settings read at each join
+   * @param {DelaySettings} settings
+   * @param {CueSchedule} cues
    * @param {Pick<ViewerListener, "onStatus" | "onConnect">} listener
    * @param {AbortSignal} signal
    */
-  constructor(video, options, settings, listener, signal) {
+  constructor(video, options, settings, cues, listener, signal) {
     this.#video = video;
     this.#options = options;
     this.#settings = settings;
+    this.#cues = cues;
     this.#listener = listener;
     this.#signal = signal;
     this.#preference = options.rendition ?? "";
     this.#entrance = new Entrance(options, listener.onStatus, signal);
-    signal.addEventListener("abort", () => this.#hls?.destroy());
-    video.addEventListener("playing", () => this.#entrance.recordPlayback(), { signal });
+    signal.addEventListener("abort", () => {
+      this.#interrupt();
+      this.#playback?.close();
+    });
+    if (!options.Hls) {
+      video.addEventListener("playing", () => this.#entrance.recordPlayback(), { signal });
+    }
   }
 
-  /** Returns the Unix time in seconds at which the current frame was captured, or NaN. */
-  getCaptureTime() {
+  /** Returns the seconds since the current frame was captured, or NaN. */
+  getLatency() {
     const video = /** @type {HTMLVideoElement & {getStartDate?: () => Date}} */ (this.#video);
-    return this.#hls ? Number(this.#hls.playingDate ?? NaN) / 1000 : Number(video.getStartDate?.()) / 1000 + video.currentTime;
+    return this.#playback?.getLatency() ?? (Date.now() - Number(video.getStartDate?.())) / 1000 - video.currentTime;
   }
 
   /**
@@ -95,134 +85,162 @@ export class HlsViewer {
   setRendition(name) {
     if (name !== this.#preference) {
       this.#preference = name;
-      this.#rejoin();
+      this.#stepDown = new StepDownPolicy();
+      this.#session = null;
+      this.#interrupt();
     }
   }
 
   /** Plays until the signal aborts. After a broadcast ends, it waits for the next. Rejects on a permanent refusal. */
   async run() {
     await this.#entrance.refreshToken();
-    const { Hls: library, acceptLower = true } = this.#options;
-    /** @type {Refusal | null} */
-    let refusal = null;
-    for (let failureCount = 0; !this.#signal.aborted; ) {
-      const relays = this.#entrance.listRelays();
-      /** @type {string} */
-      const relay = (refusal?.code === "queued" && refusal.relay) || relays[failureCount % relays.length];
-      const target = this.#entrance.formatTarget("index.m3u8", {
-        rendition: this.#preference,
-        ticket: this.#entrance.ticket,
-        steering: library ? "1" : "",
-        lower: library && acceptLower ? "1" : "",
-        latency: library && this.#settings.mode === "realtime" ? "low" : "",
-      });
-      refusal = library ? await this.#playWithLibrary(library, relay + target) : await this.#playNatively(relay + target, refusal === null);
-      if (refusal && !this.#signal.aborted) {
-        failureCount += refusal.code === "unavailable" ? 1 : 0;
+    // Given the entry URL, the browser's own player adapts and fails over by itself, but reports no refusal.
+    if (!this.#options.Hls && !this.#signal.aborted) {
+      const outcome = await this.#playSource(this.#entrance.listRelays()[0] + this.#formatTarget());
+      await (outcome === "ended" && this.#entrance.handleRefusal({ code: "ended" }));
+    }
+    let failureCount = 0;
+    while (!this.#signal.aborted) {
+      const refusal = await this.#acquireSession();
+      if (this.#signal.aborted) {
+        return;
+      }
+      if (refusal) {
+        this.#candidates = refusal.code !== "unavailable" && refusal.relay ? [refusal.relay] : [];
         await this.#entrance.handleRefusal(refusal);
+        continue;
+      }
+      const startedAt = performance.now();
+      const outcome = await this.#playSession(/** @type {HlsSession} */ (this.#session));
+      const hasFailedEarly = outcome === "failed" && performance.now() - startedAt < MIN_PLAYBACK_MS;
+      failureCount = hasFailedEarly ? failureCount + 1 : 0;
+      if (outcome === "ended" || failureCount >= MAX_FAILURE_COUNT) {
+        this.#session = null;
+      }
+      if (outcome === "ended" || hasFailedEarly) {
+        await this.#entrance.handleRefusal(hasFailedEarly ? UNREACHABLE : { code: "ended" });
+      } else if (outcome === "failed") {
+        await sleep(Math.random() * 500); // a fault that hits many viewers does not bring them back at one instant
       }
     }
   }
 
+  #formatTarget() {
+    const { Hls: library, acceptLower = true } = this.#options;
+    return this.#entrance.formatTarget("index.m3u8", {
+      rendition: this.#preference,
+      ticket: this.#entrance.ticket,
+      steering: library ? "1" : "",
+      lower: library && acceptLower ? "1" : "",
+      latency: library && this.#settings.mode === "realtime" ? "low" : "",
+    });
+  }
+
   /**
-   * Resolves to why playback is over or did not start, or to null if the caller asked for that.
-   * @param {(finish: (refusal: Refusal | null) => void, signal: AbortSignal) => void} start
+   * Renews the session, or else joins. Returns null if there is then a session to play.
    * @returns {Promise<Refusal | null>}
    */
-  #watchPlayback(start) {
-    const controller = new AbortController();
-    return new Promise((resolve) => {
-      this.#rejoin = () => resolve(null);
-      this.#signal.addEventListener("abort", this.#rejoin, { signal: controller.signal });
-      start(resolve, controller.signal);
-    }).finally(() => controller.abort());
-  }
-
-  /** @param {string} url of the multivariant playlist, after redirects */
-  #recordAdmission(url) {
-    this.#entrance.ticket = "";
-    this.#listener.onConnect(new URL(url).origin, "join");
-  }
-
-  /**
-   * The previous instance keeps its last picture on the element until this one is admitted.
-   * @param {typeof Hls} library
-   * @param {string} url
-   */
-  async #playWithLibrary(library, url) {
-    const hls = new library({ ...COMMON_CONFIG, ...MODE_CONFIGS[this.#settings.mode] });
-    const refusal = await this.#watchPlayback((finish, signal) => {
-      hls.on(library.Events.ERROR, (_, error) => {
-        if (error.fatal) {
-          const request = /** @type {XMLHttpRequest | undefined} */ (error.networkDetails);
-          finish(hls === this.#hls ? UNAVAILABLE : parseRefusal(request?.responseText, request?.responseURL));
+  async #acquireSession() {
+    const previous = this.#session;
+    let isUnreachable = false;
+    if (previous) {
+      try {
+        return this.#adoptSession(await previous.renew(this.#signal), "resume");
+      } catch (error) {
+        const refusal = error instanceof SessionError ? error.refusal : UNREACHABLE;
+        isUnreachable = refusal.code === "unavailable";
+        this.#session = isUnreachable ? this.#session : null;
+        if (refusal.code === "ended") {
+          return refusal;
         }
-      });
-      hls.on(library.Events.MANIFEST_LOADED, (_, manifest) => this.#recordAdmission(manifest.url));
-      hls.on(library.Events.MANIFEST_PARSED, () => {
-        this.#hls?.destroy();
-        this.#hls = hls;
-        hls.attachMedia(this.#video);
-        this.#video.addEventListener("canplay", () => startPlaying(this.#video), { signal, once: true });
-        this.#video.addEventListener("ended", () => finish(ENDED), { signal });
-      });
-      hls.loadSource(url);
-    });
-    if (hls !== this.#hls) {
-      hls.destroy();
-    } else if (!this.#signal.aborted) {
-      hls.stopLoad();
-    }
-    return refusal;
-  }
-
-  /**
-   * An element does not say why a source failed, so after a failure the multivariant playlist is fetched here. That
-   * request is the admission, so the element then gets the media playlist of its session.
-   * @param {string} url
-   * @param {boolean} isFirstAttempt
-   */
-  async #playNatively(url, isFirstAttempt) {
-    if (isFirstAttempt) {
-      const refusal = await this.#playSource(url);
-      if (refusal !== UNAVAILABLE) {
-        return refusal;
       }
+    }
+    const result = await this.#entrance.raceEntries(this.#candidates, this.#formatTarget());
+    if (!(result instanceof Answer)) {
+      // The session's own relays may still return, and they need no token.
+      return isUnreachable && result.code === "unauthorized" && !this.#entrance.canRefreshToken ? UNREACHABLE : result;
     }
     try {
-      const response = await fetch(url, { cache: "no-store", credentials: "omit", signal: AbortSignal.timeout(JOIN_TIMEOUT_MS) });
-      const body = await response.text();
-      if (!response.ok || this.#signal.aborted) {
-        return parseRefusal(body, response.url);
-      }
-      const variants = [...body.matchAll(/^#EXT-X-STREAM-INF:BANDWIDTH=(\d+).*\n(.+)$/gm)].sort((a, b) => Number(b[1]) - Number(a[1]));
-      this.#recordAdmission(response.url);
-      return await this.#playSource(new URL(variants[0][2], response.url).href);
+      const session = new HlsSession(await result.readText(JOIN_BODY_TIMEOUT_MS), result.url, {
+        onMove: this.#listener.onConnect,
+        onPlaylist: ({ isInterrupted }) => this.#entrance.recordPlayback(isInterrupted),
+      });
+      return this.#adoptSession(session, session.isAtCdn ? "overflow" : "join");
     } catch {
-      return UNAVAILABLE;
+      return UNREACHABLE;
     }
   }
 
-  /** @param {string} url */
+  /**
+   * @param {HlsSession} session
+   * @param {string} cause
+   */
+  #adoptSession(session, cause) {
+    this.#session = session;
+    this.#entrance.ticket = "";
+    this.#listener.onConnect(session.relay, cause);
+    return null;
+  }
+
+  /**
+   * Resolves to why playback is over, or to null if the caller has interrupted it.
+   * @param {HlsSession} session
+   * @returns {Promise<Outcome | null>}
+   */
+  async #playSession(session) {
+    const library = this.#options.Hls;
+    if (!library) {
+      return this.#playSource(session.getPlaylistUrl(session.variants.length - 1));
+    }
+    this.#playback?.close();
+    const context = {
+      library,
+      video: this.#video,
+      settings: this.#settings,
+      stepDown: this.#stepDown,
+      cues: this.#cues,
+    };
+    const playback = new LibraryPlayback(context, session);
+    this.#playback = playback;
+    /** @type {Promise<null>} */
+    const interruption = new Promise((resolve) => (this.#interrupt = () => resolve(null)));
+    const outcome = await Promise.race([playback.outcome, interruption]);
+    if (!this.#signal.aborted) {
+      playback.stopLoading();
+    }
+    return outcome;
+  }
+
+  /**
+   * @param {string} url of a playlist for the browser's own player
+   * @returns {Promise<Outcome | null>}
+   */
   async #playSource(url) {
     const video = this.#video;
+    const controller = new AbortController();
+    const { signal } = controller;
     let timer = 0;
-    const refusal = await this.#watchPlayback((finish, signal) => {
-      const restartTimer = () => {
+    /** @type {Outcome | null} */
+    const outcome = await new Promise((resolve) => {
+      /** @param {number} timeoutMs */
+      const restartTimer = (timeoutMs) => {
         clearTimeout(timer);
-        timer = setTimeout(() => (video.paused ? restartTimer() : finish(UNAVAILABLE)), NATIVE_STALL_TIMEOUT_MS);
+        timer = setTimeout(() => (video.paused ? restartTimer(timeoutMs) : resolve("failed")), timeoutMs);
       };
-      video.addEventListener("timeupdate", restartTimer, { signal });
-      video.addEventListener("error", () => finish(UNAVAILABLE), { signal });
-      video.addEventListener("ended", () => finish(ENDED), { signal });
+      this.#interrupt = () => resolve(null);
+      const handleTimeUpdate = () => video.played.length > 0 && restartTimer(ELEMENT_STALL_TIMEOUT_MS);
+      video.addEventListener("timeupdate", handleTimeUpdate, { signal });
+      video.addEventListener("error", () => resolve("failed"), { signal });
+      video.addEventListener("ended", () => resolve("ended"), { signal });
       video.src = url;
-      restartTimer();
+      restartTimer(ELEMENT_START_TIMEOUT_MS);
       startPlaying(video);
     });
+    controller.abort();
     clearTimeout(timer);
-    if (refusal === UNAVAILABLE) {
+    if (outcome === "failed") {
       detachSource(video);
     }
-    return refusal;
+    return outcome;
   }
 }

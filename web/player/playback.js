@@ -1,73 +1,97 @@
-// Feeds parts to a video element, and holds its position where delay.js says.
+// Feeds parts to a video element, and starts it.
 
 import { SegmentBuffer } from "./buffer.js";
-import { chooseRate, DelayTarget } from "./delay.js";
-import { startPlaying } from "./element.js";
+import { skipHole, startPlaying } from "./element.js";
+import { Pacer } from "./pacer.js";
 
+/** @import {CueSchedule} from "./cues.js" */
 /** @import {DelaySettings} from "./delay.js" */
 /** @import {Part} from "./records.js" */
 
-const MAX_PAUSED_BUFFER_SECONDS = 30;
-const HOLE_MARGIN_SECONDS = 0.3;
 const MAX_QUEUED_SEGMENTS = 30;
 /** Below the shortest part, so playback starts after the burst of a join and not within it. */
 const MIN_START_DELAY_MS = 50;
+/** Motion starts by then, if the realtime mode could start. The rest of the margin is gained by playing slower. */
+const MAX_STILL_MS = 300;
 const START_TOLERANCE_SECONDS = 0.1;
-/** A seek decodes from the previous keyframe, which on a slow device may take longer than the seek gains. */
-const MIN_SEEK_INTERVAL_SECONDS = 3;
-
-const getSeconds = () => performance.now() / 1000;
 
 export class Playback {
   #video;
-  #settings;
+  #getSettings;
+  #cues;
   #signal;
-  #target = new DelayTarget();
+  #pacer;
   /** @type {SegmentBuffer | null} */
   #buffer = null;
-  /** @type {{part: Part, codecs: string}[]} the first is being appended */
+  /** @type {{part: Part, codecs: string}[]} while #isAppending, the first is being appended */
   #queue = [];
+  #isAppending = false;
+  /** The furthest part that was added. */
+  #newest = { sequence: 0n, index: 0 };
+  /** On the element's timeline: the furthest end of a part, and the start of parts that replaced others. */
+  #endTime = 0;
+  #overlapTime = Infinity;
   #started = false;
   #startTimer = 0;
-  #nextSeekAt = 0;
+  #startDeadline = 0;
 
   /**
    * @param {HTMLVideoElement} video
-   * @param {DelaySettings} settings read at every part, so the caller may change them
+   * @param {() => DelaySettings} getSettings called at every part
+   * @param {CueSchedule} cues
    * @param {AbortSignal} signal stops every use of the element
    */
-  constructor(video, settings, signal) {
+  constructor(video, getSettings, cues, signal) {
     this.#video = video;
-    this.#settings = settings;
+    this.#getSettings = getSettings;
+    this.#cues = cues;
     this.#signal = signal;
-    video.addEventListener("waiting", () => this.#handleStall(), { signal });
+    this.#pacer = new Pacer(video, signal);
+    video.addEventListener("waiting", () => skipHole(video), { signal });
     signal.addEventListener("abort", () => clearTimeout(this.#startTimer));
   }
 
-  /** Returns the Unix time in seconds at which the current frame was captured, or NaN. */
-  getCaptureTime() {
-    return this.#buffer?.getCaptureTime(this.#video.currentTime) ?? NaN;
+  /** Returns the seconds since the current frame was captured, or NaN. */
+  getLatency() {
+    return this.#pacer.getLatency(this.#buffer?.getCaptureTime(this.#video.currentTime) ?? NaN);
   }
 
   /**
    * Rejects if a new MediaSource cannot take a segment's first part either.
-   * @param {Part} part
+   * @param {Part} part may return to an earlier keyframe, in another rendition
    * @param {string} codecs
    */
   async addPart(part, codecs) {
     const queue = this.#queue;
-    if (queue.push({ part, codecs }) > 1) {
-      // Browsers do not open a MediaSource in a tab that has never been visible. Only whole segments are dropped.
-      const starts = queue.flatMap((entry, index) => (index > 0 && entry.part.index === 0 ? [index] : []));
-      if (starts.length > MAX_QUEUED_SEGMENTS) {
-        queue.splice(starts[0], starts[1] - starts[0]);
-      }
+    queue.push({ part, codecs });
+    // Browsers do not open a MediaSource in a tab that has never been visible. Only whole segments are dropped.
+    const starts = queue.flatMap((entry, index) => (index > 0 && entry.part.index === 0 ? [index] : []));
+    if (starts.length > MAX_QUEUED_SEGMENTS) {
+      queue.splice(starts[0], starts[1] - starts[0]);
+    }
+    // Replacing a keyframe removes the frames that depend on it, so they play until all of their replacement is here.
+    if (this.#isBehindNewest(part)) {
       return;
     }
+    this.#newest = { sequence: part.sequence, index: part.index };
+    if (this.#isAppending) {
+      return;
+    }
+    this.#isAppending = true;
     for (; queue.length > 0 && !this.#signal.aborted; queue.shift()) {
       await this.#appendPart(queue[0].part, queue[0].codecs);
     }
+    this.#isAppending = false;
     this.#adjustPosition();
+  }
+
+  /** @param {Part} part */
+  #isBehindNewest({ sequence, index, last }) {
+    const distance = this.#newest.sequence - sequence;
+    if (distance === 0n) {
+      return !last && index < this.#newest.index;
+    }
+    return distance > 0n && distance < MAX_QUEUED_SEGMENTS;
   }
 
   /**
@@ -78,10 +102,12 @@ export class Playback {
     if (this.#buffer?.canAppend(codecs)) {
       try {
         await this.#buffer.append(part, codecs);
-        this.#target.recordArrival(getSeconds(), this.#buffer.endTime - part.duration, part);
+        this.#recordAppend(this.#buffer.endTime, part);
         return;
       } catch (error) {
-        console.warn("vokalo: restarting the decoder", error);
+        if (!this.#signal.aborted) {
+          console.warn("vokalo: restarting the decoder", error);
+        }
         this.#buffer = null;
       }
     }
@@ -89,32 +115,28 @@ export class Playback {
     if (part.index === 0 && !this.#signal.aborted) {
       clearTimeout(this.#startTimer);
       this.#started = false;
-      this.#target = new DelayTarget();
-      this.#buffer = new SegmentBuffer(this.#video, codecs);
+      this.#endTime = 0;
+      this.#pacer.restartTimeline();
+      this.#cues.restartTimeline();
+      this.#buffer = new SegmentBuffer(this.#video, codecs, this.#cues);
       await this.#buffer.append(part, codecs);
-      this.#target.recordArrival(getSeconds(), 0, part);
+      this.#startDeadline = performance.now() + MAX_STILL_MS;
+      this.#recordAppend(this.#buffer.endTime, part);
     }
   }
 
-  #handleStall() {
-    if (!this.#video.seeking && this.#video.played.length > 0) {
-      this.#target.recordStall();
+  /**
+   * @param {number} endTime of part on the element's timeline
+   * @param {Part} part
+   */
+  #recordAppend(endTime, part) {
+    const startTime = endTime - part.duration;
+    if (startTime < this.#endTime - part.duration / 2) {
+      this.#overlapTime = Math.min(this.#overlapTime, startTime);
+    } else {
+      this.#pacer.recordArrival(startTime, part);
     }
-    this.#skipHole();
-  }
-
-  /** Jumps to the next buffered range if the current one is used up. Frames between them lacked their keyframe. */
-  #skipHole() {
-    const { buffered, currentTime } = this.#video;
-    for (let index = 0; index < buffered.length; index++) {
-      if (buffered.start(index) > currentTime) {
-        this.#video.currentTime = buffered.start(index) + 0.001;
-        return;
-      }
-      if (buffered.end(index) > currentTime + HOLE_MARGIN_SECONDS) {
-        return;
-      }
-    }
+    this.#endTime = Math.max(this.#endTime, endTime);
   }
 
   #adjustPosition() {
@@ -122,35 +144,36 @@ export class Playback {
     if (video.buffered.length === 0 || this.#signal.aborted) {
       return;
     }
+    this.#pacer.handleOverlap(this.#overlapTime);
+    this.#overlapTime = Infinity;
     if (!this.#started || video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA) {
-      this.#skipHole();
+      skipHole(video);
     }
-    const { position, rateTolerance, seekTolerance } = this.#target.getGoal(getSeconds(), this.#settings);
-    const excess = position - video.currentTime;
-    if (!this.#started) {
-      // The first picture shows at once, and motion starts when the goal reaches it.
-      clearTimeout(this.#startTimer);
-      this.#startTimer = setTimeout(() => this.#start(), Math.max(-1000 * excess, MIN_START_DELAY_MS));
-    } else if (excess > (video.paused ? MAX_PAUSED_BUFFER_SECONDS : seekTolerance) && getSeconds() >= this.#nextSeekAt) {
-      this.#nextSeekAt = getSeconds() + MIN_SEEK_INTERVAL_SECONDS;
-      this.#seek(position);
-    } else if (!video.paused) {
-      video.playbackRate = chooseRate(video.playbackRate, excess, rateTolerance);
+    if (this.#started) {
+      this.#pacer.adjustPosition(this.#getSettings());
+      return;
     }
+    // The first picture shows at once, and motion starts when the goal reaches it.
+    const settings = this.#getSettings();
+    const goalDelayMs = this.#getDelayMs(settings);
+    const stillMs = settings.bufferSeconds === undefined ? this.#startDeadline - performance.now() : Infinity;
+    const delayMs = Math.max(Math.min(goalDelayMs, stillMs), this.#getDelayMs({ mode: "realtime" }));
+    clearTimeout(this.#startTimer);
+    this.#startTimer = setTimeout(() => this.#start(), Math.max(delayMs, MIN_START_DELAY_MS));
   }
 
-  /** @param {number} position on the element's timeline */
-  #seek(position) {
-    const { buffered } = this.#video;
-    if (buffered.length > 0) {
-      this.#video.currentTime = Math.max(Math.min(position, buffered.end(buffered.length - 1)), buffered.start(buffered.length - 1));
-    }
+  /**
+   * Returns the time until the goal of settings reaches the current position.
+   * @param {DelaySettings} settings
+   */
+  #getDelayMs(settings) {
+    return 1000 * (this.#video.currentTime - this.#pacer.getGoal(settings).position);
   }
 
   #start() {
-    const { position } = this.#target.getGoal(getSeconds(), this.#settings);
+    const { position } = this.#pacer.getGoal(this.#getSettings());
     if (position - this.#video.currentTime > START_TOLERANCE_SECONDS) {
-      this.#seek(position);
+      this.#pacer.seek(position);
     }
     this.#started = true;
     startPlaying(this.#video);

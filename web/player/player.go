@@ -37,7 +37,7 @@ func AddRoutes(mux *http.ServeMux) {
 }
 
 func serveFile(w http.ResponseWriter, request *http.Request, name, contentType string) {
-	content, err := files.ReadFile(name)
+	content, err := readFile(name)
 	if err != nil {
 		http.NotFound(w, request)
 		return

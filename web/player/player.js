@@ -1,20 +1,30 @@
 // The embeddable player. See docs/player.md.
 
 import { formatMimeType, getMediaSourceClass } from "./buffer.js";
+import { CueSchedule, followCues } from "./cues.js";
 import { MODES } from "./delay.js";
-import { detachSource } from "./element.js";
+import { detachSource, watchPicture } from "./element.js";
+import { HlsViewer } from "./hlsviewer.js";
 import { Playback } from "./playback.js";
+import { Replay } from "./replay.js";
 import { Viewer } from "./viewer.js";
 
 /** @import Hls from "hls.js" */
+/** @import {Cue} from "./cues.js" */
 /** @import {DelaySettings, Mode} from "./delay.js" */
 /** @import {JoinOptions, Status} from "./entrance.js" */
 /** @import {Broadcast, Rendition} from "./records.js" */
-/** @typedef {JoinOptions & Partial<DelaySettings> & {Hls?: typeof Hls}} PlayerOptions */
+/** @import {ViewerListener} from "./viewer.js" */
 
 /**
- * Plays one stream in a video element until it is closed. It dispatches these CustomEvents: "status" with a Status,
- * "connect" with {relay, cause}, "rendition" with a Rendition, and "renditions" with an array of them.
+ * @typedef {JoinOptions & {mode?: Mode, bufferSeconds?: number, Hls?: typeof Hls, replay?: string}} PlayerOptions
+ * @typedef {Pick<ViewerListener, "onStatus" | "onConnect">} Listener
+ */
+
+/**
+ * Plays one stream at a time in a video element until it is closed. It dispatches these CustomEvents: "status" with
+ * a Status, "connect" with {relay, cause}, "rendition" with a Rendition, "renditions" with an array of them, and
+ * "cue" with a Cue.
  */
 export class Player extends EventTarget {
   /** @type {Status} */
@@ -23,18 +33,27 @@ export class Player extends EventTarget {
   rendition = null;
   /** @type {Rendition[]} of the broadcast, lowest first; empty over HLS */
   renditions = [];
+  /** @type {Cue | null} the latest cue of the stream */
+  cue = null;
   /** Base URL of the latest relay. */
   relay = "";
   /** @type {"native" | "hls"} */
   transport;
+  #video;
+  #options;
+  /** Ends the playback of the current stream. */
   #controller = new AbortController();
+  #isClosed = false;
   #preferredRendition;
   /** @type {DelaySettings} */
   #settings;
   /** @type {{setRendition(name: string): void} | null} */
   #viewer = null;
-  /** @type {{getCaptureTime(): number} | null} */
+  /** @type {{getLatency(): number} | null} */
   #clock = null;
+  /** @type {Status} what the transport has last reported */
+  #transportStatus = this.status;
+  #isFrozen = false;
 
   /**
    * @param {HTMLVideoElement} video must not have the autoplay attribute: the player decides when to start
@@ -45,11 +64,39 @@ export class Player extends EventTarget {
     if (!Array.isArray(options.relays) || options.relays.length === 0 || !options.stream) {
       throw new TypeError("options.relays must list at least one base URL, and options.stream must name a stream");
     }
+    this.#video = video;
+    this.#options = { ...options, relays: options.relays.map((relay) => relay.replace(/\/$/, "")) };
     this.#settings = { mode: "smooth", bufferSeconds: options.bufferSeconds };
     this.setMode(options.mode ?? "smooth");
     this.#preferredRendition = options.rendition ?? "";
     this.transport = options.Hls || !getMediaSourceClass() ? "hls" : "native";
-    this.#run(video, { ...options, relays: options.relays.map((relay) => relay.replace(/\/$/, "")) }).catch((error) => this.#reportError(error));
+    this.#startStream();
+  }
+
+  get stream() {
+    return this.#options.stream;
+  }
+
+  /**
+   * Leaves the current stream and plays another in the same element, with the same mode, sound and listeners.
+   * @param {string} stream
+   * @param {Pick<PlayerOptions, "token" | "replay">} [options] without a token, the previous one is used
+   */
+  setStream(stream, { token = this.#options.token, replay } = {}) {
+    if (!stream || typeof stream !== "string") {
+      throw new TypeError(`stream is ${JSON.stringify(stream)}, expected a stream's name`);
+    }
+    if (this.#isClosed) {
+      throw new Error("the player is closed");
+    }
+    this.#stopStream();
+    this.#controller = new AbortController();
+    this.#options = { ...this.#options, stream, token, replay };
+    this.status = this.#transportStatus = { state: "connecting" };
+    this.rendition = this.cue = this.#viewer = this.#clock = null;
+    this.renditions = [];
+    this.#isFrozen = false;
+    this.#startStream();
   }
 
   get mode() {
@@ -62,7 +109,7 @@ export class Player extends EventTarget {
   }
 
   /**
-   * Takes effect at once, or over HLS at the next join.
+   * Takes effect at once. Over HLS, realtime gets parts only from the next join.
    * @param {Mode} mode
    */
   setMode(mode) {
@@ -81,57 +128,92 @@ export class Player extends EventTarget {
     this.#viewer?.setRendition(name);
   }
 
-  /** Returns the seconds from the current frame's capture until now, or NaN. It trusts this device's clock. */
+  /** Returns the seconds from the current frame's capture until now, or NaN. */
   getLatency() {
-    return Date.now() / 1000 - (this.#clock?.getCaptureTime() ?? NaN);
+    return this.#clock?.getLatency() ?? NaN;
   }
 
   /** Closes the connection and detaches from the element. No event follows. */
   close() {
-    this.#controller.abort();
+    this.#isClosed = true;
+    this.#stopStream();
+  }
+
+  #stopStream() {
+    if (!this.#controller.signal.aborted) {
+      this.#controller.abort();
+      detachSource(this.#video);
+    }
+  }
+
+  #startStream() {
+    const { signal } = this.#controller;
+    this.#run(signal).catch((error) => signal.aborted || this.#reportError(error));
+  }
+
+  /** @param {AbortSignal} signal */
+  async #run(signal) {
+    await null; // the caller adds its listeners
+    if (signal.aborted) {
+      return;
+    }
+    this.#emitEvent("status", this.status);
+    if (signal.aborted) {
+      return;
+    }
+    const video = this.#video;
+    const options = { ...this.#options, rendition: this.#preferredRendition };
+    const cues = new CueSchedule(options.replay !== undefined);
+    followCues(video, cues, (cue) => signal.aborted || this.#emitEvent("cue", (this.cue = cue)), signal);
+    watchPicture(video, (isFrozen) => this.#setFrozen(isFrozen), signal);
+    /** @type {Listener} */
+    const listener = {
+      onStatus: (status) => signal.aborted || this.#setTransportStatus(status),
+      onConnect: (relay, cause) => signal.aborted || this.#emitEvent("connect", { relay: (this.relay = relay), cause }),
+    };
+    // hls.js needs a MediaSource too.
+    const library = options.Hls?.isSupported() ? options.Hls : undefined;
+    if (this.transport === "hls" && !library && !video.canPlayType("application/vnd.apple.mpegurl")) {
+      throw new Error("This browser cannot show live video.");
+    }
+    if (options.replay !== undefined) {
+      return new Replay(video, { ...options, replay: options.replay }, cues, listener.onStatus, signal).run();
+    }
+    if (this.transport === "native") {
+      return this.#runNative(options, cues, listener, signal);
+    }
+    const viewer = new HlsViewer(video, { ...options, Hls: library }, this.#settings, cues, listener, signal);
+    this.#viewer = this.#clock = viewer;
+    return viewer.run();
   }
 
   /**
-   * @param {HTMLVideoElement} video
    * @param {PlayerOptions} options
+   * @param {CueSchedule} cues
+   * @param {Listener} listener
+   * @param {AbortSignal} signal
    */
-  async #run(video, options) {
-    const { signal } = this.#controller;
-    signal.addEventListener("abort", () => detachSource(video));
-    await null; // the caller adds its listeners
-    this.#emitEvent("status", this.status);
-    const listener = {
-      onStatus: (/** @type {Status} */ status) => this.#setStatus(status),
-      onConnect: (/** @type {string} */ relay, /** @type {string} */ cause) => {
-        this.relay = relay;
-        this.#emitEvent("connect", { relay, cause });
+  #runNative(options, cues, listener, signal) {
+    /** @type {() => DelaySettings} A CDN delivers whole segments at uneven times, which needs smooth's margin. */
+    const getSettings = () => (viewer.isAtCdn ? { ...this.#settings, mode: "smooth" } : this.#settings);
+    const playback = new Playback(this.#video, getSettings, cues, signal);
+    /** @param {Error} cause */
+    const handleFailure = (cause) =>
+      signal.aborted || this.#reportError(new Error("The video could not be decoded.", { cause }));
+    /** @type {ViewerListener} */
+    const viewerListener = {
+      ...listener,
+      onBroadcast: (broadcast) => (signal.aborted ? "" : this.#checkBroadcast(broadcast)),
+      onPart: (part, rendition) => {
+        if (!signal.aborted) {
+          playback.addPart(part, rendition.codecs ?? "").catch(handleFailure);
+          this.#setCurrentRendition(rendition);
+        }
       },
     };
-    if (this.transport === "hls") {
-      // hls.js needs a MediaSource too.
-      const library = options.Hls?.isSupported() ? options.Hls : undefined;
-      if (!library && !video.canPlayType("application/vnd.apple.mpegurl")) {
-        throw new Error("This browser cannot show live video.");
-      }
-      const { HlsViewer } = await import("./hlsviewer.js");
-      const viewer = new HlsViewer(video, { ...options, Hls: library, rendition: this.#preferredRendition }, this.#settings, listener, signal);
-      this.#viewer = this.#clock = viewer;
-      return viewer.run();
-    }
-    const playback = new Playback(video, this.#settings, signal);
-    const viewer = new Viewer(
-      { ...options, rendition: this.#preferredRendition },
-      {
-        ...listener,
-        onBroadcast: (broadcast) => this.#checkBroadcast(broadcast),
-        onPart: (part, rendition) => {
-          this.#setCurrentRendition(rendition);
-          playback.addPart(part, rendition.codecs ?? "").catch((error) => this.#reportError(new Error("The video could not be decoded.", { cause: error })));
-        },
-      },
-      signal,
-    );
-    [this.#viewer, this.#clock] = [viewer, playback];
+    const viewer = new Viewer(options, viewerListener, signal);
+    this.#viewer = viewer;
+    this.#clock = playback;
     return viewer.run();
   }
 
@@ -162,8 +244,25 @@ export class Player extends EventTarget {
   }
 
   /** @param {Status} status */
-  #setStatus(status) {
-    if (!this.#controller.signal.aborted && (status.state !== this.status.state || status.message !== this.status.message || status.state === "queued")) {
+  #setTransportStatus(status) {
+    this.#transportStatus = status;
+    this.#publishStatus();
+  }
+
+  /** @param {boolean} isFrozen */
+  #setFrozen(isFrozen) {
+    this.#isFrozen = isFrozen;
+    if (this.#transportStatus.state === "live") {
+      this.#publishStatus();
+    }
+  }
+
+  /** The state is live only while the picture moves, whatever the transport receives. */
+  #publishStatus() {
+    const isStalled = this.#transportStatus.state === "live" && this.#isFrozen;
+    /** @type {Status} */
+    const status = isStalled ? { state: "connecting" } : this.#transportStatus;
+    if (status.state !== this.status.state || status.message !== this.status.message || status.state === "queued") {
       this.status = status;
       this.#emitEvent("status", status);
     }
@@ -171,8 +270,11 @@ export class Player extends EventTarget {
 
   /** @param {Error} error */
   #reportError(error) {
-    this.#setStatus({ state: "error", message: error.message, detail: String(error.cause ?? "") });
-    this.close();
+    const controller = this.#controller;
+    this.#setTransportStatus({ state: "error", message: error.message, detail: String(error.cause ?? "") });
+    if (controller === this.#controller) {
+      this.#stopStream(); // unless a listener has chosen another stream
+    }
   }
 
   /**
@@ -192,7 +294,8 @@ export class Player extends EventTarget {
  */
 export function describeStatus({ state, estimatedWaitMs, message }) {
   const seconds = Math.ceil((estimatedWaitMs ?? 0) / 1000);
-  const wait = seconds > 0 ? ` Estimated wait: ${seconds < 120 ? `${seconds} s` : `${Math.round(seconds / 60)} min`}.` : "";
+  const duration = seconds < 120 ? `${seconds} s` : `${Math.round(seconds / 60)} min`;
+  const wait = seconds > 0 ? ` Estimated wait: ${duration}.` : "";
   return {
     connecting: "Connecting…",
     queued: `You are in the queue.${wait}`,

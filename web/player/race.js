@@ -1,45 +1,59 @@
-// Sends one watch request to several relays and keeps the first that accepts it.
+// Sends one request to several candidates, in turn and with hedges, and keeps the first that accepts it.
 
-import { Connection } from "./records.js";
+import { Answer } from "./body.js";
 
 /** @import {HedgeBudget} from "./damping.js" */
 
 /**
- * @typedef {{code: string, message?: string, retry_after_ms?: number, estimated_wait_ms?: number, ticket?: string, relay?: string}} Refusal
- * @typedef {object} Race
- * @property {string[]} relays base URLs, in the order to try them; not empty
- * @property {string} target path and query
- * @property {number} staggerMs until the next relay is tried in parallel
+ * @typedef {object} Refusal
+ * @property {string} code
+ * @property {string} [message]
+ * @property {number} [retry_after_ms]
+ * @property {number} [estimated_wait_ms]
+ * @property {string} [ticket]
+ * @property {string} [cdn] URL of the show's directory at the CDN
+ * @property {string} [relay] base URL of the relay that answered; absent if none did
+ *
+ * @typedef {object} Attempt
+ * @property {(candidate: string, signal: AbortSignal) => string | Promise<string>} getUrl may reject
+ * @property {number} timeoutMs until the response's head
+ * @property {AbortSignal} signal also closes the resulting answer
+ * @property {RequestCache} [cache] default: "no-store"
+ *
+ * @typedef {object} Hedging
+ * @property {string[]} candidates in the order to try them
+ * @property {number} staggerMs until the next candidate is tried in parallel
  * @property {HedgeBudget} hedges limits those parallel attempts
- * @property {number} timeoutMs of each attempt
- * @property {string[]} finalCodes refusals after which no other relay is tried
- * @property {AbortSignal} signal also closes the resulting connection
+ * @property {string[]} finalCodes refusals after which no other candidate is tried
  */
 
 /** @type {Refusal} */
-const UNREACHABLE = { code: "unavailable", message: "no relay answered" };
+export const UNREACHABLE = { code: "unavailable", message: "no relay answered" };
 
 /**
- * @param {string} relay
- * @param {Race} race
+ * @param {string} candidate
+ * @param {Attempt} attempt
  * @param {AbortController} controller
- * @returns {Promise<Connection | Refusal>}
+ * @returns {Promise<Answer | Refusal>}
  */
-async function sendRequest(relay, race, controller) {
+async function sendAttempt(candidate, { getUrl, timeoutMs, signal, cache = "no-store" }, controller) {
   const abort = () => controller.abort();
-  const timer = setTimeout(abort, race.timeoutMs);
-  race.signal.addEventListener("abort", abort, { signal: controller.signal });
+  const timer = setTimeout(abort, timeoutMs);
+  signal.addEventListener("abort", abort, { signal: controller.signal });
   try {
-    const response = await fetch(relay + race.target, { signal: controller.signal, cache: "no-store", credentials: "omit" });
-    const answeringRelay = response.redirected ? new URL(response.url).origin : relay;
+    signal.throwIfAborted();
+    const requestedUrl = await getUrl(candidate, controller.signal);
+    // With credentials "omit", a browser would not reuse the connection of a watch page.
+    const response = await fetch(requestedUrl, { signal: controller.signal, cache });
     if (response.ok && response.body) {
-      race.hedges.addTokens(Infinity);
-      return new Connection(answeringRelay, response.body, controller);
+      return new Answer(candidate, requestedUrl, response, controller);
     }
-    race.hedges.addTokens(1);
     const refusal = await response.json();
-    return typeof refusal.code === "string" ? { ...refusal, relay: answeringRelay } : UNREACHABLE;
+    const relay = getRelay(response.redirected ? response.url : requestedUrl);
+    abort();
+    return typeof refusal.code === "string" ? { ...refusal, relay } : UNREACHABLE;
   } catch {
+    abort();
     return UNREACHABLE;
   } finally {
     clearTimeout(timer);
@@ -47,18 +61,37 @@ async function sendRequest(relay, race, controller) {
 }
 
 /**
- * Resolves to the first connection or final refusal; failing that, to the most informative refusal.
- * @param {Race} race
- * @returns {Promise<Connection | Refusal>}
+ * Returns the base URL of the relay that serves url.
+ * @param {string} url
  */
-export function raceRelays(race) {
-  const untried = [...new Set(race.relays)];
+export function getRelay(url) {
+  return url.split("/v1/")[0];
+}
+
+/**
+ * Sends one request, with no hedge.
+ * @param {string} url
+ * @param {number} timeoutMs
+ * @param {AbortSignal} signal
+ * @param {RequestCache} [cache]
+ */
+export function sendRequest(url, timeoutMs, signal, cache) {
+  return sendAttempt(url, { getUrl: () => url, timeoutMs, signal, cache }, new AbortController());
+}
+
+/**
+ * Resolves to the first answer or final refusal; failing that, to the most informative refusal.
+ * @param {Attempt & Hedging} race
+ * @returns {Promise<Answer | Refusal>}
+ */
+export function raceCandidates(race) {
+  const untried = [...new Set(race.candidates)];
   /** @type {Set<AbortController>} */
   const running = new Set();
   let best = UNREACHABLE;
   let staggerTimer = 0;
   return new Promise((resolve) => {
-    /** @param {Connection | Refusal} result */
+    /** @param {Answer | Refusal} result */
     const finish = (result) => {
       clearTimeout(staggerTimer);
       running.forEach((controller) => controller.abort());
@@ -72,8 +105,8 @@ export function raceRelays(race) {
         staggerTimer = setTimeout(startAttempt, delay);
         return;
       }
-      const relay = race.signal.aborted ? undefined : untried.shift();
-      if (relay === undefined) {
+      const candidate = race.signal.aborted ? undefined : untried.shift();
+      if (candidate === undefined) {
         if (running.size === 0) {
           finish(best);
         }
@@ -82,20 +115,22 @@ export function raceRelays(race) {
       const controller = new AbortController();
       running.add(controller);
       staggerTimer = setTimeout(startAttempt, race.staggerMs);
-      const result = await sendRequest(relay, race, controller);
+      const result = await sendAttempt(candidate, race, controller);
       if (!running.delete(controller)) {
         return; // another attempt has won
       }
-      if (result instanceof Connection) {
+      if (result instanceof Answer) {
+        race.hedges.addTokens(Infinity);
         finish(result);
         return;
       }
-      controller.abort();
+      race.hedges.addTokens(result === UNREACHABLE ? 0 : 1);
       if (race.finalCodes.includes(result.code)) {
         finish(result);
         return;
       }
-      if (best === UNREACHABLE || result.code === "queued" || (best.code === "unavailable" && result !== UNREACHABLE)) {
+      const isMoreInformative = result.code === "queued" || best.code === "unavailable";
+      if (result !== UNREACHABLE && isMoreInformative) {
         best = result;
       }
       void startAttempt();

@@ -1,9 +1,19 @@
 // Decodes the records of the viewer protocol (docs/viewer-protocol.md).
 
+import { getRelay } from "./race.js";
+
+/** @import {Answer, ReadListener} from "./body.js" */
+
 /**
  * @typedef {{name: string, bitrate: number, codecs?: string, width?: number, height?: number}} Rendition
  * @typedef {{epoch: number, format: string, renditions: Rendition[]}} Broadcast
- * @typedef {{type: "session", broadcast: Broadcast, rendition: number, ticket: string, fallbacks: string[] | null, parts?: boolean}} Session
+ * @typedef {object} Session
+ * @property {"session"} type
+ * @property {Broadcast} broadcast
+ * @property {number} rendition
+ * @property {string} ticket
+ * @property {string[] | null} fallbacks
+ * @property {boolean} [parts]
  * @typedef {object} Part a part record, or a segment record as the only part of its segment
  * @property {"part"} type
  * @property {bigint} sequence
@@ -21,6 +31,7 @@
  *   | {type: "heartbeat", interrupted: boolean}
  *   | {type: "handoff", url: string, reason: string}
  *   | {type: "progress", duration: number, transferTime: number, receivedShare: number}
+ *   | {type: "broadcast", broadcast: Broadcast, rendition: number} | {type: "return"}
  *   | {type: "end"} | {type: "unknown"}} ViewerRecord
  */
 
@@ -33,8 +44,6 @@ const DURATION_OFFSET = 18;
 const GAP_SLOW_CONSUMER = 3;
 const SILENCE_TIMEOUT_MS = 1500;
 const PART_SILENCE_TIMEOUT_MS = 800;
-/** A timeout that fires this late shows that the page was paused. It is postponed once, so that waiting input is read first. */
-const LATE_TIMER_MS = 100;
 
 /**
  * @param {number} type
@@ -78,26 +87,25 @@ function parseRecord(type, body, transferTime) {
 
 /** One accepted request to a relay. */
 export class Connection {
-  #reader;
-  #controller;
+  #answer;
+  #onRead;
   #unread = new Uint8Array(0);
   #silenceTimeoutMs = SILENCE_TIMEOUT_MS;
-  /** @type {{type: number, body: Uint8Array<ArrayBuffer>, receivedSize: number, transferTime: number} | null} the record being read */
+  /** @type {{type: number, body: Uint8Array<ArrayBuffer>, receivedSize: number, transferTime: number} | null} */
   #partial = null;
 
   /**
-   * @param {string} relay base URL of the relay that answered
-   * @param {ReadableStream<Uint8Array<ArrayBuffer>>} body
-   * @param {AbortController} controller aborts the request
+   * @param {Answer} answer
+   * @param {ReadListener} onRead is called for the reads of media records
    */
-  constructor(relay, body, controller) {
-    this.relay = relay;
-    this.#reader = body.getReader();
-    this.#controller = controller;
+  constructor(answer, onRead) {
+    this.relay = getRelay(answer.url);
+    this.#answer = answer;
+    this.#onRead = onRead;
   }
 
   close() {
-    this.#controller.abort();
+    this.#answer.close();
   }
 
   /**
@@ -110,11 +118,18 @@ export class Connection {
     const { type, body } = partial;
     while (partial.receivedSize < body.length) {
       const start = performance.now();
-      partial.receivedSize += await this.#readInto(body.subarray(partial.receivedSize));
-      partial.transferTime += (performance.now() - start) / 1000;
-      if ((type === SEGMENT_TYPE || type === PART_TYPE) && partial.receivedSize >= SEGMENT_HEADER_SIZE && partial.receivedSize < body.length) {
+      const size = await this.#readInto(body.subarray(partial.receivedSize));
+      const waitSeconds = (performance.now() - start) / 1000;
+      partial.receivedSize += size;
+      partial.transferTime += waitSeconds;
+      if (type !== SEGMENT_TYPE && type !== PART_TYPE) {
+        continue;
+      }
+      this.#onRead(size, waitSeconds);
+      if (partial.receivedSize >= SEGMENT_HEADER_SIZE && partial.receivedSize < body.length) {
         const duration = new DataView(body.buffer).getUint32(DURATION_OFFSET) / 1e6;
-        return { type: "progress", duration, transferTime: partial.transferTime, receivedShare: partial.receivedSize / body.length };
+        const receivedShare = partial.receivedSize / body.length;
+        return { type: "progress", duration, transferTime: partial.transferTime, receivedShare };
       }
     }
     this.#partial = null;
@@ -127,7 +142,7 @@ export class Connection {
 
   async #readHeader() {
     const header = new Uint8Array(HEADER_SIZE);
-    for (let receivedSize = 0; receivedSize < HEADER_SIZE; ) {
+    for (let receivedSize = 0; receivedSize < HEADER_SIZE;) {
       receivedSize += await this.#readInto(header.subarray(receivedSize));
     }
     const size = new DataView(header.buffer).getUint32(1);
@@ -143,15 +158,7 @@ export class Connection {
    */
   async #readInto(destination) {
     if (this.#unread.length === 0) {
-      const deadline = performance.now() + this.#silenceTimeoutMs;
-      let timer = setTimeout(() => {
-        if (performance.now() - deadline > LATE_TIMER_MS) {
-          timer = setTimeout(() => this.close(), LATE_TIMER_MS);
-        } else {
-          this.close();
-        }
-      }, this.#silenceTimeoutMs);
-      const { value } = await this.#reader.read().finally(() => clearTimeout(timer));
+      const value = await this.#answer.readChunk(this.#silenceTimeoutMs);
       if (!value) {
         throw new Error("the relay closed the connection");
       }

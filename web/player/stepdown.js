@@ -1,64 +1,100 @@
-// Decides when the viewer's own link needs a lower rendition. Relays never lower one.
-
-/** @import {Part, Rendition} from "./records.js" */
+// Decides when the viewer's own link needs a lower rendition, over any transport. Relays never lower one.
 
 const FIRST_HOLD_SECONDS = 30;
 const MAX_HOLD_SECONDS = 480;
-/** Transfer time beyond the media's duration, summed over consecutive segments, that shows a slow link. */
-const MAX_DEFICIT_SECONDS = 0.5;
+/** Time that reads took beyond the media that they brought. It is well below the buffer of the smooth mode. */
+const MAX_DEFICIT_SECONDS = 0.4;
+/** One long wait may be a brief loss of signal, so it counts for no more than this. */
+const MAX_WAIT_SECONDS = 0.2;
 const USABLE_SHARE = 0.8;
+/** The time constant of the measured bitrate, and the weight of the declared one, in seconds of media. */
+const BITRATE_WINDOW_SECONDS = 4;
+const DECLARED_WEIGHT_SECONDS = 0.5;
 
 export class StepDownPolicy {
-  /**
-   * Name of the rendition to request in place of the viewer's preference, or "".
-   * @type {string}
-   */
-  ceiling = "";
-  #deficit = 0;
-  #slowCount = 0;
+  /** The highest declared bitrate to request. */
+  #maxBitrate = Infinity;
   #holdSeconds = FIRST_HOLD_SECONDS / 2;
   #remainingHold = 0;
-  /** Sums over the parts of the current segment. */
-  #segment = { duration: 0, transferTime: 0, size: 0 };
+  #declaredBitrate = 0;
+  /** Decaying sums over recent media. Their ratio is the real bitrate, which a large keyframe hardly changes. */
+  #media = { size: 0, duration: 0 };
+  /** Sums over the reads since the deficit was 0. */
+  #shortage = { deficit: 0, size: 0, seconds: 0 };
+  /** Sums over the reads since the ceiling last changed or was considered. */
+  #reads = { size: 0, seconds: 0 };
+
+  get isLowered() {
+    return this.#maxBitrate < Infinity;
+  }
 
   /**
-   * @param {Part} part
-   * @param {Rendition[]} renditions
-   * @param {boolean} skipped the relay skipped the segments before this one because the viewer read too slowly
-   * @returns {boolean} whether ceiling has changed, which happens only after the last part of a segment
+   * Returns the index of the highest rendition that the link carries, or 0.
+   * @param {{bitrate: number}[]} renditions lowest first
    */
-  addPart(part, renditions, skipped) {
-    if (part.index === 0) {
-      this.#segment = { duration: 0, transferTime: 0, size: 0 };
+  chooseIndex(renditions) {
+    const index = renditions.findLastIndex(({ bitrate }) => !(bitrate > this.#maxBitrate));
+    return Math.max(index, 0);
+  }
+
+  /**
+   * Notes one read of a media body, and returns whether the link is too slow for its rendition.
+   * @param {number} size in bytes
+   * @param {number} waitSeconds
+   * @param {number} declaredBitrate of the rendition
+   */
+  recordRead(size, waitSeconds, declaredBitrate) {
+    if (declaredBitrate !== this.#declaredBitrate) {
+      this.#declaredBitrate = declaredBitrate;
+      this.#media = { size: (declaredBitrate / 8) * DECLARED_WEIGHT_SECONDS, duration: DECLARED_WEIGHT_SECONDS };
+      this.#shortage = { deficit: 0, size: 0, seconds: 0 };
     }
-    const segment = this.#segment;
-    segment.duration += part.duration;
-    segment.transferTime += part.transferTime;
-    segment.size += part.payload.length;
-    if (!part.last) {
-      return false;
+    this.#reads.size += size;
+    this.#reads.seconds += waitSeconds;
+    const shortage = this.#shortage;
+    shortage.deficit += Math.min(waitSeconds, MAX_WAIT_SECONDS) - (size * this.#media.duration) / this.#media.size;
+    shortage.size += size;
+    shortage.seconds += waitSeconds;
+    const isSlow = shortage.deficit > MAX_DEFICIT_SECONDS;
+    if (isSlow) {
+      this.lowerCeiling((USABLE_SHARE * 8 * shortage.size) / shortage.seconds);
     }
-    const excess = segment.transferTime - segment.duration;
-    this.#deficit = Math.max(0, this.#deficit + excess);
-    this.#slowCount = excess > 0 ? this.#slowCount + 1 : 0;
-    // One slow segment may be a large keyframe or a brief loss of signal.
-    const slow = skipped || (this.#deficit > MAX_DEFICIT_SECONDS && this.#slowCount >= 2);
-    if (slow && part.rendition > 0) {
-      const linkBitrate = (8 * segment.size) / Math.max(segment.transferTime, 1e-3);
-      const lower = renditions.slice(0, part.rendition);
-      this.ceiling = (lower.findLast((rendition) => rendition.bitrate <= USABLE_SHARE * linkBitrate) ?? lower[0]).name;
-      this.#remainingHold = this.#holdSeconds = Math.min(2 * this.#holdSeconds, MAX_HOLD_SECONDS);
-      this.#deficit = this.#slowCount = 0;
-      return true;
+    if (isSlow || shortage.deficit <= 0) {
+      this.#shortage = { deficit: 0, size: 0, seconds: 0 };
     }
-    // Only time on a mostly idle link counts towards trying the preferred rendition again.
-    if (this.ceiling !== "" && segment.transferTime < segment.duration / 2) {
-      this.#remainingHold -= segment.duration;
-      if (this.#remainingHold <= 0) {
-        this.ceiling = "";
-        return true;
-      }
+    return isSlow;
+  }
+
+  /**
+   * Excludes the current rendition, and any above maxBitrate.
+   * @param {number} maxBitrate
+   */
+  lowerCeiling(maxBitrate) {
+    if (this.#declaredBitrate <= this.#maxBitrate) {
+      this.#holdSeconds = Math.min(2 * this.#holdSeconds, MAX_HOLD_SECONDS);
     }
-    return false;
+    this.#maxBitrate = Math.min(maxBitrate, this.#declaredBitrate - 1);
+    this.#startHold();
+  }
+
+  /**
+   * Notes a complete part or segment. After the hold, the ceiling follows the rate at which the link has delivered.
+   * @param {number} size in bytes
+   * @param {number} duration in seconds
+   */
+  recordMedia(size, duration) {
+    const decay = Math.exp(-duration / BITRATE_WINDOW_SECONDS);
+    this.#media = { size: this.#media.size * decay + size, duration: this.#media.duration * decay + duration };
+    this.#remainingHold -= duration;
+    if (this.isLowered && this.#remainingHold <= 0) {
+      const usableBitrate = (USABLE_SHARE * 8 * this.#reads.size) / this.#reads.seconds;
+      this.#maxBitrate = Math.max(this.#maxBitrate, Number.isNaN(usableBitrate) ? Infinity : usableBitrate);
+      this.#startHold();
+    }
+  }
+
+  #startHold() {
+    this.#remainingHold = this.#holdSeconds;
+    this.#reads = { size: 0, seconds: 0 };
   }
 }

@@ -1,32 +1,41 @@
-// The client side of the viewer protocol: queue, resume, handoff and choice of rendition.
+// The client side of the viewer protocol: queue, overflow, resume, handoff and choice of rendition.
 
+import { Answer } from "./body.js";
+import { CdnReader } from "./cdn.js";
+import { Cursor } from "./cursor.js";
 import { drawBackoff, HedgeBudget, LagMonitor, sleep } from "./damping.js";
 import { Entrance } from "./entrance.js";
-import { raceRelays } from "./race.js";
+import { raceCandidates, sendRequest } from "./race.js";
 import { Connection } from "./records.js";
 import { StepDownPolicy } from "./stepdown.js";
 
 /** @import {JoinOptions, Status} from "./entrance.js" */
 /** @import {Refusal} from "./race.js" */
-/** @import {Broadcast, Part, Rendition, Session} from "./records.js" */
+/** @import {Broadcast, Part, Rendition, Session, ViewerRecord} from "./records.js" */
 
 /**
  * @typedef {object} ViewerListener
  * @property {(status: Status) => void} onStatus
- * @property {(relay: string, cause: string) => void} onConnect cause is "join", "resume", "rendition" or a handoff's reason
+ * @property {(relay: string, cause: string) => void} onConnect cause is listed in docs/player.md
  * @property {(broadcast: Broadcast) => string} onBroadcast returns why the broadcast cannot be played, or ""
  * @property {(part: Part, rendition: Rendition) => void} onPart
+ *
+ * @typedef {Connection | CdnReader} Source
  */
 
-const JOIN_STAGGER_MS = 1000;
 const RESUME_STAGGER_MS = 250;
 const ATTEMPT_TIMEOUT_MS = 3000;
 const HANDOFF_TIMEOUT_MS = 700;
+/** A return from the CDN may need a redirect and two handshakes, and the buffer is longer there. */
+const RETURN_TIMEOUT_MS = 1500;
 const MIN_RESUME_BACKOFF_MS = 400;
 const MAX_RESUME_BACKOFF_MS = 1000;
-/** The origins remember the end of a broadcast for this long. A later resume gets `unavailable`, where a join gets `unknown_stream`. */
+/**
+ * The origins remember the end of a broadcast for this long. A later resume gets `unavailable`, where a join gets
+ * `unknown_stream`.
+ */
 const END_RETENTION_MS = 30_000;
-const FINAL_CODES = ["bad_request", "unauthorized", "ended"];
+const RESUME_FINAL_CODES = ["bad_request", "unauthorized", "ended"];
 
 export class Viewer {
   #options;
@@ -35,21 +44,26 @@ export class Viewer {
   #stepDown = new StepDownPolicy();
   #hedges = new HedgeBudget();
   #lag = new LagMonitor();
+  #cursor = new Cursor();
   #entrance;
   /** Fruitless resumes since the last hint or part. */
   #failureCount = 0;
-  /** The last complete sequence, and the count and latest checksum of the parts after it. */
-  #cursor = { after: 0n, partCount: 0, checksum: 0 };
+  /** @type {Rendition[]} of the current broadcast */
+  #renditions = [];
   #renditionIndex = 0;
-  /** Name of the preferred rendition, and whether the relay has yet to be told. */
+  /** Names of the rendition that the viewer prefers and of the one last requested; "" for the highest. */
   #preference;
-  #isSwitchPending = false;
+  #requestedName = "";
+  #isLinkSlow = false;
   /** Unix time in milliseconds, which unlike the monotonic clock advances while a phone sleeps. */
   #lastRecordAt = 0;
-  /** @type {Session | null} null until the viewer is admitted */
+  /** @type {Session | null} null unless a relay has admitted the viewer */
   #session = null;
+  /** The show's directory while the viewer is at the CDN, or "". */
+  #cdnUrl = "";
   /** @type {string[]} relays to try before the entries */
   #candidates = [];
+  #previousRelay = "";
 
   /**
    * @param {JoinOptions} options
@@ -64,12 +78,15 @@ export class Viewer {
     this.#entrance = new Entrance(options, listener.onStatus, signal);
   }
 
+  get isAtCdn() {
+    return this.#cdnUrl !== "";
+  }
+
   /**
    * Requests another rendition before the next keyframe.
    * @param {string} name "" for the highest
    */
   setRendition(name) {
-    this.#isSwitchPending ||= name !== this.#preference || this.#stepDown.ceiling !== "";
     this.#preference = name;
     this.#stepDown = new StepDownPolicy();
   }
@@ -79,52 +96,112 @@ export class Viewer {
     await this.#entrance.refreshToken();
     let cause = "join";
     while (!this.#signal.aborted) {
-      this.#isSwitchPending = false;
-      let result = await this.#raceCandidates(this.#session !== null);
-      if (this.#session && !(result instanceof Connection) && result.code === "unavailable" && result.relay && Date.now() - this.#lastRecordAt > END_RETENTION_MS) {
-        // The resume ticket is kept unless this join shows that the broadcast is over.
-        const joined = await this.#raceCandidates(false);
-        result = joined instanceof Connection || ["unknown_stream", "unauthorized"].includes(joined.code) ? joined : result;
+      this.#isLinkSlow = false;
+      // Any other change of rendition waits for its keyframe.
+      if (cause === "rendition" || this.#cursor.after === 0n) {
+        this.#requestedName = this.#chooseName(this.#renditions);
       }
-      if (result instanceof Connection) {
-        this.#lag.recordAccept(performance.now(), false);
-        this.#listener.onConnect(result.relay, this.#session ? cause : "join");
-        cause = await this.#readRecords(result);
+      if (this.isAtCdn) {
+        cause = await this.#readRecords(this.#openCdn(cause));
+        continue;
+      }
+      const result = await this.#requestStream();
+      if (result instanceof Answer) {
+        cause = await this.#readRecords(this.#openConnection(result, this.#session ? cause : "join"));
+      } else if (result.code === "queued" && result.cdn) {
+        this.#overflow(result.cdn, result);
+        cause = "overflow";
       } else if (!this.#signal.aborted) {
         await this.#handleRefusal(result);
       }
     }
   }
 
-  /** @param {boolean} isResume */
-  #raceCandidates(isResume) {
-    return raceRelays({
-      relays: [...this.#candidates, ...this.#entrance.listRelays()],
-      target: this.#formatTarget("", isResume || !this.#session ? this.#entrance.ticket : ""),
-      staggerMs: isResume ? RESUME_STAGGER_MS : JOIN_STAGGER_MS,
+  async #requestStream() {
+    if (!this.#session) {
+      return this.#entrance.raceEntries(this.#candidates, this.#formatTarget({ cdn: "1" }));
+    }
+    const target = this.#formatTarget({ cdn: "1" });
+    const resumed = await raceCandidates({
+      candidates: [...this.#candidates, ...this.#entrance.listRelays()],
+      getUrl: (relay) => relay + target,
+      staggerMs: RESUME_STAGGER_MS,
       hedges: this.#hedges,
       timeoutMs: ATTEMPT_TIMEOUT_MS,
-      finalCodes: isResume ? FINAL_CODES : [...FINAL_CODES, "queued", "unknown_stream"],
+      finalCodes: RESUME_FINAL_CODES,
       signal: this.#signal,
     });
+    const isUnknown = !(resumed instanceof Answer) && resumed.code === "unavailable" && resumed.relay !== undefined;
+    if (!isUnknown || Date.now() - this.#lastRecordAt <= END_RETENTION_MS) {
+      return resumed;
+    }
+    // The resume ticket is kept unless this join shows that the broadcast is over.
+    const joined = await this.#entrance.raceEntries(this.#candidates, this.#formatTarget({ ticket: "" }));
+    return joined instanceof Answer || ["unknown_stream", "unauthorized"].includes(joined.code) ? joined : resumed;
   }
 
   /**
-   * @param {string} handoffReason
-   * @param {string} ticket
+   * @param {Answer} answer
+   * @param {string} cause
    */
-  #formatTarget(handoffReason, ticket) {
+  #openConnection(answer, cause) {
+    const connection = new Connection(answer, (size, waitSeconds) => this.#recordRead(size, waitSeconds));
+    this.#cdnUrl = "";
+    this.#previousRelay = connection.relay;
+    this.#lag.recordAccept(performance.now(), false);
+    this.#listener.onConnect(connection.relay, cause);
+    return connection;
+  }
+
+  /**
+   * @param {string} url of the show's directory at the CDN
+   * @param {Refusal} refusal
+   */
+  #overflow(url, { ticket = "", relay }) {
+    this.#cdnUrl = url;
+    this.#session = null;
+    this.#entrance.ticket = ticket;
+    this.#candidates = relay ? [relay] : [];
+    if (this.#cursor.partCount > 0) {
+      this.#cursor.rewindToKeyframe(); // the CDN has only whole segments
+    }
+  }
+
+  /** @param {string} cause */
+  #openCdn(cause) {
+    const reader = new CdnReader(
+      this.#cdnUrl,
+      this.#cursor.after,
+      (renditions) => findRendition(renditions, this.#requestedName),
+      (size, waitSeconds) => this.#recordRead(size, waitSeconds),
+      this.#signal,
+    );
+    this.#listener.onConnect(reader.relay, cause);
+    return reader;
+  }
+
+  /**
+   * Returns the name of the preferred rendition, or of a lower one that the link carries.
+   * @param {Rendition[]} renditions
+   */
+  #chooseName(renditions) {
+    const index = this.#stepDown.chooseIndex(renditions);
+    return index < findRendition(renditions, this.#preference) ? renditions[index].name : this.#preference;
+  }
+
+  /** @param {Record<string, string>} parameters replace the usual ones */
+  #formatTarget(parameters) {
     const { after, partCount, checksum } = this.#cursor;
     return this.#entrance.formatTarget("live", {
-      rendition: this.#stepDown.ceiling || this.#preference,
+      rendition: this.#requestedName,
       lower: (this.#options.acceptLower ?? true) ? "1" : "",
       parts: "1",
-      ticket,
+      ticket: this.#entrance.ticket,
       after: after > 0n ? String(after) : "",
       part: this.#session?.parts || partCount > 0 ? String(partCount) : "",
       checksum: partCount > 0 ? String(checksum) : "",
       current: this.#session ? String(this.#renditionIndex) : "",
-      handoff: handoffReason,
+      ...parameters,
     });
   }
 
@@ -134,9 +211,13 @@ export class Viewer {
     if (isOffAir) {
       this.#forgetBroadcast();
     }
-    // Over HTTPS the relay keeps the connection of a viewer that has to wait, and the browser reuses it.
     if (this.#session === null) {
-      this.#candidates = (isOffAir || refusal.code === "queued") && refusal.relay?.startsWith("https:") ? [refusal.relay] : [];
+      // That relay keeps the viewer's connection, and may be where another has sent it to wait.
+      const mustWait = isOffAir || refusal.code === "queued";
+      this.#candidates = mustWait && refusal.relay ? [refusal.relay] : [];
+    } else if (refusal.relay === undefined) {
+      // No relay has answered, so the viewer's own network has failed, and its relay probably has not.
+      this.#candidates = [...new Set([this.#previousRelay, ...this.#candidates])];
     }
     await this.#entrance.handleRefusal(refusal, this.#session ? this.#drawResumeBackoff() : undefined);
   }
@@ -147,141 +228,193 @@ export class Viewer {
 
   #forgetBroadcast() {
     this.#session = null;
+    this.#cdnUrl = "";
     this.#entrance.ticket = "";
-    this.#moveCursor(0n);
-  }
-
-  /** @param {bigint} after */
-  #moveCursor(after) {
-    this.#cursor = { after, partCount: 0, checksum: 0 };
+    this.#cursor = new Cursor();
   }
 
   /**
-   * Reads from connection and its handoff targets, and returns why another request is needed.
-   * @param {Connection} connection
+   * @param {number} size
+   * @param {number} waitSeconds
    */
-  async #readRecords(connection) {
-    let skipped = false;
-    for (let recordCount = 0; ; recordCount++) {
-      const record = await connection.readRecord().catch(() => null);
-      if (record) {
-        this.#lastRecordAt = Date.now();
-      }
-      if (record?.type === "progress") {
-        recordCount--;
-        connection = await this.#moveIfLate(connection, record, record.receivedShare);
-      } else if (record?.type === "session") {
-        const message = this.#handleSession(record);
-        if (message !== "") {
-          connection.close();
-          this.#forgetBroadcast();
-          await this.#entrance.handleRefusal({ code: "unsupported", message });
-          return "join";
-        }
-      } else if (record?.type === "gap") {
-        this.#moveCursor(record.last);
-        skipped ||= record.slowConsumer;
-      } else if (record?.type === "heartbeat") {
-        this.#listener.onStatus({ state: record.interrupted ? "host_reconnecting" : "live" });
-      } else if (record?.type === "handoff") {
-        connection = await this.#followHandoff(connection, record.url, record.reason);
-      } else if (record?.type === "part") {
-        if (this.#handlePart(record, skipped)) {
-          connection.close();
-          this.#candidates = [connection.relay, ...(this.#session?.fallbacks ?? [])];
-          return "rendition";
-        }
-        skipped &&= !record.last;
-        connection = await this.#moveIfLate(connection, record, 1);
-      } else if (record?.type !== "unknown") {
-        connection.close();
-        this.#candidates = [...(this.#session?.fallbacks ?? []), connection.relay];
-        if (record) {
-          await this.#handleRefusal({ code: "ended", relay: connection.relay });
-        } else if (recordCount < 2) {
-          await sleep(this.#drawResumeBackoff()); // never spin on a relay that accepts and closes
-        }
+  #recordRead(size, waitSeconds) {
+    const bitrate = this.#renditions[this.#renditionIndex]?.bitrate ?? 0;
+    if (this.#stepDown.recordRead(size, waitSeconds, bitrate) && this.#renditionIndex > 0) {
+      this.#isLinkSlow = true;
+    }
+  }
+
+  /**
+   * Reads from source and its handoff targets, and returns why another request is needed.
+   * @param {Source} source
+   */
+  async #readRecords(source) {
+    for (let recordCount = 0; ;) {
+      const record = await source.readRecord().catch(() => null);
+      if (!record || record.type === "end") {
+        source.close();
+        await this.#handleClose(source, record !== null, recordCount);
         return "resume";
       }
+      this.#lastRecordAt = Date.now();
+      recordCount += record.type === "progress" ? 0 : 1;
+      const message = record.type === "session" || record.type === "broadcast" ? this.#handleSession(record) : "";
+      if (message !== "") {
+        source.close();
+        this.#forgetBroadcast();
+        await this.#entrance.handleRefusal({ code: "unsupported", message });
+        return "join";
+      }
+      if (!this.#handleMedia(record)) {
+        source.close();
+        this.#candidates = this.#session ? [source.relay, ...(this.#session.fallbacks ?? [])] : this.#candidates;
+        return "rendition";
+      }
+      source = await this.#chooseSource(source, record);
+    }
+  }
+
+  /**
+   * @param {Source} source
+   * @param {boolean} hasEnded
+   * @param {number} recordCount that source has delivered
+   */
+  async #handleClose(source, hasEnded, recordCount) {
+    const relay = this.isAtCdn ? undefined : source.relay;
+    if (relay) {
+      this.#candidates = [...(this.#session?.fallbacks ?? []), relay];
+    }
+    this.#cdnUrl = "";
+    if (hasEnded) {
+      await this.#handleRefusal({ code: "ended", relay });
+    } else if (recordCount < 2) {
+      await sleep(this.#drawResumeBackoff()); // never spin on a relay that accepts and closes
     }
   }
 
   /**
    * Returns why the broadcast cannot be played, or "".
-   * @param {Session} session
+   * @param {Extract<ViewerRecord, {broadcast: Broadcast}>} record
    */
-  #handleSession(session) {
-    this.#session = session;
-    this.#entrance.ticket = session.ticket;
-    if (this.#cursor.partCount === 0) {
-      this.#renditionIndex = session.rendition; // inside a segment, it is that of the segment's parts
+  #handleSession(record) {
+    if (record.type === "session") {
+      this.#session = record;
+      this.#entrance.ticket = record.ticket;
     }
-    return this.#listener.onBroadcast(session.broadcast);
+    this.#renditions = record.broadcast.renditions;
+    if (this.#cursor.partCount === 0) {
+      this.#renditionIndex = record.rendition; // inside a segment, it is that of the segment's parts
+    }
+    return this.#listener.onBroadcast(record.broadcast);
   }
 
   /**
-   * @param {Part} part
-   * @param {boolean} skipped
-   * @returns {boolean} whether to request another rendition
+   * Returns false if another rendition must be requested, from the cursor.
+   * @param {ViewerRecord} record
    */
-  #handlePart(part, skipped) {
-    const renditions = this.#session?.broadcast.renditions ?? [];
-    if (!renditions[part.rendition]) {
+  #handleMedia(record) {
+    if (record.type === "heartbeat") {
+      this.#listener.onStatus({ state: record.interrupted ? "host_reconnecting" : "live" });
+    } else if (record.type === "gap") {
+      this.#cursor.moveAfter(record.last);
+      if (record.slowConsumer && this.#renditionIndex > 0) {
+        this.#stepDown.lowerCeiling(Infinity);
+      }
+    } else if (record.type === "part") {
+      const isKeyframe = record.index === 0 && record.independent;
+      if (isKeyframe && this.#chooseName(this.#renditions) !== this.#requestedName) {
+        this.#cursor.moveAfter(record.sequence - 1n); // the new rendition starts here, so no picture is lost
+        return false;
+      }
+      this.#handlePart(record);
+    }
+    // The buffer would be empty before the next keyframe had arrived in this rendition.
+    if (this.#isLinkSlow) {
+      this.#cursor.rewindToKeyframe();
+    }
+    return !this.#isLinkSlow;
+  }
+
+  /** @param {Part} part */
+  #handlePart(part) {
+    const rendition = this.#renditions[part.rendition];
+    if (!rendition) {
       throw new Error(`segment ${part.sequence} has rendition ${part.rendition}, which no session record describes`);
     }
-    if (this.#isSwitchPending && part.index === 0 && part.independent) {
-      this.#moveCursor(part.sequence - 1n); // the new rendition starts with this keyframe, so no picture is lost
-      return true;
-    }
-    this.#cursor = part.last ? { after: part.sequence, partCount: 0, checksum: 0 } : { after: part.sequence - 1n, partCount: part.index + 1, checksum: part.checksum };
+    this.#cursor.recordPart(part);
     this.#failureCount = 0;
     this.#renditionIndex = part.rendition;
-    this.#listener.onPart(part, renditions[part.rendition]);
+    this.#stepDown.recordMedia(part.payload.length, part.duration);
+    this.#listener.onPart(part, rendition);
     this.#entrance.recordPlayback();
-    return this.#stepDown.addPart(part, renditions, skipped);
   }
 
   /**
-   * Returns the connection to read next: a fallback's if the viewer is falling behind and that accepts, or else the old one.
-   * @param {Connection} connection
-   * @param {{duration: number, transferTime: number}} record
-   * @param {number} receivedShare of the record's bytes
+   * Returns the source to read after record.
+   * @param {Source} source
+   * @param {ViewerRecord} record
    */
-  async #moveIfLate(connection, record, receivedShare) {
+  async #chooseSource(source, record) {
+    if (record.type === "handoff") {
+      return this.#followHandoff(source, record.url, record.reason);
+    }
+    if (record.type === "return") {
+      return this.#tryReturn(source);
+    }
+    if (record.type !== "progress" && record.type !== "part") {
+      return source;
+    }
     const now = performance.now();
     const fallbacks = this.#session?.fallbacks ?? [];
-    if (!this.#lag.recordProgress(now, 1000 * record.duration, 1000 * record.transferTime, receivedShare) || fallbacks.length === 0) {
-      return connection;
+    const receivedShare = record.type === "progress" ? record.receivedShare : 1;
+    const isLate = this.#lag.recordProgress(now, 1000 * record.duration, 1000 * record.transferTime, receivedShare);
+    if (!isLate || fallbacks.length === 0) {
+      return source;
     }
-    const next = await this.#followHandoff(connection, fallbacks[this.#lag.recordMove(now) % fallbacks.length], "overload");
-    if (next !== connection) {
+    const next = await this.#followHandoff(source, fallbacks[this.#lag.recordMove(now) % fallbacks.length], "overload");
+    if (next !== source) {
       this.#lag.recordAccept(now, true);
     }
     return next;
   }
 
   /**
-   * Returns the connection to read next: the target's if it accepts, or else the old one.
-   * @param {Connection} connection
+   * Returns relay's connection if it accepts, or else source.
+   * @param {Source} source
    * @param {string} relay
    * @param {string} reason
    */
-  async #followHandoff(connection, relay, reason) {
-    const result = await raceRelays({
-      relays: [relay],
-      target: this.#formatTarget(reason, this.#entrance.ticket),
-      staggerMs: HANDOFF_TIMEOUT_MS,
-      hedges: this.#hedges,
-      timeoutMs: HANDOFF_TIMEOUT_MS,
-      finalCodes: [],
-      signal: this.#signal,
-    });
-    if (!(result instanceof Connection)) {
-      return connection;
+  async #followHandoff(source, relay, reason) {
+    const result = await sendRequest(relay + this.#formatTarget({ handoff: reason }), HANDOFF_TIMEOUT_MS, this.#signal);
+    if (!(result instanceof Answer)) {
+      return source;
     }
-    connection.close();
-    this.#lag.recordAccept(performance.now(), false);
-    this.#listener.onConnect(result.relay, reason);
-    return result;
+    source.close();
+    return this.#openConnection(result, reason);
   }
+
+  /**
+   * Returns a relay's connection if one has capacity, or else source, which is the CDN.
+   * @param {Source} source
+   */
+  async #tryReturn(source) {
+    const url = this.#entrance.listRelays()[0] + this.#formatTarget({ cdn: "return", lower: "" });
+    const result = await sendRequest(url, RETURN_TIMEOUT_MS, this.#signal);
+    if (result instanceof Answer) {
+      source.close();
+      return this.#openConnection(result, "return");
+    }
+    this.#entrance.recordFailedReturn(result);
+    return source;
+  }
+}
+
+/**
+ * Returns the index of the rendition called name, or else of the highest.
+ * @param {Rendition[]} renditions
+ * @param {string} name
+ */
+function findRendition(renditions, name) {
+  const index = renditions.findIndex((rendition) => rendition.name === name);
+  return index >= 0 ? index : renditions.length - 1;
 }

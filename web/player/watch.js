@@ -53,11 +53,19 @@ function render() {
   const isLive = status.state === "live";
   const hasPicture = video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA || video.played.length > 0;
   // The estimate counts down between refusals, which may be many seconds apart.
-  const estimatedWaitMs = status.estimatedWaitMs && Math.max(status.estimatedWaitMs - (performance.now() - statusAt), 1);
+  const estimatedWaitMs =
+    status.estimatedWaitMs && Math.max(status.estimatedWaitMs - (performance.now() - statusAt), 1);
   setText("#status", describeStatus(isLive && !hasPicture ? { state: "connecting" } : { ...status, estimatedWaitMs }));
   const latency = player.getLatency();
-  const details = [latency > 0 && `${latency.toFixed(1)} s behind`, player.renditions.length > 1 && player.rendition?.name];
+  const details = [
+    latency > 0 && `${latency.toFixed(1)} s behind`,
+    player.renditions.length > 1 && player.rendition?.name,
+  ];
   setText("#details", isLive && hasPicture ? details.filter(Boolean).join(" · ") : "");
+  if (status.state === "ended" || status.state === "error") {
+    setText("#card-title", ""); // the next show has its own products
+  }
+  findElement("#card").hidden = findElement("#card-title").textContent === "";
   findElement("#live").hidden = !isLive;
   findElement("#live").classList.toggle("paused", video.paused);
 
@@ -72,9 +80,26 @@ function render() {
 }
 
 function renderQuality() {
-  quality.replaceChildren(new Option("Auto", ""), ...player.renditions.map(({ name }) => new Option(name, name)).reverse());
-  quality.value = player.renditions.some(({ name }) => name === player.preferredRendition) ? player.preferredRendition : "";
+  quality.replaceChildren(
+    new Option("Auto", ""),
+    ...player.renditions.map(({ name }) => new Option(name, name)).reverse(),
+  );
+  quality.value = player.renditions.some(({ name }) => name === player.preferredRendition)
+    ? player.preferredRendition
+    : "";
   quality.hidden = player.renditions.length < 2;
+}
+
+/**
+ * A product cue with a title shows a card, and one without removes it. Other cues are not for this page.
+ * @param {{type?: unknown, title?: unknown, price?: unknown}} data
+ */
+function renderCard({ type, title, price }) {
+  if (type === "product") {
+    setText("#card-title", typeof title === "string" ? title : "");
+    setText("#card-price", typeof price === "string" || typeof price === "number" ? String(price) : "");
+  }
+  render();
 }
 
 /** @param {boolean} isMuted */
@@ -105,9 +130,13 @@ for (const [selector, handleClick] of Object.entries({
 quality.addEventListener("change", () => player.setRendition(quality.value));
 // A touch wakes the controls only at its click, so it cannot also press one that was invisible.
 stage.addEventListener("click", () => ((lastInputAt = performance.now()), render()));
-stage.addEventListener("pointermove", ({ pointerType }) => pointerType === "mouse" && ((lastInputAt = performance.now()), render()));
+stage.addEventListener(
+  "pointermove",
+  ({ pointerType }) => pointerType === "mouse" && ((lastInputAt = performance.now()), render()),
+);
 player.addEventListener("status", () => ((statusAt = performance.now()), render()));
 player.addEventListener("renditions", renderQuality);
+player.addEventListener("cue", () => renderCard(player.cue?.data ?? {}));
 for (const type of ["loadeddata", "play", "pause", "volumechange"]) {
   video.addEventListener(type, render);
 }

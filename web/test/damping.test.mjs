@@ -5,11 +5,18 @@ import { drawBackoff, HedgeBudget, LagMonitor } from "../player/damping.js";
 
 test("hedges are limited to a burst and then one in 2 s", () => {
   const budget = new HedgeBudget();
-  assert.deepEqual([0, 0, 0, 1000, 2000, 2000].map((now) => budget.takeToken(now)), [0, 0, 2000, 1000, 0, 2000]);
+  assert.deepEqual(
+    [0, 0, 0, 1000, 2000, 2000].map((now) => budget.takeToken(now)),
+    [0, 0, 2000, 1000, 0, 2000],
+  );
 });
 
 test("the backoff doubles up to its limit", () => {
-  for (const [failureCount, limit] of [[0, 100], [3, 800], [2000, 8000]]) {
+  for (const [failureCount, limit] of [
+    [0, 100],
+    [3, 800],
+    [2000, 8000],
+  ]) {
     const delay = drawBackoff(100, 8000, failureCount);
     assert.ok(delay >= limit / 2 && delay <= limit, `${delay} ms after ${failureCount} failures`);
   }

@@ -37,25 +37,38 @@ const listParameters = (url, ...names) => names.map((name) => url.searchParams.g
 
 /** Returns a response that delivers the pieces 100 ms apart. */
 function createResponse(pieces) {
-  return new Response(new ReadableStream({
-    async pull(controller) {
-      await new Promise((resolve) => setTimeout(resolve, 100));
-      return pieces.length > 0 ? controller.enqueue(pieces.shift()) : controller.close();
-    },
-  }));
+  return new Response(
+    new ReadableStream({
+      async pull(controller) {
+        await new Promise((resolve) => setTimeout(resolve, 100));
+        return pieces.length > 0 ? controller.enqueue(pieces.shift()) : controller.close();
+      },
+    }),
+  );
 }
 
 /**
  * Runs a viewer until it has a part of the segment lastSequence, and returns the URLs that it requested.
  * hooks has further options, and listeners that also get the viewer.
  */
-async function listRequests(t, relays, lastSequence, respond, { onPart, onStatus = () => {}, onBroadcast = () => "", ...options } = {}) {
+async function listRequests(
+  t,
+  relays,
+  lastSequence,
+  respond,
+  { onPart, onStatus = () => {}, onBroadcast = () => "", ...options } = {},
+) {
   const requests = [];
   t.mock.method(globalThis, "fetch", async (url) => respond(new URL(url), requests.push(new URL(url))));
   t.mock.method(console, "warn", () => {});
   const controller = new AbortController();
-  const listener = { onStatus, onBroadcast, onConnect() {}, onPart: (part) => (part.sequence === lastSequence ? controller.abort() : onPart?.(part, viewer)) };
-  const viewer = new Viewer({ relays, stream: "shop", ...options }, listener, controller.signal);
+  const listener = {
+    onStatus,
+    onBroadcast,
+    onConnect() {},
+    onPart: (part) => (part.sequence === lastSequence ? controller.abort() : onPart?.(part, viewer)),
+  };
+  const viewer = new Viewer({ relays: [...relays], stream: "shop", ...options }, listener, controller.signal);
   await viewer.run();
   return requests;
 }
@@ -63,72 +76,129 @@ async function listRequests(t, relays, lastSequence, respond, { onPart, onStatus
 test("a queued viewer retries at the relay that holds its connection", async (t) => {
   const relays = Array.from({ length: 100 }, (_, index) => `https://e${index}.test`);
   const requests = await listRequests(t, relays, 1n, (_, count) =>
-    count < 5 ? Response.json({ code: "queued", retry_after_ms: 1, ticket: "queue" }, { status: 503 }) : createResponse([encodeSession([]), encodeSegment(1n)]));
+    count < 5
+      ? Response.json({ code: "queued", retry_after_ms: 1, ticket: "queue" }, { status: 503 })
+      : createResponse([encodeSession([]), encodeSegment(1n)]),
+  );
   assert.equal(new Set(requests.map((url) => url.origin)).size, 1);
 });
 
 for (const isAccepted of [true, false]) {
   test(`a viewer that falls behind tries a fallback, which ${isAccepted ? "accepts" : "declines"}`, async (t) => {
     const slow = encodeSegment(2n);
-    const pieces = [...Array.from({ length: 14 }, (_, index) => slow.subarray(50 * index, 50 * index + 50)), slow.subarray(700)];
+    const pieces = [
+      ...Array.from({ length: 14 }, (_, index) => slow.subarray(50 * index, 50 * index + 50)),
+      slow.subarray(700),
+    ];
     const requests = await listRequests(t, ["https://a.test"], 2n, (url) => {
       if (url.hostname === "a.test") {
         return createResponse([encodeSession(["https://f.test"]), encodeSegment(1n), ...pieces]);
       }
-      return isAccepted ? createResponse([encodeSession([]), slow]) : Response.json({ code: "unavailable" }, { status: 503 });
+      return isAccepted
+        ? createResponse([encodeSession([]), slow])
+        : Response.json({ code: "unavailable" }, { status: 503 });
     });
-    assert.deepEqual(requests.map((url) => url.hostname), ["a.test", "f.test"]);
-    assert.deepEqual(["after", "handoff"].map((name) => requests[1].searchParams.get(name)), ["1", "overload"]);
+    assert.deepEqual(
+      requests.map((url) => url.hostname),
+      ["a.test", "f.test"],
+    );
+    assert.deepEqual(
+      ["after", "handoff"].map((name) => requests[1].searchParams.get(name)),
+      ["1", "overload"],
+    );
   });
 }
 
 const RELAYS = ["https://a.test", "https://b.test", "https://c.test"];
-const respondInTurn = (...responses) => (_, count) => responses[count - 1];
+const respondInTurn =
+  (...responses) =>
+  (_, count) =>
+    responses[count - 1];
 const accept = (...records) => createResponse([encodeSession([], true), ...records]);
 
 test("a resume continues after the last complete part, or after a gap", async (t) => {
   const gap = new DataView(new ArrayBuffer(17));
   gap.setBigUint64(8, 6n);
-  const requests = await listRequests(t, RELAYS, 7n, respondInTurn(
-    accept(encodePart(5n, 0), encodePart(5n, 1), encodePart(5n, 2).subarray(0, 35)),
-    accept(encodePart(5n, 2, true)),
-    accept(encodePart(6n, 0), encodeRecord(3, new Uint8Array(gap.buffer))),
-    accept(encodePart(7n, 0)),
-  ));
-  assert.deepEqual(requests.map((url) => listParameters(url, "parts", "after", "part", "checksum")), [
-    ["1", null, null, null], ["1", "4", "2", "101"], ["1", "5", "0", null], ["1", "6", "0", null],
-  ]);
+  const requests = await listRequests(
+    t,
+    RELAYS,
+    7n,
+    respondInTurn(
+      accept(encodePart(5n, 0), encodePart(5n, 1), encodePart(5n, 2).subarray(0, 35)),
+      accept(encodePart(5n, 2, true)),
+      accept(encodePart(6n, 0), encodeRecord(3, new Uint8Array(gap.buffer))),
+      accept(encodePart(7n, 0)),
+    ),
+  );
+  assert.deepEqual(
+    requests.map((url) => listParameters(url, "parts", "after", "part", "checksum")),
+    [
+      ["1", null, null, null],
+      ["1", "4", "2", "101"],
+      ["1", "5", "0", null],
+      ["1", "6", "0", null],
+    ],
+  );
 });
 
 test("another rendition is requested from the next keyframe", async (t) => {
   const parts = [];
-  const requests = await listRequests(t, RELAYS, 6n, respondInTurn(accept(encodePart(5n, 0), encodePart(5n, 1, true), encodePart(6n, 0)), accept(encodePart(6n, 0))), {
-    onPart: (part, viewer) => (parts.push(part.index), viewer.setRendition("low")),
-  });
-  assert.deepEqual([parts, listParameters(requests[1], "rendition", "after", "part")], [[0, 1], ["low", "5", "0"]]);
+  const requests = await listRequests(
+    t,
+    RELAYS,
+    6n,
+    respondInTurn(accept(encodePart(5n, 0), encodePart(5n, 1, true), encodePart(6n, 0)), accept(encodePart(6n, 0))),
+    {
+      onPart: (part, viewer) => (parts.push(part.index), viewer.setRendition("low")),
+    },
+  );
+  assert.deepEqual(
+    [parts, listParameters(requests[1], "rendition", "after", "part")],
+    [
+      [0, 1],
+      ["low", "5", "0"],
+    ],
+  );
 });
 
-for (const [code, expectedState, expectedTicket] of [["unknown_stream", "ended", null], ["queued", "connecting", "resume"]]) {
+for (const [code, expectedState, expectedTicket] of [
+  ["unknown_stream", "ended", null],
+  ["queued", "connecting", "resume"],
+]) {
   test(`after a minute offline, a join that gets ${code} leaves the state ${expectedState}`, async (t) => {
     const states = [];
     let now = 0;
     t.mock.method(Date, "now", () => now);
-    const requests = await listRequests(t, RELAYS, 6n, (url, count) => {
-      now = count > 1 ? 60_000 : 0;
-      if (count === 1 || states.length > 1) {
-        return accept(encodePart(count === 1 ? 5n : 6n, 0, true));
-      }
-      return url.searchParams.has("ticket") ? refuse("unavailable") : refuse(code, { ticket: "queue" });
-    }, { onStatus: ({ state }) => states.push(state) });
+    const requests = await listRequests(
+      t,
+      RELAYS,
+      6n,
+      (url, count) => {
+        now = count > 1 ? 60_000 : 0;
+        if (count === 1 || states.length > 1) {
+          return accept(encodePart(count === 1 ? 5n : 6n, 0, true));
+        }
+        return url.searchParams.has("ticket")
+          ? refuse("unavailable")
+          : refuse(code, code === "queued" ? { ticket: "queue" } : {});
+      },
+      { onStatus: ({ state }) => states.push(state) },
+    );
     assert.deepEqual([states[1], requests.at(-1).searchParams.get("ticket")], [expectedState, expectedTicket]);
   });
 }
 
 test("a token function is retried after it fails, and after its token is refused", async (t) => {
   const results = [new Error("offline"), "stale", "fresh"];
-  const token = () => (results[0] instanceof Error ? Promise.reject(results.shift()) : Promise.resolve(results.shift()));
-  const requests = await listRequests(t, RELAYS, 1n, respondInTurn(refuse("unauthorized"), accept(encodePart(1n, 0))), { token });
-  assert.deepEqual(requests.map((url) => url.searchParams.get("token")), ["stale", "fresh"]);
+  const token = () =>
+    results[0] instanceof Error ? Promise.reject(results.shift()) : Promise.resolve(results.shift());
+  const requests = await listRequests(t, RELAYS, 1n, respondInTurn(refuse("unauthorized"), accept(encodePart(1n, 0))), {
+    token,
+  });
+  assert.deepEqual(
+    requests.map((url) => url.searchParams.get("token")),
+    ["stale", "fresh"],
+  );
 });
 
 test("a waiting viewer discovers other relays, and none on plain HTTP", async (t) => {
@@ -136,7 +206,87 @@ test("a waiting viewer discovers other relays, and none on plain HTTP", async (t
     if (url.pathname === "/v1/entries") {
       return Response.json({ region: "north", regions: { north: ["http://plain.test"], south: ["https://s.test"] } });
     }
-    return url.hostname === "s.test" ? accept(encodePart(1n, 0)) : refuse(count === 1 ? "queued" : "unavailable", { retry_after_ms: 50 });
+    return url.hostname === "s.test"
+      ? accept(encodePart(1n, 0))
+      : refuse(count === 1 ? "queued" : "unavailable", { retry_after_ms: 50 });
   });
-  assert.deepEqual(requests.map((url) => url.hostname), ["a.test", "a.test", "a.test", "s.test"]);
+  assert.deepEqual(
+    requests.map((url) => url.hostname),
+    ["a.test", "a.test", "a.test", "s.test"],
+  );
+});
+
+for (const token of [null, undefined, async () => null]) {
+  test(`the token ${token} is no token`, async (t) => {
+    const requests = await listRequests(t, RELAYS, 1n, () => accept(encodePart(1n, 0)), { token });
+    assert.deepEqual(
+      requests.map((url) => url.searchParams.has("token")),
+      [false],
+    );
+  });
+}
+
+test("a token function that keeps failing is an error, until it succeeds", async (t) => {
+  const states = [];
+  const token = async () => (states.length > 0 ? "fresh" : Promise.reject(new Error("offline")));
+  await listRequests(t, RELAYS, 1n, () => accept(encodePart(1n, 0)), {
+    token,
+    onStatus: ({ state }) => states.push(state),
+  });
+  assert.deepEqual(states, ["error", "live"]);
+});
+
+test("a fresh token keeps the position in the queue", async (t) => {
+  const tokens = ["old", "fresh"];
+  const responses = respondInTurn(
+    refuse("queued", { ticket: "queue" }),
+    refuse("unauthorized"),
+    accept(encodePart(1n, 0)),
+  );
+  const requests = await listRequests(t, RELAYS, 1n, responses, { token: async () => tokens.shift() });
+  assert.deepEqual(listParameters(requests[2], "token", "ticket"), ["fresh", "queue"]);
+});
+
+test("a resume that no relay answered is repeated at the previous relay first", async (t) => {
+  const requests = await listRequests(t, RELAYS, 2n, (_, count) => {
+    if (count === 1) {
+      return createResponse([encodeSession(["https://f.test"], true), encodePart(1n, 0, true)]);
+    }
+    return count <= 5 ? Promise.reject(new TypeError("offline")) : accept(encodePart(2n, 0));
+  });
+  assert.deepEqual([requests[1].hostname, requests[5].hostname], ["f.test", requests[0].hostname]);
+});
+
+test("a queued viewer plays from the CDN, and keeps its cursor when it returns", async (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const broadcast = { epoch: 1, renditions: [{ name: "only", bitrate: 1e6 }] };
+  const segments = [3, 4, 5, 6, 7].map((sequence) => ({
+    sequence: String(sequence),
+    keyframe: sequence % 2 === 0,
+    duration_us: 1e6,
+  }));
+  const states = new Set();
+  const requests = await listRequests(
+    t,
+    RELAYS,
+    8n,
+    (url) => {
+      if (url.hostname === "cdn.test") {
+        now = 20_000;
+        return url.pathname.endsWith("live.json")
+          ? Response.json({ state: "live", return_share: 1, broadcasts: [{ broadcast, segments }] })
+          : new Response("media");
+      }
+      return url.searchParams.get("cdn") === "return"
+        ? accept(encodePart(8n, 0))
+        : refuse("queued", { cdn: "https://cdn.test/v1/show/" });
+    },
+    { onStatus: ({ state }) => states.add(state) },
+  );
+  assert.deepEqual(
+    requests.slice(1, -1).map((url) => url.pathname.slice("/v1/show/".length)),
+    ["live.json", "0/w-4.m4s", "0/w-5.m4s", "0/w-6.m4s", "0/w-7.m4s"],
+  );
+  assert.deepEqual([requests.at(-1).searchParams.get("after"), [...states]], ["7", ["live"]]);
 });

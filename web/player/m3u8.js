@@ -1,0 +1,136 @@
+// Reads the playlists that relays write, and renames their URIs so that they are the same on every pathway.
+
+/**
+ * @typedef {object} Multivariant
+ * @property {{bitrate: number, attributes: string}[]} variants lowest first; attributes name no pathway
+ * @property {Map<string, string[]>} pathways the URL of each variant, by pathway ID; the initial pathway first
+ * @property {string} steeringUrl or ""
+ *
+ * @typedef {object} MediaPlaylist
+ * @property {string} text with each URI replaced by its key in urls
+ * @property {Map<string, string>} urls by NUMBER.m4s for a segment, NUMBER.INDEX.m4s for a part, or init-NAME
+ * @property {number} endPosition rises with every segment and part
+ * @property {boolean} isInterrupted it ends with filler
+ * @property {boolean} hasMoreVariants renditions were added after the join
+ *
+ * @typedef {object} StoredSegment
+ * @property {number} start seconds from the start of the playlist
+ * @property {number} duration
+ * @property {string} init and media are resources of the stream, such as broadcasts/1/0/5.m4s
+ * @property {string} media
+ * @property {boolean} isDiscontinuous
+ */
+
+const PARTS_PER_POSITION = 1000;
+
+/**
+ * @param {string} line
+ * @param {string} name of an attribute with a quoted value
+ */
+function findAttribute(line, name) {
+  return line.match(new RegExp(`[:,]${name}="([^"]*)"`))?.[1] ?? "";
+}
+
+/**
+ * @param {string} text
+ * @param {string} url of the playlist
+ * @returns {Multivariant}
+ */
+export function parseMultivariant(text, url) {
+  const steering = text.match(/^#EXT-X-CONTENT-STEERING:.*$/m)?.[0] ?? "";
+  const entries = [...text.matchAll(/^#EXT-X-STREAM-INF(:.*)\n(.+)$/gm)].map(([, line, uri]) => ({
+    bitrate: Number(line.match(/[:,]BANDWIDTH=(\d+)/)?.[1]),
+    attributes: line.slice(1).replace(/,PATHWAY-ID="[^"]*"/, ""),
+    pathwayId: findAttribute(line, "PATHWAY-ID"),
+    url: new URL(uri, url).href,
+  }));
+  if (entries.length === 0) {
+    throw new Error("the multivariant playlist has no variant");
+  }
+  const initialId = findAttribute(steering, "PATHWAY-ID") || entries[0].pathwayId;
+  /** @param {string} id */
+  const listEntries = (id) => entries.filter(({ pathwayId }) => pathwayId === id);
+  const ids = [initialId, ...entries.map(({ pathwayId }) => pathwayId)];
+  return {
+    variants: listEntries(initialId).map(({ bitrate, attributes }) => ({ bitrate, attributes })),
+    pathways: new Map(ids.map((id) => [id, listEntries(id).map((entry) => entry.url)])),
+    steeringUrl: steering && new URL(findAttribute(steering, "SERVER-URI"), url).href,
+  };
+}
+
+/**
+ * Returns a playlist with one pathway, in which variant N has the URI N/live.m3u8.
+ * @param {Multivariant["variants"]} variants
+ */
+export function formatMultivariant(variants) {
+  const entries = variants.map(({ attributes }, index) => `#EXT-X-STREAM-INF:${attributes}\n${index}/live.m3u8\n`);
+  return `#EXTM3U\n${entries.join("")}`;
+}
+
+/**
+ * @param {string} text
+ * @param {string} url of the playlist
+ * @returns {MediaPlaylist}
+ */
+export function parseMediaPlaylist(text, url) {
+  if (!text.startsWith("#EXTM3U")) {
+    throw new Error("the response is not a playlist");
+  }
+  /** @type {Map<string, string>} */
+  const urls = new Map();
+  let number = Number(text.match(/^#EXT-X-MEDIA-SEQUENCE:(\d+)/m)?.[1] ?? 0);
+  let partIndex = 0;
+  let isInterrupted = false;
+  const lines = text.split("\n").map((line) => {
+    const isSegment = line !== "" && !line.startsWith("#");
+    const isPart = line.startsWith("#EXT-X-PART:");
+    if (!isSegment && !isPart && !line.startsWith("#EXT-X-MAP:")) {
+      return line;
+    }
+    const uri = isSegment ? line : findAttribute(line, "URI");
+    const target = new URL(uri, url);
+    const [rendition, name] = target.pathname.split("/").slice(-2);
+    let key = `init-${rendition}-${name}`;
+    if (isSegment) {
+      key = `${number++}.m4s`;
+      partIndex = 0;
+      isInterrupted = name.startsWith("f-");
+    } else if (isPart) {
+      key = `${number}.${partIndex++}.m4s`;
+      isInterrupted = false;
+    }
+    urls.set(key, target.href);
+    return isSegment ? key : line.replace(`URI="${uri}"`, `URI="${key}"`);
+  });
+  return {
+    text: lines.join("\n"),
+    urls,
+    endPosition: number * PARTS_PER_POSITION + partIndex,
+    isInterrupted,
+    hasMoreVariants: lines.includes("#VOKALO-MORE-VARIANTS"),
+  };
+}
+
+/**
+ * @param {string} text of a replay playlist
+ * @returns {StoredSegment[]}
+ */
+export function parseReplayPlaylist(text) {
+  /** @param {string} uri */
+  const getResource = (uri) => uri.slice(uri.lastIndexOf("/broadcasts/") + 1).split("?")[0];
+  const segments = [];
+  let next = { start: 0, duration: 0, init: "", isDiscontinuous: false };
+  for (const line of text.split("\n")) {
+    if (line === "#EXT-X-DISCONTINUITY") {
+      next.isDiscontinuous = true;
+    } else if (line.startsWith("#EXT-X-MAP:")) {
+      next.init = getResource(findAttribute(line, "URI"));
+    } else if (line.startsWith("#EXTINF:")) {
+      next.duration = parseFloat(line.slice("#EXTINF:".length));
+    } else if (line !== "" && !line.startsWith("#")) {
+      segments.push({ ...next, media: getResource(line) });
+      next = { ...next, start: next.start + next.duration, isDiscontinuous: false };
+    }
+  }
+  return segments;
+}

@@ -1,0 +1,187 @@
+// Plays a stored broadcast from its replay playlist (docs/hls.md), with seeking and cues.
+
+import { Answer } from "./body.js";
+import { findCodecs, findStartTime, parseCues, startsWithKeyframe } from "./boxes.js";
+import { attachSource, formatMimeType, getMediaSourceClass, TIMELINE_START_SECONDS, waitForEvent } from "./buffer.js";
+import { sleep } from "./damping.js";
+import { skipHole, startPlaying } from "./element.js";
+import { Entrance } from "./entrance.js";
+import { parseReplayPlaylist } from "./m3u8.js";
+import { sendRequest, UNREACHABLE } from "./race.js";
+
+/** @import {CueSchedule} from "./cues.js" */
+/** @import {JoinOptions, Status} from "./entrance.js" */
+/** @import {StoredSegment} from "./m3u8.js" */
+/** @import {Refusal} from "./race.js" */
+
+/** A hall reads the header of every segment of a playlist. */
+const REQUEST_TIMEOUT_MS = 20_000;
+const FORWARD_BUFFER_SECONDS = 15;
+const BACK_BUFFER_SECONDS = 40;
+const POLL_INTERVAL_MS = 100;
+/** The furthest that a picture's keyframe is searched, as by a relay. */
+const MAX_KEYFRAME_DISTANCE = 30;
+
+export class Replay {
+  #video;
+  #options;
+  #cues;
+  #reportStatus;
+  #signal;
+  #entrance;
+  /** @type {StoredSegment[]} */
+  #segments = [];
+  /** The segments from #firstIndex up to #nextIndex were appended in one run. */
+  #firstIndex = 0;
+  #nextIndex = 0;
+  #init = "";
+
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {JoinOptions & {replay: string}} options
+   * @param {CueSchedule} cues
+   * @param {(status: Status) => void} reportStatus
+   * @param {AbortSignal} signal
+   */
+  constructor(video, options, cues, reportStatus, signal) {
+    this.#video = video;
+    this.#options = options;
+    this.#cues = cues;
+    this.#reportStatus = reportStatus;
+    this.#signal = signal;
+    this.#entrance = new Entrance(options, reportStatus, signal);
+  }
+
+  /** Plays until the signal aborts. Rejects on a permanent refusal. */
+  async run() {
+    const video = this.#video;
+    const signal = this.#signal;
+    video.addEventListener("playing", () => this.#entrance.recordPlayback(), { signal });
+    video.addEventListener("ended", () => this.#reportStatus({ state: "ended" }), { signal });
+    video.addEventListener("canplay", () => startPlaying(video), { signal, once: true });
+    await this.#entrance.refreshToken();
+    const resource = `broadcasts/${encodeURIComponent(this.#options.replay)}/index.m3u8`;
+    const parameters = { rendition: this.#options.rendition ?? "" };
+    const playlist = await this.#download(resource, parameters);
+    if (!getMediaSourceClass()) {
+      video.src = this.#entrance.listRelays()[0] + this.#entrance.formatTarget(resource, parameters);
+      return;
+    }
+    this.#segments = parseReplayPlaylist(new TextDecoder().decode(playlist));
+    const codecs = findCodecs(await this.#download(this.#segments[0].init));
+    const source = await attachSource(video);
+    const buffer = source.addSourceBuffer(formatMimeType(codecs));
+    const last = this.#segments[this.#segments.length - 1];
+    source.duration = last.start + last.duration;
+    while (!signal.aborted) {
+      await this.#fillBuffer(source, buffer);
+    }
+  }
+
+  /**
+   * Takes one step: a new run after a seek, the next segment, or a wait.
+   * @param {MediaSource} source
+   * @param {SourceBuffer} buffer
+   */
+  async #fillBuffer(source, buffer) {
+    const { currentTime } = this.#video;
+    const index = Math.max(
+      this.#segments.findLastIndex(({ start }) => start <= currentTime),
+      0,
+    );
+    const next = this.#segments[this.#nextIndex];
+    if (index < this.#firstIndex || index > this.#nextIndex) {
+      await this.#startRun(buffer, index);
+    } else if (next && next.start < currentTime + FORWARD_BUFFER_SECONDS) {
+      await this.#appendNext(buffer, await this.#download(next.media));
+    } else if (!next && source.readyState === "open") {
+      source.endOfStream();
+    } else {
+      this.#skipHole();
+      await sleep(POLL_INTERVAL_MS);
+    }
+  }
+
+  /**
+   * Empties the buffer, and appends the segment at index with those back to its keyframe.
+   * @param {SourceBuffer} buffer
+   * @param {number} index
+   */
+  async #startRun(buffer, index) {
+    const run = [await this.#download(this.#segments[index].media)];
+    while (!startsWithKeyframe(run[0]) && run.length <= Math.min(index, MAX_KEYFRAME_DISTANCE)) {
+      run.unshift(await this.#download(this.#segments[index - run.length].media));
+    }
+    buffer.remove(0, Infinity);
+    await waitForEvent(buffer, "updateend");
+    this.#firstIndex = this.#nextIndex = index + 1 - run.length;
+    for (const fragments of run) {
+      await this.#appendNext(buffer, fragments);
+    }
+  }
+
+  /**
+   * @param {SourceBuffer} buffer
+   * @param {Uint8Array<ArrayBuffer>} fragments of the segment at #nextIndex
+   */
+  async #appendNext(buffer, fragments) {
+    const { start, init, isDiscontinuous } = this.#segments[this.#nextIndex];
+    if (isDiscontinuous || this.#nextIndex === this.#firstIndex) {
+      buffer.timestampOffset = start + TIMELINE_START_SECONDS - findStartTime(fragments);
+    }
+    if (init !== this.#init) {
+      this.#init = init;
+      buffer.appendBuffer(await this.#download(init));
+      await waitForEvent(buffer, "updateend");
+    }
+    for (const cue of parseCues(fragments)) {
+      this.#cues.addCue({ ...cue, time: cue.time + buffer.timestampOffset });
+    }
+    buffer.appendBuffer(fragments);
+    await waitForEvent(buffer, "updateend");
+    this.#nextIndex++;
+    // Removal extends to the next keyframe, which is before the position.
+    const limit = this.#video.currentTime - BACK_BUFFER_SECONDS;
+    if (this.#segments[this.#firstIndex].start < limit - BACK_BUFFER_SECONDS) {
+      buffer.remove(0, limit);
+      await waitForEvent(buffer, "updateend");
+      const firstTime = buffer.buffered.length > 0 ? buffer.buffered.start(0) : limit;
+      this.#firstIndex = this.#segments.findIndex((segment) => segment.start + segment.duration / 2 > firstTime);
+    }
+  }
+
+  /** After segments that were never stored, video resumes only at a keyframe. */
+  #skipHole() {
+    if (this.#video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA) {
+      skipHole(this.#video);
+    }
+  }
+
+  /**
+   * Retries at any relay, with a fresh token if necessary.
+   * @param {string} resource of the stream
+   * @param {Record<string, string>} [parameters]
+   */
+  async #download(resource, parameters = {}) {
+    for (let index = 0; ; index++) {
+      this.#signal.throwIfAborted();
+      const relays = [...this.#options.relays, ...this.#entrance.listRelays()];
+      const url = relays[index % relays.length] + this.#entrance.formatTarget(resource, parameters);
+      const result = await sendRequest(url, REQUEST_TIMEOUT_MS, this.#signal, "default");
+      const body = result instanceof Answer && (await result.readAll(REQUEST_TIMEOUT_MS).catch(() => null));
+      this.#signal.throwIfAborted();
+      if (body) {
+        if (index > 0 && this.#video.played.length > 0) {
+          this.#entrance.recordPlayback();
+        }
+        return body;
+      }
+      /** @type {Refusal} */
+      const refusal = result instanceof Answer ? UNREACHABLE : result;
+      if (refusal.code === "not_found") {
+        throw new Error("This recording is not available.", { cause: refusal.message });
+      }
+      await this.#entrance.handleRefusal(refusal);
+    }
+  }
+}
