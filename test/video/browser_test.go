@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
 	"github.com/vokalo-live/vokalo/test/internal/browser"
@@ -24,27 +25,39 @@ type page struct{ ctx context.Context }
 
 // measurement is what probe.js has seen of the page's video element since the last reset.
 type measurement struct {
-	PlayedSeconds  float64
-	FrameCount     int     // decoded
-	StallCount     int     // "waiting" events, which seeks cause too
-	LatencySeconds float64 // the worst, from the stamp in the picture; meaningful only with newCamera
-	Heights        []int   // of the picture, in order of appearance
-	Error          string
+	PlayedSeconds float64 // of media, from one presented frame to the next
+	FrameCount    int     // presented
+	// LongestFreezeSeconds is the longest time between two presented frames, of which the later follows the reset.
+	LongestFreezeSeconds float64
+	StallCount           int     // "waiting" events, which seeks cause too
+	LatencySeconds       float64 // the worst, from the stamp in the picture; meaningful only with newCamera
+	Heights              []int   // of the picture, in order of appearance
+	Error                string
 }
 
 // openPage loads url, which must have a video element, and starts the probe. An uncaught exception fails the test.
 func openPage(t *testing.T, url string) *page {
 	t.Helper()
-	ctx := openTab(t, url)
-	requireNoError(t, chromedp.Do(ctx, chromedp.Evaluate[chromedp.Void](probeScript)))
-	return &page{ctx: ctx}
+	p := newPage(t, "")
+	p.navigate(t, url)
+	return p
 }
 
-func openTab(t *testing.T, url string) context.Context {
+// newPage starts a browser that accepts the relays' certificate. preamble runs before the scripts of every page.
+func newPage(t *testing.T, preamble string, options ...chromedp.ExecAllocatorOption) *page {
 	t.Helper()
-	ctx := browser.OpenTab(t)
-	requireNoError(t, chromedp.Do(ctx, chromedp.Navigate(url)))
-	return ctx
+	p := &page{ctx: browser.OpenTab(t, append(options, chromedp.Flag("ignore-certificate-errors", true))...)}
+	script := cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: playlistHookScript + preamble}
+	_, err := chromedp.Call(p.ctx, cdppage.AddScriptToEvaluateOnNewDocument, script)
+	requireNoError(t, err)
+	p.auditPlaylists(t)
+	return p
+}
+
+// navigate loads url, which must have a video element, and starts the probe.
+func (p *page) navigate(t *testing.T, url string) {
+	t.Helper()
+	requireNoError(t, chromedp.Do(p.ctx, chromedp.Navigate(url), chromedp.Evaluate[chromedp.Void](probeScript)))
 }
 
 // serveHTML serves html from an origin of its own, as a shop would, and returns its URL.

@@ -9,8 +9,10 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/admin/console"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
@@ -25,19 +27,52 @@ type testCluster struct {
 	edgeURLs []string
 	// ingestURL and rtmpAddress belong to the first central relay.
 	ingestURL, rtmpAddress string
+	// relays has the settings of each relay by its ID.
+	relays *sync.Map
 }
 
-// startCluster applies each of modifiers to the options first. When the test
-// ends, it fails the test if a node crashed or logged a token.
+// relayCertificate is that of every cluster. This process and its children trust it.
+var relayCertificate config.TLS
+
+// startCluster returns a cluster whose relays serve HTTPS, and so HTTP/2 to a browser. It applies each of modifiers
+// to the options first. When the test ends, it fails the test if a node crashed or logged a token.
 func startCluster(t *testing.T, edgeCount int, modifiers ...func(*cluster.Options)) *testCluster {
 	t.Helper()
-	started := harness.StartCluster(t, edgeCount, modifiers...)
-	return &testCluster{
-		Cluster:     started,
-		edgeURLs:    started.ListAddresses(scenario.TierEdge, cluster.GetPublicURL),
-		ingestURL:   started.ListAddresses(scenario.TierCentral, cluster.GetPublicURL)[0],
-		rtmpAddress: started.ListAddresses(scenario.TierCentral, cluster.GetRTMPAddress)[0],
+	c, audit := &testCluster{relays: &sync.Map{}}, newPlaylistAudit(t)
+	useTLS := func(options *cluster.Options) { options.Scenario.Topology.TLS = &scenario.TLS{Key: scenario.KeyECDSA} }
+	recordRelays := func(options *cluster.Options) {
+		configure := options.Configure
+		options.Configure = func(node *config.Node) {
+			relay := &node.Relay
+			if relay.TLS != (config.TLS{}) {
+				relay.TLS = relayCertificate
+			} else if relay.PublicListen != "" {
+				relay.PublicURL = audit.startProxy(t, relay.PublicListen)
+			}
+			if configure != nil {
+				configure(node)
+			}
+			c.relays.Store(node.ID, relay)
+		}
 	}
+	allModifiers := slices.Concat([]func(*cluster.Options){useTLS}, modifiers)
+	c.Cluster = harness.StartCluster(t, edgeCount, append(allModifiers, recordRelays)...)
+	for _, node := range c.ListNodes() {
+		if node.Tier == scenario.TierEdge {
+			c.edgeURLs = append(c.edgeURLs, c.getRelaySettings(node.ID).PublicURL)
+		}
+	}
+	c.ingestURL = c.getRelaySettings("central-1").PublicURL
+	c.rtmpAddress = c.ListAddresses(scenario.TierCentral, cluster.GetRTMPAddress)[0]
+	return c
+}
+
+// withPlainHTTP is for tests with players outside a page, whose playlists can be read only from plain connections.
+func withPlainHTTP(options *cluster.Options) { options.Scenario.Topology.TLS = nil }
+
+func (c *testCluster) getRelaySettings(id string) *config.Relay {
+	settings, _ := c.relays.Load(id)
+	return settings.(*config.Relay)
 }
 
 func (c *testCluster) signPublishToken(t *testing.T, stream string) string {
@@ -54,11 +89,14 @@ func (c *testCluster) formatPostURL(t *testing.T, stream string) string {
 	return c.ingestURL + "/v1/streams/" + stream + "/fmp4?token=" + c.signPublishToken(t, stream)
 }
 
-// findRelay returns the node whose public base URL is url.
+// findRelay returns the node whose entry or resume port has the base URL url.
 func (c *testCluster) findRelay(t *testing.T, url string) *cluster.Node {
 	t.Helper()
 	nodes := c.ListNodes()
-	index := slices.IndexFunc(nodes, func(node *cluster.Node) bool { return cluster.GetPublicURL(node.Link.GetEndpoint()) == url })
+	index := slices.IndexFunc(nodes, func(node *cluster.Node) bool {
+		settings := c.getRelaySettings(node.ID)
+		return url == settings.PublicURL || url == settings.ResumeURL
+	})
 	if index < 0 {
 		t.Fatalf("no node has the public URL %q", url)
 	}

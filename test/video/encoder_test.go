@@ -12,26 +12,22 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
-	"github.com/vokalo-live/vokalo/internal/relay/hls"
-	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
 func TestRTMPS(t *testing.T) {
 	t.Parallel()
 	const stream = "secure"
-	files := harness.WriteCertificate(t)
 	c := startCluster(t, 1, func(options *cluster.Options) {
 		options.Configure = func(node *config.Node) {
 			if relay := &node.Relay; node.ID == "central-1" {
-				relay.TLS, relay.RTMPSListen, relay.RTMPListen = files, relay.RTMPListen, ""
-				relay.PublicURL = strings.Replace(relay.PublicURL, "http:", "https:", 1)
+				relay.RTMPSListen, relay.RTMPListen = relay.RTMPListen, ""
 			}
 		}
 	})
 	path := encodeFile(t, "input.mp4", standardInput)
 	browser := openPage(t, c.edgeURLs[0]+"/watch/"+stream)
 	url := strings.Replace(c.formatRTMPURL(t, stream), "rtmp:", "rtmps:", 1)
-	runFFmpeg(t, newFFmpeg(formatCopy(path)+"-f flv -tls_verify 1 -ca_file "+files.CertificateFile, url))
+	runFFmpeg(t, newFFmpeg(formatCopy(path)+"-f flv -tls_verify 1 -ca_file "+relayCertificate.CertificateFile, url))
 	test := inputCase{renditions: []string{"180p"}}
 	checkStored(t, test, c.readEndedStream(t, stream), []string{path})
 	checkNativePlayback(t, browser, test)
@@ -44,7 +40,7 @@ func TestEncoderReconnects(t *testing.T) {
 	const retry = "-map 0 -map 1 -flags +global_header -f fifo -fifo_format flv -attempt_recovery 1 -recover_any_error 1 -recovery_wait_time 1 -restart_with_keyframe 1 -drop_pkts_on_overflow 1"
 	c := startCluster(t, 1)
 	browser := openPage(t, c.edgeURLs[0]+"/watch/"+stream)
-	hlsBrowser := openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream))
+	hlsBrowser := openPlayer(t, c, stream, playerKinds["hls"])
 	encoder := startProcess(t, newCamera(t, lowLatency+retry, c.formatRTMPURL(t, stream)))
 	browser.waitForPlayback(t, 1)
 	hlsBrowser.waitForPlayback(t, 1)

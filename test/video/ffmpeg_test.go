@@ -27,7 +27,7 @@ const (
 	testTone    = "-f lavfi -i sine=frequency=440:sample_rate=48000 "
 	encodeVideo = "-c:v libx264 -preset veryfast -threads 1 -pix_fmt yuv420p "
 	encodeAudio = "-c:a aac -b:a 64k "
-	lowLatency  = "-tune zerolatency -g 30 -sc_threshold 0 "
+	lowLatency  = "-tune zerolatency -g 60 -sc_threshold 0 "
 	fmp4Output  = "-f mp4 -movflags +cmaf+frag_keyframe+empty_moov -frag_duration 200000 "
 )
 

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/vokalo-live/vokalo/internal/relay/hls"
 )
 
 // stopVideo drops the pictures from 6.5 to 13.5 s of everySecond, and keeps ffmpeg from holding back the audio meanwhile.
@@ -47,7 +45,7 @@ func TestBrowsersPlayOnWhileVideoIsStopped(t *testing.T) {
 	const stream = "stopped"
 	c := startCluster(t, 1)
 	path := encodeFile(t, "input.mp4", testPicture+testTone+encodeVideo+encodeAudio+"-t 24 "+lowLatency)
-	browsers := map[string]*page{"native": openPage(t, c.edgeURLs[0]+"/watch/"+stream), "hls.js": openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream))}
+	browsers := map[string]*page{"native": openPage(t, c.edgeURLs[0]+"/watch/"+stream), "hls.js": openPlayer(t, c, stream, playerKinds["hls"])}
 	startProcess(t, newFFmpeg(formatCopy(path)+stopVideo+"-f flv", c.formatRTMPURL(t, stream)))
 	for _, browser := range browsers {
 		browser.waitForPlayback(t, 0.3)

@@ -8,12 +8,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -22,62 +19,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
-	"github.com/vokalo-live/vokalo/web/player"
 )
-
-//go:embed hlspage.js
-var hlsPageScript string
-
-const webDirectory = "../../web"
-
-// loadHLSLibrary installs the players that web/package-lock.json pins, and returns hls.js.
-var loadHLSLibrary = sync.OnceValues(func() ([]byte, error) {
-	path := filepath.Join(webDirectory, "node_modules/hls.js/dist/hls.min.js")
-	if _, err := os.Stat(filepath.Join(webDirectory, "node_modules/shaka-player")); err != nil {
-		if output, err := exec.Command("npm", "--prefix", webDirectory, "ci", "--ignore-scripts").CombinedOutput(); err != nil {
-			return nil, fmt.Errorf("the HLS tests need npm, to install hls.js and Shaka: %w\n%s", err, output)
-		}
-	}
-	return os.ReadFile(path)
-})
-
-// hlsObservation is what hlspage.js has seen of hls.js.
-type hlsObservation struct {
-	Relay, SteeringRelay string // base URLs of the latest segment and steering manifest
-	Errors               []string
-	FatalError           string
-}
-
-// openHLSPlayer plays url with hls.js, on a page of another origin.
-func openHLSPlayer(t *testing.T, url string) *page {
-	t.Helper()
-	library, err := loadHLSLibrary()
-	requireNoError(t, err)
-	mux := http.NewServeMux()
-	player.AddRoutes(mux)
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/hls.min.js" {
-			w.Write(library)
-		} else {
-			fmt.Fprintf(w, `<!doctype html><video playsinline></video><script src="hls.min.js"></script><script>%s</script>`, hlsPageScript)
-		}
-	})
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
-	browser := openPage(t, server.URL)
-	evaluateScript[bool](t, browser, fmt.Sprintf("startPlayer(%q).then(() => true)", url))
-	t.Cleanup(func() {
-		observed := observeHLS(t, browser)
-		if t.Logf("hls.js reported %q", slices.Compact(observed.Errors)); observed.FatalError != "" {
-			t.Errorf("hls.js failed: %s", observed.FatalError)
-		}
-	})
-	return browser
-}
-
-func observeHLS(t *testing.T, browser *page) hlsObservation {
-	return evaluateScript[hlsObservation](t, browser, "observed")
-}
 
 func (c *testCluster) signPlayToken(t *testing.T, stream string) string {
 	token, err := c.SignToken(auth.ScopePlay, stream)
@@ -144,7 +86,7 @@ func checkPlayed(t *testing.T, description string, actual, expected []frame) {
 // TestHLSInputs plays each kind of input with hls.js and ffmpeg, with a playback token, and then replays it.
 func TestHLSInputs(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 2, requirePlaybackToken)
+	c := startCluster(t, 2, requirePlaybackToken, withPlainHTTP)
 	kinds := []string{"rtmp-multitrack", "post-ladder", "publish-stdin", "publish-rtmp", "obs-defaults", "29.97-fps", "variable-frame-rate",
 		"audio-only", "video-only", "timestamp-jump", "timestamp-wrap", "resolution-in-band", "resolution-new-moov", "outgrown-override"}
 	cases := listInputCases()
@@ -156,8 +98,9 @@ func TestHLSInputs(t *testing.T) {
 			for _, arguments := range test.inputs {
 				paths = append(paths, encodeFile(t, "input.mp4", arguments))
 			}
-			url := c.edgeURLs[0] + hls.FormatEntryPath(kind) + "?token=" + c.signPlayToken(t, kind)
-			browser := openHLSPlayer(t, url+"&steering=1")
+			token := c.signPlayToken(t, kind)
+			url := c.edgeURLs[0] + hls.FormatEntryPath(kind) + "?token=" + token
+			browser := openPlayer(t, c, kind, playerOptions{UsesHLS: true, Token: token})
 			player, playedPath := startFFmpegPlayer(t, url)
 			test.publish(t, c, kind, paths...)
 
@@ -173,10 +116,10 @@ func TestHLSInputs(t *testing.T) {
 			checkPlayed(t, "audio", audio, expectedAudio)
 
 			waitUntil(t, "hls.js has played to the end", func() bool {
-				return evaluateScript[bool](t, browser, `document.querySelector("video").ended`) || observeHLS(t, browser).FatalError != ""
+				return evaluateScript[bool](t, browser, `document.querySelector("video").ended`) || browser.getObservation(t).FatalError != ""
 			})
 			played := browser.getMeasurement(t)
-			t.Logf("hls.js decoded %d frames in %.1f s with %d stalls, heights %v", played.FrameCount, played.PlayedSeconds, played.StallCount, played.Heights)
+			t.Logf("hls.js presented %d frames in %.1f s with %d stalls, heights %v", played.FrameCount, played.PlayedSeconds, played.StallCount, played.Heights)
 			if played.PlayedSeconds < 3 || len(expectedPictures) > 0 && played.FrameCount < 30 || test.heights != nil && !slices.Equal(played.Heights, test.heights) {
 				t.Errorf("expected 3 s, 30 frames of any video, and the heights %v", test.heights)
 			}
@@ -185,51 +128,18 @@ func TestHLSInputs(t *testing.T) {
 	}
 }
 
-// The player has three renditions, and learns of other relays from steering alone. The test measures time, so it does not run in parallel with other tests.
-func TestHLSThroughFaults(t *testing.T) {
-	const stream, phaseSeconds = "faults", 5
-	c := startCluster(t, 6)
-	browser := openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream))
-	c.startPipeline(t, stream, newCamera(t, "-map 0 -map 0 -map 0 -map 1 -s:v:0 160x90 -s:v:1 240x136 "+lowLatency+fmp4Output, "-"))
-	browser.waitForPlayback(t, 2)
-	browser.resetMeasurement(t)
-	checkSmoothPlayback(t, browser, "no fault", 3)
-
-	for _, fault := range []struct {
-		name  string
-		apply func(*cluster.Node)
-	}{
-		{"drain", func(node *cluster.Node) { c.drainNode(t, node) }},
-		{"killed edge", func(node *cluster.Node) { node.Kill() }},
-	} {
-		before := observeHLS(t, browser)
-		node := c.findRelay(t, before.Relay)
-		fault.apply(node)
-		checkSmoothPlayback(t, browser, fault.name+" "+node.ID, phaseSeconds)
-		after := observeHLS(t, browser)
-		if after.Relay == before.Relay {
-			t.Errorf("%s: the player is still at %s", fault.name, node.ID)
-		}
-		if errors := after.Errors[len(before.Errors):]; fault.name == "drain" && len(errors) > 0 {
-			t.Errorf("drain: hls.js reported %q, expected steering to move it before any request fails", errors)
-		}
-	}
-	c.FindNode("origin-a0").Kill()
-	checkSmoothPlayback(t, browser, "lost hall", phaseSeconds)
-}
-
 func TestHLSSurvivesAnEncoderThatRestarts(t *testing.T) {
 	t.Parallel()
 	const stream = "restart"
-	c := startCluster(t, 2)
+	c := startCluster(t, 2, withPlainHTTP)
 	path := encodeFile(t, "input.mp4", standardInput+"-s 640x360")
 	url := c.edgeURLs[0] + hls.FormatEntryPath(stream)
-	browser := openHLSPlayer(t, url)
+	browser := openPlayer(t, c, stream, playerKinds["hls"])
 	player, playedPath := startFFmpegPlayer(t, url)
 	encoder := startProcess(t, newCamera(t, lowLatency+"-f flv", c.formatRTMPURL(t, stream)))
 	browser.waitForPlayback(t, 1)
 	encoder.kill()
-	waitUntil(t, "the player has run dry", func() bool { return slices.Contains(observeHLS(t, browser).Errors, "bufferStalledError") })
+	browser.waitForState(t, "host_reconnecting")
 	publishRTMP("")(t, c, stream, path)
 	waitUntil(t, "the browser has shown both encoders", func() bool { return slices.Equal(browser.getMeasurement(t).Heights, []int{180, 360}) })
 	requireNoError(t, player.waitForExit(t))
@@ -243,7 +153,7 @@ func TestHLSSurvivesAnEncoderThatRestarts(t *testing.T) {
 func TestHLSDrainWaitsForFFmpeg(t *testing.T) {
 	t.Parallel()
 	const stream, playedSeconds = "clip", 16 // longer than it takes for players that can move to be refused
-	c := startCluster(t, 1)
+	c := startCluster(t, 1, withPlainHTTP)
 	startProcess(t, c.newPublishCommand(t, stream, "--clip"))
 	var progress process
 	command := newFFmpeg(fmt.Sprintf("-reconnect 1 -reconnect_on_http_error 404 -i %s%s -t %d -an -f framecrc -flush_packets 1", c.edgeURLs[0], hls.FormatEntryPath(stream), playedSeconds), "-")
@@ -256,16 +166,6 @@ func TestHLSDrainWaitsForFFmpeg(t *testing.T) {
 	if countFrames() != playedSeconds*cameraFPS {
 		t.Errorf("ffmpeg decoded %d frames, expected %d", countFrames(), playedSeconds*cameraFPS)
 	}
-}
-
-func TestHLSWaitsInTheQueue(t *testing.T) {
-	t.Parallel()
-	const stream = "crowded"
-	c, closeViewers := startFullCluster(t, stream)
-	browser := openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream)+"?steering=1")
-	waitUntil(t, "hls.js is refused", func() bool { return slices.Contains(observeHLS(t, browser).Errors, "manifestLoadError 503") })
-	closeViewers()
-	browser.waitForPlayback(t, 2)
 }
 
 func TestHLSRefusesWithoutAToken(t *testing.T) {

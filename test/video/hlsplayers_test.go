@@ -60,7 +60,7 @@ func (c *testCluster) waitForJoin(t *testing.T, stream string) {
 func TestStockPlayersThroughScaleInAndRestarts(t *testing.T) {
 	t.Parallel()
 	const stream, proofDuration = "shop", 4 * time.Second
-	c := startCluster(t, 2, func(options *cluster.Options) {
+	c := startCluster(t, 2, withPlainHTTP, func(options *cluster.Options) {
 		options.Scenario.Topology.Cloud = &scenario.Cloud{Mbps: 1000, Quota: 1, Initial: 1, BootS: []scenario.Boot{{Seconds: 600}}}
 		options.Configure = func(node *config.Node) { node.Relay.StopWindow = 0 } // the default
 	})
@@ -72,7 +72,7 @@ func TestStockPlayersThroughScaleInAndRestarts(t *testing.T) {
 	encoder := startEncoder()
 	c.waitForJoin(t, stream)
 	// An edge that is full redirects a player to this URL.
-	players := startAllPlayers(t, cluster.GetPublicURL(cloud.Link.GetEndpoint())+hls.FormatEntryPath(stream))
+	players := startAllPlayers(t, c.getRelaySettings(cloud.ID).PublicURL+hls.FormatEntryPath(stream))
 	checkPlayers(t, "start", players, time.Now())
 	waitUntil(t, "the cloud relay alone serves the segments of every player", func() bool {
 		status, err := c.Admin.GetStatus(t.Context())
@@ -99,7 +99,7 @@ func TestStockPlayersThroughScaleInAndRestarts(t *testing.T) {
 func TestStockPlayersJoinBetweenKeyframes(t *testing.T) {
 	t.Parallel()
 	const stream = "obs"
-	c := startCluster(t, 1)
+	c := startCluster(t, 1, withPlainHTTP)
 	startProcess(t, newCamera(t, "-tune zerolatency -g 250 -sc_threshold 0 -f flv", c.formatRTMPURL(t, stream)))
 	c.waitForJoin(t, stream)
 	var players []*stockPlayer
@@ -116,10 +116,10 @@ func TestLowLatencyHLS(t *testing.T) {
 	c := startCluster(t, 2)
 	encoder := startProcess(t, newCamera(t, lowLatency+"-f flv", c.formatRTMPURL(t, stream)))
 	c.waitForJoin(t, stream)
-	browser := openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream)+"?latency=low")
+	browser := openPlayer(t, c, stream, playerKinds["hls-realtime"])
 	checkLatency := func(phase string) {
 		browser.resetMeasurement(t)
-		browser.waitForPlayback(t, 8) // it starts at a keyframe, and catches up at 1.1 times
+		browser.waitForPlayback(t, 8) // it starts at a keyframe, and catches up
 		browser.resetMeasurement(t)
 		m := browser.waitForPlayback(t, 6)
 		if t.Logf("%s: %d frames in %.1f s, %d stalls, at most %.2f s behind capture", phase, m.FrameCount, m.PlayedSeconds, m.StallCount, m.LatencySeconds); m.LatencySeconds > maxLatency || m.FrameCount < 5*cameraFPS {

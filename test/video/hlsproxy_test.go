@@ -12,7 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -68,63 +67,10 @@ func (c *testCluster) readEdgeMetric(t *testing.T, name string) int {
 	return value
 }
 
-func TestCDNTakesOverflowUntilThereIsRoom(t *testing.T) {
-	t.Parallel()
-	const stream, viewerCount = "crowded", 6 // the edge's link is 4 Mbit/s, and carries their playlists
-	c, closeViewers := startFullCluster(t, stream)
-	cdnURL := startNginx(t, c.edgeURLs[0], "proxy_cache segments; proxy_cache_lock on;")
-	_, err := c.Admin.ChangePolicy(t.Context(), map[string]string{"cdn_url": cdnURL, "playback": "token"})
-	requireNoError(t, err)
-	entryURL := c.edgeURLs[0] + hls.FormatEntryPath(stream) + "?pin=1&token="
-	waitUntil(t, "the edge has the policy", func() bool {
-		status, _ := fetchURL(t, entryURL)
-		return status == http.StatusUnauthorized
-	})
-	entryURL += c.signPlayToken(t, stream)
-
-	var variants, common []string
-	for range viewerCount {
-		variants = append(variants, listURIs(t, entryURL)[0])
-	}
-	for index, variant := range variants {
-		if uris := listURIs(t, variant); index == 0 {
-			common = uris
-		} else {
-			common = slices.DeleteFunc(common, func(uri string) bool { return !slices.Contains(uris, uri) })
-		}
-	}
-	if len(common) == 0 || !strings.HasPrefix(common[0], cdnURL+"/") {
-		t.Fatalf("the viewers have %q in common, expected segments at %s", common, cdnURL)
-	}
-	browser := openHLSPlayer(t, entryURL)
-	browser.waitForPlayback(t, 2)
-	if observed := observeHLS(t, browser); observed.Relay != cdnURL || slices.Contains(observed.Errors, "manifestLoadError 503") {
-		t.Fatalf("hls.js observed %+v, expected segments from %s and no refusal", observed, cdnURL)
-	}
-	latest := listURIs(t, variants[0])
-	uri, before := latest[len(latest)-1], c.readEdgeMetric(t, "vokalo_hls_segments_total")
-	for range 100 {
-		if status, body := fetchURL(t, uri); status != http.StatusOK {
-			t.Fatalf("the CDN answered %d %s", status, body)
-		}
-	}
-	if pullCount := c.readEdgeMetric(t, "vokalo_hls_segments_total") - before; pullCount > 10 {
-		t.Errorf("100 downloads caused %d pulls, expected one beside those of hls.js", pullCount)
-	}
-	if status, _ := fetchURL(t, regexp.MustCompile(`/cdn/[^/]+/`).ReplaceAllString(uri, "/cdn/unsigned/")); status != http.StatusUnauthorized {
-		t.Errorf("a segment without its ticket got status %d", status)
-	}
-
-	closeViewers()
-	waitUntil(t, "hls.js has returned from the CDN", func() bool { return observeHLS(t, browser).Relay != cdnURL })
-	browser.resetMeasurement(t)
-	browser.waitForPlayback(t, 4)
-}
-
 func TestRelayWorksBehindNginx(t *testing.T) {
 	t.Parallel()
 	const stream = "clip"
-	c := startCluster(t, 1)
+	c := startCluster(t, 1, withPlainHTTP)
 	publisher := startProcess(t, c.newPublishCommand(t, stream, "--clip"))
 	c.waitForJoin(t, stream)
 	proxyURL := startNginx(t, c.edgeURLs[0], "")

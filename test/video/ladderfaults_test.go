@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
-	"github.com/vokalo-live/vokalo/internal/relay/hls"
 )
 
 // It measures time, so it does not run in parallel with other tests.
@@ -26,7 +25,7 @@ func TestBrowsersPlayOnThroughTranscoderFaults(t *testing.T) {
 	c.announceSale(t, stream)
 	c.waitForRenditions(t, stream, 3)
 	browsers["native"] = openPage(t, c.edgeURLs[0]+"/watch/"+stream+"?rendition=360p")
-	browsers["hls.js"] = openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream)+"?rendition=360p")
+	browsers["hls.js"] = openPlayer(t, c, stream, playerOptions{UsesHLS: true, Rendition: "360p"})
 	for _, name := range []string{"native", "hls.js"} {
 		browsers[name].waitForPlayback(t, 3)
 		browsers[name].resetMeasurement(t)

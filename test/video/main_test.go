@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/lab/cluster"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
@@ -30,6 +32,16 @@ func TestMain(m *testing.M) {
 	// An installation would take CPU time from running tests. The tests that need a result report its error.
 	findMultitrackFFmpeg()
 	loadHLSLibrary()
+	directory, err := os.MkdirTemp("", "vokalo-certificate-")
+	if err == nil {
+		defer os.RemoveAll(directory)
+		relayCertificate, err = cluster.WriteCertificateChain(directory, scenario.KeyECDSA)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "create the relays' certificate:", err)
+		os.Exit(1)
+	}
+	os.Setenv("SSL_CERT_FILE", relayCertificate.CertificateFile)
 	harness.RunTests(m)
 }
 

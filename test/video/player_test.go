@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
 	"github.com/vokalo-live/vokalo/client"
@@ -25,18 +24,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/media/clip"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
-
-const maxLatencySeconds = 4
-
-// openEmbeddedPlayer opens a page of another origin that embeds the module as docs/video.md shows.
-func openEmbeddedPlayer(t *testing.T, c *testCluster, stream string) *page {
-	return openPage(t, serveHTML(t, fmt.Sprintf(`<video playsinline></video><script type="module">
-		import { Player } from "%s/player/player.js";
-		window.player = new Player(document.querySelector("video"), { relays: ["%s"], stream: %q });
-		window.causes = [];
-		player.addEventListener("connect", (event) => causes.push(event.detail.cause));
-	</script>`, c.edgeURLs[0], strings.Join(c.edgeURLs, `","`), stream)))
-}
 
 // waitForStatus waits until the watch page shows a status that starts with prefix.
 func waitForStatus(t *testing.T, browser *page, prefix string) {
@@ -50,46 +37,6 @@ func waitForStatus(t *testing.T, browser *page, prefix string) {
 		previous = status
 		return strings.HasPrefix(status, prefix)
 	})
-}
-
-// checkSmoothPlayback requires the next seconds of playback to be free of stalls and within 4 s of capture.
-func checkSmoothPlayback(t *testing.T, browser *page, phase string, seconds float64) {
-	t.Helper()
-	m := browser.waitForPlayback(t, seconds)
-	browser.resetMeasurement(t)
-	t.Logf("%s: %d frames in %.1f s, %d stalls, at most %.2f s behind capture", phase, m.FrameCount, m.PlayedSeconds, m.StallCount, m.LatencySeconds)
-	if m.StallCount > 0 || m.LatencySeconds > maxLatencySeconds || float64(m.FrameCount) < 0.9*cameraFPS*m.PlayedSeconds {
-		t.Errorf("%s: expected no stall, %d frames a second and at most %d s of latency", phase, cameraFPS, maxLatencySeconds)
-	}
-}
-
-// It measures time, so it does not run in parallel with other tests.
-func TestNativePlayerThroughFaults(t *testing.T) {
-	const stream, phaseSeconds = "faults", 6
-	c := startCluster(t, 6)
-	browser := openEmbeddedPlayer(t, c, stream)
-	c.startPipeline(t, stream, newCamera(t, lowLatency+fmp4Output, "-"))
-	browser.waitForPlayback(t, 1)
-	browser.resetMeasurement(t)
-	checkSmoothPlayback(t, browser, "no fault", 3)
-
-	for _, fault := range []struct {
-		name, expectedCause string
-		apply               func(*cluster.Node)
-	}{
-		{"drain", "drain", func(node *cluster.Node) { c.drainNode(t, node) }},
-		{"killed edge", "resume", func(node *cluster.Node) { node.Kill() }},
-		{"frozen edge", "resume", func(node *cluster.Node) { t.Cleanup(node.Pause()) }},
-	} {
-		node := c.findRelay(t, evaluateScript[string](t, browser, "causes.length = 0, player.relay"))
-		fault.apply(node)
-		checkSmoothPlayback(t, browser, fault.name+" "+node.ID, phaseSeconds)
-		if causes := evaluateScript[[]string](t, browser, "causes"); !slices.Contains(causes, fault.expectedCause) {
-			t.Errorf("%s: the player connected for %v, expected %q", fault.name, causes, fault.expectedCause)
-		}
-	}
-	c.FindNode("origin-a0").Kill()
-	checkSmoothPlayback(t, browser, "lost hall", phaseSeconds)
 }
 
 func TestNativePlayerWaitsForAnEncoderThatRestarts(t *testing.T) {
@@ -114,33 +61,6 @@ func TestNativePlayerWaitsForAnEncoderThatRestarts(t *testing.T) {
 	}
 }
 
-func TestNativePlayerStepsDownAndUpgrades(t *testing.T) {
-	t.Parallel()
-	const stream = "ladder"
-	c := startCluster(t, 1)
-	path := encodeFile(t, "input.mp4", testPicture+testTone+"-t 4 -map 0 -map 0 -map 1 -s:v:0 160x90 -b:v:0 60k -b:v:1 800k "+encodeVideo+encodeAudio+lowLatency)
-	browser := openPage(t, c.edgeURLs[0]+"/watch/"+stream)
-	setLinkRate := func(bytesPerSecond float64) {
-		_, err := chromedp.Call(browser.ctx, network.EmulateNetworkConditionsByRule, network.EmulateNetworkConditionsByRuleParams{
-			MatchedNetworkConditions: []*network.Conditions{{DownloadThroughput: bytesPerSecond, UploadThroughput: -1}},
-		})
-		requireNoError(t, err)
-	}
-	waitForHeights := func(expected ...int) {
-		waitUntil(t, fmt.Sprint("the browser has shown the heights ", expected), func() bool {
-			heights := browser.getMeasurement(t).Heights
-			return slices.Equal(heights[max(len(heights)-len(expected), 0):], expected)
-		})
-	}
-	setLinkRate(600_000 / 8)
-	startProcess(t, newFFmpeg("-stream_loop -1 "+formatCopy(path)+fmp4Output, c.formatPostURL(t, stream)))
-	waitForHeights(90)
-	setLinkRate(1e9)
-	browser.resetMeasurement(t)
-	browser.waitForPlayback(t, 15) // half of the time for which the player stays low
-	waitForHeights(90, 180)
-}
-
 func TestNativePlayerShowsTheQueue(t *testing.T) {
 	t.Parallel()
 	const stream = "crowded"
@@ -152,11 +72,11 @@ func TestNativePlayerShowsTheQueue(t *testing.T) {
 }
 
 // startFullCluster publishes stream and fills the cluster and its queue with viewers, who leave when the result is called.
-func startFullCluster(t *testing.T, stream string) (*testCluster, context.CancelFunc) {
+func startFullCluster(t *testing.T, stream string, modifiers ...func(*cluster.Options)) (*testCluster, func()) {
 	const linkMbps, viewerCount = 4, 25
-	c := startCluster(t, 1, func(options *cluster.Options) {
+	c := startCluster(t, 1, append(modifiers, func(options *cluster.Options) {
 		options.Scenario.Topology.Edges.Mbps, options.Scenario.Topology.Central.Mbps = []float64{linkMbps}, linkMbps
-	})
+	})...)
 	startProcess(t, c.newPublishCommand(t, stream, "--clip", "--bitrate", "600k"))
 	ctx, closeViewers := context.WithCancel(t.Context())
 	t.Cleanup(closeViewers)
@@ -221,9 +141,11 @@ func TestUpPrintsAPageThatPlaysWithoutFFmpeg(t *testing.T) {
 		return url != ""
 	})
 	// Playback lasts longer than the clip, so it crosses the point where the clip loops.
-	if m := openPage(t, strings.TrimSpace(url)).waitForPlayback(t, clip.Duration.Seconds()+1); !slices.Equal(m.Heights, []int{360}) {
+	browser := openPage(t, strings.TrimSpace(url))
+	if m := browser.waitForPlayback(t, clip.Duration.Seconds()+1); !slices.Equal(m.Heights, []int{360}) {
 		t.Errorf("the page showed the heights %v, expected 360", m.Heights)
 	}
+	browser.waitForCondition(t, `card.checkVisibility() && /.\$\d/.test(card.textContent)`)
 	command.Process.Signal(os.Interrupt)
 	requireNoError(t, up.waitForExit(t))
 	if entries, err := os.ReadDir(temporaryDirectory); err != nil || len(entries) > 0 {
@@ -250,7 +172,7 @@ func TestNativePlayerRecoversBetweenKeyframes(t *testing.T) {
 	browser := openPage(t, c.edgeURLs[0]+"/watch/"+stream+"?token="+token)
 	// Until the next keyframe Chromium plays the audio alone, so elapsed time does not show that pictures move.
 	waitForPictures := func() {
-		waitUntil(t, "2 s of pictures are decoded", func() bool { return browser.getMeasurement(t).FrameCount >= 2*cameraFPS })
+		waitUntil(t, "2 s of pictures are presented", func() bool { return browser.getMeasurement(t).FrameCount >= 2*cameraFPS })
 	}
 	waitForPictures()
 

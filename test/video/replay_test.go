@@ -76,7 +76,7 @@ func dropOverlap(previous, next []frame) []frame {
 func TestReplayOfARangeFromEitherHall(t *testing.T) {
 	t.Parallel()
 	const stream = "range"
-	c := startCluster(t, 1)
+	c := startCluster(t, 1, withPlainHTTP)
 	// Segments have about 30 pictures, so segment 5 depends on the keyframe at picture 100.
 	path := encodeFile(t, "input.mp4", testPicture+testTone+"-t 8 "+encodeVideo+encodeAudio+"-g 100 -sc_threshold 0 -bf 0")
 	publishRTMP("")(t, c, stream, path)
@@ -97,7 +97,9 @@ func TestReplayOfARangeFromEitherHall(t *testing.T) {
 		pictures, _ = decodeFrames(t, url, 0)
 		checkFrames(t, "the playlist without "+id, pictures, published, true)
 		if id == "origin-a0" {
-			openHLSPlayer(t, url+"&first=5").waitForPlayback(t, 3)
+			browser := openShopPage(t, "")
+			evaluateScript[bool](t, browser, fmt.Sprintf("startLibrary(%q), true", url+"&first=5"))
+			browser.waitForPlayback(t, 3)
 			requireNoError(t, c.FindNode(id).Start())
 			c.waitForRepair(t, c.FindNode(id))
 		}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
-	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/relay/replay"
 )
 
@@ -43,7 +42,7 @@ func TestShowAndPlayersSurviveARestartOfEveryNode(t *testing.T) {
 	const stream = "outage"
 	c := startCluster(t, 1)
 	path := encodeFile(t, "input.mp4", standardInput)
-	native, library := openPage(t, c.edgeURLs[0]+"/watch/"+stream), openHLSPlayer(t, c.edgeURLs[0]+hls.FormatEntryPath(stream))
+	native, library := openPage(t, c.edgeURLs[0]+"/watch/"+stream), openPlayer(t, c, stream, playerKinds["hls"])
 	c.startSeller(t, stream, path)
 	native.waitForPlayback(t, 2)
 	library.waitForPlayback(t, 2)
@@ -60,7 +59,7 @@ func TestShowAndPlayersSurviveARestartOfEveryNode(t *testing.T) {
 	c.startSeller(t, stream, path)
 	native.waitForPlayback(t, 4)
 	library.waitForPlayback(t, 4)
-	evaluateScript[string](t, library, `observed.fatalError = ""`) // hls.js gives up when no relay answers, and the module joins again
+	library.acceptFatalError(t)
 	var listing replay.Listing
 	requireNoError(t, json.Unmarshal(c.runReplay(t, stream, "--json"), &listing))
 	if broadcasts := listing.Broadcasts; len(broadcasts) != 2 || broadcasts[0].Show != 1 || broadcasts[1].Show != 1 {

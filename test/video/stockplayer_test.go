@@ -122,11 +122,7 @@ func (p *stockPlayer) startDecoder(t *testing.T, command *exec.Cmd) {
 			if _, err := io.ReadFull(input, picture); err != nil {
 				return
 			}
-			var stamp int64
-			for bit := range camera.StampBitCount {
-				stamp |= int64(picture[2*camera.Width+(2*bit+1)*camera.Width/(2*camera.StampBitCount)]>>7) << bit
-			}
-			p.recordStamp(stamp)
+			p.recordStamp(readStamp(picture[2*camera.Width:]))
 		}
 	}()
 }
@@ -154,7 +150,7 @@ func (p *stockPlayer) servePage(t *testing.T, kind, address string) string {
 }
 
 func (p *stockPlayer) startChromium(t *testing.T, kind, address string) {
-	openTab(t, p.servePage(t, kind, address))
+	openPage(t, p.servePage(t, kind, address))
 }
 
 // startFirefox sends everything but loopback to a proxy that refuses it, such as update checks.

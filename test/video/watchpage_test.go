@@ -18,12 +18,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
-	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
-	"github.com/vokalo-live/vokalo/test/internal/browser"
-	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
 const (
@@ -35,11 +31,9 @@ const (
 // openShopperPage loads url on a phone's screen, under the default autoplay policy. preamble runs before the page's scripts.
 func openShopperPage(t *testing.T, url, preamble string) *page {
 	t.Helper()
-	p := &page{ctx: browser.OpenTab(t, chromedp.Flag("autoplay-policy", "document-user-activation-required"))}
+	p := newPage(t, preamble, chromedp.Flag("autoplay-policy", "document-user-activation-required"))
 	p.setScreen(t, phoneWidth, phoneHeight)
-	_, err := chromedp.Call(p.ctx, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: preamble})
-	requireNoError(t, err)
-	requireNoError(t, chromedp.Do(p.ctx, chromedp.Navigate(url), chromedp.Evaluate[chromedp.Void](probeScript)))
+	p.navigate(t, url)
 	return p
 }
 
@@ -178,7 +172,11 @@ func TestPlayerOverHLS(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const stream = "crowded"
-			c, closeViewers := startFullCluster(t, stream)
+			var modifiers []func(*cluster.Options)
+			if name == "built-in" {
+				modifiers = append(modifiers, withPlainHTTP)
+			}
+			c, closeViewers := startFullCluster(t, stream, modifiers...)
 			p := openShopperPage(t, serveHTML(t, fmt.Sprintf(hlsEmbedding, c.edgeURLs[0], stream)), preamble)
 			waitForStatus(t, p, "You are in the queue. Estimated wait: ")
 			p.waitForCondition(t, `states[0] === "connecting" && player.transport === "hls"`)
@@ -227,18 +225,17 @@ func TestSevenPlayersOnAPageOverHTTPS(t *testing.T) {
 	const stream = "secure"
 	library, err := loadHLSLibrary()
 	requireNoError(t, err)
-	files := harness.WriteCertificate(t)
-	c := startCluster(t, 1, func(options *cluster.Options) {
-		options.Configure = func(node *config.Node) {
-			if relay := &node.Relay; relay.Tier == topology.TierEdge {
-				relay.TLS, relay.PublicURL = files, strings.Replace(relay.PublicURL, "http:", "https:", 1)
-			}
-		}
-	})
+	c := startCluster(t, 1)
 	startProcess(t, newCamera(t, lowLatency+"-f flv", c.formatRTMPURL(t, stream)))
-	p := &page{ctx: browser.OpenTab(t, chromedp.Flag("ignore-certificate-errors", true))}
-	url := strings.Replace(c.edgeURLs[0], "http:", "https:", 1) + "/watch/" + stream
-	requireNoError(t, chromedp.Do(p.ctx, chromedp.Navigate(url), chromedp.Evaluate[chromedp.Void](string(library)+";undefined")))
+	p := openShopperPage(t, c.edgeURLs[0]+"/watch/"+stream, string(library))
+	p.waitForPlayback(t, 0.1)
+	const listFiles = `performance.getEntriesByType("resource").map(({ name }) => new URL(name).pathname)`
+	files := slices.DeleteFunc(evaluateScript[[]string](t, p, listFiles), func(path string) bool {
+		return strings.HasPrefix(path, "/v1/")
+	})
+	if slices.Sort(files); !slices.Equal(files, []string{"/player/player.js", "/player/watch.js"}) {
+		t.Errorf("the watch page loaded %q, expected two scripts", files)
+	}
 	// The page's own player and six more use the native protocol, and the last uses hls.js.
 	evaluateScript[chromedp.Void](t, p, fmt.Sprintf(`import("/player/player.js").then(({ Player }) => {
 		window.players = Array.from({ length: 7 }, (_, index) =>
