@@ -1,6 +1,7 @@
 .DEFAULT_GOAL := help
-.PHONY: test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-latency bench-ingest bench-ladder bench-origin bench-storm
+.PHONY: test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-latency bench-ingest bench-ladder bench-origin bench-storm
 
+VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 SEED ?= $(shell date +%s)
 COUNT ?= 1
 FUZZ_TIME ?= 20000x
@@ -10,7 +11,7 @@ help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-16s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
 
 build: ## Build bin/vokalo
-	CGO_ENABLED=0 go build -o bin/vokalo ./cmd/vokalo
+	CGO_ENABLED=0 go build -ldflags "-X main.releaseVersion=$(VERSION)" -o bin/vokalo ./cmd/vokalo
 
 release: ## Build static binaries and checksums in dist/
 	deploy/release.sh dist
@@ -52,6 +53,9 @@ test-video: ## Test real encoders, players and the dashboard; needs ffmpeg, OBS,
 
 test-restart: ## Restart every node twice under load, while rotating the keys
 	go test -v -count 1 -tags slow -run RollingRestart ./test/operations
+
+test-upgrade: ## Roll a loaded cluster from the previous release to this tree by the changelog's steps; needs ffmpeg
+	go test -v -count 1 -timeout 15m -tags slow -run TestUpgrade ./test/audit -seed $(SEED)
 
 test-growth: ## Add a shard under load, and kill a hall
 	go test -v -count 1 -tags slow -run ShardIsAdded ./test/operations

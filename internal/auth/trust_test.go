@@ -1,0 +1,152 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+var (
+	edgeIdentity    = Identity{Role: topology.RoleRelay, NodeID: "edge-1", Tier: topology.TierEdge}
+	replicaIdentity = Identity{Role: topology.RoleDirectory, NodeID: "directory-1"}
+)
+
+func issueAndLoad(t *testing.T, root string, identity Identity) *Keys {
+	t.Helper()
+	directory, err := IssueNodeKeys(root, identity)
+	requireNoError(t, err)
+	keys, err := LoadNodeKeys(directory, identity)
+	requireNoError(t, err)
+	return keys
+}
+
+func TestTicketKeyIsReplacedInSteps(t *testing.T) {
+	const heartbeatInterval = 1100 * time.Millisecond
+	_, root := createKeyring(t)
+	synctest.Test(t, func(t *testing.T) {
+		directory := issueAndLoad(t, root, replicaIdentity)
+		early, late, revoked := issueAndLoad(t, root, edgeIdentity), issueAndLoad(t, root, edgeIdentity), issueAndLoad(t, root, edgeIdentity)
+		isAccepted := func(issuer, verifier *Keys) bool {
+			ticket := issuer.SignTicket(Ticket{Kind: TicketResume, NotBefore: time.Now()}, "shop")
+			_, err := verifier.VerifyTicket(ticket, "shop", time.Now())
+			return err == nil
+		}
+		if _, err := early.VerifyTicket(late.SignTicket(Ticket{}, "shop"), "shop", time.Now()); !errors.Is(err, ErrNoTicketKey) {
+			t.Errorf("a relay without a key gives %v, expected ErrNoTicketKey", err)
+		}
+		for _, relay := range []*Keys{early, late, revoked} {
+			relay.SetTicketKeys(directory.GetTicketKeys())
+		}
+		listedTicket := early.SignTicket(Ticket{Kind: TicketCDN, NotBefore: time.Now()}, "shop")
+
+		directory.SetTrust(topology.Trust{Generation: 1})
+		revokedAt := time.Now()
+		early.ReplaceTicketKeys(directory.GetTicketKeys())
+		time.AfterFunc(heartbeatInterval, func() { late.ReplaceTicketKeys(directory.GetTicketKeys()) })
+		for ; time.Since(revokedAt) < 5*time.Second; time.Sleep(30 * time.Millisecond) {
+			if !isAccepted(early, late) || !isAccepted(late, early) {
+				t.Fatalf("after %v, two relays refuse each other's tickets", time.Since(revokedAt))
+			}
+		}
+		for _, relay := range []*Keys{early, late} {
+			if isAccepted(revoked, relay) || !relay.TicketClock.GetAdjustmentTime().After(revokedAt) {
+				t.Error("after 5 s, a relay accepts the replaced key or has requested no renewal")
+			}
+		}
+		forgedTicket := revoked.SignTicket(Ticket{Kind: TicketCDN, NotBefore: time.Now()}, "other")
+		_, listedErr := early.VerifyTicket(listedTicket, "shop", time.Now())
+		if _, forgedErr := early.VerifyTicket(forgedTicket, "other", time.Now()); listedErr != nil || forgedErr == nil {
+			t.Errorf("a listed CDN ticket gives %v, and a forged one %v", listedErr, forgedErr)
+		}
+	})
+}
+
+func TestWithdrawnCertificatesAreRefused(t *testing.T) {
+	keys, _ := createKeyring(t)
+	shared, admin := Identity{Role: topology.RoleRelay}, Identity{Role: topology.RoleAdmin}
+	requireNoError(t, errors.Join(keys.origin.CheckPeer(edgeIdentity), keys.origin.CheckPeer(shared)))
+	keys.origin.SetTrust(topology.Trust{Generation: 1, RevokedIDs: []string{edgeIdentity.NodeID}})
+	keys.origin.SetTrust(topology.Trust{}) // as from an outdated directory
+	for identity, isAccepted := range map[Identity]bool{edgeIdentity: false, shared: false, {}: false, admin: true, replicaIdentity: true} {
+		if err := keys.origin.CheckPeer(identity); (err == nil) != isAccepted {
+			t.Errorf("%v gives %v", identity, err)
+		}
+	}
+}
+
+func TestReplicaIssuesOnlyCloudCertificates(t *testing.T) {
+	keys, root := createKeyring(t)
+	replica := issueAndLoad(t, root, replicaIdentity)
+	image, err := IssueCloudKeys(root)
+	requireNoError(t, err)
+	cloud, err := LoadNodeKeys(image, Identity{Role: topology.RoleRelay, NodeID: "auto-1", Tier: topology.TierCloud})
+	requireNoError(t, err)
+	requireNoError(t, cloud.Enroll(t.TempDir(), func(key ed25519.PublicKey) ([]byte, error) {
+		return replica.IssueCloudCertificate("auto-1", key)
+	}))
+	if role, err := connectPeers(t, cloud, keys.origin, topology.RoleOrigin); err != nil || role != topology.RoleRelay {
+		t.Errorf("an enrolled relay has role %q, error %v", role, err)
+	}
+
+	forged := &Keys{Identity: Identity{Role: topology.RoleAdmin}, authorities: replica.authorities}
+	files, err := issuer{replica.certificate.Leaf, replica.certificate.PrivateKey.(ed25519.PrivateKey)}.issueFiles(forged.Identity)
+	requireNoError(t, err)
+	chain := append(files[certificateFile], encodeCertificate(replica.certificate.Leaf.Raw)...)
+	requireNoError(t, forged.setCertificate(chain, files[privateKeyFile]))
+	if role, _ := connectPeers(t, forged, keys.origin, topology.RoleOrigin); role != "" {
+		t.Errorf("a replica has issued a certificate of role %q", role)
+	}
+}
+
+func TestSharedStreamKeysLastUntilTheyAreRetired(t *testing.T) {
+	_, root := createKeyring(t)
+	secret := encodePEM("VOKALO TICKET SECRET", generateSecret())
+	requireNoError(t, errors.Join(os.WriteFile(filepath.Join(root, "relay", sharedSecretFile), secret, 0o600), writeCompactKey(root)))
+	signToken := func() string {
+		token, err := loadKeyring(t, root).admin.SignCompactToken("shop", newPublishRight(time.Hour))
+		requireNoError(t, err)
+		return token
+	}
+	oldToken, oldRelay := signToken(), loadKeyring(t, root).relay
+	directory, edge := issueAndLoad(t, root, replicaIdentity), issueAndLoad(t, root, edgeIdentity)
+	if RotateKeys(root, StepTrust) == nil {
+		t.Error("a rotation started before the shared keys were removed")
+	}
+	requireNoError(t, errors.Join(RemoveSharedKeys(root), RemoveSharedKeys(root)))
+	newToken := signToken()
+	requireVerdict := func(name string, verifier *Keys, token string, isValid bool) {
+		t.Helper()
+		if _, err := verifier.VerifyPublishToken(token, "shop"); (err == nil) != isValid {
+			t.Errorf("%s: error is %v", name, err)
+		}
+	}
+	requireVerdict("old token at an old relay", oldRelay, oldToken, true)
+	requireVerdict("new token at an old relay", oldRelay, newToken, false)
+	requireVerdict("old token at an edge with its own keys", edge, oldToken, false)
+	requireVerdict("old token at the directory", directory, oldToken, true)
+	requireVerdict("old token at a replica issued later", issueAndLoad(t, root, replicaIdentity), oldToken, true)
+	directory.SetTrust(topology.Trust{HasRetiredStreamKeys: true})
+	requireVerdict("retired token at the directory", directory, oldToken, false)
+	requireVerdict("new token at the directory", directory, newToken, true)
+}
+
+func TestRotationReissuesNodeKeys(t *testing.T) {
+	_, root := createKeyring(t)
+	original := issueAndLoad(t, root, edgeIdentity)
+	for _, step := range RotationSteps {
+		requireNoError(t, RotateKeys(root, step))
+	}
+	reissued, err := LoadNodeKeys(filepath.Join(root, nodesDirectory, edgeIdentity.NodeID), edgeIdentity)
+	requireNoError(t, err)
+	for keys, isAccepted := range map[*Keys]bool{original: false, reissued: true} {
+		if _, err := connectPeers(t, keys, loadKeyring(t, root).origin, topology.RoleOrigin); (err == nil) != isAccepted {
+			t.Errorf("expected acceptance %t, got error %v", isAccepted, err)
+		}
+	}
+}
