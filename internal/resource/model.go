@@ -6,7 +6,7 @@ import (
 )
 
 // MaxClassCount bounds the classes of a Model.
-const MaxClassCount = 10
+const MaxClassCount = 9
 
 // Load is the amount of each class, in any unit: clients, or bytes per second. The caller defines the indexes.
 type Load [MaxClassCount]float64
@@ -44,6 +44,8 @@ const (
 	// A process that spends maxElasticShare of its CPU time on elastic work has enough for its admitted clients.
 	maxElasticShare    = 0.25
 	elasticProbeFactor = 2
+	// maxElasticFactor times Sample.ElasticTime is the most that elastic work costs in all.
+	maxElasticFactor = 2.25
 	// supplySmoothing outlasts the resolution of the kernel's counters, and a burst of another process.
 	supplySmoothing = time.Second
 	// minGrantedCores keeps a nearly idle process, whose use says nothing about the supply, from refusing everything after one delay.
@@ -145,10 +147,14 @@ func (m *Model) Observe(sample Sample, load Load, isLate bool) Condition {
 	if m.grantedCores > sample.CoreLimit {
 		m.grantedCores = math.Inf(1)
 	}
-	if usedCores > 0 && (m.condition == Running || usedCores-elasticCores > predicted) {
-		// Elastic work has costs that ElasticTime omits, such as garbage collection, so its intervals count for less.
-		inelasticShare := 1 - elasticCores/usedCores
-		m.cpu.learn(&load, usedCores-elasticCores, weight*math.Pow(inelasticShare, 4))
+	// Elastic work has costs that ElasticTime omits, such as first segments and garbage collection, so the use gives only
+	// bounds of what load needs. A starved process may need more than it has used.
+	measured := max(predicted, usedCores-maxElasticFactor*elasticCores)
+	if m.condition == Running {
+		measured = min(measured, usedCores-elasticCores)
+	}
+	if measured > 0 {
+		m.cpu.learn(&load, measured, weight)
 	}
 	return m.condition
 }

@@ -15,7 +15,6 @@ var gatewayTiers = [...]topology.Tier{topology.TierCentral, topology.TierCloud, 
 func (c *Controller) AdmitBroadcaster(now time.Time, client Client, rate float64, session ledger.Session) Decision {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.ledger.RecordArrival(ledger.ArrivalRetry)
 	size := queueSize{rate: rate, broadcasterCount: 1}
 	added := ledger.Cost{Kind: ledger.KindSeller, Rate: max(rate-c.ledger.GetEncoderRate(client.Stream), 0)}
 	var fits bool

@@ -83,7 +83,7 @@ func (c *Controller) getFree(priority ledger.Priority) float64 {
 		free = min(free, c.cluster.largestRate*ledger.FillShare-c.ledger.GetViewerTotal().Rate)
 	}
 	if priority < ledger.PriorityBalance {
-		free -= c.getRefillHold()
+		free -= c.getRefillHold() + c.getIntakeHold()
 	}
 	if priority == ledger.PriorityUpgrade {
 		queued := max(c.queue.total.rate, c.cluster.queuedRatePerRelay)

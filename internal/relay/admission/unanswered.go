@@ -61,13 +61,15 @@ func (c *Controller) ObserveConnections(now time.Time, counts ConnectionCounts) 
 	m.counts, m.observedAt, m.viewerCount = counts, now, 0
 }
 
+// getViewerShare returns the share of the new connections that are a viewer's first at this relay.
+func (m *unansweredMeter) getViewerShare() float64 { return min(m.viewerRate/max(m.servedRate, 1), 1) }
+
 // getUnansweredRate returns the rate that the viewers of closed connections would request.
 func (c *Controller) getUnansweredRate() float64 {
 	m := &c.unanswered
 	if m.closedRate < 1 || m.reportedTime == maxUnansweredTime {
 		return 0
 	}
-	viewerShare := min(m.viewerRate/max(m.servedRate, 1), 1)
-	viewerCount := viewerShare * m.closedRate * waitPerClose.Seconds()
+	viewerCount := m.getViewerShare() * m.closedRate * waitPerClose.Seconds()
 	return min(viewerCount*c.ledger.GetTypicalRate(), maxUnansweredShare*c.self.EgressRate)
 }

@@ -69,3 +69,15 @@ func TestFloodOfValidRequestsCountsAsOneLinkForALimitedTime(t *testing.T) {
 		t.Error("UnansweredRate = 0 for a crowd 5 minutes after the flood")
 	}
 }
+
+func TestNewcomersLeaveTheLinkThatACrowdsAnswersNeed(t *testing.T) {
+	for viewerShare, expectedHold := range map[float64]float64{0: 0, 1: maxIntakeHoldShare * 1e6} {
+		e := newBusyEntry()
+		e.SetView(&topology.View{})
+		before := e.getFree(ledger.PriorityCrowd)
+		e.run(10*time.Second, 1000, viewerShare)
+		if hold := before - e.getFree(ledger.PriorityCrowd); math.Abs(hold-expectedHold) > 1 {
+			t.Errorf("with viewerShare %g, %.0f is held back, expected %.0f", viewerShare, hold, expectedHold)
+		}
+	}
+}

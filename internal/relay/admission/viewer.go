@@ -60,7 +60,10 @@ func (c *Controller) getCost(request *ViewerRequest, rendition int) ledger.Cost 
 func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.ledger.RecordArrival(request.getArrival())
+	// A queued client retries on its connection.
+	if !request.IsRepeated && (request.Hops > 0 || request.Waited == 0) {
+		c.ledger.RecordConnection(request.Hops > 0 && !request.Resume)
+	}
 	c.unanswered.recordRequest(request)
 	if request.Rates != nil {
 		c.ledger.RecordViewerRequest(c.getCost(request, request.Requested))
@@ -72,17 +75,6 @@ func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision
 	decision := c.admitNewViewer(now, request)
 	c.tickets.recordDecision(now, request, decision)
 	return decision
-}
-
-func (r *ViewerRequest) getArrival() ledger.Arrival {
-	switch {
-	case r.IsRepeated:
-	case r.Hops > 0 && !r.Resume:
-		return ledger.ArrivalRedirected
-	case r.Waited == 0:
-		return ledger.ArrivalDirect
-	}
-	return ledger.ArrivalRetry
 }
 
 func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decision {

@@ -47,17 +47,11 @@ type Estimates struct {
 
 // Observe updates the estimate of each resource.
 func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
-	elapsed := TickInterval
-	if !l.observedAt.IsZero() {
-		elapsed = max(now.Sub(l.observedAt), TickInterval/2)
-	}
+	isTickLate := !l.observedAt.IsZero() && now.Sub(l.observedAt) > TickInterval+maxTickDelay
 	l.observedAt = now
-	isTickLate := elapsed > TickInterval+maxTickDelay
 	l.isLate = evidence.Delivery.WriteLag > maxWriteLag
 
-	load := l.getLoad()
-	load[classJoins] = l.intake.requestCount / elapsed.Seconds()
-	condition := l.resources.Observe(evidence.Resources, load, l.isLate || isTickLate)
+	condition := l.resources.Observe(evidence.Resources, l.getLoad(), l.isLate || isTickLate)
 	estimates := Estimates{
 		Usage: l.resources.GetUsage(l.getLoad()), Cores: l.resources.GetCores(),
 		IntakeCores: l.resources.GetCoresForElasticWork(),
@@ -73,32 +67,19 @@ func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
 	return estimates
 }
 
-// Arrival says how a request reached the relay.
-type Arrival uint8
-
-// A retry may use a connection that was kept.
-const (
-	ArrivalRetry Arrival = iota
-	ArrivalDirect
-	ArrivalRedirected
-)
-
-// RecordArrival counts a request for admission.
-func (l *Ledger) RecordArrival(arrival Arrival) {
-	l.intake.requestCount++
-	if arrival != ArrivalRetry {
-		l.intake.connectionCount++
-	}
-	if arrival == ArrivalRedirected {
+// RecordConnection counts a viewer's new connection. isRedirected says that another relay has sent the newcomer here.
+func (l *Ledger) RecordConnection(isRedirected bool) {
+	l.intake.connectionCount++
+	if isRedirected {
 		l.intake.redirectedCount++
 	}
 }
 
 // intakeMeter measures the work for clients that are not admitted, which has no entry and gets what the entries leave.
 type intakeMeter struct {
-	sample                                         resource.Sample
-	requestCount, connectionCount, redirectedCount float64 // since sample
-	cores                                          float64
+	sample                           resource.Sample
+	connectionCount, redirectedCount float64 // since sample
+	cores                            float64
 
 	// Moving averages.
 	connectionRate, redirectedRate float64
@@ -115,7 +96,7 @@ func (m *intakeMeter) observe(sample resource.Sample, cores float64) {
 		smooth(&m.intakeCores, (sample.ElasticTime - m.sample.ElasticTime).Seconds())
 	}
 	m.sample, m.cores = sample, cores
-	m.requestCount, m.connectionCount, m.redirectedCount = 0, 0, 0
+	m.connectionCount, m.redirectedCount = 0, 0
 }
 
 func (m *intakeMeter) isSaturated() bool { return m.usedCores > saturatedCPUShare*m.cores }

@@ -13,7 +13,6 @@ const (
 	classGatewayBytes
 	classSubscriptions
 	classParentBytes
-	classJoins // per second; it keeps the cost of a crowd out of the other estimates, and is never reserved
 	classCount
 )
 
@@ -29,7 +28,6 @@ var initialCosts = [classCount]resource.Cost{
 	classGatewayBytes:  {Cores: 1e-9, Memory: 0.5},
 	classSubscriptions: {Cores: 20e-6, Memory: 1 << 10},
 	classParentBytes:   {Cores: 1e-9, Memory: 0.1},
-	classJoins:         {Cores: 80e-6, Memory: 4 << 10},
 }
 
 // classesByKind has the classes into which the Count, Rate and WriteRate of a Total go.
