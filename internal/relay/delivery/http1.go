@@ -104,7 +104,7 @@ type http1Head struct {
 	isVersion10, isLast bool
 }
 
-// parseHead appends the header fields to fields. It may reject what net/http accepts, but never the reverse.
+// parseHead appends the header fields to fields.
 func parseHead(text string, fields []Field) (head http1Head, err error) {
 	line, text := cutLine(text)
 	method, rest, _ := strings.Cut(line, " ")

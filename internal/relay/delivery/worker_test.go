@@ -1,0 +1,105 @@
+package delivery
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/budget"
+)
+
+func TestResponsesLeaveInTheOrderOfTheirDeadlinesAtTheLinksRate(t *testing.T) {
+	const size, rate = 2000, 10_000
+	limiter := budget.NewLimiter(rate)
+	r := newVirtualRelay(t, limiter)
+	limiter.Charge(r.time, rate/10)
+	var sockets []*fakeSocket
+	for index, class := range []Class{ClassBackground, ClassSegment, ClassPart, ClassControl} {
+		sockets = append(sockets, r.addSocket(false))
+		sockets[index].send(formatRequest("/pending"))
+		r.Do(func() { r.pending[index].Respond(newSizedResponse(size), class) })
+	}
+	if r.run(time.Second * 2 * size / rate); len(r.writeOrder) != 2 {
+		t.Errorf("%d responses were written in the link's time for 2", len(r.writeOrder))
+	}
+	r.run(time.Second)
+	if slices.Reverse(sockets); !slices.Equal(r.writeOrder, sockets) {
+		t.Error("the order is not control, part, segment, background")
+	}
+}
+
+func TestSmallResponseDoesNotWaitForTheLink(t *testing.T) {
+	limiter := budget.NewLimiter(1000)
+	r := newVirtualRelay(t, limiter)
+	limiter.Charge(r.time, 1e6)
+	c := r.addHTTP2Client(initialWindow)
+	large, small := c.writeRequest("/5000", true), c.writeRequest("/500", true)
+	if c.exchangeFrames(); !small.isEnded || len(large.body) > 0 {
+		t.Errorf("the responses have %d and %d bytes, expected only the small one", len(small.body), len(large.body))
+	}
+}
+
+type waiterFunc func()
+
+func (f waiterFunc) Retry(time.Time) { f() }
+
+func TestPartAndItsPlaylistLeaveInOneWrite(t *testing.T) {
+	r := newVirtualRelay(t, budget.NewLimiter(1e9))
+	c := r.addHTTP2Client(initialWindow)
+	playlist, part := c.writeRequest("/playlist", true), c.writeRequest("/part", true)
+	c.exchangeFrames()
+	var signal Signal
+	r.Do(func() {
+		deadline := r.time.Add(time.Second)
+		signal.Wait(r.Worker, waiterFunc(func() { r.pending[0].Respond(newSizedResponse(500), ClassControl) }), deadline)
+		signal.Wait(r.Worker, waiterFunc(func() { r.pending[1].Respond(newSizedResponse(30_000), ClassPart) }), deadline)
+	})
+	c.writeCount = 0
+	signal.Fire()
+	if c.exchangeFrames(); !playlist.isEnded || !part.isEnded || c.writeCount != 1 {
+		t.Errorf("isEnded is %v and %v after %d writes, expected one", playlist.isEnded, part.isEnded, c.writeCount)
+	}
+}
+
+func TestWaiterIsRetriedOnceAtItsDeadline(t *testing.T) {
+	r := newVirtualRelay(t, nil)
+	var signal Signal
+	retryCount := 0
+	r.Do(func() { signal.Wait(r.Worker, waiterFunc(func() { retryCount++ }), r.time.Add(time.Second)) })
+	r.run(time.Second - time.Millisecond)
+	earlyCount := retryCount
+	r.run(budget.WakeInterval)
+	signal.Fire()
+	if r.run(0); earlyCount != 0 || retryCount != 1 {
+		t.Errorf("the waiter was retried %d times before its deadline, and %d in all", earlyCount, retryCount)
+	}
+}
+
+// Every kind of response must tell the ledger when the link no longer keeps up.
+func TestEveryKindOfMediaGivesEvidenceAndGetsBBR(t *testing.T) {
+	const segmentSize, seconds = 100_000, 8
+	for _, test := range []struct {
+		class     Class
+		partCount int
+	}{{ClassSegment, 1}, {ClassPart, 5}} {
+		r := newVirtualRelay(t, nil)
+		c := r.addHTTP2Client(1 << 30)
+		c.addWindow(0, 1<<30)
+		for index := range seconds * test.partCount {
+			c.writeRequest("/media", true)
+			c.exchangeFrames()
+			r.Do(func() { r.pending[index].Respond(newSizedResponse(segmentSize/test.partCount), test.class) })
+			r.run(0)
+			c.backlog += segmentSize / test.partCount
+			for range 10 {
+				r.run(time.Second / time.Duration(10*test.partCount))
+				c.backlog -= segmentSize / test.partCount / 20 // the link carries half
+			}
+		}
+		evidence := r.TakeEvidence()
+		if evidence.SampleCount < seconds/2 || evidence.Lateness < evidence.SampleCount/2 || !c.isTuned {
+			t.Errorf("%+v: %v samples have a lateness of %v in all, and isTuned is %v",
+				test, evidence.SampleCount, evidence.Lateness, c.isTuned)
+		}
+	}
+}
