@@ -28,6 +28,17 @@ require (
 require golang.org/x/time v0.16.0
 
 require (
+	github.com/microsoft/go-crypto-openssl v0.5.0
+	github.com/summerwind/h2spec v2.2.1+incompatible
+)
+
+require (
+	github.com/fatih/color v1.19.0 // indirect
+	github.com/mattn/go-colorable v0.1.14 // indirect
+	github.com/mattn/go-isatty v0.0.20 // indirect
+)
+
+require (
 	golang.org/x/net v0.59.0
 	golang.org/x/text v0.42.0 // indirect
 )

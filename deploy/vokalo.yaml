@@ -53,6 +53,9 @@ relay:
   #tls:
     #certificate_file: /etc/vokalo/tls/fullchain.pem
     #key_file: /etc/vokalo/tls/privkey.pem
+    # With an ECDSA and an RSA certificate, clients get the cheaper ECDSA unless they support only RSA.
+    #second_certificate_file: /etc/vokalo/tls/rsa-fullchain.pem
+    #second_key_file: /etc/vokalo/tls/rsa-privkey.pem
   # For stock encoders, on owned relays only. RTMPS needs tls. Default: off.
   #rtmp_listen: :1935
   #rtmps_listen: :1936
@@ -85,6 +88,9 @@ directory:
   #tls:
     #certificate_file: /etc/vokalo/tls/fullchain.pem
     #key_file: /etc/vokalo/tls/privkey.pem
+    # With an ECDSA and an RSA certificate, clients get the cheaper ECDSA unless they support only RSA.
+    #second_certificate_file: /etc/vokalo/tls/rsa-fullchain.pem
+    #second_key_file: /etc/vokalo/tls/rsa-privkey.pem
   # How long a show stays open for a broadcaster that lost its connection. From 30s to 1h. Default: 30s.
   #show_window: 30s
   # Autoscaling; see docs/scaling.md. Default: off.

@@ -63,7 +63,9 @@ func checkCertificate(files config.TLS, urls ...string) ([]topology.Fault, error
 	}
 	for _, text := range urls {
 		if parsed, _ := url.Parse(text); parsed != nil && text != "" {
-			err = cmp.Or(err, certificate.GetLeaf().VerifyHostname(parsed.Hostname()))
+			for _, leaf := range certificate.ListLeaves() {
+				err = cmp.Or(err, leaf.VerifyHostname(parsed.Hostname()))
+			}
 		}
 	}
 	return certificate.ListFaults(time.Now()), err

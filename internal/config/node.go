@@ -33,10 +33,13 @@ type Node struct {
 	Directory Directory `yaml:"directory,omitempty"`
 }
 
-// TLS names a public listener's certificate. Both files are reloaded when they change.
+// TLS names a public listener's certificate. The files are reloaded when they change.
 type TLS struct {
 	CertificateFile string `yaml:"certificate_file,omitempty" help:"PEM certificate chain for HTTPS; reloaded when it changes"`
 	KeyFile         string `yaml:"key_file,omitempty" help:"PEM private key of the certificate"`
+	// Of an ECDSA and an RSA certificate, in either order, a client gets the former if it supports that.
+	SecondCertificateFile string `yaml:"second_certificate_file,omitempty" help:"PEM chain with another type of key; ECDSA is preferred to RSA"`
+	SecondKeyFile         string `yaml:"second_key_file,omitempty" help:"PEM private key of the second certificate"`
 }
 
 // Relay holds a relay's settings.

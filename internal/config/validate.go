@@ -73,6 +73,9 @@ func (v *validator) checkPeerAddress(key, address string) bool {
 
 func (v *validator) checkTLS(key string, files TLS) {
 	v.require((files.CertificateFile == "") == (files.KeyFile == ""), key, "set both certificate_file and key_file, or neither")
+	hasSecond := files.SecondCertificateFile != ""
+	v.require(hasSecond == (files.SecondKeyFile != ""), key, "set both second_certificate_file and second_key_file, or neither")
+	v.require(!hasSecond || files.CertificateFile != "", key, "second_certificate_file needs certificate_file")
 }
 
 func (v *validator) checkLink(n *Node) {

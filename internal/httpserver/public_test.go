@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
-	"path/filepath"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -19,9 +18,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
-	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -52,9 +51,8 @@ func startPublicServer(t *testing.T, isSecure bool, configure func(*PublicOption
 	}
 	options.Engine = delivery.StartEngine(t.Context(), options.Limiter, 1)
 	if isSecure {
-		root := t.TempDir()
-		requireNoError(t, auth.CreateKeys(root))
-		certificate, err := tls.LoadX509KeyPair(filepath.Join(root, "relay", "node.crt"), filepath.Join(root, "relay", "node.key"))
+		files := writeCertificate(t, scenario.KeyECDSA)
+		certificate, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
 		requireNoError(t, err)
 		options.TLS = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 			s.signatureCount.Add(1)

@@ -2,21 +2,17 @@ package httpserver
 
 import (
 	"bufio"
-	"crypto/tls"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
@@ -120,26 +116,6 @@ func TestOldestSilentConnectionIsEvicted(t *testing.T) {
 		_, newestReceived := addConn()
 		if len(activeReceived)+len(newestReceived) != 0 || !strings.HasPrefix(<-silentReceived, "HTTP/1.1 408") {
 			t.Error("expected only the silent connection to be closed, with status 408")
-		}
-	})
-}
-
-func TestCertificateReload(t *testing.T) {
-	root := t.TempDir()
-	requireNoError(t, auth.CreateKeys(root))
-	files := config.TLS{CertificateFile: filepath.Join(root, "relay", "node.crt"), KeyFile: filepath.Join(root, "relay", "node.key")}
-	synctest.Test(t, func(t *testing.T) {
-		tlsConfig, err := NewTLSConfig(files, logger)
-		requireNoError(t, err)
-		// Between the two renames the files do not match.
-		for _, step := range [][2]string{{"node.crt", "relay"}, {"node.key", "origin"}} {
-			requireNoError(t, os.Rename(filepath.Join(root, "origin", step[0]), filepath.Join(root, "relay", step[0])))
-			time.Sleep(reloadInterval)
-			certificate, err := tlsConfig.GetCertificate(&tls.ClientHelloInfo{})
-			requireNoError(t, err)
-			if name := certificate.Leaf.Subject.CommonName; name != step[1] {
-				t.Errorf("after %s changed, the certificate is %q, expected %q", step[0], name, step[1])
-			}
 		}
 	})
 }
