@@ -5,7 +5,6 @@ import (
 	"embed"
 	"net/http"
 	"path"
-	"strconv"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
@@ -34,16 +33,4 @@ func AddRoutes(mux *http.ServeMux) {
 			http.NotFound(w, request)
 		}
 	})
-}
-
-func serveFile(w http.ResponseWriter, request *http.Request, name, contentType string) {
-	content, err := readFile(name)
-	if err != nil {
-		http.NotFound(w, request)
-		return
-	}
-	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("Content-Length", strconv.Itoa(len(content)))
-	w.Header().Set("Cache-Control", "max-age=300")
-	w.Write(content) // a write error means that the client has left
 }
