@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -45,8 +44,8 @@ func issueKeys(rootDirectory, kind string, ids []string) (paths []string, err er
 		return []string{path}, nil
 	}
 	if !isOwned || len(ids) == 0 {
-		return nil, fmt.Errorf("got %q and %d IDs, expected directory, origin, central or edge with IDs, or cloud with none",
-			kind, len(ids))
+		return nil, fmt.Errorf(
+			"got %q and %d IDs, expected directory, origin, central or edge with IDs, or cloud with none", kind, len(ids))
 	}
 	for _, identity.NodeID = range ids {
 		if err := config.ValidateName(identity.NodeID); err != nil {
@@ -89,7 +88,7 @@ func newRetireCertificatesCommand() *cobra.Command {
 	retire := func(ctx context.Context, client *admin.Client, _ []string) (admin.Trust, error) {
 		rootDirectory := command.Flag("keys").Value.String()
 		if _, err := auth.LoadRoleKeys(rootDirectory, topology.RoleDirectory); err != nil {
-			return admin.Trust{}, errors.Join(errors.New("--keys (VOKALO_KEYS) must name all that vokalo init wrote"), err)
+			return admin.Trust{}, fmt.Errorf("--keys (VOKALO_KEYS) must name all that vokalo init wrote: %w", err)
 		}
 		trust, err := client.WithdrawCredentials(ctx, admin.Withdrawal{SharedCertificates: true, IsForced: *isForced})
 		if err != nil {

@@ -35,7 +35,8 @@ func (k *Keys) IssueCloudCertificate(id string, publicKey ed25519.PublicKey) ([]
 		return nil, errors.New("this replica has the shared certificate, which issues no others")
 	}
 	replica := issuer{k.certificate.Leaf, k.certificate.PrivateKey.(ed25519.PrivateKey)}
-	der, err := replica.issueCertificate(Identity{Role: topology.RoleRelay, NodeID: id, Tier: topology.TierCloud}, publicKey)
+	identity := Identity{Role: topology.RoleRelay, NodeID: id, Tier: topology.TierCloud}
+	der, err := replica.issueCertificate(identity, publicKey)
 	return slices.Concat(encodeCertificate(der), encodeCertificate(replica.certificate.Raw)), err
 }
 

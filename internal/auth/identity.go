@@ -96,7 +96,9 @@ func (i issuer) issueCertificate(identity Identity, publicKey ed25519.PublicKey)
 
 func newCertificateTemplate(subject pkix.Name) *x509.Certificate {
 	now := time.Now()
-	return &x509.Certificate{Subject: subject, NotBefore: now.Add(-24 * time.Hour), NotAfter: now.Add(certificateLifetime)}
+	return &x509.Certificate{
+		Subject: subject, NotBefore: now.Add(-24 * time.Hour), NotAfter: now.Add(certificateLifetime),
+	}
 }
 
 func permitIssuing(template *x509.Certificate) {

@@ -171,7 +171,7 @@ func (k *Keys) loadCertificate(directory string) error {
 	if errors.Is(err, fs.ErrNotExist) && k.Tier == topology.TierCloud {
 		return nil
 	} else if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("there is no certificate for %v; create its keys with `vokalo issue-keys`: %w", k.Identity, err)
+		return fmt.Errorf("%v has no certificate; create its keys with `vokalo issue-keys`: %w", k.Identity, err)
 	} else if err != nil {
 		return err
 	}

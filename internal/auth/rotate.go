@@ -33,7 +33,8 @@ var rotatedFiles = append([]string{grantPrivateFile}, publicFiles...)
 // and each step's files are derived from them, so an interrupted step can be repeated.
 func RotateKeys(rootDirectory string, step RotationStep) error {
 	if hasSharedKeys(rootDirectory) {
-		return fmt.Errorf("%s has the shared keys of an earlier release; run `vokalo trust retire-certificates` first", rootDirectory)
+		return fmt.Errorf("%s has the shared keys of an earlier release; run `vokalo trust retire-certificates` first",
+			rootDirectory)
 	}
 	workspace := getRotationDirectory(rootDirectory)
 	stepPath := filepath.Join(workspace, "step")

@@ -145,7 +145,9 @@ func (k *Keys) SignGrant(grant Grant) (string, error) {
 	if len(k.grantPrivate) == 0 {
 		return "", fmt.Errorf("the keys of %v cannot sign a grant", k.Identity)
 	}
-	return signClaims(k.grantPrivate[0], scopeGrant, grant.Stream, claims{Epoch: grant.Epoch, Show: grant.Show, AddedShard: grant.AddedShard, Headroom: grant.Headroom})
+	return signClaims(k.grantPrivate[0], scopeGrant, grant.Stream, claims{
+		Epoch: grant.Epoch, Show: grant.Show, AddedShard: grant.AddedShard, Headroom: grant.Headroom,
+	})
 }
 
 // VerifyGrant decodes a grant signed by the directory.

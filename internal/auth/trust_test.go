@@ -31,13 +31,15 @@ func TestTicketKeyIsReplacedInSteps(t *testing.T) {
 	_, root := createKeyring(t)
 	synctest.Test(t, func(t *testing.T) {
 		directory := issueAndLoad(t, root, replicaIdentity)
-		early, late, revoked := issueAndLoad(t, root, edgeIdentity), issueAndLoad(t, root, edgeIdentity), issueAndLoad(t, root, edgeIdentity)
+		early, late := issueAndLoad(t, root, edgeIdentity), issueAndLoad(t, root, edgeIdentity)
+		revoked := issueAndLoad(t, root, edgeIdentity)
 		isAccepted := func(issuer, verifier *Keys) bool {
 			ticket := issuer.SignTicket(Ticket{Kind: TicketResume, NotBefore: time.Now()}, "shop")
 			_, err := verifier.VerifyTicket(ticket, "shop", time.Now())
 			return err == nil
 		}
-		if _, err := early.VerifyTicket(late.SignTicket(Ticket{}, "shop"), "shop", time.Now()); !errors.Is(err, ErrNoTicketKey) {
+		_, err := early.VerifyTicket(late.SignTicket(Ticket{}, "shop"), "shop", time.Now())
+		if !errors.Is(err, ErrNoTicketKey) {
 			t.Errorf("a relay without a key gives %v, expected ErrNoTicketKey", err)
 		}
 		for _, relay := range []*Keys{early, late, revoked} {
@@ -73,7 +75,9 @@ func TestWithdrawnCertificatesAreRefused(t *testing.T) {
 	requireNoError(t, errors.Join(keys.origin.CheckPeer(edgeIdentity), keys.origin.CheckPeer(shared)))
 	keys.origin.SetTrust(topology.Trust{Generation: 1, RevokedIDs: []string{edgeIdentity.NodeID}})
 	keys.origin.SetTrust(topology.Trust{}) // as from an outdated directory
-	for identity, isAccepted := range map[Identity]bool{edgeIdentity: false, shared: false, {}: false, admin: true, replicaIdentity: true} {
+	for identity, isAccepted := range map[Identity]bool{
+		edgeIdentity: false, shared: false, {}: false, admin: true, replicaIdentity: true,
+	} {
 		if err := keys.origin.CheckPeer(identity); (err == nil) != isAccepted {
 			t.Errorf("%v gives %v", identity, err)
 		}
@@ -95,7 +99,8 @@ func TestReplicaIssuesOnlyCloudCertificates(t *testing.T) {
 	}
 
 	forged := &Keys{Identity: Identity{Role: topology.RoleAdmin}, authorities: replica.authorities}
-	files, err := issuer{replica.certificate.Leaf, replica.certificate.PrivateKey.(ed25519.PrivateKey)}.issueFiles(forged.Identity)
+	thief := issuer{replica.certificate.Leaf, replica.certificate.PrivateKey.(ed25519.PrivateKey)}
+	files, err := thief.issueFiles(forged.Identity)
 	requireNoError(t, err)
 	chain := append(files[certificateFile], encodeCertificate(replica.certificate.Leaf.Raw)...)
 	requireNoError(t, forged.setCertificate(chain, files[privateKeyFile]))
@@ -107,7 +112,8 @@ func TestReplicaIssuesOnlyCloudCertificates(t *testing.T) {
 func TestSharedStreamKeysLastUntilTheyAreRetired(t *testing.T) {
 	_, root := createKeyring(t)
 	secret := encodePEM("VOKALO TICKET SECRET", generateSecret())
-	requireNoError(t, errors.Join(os.WriteFile(filepath.Join(root, "relay", sharedSecretFile), secret, 0o600), writeCompactKey(root)))
+	requireNoError(t, os.WriteFile(filepath.Join(root, "relay", sharedSecretFile), secret, 0o600))
+	requireNoError(t, writeCompactKey(root))
 	signToken := func() string {
 		token, err := loadKeyring(t, root).admin.SignCompactToken("shop", newPublishRight(time.Hour))
 		requireNoError(t, err)
@@ -145,7 +151,8 @@ func TestRotationReissuesNodeKeys(t *testing.T) {
 	reissued, err := LoadNodeKeys(filepath.Join(root, nodesDirectory, edgeIdentity.NodeID), edgeIdentity)
 	requireNoError(t, err)
 	for keys, isAccepted := range map[*Keys]bool{original: false, reissued: true} {
-		if _, err := connectPeers(t, keys, loadKeyring(t, root).origin, topology.RoleOrigin); (err == nil) != isAccepted {
+		_, err := connectPeers(t, keys, loadKeyring(t, root).origin, topology.RoleOrigin)
+		if (err == nil) != isAccepted {
 			t.Errorf("expected acceptance %t, got error %v", isAccepted, err)
 		}
 	}

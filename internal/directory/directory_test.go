@@ -92,11 +92,7 @@ func TestSecondProcessWithSameIDWaitsForTheFirstToStop(t *testing.T) {
 	first := cluster.startRelay("twin", topology.TierCentral)
 	waitUntil(t, "the first process is activated", first.IsActivated)
 	second := cluster.startRelay("twin", topology.TierCentral)
-	waitUntil(t, "the status names the second process", func() bool {
-		return slices.ContainsFunc(cluster.getStatus().Problems, func(problem admin.Problem) bool {
-			return problem.Kind == string(topology.FaultDuplicateNode) && problem.Node == "twin"
-		})
-	})
+	cluster.waitForDuplicate("twin")
 	if !first.IsActivated() || second.IsActivated() {
 		t.Fatal("the second process has displaced the first")
 	}
@@ -122,6 +118,15 @@ func TestDisplacedProcessDoesNotActivateAgain(t *testing.T) {
 	if first.IsActivated() || !second.IsActivated() {
 		t.Fatal("the displaced process activated again")
 	}
+	cluster.waitForDuplicate("twin")
+}
+
+func (c *testCluster) waitForDuplicate(id string) {
+	waitUntil(c.t, "the status names the second process", func() bool {
+		return slices.ContainsFunc(c.getStatus().Problems, func(problem admin.Problem) bool {
+			return problem.Kind == string(topology.FaultDuplicateNode) && problem.Node == id
+		})
+	})
 }
 
 func TestStreamsAreReportedSpreadEndedAndRevoked(t *testing.T) {

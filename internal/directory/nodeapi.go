@@ -23,11 +23,13 @@ func (s *server) newNodeHandler() http.Handler {
 	mux.Handle("POST "+pathRaft, s.requireRole(s.node, topology.RoleDirectory))
 	mux.Handle("GET "+pathReplica, s.requireRole(http.HandlerFunc(s.serveReplicaStatus), topology.RoleDirectory))
 	mux.Handle("/v1/", s.requireRole(s.requireAdminToken(s.newLeaderAdminHandler()), topology.RoleDirectory))
-	mux.Handle("POST "+protocol.PathHeartbeat, s.requireRole(adaptNodeCall(s, (*term).handleHeartbeat), topology.RoleRelay, topology.RoleOrigin))
+	mux.Handle("POST "+protocol.PathHeartbeat,
+		s.requireRole(adaptNodeCall(s, (*term).handleHeartbeat), topology.RoleRelay, topology.RoleOrigin))
 	mux.Handle("POST "+protocol.PathOpen, s.requireRole(adaptNodeCall(s, (*term).handleOpen), topology.RoleRelay))
 	mux.Handle("POST "+protocol.PathRenew, s.requireRole(adaptNodeCall(s, (*term).handleRenew), topology.RoleRelay))
 	mux.Handle("POST "+protocol.PathDrain, s.requireRole(adaptNodeCall(s, (*term).handleDrain), topology.RoleRelay))
-	mux.Handle("POST "+protocol.PathCheckToken, s.requireRole(adaptNodeCall(s, (*term).handleTokenCheck), topology.RoleRelay))
+	mux.Handle("POST "+protocol.PathCheckToken,
+		s.requireRole(adaptNodeCall(s, (*term).handleTokenCheck), topology.RoleRelay))
 	mux.HandleFunc("POST "+protocol.PathEnroll, s.serveEnroll)
 	return mux
 }
@@ -71,7 +73,9 @@ func getStatusCode(err error) int {
 }
 
 // adaptNodeCall serves handle on the leader.
-func adaptNodeCall[Request any](s *server, handle func(*term, context.Context, auth.Identity, *Request) (any, error)) http.Handler {
+func adaptNodeCall[Request any](
+	s *server, handle func(*term, context.Context, auth.Identity, *Request) (any, error),
+) http.Handler {
 	call := func(request *http.Request) ([]byte, error) {
 		current, err := s.getTerm()
 		if err != nil {
@@ -109,7 +113,8 @@ func (t *term) handleOpen(ctx context.Context, peer auth.Identity, request *prot
 	if err != nil {
 		return nil, err
 	}
-	result, err := t.commit(ctx, state.Command{Open: &state.Open{Stream: request.Stream, TokenIssuedAt: issuedAt, NamesShow: true}})
+	open := &state.Open{Stream: request.Stream, TokenIssuedAt: issuedAt, NamesShow: true}
+	result, err := t.commit(ctx, state.Command{Open: open})
 	if err != nil {
 		return nil, err
 	}

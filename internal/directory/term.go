@@ -34,7 +34,7 @@ type term struct {
 	tracker *leader.Tracker
 	history admin.History
 	events  health.EventStore
-	// contestedAt has, by node, the time at which a second process last tried to activate.
+	// contestedAt has, by node, the time at which a second process was last heard.
 	contestedAt map[string]time.Duration
 
 	timelineMutex sync.Mutex // taken before server.mutex

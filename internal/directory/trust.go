@@ -42,7 +42,9 @@ func (u *sharedKeyUsers) recordCall(name string, peer auth.Identity) {
 func (u *sharedKeyUsers) listNames() []string {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	maps.DeleteFunc(u.heardAt, func(_ string, heardAt time.Time) bool { return time.Since(heardAt) > leader.LeaseDuration })
+	maps.DeleteFunc(u.heardAt, func(_ string, heardAt time.Time) bool {
+		return time.Since(heardAt) > leader.LeaseDuration
+	})
 	return slices.Sorted(maps.Keys(u.heardAt))
 }
 
@@ -133,14 +135,16 @@ func (s *server) serveEnroll(writer http.ResponseWriter, request *http.Request) 
 // handleEnroll needs no certificate: the launch token authenticates the caller.
 func (t *term) handleEnroll(ctx context.Context, _ auth.Identity, request *protocol.EnrollRequest) (any, error) {
 	if !t.keys.IsLaunchToken(request.Token, request.NodeID) {
-		return nil, fmt.Errorf("%w: the launch token was not issued for instance %.80q", leader.ErrForbidden, request.NodeID)
+		return nil, fmt.Errorf("%w: the launch token was not issued for instance %.80q",
+			leader.ErrForbidden, request.NodeID)
 	}
 	if size := len(request.PublicKey); size != ed25519.PublicKeySize {
 		return nil, fmt.Errorf("%w: public_key has %d bytes, expected %d", state.ErrInvalid, size, ed25519.PublicKeySize)
 	}
 	chain, err := t.keys.IssueCloudCertificate(request.NodeID, request.PublicKey)
 	if err == nil {
-		err = t.execute(ctx, state.Command{Enroll: &state.Enrollment{NodeID: request.NodeID, PublicKey: request.PublicKey}})
+		enrollment := &state.Enrollment{NodeID: request.NodeID, PublicKey: request.PublicKey}
+		err = t.execute(ctx, state.Command{Enroll: enrollment})
 	}
 	if err != nil {
 		t.logger.Warn("instance not enrolled", "node", request.NodeID, "error", err)
@@ -201,15 +205,21 @@ func (t *term) checkActivation(peer auth.Identity, heartbeat *protocol.Heartbeat
 	return fmt.Errorf("%w: another process is running as node %q", state.ErrUnavailable, node.ID)
 }
 
-// addDuplicateFault adds to a node's report that checkActivation has recently refused a second process.
+// addDuplicateFault adds to a node's report that a second process has its certificate: one that checkActivation has
+// refused, or one that was displaced and still runs.
 func (t *term) addDuplicateFault(heartbeat *protocol.Heartbeat) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	node := t.state.Nodes[heartbeat.NodeID]
 	contestedAt, isContested := t.contestedAt[heartbeat.NodeID]
-	if isContested && heartbeat.Activate == nil && t.getElapsed()-contestedAt < leader.LeaseDuration {
+	switch {
+	case node == nil || heartbeat.Activate != nil:
+	case node.BootID != heartbeat.BootID:
+		t.contestedAt[node.ID] = t.getElapsed()
+	case isContested && t.getElapsed()-contestedAt < leader.LeaseDuration:
 		fault := topology.Fault{Kind: topology.FaultDuplicateNode, Detail: "has a second process with its certificate"}
 		heartbeat.Report.Faults = append(heartbeat.Report.Faults, fault)
-	} else {
-		delete(t.contestedAt, heartbeat.NodeID)
+	default:
+		delete(t.contestedAt, node.ID)
 	}
 }

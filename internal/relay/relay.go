@@ -57,7 +57,7 @@ type relay struct {
 
 // Run serves until ctx ends, and then drains before it returns.
 func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer prometheus.Registerer) error {
-	keys, err := agent.LoadKeys(ctx, node, auth.NewIdentity(node.Describe(topology.RoleRelay)), logger)
+	keys, err := agent.LoadRelayKeys(ctx, node, logger)
 	if err != nil {
 		return err
 	}

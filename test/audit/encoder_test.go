@@ -34,7 +34,8 @@ func (w *workload) startEncoder(relays ...*node) *encoder {
 			target := fmt.Sprintf("rtmp://%s/live/%s?token=%s", relay.rtmpAddress, encoderStream, w.publishToken)
 			output, err := exec.CommandContext(w.clientContext, "ffmpeg", "-v", "error", "-re", "-stream_loop", "-1",
 				"-i", "../../internal/media/clip/clip.mp4", "-c", "copy", "-f", "flv", target).CombinedOutput()
-			w.addEvent(event{Kind: kindFault, Node: relay.id, Detail: fmt.Sprintf("ffmpeg exited: %v %.200s", err, output)})
+			detail := fmt.Sprintf("ffmpeg exited: %v %.200s", err, output)
+			w.addEvent(event{Kind: kindFault, Node: relay.id, Detail: detail})
 		}
 	})
 	return e
@@ -49,13 +50,15 @@ func (e *encoder) verifyRecording(replayToken string) {
 			LastIndex    int `json:"last_index"`
 		}
 	}
+	listURL := e.centrals[2].publicURL + "/v1/streams/" + encoderStream + "/broadcasts"
 	e.waitUntil("the encoder's recording is listed", func() bool {
-		status, body := e.fetchURL("GET", e.centrals[2].publicURL+"/v1/streams/"+encoderStream+"/broadcasts", replayToken)
+		status, body := e.fetchURL("GET", listURL, replayToken)
 		return status == http.StatusOK && json.Unmarshal(body, &listing) == nil
 	})
 	var stored time.Duration
 	for _, broadcast := range listing.Broadcasts {
-		if stored += time.Duration(broadcast.SegmentCount) * time.Second; broadcast.SegmentCount <= broadcast.LastIndex-broadcast.FirstIndex {
+		stored += time.Duration(broadcast.SegmentCount) * time.Second
+		if broadcast.SegmentCount <= broadcast.LastIndex-broadcast.FirstIndex {
 			e.t.Errorf("a broadcast of the encoder has holes: %+v", broadcast)
 		}
 	}

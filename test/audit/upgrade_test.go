@@ -29,7 +29,8 @@ func TestUpgrade(t *testing.T) {
 
 func checkUpgradeCoverage(history []event, report reportFunc) {
 	counts := countEvents(history)
-	for name := range strings.FieldsSeq("acked stored segment part ended granted hall_down removable playlist hls_segment") {
+	const expected = "acked stored segment part ended granted hall_down removable playlist hls_segment"
+	for name := range strings.FieldsSeq(expected) {
 		if counts[name] == 0 {
 			report(event{}, "the history has no %s event", name)
 		}

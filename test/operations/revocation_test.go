@@ -32,7 +32,8 @@ const revocationDeadline = 5 * time.Second
 type watchedSession struct{ segmentCount, connectionCount, renewalCount atomic.Int32 }
 
 func startSession(t *testing.T, relayURL, token string) *watchedSession {
-	viewer, err := client.NewViewer(client.ViewerOptions{Entries: []string{relayURL}, Pinned: true, Stream: stream, Token: token})
+	options := client.ViewerOptions{Entries: []string{relayURL}, Pinned: true, Stream: stream, Token: token}
+	viewer, err := client.NewViewer(options)
 	requireNoError(t, err)
 	t.Cleanup(viewer.Close)
 	s := &watchedSession{}
@@ -73,7 +74,8 @@ func startHLSSession(t *testing.T, relayURL, token string) (failureCount *atomic
 	go func() {
 		for ; t.Context().Err() == nil; time.Sleep(500 * time.Millisecond) {
 			request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, playlistURL.String(), nil)
-			if response, _, err := sendRequest(new(http.Transport), request); err != nil || response.StatusCode != http.StatusOK {
+			response, _, err := sendRequest(new(http.Transport), request)
+			if err != nil || response.StatusCode != http.StatusOK {
 				failureCount.Add(1)
 			}
 		}
@@ -129,8 +131,7 @@ func TestRevocation(t *testing.T) {
 	}
 	revokedSession := startSession(t, c.getURL(stolenID), c.playToken)
 	// Its token has expired by the time of the failover, which therefore needs a renewed ticket.
-	expiringToken, err := c.GetKeys().SignToken(auth.ScopePlay, stream, time.Now().Add(-time.Hour), time.Hour-50*time.Second)
-	requireNoError(t, err)
+	expiringToken := signToken(t, c.GetKeys(), auth.ScopePlay, stream, time.Now().Add(-time.Hour-50*time.Second))
 	expiresAt := time.Now().Add(10 * time.Second)
 	otherSession := startSession(t, c.getURL("edge-1-2"), expiringToken)
 	hlsFailureCount := startHLSSession(t, c.getURL("edge-1-3"), c.playToken)
@@ -149,7 +150,8 @@ func TestRevocation(t *testing.T) {
 			t.Errorf("%s still has a link to the revoked edge, or accepts a new one (error %v)", id, err)
 		}
 	}
-	if status := c.callLeader(t, protocol.PathHeartbeat, protocol.Heartbeat{NodeID: stolenID}); status != http.StatusForbidden {
+	heartbeat := protocol.Heartbeat{NodeID: stolenID}
+	if status := c.callLeader(t, protocol.PathHeartbeat, heartbeat); status != http.StatusForbidden {
 		t.Errorf("the revoked edge's heartbeat got %d, expected 403", status)
 	}
 
@@ -201,11 +203,14 @@ func TestCloudRelayEnrollsWithSingleUseToken(t *testing.T) {
 		configure := options.Configure
 		options.Configure = func(node *config.Node) {
 			configure(node)
-			node.Directory.Cloud = config.Cloud{Quota: 1, NodeMbps: 1000, Command: []string{"sh", "-c", script, launches}}
+			command := []string{"sh", "-c", script, launches}
+			node.Directory.Cloud = config.Cloud{Quota: 1, NodeMbps: 1000, Command: command}
 		}
 	})
-	sale := admin.Sale{ID: "sale", Stream: stream, Opens: time.Now().Add(time.Minute), Ends: time.Now().Add(time.Hour), ExpectedViewers: 1e6}
-	sale.Bitrates = []uint64{1e6}
+	sale := admin.Sale{
+		ID: "sale", Stream: stream, Opens: time.Now().Add(time.Minute), Ends: time.Now().Add(time.Hour),
+		ExpectedViewers: 1e6, Bitrates: []uint64{1e6},
+	}
 	_, err := c.Admin.AddSale(t.Context(), sale)
 	requireNoError(t, err)
 	var paths []string
@@ -216,7 +221,8 @@ func TestCloudRelayEnrollsWithSingleUseToken(t *testing.T) {
 	token, err := os.ReadFile(paths[0])
 	requireNoError(t, err)
 	id, variables := filepath.Base(paths[0]), []string{"VOKALO_LAUNCH_TOKEN=" + strings.TrimSpace(string(token))}
-	image, disk := strings.TrimSpace(requireSuccess(t, "issue-keys", c.KeyDirectory, "cloud")), harness.CreateDirectory(t)
+	image := strings.TrimSpace(requireSuccess(t, "issue-keys", c.KeyDirectory, "cloud"))
+	disk := harness.CreateDirectory(t)
 	requireRefusal := func(id, expected string) {
 		t.Helper()
 		ctx, cancel := context.WithTimeout(t.Context(), harness.WaitTimeout)

@@ -92,7 +92,8 @@ func (c *stolenEdge) callLeader(t *testing.T, path string, message any) (statusC
 	address := cluster.GetNodeAddress(c.FindNode(status.Leader).Link.GetEndpoint())
 	request, err := http.NewRequest(http.MethodPost, "https://"+address+path, bytes.NewReader(body))
 	requireNoError(t, err)
-	response, _, err := sendRequest(&http.Transport{TLSClientConfig: c.keys.NewClientConfig(topology.RoleDirectory)}, request)
+	transport := &http.Transport{TLSClientConfig: c.keys.NewClientConfig(topology.RoleDirectory)}
+	response, _, err := sendRequest(transport, request)
 	requireNoError(t, err)
 	return response.StatusCode
 }
@@ -205,7 +206,8 @@ func (c *stolenEdge) testArchive(t *testing.T) {
 		return call(history.WithReplayToken(t.Context(), token), origin)
 	}
 	readSegment := func(ctx context.Context, origin *history.Client) error {
-		return origin.ReadSegments(ctx, stream, first, first, history.AllRenditions, func(history.Result) error { return nil })
+		discard := func(history.Result) error { return nil }
+		return origin.ReadSegments(ctx, stream, first, first, history.AllRenditions, discard)
 	}
 	listBroadcasts := func(ctx context.Context, origin *history.Client) error {
 		_, err := origin.ListBroadcasts(ctx, stream, 0)
@@ -215,7 +217,8 @@ func (c *stolenEdge) testArchive(t *testing.T) {
 	for _, call := range []func(context.Context, *history.Client) error{readSegment, listBroadcasts} {
 		requireNoError(t, callOrigin(validToken, call))
 		for name, token := range map[string]string{
-			"no": "", "a play": c.playToken, "another seller's": signToken(t, c.GetKeys(), auth.ScopeReplay, "thief", time.Now()),
+			"no": "", "a play": c.playToken,
+			"another seller's": signToken(t, c.GetKeys(), auth.ScopeReplay, "thief", time.Now()),
 		} {
 			if err := callOrigin(token, call); err == nil || !strings.Contains(err.Error(), "token") {
 				t.Errorf("with %s token the error is %v, expected a refusal of the token", name, err)

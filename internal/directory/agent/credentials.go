@@ -15,6 +15,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -26,16 +27,17 @@ const (
 	maxConcurrentTokenChecks = 64
 )
 
-// LoadKeys returns the keys of the node with identity. At a cloud relay's first start, it waits until the directory
+// LoadRelayKeys returns a relay's keys. At a cloud relay's first start, it waits until the directory
 // has exchanged the launch token for a certificate, or ctx ends.
-func LoadKeys(ctx context.Context, settings config.Node, identity auth.Identity, logger *slog.Logger) (*auth.Keys, error) {
+func LoadRelayKeys(ctx context.Context, settings config.Node, logger *slog.Logger) (*auth.Keys, error) {
+	identity := auth.NewIdentity(settings.Describe(topology.RoleRelay))
 	keys, err := auth.LoadNodeKeys(settings.KeyDirectory, identity)
 	if err != nil || keys.HasCertificate() {
 		return keys, err
 	}
 	return keys, keys.Enroll(settings.DataDirectory, func(publicKey ed25519.PublicKey) ([]byte, error) {
 		if settings.Relay.LaunchToken == "" {
-			return nil, errors.New("key_directory has no certificate, and relay.launch_token (VOKALO_LAUNCH_TOKEN) is empty")
+			return nil, errors.New("key_directory has no certificate, and VOKALO_LAUNCH_TOKEN is empty")
 		}
 		client := newLeaderClient(protocol.NewHTTPClient(keys), settings.Replicas, logger)
 		defer client.httpClient.CloseIdleConnections()
@@ -90,7 +92,8 @@ func (a *Agent) AuthorizePublisher(ctx context.Context, stream, token string) *w
 	return nil
 }
 
-func (a *Agent) requestTokenCheck(ctx context.Context, request protocol.OpenRequest) (reply protocol.TokenReply, err error) {
+func (a *Agent) requestTokenCheck(ctx context.Context, request protocol.OpenRequest) (protocol.TokenReply, error) {
+	var reply protocol.TokenReply
 	ctx, cancel := context.WithTimeout(ctx, tokenCheckTimeout)
 	defer cancel()
 	select {
@@ -99,7 +102,7 @@ func (a *Agent) requestTokenCheck(ctx context.Context, request protocol.OpenRequ
 	case <-ctx.Done():
 		return reply, ctx.Err()
 	}
-	err = a.client.callLeader(ctx, protocol.PathCheckToken, request, &reply)
+	err := a.client.callLeader(ctx, protocol.PathCheckToken, request, &reply)
 	return reply, err
 }
 

@@ -57,7 +57,7 @@ var Kinds = []Kind{
 	{KindDeliveryLate, critical, 2500 * time.Millisecond, "Some of its viewers are over 4 s behind live, or skip segments.", "Delivery is late"},
 	{KindAcksWaiting, critical, 2 * time.Second, "Its broadcasters' segments are not confirmed as stored in both halls.", "Acks are waiting"},
 	{string(topology.FaultDuplicateNode), critical, 4 * time.Second,
-		"The second process is refused while the first runs. It may be a stolen copy.", "A node was stolen"},
+		"Only one of them serves as the node. Either may be a stolen copy.", "A node was stolen"},
 	{KindRelayDown, warning, 0, "Its capacity is lost. Its clients resume at other relays; RTMP encoders must reconnect.", "A relay is down"},
 	{string(topology.FaultIsolated), warning, 3 * time.Second, "It admits no viewer, and hands its own to other relays.", "A relay is down"},
 	{string(topology.FaultUpstreamShort), warning, 0, "Viewers of the least watched streams are queued. The most watched stay on time.", "A shared link is full"},

@@ -38,7 +38,7 @@ func (s *State) withdrawCredentials(withdrawal Withdrawal) error {
 		case len(id) > maxTextLength:
 			return fmt.Errorf("%w: the node ID has %d bytes, and the limit is %d", ErrInvalid, len(id), maxTextLength)
 		case len(trust.RevokedIDs) >= maxRevokedCount:
-			return fmt.Errorf("%w: the limit of %d revoked nodes is reached; rotate the keys", ErrConflict, maxRevokedCount)
+			return fmt.Errorf("%w: %d nodes are revoked already; rotate the keys instead", ErrConflict, maxRevokedCount)
 		}
 		trust.RevokedIDs = slices.Sorted(slices.Values(slices.Concat(trust.RevokedIDs, []string{id})))
 		trust.Generation++

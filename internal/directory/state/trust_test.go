@@ -29,7 +29,9 @@ func TestLaunchTokenIsSpentOnOneKey(t *testing.T) {
 
 func TestRevocationReachesViewsAndSurvivesARestore(t *testing.T) {
 	s := New()
-	edge := topology.Node{ID: "edge-1", Role: topology.RoleRelay, Tier: topology.TierEdge, Address: "edge:1", EgressRate: 1}
+	edge := topology.Node{
+		ID: "edge-1", Role: topology.RoleRelay, Tier: topology.TierEdge, Address: "edge:1", EgressRate: 1,
+	}
 	for _, command := range []Command{
 		{Initialize: 1}, {Identify: &Identity{ClusterID: "cluster", DirectoryID: "directory"}}, {Upgrade: LatestVersion},
 		{Activate: &Activation{Node: edge, BootID: 1}},

@@ -42,9 +42,8 @@ func NewClient(baseURLs []string, secret string, signToken TokenSigner) (*Client
 		return nil, errors.New("provider client needs at least one URL")
 	}
 	// The zero Transport uses no proxy, so the secret goes only to baseURLs.
-	c := &Client{secret: secret, signToken: signToken, isDown: make([]atomic.Bool, len(baseURLs)), httpClient: &http.Client{
-		Timeout: requestTimeout, Transport: &http.Transport{IdleConnTimeout: time.Minute},
-	}}
+	c := &Client{secret: secret, signToken: signToken, isDown: make([]atomic.Bool, len(baseURLs))}
+	c.httpClient = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{IdleConnTimeout: time.Minute}}
 	for _, baseURL := range baseURLs {
 		parsed, err := url.Parse(baseURL)
 		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
