@@ -275,6 +275,9 @@ func (b *broadcaster) OnAck(_ string, epoch uint32, indexes wire.IndexRanges) {
 		sequence := segment.NewSequence(epoch, index)
 		b.record.RecordAck(b.sim.Now(), uint64(sequence), uint64(sequence))
 		b.sim.checkAck(b.planned.Name, sequence)
+		if open, _ := b.machine.GetPosition(); open.Epoch() == epoch {
+			b.sim.recordAckDelay(b.sim.Now() - b.captureStart + time.Duration(open.Index()-index-1)*verify.SegmentDuration)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/lab/verify"
+	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
@@ -21,6 +22,7 @@ const (
 	invariantIntake    = "intake_gets_what_is_left"
 	invariantRefill    = "reserve_is_refilled_first"
 	invariantRecovery  = "overload_ends_by_itself"
+	invariantAcks      = "acks_outlast_a_shortage"
 	invariantBudget    = "recovery_has_a_budget"
 )
 
@@ -39,6 +41,10 @@ const (
 
 	// From recoveryTime after the last fault, every admitted viewer of a live stream gets segments on time.
 	recoveryTime = 10 * time.Second
+
+	// While the site's link is throttled, at most maxLateAckShare of the acks come later than maxAckDelay after their capture.
+	maxAckDelay     = time.Second
+	maxLateAckShare = 0.01
 )
 
 // invariantChecker holds the evidence for the invariants.
@@ -56,6 +62,8 @@ type invariantChecker struct {
 	intakeTimes      map[*relayProcess]time.Duration
 	// faultSeenAt is the latest check at which a fault was in effect.
 	faultSeenAt time.Duration
+	// ackCount and lateAckCount are of the segments that were captured in the present throttle of the site's link.
+	ackCount, lateAckCount int
 }
 
 type syncedKey struct {
@@ -103,6 +111,37 @@ func (sim *simulation) checkInvariants() {
 	sim.checkRefill()
 	sim.checkLedgers()
 	sim.checkRecovery()
+	sim.checkShortageAcks()
+}
+
+// recordAckDelay takes the time since the end of an acknowledged segment's capture.
+func (sim *simulation) recordAckDelay(delay time.Duration) {
+	capturedAt := sim.Now() - delay
+	for index, fault := range sim.scenario.Faults {
+		isDuring := scenario.Seconds(fault.AtS) <= capturedAt && capturedAt < scenario.Seconds(fault.AtS+fault.ForS)
+		if isDuring && isSiteThrottle(&fault, sim.scenario.ResolveTarget(index)) {
+			sim.invariants.ackCount++
+			if delay > maxAckDelay {
+				sim.invariants.lateAckCount++
+			}
+		}
+	}
+}
+
+func isSiteThrottle(fault *scenario.Fault, target scenario.Target) bool {
+	return fault.Action == scenario.ActionThrottle && target.Tier == scenario.TierSite
+}
+
+func (sim *simulation) checkShortageAcks() {
+	c := &sim.invariants
+	if c.ackCount == 0 || sim.wasFaultInEffect(verify.DeliveryDeadline, isSiteThrottle) {
+		return
+	}
+	sim.trace("invariant", "acks in the shortage count=%d late=%d", c.ackCount, c.lateAckCount)
+	if float64(c.lateAckCount) > maxLateAckShare*float64(c.ackCount) {
+		sim.addBreach(invariantAcks, "%d of %d acks took over %v", c.lateAckCount, c.ackCount, maxAckDelay)
+	}
+	c.ackCount, c.lateAckCount = 0, 0
 }
 
 func (sim *simulation) checkIntake() {
@@ -180,6 +219,12 @@ func (sim *simulation) checkRecovery() {
 	c, now := &sim.invariants, sim.Now()
 	if sim.wasFaultInEffect(time.Second, func(*scenario.Fault, scenario.Target) bool { return true }) {
 		c.faultSeenAt = now
+	}
+	for _, n := range sim.edges {
+		isShort := n.isUp() && n.relay.router.GetConditions()&link.ConditionShortage != 0
+		if isShort && now-c.faultSeenAt >= recoveryTime {
+			sim.addBreach(invariantRecovery, "%s is short, and the last fault ended by %.0f s", n.getName(), c.faultSeenAt.Seconds())
+		}
 	}
 	if now-c.faultSeenAt < recoveryTime+verify.DeliveryDeadline {
 		return

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A link's load is its highest rate in a second of the calibrationSeconds before SharedLoads.From.
+	// A link's load is its highest rate in a second of the last calibrationSeconds without a fault.
 	calibrationSeconds = 5
 	// A link queues in a second in which minQueuedShare of its bytes wait. Recovery may then add maxRecoveryShare.
 	minQueuedShare   = 0.9
@@ -41,8 +41,8 @@ type sharedLink struct {
 	nominalRate float64
 	effects     faultEffects
 
-	recoverySize int // in the present second
-	carriedSizes []int
+	recoverySizes [recoveryKindCount]int // in the present second
+	carriedSizes  []int
 }
 
 // network holds the links that hosts share.
@@ -130,29 +130,45 @@ func (sim *simulation) applySiteFault(index int) {
 func (sim *simulation) measureSharedLinks() {
 	for _, l := range sim.network.links {
 		load := LinkLoad{
-			CarriedSize: l.CarriedSize, RecoverySize: l.recoverySize,
-			IsQueueing: float64(l.QueuedSize) > minQueuedShare*float64(l.CarriedSize),
+			CarriedSize: l.CarriedSize,
+			IsQueueing:  float64(l.QueuedSize) > minQueuedShare*float64(l.CarriedSize),
 		}
-		l.CarriedSize, l.QueuedSize, l.recoverySize = 0, 0, 0
+		for _, size := range l.recoverySizes {
+			load.RecoverySize += size
+		}
 		if l == sim.network.siteEgress {
 			sim.statistics.SiteLoads = append(sim.statistics.SiteLoads, load)
 		}
 		if l.Rate > 0 {
 			sim.checkBudget(l, load)
 		}
-		if l.loadShare > 0 && sim.Now() < sim.options.Conditions.Loads.From {
-			l.carriedSizes = append(l.carriedSizes, load.CarriedSize)
-		} else if count := len(l.carriedSizes); count > 0 {
-			l.nominalRate = float64(slices.Max(l.carriedSizes[max(count-calibrationSeconds, 0):])) / l.loadShare
-			l.carriedSizes = nil
-			l.applyEffects()
+		l.CarriedSize, l.QueuedSize = 0, 0
+		clear(l.recoverySizes[:])
+		if l.loadShare > 0 {
+			sim.resizeLink(l, load)
 		}
+	}
+}
+
+// resizeLink follows the audience's drift, but never what a fault or a queue has changed.
+func (sim *simulation) resizeLink(l *sharedLink, load LinkLoad) {
+	isAny := func(*scenario.Fault, scenario.Target) bool { return true }
+	if load.IsQueueing || sim.wasFaultInEffect(recoveryTime, isAny) {
+		l.carriedSizes = nil
+		return
+	}
+	l.carriedSizes = append(l.carriedSizes, load.CarriedSize)
+	if count := len(l.carriedSizes); count >= calibrationSeconds && sim.Now() >= sim.options.Conditions.Loads.From {
+		l.nominalRate = float64(slices.Max(l.carriedSizes[count-calibrationSeconds:])) / l.loadShare
+		l.applyEffects()
 	}
 }
 
 func (sim *simulation) checkBudget(l *sharedLink, load LinkLoad) {
 	carried, added := 100*float64(load.CarriedSize)/l.nominalRate, 100*float64(load.RecoverySize)/l.nominalRate
-	sim.trace(l.name, "load carried=%.0f%% recovery=%.1f%% queueing=%v", carried, added, load.IsQueueing)
+	getPercent := func(kind recoveryKind) float64 { return 100 * float64(l.recoverySizes[kind]) / l.nominalRate }
+	sim.trace(l.name, "load carried=%.0f%% duplicates=%.0f%% catch_up=%.0f%% moves=%.0f%% site_viewers=%.0f%% queueing=%v", carried,
+		getPercent(recoveryDuplicate), getPercent(recoveryCatchUp), getPercent(recoveryMove), getPercent(recoverySiteViewer), load.IsQueueing)
 	if load.IsQueueing && float64(load.RecoverySize) > maxRecoveryShare*float64(load.CarriedSize) {
 		sim.addBreach(invariantBudget, "%s queued and carried %.0f%% of its rate, and recovery took %.0f%%", l.name, carried, added)
 	}

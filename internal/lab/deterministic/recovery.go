@@ -26,6 +26,16 @@ type recoveryMeter struct {
 	chunks map[chunkKey]struct{}
 }
 
+type recoveryKind uint8
+
+const (
+	recoveryDuplicate recoveryKind = iota
+	recoveryCatchUp
+	recoveryMove
+	recoverySiteViewer
+	recoveryKindCount
+)
+
 type routeKey struct {
 	relay  *model.Process
 	stream string
@@ -56,10 +66,10 @@ type meteredSubscription struct {
 }
 
 // recordRecovery counts size bytes on the shared links between two hosts.
-func (sim *simulation) recordRecovery(from, to *model.Host, size int) {
+func (sim *simulation) recordRecovery(kind recoveryKind, from, to *model.Host, size int) {
 	for _, l := range sim.network.links {
 		if slices.Contains(sim.network.findPath(from, to), l.SharedLink) {
-			l.recoverySize += budget.GetWireSize(size)
+			l.recoverySizes[kind] += budget.GetWireSize(size)
 		}
 	}
 }
@@ -112,8 +122,14 @@ func (m *subscriptionMeter) recordReceived(frame wire.Frame) {
 	partCounts[key] = max(partCounts[key], endPart)
 	capturedAt := sim.ConvertWallTime(header.CaptureTime.Add(header.Duration))
 	isCatchUp := delivery.FirstPart == 0 && delivery.IsComplete && capturedAt < subscription.rewoundAt[header.Rendition]
-	if isDuplicate || isCatchUp || sim.Now() < subscription.movedUntil {
-		sim.recordRecovery(m.link.socket.GetPeerHost(), m.link.owner.host, len(frame.Body))
+	from, to := m.link.socket.GetPeerHost(), m.link.owner.host
+	switch {
+	case isDuplicate:
+		sim.recordRecovery(recoveryDuplicate, from, to, len(frame.Body))
+	case sim.Now() < subscription.movedUntil:
+		sim.recordRecovery(recoveryMove, from, to, len(frame.Body))
+	case isCatchUp:
+		sim.recordRecovery(recoveryCatchUp, from, to, len(frame.Body))
 	}
 }
 
@@ -129,8 +145,10 @@ func (sim *simulation) recordIngest(socket *model.Socket, gateway *node, frame w
 		totals.chunks = map[chunkKey]struct{}{}
 	}
 	key := chunkKey{socket.GetPeerHost(), chunk.Anchor.CaptureTime.Add(chunk.Offset).UnixMicro()}
-	if _, isDuplicate := totals.chunks[key]; isDuplicate || prefix.Requested {
-		sim.recordRecovery(socket.GetPeerHost(), gateway.host, len(frame.Body))
+	if _, isDuplicate := totals.chunks[key]; prefix.Requested {
+		sim.recordRecovery(recoveryCatchUp, socket.GetPeerHost(), gateway.host, len(frame.Body))
+	} else if isDuplicate {
+		sim.recordRecovery(recoveryDuplicate, socket.GetPeerHost(), gateway.host, len(frame.Body))
 	}
 	totals.chunks[key] = struct{}{}
 }

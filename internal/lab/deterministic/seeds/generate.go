@@ -74,7 +74,11 @@ func Generate(seed int64) (*scenario.Scenario, deterministic.Conditions) {
 	for index := range s.Faults {
 		replaceFault(random, s, &s.Faults[index])
 	}
-	return s, drawConditions(random, chaos.IsOverlapping(seed))
+	conditions := drawConditions(random, chaos.IsOverlapping(seed))
+	if HasSharedLinks(seed) {
+		conditions.Loads = shareLinks(random, s)
+	}
+	return s, conditions
 }
 
 // replaceFault turns some pauses of relays into CPU limits and floods of the same length.

@@ -38,7 +38,13 @@ func Run(ctx context.Context, seed int64, options deterministic.Options) (failur
 	if HasOperations(seed) { // a deletion or a restore can keep the broadcaster that a fault names off air
 		failures = slices.DeleteFunc(failures, func(failure string) bool { return strings.HasSuffix(failure, "had no target") })
 	}
-	return slices.Concat(failures, result.BrokenInvariants), result, nil
+	failures = append(failures, result.BrokenInvariants...)
+	for _, limit := range result.Report.Limits {
+		if !limit.Passed {
+			failures = append(failures, fmt.Sprintf("%s is %.3f, limit %.3f", limit.Name, limit.Value, limit.Limit))
+		}
+	}
+	return failures, result, nil
 }
 
 // Series describes a run of consecutive seeds.

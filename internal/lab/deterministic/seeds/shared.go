@@ -1,0 +1,84 @@
+package seeds
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/lab/deterministic"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+)
+
+const (
+	sharedBroadcasterCount = 200
+	sharedTailViewerCount  = 700
+	sharedStarViewerCount  = 200
+	// The links get their rates at limitedFromS, once the audience has joined.
+	limitedFromS = 20
+	// sharedRecoveryS follows each fault: 10 s for the recovery, and the rest to see that it lasts.
+	sharedRecoveryS = 20
+	// A cut costs the segments of its length, and of the time that TCP and the links need to notice its end.
+	reconnectS = 3
+	// A throttle leaves the site's link shortageShare of its load, for shortageS.
+	shortageShare, shortageS = 0.75, 15
+	minSaleReach             = 0.98
+)
+
+// HasSharedLinks reports whether the seed limits the site's link and the regions' backhauls. That is one seed in eight.
+func HasSharedLinks(seed int64) bool { return seed&7 == 4 }
+
+// shareLinks gives s a long tail whose streams load the shared links, and faults that hit those, one at a time.
+func shareLinks(random *rand.Rand, s *scenario.Scenario) deterministic.SharedLoads {
+	loads := deterministic.SharedLoads{
+		From:        limitedFromS * time.Second,
+		SiteEgress:  drawChoice(random, 0.5, 0.7, 0.8, 0.9),
+		SiteIngress: drawChoice(random, 0, 0.7, 0.9),
+		Region:      drawChoice(random, 0, 0.7, 0.9),
+	}
+	nodes := &s.Topology
+	nodes.Central = scenario.Central{Count: drawChoice(random, 3, 4, 6), Mbps: 2000}
+	nodes.Edges.Mbps = []float64{300}
+	nodes.Cloud.Quota, nodes.Cloud.Initial = 0, 0
+	nodes.SiteMbps = float64(nodes.Central.Count) * nodes.Central.Mbps // until loads.From
+	s.Broadcasters.Count = scenario.Curve{{0, 20}, {5, sharedBroadcasterCount}}
+	s.Broadcasters.MeanSessionS = 600
+	s.Channels[0].Viewers = scenario.Curve{{0, 0}, {10, sharedStarViewerCount}}
+	s.LongTail.Viewers = scenario.Curve{{0, 0}, {5, 0}, {10, sharedTailViewerCount}}
+	s.Faults = nil
+	for atS := limitedFromS + 2 + random.Float64(); ; {
+		fault, lengthS := drawSharedFault(random, loads.SiteEgress)
+		fault.AtS = math.Round(atS*100) / 100
+		if atS += lengthS + sharedRecoveryS + random.Float64(); atS > s.DurationS+sharedRecoveryS/4 {
+			return loads
+		}
+		s.Faults = append(s.Faults, fault)
+		if fault.Action == scenario.ActionThrottle {
+			s.Expect.Reach = append(s.Expect.Reach, scenario.Window{
+				FromS: math.Ceil(fault.AtS), ToS: math.Floor(fault.AtS + lengthS), Channel: s.Channels[0].Name, Min: minSaleReach,
+			})
+		}
+	}
+}
+
+// drawSharedFault returns a fault and its length. siteLoad is the share of the site's link that is in use.
+func drawSharedFault(random *rand.Rand, siteLoad float64) (fault scenario.Fault, lengthS float64) {
+	site := scenario.Target{Tier: scenario.TierSite}
+	lengthS = drawChoice(random, 0.5, 1, 1, 2, 3, 5, 10)
+	switch random.IntN(8) {
+	case 0:
+		return scenario.Fault{
+			Action: scenario.ActionThrottle, Target: site, Factor: shortageShare * siteLoad, ForS: shortageS,
+			MaxMissed: shortageS + 3*reconnectS, MayShed: true,
+		}, shortageS
+	case 1:
+		return scenario.Fault{
+			Action: scenario.ActionPartition, Target: scenario.Target{Tier: scenario.TierEdge, Select: scenario.SelectMostViewers},
+			From: []scenario.Tier{scenario.TierCentral, scenario.TierOrigin}, Direction: scenario.DirectionBoth, ForS: lengthS,
+		}, lengthS
+	case 2:
+		target := scenario.Target{Tier: scenario.TierCentral, Select: scenario.SelectMostSubscribers}
+		return scenario.Fault{Action: scenario.ActionPause, Target: target, ForS: lengthS}, lengthS
+	}
+	maxMissed := int(math.Ceil(lengthS)) + reconnectS
+	return scenario.Fault{Action: scenario.ActionPartition, Target: site, ForS: lengthS, MaxMissed: maxMissed}, lengthS
+}
