@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -29,10 +28,10 @@ type flow struct {
 	isClosed    bool
 	queuedCount int
 	lastDueAt   time.Time
-	newest      segment.Sequence // of the queued frames
-	// The frames up to skipSerial are dropped if their sequence is below skipBelow.
-	skipSerial uint64
-	skipBelow  segment.Sequence
+	queuedSize  int
+	priority    float64 // see ComputePriority
+	trimCount   int     // segments dropped by trimming, the latest at trimmedAt
+	trimmedAt   time.Time
 }
 
 // outgoing is a delivery, or without an entry a status that must follow the subscription's earlier deliveries.
@@ -42,6 +41,7 @@ type outgoing struct {
 	firstPart int
 	status    *wire.Status
 
+	size            int // of the payload
 	queuedAt, dueAt time.Time
 	serial          uint64
 }
@@ -76,13 +76,15 @@ type backlog struct {
 
 	mutex      sync.Mutex // taken after a stream's mutex
 	frames     outgoingHeap
+	size       int // of the open flows' frames
+	drain      drainMeter
 	lastSerial uint64
 	prefix     []byte
 }
 
 // GetWindow implements link.Backlog.
 func (b *backlog) GetWindow() int {
-	return max(int(float64(b.rate.Load())*windowTime.Seconds()), minWindow)
+	return max(b.convertToSize(windowTime), minWindow)
 }
 
 // GetDelay implements link.Backlog.
@@ -91,7 +93,7 @@ func (b *backlog) GetDelay() (delay time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, frame := range b.frames {
-		if !frame.isDropped() {
+		if !frame.flow.isClosed {
 			delay = max(delay, now.Sub(frame.queuedAt))
 		}
 	}
@@ -110,8 +112,11 @@ func (b *backlog) sendDelivery(f *flow, entry *Entry, firstPart int, priority fl
 		return
 	}
 	lead := time.Duration(math.Log2(priority) * float64(leadPerDoubling))
-	f.newest = max(f.newest, entry.Sequence)
-	b.pushLocked(&outgoing{flow: f, entry: entry, firstPart: firstPart, queuedAt: now, dueAt: entry.EndedAt.Add(-lead)})
+	f.priority = priority
+	b.pushLocked(&outgoing{
+		flow: f, entry: entry, firstPart: firstPart, size: len(entry.Payload) - entry.GetStart(firstPart).Size,
+		queuedAt: now, dueAt: entry.EndedAt.Add(-lead),
+	})
 }
 
 func (b *backlog) sendStatus(f *flow, status wire.Status) {
@@ -129,6 +134,7 @@ func (b *backlog) closeFlow(f *flow) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	f.isClosed = true
+	b.size -= f.queuedSize
 }
 
 // pushLocked keeps the frames of one flow in order.
@@ -138,36 +144,49 @@ func (b *backlog) pushLocked(frame *outgoing) {
 		frame.dueAt = f.lastDueAt
 	}
 	f.lastDueAt = frame.dueAt
+	if len(b.frames) == 0 {
+		b.drain = drainMeter{}
+	}
 	f.queuedCount++
+	f.queuedSize += frame.size
+	b.size += frame.size
 	b.lastSerial++
 	frame.serial = b.lastSerial
 	heap.Push(&b.frames, frame)
+}
+
+// releaseLocked accounts for a frame that leaves the heap.
+func (b *backlog) releaseLocked(frame *outgoing) {
+	frame.flow.queuedCount--
+	frame.flow.queuedSize -= frame.size
+	if !frame.flow.isClosed {
+		b.size -= frame.size
+	}
 }
 
 // Refill implements link.Backlog.
 func (b *backlog) Refill() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if len(b.frames) == 0 {
+		return
+	}
+	now := b.now()
+	if b.isTrimDueLocked(now) {
+		b.trimLocked(now)
+	}
 	for len(b.frames) > 0 && b.hasRoom() {
-		frame, now := heap.Pop(&b.frames).(*outgoing), b.now()
-		f := frame.flow
-		f.queuedCount--
-		switch {
-		case frame.isDropped():
+		frame := heap.Pop(&b.frames).(*outgoing)
+		b.releaseLocked(frame)
+		switch f := frame.flow; {
+		case f.isClosed:
 		case frame.entry == nil:
 			b.link.Send(wire.StreamStatus{ID: f.id, Status: *frame.status})
-		case frame.isExpired(now):
-			// Its viewers have a gap anyway, and a backlog that stayed just below the limit would take long to clear.
-			f.skipSerial, f.skipBelow = b.lastSerial, f.newest
-		default:
+		case !frame.isExpired(now):
+			b.drain.sentSize += frame.size
 			b.writeDeliveryLocked(f, frame.entry, frame.firstPart, true, now)
 		}
 	}
-}
-
-func (o *outgoing) isDropped() bool {
-	isSkipped := o.entry != nil && o.serial <= o.flow.skipSerial && o.entry.Sequence < o.flow.skipBelow
-	return isSkipped || o.flow.isClosed
 }
 
 // isExpired is false on a link that keeps up, since a failover's catch-up is old and may still be on time.

@@ -6,6 +6,13 @@ import (
 	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
+const (
+	// sharedFaultTime is how long a broadcaster stays at a slow gateway after another has proved no faster.
+	sharedFaultTime = 5 * time.Second
+	// maxSharedLag is the lag at which it then sends no further segment live.
+	maxSharedLag = time.Second
+)
+
 // progressMonitor decides when a connection has stalled: the gateway is silent,
 // or it does not confirm the chunks sent to it. It reads no clock.
 type progressMonitor struct {
@@ -19,6 +26,10 @@ type progressMonitor struct {
 	// confirmationDelay is then a maximum of the recent delays, which decays by 1/32 for each chunk.
 	isPrompt          bool
 	confirmationDelay time.Duration
+
+	heardSince time.Duration // the end of the latest silence
+	// Until sharedUntil, other relays are known to be as slow, so a late confirmation is no stall.
+	sharedUntil time.Duration
 }
 
 // recordSend notes a chunk of the given duration. A burst leaves at an assumed
@@ -31,6 +42,9 @@ func (m *progressMonitor) recordSend(now, duration time.Duration) {
 
 // recordStatus notes a status that confirms the connection's first receivedCount chunks.
 func (m *progressMonitor) recordStatus(now time.Duration, receivedCount uint64, isPrompt bool) {
+	if m.isSilent(now) {
+		m.heardSince = now
+	}
 	m.lastHeard, m.isPrompt = now, isPrompt
 	if receivedCount <= m.confirmedCount {
 		return
@@ -51,10 +65,16 @@ func (m *progressMonitor) isSilent(now time.Duration) bool {
 	return now-m.lastHeard >= m.timeout
 }
 
+// isSharedLinkFull reports whether the connection stays behind on a link that other broadcasters wait for too.
+func (m *progressMonitor) isSharedLinkFull(now time.Duration) bool {
+	isBehind := len(m.sendTimes) > 0 && now-max(m.sendTimes[0], m.heardSince) > maxSharedLag
+	return isBehind && now < m.sharedUntil && !m.isSilent(now)
+}
+
 // getDeadline returns when the connection counts as stalled unless a status arrives first.
 func (m *progressMonitor) getDeadline() time.Duration {
 	if len(m.sendTimes) > 0 {
-		return min(m.lastHeard+m.timeout, m.sendTimes[0]+m.getChunkTimeout())
+		return min(m.lastHeard+m.timeout, max(m.sendTimes[0]+m.getChunkTimeout(), m.sharedUntil))
 	}
 	return m.lastHeard + m.timeout
 }

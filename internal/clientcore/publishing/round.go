@@ -209,7 +209,12 @@ func (m *Machine) handleRefusal(now time.Duration, attempt *Connection, refusal 
 		m.endRound(now)
 		return
 	}
-	if refusal.Reason == wire.ReasonSharedFault && m.current != nil && !m.current.isClosed {
+	if c := m.current; refusal.Reason == wire.ReasonSharedFault && c != nil && !c.isClosed {
+		if m.state == stateResuming && !c.progress.isSilent(now) {
+			c.progress.sharedUntil = now + sharedFaultTime
+			m.stopRacing()
+			return
+		}
 		m.recordSharedFault()
 	}
 	if delay := m.pacing.refusalDelay; delay > 0 {

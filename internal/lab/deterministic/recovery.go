@@ -6,6 +6,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/lab/deterministic/model"
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -100,7 +101,7 @@ func (m *subscriptionMeter) recordSent(encoded []byte) {
 		routes[added.route]++
 		m.subscriptions[request.ID] = added
 	case wire.TypeRequest:
-		if request, _ := wire.ParseRequest(frame); request.After != 0 {
+		if request, _ := wire.ParseRequest(frame); request.After != 0 && request.After != live.FutureCursor {
 			m.subscriptions[request.ID].rewoundAt[request.Rendition] = sim.Now()
 		}
 	case wire.TypeUnsubscribe:

@@ -21,7 +21,7 @@ type Upstream interface {
 	IsIsolated() bool
 	// IsLost reports whether stream, although cached, has no source.
 	IsLost(stream string) bool
-	// AcceptsMovedViewers reports whether this relay is known to do better than one that has lost its upstream.
+	// AcceptsMovedViewers reports whether this relay is known to do no worse than the one that a viewer would leave.
 	AcceptsMovedViewers() bool
 	// MustQueue reports whether a further viewer of stream would add load to a link that is short.
 	MustQueue(stream string) bool

@@ -15,7 +15,7 @@ const shortageRetryAfter = time.Second
 // screenByUpstream refuses a viewer that would only add load to a link which this relay shares with others.
 func (c *Core) screenByUpstream(join *Join, now time.Time) Outcome {
 	query := &join.query
-	if query.Handoff == wire.HandoffUpstreamLost && !c.Upstream.AcceptsMovedViewers() {
+	if query.Handoff != "" && !c.Upstream.AcceptsMovedViewers() {
 		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay's upstream has just been late too")
 	}
 	if !c.Upstream.MustQueue(query.Stream) {

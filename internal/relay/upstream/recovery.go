@@ -15,6 +15,8 @@ const (
 	recoveryBurstTime = 30 * time.Millisecond
 	// minQueueingCount sources that queue have a common cause. One alone has failed, and its streams move.
 	minQueueingCount = 2
+	// maxQueueingGap, as after a source has trimmed its backlog, does not end a period of congestion.
+	maxQueueingGap = 1500 * time.Millisecond
 	// punctualLag allows for the interval between two heartbeats.
 	punctualLag = timing.LinkStalenessLimit - timing.LinkHeartbeatInterval
 )
@@ -23,11 +25,14 @@ const (
 // to their links meanwhile: moves between sources, direct pulls, catch-up, moved viewers and streams that return.
 type recovery struct {
 	// isCongested: several sources deliver late, or did within timing.SteadyTime.
-	isCongested bool
+	isCongested    bool
+	congestedSince time.Time // zero unless several have delivered late within maxQueueingGap
 	// isUnsteady: the relay is congested, or has no punctual source, or had no healthy one within timing.SteadyTime.
-	// The budget applies only then.
 	isUnsteady bool
 	isolatedAt time.Time
+	shortAt    time.Time // the latest evidence of a shortage
+	// isLimited: the relay is unsteady or short. The budget applies only then.
+	isLimited bool
 
 	balance    float64 // bytes; one payment may overdraw it
 	demandRate float64 // of all routes, in bytes per second
@@ -35,10 +40,13 @@ type recovery struct {
 
 // update judges sources, which have delivered receivedSize bytes since the last call.
 func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) {
-	queueingCount := 0
+	queueingCount, currentCount := 0, 0
 	for _, source := range sources {
 		if now.Sub(source.queueingAt) < timing.SteadyTime || source.unsteadyAt.Equal(now) {
 			queueingCount++
+		}
+		if now.Sub(source.queueingAt) < maxQueueingGap {
+			currentCount++
 		}
 	}
 	isAnyPunctual := slices.ContainsFunc(sources, func(source *Source) bool { return source.lag < punctualLag })
@@ -46,24 +54,39 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 	if len(sources) > 0 && !isAnyInTime {
 		r.isolatedAt = now
 	}
+	if currentCount < minQueueingCount {
+		r.congestedSince = time.Time{}
+	} else if r.congestedSince.IsZero() {
+		r.congestedSince = now
+	}
 	r.isCongested = queueingCount >= minQueueingCount
 	r.isUnsteady = r.isCongested || !isAnyPunctual || now.Sub(r.isolatedAt) < timing.SteadyTime
+	r.isLimited = r.isUnsteady || r.isShort(now)
 
 	limit := r.demandRate * recoveryBurstTime.Seconds()
 	r.balance = min(r.balance+recoveryShare*float64(receivedSize), limit)
 }
 
+func (r *recovery) isShort(now time.Time) bool { return now.Sub(r.shortAt) < shortageHoldTime }
+
+func (r *recovery) getCongestedTime(now time.Time) time.Duration {
+	if r.congestedSince.IsZero() {
+		return 0
+	}
+	return now.Sub(r.congestedSince)
+}
+
 func (r *recovery) hasBalance() bool { return r.balance >= 0 }
 
 // canAfford reports whether the relay may add load now.
-func (r *recovery) canAfford() bool { return !r.isUnsteady || r.hasBalance() }
+func (r *recovery) canAfford() bool { return !r.isLimited || r.hasBalance() }
 
 // tryPay takes size bytes from the budget if it applies, and reports whether the relay may add them.
 func (r *recovery) tryPay(size float64) bool {
 	if !r.canAfford() {
 		return false
 	}
-	if r.isUnsteady {
+	if r.isLimited {
 		r.balance -= size
 	}
 	return true

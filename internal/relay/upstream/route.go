@@ -272,8 +272,12 @@ func (r *Router) sendRequests(p *path, demand *live.Demand, now time.Time) {
 		}
 		// The first segment of a new viewer is no recovery, unless the relay is short.
 		cursor := rendition.Cursor
-		isStarting := rendition.Active && !sent.isActive && (cursor.After != 0 || r.isShort(now))
-		if (isStarting || rendition.Rewind) && !r.payForCatchUp(p, now) {
+		isStarting := rendition.Active && !sent.isActive && (cursor.After != 0 || r.recovery.isShort(now))
+		isRecovery := isStarting
+		if rendition.Rewind { // for a viewer that resumes, which pays only while a link queues
+			isRecovery = r.recovery.isCongested
+		}
+		if isRecovery && !r.payForCatchUp(p, now) {
 			cursor = live.Cursor{After: live.FutureCursor}
 		}
 		sent.isActive, sent.hasParts = rendition.Active, rendition.Parts

@@ -76,7 +76,6 @@ type Router struct {
 	witnesses witnesses
 	observed  Observations
 	rankedAt  time.Time
-	shortAt   time.Time // the latest evidence of a shortage
 
 	lostStreams, shedStreams []string // sorted, and never modified
 }

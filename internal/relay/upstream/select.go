@@ -87,7 +87,7 @@ func (r *Router) selectTargets(current *route, lease live.Lease, now time.Time) 
 	if len(candidates) == 0 && lease.Slot == "" {
 		for _, assignment := range assignments {
 			origins, isOverLimit := r.listDirectCandidates(current, assignment.Shard, now)
-			selected.addTarget(current, origins, r.recovery.isUnsteady, now)
+			selected.addTarget(current, origins, r.recovery.isLimited, now)
 			selected.isReachable = selected.isReachable || (isOverLimit || len(origins) > 0) && neededShards&(1<<assignment.Shard) != 0
 		}
 		selected.isPartial = !selected.coversShards(assignments)
@@ -96,7 +96,7 @@ func (r *Router) selectTargets(current *route, lease live.Lease, now time.Time) 
 		}
 		return selected
 	}
-	selected.addTarget(current, candidates, r.recovery.isUnsteady, now)
+	selected.addTarget(current, candidates, r.recovery.isLimited, now)
 	selected.isReachable = selected.isReachable || len(candidates) > 0
 	return selected
 }
@@ -120,6 +120,10 @@ func (r *Router) mayUse(current *route, candidate *Source, now time.Time) bool {
 	}
 	for _, p := range current.paths {
 		if current.isLateAt(p.source, now) && !candidate.isBetterThan(p.source, now) {
+			return false
+		}
+		// Its source sends the most watched streams first, so those are on time even on a link that queues.
+		if r.recovery.isCongested && p.source.isQueueing() && !current.isBehind(now) {
 			return false
 		}
 	}
@@ -172,13 +176,13 @@ func (selected *selection) coversShards(assignments topology.Assignments) bool {
 }
 
 // addTarget selects the first of candidates, unless the route works at a later one and it is too early to return.
-func (selected *selection) addTarget(current *route, candidates []target, isUnsteady bool, now time.Time) {
+func (selected *selection) addTarget(current *route, candidates []target, isLimited bool, now time.Time) {
 	if len(candidates) == 0 {
 		return
 	}
 	best := candidates[0]
 	inUse := 1 + slices.IndexFunc(candidates[1:], func(candidate target) bool { return current.findPath(candidate) != nil })
-	if inUse > 0 && (isUnsteady || now.Sub(best.source.troubledAt) < failbackDelay) {
+	if inUse > 0 && (isLimited || now.Sub(best.source.troubledAt) < failbackDelay) {
 		best, selected.isPreferred = candidates[inUse], false
 	}
 	selected.targets = append(selected.targets, best)

@@ -11,12 +11,11 @@ import (
 )
 
 const (
-	// A congested relay is short once a source has queued for shortageDelay, longer than the backlog of a cut lasts,
-	// and still lags by shortageLag. It stays so until no source has queued for shortageHoldTime.
+	// A relay is short once several sources have queued for shortageDelay, longer than the backlog of a cut lasts.
+	// It stays so until no source has queued for shortageHoldTime.
 	shortageDelay    = 6 * time.Second
-	shortageLag      = 1200 * time.Millisecond
-	shortageHoldTime = 6 * time.Second
-	// In each rankInterval, it sheds shedShare of the rate of every source that lags by that much.
+	shortageHoldTime = 5 * time.Second
+	// In each rankInterval, it sheds shedShare of the rate of every source that queues.
 	rankInterval = time.Second
 	shedShare    = 0.15
 )
@@ -68,20 +67,14 @@ func (p *path) sendAudience() {
 	}
 }
 
-func (r *Router) isShort(now time.Time) bool { return now.Sub(r.shortAt) < shortageHoldTime }
-
 // shedRoutes ends the least watched streams of each source that cannot deliver them all.
 func (r *Router) shedRoutes(now time.Time) {
+	if !r.recovery.isShort(now) && r.recovery.getCongestedTime(now) < shortageDelay {
+		return
+	}
 	for _, source := range r.sources {
-		hasQueuedLong := now.Sub(source.queueingSince) >= shortageDelay
-		isLasting := r.isShort(now) || r.recovery.isCongested && hasQueuedLong
-		if !source.isQueueing() || !isLasting {
-			continue
-		}
-		if source.lag >= shortageLag {
+		if source.isQueueing() {
 			r.shedAt(source, now)
-		} else if r.isShort(now) {
-			r.shortAt = now
 		}
 	}
 }
@@ -98,14 +91,15 @@ func (r *Router) shedAt(source *Source, now time.Time) {
 		if excess > 0 && each.hasPathAt(source) && !each.hasSubscribers {
 			excess -= each.rate
 			each.closePaths()
-			each.state, r.shortAt = stateShed, now
+			each.state = stateShed
+			r.recovery.shortAt = now
 		}
 	}
 }
 
 // acceptsStreams reports whether the relay may add a stream. In a shortage the budget lets its demand rise again.
 func (r *Router) acceptsStreams(now time.Time) bool {
-	if !r.isShort(now) {
+	if !r.recovery.isShort(now) {
 		return true
 	}
 	return r.recovery.hasBalance() && !slices.ContainsFunc(r.sources, (*Source).isQueueing)

@@ -17,8 +17,6 @@ const (
 	sourceIdleTimeout = 10 * time.Second
 	// healthLogInterval bounds the log of a source whose health flaps, as all do on an overloaded machine.
 	healthLogInterval = 5 * time.Second
-	// maxQueueingGap, as of a few retransmissions, does not end a period in which a source queues.
-	maxQueueingGap = time.Second
 )
 
 // Link is the part of a link.Conn that a Router uses. Its methods must not block.
@@ -44,9 +42,8 @@ type Source struct {
 	unreachableShards uint64 // a healthy parent's Router.GetUnreachableShards
 
 	healthyAt, troubledAt time.Time // the latest at which it was healthy or new, and late or disconnected
-	// queueingAt is the latest time at which it delivered late, and queueingSince the start of that period.
-	queueingAt, queueingSince time.Time
-	unsteadyAt                time.Time // the latest at which it reported link.ConditionUnsteady
+	queueingAt            time.Time // the latest at which it delivered late
+	unsteadyAt            time.Time // the latest at which it reported link.ConditionUnsteady
 
 	loggedAt            time.Time
 	unloggedChangeCount int
@@ -119,20 +116,13 @@ func (s *Source) updateHealth(now time.Time) (isChanged bool) {
 		s.troubledAt = now
 	}
 	if s.isQueueing() {
-		s.recordQueueing(now)
+		s.queueingAt = now
 	}
 	if isChanged = isHealthy != s.isHealthy || unreachableShards != s.unreachableShards; isChanged {
 		s.isHealthy, s.unreachableShards = isHealthy, unreachableShards
 		s.unloggedChangeCount++
 	}
 	return isChanged
-}
-
-func (s *Source) recordQueueing(now time.Time) {
-	if now.Sub(s.queueingAt) > maxQueueingGap {
-		s.queueingSince = now
-	}
-	s.queueingAt = now
 }
 
 func (s *Source) isOrigin() bool { return s.Node.Role == topology.RoleOrigin }

@@ -12,6 +12,7 @@ import (
 type state struct {
 	unreachableShards uint64
 	isIsolated        bool
+	isCongested       bool
 	unhealthyIDs      []string
 	conditions        link.Conditions
 
@@ -30,6 +31,7 @@ type state struct {
 func (r *Router) publishState(now time.Time) {
 	next := state{
 		isIsolated:       true,
+		isCongested:      r.recovery.isCongested,
 		isBehindShortage: r.observed.Subscribers&link.ConditionShortage != 0,
 		acceptsMoves:     !r.recovery.isUnsteady && r.observed.Subscribers&link.ConditionUnsteady == 0,
 		acceptsStreams:   r.acceptsStreams(now),
@@ -56,14 +58,14 @@ func (r *Router) publishState(now time.Time) {
 	if r.recovery.isUnsteady {
 		next.conditions |= link.ConditionUnsteady
 	}
-	if r.isShort(now) {
+	if r.recovery.isShort(now) {
 		next.conditions |= link.ConditionShortage
 	}
 	if r.observed.IsIngestLate {
 		next.conditions |= link.ConditionIngestLate
 	}
 	if previous := r.state.Swap(&next); (previous.conditions^next.conditions)&link.ConditionShortage != 0 {
-		r.logger.Warn("upstream shortage changed", "is_short", r.isShort(now))
+		r.logger.Warn("upstream shortage changed", "is_short", r.recovery.isShort(now))
 	}
 }
 
@@ -85,11 +87,14 @@ func (r *Router) IsLost(stream string) bool {
 	return isLost
 }
 
-// AcceptsMovedViewers reports whether this relay is known to do better than one that has lost its upstream.
+// AcceptsMovedViewers reports whether this relay is known to do no worse than the one that a viewer would leave.
 func (r *Router) AcceptsMovedViewers() bool { return r.state.Load().acceptsMoves }
 
 // IsSteady reports whether this relay is without link.ConditionUnsteady.
 func (r *Router) IsSteady() bool { return r.GetConditions()&link.ConditionUnsteady == 0 }
+
+// IsCongested reports whether several sources deliver late, or did within timing.SteadyTime.
+func (r *Router) IsCongested() bool { return r.state.Load().isCongested }
 
 // IsIngestLate reports whether this relay, or most parents, have link.ConditionIngestLate.
 func (r *Router) IsIngestLate() bool {

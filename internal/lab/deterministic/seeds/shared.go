@@ -13,6 +13,7 @@ const (
 	sharedBroadcasterCount = 200
 	sharedTailViewerCount  = 700
 	sharedStarViewerCount  = 200
+	sharedByteDivisor      = 50
 	// The links get their rates at limitedFromS, once the audience has joined.
 	limitedFromS = 20
 	// sharedRecoveryS follows each fault: 10 s for the recovery, and the rest to see that it lasts.
@@ -24,8 +25,8 @@ const (
 	minSaleReach             = 0.98
 )
 
-// HasSharedLinks reports whether the seed limits the site's link and the regions' backhauls. That is one seed in eight.
-func HasSharedLinks(seed int64) bool { return seed&7 == 4 }
+// HasSharedLinks reports whether the seed limits the site's link and the regions' backhauls. That is one seed in sixteen.
+func HasSharedLinks(seed int64) bool { return seed&15 == 4 }
 
 // shareLinks gives s a long tail whose streams load the shared links, and faults that hit those, one at a time.
 func shareLinks(random *rand.Rand, s *scenario.Scenario) deterministic.SharedLoads {
@@ -37,7 +38,8 @@ func shareLinks(random *rand.Rand, s *scenario.Scenario) deterministic.SharedLoa
 	}
 	nodes := &s.Topology
 	nodes.Central = scenario.Central{Count: drawChoice(random, 3, 4, 6), Mbps: 2000}
-	nodes.Edges.Mbps = []float64{300}
+	nodes.Edges.Mbps, nodes.Edges.CPUCores, nodes.TLS = []float64{300}, 0, nil
+	s.ByteDivisor = sharedByteDivisor
 	nodes.Cloud.Quota, nodes.Cloud.Initial = 0, 0
 	nodes.SiteMbps = float64(nodes.Central.Count) * nodes.Central.Mbps // until loads.From
 	s.Broadcasters.Count = scenario.Curve{{0, 20}, {5, sharedBroadcasterCount}}

@@ -39,6 +39,8 @@ type Directory interface {
 type Upstream interface {
 	// IsSteady is false while all sources are late or several queue, and for a moment afterwards.
 	IsSteady() bool
+	// IsCongested reports whether several sources deliver late, or did a moment ago.
+	IsCongested() bool
 	// IsIngestLate reports whether most broadcasters are late here, or at most central relays.
 	IsIngestLate() bool
 }

@@ -65,6 +65,12 @@ func (g *Gateway) JudgeInput(now time.Time) (isLate bool) {
 	return isRecent(now, g.input.lateAt.Load(), timing.SteadyTime)
 }
 
+// isLinkFull reports whether a further broadcast would delay those on air, although every node has capacity for it.
+func (g *Gateway) isLinkFull() bool {
+	upstream := g.options.Upstream
+	return upstream != nil && (upstream.IsCongested() || upstream.IsIngestLate())
+}
+
 // acceptsMove reports whether this gateway is known to do better than the one that a broadcaster would leave for reason.
 // Every move costs a resend, and one to a relay outside the site two copies of the broadcast on the site's ingress.
 func (g *Gateway) acceptsMove(now time.Time, reason wire.HandoffReason) bool {

@@ -25,6 +25,7 @@ var (
 	errNoBetter        = &admissionError{wire.ReasonSharedFault, "this relay shares the fault, so a move would only add load"}
 	errShuttingDown    = &admissionError{"shutdown", "this relay is shutting down"}
 	errRelaysFull      = &admissionError{"relays_full", "no relay has capacity for this broadcast"}
+	errLinkFull        = &admissionError{"link_full", "a link or host that broadcasts share is full, and those on air are late"}
 	errEarlyRetry      = &admissionError{"early_retry", "the stream's origin shard is full, and the retry hint has not passed"}
 	errTooManySessions = &admissionError{"connection_limit", fmt.Sprintf("the stream has reached the limit of %d connections at this relay", maxSessionsPerStream)}
 )

@@ -220,6 +220,10 @@ func (e *Exchange) startAttachment(now time.Time, originGrant string) *Response 
 	default:
 		return e.queue(errRelaysFull, decision.RetryAfter, decision.EstimatedWait)
 	}
+	if !e.isResume && g.isLinkFull() {
+		s.release()
+		return e.queueForOrigin(errLinkFull, minOriginHint)
+	}
 	if err := g.startSession(now, s, e.shardIndex); err != nil {
 		s.release()
 		return e.refuseAsUnavailable(err)

@@ -1,0 +1,96 @@
+package live
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
+)
+
+// A backlog is catch-up, and may use only what live media leaves of a link. One that the link does not clear quickly would
+// keep a shared queue full and every stream late, so the least watched streams give theirs up. Sizes are in media time.
+const (
+	// The link's rate is measured over drainWindow, and is slow below minDrainFactor times that of its subscriptions.
+	drainWindow    = 300 * time.Millisecond
+	minDrainFactor = 1.5
+	// On a slow link, a backlog is trimmed to trimmedBacklog once it exceeds maxBacklog, or has exceeded
+	// standingBacklog for maxStandingTime.
+	maxBacklog      = 1200 * time.Millisecond
+	standingBacklog = timing.LinkStalenessLimit
+	maxStandingTime = 2 * time.Second
+	trimmedBacklog  = 200 * time.Millisecond
+	// A flow loses at most maxTrimCount segments to trimming within trimMemory.
+	maxTrimCount = 2
+	trimMemory   = 8 * time.Second
+)
+
+// drainMeter measures a link that has a backlog.
+type drainMeter struct {
+	startedAt, refilledAt time.Time
+	sentSize              int
+	standingSince         time.Time // zero while the backlog is small
+}
+
+// convertToSize returns the bytes of duration of all the link's subscriptions.
+func (b *backlog) convertToSize(duration time.Duration) int {
+	return int(float64(b.rate.Load()) * duration.Seconds())
+}
+
+// isTrimDueLocked is called whenever the link has written. A stall says nothing of the link's rate afterwards.
+func (b *backlog) isTrimDueLocked(now time.Time) bool {
+	m := &b.drain
+	if now.Sub(m.refilledAt) > timing.LinkStalenessLimit {
+		m.startedAt, m.sentSize = now, 0
+	}
+	m.refilledAt = now
+	if b.size <= b.convertToSize(standingBacklog) {
+		m.standingSince = time.Time{}
+	} else if m.standingSince.IsZero() {
+		m.standingSince = now
+	}
+	elapsed := now.Sub(m.startedAt)
+	if elapsed < drainWindow {
+		return false
+	}
+	isSlow := float64(m.sentSize) < minDrainFactor*float64(b.convertToSize(elapsed))
+	m.startedAt, m.sentSize = now, 0
+	isStanding := !m.standingSince.IsZero() && now.Sub(m.standingSince) >= maxStandingTime
+	return isSlow && (isStanding || b.size > b.convertToSize(maxBacklog))
+}
+
+// trimLocked drops the oldest segments of the flows with the fewest viewers per byte. It spares the flow with the most.
+func (b *backlog) trimLocked(now time.Time) {
+	slices.SortFunc(b.frames, func(x, y *outgoing) int {
+		return cmp.Or(cmp.Compare(x.flow.priority, y.flow.priority), cmp.Compare(x.flow.id, y.flow.id), cmp.Compare(x.serial, y.serial))
+	})
+	top := b.frames[len(b.frames)-1].flow
+	var previous *flow
+	var droppedThrough segment.Sequence // of previous
+	b.frames = slices.DeleteFunc(b.frames, func(frame *outgoing) bool {
+		f := frame.flow
+		if f != previous {
+			previous, droppedThrough = f, 0
+		}
+		if frame.entry == nil {
+			return false
+		}
+		if now.Sub(f.trimmedAt) > trimMemory {
+			f.trimCount = 0
+		}
+		mayTrim := f != top && f.trimCount < maxTrimCount && b.size > b.convertToSize(trimmedBacklog)
+		if frame.entry.Sequence > droppedThrough && mayTrim && !f.isClosed {
+			droppedThrough = frame.entry.Sequence
+			f.trimCount++
+			f.trimmedAt = now
+		}
+		isDropped := f.isClosed || frame.entry.Sequence <= droppedThrough
+		if isDropped {
+			b.releaseLocked(frame)
+		}
+		return isDropped
+	})
+	heap.Init(&b.frames)
+}
