@@ -214,3 +214,47 @@ func TestRandomAnswersKeepTheInvariants(t *testing.T) {
 		}
 	}
 }
+
+var sharedFault = wire.Refusal{Code: wire.CodeUnavailable, Reason: wire.ReasonSharedFault, RetryAfterMillis: 300}
+
+func TestStalledBroadcasterMovesOnlyToABetterRelayAndAsksFewer(t *testing.T) {
+	f := newAttachedFixture(t)
+	stalled := f.findConnection("a")
+	f.advanceBy(wire.IngestSilenceTimeout)
+	for _, host := range []string{"c", "b"} {
+		if reason := f.findConnection(host).Request.Handoff; reason != wire.HandoffUpstreamLost {
+			t.Errorf("the attempt at %s has reason %q", host, reason)
+		}
+		f.respond(host, http.StatusServiceUnavailable, sharedFault)
+	}
+	f.advanceBy(resumePacing.timeout)
+	f.expectLog("open c", "close c", "open b", "close b", "open a", "close a", "wait 300ms")
+	f.advanceBy(time.Second)
+	f.expectLog("open a", "open c")
+	own := f.open[1]
+	if f.HandleFrame(f.now, own, toFrame(wire.IngestSession{})); own.Request.Handoff != "" || !stalled.IsAbandoned {
+		t.Errorf("its own gateway got reason %q, and IsAbandoned is %v", own.Request.Handoff, stalled.IsAbandoned)
+	}
+}
+
+func TestBroadcasterOnAFullSharedLinkStaysAndSkipsSegments(t *testing.T) {
+	f := newAttachedFixture(t)
+	current := f.findConnection("a")
+	for range 4 {
+		chunk := segment.Chunk{Anchor: segment.Anchor{CaptureTime: time.Unix(1000, 0)}, Duration: time.Second, Parts: [][]byte{{1}}}
+		if err := f.Write(f.now, chunk); err != nil {
+			t.Fatal(err)
+		}
+		f.AppendOutput(f.now, current, nil)
+		for range 4 {
+			f.advanceBy(250 * time.Millisecond)
+			if f.sendRecord("a", wire.IngestStatus{}); len(f.open) > 1 {
+				f.respond("c", http.StatusServiceUnavailable, sharedFault)
+			}
+		}
+	}
+	f.expectLog("open c", "close c")
+	if sentCount := len(current.progress.sendTimes); sentCount != 2 || f.CountUnacked() != 4 {
+		t.Errorf("%d segments were sent and %d are kept, expected 2 and 4", sentCount, f.CountUnacked())
+	}
+}

@@ -50,7 +50,8 @@ type node struct {
 	isDown, isPaused, isFull bool
 	subscribeCount           int // received
 	handedOff, displaced     []string
-	backlogDelay             time.Duration // as its heartbeats report it
+	isCutFrom                map[*node]bool // also on links that open later
+	backlogDelay             time.Duration  // as its heartbeats report it
 }
 
 // pipe is one link. It implements Link for the subscriber.
@@ -132,8 +133,8 @@ func newNetwork(t *testing.T, edgeCount int) *network {
 }
 
 func (n *network) addNode(description topology.Node) {
-	description.Address, description.Alive = description.ID, true
-	added := &node{network: n, Node: description}
+	description.Address, description.Alive, description.State = description.ID, true, topology.StateActive
+	added := &node{network: n, Node: description, isCutFrom: map[*node]bool{}}
 	n.nodes, n.view.Nodes[description.ID] = append(n.nodes, added), &description
 	if added.start(); added.Role == topology.RoleOrigin {
 		added.stream.SetStatus(wire.Status{State: wire.StateLive, Broadcast: testBroadcast})
@@ -222,7 +223,8 @@ func (n *network) updatePipes() {
 	for _, subscriber := range n.nodes {
 		for _, source := range subscriber.sources {
 			server := n.findNode(source.Node.ID)
-			if !subscriber.isDown && !server.isDown && !slices.ContainsFunc(n.pipes, func(p *pipe) bool { return p.source == source }) {
+			isReachable := !subscriber.isDown && !server.isDown && !subscriber.isCutFrom[server]
+			if isReachable && !slices.ContainsFunc(n.pipes, func(p *pipe) bool { return p.source == source }) {
 				p := &pipe{subscriber: subscriber, server: server, source: source, heardAt: n.now}
 				p.peer, p.connection = server.server.AddPeer(subscriber.ID, serverEnd{p}), subscriber.router.AddConnection(source, p)
 				n.pipes = append(n.pipes, p)
@@ -230,7 +232,7 @@ func (n *network) updatePipes() {
 		}
 	}
 	for _, p := range n.pipes {
-		if p.isCut || p.server.isPaused || p.subscriber.isPaused {
+		if p.isCut || p.subscriber.isCutFrom[p.server] || p.server.isPaused || p.subscriber.isPaused {
 			continue
 		}
 		up, down := p.up, p.down

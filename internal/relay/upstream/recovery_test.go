@@ -1,0 +1,142 @@
+package upstream
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// cutSite silences, or restores, the links from edges to the servers of the site at the given indexes in n.nodes.
+func (n *network) cutSite(edges []*node, isCut bool, indexes ...int) {
+	for _, index := range indexes {
+		for _, edge := range edges {
+			edge.isCutFrom[n.nodes[index]] = isCut
+		}
+	}
+}
+
+func (n *network) countSubscriptions() (count int) {
+	for _, each := range n.nodes {
+		count += each.subscribeCount
+	}
+	return count
+}
+
+func TestCutOfTheSiteMovesNoRouteAndNoViewer(t *testing.T) {
+	for _, firstIndex := range []int{0, 2, 3} {
+		n := newNetwork(t, 4)
+		edges := n.nodes[4:]
+		for _, edge := range edges {
+			edge.addViewer(firstIndex == 3)
+		}
+		n.run(2 * time.Second)
+		before := n.countSubscriptions()
+		n.cutSite(edges, true, 0, 1, 2, 3)
+		n.run(1400 * time.Millisecond)
+		n.cutSite(edges, false, firstIndex) // TCP's timers bring the links back one by one
+		n.run(1600 * time.Millisecond)
+		n.cutSite(edges, false, 0, 1, 2, 3)
+		if n.run(10 * time.Second); n.countSubscriptions() != before {
+			t.Errorf("node %d returned first, and the cut caused %d subscriptions", firstIndex, n.countSubscriptions()-before)
+		}
+		for _, edge := range edges {
+			if edge.handedOff != nil || !edge.router.AcceptsMovedViewers() {
+				t.Errorf("%s handed off %v, and AcceptsMovedViewers is %v", edge.ID, edge.handedOff, edge.router.AcceptsMovedViewers())
+			}
+		}
+	}
+}
+
+func TestEdgeThatIsCutOffAloneHandsOffAndTakesNoMove(t *testing.T) {
+	n := newNetwork(t, 4)
+	v, _ := n.startViewer(false)
+	n.cutSite([]*node{v.node}, true, 0, 1, 2, 3)
+	n.run(failoverDelay + timing.UpstreamLostTimeout)
+	if !slices.Equal(v.handedOff, []string{testStream}) || v.router.AcceptsMovedViewers() {
+		t.Errorf("the edge handed off %v, and AcceptsMovedViewers is %v", v.handedOff, v.router.AcceptsMovedViewers())
+	}
+}
+
+// addTail gives edge count further streams, where "tail-N" has N+1 viewers, and testStream 1,000.
+func (n *network) addTail(edge *node, count int) {
+	viewerCounts := map[string]int{testStream: 1000}
+	for index := range count {
+		name := fmt.Sprint("tail-", index)
+		for _, hall := range n.nodes[:2] {
+			hall.table.Acquire(name).SetStatus(wire.Status{State: wire.StateLive, Broadcast: testBroadcast})
+		}
+		edge.table.Subscribe(name, live.Lease{}, nullSink{}).Request(0, 0)
+		viewerCounts[name] = index + 1
+	}
+	edge.router.Observe(Observations{ViewerCounts: viewerCounts})
+	n.run(2 * time.Second)
+}
+
+func TestOneQueueingParentLosesItsStreamsAndTwoDoNot(t *testing.T) {
+	n := newNetwork(t, 1)
+	v, parent := n.startViewer(false)
+	parent.backlogDelay = time.Second
+	n.run(time.Second)
+	other := getOtherParent(parent)
+	v.expectSources(other.ID)
+	other.backlogDelay = time.Second
+	n.run(10 * time.Second)
+	v.expectSources(other.ID)
+	if v.expectAllMedia(failoverDelay); v.handedOff != nil || v.displaced != nil {
+		t.Errorf("the only stream is on time, yet %v were handed off and %v displaced", v.handedOff, v.displaced)
+	}
+}
+
+func TestLastingShortageQueuesTheLeastWatchedStreams(t *testing.T) {
+	n := newNetwork(t, 1)
+	v, _ := n.startViewer(false)
+	n.addTail(v.node, 40)
+	setDelay := func(delay time.Duration) {
+		for _, server := range n.nodes[:4] {
+			server.backlogDelay = delay
+		}
+	}
+	setDelay(time.Second)
+	if n.run(shortageDelay - time.Second); v.displaced != nil || v.router.MustQueue("new") {
+		t.Fatalf("%v were displaced before the shortage had lasted", v.displaced)
+	}
+	n.run(3 * time.Second)
+	isShort := v.router.GetConditions()&link.ConditionShortage != 0
+	if !isShort || !slices.Contains(v.displaced, "tail-0") || slices.Contains(v.displaced, "tail-39") {
+		t.Fatalf("the shortage is reported: %v; displaced streams: %v", isShort, v.displaced)
+	}
+	for name, expected := range map[string]bool{"tail-0": true, "new": true, "tail-39": false, testStream: false} {
+		if v.router.MustQueue(name) != expected {
+			t.Errorf("MustQueue(%q) is %v", name, !expected)
+		}
+	}
+	setDelay(0)
+	if n.run(shortageHoldTime + time.Second); v.router.MustQueue("tail-0") || v.router.MustQueue("new") || v.router.GetConditions() != 0 {
+		t.Errorf("after the shortage, viewers are still queued or the conditions are %b", v.router.GetConditions())
+	}
+	v.expectAllMedia(idleDelay)
+}
+
+func TestBudgetLimitsRecoveryToATenthOnlyWhileItApplies(t *testing.T) {
+	const rate, cost = 1_000_000, 2000
+	now, r := time.Unix(1000, 0), recovery{demandRate: rate}
+	queueing := []*Source{{queueingAt: now}, {queueingAt: now}}
+	paidSize := 0.0
+	for range 10 {
+		for r.update(queueing, rate/10, now); r.tryPay(cost); {
+			paidSize += cost
+		}
+	}
+	if paidSize < rate/20 || paidSize > rate/10 {
+		t.Errorf("a second of %d bytes paid for %v, expected 5 to 10%%", rate, paidSize)
+	}
+	if r.update(queueing, 0, now.Add(timing.SteadyTime)); !r.tryPay(10*rate) || !r.tryPay(10*rate) {
+		t.Error("a steady relay was refused")
+	}
+}
