@@ -119,6 +119,7 @@ func (c *Conn) start(options Options, peerClock time.Duration) {
 	c.socket.SetDeadline(time.Time{})
 	if socket, ok := c.socket.Conn.(*rawio.Conn); ok {
 		socket.TuneForLongPath()
+		socket.LimitRetransmitTimeout()
 	}
 	c.socket.BeginCoalescing()
 	if options.BatchReads {

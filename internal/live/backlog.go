@@ -30,7 +30,7 @@ type flow struct {
 	lastDueAt   time.Time
 	queuedSize  int
 	priority    float64 // see ComputePriority
-	trimCount   int     // segments dropped by trimming, the latest at trimmedAt
+	trimCount   int     // segments dropped, the latest at trimmedAt
 	trimmedAt   time.Time
 }
 
@@ -112,6 +112,9 @@ func (b *backlog) sendDelivery(f *flow, entry *Entry, firstPart int, priority fl
 		return
 	}
 	lead := time.Duration(math.Log2(priority) * float64(leadPerDoubling))
+	if f.isProtected(now) {
+		lead += protectionLead
+	}
 	f.priority = priority
 	b.pushLocked(&outgoing{
 		flow: f, entry: entry, firstPart: firstPart, size: len(entry.Payload) - entry.GetStart(firstPart).Size,
@@ -182,7 +185,9 @@ func (b *backlog) Refill() {
 		case f.isClosed:
 		case frame.entry == nil:
 			b.link.Send(wire.StreamStatus{ID: f.id, Status: *frame.status})
-		case !frame.isExpired(now):
+		case frame.isExpired(now):
+			f.recordLoss(now)
+		default:
 			b.drain.sentSize += frame.size
 			b.writeDeliveryLocked(f, frame.entry, frame.firstPart, true, now)
 		}

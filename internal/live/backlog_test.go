@@ -121,7 +121,7 @@ func TestShortLinkKeepsTheMostWatchedStreamOnTime(t *testing.T) {
 	l.run(30*time.Second, 0.7)
 	for id, delays := range l.delays {
 		for index, delay := range delays {
-			if delay > timing.MaxSegmentAge || id == 19 && delay > time.Second {
+			if delay > timing.MaxSegmentAge || id == 19 && delay > timing.MaxSegmentAge/2 {
 				t.Errorf("segment %d of flow %d was sent after %v", index, id, delay)
 			}
 		}

@@ -22,9 +22,11 @@ const (
 	standingBacklog = timing.LinkStalenessLimit
 	maxStandingTime = 2 * time.Second
 	trimmedBacklog  = 200 * time.Millisecond
-	// A flow loses at most maxTrimCount segments to trimming within trimMemory.
-	maxTrimCount = 2
-	trimMemory   = 8 * time.Second
+	// A flow that has lost maxTrimCount segments is not trimmed for trimMemory, and goes ahead by protectionLead.
+	// The cost of one fault is thus spread over many streams.
+	protectionLead = time.Second
+	maxTrimCount   = 2
+	trimMemory     = 8 * time.Second
 )
 
 // drainMeter measures a link that has a backlog.
@@ -32,6 +34,18 @@ type drainMeter struct {
 	startedAt, refilledAt time.Time
 	sentSize              int
 	standingSince         time.Time // zero while the backlog is small
+}
+
+func (f *flow) recordLoss(now time.Time) {
+	if now.Sub(f.trimmedAt) > trimMemory {
+		f.trimCount = 0
+	}
+	f.trimCount++
+	f.trimmedAt = now
+}
+
+func (f *flow) isProtected(now time.Time) bool {
+	return f.trimCount >= maxTrimCount && now.Sub(f.trimmedAt) <= trimMemory
 }
 
 // convertToSize returns the bytes of duration of all the link's subscriptions.
@@ -77,18 +91,16 @@ func (b *backlog) trimLocked(now time.Time) {
 		if frame.entry == nil {
 			return false
 		}
-		if now.Sub(f.trimmedAt) > trimMemory {
-			f.trimCount = 0
-		}
-		mayTrim := f != top && f.trimCount < maxTrimCount && b.size > b.convertToSize(trimmedBacklog)
+		mayTrim := f != top && !f.isProtected(now) && b.size > b.convertToSize(trimmedBacklog)
 		if frame.entry.Sequence > droppedThrough && mayTrim && !f.isClosed {
 			droppedThrough = frame.entry.Sequence
-			f.trimCount++
-			f.trimmedAt = now
+			f.recordLoss(now)
 		}
 		isDropped := f.isClosed || frame.entry.Sequence <= droppedThrough
 		if isDropped {
 			b.releaseLocked(frame)
+		} else if droppedThrough != 0 && f.isProtected(now) {
+			frame.dueAt = frame.dueAt.Add(-protectionLead)
 		}
 		return isDropped
 	})
