@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -15,7 +16,8 @@ const (
 	// A link's queue holds windowTime of its subscriptions' rate, or minWindow bytes. That covers one spaced write.
 	windowTime = 2 * timing.LinkWriteSpacing
 	minWindow  = 4 << 10
-	// leadPerDoubling is by how much a subscription overtakes another that has half as many viewers per byte.
+	// leadPerDoubling is by how much a subscription overtakes another of twice its rate. Twice the viewers count
+	// double, so that a sale never waits behind the long tail.
 	leadPerDoubling = 250 * time.Millisecond
 )
 
@@ -32,6 +34,7 @@ type flow struct {
 	priority    float64 // see ComputePriority
 	trimCount   int     // segments dropped, the latest at trimmedAt
 	trimmedAt   time.Time
+	newest      segment.Sequence
 }
 
 // outgoing is a delivery, or without an entry a status that must follow the subscription's earlier deliveries.
@@ -103,15 +106,17 @@ func (b *backlog) GetDelay() (delay time.Duration) {
 func (b *backlog) hasRoom() bool { return b.link.GetQueueSize() < b.GetWindow() }
 
 // sendDelivery sends entry's parts from firstPart on. Unless isUrgent, the link may wait for more to write.
-func (b *backlog) sendDelivery(f *flow, entry *Entry, firstPart int, priority float64, isUrgent bool) {
+func (b *backlog) sendDelivery(f *flow, entry *Entry, firstPart, audience int, rate float64, isUrgent bool) {
 	now := b.now()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	f.recordSequence(entry.Sequence, now)
 	if len(b.frames) == 0 && b.hasRoom() {
 		b.writeDeliveryLocked(f, entry, firstPart, isUrgent, now)
 		return
 	}
-	lead := time.Duration(math.Log2(priority) * float64(leadPerDoubling))
+	priority := ComputePriority(audience, rate)
+	lead := time.Duration(math.Log2(priority*float64(audience)) * float64(leadPerDoubling))
 	if f.isProtected(now) {
 		lead += protectionLead
 	}

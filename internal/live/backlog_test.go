@@ -9,6 +9,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -42,6 +43,7 @@ func newLimitedLink(flowCount int) *limitedLink {
 	return l
 }
 
+func (l *limitedLink) SetBacklog(link.Backlog)                {}
 func (l *limitedLink) GetQueueSize() int                      { return l.queueSize }
 func (l *limitedLink) Send(message wire.Message)              { l.SendWithPayload(message.AppendFrame(nil), nil) }
 func (l *limitedLink) SendPartsSpaced(prefix, payload []byte) { l.SendWithPayload(prefix, payload) }
@@ -57,7 +59,7 @@ func (l *limitedLink) run(duration time.Duration, factor float64) {
 		l.clock = l.clock.Add(testStep)
 		for id, f := range l.flows {
 			if l.clock.Nanosecond() == int(time.Second)*id/len(l.flows) && !f.isClosed {
-				l.sendDelivery(f, l.newEntry(), 0, ComputePriority(1+id*id*id, testSegmentSize), false)
+				l.sendDelivery(f, l.newEntry(), 0, 1+id*id*id/100, testSegmentSize, false)
 			}
 		}
 		l.credit += factor * float64(l.rate.Load()) * testStep.Seconds()
@@ -126,8 +128,8 @@ func TestShortLinkKeepsTheMostWatchedStreamOnTime(t *testing.T) {
 			}
 		}
 	}
-	if least, most := l.countLosses(0, 1, 26), l.countLosses(19, 1, 26); least < 20 || most > 0 {
-		t.Errorf("the least watched flow lost %d segments and the most watched %d, expected 20 or more and 0", least, most)
+	if least, most := l.countLosses(0, 1, 26), l.countLosses(19, 1, 26); least < 10 || most > 0 {
+		t.Errorf("the least watched flow lost %d segments and the most watched %d, expected 10 or more and 0", least, most)
 	}
 }
 
@@ -169,5 +171,21 @@ func TestResumeCursorPassesHolesThatAreGaps(t *testing.T) {
 		if cursor := window.GetResumeCursor(start.Add(elapsed)); cursor.After.Index() != expectedIndex {
 			t.Errorf("after %v the cursor is %v, expected index %d", elapsed, cursor.After, expectedIndex)
 		}
+	}
+}
+
+func TestEdgeFencesNobody(t *testing.T) {
+	server := NewServer(NewOriginTable(), ServerOptions{Admit: admitAll})
+	subscribe := func(tier topology.Tier, token uint64) {
+		encoded := wire.Subscribe{ID: 1, Stream: "star", Slot: "7.0", Token: token}.AppendFrame(nil)
+		frame := wire.Frame{Type: wire.TypeSubscribe, Body: encoded[wire.FrameHeaderSize:]}
+		if err := server.AddPeer(string(tier), tier, newLimitedLink(1)).HandleFrame(frame); err != nil {
+			t.Fatal(err)
+		}
+	}
+	subscribe(topology.TierCentral, 5)
+	subscribe(topology.TierEdge, 1<<40)
+	if slot := server.Fence(topology.Slot{ID: "7.0"}); slot.Token != 5 || server.GetLoad().Subscriptions != 2 {
+		t.Errorf("the slot is %+v with %d subscriptions, expected token 5 and 2", slot, server.GetLoad().Subscriptions)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -25,6 +26,7 @@ type Link interface {
 type Peer struct {
 	server        *Server
 	link          Link
+	tier          topology.Tier
 	backlog       backlog
 	nodeID        string
 	subscribers   map[uint64]*subscriber // by ID; guarded by server.mutex
@@ -33,7 +35,7 @@ type Peer struct {
 
 // Serve handles one link.ServiceLive connection until it fails. Its subscriptions end with it.
 func (s *Server) Serve(conn *link.Conn) {
-	peer := s.AddPeer(conn.PeerID, conn)
+	peer := s.AddPeer(conn.PeerID, conn.Peer.Tier, conn)
 	defer peer.Close()
 	for {
 		if frame, err := conn.Receive(); err != nil || peer.HandleFrame(frame) != nil {
@@ -42,9 +44,9 @@ func (s *Server) Serve(conn *link.Conn) {
 	}
 }
 
-// AddPeer starts serving node nodeID on link. The caller must Close the result.
-func (s *Server) AddPeer(nodeID string, link Link) *Peer {
-	peer := &Peer{server: s, link: link, nodeID: nodeID, subscribers: map[uint64]*subscriber{}}
+// AddPeer starts serving relay nodeID of tier on link. The caller must Close the result.
+func (s *Server) AddPeer(nodeID string, tier topology.Tier, link Link) *Peer {
+	peer := &Peer{server: s, link: link, nodeID: nodeID, tier: tier, subscribers: map[uint64]*subscriber{}}
 	peer.backlog.link, peer.backlog.now = link, s.table.Now
 	link.SetBacklog(&peer.backlog)
 	s.mutex.Lock()
@@ -95,7 +97,7 @@ func (p *Peer) HandleFrame(frame wire.Frame) error {
 	case wire.TypeAudience:
 		audience, err := wire.ParseAudience(frame)
 		if remote := p.subscribers[audience.ID]; err == nil && remote != nil {
-			remote.subscription.setAudience(audience.ViewerCount)
+			remote.subscription.setAudience(max(audience.ViewerCount, 1))
 		}
 		return err
 	case wire.TypeUnsubscribe:

@@ -85,7 +85,12 @@ func (s *slotState) listSubscribers() []*subscriber {
 func compareSerials(a, b *subscriber) int { return cmp.Compare(a.serial, b.serial) }
 
 func (s *Server) subscribeLocked(peer *Peer, request wire.Subscribe) {
-	slot := s.fenceLocked(topology.Slot{ID: request.Slot, Holder: cmp.Or(s.options.NodeID, peer.nodeID), Token: request.Token})
+	grant := topology.Slot{ID: request.Slot, Holder: cmp.Or(s.options.NodeID, peer.nodeID), Token: request.Token}
+	// An edge may be in other hands. Its token is neither fenced with nor passed upstream until a view or a trusted peer has it.
+	if peer.tier == topology.TierEdge {
+		grant.Token = 0
+	}
+	slot := s.fenceLocked(grant)
 	if request.Token < slot.Token {
 		peer.link.Send(wire.Rejection{ID: request.ID, Token: slot.Token, Holder: slot.Holder})
 		return
@@ -102,8 +107,9 @@ func (s *Server) subscribeLocked(peer *Peer, request wire.Subscribe) {
 		s.directPullCounts[request.Stream]++
 	}
 	s.lastSerial++
-	added := &subscriber{server: s, peer: peer, flow: flow{id: request.ID}, serial: s.lastSerial, slot: slot}
-	added.subscription = s.table.Subscribe(request.Stream, Lease{Slot: request.Slot, Token: request.Token, MayUseReserve: request.MayUseReserve, isDirect: isDirect}, added)
+	added := &subscriber{server: s, peer: peer, flow: flow{id: request.ID}, serial: s.lastSerial, slot: slot, token: request.Token}
+	added.subscription = s.table.Subscribe(request.Stream, Lease{Slot: request.Slot, Token: slot.Token, MayUseReserve: request.MayUseReserve, isDirect: isDirect}, added)
+	added.subscription.setAudience(1)
 	peer.subscribers[added.id], slot.subscribers[added] = added, struct{}{}
 	peer.hasSubscribed = true
 	s.subscriptionCount++
@@ -217,6 +223,9 @@ func (s *Server) fenceLocked(grant topology.Slot) *slotState {
 	if grant.ID != "" && grant.Token > slot.Token {
 		slot.Holder, slot.Token = grant.Holder, grant.Token
 		for _, fenced := range slot.listSubscribers() {
+			if fenced.token >= grant.Token {
+				continue
+			}
 			fenced.peer.link.Send(wire.Rejection{ID: fenced.id, Token: grant.Token, Holder: grant.Holder})
 			s.removeLocked(fenced)
 		}

@@ -20,6 +20,7 @@ type Stream struct {
 	table                *Table
 	referenceCount       int // guarded by table.mutex
 	isConfirmed, isOnAir atomic.Bool
+	remoteAudience       atomic.Int64 // the sum of the subscriptions' audience
 	partRequestCount     atomic.Int32 // of all renditions; written under mutex
 
 	mutex         sync.Mutex
@@ -62,15 +63,13 @@ func (s *Stream) GetProgress() Progress {
 }
 
 // GetRemoteAudience returns the viewers that depend on the stream at the relays that subscribe here, at least 1 for each.
-func (s *Stream) GetRemoteAudience() (viewerCount int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, subscription := range s.subscriptions {
-		if subscription.lease.Slot != "" {
-			viewerCount += max(subscription.audience, 1)
-		}
-	}
-	return viewerCount
+// It takes no mutex.
+func (s *Stream) GetRemoteAudience() int { return int(s.remoteAudience.Load()) }
+
+// IsAudienceChanged reports whether an audience is worth reporting again, since it has doubled or halved.
+func IsAudienceChanged(reported, current int) bool {
+	reported, current = max(reported, 1), max(current, 1)
+	return current >= 2*reported || 2*current <= reported
 }
 
 // HasPartDemand reports whether any subscriber requests parts. It takes no mutex.

@@ -13,6 +13,7 @@ type subscriber struct {
 	flow
 	serial       uint64 // order of creation on this server
 	slot         *slotState
+	token        uint64 // as the subscriber has named it
 	subscription *Subscription
 
 	// Guarded by the stream's mutex.
@@ -108,8 +109,8 @@ func (p *subscriber) HandleSegment(entry *Entry) { p.HandleParts(entry, 0) }
 
 // HandleParts implements PartSink.
 func (p *subscriber) HandleParts(entry *Entry, firstPart int) {
-	priority := ComputePriority(max(p.subscription.audience, 1), float64(p.rate))
-	p.peer.backlog.sendDelivery(&p.flow, entry, firstPart, priority, p.requests[entry.Rendition].hasParts)
+	audience, isUrgent := int(p.subscription.audience.Load()), p.requests[entry.Rendition].hasParts
+	p.peer.backlog.sendDelivery(&p.flow, entry, firstPart, max(audience, 1), float64(p.rate), isUrgent)
 	if !entry.IsComplete {
 		return
 	}

@@ -2,6 +2,7 @@ package live
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -39,13 +40,11 @@ type Subscription struct {
 	sink     Sink
 	lease    Lease
 	requests [segment.MaxRenditions]request // guarded by stream.mutex
-	audience int                            // as another relay reports it; guarded by stream.mutex
+	audience atomic.Int64                   // as another relay reports it; 0 for a local subscriber
 }
 
 func (s *Subscription) setAudience(viewerCount int) {
-	s.stream.mutex.Lock()
-	defer s.stream.mutex.Unlock()
-	s.audience = viewerCount
+	s.stream.remoteAudience.Add(int64(viewerCount) - s.audience.Swap(int64(viewerCount)))
 }
 
 // request is a subscription's interest in one rendition.
@@ -217,6 +216,7 @@ func (s *Subscription) cancelLocked(rendition uint8) {
 
 // Close ends the subscription. Call it once.
 func (s *Subscription) Close() {
+	s.setAudience(0)
 	stream := s.stream
 	stream.mutex.Lock()
 	for rendition := range uint8(segment.MaxRenditions) {

@@ -44,6 +44,16 @@ func (f *flow) recordLoss(now time.Time) {
 	f.trimmedAt = now
 }
 
+// recordSequence counts what the stream has lost before this link.
+func (f *flow) recordSequence(sequence segment.Sequence, now time.Time) {
+	if f.newest.Epoch() == sequence.Epoch() {
+		for lost := f.newest + 1; lost < min(sequence, f.newest+1+maxTrimCount); lost++ {
+			f.recordLoss(now)
+		}
+	}
+	f.newest = max(f.newest, sequence)
+}
+
 func (f *flow) isProtected(now time.Time) bool {
 	return f.trimCount >= maxTrimCount && now.Sub(f.trimmedAt) <= trimMemory
 }

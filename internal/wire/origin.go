@@ -237,6 +237,8 @@ func ParseClose(frame Frame) (Close, error) {
 type PartDemand struct {
 	ID       uint64
 	IsActive bool
+	// Audience is the stream's number of viewers, to a factor of 2.
+	Audience int
 }
 
 // AppendFrame implements Message.
@@ -244,13 +246,18 @@ func (m PartDemand) AppendFrame(buffer []byte) []byte {
 	e := BeginFrame(buffer, TypePartDemand)
 	e.PutUint(m.ID)
 	e.PutBool(m.IsActive)
+	e.PutUint(uint64(m.Audience))
 	return e.EndFrame()
 }
 
 // ParsePartDemand decodes a PartDemand.
 func ParsePartDemand(frame Frame) (PartDemand, error) {
 	d := NewDecoder(frame)
-	return PartDemand{ID: d.GetUint(), IsActive: d.GetBool()}, d.Err()
+	m := PartDemand{ID: d.GetUint(), IsActive: d.GetBool()}
+	if len(d.GetRest()) > 0 {
+		m.Audience = int(d.GetBoundedUint(math.MaxInt32))
+	}
+	return m, d.Err()
 }
 
 // UpgradeOffer says that the origin has capacity for the broadcast's LadderTerms.FullBitrate. It reserves nothing.

@@ -67,6 +67,13 @@ func (b *resendBuffer) addChunk(index uint32, chunk bufferedChunk, endsSegment b
 	}
 }
 
+// skipComplete keeps every complete segment from being sent live again.
+func (b *resendBuffer) skipComplete() {
+	for position := range b.countComplete() {
+		b.segments[position].isSkipped = true
+	}
+}
+
 // countComplete returns the number of segments that can still be acknowledged.
 func (b *resendBuffer) countComplete() int {
 	count := len(b.segments)

@@ -52,6 +52,7 @@ type Connection struct {
 	handoff         *wire.Handoff // the latest that has not been followed
 	nextWideRaceAt  time.Duration // see followHandoff
 	replacesStalled bool
+	sharesFault     bool // since its latest status, another relay has refused with wire.ReasonSharedFault
 }
 
 // Driver performs a Machine's I/O. Its methods must not call the Machine.

@@ -2,6 +2,7 @@ package publishing
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/race"
@@ -167,13 +168,15 @@ func (m *Machine) disconnect(now time.Duration, cause error) {
 	m.closeConnection(c)
 	if m.state == stateHandingOff {
 		m.observer.OnHandoffDeclined(c.Relay, m.handoffReason, race.Outcome{Failure: cause})
-		m.closeAttempts()
+	}
+	for _, attempt := range slices.Clone(m.race.Attempts) {
+		if attempt.Request.Handoff != "" { // it would be refused by a relay that does no better
+			m.closeConnection(attempt)
+		}
 	}
 	m.observer.OnDisconnect(c.Relay, cause)
-	if len(m.race.Attempts) == 0 {
-		// A gateway that accepts and closes at once must not cause a busy loop.
-		m.scheduleResume(now, max(now, c.connectedAt+minBackoff))
-	}
+	// A gateway that accepts and closes at once must not cause a busy loop.
+	m.scheduleResume(now, max(now, c.connectedAt+minBackoff))
 }
 
 // accept makes connection the current one, and then closes its predecessor.
@@ -187,6 +190,9 @@ func (m *Machine) accept(now time.Duration, connection *Connection) {
 		if !previous.isClosed {
 			m.observer.OnDisconnect(previous.Relay, m.findFault(now))
 			connection.replacesStalled, previous.IsAbandoned = true, true
+			if previous.sharesFault && now-previous.progress.lastHeard >= skipDelay {
+				m.buffer.skipComplete() // every broadcaster resumes now, and the gateway asks for the rest within its budget
+			}
 			if previous.replacesStalled {
 				timeout = min(2*previous.progress.timeout, maxProgressTimeout)
 			}

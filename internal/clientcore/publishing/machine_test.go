@@ -227,7 +227,7 @@ func TestStalledBroadcasterMovesOnlyToABetterRelayAndAsksFewer(t *testing.T) {
 		}
 		f.respond(host, http.StatusServiceUnavailable, sharedFault)
 	}
-	f.advanceBy(resumePacing.timeout)
+	f.advanceBy(reconnectDelay - wire.IngestSilenceTimeout + resumePacing.timeout)
 	f.expectLog("open c", "close c", "open b", "close b", "open a", "close a", "wait 300ms")
 	f.advanceBy(time.Second)
 	f.expectLog("open a", "open c")

@@ -65,6 +65,7 @@ func (m *Machine) applyFrame(now time.Duration, c *Connection, frame wire.Frame)
 func (m *Machine) applyStatus(now time.Duration, status *wire.IngestStatus) {
 	c := m.current
 	m.pause.RecordInput()
+	c.sharesFault = false
 	c.progress.recordStatus(now, status.ReceivedCount, status.IsPrompt)
 	if m.state == stateResuming && m.findFault(now) == nil {
 		m.stopRacing() // a false alarm

@@ -15,8 +15,12 @@ const (
 	// The backoff applies when no relay gave a hint.
 	minBackoff, maxBackoff = 250 * time.Millisecond, time.Second
 	// wideRaceInterval is the least time between upstream_lost handoffs for the later one to try every candidate.
-	wideRaceInterval    = 8 * time.Second
-	maxSharedFaultCount = 3
+	wideRaceInterval = 8 * time.Second
+	// After maxSharedFaultCount refusals, a broadcaster gives TCP reconnectDelay of silence to restore its connection,
+	// since a new one repeats bytes. After skipDelay it resumes at the live edge.
+	maxSharedFaultCount = 2
+	reconnectDelay      = 1700 * time.Millisecond
+	skipDelay           = 2500 * time.Millisecond
 )
 
 // roundPacing is the timing of one round's attempts.
@@ -69,13 +73,6 @@ func (m *Machine) getMoveReason(now time.Duration, relay string) wire.HandoffRea
 		return wire.HandoffUpstreamLost
 	}
 	return wire.HandoffOverload
-}
-
-// recordSharedFault drops the other relays from a round in which maxSharedFaultCount of them share the fault.
-func (m *Machine) recordSharedFault() {
-	if m.sharedFaultCount++; m.sharedFaultCount >= maxSharedFaultCount {
-		m.race.KeepCandidate(m.current.Relay)
-	}
 }
 
 // followHandoff starts a round for the current connection's handoff.
@@ -215,7 +212,11 @@ func (m *Machine) handleRefusal(now time.Duration, attempt *Connection, refusal 
 			m.stopRacing()
 			return
 		}
-		m.recordSharedFault()
+		c.sharesFault = true
+		if m.sharedFaultCount++; m.sharedFaultCount >= maxSharedFaultCount {
+			m.race.KeepCandidate(c.Relay)
+			now = max(now, c.progress.lastHeard+reconnectDelay)
+		}
 	}
 	if delay := m.pacing.refusalDelay; delay > 0 {
 		now += delay/2 + time.Duration(m.random.Uint64()%uint64(delay))

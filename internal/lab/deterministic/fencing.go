@@ -32,10 +32,11 @@ func (m *fenceMonitor) recordView(view *topology.View) {
 type linkFenceMonitor struct {
 	*fenceMonitor
 	subscriptions map[uint64]wire.Subscribe
+	isTrusted     bool // the peer's tokens count as known
 }
 
-func (m *fenceMonitor) addLink() linkFenceMonitor {
-	return linkFenceMonitor{m, map[uint64]wire.Subscribe{}}
+func (m *fenceMonitor) addLink(peerTier topology.Tier) linkFenceMonitor {
+	return linkFenceMonitor{m, map[uint64]wire.Subscribe{}, peerTier != topology.TierEdge}
 }
 
 // recordReceived leaves a malformed frame to the server.
@@ -44,7 +45,9 @@ func (m linkFenceMonitor) recordReceived(frame wire.Frame) {
 	case wire.TypeSubscribe:
 		if request, err := wire.ParseSubscribe(frame); err == nil && request.Slot != "" {
 			m.subscriptions[request.ID] = request
-			m.recordToken(request.Slot, request.Token)
+			if m.isTrusted {
+				m.recordToken(request.Slot, request.Token)
+			}
 		}
 	case wire.TypeUnsubscribe:
 		request, _ := wire.ParseUnsubscribe(frame)

@@ -120,7 +120,8 @@ func (r *relayProcess) accept(socket *model.Socket) {
 
 // serveSubscriber serves a link.ServiceLive link, and checks that it is fenced.
 func (p *nodeProcess) serveSubscriber(server *live.Server, l *nodeLink) {
-	peer, monitor := server.AddPeer(l.getPeer().getName(), l), p.fences.addLink()
+	tier := l.getPeer().description.Tier
+	peer, monitor := server.AddPeer(l.getPeer().getName(), tier, l), p.fences.addLink(tier)
 	l.observeSent, l.handler = monitor.checkSent, linkHandler{handleClose: peer.Close, handleFrame: func(frame wire.Frame) error {
 		monitor.recordReceived(frame)
 		return peer.HandleFrame(frame)

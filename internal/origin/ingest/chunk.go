@@ -72,11 +72,12 @@ func (a *attachment) continueOpenSegment() {
 	a.gateway.conn.Send(wire.HeldParts{ID: a.id, Index: parts[0].Sequence.Index(), Extent: parts.GetExtent()})
 }
 
-// reportPartDemand tells the gateway when relays start or stop requesting parts.
+// reportPartDemand tells the gateway when relays start or stop requesting parts, and when the audience has changed.
 func (a *attachment) reportPartDemand() {
-	if isActive := a.stream.live.HasPartDemand(); isActive != a.hasPartDemand {
-		a.hasPartDemand = isActive
-		a.gateway.conn.Send(wire.PartDemand{ID: a.id, IsActive: isActive})
+	isActive, audience := a.stream.live.HasPartDemand(), a.stream.live.GetRemoteAudience()
+	if isActive != a.hasPartDemand || live.IsAudienceChanged(a.audience, audience) {
+		a.hasPartDemand, a.audience = isActive, audience
+		a.gateway.conn.Send(wire.PartDemand{ID: a.id, IsActive: isActive, Audience: audience})
 	}
 }
 

@@ -52,6 +52,7 @@ type attachment struct {
 	// isAdmitted is false until a resume or a segment shows that the other hall has not refused it.
 	isAdmitted        bool
 	hasPartDemand     bool         // as last reported to the gateway
+	audience          int          // likewise
 	needsDescription  bool         // the last append of the description failed
 	held              []cutSegment // cut in attachmentOpening
 	writing           []uint32     // indexes whose append is in progress

@@ -1,11 +1,11 @@
 package upstream
 
 import (
-	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 const (
@@ -17,6 +17,8 @@ const (
 	minQueueingCount = 2
 	// maxQueueingGap, as after a source has trimmed its backlog, does not end a period of congestion.
 	maxQueueingGap = 1500 * time.Millisecond
+	// A source is delayed if its latest heartbeat, and the media behind it, have waited for minDelay.
+	minDelay = 150 * time.Millisecond
 	// punctualLag allows for the interval between two heartbeats.
 	punctualLag = timing.LinkStalenessLimit - timing.LinkHeartbeatInterval
 )
@@ -24,14 +26,14 @@ const (
 // recovery holds what a relay knows of faults that its sources share, and the one budget that pays for all that it adds
 // to their links meanwhile: moves between sources, direct pulls, catch-up, moved viewers and streams that return.
 type recovery struct {
-	// isCongested: several sources deliver late, or did within timing.SteadyTime.
-	isCongested    bool
-	congestedSince time.Time // zero unless several have delivered late within maxQueueingGap
+	// isCongested: one source delivers late while another is delayed too, or that was so within timing.SteadyTime.
+	isCongested                 bool
+	congestedSince, congestedAt time.Time
 	// isUnsteady: the relay is congested, or has no punctual source, or had no healthy one within timing.SteadyTime.
 	isUnsteady bool
 	isolatedAt time.Time
 	shortAt    time.Time // the latest evidence of a shortage
-	// isLimited: the relay is unsteady or short. The budget applies only then.
+	// isLimited: the relay is unsteady, or isReturning. The budget applies only then.
 	isLimited bool
 
 	balance    float64 // bytes; one payment may overdraw it
@@ -40,28 +42,40 @@ type recovery struct {
 
 // update judges sources, which have delivered receivedSize bytes since the last call.
 func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) {
-	queueingCount, currentCount := 0, 0
+	var delayedCount, unsteadyCount, laggingCount int
+	var isAnyQueueing, isAnyPunctual, isAnyInTime bool
 	for _, source := range sources {
-		if now.Sub(source.queueingAt) < timing.SteadyTime || source.unsteadyAt.Equal(now) {
-			queueingCount++
+		if now.Sub(source.delayedAt) < maxQueueingGap {
+			delayedCount++
 		}
-		if now.Sub(source.queueingAt) < maxQueueingGap {
-			currentCount++
+		if source.unsteadyAt.Equal(now) {
+			unsteadyCount++
+		}
+		if source.isQueueing() && source.lag >= shortageLag {
+			laggingCount++
+		}
+		isAnyQueueing = isAnyQueueing || source.isQueueing()
+		// A parent outside the site stays punctual when that is cut off.
+		if source.isOrigin() || source.Node.Tier == topology.TierCentral {
+			isAnyPunctual = isAnyPunctual || source.lag < punctualLag
+			isAnyInTime = isAnyInTime || source.lag < link.StalenessLimit
 		}
 	}
-	isAnyPunctual := slices.ContainsFunc(sources, func(source *Source) bool { return source.lag < punctualLag })
-	isAnyInTime := slices.ContainsFunc(sources, func(source *Source) bool { return source.lag < link.StalenessLimit })
 	if len(sources) > 0 && !isAnyInTime {
 		r.isolatedAt = now
 	}
-	if currentCount < minQueueingCount {
-		r.congestedSince = time.Time{}
-	} else if r.congestedSince.IsZero() {
-		r.congestedSince = now
+	if isAnyQueueing && delayedCount >= minQueueingCount {
+		if now.Sub(r.congestedAt) > maxQueueingGap {
+			r.congestedSince = now
+		}
+		r.congestedAt = now
 	}
-	r.isCongested = queueingCount >= minQueueingCount
+	if laggingCount >= minQueueingCount && now.Sub(r.congestedSince) >= shortageDelay {
+		r.shortAt = now
+	}
+	r.isCongested = now.Sub(r.congestedAt) < timing.SteadyTime || unsteadyCount >= minQueueingCount
 	r.isUnsteady = r.isCongested || !isAnyPunctual || now.Sub(r.isolatedAt) < timing.SteadyTime
-	r.isLimited = r.isUnsteady || r.isShort(now)
+	r.isLimited = r.isUnsteady || r.isReturning(now)
 
 	limit := r.demandRate * recoveryBurstTime.Seconds()
 	r.balance = min(r.balance+recoveryShare*float64(receivedSize), limit)
@@ -69,11 +83,9 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 
 func (r *recovery) isShort(now time.Time) bool { return now.Sub(r.shortAt) < shortageHoldTime }
 
-func (r *recovery) getCongestedTime(now time.Time) time.Duration {
-	if r.congestedSince.IsZero() {
-		return 0
-	}
-	return now.Sub(r.congestedSince)
+// isReturning covers a shortage, and the time after it in which the queued viewers return.
+func (r *recovery) isReturning(now time.Time) bool {
+	return now.Sub(r.shortAt) < shortageHoldTime+timing.SteadyTime
 }
 
 func (r *recovery) hasBalance() bool { return r.balance >= 0 }

@@ -9,6 +9,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -126,17 +127,18 @@ func TestLastingShortageQueuesTheLeastWatchedStreams(t *testing.T) {
 func TestBudgetLimitsRecoveryToATenthOnlyWhileItApplies(t *testing.T) {
 	const rate, cost = 1_000_000, 2000
 	now, r := time.Unix(1000, 0), recovery{demandRate: rate}
-	queueing := []*Source{{queueingAt: now}, {queueingAt: now}}
+	sources := []*Source{{Node: topology.Node{Role: topology.RoleOrigin}}}
+	r.congestedAt = now
 	paidSize := 0.0
 	for range 10 {
-		for r.update(queueing, rate/10, now); r.tryPay(cost); {
+		for r.update(sources, rate/10, now); r.tryPay(cost); {
 			paidSize += cost
 		}
 	}
 	if paidSize < rate/20 || paidSize > rate/10 {
 		t.Errorf("a second of %d bytes paid for %v, expected 5 to 10%%", rate, paidSize)
 	}
-	if r.update(queueing, 0, now.Add(timing.SteadyTime)); !r.tryPay(10*rate) || !r.tryPay(10*rate) {
+	if r.update(sources, 0, now.Add(timing.SteadyTime)); !r.tryPay(10*rate) || !r.tryPay(10*rate) {
 		t.Error("a steady relay was refused")
 	}
 }

@@ -274,8 +274,8 @@ func (r *Router) sendRequests(p *path, demand *live.Demand, now time.Time) {
 		cursor := rendition.Cursor
 		isStarting := rendition.Active && !sent.isActive && (cursor.After != 0 || r.recovery.isShort(now))
 		isRecovery := isStarting
-		if rendition.Rewind { // for a viewer that resumes, which pays only while a link queues
-			isRecovery = r.recovery.isCongested
+		if rendition.Rewind { // for a viewer that resumes, which pays only while a link queues, or the queued ones return
+			isRecovery = r.recovery.isCongested || r.recovery.isReturning(now)
 		}
 		if isRecovery && !r.payForCatchUp(p, now) {
 			cursor = live.Cursor{After: live.FutureCursor}

@@ -122,8 +122,8 @@ func (r *Router) mayUse(current *route, candidate *Source, now time.Time) bool {
 		if current.isLateAt(p.source, now) && !candidate.isBetterThan(p.source, now) {
 			return false
 		}
-		// Its source sends the most watched streams first, so those are on time even on a link that queues.
-		if r.recovery.isCongested && p.source.isQueueing() && !current.isBehind(now) {
+		// Every source is behind the same queue, so only one that has fallen silent is worth leaving.
+		if r.recovery.isCongested && p.source.peer.Silence < maxQueueingGap && !p.source.isHealthy {
 			return false
 		}
 	}

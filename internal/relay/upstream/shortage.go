@@ -11,13 +11,15 @@ import (
 )
 
 const (
-	// A relay is short once several sources have queued for shortageDelay, longer than the backlog of a cut lasts.
+	// A relay is short once several sources have queued for shortageDelay, longer than the backlog of a cut lasts,
+	// and lag by shortageLag.
 	// It stays so until no source has queued for shortageHoldTime.
 	shortageDelay    = 6 * time.Second
+	shortageLag      = time.Second
 	shortageHoldTime = 5 * time.Second
 	// In each rankInterval, it sheds shedShare of the rate of every source that queues.
 	rankInterval = time.Second
-	shedShare    = 0.15
+	shedShare    = 0.1
 )
 
 // Observations is what the relay's other duties tell its Router.
@@ -58,10 +60,8 @@ func (r *Router) rankRoutes() {
 	})
 }
 
-// sendAudience reports only a change by a factor of 2.
 func (p *path) sendAudience() {
-	sent, audience := max(p.sentAudience, 1), max(p.route.audience, 1)
-	if audience >= 2*sent || 2*audience <= sent {
+	if audience := p.route.audience; live.IsAudienceChanged(p.sentAudience, audience) {
 		p.sentAudience = audience
 		p.connection.link.Send(wire.Audience{ID: p.id, ViewerCount: audience})
 	}
@@ -69,18 +69,19 @@ func (p *path) sendAudience() {
 
 // shedRoutes ends the least watched streams of each source that cannot deliver them all.
 func (r *Router) shedRoutes(now time.Time) {
-	if !r.recovery.isShort(now) && r.recovery.getCongestedTime(now) < shortageDelay {
+	if !r.recovery.isShort(now) {
 		return
 	}
 	for _, source := range r.sources {
 		if source.isQueueing() {
-			r.shedAt(source, now)
+			r.recovery.shortAt = now
+			r.shedAt(source)
 		}
 	}
 }
 
 // shedAt never sheds a route of the more watched half, or one on which other relays depend.
-func (r *Router) shedAt(source *Source, now time.Time) {
+func (r *Router) shedAt(source *Source) {
 	excess := 0.0
 	for _, each := range r.routes {
 		if each.hasPathAt(source) {
@@ -92,7 +93,6 @@ func (r *Router) shedAt(source *Source, now time.Time) {
 			excess -= each.rate
 			each.closePaths()
 			each.state = stateShed
-			r.recovery.shortAt = now
 		}
 	}
 }

@@ -42,7 +42,7 @@ type Source struct {
 	unreachableShards uint64 // a healthy parent's Router.GetUnreachableShards
 
 	healthyAt, troubledAt time.Time // the latest at which it was healthy or new, and late or disconnected
-	queueingAt            time.Time // the latest at which it delivered late
+	delayedAt             time.Time // see minDelay
 	unsteadyAt            time.Time // the latest at which it reported link.ConditionUnsteady
 
 	loggedAt            time.Time
@@ -115,8 +115,8 @@ func (s *Source) updateHealth(now time.Time) (isChanged bool) {
 	} else if s.lag >= link.StalenessLimit {
 		s.troubledAt = now
 	}
-	if s.isQueueing() {
-		s.queueingAt = now
+	if s.isHeard() && s.lag-s.peer.Silence >= minDelay {
+		s.delayedAt = now
 	}
 	if isChanged = isHealthy != s.isHealthy || unreachableShards != s.unreachableShards; isChanged {
 		s.isHealthy, s.unreachableShards = isHealthy, unreachableShards

@@ -96,11 +96,8 @@ func (r *Router) IsSteady() bool { return r.GetConditions()&link.ConditionUnstea
 // IsCongested reports whether several sources deliver late, or did within timing.SteadyTime.
 func (r *Router) IsCongested() bool { return r.state.Load().isCongested }
 
-// IsIngestLate reports whether this relay, or most parents, have link.ConditionIngestLate.
-func (r *Router) IsIngestLate() bool {
-	current := r.state.Load()
-	return current.conditions&link.ConditionIngestLate != 0 || current.isSiteIngestLate
-}
+// IsSiteIngestLate reports whether most parents have link.ConditionIngestLate.
+func (r *Router) IsSiteIngestLate() bool { return r.state.Load().isSiteIngestLate }
 
 // MustQueue reports whether a further viewer of stream would add load to a link that is short.
 func (r *Router) MustQueue(stream string) bool {

@@ -46,6 +46,7 @@ func shareLinks(random *rand.Rand, s *scenario.Scenario) deterministic.SharedLoa
 	s.Broadcasters.MeanSessionS = 600
 	s.Channels[0].Viewers = scenario.Curve{{0, 0}, {10, sharedStarViewerCount}}
 	s.LongTail.Viewers = scenario.Curve{{0, 0}, {5, 0}, {10, sharedTailViewerCount}}
+	s.Viewers.Classes = []scenario.Class{{Name: "healthy", Share: 1}} // so that every miss counts against reach
 	s.Faults = nil
 	for atS := limitedFromS + 2 + random.Float64(); ; {
 		fault, lengthS := drawSharedFault(random, loads.SiteEgress)

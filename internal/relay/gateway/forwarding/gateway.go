@@ -41,8 +41,8 @@ type Upstream interface {
 	IsSteady() bool
 	// IsCongested reports whether several sources deliver late, or did a moment ago.
 	IsCongested() bool
-	// IsIngestLate reports whether most broadcasters are late here, or at most central relays.
-	IsIngestLate() bool
+	// IsSiteIngestLate reports whether most broadcasters are late at most central relays.
+	IsSiteIngestLate() bool
 }
 
 // Options configures a Gateway.

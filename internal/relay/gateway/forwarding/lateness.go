@@ -11,6 +11,9 @@ import (
 const (
 	// maxInputDelay allows one retransmission.
 	maxInputDelay = timing.RetransmissionDelay + 100*time.Millisecond
+	// minSilence is how far a chunk is overdue at most gateways when the first broadcaster gives up on its own.
+	minSilence      = 150 * time.Millisecond
+	silenceInterval = 50 * time.Millisecond
 	// baselineDrift is how fast a connection's least delay may rise, as when the broadcaster's clock is set back.
 	baselineDrift = 0.01
 	// Fewer than minLateCount late broadcasters prove nothing about the link that they share.
@@ -38,37 +41,65 @@ func (m *delayMeter) addChunk(now, sentAt time.Time) {
 }
 
 // inputState says when most of a gateway's broadcasters were last late, and when they were last silent.
-type inputState struct{ lateAt, silentAt atomic.Pointer[time.Time] }
+type inputState struct {
+	lateAt, silentAt, judgedAt atomic.Pointer[time.Time]
+	isLimited                  bool // see Shard.limitCatchUp; owned by JudgeInput
+}
 
-// JudgeInput reports whether most broadcasters are late, or were within timing.SteadyTime. Call it several times a second.
-func (g *Gateway) JudgeInput(now time.Time) (isLate bool) {
-	var count, lateCount, silentCount int
+// judgeSilence notes whether most broadcasters' next chunk is overdue. It does the work at most once per silenceInterval.
+func (g *Gateway) judgeSilence(now time.Time) {
+	if isRecent(now, g.input.judgedAt.Load(), silenceInterval) {
+		return
+	}
+	g.input.judgedAt.Store(&now)
+	if g.isTrueOfMostInputs(func(r *receiver) bool { return r.getOverdueTime(now) > minSilence }) {
+		g.input.silentAt.Store(&now)
+	}
+}
+
+func (r *receiver) getOverdueTime(now time.Time) time.Duration {
+	return now.Sub(r.delay.measuredAt) - r.meter.chunkDuration
+}
+
+func (g *Gateway) isTrueOfMostInputs(isTrue func(*receiver) bool) bool {
+	count, trueCount := 0, 0
 	for _, s := range g.listSessions() {
 		s.mutex.Lock()
 		if r := s.receiver; r != nil && !r.delay.measuredAt.IsZero() {
 			count++
-			if now.Sub(r.delay.measuredAt) > r.meter.chunkDuration+maxInputDelay {
-				silentCount++
-			} else if r.delay.delay > maxInputDelay {
-				lateCount++
+			if isTrue(r) {
+				trueCount++
 			}
 		}
 		s.mutex.Unlock()
 	}
-	isMost := func(part int) bool { return part >= minLateCount && 2*part > count }
-	if isMost(silentCount) {
-		g.input.silentAt.Store(&now)
-	}
-	if isMost(silentCount + lateCount) {
+	return trueCount >= minLateCount && 2*trueCount > count
+}
+
+// JudgeInput reports whether most broadcasters are late, or were within timing.SteadyTime. Call it several times a second.
+func (g *Gateway) JudgeInput(now time.Time) (isLate bool) {
+	g.judgeSilence(now)
+	if g.isTrueOfMostInputs(func(r *receiver) bool { return max(r.getOverdueTime(now), r.delay.delay) > maxInputDelay }) {
 		g.input.lateAt.Store(&now)
 	}
+	isShared := g.options.Upstream != nil && g.options.Upstream.IsSiteIngestLate()
+	if isShared || g.input.isLimited {
+		for _, shard := range g.listShards() {
+			shard.limitCatchUp(isShared)
+		}
+	}
+	g.input.isLimited = isShared
 	return isRecent(now, g.input.lateAt.Load(), timing.SteadyTime)
 }
 
+func (g *Gateway) isIngestLate(now time.Time) bool {
+	return isRecent(now, g.input.lateAt.Load(), timing.SteadyTime) || g.options.Upstream.IsSiteIngestLate()
+}
+
 // isLinkFull reports whether a further broadcast would delay those on air, although every node has capacity for it.
-func (g *Gateway) isLinkFull() bool {
+func (g *Gateway) isLinkFull(now time.Time) bool {
 	upstream := g.options.Upstream
-	return upstream != nil && (upstream.IsCongested() || upstream.IsIngestLate())
+	return upstream != nil && (upstream.IsCongested() || g.isIngestLate(now))
 }
 
 // acceptsMove reports whether this gateway is known to do better than the one that a broadcaster would leave for reason.
@@ -77,9 +108,10 @@ func (g *Gateway) acceptsMove(now time.Time, reason wire.HandoffReason) bool {
 	upstream := g.options.Upstream
 	switch reason {
 	case wire.HandoffUpstreamLost:
+		g.judgeSilence(now)
 		return !isRecent(now, g.input.silentAt.Load(), timing.SteadyTime) && (upstream == nil || upstream.IsSteady())
 	case wire.HandoffOverload, wire.HandoffRebalance:
-		return upstream == nil || upstream.IsSteady() && !upstream.IsIngestLate()
+		return upstream == nil || upstream.IsSteady() && !g.isIngestLate(now)
 	}
 	return true
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -38,7 +39,29 @@ func TestGatewayWhoseBroadcastersFellSilentTakesNoMove(t *testing.T) {
 	if !g.JudgeInput(now) || g.acceptsMove(now, wire.HandoffUpstreamLost) || !g.acceptsMove(now, "") {
 		t.Error("expected late input, a declined move and an accepted resume")
 	}
-	if !g.acceptsMove(now.Add(timing.SteadyTime), wire.HandoffUpstreamLost) {
+	now = now.Add(timing.SteadyTime)
+	for _, s := range g.shards[0].sessions {
+		s.receiver.delay.addChunk(now, now)
+	}
+	if !g.acceptsMove(now, wire.HandoffUpstreamLost) {
 		t.Error("a move is still declined after timing.SteadyTime")
+	}
+}
+
+func TestOnlyTheMostWatchedStreamsCatchUpAfterASharedFault(t *testing.T) {
+	shard := &Shard{spareRatio: 0.6, cost: 10}
+	for audience := range 10 {
+		shard.sessions = append(shard.sessions, &Session{audience: audience, cost: 1})
+	}
+	for _, isShared := range []bool{true, false} {
+		shard.limitCatchUp(isShared)
+		for audience, s := range shard.sessions {
+			r, expected := receiver{session: s}, isShared && audience < 8
+			isLateSkipped := r.isBacklogLocked(&segment.Chunk{}, time.Second)
+			isRestSkipped := r.isBacklogLocked(&segment.Chunk{Offset: time.Millisecond}, 0)
+			if isLateSkipped != expected || isRestSkipped != expected || r.isBacklogLocked(&segment.Chunk{}, 0) {
+				t.Errorf("isShared %v, audience %d: skipped a late chunk: %v, the rest: %v", isShared, audience, isLateSkipped, isRestSkipped)
+			}
+		}
 	}
 }

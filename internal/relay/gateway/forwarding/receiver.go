@@ -29,6 +29,7 @@ type receiver struct {
 	skippedCount, earlierCount int
 	meter                      inputMeter
 	delay                      delayMeter
+	isSkipping                 bool // the rest of the present segment; see isBacklogLocked
 
 	chunk     segment.Chunk
 	forwarded forwardedChunk
@@ -133,7 +134,7 @@ func (r *receiver) handleChunkLocked(frame wire.Frame, now time.Time) error {
 	r.meter.addChunk(chunk, s.broadcast.Format, now)
 	r.delay.addChunk(now, chunk.Anchor.CaptureTime.Add(chunk.Offset+chunk.Duration+prefix.Age))
 	var liveUntil time.Time
-	if isLive {
+	if isLive && !r.isBacklogLocked(chunk, prefix.Age+r.delay.delay) {
 		if err := s.forwardLiveLocked(chunk, &r.forwarded); err != nil {
 			return err
 		}

@@ -220,7 +220,7 @@ func (e *Exchange) startAttachment(now time.Time, originGrant string) *Response 
 	default:
 		return e.queue(errRelaysFull, decision.RetryAfter, decision.EstimatedWait)
 	}
-	if !e.isResume && g.isLinkFull() {
+	if !e.isResume && g.isLinkFull(now) {
 		s.release()
 		return e.queueForOrigin(errLinkFull, minOriginHint)
 	}

@@ -76,6 +76,9 @@ type Session struct {
 	hasUpgradeOffer bool               // not yet sent
 	cues            cueOutbox
 
+	audience     int  // as a hall last reported it
+	skipsBacklog bool // see Shard.limitCatchUp
+
 	receivedCount uint64
 	heardAt       time.Time
 	resendAt      time.Time // of the latest request, plus the delay for an oversized answer
@@ -130,7 +133,7 @@ func (s *Session) handleStoredLocked(_ time.Time, hall int, stored wire.Stored) 
 }
 
 func (s *Session) handlePartDemandLocked(_ time.Time, hall int, demand wire.PartDemand) {
-	s.halls[hall].hasPartDemand = demand.IsActive
+	s.halls[hall].hasPartDemand, s.audience = demand.IsActive, demand.Audience
 }
 
 func (s *Session) handleUpgradeOfferLocked(time.Time, int, wire.UpgradeOffer) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -67,6 +68,7 @@ type Shard struct {
 	fences       []*Session // of later shards; see fenceEarlierShards
 	cost         float64    // of all sessions
 	ingressRates [hallCount]float64
+	spareRatio   float64 // of the fuller hall's spare ingress to that in use, as a minimum that rises slowly
 }
 
 func newShard(g *Gateway, index int, now time.Time, seed uint64) *Shard {
@@ -98,14 +100,20 @@ func (s *Shard) Tick(now time.Time) (isRemoved bool) {
 		return false
 	}
 	options := &s.gateway.options
-	path, resendRate := pathLost, math.Inf(1)
+	path, resendRate, spareRatio := pathLost, math.Inf(1), maxSpareRatio
 	for hall, conn := range links {
 		if conn != nil && conn.IsHealthy() {
 			spareRate := float64(conn.GetPeerStatus())
+			spareRatio = min(spareRatio, spareRate/max(ingressRates[hall]-spareRate, 1))
 			path = min(path, classifyPath(getLag(conn), spareRate, ingressRates[hall]))
 			resendRate = min(resendRate, computeResendRate(cost/float64(hallCount), spareRate, ingressRates[hall],
 				options.EgressRate/float64(s.gateway.environment.Directory.GetView().ShardCount)))
 		}
+	}
+	if !isRecent(now, s.gateway.input.lateAt.Load(), timing.SteadyTime) {
+		s.mutex.Lock()
+		s.spareRatio = min(spareRatio, s.spareRatio+spareRatioRise)
+		s.mutex.Unlock()
 	}
 	if isRecent(now, s.gateway.input.lateAt.Load(), resendLimitTime) && cost > 0 {
 		resendRate = min(resendRate, sharedResendShare*cost/float64(hallCount))
