@@ -3,7 +3,6 @@ package upstream
 import (
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -32,6 +31,7 @@ type recovery struct {
 	// isUnsteady: the relay is congested, or has no punctual source, or had no healthy one within timing.SteadyTime.
 	isUnsteady bool
 	isolatedAt time.Time
+	hasStarted bool      // some source has been healthy
 	shortAt    time.Time // the latest evidence of a shortage
 	// isLimited: the relay is unsteady, or isReturning. The budget applies only then.
 	isLimited bool
@@ -43,7 +43,7 @@ type recovery struct {
 // update judges sources, which have delivered receivedSize bytes since the last call.
 func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) {
 	var delayedCount, unsteadyCount, laggingCount int
-	var isAnyQueueing, isAnyPunctual, isAnyInTime bool
+	var isAnyQueueing, isAnyPunctual, isAnyHealthy bool
 	for _, source := range sources {
 		if now.Sub(source.delayedAt) < maxQueueingGap {
 			delayedCount++
@@ -56,12 +56,12 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 		}
 		isAnyQueueing = isAnyQueueing || source.isQueueing()
 		// A parent outside the site stays punctual when that is cut off.
-		if source.isOrigin() || source.Node.Tier == topology.TierCentral {
+		if source.isHealthy && (source.isOrigin() || source.Node.Tier == topology.TierCentral) {
 			isAnyPunctual = isAnyPunctual || source.lag < punctualLag
-			isAnyInTime = isAnyInTime || source.lag < link.StalenessLimit
+			isAnyHealthy = true
 		}
 	}
-	if len(sources) > 0 && !isAnyInTime {
+	if r.hasStarted = r.hasStarted || isAnyHealthy; r.hasStarted && !isAnyHealthy {
 		r.isolatedAt = now
 	}
 	if isAnyQueueing && delayedCount >= minQueueingCount {

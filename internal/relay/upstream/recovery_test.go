@@ -127,7 +127,7 @@ func TestLastingShortageQueuesTheLeastWatchedStreams(t *testing.T) {
 func TestBudgetLimitsRecoveryToATenthOnlyWhileItApplies(t *testing.T) {
 	const rate, cost = 1_000_000, 2000
 	now, r := time.Unix(1000, 0), recovery{demandRate: rate}
-	sources := []*Source{{Node: topology.Node{Role: topology.RoleOrigin}}}
+	sources := []*Source{{Node: topology.Node{Role: topology.RoleOrigin}, isHealthy: true}}
 	r.congestedAt = now
 	paidSize := 0.0
 	for range 10 {
