@@ -190,9 +190,7 @@ func (m *Machine) accept(now time.Duration, connection *Connection) {
 		if !previous.isClosed {
 			m.observer.OnDisconnect(previous.Relay, m.findFault(now))
 			connection.replacesStalled, previous.IsAbandoned = true, true
-			if previous.sharesFault && now-previous.progress.lastHeard >= skipDelay {
-				m.buffer.skipComplete() // every broadcaster resumes now, and the gateway asks for the rest within its budget
-			}
+			m.skipIfLongSilent(now)
 			if previous.replacesStalled {
 				timeout = min(2*previous.progress.timeout, maxProgressTimeout)
 			}

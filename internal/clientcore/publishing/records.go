@@ -65,7 +65,11 @@ func (m *Machine) applyFrame(now time.Duration, c *Connection, frame wire.Frame)
 func (m *Machine) applyStatus(now time.Duration, status *wire.IngestStatus) {
 	c := m.current
 	m.pause.RecordInput()
-	c.sharesFault = false
+	if c.sharesFault {
+		m.skipIfLongSilent(now)
+		c.sharesFault = false
+		m.requestOutput()
+	}
 	c.progress.recordStatus(now, status.ReceivedCount, status.IsPrompt)
 	if m.state == stateResuming && m.findFault(now) == nil {
 		m.stopRacing() // a false alarm
@@ -85,6 +89,13 @@ func (m *Machine) applyStatus(now time.Duration, status *wire.IngestStatus) {
 	}
 }
 
+// skipIfLongSilent returns to the live edge after a fault that all broadcasters share. The gateway asks for the rest within its budget.
+func (m *Machine) skipIfLongSilent(now time.Duration) {
+	if c := m.current; c.sharesFault && now-c.progress.lastHeard >= skipDelay {
+		m.buffer.skipComplete()
+	}
+}
+
 func (m *Machine) requestOutput() {
 	if c := m.current; c != nil && !c.isClosed {
 		m.driver.RequestOutput(c)
@@ -99,7 +110,9 @@ func (m *Machine) AppendOutput(now time.Duration, c *Connection, output []byte) 
 	start := len(output)
 	if len(c.unsent) == 0 {
 		var pending wire.IngestPending
-		if !m.isHeld {
+		// In the kernel, a backlog could no longer be skipped.
+		isWaiting := c.sharesFault && now-c.progress.lastHeard >= holdDelay
+		if !m.isHeld && !isWaiting {
 			c.unsent, pending = m.buffer.collect(&c.cursor, now, c.unsent)
 		}
 		for _, chunk := range c.unsent {

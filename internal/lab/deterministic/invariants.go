@@ -221,7 +221,7 @@ func (sim *simulation) checkRecovery() {
 		c.faultSeenAt = now
 	}
 	for _, n := range sim.edges {
-		isShort := n.isUp() && n.relay.router.GetConditions()&link.ConditionShortage != 0
+		isShort := n.isUp() && n.relay.Upstream.GetConditions()&link.ConditionShortage != 0
 		if isShort && now-c.faultSeenAt >= recoveryTime {
 			sim.addBreach(invariantRecovery, "%s is short, and the last fault ended by %.0f s", n.getName(), c.faultSeenAt.Seconds())
 		}

@@ -47,7 +47,7 @@ func (v *viewer) noteSegment(sequence segment.Sequence, rendition, size int, cap
 	sim := v.sim
 	v.rendition = rendition
 	if v.isMoved {
-		sim.recordRecovery(v.relay.host, v.host, size)
+		sim.recordRecovery(recoverySiteViewer, v.relay.host, v.host, size)
 	}
 	if age := sim.Now() - sim.ConvertWallTime(capturedAt); age > verify.DeliveryDeadline {
 		v.trace("late segment sequence=%v age=%v", sequence, age)

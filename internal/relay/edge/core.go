@@ -21,8 +21,8 @@ type Upstream interface {
 	IsIsolated() bool
 	// IsLost reports whether stream, although cached, has no source.
 	IsLost(stream string) bool
-	// AcceptsMovedViewers reports whether this relay is known to do no worse than the one that a viewer would leave.
-	AcceptsMovedViewers() bool
+	// AcceptsResume reports whether an admitted viewer may come here. With isMove it can also stay at its own relay.
+	AcceptsResume(isMove bool) bool
 	// MustQueue reports whether a further viewer of stream would add load to a link that is short.
 	MustQueue(stream string) bool
 }

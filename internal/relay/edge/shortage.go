@@ -15,8 +15,8 @@ const shortageRetryAfter = time.Second
 // screenByUpstream refuses a viewer that would only add load to a link which this relay shares with others.
 func (c *Core) screenByUpstream(join *Join, now time.Time) Outcome {
 	query := &join.query
-	if query.Handoff != "" && !c.Upstream.AcceptsMovedViewers() {
-		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay's upstream has just been late too")
+	if query.Resume && !c.Upstream.AcceptsResume(query.Handoff != "") {
+		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "a link that this relay shares with others is late")
 	}
 	if !c.Upstream.MustQueue(query.Stream) {
 		return Outcome{}

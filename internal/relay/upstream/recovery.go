@@ -3,6 +3,7 @@ package upstream
 import (
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -18,6 +19,9 @@ const (
 	maxQueueingGap = 1500 * time.Millisecond
 	// A source is delayed if its latest heartbeat, and the media behind it, have waited for minDelay.
 	minDelay = 150 * time.Millisecond
+	// minSlowdown is half of a usual router's queue. While most sources have that, one must lag by slowedLagLimit to be left.
+	minSlowdown    = 25 * time.Millisecond
+	slowedLagLimit = 2 * timing.LinkStalenessLimit
 	// punctualLag allows for the interval between two heartbeats.
 	punctualLag = timing.LinkStalenessLimit - timing.LinkHeartbeatInterval
 )
@@ -28,6 +32,8 @@ type recovery struct {
 	// isCongested: one source delivers late while another is delayed too, or that was so within timing.SteadyTime.
 	isCongested                 bool
 	congestedSince, congestedAt time.Time
+	// isSlowed: at least half of the sources show a queue, as they do just before the relay is congested.
+	isSlowed bool
 	// isUnsteady: the relay is congested, or has no punctual source, or had no healthy one within timing.SteadyTime.
 	isUnsteady bool
 	isolatedAt time.Time
@@ -42,11 +48,14 @@ type recovery struct {
 
 // update judges sources, which have delivered receivedSize bytes since the last call.
 func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) {
-	var delayedCount, unsteadyCount, laggingCount int
+	var slowedCount, delayedCount, unsteadyCount, laggingCount int
 	var isAnyQueueing, isAnyPunctual, isAnyHealthy bool
 	for _, source := range sources {
 		if now.Sub(source.delayedAt) < maxQueueingGap {
 			delayedCount++
+		}
+		if source.isHeard() && source.getDelay() >= minSlowdown {
+			slowedCount++
 		}
 		if source.unsteadyAt.Equal(now) {
 			unsteadyCount++
@@ -73,6 +82,7 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 	if laggingCount >= minQueueingCount && now.Sub(r.congestedSince) >= shortageDelay {
 		r.shortAt = now
 	}
+	r.isSlowed = slowedCount >= minQueueingCount && 2*slowedCount >= len(sources)
 	r.isCongested = now.Sub(r.congestedAt) < timing.SteadyTime || unsteadyCount >= minQueueingCount
 	r.isUnsteady = r.isCongested || !isAnyPunctual || now.Sub(r.isolatedAt) < timing.SteadyTime
 	r.isLimited = r.isUnsteady || r.isReturning(now)
@@ -86,6 +96,11 @@ func (r *recovery) isShort(now time.Time) bool { return now.Sub(r.shortAt) < sho
 // isReturning covers a shortage, and the time after it in which the queued viewers return.
 func (r *recovery) isReturning(now time.Time) bool {
 	return now.Sub(r.shortAt) < shortageHoldTime+timing.SteadyTime
+}
+
+// explainsLag reports whether late is probably behind the same queue as the other sources, so that a move would gain nothing.
+func (r *recovery) explainsLag(late *Source) bool {
+	return r.isCongested && late.peer.Silence < maxQueueingGap || r.isSlowed && late.lag < slowedLagLimit
 }
 
 func (r *recovery) hasBalance() bool { return r.balance >= 0 }
@@ -107,8 +122,7 @@ func (r *recovery) tryPay(size float64) bool {
 // payForCatchUp reports whether the budget pays for the cached segments that p asks for now. A parent's
 // pulls from the halls are exempt: the origins reserve and pace them, and every edge depends on them.
 func (r *Router) payForCatchUp(p *path, now time.Time) bool {
-	isHallPull := p.source.isOrigin() && p.slot != ""
-	if isHallPull || now.Equal(p.paidAt) {
+	if p.isHallPull() || now.Equal(p.paidAt) {
 		return true
 	}
 	silence, _ := p.route.getSilence(now)
@@ -119,3 +133,26 @@ func (r *Router) payForCatchUp(p *path, now time.Time) bool {
 	p.paidAt = now
 	return true
 }
+
+// limitCursor returns the cursor for a request of rendition on p, which is the live edge if nothing pays for more.
+func (r *Router) limitCursor(p *path, rendition live.RenditionDemand, isFirst bool, now time.Time) live.Cursor {
+	cursor, isRecovery := rendition.Cursor, false
+	switch {
+	case !rendition.Active:
+	case r.recovery.isReturning(now) && !p.isHallPull():
+		// A viewer that was queued gets its first segment, and not those since its cursor.
+		if isRecovery = isFirst; rendition.Rewind {
+			cursor = live.Cursor{}
+		}
+	case rendition.Rewind:
+		isRecovery = r.recovery.isCongested
+	default:
+		isRecovery = isFirst && cursor.After != 0
+	}
+	if isRecovery && !r.payForCatchUp(p, now) {
+		return live.Cursor{After: live.FutureCursor}
+	}
+	return cursor
+}
+
+func (p *path) isHallPull() bool { return p.source.isOrigin() && p.slot != "" }

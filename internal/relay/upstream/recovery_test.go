@@ -47,8 +47,8 @@ func TestCutOfTheSiteMovesNoRouteAndNoViewer(t *testing.T) {
 			t.Errorf("node %d returned first, and the cut caused %d subscriptions", firstIndex, n.countSubscriptions()-before)
 		}
 		for _, edge := range edges {
-			if edge.handedOff != nil || !edge.router.AcceptsMovedViewers() {
-				t.Errorf("%s handed off %v, and AcceptsMovedViewers is %v", edge.ID, edge.handedOff, edge.router.AcceptsMovedViewers())
+			if edge.handedOff != nil || !edge.router.AcceptsResume(true) {
+				t.Errorf("%s handed off %v, and AcceptsResume is %v", edge.ID, edge.handedOff, edge.router.AcceptsResume(true))
 			}
 		}
 	}
@@ -59,8 +59,8 @@ func TestEdgeThatIsCutOffAloneHandsOffAndTakesNoMove(t *testing.T) {
 	v, _ := n.startViewer(false)
 	n.cutSite([]*node{v.node}, true, 0, 1, 2, 3)
 	n.run(failoverDelay + timing.UpstreamLostTimeout)
-	if !slices.Equal(v.handedOff, []string{testStream}) || v.router.AcceptsMovedViewers() {
-		t.Errorf("the edge handed off %v, and AcceptsMovedViewers is %v", v.handedOff, v.router.AcceptsMovedViewers())
+	if !slices.Equal(v.handedOff, []string{testStream}) || v.router.AcceptsResume(true) {
+		t.Errorf("the edge handed off %v, and AcceptsResume is %v", v.handedOff, v.router.AcceptsResume(true))
 	}
 }
 
@@ -118,7 +118,7 @@ func TestLastingShortageQueuesTheLeastWatchedStreams(t *testing.T) {
 		}
 	}
 	setDelay(0)
-	if n.run(shortageHoldTime + time.Second); v.router.MustQueue("tail-0") || v.router.MustQueue("new") || v.router.GetConditions() != 0 {
+	if n.run(shortageHoldTime + timing.SteadyTime + time.Second); v.router.MustQueue("tail-0") || v.router.MustQueue("new") || v.router.GetConditions() != 0 {
 		t.Errorf("after the shortage, viewers are still queued or the conditions are %b", v.router.GetConditions())
 	}
 	v.expectAllMedia(idleDelay)

@@ -270,16 +270,7 @@ func (r *Router) sendRequests(p *path, demand *live.Demand, now time.Time) {
 		if rendition.Active == sent.isActive && rendition.Parts == sent.hasParts && !rendition.Rewind {
 			continue
 		}
-		// The first segment of a new viewer is no recovery, unless the relay is short.
-		cursor := rendition.Cursor
-		isStarting := rendition.Active && !sent.isActive && (cursor.After != 0 || r.recovery.isShort(now))
-		isRecovery := isStarting
-		if rendition.Rewind { // for a viewer that resumes, which pays only while a link queues, or the queued ones return
-			isRecovery = r.recovery.isCongested || r.recovery.isReturning(now)
-		}
-		if isRecovery && !r.payForCatchUp(p, now) {
-			cursor = live.Cursor{After: live.FutureCursor}
-		}
+		cursor := r.limitCursor(p, rendition, !sent.isActive, now)
 		sent.isActive, sent.hasParts = rendition.Active, rendition.Parts
 		p.connection.link.Send(wire.Request{
 			ID: p.id, Rendition: uint8(index), Cancel: !rendition.Active, Parts: rendition.Parts,

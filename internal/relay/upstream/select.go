@@ -119,11 +119,7 @@ func (r *Router) mayUse(current *route, candidate *Source, now time.Time) bool {
 		return true
 	}
 	for _, p := range current.paths {
-		if current.isLateAt(p.source, now) && !candidate.isBetterThan(p.source, now) {
-			return false
-		}
-		// Every source is behind the same queue, so only one that has fallen silent is worth leaving.
-		if r.recovery.isCongested && p.source.peer.Silence < maxQueueingGap && !p.source.isHealthy {
+		if current.isLateAt(p.source, now) && (!candidate.isBetterThan(p.source, now) || r.recovery.explainsLag(p.source)) {
 			return false
 		}
 	}

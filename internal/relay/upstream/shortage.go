@@ -99,7 +99,7 @@ func (r *Router) shedAt(source *Source) {
 
 // acceptsStreams reports whether the relay may add a stream. In a shortage the budget lets its demand rise again.
 func (r *Router) acceptsStreams(now time.Time) bool {
-	if !r.recovery.isShort(now) {
+	if !r.recovery.isReturning(now) {
 		return true
 	}
 	return r.recovery.hasBalance() && !slices.ContainsFunc(r.sources, (*Source).isQueueing)

@@ -115,7 +115,7 @@ func (s *Source) updateHealth(now time.Time) (isChanged bool) {
 	} else if s.lag >= link.StalenessLimit {
 		s.troubledAt = now
 	}
-	if s.isHeard() && s.lag-s.peer.Silence >= minDelay {
+	if s.isHeard() && s.getDelay() >= minDelay {
 		s.delayedAt = now
 	}
 	if isChanged = isHealthy != s.isHealthy || unreachableShards != s.unreachableShards; isChanged {
@@ -124,6 +124,9 @@ func (s *Source) updateHealth(now time.Time) (isChanged bool) {
 	}
 	return isChanged
 }
+
+// getDelay returns for how long the latest heartbeat, and the media behind it, had waited.
+func (s *Source) getDelay() time.Duration { return s.lag - s.peer.Silence }
 
 func (s *Source) isOrigin() bool { return s.Node.Role == topology.RoleOrigin }
 
@@ -134,7 +137,7 @@ func (s *Source) isHeard() bool {
 
 // isQueueing reports whether s delivers, and what it delivers is late.
 func (s *Source) isQueueing() bool {
-	return s.isHeard() && s.lag-s.peer.Silence >= punctualLag && s.lag >= link.StalenessLimit
+	return s.isHeard() && s.getDelay() >= punctualLag && s.lag >= link.StalenessLimit
 }
 
 func (s *Source) isSteady(now time.Time) bool {

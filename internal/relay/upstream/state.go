@@ -18,8 +18,8 @@ type state struct {
 
 	// isBehindShortage: most subscribers are short, so this relay's viewers would take what those lack.
 	isBehindShortage bool
-	// acceptsMoves: neither this relay nor most of its subscribers are unsteady.
-	acceptsMoves bool
+	// areSubscribersUnsteady: the link from here to most subscribers queues or was cut.
+	areSubscribersUnsteady bool
 	// isSiteIngestLate: most parents, which are the preferred gateways too, report link.ConditionIngestLate.
 	isSiteIngestLate bool
 	acceptsStreams   bool
@@ -30,13 +30,13 @@ type state struct {
 // publishState updates all that follows from the sources' health.
 func (r *Router) publishState(now time.Time) {
 	next := state{
-		isIsolated:       true,
-		isCongested:      r.recovery.isCongested,
-		isBehindShortage: r.observed.Subscribers&link.ConditionShortage != 0,
-		acceptsMoves:     !r.recovery.isUnsteady && r.observed.Subscribers&link.ConditionUnsteady == 0,
-		acceptsStreams:   r.acceptsStreams(now),
-		lostStreams:      r.lostStreams,
-		shedStreams:      r.shedStreams,
+		isIsolated:             true,
+		isCongested:            r.recovery.isCongested,
+		isBehindShortage:       r.observed.Subscribers&link.ConditionShortage != 0,
+		areSubscribersUnsteady: r.observed.Subscribers&link.ConditionUnsteady != 0,
+		acceptsStreams:         r.acceptsStreams(now),
+		lostStreams:            r.lostStreams,
+		shedStreams:            r.shedStreams,
 	}
 	for shard, nodes := range r.origins {
 		if !slices.ContainsFunc(nodes[:], r.isNodeHealthy) {
@@ -87,8 +87,11 @@ func (r *Router) IsLost(stream string) bool {
 	return isLost
 }
 
-// AcceptsMovedViewers reports whether this relay is known to do no worse than the one that a viewer would leave.
-func (r *Router) AcceptsMovedViewers() bool { return r.state.Load().acceptsMoves }
+// AcceptsResume reports whether an admitted viewer may come here. With isMove it can also stay at its own relay,
+// so this one must be known to do no worse.
+func (r *Router) AcceptsResume(isMove bool) bool {
+	return !r.state.Load().areSubscribersUnsteady && (!isMove || r.IsSteady())
+}
 
 // IsSteady reports whether this relay is without link.ConditionUnsteady.
 func (r *Router) IsSteady() bool { return r.GetConditions()&link.ConditionUnsteady == 0 }

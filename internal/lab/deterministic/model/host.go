@@ -106,8 +106,8 @@ func (h *Host) CanReach(peer *Host) bool {
 	return !peer.isPoweredOff && !h.findPath(peer).isCut()
 }
 
-func (h *Host) isRandomlyLost(peer *Host) bool {
-	rate := h.LossRate + peer.LossRate + h.findPath(peer).getLossRate(h.world.now)
+func (h *Host) isRandomlyLost(peer *Host, size int) bool {
+	rate := h.LossRate + peer.LossRate + h.findPath(peer).getLossRate(h.world.now, size)
 	return rate > 0 && h.world.Random.Float64() < rate
 }
 
@@ -128,7 +128,7 @@ func getWireSize(size int) int {
 
 // SendDatagram calls deliver in the process that peer runs when size bytes arrive, unless they are lost. Datagrams may be reordered.
 func (h *Host) SendDatagram(peer *Host, size int, deliver func()) {
-	if !h.CanReach(peer) || h.isRandomlyLost(peer) || max(h.Egress.getExcess(h.world.now), peer.Ingress.getExcess(h.world.now)) > 0 {
+	if !h.CanReach(peer) || h.isRandomlyLost(peer, size) || max(h.Egress.getExcess(h.world.now), peer.Ingress.getExcess(h.world.now)) > 0 {
 		return
 	}
 	h.world.Schedule(h.carry(peer, &peer.Ingress, getWireSize(size)), func() {

@@ -5,7 +5,7 @@ import "time"
 const (
 	// sharedBurstTime is the time of the largest transmission on a shared link.
 	sharedBurstTime    = time.Millisecond
-	minSharedBurstSize = 2 * packetPayloadSize
+	minSharedBurstSize = packetPayloadSize
 	// A full queue loses fullQueueLossRate of the transmissions, and proportionally more while its wait exceeds the limit.
 	fullQueueLossRate = 0.02
 	maxQueueLossRate  = 0.3
@@ -54,15 +54,15 @@ func (p Path) isQueueing(now time.Duration) bool {
 	return false
 }
 
-// getLossRate returns the probability that a queue drops a transmission now.
-func (p Path) getLossRate(now time.Duration) (rate float64) {
+// getLossRate returns the probability that a queue drops size bytes now. It holds bytes, so a small packet often still fits.
+func (p Path) getLossRate(now time.Duration, size int) (rate float64) {
 	for _, link := range p {
 		if link.isQueueing(now) {
 			fill := float64(link.freeAt-now) / float64(link.QueueLimit)
 			rate += min(fullQueueLossRate*fill, maxQueueLossRate)
 		}
 	}
-	return rate
+	return rate * min(float64(getWireSize(size))/packetPayloadSize, 1)
 }
 
 // limitBurst returns the size of one transmission, which is at most size.

@@ -254,7 +254,7 @@ func (s *Socket) checkLoss() time.Duration {
 	isSent, isAcked := s.host.CanReach(s.peerHost), s.peerHost.CanReach(s.host)
 	if isSent && isAcked {
 		excess := max(s.host.Egress.getExcess(world.now), s.peerHost.Ingress.getExcess(world.now))
-		if excess <= 0 && !s.host.isRandomlyLost(s.peerHost) {
+		if excess <= 0 && !s.host.isRandomlyLost(s.peerHost, s.unsent.peek().size) {
 			s.stalledAt = Never
 			return 0
 		}

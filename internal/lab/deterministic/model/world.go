@@ -134,6 +134,8 @@ func (q *queue[T]) push(item T) {
 	q.items = append(q.items, item)
 }
 
+func (q *queue[T]) peek() *T { return &q.items[q.head] }
+
 func (q *queue[T]) pop() (item T) {
 	item, q.items[q.head] = q.items[q.head], item
 	if q.head++; q.head == len(q.items) {
