@@ -18,10 +18,8 @@ import (
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
-// TestPageSharesOneHTTP2Connection makes a browser's requests: a preflight, probes, and more players than HTTP/1.1 has connections for.
-func TestPageSharesOneHTTP2Connection(t *testing.T) {
-	t.Parallel()
-	const playerCount = 8
+// startHTTP2Edge returns a cluster with a broadcast and one HTTPS edge, and a transport that keeps one connection to it.
+func startHTTP2Edge(t *testing.T) (*cluster.Cluster, *http.Transport) {
 	files := harness.WriteCertificate(t)
 	c := harness.StartCluster(t, 1, func(options *cluster.Options) {
 		options.Configure = func(node *config.Node) {
@@ -35,7 +33,15 @@ func TestPageSharesOneHTTP2Connection(t *testing.T) {
 	requireNoError(t, err)
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: x509.NewCertPool()}, ForceAttemptHTTP2: true, MaxConnsPerHost: 1}
 	transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificate)
-	defer transport.CloseIdleConnections()
+	t.Cleanup(transport.CloseIdleConnections)
+	return c, transport
+}
+
+// TestPageSharesOneHTTP2Connection makes a browser's requests: a preflight, probes, and more players than HTTP/1.1 has connections for.
+func TestPageSharesOneHTTP2Connection(t *testing.T) {
+	t.Parallel()
+	const playerCount = 8
+	c, transport := startHTTP2Edge(t)
 	send := func(method, path string) *http.Response {
 		request, _ := http.NewRequestWithContext(t.Context(), method, "https://"+c.ListAddresses(scenario.TierEdge, cluster.GetPublicAddress)[0]+"/v1/streams/shop/"+path, nil)
 		response, err := transport.RoundTrip(request)
