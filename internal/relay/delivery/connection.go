@@ -31,6 +31,9 @@ const (
 	creditRate         = 200
 	responseCredit     = 2
 	creditedOutputSize = 2 << 10
+	// The reset of an open stream takes a credit of its own, which only time earns, one in each SweepInterval: a stream
+	// may begin with a whole segment, which would otherwise pay for the next.
+	maxResetCredit = maxStreamCount
 )
 
 // Handler answers the requests of a connection. Its methods run under the worker's lock, and must not block.
@@ -92,6 +95,7 @@ type Connection struct {
 	wroteAt     time.Time     // when the kernel last took output
 	idleTimeout time.Duration
 	credit      int
+	resetCredit int
 	interest    readiness.Interest
 
 	isReadable, isUrgent bool // in the worker's queue of that name
@@ -124,7 +128,7 @@ func (w *Worker) AddStream(socket Socket, peer netip.Addr) (*Connection, *Exchan
 func (w *Worker) newConnection(socket Socket, options ConnectionOptions) *Connection {
 	c := &Connection{
 		ConnectionOptions: options, worker: w, socket: socket, index: len(w.connections),
-		activeAt: w.now, wroteAt: w.now, idleTimeout: firstRequestTimeout, credit: maxCredit,
+		activeAt: w.now, wroteAt: w.now, idleTimeout: firstRequestTimeout, credit: maxCredit, resetCredit: maxResetCredit,
 	}
 	if c.tcp, _ = socket.(*TCPSocket); c.tcp != nil {
 		c.IsEncrypted = c.tcp.IsEncrypted()
@@ -185,11 +189,15 @@ func (c *Connection) markUrgent() {
 	}
 }
 
-func (c *Connection) addCredit(credit int) {
-	if c.credit <= 0 && c.credit+credit > 0 {
+func (c *Connection) hasCredit() bool { return c.credit > 0 && c.resetCredit > 0 }
+
+func (c *Connection) addCredit(credit, resetCredit int) {
+	hadCredit := c.hasCredit()
+	c.credit = min(c.credit+credit, maxCredit)
+	c.resetCredit = min(c.resetCredit+resetCredit, maxResetCredit)
+	if !hadCredit && c.hasCredit() {
 		c.markReadable()
 	}
-	c.credit = min(c.credit+credit, maxCredit)
 }
 
 // readInput handles up to one buffer of input.
@@ -197,7 +205,7 @@ func (c *Connection) readInput() {
 	if c.isClosed() {
 		return
 	}
-	if c.credit <= 0 {
+	if !c.hasCredit() {
 		if c.isHungUp && !slices.ContainsFunc(c.exchanges, (*Exchange).hasBody) {
 			c.close(CloseByPeer, true)
 		}
@@ -216,7 +224,7 @@ func (c *Connection) readInput() {
 	case c.isClosed():
 	case err != nil && err != io.EOF:
 		c.close(CloseByPeer, true)
-	case c.credit <= 0: // addCredit continues
+	case !c.hasCredit(): // addCredit continues
 	case err == io.EOF:
 		c.hasInputEnded = true
 		c.framer.handleInputEnd()

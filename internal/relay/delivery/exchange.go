@@ -142,7 +142,7 @@ func (x *Exchange) setHead(head *Response) {
 	if head.IsRefusal() {
 		isLast = c.handleRefusal(x, head) || isLast
 	} else {
-		c.addCredit(responseCredit)
+		c.addCredit(responseCredit, 0)
 	}
 	isSharedWithOthers := c.IsMultiplexed && (len(c.exchanges) > 1 || c.isKept || head.isOpenEnded)
 	c.isLast = c.isLast || (isLast && !isSharedWithOthers)

@@ -19,8 +19,6 @@ const (
 	maxStreamCount = 100
 	// maxControlSize bounds the acknowledgements and resets that wait for a client that does not read.
 	maxControlSize = 16 << 10
-	// resetCost is the credit for a stream that its client resets, whose response may have begun with a whole segment.
-	resetCost = 10
 	// A DATA frame of minFreeDataSize bytes or more costs no credit: flow control limits those.
 	minFreeDataSize = 256
 )
@@ -82,7 +80,7 @@ func (f *http2Framer) consumeInput(data []byte) (size int) {
 		}
 		f.hasPreface = true
 	}
-	for f.credit > 0 && !f.isFailed && !f.isClosed() && len(data)-size >= frameHeaderSize {
+	for f.hasCredit() && !f.isFailed && !f.isClosed() && len(data)-size >= frameHeaderSize {
 		length := int(data[size])<<16 | int(data[size+1])<<8 | int(data[size+2])
 		end := size + frameHeaderSize + length
 		if length > maxFrameSize {
@@ -185,7 +183,7 @@ func (f *http2Framer) handleReset(frame *http2.RSTStreamFrame) error {
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
 	if x := f.findExchange(frame.StreamID); x != nil {
-		f.credit -= resetCost
+		f.resetCredit--
 		f.closeStream(x, CloseByPeer)
 		f.markUrgent()
 	}

@@ -173,6 +173,24 @@ func TestFloodIsReadOnlyAtTheRateOfItsCredit(t *testing.T) {
 	}
 }
 
+func TestOutputDoesNotPayForResets(t *testing.T) {
+	r := newVirtualRelay(t, nil)
+	c := r.addHTTP2Client(100_000)
+	c.addWindow(0, 1<<30)
+	for range 2 * maxResetCredit {
+		c.writeRequest("/200000", true)
+		c.exchangeFrames()
+		c.WriteRSTStream(c.lastStreamID, http2.ErrCodeCancel)
+	}
+	if stream := c.streams[2*maxResetCredit+1]; stream.status != "" {
+		t.Errorf("a request after %d resets was answered at once", maxResetCredit)
+	}
+	r.run(maxResetCredit * SweepInterval)
+	if c.exchangeFrames(); c.input.Len()+len(c.connection.input) > 0 {
+		t.Error("the connection was not read again")
+	}
+}
+
 func TestServedClientIsNeverThrottled(t *testing.T) {
 	c := newVirtualRelay(t, nil).addHTTP2Client(initialWindow)
 	for index := range 10 * maxCredit {

@@ -65,7 +65,7 @@ func (c *Connection) recordWrite(written int, err error) bool {
 	if written > 0 {
 		c.wroteAt = c.worker.now
 		c.worker.unchargedSize += budget.GetWireSize(written)
-		c.addCredit(written / creditedOutputSize)
+		c.addCredit(written/creditedOutputSize, 0)
 	}
 	return true
 }

@@ -155,7 +155,7 @@ func (w *Worker) sweepConnections(now time.Time) {
 
 func (c *Connection) sweep(now time.Time) {
 	p := &c.probe
-	c.addCredit(creditRate / int(time.Second/SweepInterval))
+	c.addCredit(creditRate/int(time.Second/SweepInterval), 1)
 	if c.isBlocked {
 		c.closeStalled(now)
 	}
