@@ -13,6 +13,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
+	"github.com/vokalo-live/vokalo/internal/directory/scan"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -52,7 +53,7 @@ func (t *term) classifyStream(name string, total leader.StreamTotal, originless 
 
 // scanStreamTotals takes server.mutex itself.
 func (t *term) scanStreamTotals() iter.Seq2[string, leader.StreamTotal] {
-	return leader.Scan(&t.mutex, maps.All(t.tracker.GetStreamTotals()))
+	return scan.Locking(&t.mutex, maps.All(t.tracker.GetStreamTotals()))
 }
 
 func (t *term) serveStreamList(request *http.Request) (any, error) {
@@ -91,7 +92,7 @@ func (t *term) serveStreamList(request *http.Request) (any, error) {
 	if len(rows) > pageSize && !byViewers {
 		page.Next = rows[pageSize-1].name
 	}
-	for index := range leader.Scan(&t.mutex, slices.All(page.Streams)) {
+	for index := range scan.Locking(&t.mutex, slices.All(page.Streams)) {
 		page.Streams[index] = t.describeStream(rows[index].name, &originless)
 	}
 	return page, nil

@@ -64,7 +64,8 @@ func startLoadedOrigin(b *testing.B, cluster *testCluster, hall string, stored t
 	return origin
 }
 
-func startLoadedRelay(cluster *testCluster, index int) *testNode {
+// startLoadedRelay changes the audience of every stream between two reports.
+func startLoadedRelay(b *testing.B, cluster *testCluster, index int) *testNode {
 	tier, streamCount := topology.TierEdge, 300
 	if index < targetCentralCount {
 		tier, streamCount = topology.TierCentral, 2*targetStreamCount/targetCentralCount
@@ -72,10 +73,23 @@ func startLoadedRelay(cluster *testCluster, index int) *testNode {
 	report := topology.Report{Limit: 9e7, Free: 4e7, ReserveFree: 4.3e7, Viewers: 3000, Subscriptions: streamCount}
 	for stream := range streamCount {
 		name := fmt.Sprint("seller-", (index*1250+stream)%targetStreamCount)
-		report.Streams = append(report.Streams, topology.StreamReport{Stream: name, Viewers: 3})
+		report.Streams = append(report.Streams, topology.StreamReport{Stream: name})
 	}
 	relay := cluster.startRelay(fmt.Sprintf("%s-%03d", tier, index), tier)
-	relay.report.Store(&report)
+	startTask(b, func(ctx context.Context) {
+		for viewerCount := 0; ctx.Err() == nil; viewerCount++ {
+			next := report
+			next.Streams = slices.Clone(report.Streams)
+			for position := range next.Streams {
+				next.Streams[position].Viewers = 1 + viewerCount%7
+			}
+			relay.report.Store(&next)
+			select {
+			case <-ctx.Done():
+			case <-time.After(2 * time.Second):
+			}
+		}
+	})
 	return relay
 }
 
@@ -87,7 +101,7 @@ func BenchmarkMutexHold(b *testing.B) {
 	cluster, checkpoint := restoreAgedDirectory(b, registry)
 	var origins, relays []*testNode
 	for index := range targetRelayCount {
-		relays = append(relays, startLoadedRelay(cluster, index))
+		relays = append(relays, startLoadedRelay(b, cluster, index))
 	}
 	for _, hall := range topology.Halls {
 		origins = append(origins, startLoadedOrigin(b, cluster, hall, checkpoint.CheckpointID))

@@ -159,6 +159,7 @@ func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbea
 		return nil, err
 	}
 	t.metrics.heartbeats.Inc()
+	leader.SortReports(heartbeat.Report.Streams)
 	if node := heartbeat.Activate; node != nil {
 		t.mutex.Lock()
 		command, err := t.tracker.MakeActivation(t.state, peer.Role, heartbeat)
@@ -205,16 +206,8 @@ func (t *term) answerHeartbeat(
 	if role == topology.RoleOrigin {
 		encodeCheckpoint = t.tracker.PrepareCheckpoint(t.state, heartbeat.Report.Checkpoint)
 	}
-	t.sumReports()
+	t.tracker.SumReports()
 	return reply, encodeCheckpoint, nil
-}
-
-// sumReports needs server.mutex, and releases it between batches.
-func (t *term) sumReports() {
-	for t.tracker.HasUnsummedReports() {
-		leader.YieldLock(&t.mutex)
-		t.tracker.SumReports()
-	}
 }
 
 func (t *term) executeActivation(ctx context.Context, command state.Command) error {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
+	"github.com/vokalo-live/vokalo/internal/directory/scan"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/timing"
 )
@@ -21,25 +22,21 @@ func (t *term) runShows(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		for hasMore := true; hasMore; {
-			hasMore = t.updateShows(ctx, window)
-		}
+		t.updateShows(ctx, window)
 	}
 }
 
-// updateShows reports whether it has committed a full batch.
-func (t *term) updateShows(ctx context.Context, window time.Duration) bool {
-	wallTime := time.Now().UTC().Truncate(time.Millisecond)
-	update := t.tracker.PlanShows(&t.mutex, t.getState(), window, t.getElapsed(), wallTime)
-	if update.IsEmpty() {
-		return false
-	}
+func (t *term) updateShows(ctx context.Context, window time.Duration) {
+	update := t.tracker.PlanShows(t.getState(), window, t.getElapsed(), time.Now().UTC().Truncate(time.Millisecond))
 	update.Receivers = t.webhooks.ListKeys()
-	err := t.execute(ctx, state.Command{UpdateShows: &update})
-	if err != nil && ctx.Err() == nil {
-		t.logger.Warn("changes of shows were not committed", "count", len(update.Changes), "error", err)
+	for _, part := range update.Split(scan.BatchSize) {
+		if err := t.execute(ctx, state.Command{UpdateShows: part}); err != nil {
+			if ctx.Err() == nil {
+				t.logger.Warn("changes of shows were not committed", "count", len(update.Changes), "error", err)
+			}
+			return
+		}
 	}
-	return err == nil && max(len(update.Changes), len(update.Adopted)) == leader.MaxShowChangeCount
 }
 
 // ListEvents implements webhook.Queue.

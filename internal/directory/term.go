@@ -44,6 +44,7 @@ type term struct {
 
 func (s *server) newTerm(number uint64) *term {
 	t := &term{server: s, number: number, startedAt: time.Now(), tracker: leader.NewTracker(newRandom())}
+	t.tracker.Lock = &s.mutex
 	t.contestedAt = map[string]time.Duration{}
 	if s.cloud != nil {
 		t.autoscaler = autoscale.NewController(newScalingSettings(s.settings.Directory.Cloud), observe.State{Observer: t.observeCluster, Execute: t.execute}, s.cloud, s.logger)
@@ -165,7 +166,7 @@ func (t *term) runMaintenance(ctx context.Context) {
 	t.mutex.Lock()
 	t.tracker.SetNextCapacityIn(nextCapacityIn)
 	maintenance := t.tracker.PlanMaintenance(t.state, t.getElapsed())
-	t.sumReports()
+	t.tracker.SumReports()
 	t.tracker.UpdateLadderStreams(t.state, time.Now())
 	t.mutex.Unlock()
 	if maintenance.IsEmpty() {

@@ -22,7 +22,7 @@ const (
 
 var errRegistering = fmt.Errorf("%w: the nodes are registering with the restored directory", state.ErrUnavailable)
 
-// CheckpointEncoder returns protocol.HeartbeatReply.Checkpoint. It is safe for concurrent use, and may take long.
+// CheckpointEncoder returns protocol.HeartbeatReply.Checkpoint. It takes Tracker.Lock itself.
 type CheckpointEncoder func() (json.RawMessage, error)
 
 // checkpointCache holds the encoders of one checkpoint, by base version.
@@ -43,9 +43,8 @@ func (t *Tracker) PrepareCheckpoint(replicated *state.State, stored *topology.Ch
 	}
 	base := replicated.FindCheckpointBase(*stored)
 	if cache.encoders[base] == nil {
-		draft := replicated.DraftCheckpoint(base)
 		cache.encoders[base] = sync.OnceValues(func() (json.RawMessage, error) {
-			checkpoint, err := draft.Complete()
+			checkpoint, err := replicated.MakeCheckpoint(t.Lock, *stored)
 			if err != nil {
 				return nil, err
 			}

@@ -28,7 +28,7 @@ func (t *Tracker) UpdateLadderStreams(replicated *state.State, wallTime time.Tim
 		limit += session.Report.Limit
 	}
 	audiences := map[string]int{}
-	for name, total := range t.streams {
+	for name, total := range t.scanTotals() {
 		rate := float64(total.ViewerCount) * float64(total.Bitrates.Highest) / 8
 		if total.ViewerCount >= hotViewerCount || total.ViewerCount >= minHotViewerCount && rate >= hotCapacityShare*limit {
 			audiences[name] = total.ViewerCount

@@ -29,6 +29,7 @@ var tierPreferences = map[topology.Tier]placement.Preference{
 
 // PlanMaintenance returns the changes of liveness, seals and slots that the leader should commit now.
 func (t *Tracker) PlanMaintenance(replicated *state.State, now time.Duration) state.Maintenance {
+	largeStreams := t.listLargeStreams() // first, since it lets the state change
 	nodes := t.syncSessions(replicated, now)
 	t.extendLeasesInMassSilence(nodes, now)
 	var maintenance state.Maintenance
@@ -72,7 +73,7 @@ func (t *Tracker) PlanMaintenance(replicated *state.State, now time.Duration) st
 	for group, slots := range replicated.Groups {
 		input.Groups[group] = [2]string{slots[0].Holder, slots[1].Holder}
 	}
-	input.HotStreams = t.listHotStreams(replicated, input.Relays)
+	input.HotStreams = t.listHotStreams(replicated, largeStreams)
 	maintenance.AddedShard, maintenance.Recovery = t.findReadyShard(replicated, nodes, now), t.planRecovery(replicated, now)
 	maintenance.SavedShardVersion = t.findSavedShardVersion(replicated, nodes)
 	maintenance.Moves = t.planMoves(replicated, input, now)
@@ -138,18 +139,25 @@ func getCondition(node *state.Node, session *Session, now time.Duration) placeme
 	return placement.Usable
 }
 
-// listHotStreams returns, in name order, the streams that have extra slots or might need one.
-func (t *Tracker) listHotStreams(replicated *state.State, relays []placement.Relay) (streams []placement.HotStream) {
+// listLargeStreams returns the streams whose fan-out might need an extra slot.
+func (t *Tracker) listLargeStreams() (names []string) {
 	slowestRate := math.Inf(1)
-	for _, relay := range relays {
-		slowestRate = min(slowestRate, relay.LinkRate)
+	for _, session := range t.sessions {
+		if session.node.Role == topology.RoleRelay {
+			slowestRate = min(slowestRate, session.node.EgressRate)
+		}
 	}
-	names := slices.Collect(maps.Keys(replicated.HotStreams))
-	for name, total := range t.streams {
+	for name, total := range t.scanTotals() {
 		if float64(total.ParentRate) > placement.AddShare*slowestRate {
 			names = append(names, name)
 		}
 	}
+	return names
+}
+
+// listHotStreams returns, in name order, largeStreams and the streams that have extra slots.
+func (t *Tracker) listHotStreams(replicated *state.State, largeStreams []string) (streams []placement.HotStream) {
+	names := slices.AppendSeq(largeStreams, maps.Keys(replicated.HotStreams))
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
 		stream := placement.HotStream{Name: name, Group: topology.GetGroup(name), FanOutRate: float64(t.streams[name].ParentRate)}

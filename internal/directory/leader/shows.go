@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/directory/scan"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -16,8 +16,6 @@ const (
 	ShowInterval = 500 * time.Millisecond
 	// reportDelay covers the time from an input's return until an origin's stream report has it.
 	reportDelay = 3 * time.Second
-	// MaxShowChangeCount bounds one command. The rest follows in the next.
-	MaxShowChangeCount = 2000
 )
 
 // inputReport is what the origins say about one stream.
@@ -97,27 +95,27 @@ func (r *originReports) mergeInputs() map[string]inputReport {
 // PlanShows returns what the leader should commit now, without Receivers. A show ends after window without input.
 // That time counts only in this term, and while an origin of the stream's shard reports: silence is not an end.
 //
-// lock guards t and replicated. The caller must not hold it, and calls must not overlap.
+// The caller must not hold Tracker.Lock, and calls must not overlap.
 func (t *Tracker) PlanShows(
-	lock sync.Locker, replicated *state.State, window, now time.Duration, wallTime time.Time,
+	replicated *state.State, window, now time.Duration, wallTime time.Time,
 ) (update state.ShowUpdate) {
-	lock.Lock()
+	t.Lock.Lock()
 	reports, openShows := t.copyOriginReports(replicated, now), replicated.Shows
 	hasAuthority, isUpgraded := t.CheckAuthority(replicated) == nil, replicated.IsUpgraded()
 	update.EndsAdoption = replicated.IsAdopting && hasAuthority && reports.isComplete
-	lock.Unlock()
+	t.Lock.Unlock()
 	if !hasAuthority {
 		return update
 	}
 	inputs := reports.mergeInputs()
-	for name := range Scan(lock, maps.All(openShows)) {
+	for name := range scan.Locking(t.Lock, maps.All(openShows)) {
 		if _, isReported := inputs[name]; !isReported {
 			inputs[name] = inputReport{}
 		}
 	}
 	timers := make(map[string]showTimer, len(t.showTimers))
 	update.Adopted = map[string]uint32{}
-	for name, input := range Scan(lock, maps.All(inputs)) {
+	for name, input := range scan.Locking(t.Lock, maps.All(inputs)) {
 		stream, isKnown := replicated.Streams[name]
 		isAdopted := isUpgraded && input.epoch > stream.Epoch
 		if !isKnown && !isAdopted {
@@ -140,10 +138,6 @@ func (t *Tracker) PlanShows(
 			situation.isExpired, timers[name] = now-timer.activeAt >= window+reportDelay, timer
 		}
 		change := situation.findChange()
-		if max(len(update.Changes), len(update.Adopted)) == MaxShowChangeCount {
-			update.EndsAdoption = false
-			continue
-		}
 		if isAdopted {
 			update.Adopted[name] = input.epoch
 		}

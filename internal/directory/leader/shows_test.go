@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -74,7 +73,7 @@ func (f *showFixture) expectEvents(duration time.Duration, expected ...string) {
 				f.tracker.RecordHeartbeat(f.state.Nodes[topology.Halls[index]], 0, *report, true, f.now)
 			}
 		}
-		update := f.tracker.PlanShows(new(sync.Mutex), f.state, 30*time.Second, f.now, time.Time{})
+		update := f.tracker.PlanShows(f.state, 30*time.Second, f.now, time.Time{})
 		update.Receivers = []string{"hook"}
 		f.state.Apply(state.Command{UpdateShows: &update})
 		f.state.Apply(state.Command{UpdateShows: &update})

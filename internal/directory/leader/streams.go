@@ -47,10 +47,10 @@ func (t *Tracker) countAudiences(streams []topology.StreamReport) map[string]int
 	return audiences
 }
 
-// FindStream returns the node's latest report about stream. It scans all of the node's streams.
+// FindStream returns the node's latest report about stream.
 func (s *Session) FindStream(stream string) (topology.StreamReport, bool) {
-	index := slices.IndexFunc(s.streams, func(report topology.StreamReport) bool { return report.Stream == stream })
-	if index < 0 {
+	index, isFound := slices.BinarySearchFunc(s.streams, topology.StreamReport{Stream: stream}, compareReports)
+	if !isFound {
 		return topology.StreamReport{}, false
 	}
 	return s.streams[index], true
@@ -59,7 +59,7 @@ func (s *Session) FindStream(stream string) (topology.StreamReport, bool) {
 // The limits of one PlanMaintenance. The scan starts at a random record.
 const (
 	idleStreamLimit = 200
-	streamScanLimit = 2000
+	streamScanLimit = 500
 )
 
 // listIdleStreams returns records to forget while there are too many. Only the origins know which streams are on air,
@@ -71,7 +71,7 @@ func (t *Tracker) listIdleStreams(replicated *state.State, now time.Duration) (n
 	}
 	scannedCount := 0
 	for name := range replicated.Streams {
-		if _, isReported := t.streams[name]; !isReported && replicated.CanForgetStream(name) {
+		if replicated.CanForgetStream(name) && t.streams[name].reportCount == 0 {
 			names = append(names, name)
 		}
 		if scannedCount++; len(names) == limit || scannedCount == streamScanLimit {

@@ -4,11 +4,12 @@ package leader
 
 import (
 	"math/rand/v2"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/health"
+	"github.com/vokalo-live/vokalo/internal/directory/scan"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -38,7 +39,7 @@ type Session struct {
 
 	node        topology.Node // as activated: State and Alive are not kept up to date
 	leaseEnd    time.Duration
-	streams     []topology.StreamReport
+	streams     []topology.StreamReport // by ascending name; never modified
 	endedEpochs map[string]uint32
 	hasStreams  bool // of this term
 }
@@ -68,13 +69,12 @@ type StreamTotal struct {
 	reportCount int
 }
 
-// hasNoCount matters while a report is partly summed, when reportCount can pass through 0.
-func (s *StreamTotal) hasNoCount() bool {
-	return s.ViewerCount|s.OriginCount|s.InterruptedCount|s.QueuedCount == 0 && s.ParentRate == 0
-}
-
 // Tracker holds the soft state of one term.
 type Tracker struct {
+	// Lock, if the driver has one, guards the tracker and the state. The caller of a method holds it unless the method
+	// says otherwise. PlanMaintenance, UpdateLadderStreams and SumReports release it between batches.
+	Lock sync.Locker
+
 	checkpoints checkpointCache
 	sessions    map[string]*Session
 	streams     map[string]StreamTotal
@@ -103,7 +103,7 @@ type Tracker struct {
 
 // NewTracker returns a tracker for which every node that is alive has a new lease.
 func NewTracker(random *rand.Rand) *Tracker {
-	return &Tracker{sessions: map[string]*Session{}, streams: map[string]StreamTotal{}, random: random}
+	return &Tracker{Lock: scan.NoLock{}, sessions: map[string]*Session{}, streams: map[string]StreamTotal{}, random: random}
 }
 
 // GetSession returns the session of node's current incarnation, or nil. The caller may modify only IsDisconnected.
@@ -148,67 +148,5 @@ func (t *Tracker) closeSession(id string) {
 	if session := t.sessions[id]; session != nil {
 		t.replaceStreams(session, nil)
 		delete(t.sessions, id)
-	}
-}
-
-// reportChange is what is left to do after a node has replaced its report of streams.
-type reportChange struct {
-	added, removed []topology.StreamReport
-	isOrigin       bool
-}
-
-func (t *Tracker) replaceStreams(session *Session, streams []topology.StreamReport) {
-	isOrigin := session.node.Role == topology.RoleOrigin
-	t.reportChanges = append(t.reportChanges, reportChange{streams, session.streams, isOrigin})
-	session.streams = streams
-	if len(t.reportChanges) == 1 {
-		t.SumReports()
-	}
-}
-
-// HasUnsummedReports reports whether GetStreamTotals lacks part of a report. The driver then calls SumReports, and
-// may release its lock between two calls.
-func (t *Tracker) HasUnsummedReports() bool { return len(t.reportChanges) > 0 }
-
-// SumReports adds up to ScanBatchSize streams of the latest reports to the totals.
-func (t *Tracker) SumReports() {
-	for remaining := ScanBatchSize; remaining > 0 && len(t.reportChanges) > 0; {
-		change := &t.reportChanges[0]
-		added := change.added[:min(len(change.added), remaining)]
-		removed := change.removed[:min(len(change.removed), remaining)]
-		t.addStreams(added, change.isOrigin, 1)
-		t.addStreams(removed, change.isOrigin, -1)
-		change.added, change.removed = change.added[len(added):], change.removed[len(removed):]
-		remaining -= max(len(added), len(removed))
-		if len(change.added)+len(change.removed) == 0 {
-			t.reportChanges = slices.Delete(t.reportChanges, 0, 1)
-		}
-	}
-}
-
-func (t *Tracker) addStreams(streams []topology.StreamReport, isOrigin bool, sign int) {
-	for _, stream := range streams {
-		total := t.streams[stream.Stream]
-		total.reportCount += sign
-		if !isOrigin {
-			if stream.Ingest != nil && stream.Ingest.QueueReason != "" {
-				total.QueuedCount += sign
-			}
-			total.ViewerCount += sign * stream.Viewers
-			total.ParentRate += int64(sign) * int64(stream.ParentRate)
-		} else if stream.Epoch != 0 {
-			total.OriginCount += sign
-			if sign > 0 && stream.Epoch >= total.epoch {
-				total.epoch, total.Bitrates = stream.Epoch, stream.Bitrates
-			}
-			if stream.Interrupted {
-				total.InterruptedCount += sign
-			}
-		}
-		if total.reportCount == 0 && total.hasNoCount() {
-			delete(t.streams, stream.Stream)
-		} else {
-			t.streams[stream.Stream] = total
-		}
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
+	"github.com/vokalo-live/vokalo/internal/directory/scan"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -60,67 +62,64 @@ func (s *State) FindCheckpointBase(stored topology.CheckpointReport) uint64 {
 	return 0
 }
 
-// CheckpointDraft is a copy of what a checkpoint is made of. Its methods need no access to the State.
-type CheckpointDraft struct {
-	checkpoint topology.Checkpoint
-	streams    map[string]Stream
-	sales      map[string]Sale // nil if the checkpoint omits them
-}
-
-// DraftCheckpoint copies the present checkpoint: with a base from FindCheckpointBase other than 0, only what an origin
-// must merge into that version.
-func (s *State) DraftCheckpoint(base uint64) *CheckpointDraft {
-	draft := &CheckpointDraft{checkpoint: topology.Checkpoint{
+// MakeCheckpoint returns the present checkpoint: unless FindCheckpointBase is 0, only what must be merged into stored.
+// lock guards s, and the caller must not hold it. The result may have later revocations and deletions too.
+func (s *State) MakeCheckpoint(lock sync.Locker, stored topology.CheckpointReport) (*topology.Checkpoint, error) {
+	lock.Lock()
+	checkpoint := &topology.Checkpoint{
 		ClusterID: s.ClusterID, Lineage: s.Lineage, IsMergeable: s.IsUpgraded(), Policy: s.Policy, Trust: s.Trust,
 		Shards: s.GetShardTable(), TargetShardCount: s.TargetShardCount, EpochBound: s.EpochBound,
-		Terminations:     map[string]uint32{},
-		OmittedDeletions: topology.VersionSpan{Until: max(base, s.PrunedVersion)},
-	}}
-	if base != 0 {
-		s.copyChanges(draft, base)
-		return draft
+		Revocations: map[string]int64{}, Terminations: map[string]uint32{}, Deletions: map[string]topology.Deletion{},
 	}
-	draft.streams, draft.sales = maps.Clone(s.Streams), maps.Clone(s.Sales)
-	draft.checkpoint.Deletions = maps.Clone(s.Deletions)
-	for name, termination := range s.Terminated {
-		draft.checkpoint.Terminations[name] = termination.Epoch
+	base := s.FindCheckpointBase(stored)
+	changes := slices.Clone(s.checkpointChanges[len(s.checkpointChanges)-s.countChangesAfter(base):])
+	var sales map[string]Sale
+	if base == 0 || slices.Contains(changes, checkpointChange{isSales: true}) {
+		sales = maps.Clone(s.Sales)
 	}
-	return draft
-}
-
-func (s *State) copyChanges(draft *CheckpointDraft, base uint64) {
-	draft.streams, draft.checkpoint.Deletions = map[string]Stream{}, map[string]topology.Deletion{}
-	changes := s.checkpointChanges[len(s.checkpointChanges)-int(s.Lineage.Version-base):]
-	if slices.Contains(changes, checkpointChange{isSales: true}) {
-		draft.sales = maps.Clone(s.Sales)
-	}
-	for _, item := range changes {
-		if stream, found := s.Streams[item.stream]; found {
-			draft.streams[item.stream] = stream
+	if base == 0 {
+		for name := range s.Terminated {
+			s.copyOrders(checkpoint, name)
 		}
-		if deletion, found := s.Deletions[item.stream]; found {
-			draft.checkpoint.Deletions[item.stream] = deletion
+		for name := range scan.Yielding(lock, maps.All(s.Deletions)) {
+			s.copyOrders(checkpoint, name)
 		}
-		if termination, found := s.Terminated[item.stream]; found {
-			draft.checkpoint.Terminations[item.stream] = termination.Epoch
+		for name, stream := range scan.Yielding(lock, maps.All(s.Streams)) {
+			if stream.RevokedAt != 0 {
+				s.copyOrders(checkpoint, name)
+			}
 		}
 	}
-}
-
-// Complete returns the checkpoint. Call it once.
-func (d *CheckpointDraft) Complete() (checkpoint *topology.Checkpoint, err error) {
-	checkpoint = new(d.checkpoint)
-	checkpoint.Revocations = map[string]int64{}
-	for name, stream := range d.streams {
-		if stream.RevokedAt != 0 {
-			checkpoint.Revocations[name] = stream.RevokedAt
-		}
-		if stream.RevokedEpoch > checkpoint.Terminations[name] {
-			checkpoint.Terminations[name] = stream.RevokedEpoch
-		}
+	for _, item := range scan.Yielding(lock, slices.All(changes)) {
+		s.copyOrders(checkpoint, item.stream)
 	}
-	if d.sales != nil {
-		checkpoint.Sales, err = json.Marshal(d.sales)
+	checkpoint.OmittedDeletions.Until = max(base, s.PrunedVersion) // read last, since a scan lets pruning go on
+	lock.Unlock()
+	var err error
+	if sales != nil {
+		checkpoint.Sales, err = json.Marshal(sales)
 	}
 	return checkpoint, err
+}
+
+// countChangesAfter returns 0 for base 0.
+func (s *State) countChangesAfter(base uint64) int {
+	if base == 0 {
+		return 0
+	}
+	return int(s.Lineage.Version - base)
+}
+
+// copyOrders adds a stream's revocation, termination and deletion to checkpoint.
+func (s *State) copyOrders(checkpoint *topology.Checkpoint, name string) {
+	stream := s.Streams[name]
+	if stream.RevokedAt != 0 {
+		checkpoint.Revocations[name] = stream.RevokedAt
+	}
+	if epoch := max(stream.RevokedEpoch, s.Terminated[name].Epoch); epoch != 0 {
+		checkpoint.Terminations[name] = epoch
+	}
+	if deletion, found := s.Deletions[name]; found {
+		checkpoint.Deletions[name] = deletion
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/directory/scan"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -23,9 +24,9 @@ func applyCommands(t *testing.T, s *state.State, commands ...state.Command) (las
 	return last
 }
 
-func makeCheckpoint(t *testing.T, s *state.State, base uint64) *topology.Checkpoint {
+func makeCheckpoint(t *testing.T, s *state.State, stored *topology.Checkpoint) *topology.Checkpoint {
 	t.Helper()
-	checkpoint, err := s.DraftCheckpoint(base).Complete()
+	checkpoint, err := s.MakeCheckpoint(scan.NoLock{}, topology.CheckpointReport{CheckpointID: stored.GetID(), IsMergeable: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -43,7 +44,7 @@ func restoreFile(t *testing.T, checkpoint *topology.Checkpoint, directoryID stri
 }
 
 func restoreCheckpoint(t *testing.T, lost *state.State, directoryID string) *state.State {
-	return restoreFile(t, makeCheckpoint(t, lost, 0), directoryID)
+	return restoreFile(t, makeCheckpoint(t, lost, nil), directoryID)
 }
 
 func createIdentifiedState(t *testing.T) *state.State {
@@ -102,7 +103,7 @@ func TestEpochsExceedWhatAnyOriginHasStored(t *testing.T) {
 }
 
 func TestRestoreNeedsEveryOriginThatIsNotLostAndOneDisk(t *testing.T) {
-	file := makeCheckpoint(t, createIdentifiedState(t), 0)
+	file := makeCheckpoint(t, createIdentifiedState(t), nil)
 	kept, empty := file.CheckpointID, topology.CheckpointID{}
 	for _, c := range []struct {
 		disks        []topology.CheckpointID
@@ -132,7 +133,7 @@ func TestRestoreKeepsTerminations(t *testing.T) {
 		applyCommands(t, s, state.Command{Open: &state.Open{Stream: name}}, state.Command{End: &state.End{Stream: name}})
 	}
 	restored := restoreCheckpoint(t, s, "second")
-	if epoch := makeCheckpoint(t, restored, 0).Terminations["shop"]; epoch != 2 {
+	if epoch := makeCheckpoint(t, restored, nil).Terminations["shop"]; epoch != 2 {
 		t.Errorf("the revoked stream is ended up to epoch %d, expected 2", epoch)
 	}
 	if epoch := restored.ComputeDelta(0).Terminated["other-1099"]; epoch != 1 {
@@ -173,7 +174,7 @@ func TestOpenShowKeepsItsShardThroughRestores(t *testing.T) {
 // TestOriginMergesChangesIntoTheWholeCheckpoint compares a directory that prunes with one that does not.
 func TestOriginMergesChangesIntoTheWholeCheckpoint(t *testing.T) {
 	random, s, unpruned := rand.New(rand.NewPCG(1, 1)), createIdentifiedState(t), createIdentifiedState(t)
-	stored, largestCount := makeCheckpoint(t, s, 0), 0
+	stored, largestCount := makeCheckpoint(t, s, nil), 0
 	for step := range 3 * state.KeptDeletionCount {
 		name := fmt.Sprint("seller-", random.IntN(4*state.KeptDeletionCount))
 		commands := []state.Command{{Open: &state.Open{Stream: name, TokenIssuedAt: int64(step + 1)}}, {DeleteRecordings: &name}}
@@ -186,14 +187,13 @@ func TestOriginMergesChangesIntoTheWholeCheckpoint(t *testing.T) {
 		}
 		applyCommands(t, s, commands...)
 		applyCommands(t, unpruned, commands...)
-		if step%500 == 499 {
-			base := s.FindCheckpointBase(topology.CheckpointReport{CheckpointID: stored.CheckpointID, IsMergeable: true})
-			sent := makeCheckpoint(t, s, base)
+		if step%400 == 399 {
+			sent := makeCheckpoint(t, s, stored)
 			stored, largestCount = sent.Merge(stored), max(largestCount, len(sent.Deletions), len(sent.Revocations))
 			applyCommands(t, s, state.Command{Maintain: &state.Maintenance{ErasedVersion: stored.Version}})
 		}
 	}
-	expected := makeCheckpoint(t, unpruned, 0)
+	expected := makeCheckpoint(t, unpruned, nil)
 	for name, epoch := range expected.Terminations {
 		if stored.Terminations[name] != epoch {
 			t.Fatalf("%q is ended up to epoch %d, expected %d", name, stored.Terminations[name], epoch)

@@ -13,7 +13,7 @@ const (
 	// KeptDeletionCount is the number of latest deletions that are never pruned. The origins keep all of them.
 	KeptDeletionCount = 10_000
 	// pruneLimit bounds the work of one command.
-	pruneLimit = 2000
+	pruneLimit = 500
 )
 
 // orderedDeletion is void once a later deletion of its stream has replaced it.

@@ -65,8 +65,23 @@ type ShowUpdate struct {
 	EndsAdoption bool              `json:"ends_adoption,omitempty"`
 }
 
-// IsEmpty reports whether u has nothing to commit.
-func (u *ShowUpdate) IsEmpty() bool { return len(u.Changes)+len(u.Adopted) == 0 && !u.EndsAdoption }
+// Split returns u as updates of up to limit items, to be committed in order. It returns none for an empty u.
+func (u *ShowUpdate) Split(limit int) (parts []*ShowUpdate) {
+	for names := range slices.Chunk(slices.Sorted(maps.Keys(u.Adopted)), limit) {
+		part := &ShowUpdate{Adopted: map[string]uint32{}, Receivers: u.Receivers}
+		for _, name := range names {
+			part.Adopted[name] = u.Adopted[name]
+		}
+		parts = append(parts, part)
+	}
+	for changes := range slices.Chunk(u.Changes, limit) {
+		parts = append(parts, &ShowUpdate{Changes: changes, Receivers: u.Receivers})
+	}
+	if u.EndsAdoption {
+		parts = append(parts, &ShowUpdate{EndsAdoption: true, Receivers: u.Receivers})
+	}
+	return parts
+}
 
 // EventDelivery records that Receiver needs no event numbered below Next.
 type EventDelivery struct {

@@ -1,7 +1,7 @@
 package deterministic
 
 import (
-	"sync"
+	"math"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/state"
@@ -87,8 +87,8 @@ func (sim *simulation) getShardTable() topology.ShardTable {
 }
 
 func (t *term) updateShows() {
-	update := t.tracker.PlanShows(new(sync.Mutex), t.state, timing.BroadcastGrace, t.getElapsed(), t.process.Now())
-	if !update.IsEmpty() {
-		t.commit(state.Command{UpdateShows: &update}, func(state.Result) {})
+	update := t.tracker.PlanShows(t.state, timing.BroadcastGrace, t.getElapsed(), t.process.Now())
+	for _, part := range update.Split(math.MaxInt) {
+		t.commit(state.Command{UpdateShows: part}, func(state.Result) {})
 	}
 }

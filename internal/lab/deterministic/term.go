@@ -80,7 +80,7 @@ func (t *term) runMaintenance() {
 			t.tracker.SetNextCapacityIn(t.autoscaler.planner.Status().GetNextCapacityIn())
 		}
 		maintenance := t.tracker.PlanMaintenance(t.state, t.getElapsed())
-		t.sumReports()
+		t.tracker.SumReports()
 		if maintenance.IsEmpty() {
 			return
 		}
@@ -89,12 +89,6 @@ func (t *term) runMaintenance() {
 	}
 	t.isCommitting = true
 	t.commit(command, func(state.Result) { t.isCommitting = false })
-}
-
-func (t *term) sumReports() {
-	for t.tracker.HasUnsummedReports() {
-		t.tracker.SumReports()
-	}
 }
 
 // directoryCall is the server's end of one request of a relay or an origin.
@@ -146,7 +140,7 @@ func (c *directoryCall) handleHeartbeat(t *term, heartbeat *protocol.Heartbeat) 
 			return
 		}
 		reply, err := t.tracker.AnswerHeartbeat(t.state, role, heartbeat, t.getElapsed())
-		t.sumReports()
+		t.tracker.SumReports()
 		if err == nil && reply.Activated {
 			if encodeCheckpoint := t.tracker.PrepareCheckpoint(t.state, heartbeat.Report.Checkpoint); encodeCheckpoint != nil {
 				reply.Checkpoint, err = encodeCheckpoint()

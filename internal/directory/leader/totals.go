@@ -1,0 +1,114 @@
+package leader
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/vokalo-live/vokalo/internal/directory/scan"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// reportChange is what is left to do after a node has replaced its report of streams.
+type reportChange struct {
+	added, removed []topology.StreamReport // by ascending name
+	isOrigin       bool
+}
+
+func compareReports(a, b topology.StreamReport) int { return cmp.Compare(a.Stream, b.Stream) }
+
+// SortReports orders a heartbeat's streams. RecordHeartbeat does so otherwise, with Tracker.Lock held.
+func SortReports(streams []topology.StreamReport) {
+	if !slices.IsSortedFunc(streams, compareReports) {
+		slices.SortFunc(streams, compareReports)
+	}
+}
+
+// replaceStreams sums a small report at once, and leaves the rest to SumReports.
+func (t *Tracker) replaceStreams(session *Session, streams []topology.StreamReport) {
+	SortReports(streams)
+	isOrigin := session.node.Role == topology.RoleOrigin
+	t.reportChanges = append(t.reportChanges, reportChange{streams, session.streams, isOrigin})
+	session.streams = streams
+	if len(t.reportChanges) == 1 {
+		t.sumBatch()
+	}
+}
+
+// SumReports brings the totals up to date. Call it after AnswerHeartbeat and PlanMaintenance.
+func (t *Tracker) SumReports() {
+	for len(t.reportChanges) > 0 {
+		scan.Yield(t.Lock)
+		t.sumBatch()
+	}
+}
+
+func (t *Tracker) sumBatch() {
+	for count := 0; count < scan.BatchSize && len(t.reportChanges) > 0; count++ {
+		change := &t.reportChanges[0]
+		if len(change.added)+len(change.removed) == 0 {
+			t.reportChanges = slices.Delete(t.reportChanges, 0, 1)
+		} else {
+			t.sumNextStream(change)
+		}
+	}
+}
+
+// sumNextStream moves the lowest name of change into the totals.
+func (t *Tracker) sumNextStream(change *reportChange) {
+	order := cmp.Compare(len(change.removed), len(change.added)) // decides if one of them is empty
+	if len(change.added) > 0 && len(change.removed) > 0 {
+		order = compareReports(change.added[0], change.removed[0])
+	}
+	var name string
+	var added, removed StreamTotal
+	if order <= 0 {
+		name, added = change.added[0].Stream, convertReport(&change.added[0], change.isOrigin)
+		change.added = change.added[1:]
+	}
+	if order >= 0 {
+		name, removed = change.removed[0].Stream, convertReport(&change.removed[0], change.isOrigin)
+		change.removed = change.removed[1:]
+	}
+	if added == removed {
+		return
+	}
+	total := t.streams[name]
+	total.reportCount += added.reportCount - removed.reportCount
+	total.ViewerCount += added.ViewerCount - removed.ViewerCount
+	total.ParentRate += added.ParentRate - removed.ParentRate
+	total.OriginCount += added.OriginCount - removed.OriginCount
+	total.InterruptedCount += added.InterruptedCount - removed.InterruptedCount
+	total.QueuedCount += added.QueuedCount - removed.QueuedCount
+	if added.epoch != 0 && added.epoch >= total.epoch {
+		total.epoch, total.Bitrates = added.epoch, added.Bitrates
+	}
+	if total.reportCount == 0 {
+		delete(t.streams, name)
+	} else {
+		t.streams[name] = total
+	}
+}
+
+// convertReport returns one report's share of a total.
+func convertReport(report *topology.StreamReport, isOrigin bool) StreamTotal {
+	share := StreamTotal{reportCount: 1}
+	if !isOrigin {
+		share.ViewerCount, share.ParentRate = report.Viewers, int64(report.ParentRate)
+		if report.Ingest != nil && report.Ingest.QueueReason != "" {
+			share.QueuedCount = 1
+		}
+	} else if report.Epoch != 0 {
+		share.OriginCount, share.epoch, share.Bitrates = 1, report.Epoch, report.Bitrates
+		if report.Interrupted {
+			share.InterruptedCount = 1
+		}
+	}
+	return share
+}
+
+// scanTotals releases Tracker.Lock between batches.
+func (t *Tracker) scanTotals() iter.Seq2[string, StreamTotal] {
+	return scan.Yielding(t.Lock, maps.All(t.streams))
+}
