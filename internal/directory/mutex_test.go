@@ -1,8 +1,16 @@
 package directory_test
 
 import (
+	"bytes"
 	"context"
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"flag"
 	"fmt"
+	"io"
+	"os"
+	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -16,11 +24,15 @@ import (
 
 const (
 	targetStreamCount, targetRelayCount, targetDeletionCount = 40_000, 800, 100_000
+	replicaVariable                                          = "VOKALO_TEST_REPLICA"
 	targetCentralCount                                       = 32
 )
 
+// On shared cores the 800 agents preempt the replica while it holds the mutex.
+var replicaCores = flag.String("replica-cores", "", "cores of the replica in BenchmarkMutexHold, as for taskset")
+
 // restoreAgedDirectory runs one replica from a checkpoint with targetDeletionCount deleted and revoked streams.
-func restoreAgedDirectory(b *testing.B, registry *prometheus.Registry) (*testCluster, *topology.Checkpoint) {
+func restoreAgedDirectory(b *testing.B) (*testCluster, *topology.Checkpoint, func() holdTimes) {
 	cluster := startCluster(b, 1, config.Directory{})
 	replica := cluster.replicas[0]
 	replica.stop()
@@ -41,8 +53,38 @@ func restoreAgedDirectory(b *testing.B, registry *prometheus.Registry) (*testClu
 	replica.nodeProxy.target.Store(&settings.Listen)
 	replica.adminProxy.target.Store(&settings.Directory.AdminListen)
 	requireNoError(b, directory.Restore(settings, checkpoint))
-	startTask(b, func(ctx context.Context) { requireNoError(b, directory.Run(ctx, settings, discardLogger, registry)) })
-	return cluster, checkpoint
+	return cluster, checkpoint, startReplicaProcess(b, settings)
+}
+
+// startReplicaProcess gives the replica a scheduler and a garbage collector of its own, as in production. The result
+// ends it, and returns its mutex_hold_seconds.
+func startReplicaProcess(b *testing.B, settings config.Node) (stop func() holdTimes) {
+	arguments := []string{os.Args[0], "-test.run", "TestReplicaProcess"}
+	if *replicaCores != "" {
+		arguments = append([]string{"taskset", "-c", *replicaCores}, arguments...)
+	}
+	command := exec.CommandContext(b.Context(), arguments[0], arguments[1:]...)
+	var output bytes.Buffer
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), replicaVariable+"=1"), &output, os.Stderr
+	input, err := command.StdinPipe()
+	requireNoError(b, errors.Join(err, command.Start(), gob.NewEncoder(input).Encode(settings)))
+	return func() (times holdTimes) {
+		requireNoError(b, errors.Join(input.Close(), command.Wait(), json.NewDecoder(&output).Decode(&times)))
+		return times
+	}
+}
+
+// TestReplicaProcess is the program of startReplicaProcess.
+func TestReplicaProcess(t *testing.T) {
+	if os.Getenv(replicaVariable) == "" {
+		t.Skip("only BenchmarkMutexHold runs it")
+	}
+	var settings config.Node
+	requireNoError(t, gob.NewDecoder(os.Stdin).Decode(&settings))
+	registry := prometheus.NewRegistry()
+	startTask(t, func(ctx context.Context) { requireNoError(t, directory.Run(ctx, settings, discardLogger, registry)) })
+	_, err := io.Copy(io.Discard, os.Stdin)
+	requireNoError(t, errors.Join(err, json.NewEncoder(os.Stdout).Encode(readHoldTimes(t, registry))))
 }
 
 // startLoadedOrigin reports every stream, and each checkpoint as erased.
@@ -97,8 +139,7 @@ func startLoadedRelay(b *testing.B, cluster *testCluster, index int) *testNode {
 // one shard. It covers a restore with its adoption and pruning, deletions and an operator's queries, the loss of 300
 // edges, and that of both origins. Run it with -benchtime 1x.
 func BenchmarkMutexHold(b *testing.B) {
-	registry := prometheus.NewRegistry()
-	cluster, checkpoint := restoreAgedDirectory(b, registry)
+	cluster, checkpoint, stopReplica := restoreAgedDirectory(b)
 	var origins, relays []*testNode
 	for index := range targetRelayCount {
 		relays = append(relays, startLoadedRelay(b, cluster, index))
@@ -130,24 +171,29 @@ func BenchmarkMutexHold(b *testing.B) {
 		}
 		operateFor(10 * time.Second)
 	}
-	reportHoldTimes(b, registry)
+	for unit, value := range stopReplica() {
+		b.ReportMetric(value, unit)
+	}
 }
 
-func reportHoldTimes(b *testing.B, registry *prometheus.Registry) {
+// holdTimes has the benchmark's metrics, by unit.
+type holdTimes map[string]float64
+
+func readHoldTimes(t *testing.T, registry *prometheus.Registry) holdTimes {
+	times := holdTimes{}
 	families, err := registry.Gather()
-	requireNoError(b, err)
+	requireNoError(t, err)
 	for _, family := range families {
 		if family.GetName() != "vokalo_directory_mutex_hold_seconds" {
 			continue
 		}
 		histogram := family.Metric[0].Histogram
-		b.ReportMetric(float64(histogram.GetSampleCount()), "holds")
-		b.ReportMetric(histogram.GetSampleSum(), "held-s")
+		times["holds"], times["held-s"] = float64(histogram.GetSampleCount()), histogram.GetSampleSum()
 		for _, bucket := range histogram.Bucket {
 			if milliseconds := 1000 * bucket.GetUpperBound(); milliseconds >= 2 && milliseconds <= 10 {
-				longerCount := histogram.GetSampleCount() - bucket.GetCumulativeCount()
-				b.ReportMetric(float64(longerCount), fmt.Sprintf("over-%.0fms", milliseconds))
+				times[fmt.Sprintf("over-%.0fms", milliseconds)] = times["holds"] - float64(bucket.GetCumulativeCount())
 			}
 		}
 	}
+	return times
 }

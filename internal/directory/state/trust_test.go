@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/vokalo-live/vokalo/internal/directory/scan"
 	"github.com/vokalo-live/vokalo/internal/testutil"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -54,7 +55,7 @@ func TestRevocationReachesViewsAndSurvivesARestore(t *testing.T) {
 	if s.Apply(Command{Activate: &Activation{Node: edge, BootID: 2}}).Err == nil {
 		t.Error("the revoked node has activated again")
 	}
-	checkpoint, err := s.DraftCheckpoint(0).Complete()
+	checkpoint, err := s.MakeCheckpoint(scan.NoLock{}, topology.CheckpointReport{})
 	testutil.RequireNoError(t, err)
 	restored, err := Restore(checkpoint)
 	if testutil.RequireNoError(t, err); !reflect.DeepEqual(restored.Trust, expected) {
