@@ -38,3 +38,10 @@ A seed of the deterministic simulator found one fault: an upgrade that was ready
 
 A viewer's reservation is for its own rendition, so an added rendition costs a relay nothing. A rendition whose own bitrate rises still needs the
 [limits on higher bitrates](higher-bitrates.md).
+
+## Acks from before a change
+
+A change of ladder fences the previous epoch, and its connection was the only way to its acks. During a hall's outage the last segments were
+reported lost, though repair later gave them to both halls. Waiting with the change does not work: an encoder's new resolution forces it. Keeping the old
+connection open would need resumes of a fenced epoch. The next epoch's connection now names those segments, and the gateway queries both halls.
+The messages have new types, because an older origin would ignore an added epoch field and answer for the wrong epoch.
