@@ -59,13 +59,13 @@ const (
 
 // cluster is what a relay knows of the others.
 type cluster struct {
-	ownShares       ledger.Shares
-	largestRate     float64 // of an edge or cloud relay
-	peers           []*peer
-	peersByID       map[string]*peer
-	peerCountsByURL map[string]int
-	regionEdges     []*peer
-	silentIDs       []string
+	ownShares    ledger.Shares
+	largestRate  float64 // of an edge or cloud relay
+	peers        []*peer
+	peersByID    map[string]*peer
+	fallbackURLs map[string]bool // of the pool fallbacks
+	regionEdges  []*peer
+	silentIDs    []string
 
 	// By size of reserve. Only lastFallbacks has the central relays, unless there are too few others.
 	fallbacks, regionFallbacks, lastFallbacks pool
@@ -109,7 +109,6 @@ func (c *Controller) SetView(view *topology.View) {
 		if node.ID != c.self.ID && k.peersByID[node.ID] == nil {
 			added := &peer{Node: node, hash: topology.HashString(node.ID)}
 			k.peers, k.peersByID[node.ID] = append(k.peers, added), added
-			k.peerCountsByURL[node.GetResumeURL()]++
 		}
 	}
 	slices.SortFunc(k.peers, func(a, b *peer) int { return cmp.Compare(a.ID, b.ID) })
@@ -125,6 +124,7 @@ func (c *Controller) SetView(view *topology.View) {
 	c.ledger.SetFleet(fleet)
 	k.ownShares = ledger.GetShares(c.self.Tier, fleet)
 	k.fallbacks.reset()
+	clear(k.fallbackURLs)
 	k.lastFallbacks.reset()
 	k.regionFallbacks.reset()
 	for _, p := range k.peers {
@@ -132,6 +132,7 @@ func (c *Controller) SetView(view *topology.View) {
 		p.isRegionEdge = c.getSpillIndex(p) == spillRegion
 		if p.Tier != topology.TierCentral || outsideCount < FallbackCount {
 			k.fallbacks.add(p, p.EgressRate*reserveShare)
+			k.fallbackURLs[p.GetResumeURL()] = true
 		}
 		k.lastFallbacks.add(p, p.EgressRate*(p.shares[ledger.PriorityResume]-p.shares[ledger.PriorityCrowd]))
 		if p.isRegionEdge {
@@ -145,16 +146,13 @@ func (c *Controller) SetView(view *topology.View) {
 // every change, so rebuilding all peers would cost the square of the fleet for each node that joins.
 func (k *cluster) removeChangedPeers(view *topology.View) {
 	if k.peersByID == nil {
-		k.peersByID, k.peerCountsByURL = map[string]*peer{}, map[string]int{}
+		k.peersByID, k.fallbackURLs = map[string]*peer{}, map[string]bool{}
 	}
 	k.peers = slices.DeleteFunc(k.peers, func(p *peer) bool {
 		if view.Nodes[p.ID] == p.Node && p.IsUsable() {
 			return false
 		}
 		delete(k.peersByID, p.ID)
-		if k.peerCountsByURL[p.GetResumeURL()]--; k.peerCountsByURL[p.GetResumeURL()] == 0 {
-			delete(k.peerCountsByURL, p.GetResumeURL())
-		}
 		return true
 	})
 }

@@ -139,8 +139,8 @@ func (c *Controller) appendMoves(moves []Move, now time.Time, entries iter.Seq[*
 	return moves
 }
 
-// getViewerSurplus returns the viewers that should move if there is capacity elsewhere: to refill the reserve, and to
-// be upgraded.
+// getViewerSurplus returns the viewers that should move if there is capacity elsewhere: to refill the reserve, to be
+// upgraded, and to leave the central tier.
 func (c *Controller) getViewerSurplus() demand {
 	if c.self.Tier == topology.TierCentral {
 		// These move into the others' reserves, because nothing else can absorb the failure of another central relay.
@@ -153,9 +153,13 @@ func (c *Controller) getViewerSurplus() demand {
 	if c.cluster.refill.budget > 0 {
 		surplus.rate = c.getReserveUsed()
 	}
-	if deficit := c.ledger.GetViewerTotal().Deficit; deficit > 0 && c.cluster.rebalance.budget > 0 {
+	switch viewers := c.ledger.GetViewerTotal(); {
+	case c.cluster.rebalance.budget <= 0:
+	case c.self.Tier == topology.TierCentral: // its viewers load the link that the whole site shares
+		surplus.rate = min(viewers.Rate+viewers.Deficit, c.cluster.rebalance.budget)
+	case viewers.Deficit > 0:
 		free := min(c.ledger.GetFree(ledger.PriorityUpgrade), c.getFree(ledger.PriorityBalance))
-		surplus.rate = max(surplus.rate, deficit-free)
+		surplus.rate = max(surplus.rate, viewers.Deficit-free)
 	}
 	return surplus
 }

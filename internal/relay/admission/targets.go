@@ -192,5 +192,5 @@ func (c *Controller) AreFallbacksUsable(urls []string) bool {
 	if len(urls) == 0 {
 		return len(c.cluster.peers) == 0
 	}
-	return c.cluster.peerCountsByURL[urls[0]] > 0
+	return c.cluster.fallbackURLs[urls[0]]
 }

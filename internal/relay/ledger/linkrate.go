@@ -90,20 +90,23 @@ func (e *linkEstimator) observe(now time.Time, evidence *linkEvidence) float64 {
 }
 
 func (e *linkEstimator) applyProbe(now time.Time, reserved float64, result probeResult) {
-	raised := min(e.rate+e.step, e.configuredRate)
+	firstStep, raised := firstStepShare*e.configuredRate, min(e.rate+e.step, e.configuredRate)
 	switch {
 	case now.Sub(e.cutAt) >= maxHoldTime, result.isIdle && result.rate == 0:
 		e.rate = raised
+	case !result.isQueueing:
+		// A policer passes bursts at any rate, so a measurement only bounds the step.
+		e.rate = min(raised, max(result.rate, e.rate+firstStep))
 	case result.rate > e.rate:
-		e.rate = min(raised, result.rate) // a policer passes bursts at any rate, so a measurement only bounds the step
-	case result.isQueueing:
+		e.rate = min(raised, result.rate)
+	default:
 		// A cut is rough. This keeps newcomers from what the link does not have, and moves nobody.
 		e.rate = min(e.rate, max(result.likelyRate, reserved/FillShare, minLinkRateShare*e.configuredRate))
 	}
-	if e.rate == raised {
+	if result.isQueueing && e.rate < raised {
+		e.step = firstStep
+	} else {
 		e.step = min(2*e.step, e.configuredRate)
-	} else if result.isQueueing {
-		e.step = firstStepShare * e.configuredRate
 	}
 }
 
