@@ -26,8 +26,6 @@ type Limiter struct {
 	rate      float64
 	busyUntil time.Time
 	total     float64
-	// Wire bytes charged since the queue was last empty, and the most since TakeLargestBurst.
-	burstSize, largestBurst float64
 }
 
 // NewLimiter returns a limiter of rate wire bytes per second.
@@ -47,14 +45,6 @@ func (l *Limiter) GetTotal() float64 {
 	return l.total
 }
 
-// TakeLargestBurst returns the most wire bytes that were written without the queue emptying, since the previous call.
-func (l *Limiter) TakeLargestBurst() (wireSize float64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	wireSize, l.largestBurst = l.largestBurst, 0
-	return wireSize
-}
-
 // Charge accounts for wireSize bytes, and returns how long a priority writer
 // should wait before it writes them. Bulk writers charge what they have written.
 func (l *Limiter) Charge(now time.Time, wireSize int) time.Duration {
@@ -66,11 +56,6 @@ func (l *Limiter) Charge(now time.Time, wireSize int) time.Duration {
 	backlog := max(l.busyUntil.Sub(now), 0)
 	l.busyUntil = now.Add(backlog + time.Duration(float64(wireSize)/l.rate*float64(time.Second)))
 	l.total += float64(wireSize)
-	if backlog == 0 {
-		l.burstSize = 0
-	}
-	l.burstSize += float64(wireSize)
-	l.largestBurst = max(l.largestBurst, l.burstSize)
 	return max(backlog-priorityLead, 0)
 }
 

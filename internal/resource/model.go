@@ -38,14 +38,13 @@ const (
 	starvedKeptShare = 0.8
 	// grantRecoveryTime is the time in which the estimate of the cores granted doubles once the process is on time.
 	grantRecoveryTime = 500 * time.Millisecond
-	// It doubles in contendedRecoveryTime while the process waits for a core contendedWaitRatio times as long as it runs.
-	contendedRecoveryTime = 10 * time.Second
-	contendedWaitRatio    = 3
 	// A process that spends maxElasticShare of its CPU time on elastic work has enough for its admitted clients.
 	maxElasticShare    = 0.25
 	elasticProbeFactor = 2
 	// maxElasticFactor times Sample.ElasticTime is the most that elastic work costs in all.
 	maxElasticFactor = 2.25
+	// Elastic work gets less than minElasticShare of the cores if admitted clients need them all.
+	minElasticShare = 0.05
 	// supplySmoothing outlasts the resolution of the kernel's counters, and a burst of another process.
 	supplySmoothing = time.Second
 	// minGrantedCores keeps a nearly idle process, whose use says nothing about the supply, from refusing everything after one delay.
@@ -139,17 +138,17 @@ func (m *Model) Observe(sample Sample, load Load, isLate bool) Condition {
 		}
 		return Starved
 	}
-	recoveryTime := grantRecoveryTime
-	if sample.WaitTime-previous.WaitTime > contendedWaitRatio*(sample.CPUTime-previous.CPUTime) {
-		recoveryTime = contendedRecoveryTime
-	}
-	m.grantedCores = max(m.grantedCores*math.Exp2(elapsed.Seconds()/recoveryTime.Seconds()), predicted/usableCPUShare, usedCores)
+	m.grantedCores = max(m.grantedCores*math.Exp2(elapsed.Seconds()/grantRecoveryTime.Seconds()), predicted/usableCPUShare, usedCores)
 	if m.grantedCores > sample.CoreLimit {
 		m.grantedCores = math.Inf(1)
 	}
 	// Elastic work has costs that ElasticTime omits, such as first segments and garbage collection, so the use gives only
 	// bounds of what load needs. A starved process may need more than it has used.
 	measured := max(predicted, usedCores-maxElasticFactor*elasticCores)
+	if cores := m.GetCores(); elasticCores > minElasticShare*cores {
+		// Elastic work gets only what load leaves, so load fits, and no doubt about its cost may use up the reserve.
+		measured = min(measured, max(predicted, usableCPUShare*cores))
+	}
 	if m.condition == Running {
 		measured = min(measured, usedCores-elasticCores)
 	}

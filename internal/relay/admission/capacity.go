@@ -9,10 +9,7 @@ import (
 
 const (
 	// surgeHorizon is how far ahead growth in demand is kept free of upgrades.
-	surgeHorizon = 10 * time.Second
-	// dutyHorizon is how far ahead a central relay keeps growth of its gateway and parent duties free of viewers.
-	dutyHorizon      = 40 * time.Second
-	dutySmoothing    = 8 * time.Second
+	surgeHorizon     = 10 * time.Second
 	growthSmoothing  = 1500 * time.Millisecond
 	releaseSmoothing = 3 * time.Second
 	// Subscriptions that end are expected back for parentHoldTicks: what a failure frees is not free.
@@ -23,9 +20,9 @@ const (
 
 // forecast is the load that the relay expects, besides its entries.
 type forecast struct {
-	lastDemand, lastDutyRate        float64
-	spilled, released               float64 // since the latest tick
-	growth, dutyGrowth, releaseRate float64 // smoothed, per second
+	lastDemand          float64
+	spilled, released   float64 // since the latest tick
+	growth, releaseRate float64 // smoothed, per second
 
 	parentRates   [parentHoldTicks]float64 // at the latest ticks
 	position      int
@@ -38,13 +35,10 @@ func (c *Controller) advanceForecast(elapsed time.Duration) {
 		*rate += ledger.GetSmoothingWeight(elapsed, timeConstant) * (amount/elapsed.Seconds() - *rate)
 	}
 	demand := viewers.Rate + viewers.Deficit + c.queue.total.rate
-	dutyRate := c.ledger.GetReserved() - viewers.Rate
 	smooth(&f.growth, demand-f.lastDemand+f.spilled, growthSmoothing)
-	smooth(&f.dutyGrowth, dutyRate-f.lastDutyRate, dutySmoothing)
 	smooth(&f.releaseRate, f.released, releaseSmoothing)
-	smooth(&c.queue.departureRate, f.released, turnoverSmoothing)
 	smooth(&c.queue.servedRate, c.queue.served, turnoverSmoothing)
-	f.lastDemand, f.lastDutyRate = demand, dutyRate
+	f.lastDemand = demand
 	f.spilled, f.released = 0, 0
 	c.queue.served = 0
 
@@ -77,9 +71,7 @@ func (c *Controller) getFree(priority ledger.Priority) float64 {
 		return free
 	}
 	if c.self.Tier == topology.TierCentral && c.cluster.largestRate > 0 {
-		// Viewers get only what the other duties will not grow into, and the
-		// reserve is sized for the viewers of the largest edge or cloud relay.
-		free -= max(c.forecast.dutyGrowth, 0) * dutyHorizon.Seconds()
+		// The reserve is sized for the viewers of the largest edge or cloud relay.
 		free = min(free, c.cluster.largestRate*ledger.FillShare-c.ledger.GetViewerTotal().Rate)
 	}
 	if priority < ledger.PriorityBalance {

@@ -25,7 +25,7 @@ func (c *Controller) estimateWait(now time.Time, client Client, retryAfter time.
 	// The cluster's queue is served in order, and each relay's departures serve about its share of it.
 	queuedRate := max(c.cluster.queuedRatePerRelay, c.queue.total.rate/maxQueueImbalance)
 	// Departures may go to higher priorities, and what a boot has served does not recur.
-	turnoverRate := min(c.queue.departureRate, c.queue.servedRate)
+	turnoverRate := min(c.forecast.releaseRate, c.queue.servedRate)
 	if ahead := queuedRate * c.queue.getOlderShare(client.Waited); ahead < turnoverRate*estimate.Seconds() {
 		estimate = time.Duration(ahead/turnoverRate*float64(time.Second)) + retryAfter
 	}

@@ -17,7 +17,9 @@ const (
 	// intakeSpareShare of the unreserved link may go to handshakes and refusals. The rest lets late viewers catch up.
 	intakeSpareShare = 0.8
 	// maxIntakeHoldShare of the link is the most that newcomers leave for the answers to a crowd, which may be a flood.
-	maxIntakeHoldShare = 0.05
+	maxIntakeHoldShare = 0.1
+	// intakeHoldFactor allows for hedged attempts, and for the part of a crowd that is not being answered.
+	intakeHoldFactor = 1.5
 )
 
 // SetRefusalCost sets the measured cost of one refusal: the seconds for which it would occupy all of the relay's
@@ -41,8 +43,7 @@ func (c *Controller) getRefusalRate() float64 {
 // getIntakeHold returns the rate that newcomers must leave free, so that a full relay can still answer first attempts.
 func (c *Controller) getIntakeHold() float64 {
 	m, linkRate := &c.unanswered, c.ledger.GetLinkRate()
-	attemptRate := m.getViewerShare() * (m.servedRate + m.closedRate)
-	neededRate := attemptRate * cmp.Or(c.queue.refusalSize, defaultRefusalSize) / intakeSpareShare
+	neededRate := intakeHoldFactor * m.peakViewerRate * cmp.Or(c.queue.refusalSize, defaultRefusalSize) / intakeSpareShare
 	leftRate := (ledger.PaceShare - c.cluster.ownShares[ledger.PriorityNewcomer] - refusalLinkShare) * linkRate
 	return min(max(neededRate-leftRate, 0), maxIntakeHoldShare*linkRate)
 }

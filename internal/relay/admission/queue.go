@@ -45,8 +45,8 @@ type queue struct {
 	// arrivals is the smoothed cost per second of punctual requests, by how long they have waited.
 	arrivals      [waitBucketCount]float64
 	minimumBucket int
-	// Departures free departureRate per second, and queued clients get servedRate, of which served is since the latest tick.
-	departureRate, servedRate, served float64
+	// Queued clients get servedRate per second, of which served is since the latest tick.
+	servedRate, served float64
 
 	// The measured cost of one refusal, as in SetRefusalCost; 0 until then.
 	refusalTime, refusalSize float64

@@ -33,6 +33,7 @@ type unansweredMeter struct {
 	viewerCount float64 // first requests for streams that this relay carries, since observedAt
 
 	servedRate, closedRate, viewerRate float64 // smoothed, per second
+	peakViewerRate                     float64 // viewerRate that rises at once, since a crowd fills a link in seconds
 	reportedTime                       time.Duration
 }
 
@@ -52,6 +53,7 @@ func (c *Controller) ObserveConnections(now time.Time, counts ConnectionCounts) 
 		m.servedRate += weight * (float64(counts.Served-m.counts.Served)/elapsed.Seconds() - m.servedRate)
 		m.closedRate += weight * (float64(counts.Closed-m.counts.Closed)/elapsed.Seconds() - m.closedRate)
 		m.viewerRate += weight * (m.viewerCount/elapsed.Seconds() - m.viewerRate)
+		m.peakViewerRate = max(m.viewerCount/elapsed.Seconds(), (1-weight)*m.peakViewerRate)
 		if m.closedRate >= 1 {
 			m.reportedTime = min(m.reportedTime+elapsed, maxUnansweredTime)
 		} else {
@@ -61,15 +63,13 @@ func (c *Controller) ObserveConnections(now time.Time, counts ConnectionCounts) 
 	m.counts, m.observedAt, m.viewerCount = counts, now, 0
 }
 
-// getViewerShare returns the share of the new connections that are a viewer's first at this relay.
-func (m *unansweredMeter) getViewerShare() float64 { return min(m.viewerRate/max(m.servedRate, 1), 1) }
-
 // getUnansweredRate returns the rate that the viewers of closed connections would request.
 func (c *Controller) getUnansweredRate() float64 {
 	m := &c.unanswered
 	if m.closedRate < 1 || m.reportedTime == maxUnansweredTime {
 		return 0
 	}
-	viewerCount := m.getViewerShare() * m.closedRate * waitPerClose.Seconds()
+	viewerShare := min(m.viewerRate/max(m.servedRate, 1), 1)
+	viewerCount := viewerShare * m.closedRate * waitPerClose.Seconds()
 	return min(viewerCount*c.ledger.GetTypicalRate(), maxUnansweredShare*c.self.EgressRate)
 }

@@ -75,7 +75,8 @@ func TestNewcomersLeaveTheLinkThatACrowdsAnswersNeed(t *testing.T) {
 		e := newBusyEntry()
 		e.SetView(&topology.View{})
 		before := e.getFree(ledger.PriorityCrowd)
-		e.run(10*time.Second, 1000, viewerShare)
+		e.SetRefusalCost(0, 4000)
+		e.run(2*TickInterval, 0, viewerShare)
 		if hold := before - e.getFree(ledger.PriorityCrowd); math.Abs(hold-expectedHold) > 1 {
 			t.Errorf("with viewerShare %g, %.0f is held back, expected %.0f", viewerShare, hold, expectedHold)
 		}

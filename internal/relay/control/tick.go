@@ -66,7 +66,7 @@ func (c *Core) updateEstimates(now time.Time, observed *Observations) ledger.Est
 	c.Admission.SetSubscriptions(parentLoad.Subscriptions, parentLoad.LeasedRate)
 	c.Admission.ObserveConnections(now, observed.Connections)
 	estimates := c.Admission.Tick(now, &ledger.Evidence{
-		Delivery: observed.Delivery, Resources: observed.Resources, BurstSize: c.Limiter.TakeLargestBurst(),
+		Delivery: observed.Delivery, Resources: observed.Resources,
 		IsIsolated: c.Upstream.IsIsolated() || c.Parent.IsLateAtMostPeers(),
 	})
 	c.Limiter.SetRate(estimates.PacingRate)

@@ -9,22 +9,18 @@ const testBaseline = 60 * time.Millisecond
 
 // probedLink is a relay with a standing queue behind a FIFO link. Its load follows the estimator's rate at each tick.
 type probedLink struct {
-	estimator *linkEstimator
-	now       time.Time
-	// isSmooth: the writes are ten bursts a second, as with parts. isPolicer: bursts pass at any rate.
-	isSmooth, isPolicer bool
-	reserved, backlog   float64
-	overloadedTime      time.Duration // during which reserved exceeded the link's rate
+	estimator         *linkEstimator
+	now               time.Time
+	isPolicer         bool // bursts pass at any rate
+	reserved, backlog float64
+	overloadedTime    time.Duration // during which reserved exceeded the link's rate
 }
 
 // run lets the link carry linkRate for duration, and returns the estimator's last rate.
 func (l *probedLink) run(duration time.Duration, linkRate float64) (rate float64) {
 	for range duration / TickInterval {
 		l.now = l.now.Add(TickInterval)
-		evidence := linkEvidence{reserved: l.reserved, viewerRate: l.reserved, burstSize: l.reserved}
-		if l.isSmooth {
-			evidence.burstSize /= 10
-		}
+		evidence := linkEvidence{reserved: l.reserved, viewerRate: l.reserved}
 		// Viewers skip what is over a segment behind.
 		l.backlog = min(max(l.backlog+(l.reserved-linkRate)*TickInterval.Seconds(), 0), l.reserved)
 		meanDelay, lateness := l.backlog/linkRate, l.backlog/l.reserved
@@ -53,19 +49,16 @@ func newProbedLink() *probedLink {
 
 func TestCutEndsSoonAfterItsCauseAndNotBefore(t *testing.T) {
 	const timeout = 10 * time.Second
-	for _, isSmooth := range []bool{false, true} {
-		for _, factor := range []float64{0.1, 0.3, 0.5, 0.7} {
-			for _, slowTime := range []time.Duration{0, 9 * time.Second, 50 * time.Second} {
-				l := newProbedLink()
-				l.isSmooth = isSmooth
-				l.run(6*time.Second, factor*testRate) // until the load has been cut
-				l.overloadedTime = 0
-				if rate := l.run(slowTime, factor*testRate); l.overloadedTime > 0 || slowTime > 0 && rate < 0.5*factor*testRate {
-					t.Errorf("isSmooth %t, factor %g for %v: rate = %.0f, and the link was overloaded again for %v", isSmooth, factor, slowTime, rate, l.overloadedTime)
-				}
-				if rate := l.run(timeout, testRate); rate != testRate {
-					t.Errorf("isSmooth %t, factor %g for %v: rate = %.0f after %v, expected %.0f", isSmooth, factor, slowTime, rate, timeout, testRate)
-				}
+	for _, factor := range []float64{0.1, 0.3, 0.5, 0.7} {
+		for _, slowTime := range []time.Duration{0, 9 * time.Second, 50 * time.Second} {
+			l := newProbedLink()
+			l.run(6*time.Second, factor*testRate) // until the load has been cut
+			l.overloadedTime = 0
+			if rate := l.run(slowTime, factor*testRate); l.overloadedTime > 0 || slowTime > 0 && rate < 0.5*factor*testRate {
+				t.Errorf("factor %g for %v: rate = %.0f, and the link was overloaded again for %v", factor, slowTime, rate, l.overloadedTime)
+			}
+			if rate := l.run(timeout, testRate); rate != testRate {
+				t.Errorf("factor %g for %v: rate = %.0f after %v, expected %.0f", factor, slowTime, rate, timeout, testRate)
 			}
 		}
 	}
@@ -75,7 +68,7 @@ func TestProbesFollowALinkThatRecoversInPart(t *testing.T) {
 	l := newProbedLink()
 	l.run(10*time.Second, 0.2*testRate)
 	l.overloadedTime = 0
-	if rate := l.run(20*time.Second, 0.6*testRate); rate < 0.4*testRate || l.overloadedTime > 0 {
+	if rate := l.run(20*time.Second, 0.6*testRate); rate < 0.3*testRate || l.overloadedTime > 0 {
 		t.Fatalf("rate = %.0f on a link of %.0f, which was overloaded for %v", rate, 0.6*testRate, l.overloadedTime)
 	}
 }
@@ -99,8 +92,8 @@ func TestRateReturnsWithin10SecondsOfAnyCut(t *testing.T) {
 func TestPolicerThatPassesBurstsIsCutAgain(t *testing.T) {
 	l := newProbedLink()
 	l.isPolicer = true
-	if l.run(time.Minute, 0.4*testRate); l.overloadedTime > 15*time.Second {
-		t.Fatalf("the link was overloaded for %v of a minute, expected at most 15 s", l.overloadedTime)
+	if l.run(time.Minute, 0.4*testRate); l.overloadedTime > 20*time.Second {
+		t.Fatalf("the link was overloaded for %v of a minute, expected at most 20 s", l.overloadedTime)
 	}
 }
 

@@ -19,20 +19,13 @@ const (
 	minLinkRateShare = 0.05
 	// Each round of probes without queueing raises the rate: by firstStepShare of the configured rate,
 	// and then by twice the previous step. Five rounds restore it from the lowest.
-	firstStepShare = 0.035
+	firstStepShare = 0.031
 	// Queueing stops the raises for maxHoldTime after a cut, since the probes' baseline may be out of date.
 	maxHoldTime = time.Minute
 
 	// While the rate is cut, pacing allows for catching up, and for refusals and handshakes, which do not shrink.
 	pacingHeadroom = 1.1
 	controlShare   = 0.08
-
-	// minIsolatedShare of the link must have been in use for an isolation to say anything about its rate.
-	minIsolatedShare = 0.15
-	// One isolation may be a partition or a peer's fault. A second within isolationMemory, once the load
-	// has returned, points to the link, and keeps isolatedKeptShare of what is still reserved.
-	isolationMemory   = 30 * time.Second
-	isolatedKeptShare = 0.45
 )
 
 // linkEvidence is what a relay saw of its link during one tick.
@@ -42,7 +35,6 @@ type linkEvidence struct {
 	// isVoid says that the process was paused or short of CPU, which makes viewers and peers late on any link.
 	isVoid               bool
 	reserved, viewerRate float64
-	burstSize            float64
 }
 
 // linkEstimator notices a link that carries less than is configured. It cuts the rate to what was delivered, and raises
@@ -54,10 +46,6 @@ type linkEstimator struct {
 	cutAt, ignoreUntil, congestedAt time.Time
 	probe                           linkProbe
 	step                            float64 // of the next raise
-
-	isolatedAt, emptiedAt time.Time // emptiedAt: when an isolation last cost half of the load
-	reservedAtIsolation   float64
-	isSameIsolation       bool // the isolation of emptiedAt has not ended
 }
 
 func newLinkEstimator(configuredRate float64) *linkEstimator {
@@ -70,14 +58,14 @@ func (e *linkEstimator) observe(now time.Time, evidence *linkEvidence) float64 {
 		e.ignoreUntil = now.Add(evidenceHoldoff)
 	}
 	if now.Before(e.ignoreUntil) {
-		e.accumulated, e.reservedAtIsolation, e.congestedAt = Delivery{}, 0, time.Time{}
+		e.accumulated, e.congestedAt = Delivery{}, time.Time{}
 		e.probe.startRound(now)
-	} else if keptShare := min(e.judgeDelivery(now, evidence), e.judgeIsolation(now, evidence)); keptShare < 1 {
+	} else if keptShare := e.judgeDelivery(now, evidence); keptShare < 1 {
 		e.rate = max(keptShare*min(evidence.reserved/FillShare, e.rate), minLinkRateShare*e.configuredRate)
 		e.cutAt, e.ignoreUntil = now, now.Add(evidenceHoldoff)
 		e.step = firstStepShare * e.configuredRate
-	} else if result, isOver := e.probe.observe(now, evidence, e.pacingRate, e.rate < e.configuredRate); isOver {
-		e.applyProbe(now, evidence.reserved, result)
+	} else if delay, isOver := e.probe.observe(now, &evidence.Delivery, e.rate < e.configuredRate); isOver {
+		e.applyProbe(now, evidence.reserved, delay)
 	}
 
 	// Clients that cannot be moved are still served, so pacing stays above what is reserved.
@@ -89,25 +77,21 @@ func (e *linkEstimator) observe(now time.Time, evidence *linkEvidence) float64 {
 	return e.rate
 }
 
-func (e *linkEstimator) applyProbe(now time.Time, reserved float64, result probeResult) {
-	firstStep, raised := firstStepShare*e.configuredRate, min(e.rate+e.step, e.configuredRate)
-	switch {
-	case now.Sub(e.cutAt) >= maxHoldTime, result.isIdle && result.rate == 0:
-		e.rate = raised
-	case !result.isQueueing:
-		// A policer passes bursts at any rate, so a measurement only bounds the step.
-		e.rate = min(raised, max(result.rate, e.rate+firstStep))
-	case result.rate > e.rate:
-		e.rate = min(raised, result.rate)
-	default:
+// applyProbe follows a round of probes whose deliveries took delay longer than usual.
+func (e *linkEstimator) applyProbe(now time.Time, reserved float64, delay time.Duration) {
+	if now.Sub(e.cutAt) >= maxHoldTime {
+		delay = 0
+	}
+	if delay > queueingTime/2 {
+		e.step = firstStepShare * e.configuredRate
+	}
+	if delay > queueingTime {
 		// A cut is rough. This keeps newcomers from what the link does not have, and moves nobody.
-		e.rate = min(e.rate, max(result.likelyRate, reserved/FillShare, minLinkRateShare*e.configuredRate))
+		e.rate = min(e.rate, max(reserved/FillShare, minLinkRateShare*e.configuredRate))
+		return
 	}
-	if result.isQueueing && e.rate < raised {
-		e.step = firstStep
-	} else {
-		e.step = min(2*e.step, e.configuredRate)
-	}
+	e.rate = min(e.rate+e.step, probeFactor*e.rate, e.configuredRate)
+	e.step = min(2*e.step, e.configuredRate)
 }
 
 // judgeDelivery returns the share of the reserved rate to keep, by what the viewers received.
@@ -133,26 +117,4 @@ func (e *linkEstimator) judgeDelivery(now time.Time, evidence *linkEvidence) flo
 		return 1
 	}
 	return catchUpFactor * deliveredShare
-}
-
-// judgeIsolation is judgeDelivery for a link so slow that the relay is cut off from its upstreams or subscribers. It loses
-// its load, and then looks healthy because it is idle. A relay whose viewers had nowhere to go is not at fault.
-func (e *linkEstimator) judgeIsolation(now time.Time, evidence *linkEvidence) float64 {
-	if now.Sub(e.isolatedAt) > evidenceHoldoff {
-		e.reservedAtIsolation = 0
-	}
-	if evidence.isIsolated {
-		e.isolatedAt, e.reservedAtIsolation = now, max(e.reservedAtIsolation, evidence.reserved)
-	} else if now.Sub(e.isolatedAt) > evidenceHoldoff {
-		e.isSameIsolation = false
-	}
-	if evidence.reserved >= e.reservedAtIsolation/2 || e.reservedAtIsolation <= minIsolatedShare*e.rate || e.isSameIsolation {
-		return 1
-	}
-	isRepeated := now.Sub(e.emptiedAt) < isolationMemory
-	e.reservedAtIsolation, e.emptiedAt, e.isSameIsolation = 0, now, true
-	if isRepeated {
-		return isolatedKeptShare
-	}
-	return 1
 }

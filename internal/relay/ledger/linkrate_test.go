@@ -135,25 +135,3 @@ func TestWriteLagOfACatchUpDoesNotCutTheLink(t *testing.T) {
 		t.Fatalf("rate = %.0f, expected %.0f", rate, testRate)
 	}
 }
-
-func TestOnlyARepeatedIsolationCutsTheLink(t *testing.T) {
-	for _, isVoid := range []bool{false, true} {
-		l, rate := newTestLink(getOwnNetwork), 0.0
-		for round := range 2 {
-			for _, step := range []struct {
-				duration time.Duration
-				evidence linkEvidence
-			}{
-				{5 * time.Second, linkEvidence{reserved: testReserved}},
-				{time.Second, linkEvidence{reserved: testReserved, isIsolated: true, isVoid: isVoid}},
-				{time.Second, linkEvidence{isIsolated: true}},
-			} {
-				l.evidence = step.evidence
-				rate = l.run(step.duration, func(int) float64 { return 0 })
-			}
-			if expectedCut := round == 1 && !isVoid; rate < testRate != expectedCut {
-				t.Errorf("rate = %.0f of %.0f after isolation %d with isVoid %t", rate, testRate, round+1, isVoid)
-			}
-		}
-	}
-}

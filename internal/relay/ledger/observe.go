@@ -33,8 +33,6 @@ type Evidence struct {
 	Resources resource.Sample // the zero value for a relay that only its link limits
 	// IsIsolated says that the relay reaches no upstream, or that most of its subscribers hear it late.
 	IsIsolated bool
-	// BurstSize is the most wire bytes that were written back to back.
-	BurstSize float64
 }
 
 // Estimates are the result of Ledger.Observe.
@@ -61,7 +59,7 @@ func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
 	isShortOfCPU := condition == resource.Starved && (l.isLate || estimates.Usage.CPU > 1)
 	estimates.LinkRate = l.link.observe(now, &linkEvidence{
 		Delivery: evidence.Delivery, isIsolated: evidence.IsIsolated, isVoid: isTickLate || isShortOfCPU,
-		reserved: l.GetReserved(), viewerRate: l.GetViewerTotal().Rate, burstSize: evidence.BurstSize,
+		reserved: l.GetReserved(), viewerRate: l.GetViewerTotal().Rate,
 	})
 	estimates.PacingRate = l.link.pacingRate
 	return estimates
