@@ -2,6 +2,7 @@ package resource
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -32,6 +33,8 @@ const (
 	idleMemory = 8 << 20
 	// learningTime is the time constant with which estimates follow measurements.
 	learningTime = 2 * time.Second
+	// learningWindow is the period of the bursts in which whole segments are written.
+	learningWindow = time.Second
 	// maxCostFactor bounds an estimate, in both directions, relative to its initial value.
 	maxCostFactor = 50
 	// A process that is late keeps starvedKeptShare of its load per second, even if the estimates say that all fits.
@@ -93,7 +96,8 @@ type Model struct {
 	condition Condition
 	// grantedCores is what the process got while it was starved and late; +Inf otherwise.
 	grantedCores float64
-	isShort      bool // the latest interval set grantedCores
+	isShort      bool     // the latest interval set grantedCores
+	uses         []cpuUse // of the latest learningWindow
 	// Moving averages, in cores.
 	used, waited, foreign float64
 }
@@ -142,20 +146,46 @@ func (m *Model) Observe(sample Sample, load Load, isLate bool) Condition {
 	if m.grantedCores > sample.CoreLimit {
 		m.grantedCores = math.Inf(1)
 	}
+	m.learnCPU(cpuUse{load, usedCores, elasticCores}, weight)
+	return m.condition
+}
+
+// cpuUse is the mean load and use of an interval.
+type cpuUse struct {
+	load                    Load
+	usedCores, elasticCores float64
+}
+
+// learnCPU learns from the latest learningWindow, which ends with latest.
+func (m *Model) learnCPU(latest cpuUse, weight float64) {
+	m.uses = append(m.uses, latest)
+	if len(m.uses) > max(int(learningWindow/m.interval), 1) {
+		m.uses = slices.Delete(m.uses, 0, 1)
+	}
+	var mean cpuUse
+	share := 1 / float64(len(m.uses))
+	for _, use := range m.uses {
+		for class, amount := range use.load {
+			mean.load[class] += share * amount
+		}
+		mean.usedCores += share * use.usedCores
+		mean.elasticCores += share * use.elasticCores
+	}
 	// Elastic work has costs that ElasticTime omits, such as first segments and garbage collection, so the use gives only
-	// bounds of what load needs. A starved process may need more than it has used.
-	measured := max(predicted, usedCores-maxElasticFactor*elasticCores)
-	if cores := m.GetCores(); elasticCores > minElasticShare*cores {
-		// Elastic work gets only what load leaves, so load fits, and no doubt about its cost may use up the reserve.
+	// bounds of what the load needs.
+	predicted, cores := m.cpu.predict(&mean.load), m.GetCores()
+	measured := max(predicted, mean.usedCores-maxElasticFactor*mean.elasticCores)
+	if mean.elasticCores > minElasticShare*cores {
+		// Elastic work gets only what the load leaves, so that fits, and no doubt about its cost may use up the reserve.
 		measured = min(measured, max(predicted, usableCPUShare*cores))
 	}
-	if m.condition == Running {
-		measured = min(measured, usedCores-elasticCores)
+	// A saturated process batches or postpones work, and so needs more than it uses.
+	if mean.usedCores < saturatedShare*cores {
+		measured = min(measured, mean.usedCores-mean.elasticCores)
 	}
 	if measured > 0 {
-		m.cpu.learn(&load, measured, weight)
+		m.cpu.learn(&mean.load, measured, weight)
 	}
-	return m.condition
 }
 
 // GetCores returns the cores that the process can count on, or 0 before the first Observe.

@@ -276,3 +276,13 @@ func TestUnmeasuredElasticWorkRaisesNoUsageAboveOne(t *testing.T) {
 	p.run(20*time.Second, load, 0.99, 0.02, 0, false)
 	requireNear(t, "usage once load leaves almost nothing", p.GetUsage(load).CPU, 1.18, 0.02)
 }
+
+func TestBurstsBesideElasticWorkDoNotLowerTheEstimate(t *testing.T) {
+	p, load := newTestProcess(), Load{5000}
+	p.run(20*time.Second, load, 0.7, 0, 0, false)
+	for range 20 {
+		p.run(2*testInterval, load, 1, 0.1, 0, false)
+		p.run(2*testInterval, load, 0.6, 0.1, 0, false)
+	}
+	requireNear(t, "usage", p.GetUsage(load).CPU, 0.7/usableCPUShare, 0.02)
+}
