@@ -50,7 +50,8 @@ const (
 	minElasticShare = 0.05
 	// supplySmoothing outlasts the resolution of the kernel's counters, and a burst of another process.
 	supplySmoothing = time.Second
-	// minGrantedCores keeps a nearly idle process, whose use says nothing about the supply, from refusing everything after one delay.
+	// minGrantedCores keeps a nearly idle process, whose use says nothing about the supply, from refusing everything
+	// after one delay.
 	// It does not apply to a process that uses all of Sample.CoreLimit.
 	minGrantedCores = 0.02
 )
@@ -86,7 +87,8 @@ func (e *estimator) learn(load *Load, measured, weight float64) {
 	}
 }
 
-// Model learns what each class of load costs. Until its first Observe it knows no limit. It is not safe for concurrent use.
+// Model learns what each class of load costs. Until its first Observe it knows no limit. It is not safe for concurrent
+// use.
 type Model struct {
 	interval             time.Duration
 	cpu, memory          estimator
@@ -142,7 +144,8 @@ func (m *Model) Observe(sample Sample, load Load, isLate bool) Condition {
 		}
 		return Starved
 	}
-	m.grantedCores = max(m.grantedCores*math.Exp2(elapsed.Seconds()/grantRecoveryTime.Seconds()), predicted/usableCPUShare, usedCores)
+	recovered := m.grantedCores * math.Exp2(elapsed.Seconds()/grantRecoveryTime.Seconds())
+	m.grantedCores = max(recovered, predicted/usableCPUShare, usedCores)
 	if m.grantedCores > sample.CoreLimit {
 		m.grantedCores = math.Inf(1)
 	}
@@ -171,12 +174,13 @@ func (m *Model) learnCPU(latest cpuUse, weight float64) {
 		mean.usedCores += share * use.usedCores
 		mean.elasticCores += share * use.elasticCores
 	}
-	// Elastic work has costs that ElasticTime omits, such as first segments and garbage collection, so the use gives only
-	// bounds of what the load needs.
+	// Elastic work has costs that ElasticTime omits, such as first segments and garbage collection, so the use gives
+	// only bounds of what the load needs.
 	predicted, cores := m.cpu.predict(&mean.load), m.GetCores()
 	measured := max(predicted, mean.usedCores-maxElasticFactor*mean.elasticCores)
 	if mean.elasticCores > minElasticShare*cores {
-		// Elastic work gets only what the load leaves, so that fits, and no doubt about its cost may use up the reserve.
+		// Elastic work gets only what the load leaves, so that fits, and no doubt about its cost may use up the
+		// reserve.
 		measured = min(measured, max(predicted, usableCPUShare*cores))
 	}
 	// A saturated process batches or postpones work, and so needs more than it uses.
@@ -209,8 +213,8 @@ func (m *Model) getSupply() float64 {
 	return max(m.sample.CoreCount-m.foreign, contended, m.used, minGrantedCores)
 }
 
-// GetCoresForElasticWork is GetCores for the budget of elastic work. While the process is on time it may try to use more
-// than it is known to get, which shows when a shortage has ended.
+// GetCoresForElasticWork is GetCores for the budget of elastic work. While the process is on time it may try to use
+// more than it is known to get, which shows when a shortage has ended.
 func (m *Model) GetCoresForElasticWork() float64 {
 	if m.isShort {
 		return m.GetCores()
@@ -223,7 +227,8 @@ type Usage struct{ CPU, Memory, Descriptors float64 }
 
 // GetUsage returns what the process would need under load.
 func (m *Model) GetUsage(load Load) Usage {
-	return m.divideByLimits(m.cpu.predict(&load), m.memory.predict(&load)+m.buffers.predict(&load), m.descriptors.predict(&load))
+	memory := m.memory.predict(&load) + m.buffers.predict(&load)
+	return m.divideByLimits(m.cpu.predict(&load), memory, m.descriptors.predict(&load))
 }
 
 func (m *Model) divideByLimits(cores, memory, descriptors float64) Usage {

@@ -9,7 +9,7 @@ type Sample struct {
 	At time.Time
 
 	CPUTime       time.Duration // user and system
-	WaitTime      time.Duration // runnable without a core, summed over threads, or on a core that the hypervisor withheld
+	WaitTime      time.Duration // runnable without a core, or on a stolen one; summed over threads
 	ThrottledTime time.Duration // total length of the cgroup periods in which the quota ran out
 	// ElasticTime is the part of CPUTime that only uses what admitted clients leave, such as the handshakes of
 	// newcomers. Meter leaves it 0; the caller sets it.
@@ -42,7 +42,8 @@ func (c Condition) String() string { return [...]string{"running", "paused", "st
 const (
 	// pauseDelay beyond the expected interval is more than a process with spare CPU is ever late.
 	pauseDelay = 500 * time.Millisecond
-	// starvedWaitShare of an interval must have been spent waiting for a core. Wake-up latency on an idle machine is far below it.
+	// starvedWaitShare of an interval must have been spent waiting for a core. Wake-up latency on an idle machine is
+	// far below it.
 	starvedWaitShare = 0.35
 	// saturatedShare of Sample.CoreLimit in use means that more was needed.
 	saturatedShare = 0.9

@@ -189,7 +189,8 @@ func (r *systemReader) discover() {
 }
 
 // findCgroupDirectories returns the directories of the process's cgroup for controller and of its visible ancestors,
-// given the contents of /proc/self/cgroup and /proc/self/mountinfo. A controller that version 1 has is not in version 2.
+// given the contents of /proc/self/cgroup and /proc/self/mountinfo. A controller that version 1 has is not in version
+// 2.
 func findCgroupDirectories(membership, mounts, controller string) (directories []string) {
 	hasController := func(list string) bool { return slices.Contains(strings.Split(list, ","), controller) }
 	group, fileSystem := "", ""

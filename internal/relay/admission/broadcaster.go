@@ -16,7 +16,8 @@ func (c *Controller) AdmitBroadcaster(now time.Time, client Client, rate float64
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	size := queueSize{rate: rate, broadcasterCount: 1}
-	added := ledger.Cost{Kind: ledger.KindSeller, Rate: max(rate-c.ledger.GetEncoderRate(client.Stream), 0)}
+	heldRate := c.ledger.GetEncoderRate(client.Stream)
+	added := ledger.Cost{Kind: ledger.KindSeller, Rate: max(rate-heldRate, 0)}
 	var fits bool
 	switch {
 	case client.Resume:
@@ -27,7 +28,9 @@ func (c *Controller) AdmitBroadcaster(now time.Time, client Client, rate float64
 	case client.Early > 0:
 		return c.repeatRefusal(now, client)
 	default:
-		fits = c.accepting && c.getFree(ledger.PrioritySeller)+rate > added.Rate && c.ledger.Fits(ledger.PriorityResume, added)
+		// As with viewers, the last newcomer may extend beyond its limit.
+		isBelowLimit := c.getFree(ledger.PrioritySeller)+heldRate > 0
+		fits = c.accepting && isBelowLimit && c.ledger.Fits(ledger.PriorityResume, added)
 		if target := c.drawGateway(client, rate, fits); target != nil {
 			return Decision{Action: Redirect, URL: target.PublicURL}
 		}
@@ -61,7 +64,8 @@ func (c *Controller) drawGateway(client Client, rate float64, fits bool) *peer {
 	return nil
 }
 
-// AdmitEncoder opens the entry of a stock encoder of stream, or returns nil. Its publisher is admitted as a broadcaster.
+// AdmitEncoder opens the entry of a stock encoder of stream, or returns nil. Its publisher is admitted as a
+// broadcaster.
 // An encoder cannot be handed off, so a cloud relay takes none.
 func (c *Controller) AdmitEncoder(now time.Time, stream string) *ledger.Entry {
 	c.mutex.Lock()

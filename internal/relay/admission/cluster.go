@@ -14,8 +14,8 @@ const (
 	// 1, capacity still fills when only some relays overflow; the budget is what
 	// keeps many relays from overloading one peer on stale loads.
 	spillFactor = 1.5
-	// contendedRedirectOverhead applies while the queue alone would fill all free capacity. Every relay then spends its whole
-	// budget at every hint, and with small segments the target's responses would put its link seconds behind.
+	// contendedRedirectOverhead applies while the queue alone would fill all free capacity. Every relay then spends its
+	// whole budget at every hint, and with small segments the target's responses would put its link seconds behind.
 	contendedRedirectOverhead = 12 * defaultRefusalSize
 	// minSpillShare of a peer's link must be free; less is churn that its own queue takes.
 	minSpillShare = 0.01
@@ -95,14 +95,14 @@ func (c *Controller) SetView(view *topology.View) {
 	defer c.mutex.Unlock()
 	k := &c.cluster
 	k.removeChangedPeers(view)
-	k.regionEdges = nil
-	totalRate, largestRate, centralCount := 0.0, 0.0, 0
+	var fleet ledger.Fleet
+	totalRate, largestRate := 0.0, 0.0
 	for _, node := range view.Nodes {
 		if node.Role != topology.RoleRelay || !node.IsUsable() {
 			continue
 		}
 		if node.Tier == topology.TierCentral {
-			centralCount++
+			fleet.CentralCount++
 		} else {
 			totalRate, largestRate = totalRate+node.EgressRate, max(largestRate, node.EgressRate)
 		}
@@ -113,16 +113,22 @@ func (c *Controller) SetView(view *topology.View) {
 	}
 	slices.SortFunc(k.peers, func(a, b *peer) int { return cmp.Compare(a.ID, b.ID) })
 	k.largestRate = largestRate
+	fleet.ReserveShare = ledger.ComputeReserveShare(largestRate, totalRate, c.settings.ReserveFactor)
+	c.ledger.SetFleet(fleet)
+	k.ownShares = ledger.GetShares(c.self.Tier, fleet)
+	c.indexPeers(fleet)
+}
+
+// indexPeers sets what follows from the view alone: the peers' limits, and the pools of fallbacks.
+func (c *Controller) indexPeers(fleet ledger.Fleet) {
+	k := &c.cluster
 	outsideCount := len(k.peers)
 	for _, p := range k.peers {
 		if p.Tier == topology.TierCentral {
 			outsideCount--
 		}
 	}
-	reserveShare := ledger.ComputeReserveShare(largestRate, totalRate, c.settings.ReserveFactor)
-	fleet := ledger.Fleet{ReserveShare: reserveShare, CentralCount: centralCount}
-	c.ledger.SetFleet(fleet)
-	k.ownShares = ledger.GetShares(c.self.Tier, fleet)
+	k.regionEdges = nil
 	k.fallbacks.reset()
 	clear(k.fallbackURLs)
 	k.lastFallbacks.reset()
@@ -131,13 +137,13 @@ func (c *Controller) SetView(view *topology.View) {
 		p.shares, p.hasLoad = ledger.GetShares(p.Tier, fleet), false
 		p.isRegionEdge = c.getSpillIndex(p) == spillRegion
 		if p.Tier != topology.TierCentral || outsideCount < FallbackCount {
-			k.fallbacks.add(p, p.EgressRate*reserveShare)
+			k.fallbacks.add(p, p.EgressRate*fleet.ReserveShare)
 			k.fallbackURLs[p.GetResumeURL()] = true
 		}
 		k.lastFallbacks.add(p, p.EgressRate*(p.shares[ledger.PriorityResume]-p.shares[ledger.PriorityCrowd]))
 		if p.isRegionEdge {
 			k.regionEdges = append(k.regionEdges, p)
-			k.regionFallbacks.add(p, p.EgressRate*reserveShare)
+			k.regionFallbacks.add(p, p.EgressRate*fleet.ReserveShare)
 		}
 	}
 }
@@ -189,7 +195,9 @@ func (c *Controller) fillPools(loads *topology.Loads, senders senderCounts) {
 	for index := range k.gateways {
 		k.gateways[index].reset()
 	}
-	for _, p := range [...]*pool{&k.drain, &k.rebalance, &k.refill, &k.resume, &k.outsideSite, &k.outsideDrain, &k.centralDrain} {
+	for _, p := range [...]*pool{
+		&k.drain, &k.rebalance, &k.refill, &k.resume, &k.outsideSite, &k.outsideDrain, &k.centralDrain,
+	} {
 		p.reset()
 	}
 	for _, p := range k.peers {

@@ -20,7 +20,8 @@ type Settings struct {
 	// ReserveFactor is the cluster's failover reserve in multiples of its largest relay; 0 for the ledger's default.
 	ReserveFactor float64
 	// DisableAdmitLow starts every viewer at its requested rendition. It spares viewers a low start, and is off
-	// because fewer of them get in during a surge. Only `vokalo plan` sets it, for comparisons; see journal/admission.md.
+	// because fewer of them get in during a surge. Only `vokalo plan` sets it, for comparisons; see
+	// journal/admission.md.
 	DisableAdmitLow bool
 }
 

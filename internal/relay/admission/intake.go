@@ -43,12 +43,14 @@ func (c *Controller) getRefusalRate() float64 {
 // getIntakeHold returns the rate that newcomers must leave free, so that a full relay can still answer first attempts.
 func (c *Controller) getIntakeHold() float64 {
 	m, linkRate := &c.unanswered, c.ledger.GetLinkRate()
-	neededRate := intakeHoldFactor * m.peakViewerRate * cmp.Or(c.queue.refusalSize, defaultRefusalSize) / intakeSpareShare
+	answerSize := cmp.Or(c.queue.refusalSize, defaultRefusalSize)
+	neededRate := intakeHoldFactor * m.peakViewerRate * answerSize / intakeSpareShare
 	leftRate := (ledger.PaceShare - c.cluster.ownShares[ledger.PriorityNewcomer] - refusalLinkShare) * linkRate
 	return min(max(neededRate-leftRate, 0), maxIntakeHoldShare*linkRate)
 }
 
-// GetIntakeHeadroom returns the link rate that reservations leave for handshakes and refusals, and the number of clients.
+// GetIntakeHeadroom returns the link rate that reservations leave for handshakes and refusals, and the number of
+// clients.
 func (c *Controller) GetIntakeHeadroom() (linkRate float64, clientCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -17,8 +17,8 @@ const (
 	leavingTime = time.Second
 	// A client that has not followed a handoff is asked again after askInterval, or in a drain after leavingTime.
 	askInterval = 3 * time.Second
-	// drainShare of the link may be in the middle of a handoff at once, for viewers and for sellers each. A moved client
-	// needs a handshake and perhaps an upstream subscription elsewhere.
+	// drainShare of the link may be in the middle of a handoff at once, for viewers and for sellers each. A moved
+	// client needs a handshake and perhaps an upstream subscription elsewhere.
 	drainShare = 0.4
 )
 
@@ -166,7 +166,8 @@ func (c *Controller) getViewerSurplus() demand {
 
 // getSellerSurplus returns the sellers that should move if there is capacity elsewhere, above all in the central tier.
 func (c *Controller) getSellerSurplus() demand {
-	surplus := demand{reason: wire.HandoffRebalance, rate: c.ledger.GetTotal(ledger.KindSeller).Rate, isForBalance: true}
+	surplus := demand{reason: wire.HandoffRebalance, isForBalance: true}
+	surplus.rate = c.ledger.GetTotal(ledger.KindSeller).Rate
 	if c.self.Tier == topology.TierCentral {
 		dutyRate := c.ledger.GetReserved() - c.ledger.GetViewerTotal().Rate
 		surplus.rate = dutyRate - (c.cluster.ownShares[ledger.PrioritySeller]+handBackMinShare)*c.ledger.GetLinkRate()

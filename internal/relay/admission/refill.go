@@ -12,7 +12,8 @@ const (
 	// maxRefillShare of its link is the most that a relay is sent between two hints, which bounds its handshakes.
 	maxRefillShare = 0.25
 	// A relay that loses massReleaseShare of its link withholds that for releaseHoldTicks while a queue stands. By
-	// then the other relays' reports have come back through the directory, and show whether those viewers are in their reserves.
+	// then the other relays' reports have come back through the directory, and show whether those viewers are in their
+	// reserves.
 	massReleaseShare = 0.08
 	releaseHoldTicks = 12
 )
@@ -21,7 +22,8 @@ const (
 type refill struct {
 	hold           float64 // this relay's part of the cluster's reserve in use, as of the latest hint
 	isQueueWaiting bool    // in the cluster, likewise
-	// releases holds the rate released in each of the latest ticks. It counts ticks and not time, so it outlasts a pause.
+	// releases holds the rate released in each of the latest ticks. It counts ticks and not time, so it outlasts a
+	// pause.
 	releases [releaseHoldTicks]float64
 	position int
 }
@@ -54,8 +56,8 @@ func (c *Controller) getRefillHold() float64 {
 	return c.refill.hold
 }
 
-// planRefill sets what this relay withholds for the others' reserves, in proportion to its free capacity, and what it may
-// send from its own. loads lists sampleCount of the cluster's relayCount relays.
+// planRefill sets what this relay withholds for the others' reserves, in proportion to its free capacity, and what it
+// may send from its own. loads lists sampleCount of the cluster's relayCount relays.
 func (c *Controller) planRefill(loads *topology.Loads, sampleCount, relayCount float64) {
 	share, used := 1/relayCount, c.getReserveUsed()
 	if free := c.getFree(ledger.PriorityBalance); free > 0 {

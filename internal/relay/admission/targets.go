@@ -72,7 +72,8 @@ func (c *Controller) drawViewerTarget(reason wire.HandoffReason, rate float64) (
 			c.refill.recordRelease(-rate) // it will not be in a reserve
 		}
 	case wire.HandoffDrain:
-		target = c.drawDrainTarget(rate, &k.spill[spillRegion], &k.spill[spillEdge], &k.spill[spillCloud], &k.outsideDrain)
+		region, edges, cloud := &k.spill[spillRegion], &k.spill[spillEdge], &k.spill[spillCloud]
+		target = c.drawDrainTarget(rate, region, edges, cloud, &k.outsideDrain)
 	default:
 		return cmp.Or(k.outsideSite.draw(c.random), c.drawResumeTarget())
 	}

@@ -11,7 +11,8 @@ const (
 	// up to three relays takes timing.IntakeTimeout and a backoff of up to 4 s. See journal/unanswered-demand.md.
 	waitPerClose        = 1500 * time.Millisecond
 	unansweredSmoothing = 2 * time.Second
-	// maxUnansweredShare of the link is the most that is reported, so that a flood orders about one relay per relay that it hits.
+	// maxUnansweredShare of the link is the most that is reported, so that a flood orders about one relay per relay
+	// that it hits.
 	maxUnansweredShare = 1.0
 	// A relay reports for maxUnansweredTime, which outlasts a boot, and regains that time at unansweredRecoveryShare of
 	// the time without closes. By then a crowd has been answered and is in the queue, and a flood has not ended.

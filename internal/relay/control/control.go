@@ -62,7 +62,8 @@ type Options struct {
 	Logger    *slog.Logger
 }
 
-// Core is one relay's control state. ApplyDirectory and Tick must be called from one goroutine; the rest is safe from any.
+// Core is one relay's control state. ApplyDirectory and Tick must be called from one goroutine; the rest is safe from
+// any.
 type Core struct {
 	Options
 	// Duties must be set before the first ApplyDirectory, Tick or GetReport. The duties themselves need the Core first.
@@ -88,7 +89,8 @@ func NewCore(now time.Time, options Options) *Core {
 	return &Core{Options: options, linkRate: options.Self.EgressRate}
 }
 
-// ApplyDirectory acts on the agent's current state. Either of view and loads may be nil, or unchanged since the last call.
+// ApplyDirectory acts on the agent's current state. Either of view and loads may be nil, or unchanged since the last
+// call.
 func (c *Core) ApplyDirectory(now time.Time, view *topology.View, loads *topology.Loads, isActivated bool) {
 	if view == nil {
 		return
@@ -135,8 +137,9 @@ func (c *Core) GetReport(now time.Time, includeStreams bool) topology.Report {
 	counts := c.Gateway.GetCounts(now)
 	clusterTime, isSynchronized := c.Clock.Read(now)
 	report := topology.Report{
-		Subscriptions: c.Parent.GetLoad().Subscriptions, AckBacklog: counts.AckBacklog, DeliveryDelay: time.Duration(c.deliveryDelay.Load()),
-		ClusterTime: clusterTime.UnixMilli(), IsClockSynchronized: isSynchronized,
+		Subscriptions: c.Parent.GetLoad().Subscriptions, AckBacklog: counts.AckBacklog,
+		DeliveryDelay: time.Duration(c.deliveryDelay.Load()),
+		ClusterTime:   clusterTime.UnixMilli(), IsClockSynchronized: isSynchronized,
 	}
 	c.Admission.FillReport(&report)
 	report.QueuedBroadcasters += counts.QueuedByOrigins
@@ -149,7 +152,9 @@ func (c *Core) GetReport(now time.Time, includeStreams bool) topology.Report {
 			viewerCounts[stream] += 0
 		}
 		for _, stream := range slices.Sorted(maps.Keys(viewerCounts)) {
-			report.Streams = append(report.Streams, topology.StreamReport{Stream: stream, Viewers: viewerCounts[stream], ParentRate: parentRates[stream]})
+			report.Streams = append(report.Streams, topology.StreamReport{
+				Stream: stream, Viewers: viewerCounts[stream], ParentRate: parentRates[stream],
+			})
 		}
 	}
 	return report

@@ -41,13 +41,19 @@ type Outcome struct {
 }
 
 func refuse(code string, retryAfter time.Duration, format string, arguments ...any) Outcome {
-	return Outcome{Refusal: &wire.Refusal{Code: code, Message: fmt.Sprintf(format, arguments...), RetryAfterMillis: retryAfter.Milliseconds()}}
+	message := fmt.Sprintf(format, arguments...)
+	return Outcome{Refusal: &wire.Refusal{Code: code, Message: message, RetryAfterMillis: retryAfter.Milliseconds()}}
+}
+
+func refuseAsUnavailable(format string, arguments ...any) Outcome {
+	return refuse(wire.CodeUnavailable, unavailableRetryAfter, format, arguments...)
 }
 
 // Join is a viewer's request between two calls of Decide. The caller sets the exported fields.
 type Join struct {
 	Request *wire.WatchRequest
-	// Price returns the cost of a viewer of another protocol, and its rate in each rendition. It is nil for a native one.
+	// Price returns the cost of a viewer of another protocol, and its rate in each rendition. It is nil for a native
+	// one.
 	Price func(renditions []segment.Rendition) (ledger.Cost, []float64)
 
 	query       admission.ViewerRequest
@@ -59,9 +65,9 @@ type Join struct {
 // IsResume reports, after the first Decide, whether the viewer was admitted earlier.
 func (j *Join) IsResume() bool { return j.query.Resume }
 
-// Decide answers a viewer's request, given its stream's status here. The zero Outcome means that the viewer may fit, but
-// status is pending: the caller then subscribes to the stream, and calls Decide again with the first definite status,
-// or with the zero status after timing.StatusTimeout. That second call always has an answer.
+// Decide answers a viewer's request, given its stream's status here. The zero Outcome means that the viewer may fit,
+// but status is pending: the caller then subscribes to the stream, and calls Decide again with the first definite
+// status, or with the zero status after timing.StatusTimeout. That second call always has an answer.
 func (c *Core) Decide(join *Join, status wire.Status) Outcome {
 	outcome := c.decide(join, &status)
 	if outcome.Refusal != nil {
@@ -84,7 +90,7 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 			case live.VerdictUnknown:
 				status.State = wire.StateUnknown
 			case live.VerdictOverLimit:
-				return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay has its limit of subscriptions to unconfirmed stream names")
+				return refuseAsUnavailable("this relay has its limit of subscriptions to unconfirmed stream names")
 			}
 		}
 	}
@@ -94,9 +100,9 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 			return outcome
 		}
 	case query.IsRepeated:
-		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "no upstream answered for stream %q", request.Stream)
+		return refuseAsUnavailable("no upstream answered for stream %q", request.Stream)
 	case c.Upstream.IsIsolated():
-		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay reaches no upstream")
+		return refuseAsUnavailable("this relay reaches no upstream")
 	}
 	decision := c.Admission.AdmitViewer(now, query)
 	if decision.Action == admission.Subscribe {
@@ -107,7 +113,8 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 	switch decision.Action {
 	case admission.Admit:
 		return Outcome{Acceptance: &Acceptance{
-			SessionID: join.sessionID, Broadcast: join.broadcast, Rendition: decision.Rendition, Requested: query.Requested,
+			SessionID: join.sessionID, Broadcast: join.broadcast,
+			Rendition: decision.Rendition, Requested: query.Requested,
 			Entry: decision.Entry, Fallbacks: c.Admission.PickFallbacks(), Resumed: query.Resume,
 		}}
 	case admission.Redirect:
@@ -115,7 +122,7 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 	case admission.Queue:
 		return Outcome{Refusal: c.newQueueRefusal(join, decision, now)}
 	}
-	return refuse(wire.CodeUnavailable, decision.RetryAfter, "this relay is not accepting, or has no free capacity for stream %q", request.Stream)
+	return refuseAsUnavailable("this relay is not accepting, or has no free capacity for stream %q", request.Stream)
 }
 
 // IsUnknownTarget reports whether target is a viewer's request that is certain to be refused, and so ranks below first
@@ -144,7 +151,9 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 		case err != nil:
 			return err
 		case ticket.Kind == auth.TicketResume || ticket.Kind == auth.TicketDisplaced:
-			query.Resume, query.Displaced, query.Handoff, join.sessionID = true, ticket.Kind == auth.TicketDisplaced, request.Handoff, ticket.Session
+			query.Resume, query.Handoff = true, request.Handoff
+			query.Displaced = ticket.Kind == auth.TicketDisplaced
+			join.sessionID = ticket.Session
 			join.ticketEpoch = ticket.Epoch
 			query.ReplacesSession = join.Price == nil && c.isAttached(ticket.Session)
 			return nil
@@ -181,12 +190,12 @@ func (c *Core) checkStatus(join *Join, status *wire.Status) Outcome {
 	request, query := join.Request, &join.query
 	switch {
 	case c.Upstream.IsLost(request.Stream):
-		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "this relay has no upstream for stream %q", request.Stream)
+		return refuseAsUnavailable("this relay has no upstream for stream %q", request.Stream)
 	case status.State.IsOnAir():
 	case !query.Resume:
 		return c.refuseUnknownStream(join)
 	case status.State == wire.StateUnknown || status.Broadcast.Epoch < request.After.Epoch():
-		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "the origins do not know stream %q at present", request.Stream)
+		return refuseAsUnavailable("the origins do not know stream %q at present", request.Stream)
 	default:
 		outcome := refuse(wire.CodeEnded, 0, "the broadcast of stream %q is over", request.Stream)
 		last := status.LastSequence
@@ -205,7 +214,8 @@ func (c *Core) checkStatus(join *Join, status *wire.Status) Outcome {
 		return Outcome{}
 	}
 	// A viewer that requests parts reserves their bytes in any case, so that only CPU can keep it on whole segments.
-	query.Cost, query.Rates = ledger.Cost{Kind: ledger.KindViewer}, computeRates(join.broadcast.Renditions, request.Parts)
+	query.Cost = ledger.Cost{Kind: ledger.KindViewer}
+	query.Rates = computeRates(join.broadcast.Renditions, request.Parts)
 	withParts := ledger.Cost{Kind: ledger.KindViewer, WriteRate: partWriteRate}
 	hadParts := request.PartCount > 0 || query.Resume && request.HadParts
 	if request.Parts && (hadParts || c.Admission.FitsChange(ledger.PriorityOptional, query.Cost, withParts)) {
@@ -215,7 +225,8 @@ func (c *Core) checkStatus(join *Join, status *wire.Status) Outcome {
 }
 
 // selectBroadcast sets the broadcast that the viewer is admitted to. A resume's current rendition is an index into
-// the ladder of its ticket. If that is the previous broadcast, the viewer finishes it and then follows the change like any other.
+// the ladder of its ticket. If that is the previous broadcast, the viewer finishes it and then follows the change like
+// any other.
 func (j *Join) selectBroadcast(status *wire.Status) {
 	query, previous := &j.query, &status.Previous
 	j.broadcast, query.Current = status.Broadcast, j.Request.Current
@@ -224,13 +235,15 @@ func (j *Join) selectBroadcast(status *wire.Status) {
 	case previous.Epoch == 0 || j.ticketEpoch != uint16(previous.Epoch):
 		query.Current = segment.MaxRenditions - 1 // only the requested rendition is certain not to be lower
 	case query.Displaced:
-		query.Current = status.Broadcast.FindSuccessor(previous.Renditions[min(query.Current, len(previous.Renditions)-1)])
+		current := previous.Renditions[min(query.Current, len(previous.Renditions)-1)]
+		query.Current = status.Broadcast.FindSuccessor(current)
 	default:
 		j.broadcast = *previous
 	}
 }
 
-// resolveRendition returns the index of the rendition called name, or of the highest: a broadcaster may add that one later.
+// resolveRendition returns the index of the rendition called name, or of the highest: a broadcaster may add that one
+// later.
 func resolveRendition(broadcast *segment.Broadcast, name string) int {
 	if index := broadcast.FindRendition(name); index >= 0 {
 		return index
@@ -257,6 +270,7 @@ func (c *Core) newQueueRefusal(join *Join, decision admission.Decision, now time
 	}
 	return &wire.Refusal{
 		Code: wire.CodeQueued, Ticket: ticket,
-		RetryAfterMillis: max(decision.RetryAfter.Milliseconds(), 1), EstimatedWaitMillis: decision.EstimatedWait.Milliseconds(),
+		RetryAfterMillis:    max(decision.RetryAfter.Milliseconds(), 1),
+		EstimatedWaitMillis: decision.EstimatedWait.Milliseconds(),
 	}
 }

@@ -39,8 +39,8 @@ type Options struct {
 	Registerer  prometheus.Registerer // nil for none
 }
 
-// Core makes the edge's decisions, without sockets, goroutines or timers. Its sessions are divided into partitions, each
-// of which belongs to one goroutine. A Core from NewCore has one partition, which belongs to the caller.
+// Core makes the edge's decisions, without sockets, goroutines or timers. Its sessions are divided into partitions,
+// each of which belongs to one goroutine. A Core from NewCore has one partition, which belongs to the caller.
 type Core struct {
 	Options
 	now     func() time.Time

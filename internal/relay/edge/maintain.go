@@ -15,7 +15,8 @@ const (
 	maxRefreshCount = 500
 
 	// A viewer is late for as long as its late writes are less than lateWriteInterval apart. It is moved once that has
-	// lasted pathLateTime, or receiverLateTime if its own receive window is the limit, which another relay cures less often.
+	// lasted pathLateTime, or receiverLateTime if its own receive window is the limit, which another relay cures less
+	// often.
 	lateWriteInterval = 5 * time.Second
 	pathLateTime      = 1500 * time.Millisecond
 	receiverLateTime  = 8 * time.Second
@@ -48,7 +49,8 @@ func (c *Core) RefreshSessions() {
 		for _, s := range p.sessions {
 			// Renewals are spread by session, so that viewers that joined together are not renewed together.
 			renewAfter := auth.TicketLifetime/4 + time.Duration(s.id>>8)%(auth.TicketLifetime/4)
-			isDue := now.Sub(s.recordAt) > renewAfter || s.recordAt.Before(adjustedAt) || !c.Admission.AreFallbacksUsable(s.fallbacks)
+			isTicketOld := now.Sub(s.recordAt) > renewAfter || s.recordAt.Before(adjustedAt)
+			isDue := isTicketOld || !c.Admission.AreFallbacksUsable(s.fallbacks)
 			if s.connection.HasUnsentRecords() || !s.startParts(now) && !isDue {
 				continue
 			}
@@ -96,7 +98,8 @@ func (c *Core) HandOffStreams(streams []string) {
 		for _, stream := range streams {
 			for _, s := range p.byStream[stream] {
 				// The target may be cut off too, and there is time to try only a few.
-				if now.Sub(s.handedOffAt) >= handoffInterval/2 && !s.connection.HasUnsentRecords() && !s.handOff(wire.HandoffUpstreamLost, now) {
+				isDue := now.Sub(s.handedOffAt) >= handoffInterval/2 && !s.connection.HasUnsentRecords()
+				if isDue && !s.handOff(wire.HandoffUpstreamLost, now) {
 					return
 				}
 			}
@@ -104,7 +107,8 @@ func (c *Core) HandOffStreams(streams []string) {
 	})
 }
 
-// HandleLateWrite implements fanout.Session. It moves a viewer that stays late, since the cause may be this connection or its path.
+// HandleLateWrite implements fanout.Session. It moves a viewer that stays late, since the cause may be this connection
+// or its path.
 func (s *Session) HandleLateWrite(now time.Time, isReceiverFull bool) {
 	if now.Sub(s.lateAt) > lateWriteInterval {
 		s.lateSince = now

@@ -14,7 +14,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// Connection is what a Session needs of a fanout.Viewer. Only CloseWithRecord may call Session.Release before it returns.
+// Connection is what a Session needs of a fanout.Viewer. Only CloseWithRecord may call Session.Release before it
+// returns.
 type Connection interface {
 	GetRendition() int
 	HasUnsentRecords() bool
@@ -63,9 +64,11 @@ type Session struct {
 func (c *Core) OpenSession(request *wire.WatchRequest, acceptance *Acceptance) (*Session, wire.Session) {
 	s := &Session{
 		// The request's strings are cloned so that they do not keep its whole line in memory.
-		core: c, id: acceptance.SessionID, stream: strings.Clone(request.Stream), requestedName: strings.Clone(request.Rendition),
+		core: c, id: acceptance.SessionID,
+		stream: strings.Clone(request.Stream), requestedName: strings.Clone(request.Rendition),
 		broadcast: acceptance.Broadcast, rendition: acceptance.Rendition, requested: acceptance.Requested,
-		entry: acceptance.Entry, fallbacks: acceptance.Fallbacks, acceptsLower: request.AcceptLower, requestsParts: request.Parts,
+		entry: acceptance.Entry, fallbacks: acceptance.Fallbacks,
+		acceptsLower: request.AcceptLower, requestsParts: request.Parts,
 		startedAt: c.now(), isResumed: acceptance.Resumed,
 	}
 	if acceptance.Resumed && request.Handoff == wire.HandoffOverload {
@@ -77,10 +80,14 @@ func (c *Core) OpenSession(request *wire.WatchRequest, acceptance *Acceptance) (
 func (s *Session) hasParts() bool { return s.entry.WriteRate > 0 }
 
 // NewAttachment describes the session, which was opened for request and acceptance, to the fan-out.
-func (s *Session) NewAttachment(exchange *delivery.Exchange, request *wire.WatchRequest, acceptance *Acceptance) fanout.Attachment {
+func (s *Session) NewAttachment(
+	exchange *delivery.Exchange, request *wire.WatchRequest, acceptance *Acceptance,
+) fanout.Attachment {
 	return fanout.Attachment{
-		Exchange: exchange, ID: s.id, Session: s, Stream: s.stream, Epoch: acceptance.Broadcast.Epoch, Rendition: uint8(acceptance.Rendition), Resumed: acceptance.Resumed,
-		Parts: s.hasParts(), After: request.After, PartCount: request.PartCount, PartRendition: uint8(request.Current), PartChecksum: request.PartChecksum,
+		Exchange: exchange, ID: s.id, Session: s, Stream: s.stream,
+		Epoch: acceptance.Broadcast.Epoch, Rendition: uint8(acceptance.Rendition), Resumed: acceptance.Resumed,
+		Parts: s.hasParts(), After: request.After, PartCount: request.PartCount,
+		PartRendition: uint8(request.Current), PartChecksum: request.PartChecksum,
 	}
 }
 
@@ -109,7 +116,11 @@ func (s *Session) Release(reason fanout.CloseReason) {
 }
 
 // gapCauses is by segment.GapReason. A takeover is no fault.
-var gapCauses = map[segment.GapReason]string{segment.GapSource: "source_gap", segment.GapSlowConsumer: "slow_consumer_gap", segment.GapUnavailable: "unavailable_gap"}
+var gapCauses = map[segment.GapReason]string{
+	segment.GapSource:       "source_gap",
+	segment.GapSlowConsumer: "slow_consumer_gap",
+	segment.GapUnavailable:  "unavailable_gap",
+}
 
 func (s *Session) describeClosing(reason fanout.CloseReason) diagnosis.Closing {
 	closing := diagnosis.Closing{
@@ -125,16 +136,19 @@ func (s *Session) describeClosing(reason fanout.CloseReason) diagnosis.Closing {
 	} else if s.lateWriteCount > 0 {
 		closing.Cause = "slow_path"
 	}
-	isPlanned := s.handoffLabel == "" || s.handoffLabel == string(wire.HandoffDrain) || s.handoffLabel == string(wire.HandoffRebalance)
-	closing.IsAbnormal = closing.Cause != "" || !isPlanned || reason != fanout.CloseByPeer && reason != fanout.CloseEnded
+	handoff := wire.HandoffReason(s.handoffLabel)
+	isPlanned := handoff == "" || handoff == wire.HandoffDrain || handoff == wire.HandoffRebalance
+	isClean := reason == fanout.CloseByPeer || reason == fanout.CloseEnded
+	closing.IsAbnormal = closing.Cause != "" || !isPlanned || !isClean
 	return closing
 }
 
 func (s *Session) newRecord(kind auth.TicketKind, rendition int) wire.Session {
 	s.recordAt = s.core.now()
+	ticket := auth.Ticket{Kind: kind, NotBefore: s.recordAt, Session: s.id, Epoch: uint16(s.broadcast.Epoch)}
 	return wire.Session{
-		ID: strconv.FormatUint(s.id, 16), Broadcast: s.broadcast, Rendition: rendition, Fallbacks: s.fallbacks, Parts: s.hasParts(),
-		Ticket: s.core.Keys.SignTicket(auth.Ticket{Kind: kind, NotBefore: s.recordAt, Session: s.id, Epoch: uint16(s.broadcast.Epoch)}, s.stream),
+		ID: strconv.FormatUint(s.id, 16), Broadcast: s.broadcast, Rendition: rendition, Fallbacks: s.fallbacks,
+		Parts: s.hasParts(), Ticket: s.core.Keys.SignTicket(ticket, s.stream),
 	}
 }
 

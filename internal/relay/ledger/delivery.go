@@ -16,7 +16,8 @@ const (
 	impairmentTime = 4 * time.Second
 	impairedDelay  = 120 * time.Millisecond
 	impairedGrowth = 0.05
-	// The busy time of parts is the sum of ten shorter waits. Divided by this, it reacts to a queue as a whole segment's does.
+	// The busy time of parts is the sum of ten shorter waits. Divided by this, it reacts to a queue as a whole
+	// segment's does.
 	partsDeliveryDivisor = 3
 )
 
@@ -31,8 +32,8 @@ func HashNetwork(address netip.Addr) uint64 {
 	return topology.MixHash(topology.HashString(string(bytes[:])))
 }
 
-// PathMonitor tells whether one viewer's path has recently been worse than it usually is. A congested link drops packets
-// of other viewers each second, and so soon impairs all; a congested carrier impairs the same ones throughout.
+// PathMonitor tells whether one viewer's path has recently been worse than it usually is. A congested link drops
+// packets of other viewers each second, and so soon impairs all; a congested carrier impairs the same ones throughout.
 type PathMonitor struct {
 	impairedAt     time.Time
 	busyTime       time.Duration // as of the latest Observe
@@ -46,7 +47,8 @@ type PathMonitor struct {
 func (p *PathMonitor) RecordSegment() { p.segmentCount++ }
 
 // Observe reports whether the path is impaired. busyTime is the total time during which the connection has had
-// unacknowledged bytes. growth is as in Delivery.AddSample; isUndelivered says that none of the latest segment has arrived.
+// unacknowledged bytes. growth is as in Delivery.AddSample; isUndelivered says that none of the latest segment has
+// arrived.
 func (p *PathMonitor) Observe(now time.Time, busyTime time.Duration, growth float64, isUndelivered bool) bool {
 	added, segmentCount := busyTime-p.busyTime, time.Duration(max(p.segmentCount, 1))
 	if !p.hasObservation {
@@ -127,10 +129,12 @@ func (d *Delivery) addScaled(other *Delivery, weight float64) {
 func (d *Delivery) isCongested() bool {
 	growth := d.Growth / d.SampleCount
 	standardError := math.Sqrt(max(d.SquaredGrowth/d.SampleCount-growth*growth, 0) / d.SampleCount)
-	return growth > max(congestedGrowth, minStandardErrors*standardError) || d.Lateness > congestedLateness*d.SampleCount
+	isGrowing := growth > max(congestedGrowth, minStandardErrors*standardError)
+	return isGrowing || d.Lateness > congestedLateness*d.SampleCount
 }
 
-// summarizePaths returns the share of the paths that are impaired, and the share of the bytes that were delivered in time.
+// summarizePaths returns the share of the paths that are impaired, and the share of the bytes that were delivered in
+// time.
 // A network weighs the square root of its samples, so that one large network does not outvote the others.
 func (d *Delivery) summarizePaths() (impairedShare, deliveredShare float64) {
 	var sampleCount, totalWeight float64

@@ -1,6 +1,6 @@
-// Package ledger accounts for a relay's capacity. It has one entry for each session, one estimate for each resource, and
-// the free capacity at each priority. It is pure: callers pass the time and the measurements. Rates are wire bytes per
-// second. A Ledger is not safe for concurrent use; admission.Controller guards it.
+// Package ledger accounts for a relay's capacity. It has one entry for each session, one estimate for each resource,
+// and the free capacity at each priority. It is pure: callers pass the time and the measurements. Rates are wire bytes
+// per second. A Ledger is not safe for concurrent use; admission.Controller guards it.
 package ledger
 
 import (

@@ -5,17 +5,20 @@ import "time"
 const (
 	// probeFactor times the estimated rate is the pacing rate of a probe. The bytes per second stay the same.
 	probeFactor = 2
-	// A round has sampleDelay in which the samples are still of the previous round's writes, and then one segment's time.
+	// A round has sampleDelay in which the samples are still of the previous round's writes, and then one segment's
+	// time.
 	probeRoundTime = 1500 * time.Millisecond
 	sampleDelay    = 500 * time.Millisecond
-	// The link queues if deliveries take queueingTime longer than the baseline, which the pacer's own 40 ms do not reach.
+	// The link queues if deliveries take queueingTime longer than the baseline, which the pacer's own 40 ms do not
+	// reach.
 	queueingTime        = 60 * time.Millisecond
 	minProbeSampleCount = 4
 	// baselineWeight is that of a round in the baseline when delivery is slower than it. Faster rounds weigh half.
 	baselineWeight = 1.0 / 64
 )
 
-// linkProbe tells whether a link queues, from the bytes that its viewers get anyway. See journal/slow-link-detection.md.
+// linkProbe tells whether a link queues, from the bytes that its viewers get anyway. See
+// journal/slow-link-detection.md.
 type linkProbe struct {
 	baseline float64 // mean delivery time of a segment while the rate was not cut, in seconds; 0 until known
 
@@ -25,8 +28,8 @@ type linkProbe struct {
 
 func (p *linkProbe) startRound(now time.Time) { *p = linkProbe{baseline: p.baseline, startedAt: now} }
 
-// observe returns, at the end of each round, how much longer than usual its deliveries took. That is 0 if there were too
-// few to tell. Unless isCut, it learns the baseline.
+// observe returns, at the end of each round, how much longer than usual its deliveries took. That is 0 if there were
+// too few to tell. Unless isCut, it learns the baseline.
 func (p *linkProbe) observe(now time.Time, delivery *Delivery, isCut bool) (delay time.Duration, isOver bool) {
 	elapsed := now.Sub(p.startedAt)
 	if elapsed > sampleDelay+TickInterval/2 {

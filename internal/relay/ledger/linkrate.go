@@ -113,7 +113,8 @@ func (e *linkEstimator) judgeDelivery(now time.Time, evidence *linkEvidence) flo
 		e.congestedAt = now
 	}
 	// Lateness grows at once, and may have stopped growing by the time that most paths have been impaired.
-	if impairedShare < minImpairedShare || now.Sub(e.congestedAt) >= impairmentTime || deliveredShare > 1-congestedGrowth {
+	isFallingBehind := now.Sub(e.congestedAt) < impairmentTime
+	if impairedShare < minImpairedShare || !isFallingBehind || deliveredShare > 1-congestedGrowth {
 		return 1
 	}
 	return catchUpFactor * deliveredShare
