@@ -19,7 +19,7 @@ const (
 	TicketResume          TicketKind = 2 // an admitted viewer's right to the failover reserve
 	TicketBroadcastResume TicketKind = 3 // the same for an admitted broadcaster; package forwarding defines Session
 	TicketDisplaced       TicketKind = 5 // as TicketResume, for a viewer whose stream outgrew its relay; valid for only part of the reserve
-	TicketCDN             TicketKind = 6 // the HLS segments of a stream, for a CDN
+	TicketCDN             TicketKind = 6 // a CDN's URLs of the show that Session names
 	TicketHLS             TicketKind = 7 // an HLS session; package hls defines Session. Kind 4 was its layout in the first release
 )
 
@@ -112,7 +112,8 @@ func (k *Keys) VerifyTicket(encoded, stream string, now time.Time) (Ticket, erro
 	if ticket.Kind != TicketCDN {
 		ticket.NotBefore = now.Add(ticket.NotBefore.Sub(clusterTime))
 	}
-	if now.Sub(ticket.NotBefore) > lifetime && isTrusted {
+	lastsForShow := ticket.Kind == TicketCDN && ticket.Session != 0
+	if now.Sub(ticket.NotBefore) > lifetime && isTrusted && !lastsForShow {
 		return Ticket{}, errors.New("ticket has expired")
 	}
 	return ticket, nil

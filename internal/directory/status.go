@@ -134,7 +134,7 @@ func (t *term) addNode(status *admin.Status, node *state.Node, now time.Duration
 		tier.Limit += min(report.Limit, sumReserved(report))
 	}
 	if node.Role == topology.RoleRelay {
-		status.Demand += sumReserved(report) + report.Deficit + report.QueuedRate
+		status.Demand += sumReserved(report) + report.Deficit + report.QueuedRate + report.GetCDN().Rate
 	}
 }
 

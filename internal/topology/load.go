@@ -28,10 +28,13 @@ type Report struct {
 	// UnansweredRate estimates what the viewers would request whose connections this relay closes for lack of CPU or link rate.
 	UnansweredRate float64 `json:"unanswered_rate,omitempty"`
 
-	Viewers       int `json:"viewers,omitempty"`
-	Broadcasters  int `json:"broadcasters,omitempty"`
-	Encoders      int `json:"encoders,omitempty"`      // RTMP and HTTP POST connections; each is also one of some gateway's Broadcasters
-	Subscriptions int `json:"subscriptions,omitempty"` // held by downstream relays
+	Viewers          int `json:"viewers,omitempty"`
+	UnmovableViewers int `json:"unmovable_viewers,omitempty"` // HLS players whose playlists no drain can move
+	Broadcasters     int `json:"broadcasters,omitempty"`
+	Encoders         int `json:"encoders,omitempty"`      // RTMP and HTTP POST connections; each is also one of some gateway's Broadcasters
+	Subscriptions    int `json:"subscriptions,omitempty"` // held by downstream relays
+
+	CDN *CDNReport `json:"cdn,omitempty"` // nil for an origin, and for a relay of the previous release
 
 	CanTranscode bool `json:"can_transcode,omitempty"` // the relay has ffmpeg
 
@@ -108,6 +111,7 @@ type Loads struct {
 	// UpgradedBefore is a reading of the clock of tickets, or zero. Since then the cluster has had the capacity to upgrade
 	// every viewer. HLS sessions that began before it have their requested rendition, and later ones that of their ticket.
 	UpgradedBefore time.Time
+	CDN            CDNHint
 }
 
 // ErrRevoked reports a publish token that was issued before its stream's key was revoked.

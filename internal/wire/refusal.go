@@ -39,6 +39,8 @@ type Refusal struct {
 	RetryAfterMillis    int64  `json:"retry_after_ms,omitempty"`
 	EstimatedWaitMillis int64  `json:"estimated_wait_ms,omitempty"`
 	Ticket              string `json:"ticket,omitempty"` // queue ticket
+	// CDN, with CodeQueued, is the show's directory at a CDN, where the viewer can watch instead of waiting.
+	CDN string `json:"cdn,omitempty"`
 	// Gap, with CodeEnded, marks the stored segments after the viewer's cursor. It is nil if there are none.
 	Gap *FinalGap `json:"gap,omitempty"`
 }

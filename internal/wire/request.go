@@ -12,6 +12,12 @@ import (
 // WatchPattern is the net/http pattern of a viewer's request.
 const WatchPattern = "GET /v1/streams/{stream}/live"
 
+// The values of WatchRequest.CDN.
+const (
+	CDNAccepted  = "1"
+	CDNReturning = "return" // it is at the CDN already
+)
+
 // WatchRequest is a viewer's request to join, resume or follow a handoff.
 type WatchRequest struct {
 	Stream       string
@@ -27,6 +33,7 @@ type WatchRequest struct {
 	PartChecksum uint32           // the Checksum of the last of those parts
 	Current      int              // index of the rendition last received; a resume is never served lower
 	Handoff      HandoffReason    // set when following a handoff
+	CDN          string           // CDNAccepted or CDNReturning if the viewer can watch at a CDN
 	Hops         int              // redirects so far; set by relays
 }
 
@@ -51,6 +58,7 @@ func (r *WatchRequest) FormatTarget() string {
 	appendParameter("checksum", strconv.FormatUint(uint64(r.PartChecksum), 10), r.PartCount != 0)
 	appendParameter("current", strconv.Itoa(r.Current), r.Current != 0)
 	appendParameter("handoff", string(r.Handoff), r.Handoff != "")
+	appendParameter("cdn", r.CDN, r.CDN != "")
 	appendParameter("hops", strconv.Itoa(r.Hops), r.Hops != 0)
 	return string(target)
 }
@@ -99,6 +107,7 @@ func ParseWatchRequest(stream, rawQuery string) (WatchRequest, error) {
 		PartCount:   int(parseNumber("part", 8)),
 		Current:     int(parseNumber("current", 8)),
 		Handoff:     HandoffReason(query.Get("handoff")),
+		CDN:         query.Get("cdn"),
 		Hops:        int(parseNumber("hops", 8)),
 	}
 	if request.PartCount > 0 {

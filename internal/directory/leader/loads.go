@@ -25,6 +25,7 @@ const minUpgradeAge = 12 * time.Second
 // loadIndex lists the usable relays as of the last PlanMaintenance. Their reports stay current through the pointers.
 type loadIndex struct {
 	all, central, freeCloud         []*Session
+	cdn                             topology.CDNHint
 	regions                         map[string][]*Session
 	queuedRate, reserveUsed, refill float64
 	upgradedBefore                  int64         // see protocol.Loads
@@ -69,6 +70,7 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 			index.clockOffset = offsets[len(offsets)/2]
 		}
 	}
+	index.cdn = computeCDNHint(index.all)
 	t.loads = index
 	if deficit > 0 && index.refill >= deficit+index.queuedRate+index.reserveUsed {
 		t.loads.upgradedBefore = max(index.upgradedBefore, t.getClusterTime(now)-minUpgradeAge.Milliseconds())
@@ -95,7 +97,7 @@ func (t *Tracker) SampleLoads(region string) *protocol.Loads {
 	loads := &protocol.Loads{
 		NodeIDs: make([]string, len(sample)), Rates: make([][4]int64, len(sample)), QueuedRate: int64(t.loads.queuedRate),
 		FreeCloudCount: len(t.loads.freeCloud), ReserveUsed: int64(t.loads.reserveUsed), Refill: int64(t.loads.refill),
-		UpgradedBefore: t.loads.upgradedBefore,
+		UpgradedBefore: t.loads.upgradedBefore, CDN: t.loads.cdn,
 	}
 	for index, session := range sample {
 		loads.NodeIDs[index] = session.node.ID

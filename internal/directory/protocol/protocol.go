@@ -70,6 +70,8 @@ type Loads struct {
 	UpgradedBefore int64         `json:"upgraded_before,omitempty"` // likewise
 	FreeCloudCount int           `json:"free_cloud,omitempty"`
 	NextCapacityIn time.Duration `json:"next_capacity"`
+
+	CDN topology.CDNHint `json:"cdn,omitzero"`
 }
 
 // Expand returns the loads in the form that relays use.
@@ -77,7 +79,7 @@ func (l *Loads) Expand(receivedAt time.Time) *topology.Loads {
 	loads := &topology.Loads{
 		Relays:     make([]topology.RelayLoad, min(len(l.NodeIDs), len(l.Rates))),
 		QueuedRate: float64(l.QueuedRate), FreeCloudCount: l.FreeCloudCount, NextCapacityIn: l.NextCapacityIn, ReceivedAt: receivedAt,
-		ReserveUsed: float64(l.ReserveUsed), Refill: float64(l.Refill),
+		ReserveUsed: float64(l.ReserveUsed), Refill: float64(l.Refill), CDN: l.CDN,
 	}
 	if l.UpgradedBefore != 0 {
 		loads.UpgradedBefore = time.UnixMilli(l.UpgradedBefore)

@@ -29,8 +29,7 @@ type Item struct {
 	Duration    time.Duration
 	Independent bool
 	Ladder      Ladder
-	IsOpaque    bool   // the format is not fMP4: there is no initialization segment, and filler is EXT-X-GAP
-	Label       string // the directory of its URI at a Destination that IsLabelled
+	IsOpaque    bool // the format is not fMP4: there is no initialization segment, and filler is EXT-X-GAP
 
 	// Parts are those of the segment PartSequence; nil if it arrived whole. Filler has parts if it stands for an abandoned segment.
 	Parts        []Part

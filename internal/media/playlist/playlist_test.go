@@ -33,7 +33,7 @@ func (e *encoder) capture(now, duration time.Duration, isIndependent bool) Item 
 	item := Item{
 		Name: Name{Sequence: sequence}, PartSequence: sequence, Source: Numbers{Media: e.number, Discontinuity: uint64(e.epoch)},
 		CaptureTime: time.Unix(0, int64(now-duration)), StartTime: e.startTime, Duration: duration,
-		Independent: isIndependent || e.index == 0, Label: "label", EndedAt: now, ArrivedAt: now,
+		Independent: isIndependent || e.index == 0, EndedAt: now, ArrivedAt: now,
 	}
 	item.Name.Shift, item.StartTime = e.pause, item.StartTime+e.pause
 	item.Source.Media += uint64(e.pause / time.Second)
@@ -217,8 +217,8 @@ func TestUpgradeWaitsForKeyframeAndHandoffDoesNot(t *testing.T) {
 	commit(Destination{})
 	b.send(1, time.Second, false)
 	b.send(1, time.Second, true)
-	expected := "../0/4294967299.m4s\n#EXTINF:1.00000,\nhttp://cdn/label/0/4294967300.m4s\n#EXT-X-MAP:URI=\"1.mp4\"\n#EXTINF:1.00000,\nhttp://cdn/label/1/4294967301.m4s\n"
-	if text := render(b.windows[0], commit(Destination{BaseURL: "http://cdn/", IsLabelled: true, Ceiling: 1})...); !strings.HasSuffix(text, expected) || !strings.Contains(text, `"../0/1.mp4"`) {
+	expected := "../0/4294967299.m4s\n#EXTINF:1.00000,\nhttp://cloud/0/4294967300.m4s\n#EXT-X-MAP:URI=\"1.mp4\"\n#EXTINF:1.00000,\nhttp://cloud/1/4294967301.m4s\n"
+	if text := render(b.windows[0], commit(Destination{BaseURL: "http://cloud/", Ceiling: 1})...); !strings.HasSuffix(text, expected) || !strings.Contains(text, `"../0/1.mp4"`) {
 		t.Errorf("got\n%s", text)
 	}
 }

@@ -95,7 +95,7 @@ func (m Media) Append(buffer []byte) []byte {
 	r.appendNumber("#EXT-X-MEDIA-SEQUENCE:", m.Items[0].Listed.Media)
 	r.appendNumber("\n#EXT-X-DISCONTINUITY-SEQUENCE:", m.Items[0].Listed.Discontinuity)
 	r.appendText("\n")
-	if m.Variant >= 0 && m.findLowestVariant() < 0 {
+	if m.Reload != ReloadPolling && m.Variant >= 0 && m.findLowestVariant() < 0 {
 		r.appendText(moreVariantsComment)
 	}
 	for index, i := range m.Items {
@@ -135,6 +135,16 @@ func (m *Media) chooseName(i *Item) Name {
 		name.Shift += i.shift
 	}
 	return name
+}
+
+// HasName reports whether a playlist without parts, with any Quirk, lists i under name.
+func (i *Item) HasName(name Name) bool {
+	for _, quirk := range [...]Quirk{0, QuirkForgetsInit, QuirkKeepsTimeline} {
+		if m := (Media{Style: Style{Quirk: quirk}}); m.chooseName(i) == name {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *renderer) appendText(text string) { r.buffer = append(r.buffer, text...) }
@@ -183,10 +193,6 @@ func (r *renderer) appendURI(i *Item, name Name) {
 		r.appendLocalDirectory(r.rendition)
 	} else {
 		r.appendText(leg.BaseURL)
-		if leg.IsLabelled {
-			r.appendText(i.Label)
-			r.appendText("/")
-		}
 		r.appendNumber("", uint64(r.rendition))
 		r.appendText("/")
 	}

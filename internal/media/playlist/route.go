@@ -6,8 +6,6 @@ import "slices"
 type Destination struct {
 	// BaseURL ends with a slash, and is followed by the rendition's index. It is empty for the playlist's own session directory.
 	BaseURL string
-	// IsLabelled puts each item's Label between the two.
-	IsLabelled bool
 	// Ceiling is the highest variant whose segments are listed. The playlists of higher variants list those instead.
 	Ceiling int
 }

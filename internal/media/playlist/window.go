@@ -265,7 +265,7 @@ func newFiller(last *Item, duration time.Duration) *Item {
 			Offset: last.Name.Offset + last.Name.Duration, Duration: duration,
 		},
 		Source: last.Source, CaptureTime: last.CaptureTime.Add(last.Duration), StartTime: last.StartTime + last.Duration, Duration: duration,
-		Independent: true, Ladder: last.Ladder, IsOpaque: last.IsOpaque, Label: last.Label,
+		Independent: true, Ladder: last.Ladder, IsOpaque: last.IsOpaque,
 	}, last, false)
 }
 

@@ -25,10 +25,12 @@ type Client struct {
 	Handoff   wire.HandoffReason // with Resume: it is following a handoff, and can stay where it is
 	Displaced bool               // with Resume: its relay closed it because its stream changed to higher bitrates
 	Pinned    bool
-	Hops      int
-	Waited    time.Duration // since its first arrival, by its queue ticket
-	Early     time.Duration // until the retry time of its queue ticket; 0 if punctual
-	Estimate  time.Duration // what remains of the wait that its queue ticket was told; 0 if that is not known
+	// CanOverflow: a Queue decision sends it to a CDN, so it is not counted as waiting.
+	CanOverflow bool
+	Hops        int
+	Waited      time.Duration // since its first arrival, by its queue ticket
+	Early       time.Duration // until the retry time of its queue ticket; 0 if punctual
+	Estimate    time.Duration // what remains of the wait that its queue ticket was told; 0 if that is not known
 }
 
 // ViewerRequest is a viewer's request to attach.
@@ -122,6 +124,9 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 	}
 	if !c.accepting {
 		return c.redirectOrDecline(request.Client, maxJoinHops)
+	}
+	if request.CanOverflow {
+		return Decision{Action: Queue, RetryAfter: minRetryAfter}
 	}
 	// A stock HLS player always returns to the address that it was given.
 	if mayRedirect && request.Cost.Kind == ledger.KindViewer {

@@ -55,6 +55,10 @@ type Join struct {
 	// Price returns the cost of a viewer of another protocol, and its rate in each rendition. It is nil for a native
 	// one.
 	Price func(renditions []segment.Rendition) (ledger.Cost, []float64)
+	// StaysAtCDN says that the player cannot be brought back from a CDN.
+	StaysAtCDN bool
+
+	overflowRefusal *wire.Refusal // set once the viewer is to go to a CDN
 
 	query       admission.ViewerRequest
 	sessionID   uint64
@@ -69,8 +73,17 @@ func (j *Join) IsResume() bool { return j.query.Resume }
 // but status is pending: the caller then subscribes to the stream, and calls Decide again with the first definite
 // status, or with the zero status after timing.StatusTimeout. That second call always has an answer.
 func (c *Core) Decide(join *Join, status wire.Status) Outcome {
-	outcome := c.decide(join, &status)
-	if outcome.Refusal != nil {
+	var outcome Outcome
+	if join.overflowRefusal == nil {
+		outcome = c.decide(join, &status)
+	}
+	if refusal := outcome.Refusal; refusal != nil && refusal.Code == wire.CodeQueued && join.query.CanOverflow {
+		join.overflowRefusal = refusal
+	}
+	if join.overflowRefusal != nil {
+		outcome = c.offerCDN(join, &status)
+	}
+	if outcome.Refusal != nil && outcome.Refusal.CDN == "" {
 		c.metrics.refusals.WithLabelValues(outcome.Refusal.Code).Inc()
 	}
 	return outcome
@@ -142,6 +155,7 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 		Client:      admission.Client{Stream: request.Stream, Pinned: request.Pinned, Hops: request.Hops},
 		AcceptLower: request.AcceptLower, Current: request.Current,
 	}
+	query.CanOverflow = c.canOverflow(request)
 	if join.Price != nil {
 		query.Cost, _ = join.Price(nil)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/overflow"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -34,6 +35,7 @@ type Options struct {
 	Upstream    Upstream
 	Admission   *admission.Controller
 	GetPlayback func() topology.Playback // returns "" while the policy is not known
+	Overflow    *overflow.Table          // nil for no CDN
 	Logger      *slog.Logger
 	Sessions    *diagnosis.SessionLog // nil for none
 	Registerer  prometheus.Registerer // nil for none

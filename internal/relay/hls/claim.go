@@ -7,6 +7,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // claim is what a session's ticket certifies.
@@ -18,7 +19,7 @@ type claim struct {
 	canFailOver        bool   // the player is taken to switch to a redundant variant after an error
 	quirk              playlist.Quirk
 	hasParts           bool // Low-Latency HLS
-	isOverflow         bool // it would have been queued, and has no right to the failover reserve
+	isOverflow         bool // it was sent to the CDN, and returns only as a newcomer would be admitted
 	issuedAt           time.Time
 }
 
@@ -75,21 +76,10 @@ func (c claim) getCeiling(keys *auth.Keys, upgradedBefore time.Time) int {
 	return c.granted
 }
 
-// cdnTicketPeriod is how long the segments of a stream share one ticket.
-const cdnTicketPeriod = time.Minute
-
-// signCDNTicket returns the same ticket on every relay, since it depends on the broadcaster's clock, unless that is far off.
-func signCDNTicket(keys *auth.Keys, stream string, captureTime, now time.Time) string {
-	if now.Sub(captureTime).Abs() > auth.TicketLifetime/2 {
-		captureTime = now
+// refuseTicket answers a request whose ticket could not be verified.
+func refuseTicket(err error) *response {
+	if errors.Is(err, auth.ErrNoTicketKey) {
+		return newUnavailableResponse("%v", err)
 	}
-	return keys.SignTicket(auth.Ticket{Kind: auth.TicketCDN, NotBefore: captureTime.Truncate(cdnTicketPeriod)}, stream)
-}
-
-func verifyCDNTicket(keys *auth.Keys, encoded, stream string, now time.Time) error {
-	ticket, err := keys.VerifyTicket(encoded, stream, now)
-	if err == nil && ticket.Kind != auth.TicketCDN {
-		err = errors.New("ticket is not for a CDN")
-	}
-	return err
+	return newClientError(wire.CodeUnauthorized, err)
 }

@@ -34,6 +34,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/relay/overflow"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/testutil"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -52,6 +53,7 @@ type testCluster struct {
 	t              *testing.T
 	keys           *auth.Keys
 	view           atomic.Pointer[topology.View]
+	loads          atomic.Pointer[topology.Loads]
 	relays         map[string]*testRelay
 	stream         *live.Stream
 	client         *http.Client
@@ -128,18 +130,20 @@ func (c *testCluster) startRelay(id string, table *live.Table, tlsConfig *tls.Co
 	}
 	controller, limiter, registry, logger := admission.NewController(*self, admission.Settings{}, 1), budget.NewLimiter(testLinkRate), prometheus.NewRegistry(), slog.New(slog.DiscardHandler)
 	engine := delivery.StartEngine(c.t.Context(), limiter, testLinkRate)
+	audiences := overflow.NewTable(overflow.Options{Keys: c.keys, Streams: table, GetView: c.view.Load, GetLoads: c.loads.Load})
 	viewers := edge.New(edge.Options{
 		GetPlayback: func() topology.Playback { return topology.PlaybackPublic }, Keys: c.keys, Table: table, Upstream: connectedUpstream{},
-		Admission: controller, Registerer: registry,
+		Admission: controller, Overflow: audiences, Registerer: registry,
 	}, engine, time.Now, rand.Uint64())
 	mux := http.NewServeMux()
 	r := &testRelay{url: self.PublicURL, limiter: limiter, Server: NewServer(Options{
 		Self: *self, Keys: c.keys, Table: table, Admit: viewers.AdmitJoin, IsLost: connectedUpstream{}.IsLost, Admission: controller,
-		Now: time.Now, Seed: rand.Uint64(), GetView: c.view.Load, SpareConnectionCount: 10, Logger: logger, Sessions: new(diagnosis.SessionLog), Registerer: registry,
+		Overflow: audiences,
+		Now:      time.Now, Seed: rand.Uint64(), GetView: c.view.Load, SpareConnectionCount: 10, Logger: logger, Sessions: new(diagnosis.SessionLog), Registerer: registry,
 	})}
 	public := httpserver.NewPublic(httpserver.PublicOptions{
 		Engine: engine, ServeSession: r.ServeSession,
-		Serve:   func(x *delivery.Exchange) bool { return r.ServeJoin(x) || r.ServeResource(x) },
+		Serve:   func(x *delivery.Exchange) bool { return viewers.ServeViewer(x) || r.ServeJoin(x) || r.ServeResource(x) },
 		Handler: mux, HasSession: func(string) bool { return true }, TLS: tlsConfig, MaxRequestRate: 100_000,
 		Headroom: intake.Headroom{CoreCount: 4, LinkRate: testLinkRate, ConnectionCount: 1000}, Limiter: limiter, Logger: logger, Registerer: registry,
 	})

@@ -42,17 +42,21 @@ type exchange struct {
 func (s *Server) begin(e *exchange, r request, isHead bool, now instant) *response {
 	current := e.session
 	*e = (exchange{request: r, isHead: isHead, receivedAt: now})
-	if r.kind == resourceSteering {
+	if r.kind == resourceSteering && !r.isCDN {
 		e.session = current
 		return s.answerSteering(&r, now)
 	}
 	if !current.matches(&r) {
 		var err error
-		if current, err = s.acquireSession(&r, now); err != nil {
-			return newClientError(wire.CodeUnauthorized, err)
+		if current, err = s.acquireSession(&e.request, now); err != nil {
+			return refuseTicket(err)
 		}
 	}
 	e.session = current
+	if r.isCDN {
+		current.activeAt.Store(int64(now))
+		return s.answer(e, now)
+	}
 	if r.kind == resourcePlaylist && r.variantIndex > current.claim.requested {
 		return newClientError(wire.CodeBadRequest, fmt.Errorf("variant %d is above the session's highest, %d", r.variantIndex, current.claim.requested))
 	}
@@ -67,13 +71,21 @@ func (s *Server) begin(e *exchange, r request, isHead bool, now instant) *respon
 // answer returns nil if e must wait.
 func (s *Server) answer(e *exchange, now instant) (answer *response) {
 	e.waitsFor = e.session.feed.current.Load()
-	if e.kind == resourcePlaylist {
+	switch {
+	case e.isCDN:
+		answer = s.answerCDN(e, now)
+	case e.kind == resourcePlaylist:
 		answer = s.answerPlaylist(e, now)
-	} else {
+	case e.kind == resourceMultivariant:
+		answer = s.answerMultivariant(e, now)
+	default:
 		answer = s.answerMedia(e, now)
 	}
 	if answer != nil && !e.session.chargeBudget(now, budget.GetWireSize(answer.GetSize())) {
 		return overBudgetResponse
+	}
+	if answer != nil && e.isCDN {
+		e.session.cdn.servedSize.Add(int64(budget.GetWireSize(answer.GetSize())))
 	}
 	return answer
 }
@@ -97,7 +109,7 @@ func (s *Server) answerMedia(e *exchange, now instant) *response {
 			return refusal
 		}
 	}
-	answer, mayArrive := s.getStore(current.feed, e.variantIndex, now).findMedia(e.name, current.isCDN)
+	answer, mayArrive := s.getStore(current.feed, e.variantIndex, now).findMedia(e.name, false)
 	switch {
 	case answer == nil && mayArrive && e.mayWait(now, mediaTimeout):
 		return nil
@@ -112,9 +124,7 @@ func (s *Server) answerMedia(e *exchange, now instant) *response {
 // findVariant returns the lowest variant that carries the requested rendition or a higher one. ok is false if the session may not have it.
 func (e *exchange) findVariant() (index int, ok bool) {
 	c, current := e.session.claim, e.waitsFor
-	if e.session.isCDN {
-		return c.requested, true
-	} else if e.name.Sequence.Epoch() != current.status.Broadcast.Epoch {
+	if e.name.Sequence.Epoch() != current.status.Broadcast.Epoch {
 		return 0, true // its ladder is not known here, and the budget still applies
 	}
 	for index <= c.requested && c.getAnchor().FindRendition(current.ladder, index) < e.variantIndex {
@@ -142,11 +152,6 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 	switch {
 	case p.isReserved:
 		current.fetchedAt.Store(int64(now))
-		if current.isCDN && current.getBudgetDebt(now) > budgetBurst/3 {
-			s.mutex.Lock()
-			s.addCopy(current, now)
-			s.mutex.Unlock()
-		}
 		return nil
 	case p.node == nil || e.hopCount >= maxHopCount:
 		return newUnavailableResponse("no relay has capacity for the session")

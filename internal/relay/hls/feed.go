@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
@@ -46,7 +45,6 @@ func (s *snapshot) share(key any, build func() *response) *response {
 // feed is one stream's subscription to the live cache, its playlist window and the stores of its renditions.
 type feed struct {
 	stream  string
-	keys    *auth.Keys
 	clock   clock
 	current atomic.Pointer[snapshot]
 	changes delivery.Signal // fires when current is replaced
@@ -70,8 +68,8 @@ type feed struct {
 	segmentAt      instant
 }
 
-func newFeed(table *live.Table, keys *auth.Keys, source clock, stream string, now instant) *feed {
-	f := &feed{stream: stream, keys: keys, clock: source, segmentAt: now}
+func newFeed(table *live.Table, source clock, stream string, now instant) *feed {
+	f := &feed{stream: stream, clock: source, segmentAt: now}
 	f.current.Store(&snapshot{})
 	f.subscription = table.Subscribe(stream, live.Lease{MayUseReserve: true}, f)
 	return f
@@ -134,7 +132,7 @@ func (f *feed) HandleParts(entry *live.Entry, _ int) {
 	if prefix.Sequence.Epoch() < broadcast.Epoch {
 		item.Ladder = f.previousLadder
 	}
-	item.EndedAt, item.ArrivedAt, item.Label = endedAt, now, signCDNTicket(f.keys, f.stream, prefix.CaptureTime, f.clock.now())
+	item.EndedAt, item.ArrivedAt = endedAt, now
 	f.segmentAt = now
 	if prefix.IsComplete {
 		f.window.Insert(item)

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -132,41 +131,6 @@ func TestReservationOfAPlayerThatCancelsIsFreed(t *testing.T) {
 	}
 }
 
-func TestOverflowViewersShareCacheableURLsAndReturn(t *testing.T) {
-	c := startCluster(t, "", "edge-0", "edge-1")
-	const cdnURL = "https://cdn.test"
-	c.changeView(func(view *topology.View) { view.Policy.CDNURL = cdnURL })
-	release := c.fill("edge-0", -0.02*testLinkRate)
-	c.fill("edge-1", -0.02*testLinkRate)
-	holder, variant := c.relays["edge-0"], c.join("edge-0", "")[1]
-	uris := c.listURIs(variant)
-	if other := c.listURIs(c.join("edge-1", "")[1]); !slices.Equal(uris, other) || !strings.HasPrefix(uris[0], cdnURL+"/") {
-		t.Fatalf("two viewers got %q and %q", uris, other)
-	}
-	pull := strings.Replace(uris[len(uris)-1], cdnURL, holder.url, 1)
-	if response, body := c.fetch(pull, http.StatusOK); body != buildFragments(c.number-1, 1) || !strings.HasPrefix(response.Header.Get("Cache-Control"), "public") || holder.Admission.GetTotal(ledger.KindCDN).Count != 2 {
-		t.Errorf("the CDN's pull got the headers %v, with the report %+v", response.Header, holder.getReport())
-	}
-	c.fetch(strings.Replace(pull, "shop", "other", 1), http.StatusUnauthorized)
-	c.fetch(strings.Replace(pull, cdnDirectory, sessionDirectory, 1), http.StatusUnauthorized)
-	before := holder.getReport().ViewerRate
-	for range 40 { // as many caches would
-		c.fetch(pull, http.StatusOK)
-	}
-	if holder.getReport().ViewerRate <= before {
-		t.Error("the reservation does not follow the CDN's pulls")
-	}
-
-	holder.sweep(0)
-	if c.publish(1); !strings.HasPrefix(c.listURIs(variant)[len(uris)], cdnURL) {
-		t.Fatal("the viewer returned to a full cluster")
-	}
-	release()
-	holder.sweep(0)
-	c.publish(1)
-	c.play(variant, "edge-0", 1)
-}
-
 func TestSteeringReplacesRelaysThatAreNotUsable(t *testing.T) {
 	c := startCluster(t, "", "edge-0", "edge-1", "edge-2", "edge-3", "cloud-0")
 	variants := c.join("edge-0", "?rendition=low")
@@ -194,7 +158,8 @@ func TestSteeringReplacesRelaysThatAreNotUsable(t *testing.T) {
 
 func TestBroadcasterCannotWriteIntoMultivariantPlaylist(t *testing.T) {
 	renditions := []segment.Rendition{{Bitrate: 1, Codecs: "a\",X=\"\n#EXT-X-ENDLIST\na"}, {Bitrate: 2, Codecs: "avc1.64001f,mp4a.40.2"}}
-	if text := string(renderMultivariant("shop", sessionName{ticket: "T"}, "", []pathway{{}}, renditions)); strings.Count(text, "CODECS=") != 1 || strings.Contains(text, "ENDLIST") {
+	m := multivariant{renditions: renditions, pathways: []pathway{newSessionPathway("", "", "shop", sessionName{})}}
+	if text := string(m.render()); strings.Count(text, "CODECS=") != 1 || strings.Contains(text, "ENDLIST") {
 		t.Errorf("got\n%s", text)
 	}
 }

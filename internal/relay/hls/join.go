@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
@@ -23,6 +22,7 @@ type join struct {
 	exchange *delivery.Exchange
 	query    url.Values
 	claim    claim
+	decided  edge.Join
 	// A player that keeps no ticket has its position in the queue, from arrivedAt on, kept under identity.
 	keepsTicket bool
 	identity    uint64
@@ -48,8 +48,8 @@ func (s *Server) ServeJoin(x *delivery.Exchange) bool {
 		j.respond(newUnavailableResponse("no owned relay is usable"))
 	default:
 		s.restorePosition(j)
-		request := &edge.Join{Request: &j.WatchRequest, Price: j.claim.price}
-		s.Admit(x, request, func(outcome edge.Outcome) { s.answerJoin(j, outcome) })
+		j.decided = edge.Join{Request: &j.WatchRequest, Price: j.claim.price, StaysAtCDN: !j.claim.canFailOver}
+		s.Admit(x, &j.decided, func(outcome edge.Outcome) { s.answerJoin(j, outcome) })
 	}
 	return true
 }
@@ -67,7 +67,7 @@ func (s *Server) parseJoin(x *delivery.Exchange, stream, rawQuery string) (j *jo
 	if token, isBearer := strings.CutPrefix(x.GetField("Authorization"), "Bearer "); isBearer {
 		j.Token = token
 	}
-	j.Parts = false
+	j.Parts, j.CDN = false, wire.CDNAccepted
 	j.claim = claim{hasParts: latency == "low", issuedAt: s.Now()}
 	j.claim.canFailOver, j.claim.quirk = identifyPlayer(&x.Request)
 	j.keepsTicket = j.Ticket != "" || j.query.Get("steering") == "1"
@@ -94,8 +94,8 @@ func (s *Server) answerJoin(j *join, outcome edge.Outcome) {
 		s.acceptJoin(j, outcome.Acceptance)
 	case refusal == nil:
 		s.redirectJoin(j, outcome.RedirectURL)
-	case refusal.Code == wire.CodeQueued && s.hasCDNCapacity():
-		edge.AwaitStatus(s.Table, j.exchange, j.Stream, true, func(status wire.Status) { s.overflowJoin(j, status) })
+	case refusal.CDN != "":
+		s.sendOverflow(j, refusal.CDN)
 	default:
 		if refusal.Code == wire.CodeQueued && !j.keepsTicket {
 			s.retries.add(j.identity, retry{arrivedAt: j.arrivedAt, dueAt: s.getInstant() + refusal.GetRetryAfter()})
@@ -138,90 +138,36 @@ func (s *Server) redirectJoin(j *join, baseURL string) {
 	j.respond(markAsLast(newRedirect(baseURL + FormatEntryPath(j.Stream) + "?" + j.query.Encode())))
 }
 
-// hasCDNCapacity reports whether there is a CDN, and capacity here for the playlists of one more of its viewers.
-func (s *Server) hasCDNCapacity() bool {
-	if s.getRelayIndex().cdnURL == "" {
-		return false
+// sendOverflow lists the CDN's playlists. A player that can be steered also gets a session to return to, which no
+// relay holds until then.
+func (s *Server) sendOverflow(j *join, directoryURL string) {
+	renditions, requested := j.decided.GetOverflowTerms()
+	m := multivariant{renditions: renditions[:requested+1]}
+	m.pathways = []pathway{newCDNPathway(directoryURL, m.renditions, j.claim.quirk)}
+	if c := j.claim; c.canFailOver {
+		c.id, c.isOverflow, c.hasParts = s.drawID()>>claimIDShift, true, false
+		c.granted, c.requested, c.requestedHash = requested, requested, playlist.NewLadder(renditions)[requested]
+		holder := s.getRelayIndex().chooseHolders(&s.Self, c, j.query.Get("via"))[0]
+		name := sessionName{ticket: c.signTicket(s.Keys, j.Stream), holders: formatNodeHash(holder)}
+		m.pathways = append(m.pathways, newSessionPathway(relayPathwayID, holder.GetResumeURL(), j.Stream, name))
+		m.steeringURL = directoryURL + formatCohortName(int(c.id%cohortCount))
 	}
-	var report topology.Report
-	s.Admission.FillReport(&report)
-	return report.ReserveFree > budget.ComputeHLSPlaylistCost(false)
-}
-
-// overflowJoin admits a viewer, whose token is valid, to the CDN.
-func (s *Server) overflowJoin(j *join, status wire.Status) {
-	// A CDN would have to wait for parts, and its viewers poll five times as often.
-	j.claim.id, j.claim.isOverflow, j.claim.hasParts = s.drawID()>>claimIDShift, true, false
-	broadcast := &status.Broadcast
-	if j.claim.granted = broadcast.FindRendition(j.Rendition); j.claim.granted < 0 {
-		j.claim.granted = len(broadcast.Renditions) - 1
-	}
-	switch j.claim.requested = j.claim.granted; {
-	case status.State == wire.StatePending:
-		j.respond(newUnavailableResponse("no upstream answered for stream %q", j.Stream))
-	case !status.State.IsOnAir():
-		message := fmt.Sprintf("nobody is broadcasting stream %q", j.Stream)
-		j.respond(newRefusalResponse(&wire.Refusal{Code: wire.CodeUnknownStream, Message: message, RetryAfterMillis: 1000}))
-	default:
-		s.metrics.overflows.Inc()
-		j.claim.requestedHash = playlist.NewLadder(broadcast.Renditions)[j.claim.requested]
-		s.sendMultivariant(j, j.claim.signTicket(s.Keys, j.Stream), broadcast.Renditions)
-	}
+	s.metrics.overflows.Inc()
+	j.respond(m.buildResponse())
 }
 
 func (s *Server) sendMultivariant(j *join, ticket string, renditions []segment.Rendition) {
 	holders := s.getRelayIndex().chooseHolders(&s.Self, j.claim, j.query.Get("via"))
 	name := sessionName{ticket: ticket, holders: formatHolders(holders), segmentRelay: formatNodeHash(&s.Self)}
-	steeringURL, pathways := holders[0].GetResumeURL(), make([]pathway, len(holders))
-	for index, node := range holders {
-		pathways[index] = pathway{id: formatNodeHash(node), baseURL: node.GetResumeURL()}
-	}
+	m := multivariant{renditions: renditions[:j.claim.requested+1]}
+	m.setHolders(j.Stream, name, holders)
 	// A handshake costs as much as many seconds of serving, so the join's connection is used again: for everything if it is
 	// multiplexed, and otherwise for steering, which can wait behind newcomers if the player needs a new connection.
 	if holders[0].ID == s.Self.ID {
-		steeringURL = s.Self.PublicURL
+		m.steeringURL = formatSessionURL(s.Self.PublicURL, j.Stream, name) + steeringName
 		if j.exchange.IsMultiplexed() && j.claim.canFailOver {
-			pathways[0].baseURL = s.Self.PublicURL
+			m.pathways[0] = newSessionPathway(m.pathways[0].id, s.Self.PublicURL, j.Stream, name)
 		}
 	}
-	body := renderMultivariant(j.Stream, name, steeringURL, pathways, renditions[:j.claim.requested+1])
-	answer := newResponse(PlaylistType, body)
-	answer.IsCompressible = false // it is not shared, and gzip would cost a tenth of the handshake
-	j.respond(answer)             // a session that is never used expires
-}
-
-// pathway is one holder of a session's playlists.
-type pathway struct{ id, baseURL string }
-
-// renderMultivariant lists each rendition on each pathway. Only the first is told name.segmentRelay.
-func renderMultivariant(stream string, name sessionName, steeringBaseURL string, pathways []pathway, renditions []segment.Rendition) []byte {
-	buffer := []byte("#EXTM3U\n#EXT-X-VERSION:7\n")
-	isRedundant := len(pathways) > 1
-	if isRedundant {
-		buffer = fmt.Appendf(buffer, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s%s\",PATHWAY-ID=\"%s\"\n", formatSessionURL(steeringBaseURL, stream, name), steeringName, pathways[0].id)
-	}
-	for _, p := range pathways {
-		for index, rendition := range renditions {
-			// Only the peak bitrate is declared.
-			buffer = fmt.Appendf(buffer, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%[1]d", rendition.Bitrate)
-			if isCodecList(rendition.Codecs) {
-				buffer = fmt.Appendf(buffer, ",CODECS=\"%s\"", rendition.Codecs)
-			}
-			if rendition.Width > 0 && rendition.Height > 0 {
-				buffer = fmt.Appendf(buffer, ",RESOLUTION=%dx%d", rendition.Width, rendition.Height)
-			}
-			if isRedundant {
-				buffer = fmt.Appendf(buffer, ",STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=\"%s\"", index, p.id)
-			}
-			buffer = fmt.Appendf(buffer, "\n%s\n", formatPlaylistURL(p.baseURL, stream, name, index))
-		}
-		name.segmentRelay = ""
-	}
-	return buffer
-}
-
-// isCodecList reports whether codecs, which the broadcaster chose, can go into a quoted attribute.
-func isCodecList(codecs string) bool {
-	const alphabet = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.,-"
-	return codecs != "" && strings.Trim(codecs, alphabet) == ""
+	j.respond(m.buildResponse()) // a session that is never used expires
 }

@@ -24,7 +24,10 @@ type sharedKey struct {
 
 // getReload returns the kind of the session's playlists.
 func (c claim) getReload() playlist.Reload {
-	if c.hasParts {
+	switch {
+	case c.isOverflow: // every variant must have the same EXT-X-SERVER-CONTROL as the CDN's
+		return playlist.ReloadPolling
+	case c.hasParts:
 		return playlist.ReloadParts
 	}
 	return playlist.ReloadBlocking
@@ -85,6 +88,17 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	current, version := e.session, e.waitsFor
 	if current.goneAt.Load() != 0 {
 		return goneResponse
+	}
+	if current.claim.isOverflow && !current.hasListed.Load() {
+		if len(version.ladder) == 0 && e.mayWait(now, mediaTimeout) {
+			return nil
+		}
+		s.mutex.Lock()
+		isPlaced := len(version.ladder) > 0 && s.tryReturn(current, &version.status.Broadcast, now)
+		s.mutex.Unlock()
+		if !isPlaced {
+			return goneResponse
+		}
 	}
 	// After a change of ladder, the stream may advance only in a rendition that is not pulled yet.
 	p := current.placement.Load()

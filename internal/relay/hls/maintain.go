@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"strings"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
@@ -33,6 +32,10 @@ func (s *Server) tick(now instant, isDraining bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isDraining.Store(isDraining)
+	if tickedAt := instant(s.tickedAt.Load()); tickedAt != 0 && now-tickedAt > maxTickInterval {
+		s.removeCDNSessions()
+	}
+	s.tickedAt.Store(int64(now))
 	if !isDraining {
 		s.drainingSince = 0
 	} else if s.drainingSince == 0 {
@@ -59,10 +62,26 @@ func (s *Server) tick(now instant, isDraining bool) {
 func (s *Server) sweepSessions(now instant) {
 	s.sweptAt, s.sweptIndex = now, s.getRelayIndex()
 	s.retries.expire(now)
+	unmovableCount := 0
 	for _, current := range s.listSessions() {
-		s.maintainSession(current, now)
+		if current.isListing(now) && (!current.claim.canFailOver || current.isStaying) {
+			unmovableCount++
+		}
+		if current.cdn != nil {
+			s.maintainCDNSession(current, now)
+		} else {
+			s.maintainSession(current, now)
+		}
 	}
+	s.unmovableCount.Store(int64(unmovableCount))
+	s.Overflow.Tick(s.Now())
 	s.trimUnused()
+}
+
+// isListing reports whether the player takes its playlists from this relay.
+func (s *session) isListing(now instant) bool {
+	listedAt := instant(s.listedAt.Load())
+	return listedAt != 0 && now-listedAt <= reservationTimeout
 }
 
 func (s *Server) releaseIfLeft(current *session, now instant) {
@@ -87,7 +106,7 @@ func (s *Server) maintainSession(current *session, now instant) {
 		}
 		return
 	}
-	isListing := listedAt != 0 && now-listedAt <= reservationTimeout
+	isListing := current.isListing(now)
 	if isListing && s.mustLeave(current, now) && s.trySendAway(current, now) {
 		return
 	}
@@ -95,13 +114,9 @@ func (s *Server) maintainSession(current *session, now instant) {
 	case p.isReserved:
 		s.maintainReservation(current, isListing, now)
 	case p.isHere():
-	case p.IsLabelled && !strings.HasPrefix(p.BaseURL, s.sweptIndex.cdnURL+streamPrefix):
-		if !s.placeAtCDN(current) {
-			s.placeHere(current)
-		}
 	case p.node != nil && !s.sweptIndex.isUsable(p.node):
 		s.leaveRelay(current, isListing, now)
-	case isListing && (p.IsLabelled || p.Ceiling < s.getUpgradeCeiling(current.claim)):
+	case isListing && p.Ceiling < s.getUpgradeCeiling(current.claim):
 		s.tryImprove(current, now)
 	}
 	if !current.placement.Load().isReserved {
@@ -109,16 +124,14 @@ func (s *Server) maintainSession(current *session, now instant) {
 	}
 }
 
-// computePlaylistCost counts a viewer at the CDN, or one that waits for an upgrade, as demand that the relays do not meet.
+// computePlaylistCost counts a viewer that waits for an upgrade as demand that the relays do not meet.
 func (s *session) computePlaylistCost(isListing bool) ledger.Cost {
 	if !isListing {
 		return ledger.Cost{}
 	}
 	p := s.placement.Load()
 	cost := ledger.Cost{Rate: budget.ComputeHLSPlaylistCost(s.claim.hasParts), WriteRate: s.claim.getRequestRate() / 2}
-	if p.IsLabelled {
-		cost.Deficit = s.getCost(s.claim.requested)
-	} else if p.node != nil && p.Ceiling < s.claim.requested {
+	if p.node != nil && p.Ceiling < s.claim.requested {
 		cost.Deficit = s.getCost(s.claim.requested) - s.getCost(p.Ceiling)
 	}
 	return cost
@@ -142,7 +155,7 @@ func (s *session) hasLeft(now instant) bool {
 
 // handleCancel notes that the player of current has reset a waiting request, or closed its connection. It takes no lock.
 func (s *Server) handleCancel(current *session, now instant) {
-	if current != nil && !current.isCDN {
+	if current != nil {
 		current.cancelledAt.Store(int64(now))
 	}
 }
@@ -153,7 +166,7 @@ func (s *Server) maintainReservation(current *session, isListing bool, now insta
 		s.forgetUnused(current)
 	}
 	switch {
-	case broadcast == nil || current.isCDN && current.feed.isLost:
+	case broadcast == nil:
 	case current.feed.isLost:
 		s.tryHandOff(current, wire.HandoffUpstreamLost, ceiling)
 	case broadcast.Epoch > current.pricedEpoch:
@@ -216,12 +229,10 @@ func (s *Server) leaveRelay(current *session, isListing bool, now instant) {
 	}
 }
 
-// tryImprove brings a session back from the CDN, or upgrades one that another relay serves.
+// tryImprove upgrades a session that another relay serves.
 func (s *Server) tryImprove(current *session, now instant) {
-	requested, isImproved := current.claim.requested, false
-	if !current.placement.Load().IsLabelled || s.Admission.GetFree(ledger.PriorityUpgrade) >= current.getCost(requested) {
-		isImproved, _ = s.tryReserve(current, requested, admission.Client{Handoff: wire.HandoffRebalance}, now)
-	}
+	requested := current.claim.requested
+	isImproved, _ := s.tryReserve(current, requested, admission.Client{Handoff: wire.HandoffRebalance}, now)
 	if isImproved || s.tryHandOff(current, wire.HandoffRebalance, requested) {
 		s.metrics.upgrades.Inc()
 	}
@@ -237,14 +248,15 @@ func (s *Server) trySendAway(current *session, now instant) bool {
 	current.mutex.Lock()
 	holders := current.holders
 	current.mutex.Unlock()
-	if !current.claim.canFailOver || current.isStaying || len(s.sweptIndex.findUsable(holders, &s.Self)) == 0 {
+	hasOtherHolder := len(s.sweptIndex.findUsable(holders, &s.Self)) > 0
+	if !current.claim.canFailOver || current.isStaying || !hasOtherHolder && !current.claim.isOverflow {
 		return false
 	}
 	reason := wire.HandoffDrain
 	if current.feed.isLost {
 		reason = wire.HandoffUpstreamLost
 	}
-	if s.pickTarget(reason, current.entry.Rate) == nil {
+	if !current.claim.isOverflow && s.pickTarget(reason, current.entry.Rate) == nil { // the CDN always has capacity
 		return false
 	}
 	current.goneAt.Store(int64(now))

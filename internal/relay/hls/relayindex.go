@@ -49,8 +49,7 @@ func (p *pool) draw(seed uint64, excluded ...*topology.Node) *topology.Node {
 // relayIndex is one view's relays, arranged for choosing the holders of playlists. Its draws depend only
 // on the view and the session, so every relay gives a player the same pathways until the view changes.
 type relayIndex struct {
-	view   *topology.View
-	cdnURL string
+	view *topology.View
 	// Every relay, by formatNodeHash and by both of its base URLs.
 	nodesByHash, nodesByURL map[string]*topology.Node
 
@@ -64,7 +63,6 @@ func newRelayIndex(view *topology.View) *relayIndex {
 	if view == nil {
 		return r
 	}
-	r.cdnURL = view.Policy.CDNURL
 	for _, id := range slices.Sorted(maps.Keys(view.Nodes)) {
 		node := view.Nodes[id]
 		if node.Role != topology.RoleRelay {

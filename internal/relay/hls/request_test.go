@@ -20,7 +20,7 @@ func TestParseTarget(t *testing.T) {
 			t.Errorf("%s: got %+v and error %v, expected %+v", suffix, actual, err, expected)
 		}
 	}
-	for _, suffix := range []string{"", "8/live.m3u8", "-1/live.m3u8", "0/live.m3u8?_HLS_msn=x", "0/live.m3u8?_HLS_part=1", "0/.m4s", "0/1.ts", "0/1/2.m4s"} {
+	for _, suffix := range []string{"", "8/live.m3u8", "-8/live.m3u8", "-1/1.m4s", "01/1.m4s", "0/live.m3u8?_HLS_msn=x", "0/live.m3u8?_HLS_part=1", "0/.m4s", "0/1.ts", "0/1/2.m4s"} {
 		if _, err := parseTarget("/v1/streams/shop/hls/T/" + suffix); err == nil || err == errForeignTarget {
 			t.Errorf("%q: got error %v, expected a description of the fault", suffix, err)
 		}

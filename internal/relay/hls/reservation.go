@@ -20,9 +20,6 @@ const (
 	// Beyond that the oldest loses its reservation, and reserves again if its player does come.
 	unusedShare    = 0.15
 	minUnusedCount = 8
-
-	// maxCopyCount bounds the copies of one rendition that a relay reserves for a CDN's caches.
-	maxCopyCount = 64
 )
 
 // getRequestRate counts a playlist request beside each segment or part.
@@ -45,12 +42,9 @@ func (c claim) price(renditions []segment.Rendition) (ledger.Cost, []float64) {
 // price returns the session's cost, and its rate in each variant.
 func (s *session) price(broadcast *segment.Broadcast) (ledger.Cost, []float64) {
 	cost, renditionRates := s.claim.price(broadcast.Renditions)
-	if s.isCDN {
-		cost.Kind = ledger.KindCDN
-	}
 	rates, ladder := make([]float64, s.claim.requested+1), playlist.NewLadder(broadcast.Renditions)
 	for index := range rates {
-		rates[index] = float64(s.copyCount) * renditionRates[s.claim.getAnchor().FindRendition(ladder, index)]
+		rates[index] = renditionRates[s.claim.getAnchor().FindRendition(ladder, index)]
 	}
 	return cost, rates
 }
@@ -109,7 +103,7 @@ func (s *session) getCost(variantIndex int) float64 {
 // placeSession sets a placement, and the budget that goes with it.
 func (s *Server) placeSession(current *session, next placement) {
 	rate := 4 * budget.ComputeHLSPlaylistCost(current.claim.hasParts) // several variants' playlists
-	if next.isReserved {
+	if next.isReserved || current.cdn != nil {
 		rate = max(rate, budgetFactor*current.entry.Rate)
 	}
 	current.budgetRate.Store(int64(rate))
@@ -129,25 +123,12 @@ func (s *Server) placeHere(current *session) {
 	s.placeSession(current, placement{Destination: playlist.Destination{Ceiling: current.placement.Load().Ceiling}})
 }
 
-// placeAtCDN reports whether there is a CDN.
-func (s *Server) placeAtCDN(current *session) bool {
-	cdnURL := s.getRelayIndex().cdnURL
-	if cdnURL != "" {
-		s.releaseReservation(current)
-		baseURL := cdnURL + streamPrefix + current.feed.stream + "/" + cdnDirectory
-		s.placeSession(current, placement{Destination: playlist.Destination{BaseURL: baseURL, IsLabelled: true, Ceiling: current.claim.requested}})
-	}
-	return cdnURL != ""
-}
-
 // placeNewSession follows what the first request of a session says about it.
 func (s *Server) placeNewSession(current *session, r *request) {
 	switch node := s.getRelayIndex().nodesByHash[r.segmentRelay]; {
 	case r.kind == resourceMedia && (r.name.Kind != playlist.KindInit || r.holders == ""):
 		// The request's variant is the one that the holder of the playlist has chosen.
 		s.placeSession(current, placement{Destination: playlist.Destination{Ceiling: current.claim.granted}})
-	case current.claim.isOverflow:
-		s.placeAtCDN(current)
 	case node != nil && node.ID != s.Self.ID && node.IsUsable():
 		s.placeAt(current, node, s.getOwedCeiling(current.claim))
 	}
@@ -248,23 +229,23 @@ func (s *Server) reserveOnUse(current *session, variantIndex, hopCount int, now 
 	ceiling := max(p.Ceiling, variantIndex)
 	s.forgetUnused(current)
 	priority := ledger.PriorityResume
-	if ceiling > max(p.Ceiling, s.getOwedCeiling(current.claim)) {
-		priority = ledger.PriorityBalance // an upgrade that the cluster has not granted has no right to the reserve
+	// Neither an upgrade that the cluster has not granted, nor a viewer that has the CDN, has a right to the reserve.
+	if ceiling > max(p.Ceiling, s.getOwedCeiling(current.claim)) || current.claim.isOverflow {
+		priority = ledger.PriorityBalance
 	}
 	if current.isRemoved.Load() || p.isReserved && (ceiling == p.Ceiling || s.tryReprice(current, ceiling, priority, now)) {
 		return
 	}
 	s.releaseReservation(current)
-	// A CDN follows no redirect; it has other relays to pull from.
-	client := admission.Client{Hops: hopCount, Displaced: current.isDisplaced, Pinned: current.isCDN}
-	if current.claim.isOverflow {
-		client.Handoff = wire.HandoffDrain
-	} else if priority == ledger.PriorityBalance {
+	client := admission.Client{Hops: hopCount, Displaced: current.isDisplaced}
+	if priority == ledger.PriorityBalance {
 		client.Handoff = wire.HandoffRebalance
 	}
 	isReserved, target := s.tryReserve(current, ceiling, client, now)
-	if !isReserved && target == nil && !current.isCDN && hopCount == 0 && (current.feed.isLost || current.claim.isOverflow) {
+	if !isReserved && target == nil && hopCount == 0 && current.feed.isLost {
 		target = s.pickTarget(wire.HandoffUpstreamLost, current.getCost(ceiling))
+	} else if !isReserved && hopCount == 0 && current.claim.isOverflow {
+		target = s.pickTarget(wire.HandoffRebalance, current.getCost(ceiling))
 	}
 	if target != nil {
 		s.placeAt(current, target, ceiling)
@@ -273,14 +254,31 @@ func (s *Server) reserveOnUse(current *session, variantIndex, hopCount int, now 
 	}
 }
 
-// addCopy reserves one more copy for a CDN whose caches pull more than is reserved.
-func (s *Server) addCopy(current *session, now instant) {
-	if p := current.placement.Load(); p.isReserved && current.copyCount < maxCopyCount {
-		current.copyCount++
-		if !s.tryReprice(current, p.Ceiling, ledger.PriorityDisplaced, now) {
-			current.copyCount--
-		}
+// tryReturn admits the session of a viewer at the CDN as a newcomer that is never queued, here or at another relay.
+func (s *Server) tryReturn(current *session, broadcast *segment.Broadcast, now instant) (isPlaced bool) {
+	if p := current.placement.Load(); p.isReserved || p.node != nil {
+		return true
 	}
+	if current.isRemoved.Load() || current.feed.isLost {
+		return false
+	}
+	requested := current.claim.requested
+	query := admission.ViewerRequest{Requested: requested, Entry: current.entry}
+	query.Client = admission.Client{Stream: current.feed.stream, CanOverflow: true}
+	query.Cost, query.Rates = current.price(broadcast)
+	decision := s.Admission.AdmitViewer(s.Now(), &query)
+	target := s.getRelayIndex().nodesByURL[decision.URL]
+	switch {
+	case decision.Action == admission.Admit:
+		s.holdReservation(current, broadcast, requested, now)
+	case target != nil:
+		s.placeAt(current, target, requested)
+	default:
+		s.removeSession(current)
+		return false
+	}
+	s.metrics.upgrades.Inc()
+	return true
 }
 
 func (s *Server) pickTarget(reason wire.HandoffReason, cost float64) *topology.Node {

@@ -17,8 +17,10 @@ const (
 // Values of Cache-Control.
 const (
 	privateHeader = "no-store"
-	// cacheableHeader outlasts a segment's listing. A CDN does not check tickets, so this also bounds the use of an expired one.
-	cacheableHeader = "public, max-age=60, immutable"
+	// cacheableHeader outlasts a segment's listing. A CDN does not check tickets, so this also bounds their use after the show.
+	cacheableHeader     = "public, max-age=60, immutable"
+	listingCacheHeader  = "public, max-age=1"
+	steeringCacheHeader = "public, max-age=10"
 )
 
 // response is immutable, and may be shared by all who request it.

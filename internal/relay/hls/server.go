@@ -1,7 +1,7 @@
 // Package hls serves live streams to stock HLS players, from the relay's live cache and under its admission control.
 //
 // A request for the multivariant playlist admits a viewer, and every later URL carries its signed session. An owned
-// relay holds the session's media playlists. Their segment URIs name whichever relay holds the reservation, or a CDN,
+// relay holds the session's media playlists. Their segment URIs name whichever relay holds the reservation,
 // so a handoff is a change in later URIs, which every player follows. No relay asks another: the holder chooses a target
 // from the directory's load hints, and the target reserves at the first request or redirects it. See docs/hls.md.
 package hls
@@ -23,14 +23,16 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
+	"github.com/vokalo-live/vokalo/internal/relay/overflow"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // Options configures a Server. Every field is required.
 type Options struct {
-	Self  topology.Node
-	Keys  *auth.Keys
-	Table *live.Table
+	Self     topology.Node
+	Keys     *auth.Keys
+	Table    *live.Table
+	Overflow *overflow.Table
 	// Admit is edge.Edge.AdmitJoin.
 	Admit func(*delivery.Exchange, *edge.Join, func(edge.Outcome))
 	// IsLost reports whether a stream has no source at this relay.
@@ -57,11 +59,13 @@ type metrics struct {
 type Server struct {
 	Options
 	clock
-	isClosed   atomic.Bool
-	isDraining atomic.Bool
-	relayIndex atomic.Pointer[relayIndex]
-	retries    retryTable
-	metrics    metrics
+	unmovableCount atomic.Int64 // at the latest sweep
+	isClosed       atomic.Bool
+	isDraining     atomic.Bool
+	tickedAt       atomic.Int64 // instant
+	relayIndex     atomic.Pointer[relayIndex]
+	retries        retryTable
+	metrics        metrics
 
 	mutex         sync.RWMutex
 	sessions      map[string]*session // by session.ticket
@@ -102,6 +106,12 @@ func NewServer(options Options) *Server {
 		return float64(s.countSessions())
 	})
 	return s
+}
+
+// FillReport sets the fields of report that only HLS knows.
+func (s *Server) FillReport(report *topology.Report) {
+	report.UnmovableViewers = int(s.unmovableCount.Load())
+	s.Overflow.FillReport(report)
 }
 
 func (s *Server) drawID() uint64 {

@@ -3,7 +3,6 @@ package hls
 import (
 	"errors"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,7 +24,7 @@ const (
 // placement says where a session's segments are served. It is immutable.
 type placement struct {
 	playlist.Destination
-	// node is another relay, to which requests for segments are redirected. It is nil for this relay and for the CDN.
+	// node is another relay, to which requests for segments are redirected. It is nil for this relay.
 	node *topology.Node
 	// isReserved: this relay has reserved the variants up to Ceiling. Without it, the next request for a segment reserves.
 	isReserved bool
@@ -35,12 +34,11 @@ func (p *placement) isHere() bool { return p.BaseURL == "" }
 
 // session is what one relay holds of one viewer: its playlists, its reservation, or both. It outlives its ticket for as long as it is used.
 type session struct {
-	server *Server
-	claim  claim
-	ticket string
-	feed   *feed
-	// isCDN marks the pulls of one rendition by the CDN, which claim.requested names.
-	isCDN     bool
+	server    *Server
+	claim     claim
+	ticket    string
+	feed      *feed
+	cdn       *cdnPulls // nil for a viewer
 	startedAt time.Time
 
 	placement atomic.Pointer[placement] // replaced under Server.mutex
@@ -68,14 +66,8 @@ type session struct {
 	reservedAt  instant
 	unusedCost  float64 // its part of Server.unusedRate
 	pricedEpoch uint32
-	copyCount   int  // of its rendition that it reserves; above 1 only for the CDN
 	isDisplaced bool // a new broadcast's bitrate did not fit here
 	isStaying   bool // its player ignored goneResponse
-}
-
-// getBudgetDebt returns how far the session's downloads are ahead of its budget.
-func (s *session) getBudgetDebt(now instant) time.Duration {
-	return instant(s.budgetFullAt.Load()) - now
 }
 
 // chargeBudget reports whether a response of wireSize bytes is within the session's budget. It keeps
@@ -95,38 +87,31 @@ func (s *session) chargeBudget(now instant, wireSize int) bool {
 
 // matches reports whether r belongs to s, which saves a connection the lookup.
 func (s *session) matches(r *request) bool {
-	return s != nil && !s.isRemoved.Load() && !r.isCDN && !s.isCDN && r.ticket == s.ticket && r.stream == s.feed.stream
+	return s != nil && !s.isRemoved.Load() && !r.isCDN && r.ticket == s.ticket && r.stream == s.feed.stream
 }
 
 // acquireSession returns the session of r, which it creates for a valid ticket. A new session reserves nothing.
 func (s *Server) acquireSession(r *request, now instant) (*session, error) {
-	key, c := r.ticket, claim{granted: r.variantIndex, requested: r.variantIndex}
 	if r.isCDN {
-		if err := verifyCDNTicket(s.Keys, r.ticket, r.stream, s.Now()); err != nil {
-			return nil, err
-		}
-		key = cdnDirectory + r.stream + "/" + strconv.Itoa(r.variantIndex) // a ticket has no slash
+		return s.acquireCDNSession(r, now)
 	}
 	s.mutex.RLock()
-	current := s.sessions[key]
+	current := s.sessions[r.ticket]
 	s.mutex.RUnlock()
 	if current != nil && current.feed.stream == r.stream {
 		return current, nil
 	}
-	if !r.isCDN {
-		var err error
-		if c, err = verifyClaim(s.Keys, r.ticket, r.stream, s.Now()); err != nil {
-			return nil, err
-		}
+	c, err := verifyClaim(s.Keys, r.ticket, r.stream, s.Now())
+	if err != nil {
+		return nil, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed.Load() {
 		return nil, errors.New("this relay has stopped")
 	}
-	if current = s.sessions[key]; current == nil {
-		current = s.addSession(r.stream, key, c, nil, now)
-		current.isCDN = r.isCDN
+	if current = s.sessions[r.ticket]; current == nil {
+		current = s.addSession(r.stream, r.ticket, c, nil, now)
 		s.placeNewSession(current, r)
 	}
 	return current, nil
@@ -139,7 +124,7 @@ func (s *Server) addSession(stream, ticket string, c claim, entry *ledger.Entry,
 	}
 	added := &session{
 		server: s, claim: c, ticket: strings.Clone(ticket), feed: s.acquireFeed(stream, now), entry: entry,
-		copyCount: 1, startedAt: s.Now(),
+		startedAt: s.Now(),
 	}
 	s.Admission.SetSession(entry, added)
 	added.activeAt.Store(int64(now))
@@ -154,7 +139,9 @@ func (s *Server) addSession(stream, ticket string, c claim, entry *ledger.Entry,
 }
 
 func (s *Server) removeSession(current *session) {
-	s.Sessions.Add(s.describeClosing(current))
+	if current.cdn == nil {
+		s.Sessions.Add(s.describeClosing(current))
+	}
 	current.isRemoved.Store(true)
 	s.releaseReservation(current)
 	s.Admission.Release(current.entry)
@@ -189,11 +176,16 @@ func (s *Server) describeClosing(current *session) diagnosis.Closing {
 func (s *Server) acquireFeed(stream string, now instant) *feed {
 	f := s.feedsByStream[stream]
 	if f == nil || f.current.Load().isEnded {
-		f = newFeed(s.Table, s.Keys, s.clock, strings.Clone(stream), now)
+		f = s.openFeed(strings.Clone(stream), now)
 		s.feedsByStream[f.stream] = f
-		s.feeds = append(s.feeds, f)
 	}
 	f.sessionCount++
+	return f
+}
+
+func (s *Server) openFeed(stream string, now instant) *feed {
+	f := newFeed(s.Table, s.clock, stream, now)
+	s.feeds = append(s.feeds, f)
 	return f
 }
 

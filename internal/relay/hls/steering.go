@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -44,18 +45,19 @@ func (s *Server) answerSteering(r *request, now instant) *response {
 		c = current.claim
 		current.steeredAt.Store(int64(now))
 	} else if c, err = verifyClaim(s.Keys, r.ticket, r.stream, s.Now()); err != nil {
-		return newClientError(wire.CodeUnauthorized, err)
+		return refuseTicket(err)
 	}
 	if r.holders == "" {
 		return newClientError(wire.CodeBadRequest, errors.New("the URL names no pathway"))
 	}
-	body, _ := json.Marshal(s.getRelayIndex().buildManifest(&s.Self, r, c)) // it has only strings and integers
+	lowestVariant := c.getAnchor().FindLowestVariant(playlist.NewLadder(s.Table.PeekStatus(r.stream).Broadcast.Renditions))
+	body, _ := json.Marshal(s.getRelayIndex().buildManifest(&s.Self, r, c, lowestVariant)) // it has only strings and integers
 	return newResponse("application/json", body)
 }
 
 // buildManifest keeps a player on its pathway while that relay is usable, and replaces redundant pathways that are not.
 // The player's own holder serves the next manifest, which saves it a connection.
-func (r *relayIndex) buildManifest(self *topology.Node, request *request, c claim) steeringManifest {
+func (r *relayIndex) buildManifest(self *topology.Node, request *request, c claim, lowestVariant int) steeringManifest {
 	manifest := steeringManifest{Version: 1, TTL: int(steeringTTL.Seconds())}
 	listedIDs := strings.Split(request.holders, holderSeparator)
 	// Shaka quotes the ID, as the specification's examples do.
@@ -77,7 +79,7 @@ func (r *relayIndex) buildManifest(self *topology.Node, request *request, c clai
 		}
 		clone := pathwayClone{BaseID: listedIDs[0], ID: id}
 		clone.Replacement.URIsByVariant = map[string]string{}
-		for index := range c.requested + 1 {
+		for index := lowestVariant; index <= c.requested; index++ {
 			clone.Replacement.URIsByVariant[strconv.Itoa(index)] = formatPlaylistURL(node.GetResumeURL(), request.stream, sessionName{ticket: request.ticket, holders: formatHolders(nodes)}, index)
 		}
 		manifest.Clones = append(manifest.Clones, clone)

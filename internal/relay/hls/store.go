@@ -120,3 +120,13 @@ func (v *store) findMedia(name playlist.Name, isCacheable bool) (answer *respons
 	}
 	return s.derive(key), false
 }
+
+// isCanonical reports whether name is that of an initialization segment, of a payload, or of a segment with its own shift.
+func (v *store) isCanonical(name playlist.Name) bool {
+	if name.Kind == playlist.KindInit || name == (playlist.Name{Kind: playlist.KindWhole, Sequence: name.Sequence}) {
+		return true
+	}
+	segments := *v.segments.Load()
+	index, isFound := findSequence(segments, name.Sequence)
+	return isFound && name.Kind == playlist.KindSegment && name.Shift == segments[index].payload.Pause
+}

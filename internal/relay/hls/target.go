@@ -8,15 +8,20 @@ import (
 	"strings"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/relay/overflow"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
 // The URL space. Below streamPrefix + STREAM + "/" are
 //
 //	index.m3u8
+//	hls/SESSION/index.m3u8
 //	hls/SESSION/steering.json
 //	hls/SESSION/VARIANT/live.m3u8
 //	hls/SESSION/RENDITION/NAME     NAME is a playlist.Name
+//	cdn/TICKET/live.json
+//	cdn/TICKET/steering-COHORT.json
+//	cdn/TICKET/VARIANT/live-HASH-QUIRK.m3u8
 //	cdn/TICKET/RENDITION/NAME
 //
 // SESSION is TICKET[.HOLDERS[.RELAY]]. HOLDERS are the relays that the player knows for its playlists, joined by "-".
@@ -26,7 +31,7 @@ const (
 	streamPrefix     = "/v1/streams/"
 	entryName        = "index.m3u8"
 	sessionDirectory = "hls/"
-	cdnDirectory     = "cdn/"
+	listingName      = "live.json"
 	steeringName     = "steering.json"
 
 	maxSessionLength = 160
@@ -56,6 +61,8 @@ const (
 	resourceSteering resourceKind = iota + 1
 	resourcePlaylist
 	resourceMedia
+	resourceMultivariant
+	resourceListing
 )
 
 // request names one resource of a session or of the CDN. Its strings alias the target.
@@ -72,6 +79,12 @@ type request struct {
 	blockNumber uint64 // resourcePlaylist: the segment to wait for; 0 if none
 	blockPart   int    // resourcePlaylist: how many of its parts; 0 for all
 	pathwayID   string // resourceSteering
+
+	// Of the CDN.
+	show       uint32         // that the verified ticket names
+	cohort     int            // resourceSteering
+	anchorHash uint16         // resourcePlaylist; see playlist.Anchor
+	quirk      playlist.Quirk // resourcePlaylist
 }
 
 var errForeignTarget = errors.New("target is not a resource of an HLS session")
@@ -83,7 +96,7 @@ func parseTarget(target string) (r request, err error) {
 	r.stream, path, _ = strings.Cut(path, "/")
 	path, isSession := strings.CutPrefix(path, sessionDirectory)
 	if !isSession {
-		path, r.isCDN = strings.CutPrefix(path, cdnDirectory)
+		path, r.isCDN = strings.CutPrefix(path, overflow.Directory)
 	}
 	if !hasPrefix || !isSession && !r.isCDN {
 		return r, errForeignTarget
@@ -95,26 +108,82 @@ func parseTarget(target string) (r request, err error) {
 	if len(session) > maxSessionLength {
 		session = "" // which is not a valid ticket
 	}
+	if r.isCDN {
+		r.ticket = session
+		return r, r.parseCDNResource(path, query)
+	}
 	r.ticket, session, _ = strings.Cut(session, ".")
 	r.holders, r.segmentRelay, _ = strings.Cut(session, ".")
-	if path == steeringName && isSession {
+	return r, r.parseSessionResource(path, query)
+}
+
+func (r *request) parseSessionResource(path, query string) error {
+	directory, name, _ := strings.Cut(path, "/")
+	switch {
+	case path == steeringName:
 		r.kind, r.pathwayID = resourceSteering, findParameter(query, "_HLS_pathway")
-		return r, nil
-	}
-	variantName, name, _ := strings.Cut(path, "/")
-	variantIndex, err := strconv.ParseUint(variantName, 10, 8)
-	if err != nil || variantIndex >= segment.MaxRenditions {
-		return r, fmt.Errorf("variant is %.20q, expected an index below %d", variantName, segment.MaxRenditions)
-	}
-	r.variantIndex = int(variantIndex)
-	if name == playlist.FileName && isSession {
+		return nil
+	case path == entryName:
+		r.kind = resourceMultivariant
+		return nil
+	case name == playlist.FileName:
 		r.kind = resourcePlaylist
-		return r, r.parseDirectives(query)
+		return cmp.Or(r.parseVariant(directory, 1-segment.MaxRenditions), r.parseDirectives(query))
 	}
 	hopCount, _ := strconv.ParseUint(cmp.Or(findParameter(query, "hops"), "0"), 10, 8)
-	r.kind, r.hopCount = resourceMedia, int(hopCount)
+	r.hopCount = int(hopCount)
+	return r.parseMedia(directory, name)
+}
+
+// parseCDNResource accepts one spelling of each resource, so that a cache holds one copy. Only steering
+// manifests may have a query, which players must add.
+func (r *request) parseCDNResource(path, query string) error {
+	if digits, isSteering := strings.CutPrefix(path, "steering-"); isSteering {
+		r.kind = resourceSteering
+		r.cohort, _ = strconv.Atoi(strings.TrimSuffix(digits, ".json"))
+		if r.cohort < 0 || r.cohort > returnedCohort || path != formatCohortName(r.cohort) {
+			return fmt.Errorf("steering manifest is %.40q, expected a cohort from 0 to %d", path, returnedCohort)
+		}
+		return nil
+	}
+	if query != "" {
+		return fmt.Errorf("query is %.40q, expected none: it would bypass the CDN's cache", query)
+	}
+	if path == listingName {
+		r.kind = resourceListing
+		return nil
+	}
+	directory, name, _ := strings.Cut(path, "/")
+	if !strings.HasSuffix(name, ".m3u8") {
+		return r.parseMedia(directory, name)
+	}
+	r.kind = resourcePlaylist
+	_, _ = fmt.Sscanf(name, cdnPlaylistFormat, &r.anchorHash, &r.quirk) // the comparison detects an error
+	if r.quirk > playlist.QuirkKeepsTimeline || name != formatCDNPlaylistName(r.anchorHash, r.quirk) {
+		return fmt.Errorf("playlist is %.40q, expected one that %s lists", name, entryName)
+	}
+	return r.parseVariant(directory, 0)
+}
+
+const cdnPlaylistFormat = "live-%d-%d.m3u8"
+
+func formatCDNPlaylistName(anchorHash uint16, quirk playlist.Quirk) string {
+	return fmt.Sprintf(cdnPlaylistFormat, anchorHash, quirk)
+}
+
+func (r *request) parseMedia(directory, name string) (err error) {
+	r.kind = resourceMedia
 	r.name, err = playlist.ParseName(name)
-	return r, err
+	return cmp.Or(r.parseVariant(directory, 0), err)
+}
+
+func (r *request) parseVariant(text string, lowest int) error {
+	index, _ := strconv.Atoi(text)
+	if index < lowest || index >= segment.MaxRenditions || text != strconv.Itoa(index) {
+		return fmt.Errorf("variant is %.20q, expected an index from %d to %d", text, lowest, segment.MaxRenditions-1)
+	}
+	r.variantIndex = index
+	return nil
 }
 
 func (r *request) parseDirectives(query string) (err error) {

@@ -21,6 +21,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/relay/overflow"
 	"github.com/vokalo-live/vokalo/internal/relay/upstream"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -97,15 +98,19 @@ func New(o Options) *Relay {
 		HandleTimeout: func(stream string) { r.Control.HandleBroadcasterTimeout(o.Now(), stream) },
 	})
 	r.Engine = o.StartEngine(r.Limiter)
+	audiences := overflow.NewTable(overflow.Options{
+		Keys: o.Keys, Streams: r.Upstream.Table, GetView: o.Directory.GetView, GetLoads: o.Directory.GetLoads,
+	})
 	r.Edge = edge.New(edge.Options{
 		Keys: o.Keys, Table: r.Upstream.Table, Upstream: r.Upstream, Admission: r.Admission,
-		GetPlayback: o.Directory.GetPlayback,
-		Logger:      o.Logger, Sessions: o.Sessions, Registerer: o.Registerer,
+		GetPlayback: o.Directory.GetPlayback, Overflow: audiences,
+		Logger: o.Logger, Sessions: o.Sessions, Registerer: o.Registerer,
 	}, r.Engine, o.Now, seeds.Uint64())
 	r.HLS = hls.NewServer(hls.Options{
 		Self: o.Self, Keys: o.Keys, Table: r.Upstream.Table, Admit: r.Edge.AdmitJoin, IsLost: r.Upstream.IsLost,
-		Admission: r.Admission, GetView: o.Directory.GetView, SpareConnectionCount: o.SpareConnectionCount,
-		Now: o.Now, Seed: seeds.Uint64(), Logger: o.Logger, Sessions: o.Sessions, Registerer: o.Registerer,
+		Admission: r.Admission, Overflow: audiences, GetView: o.Directory.GetView,
+		SpareConnectionCount: o.SpareConnectionCount,
+		Now:                  o.Now, Seed: seeds.Uint64(), Logger: o.Logger, Sessions: o.Sessions, Registerer: o.Registerer,
 	})
 	r.Control.Duties = control.Duties{
 		Edge: r.Edge, HLS: r.HLS, Gateway: r.Gateway, Parent: r.Parent, Upstream: r.Upstream, Table: r.Upstream.Table,
@@ -128,7 +133,9 @@ func (r *Relay) Tick(observed *control.Observations) ledger.Estimates {
 
 // GetReport implements topology.Reporter.
 func (r *Relay) GetReport(includeStreams bool) topology.Report {
-	return r.Control.GetReport(r.options.Now(), includeStreams)
+	report := r.Control.GetReport(r.options.Now(), includeStreams)
+	r.HLS.FillReport(&report)
+	return report
 }
 
 // GetParentLinkOptions returns the options of a link on which Parent serves another relay.

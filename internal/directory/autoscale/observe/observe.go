@@ -77,6 +77,7 @@ func summarizeStreams(streams map[string]leader.StreamTotal) autoscale.Catalog {
 func convertReport(report *topology.Report) autoscale.Load {
 	return autoscale.Load{
 		Limit: report.Limit, Reserved: report.ViewerRate + report.GatewayRate + report.ParentRate,
-		ViewerReserved: report.ViewerRate, Deficit: report.Deficit, Queued: report.QueuedRate + report.UnansweredRate, ViewerCount: report.Viewers,
+		ViewerReserved: report.ViewerRate, Deficit: report.Deficit + report.GetCDN().Rate,
+		Queued: report.QueuedRate + report.UnansweredRate, ViewerCount: report.Viewers,
 	}
 }

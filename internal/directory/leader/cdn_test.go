@@ -1,0 +1,29 @@
+package leader
+
+import (
+	"testing"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+func TestCDNHintCountsSpareCapacityInWholeViewers(t *testing.T) {
+	audience := &topology.CDNReport{Viewers: 12, ReturningViewers: 10, Rate: 1000}
+	for _, test := range []struct {
+		reports  []topology.Report
+		expected topology.CDNHint
+	}{
+		{[]topology.Report{{CDN: audience, Spare: 99}, {CDN: &topology.CDNReport{}, Spare: 99}}, topology.CDNHint{}},
+		{[]topology.Report{{CDN: audience}, {CDN: audience, Spare: 500}}, topology.CDNHint{ReturnShare: 0.25}},
+		{[]topology.Report{{CDN: audience, Spare: 5000}}, topology.CDNHint{ReturnShare: 1}},
+		{[]topology.Report{{CDN: &topology.CDNReport{}, Spare: 1}}, topology.CDNHint{ReturnShare: 1}},
+		{[]topology.Report{{CDN: audience}, {}}, topology.CDNHint{HasOutdatedRelay: true}},
+	} {
+		var relays []*Session
+		for _, report := range test.reports {
+			relays = append(relays, &Session{Report: report})
+		}
+		if actual := computeCDNHint(relays); actual != test.expected {
+			t.Errorf("%+v: got %+v, expected %+v", test.reports, actual, test.expected)
+		}
+	}
+}

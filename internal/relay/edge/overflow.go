@@ -1,0 +1,38 @@
+package edge
+
+import (
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// canOverflow reports whether the viewer goes to the CDN instead of the queue.
+func (c *Core) canOverflow(request *wire.WatchRequest) bool {
+	return request.CDN != "" && c.Overflow.GetCDNURL() != ""
+}
+
+// offerCDN adds the CDN's URL to join.overflowRefusal. That needs the stream's status, so it may return the zero Outcome.
+func (c *Core) offerCDN(join *Join, status *wire.Status) Outcome {
+	request, query := join.Request, &join.query
+	switch {
+	case status.State == wire.StatePending && !query.IsRepeated:
+		query.IsRepeated = true
+		return Outcome{}
+	case status.State == wire.StatePending:
+		return Outcome{Refusal: join.overflowRefusal}
+	case !status.State.IsOnAir():
+		return refuse(wire.CodeUnknownStream, unknownStreamRetryAfter, "nobody is broadcasting stream %q", request.Stream)
+	}
+	join.overflowRefusal.CDN = c.Overflow.FormatURL(request.Stream, status)
+	join.broadcast = status.Broadcast
+	query.Requested = resolveRendition(&join.broadcast, request.Rendition)
+	if request.CDN != wire.CDNReturning {
+		rate := computeRates(join.broadcast.Renditions, false)[query.Requested]
+		c.Overflow.AddViewer(request.Stream, status, rate, !join.StaysAtCDN)
+	}
+	return Outcome{Refusal: join.overflowRefusal}
+}
+
+// GetOverflowTerms returns the broadcast and the requested rendition of a viewer whose refusal names the CDN.
+func (j *Join) GetOverflowTerms() (renditions []segment.Rendition, requested int) {
+	return j.broadcast.Renditions, j.query.Requested
+}

@@ -1,0 +1,123 @@
+package hls
+
+import (
+	"cmp"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/relay/overflow"
+)
+
+// All that a CDN pulls of one stream is one session at a relay. It has its own feed, so that its playlists are those
+// that any other relay would start with.
+
+const (
+	// The reservation is one copy of each pulled rendition, or cdnMargin times the measured pulls up to maxCopyCount copies.
+	cdnMargin    = 1.25
+	maxCopyCount = 64
+	// cdnRateWindow smooths the measured pulls.
+	cdnRateWindow = 4 * time.Second
+	// maxTickInterval is exceeded only by a relay that was frozen.
+	maxTickInterval = 1500 * time.Millisecond
+)
+
+// cdnPulls is what a CDN's session has beyond a viewer's.
+type cdnPulls struct {
+	servedSize atomic.Int64 // wire bytes since measuredAt
+
+	// Guarded by Server.mutex.
+	measuredAt instant
+	rate       float64
+}
+
+// acquireCDNSession returns the session of the CDN's pulls of r's stream, and sets r.show.
+func (s *Server) acquireCDNSession(r *request, now instant) (current *session, err error) {
+	if r.show, err = overflow.VerifyTicket(s.Keys, r.ticket, r.stream, s.Now()); err != nil {
+		return nil, err
+	}
+	key := overflow.Directory + r.stream // a ticket has no slash
+	s.mutex.RLock()
+	current = s.sessions[key]
+	s.mutex.RUnlock()
+	if current != nil {
+		return current, nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed.Load() {
+		return nil, errors.New("this relay has stopped")
+	}
+	if current = s.sessions[key]; current == nil {
+		current = &session{
+			server: s, ticket: key, feed: s.openFeed(strings.Clone(r.stream), now), startedAt: s.Now(),
+			cdn: &cdnPulls{measuredAt: now}, entry: s.Admission.Open(s.Now(), r.stream, ledger.Cost{Kind: ledger.KindCDN}),
+		}
+		current.feed.sessionCount++
+		current.activeAt.Store(int64(now))
+		s.placeSession(current, placement{})
+		s.sessions[key] = current
+		s.ordered = append(s.ordered, current)
+	}
+	return current, nil
+}
+
+// canServeCDN reports whether this relay's playlists can be trusted to agree with the others'. If not, the CDN
+// is told to pull from one of those.
+func (s *Server) canServeCDN(stream string, now instant) bool {
+	tickedAt := instant(s.tickedAt.Load())
+	wasFrozen := tickedAt != 0 && now-tickedAt > maxTickInterval
+	return !wasFrozen && !s.isDraining.Load() && !s.IsLost(stream)
+}
+
+// The methods below need Server.mutex.
+
+// removeCDNSessions discards feeds that have missed segments, before they list filler for them.
+func (s *Server) removeCDNSessions() {
+	for _, current := range s.listSessions() {
+		if current.cdn != nil {
+			s.removeSession(current)
+		}
+	}
+}
+
+func (s *Server) maintainCDNSession(current *session, now instant) {
+	f, pulls := current.feed, current.cdn
+	hasRestarted := f.current.Load().isEnded && s.Table.PeekStatus(f.stream).State.IsOnAir()
+	if now-instant(current.activeAt.Load()) > sessionTimeout || f.isLost || hasRestarted {
+		s.removeSession(current)
+		return
+	}
+	if elapsed := now - pulls.measuredAt; elapsed > 0 {
+		window := max(elapsed, cdnRateWindow).Seconds()
+		pulls.rate += (float64(pulls.servedSize.Swap(0)) - pulls.rate*elapsed.Seconds()) / window
+		pulls.measuredAt = now
+	}
+	s.reserveForCDN(current)
+}
+
+// reserveForCDN adjusts the session's reservation, and reports whether it covers a copy of each pulled rendition.
+// The first copies carry an audience as a relay's subscription does, and so may use the failover reserve.
+func (s *Server) reserveForCDN(current *session) (isCovered bool) {
+	cost := ledger.Cost{Kind: ledger.KindCDN}
+	if broadcast := current.feed.getBroadcast(); broadcast != nil {
+		for index, rendition := range broadcast.Renditions {
+			if current.feed.stores[index].Load() != nil {
+				cost.Rate += budget.ComputeHLSViewerCost(rendition.Bitrate, false)
+				cost.WriteRate += current.claim.getRequestRate()
+			}
+		}
+	}
+	copies, now := cost, s.Now()
+	copyCount := min(max(cdnMargin*current.cdn.rate/cmp.Or(cost.Rate, 1), 1), maxCopyCount)
+	copies.Rate *= copyCount
+	copies.WriteRate *= copyCount
+	isCovered = s.Admission.TryChange(now, current.entry, copies, ledger.PriorityDisplaced) ||
+		current.entry.Rate >= cost.Rate ||
+		s.Admission.TryChange(now, current.entry, cost, ledger.PriorityLastResort)
+	s.placeSession(current, placement{})
+	return isCovered
+}

@@ -1,0 +1,189 @@
+package hls
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/relay/overflow"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// cdnTimeout bounds every wait of a pull. The CDN takes a longer silence for a frozen relay.
+	cdnTimeout = 500 * time.Millisecond
+
+	// Pathways of an overflow viewer's multivariant playlist.
+	cdnPathwayID   = "cdn"
+	relayPathwayID = "relay"
+	// cohortCount steering manifests divide the CDN's audience. A player that has been asked to return
+	// reloads that of returnedCohort from then on, so that the next answer does not send it back.
+	cohortCount    = 8
+	returnedCohort = cohortCount
+	returnedTTL    = 5 * time.Minute
+)
+
+var showEndedResponse = newRefusalResponse(&wire.Refusal{Code: wire.CodeEnded, Message: "the show of this URL is over"})
+
+// answerCDN returns nil if e must wait.
+func (s *Server) answerCDN(e *exchange, now instant) *response {
+	version := e.waitsFor
+	isKnown := len(version.status.Broadcast.Renditions) > 0
+	switch {
+	case !s.canServeCDN(e.stream, now):
+		return newUnavailableResponse("this relay does not serve the CDN at present")
+	case e.kind == resourceSteering:
+		return s.answerCohort(e.cohort)
+	case !isKnown && version.isEnded, isKnown && e.show != 0 && e.show < overflow.GetShow(&version.status):
+		return showEndedResponse
+	case !isKnown:
+		return e.waitForCDN(now, "the stream's status")
+	}
+	v := s.getCDNStore(e, now)
+	if v == nil {
+		return newUnavailableResponse("this relay has no capacity for the CDN's pulls")
+	}
+	if e.kind == resourceMedia {
+		return s.answerCDNMedia(e, v, now)
+	}
+	firstSequence := segment.Sequence(v.firstSequence.Load())
+	if len(version.items) == 0 && version.isEnded {
+		return showEndedResponse
+	} else if len(version.items) == 0 || firstSequence == 0 && !version.isEnded {
+		return e.waitForCDN(now, "the stream's first segments")
+	}
+	items := trimItems(version.items, 0, firstSequence)
+	if e.kind == resourceListing {
+		return version.share(resourceListing, func() *response { return s.buildListing(version) })
+	}
+	style := playlist.Style{Variant: e.variantIndex, Anchor: e.getCDNAnchor(), Quirk: e.quirk, Reload: playlist.ReloadPolling}
+	return version.share(sharedKey{Style: style, itemCount: len(items)}, func() *response {
+		legs := []playlist.Leg{{Destination: playlist.Destination{Ceiling: style.Variant}}}
+		m := playlist.Media{Style: style, Items: items, IsEnded: version.isEnded, Legs: legs}
+		return newResponseWithCaching(listingCacheHeader, PlaylistType, m.Append(nil))
+	})
+}
+
+func (e *exchange) waitForCDN(now instant, subject string) *response {
+	if e.mayWait(now, cdnTimeout) {
+		return nil
+	}
+	return newUnavailableResponse("this relay does not have %s", subject)
+}
+
+func (e *exchange) getCDNAnchor() playlist.Anchor {
+	return playlist.Anchor{Variant: e.variantIndex, Hash: e.anchorHash}
+}
+
+// getCDNStore returns the store that e needs, or nil if there is no capacity to serve it.
+func (s *Server) getCDNStore(e *exchange, now instant) *store {
+	f, index := e.session.feed, e.variantIndex
+	switch e.kind {
+	case resourcePlaylist:
+		index = e.getCDNAnchor().FindRendition(e.waitsFor.ladder, index)
+	case resourceListing: // any rendition advances it
+		index = f.findPulledRendition(len(e.waitsFor.ladder))
+	}
+	if f.stores[index].Load() != nil {
+		return s.getStore(f, index, now)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	v := f.startStore(index, now)
+	if !e.session.isRemoved.Load() && s.reserveForCDN(e.session) {
+		return v
+	}
+	f.stores[index].Store(nil)
+	return nil
+}
+
+// findPulledRendition returns the lowest of count renditions that has a store, or 0.
+func (f *feed) findPulledRendition(count int) int {
+	for index := range count {
+		if f.stores[index].Load() != nil {
+			return index
+		}
+	}
+	return 0
+}
+
+// answerCDNMedia serves only names that a playlist may list, since any other would be a new object in the cache.
+func (s *Server) answerCDNMedia(e *exchange, v *store, now instant) *response {
+	isListed := slices.ContainsFunc(e.waitsFor.items, func(i *playlist.Item) bool { return i.HasName(e.name) })
+	if isListed || v.isCanonical(e.name) {
+		if answer, _ := v.findMedia(e.name, true); answer != nil {
+			s.metrics.segments.Inc()
+			return answer
+		}
+	}
+	return e.waitForCDN(now, string(e.name.Append(nil)))
+}
+
+// answerCohort asks each cohort to return in the share of intervals for which the relays have capacity.
+// Every relay chooses the same cohorts.
+func (s *Server) answerCohort(cohort int) *response {
+	manifest := steeringManifest{
+		Version: 1, TTL: int(overflow.ReturnInterval.Seconds()), Priority: []string{cdnPathwayID, relayPathwayID},
+	}
+	now := s.Now()
+	interval := uint64(now.UnixNano() / int64(overflow.ReturnInterval))
+	_, draw := math.Modf(float64(topology.MixHash(interval))/(1<<64) + float64(cohort)/cohortCount)
+	if cohort == returnedCohort || draw < s.Overflow.GetReturnShare(now) {
+		manifest.TTL, manifest.ReloadURI = int(returnedTTL.Seconds()), formatCohortName(returnedCohort)
+		slices.Reverse(manifest.Priority)
+	}
+	body, _ := json.Marshal(manifest) // it has only strings and integers
+	return newResponseWithCaching(steeringCacheHeader, "application/json", body)
+}
+
+func formatCohortName(cohort int) string { return fmt.Sprintf("steering-%d.json", cohort) }
+
+// listing is live.json, the counterpart of a media playlist for players of the native protocol.
+type listing struct {
+	State       string            `json:"state"`
+	ReturnShare float64           `json:"return_share"`
+	Broadcasts  []listedBroadcast `json:"broadcasts"`
+}
+
+type listedBroadcast struct {
+	Broadcast segment.Broadcast `json:"broadcast"`
+	Segments  []listedSegment   `json:"segments"`
+}
+
+type listedSegment struct {
+	Sequence          segment.Sequence `json:"sequence,string"`
+	Keyframe          bool             `json:"keyframe"`
+	CaptureTimeMicros int64            `json:"capture_time_us"`
+	DurationMicros    int64            `json:"duration_us"`
+}
+
+func (s *Server) buildListing(version *snapshot) *response {
+	status := &version.status
+	document := listing{State: "live", ReturnShare: s.Overflow.GetReturnShare(s.Now()), Broadcasts: []listedBroadcast{}}
+	if version.isEnded {
+		document.State = "ended"
+	} else if status.State == wire.StateInterrupted {
+		document.State = "host_reconnecting"
+	}
+	for _, broadcast := range []segment.Broadcast{status.Previous, status.Broadcast} {
+		listed := listedBroadcast{Broadcast: broadcast}
+		for _, i := range version.items {
+			if !i.IsFiller() && i.Name.Sequence.Epoch() == broadcast.Epoch {
+				listed.Segments = append(listed.Segments, listedSegment{
+					Sequence: i.Name.Sequence, Keyframe: i.Independent,
+					CaptureTimeMicros: i.CaptureTime.UnixMicro(), DurationMicros: i.Duration.Microseconds(),
+				})
+			}
+		}
+		if len(listed.Segments) > 0 {
+			document.Broadcasts = append(document.Broadcasts, listed)
+		}
+	}
+	body, _ := json.Marshal(document) // its only float is finite
+	return newResponseWithCaching(listingCacheHeader, "application/json", body)
+}

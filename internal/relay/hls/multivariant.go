@@ -1,0 +1,109 @@
+package hls
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// multivariant is a multivariant playlist.
+type multivariant struct {
+	steeringURL string // used if there are several pathways
+	pathways    []pathway
+	// renditions are those of the variants from firstVariant on.
+	renditions   []segment.Rendition
+	firstVariant int
+}
+
+// pathway is one source of every variant.
+type pathway struct {
+	id        string
+	formatURL func(variant int) string
+}
+
+func newSessionPathway(id, baseURL, stream string, name sessionName) pathway {
+	return pathway{id, func(variant int) string { return formatPlaylistURL(baseURL, stream, name, variant) }}
+}
+
+// setHolders gives m a pathway at each of holders. Only the first is told name.segmentRelay.
+func (m *multivariant) setHolders(stream string, name sessionName, holders []*topology.Node) {
+	m.steeringURL = formatSessionURL(holders[0].GetResumeURL(), stream, name) + steeringName
+	for _, node := range holders {
+		m.pathways = append(m.pathways, newSessionPathway(formatNodeHash(node), node.GetResumeURL(), stream, name))
+		name.segmentRelay = ""
+	}
+}
+
+func (m *multivariant) buildResponse() *response {
+	answer := newResponse(PlaylistType, m.render())
+	answer.IsCompressible = false // it is not shared, and gzip would cost a tenth of the handshake
+	return answer
+}
+
+func (m *multivariant) render() []byte {
+	buffer := []byte("#EXTM3U\n#EXT-X-VERSION:7\n")
+	isRedundant := len(m.pathways) > 1
+	if isRedundant {
+		const format = "#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=\"%s\"\n"
+		buffer = fmt.Appendf(buffer, format, m.steeringURL, m.pathways[0].id)
+	}
+	for _, p := range m.pathways {
+		for index, rendition := range m.renditions {
+			// Only the peak bitrate is declared.
+			buffer = fmt.Appendf(buffer, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%[1]d", rendition.Bitrate)
+			if isCodecList(rendition.Codecs) {
+				buffer = fmt.Appendf(buffer, ",CODECS=\"%s\"", rendition.Codecs)
+			}
+			if rendition.Width > 0 && rendition.Height > 0 {
+				buffer = fmt.Appendf(buffer, ",RESOLUTION=%dx%d", rendition.Width, rendition.Height)
+			}
+			if isRedundant {
+				buffer = fmt.Appendf(buffer, ",STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=\"%s\"", m.firstVariant+index, p.id)
+			}
+			buffer = fmt.Appendf(buffer, "\n%s\n", p.formatURL(m.firstVariant+index))
+		}
+	}
+	return buffer
+}
+
+// isCodecList reports whether codecs, which the broadcaster chose, can go into a quoted attribute.
+func isCodecList(codecs string) bool {
+	const alphabet = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.,-"
+	return codecs != "" && strings.Trim(codecs, alphabet) == ""
+}
+
+// newCDNPathway returns the playlists of renditions below a show's directory at the CDN.
+func newCDNPathway(directoryURL string, renditions []segment.Rendition, quirk playlist.Quirk) pathway {
+	if quirk == playlist.QuirkReloadsInit {
+		quirk = 0 // all URIs are at one host
+	}
+	ladder := playlist.NewLadder(renditions)
+	return pathway{cdnPathwayID, func(variant int) string {
+		return directoryURL + strconv.Itoa(variant) + "/" + formatCDNPlaylistName(ladder[variant], quirk)
+	}}
+}
+
+// answerMultivariant lists a running session again, with the stream's present ladder and with usable holders.
+func (s *Server) answerMultivariant(e *exchange, now instant) *response {
+	version, c := e.waitsFor, e.session.claim
+	switch {
+	case version.isEnded:
+		return showEndedResponse
+	case len(version.ladder) == 0 && e.mayWait(now, mediaTimeout):
+		return nil
+	case len(version.ladder) == 0:
+		return newUnavailableResponse("this relay does not have the stream's status")
+	}
+	anchor, index := c.getAnchor(), s.getRelayIndex()
+	m := multivariant{firstVariant: anchor.FindLowestVariant(version.ladder)}
+	for variant := m.firstVariant; variant <= c.requested; variant++ {
+		m.renditions = append(m.renditions, version.status.Broadcast.Renditions[anchor.FindRendition(version.ladder, variant)])
+	}
+	holders := index.chooseHolders(&s.Self, c, "")
+	m.setHolders(e.stream, sessionName{ticket: e.ticket, holders: formatHolders(holders)}, holders)
+	return m.buildResponse()
+}
