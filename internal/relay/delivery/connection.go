@@ -96,6 +96,7 @@ type Connection struct {
 	idleTimeout time.Duration
 	credit      int
 	resetCredit int
+	sweptAt     time.Duration // since Worker.origin
 	interest    readiness.Interest
 
 	isReadable, isUrgent bool // in the worker's queue of that name
@@ -128,7 +129,8 @@ func (w *Worker) AddStream(socket Socket, peer netip.Addr) (*Connection, *Exchan
 func (w *Worker) newConnection(socket Socket, options ConnectionOptions) *Connection {
 	c := &Connection{
 		ConnectionOptions: options, worker: w, socket: socket, index: len(w.connections),
-		activeAt: w.now, wroteAt: w.now, idleTimeout: firstRequestTimeout, credit: maxCredit, resetCredit: maxResetCredit,
+		activeAt: w.now, wroteAt: w.now, idleTimeout: firstRequestTimeout, sweptAt: w.now.Sub(w.origin),
+		credit: maxCredit, resetCredit: maxResetCredit,
 	}
 	if c.tcp, _ = socket.(*TCPSocket); c.tcp != nil {
 		c.IsEncrypted = c.tcp.IsEncrypted()
@@ -136,6 +138,7 @@ func (w *Worker) newConnection(socket Socket, options ConnectionOptions) *Connec
 	c.task.Run = func(time.Time) { c.flush(w.pieceSize) }
 	c.probe.network = ledger.HashNetwork(options.Peer)
 	w.connections = append(w.connections, c)
+	w.sweepTimes = append(w.sweepTimes, 0)
 	w.SetTimer(&w.sweeper, alarm.Align(w.now, SweepInterval))
 	if options.IsMultiplexed {
 		c.framer = newHTTP2Framer(c)
@@ -224,7 +227,8 @@ func (c *Connection) readInput() {
 	case c.isClosed():
 	case err != nil && err != io.EOF:
 		c.close(CloseByPeer, true)
-	case !c.hasCredit(): // addCredit continues
+	case !c.hasCredit():
+		c.requestSweep(c.worker.now) // addCredit continues
 	case err == io.EOF:
 		c.hasInputEnded = true
 		c.framer.handleInputEnd()
@@ -335,6 +339,8 @@ func (c *Connection) detach() {
 	w.connections[c.index] = w.connections[lastIndex]
 	w.connections[lastIndex] = nil
 	w.connections = w.connections[:lastIndex]
+	w.sweepTimes[c.index] = w.sweepTimes[lastIndex]
+	w.sweepTimes = w.sweepTimes[:lastIndex]
 	c.index = -1
 	c.task.Cancel()
 	c.leaveIdleList()

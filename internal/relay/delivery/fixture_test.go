@@ -175,7 +175,7 @@ func (r *virtualRelay) addHTTP2Client(streamWindow int) *http2Client {
 func (c *http2Client) encodeRequest(target string) []byte {
 	c.block.Reset()
 	for _, field := range []Field{{":method", "GET"}, {":scheme", "https"}, {":authority", "test"}, {":path", target}} {
-		c.encoder.WriteField(hpack.HeaderField{Name: field.Name, Value: field.Value})
+		c.encoder.WriteField(hpack.HeaderField{Name: field.Name, Value: field.Value, Sensitive: field.Name == ":path"})
 	}
 	return c.block.Bytes()
 }

@@ -236,6 +236,7 @@ func (f *http1Framer) shutDown() {
 	}
 	f.isLingering = true
 	f.idleTimeout = lingerTimeout
+	f.requestSweep(f.worker.now)
 	f.markReadable()
 }
 

@@ -78,10 +78,10 @@ func TestIdleConnectionsAreBoundedUnlessTheyServeASession(t *testing.T) {
 	if r.addSocket(false); kept.isClosed || !oldest.isClosed || second.isClosed {
 		t.Errorf("isClosed is %v, %v and %v, expected only the second", kept.isClosed, oldest.isClosed, second.isClosed)
 	}
-	if r.run(firstRequestTimeout); !second.isClosed || kept.isClosed {
+	if r.run(firstRequestTimeout + maxSweepDelay); !second.isClosed || kept.isClosed {
 		t.Errorf("isClosed is %v without a request and %v after one", second.isClosed, kept.isClosed)
 	}
-	if r.run(idleTimeout); !kept.isClosed || r.sessionCount.Load() != 0 {
+	if r.run(idleTimeout + maxSweepDelay); !kept.isClosed || r.sessionCount.Load() != 0 {
 		t.Errorf("after the idle timeout, isClosed is %v and sessionCount %d", kept.isClosed, r.sessionCount.Load())
 	}
 }

@@ -44,8 +44,9 @@ func (p *frameParser) parseFrame(data []byte) (http2.Frame, error) {
 // deadlines order the output.
 type http2Framer struct {
 	*Connection
-	decoder *hpack.Decoder
-	control []byte // frames that precede the next output
+	template requestTemplate
+	decoder  *hpack.Decoder
+	control  []byte // frames that precede the next output
 
 	// block is the header block whose CONTINUATION is due; its streamID is 0 if none is.
 	block headerBlock

@@ -238,7 +238,7 @@ func TestStreamWithoutWindowDelaysNoOtherAndIsClosed(t *testing.T) {
 		t.Errorf("after an update, drainCount is %d and the stream has %d bytes", producer.drainCount, len(stalled.body))
 	}
 	r.Do(func() { x.Write(newBody(1500), false) })
-	r.run(stallTimeout + time.Second)
+	r.run(stallTimeout + 2*maxSweepDelay)
 	if c.exchangeFrames(); !stalled.isReset || !slices.Equal(producer.reasons, []CloseReason{CloseStalled}) || c.isClosed {
 		t.Errorf("isReset is %v, the reasons are %v, and isClosed is %v", stalled.isReset, producer.reasons, c.isClosed)
 	}

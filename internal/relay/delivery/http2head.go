@@ -33,6 +33,7 @@ type headParser struct {
 	hasLength    bool
 	isMalformed  bool
 	hasAuthority bool
+	isChecked    bool // it is a valid request
 }
 
 func (p *headParser) addField(decoded hpack.HeaderField) {
@@ -88,6 +89,9 @@ func (p *headParser) addPseudoField(field Field) {
 }
 
 func (p *headParser) isValidRequest() bool {
+	if p.isChecked {
+		return true
+	}
 	return !p.isMalformed && p.scheme != "" && httpguts.ValidHeaderFieldName(p.Method) && isValidTarget(p.Target) &&
 		httpguts.ValidHostHeader(p.Host)
 }
@@ -127,6 +131,10 @@ func (f *http2Framer) handleContinuation(frame *http2.ContinuationFrame) error {
 // decodeBlock returns a parser that is valid until the worker's next request.
 func (f *http2Framer) decodeBlock(fragments []byte) (*headParser, error) {
 	w := f.worker
+	if request, isMatch := f.template.matchBlock(fragments); isMatch {
+		w.head = headParser{Request: request, pseudoCount: 1, isChecked: true}
+		return &w.head, nil
+	}
 	if f.decoder == nil {
 		f.decoder = hpack.NewDecoder(headerTableSize, w.head.addField)
 	}
@@ -136,6 +144,7 @@ func (f *http2Framer) decodeBlock(fragments []byte) (*headParser, error) {
 	if err != nil || f.decoder.Close() != nil {
 		return nil, http2.ConnectionError(http2.ErrCodeCompression)
 	}
+	f.template.recordBlock(fragments, &w.head)
 	return &w.head, nil
 }
 

@@ -24,7 +24,10 @@ func (c *Connection) flush(pacedLimit int) {
 			return
 		}
 	}
-	c.probe.recordMarkedMedia(c.worker.now)
+	if c.probe.isMarked {
+		c.probe.recordSegment(c.worker.now)
+		c.requestSweep(c.probe.dueAt)
+	}
 	c.settle()
 }
 

@@ -15,6 +15,8 @@ const (
 	// ProbeDelay after a write, a healthy path has delivered the segment.
 	ProbeDelay = 500 * time.Millisecond
 
+	// maxSweepDelay is how late a timeout may take effect.
+	maxSweepDelay          = time.Second
 	backlogProbeInterval   = 200 * time.Millisecond
 	reachabilityCheckDelay = 2 * time.Second
 	// backlogFloor ignores a heartbeat that is still in flight.
@@ -39,7 +41,6 @@ type probe struct {
 	segmentAt    time.Time // when the latest segment was written
 	dueAt        time.Time // zero if no probe is due
 	progressAt   time.Time // when the backlog was last empty or shrank
-	checkedAt    time.Time // when a stream without media was last found reachable
 	openSize     int       // written since the latest segment
 	completeSize int       // of the latest segment
 	segmentSize  int       // of the latest segment; 0 once it has been sampled
@@ -102,11 +103,8 @@ func (c *Connection) tuneSocket() {
 	}
 }
 
-// recordMarkedMedia follows every write.
-func (p *probe) recordMarkedMedia(now time.Time) {
-	if !p.isMarked {
-		return
-	}
+// recordSegment follows the write that completes a segment.
+func (p *probe) recordSegment(now time.Time) {
 	size := max(p.openSize, 1)
 	p.isMarked = false
 	p.openSize = 0
@@ -143,8 +141,11 @@ func (x *Exchange) IsReceiverFull() bool {
 
 func (w *Worker) sweepConnections(now time.Time) {
 	w.mirrors.closeExpired(now)
+	elapsed := now.Sub(w.origin)
 	for index := len(w.connections) - 1; index >= 0; index-- {
-		if index < len(w.connections) { // closing one connection can close others
+		// Closing one connection can close others.
+		if index < len(w.connections) && w.sweepTimes[index] <= elapsed {
+			w.sweepTimes[index] = elapsed + maxSweepDelay
 			w.connections[index].sweep(now)
 		}
 	}
@@ -153,9 +154,18 @@ func (w *Worker) sweepConnections(now time.Time) {
 	}
 }
 
+// requestSweep has the connection swept from at on, and not only after maxSweepDelay.
+func (c *Connection) requestSweep(at time.Time) {
+	if w := c.worker; !c.isClosed() {
+		w.sweepTimes[c.index] = min(w.sweepTimes[c.index], at.Sub(w.origin))
+	}
+}
+
 func (c *Connection) sweep(now time.Time) {
 	p := &c.probe
-	c.addCredit(creditRate/int(time.Second/SweepInterval), 1)
+	intervalCount := (now.Sub(c.worker.origin) - c.sweptAt) / SweepInterval
+	c.sweptAt += intervalCount * SweepInterval
+	c.addCredit(int(intervalCount*creditRate*SweepInterval/time.Second), int(intervalCount))
 	if c.isBlocked {
 		c.closeStalled(now)
 	}
@@ -168,11 +178,16 @@ func (c *Connection) sweep(now time.Time) {
 		if !now.Before(p.dueAt) {
 			c.probePath(now)
 		}
-	case c.hasStream && now.Sub(p.mediaAt) > reachabilityCheckDelay && now.Sub(p.checkedAt) > time.Second:
+	case c.hasStream && now.Sub(p.mediaAt) > reachabilityCheckDelay:
 		// No probe follows a heartbeat.
-		if p.checkedAt = now; c.socket.IsPeerUnreachable() {
+		if c.socket.IsPeerUnreachable() {
 			c.close(CloseUnreachable, true)
 		}
+	}
+	if !c.hasCredit() || (len(c.exchanges) == 0 && c.idleTimeout < maxSweepDelay) {
+		c.requestSweep(now)
+	} else if !p.dueAt.IsZero() {
+		c.requestSweep(p.dueAt)
 	}
 }
 

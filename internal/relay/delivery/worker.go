@@ -48,13 +48,15 @@ type Worker struct {
 	spareInbox []func()
 
 	connections []*Connection
-	idle        list.List // of *Connection, oldest first
-	poller      poller
-	readable    FIFO[*Connection] // may have input
-	urgent      FIFO[*Connection] // have output that is too small to wait for the link
-	tasks       taskQueue
-	timers      taskQueue
-	sweeper     Task
+	// sweepTimes has, for each of connections, from when it needs the sweep. The others stay out of the cache.
+	sweepTimes []time.Duration // since origin
+	idle       list.List       // of *Connection, oldest first
+	poller     poller
+	readable   FIFO[*Connection] // may have input
+	urgent     FIFO[*Connection] // have output that is too small to wait for the link
+	tasks      taskQueue
+	timers     taskQueue
+	sweeper    Task
 
 	allowance     int // wire bytes, as of the latest chargeLimiter
 	pieceSize     int
