@@ -22,6 +22,7 @@ relay and replaced a running edge. The remedy was a rotation: three restarts of 
 ## What remains
 
 - An HLS player's ticket is in its URLs and cannot be renewed. It keeps its relay through a replacement of the key, but not a later failover.
+  At first a later move of its segments failed too, so a scale-in would have dropped it. Its relay now signs a new ticket for the URIs at another relay.
 - Until the shared certificates are retired, the directory hands upgraded relays the old ticket secret, because old relays verify with it.
 
 ## Upgrades

@@ -63,6 +63,14 @@ func verifyClaim(keys *auth.Keys, encoded, stream string, now time.Time) (claim,
 	}, err
 }
 
+// getPortableTicket returns a ticket that other relays accept, also after a replacement of the ticket key.
+func (s *Server) getPortableTicket(current *session) string {
+	if _, err := s.Keys.VerifyTicket(current.ticket, current.feed.stream, s.Now()); err == nil {
+		return current.ticket
+	}
+	return current.claim.signTicket(s.Keys, current.feed.stream)
+}
+
 func (c claim) getAnchor() playlist.Anchor {
 	return playlist.Anchor{Variant: c.requested, Hash: c.requestedHash}
 }

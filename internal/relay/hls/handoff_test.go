@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -162,4 +163,23 @@ func TestBroadcasterCannotWriteIntoMultivariantPlaylist(t *testing.T) {
 	if text := string(m.render()); strings.Count(text, "CODECS=") != 1 || strings.Contains(text, "ENDLIST") {
 		t.Errorf("got\n%s", text)
 	}
+}
+
+func TestSessionMovesAfterTheTicketKeyIsReplaced(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "cloud-0", "cloud-1")
+	c.userAgent = "Lavf/59.27.100"
+	c.fill("edge-0", 0)
+	variant := c.join("cloud-0", "")[1]
+	before := c.play(variant, "cloud-0", 1)
+
+	c.keys.SetTicketKeys(auth.TicketKeys{Generation: 1, Secrets: [][]byte{[]byte("the key after a revocation")}})
+	c.publish(1)
+	c.play(variant, "cloud-0", 1)
+	c.fetch(strings.Replace(before[0], c.relays["cloud-0"].url, c.relays["cloud-1"].url, 1), http.StatusUnauthorized)
+	c.drain("cloud-0")
+	for range 50 { // the full holder is never a target, and each draw may exceed the budget
+		c.relays["edge-0"].sweep(0)
+	}
+	c.publish(1)
+	c.play(variant, "cloud-1", 1)
 }

@@ -44,6 +44,7 @@ func (s *Server) answerSteering(r *request, now instant) *response {
 	if current.matches(r) {
 		c = current.claim
 		current.steeredAt.Store(int64(now))
+		r.ticket = s.getPortableTicket(current) // the manifest names it only in other relays' URLs
 	} else if c, err = verifyClaim(s.Keys, r.ticket, r.stream, s.Now()); err != nil {
 		return refuseTicket(err)
 	}
