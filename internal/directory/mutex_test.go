@@ -91,7 +91,8 @@ func TestReplicaProcess(t *testing.T) {
 func startLoadedOrigin(b *testing.B, cluster *testCluster, hall string, stored topology.CheckpointID) *testNode {
 	var report topology.Report
 	for index := range targetStreamCount {
-		report.Streams = append(report.Streams, topology.StreamReport{Stream: fmt.Sprint("seller-", index), Epoch: 1, Show: 1})
+		name := fmt.Sprint("seller-", index)
+		report.Streams = append(report.Streams, topology.StreamReport{Stream: name, Epoch: 1, Show: 1})
 	}
 	origin := cluster.startOrigin(hall, 0)
 	startTask(b, func(ctx context.Context) {
@@ -99,7 +100,9 @@ func startLoadedOrigin(b *testing.B, cluster *testCluster, hall string, stored t
 			if sent := origin.GetCheckpoint(); sent != nil {
 				stored = sent.CheckpointID
 			}
-			report.Checkpoint = &topology.CheckpointReport{CheckpointID: stored, IsMergeable: true, ErasedVersion: stored.Version}
+			report.Checkpoint = &topology.CheckpointReport{
+				CheckpointID: stored, IsMergeable: true, ErasedVersion: stored.Version,
+			}
 			origin.report.Store(new(report))
 		}
 	})

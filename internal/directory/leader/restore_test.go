@@ -97,7 +97,7 @@ func TestRestoredDirectoryAdoptsRunningShowBeforeItIssuesEpochs(t *testing.T) {
 		}
 	}
 	if holder := f.state.Groups[0][0].Holder; f.now < 3*time.Second || holder == "" {
-		t.Fatalf("the first view comes after %v with holder %q, expected that all relays have time to register", f.now, holder)
+		t.Fatalf("the first view comes after %v with holder %q, expected that relays have time to register", f.now, holder)
 	}
 	f.setStoredInput(7, 2, 0)
 	f.reports[0].Checkpoint = &topology.CheckpointReport{CheckpointID: lostCheckpoint.CheckpointID}

@@ -103,7 +103,9 @@ type Tracker struct {
 
 // NewTracker returns a tracker for which every node that is alive has a new lease.
 func NewTracker(random *rand.Rand) *Tracker {
-	return &Tracker{Lock: scan.NoLock{}, sessions: map[string]*Session{}, streams: map[string]StreamTotal{}, random: random}
+	return &Tracker{
+		Lock: scan.NoLock{}, sessions: map[string]*Session{}, streams: map[string]StreamTotal{}, random: random,
+	}
 }
 
 // GetSession returns the session of node's current incarnation, or nil. The caller may modify only IsDisconnected.

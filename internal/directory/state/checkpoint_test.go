@@ -26,7 +26,8 @@ func applyCommands(t *testing.T, s *state.State, commands ...state.Command) (las
 
 func makeCheckpoint(t *testing.T, s *state.State, stored *topology.Checkpoint) *topology.Checkpoint {
 	t.Helper()
-	checkpoint, err := s.MakeCheckpoint(scan.NoLock{}, topology.CheckpointReport{CheckpointID: stored.GetID(), IsMergeable: true})
+	report := topology.CheckpointReport{CheckpointID: stored.GetID(), IsMergeable: true}
+	checkpoint, err := s.MakeCheckpoint(scan.NoLock{}, report)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -177,7 +178,8 @@ func TestOriginMergesChangesIntoTheWholeCheckpoint(t *testing.T) {
 	stored, largestCount := makeCheckpoint(t, s, nil), 0
 	for step := range 3 * state.KeptDeletionCount {
 		name := fmt.Sprint("seller-", random.IntN(4*state.KeptDeletionCount))
-		commands := []state.Command{{Open: &state.Open{Stream: name, TokenIssuedAt: int64(step + 1)}}, {DeleteRecordings: &name}}
+		open := &state.Open{Stream: name, TokenIssuedAt: int64(step + 1)}
+		commands := []state.Command{{Open: open}, {DeleteRecordings: &name}}
 		if step%7 == 0 {
 			commands = append(commands, state.Command{End: &state.End{Stream: name, RevokeAt: int64(step + 1)}})
 		}

@@ -47,7 +47,8 @@ func (sim *simulation) checkDeletions() {
 		for _, n := range sim.listStreamOrigins(d.stream) {
 			isDeleted := n.isUp() && n.origin.store.IsDeleted(key)
 			if d.isConfirmed && n.isUp() && !isDeleted && n.origin.checkpoints.CheckDeletions() == nil {
-				sim.addBreach(invariantDeletion, "%s would replay the deleted epoch %d of stream %q", n.getName(), d.epoch, d.stream)
+				sim.addBreach(invariantDeletion, "%s would replay the deleted epoch %d of stream %q",
+					n.getName(), d.epoch, d.stream)
 			}
 			isEverywhere = isEverywhere && isDeleted
 		}

@@ -183,5 +183,6 @@ func (s *repairServer) sendRecords(records []*store.Record, rate float64) {
 	wireSize := budget.GetWireSize(record.Size())
 	o.limiter.Charge(o.process.Now(), wireSize)
 	s.socket.Send(record, record.Size())
-	o.process.After(time.Duration(float64(wireSize)/rate*float64(time.Second)), func() { s.sendRecords(records[1:], rate) })
+	delay := time.Duration(float64(wireSize) / rate * float64(time.Second))
+	o.process.After(delay, func() { s.sendRecords(records[1:], rate) })
 }

@@ -62,7 +62,8 @@ func (f fileContent) checkOwner(clusterID string, shard int) error {
 	switch {
 	case f.Checkpoint == nil:
 	case f.Checkpoint.ClusterID != clusterID:
-		return fmt.Errorf("data_directory belongs to cluster %s, and key_directory to cluster %s", f.Checkpoint.ClusterID, clusterID)
+		return fmt.Errorf("data_directory belongs to cluster %s, and key_directory to cluster %s",
+			f.Checkpoint.ClusterID, clusterID)
 	case f.Shard != shard:
 		return fmt.Errorf("data_directory belongs to shard %d, and origin.shard is %d", f.Shard, shard)
 	}

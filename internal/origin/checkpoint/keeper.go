@@ -150,7 +150,8 @@ func (k *Keeper) CheckDeletions() error {
 	}
 	if current := k.Get(); current != nil && !current.OmittedDeletions.IsEmpty() {
 		return fmt.Errorf("the origin lacks the deletions of checkpoints %d to %d, which the directory has pruned and "+
-			"the peer hall has not supplied; see docs/recovery.md", current.OmittedDeletions.After+1, current.OmittedDeletions.Until)
+			"the peer hall has not supplied; see docs/recovery.md",
+			current.OmittedDeletions.After+1, current.OmittedDeletions.Until)
 	}
 	return nil
 }

@@ -17,7 +17,9 @@ const expiryRatio = 4
 
 // selectRetentionFloor returns the lowest file number to keep, or 0 to keep all. Files are oldest
 // first, and those above lastIndexedFile are always kept.
-func selectRetentionFloor(files []logFile, totalBytes int64, lastIndexedFile uint32, options Options, now time.Time) (floor uint32) {
+func selectRetentionFloor(
+	files []logFile, totalBytes int64, lastIndexedFile uint32, options Options, now time.Time,
+) (floor uint32) {
 	for _, file := range files {
 		isTooOld := options.RetainFor > 0 && now.Sub(file.modifiedAt) > options.RetainFor
 		isOverSize := options.RetainBytes > 0 && totalBytes > options.RetainBytes
@@ -60,7 +62,8 @@ func (s *Store) removeExpiredFiles(floor uint32) (err error) {
 		err = errors.Join(err, s.fileSystem.RemoveFile(file.getName()))
 	}
 	if previousFloor != 0 {
-		err = errors.Join(err, s.fileSystem.RemoveFile(fmt.Sprintf(floorNameFormat, min(previousFloor, floor), formatVersion)))
+		name := fmt.Sprintf(floorNameFormat, min(previousFloor, floor), formatVersion)
+		err = errors.Join(err, s.fileSystem.RemoveFile(name))
 	}
 	return err
 }

@@ -36,7 +36,8 @@ func Run(ctx context.Context, seed int64, options deterministic.Options) (failur
 	}
 	failures = chaos.ListFailures(result.Report)
 	if HasOperations(seed) { // a deletion or a restore can keep the broadcaster that a fault names off air
-		failures = slices.DeleteFunc(failures, func(failure string) bool { return strings.HasSuffix(failure, "had no target") })
+		hadNoTarget := func(failure string) bool { return strings.HasSuffix(failure, "had no target") }
+		failures = slices.DeleteFunc(failures, hadNoTarget)
 	}
 	failures = append(failures, result.BrokenInvariants...)
 	for _, limit := range result.Report.Limits {
