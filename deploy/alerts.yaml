@@ -31,7 +31,7 @@ groups:
         expr: up{job="vokalo"} == 0 or vokalo_ready == 0
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} is down or not ready. Its /readyz says why.", runbook: Replacing a node}
+        annotations: {summary: "{{ $labels.instance }} is down or not ready. Its /readyz says why.", runbook: A node is not ready}
       - alert: VokaloDiskFilling
         expr: predict_linear(vokalo_origin_disk_free_bytes[1h], 24 * 3600) < 0
         for: 30m

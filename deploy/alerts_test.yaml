@@ -60,9 +60,9 @@ tests:
         alertname: VokaloNodeDown
         exp_alerts:
           - exp_labels: {severity: ticket, job: vokalo, instance: e1}
-            exp_annotations: {summary: "e1 is down or not ready. Its /readyz says why.", runbook: Replacing a node}
+            exp_annotations: {summary: "e1 is down or not ready. Its /readyz says why.", runbook: A node is not ready}
           - exp_labels: {severity: ticket, job: vokalo, instance: e2}
-            exp_annotations: {summary: "e2 is down or not ready. Its /readyz says why.", runbook: Replacing a node}
+            exp_annotations: {summary: "e2 is down or not ready. Its /readyz says why.", runbook: A node is not ready}
       - {eval_time: 0m, alertname: VokaloBBRUnavailable}
       - eval_time: 1m
         alertname: VokaloBBRUnavailable

@@ -132,6 +132,14 @@ func getStatus(ctx context.Context, client *admin.Client, _ []string) (admin.Sta
 	return status, exitError{code: 1}
 }
 
+func newIncidentsCommand() *cobra.Command {
+	list := func(ctx context.Context, client *admin.Client, _ []string) ([]admin.Incident, error) {
+		return client.ListIncidents(ctx)
+	}
+	command := &cobra.Command{Use: "incidents", Short: "List past and active problems, with what they touched"}
+	return newAdminCommand(command, list, console.PrintIncidents)
+}
+
 func newDashboardCommand() *cobra.Command {
 	return newAdminCommand(&cobra.Command{Use: "dashboard", Short: "Print a link that signs in to the dashboard"},
 		func(ctx context.Context, client *admin.Client, _ []string) (map[string]string, error) {

@@ -37,7 +37,7 @@ func newRootCommand() *cobra.Command {
 	addGroup("Try it", newDemoCommand(), newUpCommand())
 	addGroup("Broadcast and watch", newPublishCommand(), newWatchCommand(), newReplayCommand())
 	addGroup("Run a cluster", newInitCommand(), newIssueKeysCommand(), newDirectoryCommand(), newOriginCommand(), newRelayCommand(), newCheckpointCommand(), newRotateKeysCommand(), newAddBackendKeyCommand())
-	addGroup("Operate a cluster", newStatusCommand(), newNodeGroupCommand(), newStreamCommand(), newSaleCommand(), newPolicyCommand(), newTrustCommand(), newShardCommand(), newExportCommand(), newTokenCommand(), newDashboardCommand())
+	addGroup("Operate a cluster", newStatusCommand(), newIncidentsCommand(), newNodeGroupCommand(), newStreamCommand(), newSaleCommand(), newPolicyCommand(), newTrustCommand(), newShardCommand(), newExportCommand(), newTokenCommand(), newDashboardCommand())
 	addGroup("Test and plan", newSimulateCommand(), newChaosCommand(), newSeedsCommand(), newVerifyCommand(), newPlanCommand())
 	root.AddCommand(newVersionCommand(), newLoadWorkerCommand(), newFloodWorkerCommand())
 	return root

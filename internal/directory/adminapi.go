@@ -106,6 +106,7 @@ func (s *server) newLeaderAdminHandler() http.Handler {
 		"GET /v1/streams/{name}/relays":        (*term).serveStreamRelays,
 		"DELETE /v1/streams/{name}/recordings": (*term).serveRecordingDeletion,
 		"GET /v1/streams/{name}/deletion":      (*term).serveDeletion,
+		"GET /v1/incidents":                    (*term).serveIncidents,
 		"GET /v1/history":                      (*term).serveHistory,
 		"GET /v1/policy":                       (*term).servePolicy,
 		"PATCH /v1/policy":                     (*term).servePolicyChange,
@@ -194,9 +195,10 @@ func (t *term) serveStreamEnd(request *http.Request) (any, error) {
 		return nil, err
 	}
 	t.logger.Info("stream ended by an operator", "stream", end.Stream, "epoch", result.Epoch, "revoked", end.RevokeAt != 0)
-	t.mutex.Lock()
-	t.events.Add(end.Stream, admin.Event{Time: time.Now().UTC(), Node: t.settings.ID, Message: "stream ended by an operator", Detail: fmt.Sprintf("epoch=%d revoked=%t", result.Epoch, end.RevokeAt != 0)})
-	t.mutex.Unlock()
+	t.journal.AddEvent(end.Stream, admin.Event{
+		Time: time.Now().UTC(), Node: t.settings.ID, Message: "stream ended by an operator",
+		Detail: fmt.Sprintf("epoch=%d revoked=%t", result.Epoch, end.RevokeAt != 0),
+	})
 	return t.serveStream(request)
 }
 

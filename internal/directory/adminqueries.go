@@ -71,7 +71,8 @@ func (t *term) describeNode(node *state.Node, slotCount int) admin.Node {
 			SubscriptionCount: report.Subscriptions, Limit: report.Limit, Reserved: sumReserved(report), Queued: report.QueuedRate,
 			DeliveryDelaySeconds: report.DeliveryDelay.Seconds(), AckBacklog: report.AckBacklog,
 			Repairing: report.Repairing && topology.FindFault(report.Faults, topology.FaultPeerUnreachable) == nil, DiskFreeBytes: report.DiskFree,
-			Faults: report.Faults, ClockOffsetSeconds: session.Clock.GetOffsetSeconds(time.Now(), now),
+			UnmovableViewerCount: report.UnmovableViewers,
+			Faults:               report.Faults, ClockOffsetSeconds: session.Clock.GetOffsetSeconds(time.Now(), now),
 		}
 	}
 	return described

@@ -99,14 +99,17 @@ func (t *term) serveStreamList(request *http.Request) (any, error) {
 }
 
 func (t *term) serveStream(request *http.Request) (any, error) {
+	name := request.PathValue("name")
+	incidents, events := t.journal.ListStreamIncidents(name), t.journal.ListEvents(name)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	name, now := request.PathValue("name"), t.getElapsed()
+	now := t.getElapsed()
 	if _, found := t.state.Streams[name]; !found {
 		return nil, fmt.Errorf("%w: stream %q", state.ErrNotFound, name)
 	}
 	stream := t.describeStream(name, new(t.findOriginlessShards(now)))
-	stream.Ingest, stream.Events = t.describeIngest(name, now), t.events.List(name)
+	stream.Ingest, stream.Events = t.describeIngest(name, now), events
+	stream.Incidents = incidents[:min(len(incidents), maxStreamIncidentCount)]
 	return stream, nil
 }
 
@@ -180,7 +183,7 @@ func (t *term) serveStreamRelays(request *http.Request) (any, error) {
 func (t *term) recordEvents(heartbeat *protocol.Heartbeat) {
 	for _, event := range heartbeat.Report.Events {
 		if _, found := t.state.Streams[event.Stream]; found {
-			t.events.Add(event.Stream, admin.Event{Time: event.Time, Node: heartbeat.NodeID, Warning: event.Warning, Message: event.Message, Detail: event.Detail})
+			t.journal.AddEvent(event.Stream, admin.Event{Time: event.Time, Node: heartbeat.NodeID, Warning: event.Warning, Message: event.Message, Detail: event.Detail})
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale/provider"
+	"github.com/vokalo-live/vokalo/internal/directory/health"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
@@ -52,6 +53,7 @@ type server struct {
 	webhooks       *webhook.Sender
 	certificate    *httpserver.Certificate // of the admin listener
 	peers          peerTable
+	journal        *health.Journal
 	sharedKeyUsers sharedKeyUsers
 
 	// mutex guards state and the soft state of every term. Only the Raft goroutine modifies state.
@@ -101,6 +103,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 		return err
 	}
 	s := &server{settings: settings, keys: keys, logger: logger, peerClient: protocol.NewHTTPClient(keys), state: state.New()}
+	s.journal = health.NewJournal(rand.Uint64())
 	defer s.peerClient.CloseIdleConnections()
 	if s.cloud, err = newProvider(settings.Directory.Cloud, keys.SignLaunchToken); err != nil {
 		return fmt.Errorf("directory.cloud: %w", err)
@@ -140,6 +143,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 		group.Go(func() error { return s.serveAdmin(ctx) })
 	}
 	group.Go(func() error { s.pollPeers(ctx); return nil })
+	group.Go(func() error { s.copyJournal(ctx); return nil })
 	group.Go(func() error { transport.Run(ctx); return nil })
 	group.Go(func() error { return s.runReplica(ctx) })
 	return group.Wait()

@@ -22,6 +22,7 @@ func (s *server) newNodeHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+pathRaft, s.requireRole(s.node, topology.RoleDirectory))
 	mux.Handle("GET "+pathReplica, s.requireRole(http.HandlerFunc(s.serveReplicaStatus), topology.RoleDirectory))
+	mux.Handle("POST "+pathJournal, s.requireRole(http.HandlerFunc(s.serveJournal), topology.RoleDirectory))
 	mux.Handle("/v1/", s.requireRole(s.requireAdminToken(s.newLeaderAdminHandler()), topology.RoleDirectory))
 	mux.Handle("POST "+protocol.PathHeartbeat,
 		s.requireRole(adaptNodeCall(s, (*term).handleHeartbeat), topology.RoleRelay, topology.RoleOrigin))
@@ -177,6 +178,7 @@ func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbea
 		}
 	}
 	t.addDuplicateFault(heartbeat)
+	t.recordPause(heartbeat)
 	reply, encodeCheckpoint, err := t.answerHeartbeat(ctx, peer.Role, heartbeat)
 	if reply.Activated {
 		t.sharedKeyUsers.recordCall(heartbeat.NodeID, peer)

@@ -58,6 +58,9 @@ func (t *term) runObservers(ctx context.Context) {
 		case <-ticker.C:
 		}
 		status := t.getStatus()
+		if status.Partial {
+			continue
+		}
 		t.mutex.Lock()
 		t.history.AddSample(time.Now().UTC().Truncate(time.Millisecond), status)
 		t.mutex.Unlock()

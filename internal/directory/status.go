@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"maps"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -27,17 +28,18 @@ func (t *term) getStatus() admin.Status {
 	if t.autoscaler != nil {
 		status.Autoscaler = new(t.autoscaler.Status())
 	}
+	cluster := t.observeHealth(&status)
 	counts := t.countStreams()
+	if status.Partial {
+		counts.expiresAt = 0
+	}
 	status.StreamCount, status.QueuedStreamCount = counts.openCount, counts.queuedCount
 	status.StalledViewerCount = counts.stalledViewerCount
-	changes := t.timeline.Update(time.Now(), health.ListProblems(t.observeHealth(&status)))
+	now := time.Now()
+	changes := t.timeline.Update(now, health.ListProblems(cluster))
 	status.SetProblems(changes.Active)
-	for _, problem := range changes.Started {
-		t.logger.Warn("problem started", "kind", problem.Kind, "node", problem.Node, "summary", problem.Summary)
-	}
-	for _, problem := range changes.Ended {
-		t.logger.Info("problem ended", "kind", problem.Kind, "node", problem.Node, "since", problem.Since)
-	}
+	t.recordChanges(changes, now)
+	status.RecentIncidents = t.listRecentIncidents(now)
 	return status
 }
 
@@ -111,6 +113,9 @@ func (t *term) addNode(status *admin.Status, node *state.Node, now time.Duration
 		tier.SealedCount++
 	}
 	session := t.tracker.GetSession(node)
+	if node.Alive && !session.HasStreams() && now < leader.FirstLeaseDuration {
+		status.Partial = true
+	}
 	if !t.isLive(node, now) || node.State == topology.StateSealed {
 		return
 	}
@@ -134,6 +139,7 @@ func (t *term) addNode(status *admin.Status, node *state.Node, now time.Duration
 		tier.Limit += min(report.Limit, sumReserved(report))
 	}
 	if node.Role == topology.RoleRelay {
+		status.CDNViewerCount += int(math.Round(report.GetCDN().Viewers))
 		status.Demand += sumReserved(report) + report.Deficit + report.QueuedRate + report.GetCDN().Rate
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // term is one period of leadership. Its proposals fail once the Raft term has changed, so a decision that was made from
@@ -33,7 +34,8 @@ type term struct {
 	// server.mutex guards these.
 	tracker *leader.Tracker
 	history admin.History
-	events  health.EventStore
+	// reportedPauses has the latest pause of each node that the journal has.
+	reportedPauses map[string]topology.Pause
 	// contestedAt has, by node, the time at which a second process was last heard.
 	contestedAt map[string]time.Duration
 
@@ -45,6 +47,8 @@ type term struct {
 func (s *server) newTerm(number uint64) *term {
 	t := &term{server: s, number: number, startedAt: time.Now(), tracker: leader.NewTracker(newRandom())}
 	t.tracker.Lock = &s.mutex
+	t.reportedPauses = map[string]topology.Pause{}
+	t.timeline.Resume(s.journal.ListIncidents(), t.startedAt.Add(leader.FirstLeaseDuration))
 	t.contestedAt = map[string]time.Duration{}
 	if s.cloud != nil {
 		t.autoscaler = autoscale.NewController(newScalingSettings(s.settings.Directory.Cloud), observe.State{Observer: t.observeCluster, Execute: t.execute}, s.cloud, s.logger)

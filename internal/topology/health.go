@@ -38,6 +38,12 @@ func FindFault(faults []Fault, kinds ...FaultKind) *Fault {
 	return nil
 }
 
+// Pause is a time in which a node's process did not run.
+type Pause struct {
+	EndedAt  int64         `json:"ended_at"` // Unix milliseconds
+	Duration time.Duration `json:"duration"`
+}
+
 // IngestReport is what a gateway knows of one stream's broadcaster. A zero measurement is unknown.
 type IngestReport struct {
 	Epoch uint32 `json:"epoch,omitempty"`

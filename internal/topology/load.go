@@ -54,6 +54,7 @@ type Report struct {
 
 	WallTime int64   `json:"wall_time,omitempty"` // Unix milliseconds
 	Faults   []Fault `json:"faults,omitempty"`
+	Pause    *Pause  `json:"pause,omitempty"` // the latest, while it is recent
 	// Events are those since the previous heartbeat. They are lost with a heartbeat that no leader answers.
 	Events []StreamEvent `json:"events,omitempty"`
 

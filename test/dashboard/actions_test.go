@@ -7,7 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
@@ -46,7 +50,7 @@ func TestAnnounceAndRemoveSale(t *testing.T) {
 		}
 		f.page.saveScreenshot("sale-form")
 		f.page.clickButton("sale-dialog", "Review")
-		f.page.waitForText("confirmation", fmt.Sprintf(`1 Mar %d, 20:00 GMT\+9, for 2,000,000 viewers`, year))
+		f.page.waitForText("confirmation", fmt.Sprintf(`1 Mar %d, 20:00 GMT\+9, for 2,000,000 viewers. The autoscaler is off`, year))
 		f.page.clickButton("confirmation", "Announce")
 	}
 	announce("no spaces")
@@ -90,4 +94,24 @@ func TestFindAndEndBroadcast(t *testing.T) {
 	if publishers[4].hasExited.Load() {
 		t.Error("another publisher has stopped")
 	}
+}
+
+func TestSentActionCannotBeCancelledAndKeepsItsTarget(t *testing.T) {
+	f := startFixture(t, 1, func(options *cluster.Options) { options.Scenario.Topology.Directory.Replicas = 1 })
+	publisher := f.startPublisher("small")
+	f.page.waitForText("stream", `^small live`)
+	f.startPublisher("popular")
+	f.startViewers("popular", 1)
+	f.page.waitForText("streams", `popular\s+live\s+1\s+small`)
+	f.page.clickButton("stream", "End broadcast")
+	f.page.waitForText("confirmation", `End the broadcast of small\?`)
+
+	resume := f.FindNode("directory-1").Pause()
+	f.page.clickButton("confirmation", "End broadcast")
+	f.page.clickButton("confirmation", "Cancel")
+	harness.RequireNoError(t, chromedp.Do(f.page.tab, chromedp.KeyEvent(kb.Escape)))
+	f.page.waitForText("confirmation-result", "can no longer be cancelled")
+	resume()
+	f.page.waitForText("confirmation", "^$")
+	harness.WaitUntil(t, "the publisher is stopped", publisher.hasExited.Load)
 }

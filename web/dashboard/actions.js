@@ -14,6 +14,7 @@ import { formatQuantity, getElement, getInput } from "./elements.js";
 
 const dialog = /** @type {HTMLDialogElement} */ (getElement("confirmation"));
 const acceptButton = getInput("confirmation-accept");
+const cancelButton = getInput("confirmation-cancel");
 /** Dispatches "change" after each action that has succeeded. */
 export const actionEvents = new EventTarget();
 
@@ -22,9 +23,18 @@ function showResult(text, severity = "") {
   Object.assign(getElement("confirmation-result"), { textContent: text, className: severity });
 }
 
+/** A request that has been sent cannot be taken back, so its dialog stays open until it is answered.
+ * @param {boolean} isPending */
+function setPending(isPending) {
+  acceptButton.disabled = isPending;
+  cancelButton.disabled = isPending;
+  dialog.setAttribute("closedby", isPending ? "none" : "closerequest");
+}
+
 /** @param {Action} action */
 async function performAction(action) {
-  acceptButton.disabled = true;
+  setPending(true);
+  showResult("Sent. It can no longer be cancelled; waiting for the directory…");
   try {
     const { warning } = await action.perform(getInput("confirmation-checkbox").checked);
     actionEvents.dispatchEvent(new Event("change"));
@@ -34,12 +44,12 @@ async function performAction(action) {
     }
     showResult(`Done, with a warning: ${warning}`, "warning");
     acceptButton.hidden = true;
-    getElement("confirmation-cancel").textContent = "Close";
+    cancelButton.textContent = "Close";
   } catch (error) {
     const isRefused = error instanceof ApiError && error.status < 500;
     showResult(isRefused ? `Refused: ${error.message}` : "The directory did not confirm this. It may still take effect; check before you repeat it.", "bad");
   } finally {
-    acceptButton.disabled = false;
+    setPending(false);
   }
 }
 
@@ -50,7 +60,7 @@ export function confirmAction(action) {
   getElement("confirmation-label").textContent = action.option ?? "";
   getElement("confirmation-option").hidden = !action.option;
   getInput("confirmation-checkbox").checked = false;
-  getElement("confirmation-cancel").textContent = "Cancel";
+  cancelButton.textContent = "Cancel";
   Object.assign(acceptButton, { textContent: action.verb, hidden: false, onclick: () => performAction(action) });
   showResult("");
   dialog.showModal();
@@ -80,4 +90,5 @@ export function confirmEnd({ name, viewer_count: viewerCount }) {
   });
 }
 
-getElement("confirmation-cancel").onclick = () => dialog.close();
+cancelButton.onclick = () => dialog.close();
+dialog.oncancel = () => !cancelButton.disabled; // for browsers without the attribute closedby

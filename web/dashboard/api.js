@@ -10,9 +10,12 @@
  * @typedef {{target_count: number, needed_count: number, quota: number, measured_boot_count: number,
  *   booting?: {id: string, ready_in_ns: number}[], last_action?: string, last_action_at?: string}} Autoscaler
  * @typedef {{kind: string, severity: string, node?: string, summary: string, effect: string, runbook: string, since?: string}} Problem
+ * @typedef {Problem & {until?: string, viewer_count: number, stream_count: number,
+ *   streams?: {name: string, duties: string[], viewer_count?: number}[]}} Incident
  * @typedef {{id: string, address: string, admin_url?: string, phase: string}} Replica
  * @typedef {Load & {health: string, problems: Problem[], replicas: Replica[], leader: string, term: number, shard_count: number,
- *   stalled_viewer_count: number, queued_stream_count: number, ready: boolean, not_ready_reason?: string, autoscaler?: Autoscaler}} Status
+ *   stalled_viewer_count: number, queued_stream_count: number, ready: boolean, not_ready_reason?: string,
+ *   partial?: boolean, cdn_viewer_count: number, autoscaler?: Autoscaler}} Status
  * @typedef {{viewer_count: number, broadcaster_count: number, encoder_count: number, limit: number, reserved: number,
  *   ack_backlog: number, disk_free_bytes?: number}} Report
  * @typedef {{id: string, tier: string, region?: string, hall?: string, shard: number, state: string, live: boolean,
@@ -21,7 +24,8 @@
  *   silence_s?: number, ack_backlog: number}} Ingest
  * @typedef {{time: string, node: string, warning?: boolean, message: string, detail?: string}} StreamEvent
  * @typedef {{name: string, epoch: number, state: string, shard: number, viewer_count: number,
- *   holders: {slot: string, node: string, token: number}[], ingest?: Ingest, events?: StreamEvent[]}} Stream
+ *   holders: {slot: string, node: string, token: number}[], ingest?: Ingest, events?: StreamEvent[],
+ *   incidents?: Incident[]}} Stream
  * @typedef {{streams: Stream[], match_count: number, next?: string}} StreamPage
  * @typedef {{node: string, tier: string, region?: string, viewer_count: number, parent_rate: number}} StreamRelay
  * @typedef {{id: string, stream: string, opens: string, ends: string, expected_viewers: number, warning?: string}} Sale

@@ -2,7 +2,7 @@
 
 import { confirmDrain, confirmUndrain } from "./actions.js";
 import { sumBy } from "./api.js";
-import { createButton, createElement, createPager, createTable, formatCount, formatShare, formatSI, getInput, setContent } from "./elements.js";
+import { createButton, createElement, createPager, createTable, formatCount, formatQuantity, formatShare, formatSI, getInput, setContent } from "./elements.js";
 
 /** @typedef {import("./api.js").ClusterNode} ClusterNode */
 
@@ -90,7 +90,12 @@ function createNodeRow(node) {
   const action = node.hall ? "" : { active: createButton("Drain", () => confirmDrain(node)), draining: createButton("Undrain", () => confirmUndrain(node)) }[node.state] ?? "";
   const formatField = (/** @type {"viewer_count" | "broadcaster_count"} */ field) => (node.live ? formatCount(node.last_report?.[field] ?? 0) : "–");
   const location = node.hall ? `hall ${node.hall}, shard ${node.shard}` : `${node.tier} ${node.region ?? ""}`;
-  return [node.id, location, state, node.hall ? "–" : formatField("viewer_count"), formatField("broadcaster_count"), formatReserved([node]), action];
+  const viewers = node.hall ? "–" : formatField("viewer_count");
+  const encoderCount = node.live ? node.last_report?.encoder_count : 0;
+  // An encoder stays on its relay when another one is its gateway, so it is shown where a phone shows it too.
+  const encoders = encoderCount ? [createElement("span", "warning", `, ${formatQuantity(encoderCount, "encoder")}`)] : [];
+  const stateCell = createElement("span", "", state, ...encoders);
+  return [node.id, location, stateCell, viewers, formatField("broadcaster_count"), formatReserved([node]), action];
 }
 
 /** Lists the nodes that match the search: an exact match, those that need attention, and then the rest by name. @param {number} index */

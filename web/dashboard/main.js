@@ -6,6 +6,7 @@ import { ApiError, callApi, fetchStatus, getOtherHost, hasToken, storeToken } fr
 import { createCharts } from "./charts.js";
 import { getElement, getInput } from "./elements.js";
 import { renderFleet, showNodePage } from "./fleet.js";
+import { renderIncidents } from "./incidents.js";
 import { renderHealth, renderProblems, setBadge } from "./problems.js";
 import { renderSales } from "./sales.js";
 import { refreshStreams } from "./streams.js";
@@ -13,6 +14,7 @@ import { renderAutoscaler, renderReplicas, renderTotals } from "./summary.js";
 
 const STATUS_INTERVAL_MS = 500;
 const DETAILS_INTERVAL_MS = 1000;
+const INCIDENTS_INTERVAL_MS = 5000;
 const MIN_PAUSE_MS = 200;
 /** Figures are marked as stale at these ages, whether or not a request has failed yet. */
 const MAX_STATUS_AGE_MS = 2500;
@@ -57,9 +59,9 @@ async function pollHistory() {
 
 async function pollDetails() {
   const [nodes, sales] = await Promise.all([callApi("nodes"), callApi("sales")]);
-  if (status) {
+  if (status && !status.partial) {
     renderFleet(nodes, status);
-    renderSales(sales);
+    renderSales(sales, Boolean(status.autoscaler));
     await refreshStreams(nodes);
     detailsAt = Date.now();
   }
@@ -86,13 +88,15 @@ function showFreshness() {
   }
   const isStatusStale = Boolean(outageProblems) || Date.now() - statusAt > MAX_STATUS_AGE_MS;
   const isStale = isStatusStale || Date.now() - detailsAt > MAX_DETAILS_AGE_MS;
-  getElement("main").classList.toggle("stale", isStale);
+  getElement("main").classList.toggle("stale", isStale || Boolean(status?.partial));
   if (isStatusStale) {
     setBadge(outageProblems?.length ? "Critical: no leader" : "No current data", "bad");
     renderProblems(outageProblems ?? []);
     getElement("leader").textContent = "";
     const age = status ? `The figures below are stale, from ${new Date(statusAt).toLocaleTimeString("en-GB")}. ` : "";
     showError(`${age}No directory leader answers; trying every replica. Viewers do not depend on it.`);
+  } else if (status?.partial) {
+    showError("A new leader is collecting the nodes' reports. The figures below are from before.");
   } else {
     showError(isStale ? "The nodes and streams below are stale: they load slowly." : "");
   }
@@ -120,7 +124,9 @@ async function pollStatus() {
     [status, statusAt, outageProblems] = [latest, Date.now(), undefined];
     getElement("leader").textContent = `Leader ${status.leader}, term ${status.term}${getOtherHost() && `; moved to ${getOtherHost()}`}`;
     renderHealth(status);
-    renderTotals(status);
+    if (!status.partial) {
+      renderTotals(status);
+    }
     renderAutoscaler(status.autoscaler);
     renderReplicas(status);
     if (isFirst) {
@@ -189,3 +195,4 @@ setInterval(showFreshness, MIN_PAUSE_MS);
 runPoller(pollStatus, hasToken, STATUS_INTERVAL_MS);
 runPoller(pollDetails, () => Boolean(status), DETAILS_INTERVAL_MS);
 runPoller(pollHistory, () => Boolean(status), DETAILS_INTERVAL_MS);
+runPoller(async () => renderIncidents(await callApi("incidents")), () => Boolean(status), INCIDENTS_INTERVAL_MS);

@@ -8,6 +8,7 @@ import { createButton, createElement, formatDate, formatQuantity, getElement, ge
 
 const MAX_SALE_COUNT = 100;
 const dialog = /** @type {HTMLDialogElement} */ (getElement("sale-dialog"));
+let hasAutoscaler = false;
 
 /** @param {Sale} sale */
 function createSale({ id, stream, opens, expected_viewers: viewerCount, warning }) {
@@ -21,8 +22,9 @@ function createSale({ id, stream, opens, expected_viewers: viewerCount, warning 
     createElement("p", "", formatDate(opens), createElement("span", "muted", ` · ${id}`)), ...(warning ? [createElement("p", "warning", warning)] : []));
 }
 
-/** @param {Sale[]} sales in order of opening */
-export function renderSales(sales) {
+/** @param {Sale[]} sales in order of opening @param {boolean} isAutoscalerOn */
+export function renderSales(sales, isAutoscalerOn) {
+  hasAutoscaler = isAutoscalerOn;
   const current = sales.filter((sale) => Date.parse(sale.ends) > Date.now());
   const remainder = current.length > MAX_SALE_COUNT ? `and ${current.length - MAX_SALE_COUNT} later` : "";
   setContent("sales", ...current.slice(0, MAX_SALE_COUNT).map(createSale), createElement("p", "muted", current.length > 0 ? remainder : "No sale is announced."));
@@ -45,10 +47,11 @@ function reviewSale(event) {
   }
   const bitrate = readCount("sale-bitrate");
   const sale = { stream: getInput("sale-stream").value.trim(), opens, ends, expected_viewers: readCount("sale-viewers"), bitrates: bitrate > 0 ? [bitrate] : [] };
+  const rental = hasAutoscaler ? "Cloud relays are rented for it about 100 s earlier." : "The autoscaler is off, so no relay is rented for it.";
   dialog.close();
   confirmAction({
     title: `Announce a sale on ${sale.stream}?`, verb: "Announce", perform: () => callApi("sales", "POST", sale),
-    text: `It opens on ${formatDate(opens.getTime())}, for ${formatQuantity(sale.expected_viewers, "viewer")}. Cloud relays are rented for it about 100 s earlier.`,
+    text: `It opens on ${formatDate(opens.getTime())}, for ${formatQuantity(sale.expected_viewers, "viewer")}. ${rental}`,
   });
 }
 

@@ -3,6 +3,7 @@
 import { confirmEnd } from "./actions.js";
 import { ApiError, callApi } from "./api.js";
 import { createButton, createElement, createPager, createTable, formatClock, formatCount, formatQuantity, formatRate, formatSeconds, formatSI, getElement, getInput, setContent } from "./elements.js";
+import { createStreamIncident } from "./incidents.js";
 
 /** @typedef {import("./api.js").Stream} Stream @typedef {import("./api.js").ClusterNode} ClusterNode */
 
@@ -11,7 +12,7 @@ const LONG_KEYFRAME_INTERVAL_SECONDS = 4.1;
 /** @type {Record<string, string>} */
 const STATE_SEVERITIES = { live: "good", interrupted: "warning", queued: "warning", no_origin: "bad" };
 
-/** "" follows the first stream of the list. */
+/** "" selects the first stream of the next list. The panel then stays on it, so that its button keeps its target. */
 let selectedName = "";
 /** The parameter "after" of each page before this one, and of this one. */
 let cursors = [""];
@@ -92,7 +93,9 @@ function renderStream(stream, relays) {
     `, epoch ${stream.epoch}, shard ${stream.shard}, ${formatQuantity(stream.viewer_count, "viewer")}`);
   setContent("stream",
     createElement("div", "toolbar", title, ...(stream.state === "ended" ? [] : [createButton("End broadcast", () => confirmEnd(stream))])),
-    createIngest(stream.ingest), createLevel("Events", (stream.events ?? []).map(createEvent), "events"),
+    createIngest(stream.ingest),
+    createLevel("Node problems", (stream.incidents ?? []).map(createStreamIncident), "events"),
+    createLevel("Events", (stream.events ?? []).map(createEvent), "events"),
     createLevel("Origins", origins), createLevel(`Holders (${holders.length})`, holders), createLevel(`Relays (${carriers.length})`, carriers));
 }
 
@@ -120,6 +123,7 @@ export async function refreshStreams(nodes) {
     return;
   }
   renderList(page);
+  selectedName = details?.[0].name ?? "";
   if (details) {
     renderStream(...details);
   } else {

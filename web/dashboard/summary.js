@@ -20,8 +20,10 @@ export function renderTotals(status) {
   const [delay, stalledCount] = [getWorstDelay(status), status.stalled_viewer_count];
   const queuedSellerCount = Math.max(sumField("queued_broadcaster_count"), status.queued_stream_count);
   const delaySeverity = delay > DELAY_LIMIT_SECONDS ? "bad" : delay > DELAY_WARNING_SECONDS ? "warning" : "";
+  const overflow = status.cdn_viewer_count > 0 ? `, and about ${formatCount(status.cdn_viewer_count)} on the CDN` : "";
+  const audience = stalledCount > 0 ? `${formatCount(stalledCount)} without video` : `on ${formatQuantity(status.stream_count, "stream")}`;
   setContent("totals",
-    createTotal("Viewers", formatCount(sumField("viewer_count")), stalledCount > 0 ? `${formatCount(stalledCount)} without video` : `on ${formatQuantity(status.stream_count, "stream")}`, stalledCount > 0 ? "warning" : ""),
+    createTotal("Viewers", formatCount(sumField("viewer_count")), audience + overflow, stalledCount > 0 ? "warning" : ""),
     createTotal("Queued viewers", formatCount(sumField("queued_viewer_count")), formatRate(sumField("queued")), sumField("queued_viewer_count") > 0 ? "warning" : ""),
     createTotal("Broadcasters", formatCount(sumField("broadcaster_count")), `${formatCount(queuedSellerCount)} queued`, queuedSellerCount > 0 ? "warning" : ""),
     createTotal("Demand", formatRate(status.demand), `${formatShare(status.demand, sumField("limit"))} of capacity`, status.demand > sumField("limit") ? "warning" : ""),

@@ -23,7 +23,7 @@ type Problem struct {
 	Effect  string `json:"effect"`
 	// Runbook is a heading of docs/runbook.md.
 	Runbook string `json:"runbook"`
-	// Since is when the present leader first saw the problem.
+	// Since is when a leader first saw the problem.
 	Since time.Time `json:"since,omitzero"`
 }
 

@@ -4,6 +4,7 @@ package admin
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
@@ -23,8 +24,12 @@ const (
 type Status struct {
 	Health Severity `json:"health"`
 	// Problems is in descending order of severity, with each kind contiguous.
-	Problems  []Problem `json:"problems"`
-	ClusterID string    `json:"cluster_id"`
+	Problems []Problem `json:"problems"`
+	// RecentIncidents are the latest few problems that ended within the last hour.
+	RecentIncidents []Incident `json:"recent_incidents,omitempty"`
+	// Partial is true while a new leader lacks some nodes' reports, so that the totals are too low.
+	Partial   bool   `json:"partial,omitempty"`
+	ClusterID string `json:"cluster_id"`
 	// Leader is the node ID of the directory leader.
 	Leader     string `json:"leader"`
 	Term       uint64 `json:"term"`
@@ -41,8 +46,10 @@ type Status struct {
 	// QueuedStreamCount is the number of streams in StreamQueued, which StreamCount leaves out.
 	QueuedStreamCount int `json:"queued_stream_count"`
 	// StalledViewerCount is the audience of the streams in StreamInterrupted or StreamNoOrigin.
-	StalledViewerCount int       `json:"stalled_viewer_count"`
-	Replicas           []Replica `json:"replicas"`
+	StalledViewerCount int `json:"stalled_viewer_count"`
+	// CDNViewerCount estimates the viewers whom the CDN serves. Tiers leaves them out.
+	CDNViewerCount int       `json:"cdn_viewer_count"`
+	Replicas       []Replica `json:"replicas"`
 	// Demand is the reserved plus queued rate of all live relays, at the requested renditions.
 	Demand float64 `json:"demand"`
 	// Autoscaler is nil when no cloud provider is configured.
@@ -118,14 +125,16 @@ func (n *Node) IsInService() bool { return n.State == StateActive || n.State == 
 
 // Report is a node's latest heartbeat.
 type Report struct {
-	AgeSeconds        float64 `json:"age_s"`
-	ViewerCount       int     `json:"viewer_count"`
-	BroadcasterCount  int     `json:"broadcaster_count"`
-	EncoderCount      int     `json:"encoder_count"` // RTMP and HTTP POST connections, which cannot be handed off
-	SubscriptionCount int     `json:"subscription_count"`
-	Limit             float64 `json:"limit"`
-	Reserved          float64 `json:"reserved"`
-	Queued            float64 `json:"queued"`
+	AgeSeconds       float64 `json:"age_s"`
+	ViewerCount      int     `json:"viewer_count"`
+	BroadcasterCount int     `json:"broadcaster_count"`
+	EncoderCount     int     `json:"encoder_count"` // RTMP and HTTP POST connections, which cannot be handed off
+	// UnmovableViewerCount is the HLS players that follow no handoff, and so keep a draining relay from sealing.
+	UnmovableViewerCount int     `json:"unmovable_viewer_count,omitempty"`
+	SubscriptionCount    int     `json:"subscription_count"`
+	Limit                float64 `json:"limit"`
+	Reserved             float64 `json:"reserved"`
+	Queued               float64 `json:"queued"`
 
 	DeliveryDelaySeconds float64 `json:"delivery_delay_s"`
 	AckBacklog           int     `json:"ack_backlog"`         // segments
@@ -135,6 +144,18 @@ type Report struct {
 	Faults []topology.Fault `json:"faults,omitempty"`
 	// ClockOffsetSeconds is how far the node's clock is ahead of the leader's.
 	ClockOffsetSeconds *float64 `json:"clock_offset_s,omitempty"`
+}
+
+// DescribeUnmovableClients names the clients that no handoff moves, or returns "" if there are none.
+func (r *Report) DescribeUnmovableClients() string {
+	var counts []string
+	if r.EncoderCount > 0 {
+		counts = append(counts, fmt.Sprintf("RTMP or POST encoders: %d", r.EncoderCount))
+	}
+	if r.UnmovableViewerCount > 0 {
+		counts = append(counts, fmt.Sprintf("basic HLS players: %d", r.UnmovableViewerCount))
+	}
+	return strings.Join(counts, ", ")
 }
 
 // The values of Stream.State.
@@ -162,9 +183,10 @@ type Stream struct {
 	// ViewerCount is the sum of the relays' reports, which are up to about 4 s old.
 	ViewerCount int `json:"viewer_count"`
 
-	// Ingest and Events are absent in a list. Events has the latest first.
-	Ingest *Ingest `json:"ingest,omitempty"`
-	Events []Event `json:"events,omitempty"`
+	// Ingest, Incidents and Events are absent in a list. The latter two have the latest first.
+	Incidents []Incident `json:"incidents,omitempty"`
+	Ingest    *Ingest    `json:"ingest,omitempty"`
+	Events    []Event    `json:"events,omitempty"`
 }
 
 // Ingest is a stream's input, as its gateway measures it. A measurement that is absent is unknown.

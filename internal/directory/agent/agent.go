@@ -15,6 +15,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -128,11 +129,18 @@ func (a *Agent) Run(ctx context.Context, reporter topology.Reporter) error {
 	defer cancel()
 	workers.Go(func() { a.runCacheWriter(ctx) })
 	workers.Go(func() { a.runTicketKeyWriter(ctx) })
+	var pauses diagnosis.PauseMonitor
+	workers.Go(func() { pauses.Run(ctx) })
+	reportWithPause := func(includeStreams bool) topology.Report {
+		report := reporter(includeStreams)
+		report.Pause = pauses.Check(time.Now())
+		return report
+	}
 	results := make(chan attemptResult)
 	for ctx.Err() == nil {
 		// A round's attempts are cancelled when it ends.
 		roundContext, cancelRound := context.WithCancel(ctx)
-		err := a.runRound(ctx, reporter, results, func(attempt Attempt) {
+		err := a.runRound(ctx, reportWithPause, results, func(attempt Attempt) {
 			workers.Go(func() { a.client.sendHeartbeat(roundContext, attempt, results) })
 		})
 		cancelRound()

@@ -28,8 +28,8 @@ type EventStore struct {
 	eventCount int
 }
 
-// Add ignores an event that it already has, since a heartbeat can arrive twice.
-func (s *EventStore) Add(stream string, event admin.Event) {
+// Add reports whether event is new. A heartbeat can arrive twice.
+func (s *EventStore) Add(stream string, event admin.Event) (isNew bool) {
 	element := s.byStream[stream]
 	if element == nil {
 		if s.byStream == nil {
@@ -43,7 +43,7 @@ func (s *EventStore) Add(stream string, event admin.Event) {
 	removedIndex, sameCount := 0, 0
 	for index, other := range slices.Backward(entry.events) {
 		if other == event {
-			return
+			return false
 		} else if other.Message == event.Message {
 			if sameCount++; sameCount == maxEventsPerMessage {
 				removedIndex = index
@@ -60,6 +60,7 @@ func (s *EventStore) Add(stream string, event admin.Event) {
 		delete(s.byStream, oldest.stream)
 		s.eventCount -= len(oldest.events)
 	}
+	return true
 }
 
 // List returns a copy of stream's events, the latest first.

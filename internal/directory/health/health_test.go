@@ -15,14 +15,14 @@ import (
 )
 
 // The indexes of newCluster's nodes.
-const originA, originB, edge = 0, 1, 2
+const originA, originB, edge, central = 0, 1, 2, 3
 
 func newCluster() Cluster {
 	cluster := Cluster{Status: &admin.Status{ShardCount: 1, Autoscaler: &autoscale.Status{Quota: 4}, Tiers: map[string]admin.Tier{"origin": {LiveCount: 2}}}}
 	for _, id := range []string{"d1", "d2", "d3"} {
 		cluster.Status.Replicas = append(cluster.Status.Replicas, admin.Replica{ID: id, Phase: admin.PhaseCaughtUp, ClockOffsetSeconds: new(0.0)})
 	}
-	for _, node := range []admin.Node{{ID: "a0", Hall: "a"}, {ID: "b0", Hall: "b"}, {ID: "edge"}} {
+	for _, node := range []admin.Node{{ID: "a0", Hall: "a"}, {ID: "b0", Hall: "b"}, {ID: "edge"}, {ID: "central"}} {
 		node.State, node.Live, node.LastReport = admin.StateActive, true, &admin.Report{ClockOffsetSeconds: new(-0.3)}
 		cluster.Nodes = append(cluster.Nodes, node)
 	}
@@ -48,7 +48,12 @@ func TestListProblems(t *testing.T) {
 	}{
 		{"healthy", "", func(*Cluster) {}},
 		{"silent relay", "relay_down:edge", func(c *Cluster) { c.Nodes[edge].Live = false }},
-		{"stopped after its drain", "", func(c *Cluster) { c.Nodes[edge].Live, c.Nodes[edge].State = false, admin.StateSealed }},
+		{"stopped after its drain", "relay_stopped:edge", func(c *Cluster) { c.Nodes[edge].Live, c.Nodes[edge].State = false, admin.StateSealed }},
+		{"scaled in", "", func(c *Cluster) { c.Nodes[edge].Tier, c.Nodes[edge].State = "cloud", admin.StateSealed }},
+		{"every relay drains", "no_relay: drain_waiting:edge", func(c *Cluster) {
+			c.Nodes[edge].State, c.Nodes[central].State = admin.StateDraining, admin.StateDraining
+			c.Nodes[edge].LastReport.UnmovableViewerCount = 1
+		}},
 		{"booting", "", func(c *Cluster) { c.Nodes[edge] = admin.Node{ID: "auto-1", State: admin.StateOrdered} }},
 		{"new leader", "", func(c *Cluster) {
 			c.IsNewTerm, c.UnheldGroupCount = true, topology.GroupCount

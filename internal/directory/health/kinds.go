@@ -22,6 +22,10 @@ const (
 	KindOutOfSync         = "origin_out_of_sync"
 	KindNoHolder          = "no_holder"
 	KindRelayDown         = "relay_down"
+	KindNoRelay           = "no_relay"
+	KindRelayStopped      = "relay_stopped"
+	KindDrainWaiting      = "drain_waiting"
+	KindNodePaused        = "node_paused" // only of incidents: a node reports a pause when it is over
 	KindDeliveryLate      = "delivery_late"
 	KindAcksWaiting       = "acks_waiting"
 	KindClockSkew         = "clock_skew"
@@ -53,6 +57,7 @@ var Kinds = []Kind{
 	{string(topology.FaultDiskFull), critical, 0, "The shard stores and acknowledges nothing, and admits no new broadcast. Live video continues.", "The disk is filling"},
 	{string(topology.FaultDiskLow), critical, 0, "The shard admits no new broadcast. Running ones are still stored.", "The disk is filling"},
 	{string(topology.FaultCertificateInvalid), critical, 0, "New TLS connections to the node fail. No client is redirected to it.", "A certificate expires"},
+	{KindNoRelay, critical, time.Second, "Every new viewer and broadcaster is refused.", "A relay is out of service"},
 	{KindNoHolder, critical, 2 * time.Second, "Edges pull these groups' streams from the origins, which serve only a few edges each.", "A relay is down"},
 	{KindDeliveryLate, critical, 2500 * time.Millisecond, "Some of its viewers are over 4 s behind live, or skip segments.", "Delivery is late"},
 	{KindAcksWaiting, critical, 2 * time.Second, "Its broadcasters' segments are not confirmed as stored in both halls.", "Acks are waiting"},
@@ -61,6 +66,11 @@ var Kinds = []Kind{
 	{KindRelayDown, warning, 0, "Its capacity is lost. Its clients resume at other relays; RTMP encoders must reconnect.", "A relay is down"},
 	{string(topology.FaultIsolated), warning, 3 * time.Second, "It admits no viewer, and hands its own to other relays.", "A relay is down"},
 	{string(topology.FaultUpstreamShort), warning, 0, "Viewers of the least watched streams are queued. The most watched stay on time.", "A shared link is full"},
+	{KindRelayStopped, warning, 45 * time.Second,
+		"Its capacity is lost until it is restarted or removed.", "A relay is out of service"},
+	{KindDrainWaiting, warning, 2 * time.Second,
+		"The drain lasts until they leave. Stopping the relay would interrupt them.", "A relay is out of service"},
+	{KindNodePaused, warning, 0, "Its clients stalled or moved. The silence was not theirs.", "A relay is down"},
 	{KindReplicaDown, warning, 0, "The directory has less redundancy. Without a majority, no broadcast can start.", "A replica is down"},
 	{KindReplicaCatchingUp, warning, 2 * time.Second, "It does not count as a voter yet. Restart no other replica.", "A replica is down"},
 	{string(topology.FaultPeerUnreachable), warning, 3 * time.Second, "The halls cannot repair each other. Video and acks continue.", "A hall is out of sync"},

@@ -56,6 +56,7 @@ func ListProblems(cluster Cluster) []admin.Problem {
 	list.checkReplicas(cluster.Status.Replicas)
 	list.checkShards(cluster)
 	list.checkRelays(cluster, list.hasOriginProblem())
+	list.checkDrains(cluster)
 	list.checkCapacity(cluster.Status)
 	list.checkClocks(cluster)
 	return list.sort()
@@ -159,6 +160,31 @@ func (l *problemList) checkRelays(cluster Cluster, hasOriginProblem bool) {
 	}
 	if cluster.UnheldGroupCount > 0 && !cluster.IsNewTerm {
 		l.add(KindNoHolder, "", "%d of %d stream groups have no live parent relay", cluster.UnheldGroupCount, topology.GroupCount)
+	}
+}
+
+// checkDrains names the relays that are out of service by order, which checkRelays leaves out.
+func (l *problemList) checkDrains(cluster Cluster) {
+	relayCount, activeCount := 0, 0
+	for _, node := range cluster.Nodes {
+		if node.Hall != "" {
+			continue
+		}
+		relayCount++
+		isOwned := node.Tier != string(topology.TierCloud)
+		switch {
+		case node.State == admin.StateActive && !cluster.isDown(&node):
+			activeCount++
+		case node.State == admin.StateSealed && isOwned:
+			l.add(KindRelayStopped, node.ID, "%s was drained or stopped, and has not returned", node.ID)
+		case node.State == admin.StateDraining && node.Live:
+			if clients := node.LastReport.DescribeUnmovableClients(); clients != "" {
+				l.add(KindDrainWaiting, node.ID, "The drain of %s waits for clients that cannot be moved (%s)", node.ID, clients)
+			}
+		}
+	}
+	if activeCount == 0 && !cluster.IsNewTerm {
+		l.add(KindNoRelay, "", "None of the %d relays admits clients: each is draining, sealed or silent", relayCount)
 	}
 }
 

@@ -13,10 +13,23 @@ type condition struct {
 	problem   admin.Problem
 	startedAt time.Time
 	isListed  bool
+	// heldUntil, for a problem that an earlier leader listed, is when this one must have seen it too.
+	heldUntil time.Time
 }
 
 // Timeline dates the conditions of one leadership term. Its zero value is ready. It is not safe for concurrent use.
 type Timeline struct{ conditions map[problemKey]condition }
+
+// Resume continues the active incidents of earlier leaders. One that Update has not seen by deadline ends then.
+func (t *Timeline) Resume(incidents []admin.Incident, deadline time.Time) {
+	t.conditions = map[problemKey]condition{}
+	for _, incident := range incidents {
+		if incident.Until.IsZero() {
+			resumed := condition{problem: incident.Problem, startedAt: incident.Since, isListed: true, heldUntil: deadline}
+			t.conditions[problemKey{incident.Kind, incident.Node}] = resumed
+		}
+	}
+}
 
 // Changes is the result of Timeline.Update. Started and Ended are relative to the previous call.
 type Changes struct{ Active, Started, Ended []admin.Problem }
@@ -31,8 +44,8 @@ func (t *Timeline) Update(now time.Time, problems []admin.Problem) (changes Chan
 			current.startedAt = now
 		}
 		problem.Since = current.startedAt.UTC().Truncate(time.Second)
-		current.problem = problem
-		if now.Sub(current.startedAt) >= Kinds[findKind(problem.Kind)].HoldTime {
+		current.problem, current.heldUntil = problem, time.Time{}
+		if current.isListed || now.Sub(current.startedAt) >= Kinds[findKind(problem.Kind)].HoldTime {
 			changes.Active = append(changes.Active, problem)
 			if !current.isListed {
 				changes.Started, current.isListed = append(changes.Started, problem), true
@@ -41,7 +54,12 @@ func (t *Timeline) Update(now time.Time, problems []admin.Problem) (changes Chan
 		conditions[key] = current
 	}
 	for key, previous := range t.conditions {
-		if _, found := conditions[key]; previous.isListed && !found {
+		if _, found := conditions[key]; found || !previous.isListed {
+			continue
+		}
+		if now.Before(previous.heldUntil) {
+			conditions[key] = previous
+		} else {
 			changes.Ended = append(changes.Ended, previous.problem)
 		}
 	}

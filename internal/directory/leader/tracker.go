@@ -33,7 +33,9 @@ type Session struct {
 	Revision uint64
 	// Report has no Streams; they are summed in StreamTotal.
 	Report topology.Report
-	Clock  health.ClockEstimator
+	// LastStreams is the latest report of streams, which outlasts the lease. It is immutable.
+	LastStreams []topology.StreamReport
+	Clock       health.ClockEstimator
 	// IsDisconnected, if the driver sets it, becomes true when the last heartbeat's connection closes.
 	IsDisconnected *atomic.Bool
 
@@ -48,6 +50,9 @@ type Session struct {
 func (s *Session) IsLive(now time.Duration) bool {
 	return s != nil && s.Reported && now-s.HeardAt < LeaseDuration
 }
+
+// HasStreams reports whether the node has sent this leader its streams.
+func (s *Session) HasStreams() bool { return s != nil && s.hasStreams }
 
 // IsOverdue reports whether the node has missed a heartbeat. Its lease lasts longer.
 func (s *Session) IsOverdue(now time.Duration) bool {
@@ -125,6 +130,7 @@ func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topo
 	if hasStreams {
 		t.replaceStreams(session, report.Streams)
 		session.endedEpochs, session.hasStreams = report.EndedEpochs, true
+		session.LastStreams = report.Streams
 	}
 	report.Streams, report.Events = nil, nil
 	session.Clock.AddSample(report.WallTime, now)

@@ -116,3 +116,27 @@ func TestSummaryGivesAVerdictPerPromise(t *testing.T) {
 		}
 	}
 }
+
+func TestFailureNamesTheFaultAndItsEffectFirst(t *testing.T) {
+	verdict := newVerdict(1)
+	verdict.Faults = []verify.FaultMark{
+		{Action: "pause", Targets: []string{"edge-1"}, StartS: 10, EndS: 15},
+		{Action: "kill", Targets: []string{"edge-2"}, StartS: 58, EndS: 58},
+		{Action: "kill", Targets: []string{"edge-3"}, StartS: 90, EndS: 90},
+	}
+	const expected = "After the kill of edge-2 at 58 s, 3 segments reached an admitted viewer late or never."
+	if actual := listReasons(verdict)[0].Text; actual != expected {
+		t.Errorf("the first reason is %q, expected %q", actual, expected)
+	}
+	verdict.Faults = verdict.Faults[:1]
+	if actual := listReasons(verdict)[0].Text; !strings.HasPrefix(actual, "From 57 s, with no fault in effect") {
+		t.Errorf("a fault that ended long before is blamed: %q", actual)
+	}
+	for _, promise := range verify.ListPromises() {
+		for _, violation := range promise.Violations {
+			if effects[violation] == "" {
+				t.Errorf("%s has no effect", violation)
+			}
+		}
+	}
+}

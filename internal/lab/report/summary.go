@@ -82,26 +82,6 @@ func listNotes(verdict *verify.Report) []string {
 	return notes
 }
 
-// listReasons returns why the run did not pass: problems, violations with their first example, and missed limits.
-func listReasons(verdict *verify.Report) []string {
-	reasons := slices.Clone(verdict.Problems)
-	for _, promise := range verify.ListPromises() {
-		for _, violation := range promise.Violations {
-			if examples := verdict.Examples[violation]; len(examples) > 0 {
-				first := examples[0]
-				reasons = append(reasons, fmt.Sprintf("%d %s, first at %.3f s: %s: %s",
-					verdict.Violations[violation], violation, first.AtS, strings.TrimSpace(first.Subject+" "+first.Stream), first.Detail))
-			}
-		}
-	}
-	for _, metric := range listMetricRows(verdict) {
-		if metric.Status == formatStatus(false) {
-			reasons = append(reasons, fmt.Sprintf("%s is %s, expected %s", metric.Name, metric.Value, metric.Limit))
-		}
-	}
-	return reasons
-}
-
 // PrintSummary writes the verdict on each promise, the metrics, the reasons for a failure, and the outcome.
 func PrintSummary(output io.Writer, verdict *verify.Report) {
 	table := tabwriter.NewWriter(output, 6, 0, 2, ' ', 0)
@@ -112,8 +92,11 @@ func PrintSummary(output io.Writer, verdict *verify.Report) {
 		fmt.Fprintln(table)
 	}
 	table.Flush()
-	for _, line := range slices.Concat(listNotes(verdict), listReasons(verdict)) {
-		fmt.Fprintln(output, line)
+	for _, note := range listNotes(verdict) {
+		fmt.Fprintln(output, note)
+	}
+	for _, reason := range listReasons(verdict) {
+		fmt.Fprintln(output, strings.TrimSpace(reason.Text+"\n  "+reason.Evidence))
 	}
 	fmt.Fprintf(output, "%s: %s (seed %d)\n", getOutcome(verdict), verdict.Scenario, verdict.Seed)
 }

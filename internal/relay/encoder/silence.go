@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
@@ -36,9 +37,10 @@ type watchedSource struct {
 	logger    *slog.Logger
 
 	timer                  *time.Timer
-	wasSilent              bool          // since takeSilence
-	burstStart, decodeTime time.Duration // the highest decode time before the latest burst, and so far
-	burstArrivedAt         time.Time     // zero before the first frame
+	deadline               atomic.Pointer[time.Time] // of timer
+	wasSilent              bool                      // since takeSilence
+	burstStart, decodeTime time.Duration             // the highest decode time before the latest burst, and so far
+	burstArrivedAt         time.Time                 // zero before the first frame
 }
 
 // ReadSample implements media.Source.
@@ -47,27 +49,34 @@ func (s *watchedSource) ReadSample() (media.Sample, error) {
 	start := time.Now()
 	timeout := silenceTimeout + max(s.decodeTime-s.burstStart-start.Sub(s.burstArrivedAt), 0)
 	s.gate.arm()
+	s.deadline.Store(new(start.Add(timeout)))
 	if s.timer == nil {
-		s.timer = time.AfterFunc(timeout, func() {
-			if s.gate.block() {
-				s.logger.Warn("the encoder sends no media; its uplink may have stalled")
-			}
-		})
-	} else {
-		s.timer.Reset(timeout)
+		s.timer = time.AfterFunc(time.Hour, s.handleSilence)
 	}
+	s.timer.Reset(timeout)
 	sample, err := s.source.ReadSample()
 	s.timer.Stop()
 	// A lost input leaves the gate as it is, or viewers would see the host return for a moment.
 	if s.gate.disarm(err == nil || err == io.EOF) {
-		s.wasSilent = true
 		s.logger.Info("the encoder was silent", "duration", time.Since(start))
 	}
+	s.wasSilent = s.wasSilent || time.Since(start) > timeout
 	if err == nil && len(sample.Data) > 0 {
 		s.addFrame(sample.DecodeTime, time.Since(start))
 		s.keyframes.addSample(sample)
 	}
 	return sample, err
+}
+
+// handleSilence runs when timer fires. If it runs late, the process was paused, and the silence may be its own.
+func (s *watchedSource) handleSilence() {
+	const maxTimerDelay = 200 * time.Millisecond
+	if time.Since(*s.deadline.Load()) > maxTimerDelay {
+		s.deadline.Store(new(time.Now().Add(silenceTimeout)))
+		s.timer.Reset(silenceTimeout)
+	} else if s.gate.block() {
+		s.logger.Warn("the encoder sends no media; its uplink may have stalled")
+	}
 }
 
 // takeSilence reports whether a silence has ended since the previous call.

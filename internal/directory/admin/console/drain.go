@@ -21,8 +21,8 @@ func WaitUntilSealed(ctx context.Context, client *admin.Client, node admin.Node,
 		line := "the node is silent, and may still have clients"
 		if report := node.LastReport; node.Live && report != nil {
 			line = fmt.Sprintf("%d viewers, %d broadcasters, %d subscriptions, %d slots", report.ViewerCount, report.BroadcasterCount, report.SubscriptionCount, node.SlotCount)
-			if report.EncoderCount > 0 {
-				line += fmt.Sprintf(", %d RTMP or POST encoders that cannot be handed off", report.EncoderCount)
+			if clients := report.DescribeUnmovableClients(); clients != "" {
+				line += fmt.Sprintf("; it waits, without a time limit, for clients that cannot be handed off (%s)", clients)
 			}
 		}
 		if line != previousLine {

@@ -24,6 +24,14 @@ func PrintStatus(output io.Writer, status admin.Status) {
 	if status.Leader == "" {
 		return
 	}
+	if len(status.RecentIncidents) > 0 {
+		fmt.Fprintln(output, "Ended in the last hour; `vokalo incidents` lists all:")
+		PrintIncidents(output, status.RecentIncidents)
+		fmt.Fprintln(output)
+	}
+	if status.Partial {
+		fmt.Fprint(output, "A new leader is collecting the nodes' reports, so the figures below are incomplete.\n\n")
+	}
 	readiness := "yes"
 	if !status.Ready {
 		readiness = "no: " + status.NotReadyReason
@@ -38,6 +46,9 @@ func PrintStatus(output io.Writer, status admin.Status) {
 	summary.addRow("Streams", fmt.Sprintf("%d open, %d queued", status.StreamCount, status.QueuedStreamCount))
 	if status.StalledViewerCount > 0 {
 		summary.addRow("Without video", fmt.Sprintf("%d viewers", status.StalledViewerCount))
+	}
+	if status.CDNViewerCount > 0 {
+		summary.addRow("On the CDN", fmt.Sprintf("about %d viewers", status.CDNViewerCount))
 	}
 	summary.addRow("Demand", formatRate(status.Demand))
 	if autoscaler := status.Autoscaler; autoscaler == nil {
@@ -88,6 +99,8 @@ func PrintNodes(output io.Writer, nodes []admin.Node) {
 			states, report, diskFree = append(states, "silent"), &admin.Report{}, ""
 		} else if report.Repairing {
 			states = append(states, "not in sync")
+		} else if report.EncoderCount > 0 {
+			states = append(states, "holds encoders")
 		}
 		rows.addRow(node.ID, node.Tier, location, strings.Join(states, ", "), report.ViewerCount, report.BroadcasterCount, report.EncoderCount, node.SlotCount,
 			formatRate(report.Limit), formatShare(report.Reserved, report.Limit), diskFree)
@@ -151,6 +164,7 @@ func PrintStream(output io.Writer, stream StreamDetail) {
 		fmt.Fprintf(output, "and %d more; --json lists all\n", omittedCount)
 	}
 	fmt.Fprintln(output)
+	printStreamIncidents(output, stream.Incidents)
 	events := newTable(output, "TIME", "NODE", "EVENT")
 	for _, event := range stream.Events {
 		events.addRow(formatTime(event.Time), event.Node, strings.TrimSpace(event.Message+"  "+event.Detail))

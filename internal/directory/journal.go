@@ -1,0 +1,137 @@
+package directory
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/health"
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+const (
+	pathJournal = "/raft/v1/journal" // takes a health.Cursor from another replica, and answers a health.Batch
+	// A status has up to recentIncidentCount incidents that ended within recentIncidentAge.
+	recentIncidentCount = 5
+	recentIncidentAge   = time.Hour
+	// maxStreamIncidentCount bounds those of one stream's description.
+	maxStreamIncidentCount = 32
+)
+
+func (s *server) serveJournal(writer http.ResponseWriter, request *http.Request) {
+	var after health.Cursor
+	if err := decodeAdminBody(request, &after); err != nil {
+		writeError(writer, err)
+		return
+	}
+	writeJSON(writer, http.StatusOK, s.journal.ReadBatch(after))
+}
+
+// copyJournal keeps this replica's journal level with the leader's until ctx ends.
+func (s *server) copyJournal(ctx context.Context) {
+	var cursor health.Cursor
+	ticker := time.NewTicker(peerPollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		status := s.node.Status()
+		if status.Leader == 0 || s.settings.Replicas[status.Leader-1] == s.settings.Advertise {
+			continue
+		}
+		batch, err := s.fetchBatch(ctx, s.settings.Replicas[status.Leader-1], cursor)
+		if err != nil {
+			s.logger.Debug("cannot copy the leader's journal", "error", err)
+			continue
+		}
+		s.journal.ApplyBatch(batch)
+		cursor = batch.Next
+	}
+}
+
+func (s *server) fetchBatch(ctx context.Context, address string, after health.Cursor) (batch health.Batch, err error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	body, _ := json.Marshal(after) // it has only integers
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+pathJournal, bytes.NewReader(body))
+	if err != nil {
+		return batch, err
+	}
+	response, err := s.peerClient.Do(request)
+	if err != nil {
+		return batch, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return batch, fmt.Errorf("replica %s answered %s", address, response.Status)
+	}
+	return batch, json.NewDecoder(response.Body).Decode(&batch)
+}
+
+func (t *term) serveIncidents(*http.Request) (any, error) { return t.journal.ListIncidents(), nil }
+
+// listRecentIncidents returns admin.Status.RecentIncidents.
+func (t *term) listRecentIncidents(now time.Time) []admin.Incident {
+	recent := slices.DeleteFunc(t.journal.ListIncidents(), func(incident admin.Incident) bool {
+		return incident.Until.IsZero() || now.Sub(incident.Until) > recentIncidentAge
+	})
+	return recent[:min(len(recent), recentIncidentCount)]
+}
+
+// recordChanges logs the problems that have started or ended, and enters them in the journal. It takes server.mutex.
+func (t *term) recordChanges(changes health.Changes, now time.Time) {
+	for _, problem := range changes.Started {
+		t.logger.Warn("problem started", "kind", problem.Kind, "node", problem.Node, "summary", problem.Summary)
+		var streams []topology.StreamReport
+		for id := range strings.SplitSeq(problem.Node, ",") {
+			t.mutex.Lock()
+			reported := t.getLastStreams(id)
+			t.mutex.Unlock()
+			streams = append(streams, reported...)
+		}
+		t.journal.AddIncident(health.NewIncident(problem, streams))
+	}
+	for _, problem := range changes.Ended {
+		t.logger.Info("problem ended", "kind", problem.Kind, "node", problem.Node, "since", problem.Since)
+		t.journal.EndIncident(problem, now)
+	}
+}
+
+// getLastStreams returns the immutable list of streams that a node last reported. It needs server.mutex.
+func (t *term) getLastStreams(id string) []topology.StreamReport {
+	if node := t.state.Nodes[id]; node != nil && t.tracker.GetSession(node) != nil {
+		return t.tracker.GetSession(node).LastStreams
+	}
+	return nil
+}
+
+// recordPause enters a pause that heartbeat is the first to report. It precedes the heartbeat's other effects,
+// which replace the streams that the node had before. It takes server.mutex.
+func (t *term) recordPause(heartbeat *protocol.Heartbeat) {
+	pause := heartbeat.Report.Pause
+	if pause == nil {
+		return
+	}
+	t.mutex.Lock()
+	node := t.state.Nodes[heartbeat.NodeID]
+	isCurrentProcess := node != nil && node.BootID == heartbeat.BootID
+	isNew := isCurrentProcess && t.reportedPauses[node.ID] != *pause
+	if isNew {
+		t.reportedPauses[node.ID] = *pause
+	}
+	streams := t.getLastStreams(heartbeat.NodeID)
+	t.mutex.Unlock()
+	if isNew && t.journal.AddIncident(health.NewPauseIncident(heartbeat.NodeID, *pause, streams)) {
+		t.logger.Warn("node was paused", "node", heartbeat.NodeID, "duration", pause.Duration)
+	}
+}
