@@ -206,6 +206,18 @@ func TestJoinStartsAtKeyframe(t *testing.T) {
 	}
 }
 
+func TestPlayerThatFindsItsKeyframeWaitsOnlyIfNoneIsListed(t *testing.T) {
+	for pattern, expected := range map[string]int{"KKKKK": 2, ".K.K.": 1, "...KK": 3, ".....": -1} {
+		var items []*Item
+		for _, kind := range pattern {
+			items = append(items, &Item{Independent: kind == 'K'})
+		}
+		if index, ok := FindKeyframeStart(items); ok != (expected >= 0) || ok && index != expected {
+			t.Errorf("%s: got %d and %t, expected %d", pattern, index, ok, expected)
+		}
+	}
+}
+
 func TestUpgradeWaitsForKeyframeAndHandoffDoesNot(t *testing.T) {
 	b := newBroadcast()
 	b.send(4, time.Second, false)

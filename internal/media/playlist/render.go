@@ -103,12 +103,11 @@ func (m Media) Append(buffer []byte) []byte {
 		if m.Reload == ReloadParts && len(m.Items)-index <= StartCount {
 			r.appendParts(i)
 		}
-		name := m.chooseName(i)
-		if i.IsOpaque && name.Kind == KindFiller {
+		if i.IsOpaque && i.IsFiller() {
 			r.appendText("#EXT-X-GAP\n")
 		}
 		r.appendText(i.durationTag)
-		r.appendURI(i, name)
+		r.appendURI(i, m.chooseName(i))
 		r.appendText("\n")
 	}
 	if m.IsEnded {

@@ -22,6 +22,9 @@ type Route struct {
 	listedNumber uint64 // the highest that the session has been shown
 }
 
+// HasListed reports whether a playlist of the session has had i, whole or in part.
+func (r *Route) HasListed(i *Item) bool { return i.Listed.Media <= r.listedNumber }
+
 // Commit returns the legs of a playlist that is about to be sent, which later calls do not modify. The rendition changes only at
 // a keyframe. Nothing changes at filler, which only a relay that has the preceding segment can serve. items is not empty; open may be nil.
 func (r *Route) Commit(items []*Item, open *Item, next Destination) []Leg {
@@ -29,7 +32,7 @@ func (r *Route) Commit(items []*Item, open *Item, next Destination) []Leg {
 		r.legs = []Leg{{Destination: next}}
 	}
 	commitItem := func(i *Item) {
-		if i.Listed.Media <= r.listedNumber {
+		if r.HasListed(i) {
 			return
 		}
 		r.listedNumber = i.Listed.Media

@@ -308,3 +308,15 @@ func FindJoinStart(items []*Item) (index int, ok bool) {
 	}
 	return index, true
 }
+
+// FindKeyframeStart is FindJoinStart for a player that finds a keyframe by itself. It returns the latest one that
+// has StartCount items, or else the earliest.
+func FindKeyframeStart(items []*Item) (index int, ok bool) {
+	for index = len(items) - StartCount; index >= 0; index-- {
+		if items[index].Independent {
+			return index, true
+		}
+	}
+	index = slices.IndexFunc(items, func(i *Item) bool { return i.Independent })
+	return max(index, 0), index >= 0
+}

@@ -142,7 +142,8 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 	}
 	p := current.placement.Load()
 	// A request that was redirected here is decided anew, or two relays could keep naming each other.
-	isForwarded := p.node != nil && e.hopCount == 0
+	// So is one that comes again: its target has failed.
+	isForwarded := p.node != nil && e.hopCount == 0 && !current.wasRedirected(e.name)
 	if !isForwarded && (!p.isReserved || variantIndex > p.Ceiling || current.fetchedAt.Load() == 0) {
 		s.mutex.Lock()
 		s.reserveOnUse(current, variantIndex, e.hopCount, now)
@@ -156,5 +157,8 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 	case p.node == nil || e.hopCount >= maxHopCount:
 		return newUnavailableResponse("no relay has capacity for the session")
 	}
+	current.mutex.Lock()
+	current.redirected = e.name
+	current.mutex.Unlock()
 	return newRedirect(p.BaseURL + strconv.Itoa(e.variantIndex) + "/" + string(e.name.Append(nil)) + "?hops=" + strconv.Itoa(e.hopCount+1))
 }

@@ -52,7 +52,7 @@ func TestOverloadedRelayRedirectsSegments(t *testing.T) {
 	c := startCluster(t, "", "edge-0", "cloud-0")
 	cloud, variant := c.relays["cloud-0"], c.join("cloud-0", "")[1]
 	uris := c.play(variant, "cloud-0", 1)
-	c.fill("cloud-0", -0.6*testLinkRate)
+	release := c.fill("cloud-0", -0.6*testLinkRate)
 	for _, move := range cloud.Admission.PlanMoves(time.Now(), false) {
 		move.Session.Move(move.Handoff)
 	}
@@ -63,6 +63,8 @@ func TestOverloadedRelayRedirectsSegments(t *testing.T) {
 	if c.fetch(response.Header.Get("Location"), http.StatusOK); c.relays["edge-0"].getReport().Viewers != 1 {
 		t.Error("the target holds no reservation")
 	}
+	release()
+	c.fetch(uris[0], http.StatusOK) // as after a failure of the target
 }
 
 func TestRedundantVariantTakesOverFromOwnedRelay(t *testing.T) {
@@ -79,7 +81,11 @@ func TestRedundantVariantTakesOverFromOwnedRelay(t *testing.T) {
 
 	c.drain("edge-0")
 	first.sweep(0)
+	c.stream.PublishParts(segment.NewSingleParts(c.buildSet(false)), 0)
+	c.play(variants[1], "edge-0", 1) // a player that changed relays here would have no picture
+	c.publish(1)
 	c.fetch(variants[1], http.StatusGone)
+	first.sweep(0)
 	c.play(variants[3], "edge-1", 1)
 	c.play(basic, "edge-0", 1)
 	if first.getReport().Viewers != 1 || c.relays["edge-1"].getReport().Viewers != 1 {

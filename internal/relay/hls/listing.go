@@ -2,6 +2,7 @@ package hls
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
@@ -60,11 +61,38 @@ func (e *exchange) refuseBlockedReload(now instant) *response {
 		return newUnavailableResponse("segment %d has not arrived within %v", e.blockNumber, reloadTimeout)
 	}
 	e.keepSession(now)
+	// A program that reads another format has no timeouts from the HLS specification, and takes silence for a failure.
+	if items[0].IsOpaque && now-e.receivedAt >= recheckInterval {
+		return newRedirect(e.formatReloadURI())
+	}
 	e.deadline = min(e.deadline, now+recheckInterval)
+	if items[0].IsOpaque {
+		e.deadline = min(e.deadline, e.receivedAt+recheckInterval)
+	}
 	if e.session.claim.hasParts {
 		e.deadline = min(e.deadline, now+partRecheckInterval)
 	}
 	return nil
+}
+
+// formatReloadURI returns the relative URI of e's blocking reload.
+func (e *exchange) formatReloadURI() string {
+	uri := fmt.Sprintf("%s?_HLS_msn=%d", playlist.FileName, e.blockNumber)
+	if e.blockPart > 0 {
+		uri += fmt.Sprintf("&_HLS_part=%d", e.blockPart-1)
+	}
+	return uri
+}
+
+// isAtKeyframe reports whether the first segment that the player has not been shown starts with a keyframe.
+// It needs session.mutex.
+func (e *exchange) isAtKeyframe() bool {
+	items := e.waitsFor.items
+	if open := e.waitsFor.open; open != nil && e.session.claim.hasParts {
+		items = append(items, open) // GetItems has clipped them
+	}
+	index := slices.IndexFunc(items, func(i *playlist.Item) bool { return !e.session.route.HasListed(i) })
+	return index >= 0 && items[index].Independent
 }
 
 // keepSession counts a request that waits for the stream as the player's activity.
@@ -115,6 +143,10 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
+	if current.leavesBy.Load() != 0 && e.isAtKeyframe() {
+		current.goneAt.Store(int64(now))
+		return goneResponse
+	}
 	isNewcomer := !current.hasListed.Load() && e.segmentRelay != "" && current.server.Now().Sub(current.claim.issuedAt) < maxJoinAge
 	if isNewcomer && !e.chooseFirstNumber(p, now) {
 		return nil
@@ -158,6 +190,9 @@ func trimItems(items []*playlist.Item, firstNumber uint64, firstSequence segment
 func (e *exchange) chooseFirstNumber(p *placement, now instant) bool {
 	items := e.waitsFor.items
 	index, isFound := playlist.FindJoinStart(items)
+	if e.findsKeyframe {
+		index, isFound = playlist.FindKeyframeStart(items)
+	}
 	timeout := keyframeTimeout
 	if !e.session.claim.canFailOver {
 		timeout = basicKeyframeTimeout
@@ -168,7 +203,7 @@ func (e *exchange) chooseFirstNumber(p *placement, now instant) bool {
 		return false
 	}
 	// Another relay may have just begun to pull the stream, and then has only what upstream had cached.
-	if isFound && !p.isHere() {
+	if isFound && !p.isHere() && !e.findsKeyframe {
 		index = max(index, len(items)-playlist.StartCount)
 	}
 	e.session.firstNumber = items[index].Listed.Media

@@ -100,14 +100,19 @@ func (s *Server) maintainSession(current *session, now instant) {
 		return
 	}
 	if goneAt != 0 {
+		s.endVariants(current, goneAt)
 		if now-idle-goneAt > goneTimeout {
 			current.goneAt.Store(0)
 			current.isStaying = true
 		}
 		return
 	}
+	if leavesBy := instant(current.leavesBy.Load()); leavesBy != 0 && (now >= leavesBy || current.feed.isLost) {
+		s.endVariants(current, now)
+		return
+	}
 	isListing := current.isListing(now)
-	if isListing && s.mustLeave(current, now) && s.trySendAway(current, now) {
+	if isListing && current.leavesBy.Load() == 0 && s.mustLeave(current, now) && s.trySendAway(current, now) {
 		return
 	}
 	switch p := current.placement.Load(); {
@@ -259,9 +264,19 @@ func (s *Server) trySendAway(current *session, now instant) bool {
 	if !current.claim.isOverflow && s.pickTarget(reason, current.entry.Rate) == nil { // the CDN always has capacity
 		return false
 	}
-	current.goneAt.Store(int64(now))
-	s.releaseReservation(current)
-	s.setPlaylistCost(current, ledger.Cost{})
+	if current.feed.isLost {
+		s.endVariants(current, now)
+	} else {
+		current.leavesBy.Store(int64(now + keyframeTimeout))
+	}
 	s.metrics.handoffs.WithLabelValues(string(reason)).Inc()
 	return true
+}
+
+// endVariants makes the session's playlists answer goneResponse from goneAt on, and frees what it holds.
+func (s *Server) endVariants(current *session, goneAt instant) {
+	current.goneAt.Store(int64(goneAt))
+	current.leavesBy.Store(0)
+	s.releaseReservation(current)
+	s.setPlaylistCost(current, ledger.Cost{})
 }

@@ -258,3 +258,21 @@ func TestBlockedReloadNeverAnswersWithoutItsSegment(t *testing.T) {
 	r.tick(start+reloadTimeout-time.Second, false) // lists filler
 	c.fetch(variant+"?_HLS_msn=104", http.StatusOK)
 }
+
+func TestBlockedReloadOfAnotherFormatIsRedirectedToItself(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	status := c.stream.GetStatus()
+	c.epoch, c.index = c.epoch+1, 0
+	status.Broadcast.Epoch, status.Broadcast.Format = c.epoch, "other"
+	c.stream.SetStatus(status)
+	c.publish(4)
+	variant := c.join("edge-0", "")[0]
+	_, text := c.fetch(variant, http.StatusOK)
+	var first int
+	_, err := fmt.Sscanf(text[strings.Index(text, "MEDIA-SEQUENCE"):], "MEDIA-SEQUENCE:%d", &first)
+	requireNoError(t, err)
+	query := fmt.Sprintf("?_HLS_msn=%d&_HLS_part=2", first+strings.Count(text, "#EXTINF"))
+	if response, _ := c.fetch(variant+query, http.StatusTemporaryRedirect); response.Header.Get("Location") != playlist.FileName+query {
+		t.Errorf("got the headers %v", response.Header)
+	}
+}

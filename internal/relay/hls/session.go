@@ -51,6 +51,7 @@ type session struct {
 	fetchedAt   atomic.Int64 // media was served from the reservation
 	steeredAt   atomic.Int64
 	cancelledAt atomic.Int64 // the player cancelled a waiting request, and has sent none since
+	leavesBy    atomic.Int64 // its playlists get goneResponse from the next keyframe on, or at the latest then
 	goneAt      atomic.Int64 // since when its playlists get goneResponse
 
 	budgetRate   atomic.Int64 // wire bytes per second
@@ -58,8 +59,9 @@ type session struct {
 
 	mutex       sync.Mutex
 	route       playlist.Route
-	firstNumber uint64 // of its playlists
-	holders     string // sessionName.holders
+	firstNumber uint64        // of its playlists
+	redirected  playlist.Name // the latest media that was redirected to another relay
+	holders     string        // sessionName.holders
 
 	// Guarded by Server.mutex.
 	entry       *ledger.Entry // of a viewer while placement.isReserved, and otherwise of its playlists alone
@@ -83,6 +85,12 @@ func (s *session) chargeBudget(now instant, wireSize int) bool {
 			return true
 		}
 	}
+}
+
+func (s *session) wasRedirected(name playlist.Name) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.redirected == name
 }
 
 // matches reports whether r belongs to s, which saves a connection the lookup.

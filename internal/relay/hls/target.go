@@ -76,9 +76,10 @@ type request struct {
 	name     playlist.Name // resourceMedia
 	hopCount int           // resourceMedia: redirects so far
 
-	blockNumber uint64 // resourcePlaylist: the segment to wait for; 0 if none
-	blockPart   int    // resourcePlaylist: how many of its parts; 0 for all
-	pathwayID   string // resourceSteering
+	blockNumber   uint64 // resourcePlaylist: the segment to wait for; 0 if none
+	blockPart     int    // resourcePlaylist: how many of its parts; 0 for all
+	findsKeyframe bool   // resourcePlaylist: the player chooses where it starts
+	pathwayID     string // resourceSteering
 
 	// Of the CDN.
 	show       uint32         // that the verified ticket names
@@ -127,7 +128,7 @@ func (r *request) parseSessionResource(path, query string) error {
 		r.kind = resourceMultivariant
 		return nil
 	case name == playlist.FileName:
-		r.kind = resourcePlaylist
+		r.kind, r.findsKeyframe = resourcePlaylist, findParameter(query, "start") == "any"
 		return cmp.Or(r.parseVariant(directory, 1-segment.MaxRenditions), r.parseDirectives(query))
 	}
 	hopCount, _ := strconv.ParseUint(cmp.Or(findParameter(query, "hops"), "0"), 10, 8)
