@@ -222,6 +222,12 @@ func (m *Model) GetCoresForElasticWork() float64 {
 	return min(m.sample.CoreLimit, elasticProbeFactor*m.grantedCores)
 }
 
+// IsShort reports whether load needs more than all of some resource, as after a fall in its supply.
+func (m *Model) IsShort(load Load) bool {
+	usage := m.GetUsage(load)
+	return max(usage.CPU*usableCPUShare, usage.Memory*usableMemoryShare, usage.Descriptors*usableDescriptorShare) > 1
+}
+
 // Usage is the share of the usable amount of each resource that a load needs.
 type Usage struct{ CPU, Memory, Descriptors float64 }
 

@@ -115,7 +115,9 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 		if request.Waited > 0 {
 			c.queue.served += requestedRate
 		}
-		return c.reserveViewer(now, request, rendition)
+		decision := c.reserveViewer(now, request, rendition)
+		c.ledger.RecordNewcomer()
+		return decision
 	case mayRedirect && (isItsTurn || !c.accepting):
 		if target := c.drawSpillTarget(cost.Rate); target != nil {
 			c.forecast.spilled += requestedRate

@@ -47,8 +47,21 @@ func (l *Ledger) GetFree(priority Priority) float64 {
 func (l *Ledger) Fits(priority Priority, cost Cost) bool {
 	var unit resource.Load
 	cost.addTo(&unit, 1)
-	return l.getHeadroom(priority, &unit, cost.Rate) >= 1
+	return l.getHeadroom(priority, &unit, cost.Rate) >= 1 || l.isWithinReserve(priority, cost.Rate)
 }
+
+// isWithinReserve reports whether a resume of rate fits in the reserve that was left beside the latest newcomer. What
+// the same entries cost in CPU varies by more than that reserve, so it holds for as long as the relay is on time.
+func (l *Ledger) isWithinReserve(priority Priority, rate float64) bool {
+	if priority < PriorityResume || l.isLate || l.resources.IsShort(l.getLoad()) {
+		return false
+	}
+	limit := min(l.acceptedRate/l.shares[PriorityCrowd], l.link.rate) * l.shares[priority]
+	return l.GetReserved()+rate <= limit
+}
+
+// RecordNewcomer follows the Open of an entry that has left the failover reserve free.
+func (l *Ledger) RecordNewcomer() { l.acceptedRate = l.GetReserved() }
 
 // FitsChange reports whether there is capacity at priority in each resource of which next needs more than current.
 func (l *Ledger) FitsChange(priority Priority, current, next Cost) bool {
@@ -60,7 +73,8 @@ func (l *Ledger) FitsChange(priority Priority, current, next Cost) bool {
 		increase[class] = max(amount, 0)
 		isIncrease = isIncrease || amount > 0
 	}
-	return !isIncrease || l.getHeadroom(priority, &increase, next.Rate-current.Rate) >= 1
+	rate := next.Rate - current.Rate
+	return !isIncrease || l.getHeadroom(priority, &increase, rate) >= 1 || l.isWithinReserve(priority, rate)
 }
 
 // RecordViewerRequest counts what a viewer has requested into the typical newcomer.

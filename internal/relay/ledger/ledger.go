@@ -113,6 +113,8 @@ type Ledger struct {
 	// typical is the moving average of what recent viewers requested. typicalRate is 0 until one has.
 	typical     resource.Load
 	typicalRate float64
+	// acceptedRate is the reserved rate after the latest newcomer, or the lowest at any Observe since.
+	acceptedRate float64
 	// isLate says that admitted sessions are behind schedule.
 	isLate     bool
 	observedAt time.Time

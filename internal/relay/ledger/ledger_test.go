@@ -96,6 +96,7 @@ func TestReserveExistsWhenTheCPUBindsAndItsEstimateDrifts(t *testing.T) {
 	for range 200 {
 		for count := 0; count < 20 && l.Fits(PriorityCrowd, cost); count++ {
 			l.Open(sample.At, "star", cost)
+			l.RecordNewcomer()
 		}
 		run(l, &sample, time.Second, getCores())
 	}
@@ -105,11 +106,15 @@ func TestReserveExistsWhenTheCPUBindsAndItsEstimateDrifts(t *testing.T) {
 		t.Fatalf("%d viewers use %.2f cores, and %.0f is free to keep; expected 0.79, and none in the reserve",
 			fullCount, getCores(), l.GetFree(PriorityKeep))
 	}
+	run(l, &sample, 10*time.Second, 1.22*getCores())
 	for range int(minReserveShare * float64(fullCount)) {
 		if !l.Fits(PriorityResume, cost) {
 			t.Fatalf("only %d resumes fit beside %d viewers", l.GetTotal(KindViewer).Count-fullCount, fullCount)
 		}
 		l.Open(sample.At, "star", cost)
+	}
+	if cost.Rate *= 3; l.Fits(PriorityResume, cost) {
+		t.Fatal("a resume fits beyond the reserve, with the core nearly full")
 	}
 }
 

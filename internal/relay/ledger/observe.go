@@ -47,6 +47,7 @@ type Estimates struct {
 func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
 	isTickLate := !l.observedAt.IsZero() && now.Sub(l.observedAt) > TickInterval+maxTickDelay
 	l.observedAt = now
+	l.acceptedRate = min(l.acceptedRate, l.GetReserved())
 	l.isLate = evidence.Delivery.WriteLag > maxWriteLag
 
 	condition := l.resources.Observe(evidence.Resources, l.getLoad(), l.isLate || isTickLate)
