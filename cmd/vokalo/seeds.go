@@ -53,6 +53,7 @@ func newSeedsCommand() *cobra.Command {
 	flags.IntVar(&series.WorkerCount, "workers", runtime.GOMAXPROCS(0), "seeds that run at a time")
 	flags.IntVar(&series.MaxFailureCount, "max-failures", 10, "stop after this many seeds have failed")
 	flags.StringVar(&series.OutputDirectory, "output", filepath.Join("out", "seeds"), "directory that receives the trace and the records of each failed seed; empty for none")
+	flags.BoolVar(&series.SharedOnly, "shared-only", false, "run only the seeds with shared links, one in sixteen")
 	flags.BoolVar(&series.TraceAll, "trace", false, "save the trace and the records of passing seeds too")
 	return command
 }

@@ -17,7 +17,7 @@ const (
 	windowTime = 2 * timing.LinkWriteSpacing
 	minWindow  = 4 << 10
 	// leadPerDoubling is by how much a subscription overtakes another of twice its rate. Twice the viewers count
-	// double, so that a sale never waits behind the long tail.
+	// triple, so that a sale never waits behind the long tail.
 	leadPerDoubling = 250 * time.Millisecond
 )
 
@@ -32,7 +32,8 @@ type flow struct {
 	lastDueAt   time.Time
 	queuedSize  int
 	priority    float64 // see ComputePriority
-	trimCount   int     // segments dropped, the latest at trimmedAt
+	audience    int
+	trimCount   int // segments dropped, the latest at trimmedAt
 	trimmedAt   time.Time
 	newest      segment.Sequence
 }
@@ -116,11 +117,11 @@ func (b *backlog) sendDelivery(f *flow, entry *Entry, firstPart, audience int, r
 		return
 	}
 	priority := ComputePriority(audience, rate)
-	lead := time.Duration(math.Log2(priority*float64(audience)) * float64(leadPerDoubling))
+	lead := time.Duration(math.Log2(priority*float64(audience*audience)) * float64(leadPerDoubling))
 	if f.isProtected(now) {
 		lead += protectionLead
 	}
-	f.priority = priority
+	f.priority, f.audience = priority, audience
 	b.pushLocked(&outgoing{
 		flow: f, entry: entry, firstPart: firstPart, size: len(entry.Payload) - entry.GetStart(firstPart).Size,
 		queuedAt: now, dueAt: entry.EndedAt.Add(-lead),

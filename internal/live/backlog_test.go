@@ -106,10 +106,10 @@ func TestBacklogOfACutIsSentInFullOnlyByALinkWithRoom(t *testing.T) {
 		l := newLimitedLink(20)
 		l.run(3*time.Second, factor)
 		l.run(2*time.Second, 0)
-		if l.run(3*time.Second, factor); l.GetDelay() > link.StalenessLimit {
-			t.Errorf("factor %v: the backlog is %v old 3 s after the cut", factor, l.GetDelay())
+		if l.run(6*time.Second, factor); l.GetDelay() > time.Second {
+			t.Errorf("factor %v: the backlog is %v old 6 s after the cut", factor, l.GetDelay())
 		}
-		l.run(5*time.Second, factor)
+		l.run(2*time.Second, factor)
 		for id := range l.flows {
 			if count := l.countLosses(id, 1, 11); count > maxLossCount || id == 19 && count > 0 {
 				t.Errorf("factor %v: flow %d lost %d segments", factor, id, count)

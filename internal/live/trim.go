@@ -27,6 +27,10 @@ const (
 	protectionLead = time.Second
 	maxTrimCount   = 2
 	trimMemory     = 8 * time.Second
+	// A flow's second loss is a segment of minRepeatedTrimAge, since the one in the socket may arrive late too.
+	minRepeatedTrimAge = 1700 * time.Millisecond
+	// sparedAudienceFactor keeps the trim from a sale when the long tail is protected.
+	sparedAudienceFactor = 8
 )
 
 // drainMeter measures a link that has a backlog.
@@ -54,9 +58,9 @@ func (f *flow) recordSequence(sequence segment.Sequence, now time.Time) {
 	f.newest = max(f.newest, sequence)
 }
 
-func (f *flow) isProtected(now time.Time) bool {
-	return f.trimCount >= maxTrimCount && now.Sub(f.trimmedAt) <= trimMemory
-}
+func (f *flow) hasLost(now time.Time) bool { return now.Sub(f.trimmedAt) <= trimMemory }
+
+func (f *flow) isProtected(now time.Time) bool { return f.trimCount >= maxTrimCount && f.hasLost(now) }
 
 // convertToSize returns the bytes of duration of all the link's subscriptions.
 func (b *backlog) convertToSize(duration time.Duration) int {
@@ -85,10 +89,17 @@ func (b *backlog) isTrimDueLocked(now time.Time) bool {
 	return isSlow && (isStanding || b.size > b.convertToSize(maxBacklog))
 }
 
-// trimLocked drops the oldest segments of the flows with the fewest viewers per byte. It spares the flow with the most.
+// trimLocked drops the oldest segments of the flows with the fewest viewers per byte. It spares the flow with the
+// most, and those with sparedAudienceFactor times the median audience.
 func (b *backlog) trimLocked(now time.Time) {
+	slices.SortFunc(b.frames, func(x, y *outgoing) int { return cmp.Compare(x.flow.audience, y.flow.audience) })
+	sparedAudience := sparedAudienceFactor * max(b.frames[len(b.frames)/2].flow.audience, 1)
 	slices.SortFunc(b.frames, func(x, y *outgoing) int {
-		return cmp.Or(cmp.Compare(x.flow.priority, y.flow.priority), cmp.Compare(x.flow.id, y.flow.id), cmp.Compare(x.serial, y.serial))
+		return cmp.Or(
+			cmp.Compare(x.flow.priority, y.flow.priority),
+			cmp.Compare(x.flow.id, y.flow.id),
+			cmp.Compare(x.serial, y.serial),
+		)
 	})
 	top := b.frames[len(b.frames)-1].flow
 	var previous *flow
@@ -101,7 +112,9 @@ func (b *backlog) trimLocked(now time.Time) {
 		if frame.entry == nil {
 			return false
 		}
-		mayTrim := f != top && !f.isProtected(now) && b.size > b.convertToSize(trimmedBacklog)
+		isSpared := f == top || f.audience >= sparedAudience || f.isProtected(now)
+		isSpared = isSpared || f.hasLost(now) && now.Sub(frame.entry.EndedAt) < minRepeatedTrimAge
+		mayTrim := !isSpared && b.size > b.convertToSize(trimmedBacklog)
 		if frame.entry.Sequence > droppedThrough && mayTrim && !f.isClosed {
 			droppedThrough = frame.entry.Sequence
 			f.recordLoss(now)

@@ -67,10 +67,12 @@ func (b *resendBuffer) addChunk(index uint32, chunk bufferedChunk, endsSegment b
 	}
 }
 
-// skipComplete keeps every complete segment from being sent live again.
-func (b *resendBuffer) skipComplete() {
+// skipCompleteThrough keeps the complete segments that ended by captureEnd from being sent live again.
+func (b *resendBuffer) skipCompleteThrough(captureEnd time.Duration) {
 	for position := range b.countComplete() {
-		b.segments[position].isSkipped = true
+		if s := &b.segments[position]; s.captureEnd <= captureEnd {
+			s.isSkipped = true
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/race"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -191,6 +192,10 @@ func (m *Machine) accept(now time.Duration, connection *Connection) {
 			m.observer.OnDisconnect(previous.Relay, m.findFault(now))
 			connection.replacesStalled, previous.IsAbandoned = true, true
 			m.skipIfLongSilent(now)
+			if previous.sharesFault {
+				// The gateway has the start of the interrupted segment, so sending it again would repeat bytes.
+				m.buffer.skipCompleteThrough(previous.progress.lastHeard + timing.NominalSegmentDuration)
+			}
 			if previous.replacesStalled {
 				timeout = min(2*previous.progress.timeout, maxProgressTimeout)
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/race"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -89,10 +90,16 @@ func (m *Machine) applyStatus(now time.Duration, status *wire.IngestStatus) {
 	}
 }
 
-// skipIfLongSilent returns to the live edge after a fault that all broadcasters share. The gateway asks for the rest within its budget.
+// skipIfLongSilent returns to the live edge after a fault that all broadcasters share. The gateway asks for the rest
+// within its budget.
 func (m *Machine) skipIfLongSilent(now time.Duration) {
-	if c := m.current; c.sharesFault && now-c.progress.lastHeard >= skipDelay {
-		m.buffer.skipComplete()
+	c := m.current
+	switch silence := now - c.progress.lastHeard; {
+	case !c.sharesFault:
+	case silence >= fullSkipDelay:
+		m.buffer.skipCompleteThrough(now)
+	case silence >= skipDelay:
+		m.buffer.skipCompleteThrough(c.progress.lastHeard + 2*timing.NominalSegmentDuration)
 	}
 }
 

@@ -99,6 +99,10 @@ func (n *network) findPath(fromHost, toHost *model.Host) model.Path {
 	return nil
 }
 
+// IsNearlyFull reports whether a link needs 10 s to clear 1 s of backlog. Misses are then allowed for recoveryTime
+// after a fault of the site.
+func (l SharedLoads) IsNearlyFull() bool { return max(l.SiteEgress, l.SiteIngress, l.Region) >= 0.9 }
+
 func (l *sharedLink) applyEffects() {
 	l.Rate = l.nominalRate * l.effects.getThrottleFactor(scenario.DirectionBoth)
 }

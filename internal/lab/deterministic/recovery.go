@@ -24,7 +24,9 @@ type recoveryMeter struct {
 	partCounts map[deliveredKey]int
 	// routes counts a relay's subscriptions to a stream. Those of a failed link stay counted, as its route stays open.
 	routes map[routeKey]int
-	chunks map[chunkKey]struct{}
+	// endedUntil is, by stream, the instant until which a move may follow the end of the previous subscription.
+	endedUntil map[string]time.Duration
+	chunks     map[chunkKey]struct{}
 }
 
 type recoveryKind uint8
@@ -81,6 +83,7 @@ func (sim *simulation) newSubscriptionMeter(l *nodeLink) *subscriptionMeter {
 	}
 	if totals := &sim.network.recovery; totals.routes == nil {
 		totals.routes, totals.partCounts = map[routeKey]int{}, map[deliveredKey]int{}
+		totals.endedUntil = map[string]time.Duration{}
 	}
 	meter := &subscriptionMeter{link: l, subscriptions: map[uint64]*meteredSubscription{}}
 	l.observeSent = meter.recordSent
@@ -90,12 +93,12 @@ func (sim *simulation) newSubscriptionMeter(l *nodeLink) *subscriptionMeter {
 // recordSent leaves a malformed frame to the server.
 func (m *subscriptionMeter) recordSent(encoded []byte) {
 	sim := m.link.owner.sim
-	routes := sim.network.recovery.routes
+	routes, endedUntil := sim.network.recovery.routes, sim.network.recovery.endedUntil
 	switch frame := (wire.Frame{Type: wire.Type(encoded[0]), Body: encoded[wire.FrameHeaderSize:]}); frame.Type {
 	case wire.TypeSubscribe:
 		request, _ := wire.ParseSubscribe(frame)
 		added := &meteredSubscription{route: routeKey{m.link.owner.process, request.Stream}}
-		if routes[added.route] == 0 && request.MayUseReserve {
+		if routes[added.route] == 0 && request.MayUseReserve && sim.Now() >= endedUntil[request.Stream] {
 			added.movedUntil = sim.Now() + timing.SubscriptionLinger
 		}
 		routes[added.route]++
@@ -106,7 +109,10 @@ func (m *subscriptionMeter) recordSent(encoded []byte) {
 		}
 	case wire.TypeUnsubscribe:
 		request, _ := wire.ParseUnsubscribe(frame)
-		routes[m.subscriptions[request.ID].route]--
+		route := m.subscriptions[request.ID].route
+		if routes[route]--; routes[route] == 0 {
+			endedUntil[route.stream] = sim.Now() + timing.ViewerSilenceTimeout
+		}
 	}
 }
 

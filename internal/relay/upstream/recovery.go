@@ -22,6 +22,8 @@ const (
 	// minSlowdown is half of a usual router's queue. While most sources have that, one must lag by slowedLagLimit to be left.
 	minSlowdown    = 25 * time.Millisecond
 	slowedLagLimit = 2 * timing.LinkStalenessLimit
+	// For drainTime after congestion, a link may still be full with the rest of its backlog.
+	drainTime = 2 * timing.SteadyTime
 	// punctualLag allows for the interval between two heartbeats.
 	punctualLag = timing.LinkStalenessLimit - timing.LinkHeartbeatInterval
 )
@@ -37,9 +39,10 @@ type recovery struct {
 	// isUnsteady: the relay is congested, or has no punctual source, or had no healthy one within timing.SteadyTime.
 	isUnsteady bool
 	isolatedAt time.Time
+	cutAt      time.Time // when no parent was last heard
 	hasStarted bool      // some source has been healthy
 	shortAt    time.Time // the latest evidence of a shortage
-	// isLimited: the relay is unsteady, or isReturning. The budget applies only then.
+	// isLimited: the relay is unsteady, isReturning, or was congested within drainTime. The budget applies only then.
 	isLimited bool
 
 	balance    float64 // bytes; one payment may overdraw it
@@ -48,8 +51,8 @@ type recovery struct {
 
 // update judges sources, which have delivered receivedSize bytes since the last call.
 func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) {
-	var slowedCount, delayedCount, unsteadyCount, laggingCount int
-	var isAnyQueueing, isAnyPunctual, isAnyHealthy bool
+	var slowedCount, delayedCount, unsteadyCount, laggingCount, parentCount int
+	var isAnyQueueing, isAnyPunctual, isAnyHealthy, isAnyHeard bool
 	for _, source := range sources {
 		if now.Sub(source.delayedAt) < maxQueueingGap {
 			delayedCount++
@@ -59,6 +62,10 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 		}
 		if source.unsteadyAt.Equal(now) {
 			unsteadyCount++
+		}
+		if source.Node.Tier == topology.TierCentral && !source.isOrigin() {
+			parentCount++
+			isAnyHeard = isAnyHeard || source.isHeard()
 		}
 		if source.isQueueing() && source.lag >= shortageLag {
 			laggingCount++
@@ -79,13 +86,17 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 		}
 		r.congestedAt = now
 	}
-	if laggingCount >= minQueueingCount && now.Sub(r.congestedSince) >= shortageDelay {
+	if parentCount > 0 && !isAnyHeard {
+		r.cutAt = now
+	}
+	isLasting := now.Sub(r.congestedSince) >= shortageDelay && now.Sub(r.cutAt) >= shortageDelayAfterCut
+	if isLasting && laggingCount >= max(minQueueingCount, (parentCount+1)/2) {
 		r.shortAt = now
 	}
 	r.isSlowed = slowedCount >= minQueueingCount && 2*slowedCount >= len(sources)
 	r.isCongested = now.Sub(r.congestedAt) < timing.SteadyTime || unsteadyCount >= minQueueingCount
 	r.isUnsteady = r.isCongested || !isAnyPunctual || now.Sub(r.isolatedAt) < timing.SteadyTime
-	r.isLimited = r.isUnsteady || r.isReturning(now)
+	r.isLimited = r.isUnsteady || r.isReturning(now) || now.Sub(r.congestedAt) < drainTime
 
 	limit := r.demandRate * recoveryBurstTime.Seconds()
 	r.balance = min(r.balance+recoveryShare*float64(receivedSize), limit)

@@ -138,7 +138,10 @@ func TestBudgetLimitsRecoveryToATenthOnlyWhileItApplies(t *testing.T) {
 	if paidSize < rate/20 || paidSize > rate/10 {
 		t.Errorf("a second of %d bytes paid for %v, expected 5 to 10%%", rate, paidSize)
 	}
-	if r.update(sources, 0, now.Add(timing.SteadyTime)); !r.tryPay(10*rate) || !r.tryPay(10*rate) {
-		t.Error("a steady relay was refused")
+	r.update(sources, 0, now.Add(drainTime))
+	for range 2 {
+		if !r.tryPay(10 * rate) {
+			t.Error("a steady relay was refused")
+		}
 	}
 }

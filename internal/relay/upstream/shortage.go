@@ -11,12 +11,13 @@ import (
 )
 
 const (
-	// A relay is short once several sources have queued for shortageDelay, longer than the backlog of a cut lasts,
-	// and lag by shortageLag.
+	// A relay is short once several sources have queued for shortageDelay, and half of them lag by shortageLag.
+	// The backlog of a cut, which has drained by shortageDelayAfterCut, is no shortage.
 	// It stays so until no source has queued for shortageHoldTime.
-	shortageDelay    = 6 * time.Second
-	shortageLag      = time.Second
-	shortageHoldTime = 5 * time.Second
+	shortageDelay         = 6 * time.Second
+	shortageDelayAfterCut = 12 * time.Second
+	shortageLag           = time.Second
+	shortageHoldTime      = 5 * time.Second
 	// In each rankInterval, it sheds shedShare of the rate of every source that queues.
 	rankInterval = time.Second
 	shedShare    = 0.1

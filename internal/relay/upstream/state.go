@@ -102,10 +102,13 @@ func (r *Router) IsCongested() bool { return r.state.Load().isCongested }
 // IsSiteIngestLate reports whether most parents have link.ConditionIngestLate.
 func (r *Router) IsSiteIngestLate() bool { return r.state.Load().isSiteIngestLate }
 
-// MustQueue reports whether a further viewer of stream would add load to a link that is short.
+// MustQueue reports whether a further viewer of stream would add load to a link that is short or late.
 func (r *Router) MustQueue(stream string) bool {
 	current := r.state.Load()
-	if _, isShed := slices.BinarySearch(current.shedStreams, stream); isShed || current.isBehindShortage {
+	if _, isShed := slices.BinarySearch(current.shedStreams, stream); isShed {
+		return true
+	}
+	if current.isBehindShortage || current.areSubscribersUnsteady {
 		return true
 	}
 	return !current.acceptsStreams && r.Table.PeekStatus(stream).State == wire.StatePending

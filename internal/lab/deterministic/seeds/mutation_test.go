@@ -125,14 +125,19 @@ func buildMutant(t *testing.T, m mutation) string {
 func TestSeedsDetectMutations(t *testing.T) {
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
-			// Several failures are allowed, since the first may be another consequence of the mutation.
-			output, err := exec.CommandContext(t.Context(), buildMutant(t, m),
-				"simulate-seeds", "--seed", "0", "--count", mutationSeedCount, "--max-failures", "8", "--output", "").CombinedOutput()
-			failure := regexp.MustCompile(`Seed \d+ failed: .*(` + m.expectedFailure + `).*`).Find(output)
-			if err == nil || failure == nil {
-				t.Fatalf("no seed failed with %s (error: %v):\n%s", m.expectedFailure, err, output)
-			}
-			t.Logf("%s", failure)
+			expectFailedSeed(t, m, "--count", mutationSeedCount)
 		})
 	}
+}
+
+// expectFailedSeed allows several failures, since the first may be another consequence of the mutation.
+func expectFailedSeed(t *testing.T, m mutation, flags ...string) {
+	t.Helper()
+	arguments := append([]string{"simulate-seeds", "--seed", "0", "--max-failures", "8", "--output", ""}, flags...)
+	output, err := exec.CommandContext(t.Context(), buildMutant(t, m), arguments...).CombinedOutput()
+	failures := regexp.MustCompile(`Seed \d+ failed: .*(`+m.expectedFailure+`).*`).FindAll(output, -1)
+	if err == nil || failures == nil {
+		t.Fatalf("no seed failed with %s (error: %v):\n%s", m.expectedFailure, err, output)
+	}
+	t.Logf("%d seeds failed, the first: %s", len(failures), failures[0])
 }

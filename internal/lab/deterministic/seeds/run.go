@@ -51,6 +51,8 @@ func Run(ctx context.Context, seed int64, options deterministic.Options) (failur
 // Series describes a run of consecutive seeds.
 type Series struct {
 	First, Count int64
+	// SharedOnly leaves out the seeds without shared links, which still count towards Count.
+	SharedOnly bool
 	// WorkerCount seeds run at a time.
 	WorkerCount int
 	// The series stops after MaxFailureCount seeds have failed.
@@ -72,6 +74,9 @@ func RunSeries(ctx context.Context, series Series, output io.Writer) (runCount i
 		return len(failed) >= series.MaxFailureCount || groupContext.Err() != nil
 	}
 	for seed := series.First; seed < series.First+series.Count && !isStopped(); seed++ {
+		if series.SharedOnly && !HasSharedLinks(seed) {
+			continue
+		}
 		group.Go(func() error {
 			failures, _, err := Run(ctx, seed, deterministic.Options{})
 			tracePath := ""

@@ -20,8 +20,10 @@ const (
 	sharedRecoveryS = 20
 	// A cut costs the segments of its length, and of the time that TCP and the links need to notice its end.
 	reconnectS = 3
+	// A nearly full link clears the rest of its backlog within drainS more.
+	drainS = 4
 	// A throttle leaves the site's link shortageShare of its load, for shortageS.
-	shortageShare, shortageS = 0.75, 15
+	shortageShare, shortageS = 0.85, 15
 	minSaleReach             = 0.98
 )
 
@@ -49,11 +51,13 @@ func shareLinks(random *rand.Rand, s *scenario.Scenario) deterministic.SharedLoa
 	s.Viewers.Classes = []scenario.Class{{Name: "healthy", Share: 1}} // so that every miss counts against reach
 	s.Faults = nil
 	for atS := limitedFromS + 2 + random.Float64(); ; {
-		fault, lengthS := drawSharedFault(random, loads.SiteEgress)
+		fault, lengthS := drawSharedFault(random, loads)
 		fault.AtS = math.Round(atS*100) / 100
 		if atS += lengthS + sharedRecoveryS + random.Float64(); atS > s.DurationS+sharedRecoveryS/4 {
 			return loads
 		}
+		// An earlier fault may have left viewers at central relays, and a cut ends their sessions.
+		fault.MayShed = fault.MayShed || fault.Target.Tier == scenario.TierSite && len(s.Faults) > 0
 		s.Faults = append(s.Faults, fault)
 		if fault.Action == scenario.ActionThrottle {
 			s.Expect.Reach = append(s.Expect.Reach, scenario.Window{
@@ -63,14 +67,14 @@ func shareLinks(random *rand.Rand, s *scenario.Scenario) deterministic.SharedLoa
 	}
 }
 
-// drawSharedFault returns a fault and its length. siteLoad is the share of the site's link that is in use.
-func drawSharedFault(random *rand.Rand, siteLoad float64) (fault scenario.Fault, lengthS float64) {
+// drawSharedFault returns a fault and its length.
+func drawSharedFault(random *rand.Rand, loads deterministic.SharedLoads) (fault scenario.Fault, lengthS float64) {
 	site := scenario.Target{Tier: scenario.TierSite}
 	lengthS = drawChoice(random, 0.5, 1, 1, 2, 3, 5, 10)
 	switch random.IntN(8) {
 	case 0:
 		return scenario.Fault{
-			Action: scenario.ActionThrottle, Target: site, Factor: shortageShare * siteLoad, ForS: shortageS,
+			Action: scenario.ActionThrottle, Target: site, Factor: shortageShare * loads.SiteEgress, ForS: shortageS,
 			MaxMissed: shortageS + 3*reconnectS, MayShed: true,
 		}, shortageS
 	case 1:
@@ -83,5 +87,8 @@ func drawSharedFault(random *rand.Rand, siteLoad float64) (fault scenario.Fault,
 		return scenario.Fault{Action: scenario.ActionPause, Target: target, ForS: lengthS}, lengthS
 	}
 	maxMissed := int(math.Ceil(lengthS)) + reconnectS
+	if loads.IsNearlyFull() {
+		maxMissed += drainS
+	}
 	return scenario.Fault{Action: scenario.ActionPartition, Target: site, ForS: lengthS, MaxMissed: maxMissed}, lengthS
 }

@@ -12,8 +12,12 @@ import (
 // After a fault that all broadcasters share, their backlogs arrive together, and would fill the halls' links for many times
 // the length of the fault. Only the most watched streams then catch up. The others' late segments are stored later.
 const (
-	// maxCatchUpAge is the lateness from which a chunk is backlog.
-	maxCatchUpAge = 750 * time.Millisecond
+	// A chunk is backlog from the lateness that the spare ingress clears in catchUpTime, within these bounds.
+	minBacklogLateness = 750 * time.Millisecond
+	maxBacklogLateness = 1500 * time.Millisecond
+	catchUpTime        = 3 * time.Second
+	// A stream loses at most maxSkipCount segments in a row here, with those that its broadcaster has skipped.
+	maxSkipCount = 2
 	// The streams that catch up cost at most catchUpSpareShare of the halls' spare ingress, which so clears 3 s in 1 s.
 	catchUpSpareShare = 1.0 / 3
 	// A hall is idle during the fault, so Shard.spareRatio rises by only spareRatioRise in a tick.
@@ -34,24 +38,34 @@ func (s *Shard) limitCatchUp(isShared bool) {
 		session.mutex.Unlock()
 	}
 	slices.SortStableFunc(ranked, func(a, b rankedSession) int { return cmp.Compare(b.priority, a.priority) })
-	allowance := s.getCatchUpAllowance()
+	allowance, backlogLateness := s.getCatchUpLimits()
 	for _, session := range ranked {
 		session.mutex.Lock()
-		session.skipsBacklog = isShared && allowance <= 0
+		session.backlogLateness = 0
+		if isShared && allowance <= 0 {
+			session.backlogLateness = backlogLateness
+		}
 		session.mutex.Unlock()
 		allowance -= session.cost
 	}
 }
 
-// getCatchUpAllowance returns the cost of the sessions that may catch up. It goes by the spare ingress from before the fault.
-func (s *Shard) getCatchUpAllowance() float64 {
+// getCatchUpLimits returns the cost of the sessions that may catch up, and the lateness at which the others skip.
+// It goes by the spare ingress from before the fault.
+func (s *Shard) getCatchUpLimits() (allowance float64, backlogLateness time.Duration) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return max(catchUpSpareShare*s.spareRatio*s.cost, 1)
+	backlogLateness = time.Duration(s.spareRatio * float64(catchUpTime))
+	return max(catchUpSpareShare*s.spareRatio*s.cost, 1), min(max(backlogLateness, minBacklogLateness), maxBacklogLateness)
 }
 
 // isBacklogLocked reports whether the session skips chunk, which is lateness behind. It skips to the end of the segment.
 func (r *receiver) isBacklogLocked(chunk *segment.Chunk, lateness time.Duration) bool {
-	r.isSkipping = r.isSkipping && chunk.Offset > 0 || r.session.skipsBacklog && lateness > maxCatchUpAge
+	s := r.session
+	maySkip := s.backlogLateness > 0 && chunk.Anchor.Index <= s.liveIndex+maxSkipCount
+	r.isSkipping = r.isSkipping && chunk.Offset > 0 || maySkip && lateness > s.backlogLateness
+	if !r.isSkipping && chunk.EndsSegment() {
+		s.liveIndex = chunk.Anchor.Index
+	}
 	return r.isSkipping
 }

@@ -179,6 +179,18 @@ func (e *Exchange) recordRefusal(reason string, refusal *wire.Refusal) {
 	}
 }
 
+// discountPauseLocked is called at each Poll. One that comes far too late means that this process did not run, and
+// so could not have heard the broadcaster.
+func (s *Session) discountPauseLocked(now time.Time) {
+	if !s.polledAt.IsZero() && now.Sub(s.polledAt) > diagnosis.MinPause {
+		s.heardAt = now
+		if meter := &s.receiver.meter; meter.stalledSince.IsZero() {
+			meter.chunkAt = now
+		}
+	}
+	s.polledAt = now
+}
+
 func (s *Session) logStall(silence, duration time.Duration) {
 	if logger := s.shard.gateway.options.Logger; silence > 0 {
 		logger.Warn("input stalled", "stream", s.stream, "epoch", s.broadcast.Epoch, "silence", silence)

@@ -18,9 +18,11 @@ const (
 	baselineDrift = 0.01
 	// Fewer than minLateCount late broadcasters prove nothing about the link that they share.
 	minLateCount = 4
-	// For resendLimitTime after most broadcasters were late, resends add at most sharedResendShare to live media.
+	// For resendLimitTime after most broadcasters were late, and until none waits, resends add at most
+	// sharedResendShare to live media. They start at lateResendShare, since a shard's first one overdraws its budget.
 	resendLimitTime   = time.Minute
-	sharedResendShare = 0.07
+	sharedResendShare = 0.06
+	lateResendShare   = 0.02
 )
 
 // delayMeter measures by how much one connection's live chunks take longer than they have at best. It compares no clocks.
@@ -43,7 +45,8 @@ func (m *delayMeter) addChunk(now, sentAt time.Time) {
 // inputState says when most of a gateway's broadcasters were last late, and when they were last silent.
 type inputState struct {
 	lateAt, silentAt, judgedAt atomic.Pointer[time.Time]
-	isLimited                  bool // see Shard.limitCatchUp; owned by JudgeInput
+	deferredAt                 atomic.Pointer[time.Time] // of the latest resend that waited under getResendShare
+	isLimited                  bool                      // see Shard.limitCatchUp; owned by JudgeInput
 }
 
 // judgeSilence notes whether most broadcasters' next chunk is overdue. It does the work at most once per silenceInterval.
@@ -90,6 +93,17 @@ func (g *Gateway) JudgeInput(now time.Time) (isLate bool) {
 	}
 	g.input.isLimited = isShared
 	return isRecent(now, g.input.lateAt.Load(), timing.SteadyTime)
+}
+
+// getResendShare returns the limit on resends as a share of live media, or zero if there is none.
+func (g *Gateway) getResendShare(now time.Time) float64 {
+	switch lateAt := g.input.lateAt.Load(); {
+	case isRecent(now, lateAt, timing.SteadyTime):
+		return lateResendShare
+	case isRecent(now, lateAt, resendLimitTime), isRecent(now, g.input.deferredAt.Load(), timing.SteadyTime):
+		return sharedResendShare
+	}
+	return 0
 }
 
 func (g *Gateway) isIngestLate(now time.Time) bool {

@@ -57,7 +57,7 @@ func TestOnlyTheMostWatchedStreamsCatchUpAfterASharedFault(t *testing.T) {
 		shard.limitCatchUp(isShared)
 		for audience, s := range shard.sessions {
 			r, expected := receiver{session: s}, isShared && audience < 8
-			isLateSkipped := r.isBacklogLocked(&segment.Chunk{}, time.Second)
+			isLateSkipped := r.isBacklogLocked(&segment.Chunk{}, 2*time.Second)
 			isRestSkipped := r.isBacklogLocked(&segment.Chunk{Offset: time.Millisecond}, 0)
 			if isLateSkipped != expected || isRestSkipped != expected || r.isBacklogLocked(&segment.Chunk{}, 0) {
 				t.Errorf("isShared %v, audience %d: skipped a late chunk: %v, the rest: %v", isShared, audience, isLateSkipped, isRestSkipped)

@@ -76,11 +76,13 @@ type Session struct {
 	hasUpgradeOffer bool               // not yet sent
 	cues            cueOutbox
 
-	audience     int  // as a hall last reported it
-	skipsBacklog bool // see Shard.limitCatchUp
+	audience        int           // as a hall last reported it
+	liveIndex       uint32        // of the latest segment that was not skipped as backlog
+	backlogLateness time.Duration // from which a chunk is not forwarded live; zero for no limit
 
 	receivedCount uint64
 	heardAt       time.Time
+	polledAt      time.Time
 	resendAt      time.Time // of the latest request, plus the delay for an oversized answer
 }
 
@@ -237,6 +239,7 @@ func (s *Session) Poll(now time.Time, buffer []byte) Output {
 		buffer, s.refreshAt = g.makeSessionRecord(s, now).AppendFrame(buffer), now.Add(sessionRefreshInterval)
 	}
 	s.mutex.Lock()
+	s.discountPauseLocked(now)
 	buffer = s.takeStatusLocked(now).AppendFrame(buffer)
 	buffer = s.appendEarlierStatusLocked(buffer, now)
 	buffer = s.cues.takeRecords(buffer)

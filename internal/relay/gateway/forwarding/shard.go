@@ -115,8 +115,8 @@ func (s *Shard) Tick(now time.Time) (isRemoved bool) {
 		s.spareRatio = min(spareRatio, s.spareRatio+spareRatioRise)
 		s.mutex.Unlock()
 	}
-	if isRecent(now, s.gateway.input.lateAt.Load(), resendLimitTime) && cost > 0 {
-		resendRate = min(resendRate, sharedResendShare*cost/float64(hallCount))
+	if share := s.gateway.getResendShare(now); share > 0 && cost > 0 {
+		resendRate = min(resendRate, share*cost/float64(hallCount))
 	}
 	if path != pathLost {
 		s.resendBudget.SetRate(resendRate)
@@ -259,6 +259,9 @@ func (s *Shard) reserveResend(now time.Time, wireSize int) bool {
 	}
 	// Sessions ask about three times a second, so the budget may run that far ahead.
 	if _, delay := s.resendBudget.GetAllowance(now); delay > wire.IngestStatusInterval {
+		if s.gateway.getResendShare(now) > 0 {
+			s.gateway.input.deferredAt.Store(&now)
+		}
 		return false
 	}
 	s.resendBudget.Charge(now, wireSize)

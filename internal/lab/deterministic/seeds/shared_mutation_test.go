@@ -1,0 +1,63 @@
+//go:build slow
+
+package seeds
+
+import "testing"
+
+// sharedMutationSeedCount includes 16 seeds with shared links.
+const sharedMutationSeedCount = "256"
+
+// returnEarly undoes the function that begins with signature in the file at path.
+func returnEarly(path, signature, result string) mutation {
+	return mutation{path: path, original: signature + " {", replacement: signature + " { return " + result + ";"}
+}
+
+func combineEdits(name, expectedFailure string, edits ...mutation) mutation {
+	combined := edits[0]
+	combined.name, combined.expectedFailure, combined.further = name, expectedFailure, edits[1:]
+	return combined
+}
+
+const (
+	upstreamPath   = "internal/relay/upstream/"
+	forwardingPath = "internal/relay/gateway/forwarding/"
+	budgetFailure  = "recovery_has_a_budget"
+	reachFailure   = "reach .* of star"
+)
+
+var sharedMutations = []mutation{
+	combineEdits("budget", budgetFailure,
+		mutation{
+			path:     upstreamPath + "recovery.go",
+			original: "return !r.isLimited || r.hasBalance()", replacement: "return true",
+		}),
+	combineEdits("shared_lag", budgetFailure,
+		returnEarly(upstreamPath+"recovery.go", "explainsLag(late *Source) bool", "false")),
+	combineEdits("viewer_moves", budgetFailure+"|session_dropped",
+		returnEarly(upstreamPath+"witness.go", "isFaultShared(now time.Time) bool", "false"),
+		returnEarly(upstreamPath+"state.go", "AcceptsResume(isMove bool) bool", "true")),
+	combineEdits("seller_moves", budgetFailure,
+		returnEarly(forwardingPath+"lateness.go", "acceptsMove(now time.Time, reason wire.HandoffReason) bool", "true")),
+	combineEdits("resends", budgetFailure,
+		returnEarly(forwardingPath+"lateness.go", "getResendShare(now time.Time) float64", "0")),
+	combineEdits("trim", "overload_ends_by_itself|missed_segment",
+		returnEarly("internal/live/trim.go", "isTrimDueLocked(now time.Time) bool", "false")),
+	combineEdits("priority", reachFailure,
+		mutation{
+			path:     "internal/live/subscriber.go",
+			original: "max(audience, 1), float64(p.rate)", replacement: "1+0*audience, float64(p.rate)",
+		}),
+	combineEdits("process_queue", reachFailure+"|overload_ends_by_itself",
+		mutation{
+			path:     "internal/live/backlog.go",
+			original: "return b.link.GetQueueSize() < b.GetWindow()", replacement: "return true",
+		}),
+}
+
+func TestSeedsDetectSharedLinkMutations(t *testing.T) {
+	for _, m := range sharedMutations {
+		t.Run(m.name, func(t *testing.T) {
+			expectFailedSeed(t, m, "--shared-only", "--count", sharedMutationSeedCount)
+		})
+	}
+}
