@@ -18,6 +18,9 @@ const (
 	pollingControl = "#EXT-X-SERVER-CONTROL:HOLD-BACK=4\n"
 	// partControl states PartTarget, and a hold-back of more than three parts.
 	partControl = "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=0.75\n#EXT-X-PART-INF:PART-TARGET=0.21\n"
+	// partedCount complete segments list their parts. A player that is further behind requests whole segments, and so
+	// catches up: each part costs it a round trip.
+	partedCount = 2
 	// moreVariantsComment says that the session's multivariant playlist has gained lower variants.
 	moreVariantsComment = "#VOKALO-MORE-VARIANTS\n"
 	// dateTolerance is the largest error of a date that a player extrapolates. Omitting the others halves a playlist.
@@ -100,7 +103,7 @@ func (m Media) Append(buffer []byte) []byte {
 	}
 	for index, i := range m.Items {
 		r.appendItemTags(i)
-		if m.Reload == ReloadParts && len(m.Items)-index <= StartCount {
+		if m.Reload == ReloadParts && len(m.Items)-index <= partedCount {
 			r.appendParts(i)
 		}
 		if i.IsOpaque && i.IsFiller() {
