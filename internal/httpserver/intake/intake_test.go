@@ -82,9 +82,6 @@ func TestQueueOrder(t *testing.T) {
 		queue.Push(0, Join, "join 2", 10)
 		queue.Push(0, Retry, "retry", 10)
 		queue.Push(0, Resume, "resume 2", 10)
-		if join, invalid := queue.GetLongestWait(waited, Join), queue.GetLongestWait(waited, Invalid); join != waited || invalid != 0 {
-			t.Errorf("the longest waits are %v for Join and %v for Invalid, expected %v and 0", join, invalid, waited)
-		}
 		var order []string
 		for queue.CountTasks() > 0 {
 			task, _, _ := queue.PopRunnable(waited, NewBudget(0, 0, testHeadroom))

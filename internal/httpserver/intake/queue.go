@@ -40,14 +40,6 @@ func (q *Queue[Task]) CountTasks() (count int) {
 	return count
 }
 
-// GetLongestWait returns how long the oldest task of class has waited, or 0 if none waits.
-func (q *Queue[Task]) GetLongestWait(now time.Duration, class Class) time.Duration {
-	if len(q.entries[class]) == 0 {
-		return 0
-	}
-	return now - q.entries[class][0].queuedAt
-}
-
 // Push adds task. If more than maxCount then wait, it removes and returns the oldest task of the last class that has any.
 func (q *Queue[Task]) Push(now time.Duration, class Class, task Task, maxCount int) (evicted Task, hasEvicted bool) {
 	q.entries[class] = append(q.entries[class], entry[Task]{task, now})

@@ -66,12 +66,6 @@ func Peek(descriptor int, data []byte) (int, error) {
 	return callSocket(unix.SYS_RECVFROM, descriptor, data, unix.MSG_PEEK)
 }
 
-// WriteAndClose sends as much of data as the socket takes at once, in one packet with the end of the stream.
-func WriteAndClose(descriptor int, data []byte) {
-	callSocket(unix.SYS_SENDTO, descriptor, data, unix.MSG_NOSIGNAL|unix.MSG_MORE)
-	Close(descriptor)
-}
-
 // longPathRoundTrip is where loss-based congestion control starts to limit video: at 40 ms and 0.5% loss
 // it carries about 5 Mbit/s, too little for a link between relays, or for a viewer to catch up after a failover.
 const longPathRoundTrip = 10 * time.Millisecond

@@ -38,11 +38,5 @@ func DiscardOnClose(descriptor int) {
 // Close closes a socket.
 func Close(descriptor int) { syscall.Close(descriptor) }
 
-// WriteAndClose sends as much of data as the socket takes at once, and closes it.
-func WriteAndClose(descriptor int, data []byte) {
-	Write(descriptor, data)
-	Close(descriptor)
-}
-
 // TuneForLongPath does nothing here.
 func TuneForLongPath(int) {}

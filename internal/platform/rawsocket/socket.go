@@ -27,8 +27,9 @@ const maxDiscardedSize = 16 << 10
 // Socket is a connection outside the runtime's poller. It may be copied to move it, and is not safe for concurrent use.
 type Socket struct {
 	input
-	secure *tls.Conn // on a CoalescingConn on a transport; nil without TLS
-	unsent []byte    // the rest of a partial write; never modified
+	secure    *tls.Conn // on a CoalescingConn on a transport; nil without TLS
+	unsent    []byte    // the rest of a partial write; never modified
+	isClosing bool
 }
 
 // input is the receiving half of a non-blocking socket.
@@ -173,8 +174,8 @@ func (s *Socket) Write(head, body []byte, isShared bool, scratch *[]byte) (writt
 		head, body, isShared = nil, *scratch, false
 	}
 	switch {
-	case len(head) > 0:
-		written, err = rawio.WritePair(int(s.descriptor), head, body)
+	case len(head) > 0 || (s.isClosing && len(body) > 0):
+		written, err = rawio.WritePair(int(s.descriptor), head, body, s.isClosing)
 	case len(body) > 0:
 		written, err = rawio.Write(int(s.descriptor), body)
 	}
@@ -190,6 +191,9 @@ func (s *Socket) Write(head, body []byte, isShared bool, scratch *[]byte) (writt
 	}
 	return written, nil
 }
+
+// ExpectClose says that Close follows as soon as the next Write is complete, which saves a packet.
+func (s *Socket) ExpectClose() { s.isClosing = true }
 
 // Flush retries a partial write, of which something must be unsent, and returns the bytes that the kernel took.
 func (s *Socket) Flush() (written int, err error) {

@@ -153,6 +153,7 @@ type http2Client struct {
 
 type clientStream struct {
 	status           string
+	fields           []hpack.HeaderField
 	body             []byte
 	addedWindow      int
 	isEnded, isReset bool
@@ -172,9 +173,10 @@ func (r *virtualRelay) addHTTP2Client(streamWindow int) *http2Client {
 	return c
 }
 
-func (c *http2Client) encodeRequest(target string) []byte {
+func (c *http2Client) encodeRequest(target string, fields ...Field) []byte {
 	c.block.Reset()
-	for _, field := range []Field{{":method", "GET"}, {":scheme", "https"}, {":authority", "test"}, {":path", target}} {
+	pseudoFields := []Field{{":method", "GET"}, {":scheme", "https"}, {":authority", "test"}, {":path", target}}
+	for _, field := range append(pseudoFields, fields...) {
 		c.encoder.WriteField(hpack.HeaderField{Name: field.Name, Value: field.Value, Sensitive: field.Name == ":path"})
 	}
 	return c.block.Bytes()
@@ -187,10 +189,10 @@ func (c *http2Client) openStream() (streamID uint32, stream *clientStream) {
 	return c.lastStreamID, stream
 }
 
-func (c *http2Client) writeRequest(target string, endsStream bool) *clientStream {
+func (c *http2Client) writeRequest(target string, endsStream bool, fields ...Field) *clientStream {
 	streamID, stream := c.openStream()
 	c.WriteHeaders(http2.HeadersFrameParam{
-		StreamID: streamID, BlockFragment: c.encodeRequest(target), EndStream: endsStream, EndHeaders: true,
+		StreamID: streamID, BlockFragment: c.encodeRequest(target, fields...), EndStream: endsStream, EndHeaders: true,
 	})
 	return stream
 }
@@ -229,6 +231,7 @@ func (c *http2Client) checkFrame(frame http2.Frame) {
 		if stream.status != "" || stream.isReset {
 			t.Fatalf("stream %d has a head after %+v", frame.StreamID, stream)
 		}
+		stream.fields = frame.RegularFields()
 		stream.status, stream.isEnded = frame.PseudoValue("status"), frame.StreamEnded()
 	case *http2.DataFrame:
 		stream.body = append(stream.body, frame.Data()...)

@@ -137,8 +137,6 @@ func parseHead(text string, fields []Field) (head http1Head, err error) {
 			isValid = isValid && strings.EqualFold(field.Value, "chunked") && !head.isVersion10
 		case field.hasName("Connection"):
 			head.isLast = head.isLast || httpguts.HeaderValuesContainsToken([]string{field.Value}, "close")
-		case field.hasName("Accept-Encoding"):
-			head.acceptsGzip = AcceptsGzip(field.Value)
 		}
 		if !isValid {
 			return head, fmt.Errorf("malformed header field %.40q", name)
@@ -216,6 +214,9 @@ func (f *http1Framer) takeOutput(pacedLimit int) (head, body []byte, isShared bo
 	}
 	body = x.takeBody(pacedLimit)
 	x.isFramed = x.isEnding && len(x.body) == 0
+	if x.isFramed && f.isLast && !f.mustLinger && f.tcp != nil {
+		f.tcp.ExpectClose()
+	}
 	return head, body, isShared
 }
 

@@ -3,14 +3,11 @@ package delivery
 import (
 	"bufio"
 	"bytes"
-	"compress/gzip"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 func formatRequest(target string) string { return "GET " + target + " HTTP/1.1\r\nHost: test\r\n\r\n" }
@@ -83,28 +80,6 @@ func TestIdleConnectionsAreBoundedUnlessTheyServeASession(t *testing.T) {
 	}
 	if r.run(idleTimeout + maxSweepDelay); !kept.isClosed || r.sessionCount.Load() != 0 {
 		t.Errorf("after the idle timeout, isClosed is %v and sessionCount %d", kept.isClosed, r.sessionCount.Load())
-	}
-}
-
-func TestResponseIsCompressedForClientsThatAcceptIt(t *testing.T) {
-	r, shared := newVirtualRelay(t, nil), newSizedResponse(5000)
-	shared.IsCompressible = true
-	for value, isExpected := range map[string]bool{"br, GZIP;q=0.5": true, "gzip;q=0.0": false, "identity": false} {
-		s := r.addSocket(false)
-		s.send("GET /playlist HTTP/1.1\r\nHost: a\r\nAccept-Encoding: " + value + "\r\n\r\n")
-		r.Do(func() { r.pending[len(r.pending)-1].Respond(shared, ClassControl) })
-		r.run(0)
-		response, err := http.ReadResponse(bufio.NewReader(&s.output), nil)
-		testutil.RequireNoError(t, err)
-		reader := io.Reader(response.Body)
-		if isExpected {
-			reader, err = gzip.NewReader(reader)
-			testutil.RequireNoError(t, err)
-		}
-		body, _ := io.ReadAll(reader)
-		if !bytes.Equal(body, shared.Body) || (response.Header.Get("Content-Encoding") == "gzip") != isExpected {
-			t.Errorf("for %q, the body has %d bytes and the header is %v", value, len(body), response.Header)
-		}
 	}
 }
 

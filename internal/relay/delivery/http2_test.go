@@ -2,6 +2,8 @@ package delivery
 
 import (
 	"bytes"
+	"compress/gzip"
+	"io"
 	"math"
 	"slices"
 	"strconv"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"pgregory.net/rapid"
 )
 
@@ -188,6 +191,26 @@ func TestOutputDoesNotPayForResets(t *testing.T) {
 	r.run(maxResetCredit * SweepInterval)
 	if c.exchangeFrames(); c.input.Len()+len(c.connection.input) > 0 {
 		t.Error("the connection was not read again")
+	}
+}
+
+func TestResponseIsCompressedForClientsThatAcceptIt(t *testing.T) {
+	r, shared := newVirtualRelay(t, nil), newSizedResponse(5000)
+	shared.IsCompressible = true
+	c := r.addHTTP2Client(initialWindow)
+	for value, isExpected := range map[string]bool{"br, GZIP;q=0.5": true, "gzip;q=0.0": false, "identity": false} {
+		stream := c.writeRequest("/playlist", true, Field{"accept-encoding", value})
+		c.exchangeFrames()
+		r.Do(func() { r.pending[len(r.pending)-1].Respond(shared, ClassControl) })
+		c.exchangeFrames()
+		body := stream.body
+		isCompressed := slices.Contains(stream.fields, hpack.HeaderField{Name: "content-encoding", Value: "gzip"})
+		if reader, err := gzip.NewReader(bytes.NewReader(body)); isCompressed && err == nil {
+			body, _ = io.ReadAll(reader)
+		}
+		if !bytes.Equal(body, shared.Body) || isCompressed != isExpected {
+			t.Errorf("for %q, the body has %d bytes and the fields are %v", value, len(body), stream.fields)
+		}
 	}
 }
 

@@ -25,7 +25,7 @@ type Request struct {
 	Fields []Field
 	// contentLength is -1 for a body of unknown length.
 	contentLength int64
-	acceptsGzip   bool
+	acceptsGzip   bool // HTTP/2 only
 }
 
 // IsRead reports whether the request is a GET or HEAD without a body.

@@ -27,7 +27,8 @@ type Response struct {
 	// Header has neither Content-Length nor a field about the connection.
 	Header []Field
 	Body   []byte
-	// IsCompressible sends a client that accepts it the gzip of Body.
+	// IsCompressible sends an HTTP/2 client that accepts it the gzip of Body. Apple's players, which require
+	// that, use HTTP/2.
 	IsCompressible bool
 	// IsLast ends the connection after the response, unless other exchanges or a session share it.
 	IsLast bool

@@ -130,9 +130,11 @@ func TestReservationOfAPlayerThatCancelsIsFreed(t *testing.T) {
 	c := startCluster(t, "", "edge-0")
 	holder := c.relays["edge-0"]
 	c.play(c.join("edge-0", "")[0], "edge-0", 0)
+	holder.mutex.Lock()
 	for _, current := range holder.sessions {
 		holder.handleCancel(current, holder.getInstant())
 	}
+	holder.mutex.Unlock()
 	if holder.sweep(2 * cancelTimeout); holder.Admission.GetReserved() != 0 {
 		t.Errorf("the session still reserves %.0f", holder.Admission.GetReserved())
 	}
