@@ -30,7 +30,9 @@ type loadIndex struct {
 	queuedRate, reserveUsed, refill float64
 	upgradedBefore                  int64         // see protocol.Loads
 	clockOffset                     time.Duration // from the term's time to the Unix time of the relays' ticket clocks; 0 if unknown
-	free, reserve                   float64       // summed over all; reserve excludes free
+	upgradeStep                     int64         // the earliest Report.UpgradeStep, or 0
+	upgradeFree                     float64
+	free, reserve                   float64 // summed over all; reserve excludes free
 }
 
 func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
@@ -48,12 +50,16 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 		index.queuedRate += session.Report.QueuedRate
 		index.upgradedBefore = max(index.upgradedBefore, session.Report.UpgradedBefore)
 		deficit += session.Report.Deficit
+		if step := session.Report.UpgradeStep; step != 0 && (index.upgradeStep == 0 || step < index.upgradeStep) {
+			index.upgradeStep = step
+		}
 		if node.State != topology.StateActive || session.Report.Sealed {
 			continue
 		}
 		index.all = append(index.all, session)
 		index.reserveUsed += session.Report.ReserveUsed
 		index.refill += session.Report.Refill
+		index.upgradeFree += session.Report.UpgradeFree
 		index.free += session.Report.Free
 		index.reserve += max(session.Report.ReserveFree-session.Report.Free, 0)
 		index.regions[node.Region] = append(index.regions[node.Region], session)
@@ -72,8 +78,14 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 	}
 	index.cdn = computeCDNHint(index.all)
 	t.loads = index
-	if deficit > 0 && index.refill >= deficit+index.queuedRate+index.reserveUsed {
-		t.loads.upgradedBefore = max(index.upgradedBefore, t.getClusterTime(now)-minUpgradeAge.Milliseconds())
+	latest, committed := t.getClusterTime(now)-minUpgradeAge.Milliseconds(), index.queuedRate+index.reserveUsed
+	switch {
+	case deficit == 0:
+	case index.refill >= deficit+committed:
+		t.loads.upgradedBefore = max(index.upgradedBefore, latest)
+	case index.upgradeFree >= deficit/topology.UpgradeStepCount+committed:
+		// A relay counts a session in its step until it is upgraded, so no capacity is granted twice.
+		t.loads.upgradedBefore = max(index.upgradedBefore, min(index.upgradeStep, latest))
 	}
 }
 

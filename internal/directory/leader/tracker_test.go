@@ -184,6 +184,24 @@ func TestStreamRecordsAreBoundedAndNoEpochRepeats(t *testing.T) {
 	}
 }
 
+func TestUpgradeTimeAdvancesByAStepThatFits(t *testing.T) {
+	f, start := newFleet(6), time.Unix(1_800_000_000, 0)
+	step := start.Add(-time.Minute).UnixMilli()
+	for _, test := range []struct {
+		upgradeFree float64
+		expected    int64
+	}{{20, 0}, {30, step}} {
+		f.report = topology.Report{
+			Deficit: 100, Refill: 50, UpgradeFree: test.upgradeFree, UpgradeStep: step,
+			ClusterTime: start.Add(f.now).UnixMilli(),
+		}
+		f.runFor(time.Second, f.ids)
+		if got := f.tracker.SampleLoads("").UpgradedBefore; got != test.expected {
+			t.Fatalf("UpgradedBefore = %d with UpgradeFree %g, expected %d", got, test.upgradeFree, test.expected)
+		}
+	}
+}
+
 func TestUpgradeTimeAdvancesOnlyWithCapacityForEveryUpgrade(t *testing.T) {
 	f, start := newFleet(6), time.Unix(1_800_000_000, 0)
 	run := func(report topology.Report) int64 {

@@ -69,6 +69,8 @@ type Controller struct {
 	popularity popularity
 	joinTokens float64         // bytes of first segments that may be sent now
 	leaving    []*ledger.Entry // asked to move within leavingTime
+
+	upgradeStep time.Time // see SetUpgradeStep
 }
 
 // NewController returns the controller of relay self. It admits nobody until SetAccepting.
@@ -168,14 +170,25 @@ func (c *Controller) FillReport(report *topology.Report) {
 	if !c.cluster.upgradedBefore.IsZero() {
 		report.UpgradedBefore = c.cluster.upgradedBefore.UnixMilli()
 	}
+	if !c.upgradeStep.IsZero() {
+		report.UpgradeStep = c.upgradeStep.UnixMilli()
+	}
 	if !c.accepting {
 		return
 	}
+	report.UpgradeFree = max(c.getFree(ledger.PriorityUpgrade), 0)
 	report.Free = c.getAdvertisedCapacity()
 	report.ReserveFree = max(c.getFree(ledger.PriorityResume), 0)
 	report.Refill = max(c.getFree(ledger.PriorityBalance), 0)
 	report.ReserveUsed = c.getReserveUsed()
 	report.Spare = min(max(c.getFree(ledger.PriorityUpgrade)-viewers.Deficit, 0), report.Free)
+}
+
+// SetUpgradeStep sets topology.Report.UpgradeStep to a reading of the ticket clock, or clears it with the zero time.
+func (c *Controller) SetUpgradeStep(stepTime time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.upgradeStep = stepTime
 }
 
 // CountViewers returns the number of viewers of each stream that has any.

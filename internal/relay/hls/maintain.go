@@ -50,6 +50,7 @@ func (s *Server) tick(now instant, isDraining bool) {
 	}
 	if isDue {
 		s.sweepSessions(now)
+		s.reportUpgradeStep(now)
 		return
 	}
 	for _, current := range s.listSessions() {

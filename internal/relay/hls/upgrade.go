@@ -1,0 +1,27 @@
+package hls
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// reportUpgradeStep tells admission up to which time the sessions began that are next in line for an upgrade.
+// It needs Server.mutex.
+func (s *Server) reportUpgradeStep(now instant) {
+	var issueTimes []time.Time
+	for _, current := range s.ordered {
+		listedAt := instant(current.listedAt.Load())
+		isListing := listedAt != 0 && now-listedAt <= reservationTimeout && !current.isRemoved.Load()
+		if isListing && current.placement.Load().Ceiling < current.claim.requested {
+			issueTimes = append(issueTimes, current.claim.issuedAt)
+		}
+	}
+	var stepTime time.Time
+	if len(issueTimes) > 0 {
+		slices.SortFunc(issueTimes, time.Time.Compare)
+		stepTime, _ = s.Keys.TicketClock.Read(issueTimes[len(issueTimes)/topology.UpgradeStepCount].Add(time.Millisecond))
+	}
+	s.Admission.SetUpgradeStep(stepTime)
+}
