@@ -55,6 +55,27 @@ func TestBroadcastersAreAdmittedByCPU(t *testing.T) {
 	}
 }
 
+func TestPartsMayUseTheCPUThatAFullLinkLeaves(t *testing.T) {
+	const viewerCount, viewerCores = 500, 100e-6
+	for rate, expected := range map[float64]bool{0.3 * testRate: false, 0.9 * testRate: true} {
+		c, sample := newTestCluster(1, 1), resource.Sample{CoreLimit: 0.085}
+		relay := c.relays["edge-0"]
+		for range 2 * viewerCount {
+			count := relay.countClients()
+			sample.At = c.now
+			sample.CPUTime += time.Duration((0.004 + float64(count)*viewerCores) * float64(TickInterval))
+			c.evidence.Resources = sample
+			if count < viewerCount {
+				relay.AdmitViewer(c.now, &ViewerRequest{Client: Client{Stream: "star"}, Rates: []float64{rate / viewerCount}})
+			}
+			c.tick()
+		}
+		if actual := relay.hasCPUForParts(); actual != expected {
+			t.Errorf("hasCPUForParts() = %v with 64%% of the CPU and a rate of %g, expected %v", actual, rate, expected)
+		}
+	}
+}
+
 func TestSubscriptionsWithoutRateLeaveTheCapacityFree(t *testing.T) {
 	c := newTestCluster(1, 1)
 	relay := c.relays["edge-0"]
