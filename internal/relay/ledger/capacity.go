@@ -56,9 +56,13 @@ func (l *Ledger) Fits(priority Priority, cost Cost) bool {
 }
 
 // isWithinReserve reports whether a resume of rate fits in the reserve that was left beside the latest newcomer. What
-// the same entries cost in CPU varies by more than that reserve, so it holds for as long as the relay is on time.
+// the same entries cost in CPU varies by more than that reserve, so it holds while the relay keeps up. After that it
+// holds only for a client that would otherwise be queued.
 func (l *Ledger) isWithinReserve(priority Priority, rate float64) bool {
-	if priority < PriorityResume || l.isLate || l.resources.IsShort(l.getLoad()) {
+	switch {
+	case priority < PriorityResume:
+		return false
+	case priority == PriorityResume && (l.isLate || l.resources.IsShort(l.getLoad())):
 		return false
 	}
 	limit := min(l.acceptedRate/l.shares[PriorityCrowd], l.link.rate) * l.shares[priority]

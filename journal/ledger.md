@@ -1,0 +1,89 @@
+# One ledger
+
+**Problem.** Promises 3 and 4 held for native viewers on a link-bound edge, and broke for most others. Each fault was a kind of session, or a resource, that one
+of the overload mechanisms did not see: HLS had its own upgrades and handoff loop, a ladder change checked only the link, and a stock encoder had no cost at all.
+
+**Choice.** One entry for each session, one estimate for each resource, and one function for the free capacity. [Admission](../docs/admission.md) describes the result.
+Runs are on 8-core virtual machines whose speeds differ, one run for each figure unless it says otherwise.
+
+## Mechanisms before and after
+
+| Before (5e76e0c) | After | What the deletion cost |
+| --- | --- | --- |
+| Five handoff loops: native viewers, HLS eviction, HLS rebalancing, sellers, and a central relay's excess | One planner over the entries | Nothing seen. The native and HLS loops had each moved the whole surplus |
+| Seven capacity tests: `getFreeCapacity`, `hasResourcesForBroadcaster`, `HasSpareCPU`, `GetExcessShare`, `GetIncreaseExcess`, `RepriceViewer` and replay's own share | `getHeadroom`, at a priority | Memory and descriptors now shed too, above 79% and 94% |
+| Three viewer counts, and `HasSessions` for the seal | The ledger's index | Nothing |
+| Suspended joins, which the load report did not show | Free capacity is 0 while writes are late | Nothing |
+| "Short of CPU" for handshakes: two thresholds, the share of handshakes, and the oldest join's wait | The process uses over 90% of its cores. Steal time lowers the cores | Not measured by itself |
+| Shedding at 90% of a saturated quota, or else at 100% | The limit of the last priority, 90% | Not measured by itself |
+| A learned cost for each request, and a weight of the fourth power against handshakes | Bounds on what the entries cost; see below | It gained: 25 of 60 resumes refused before, 0 and 4 after |
+| A slower recovery of the CPU estimate under contention | The measured supply | Not measured by itself |
+| A link's recovery: a ramp after 10 s, a rate from timed bursts, growth for smooth writes, and distrust after a policer | Steps that double while probes do not queue | A halved link of 150 Mbit/s is used to 85 to 110, where the timed bursts had found 131 to 151. A modelled policer is overloaded for 16 s of a minute. An emptied relay returns to its full rate although its link is still slow |
+| A cut after a repeated isolation | Gone | 1 of seeds 0 to 399 failed without it, and the same seed failed with it |
+| A central relay's 40 s forecast of its other duties | Gone: its viewers move out when those grow | `flash-sale-small`: goodput 0.980 and reach 0.962 with it, 0.981 and 0.964 without |
+| HLS upgrades from 20 s after the join, and a failover at the requested rendition | One published time | `real-crowd` at a quarter of its size: goodput 0.775 before and 0.776 after, and 0.990 and 0.993 once the cloud is up |
+
+Tried and kept: the bound on newcomers' first segments. Without it `auction`'s delivery p99 was 0.55 s against 0.32, and `hot-region`'s join answer 58 s.
+
+Added, because a fault needed them: waiting at another relay, the link that a crowd's answers need, the 5 s stay, the hold on ended subscriptions, the supply of CPU,
+the estimate in the ticket, and two ways to notice that an HLS player has left.
+
+CONSTANTS
+
+## An HLS session's rendition after a failover
+
+The URLs of a stock player never change, so its new relay cannot know whether the old one had upgraded it. Assuming so put lowered sessions into the reserve at six times their cost.
+
+| Option | Verdict |
+| --- | --- |
+| Fail over low, unless the requested rendition fits | Lowers an upgraded session in a cluster that upgrades have just filled |
+| Upgrade by a steering clone with a new ticket | Exact, but players without steering would never be upgraded |
+| Tell the redundant holders | A request between relays for each upgrade, and state that must outlive a restart |
+| Each relay publishes its own time | The hints of a large cluster list a tenth of the relays |
+| One time for the cluster, advanced while every upgrade fits | Chosen. A session can be assumed upgraded a few seconds early, while there is capacity by construction |
+
+Six kills under a standing queue, with 60% HLS players, then still dropped 42 sessions. An HLS move is worse than a native one: its playlists stay behind, and it cannot stay if the target
+is full. Moving native viewers first left 2. Those had been redirected to the killed relay by a stale hint, and were redirected there again at each retry.
+
+## The reserve of a full core
+
+A reserve of 1.5% cannot be a share of an estimate that moves by 10 to 25%. With a crowd that fills one core, and 60 resumes:
+
+| Build | Resumes refused | Peak usage, of which 1.0 is 80% of the core |
+| --- | --- | --- |
+| A margin of 0.1 for resumes | 24, 25 | 1.33, 1.32 |
+| And handshakes cost between 1 and 2.25 times their measured time | 0, 4 | 1.10, 1.12 |
+| And no estimate rises above 1 while handshakes get CPU | 1, 3, 2 | 1.12, 1.11, 1.11 |
+| And learning over whole seconds | 27, 0, 0 | 1.21, 1.08, 1.08 |
+| And the reserve is counted from the latest newcomer, while the relay is on time | RESERVE |
+
+The wrong guess, three times, was that a better estimate would do. In the run with 27, the same 6,000 viewers took 81% of the core and, two seconds later, 99%, with no miss.
+
+## A hot region
+
+| Build | Join answer p99 in `hot-region`, s |
+| --- | --- |
+| 5e76e0c | 59 |
+| Waiting at other relays, early retries last, and no advertised capacity while late (not measured apart) | 0.15, 0.15; later 11.1, after unrelated changes |
+| And newcomers leave the link that first attempts need, by a rate that rises at once | 0.22, 0.25 |
+
+The first pass was luck. A hot edge needs 110 kB/s for its answers and had 96; once in debt it stops accepting, and every client hedges to the other two. A hold that followed
+a moving average was in the run with 11.1 s: the edge fills in 3 s.
+
+## The estimated wait
+
+Every refusal of a client that was later admitted, in the deterministic simulator. An estimate is right if it is within a factor of two of the real wait, both plus 2 s.
+
+| Scenario | Right before | After | 99th percentile of the jump between two retries, before | After |
+| --- | --- | --- | --- | --- |
+| `auction` | 49% | 75% | 25 s | 6 s |
+| `cold-burst` | 54% | 70% | 34 s | 16 s |
+
+Counting all departures as the queue's progress told the first clients of `cold-burst` 1 to 9 s for 50 s: those departures went to other streams and to sellers.
+
+## Moves
+
+`early_handoff_share` in `flash-sale-small` is 0.0006; a quarter of its handoffs had come within 5 s of an accept.
+With 40% HLS players in `slow-edge`, misses beyond the allowance were 116 and 10 while only native sockets were sampled, and 3, 0, 6, 0, 2 and 0 afterwards.
+What remains is the first 2 to 4 s on a link at a tenth, when a segment that is already listed must still come from there.
+A probe that was neither idle nor queueing at first changed nothing, and left one link below its rate for 42 s. It now takes the smallest step; the rate is back 6 to 8 s after the fault.
