@@ -22,18 +22,8 @@ const (
 	// minEvictionAge protects a burst of joins that connect before they send, until there are twice too many.
 	minEvictionAge = time.Second
 
-	inputBufferSize = 64 << 10
-
-	// A connection pays one credit for each request or frame that it sends, and is not read while it has none. It earns
-	// creditRate a second, responseCredit for each response that is no refusal, and one for creditedOutputSize bytes.
-	// So a client that is being served can send what that takes, and any other costs little, whatever it sends.
-	maxCredit          = 400
-	creditRate         = 200
-	responseCredit     = 2
-	creditedOutputSize = 2 << 10
-	// The reset of an open stream takes a credit of its own, which only time earns, one in each SweepInterval: a stream
-	// may begin with a whole segment, which would otherwise pay for the next.
-	maxResetCredit = maxStreamCount
+	// inputBufferSize holds a frame or a head, and bounds what a connection without credit keeps.
+	inputBufferSize = 20 << 10
 )
 
 // Handler answers the requests of a connection. Its methods run under the worker's lock, and must not block.
@@ -89,17 +79,19 @@ type Connection struct {
 	probe     probe
 	state     any // see Exchange.KeepConnection
 
-	index       int           // in Worker.connections; -1 once closed
-	idleElement *list.Element // in Worker.idle
-	activeAt    time.Time     // when an exchange last closed
-	wroteAt     time.Time     // when the kernel last took output
-	idleTimeout time.Duration
-	credit      int
-	resetCredit int
-	sweptAt     time.Duration // since Worker.origin
-	interest    readiness.Interest
+	index          int           // in Worker.connections; -1 once closed
+	idleElement    *list.Element // in Worker.idle
+	activeAt       time.Time     // when an exchange last closed
+	wroteAt        time.Time     // when the kernel last took output
+	idleTimeout    time.Duration
+	credit         int
+	resetCredit    int
+	uncreditedSize int // of output
+	creditedAt     time.Time
+	interest       readiness.Interest
 
 	isReadable, isUrgent bool // in the worker's queue of that name
+	hasArrival           bool // the poller has reported input since the latest read
 	isHungUp             bool
 	hasInputEnded        bool
 	isKept               bool
@@ -129,8 +121,8 @@ func (w *Worker) AddStream(socket Socket, peer netip.Addr) (*Connection, *Exchan
 func (w *Worker) newConnection(socket Socket, options ConnectionOptions) *Connection {
 	c := &Connection{
 		ConnectionOptions: options, worker: w, socket: socket, index: len(w.connections),
-		activeAt: w.now, wroteAt: w.now, idleTimeout: firstRequestTimeout, sweptAt: w.now.Sub(w.origin),
-		credit: maxCredit, resetCredit: maxResetCredit,
+		activeAt: w.now, wroteAt: w.now, idleTimeout: firstRequestTimeout, creditedAt: w.now,
+		credit: initialCredit, resetCredit: maxResetCredit,
 	}
 	if c.tcp, _ = socket.(*TCPSocket); c.tcp != nil {
 		c.IsEncrypted = c.tcp.IsEncrypted()
@@ -192,24 +184,13 @@ func (c *Connection) markUrgent() {
 	}
 }
 
-func (c *Connection) hasCredit() bool { return c.credit > 0 && c.resetCredit > 0 }
-
-func (c *Connection) addCredit(credit, resetCredit int) {
-	hadCredit := c.hasCredit()
-	c.credit = min(c.credit+credit, maxCredit)
-	c.resetCredit = min(c.resetCredit+resetCredit, maxResetCredit)
-	if !hadCredit && c.hasCredit() {
-		c.markReadable()
-	}
-}
-
 // readInput handles up to one buffer of input.
 func (c *Connection) readInput() {
 	if c.isClosed() {
 		return
 	}
 	if !c.hasCredit() {
-		if c.isHungUp && !slices.ContainsFunc(c.exchanges, (*Exchange).hasBody) {
+		if c.isHungUp && !c.hasUpload() {
 			c.close(CloseByPeer, true)
 		}
 		return
@@ -217,7 +198,8 @@ func (c *Connection) readInput() {
 	data, err := c.fillBuffer()
 	isFull := len(data) == inputBufferSize
 	consumedSize := c.framer.consumeInput(data)
-	if consumedSize == 0 && len(data) > len(c.input) {
+	hasArrival := c.hasArrival || len(data) > len(c.input)
+	if c.hasArrival = false; hasArrival && consumedSize == 0 && !c.hasUpload() {
 		c.credit--
 	}
 	if c.input = nil; consumedSize < len(data) {
@@ -228,16 +210,18 @@ func (c *Connection) readInput() {
 	case err != nil && err != io.EOF:
 		c.close(CloseByPeer, true)
 	case !c.hasCredit():
-		c.requestSweep(c.worker.now) // addCredit continues
+		c.addTimeCredit(c.worker.now) // which has the connection read again, now or later
 	case err == io.EOF:
 		c.hasInputEnded = true
 		c.framer.handleInputEnd()
 	case isFull && consumedSize > 0:
 		c.markReadable()
-	case c.isHungUp && !c.framer.isReading() && !slices.ContainsFunc(c.exchanges, (*Exchange).hasBody):
+	case c.isHungUp && !c.framer.isReading() && !c.hasUpload():
 		c.close(CloseByPeer, true)
 	}
 }
+
+func (c *Connection) hasUpload() bool { return slices.ContainsFunc(c.exchanges, (*Exchange).hasBody) }
 
 // fillBuffer returns c.input and what the socket has, in the worker's buffer.
 func (c *Connection) fillBuffer() (data []byte, err error) {
@@ -282,6 +266,9 @@ func (c *Connection) serveExchange(x *Exchange) {
 func (c *Connection) handleRefusal(x *Exchange, response *Response) (isLast bool) {
 	if c.Handler != nil {
 		c.Handler.HandleRefusal(x, response)
+	}
+	if !c.isKept {
+		c.addCredit(refusalCredit, 0)
 	}
 	if hint := response.GetRetryAfter(); hint > 0 && !c.isKept {
 		c.idleTimeout = hint + retryGrace

@@ -19,8 +19,6 @@ const (
 	maxStreamCount = 100
 	// maxControlSize bounds the acknowledgements and resets that wait for a client that does not read.
 	maxControlSize = 16 << 10
-	// A DATA frame of minFreeDataSize bytes or more costs no credit: flow control limits those.
-	minFreeDataSize = 256
 )
 
 // frameParser parses complete frames for all connections of a worker. They check the order of frames themselves.
@@ -102,7 +100,7 @@ func (f *http2Framer) consumeInput(data []byte) (size int) {
 
 func (f *http2Framer) consumeFrame(data []byte) {
 	frameType := http2.FrameType(data[3])
-	if frameType != http2.FrameData || len(data) < frameHeaderSize+minFreeDataSize {
+	if frameType != http2.FrameData {
 		f.credit -= 1 + len(data)/creditedOutputSize
 	}
 	isOutOfOrder := (f.block.streamID != 0) != (frameType == http2.FrameContinuation)
@@ -246,6 +244,9 @@ func (f *http2Framer) handleData(frame *http2.DataFrame) error {
 		f.credit--
 		f.releaseInput(nil, int(frame.Length))
 		return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeStreamClosed}
+	}
+	if len(frame.Data()) == 0 || frame.Flags.Has(http2.FlagDataPadded) {
+		f.credit--
 	}
 	x.upload.add(frame.Data())
 	f.releaseInput(x, int(frame.Length)-len(frame.Data()))

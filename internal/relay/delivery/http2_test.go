@@ -90,7 +90,7 @@ func checkHTTP2Connection(t *rapid.T) {
 	c.streamWindow = max(c.streamWindow, 1<<29)
 	c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 29})
 	c.exchangeFrames()
-	r.run(time.Second)
+	r.run(10 * time.Second)
 	c.exchangeFrames()
 	for stream, size := range expectedSizes {
 		isRefused := stream.status == "" && (stream.isReset || c.goAway != nil)
@@ -101,7 +101,7 @@ func checkHTTP2Connection(t *rapid.T) {
 	}
 	c.isInputEnded = true
 	c.notify()
-	r.run(time.Second)
+	r.run(10 * time.Minute)
 	if !c.isClosed || len(r.connections)+r.idle.Len()+r.tasks.Len() > 0 {
 		t.Fatalf("after the end of its input, isClosed is %v and the worker has %d connections", c.isClosed, len(r.connections))
 	}
@@ -143,7 +143,7 @@ func FuzzHTTP2Input(f *testing.F) {
 }
 
 func TestFloodIsReadOnlyAtTheRateOfItsCredit(t *testing.T) {
-	const frameCount, seconds = 20_000, 2
+	const frameCount, seconds = 20_000, 4
 	for name, writeFrames := range map[string]func(*http2Client){
 		"pings":      func(c *http2Client) { c.WritePing(false, [8]byte{}) },
 		"settings":   func(c *http2Client) { c.WriteSettings() },
@@ -170,7 +170,7 @@ func TestFloodIsReadOnlyAtTheRateOfItsCredit(t *testing.T) {
 		c.notify()
 		r.run(seconds * time.Second)
 		handledCount := frameCount * (totalSize - c.input.Len() - len(c.connection.input)) / totalSize
-		if limit := maxCredit + seconds*creditRate + 20; handledCount > limit || (handledCount < 20 && !c.isClosed) {
+		if limit := initialCredit + int(seconds*time.Second/creditInterval) + 20; handledCount > limit || (handledCount < 20 && !c.isClosed) {
 			t.Errorf("%d %s were handled in %d s, expected some and at most %d", handledCount, name, seconds, limit)
 		}
 	}
@@ -188,7 +188,7 @@ func TestOutputDoesNotPayForResets(t *testing.T) {
 	if stream := c.streams[2*maxResetCredit+1]; stream.status != "" {
 		t.Errorf("a request after %d resets was answered at once", maxResetCredit)
 	}
-	r.run(maxResetCredit * SweepInterval)
+	r.run((1 + maxResetCredit/resetsPerInterval) * creditInterval)
 	if c.exchangeFrames(); c.input.Len()+len(c.connection.input) > 0 {
 		t.Error("the connection was not read again")
 	}
@@ -225,15 +225,17 @@ func TestServedClientIsNeverThrottled(t *testing.T) {
 	}
 }
 
-func TestClientThatDoesNotReadItsAcknowledgementsIsClosed(t *testing.T) {
+func TestControlFramesForAClientThatDoesNotReadAreBounded(t *testing.T) {
 	r := newVirtualRelay(t, nil)
 	c := r.addHTTP2Client(0)
 	c.room = 0
-	for range maxControlSize {
-		c.WritePing(false, [8]byte{})
+	for range maxControlSize / frameHeaderSize {
+		c.writeRequest("/live", true)
+		c.exchangeFrames()
+		r.Do(func() { r.pending[len(r.pending)-1].Abort() })
+		r.Do(func() { c.connection.addCredit(1, 0) })
 	}
-	c.notify()
-	if r.run(10 * time.Second); !c.isClosed {
+	if !c.isClosed {
 		t.Error("the connection is open")
 	}
 }

@@ -68,7 +68,7 @@ func (c *Connection) recordWrite(written int, err error) bool {
 	if written > 0 {
 		c.wroteAt = c.worker.now
 		c.worker.unchargedSize += budget.GetWireSize(written)
-		c.addCredit(written/creditedOutputSize, 0)
+		c.addOutputCredit(written)
 	}
 	return true
 }

@@ -76,6 +76,7 @@ func (p *poller) pollSockets(now time.Time) {
 	for _, event := range events {
 		if c := p.byDescriptor[event.Descriptor]; c != nil {
 			c.tcp.HandleEvent(event)
+			c.hasArrival = c.hasArrival || event.IsReadable
 			c.isHungUp = c.isHungUp || event.IsHungUp
 			c.HandleReady()
 		}

@@ -163,9 +163,7 @@ func (c *Connection) requestSweep(at time.Time) {
 
 func (c *Connection) sweep(now time.Time) {
 	p := &c.probe
-	intervalCount := (now.Sub(c.worker.origin) - c.sweptAt) / SweepInterval
-	c.sweptAt += intervalCount * SweepInterval
-	c.addCredit(int(intervalCount*creditRate*SweepInterval/time.Second), int(intervalCount))
+	c.addTimeCredit(now)
 	if c.isBlocked {
 		c.closeStalled(now)
 	}
@@ -184,7 +182,7 @@ func (c *Connection) sweep(now time.Time) {
 			c.close(CloseUnreachable, true)
 		}
 	}
-	if !c.hasCredit() || (len(c.exchanges) == 0 && c.idleTimeout < maxSweepDelay) {
+	if len(c.exchanges) == 0 && c.idleTimeout < maxSweepDelay {
 		c.requestSweep(now)
 	} else if !p.dueAt.IsZero() {
 		c.requestSweep(p.dueAt)
