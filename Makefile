@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-latency bench-ingest bench-ladder bench-origin bench-storm
+.PHONY: test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-cdn bench-latency bench-ingest bench-ladder bench-origin bench-storm
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 SEED ?= $(shell date +%s)
@@ -49,7 +49,7 @@ lint: ## Run gofmt, go vet and staticcheck on all Go code
 	GOOS=darwin go vet ./...
 
 test-video: ## Test real encoders, players and the dashboard; needs ffmpeg, OBS, Xvfb, GStreamer, Chromium and npm
-	go test -v -count 1 -p 1 -parallel 6 -timeout 40m -tags video ./test/video/... ./test/dashboard/...
+	go test -v -count 1 -p 1 -parallel 6 -timeout 40m -tags video ./test/video/... ./test/dashboard/... ./test/cdn/...
 
 test-restart: ## Restart every node twice under load, while rotating the keys
 	go test -v -count 1 -tags slow -run RollingRestart ./test/operations
@@ -73,6 +73,9 @@ simulate-seeds: build ## Run COUNT (10,000) seeds from SEED (0) in the determini
 
 test-mutations: ## Check that the deterministic simulator fails when a mechanism is undone
 	go test -v -count 1 -timeout 30m -tags slow -run Mutations ./internal/lab/deterministic/seeds
+
+bench-cdn: ## Measure the relays' load and the viewers' stalls behind nginx as the CDN; needs eight idle cores
+	go test -v -count $(COUNT) -parallel 1 -tags video ./test/cdn -timed -segments 60
 
 bench-ingest: build ## Measure sellers per relay core, by RTMP and natively, beside nginx's RTMP module
 	go run ./bench/ingest $(ARGS)

@@ -89,3 +89,12 @@ next connection was another taken-over one.
 The ratio is 1.65 with TLS, and 1.20 without, which misses the target. The first release has 1.25 on that machine, though it had 1.5 on another.
 System calls are 76% of the plain profile: the segment's `splice` 39%, the playlist's `sendmsg` 21%, and reading requests 8%. Deciding the
 answers is under 8%, so only fewer requests or fewer system calls can close the gap.
+
+## The draft's MUSTs
+
+| Fault | Options | Chosen |
+| --- | --- | --- |
+| Parts of 200 ms under a target of 250, and of up to 500 ms at low frame rates | Cutting chunks differently cannot work: a chunk that passes 990 ms ends its segment, so the last one lasts up to 410 ms, and other broadcasters choose their own | The relay joins and splits chunks, under a target of 210 ms. At 24 to 60 frames/s each chunk is still one part, and is not copied |
+| A blocked reload returned the unchanged playlist | 503 after three target durations ends hls.js while the seller reconnects | It waits for filler, at most 4.75 s. Simulated players take 1.5 s of silence for a failure, then failed over in every stall, and were dropped by a relay that had started after it. Streams that are not video therefore get a 307 to the same URL |
+| A relay with history added 1 at a reconnection, where a new relay took the epoch | Numbers in steps of 8 would need repeated tags every time | The tag is repeated only if epochs were skipped. gohlslib's parser counts such tags as one |
+| Filler during an encoder's pause forced a discontinuity that a new relay never learns of | A new epoch needs the directory and a valid token. A counter of pauses can overtake the next connection's number | The payload states the paused seconds, and HLS shifts by them. The pause is then a hole like any other |

@@ -63,7 +63,13 @@ func TestPathwaysConformWhateverTheirHistory(t *testing.T) {
 			},
 			"pause": func(t *rapid.T) {
 				duration := drawMilliseconds(t, 4000, 14_000)
+				b.send(1, time.Second, true)
 				b.wait(duration)
+				if duration > fillerTimeout+time.Second { // the next segment is still dated before the pause
+					b.dateError = duration
+					b.send(1, time.Second, true)
+					b.dateError = 0
+				}
 				b.pause += (duration - time.Second).Round(time.Second)
 				b.send(1, time.Second, true)
 			},

@@ -20,6 +20,7 @@ type encoder struct {
 	epoch, index uint32
 	number       uint64
 	startTime    time.Duration
+	dateError    time.Duration
 	pause        time.Duration
 }
 
@@ -32,7 +33,7 @@ func (e *encoder) capture(now, duration time.Duration, isIndependent bool) Item 
 	sequence := segment.NewSequence(e.epoch, e.index)
 	item := Item{
 		Name: Name{Sequence: sequence}, PartSequence: sequence, Source: Numbers{Media: e.number, Discontinuity: uint64(e.epoch)},
-		CaptureTime: time.Unix(0, int64(now-duration)), StartTime: e.startTime, Duration: duration,
+		CaptureTime: time.Unix(0, int64(now-duration-e.dateError)), StartTime: e.startTime, Duration: duration,
 		Independent: isIndependent || e.index == 0, EndedAt: now, ArrivedAt: now,
 	}
 	item.Name.Shift, item.StartTime = e.pause, item.StartTime+e.pause

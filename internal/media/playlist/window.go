@@ -39,6 +39,8 @@ const (
 	shortBridgeDuration = 300 * time.Millisecond
 	// maxBridgeCount bounds the filler that is listed at once to regain the stream's own numbers.
 	maxBridgeCount = 6
+	// pauseTimeout is how long after a silence the stream may take to state its pause.
+	pauseTimeout = 3 * time.Second
 	// maxBridgedGap is the longest step in decode time that filler covers. A longer one is a discontinuity.
 	maxBridgedGap = ListedDuration
 	// maxDiscontinuityCount bounds the tags before one item.
@@ -61,6 +63,7 @@ type Window struct {
 	lastSequence segment.Sequence
 	fillerAt     time.Duration
 	changedAt    time.Duration
+	overlappedAt time.Duration // when a segment first started within the present filler, or 0
 	isEnded      bool
 }
 
@@ -188,13 +191,22 @@ func (w *Window) listNext(now time.Duration, isFinal bool) bool {
 	case isNewTimeline:
 		w.bridgeTimelines(next)
 		w.appendSegment(next, true)
-	case last.computeGapTo(next) < -timelineTolerance && now-next.EndedAt > timing.MaxSegmentAge: // filler has replaced it
+	case last.computeGapTo(next) < -timelineTolerance && w.isReplacedByFiller(next, now):
 	default:
 		w.bridgeHole(next)
 		w.appendSegment(next, w.getLast().computeGapTo(next).Abs() > timelineTolerance)
 	}
 	w.pending = w.pending[1:]
 	return true
+}
+
+// isReplacedByFiller decides a segment that starts before the end of the filler. One that is too old is left out. So is
+// one whose date says so, for a while: an encoder's relay needs time to tell a pause from a backlog, and to state it.
+func (w *Window) isReplacedByFiller(next *Item, now time.Duration) bool {
+	last := w.getLast()
+	w.overlappedAt = cmp.Or(w.overlappedAt, now)
+	isDatedEarlier := next.CaptureTime.Before(last.CaptureTime.Add(last.Duration))
+	return now-next.EndedAt > timing.MaxSegmentAge || isDatedEarlier && now-w.overlappedAt < pauseTimeout
 }
 
 // computeGapTo returns the decode time from the end of i to the start of next.
@@ -239,6 +251,7 @@ func (w *Window) appendSegment(added *Item, isDiscontinuous bool) {
 	}
 	w.listed, w.open = append(w.listed, numberItem(added, w.getLast(), isDiscontinuous)), nil
 	w.lastSequence, w.fillerAt = added.Name.Sequence, added.ArrivedAt+fillerTimeout
+	w.overlappedAt = 0
 }
 
 // closeOpen turns an abandoned segment into filler that keeps its parts, and reports whether there was one.

@@ -28,6 +28,7 @@ const (
 // cdnPulls is what a CDN's session has beyond a viewer's.
 type cdnPulls struct {
 	servedSize atomic.Int64 // wire bytes since measuredAt
+	listedAt   instant      // of the latest playlist; guarded by session.mutex
 
 	// Guarded by Server.mutex.
 	measuredAt instant

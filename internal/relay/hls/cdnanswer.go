@@ -17,6 +17,8 @@ import (
 const (
 	// cdnTimeout bounds every wait of a pull. The CDN takes a longer silence for a frozen relay.
 	cdnTimeout = 500 * time.Millisecond
+	// cdnHoldBack is HOLD-BACK of playlist.ReloadPolling, and about what a relay lists when it has just started.
+	cdnHoldBack = 4 * time.Second
 
 	// Pathways of an overflow viewer's multivariant playlist.
 	cdnPathwayID   = "cdn"
@@ -57,16 +59,33 @@ func (s *Server) answerCDN(e *exchange, now instant) *response {
 	} else if len(version.items) == 0 || firstSequence == 0 && !version.isEnded {
 		return e.waitForCDN(now, "the stream's first segments")
 	}
-	items := trimItems(version.items, 0, firstSequence)
 	if e.kind == resourceListing {
 		return version.share(resourceListing, func() *response { return s.buildListing(version) })
 	}
+	items := trimItems(version.items, e.chooseCDNFirstNumber(now), firstSequence)
 	style := playlist.Style{Variant: e.variantIndex, Anchor: e.getCDNAnchor(), Quirk: e.quirk, Reload: playlist.ReloadPolling}
 	return version.share(sharedKey{Style: style, itemCount: len(items)}, func() *response {
 		legs := []playlist.Leg{{Destination: playlist.Destination{Ceiling: style.Variant}}}
 		m := playlist.Media{Style: style, Items: items, IsEnded: version.isEnded, Legs: legs}
 		return newResponseWithCaching(listingCacheHeader, PlaylistType, m.Append(nil))
 	})
+}
+
+// chooseCDNFirstNumber shortens the playlists after a pause in their pulls. The CDN has then had another relay's,
+// which may have started later than this one's, and a playlist's first number must not fall.
+func (e *exchange) chooseCDNFirstNumber(now instant) uint64 {
+	current, items := e.session, e.waitsFor.items
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	if current.cdn.listedAt != 0 && now-current.cdn.listedAt > cdnHoldBack {
+		index := len(items) - 1
+		for listed := items[index].Duration; index > 0 && listed < cdnHoldBack; listed += items[index].Duration {
+			index--
+		}
+		current.firstNumber = max(current.firstNumber, items[index].Listed.Media)
+	}
+	current.cdn.listedAt = now
+	return current.firstNumber
 }
 
 func (e *exchange) waitForCDN(now instant, subject string) *response {

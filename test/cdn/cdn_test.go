@@ -1,0 +1,193 @@
+//go:build video
+
+package cdn
+
+import (
+	"context"
+	"flag"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/testutil"
+	"github.com/vokalo-live/vokalo/test/internal/harness"
+)
+
+const (
+	stream        = "clip"
+	maxGrowth     = 1.1
+	smallAudience = 20
+)
+
+var (
+	measuredCount = flag.Int("segments", 12, "segments in each measurement")
+	judgesTime    = flag.Bool("timed", false, "also judge CPU time and stalls, which needs idle cores")
+
+	requireNoError = testutil.RequireNoError
+)
+
+func TestMain(m *testing.M) { harness.RunTests(m) }
+
+type testCluster struct {
+	*cluster.Cluster
+	cdn      *harness.CDN
+	audience *audience
+}
+
+// startOverflow returns a cluster that is full and needs tokens, with smallAudience viewers at its CDN.
+func startOverflow(t *testing.T) *testCluster {
+	const linkMbps = 12
+	c := &testCluster{Cluster: harness.StartCluster(t, 2, func(options *cluster.Options) {
+		options.Scenario.Topology.Edges.Mbps, options.Scenario.Topology.Central.Mbps = []float64{linkMbps}, linkMbps
+	})}
+	_, stopClip, err := c.StartClip()
+	requireNoError(t, err)
+	t.Cleanup(stopClip)
+	edgeURLs := c.ListAddresses(scenario.TierEdge, cluster.GetPublicURL)
+	c.cdn = harness.StartCDN(t, edgeURLs)
+	_, err = c.Admin.ChangePolicy(t.Context(), map[string]string{"cdn_url": c.cdn.URL, "playback": "token"})
+	requireNoError(t, err)
+	token, err := c.SignToken(auth.ScopePlay, stream)
+	requireNoError(t, err)
+	c.audience = newAudience(t, edgeURLs[0]+"/v1/streams/"+stream, token, c.cdn.URL)
+
+	// Viewers that are queued leave, so that any later queue is the CDN's audience.
+	isFull := func() bool {
+		nodes, err := c.Admin.ListNodes(t.Context())
+		return err == nil && !slices.ContainsFunc(nodes, hasCapacity)
+	}
+	for deadline := time.Now().Add(harness.WaitTimeout); !isFull(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the cluster did not fill")
+		}
+		joinUnlessQueued(t, client.ViewerOptions{Entries: edgeURLs, Stream: stream, Token: token})
+	}
+	testutil.WaitUntil(t, "nobody is queued", func() bool { return c.countQueued(t) == 0 })
+	if _, err := c.audience.fetch(c.audience.streamURL+"/index.m3u8", http.StatusUnauthorized); err != nil {
+		t.Errorf("without a token: %v", err)
+	}
+	c.grow(t, smallAudience)
+	return c
+}
+
+func hasCapacity(node admin.Node) bool {
+	report := node.LastReport
+	if !scenario.Tier(node.Tier).IsRelay() {
+		return false
+	}
+	return report == nil || report.ViewerCount == 0 || report.Limit-report.Reserved > report.Reserved/float64(report.ViewerCount)
+}
+
+// joinUnlessQueued adds a viewer that stays until the test ends, if a relay admits it at once.
+func joinUnlessQueued(t *testing.T, options client.ViewerOptions) {
+	viewer, err := client.NewViewer(options)
+	requireNoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), harness.WaitTimeout)
+	defer cancel()
+	if event, err := viewer.ReadEvent(ctx); err != nil || event.Kind != client.ViewerConnected {
+		viewer.Close()
+		return
+	}
+	go func() {
+		defer viewer.Close()
+		for err == nil {
+			_, err = viewer.ReadEvent(t.Context())
+		}
+	}()
+}
+
+func (c *testCluster) countQueued(t *testing.T) (count int) {
+	status, err := c.Admin.GetStatus(t.Context())
+	requireNoError(t, err)
+	for _, tier := range status.Tiers {
+		count += tier.QueuedViewerCount
+	}
+	return count
+}
+
+func (c *testCluster) grow(t *testing.T, count int) {
+	c.audience.grow(count)
+	testutil.WaitUntil(t, "every viewer plays", func() bool {
+		if queuedCount := c.countQueued(t); queuedCount > 0 || t.Failed() {
+			t.Fatalf("%d viewers are queued, or one has failed", queuedCount)
+		}
+		segmentCount, _, _ := c.audience.measureProgress()
+		return segmentCount > startCount
+	})
+}
+
+// watch waits until every viewer has count more segments, and returns by how many the audience has advanced.
+func (c *testCluster) watch(t *testing.T, count int) (advance float64) {
+	_, first, _ := c.audience.measureProgress()
+	last := first
+	for index := range count {
+		testutil.WaitUntil(t, "every viewer has the next segment", func() bool {
+			_, last, _ = c.audience.measureProgress()
+			return last > first+uint64(index) || t.Failed()
+		})
+	}
+	return float64(last - first)
+}
+
+func (c *testCluster) sumRelayCPUTime() (total time.Duration) {
+	for _, node := range c.ListNodes() {
+		if node.Tier.IsRelay() {
+			total += node.GetUsage().CPUTime
+		}
+	}
+	return total
+}
+
+// load is per segment of the stream.
+type load struct{ pulledSize, pullCount, cpuMilliseconds float64 }
+
+func (c *testCluster) measureLoad(t *testing.T) (measured load) {
+	c.watch(t, 1) // both ends of the measurement follow a segment
+	earlierCount, cpuTime := len(c.cdn.ListPulls(t)), c.sumRelayCPUTime()
+	advance := c.watch(t, *measuredCount)
+	measured.cpuMilliseconds = float64((c.sumRelayCPUTime() - cpuTime).Milliseconds()) / advance
+	for _, pull := range c.cdn.ListPulls(t)[earlierCount:] {
+		measured.pulledSize += float64(pull.Size) / advance
+		measured.pullCount += 1 / advance
+	}
+	return measured
+}
+
+func TestRelaysLoadDoesNotGrowWithTheCDNsAudience(t *testing.T) {
+	t.Parallel()
+	c := startOverflow(t)
+	small := c.measureLoad(t)
+	c.grow(t, 10*smallAudience)
+	large := c.measureLoad(t)
+	t.Logf("per segment, with %d viewers: %+v; with ten times as many: %+v", smallAudience, small, large)
+	if large.pulledSize > maxGrowth*small.pulledSize || *judgesTime && large.cpuMilliseconds > maxGrowth*small.cpuMilliseconds {
+		t.Errorf("the relays' load grew by more than a factor of %v", maxGrowth)
+	}
+}
+
+func TestAudienceOutlastsTheRelayThatTheCDNPullsFrom(t *testing.T) {
+	t.Parallel()
+	c := startOverflow(t)
+	pulls := c.cdn.ListPulls(t)
+	nodes := c.ListNodes()
+	pulled := nodes[slices.IndexFunc(nodes, func(node *cluster.Node) bool {
+		return strings.HasSuffix(cluster.GetPublicURL(node.Link.GetEndpoint()), pulls[len(pulls)-1].Address)
+	})]
+	resume := pulled.Pause()
+	c.watch(t, 14) // nginx tries it again after 10 s
+	resume()
+	c.watch(t, 14)
+	pulled.Kill()
+	c.watch(t, 5)
+	_, _, stall := c.audience.measureProgress()
+	if t.Logf("the longest stall of a viewer is %v", stall); *judgesTime && stall > 0 {
+		t.Error("expected none")
+	}
+}
