@@ -78,11 +78,9 @@ func startOverflow(t *testing.T) *testCluster {
 }
 
 func hasCapacity(node admin.Node) bool {
+	const viewerRate = 1_600_000 / 8 // the clip's declared bitrate
 	report := node.LastReport
-	if !scenario.Tier(node.Tier).IsRelay() {
-		return false
-	}
-	return report == nil || report.ViewerCount == 0 || report.Limit-report.Reserved > report.Reserved/float64(report.ViewerCount)
+	return scenario.Tier(node.Tier).IsRelay() && (report == nil || report.Limit-report.Reserved > viewerRate)
 }
 
 // joinUnlessQueued adds a viewer that stays until the test ends, if a relay admits it at once.

@@ -31,13 +31,17 @@ func formatDateTag(captureTime time.Time) string {
 	return captureTime.UTC().Format("#EXT-X-PROGRAM-DATE-TIME:2006-01-02T15:04:05.000Z\n")
 }
 
-func formatDurationTag(duration time.Duration) string {
-	return fmt.Sprintf("#EXTINF:%.5f,\n", duration.Seconds())
+// formatDurationTag gives a segment that depends on earlier ones the title d. HLS has no attribute for that.
+func formatDurationTag(duration time.Duration, isIndependent bool) string {
+	if isIndependent {
+		return fmt.Sprintf("#EXTINF:%.5f,\n", duration.Seconds())
+	}
+	return fmt.Sprintf("#EXTINF:%.5f,d\n", duration.Seconds())
 }
 
 // AppendSegmentTags appends the tags that precede a segment's URI.
 func AppendSegmentTags(buffer []byte, captureTime time.Time, duration time.Duration) []byte {
-	return append(append(buffer, formatDateTag(captureTime)...), formatDurationTag(duration)...)
+	return append(append(buffer, formatDateTag(captureTime)...), formatDurationTag(duration, true)...)
 }
 
 // Quirk is a player's departure from the specification that a playlist can make up for.
@@ -51,6 +55,9 @@ const (
 	QuirkForgetsInit
 	// QuirkKeepsTimeline: after a discontinuity, GStreamer 1.22 shows nothing until the timestamps are back where they were. They are shifted to continue.
 	QuirkKeepsTimeline
+	// QuirkStartsBlindly: Chromium's own player starts StartCount segments from the end, and fails unless a keyframe is
+	// there. A playlist that newcomers share ends accordingly; see TrimToJoin.
+	QuirkStartsBlindly
 )
 
 // Reload is how a player learns of a playlist's changes.

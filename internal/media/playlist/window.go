@@ -298,7 +298,7 @@ func numberItem(added, last *Item, isDiscontinuous bool) *Item {
 		added.Listed.Discontinuity += added.discontinuityCount
 		added.shift = (last.shift + last.StartTime + last.Duration - added.StartTime).Round(time.Millisecond)
 	}
-	added.dateTag, added.durationTag = formatDateTag(added.CaptureTime), formatDurationTag(added.Duration)
+	added.dateTag, added.durationTag = formatDateTag(added.CaptureTime), formatDurationTag(added.Duration, added.Independent)
 	return added
 }
 
@@ -332,4 +332,12 @@ func FindKeyframeStart(items []*Item) (index int, ok bool) {
 	}
 	index = slices.IndexFunc(items, func(i *Item) bool { return i.Independent })
 	return max(index, 0), index >= 0
+}
+
+// TrimToJoin leaves out the newest items, so that a keyframe is StartCount from the end, if items has one that can be.
+func TrimToJoin(items []*Item) []*Item {
+	if index, ok := FindKeyframeStart(items); ok && index+StartCount <= len(items) {
+		return items[:index+StartCount]
+	}
+	return items
 }

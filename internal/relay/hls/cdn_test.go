@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -67,6 +69,18 @@ func TestOverflowViewersHoldNothingAndShareCacheableURLs(t *testing.T) {
 	}
 	if puller.sweep(time.Second); puller.getReport().ViewerRate <= reserved || puller.getReport().Viewers != 0 {
 		t.Errorf("the reservation of %.0f does not follow the pulls: %+v", reserved, puller.getReport())
+	}
+}
+
+func TestChromiumsSharedPlaylistHasAKeyframeWhereItStarts(t *testing.T) {
+	c, _ := startFullCluster(t)
+	variant := strings.Replace(c.join("edge-0", "")[0], "-0.m3u8", fmt.Sprintf("-%d.m3u8", playlist.QuirkStartsBlindly), 1)
+	for _, kind := range ".K.K...K.." {
+		c.stream.PublishParts(segment.NewSingleParts(c.buildSet(kind == 'K')), 0)
+		_, text := c.fetch(variant, http.StatusOK)
+		if tags := regexp.MustCompile(`#EXTINF.*`).FindAllString(text, -1); strings.HasSuffix(tags[len(tags)-playlist.StartCount], ",d") {
+			t.Fatalf("got\n%s", text)
+		}
 	}
 }
 

@@ -67,6 +67,9 @@ func (s *Server) answerCDN(e *exchange, now instant) *response {
 	return version.share(sharedKey{Style: style, itemCount: len(items)}, func() *response {
 		legs := []playlist.Leg{{Destination: playlist.Destination{Ceiling: style.Variant}}}
 		m := playlist.Media{Style: style, Items: items, IsEnded: version.isEnded, Legs: legs}
+		if style.Quirk == playlist.QuirkStartsBlindly && !m.IsEnded {
+			m.Items = playlist.TrimToJoin(items)
+		}
 		return newResponseWithCaching(listingCacheHeader, PlaylistType, m.Append(nil))
 	})
 }

@@ -25,5 +25,9 @@ func identifyPlayer(request *delivery.Request) (canFailOver bool, quirk playlist
 		}
 	}
 	// Chrome's built-in player requests as a media element does; a script's player does not.
-	return !strings.Contains(agent, "Chrome/") || request.GetField("Sec-Fetch-Dest") != "video" && request.GetField("Range") == "", 0
+	isElement := request.GetField("Sec-Fetch-Dest") == "video" || request.GetField("Range") != ""
+	if isElement && strings.Contains(agent, "Chrome/") {
+		return false, playlist.QuirkStartsBlindly
+	}
+	return true, 0
 }
