@@ -71,8 +71,13 @@ func (c *client) serveRequest(x *delivery.Exchange) {
 		response.IsLast = true
 		x.Respond(response, delivery.ClassControl)
 	case s.options.Serve == nil || !s.options.Serve(x):
-		x.ServeHandler(s.options.Handler, s.options.Logger)
+		x.ServeHandler(&s.handler)
 	}
+}
+
+// chargePage keeps pages within the link's budget. They are sent after live media, and would otherwise pile up on a full link.
+func (s *PublicServer) chargePage(size int) {
+	s.dispatcher.chargeTask(Cost{WireSize: float64(budget.GetWireSize(size))})
 }
 
 // HandleRefusal implements delivery.Handler. It charges the refusal to the budget.

@@ -69,6 +69,7 @@ type PublicServer struct {
 	tlsConfig        *tls.Config
 	limiter          *rateLimiter
 	misuse           *rateLimiter
+	handler          delivery.HandlerOptions
 	overRateResponse *delivery.Response
 	// silent holds the handshakes whose ClientHello is incomplete, and answered the others, which have cost more.
 	silent, answered *waitingSet
@@ -88,6 +89,7 @@ func NewPublic(options PublicOptions) *PublicServer {
 		dispatcher: newDispatcher(options.Limiter, options.Headroom), misuse: newRateLimiter(maxMisuseRate),
 		silent: newWaitingSet(0, 0, ""), answered: newWaitingSet(0, 0, ""),
 	}
+	s.handler = delivery.HandlerOptions{Handler: options.Handler, Logger: options.Logger, ChargeResponse: s.chargePage}
 	s.overRateResponse = delivery.RecordResponse(func(w http.ResponseWriter) { writeOverRate(w, options.MaxRequestRate) })
 	s.metrics = newPublicMetrics(options.Registerer, s)
 	for _, set := range []*waitingSet{s.silent, s.answered} {

@@ -316,6 +316,22 @@ func TestQueuedClientRetriesOnItsConnectionWithinTheBudget(t *testing.T) {
 	}
 }
 
+func TestPagesStayWithinTheLinkBudget(t *testing.T) {
+	t.Parallel()
+	const pageSize = 60_000
+	s := startPublicServer(t, false, func(options *PublicOptions) {
+		options.Headroom.LinkRate = 5000
+		options.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(make([]byte, pageSize)) })
+	})
+	conn := s.dial(EntryPort)
+	expectStatus(t, conn, "/page", http.StatusOK)
+	s.dispatcher.mutex.Lock()
+	defer s.dispatcher.mutex.Unlock()
+	if delay := s.dispatcher.budget.GetDelay(intake.Retry); delay < time.Second {
+		t.Errorf("after a page of %d bytes, the next request waits for %v", pageSize, delay)
+	}
+}
+
 func TestRefusedConnectionIsKeptOnlyForItsHintAndWithinTheLimit(t *testing.T) {
 	t.Parallel()
 	s := startPublicServer(t, true, func(options *PublicOptions) { options.Headroom.ConnectionCount = 4 }) // 2 idle

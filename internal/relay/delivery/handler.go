@@ -27,12 +27,13 @@ const (
 	readTimeout  = 5 * time.Second
 	writeTimeout = 30 * time.Second
 	// maxBufferedSize of a response is collected before any is sent. One that ends within it gets Content-Length.
-	maxBufferedSize = 32 << 10
+	maxBufferedSize = 64 << 10
 )
 
 // responseWriter is the http.ResponseWriter of an exchange, and its Producer. It supports http.ResponseController.
 type responseWriter struct {
 	recorder
+	options  *HandlerOptions
 	exchange *Exchange
 	reader   uploadReader
 	cancel   func()
@@ -45,9 +46,18 @@ type responseWriter struct {
 	remainingSize                    int64 // of a declared Content-Length
 }
 
-// ServeHandler has handler answer x on a goroutine of its own. Its writes block until the link has room for them, and
-// are of ClassBackground beyond the first packet. logger gets the handler's panics.
-func (x *Exchange) ServeHandler(handler http.Handler, logger *slog.Logger) {
+// HandlerOptions says how an http.Handler answers an exchange.
+type HandlerOptions struct {
+	Handler http.Handler
+	Logger  *slog.Logger // gets the handler's panics
+	// ChargeResponse, if set, is told the size of a response that is no refusal, and that the handler has completed
+	// without waiting for the link. Nothing else limits the rate of those.
+	ChargeResponse func(size int)
+}
+
+// ServeHandler has a handler answer x on a goroutine of its own. Beyond maxBufferedSize, its writes block until the link
+// has room for them. They are of ClassBackground.
+func (x *Exchange) ServeHandler(options *HandlerOptions) {
 	parsed, err := url.ParseRequestURI(x.Target)
 	if err != nil {
 		x.Respond(newTextResponse(http.StatusBadRequest, "malformed request target"), ClassControl)
@@ -56,8 +66,9 @@ func (x *Exchange) ServeHandler(handler http.Handler, logger *slog.Logger) {
 	ctx, cancel := context.WithCancel(context.Background())
 	now := time.Now()
 	w := &responseWriter{
-		recorder: recorder{header: http.Header{}}, exchange: x, cancel: cancel, drained: make(chan struct{}, 1),
-		reader: uploadReader{exchange: x, deadline: now.Add(readTimeout)}, deadline: now.Add(writeTimeout),
+		recorder: recorder{header: http.Header{}}, options: options, exchange: x, cancel: cancel,
+		drained: make(chan struct{}, 1),
+		reader:  uploadReader{exchange: x, deadline: now.Add(readTimeout)}, deadline: now.Add(writeTimeout),
 	}
 	if x.upload == nil {
 		x.upload = newUpload()
@@ -65,7 +76,7 @@ func (x *Exchange) ServeHandler(handler http.Handler, logger *slog.Logger) {
 	x.upload.cancelHandler = cancel
 	x.producer = w
 	request := w.newRequest(parsed).WithContext(ctx)
-	go w.run(handler, request, logger)
+	go w.run(request)
 }
 
 func (w *responseWriter) newRequest(parsed *url.URL) *http.Request {
@@ -94,17 +105,18 @@ func (w *responseWriter) newRequest(parsed *url.URL) *http.Request {
 	return r
 }
 
-func (w *responseWriter) run(handler http.Handler, request *http.Request, logger *slog.Logger) {
+func (w *responseWriter) run(request *http.Request) {
 	defer w.cancel()
 	defer func() {
 		if cause := recover(); cause != nil {
 			w.exchange.GetWorker().Do(w.exchange.Abort)
 			if cause != http.ErrAbortHandler {
-				logger.Error("HTTP handler panicked", "path", request.URL.Path, "cause", cause, "stack", string(debug.Stack()))
+				w.options.Logger.Error("HTTP handler panicked",
+					"path", request.URL.Path, "cause", cause, "stack", string(debug.Stack()))
 			}
 		}
 	}()
-	handler.ServeHTTP(w, request)
+	w.options.Handler.ServeHTTP(w, request)
 	if !w.isHijacked {
 		w.finish()
 	}
@@ -221,6 +233,9 @@ func (w *responseWriter) finish() {
 		}
 		if isBodyAllowed(response.Status) {
 			response.Body = w.body
+		}
+		if w.options.ChargeResponse != nil && !response.IsRefusal() {
+			w.options.ChargeResponse(response.GetSize())
 		}
 		x.GetWorker().Do(func() { x.Respond(response, ClassBackground) })
 		return

@@ -22,7 +22,10 @@ import (
 // bridge passes every request to an http.Handler.
 type bridge struct{ http.Handler }
 
-func (b bridge) ServeExchange(x *Exchange)        { x.ServeHandler(b.Handler, slog.New(slog.DiscardHandler)) }
+func (b bridge) ServeExchange(x *Exchange) {
+	x.ServeHandler(&HandlerOptions{Handler: b.Handler, Logger: slog.New(slog.DiscardHandler)})
+}
+
 func (bridge) HandleRefusal(*Exchange, *Response) {}
 
 // startServer serves handler on loopback, without TLS.
