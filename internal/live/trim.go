@@ -90,9 +90,12 @@ func (b *backlog) isTrimDueLocked(now time.Time) bool {
 }
 
 // trimLocked drops the oldest segments of the flows with the fewest viewers per byte. It spares the flow with the
-// most, and those with sparedAudienceFactor times the median audience.
+// largest audience, and those with sparedAudienceFactor times the median.
 func (b *backlog) trimLocked(now time.Time) {
-	slices.SortFunc(b.frames, func(x, y *outgoing) int { return cmp.Compare(x.flow.audience, y.flow.audience) })
+	slices.SortFunc(b.frames, func(x, y *outgoing) int {
+		return cmp.Or(cmp.Compare(x.flow.audience, y.flow.audience), cmp.Compare(x.flow.id, y.flow.id))
+	})
+	top := b.frames[len(b.frames)-1].flow
 	sparedAudience := sparedAudienceFactor * max(b.frames[len(b.frames)/2].flow.audience, 1)
 	slices.SortFunc(b.frames, func(x, y *outgoing) int {
 		return cmp.Or(
@@ -101,7 +104,6 @@ func (b *backlog) trimLocked(now time.Time) {
 			cmp.Compare(x.serial, y.serial),
 		)
 	})
-	top := b.frames[len(b.frames)-1].flow
 	var previous *flow
 	var droppedThrough segment.Sequence // of previous
 	b.frames = slices.DeleteFunc(b.frames, func(frame *outgoing) bool {

@@ -15,6 +15,10 @@ const (
 	// A link queues in a second in which minQueuedShare of its bytes wait. Recovery may then add maxRecoveryShare.
 	minQueuedShare   = 0.9
 	maxRecoveryShare = 0.1
+	// One second may reach maxRecoveryPeak if the mean of budgetSeconds holds, since a relay's first failover
+	// precedes its evidence of the queue.
+	maxRecoveryPeak = 0.2
+	budgetSeconds   = 3
 )
 
 // SharedLoads sizes the shared links by their load: from the instant From, each has the rate of which its recent load is
@@ -42,6 +46,7 @@ type sharedLink struct {
 	effects     faultEffects
 
 	recoverySizes [recoveryKindCount]int // in the present second
+	recentLoads   []LinkLoad
 	carriedSizes  []int
 }
 
@@ -173,7 +178,13 @@ func (sim *simulation) checkBudget(l *sharedLink, load LinkLoad) {
 	getPercent := func(kind recoveryKind) float64 { return 100 * float64(l.recoverySizes[kind]) / l.nominalRate }
 	sim.trace(l.name, "load carried=%.0f%% duplicates=%.0f%% catch_up=%.0f%% moves=%.0f%% site_viewers=%.0f%% queueing=%v", carried,
 		getPercent(recoveryDuplicate), getPercent(recoveryCatchUp), getPercent(recoveryMove), getPercent(recoverySiteViewer), load.IsQueueing)
-	if load.IsQueueing && float64(load.RecoverySize) > maxRecoveryShare*float64(load.CarriedSize) {
+	l.recentLoads = append(l.recentLoads[max(len(l.recentLoads)+1-budgetSeconds, 0):], load)
+	excess := 0.0
+	for _, recent := range l.recentLoads {
+		excess += float64(recent.RecoverySize) - maxRecoveryShare*float64(recent.CarriedSize)
+	}
+	share := float64(load.RecoverySize) / float64(load.CarriedSize)
+	if load.IsQueueing && (share > maxRecoveryPeak || share > maxRecoveryShare && excess > 0) {
 		sim.addBreach(invariantBudget, "%s queued and carried %.0f%% of its rate, and recovery took %.0f%%", l.name, carried, added)
 	}
 }
