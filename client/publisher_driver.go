@@ -51,7 +51,9 @@ func (d publisherDriver) RequestOutput(connection *publishing.Connection) {
 }
 
 // dialRelay returns a socket that is closed when ctx ends.
-func (d publisherDriver) dialRelay(ctx context.Context, request *http.Request, handle *publisherConnection) (net.Conn, error) {
+func (d publisherDriver) dialRelay(
+	ctx context.Context, request *http.Request, handle *publisherConnection,
+) (net.Conn, error) {
 	port := request.URL.Port()
 	if port == "" {
 		port = request.URL.Scheme

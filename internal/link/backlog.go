@@ -6,7 +6,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 )
 
-// Backlog holds frames outside a link's queue, where they can still be reordered or dropped. Its methods must not block.
+// Backlog holds frames outside a link's queue, where they can still be reordered or dropped.
+// Its methods must not block.
 type Backlog interface {
 	// Refill is called after each write.
 	Refill()

@@ -75,7 +75,8 @@ func (l *limitedLink) run(duration time.Duration, factor float64) {
 
 func (l *limitedLink) newEntry() *Entry {
 	header := segment.Segment{
-		Sequence: segment.NewSequence(1, uint32(l.clock.Unix())), CaptureTime: l.clock, Payload: make([]byte, testSegmentSize-50),
+		Sequence: segment.NewSequence(1, uint32(l.clock.Unix())), CaptureTime: l.clock,
+		Payload: make([]byte, testSegmentSize-50),
 	}
 	return &Entry{Prefix: segment.NewSinglePart(header), EndedAt: l.clock}
 }
@@ -129,7 +130,8 @@ func TestShortLinkKeepsTheMostWatchedStreamOnTime(t *testing.T) {
 		}
 	}
 	if least, most := l.countLosses(0, 1, 26), l.countLosses(19, 1, 26); least < 10 || most > 0 {
-		t.Errorf("the least watched flow lost %d segments and the most watched %d, expected 10 or more and 0", least, most)
+		t.Errorf("the least watched flow lost %d segments and the most watched %d, expected 10 or more and 0",
+			least, most)
 	}
 }
 
@@ -139,7 +141,8 @@ func TestStatusFollowsItsMediaAndAClosedFlowSendsNothing(t *testing.T) {
 	l.sendStatus(l.flows[0], onAir)
 	l.closeFlow(l.flows[5])
 	if l.run(400*time.Millisecond, 10); !slices.Equal(l.statuses, []int{1}) || len(l.delays[5]) > 0 {
-		t.Errorf("statuses followed %v deliveries, and the closed flow got %d; expected [1] and 0", l.statuses, len(l.delays[5]))
+		t.Errorf("statuses followed %v deliveries, and the closed flow got %d; expected [1] and 0",
+			l.statuses, len(l.delays[5]))
 	}
 }
 

@@ -86,7 +86,8 @@ func compareSerials(a, b *subscriber) int { return cmp.Compare(a.serial, b.seria
 
 func (s *Server) subscribeLocked(peer *Peer, request wire.Subscribe) {
 	grant := topology.Slot{ID: request.Slot, Holder: cmp.Or(s.options.NodeID, peer.nodeID), Token: request.Token}
-	// An edge may be in other hands. Its token is neither fenced with nor passed upstream until a view or a trusted peer has it.
+	// An edge may be in other hands.
+	// Its token is neither fenced with nor passed upstream until a view or a trusted peer has it.
 	if peer.tier == topology.TierEdge {
 		grant.Token = 0
 	}
@@ -107,8 +108,10 @@ func (s *Server) subscribeLocked(peer *Peer, request wire.Subscribe) {
 		s.directPullCounts[request.Stream]++
 	}
 	s.lastSerial++
-	added := &subscriber{server: s, peer: peer, flow: flow{id: request.ID}, serial: s.lastSerial, slot: slot, token: request.Token}
-	added.subscription = s.table.Subscribe(request.Stream, Lease{Slot: request.Slot, Token: slot.Token, MayUseReserve: request.MayUseReserve, isDirect: isDirect}, added)
+	added := &subscriber{server: s, peer: peer, flow: flow{id: request.ID}, serial: s.lastSerial, slot: slot,
+		token: request.Token}
+	added.subscription = s.table.Subscribe(request.Stream,
+		Lease{Slot: request.Slot, Token: slot.Token, MayUseReserve: request.MayUseReserve, isDirect: isDirect}, added)
 	added.subscription.setAudience(1)
 	peer.subscribers[added.id], slot.subscribers[added] = added, struct{}{}
 	peer.hasSubscribed = true
@@ -244,7 +247,8 @@ func (s *Server) getLoadLocked() Load {
 	return Load{Subscriptions: s.subscriptionCount, LeasedRate: float64(s.leasedRate.Load()), DirectRate: float64(s.directRate.Load())}
 }
 
-// IsLateAtMostPeers reports whether most subscribing nodes get this one's frames late, which points to its outbound link.
+// IsLateAtMostPeers reports whether most subscribing nodes get this one's frames late, which points to its
+// outbound link.
 func (s *Server) IsLateAtMostPeers() bool {
 	return s.isTrueOfMostPeers(func(peer *Peer) bool {
 		return peer.link.GetPeerStaleness()+peer.backlog.GetDelay() > timing.LinkStalenessLimit
@@ -256,7 +260,8 @@ func (s *Server) HaveMostPeers(condition link.Conditions) bool {
 	return s.isTrueOfMostPeers(func(peer *Peer) bool { return peer.link.GetPeerState().Conditions&condition != 0 })
 }
 
-// isTrueOfMostPeers leaves out the nodes that have never subscribed: they only stand by, or watch this one's heartbeats.
+// isTrueOfMostPeers leaves out the nodes that have never subscribed: they only stand by, or watch this one's
+// heartbeats.
 func (s *Server) isTrueOfMostPeers(isTrue func(*Peer) bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

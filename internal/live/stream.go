@@ -62,7 +62,8 @@ func (s *Stream) GetProgress() Progress {
 	return s.progress
 }
 
-// GetRemoteAudience returns the viewers that depend on the stream at the relays that subscribe here, at least 1 for each.
+// GetRemoteAudience returns the viewers that depend on the stream at the relays that subscribe here, at least 1
+// for each.
 // It takes no mutex.
 func (s *Stream) GetRemoteAudience() int { return int(s.remoteAudience.Load()) }
 
@@ -215,7 +216,9 @@ func (s *Stream) TakeDemand(now time.Time, linger time.Duration) (demand Demand)
 		arePartsLingering := r.partRequestCount == 0 && now.Sub(r.partsIdleSince) < linger
 		demand.Lingering = demand.Lingering || r.requestCount == 0 || arePartsLingering
 		demand.MayUseReserve = demand.MayUseReserve || r.requestCount > 0
-		rendition := RenditionDemand{Active: true, Parts: r.partRequestCount > 0 || arePartsLingering, Cursor: r.window.GetResumeCursor(now)}
+		rendition := RenditionDemand{
+			Active: true, Parts: r.partRequestCount > 0 || arePartsLingering, Cursor: r.window.GetResumeCursor(now),
+		}
 		// If the first source has delivered nothing for a while, more than the newest segment is due by now.
 		// With parts, a segment becomes the newest with its first part.
 		if waited := now.Sub(r.activeSince); len(r.window) == 0 && (waited > firstSegmentTimeout || rendition.Parts && waited > timing.MinPartDuration) {

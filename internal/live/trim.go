@@ -10,8 +10,9 @@ import (
 	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
-// A backlog is catch-up, and may use only what live media leaves of a link. One that the link does not clear quickly would
-// keep a shared queue full and every stream late, so the least watched streams give theirs up. Sizes are in media time.
+// A backlog is catch-up, and may use only what live media leaves of a link. One that the link does not clear
+// quickly would keep a shared queue full and every stream late, so the least watched streams give theirs up.
+// Sizes are in media time.
 const (
 	// The link's rate is measured over drainWindow, and is slow below minDrainFactor times that of its subscriptions.
 	drainWindow    = 300 * time.Millisecond

@@ -98,7 +98,9 @@ func (w *Window) Insert(entry *Entry, now time.Time) bool {
 // GetResumeCursor returns the cursor from which a new source would fill w: its first hole that is not a gap yet,
 // or its end. Everything after the cursor is sent again.
 func (w Window) GetResumeCursor(now time.Time) Cursor {
-	isAwaited := func(successor int) bool { return successor == len(w) || now.Sub(w[successor].ArrivedAt) < HoleTimeout }
+	isAwaited := func(successor int) bool {
+		return successor == len(w) || now.Sub(w[successor].ArrivedAt) < HoleTimeout
+	}
 	for index, entry := range w {
 		if index > 0 && entry.Sequence != w[index-1].Sequence+1 && isAwaited(index) {
 			return Cursor{After: w[index-1].Sequence}

@@ -68,7 +68,8 @@ func (r *relay) listFaults(now time.Time) []topology.Fault {
 	if r.Upstream.IsIsolated() {
 		faults = append(faults, topology.Fault{Kind: topology.FaultIsolated, Detail: "reaches no parent and no origin"})
 	} else if r.Upstream.GetConditions()&link.ConditionShortage != 0 {
-		faults = append(faults, topology.Fault{Kind: topology.FaultUpstreamShort, Detail: "gets less from its sources than its streams need"})
+		faults = append(faults, topology.Fault{Kind: topology.FaultUpstreamShort,
+			Detail: "gets less from its sources than its streams need"})
 	}
 	return faults
 }

@@ -45,8 +45,8 @@ const (
 	SegmentStallMargin = 500 * time.Millisecond
 	// PartStallMargin replaces LinkStalenessLimit for a route whose next part is that much overdue.
 	PartStallMargin = RetransmissionDelay
-	// SteadyTime is how long after a fault a source or a relay proves nothing by being punctual. Links that a fault has cut
-	// together return within that time of each other.
+	// SteadyTime is how long after a fault a source or a relay proves nothing by being punctual.
+	// Links that a fault has cut together return within that time of each other.
 	SteadyTime = 2500 * time.Millisecond
 	// UpstreamLostTimeout is how long a stream has no source before its viewers are handed off.
 	UpstreamLostTimeout = 350 * time.Millisecond

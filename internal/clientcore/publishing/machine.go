@@ -63,7 +63,8 @@ type Machine struct {
 	pacing        roundPacing
 	handoffReason wire.HandoffReason // in stateHandingOff
 	failureCount  int                // consecutive rounds that brought neither an acceptance nor a hint
-	// stalledRoundCount rounds have failed to replace the stalled connection, and sharedFaultCount relays share its fault.
+	// stalledRoundCount rounds have failed to replace the stalled connection, and sharedFaultCount relays share
+	// its fault.
 	stalledRoundCount, sharedFaultCount int
 
 	buffer   resendBuffer

@@ -241,7 +241,8 @@ func TestBroadcasterOnAFullSharedLinkStaysAndSkipsSegments(t *testing.T) {
 	f := newAttachedFixture(t)
 	current := f.findConnection("a")
 	for range 4 {
-		chunk := segment.Chunk{Anchor: segment.Anchor{CaptureTime: time.Unix(1000, 0)}, Duration: time.Second, Parts: [][]byte{{1}}}
+		chunk := segment.Chunk{Anchor: segment.Anchor{CaptureTime: time.Unix(1000, 0)}, Duration: time.Second,
+			Parts: [][]byte{{1}}}
 		if err := f.Write(f.now, chunk); err != nil {
 			t.Fatal(err)
 		}

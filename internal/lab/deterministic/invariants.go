@@ -42,7 +42,8 @@ const (
 	// From recoveryTime after the last fault, every admitted viewer of a live stream gets segments on time.
 	recoveryTime = 10 * time.Second
 
-	// While the site's link is throttled, at most maxLateAckShare of the acks come later than maxAckDelay after their capture.
+	// While the site's link is throttled, at most maxLateAckShare of the acks come later than maxAckDelay after
+	// their capture.
 	maxAckDelay     = time.Second
 	maxLateAckShare = 0.01
 )
@@ -223,7 +224,8 @@ func (sim *simulation) checkRecovery() {
 	for _, n := range sim.edges {
 		isShort := n.isUp() && n.relay.Upstream.GetConditions()&link.ConditionShortage != 0
 		if isShort && now-c.faultSeenAt >= recoveryTime {
-			sim.addBreach(invariantRecovery, "%s is short, and the last fault ended by %.0f s", n.getName(), c.faultSeenAt.Seconds())
+			sim.addBreach(invariantRecovery, "%s is short, and the last fault ended by %.0f s",
+				n.getName(), c.faultSeenAt.Seconds())
 		}
 	}
 	if now-c.faultSeenAt < recoveryTime+verify.DeliveryDeadline {

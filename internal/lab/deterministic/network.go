@@ -21,8 +21,8 @@ const (
 	budgetSeconds   = 3
 )
 
-// SharedLoads sizes the shared links by their load: from the instant From, each has the rate of which its recent load is
-// the given share. A share of 0 leaves the link as the scenario has it.
+// SharedLoads sizes the shared links by their load: from the instant From, each has the rate of which its
+// recent load is the given share. A share of 0 leaves the link as the scenario has it.
 type SharedLoads struct {
 	From                    time.Duration
 	SiteEgress, SiteIngress float64
@@ -176,8 +176,10 @@ func (sim *simulation) resizeLink(l *sharedLink, load LinkLoad) {
 func (sim *simulation) checkBudget(l *sharedLink, load LinkLoad) {
 	carried, added := 100*float64(load.CarriedSize)/l.nominalRate, 100*float64(load.RecoverySize)/l.nominalRate
 	getPercent := func(kind recoveryKind) float64 { return 100 * float64(l.recoverySizes[kind]) / l.nominalRate }
-	sim.trace(l.name, "load carried=%.0f%% duplicates=%.0f%% catch_up=%.0f%% moves=%.0f%% site_viewers=%.0f%% queueing=%v", carried,
-		getPercent(recoveryDuplicate), getPercent(recoveryCatchUp), getPercent(recoveryMove), getPercent(recoverySiteViewer), load.IsQueueing)
+	sim.trace(l.name,
+		"load carried=%.0f%% duplicates=%.0f%% catch_up=%.0f%% moves=%.0f%% site_viewers=%.0f%% queueing=%v", carried,
+		getPercent(recoveryDuplicate), getPercent(recoveryCatchUp), getPercent(recoveryMove),
+		getPercent(recoverySiteViewer), load.IsQueueing)
 	l.recentLoads = append(l.recentLoads[max(len(l.recentLoads)+1-budgetSeconds, 0):], load)
 	excess := 0.0
 	for _, recent := range l.recentLoads {
@@ -185,6 +187,7 @@ func (sim *simulation) checkBudget(l *sharedLink, load LinkLoad) {
 	}
 	share := float64(load.RecoverySize) / float64(load.CarriedSize)
 	if load.IsQueueing && (share > maxRecoveryPeak || share > maxRecoveryShare && excess > 0) {
-		sim.addBreach(invariantBudget, "%s queued and carried %.0f%% of its rate, and recovery took %.0f%%", l.name, carried, added)
+		sim.addBreach(invariantBudget, "%s queued and carried %.0f%% of its rate, and recovery took %.0f%%",
+			l.name, carried, added)
 	}
 }

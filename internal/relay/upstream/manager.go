@@ -145,7 +145,8 @@ func (d linkDriver) Connect(source *Source) {
 		GetAddress: func() string { return source.Node.Address }, PeerRole: source.Node.Role, Service: link.ServiceLive,
 		Options: link.Options{
 			Keys: d.options.Keys, NodeID: d.self.ID, Limiter: d.options.Limiter,
-			HeartbeatInterval: timing.LeaseRenewalInterval, BatchReads: d.options.BatchReads, GetConditions: d.GetConditions,
+			HeartbeatInterval: timing.LeaseRenewalInterval, BatchReads: d.options.BatchReads,
+			GetConditions: d.GetConditions,
 		},
 		Serve: func(conn *link.Conn) { d.serveLink(source, conn) },
 	}

@@ -226,7 +226,8 @@ func (n *network) updatePipes() {
 			isReachable := !subscriber.isDown && !server.isDown && !subscriber.isCutFrom[server]
 			if isReachable && !slices.ContainsFunc(n.pipes, func(p *pipe) bool { return p.source == source }) {
 				p := &pipe{subscriber: subscriber, server: server, source: source, heardAt: n.now}
-				p.peer, p.connection = server.server.AddPeer(subscriber.ID, subscriber.Tier, serverEnd{p}), subscriber.router.AddConnection(source, p)
+				p.peer, p.connection = server.server.AddPeer(subscriber.ID, subscriber.Tier, serverEnd{p}),
+					subscriber.router.AddConnection(source, p)
 				n.pipes = append(n.pipes, p)
 			}
 		}

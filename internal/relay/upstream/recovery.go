@@ -19,7 +19,8 @@ const (
 	maxQueueingGap = 1500 * time.Millisecond
 	// A source is delayed if its latest heartbeat, and the media behind it, have waited for minDelay.
 	minDelay = 150 * time.Millisecond
-	// minSlowdown is half of a usual router's queue. While most sources have that, one must lag by slowedLagLimit to be left.
+	// minSlowdown is half of a usual router's queue.
+	// While most sources have that, one must lag by slowedLagLimit to be left.
 	minSlowdown    = 25 * time.Millisecond
 	slowedLagLimit = 2 * timing.LinkStalenessLimit
 	// For drainTime after congestion, a link may still be full with the rest of its backlog.
@@ -109,7 +110,8 @@ func (r *recovery) isReturning(now time.Time) bool {
 	return now.Sub(r.shortAt) < shortageHoldTime+timing.SteadyTime
 }
 
-// explainsLag reports whether late is probably behind the same queue as the other sources, so that a move would gain nothing.
+// explainsLag reports whether late is probably behind the same queue as the other sources, so that a move would
+// gain nothing.
 func (r *recovery) explainsLag(late *Source) bool {
 	return r.isCongested && late.peer.Silence < maxQueueingGap || r.isSlowed && late.lag < slowedLagLimit
 }

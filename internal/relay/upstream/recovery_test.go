@@ -44,11 +44,13 @@ func TestCutOfTheSiteMovesNoRouteAndNoViewer(t *testing.T) {
 		n.run(1600 * time.Millisecond)
 		n.cutSite(edges, false, 0, 1, 2, 3)
 		if n.run(10 * time.Second); n.countSubscriptions() != before {
-			t.Errorf("node %d returned first, and the cut caused %d subscriptions", firstIndex, n.countSubscriptions()-before)
+			t.Errorf("node %d returned first, and the cut caused %d subscriptions",
+				firstIndex, n.countSubscriptions()-before)
 		}
 		for _, edge := range edges {
 			if edge.handedOff != nil || !edge.router.AcceptsResume(true) {
-				t.Errorf("%s handed off %v, and AcceptsResume is %v", edge.ID, edge.handedOff, edge.router.AcceptsResume(true))
+				t.Errorf("%s handed off %v, and AcceptsResume is %v",
+					edge.ID, edge.handedOff, edge.router.AcceptsResume(true))
 			}
 		}
 	}
@@ -118,7 +120,8 @@ func TestLastingShortageQueuesTheLeastWatchedStreams(t *testing.T) {
 		}
 	}
 	setDelay(0)
-	if n.run(shortageHoldTime + timing.SteadyTime + time.Second); v.router.MustQueue("tail-0") || v.router.MustQueue("new") || v.router.GetConditions() != 0 {
+	n.run(shortageHoldTime + timing.SteadyTime + time.Second)
+	if v.router.MustQueue("tail-0") || v.router.MustQueue("new") || v.router.GetConditions() != 0 {
 		t.Errorf("after the shortage, viewers are still queued or the conditions are %b", v.router.GetConditions())
 	}
 	v.expectAllMedia(idleDelay)

@@ -155,8 +155,8 @@ func (r *route) isBehind(now time.Time) bool {
 	return silence > max(interval, timing.NominalSegmentDuration)+timing.SegmentStallMargin
 }
 
-// isLateAt reports whether source is too late for this route. Parts tolerate less than link.StalenessLimit, but a part that
-// is overdue on a punctual link is late from its broadcaster.
+// isLateAt reports whether source is too late for this route. Parts tolerate less than link.StalenessLimit, but
+// a part that is overdue on a punctual link is late from its broadcaster.
 func (r *route) isLateAt(source *Source, now time.Time) bool {
 	if !source.isHealthy {
 		return true

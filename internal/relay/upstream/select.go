@@ -119,7 +119,8 @@ func (r *Router) mayUse(current *route, candidate *Source, now time.Time) bool {
 		return true
 	}
 	for _, p := range current.paths {
-		if current.isLateAt(p.source, now) && (!candidate.isBetterThan(p.source, now) || r.recovery.explainsLag(p.source)) {
+		if current.isLateAt(p.source, now) &&
+			(!candidate.isBetterThan(p.source, now) || r.recovery.explainsLag(p.source)) {
 			return false
 		}
 	}
@@ -135,7 +136,8 @@ func (r *Router) keepLateParent(selected *selection, current *route, slots []top
 			continue
 		}
 		if len(current.paths) == 0 && !current.isAvoided(parent, now) {
-			selected.targets, selected.isReachable, selected.isPartial = []target{{parent, slot.ID, slot.Token}}, true, false
+			selected.targets = []target{{parent, slot.ID, slot.Token}}
+			selected.isReachable, selected.isPartial = true, false
 			return
 		}
 		isDelivering := current.hasPathAt(parent) && parent.isHeard() && !current.isBehind(now)
@@ -153,7 +155,8 @@ func (r *Router) listDirectCandidates(current *route, shard int, now time.Time) 
 	for _, origin := range origins {
 		if origin.isHealthy && r.mayUse(current, origin, now) {
 			candidates = append(candidates, target{source: origin})
-		} else if origin.isHealthy && current.isAvoided(origin, now) && len(current.paths) > 0 && !current.isBehind(now) {
+		} else if origin.isHealthy && current.isAvoided(origin, now) && len(current.paths) > 0 &&
+			!current.isBehind(now) {
 			isOverLimit = true
 		}
 	}
@@ -177,7 +180,9 @@ func (selected *selection) addTarget(current *route, candidates []target, isLimi
 		return
 	}
 	best := candidates[0]
-	inUse := 1 + slices.IndexFunc(candidates[1:], func(candidate target) bool { return current.findPath(candidate) != nil })
+	inUse := 1 + slices.IndexFunc(candidates[1:], func(candidate target) bool {
+		return current.findPath(candidate) != nil
+	})
 	if inUse > 0 && (isLimited || now.Sub(best.source.troubledAt) < failbackDelay) {
 		best, selected.isPreferred = candidates[inUse], false
 	}

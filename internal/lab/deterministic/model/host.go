@@ -114,7 +114,8 @@ func (h *Host) isRandomlyLost(peer *Host, size int) bool {
 // carry puts wireSize bytes on h's link, the shared links and ingress, and returns when they arrive at peer.
 func (h *Host) carry(peer *Host, ingress *Link, wireSize int) time.Duration {
 	now := h.world.now
-	arrival := max(h.Egress.enqueue(now, wireSize), ingress.enqueue(now, wireSize), h.findPath(peer).enqueue(now, wireSize))
+	arrival := max(h.Egress.enqueue(now, wireSize), ingress.enqueue(now, wireSize),
+		h.findPath(peer).enqueue(now, wireSize))
 	arrival += h.Delay + peer.Delay
 	if jitter := h.Jitter + peer.Jitter; jitter > 0 {
 		arrival += h.world.DrawDuration(0, jitter)
@@ -128,7 +129,8 @@ func getWireSize(size int) int {
 
 // SendDatagram calls deliver in the process that peer runs when size bytes arrive, unless they are lost. Datagrams may be reordered.
 func (h *Host) SendDatagram(peer *Host, size int, deliver func()) {
-	if !h.CanReach(peer) || h.isRandomlyLost(peer, size) || max(h.Egress.getExcess(h.world.now), peer.Ingress.getExcess(h.world.now)) > 0 {
+	if !h.CanReach(peer) || h.isRandomlyLost(peer, size) ||
+		max(h.Egress.getExcess(h.world.now), peer.Ingress.getExcess(h.world.now)) > 0 {
 		return
 	}
 	h.world.Schedule(h.carry(peer, &peer.Ingress, getWireSize(size)), func() {

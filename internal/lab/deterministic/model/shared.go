@@ -6,7 +6,8 @@ const (
 	// sharedBurstTime is the time of the largest transmission on a shared link.
 	sharedBurstTime    = time.Millisecond
 	minSharedBurstSize = packetPayloadSize
-	// A full queue loses fullQueueLossRate of the transmissions, and proportionally more while its wait exceeds the limit.
+	// A full queue loses fullQueueLossRate of the transmissions, and proportionally more while its wait exceeds
+	// the limit.
 	fullQueueLossRate = 0.02
 	maxQueueLossRate  = 0.3
 )
@@ -54,7 +55,8 @@ func (p Path) isQueueing(now time.Duration) bool {
 	return false
 }
 
-// getLossRate returns the probability that a queue drops size bytes now. It holds bytes, so a small packet often still fits.
+// getLossRate returns the probability that a queue drops size bytes now.
+// It holds bytes, so a small packet often still fits.
 func (p Path) getLossRate(now time.Duration, size int) (rate float64) {
 	for _, link := range p {
 		if link.isQueueing(now) {

@@ -27,7 +27,8 @@ const (
 	minSaleReach             = 0.98
 )
 
-// HasSharedLinks reports whether the seed limits the site's link and the regions' backhauls. That is one seed in sixteen.
+// HasSharedLinks reports whether the seed limits the site's link and the regions' backhauls.
+// That is one seed in sixteen.
 func HasSharedLinks(seed int64) bool { return seed&15 == 4 }
 
 // shareLinks gives s a long tail whose streams load the shared links, and faults that hit those, one at a time.
@@ -61,7 +62,8 @@ func shareLinks(random *rand.Rand, s *scenario.Scenario) deterministic.SharedLoa
 		s.Faults = append(s.Faults, fault)
 		if fault.Action == scenario.ActionThrottle {
 			s.Expect.Reach = append(s.Expect.Reach, scenario.Window{
-				FromS: math.Ceil(fault.AtS), ToS: math.Floor(fault.AtS + lengthS), Channel: s.Channels[0].Name, Min: minSaleReach,
+				FromS: math.Ceil(fault.AtS), ToS: math.Floor(fault.AtS + lengthS), Channel: s.Channels[0].Name,
+				Min: minSaleReach,
 			})
 		}
 	}
@@ -79,8 +81,10 @@ func drawSharedFault(random *rand.Rand, loads deterministic.SharedLoads) (fault 
 		}, shortageS
 	case 1:
 		return scenario.Fault{
-			Action: scenario.ActionPartition, Target: scenario.Target{Tier: scenario.TierEdge, Select: scenario.SelectMostViewers},
-			From: []scenario.Tier{scenario.TierCentral, scenario.TierOrigin}, Direction: scenario.DirectionBoth, ForS: lengthS,
+			Action: scenario.ActionPartition,
+			Target: scenario.Target{Tier: scenario.TierEdge, Select: scenario.SelectMostViewers},
+			From:   []scenario.Tier{scenario.TierCentral, scenario.TierOrigin}, Direction: scenario.DirectionBoth,
+			ForS: lengthS,
 		}, lengthS
 	case 2:
 		target := scenario.Target{Tier: scenario.TierCentral, Select: scenario.SelectMostSubscribers}

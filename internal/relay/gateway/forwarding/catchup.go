@@ -9,8 +9,9 @@ import (
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
-// After a fault that all broadcasters share, their backlogs arrive together, and would fill the halls' links for many times
-// the length of the fault. Only the most watched streams then catch up. The others' late segments are stored later.
+// After a fault that all broadcasters share, their backlogs arrive together, and would fill the halls' links
+// for many times the length of the fault. Only the most watched streams then catch up. The others' late
+// segments are stored later.
 const (
 	// A chunk is backlog from the lateness that the spare ingress clears in catchUpTime, within these bounds.
 	minBacklogLateness = 750 * time.Millisecond
@@ -56,10 +57,12 @@ func (s *Shard) getCatchUpLimits() (allowance float64, backlogLateness time.Dura
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	backlogLateness = time.Duration(s.spareRatio * float64(catchUpTime))
-	return max(catchUpSpareShare*s.spareRatio*s.cost, 1), min(max(backlogLateness, minBacklogLateness), maxBacklogLateness)
+	return max(catchUpSpareShare*s.spareRatio*s.cost, 1),
+		min(max(backlogLateness, minBacklogLateness), maxBacklogLateness)
 }
 
-// isBacklogLocked reports whether the session skips chunk, which is lateness behind. It skips to the end of the segment.
+// isBacklogLocked reports whether the session skips chunk, which is lateness behind.
+// It skips to the end of the segment.
 func (r *receiver) isBacklogLocked(chunk *segment.Chunk, lateness time.Duration) bool {
 	s := r.session
 	maySkip := s.backlogLateness > 0 && chunk.Anchor.Index <= s.liveIndex+maxSkipCount

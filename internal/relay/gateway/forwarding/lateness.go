@@ -25,7 +25,8 @@ const (
 	lateResendShare   = 0.02
 )
 
-// delayMeter measures by how much one connection's live chunks take longer than they have at best. It compares no clocks.
+// delayMeter measures by how much one connection's live chunks take longer than they have at best.
+// It compares no clocks.
 type delayMeter struct {
 	baseline, delay time.Duration
 	measuredAt      time.Time
@@ -49,7 +50,8 @@ type inputState struct {
 	isLimited                  bool                      // see Shard.limitCatchUp; owned by JudgeInput
 }
 
-// judgeSilence notes whether most broadcasters' next chunk is overdue. It does the work at most once per silenceInterval.
+// judgeSilence notes whether most broadcasters' next chunk is overdue.
+// It does the work at most once per silenceInterval.
 func (g *Gateway) judgeSilence(now time.Time) {
 	if isRecent(now, g.input.judgedAt.Load(), silenceInterval) {
 		return
@@ -79,10 +81,12 @@ func (g *Gateway) isTrueOfMostInputs(isTrue func(*receiver) bool) bool {
 	return trueCount >= minLateCount && 2*trueCount > count
 }
 
-// JudgeInput reports whether most broadcasters are late, or were within timing.SteadyTime. Call it several times a second.
+// JudgeInput reports whether most broadcasters are late, or were within timing.SteadyTime.
+// Call it several times a second.
 func (g *Gateway) JudgeInput(now time.Time) (isLate bool) {
 	g.judgeSilence(now)
-	if g.isTrueOfMostInputs(func(r *receiver) bool { return max(r.getOverdueTime(now), r.delay.delay) > maxInputDelay }) {
+	isDelayed := func(r *receiver) bool { return max(r.getOverdueTime(now), r.delay.delay) > maxInputDelay }
+	if g.isTrueOfMostInputs(isDelayed) {
 		g.input.lateAt.Store(&now)
 	}
 	isShared := g.options.Upstream != nil && g.options.Upstream.IsSiteIngestLate()
@@ -116,7 +120,8 @@ func (g *Gateway) isLinkFull(now time.Time) bool {
 	return upstream != nil && (upstream.IsCongested() || g.isIngestLate(now))
 }
 
-// acceptsMove reports whether this gateway is known to do better than the one that a broadcaster would leave for reason.
+// acceptsMove reports whether this gateway is known to do better than the one that a broadcaster would leave
+// for reason.
 // Every move costs a resend, and one to a relay outside the site two copies of the broadcast on the site's ingress.
 func (g *Gateway) acceptsMove(now time.Time, reason wire.HandoffReason) bool {
 	upstream := g.options.Upstream

@@ -60,7 +60,8 @@ func TestOnlyTheMostWatchedStreamsCatchUpAfterASharedFault(t *testing.T) {
 			isLateSkipped := r.isBacklogLocked(&segment.Chunk{}, 2*time.Second)
 			isRestSkipped := r.isBacklogLocked(&segment.Chunk{Offset: time.Millisecond}, 0)
 			if isLateSkipped != expected || isRestSkipped != expected || r.isBacklogLocked(&segment.Chunk{}, 0) {
-				t.Errorf("isShared %v, audience %d: skipped a late chunk: %v, the rest: %v", isShared, audience, isLateSkipped, isRestSkipped)
+				t.Errorf("isShared %v, audience %d: skipped a late chunk: %v, the rest: %v",
+					isShared, audience, isLateSkipped, isRestSkipped)
 			}
 		}
 	}
