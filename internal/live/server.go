@@ -255,6 +255,20 @@ func (s *Server) IsLateAtMostPeers() bool {
 	})
 }
 
+// CountSubscribers returns how many of the connected nodes that have subscribed are heard, and how many are not.
+func (s *Server) CountSubscribers() (heardCount, silentCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for peer := range s.peers {
+		if peer.hasSubscribed && peer.link.GetPeerState().Silence < link.StalenessLimit {
+			heardCount++
+		} else if peer.hasSubscribed {
+			silentCount++
+		}
+	}
+	return heardCount, silentCount
+}
+
 // HaveMostPeers reports whether most subscribing nodes report condition.
 func (s *Server) HaveMostPeers(condition link.Conditions) bool {
 	return s.isTrueOfMostPeers(func(peer *Peer) bool { return peer.link.GetPeerState().Conditions&condition != 0 })

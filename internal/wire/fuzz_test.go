@@ -43,6 +43,7 @@ func FuzzNodeMessages(f *testing.F) {
 		checkStable(t, body, ParseSubscribe, Subscribe.AppendFrame)
 		checkStable(t, body, ParseRequest, Request.AppendFrame)
 		checkStable(t, body, ParseUnsubscribe, Unsubscribe.AppendFrame)
+		checkStable(t, body, ParseAudience, Audience.AppendFrame)
 		checkStable(t, body, ParseStreamStatus, StreamStatus.AppendFrame)
 		checkStable(t, body, ParseRejection, Rejection.AppendFrame)
 		checkStable(t, body, ParseNamesRequest, NamesRequest.AppendFrame)

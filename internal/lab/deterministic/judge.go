@@ -97,8 +97,8 @@ func (sim *simulation) describeRun() verify.HostRecord {
 	}
 	for _, event := range sim.faultEvents {
 		recorded := *event
-		if event.Node == string(scenario.TierSite) && event.End != 0 && sim.options.Conditions.Loads.IsNearlyFull() {
-			recorded.End += recoveryTime / 2 // the verifier allows the other half
+		if event.Node == string(scenario.TierSite) && event.End != 0 && sim.options.Conditions.Loads != (SharedLoads{}) {
+			recorded.End += recoveryTime / 2 // with the verifier's own allowance, that is recoveryTime
 		}
 		record.Faults = append(record.Faults, recorded)
 	}

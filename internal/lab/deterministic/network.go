@@ -15,8 +15,8 @@ const (
 	// A link queues in a second in which minQueuedShare of its bytes wait. Recovery may then add maxRecoveryShare.
 	minQueuedShare   = 0.9
 	maxRecoveryShare = 0.1
-	// One second may reach maxRecoveryPeak if the mean of budgetSeconds holds, since a relay's first failover
-	// precedes its evidence of the queue.
+	// That is the mean of budgetSeconds, of which each may reach maxRecoveryPeak. A queue's first second is exempt:
+	// a single failover never waits, and no relay has evidence of the queue yet.
 	maxRecoveryPeak = 0.2
 	budgetSeconds   = 3
 )
@@ -46,8 +46,9 @@ type sharedLink struct {
 	effects     faultEffects
 
 	recoverySizes [recoveryKindCount]int // in the present second
-	recentLoads   []LinkLoad
-	carriedSizes  []int
+	// recentLoads has the seconds since the link began to queue.
+	recentLoads  []LinkLoad
+	carriedSizes []int
 }
 
 // network holds the links that hosts share.
@@ -104,8 +105,7 @@ func (n *network) findPath(fromHost, toHost *model.Host) model.Path {
 	return nil
 }
 
-// IsNearlyFull reports whether a link needs 10 s to clear 1 s of backlog. Misses are then allowed for recoveryTime
-// after a fault of the site.
+// IsNearlyFull reports whether a link needs 10 s to clear 1 s of backlog.
 func (l SharedLoads) IsNearlyFull() bool { return max(l.SiteEgress, l.SiteIngress, l.Region) >= 0.9 }
 
 func (l *sharedLink) applyEffects() {
@@ -180,13 +180,19 @@ func (sim *simulation) checkBudget(l *sharedLink, load LinkLoad) {
 		"load carried=%.0f%% duplicates=%.0f%% catch_up=%.0f%% moves=%.0f%% site_viewers=%.0f%% queueing=%v", carried,
 		getPercent(recoveryDuplicate), getPercent(recoveryCatchUp), getPercent(recoveryMove),
 		getPercent(recoverySiteViewer), load.IsQueueing)
-	l.recentLoads = append(l.recentLoads[max(len(l.recentLoads)+1-budgetSeconds, 0):], load)
+	if !load.IsQueueing {
+		l.recentLoads = nil
+		return
+	}
+	if l.recentLoads = append(l.recentLoads, load); len(l.recentLoads) == 1 {
+		return
+	}
 	excess := 0.0
-	for _, recent := range l.recentLoads {
+	for _, recent := range l.recentLoads[max(len(l.recentLoads)-budgetSeconds, 1):] {
 		excess += float64(recent.RecoverySize) - maxRecoveryShare*float64(recent.CarriedSize)
 	}
 	share := float64(load.RecoverySize) / float64(load.CarriedSize)
-	if load.IsQueueing && (share > maxRecoveryPeak || share > maxRecoveryShare && excess > 0) {
+	if share > maxRecoveryPeak || len(l.recentLoads) > budgetSeconds && excess > 0 {
 		sim.addBreach(invariantBudget, "%s queued and carried %.0f%% of its rate, and recovery took %.0f%%",
 			l.name, carried, added)
 	}

@@ -40,6 +40,7 @@ type Duties struct {
 		GetRatesByStream() map[string]float64
 		IsLateAtMostPeers() bool
 		HaveMostPeers(link.Conditions) bool
+		CountSubscribers() (heardCount, silentCount int)
 	}
 	Upstream interface { // upstream.Manager
 		SetView(*topology.View)

@@ -80,6 +80,7 @@ func (p testParent) ShedIncreases(getExcess func(live.Load) float64) { getExcess
 func (p testParent) GetLoad() live.Load                              { return live.Load{Subscriptions: p.subscriptionCount} }
 func (testParent) GetRatesByStream() map[string]float64              { return map[string]float64{"cold": 5} }
 func (testParent) IsLateAtMostPeers() bool                           { return false }
+func (testParent) CountSubscribers() (int, int)                      { return 0, 0 }
 func (testParent) HaveMostPeers(link.Conditions) bool                { return false }
 func (testGateway) JudgeInput(time.Time) bool                        { return false }
 func (testUpstream) Observe(upstream.Observations)                   {}

@@ -26,6 +26,8 @@ func (c *Core) getIncreaseExcess(load live.Load) float64 {
 // observeUpstream tells the router what the other duties know.
 func (c *Core) observeUpstream(now time.Time) {
 	observed := upstream.Observations{IsIngestLate: c.Gateway.JudgeInput(now)}
+	heardCount, silentCount := c.Parent.CountSubscribers()
+	observed.SubscriberCount, observed.AreSubscribersSilent = heardCount, silentCount > max(heardCount, 1)
 	for _, condition := range [...]link.Conditions{link.ConditionUnsteady, link.ConditionShortage} {
 		if c.Parent.HaveMostPeers(condition) {
 			observed.Subscribers |= condition

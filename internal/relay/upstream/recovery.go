@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/live"
@@ -23,6 +24,9 @@ const (
 	// While most sources have that, one must lag by slowedLagLimit to be left.
 	minSlowdown    = 25 * time.Millisecond
 	slowedLagLimit = 2 * timing.LinkStalenessLimit
+	// TCP's third retransmission comes after 1.4 s, and its fourth only after 3 s.
+	stragglerSilence = 1800 * time.Millisecond
+	stragglerDelay   = 200 * time.Millisecond
 	// For drainTime after congestion, a link may still be full with the rest of its backlog.
 	drainTime = 2 * timing.SteadyTime
 	// punctualLag allows for the interval between two heartbeats.
@@ -38,11 +42,12 @@ type recovery struct {
 	// isSlowed: at least half of the sources show a queue, as they do just before the relay is congested.
 	isSlowed bool
 	// isUnsteady: the relay is congested, or has no punctual source, or had no healthy one within timing.SteadyTime.
-	isUnsteady bool
-	isolatedAt time.Time
-	cutAt      time.Time // when no parent was last heard
-	hasStarted bool      // some source has been healthy
-	shortAt    time.Time // the latest evidence of a shortage
+	isUnsteady   bool
+	isolatedAt   time.Time
+	manySilentAt time.Time
+	cutAt        time.Time // when no parent was last heard
+	hasStarted   bool      // some source has been healthy
+	shortAt      time.Time // the latest evidence of a shortage
 	// isLimited: the relay is unsteady, isReturning, or was congested within drainTime. The budget applies only then.
 	isLimited bool
 
@@ -52,8 +57,8 @@ type recovery struct {
 
 // update judges sources, which have delivered receivedSize bytes since the last call.
 func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) {
-	var slowedCount, delayedCount, unsteadyCount, laggingCount, parentCount int
-	var isAnyQueueing, isAnyPunctual, isAnyHealthy, isAnyHeard bool
+	var slowedCount, delayedCount, unsteadyCount, laggingCount, parentCount, silentCount int
+	var isAnyQueueing, isAnyPunctual, isAnyHealthy bool
 	for _, source := range sources {
 		if now.Sub(source.delayedAt) < maxQueueingGap {
 			delayedCount++
@@ -66,7 +71,9 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 		}
 		if source.Node.Tier == topology.TierCentral && !source.isOrigin() {
 			parentCount++
-			isAnyHeard = isAnyHeard || source.isHeard()
+			if !source.isHeard() {
+				silentCount++
+			}
 		}
 		if source.isQueueing() && source.lag >= shortageLag {
 			laggingCount++
@@ -87,8 +94,11 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 		}
 		r.congestedAt = now
 	}
-	if parentCount > 0 && !isAnyHeard {
+	if parentCount > 0 && silentCount == parentCount {
 		r.cutAt = now
+	}
+	if silentCount > max(parentCount/4, 1) || 2*silentCount >= parentCount {
+		r.manySilentAt = now
 	}
 	isLasting := now.Sub(r.congestedSince) >= shortageDelay && now.Sub(r.cutAt) >= shortageDelayAfterCut
 	if isLasting && laggingCount >= max(minQueueingCount, (parentCount+1)/2) {
@@ -114,6 +124,12 @@ func (r *recovery) isReturning(now time.Time) bool {
 // gain nothing.
 func (r *recovery) explainsLag(late *Source) bool {
 	return r.isCongested && late.peer.Silence < maxQueueingGap || r.isSlowed && late.lag < slowedLagLimit
+}
+
+// isStraggler reports whether late is still silent although nearly all parents are heard, as when TCP has lost its
+// first retransmission after a cut. It carries nothing, so its streams move without adding load.
+func (r *recovery) isStraggler(late *Source, now time.Time) bool {
+	return late.peer.Silence >= stragglerSilence && now.Sub(r.manySilentAt) >= stragglerDelay
 }
 
 func (r *recovery) hasBalance() bool { return r.balance >= 0 }
@@ -148,6 +164,7 @@ func (r *Router) payForCatchUp(p *path, now time.Time) bool {
 }
 
 // limitCursor returns the cursor for a request of rendition on p, which is the live edge if nothing pays for more.
+// A stream that leaves a straggler always gets its newest segment.
 func (r *Router) limitCursor(p *path, rendition live.RenditionDemand, isFirst bool, now time.Time) live.Cursor {
 	cursor, isRecovery := rendition.Cursor, false
 	switch {
@@ -162,10 +179,17 @@ func (r *Router) limitCursor(p *path, rendition live.RenditionDemand, isFirst bo
 	default:
 		isRecovery = isFirst && cursor.After != 0
 	}
-	if isRecovery && !r.payForCatchUp(p, now) {
-		return live.Cursor{After: live.FutureCursor}
+	switch {
+	case !isRecovery || r.payForCatchUp(p, now):
+		return cursor
+	case r.hasStraggler(p.route, now):
+		return live.Cursor{}
 	}
-	return cursor
+	return live.Cursor{After: live.FutureCursor}
+}
+
+func (r *Router) hasStraggler(current *route, now time.Time) bool {
+	return slices.ContainsFunc(current.paths, func(p *path) bool { return r.recovery.isStraggler(p.source, now) })
 }
 
 func (p *path) isHallPull() bool { return p.source.isOrigin() && p.slot != "" }

@@ -148,3 +148,20 @@ func TestBudgetLimitsRecoveryToATenthOnlyWhileItApplies(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASilentParentAmongHeardOnesIsAStraggler(t *testing.T) {
+	for silentCount, expected := range map[int]bool{1: true, 2: true, 3: false, 8: false} {
+		var sources []*Source
+		for index := range 8 {
+			source := &Source{Node: topology.Node{Role: topology.RoleRelay, Tier: topology.TierCentral}}
+			if source.connection = new(Connection); index < silentCount {
+				source.peer.Silence = stragglerSilence
+			}
+			sources = append(sources, source)
+		}
+		r, now := new(recovery), time.Unix(1000, 0)
+		if r.update(sources, 0, now); r.isStraggler(sources[0], now) != expected {
+			t.Errorf("%d of 8 parents are silent, and isStraggler is %v", silentCount, !expected)
+		}
+	}
+}

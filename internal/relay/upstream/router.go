@@ -75,6 +75,7 @@ type Router struct {
 	recovery  recovery
 	witnesses witnesses
 	observed  Observations
+	cutOff    cutOff
 	rankedAt  time.Time
 
 	lostStreams, shedStreams []string // sorted, and never modified

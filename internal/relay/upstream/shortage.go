@@ -29,6 +29,9 @@ type Observations struct {
 	ViewerCounts map[string]int
 	// Subscribers has the conditions that most subscribing relays report.
 	Subscribers link.Conditions
+	// AreSubscribersSilent: most subscribing relays, and several, are not heard. SubscriberCount are heard.
+	AreSubscribersSilent bool
+	SubscriberCount      int
 	// IsIngestLate is link.ConditionIngestLate.
 	IsIngestLate bool
 }

@@ -23,13 +23,16 @@ type state struct {
 	// isSiteIngestLate: most parents, which are the preferred gateways too, report link.ConditionIngestLate.
 	isSiteIngestLate bool
 	acceptsStreams   bool
+	isCutOff         bool // see cutOff
 
 	lostStreams, shedStreams []string // sorted
 }
 
 // publishState updates all that follows from the sources' health.
 func (r *Router) publishState(now time.Time) {
+	r.cutOff.update(&r.observed, now)
 	next := state{
+		isCutOff:               r.cutOff.isActive,
 		isIsolated:             true,
 		isCongested:            r.recovery.isCongested,
 		isBehindShortage:       r.observed.Subscribers&link.ConditionShortage != 0,
@@ -90,7 +93,7 @@ func (r *Router) IsLost(stream string) bool {
 // AcceptsResume reports whether an admitted viewer may come here. With isMove it can also stay at its own relay,
 // so this one must be known to do no worse.
 func (r *Router) AcceptsResume(isMove bool) bool {
-	return !r.state.Load().areSubscribersUnsteady && (!isMove || r.IsSteady())
+	return !r.state.Load().areSubscribersUnsteady && (!isMove || r.IsSteady() && !r.refusesAfterCut())
 }
 
 // IsSteady reports whether this relay is without link.ConditionUnsteady.
@@ -108,7 +111,7 @@ func (r *Router) MustQueue(stream string) bool {
 	if _, isShed := slices.BinarySearch(current.shedStreams, stream); isShed {
 		return true
 	}
-	if current.isBehindShortage || current.areSubscribersUnsteady {
+	if current.isBehindShortage || current.areSubscribersUnsteady || r.refusesAfterCut() {
 		return true
 	}
 	return !current.acceptsStreams && r.Table.PeekStatus(stream).State == wire.StatePending

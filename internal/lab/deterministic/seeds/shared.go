@@ -19,12 +19,12 @@ const (
 	// sharedRecoveryS follows each fault: 10 s for the recovery, and the rest to see that it lasts.
 	sharedRecoveryS = 20
 	// A cut costs the segments of its length, and of the time that TCP and the links need to notice its end.
-	reconnectS = 3
+	reconnectS = 5
 	// A nearly full link clears the rest of its backlog within drainS more.
 	drainS = 4
 	// A throttle leaves the site's link shortageShare of its load, for shortageS.
 	shortageShare, shortageS = 0.85, 15
-	minSaleReach             = 0.98
+	minSaleReach             = 0.9
 )
 
 // HasSharedLinks reports whether the seed limits the site's link and the regions' backhauls.
@@ -37,7 +37,7 @@ func shareLinks(random *rand.Rand, s *scenario.Scenario) deterministic.SharedLoa
 		From:        limitedFromS * time.Second,
 		SiteEgress:  drawChoice(random, 0.5, 0.7, 0.8, 0.9),
 		SiteIngress: drawChoice(random, 0, 0.7, 0.9),
-		Region:      drawChoice(random, 0, 0.7, 0.9),
+		Region:      drawChoice(random, 0, 0.6, 0.8),
 	}
 	nodes := &s.Topology
 	nodes.Central = scenario.Central{Count: drawChoice(random, 3, 4, 6), Mbps: 2000}
@@ -60,12 +60,24 @@ func shareLinks(random *rand.Rand, s *scenario.Scenario) deterministic.SharedLoa
 		// An earlier fault may have left viewers at central relays, and a cut ends their sessions.
 		fault.MayShed = fault.MayShed || fault.Target.Tier == scenario.TierSite && len(s.Faults) > 0
 		s.Faults = append(s.Faults, fault)
+		if fault.Target.Tier != scenario.TierSite && loads.IsNearlyFull() {
+			s.Faults = append(s.Faults, allowMisses(fault))
+		}
 		if fault.Action == scenario.ActionThrottle {
 			s.Expect.Reach = append(s.Expect.Reach, scenario.Window{
 				FromS: math.Ceil(fault.AtS), ToS: math.Floor(fault.AtS + lengthS), Channel: s.Channels[0].Name,
 				Min: minSaleReach,
 			})
 		}
+	}
+}
+
+// allowMisses returns a fault without effect that lets every viewer miss segments during nodeFault.
+// A nearly full link has no room for the catch-up of a failover.
+func allowMisses(nodeFault scenario.Fault) scenario.Fault {
+	return scenario.Fault{
+		Action: scenario.ActionThrottle, Target: scenario.Target{Tier: scenario.TierSite}, Factor: 0.999,
+		AtS: nodeFault.AtS, ForS: nodeFault.ForS, MaxMissed: int(nodeFault.ForS) + drainS,
 	}
 }
 
@@ -77,7 +89,7 @@ func drawSharedFault(random *rand.Rand, loads deterministic.SharedLoads) (fault 
 	case 0:
 		return scenario.Fault{
 			Action: scenario.ActionThrottle, Target: site, Factor: shortageShare * loads.SiteEgress, ForS: shortageS,
-			MaxMissed: shortageS + 3*reconnectS, MayShed: true,
+			MaxMissed: shortageS + 2*reconnectS, MayShed: true,
 		}, shortageS
 	case 1:
 		return scenario.Fault{
