@@ -6,6 +6,7 @@ import (
 	"context"
 	"flag"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -134,10 +135,16 @@ func (c *testCluster) watch(t *testing.T, count int) (advance float64) {
 	return float64(last - first)
 }
 
-func (c *testCluster) sumRelayCPUTime() (total time.Duration) {
-	for _, node := range c.ListNodes() {
-		if node.Tier.IsRelay() {
-			total += node.GetUsage().CPUTime
+var cpuTimePattern = regexp.MustCompile(`(?m)^process_cpu_seconds_total (.+)$`)
+
+func (c *testCluster) sumRelayCPUTime(t *testing.T) (total time.Duration) {
+	for _, tier := range []scenario.Tier{scenario.TierEdge, scenario.TierCentral} {
+		for _, monitorURL := range c.ListAddresses(tier, cluster.GetMonitorURL) {
+			text, err := c.audience.fetch(monitorURL+"/metrics", http.StatusOK)
+			requireNoError(t, err)
+			cpuTime, err := time.ParseDuration(string(cpuTimePattern.FindSubmatch(text)[1]) + "s")
+			requireNoError(t, err)
+			total += cpuTime
 		}
 	}
 	return total
@@ -148,9 +155,9 @@ type load struct{ pulledSize, pullCount, cpuMilliseconds float64 }
 
 func (c *testCluster) measureLoad(t *testing.T) (measured load) {
 	c.watch(t, 1) // both ends of the measurement follow a segment
-	earlierCount, cpuTime := len(c.cdn.ListPulls(t)), c.sumRelayCPUTime()
+	earlierCount, cpuTime := len(c.cdn.ListPulls(t)), c.sumRelayCPUTime(t)
 	advance := c.watch(t, *measuredCount)
-	measured.cpuMilliseconds = float64((c.sumRelayCPUTime() - cpuTime).Milliseconds()) / advance
+	measured.cpuMilliseconds = float64((c.sumRelayCPUTime(t) - cpuTime).Milliseconds()) / advance
 	for _, pull := range c.cdn.ListPulls(t)[earlierCount:] {
 		measured.pulledSize += float64(pull.Size) / advance
 		measured.pullCount += 1 / advance
