@@ -95,7 +95,8 @@ func TestCuesNeverExceedTheGatewaysLimit(t *testing.T) {
 			}
 			if index < 100 && index%chunksPerSegment == 0 {
 				sentID += 2
-				w.handleFrame(encodeCueFrame(t, cue.Cue{ID: sentID, Data: `{"a":"` + strings.Repeat("x", cue.MaxSize-8) + `"}`}))
+				largest := `{"a":"` + strings.Repeat("x", cue.MaxSize-8) + `"}`
+				w.handleFrame(encodeCueFrame(t, cue.Cue{ID: sentID, Data: largest}))
 			}
 			chunk.Parts = w.insertCues(1, cueRenditions, chunk)
 			if err := gateway.Charge(chunk); err != nil {

@@ -22,6 +22,7 @@ A cache makes several relays' playlists the versions of one, so they must agree 
   another had listed as video.
 - The first run with nginx froze a relay, woke it and killed it. The checker found that the first number fell from 63751555 to 63751553: the woken relay had
   started a short playlist, and the other still had its 10 s. A relay now lists only 4 s after a pause in the pulls.
+- Chromium's own player failed at one of two joins: it starts three segments from the end, and a shared playlist cannot wait for each newcomer's keyframe. Its playlist now advances only when a keyframe is there.
 - nginx counts a 503 as a failure if `proxy_next_upstream` names it. Requests for one missing segment would then disable every relay. The recipe repeats a 503 through a second
   upstream block that counts nothing.
 
@@ -38,7 +39,7 @@ An old relay refuses the new URLs with 400 or 401, on which nginx tries no other
 | --- | --- |
 | One steering manifest for all | Everybody returns at once |
 | Cohorts of geometric sizes, whose pulls also estimate the audience | Not built: about 40 manifests, so the pulls would grow with the audience up to a million |
-| **Eight equal cohorts, of which the directory's share is asked in each interval** | Chosen. A cohort that is asked gets another `RELOAD-URI`, since a shared answer cannot say "stay where you are" |
+| **Eight equal cohorts, of which the directory's share is asked in each interval** | Chosen. A cohort that is asked gets another `RELOAD-URI`, since a shared answer cannot say "stay where you are". That URI is absolute: Shaka resolves a relative one against the multivariant playlist |
 
 The audience is estimated from joins. Returns are not counted, because a viewer returns at another relay than it left. The estimate falls by the share that was asked.
 A player that ignores steering is then missed; it is not demand that relays could meet.

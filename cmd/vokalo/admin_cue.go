@@ -16,16 +16,18 @@ import (
 const maxCueInputSize = 64 * cue.MaxSize
 
 func newStreamCueCommand() *cobra.Command {
-	command := describeStreamAction("cue NAME JSON", "Write a JSON object, or with - standard input, into a stream's video")
+	command := describeStreamAction("cue NAME JSON",
+		"Write a JSON object (- for standard input) into a stream's video")
 	command.Example = `  vokalo stream cue shop '{"type":"product","title":"Red mug","price":"$12.00"}'`
 	command.Args = cobra.MatchAll(cobra.ExactArgs(2), func(_ *cobra.Command, arguments []string) error {
 		return segment.ValidateStreamName(arguments[0])
 	})
-	postCue := func(ctx context.Context, client *admin.Client, arguments []string) (receipt admin.CueReceipt, err error) {
+	postCue := func(ctx context.Context, client *admin.Client, arguments []string) (admin.CueReceipt, error) {
 		data := []byte(arguments[1])
 		if arguments[1] == "-" {
+			var err error
 			if data, err = io.ReadAll(io.LimitReader(command.InOrStdin(), maxCueInputSize)); err != nil {
-				return receipt, err
+				return admin.CueReceipt{}, err
 			}
 		}
 		return client.PostCue(ctx, arguments[0], data)

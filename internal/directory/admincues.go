@@ -43,7 +43,8 @@ func (t *term) serveCue(request *http.Request) (any, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.tracker.GetCueBoard().Withdraw(stream, posted) {
-		return nil, fmt.Errorf("%w: no gateway has reported video of stream %q for %v", state.ErrConflict, stream, cueTimeout)
+		return nil, fmt.Errorf("%w: no gateway has reported video of stream %q for %v",
+			state.ErrConflict, stream, cueTimeout)
 	}
 	return admin.CueReceipt{ID: posted.ID}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"path"
@@ -59,7 +60,9 @@ type viewer struct {
 func newAudience(t *testing.T, streamURL, token, cdnURL string) *audience {
 	ctx, cancel := context.WithCancel(context.Background())
 	transport := &http.Transport{MaxIdleConnsPerHost: 1000}
-	a := &audience{t: t, ctx: ctx, client: &http.Client{Transport: transport}, streamURL: streamURL, token: token, cdnURL: cdnURL}
+	a := &audience{
+		t: t, ctx: ctx, client: &http.Client{Transport: transport}, streamURL: streamURL, token: token, cdnURL: cdnURL,
+	}
 	t.Cleanup(func() {
 		cancel()
 		a.running.Wait()
@@ -152,7 +155,8 @@ func (a *audience) joinNatively() (listSegments func() ([]string, error), err er
 		var listing struct {
 			Broadcasts []struct{ Segments []struct{ Sequence string } }
 		}
-		body, err := a.fetch(refusal.CDN+"live.json", http.StatusOK)
+		// The recipe must keep such a query from the cache and from the relays.
+		body, err := a.fetch(fmt.Sprint(refusal.CDN, "live.json?random=", rand.Uint64()), http.StatusOK)
 		if err == nil {
 			err = json.Unmarshal(body, &listing)
 		}
@@ -203,7 +207,9 @@ func (a *audience) measureProgress() (segmentCount int, sequence uint64, stall t
 	defer a.mutex.Unlock()
 	segmentCount, sequence = a.viewers[0].segmentCount, a.viewers[0].lastSequence
 	for _, v := range a.viewers {
-		segmentCount, sequence, stall = min(segmentCount, v.segmentCount), min(sequence, v.lastSequence), max(stall, v.stall)
+		segmentCount = min(segmentCount, v.segmentCount)
+		sequence = min(sequence, v.lastSequence)
+		stall = max(stall, v.stall)
 	}
 	return segmentCount, sequence, stall
 }

@@ -172,7 +172,8 @@ func TestRelaysLoadDoesNotGrowWithTheCDNsAudience(t *testing.T) {
 	c.grow(t, 10*smallAudience)
 	large := c.measureLoad(t)
 	t.Logf("per segment, with %d viewers: %+v; with ten times as many: %+v", smallAudience, small, large)
-	if large.pulledSize > maxGrowth*small.pulledSize || *judgesTime && large.cpuMilliseconds > maxGrowth*small.cpuMilliseconds {
+	hasCPUGrown := *judgesTime && large.cpuMilliseconds > maxGrowth*small.cpuMilliseconds
+	if large.pulledSize > maxGrowth*small.pulledSize || hasCPUGrown {
 		t.Errorf("the relays' load grew by more than a factor of %v", maxGrowth)
 	}
 }

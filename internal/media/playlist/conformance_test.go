@@ -49,7 +49,8 @@ func TestPathwaysConformWhateverTheirHistory(t *testing.T) {
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"send": func(t *rapid.T) {
-				b.send(rapid.IntRange(1, 5).Draw(t, "count"), drawMilliseconds(t, 300, 1400), rapid.Bool().Draw(t, "keyframe"))
+				count := rapid.IntRange(1, 5).Draw(t, "count")
+				b.send(count, drawMilliseconds(t, 300, 1400), rapid.Bool().Draw(t, "keyframe"))
 			},
 			"start a relay": func(*rapid.T) {
 				if len(b.windows) < relayCount {
@@ -91,12 +92,14 @@ func TestPartsMeetTheirTargetForAnyChunks(t *testing.T) {
 			prefix.Boundaries = append(prefix.Boundaries, segment.Boundary{Duration: prefix.Duration})
 			prefix.IsComplete = prefix.Duration >= segment.FullDuration
 			earlier, end := parts, time.Duration(0)
-			if parts = DivideIntoParts(&prefix); len(parts) < len(earlier) || !slices.Equal(parts[:len(earlier)], earlier) {
+			parts = DivideIntoParts(&prefix)
+			if len(parts) < len(earlier) || !slices.Equal(parts[:len(earlier)], earlier) {
 				t.Fatalf("the parts changed from %v to %v", earlier, parts)
 			}
 			for index, part := range parts {
 				mayBeShort := prefix.IsComplete && index == len(parts)-1
-				if part.Offset != end || part.Duration > PartTarget || part.Duration < PartTarget*85/100 && !mayBeShort {
+				isTooShort := part.Duration < PartTarget*85/100 && !mayBeShort
+				if part.Offset != end || part.Duration > PartTarget || isTooShort {
 					t.Fatalf("got the parts %v of %v", parts, prefix.Boundaries)
 				}
 				end += part.Duration

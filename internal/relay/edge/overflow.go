@@ -10,7 +10,8 @@ func (c *Core) canOverflow(request *wire.WatchRequest) bool {
 	return request.CDN != "" && c.Overflow.GetCDNURL() != ""
 }
 
-// offerCDN adds the CDN's URL to join.overflowRefusal. That needs the stream's status, so it may return the zero Outcome.
+// offerCDN adds the CDN's URL to join.overflowRefusal. That needs the stream's status, so it may return the
+// zero Outcome.
 func (c *Core) offerCDN(join *Join, status *wire.Status) Outcome {
 	request, query := join.Request, &join.query
 	switch {
@@ -20,7 +21,8 @@ func (c *Core) offerCDN(join *Join, status *wire.Status) Outcome {
 	case status.State == wire.StatePending:
 		return Outcome{Refusal: join.overflowRefusal}
 	case !status.State.IsOnAir():
-		return refuse(wire.CodeUnknownStream, unknownStreamRetryAfter, "nobody is broadcasting stream %q", request.Stream)
+		return refuse(wire.CodeUnknownStream, unknownStreamRetryAfter,
+			"nobody is broadcasting stream %q", request.Stream)
 	}
 	join.overflowRefusal.CDN = c.Overflow.FormatURL(request.Stream, status)
 	join.broadcast = status.Broadcast

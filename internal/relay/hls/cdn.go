@@ -16,7 +16,8 @@ import (
 // that any other relay would start with.
 
 const (
-	// The reservation is one copy of each pulled rendition, or cdnMargin times the measured pulls up to maxCopyCount copies.
+	// The reservation is one copy of each pulled rendition, or cdnMargin times the measured pulls,
+	// up to maxCopyCount copies.
 	cdnMargin    = 1.25
 	maxCopyCount = 64
 	// cdnRateWindow smooths the measured pulls.
@@ -55,7 +56,8 @@ func (s *Server) acquireCDNSession(r *request, now instant) (current *session, e
 	if current = s.sessions[key]; current == nil {
 		current = &session{
 			server: s, ticket: key, feed: s.openFeed(strings.Clone(r.stream), now), startedAt: s.Now(),
-			cdn: &cdnPulls{measuredAt: now}, entry: s.Admission.Open(s.Now(), r.stream, ledger.Cost{Kind: ledger.KindCDN}),
+			cdn:   &cdnPulls{measuredAt: now},
+			entry: s.Admission.Open(s.Now(), r.stream, ledger.Cost{Kind: ledger.KindCDN}),
 		}
 		current.feed.sessionCount++
 		current.activeAt.Store(int64(now))

@@ -74,11 +74,13 @@ func TestOverflowViewersHoldNothingAndShareCacheableURLs(t *testing.T) {
 
 func TestChromiumsSharedPlaylistHasAKeyframeWhereItStarts(t *testing.T) {
 	c, _ := startFullCluster(t)
-	variant := strings.Replace(c.join("edge-0", "")[0], "-0.m3u8", fmt.Sprintf("-%d.m3u8", playlist.QuirkStartsBlindly), 1)
+	suffix := fmt.Sprintf("-%d.m3u8", playlist.QuirkStartsBlindly)
+	variant := strings.Replace(c.join("edge-0", "")[0], "-0.m3u8", suffix, 1)
 	for _, kind := range ".K.K...K.." {
 		c.stream.PublishParts(segment.NewSingleParts(c.buildSet(kind == 'K')), 0)
 		_, text := c.fetch(variant, http.StatusOK)
-		if tags := regexp.MustCompile(`#EXTINF.*`).FindAllString(text, -1); strings.HasSuffix(tags[len(tags)-playlist.StartCount], ",d") {
+		tags := regexp.MustCompile(`#EXTINF.*`).FindAllString(text, -1)
+		if strings.HasSuffix(tags[len(tags)-playlist.StartCount], ",d") {
 			t.Fatalf("got\n%s", text)
 		}
 	}
@@ -120,11 +122,13 @@ func TestCDNURLIsValidForOneShow(t *testing.T) {
 	later := c.play(c.join("edge-0", "")[1], "edge-0", 1)
 	last := later[len(later)-1]
 	edited := uris[0][:strings.LastIndex(uris[0], "/")] + last[strings.LastIndex(last, "/"):]
-	for _, address := range []string{variant, edited, strings.Replace(edited, c.relays["edge-0"].url, c.relays["edge-1"].url, 1)} {
+	elsewhere := strings.Replace(edited, c.relays["edge-0"].url, c.relays["edge-1"].url, 1)
+	for _, address := range []string{variant, edited, elsewhere} {
 		c.fetch(address, http.StatusGone)
 	}
 	// A holder of the previous release lists segments under tickets that name no show.
-	for age, expectedStatus := range map[time.Duration]int{time.Minute: http.StatusOK, time.Hour: http.StatusUnauthorized} {
+	statusByAge := map[time.Duration]int{time.Minute: http.StatusOK, time.Hour: http.StatusUnauthorized}
+	for age, expectedStatus := range statusByAge {
 		ticket := c.keys.SignTicket(auth.Ticket{Kind: auth.TicketCDN, NotBefore: time.Now().Add(-age)}, "shop")
 		c.fetch(regexp.MustCompile(`/cdn/[^/]+`).ReplaceAllString(last, "/cdn/"+ticket), expectedStatus)
 	}
@@ -136,13 +140,15 @@ func TestSteeredViewerReturnsOnlyToFreeCapacity(t *testing.T) {
 	_, text := c.fetch(holder.url+FormatEntryPath("shop"), http.StatusOK)
 	variants := uriPattern.FindAllString(text, -1)
 	steeringURL := regexp.MustCompile(`SERVER-URI="([^"]+)`).FindStringSubmatch(text)[1]
+	directoryURL := steeringURL[:strings.LastIndex(steeringURL, "/")+1]
+	returnedURL := directoryURL + formatCohortName(returnedCohort)
 	countReturning := func(share float64) (count int) {
 		c.loads.Store(&topology.Loads{ReceivedAt: time.Now(), CDN: topology.CDNHint{ReturnShare: share}})
 		for cohort := range cohortCount {
 			var manifest steeringManifest
-			address := steeringURL[:strings.LastIndex(steeringURL, "/")+1] + formatCohortName(cohort)
+			address := directoryURL + formatCohortName(cohort)
 			c.fetchJSON(address+"?_HLS_pathway=cdn&_HLS_throughput=1", http.StatusOK, &manifest)
-			if manifest.Priority[0] == relayPathwayID && manifest.ReloadURI == formatCohortName(returnedCohort) {
+			if manifest.Priority[0] == relayPathwayID && manifest.ReloadURI == returnedURL {
 				count++
 			}
 		}
@@ -179,14 +185,16 @@ func TestNativeViewerOverflowsOnlyIfItAsks(t *testing.T) {
 	c.fetchJSON(refusal.CDN+listingName, http.StatusOK, &document)
 	segments := document.Broadcasts[0].Segments
 	_, payload := c.fetch(fmt.Sprintf("%s1/w-%d.m4s", refusal.CDN, segments[len(segments)-1].Sequence), http.StatusOK)
-	if document.State != "live" || payload[4:8] != "ftyp" || !strings.HasSuffix(payload, buildFragments(c.number-1, 1)) {
+	isWhole := payload[4:8] == "ftyp" && strings.HasSuffix(payload, buildFragments(c.number-1, 1))
+	if document.State != "live" || !isWhole {
 		t.Errorf("got the listing %+v and the payload %.40q", document, payload)
 	}
 	c.stream.SetStatus(wire.Status{State: wire.StateEnded, Broadcast: c.stream.GetStatus().Broadcast})
 	puller := c.relays["edge-0"]
 	puller.tick(puller.getInstant()+endDelay, false)
 	r.sweep(0)
-	if c.fetchJSON(refusal.CDN+listingName, http.StatusOK, &document); document.State != "ended" || r.getCDNReport().Viewers != 0 {
+	c.fetchJSON(refusal.CDN+listingName, http.StatusOK, &document)
+	if document.State != "ended" || r.getCDNReport().Viewers != 0 {
 		t.Errorf("after the show, got the listing %+v and the estimate %+v", document, r.getCDNReport())
 	}
 }

@@ -40,7 +40,7 @@ func (s *Server) answerCDN(e *exchange, now instant) *response {
 	case !s.canServeCDN(e.stream, now):
 		return newUnavailableResponse("this relay does not serve the CDN at present")
 	case e.kind == resourceSteering:
-		return s.answerCohort(e.cohort)
+		return s.answerCohort(&e.request)
 	case !isKnown && version.isEnded, isKnown && e.show != 0 && e.show < overflow.GetShow(&version.status):
 		return showEndedResponse
 	case !isKnown:
@@ -63,7 +63,9 @@ func (s *Server) answerCDN(e *exchange, now instant) *response {
 		return version.share(resourceListing, func() *response { return s.buildListing(version) })
 	}
 	items := trimItems(version.items, e.chooseCDNFirstNumber(now), firstSequence)
-	style := playlist.Style{Variant: e.variantIndex, Anchor: e.getCDNAnchor(), Quirk: e.quirk, Reload: playlist.ReloadPolling}
+	style := playlist.Style{
+		Variant: e.variantIndex, Anchor: e.getCDNAnchor(), Quirk: e.quirk, Reload: playlist.ReloadPolling,
+	}
 	return version.share(sharedKey{Style: style, itemCount: len(items)}, func() *response {
 		legs := []playlist.Leg{{Destination: playlist.Destination{Ceiling: style.Variant}}}
 		m := playlist.Media{Style: style, Items: items, IsEnded: version.isEnded, Legs: legs}
@@ -148,15 +150,18 @@ func (s *Server) answerCDNMedia(e *exchange, v *store, now instant) *response {
 
 // answerCohort asks each cohort to return in the share of intervals for which the relays have capacity.
 // Every relay chooses the same cohorts.
-func (s *Server) answerCohort(cohort int) *response {
+func (s *Server) answerCohort(r *request) *response {
 	manifest := steeringManifest{
 		Version: 1, TTL: int(overflow.ReturnInterval.Seconds()), Priority: []string{cdnPathwayID, relayPathwayID},
 	}
 	now := s.Now()
 	interval := uint64(now.UnixNano() / int64(overflow.ReturnInterval))
-	_, draw := math.Modf(float64(topology.MixHash(interval))/(1<<64) + float64(cohort)/cohortCount)
-	if cohort == returnedCohort || draw < s.Overflow.GetReturnShare(now) {
-		manifest.TTL, manifest.ReloadURI = int(returnedTTL.Seconds()), formatCohortName(returnedCohort)
+	_, draw := math.Modf(float64(topology.MixHash(interval))/(1<<64) + float64(r.cohort)/cohortCount)
+	if r.cohort == returnedCohort || draw < s.Overflow.GetReturnShare(now) {
+		manifest.TTL = int(returnedTTL.Seconds())
+		// Shaka resolves a relative URI against the multivariant playlist.
+		directoryURL := overflow.FormatDirectoryURL(s.Overflow.GetCDNURL(), r.stream, r.ticket)
+		manifest.ReloadURI = directoryURL + formatCohortName(returnedCohort)
 		slices.Reverse(manifest.Priority)
 	}
 	body, _ := json.Marshal(manifest) // it has only strings and integers

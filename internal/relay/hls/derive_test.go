@@ -35,7 +35,8 @@ func packageClip(t *testing.T, frameStep int) (prefixes []segment.Prefix) {
 			box := media.AppendCue(nil, media.TimedCue{Cue: cue.Cue{Data: "{}"}, Time: chunk.StartTime})
 			open.Payload = slices.Concat(open.Payload, chunk.Parts[0][:offset], box, chunk.Parts[0][offset:])
 			open.Duration += chunk.Duration
-			open.Boundaries = append(open.Boundaries, segment.Boundary{Size: len(open.Payload), Duration: open.Duration})
+			end := segment.Boundary{Size: len(open.Payload), Duration: open.Duration}
+			open.Boundaries = append(open.Boundaries, end)
 			if open.IsComplete = chunk.EndsSegment(); open.IsComplete {
 				prefixes, open = append(prefixes, open), segment.Prefix{}
 			}
@@ -66,11 +67,13 @@ func TestPartsHaveEverySampleAndCueOnceAtAnyFrameRate(t *testing.T) {
 				joined = append(joined, body...)
 			}
 			isShifted := func(actual, expected media.Sample) bool {
-				return bytes.Equal(actual.Data, expected.Data) && (actual.DecodeTime-shift-expected.DecodeTime).Abs() < time.Millisecond
+				offset := actual.DecodeTime - expected.DecodeTime
+				return bytes.Equal(actual.Data, expected.Data) && (offset-shift).Abs() < time.Millisecond
 			}
-			hasCues := slices.Equal(media.ListCues(joined), media.ListCues(media.AppendShiftedCues(nil, prefix.Payload, shift)))
-			if !hasCues || !slices.EqualFunc(listTrackSamples(t, joined), listTrackSamples(t, prefix.Payload), isShifted) {
-				t.Fatalf("with one picture in %d, the parts %v of %v differ from the segment", frameStep, item.Parts, prefix.Boundaries)
+			expectedCues := media.ListCues(media.AppendShiftedCues(nil, prefix.Payload, shift))
+			hasSamples := slices.EqualFunc(listTrackSamples(t, joined), listTrackSamples(t, prefix.Payload), isShifted)
+			if !hasSamples || !slices.Equal(media.ListCues(joined), expectedCues) {
+				t.Fatalf("with one picture in %d, the parts %v differ from their segment", frameStep, item.Parts)
 			}
 		}
 	}

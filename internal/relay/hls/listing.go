@@ -147,7 +147,8 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 		current.goneAt.Store(int64(now))
 		return goneResponse
 	}
-	isNewcomer := !current.hasListed.Load() && e.segmentRelay != "" && current.server.Now().Sub(current.claim.issuedAt) < maxJoinAge
+	isRecent := s.Now().Sub(current.claim.issuedAt) < maxJoinAge
+	isNewcomer := isRecent && !current.hasListed.Load() && e.segmentRelay != ""
 	if isNewcomer && !e.chooseFirstNumber(p, now) {
 		return nil
 	}

@@ -101,7 +101,8 @@ func (s *Server) answerMultivariant(e *exchange, now instant) *response {
 	anchor, index := c.getAnchor(), s.getRelayIndex()
 	m := multivariant{firstVariant: anchor.FindLowestVariant(version.ladder)}
 	for variant := m.firstVariant; variant <= c.requested; variant++ {
-		m.renditions = append(m.renditions, version.status.Broadcast.Renditions[anchor.FindRendition(version.ladder, variant)])
+		rendition := anchor.FindRendition(version.ladder, variant)
+		m.renditions = append(m.renditions, version.status.Broadcast.Renditions[rendition])
 	}
 	holders := index.chooseHolders(&s.Self, c, "")
 	m.setHolders(e.stream, sessionName{ticket: e.ticket, holders: formatHolders(holders)}, holders)

@@ -107,7 +107,12 @@ func (t *Table) FormatURL(stream string, status *wire.Status) string {
 		return ""
 	}
 	ticket := auth.Ticket{Kind: auth.TicketCDN, NotBefore: time.UnixMilli(0), Session: uint64(GetShow(status))}
-	return baseURL + "/v1/streams/" + stream + "/" + Directory + t.options.Keys.SignTicket(ticket, stream) + "/"
+	return FormatDirectoryURL(baseURL, stream, t.options.Keys.SignTicket(ticket, stream))
+}
+
+// FormatDirectoryURL returns the directory of ticket at the CDN with baseURL.
+func FormatDirectoryURL(baseURL, stream, ticket string) string {
+	return baseURL + "/v1/streams/" + stream + "/" + Directory + ticket + "/"
 }
 
 // AddViewer counts a viewer who would have taken rate at a relay. canReturn: its player follows GetReturnShare.

@@ -53,7 +53,8 @@ func StartCDN(t *testing.T, relayURLs []string) *CDN {
 		servers, scheme = servers+"server "+parsed.Host+"$1\n", parsed.Scheme
 	}
 	for pattern, replacement := range map[string]string{
-		`server relay-1\S+(.*)`: servers, `server relay-2.*|(proxy_)?ssl_\w+ .*`: "", `listen .*`: "listen " + address + ";",
+		`server relay-1\S+(.*)`: servers, `server relay-2.*|(proxy_)?ssl_\w+ .*`: "",
+		`listen .*`:      "listen " + address + ";",
 		`https://vokalo`: scheme + "://vokalo", `/var/cache/nginx/vokalo`: "cache",
 	} {
 		recipe = regexp.MustCompile(pattern).ReplaceAll(recipe, []byte(replacement))

@@ -43,7 +43,8 @@ const media = `#EXTM3U
 
 // Each case follows the documents above, and breaks the rule of one section, or none.
 func TestCheckerFindsEachViolation(t *testing.T) {
-	const fresh, reload, pathway, clone = "http://x/live.m3u8", "http://a/live.m3u8", "http://b/live.m3u8", "http://c/live.m3u8"
+	const fresh, reload = "http://x/live.m3u8", "http://a/live.m3u8"
+	const pathway, clone = "http://b/live.m3u8", "http://c/live.m3u8"
 	const hint = `#EXT-X-PRELOAD-HINT:TYPE=PART,URI="13.1.m4s"`
 	slide := []string{"SEQUENCE:10", "SEQUENCE:11", "00:10.000Z\n#EXTINF:1.0,\n10.m4s", "00:11.000Z"}
 	for _, test := range []struct {
@@ -92,7 +93,8 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 		}
 		err := c.Add(test.address, []byte(strings.NewReplacer(test.replacements...).Replace(test.body)))
 		if (err == nil) != (test.section == "") || err != nil && !strings.Contains(err.Error(), test.section) {
-			t.Errorf("%s with %q: got error %v, expected section %q", test.address, test.replacements, err, test.section)
+			t.Errorf("%s with %q: got error %v, expected section %q",
+				test.address, test.replacements, err, test.section)
 		}
 	}
 }

@@ -156,7 +156,9 @@ func (p *fieldParser) parseMedia(lines []line) *mediaPlaylist {
 			if !next.date.IsZero() {
 				next.date = next.date.Add(next.duration)
 			}
-			*next = entry{number: next.number + 1, discontinuity: next.discontinuity, initURI: next.initURI, date: next.date}
+			*next = entry{
+				number: next.number + 1, discontinuity: next.discontinuity, initURI: next.initURI, date: next.date,
+			}
 		case "EXTINF":
 			seconds, _, hasComma := strings.Cut(l.value, ",")
 			if !hasComma || hasDuration {

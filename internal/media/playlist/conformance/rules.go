@@ -20,7 +20,8 @@ func (p *fieldParser) checkMedia(m *mediaPlaylist) {
 	}
 	for _, e := range m.entries {
 		if e.duration.Round(time.Second) > m.targetDuration {
-			p.failf("4.4.3.1: segment %d lasts %v, above the target duration of %v", e.number, e.duration, m.targetDuration)
+			p.failf("4.4.3.1: segment %d lasts %v, above the target duration of %v",
+				e.number, e.duration, m.targetDuration)
 		}
 		if e.initURI == "" && m.entries[len(m.entries)-1].initURI != "" {
 			p.failf("3.1.2: segment %d has no EXT-X-MAP", e.number)
@@ -100,7 +101,8 @@ func (p *fieldParser) checkReload(previous, m *mediaPlaylist) {
 		return
 	}
 	if len(m.entries) == 0 || m.entries[0].number < previous.entries[0].number || m.open.number < previous.open.number {
-		p.failf("6.2.2: the playlist went back from the segments %d to %d", previous.entries[0].number, previous.open.number-1)
+		p.failf("6.2.2: the playlist went back from the segments %d to %d",
+			previous.entries[0].number, previous.open.number-1)
 		return
 	}
 	isEnded, first := m.hasTag("EXT-X-ENDLIST"), m.entries[0]
@@ -117,7 +119,8 @@ func (p *fieldParser) checkReload(previous, m *mediaPlaylist) {
 		}
 	}
 	if first.number >= previous.open.number && first.discontinuity < previous.open.discontinuity {
-		p.failf("6.2.2: the discontinuity sequence fell from %d to %d", previous.open.discontinuity, first.discontinuity)
+		p.failf("6.2.2: the discontinuity sequence fell from %d to %d",
+			previous.open.discontinuity, first.discontinuity)
 	}
 	entries := append(slices.Clip(m.entries), m.open)
 	for _, earlier := range append(slices.Clip(previous.entries), previous.open) {
@@ -129,9 +132,10 @@ func (p *fieldParser) checkReload(previous, m *mediaPlaylist) {
 
 func (p *fieldParser) checkUnchanged(earlier, later entry) {
 	isSame := earlier.discontinuity == later.discontinuity && earlier.initURI == later.initURI && isNear(earlier, later)
-	hasSameParts := len(later.parts) >= len(earlier.parts) && slices.Equal(later.parts[:len(earlier.parts)], earlier.parts)
+	hasSameParts := slices.Equal(later.parts[:min(len(earlier.parts), len(later.parts))], earlier.parts)
 	if earlier.uri != "" {
-		isSame = isSame && earlier.uri == later.uri && earlier.duration == later.duration && earlier.isGap == later.isGap
+		isSame = isSame && earlier.uri == later.uri && earlier.duration == later.duration &&
+			earlier.isGap == later.isGap
 		hasSameParts = slices.Equal(later.parts, earlier.parts)
 	}
 	hasLostParts := later.uri != "" && len(later.parts) == 0
@@ -199,7 +203,8 @@ func (p *fieldParser) checkMultivariant(lines []line) (addresses []string) {
 			attributes := p.parseAttributes(l, "SERVER-URI")
 			addresses = append(addresses, p.resolveQuotedURI(attributes["SERVER-URI"]))
 			initialID = attributes["PATHWAY-ID"]
-		case "EXTINF", "EXT-X-TARGETDURATION", "EXT-X-MEDIA-SEQUENCE", "EXT-X-MAP", "EXT-X-ENDLIST", "EXT-X-SERVER-CONTROL":
+		case "EXTINF", "EXT-X-TARGETDURATION", "EXT-X-MEDIA-SEQUENCE", "EXT-X-MAP", "EXT-X-ENDLIST",
+			"EXT-X-SERVER-CONTROL":
 			p.failf("4.4.3: a multivariant playlist has %s", l.name)
 		}
 	}
