@@ -46,8 +46,6 @@ const (
 	elasticProbeFactor = 2
 	// maxElasticFactor times Sample.ElasticTime is the most that elastic work costs in all.
 	maxElasticFactor = 2.25
-	// Elastic work gets less than minElasticShare of the cores if admitted clients need them all.
-	minElasticShare = 0.05
 	// supplySmoothing outlasts the resolution of the kernel's counters, and a burst of another process.
 	supplySmoothing = time.Second
 	// minGrantedCores keeps a nearly idle process, whose use says nothing about the supply, from refusing everything
@@ -178,11 +176,6 @@ func (m *Model) learnCPU(latest cpuUse, weight float64) {
 	// only bounds of what the load needs.
 	predicted, cores := m.cpu.predict(&mean.load), m.GetCores()
 	measured := max(predicted, mean.usedCores-maxElasticFactor*mean.elasticCores)
-	if mean.elasticCores > minElasticShare*cores {
-		// Elastic work gets only what the load leaves, so that fits, and no doubt about its cost may use up the
-		// reserve.
-		measured = min(measured, max(predicted, usableCPUShare*cores))
-	}
 	// A saturated process batches or postpones work, and so needs more than it uses.
 	if mean.usedCores < saturatedShare*cores {
 		measured = min(measured, mean.usedCores-mean.elasticCores)

@@ -266,17 +266,6 @@ func FuzzParseCoreTimes(f *testing.F) {
 	})
 }
 
-func TestUnmeasuredElasticWorkRaisesNoUsageAboveOne(t *testing.T) {
-	p, load := newTestProcess(), Load{5000}
-	p.run(20*time.Second, load, 0.75, 0, 0, false)
-	p.run(20*time.Second, load, 0.99, 0.06, 0, false)
-	if usage := p.GetUsage(load).CPU; usage > 1 {
-		t.Fatalf("usage = %g while elastic work gets 6%% of the core, expected at most 1", usage)
-	}
-	p.run(20*time.Second, load, 0.99, 0.02, 0, false)
-	requireNear(t, "usage once load leaves almost nothing", p.GetUsage(load).CPU, 1.18, 0.02)
-}
-
 func TestBurstsBesideElasticWorkDoNotLowerTheEstimate(t *testing.T) {
 	p, load := newTestProcess(), Load{5000}
 	p.run(20*time.Second, load, 0.7, 0, 0, false)
