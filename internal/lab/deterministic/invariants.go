@@ -130,7 +130,7 @@ func (sim *simulation) recordAckDelay(delay time.Duration) {
 }
 
 func isSiteThrottle(fault *scenario.Fault, target scenario.Target) bool {
-	return fault.Action == scenario.ActionThrottle && target.Tier == scenario.TierSite
+	return fault.Action == scenario.ActionThrottle && fault.MayShed && target.Tier == scenario.TierSite
 }
 
 func (sim *simulation) checkShortageAcks() {

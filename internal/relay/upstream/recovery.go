@@ -6,7 +6,6 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/timing"
-	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 const (
@@ -25,8 +24,9 @@ const (
 	minSlowdown    = 25 * time.Millisecond
 	slowedLagLimit = 2 * timing.LinkStalenessLimit
 	// TCP's third retransmission comes after 1.4 s, and its fourth only after 3 s.
-	stragglerSilence = 1800 * time.Millisecond
-	stragglerDelay   = 200 * time.Millisecond
+	stragglerStaleness = 1800 * time.Millisecond
+	stragglerLag       = 1200 * time.Millisecond
+	stragglerDelay     = 200 * time.Millisecond
 	// For drainTime after congestion, a link may still be full with the rest of its backlog.
 	drainTime = 2 * timing.SteadyTime
 	// punctualLag allows for the interval between two heartbeats.
@@ -42,12 +42,14 @@ type recovery struct {
 	// isSlowed: at least half of the sources show a queue, as they do just before the relay is congested.
 	isSlowed bool
 	// isUnsteady: the relay is congested, or has no punctual source, or had no healthy one within timing.SteadyTime.
-	isUnsteady   bool
-	isolatedAt   time.Time
-	manySilentAt time.Time
-	cutAt        time.Time // when no parent was last heard
-	hasStarted   bool      // some source has been healthy
-	shortAt      time.Time // the latest evidence of a shortage
+	isUnsteady              bool
+	isolatedAt              time.Time
+	manyStaleAt, manyLateAt time.Time // see isStraggler
+	cutAt                   time.Time // when no parent was last heard
+	// hasLostOneParent: a parent's link has closed, and nearly all others are healthy. Its streams catch up for free.
+	hasLostOneParent bool
+	hasStarted       bool      // some source has been healthy
+	shortAt          time.Time // the latest evidence of a shortage
 	// isLimited: the relay is unsteady, isReturning, or was congested within drainTime. The budget applies only then.
 	isLimited bool
 
@@ -57,60 +59,42 @@ type recovery struct {
 
 // update judges sources, which have delivered receivedSize bytes since the last call.
 func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) {
-	var slowedCount, delayedCount, unsteadyCount, laggingCount, parentCount, silentCount int
-	var isAnyQueueing, isAnyPunctual, isAnyHealthy bool
-	for _, source := range sources {
-		if now.Sub(source.delayedAt) < maxQueueingGap {
-			delayedCount++
-		}
-		if source.isHeard() && source.getDelay() >= minSlowdown {
-			slowedCount++
-		}
-		if source.unsteadyAt.Equal(now) {
-			unsteadyCount++
-		}
-		if source.Node.Tier == topology.TierCentral && !source.isOrigin() {
-			parentCount++
-			if !source.isHeard() {
-				silentCount++
-			}
-		}
-		if source.isQueueing() && source.lag >= shortageLag {
-			laggingCount++
-		}
-		isAnyQueueing = isAnyQueueing || source.isQueueing()
-		// A parent outside the site stays punctual when that is cut off.
-		if source.isHealthy && (source.isOrigin() || source.Node.Tier == topology.TierCentral) {
-			isAnyPunctual = isAnyPunctual || source.lag < punctualLag
-			isAnyHealthy = true
-		}
-	}
-	if r.hasStarted = r.hasStarted || isAnyHealthy; r.hasStarted && !isAnyHealthy {
+	t := tallySources(sources, now)
+	if r.hasStarted = r.hasStarted || t.isAnyHealthy; r.hasStarted && !t.isAnyHealthy {
 		r.isolatedAt = now
 	}
-	if isAnyQueueing && delayedCount >= minQueueingCount {
+	if t.isAnyQueueing && t.delayedCount >= minQueueingCount {
 		if now.Sub(r.congestedAt) > maxQueueingGap {
 			r.congestedSince = now
 		}
 		r.congestedAt = now
 	}
-	if parentCount > 0 && silentCount == parentCount {
-		r.cutAt = now
-	}
-	if silentCount > max(parentCount/4, 1) || 2*silentCount >= parentCount {
-		r.manySilentAt = now
-	}
+	r.judgeParents(&t.parents, now)
 	isLasting := now.Sub(r.congestedSince) >= shortageDelay && now.Sub(r.cutAt) >= shortageDelayAfterCut
-	if isLasting && laggingCount >= max(minQueueingCount, (parentCount+1)/2) {
+	if isLasting && t.laggingCount >= max(minQueueingCount, (t.parents.count+1)/2) {
 		r.shortAt = now
 	}
-	r.isSlowed = slowedCount >= minQueueingCount && 2*slowedCount >= len(sources)
-	r.isCongested = now.Sub(r.congestedAt) < timing.SteadyTime || unsteadyCount >= minQueueingCount
-	r.isUnsteady = r.isCongested || !isAnyPunctual || now.Sub(r.isolatedAt) < timing.SteadyTime
+	r.isSlowed = t.slowedCount >= minQueueingCount && 2*t.slowedCount >= len(sources)
+	r.isCongested = now.Sub(r.congestedAt) < timing.SteadyTime || t.unsteadyCount >= minQueueingCount
+	r.isUnsteady = r.isCongested || !t.isAnyPunctual || now.Sub(r.isolatedAt) < timing.SteadyTime
 	r.isLimited = r.isUnsteady || r.isReturning(now) || now.Sub(r.congestedAt) < drainTime
 
 	limit := r.demandRate * recoveryBurstTime.Seconds()
 	r.balance = min(r.balance+recoveryShare*float64(receivedSize), limit)
+}
+
+// judgeParents tells a cut of the site from the failure of a few parents.
+func (r *recovery) judgeParents(parents *parentTally, now time.Time) {
+	if parents.count > 0 && parents.silentCount == parents.count {
+		r.cutAt = now
+	}
+	if parents.areMany(parents.staleCount) {
+		r.manyStaleAt = now
+	}
+	if parents.areMany(parents.lateCount) {
+		r.manyLateAt = now
+	}
+	r.hasLostOneParent = parents.isAnyClosed && !parents.areMany(parents.lateCount) && now.Sub(r.cutAt) >= drainTime
 }
 
 func (r *recovery) isShort(now time.Time) bool { return now.Sub(r.shortAt) < shortageHoldTime }
@@ -126,10 +110,11 @@ func (r *recovery) explainsLag(late *Source) bool {
 	return r.isCongested && late.peer.Silence < maxQueueingGap || r.isSlowed && late.lag < slowedLagLimit
 }
 
-// isStraggler reports whether late is still silent although nearly all parents are heard, as when TCP has lost its
-// first retransmission after a cut. It carries nothing, so its streams move without adding load.
+// isStraggler reports whether late is far behind nearly all parents, as when TCP has lost retransmissions after a cut.
+// That is a single failure, so its streams move and catch up without the budget.
 func (r *recovery) isStraggler(late *Source, now time.Time) bool {
-	return late.peer.Silence >= stragglerSilence && now.Sub(r.manySilentAt) >= stragglerDelay
+	return late.peer.Staleness >= stragglerStaleness && now.Sub(r.manyStaleAt) >= stragglerDelay ||
+		late.lag >= stragglerLag && now.Sub(r.manyLateAt) >= stragglerDelay
 }
 
 func (r *recovery) hasBalance() bool { return r.balance >= 0 }
@@ -164,7 +149,6 @@ func (r *Router) payForCatchUp(p *path, now time.Time) bool {
 }
 
 // limitCursor returns the cursor for a request of rendition on p, which is the live edge if nothing pays for more.
-// A stream that leaves a straggler always gets its newest segment.
 func (r *Router) limitCursor(p *path, rendition live.RenditionDemand, isFirst bool, now time.Time) live.Cursor {
 	cursor, isRecovery := rendition.Cursor, false
 	switch {
@@ -177,15 +161,12 @@ func (r *Router) limitCursor(p *path, rendition live.RenditionDemand, isFirst bo
 	case rendition.Rewind:
 		isRecovery = r.recovery.isCongested
 	default:
-		isRecovery = isFirst && cursor.After != 0
+		isRecovery = isFirst && cursor.After != 0 && !r.recovery.hasLostOneParent
 	}
-	switch {
-	case !isRecovery || r.payForCatchUp(p, now):
-		return cursor
-	case r.hasStraggler(p.route, now):
-		return live.Cursor{}
+	if isRecovery && !r.hasStraggler(p.route, now) && !r.payForCatchUp(p, now) {
+		return live.Cursor{After: live.FutureCursor}
 	}
-	return live.Cursor{After: live.FutureCursor}
+	return cursor
 }
 
 func (r *Router) hasStraggler(current *route, now time.Time) bool {

@@ -155,7 +155,7 @@ func TestOnlyASilentParentAmongHeardOnesIsAStraggler(t *testing.T) {
 		for index := range 8 {
 			source := &Source{Node: topology.Node{Role: topology.RoleRelay, Tier: topology.TierCentral}}
 			if source.connection = new(Connection); index < silentCount {
-				source.peer.Silence = stragglerSilence
+				source.peer.Silence, source.peer.Staleness = stragglerStaleness, stragglerStaleness
 			}
 			sources = append(sources, source)
 		}
