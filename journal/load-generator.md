@@ -50,6 +50,21 @@ timers and packets wait for the next poll and cause no wake-up. It adds up to 10
 Not tried: edge-triggered epoll (at most 4% by the profile), and delaying the handshake's last ACK to save a packet, which
 would change what the relay sees.
 
+## HTTP/2
+
+`browser-crowd.yaml` needs 15 Gbit/s over TLS for 13,000 viewers. `net/http`'s client needs goroutines and copies for every connection, so
+`lab/h2client` is a parser on the worker's event loop instead. A viewer costs 575 to 640 µs a second, of which about 38% is the
+kernel and 16% AES; no other function stands out. `TestLoadGeneratorConnectsLikeChromium` keeps its settings, connections,
+handshakes and request rates equal to Chromium's.
+
+| Wrong guess | Result | Now |
+| --- | --- | --- |
+| A hinted part is identified by its file name | After an upgrade the same name has another rendition: 5,506 `content_mismatch` | By its whole URI |
+| A part is one of the broadcaster's chunks | A relay splits and joins chunks, so only 200 ms chunks passed | A chunk arrives with its last byte |
+
+On virtual machines the tunnel between hosts costs more than the generator: `browser-crowd.yaml` on nine 8-core hosts was void once cloud relays
+joined the edges' hosts.
+
 ## Stalls
 
 A stall is the longest that input could have waited (from one poll to the end of the next one's reads), or the lateness of an

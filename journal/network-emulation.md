@@ -42,6 +42,12 @@ with the 1 ms bucket (34 to 49 events a run), so receive packet steering is not 
 Wrong guess: BBR's pacing timers were expected to dominate. At small segments BBR and Reno are within noise, and at 150 KB BBR
 costs 19% more. Reno stays, because a namespace may select it on any kernel.
 
+## The site's link
+
+`site_mbps` limits the sum of what several nodes send, and only to nodes outside the site. The site's nodes are therefore
+joined to a router namespace of their own, and the one link from it to the other router is shaped. Traffic within the site
+never reaches that link. The site must be on one host.
+
 ## Several hosts
 
 Between hosts only the host's own address is routed, so nodes are told apart by port. Shaping by port in the host's namespace

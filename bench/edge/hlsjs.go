@@ -183,7 +183,8 @@ func (b *hlsBrowser) OnAccept(string) {
 func (b *hlsBrowser) OnDependencies([]string) {}
 func (b *hlsBrowser) OnRefusal(string, bool)  { b.fail(errRefused) }
 func (b *hlsBrowser) OnDisconnect()           { b.fail(errors.New("a download failed")) }
-func (b *hlsBrowser) OnEnd()                  { b.fail(errors.New("the session ended")) }
+func (b *hlsBrowser) OnError(*url.URL, int)   {}
+func (b *hlsBrowser) OnEnd(cause string)      { b.fail(errors.New(cause)) }
 
 func (b *hlsBrowser) OnPayload(sequence uint64, offset int, data []byte) {
 	if !newPayloadKey(b.viewer.streamIndex, segment.Sequence(sequence)).Matches(data, offset) {

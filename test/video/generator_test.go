@@ -82,6 +82,9 @@ func TestLoadGeneratorConnectsLikeChromium(t *testing.T) {
 			// The rest are Chromium's: for the page's own files.
 			otherCount := len(recorder.listConnections("")) - len(real.connections) - len(generated.connections)
 			t.Logf("Chromium: %v, and %d connections without media; generator: %v", real, otherCount, generated)
+			if mode == "" && otherCount > 0 {
+				t.Errorf("the watch page has %d connections beside its media's, expected 0", otherCount)
+			}
 			compareTraffic(t, real, generated, mode != "")
 		})
 	}

@@ -27,6 +27,8 @@ const (
 	// An HLS session must be closed closedForgetTime after its last connection, and abandonedForgetTime after its
 	// client has vanished.
 	closedForgetTime, abandonedForgetTime = 20 * time.Second, 45 * time.Second
+	// hlsSampleCount is the number of consecutive samples, within settleTime, of which one must cover the HLS viewers.
+	hlsSampleCount = 3
 	// rateTolerance covers the rounding of sums.
 	rateTolerance = 1e-6
 )
@@ -122,6 +124,10 @@ func (r *relayProcess) compareLedger(checkedAt time.Duration, carried *ledgerSam
 	if entered.at != checkedAt {
 		return
 	}
+	// A relay may guess that an HLS player has left, and then reserves again at its next request.
+	for _, later := range account.samples[:min(len(account.samples), hlsSampleCount)] {
+		entered.hls.Count, entered.hls.Rate = max(entered.hls.Count, later.hls.Count), max(entered.hls.Rate, later.hls.Rate)
+	}
 	compare := func(duty string, entered, carried ledger.Total) {
 		if entered.Count < carried.Count || entered.Rate*(1+rateTolerance) < carried.Rate {
 			r.sim.addBreach(invariantLedger, "at %.0f s %s carried %d %s at %.0f bytes/s, and its ledger had %d at %.0f",
@@ -179,11 +185,6 @@ func (v *viewer) checkFailover(relay string, rendition int) {
 	if previous := max(v.rendition, v.grantedRendition); rendition > previous {
 		v.sim.addBreach(invariantFailover, "viewer-%d had rendition %d, and resumed at %s with %d", v.id, previous, relay, rendition)
 	}
-}
-
-// recordSegmentService follows a segment of size bytes that v has received on time.
-func (v *viewer) recordSegmentService(size int) {
-	v.service.extend(v.sim.Now(), v.relay.relay, float64(budget.GetWireSize(size)))
 }
 
 // recordAckService follows an ack. The gateway sends a copy to each hall. If that is not the relay of the

@@ -240,6 +240,7 @@ func (b *broadcaster) recordAccept(url string) {
 func (b *broadcaster) OnConnect(relay, cause string) {
 	now := b.sim.Now()
 	b.trace("accepted stream=%s epoch=%d relay=%s cause=%s", b.planned.Name, b.machine.GetEpoch(), relay, cause)
+	b.gatewayService, b.encoderService = service{}, service{}
 	if b.relay != nil {
 		b.sim.statistics.BroadcasterHandoffCount++
 	}

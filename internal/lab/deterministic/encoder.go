@@ -61,6 +61,7 @@ func (sim *simulation) hasFault(n *node) bool {
 // startPublisher returns the process in which b runs at the encoder's relay.
 func (e *stockEncoder) startPublisher(b *broadcaster) *model.Process {
 	sim, process := b.sim, e.relay.host.StartGuest()
+	b.trace("stock encoder connected relay=%s", e.relay.getName())
 	var poll func()
 	poll = func() {
 		if !process.IsRunning() {

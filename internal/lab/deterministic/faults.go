@@ -257,7 +257,15 @@ func (n *node) scheduleRemoval(remove func()) {
 	sim := n.sim
 	for _, v := range sim.viewers {
 		isOpen := func(c *viewerSocket) bool { return c.socket.GetPeerHost() == n.host && !c.socket.IsPeerClosed() }
-		if v.player != nil && sim.nodesByName[v.player.GetRelay()] == n && !slices.ContainsFunc(v.sockets, isOpen) {
+		if v.player == nil || sim.nodesByName[v.player.GetRelay()] != n {
+			continue
+		}
+		// Over HTTP/2, a relay ends a native viewer's response and keeps the connection.
+		hasResponse := func(s *clientSocket) bool {
+			return s.socket.GetPeerHost() == v.host && (s.connection == nil || !s.connection.IsIdle())
+		}
+		isEnded := !v.session.Player.IsHLS() && n.relay != nil && !slices.ContainsFunc(n.relay.account.sockets, hasResponse)
+		if isEnded || !slices.ContainsFunc(v.sockets, isOpen) {
 			v.Record.RecordDisconnect(sim.Now())
 		}
 	}

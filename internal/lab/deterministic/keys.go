@@ -7,7 +7,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// clusterKeys are random. Nothing that they sign varies in size or affects a decision.
+// clusterKeys are random, except the relays' ticket key. Nothing else that they sign varies in size or affects a decision.
 type clusterKeys struct {
 	root              string
 	directory, origin *auth.Keys

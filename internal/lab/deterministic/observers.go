@@ -1,8 +1,11 @@
 package deterministic
 
 import (
+	"net/url"
+	"path"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/clientcore/playback"
 	"github.com/vokalo-live/vokalo/internal/lab/hlsplayer"
 	"github.com/vokalo-live/vokalo/internal/lab/recording"
@@ -39,11 +42,11 @@ func (v *viewer) noteAccept(relay string, rendition int, isHandoff bool) {
 		v.servedAt = sim.Now()
 	}
 	v.isMoved = v.IsAdmitted && (v.isMoved || !v.relay.tier.IsInSite())
-	v.relay = sim.nodesByName[relay]
+	v.relay, v.service = sim.nodesByName[relay], service{}
 	v.rendition, v.isQueued, v.isResuming = rendition, false, false
 }
 
-func (v *viewer) noteSegment(sequence segment.Sequence, rendition, size int, capturedAt time.Time) {
+func (v *viewer) noteSegment(source *node, sequence segment.Sequence, rendition, size int, capturedAt time.Time) {
 	sim := v.sim
 	v.rendition = rendition
 	if v.isMoved {
@@ -54,7 +57,7 @@ func (v *viewer) noteSegment(sequence segment.Sequence, rendition, size int, cap
 		return
 	}
 	v.servedAt = sim.Now()
-	v.recordSegmentService(size)
+	v.service.extend(sim.Now(), source.relay, float64(budget.GetWireSize(size)))
 }
 
 func (v *viewer) OnAccept(relay string, session *wire.Session) {
@@ -85,8 +88,14 @@ func (v *viewer) OnWait(delay time.Duration, relay string, refusal *wire.Refusal
 }
 
 func (v *viewer) OnSegment(header *segment.Segment, size int) {
-	v.noteSegment(header.Sequence, int(header.Rendition), size, header.CaptureTime)
+	v.noteSegment(v.relay, header.Sequence, int(header.Rendition), size, header.CaptureTime)
 	v.Viewer.OnSegment(header, size)
+}
+
+// OnPart notes the rendition, since an upgrade can take effect with a segment that is never completed.
+func (v *viewer) OnPart(header *segment.Part, size int) {
+	v.rendition = int(header.Rendition)
+	v.Viewer.OnPart(header, size)
 }
 
 func (v *viewer) OnGap(gap segment.Gap) {
@@ -139,7 +148,8 @@ func (o *hlsObserver) OnMedia(media hlsplayer.Media) {
 	v, s := o.viewer, o.viewer.sim.scenario
 	for rendition := range s.Renditions {
 		if media.IsLast && media.Size == s.GetSegmentBytes(rendition) {
-			v.noteSegment(segment.Sequence(media.Sequence), rendition, media.Size, media.CapturedAt)
+			source := v.sim.nodesByName[hlsplayer.GetRelay(media.Source)]
+			v.noteSegment(source, segment.Sequence(media.Sequence), rendition, media.Size, media.CapturedAt)
 		}
 	}
 	o.HLSObserver.OnMedia(media)
@@ -149,4 +159,14 @@ func (o *hlsObserver) OnDisconnect() {
 	o.viewer.trace("download failed")
 	o.viewer.isResuming = true
 	o.HLSObserver.OnDisconnect()
+}
+
+func (o *hlsObserver) OnError(address *url.URL, status int) {
+	o.viewer.trace("request failed relay=%s name=%s query=%s status=%d",
+		address.Host, path.Base(address.Path), address.RawQuery, status)
+}
+
+func (o *hlsObserver) OnEnd(cause string) {
+	o.viewer.trace("playback ended cause=%q", cause)
+	o.HLSObserver.OnEnd(cause)
 }

@@ -39,6 +39,8 @@ func startRelay(n *node) *relayProcess {
 	if err != nil {
 		panic(err)
 	}
+	// The size of an HTTP/2 header depends on a ticket's characters, so their key must not be random.
+	keys.SetTicketKeys(auth.TicketKeys{Secrets: [][]byte{[]byte("the ticket key of every simulation")}})
 	r := &relayProcess{nodeProcess: newNodeProcess(n, 0), sourceClients: map[*upstream.Source]*linkClient{}}
 	r.Relay = wiring.New(wiring.Options{
 		Drivers: wiring.Drivers{StartUpstream: r.startUpstream, StartGateway: r.startGateway, StartEngine: r.startEngine},

@@ -79,6 +79,8 @@ type Media struct {
 	IsLast     bool
 	// IsAfterMark is true if a discontinuity or a gap tag has passed since the previous Media.
 	IsAfterMark bool
+	// Source is the URL that answered the latest download, after redirects.
+	Source *url.URL
 }
 
 // Observer receives a Player's events. Relays are base URLs.
@@ -93,11 +95,13 @@ type Observer interface {
 	OnPayload(sequence uint64, offset int, data []byte)
 	// OnMedia completes a part of that segment, or all of it.
 	OnMedia(Media)
+	// OnError reports a request that failed, with its status or 0.
+	OnError(address *url.URL, status int)
 	// OnDisconnect reports a failed download.
 	OnDisconnect()
 	// OnEnd is the last event: the playlist has ended, is gone, has moved past the player's position,
 	// or is a Low-Latency one that came without HTTP/2.
-	OnEnd()
+	OnEnd(cause string)
 }
 
 // GetRelay returns the base URL of address.

@@ -31,6 +31,7 @@ func (p *Player) handleRefusal(now time.Duration, request *Request, response Res
 
 // handleError selects the next entry or variant. response is zero unless the server answered with an error status.
 func (p *Player) handleError(now time.Duration, request *Request, response Response) {
+	p.observer.OnError(request.URL, response.Status)
 	if request.kind == kindSteering {
 		p.nextSteeringAt = now + steeringRetryDelay
 		return
@@ -73,7 +74,7 @@ func (p *Player) endFailureRound(now time.Duration) {
 	failures := p.failures
 	switch p.nextLoadAt = now + retryDelay; {
 	case failures.goneCount > 0 && p.isAdmitted:
-		p.end()
+		p.end("every variant has failed, and one is gone")
 		return
 	case failures.refusingRelay != "":
 		p.observer.OnRefusal(failures.refusingRelay, failures.hasHint)

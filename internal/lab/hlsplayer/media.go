@@ -1,6 +1,7 @@
 package hlsplayer
 
 import (
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +18,7 @@ type progress struct {
 	received    download
 	refusedHint string
 	isAfterMark bool
+	source      *url.URL // see Media.Source
 }
 
 func (p *Player) receiveMedia(now time.Duration, media *download, data []byte) {
@@ -58,7 +60,7 @@ func (p *Player) fetchNext(now time.Duration) {
 		case listed != nil && (isReceived || uri == ""):
 			p.playReceived(listed, uri, kind)
 		case listed == nil && p.playlist.isEnded:
-			p.end()
+			p.end("the playlist has ended")
 			return
 		case listed == nil && (isReceived || uri == "" || uri == p.refusedHint):
 			return
@@ -79,6 +81,7 @@ func (p *Player) playReceived(listed *listedSegment, uri string, kind requestKin
 	isFirstPiece := p.next.partIndex == 0
 	p.isAfterMark = p.isAfterMark || isFirstPiece && listed.isAfterDiscontinuity
 	media := Media{CapturedAt: listed.capturedAt, Size: p.size, ReceivedAt: p.receivedAt, IsAfterMark: p.isAfterMark}
+	media.Source = p.source
 	if kind == kindPart && uri != "" {
 		part := listed.parts[p.next.partIndex]
 		media.Start, media.End = part.start, part.end
@@ -105,7 +108,7 @@ func (p *Player) passSegment() {
 func (p *Player) requestMedia(now time.Duration, uri string, kind requestKind) {
 	address, err := p.playlistURL.Parse(uri)
 	if err != nil {
-		p.end()
+		p.end(err.Error())
 		return
 	}
 	if _, isOwn := parseSequence(uri); isOwn && p.isAdmitted {

@@ -1,6 +1,7 @@
 package hlsplayer
 
 import (
+	"fmt"
 	"math"
 	"net/http"
 	"net/url"
@@ -116,9 +117,9 @@ func (p *Player) Stop() {
 	p.playlist, p.nextLoadAt, p.nextSteeringAt = &mediaPlaylist{}, never, never
 }
 
-func (p *Player) end() {
+func (p *Player) end(cause string) {
 	p.Stop()
-	p.observer.OnEnd()
+	p.observer.OnEnd(cause)
 }
 
 func (r *Request) isForMedia() bool { return r.kind == kindSegment || r.kind == kindPart }
@@ -245,10 +246,10 @@ func (p *Player) HandleFailure(now time.Duration, request *Request) {
 func (p *Player) completeRequest(now time.Duration, request *Request) error {
 	switch {
 	case request.kind == kindPart && !request.isHTTP2:
-		p.end()
+		p.end("a part came without HTTP/2")
 		return nil
 	case request.isForMedia():
-		p.received = request.media
+		p.received, p.source = request.media, request.URL
 		return nil
 	case request.kind == kindMedia:
 		return p.handleMedia(now, request)
@@ -283,7 +284,7 @@ func (p *Player) handleMedia(now time.Duration, request *Request) error {
 	if p.next.number < 0 && len(playlist.segments) > 0 {
 		p.next.number = playlist.findStart()
 	} else if p.next.number >= 0 && playlist.firstNumber > p.next.number {
-		p.end()
+		p.end(fmt.Sprintf("the playlist starts at %d, after the position %d", playlist.firstNumber, p.next.number))
 		return nil
 	}
 	previous := p.playlist
@@ -292,7 +293,7 @@ func (p *Player) handleMedia(now time.Duration, request *Request) error {
 		p.checkAdmission()
 	}
 	if p.isLowLatency() && !request.isHTTP2 {
-		p.end()
+		p.end("a Low-Latency playlist came without HTTP/2")
 		return nil
 	}
 	// A server that does not block must not be polled in a loop.

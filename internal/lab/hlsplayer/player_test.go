@@ -53,7 +53,8 @@ func (d *testDriver) OnDependencies([]string)              {}
 func (d *testDriver) OnRefusal(relay string, hasHint bool) { d.addEvent("refusal", relay, hasHint) }
 func (d *testDriver) OnPayload(uint64, int, []byte)        {}
 func (d *testDriver) OnDisconnect()                        { d.addEvent("disconnect") }
-func (d *testDriver) OnEnd()                               { d.addEvent("end") }
+func (d *testDriver) OnError(*url.URL, int)                {}
+func (d *testDriver) OnEnd(string)                         { d.addEvent("end") }
 
 func (d *testDriver) OnMedia(media Media) {
 	if media.IsLast {

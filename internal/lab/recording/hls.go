@@ -44,6 +44,8 @@ type HLSObserver struct {
 	matchingRenditions uint
 	// nextSequence is the lowest sequence that has not been completed, or 0 before the first media.
 	nextSequence uint64
+	// chunkCount is the number of the broadcaster's chunks that the parts of the current segment have completed.
+	chunkCount int
 }
 
 // OnAccept states the lowest rendition, so that the first segment, or else the request, sets the session's floor.
@@ -93,15 +95,10 @@ func (o *HLSObserver) OnMedia(media hlsplayer.Media) {
 	}
 	o.nextSequence = max(o.nextSequence, media.Sequence)
 
-	shape := v.Scenario.Broadcasters.GetShape()
-	endIndex := shape.FindIndex(media.End)
-	if media.IsLast {
-		endIndex = shape.CountChunks()
-	}
 	received := verify.Segment{Sequence: media.Sequence, CapturedAt: v.Environment.ConvertWallTime(media.CapturedAt)}
 	for rendition := range v.Scenario.Renditions {
-		expectedSize := shape.GetOffset(v.Scenario.GetSegmentBytes(rendition), endIndex)
-		if o.matchingRenditions&(1<<rendition) != 0 && media.Size == expectedSize {
+		size := v.Scenario.GetSegmentBytes(rendition)
+		if o.matchingRenditions&(1<<rendition) != 0 && (media.Size == size || !media.IsLast && media.Size < size) {
 			received.Rendition, received.Correct = rendition, true
 		}
 	}
@@ -110,12 +107,26 @@ func (o *HLSObserver) OnMedia(media hlsplayer.Media) {
 		v.Record.RecordSegment(media.ReceivedAt, received)
 		return
 	}
-	parts := verify.Parts{Segment: received, FirstIndex: shape.FindIndex(media.Start), LastIndex: endIndex - 1}
-	v.Record.RecordParts(media.ReceivedAt, parts)
+	if media.Start == 0 {
+		o.chunkCount = 0
+	}
+	// A relay may split and join chunks into parts, so a chunk has arrived when its last byte has.
+	shape, size := v.Scenario.Broadcasters.GetShape(), v.Scenario.GetSegmentBytes(received.Rendition)
+	firstIndex := o.chunkCount
+	for o.chunkCount < shape.CountChunks()-1 && shape.GetOffset(size, o.chunkCount+1) <= media.Size {
+		o.chunkCount++
+	}
+	if o.chunkCount > firstIndex || !received.Correct {
+		parts := verify.Parts{Segment: received, FirstIndex: firstIndex, LastIndex: o.chunkCount - 1}
+		v.Record.RecordParts(media.ReceivedAt, parts)
+	}
 }
 
 // OnDisconnect implements hlsplayer.Observer.
 func (o *HLSObserver) OnDisconnect() { o.Viewer.OnDisconnect(nil) }
 
+// OnError implements hlsplayer.Observer.
+func (o *HLSObserver) OnError(*url.URL, int) {}
+
 // OnEnd implements hlsplayer.Observer.
-func (o *HLSObserver) OnEnd() { o.Viewer.OnFinish(nil) }
+func (o *HLSObserver) OnEnd(string) { o.Viewer.OnFinish(nil) }

@@ -29,11 +29,6 @@ func (s Shape) GetStart(index int) time.Duration {
 	return min(time.Second, time.Duration(index)*s.ChunkDuration)
 }
 
-// FindIndex reverses GetStart, for a start that may be rounded.
-func (s Shape) FindIndex(start time.Duration) int {
-	return min(s.CountChunks(), int((start+s.ChunkDuration/2)/s.ChunkDuration))
-}
-
 // GetOffset returns the position of the chunk at index, which may be CountChunks, in a segment of size bytes.
 func (s Shape) GetOffset(size, index int) int {
 	start := s.GetStart(index)

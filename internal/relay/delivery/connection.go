@@ -221,6 +221,9 @@ func (c *Connection) readInput() {
 	}
 }
 
+// IsIdle reports whether every request has been answered in full, or reset.
+func (c *Connection) IsIdle() bool { return len(c.exchanges) == 0 }
+
 func (c *Connection) hasUpload() bool { return slices.ContainsFunc(c.exchanges, (*Exchange).hasBody) }
 
 // fillBuffer returns c.input and what the socket has, in the worker's buffer.

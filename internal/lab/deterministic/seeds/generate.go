@@ -77,6 +77,8 @@ func Generate(seed int64) (*scenario.Scenario, deterministic.Conditions) {
 	conditions := drawConditions(random, chaos.IsOverlapping(seed))
 	if HasSharedLinks(seed) {
 		conditions.Loads = shareLinks(random, s)
+	} else {
+		addClientKinds(s, &conditions)
 	}
 	return s, conditions
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/deterministic"
 )
 
-// Seed 1 has overlapping faults, and seed 2 a queue.
+// Seed 1 has overlapping faults, seed 2 a queue, and seed 8 HLS players.
 func TestSeedRepeatsExactly(t *testing.T) {
-	for _, seed := range []int64{1, 2} {
+	for _, seed := range []int64{1, 2, 8} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var traces [2]bytes.Buffer
@@ -32,6 +32,30 @@ func TestSeedRepeatsExactly(t *testing.T) {
 				t.Errorf("the runs have %d and %d trace lines, and %d and %d events with digests %x and %x", len(first), len(second), a.EventCount, b.EventCount, a.Digest, b.Digest)
 			}
 		})
+	}
+}
+
+func TestSeedRunsEveryKindOfClient(t *testing.T) {
+	t.Parallel()
+	seed := int64(0)
+	for ; ; seed++ {
+		s, conditions := Generate(seed)
+		if s.Viewers.Players.HLSLowLatency > 0 && conditions.StockEncoderShare > 0 && conditions.SendBufferSize > 0 {
+			break
+		}
+	}
+	var trace bytes.Buffer
+	failures, result, err := Run(t.Context(), seed, deterministic.Options{Trace: &trace})
+	if result == nil {
+		t.Fatal(failures, err)
+	}
+	if result.Statistics.PartialWriteCount == 0 {
+		t.Errorf("seed %d has no partial write", seed)
+	}
+	for _, expected := range []string{"depends on relays", "stock encoder connected"} {
+		if !strings.Contains(trace.String(), expected) {
+			t.Errorf("the trace of seed %d lacks %q", seed, expected)
+		}
 	}
 }
 
