@@ -23,6 +23,7 @@ A cache makes several relays' playlists the versions of one, so they must agree 
 - The first run with nginx froze a relay, woke it and killed it. The checker found that the first number fell from 63751555 to 63751553: the woken relay had
   started a short playlist, and the other still had its 10 s. A relay now lists only 4 s after a pause in the pulls.
 - Chromium's own player failed at one of two joins: it starts three segments from the end, and a shared playlist cannot wait for each newcomer's keyframe. Its playlist now advances only when a keyframe is there.
+- In one run the frozen relay's own viewers filled the other's reserve first, and the CDN's pull was refused for the whole audience. A first copy is now taken regardless.
 - nginx counts a 503 as a failure if `proxy_next_upstream` names it. Requests for one missing segment would then disable every relay. The recipe repeats a 503 through a second
   upstream block that counts nothing.
 

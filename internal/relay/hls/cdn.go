@@ -20,6 +20,8 @@ const (
 	// up to maxCopyCount copies.
 	cdnMargin    = 1.25
 	maxCopyCount = 64
+	// cdnLinkShare of the link is open to first copies even at a full relay.
+	cdnLinkShare = 0.5
 	// cdnRateWindow smooths the measured pulls.
 	cdnRateWindow = 4 * time.Second
 	// maxTickInterval is exceeded only by a relay that was frozen.
@@ -103,7 +105,7 @@ func (s *Server) maintainCDNSession(current *session, now instant) {
 }
 
 // reserveForCDN adjusts the session's reservation, and reports whether it covers a copy of each pulled rendition.
-// The first copies carry an audience as a relay's subscription does, and so may use the failover reserve.
+// The first copies carry an audience as a relay's subscription does. They outrank viewers, who are moved if need be.
 func (s *Server) reserveForCDN(current *session) (isCovered bool) {
 	cost := ledger.Cost{Kind: ledger.KindCDN}
 	if broadcast := current.feed.getBroadcast(); broadcast != nil {
@@ -119,8 +121,12 @@ func (s *Server) reserveForCDN(current *session) (isCovered bool) {
 	copies.Rate *= copyCount
 	copies.WriteRate *= copyCount
 	isCovered = s.Admission.TryChange(now, current.entry, copies, ledger.PriorityDisplaced) ||
-		current.entry.Rate >= cost.Rate ||
-		s.Admission.TryChange(now, current.entry, cost, ledger.PriorityLastResort)
+		current.entry.Rate >= cost.Rate
+	othersRate := s.Admission.GetTotal(ledger.KindCDN).Rate - current.entry.Rate
+	if !isCovered && othersRate+cost.Rate <= cdnLinkShare*s.Self.EgressRate {
+		s.Admission.Change(now, current.entry, cost)
+		isCovered = true
+	}
 	s.placeSession(current, placement{})
 	return isCovered
 }

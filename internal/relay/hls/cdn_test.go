@@ -72,6 +72,16 @@ func TestOverflowViewersHoldNothingAndShareCacheableURLs(t *testing.T) {
 	}
 }
 
+func TestFirstCopyIsServedWithoutAnyReserve(t *testing.T) {
+	c, _ := startFullCluster(t)
+	variant := c.join("edge-1", "")[1]
+	c.fill("edge-0", -0.5*testLinkRate)
+	if report := c.relays["edge-0"].getReport(); report.ReserveFree > 0 {
+		t.Fatalf("the relay has a reserve: %+v", report)
+	}
+	c.play(variant, "edge-0", 1)
+}
+
 func TestChromiumsSharedPlaylistHasAKeyframeWhereItStarts(t *testing.T) {
 	c, _ := startFullCluster(t)
 	suffix := fmt.Sprintf("-%d.m3u8", playlist.QuirkStartsBlindly)

@@ -179,7 +179,7 @@ func (c *testCluster) changeView(change func(*topology.View)) {
 func (c *testCluster) fill(id string, free float64) (release func()) {
 	r := c.relays[id]
 	rate := r.getReport().Free - free
-	entry := r.Admission.Open(time.Now(), "other", ledger.Cost{Kind: ledger.KindCDN, Rate: rate})
+	entry := r.Admission.Open(time.Now(), "other", ledger.Cost{Kind: ledger.KindPlaylist, Rate: rate})
 	c.changeView(func(*topology.View) {})
 	return func() {
 		r.Admission.Release(entry)
