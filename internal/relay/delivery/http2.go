@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -19,6 +20,8 @@ const (
 	maxStreamCount = 100
 	// maxControlSize bounds the acknowledgements and resets that wait for a client that does not read.
 	maxControlSize = 16 << 10
+	// maxCancelledSize is the backlog that a connection may still deliver after its client has reset a stream.
+	maxCancelledSize = 64 << 10
 )
 
 // frameParser parses complete frames for all connections of a worker. They check the order of frames themselves.
@@ -185,6 +188,12 @@ func (f *http2Framer) handleReset(frame *http2.RSTStreamFrame) error {
 		f.resetCredit--
 		f.closeStream(x, CloseByPeer)
 		f.markUrgent()
+	}
+	// A player cancels a download to step down on a slow link. Only closing the connection takes the rest of that
+	// download out of the kernel, where it would hold up the lower rendition for seconds.
+	isStreaming := slices.ContainsFunc(f.exchanges, func(x *Exchange) bool { return x.hasResponse && !x.isEnding })
+	if !isStreaming && f.socket.GetBacklog()+f.socket.GetUnsentSize() > maxCancelledSize {
+		f.close(CloseByPeer, true)
 	}
 	return nil
 }
