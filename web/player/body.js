@@ -1,6 +1,9 @@
 // Reads response bodies with a silence timeout, and reports how long each read waited.
 
-/** @typedef {(size: number, waitSeconds: number) => void} ReadListener */
+/**
+ * Gets the reads that measure the link. The first of a body or record does not, since the link may have been idle.
+ * @typedef {(size: number, waitSeconds: number) => void} ReadListener
+ */
 
 /**
  * A timeout that fires this late shows that the page was paused. It is postponed once, so that waiting input is read
@@ -61,8 +64,9 @@ export class Answer {
       if (!chunk) {
         break;
       }
-      chunks.push(chunk);
-      onRead?.(chunk.length, (performance.now() - start) / 1000);
+      if (chunks.push(chunk) > 1) {
+        onRead?.(chunk.length, (performance.now() - start) / 1000);
+      }
     }
     this.close(); // releases the listener on the caller's signal; the connection stays open
     const body = new Uint8Array(chunks.reduce((size, chunk) => size + chunk.length, 0));

@@ -7,8 +7,9 @@ const PAYLOAD_VERSION = 1;
 const EXTENDED_TYPE_SIZE = 16;
 const CUE_SCHEME = "urn:vokalo:cue";
 const EMSG_STRINGS_OFFSET = 24;
+/** In an audio-only recording of the first release, this is the audio track. */
 const VIDEO_TRACK_ID = 1;
-const VIDEO_TIMESCALE = 90_000;
+const TIMESCALE_OFFSET = 12;
 /** Of the first sample's flags, in a video trun box that has a data offset, durations and sizes. */
 const SAMPLE_FLAGS_OFFSET = 20;
 const NON_SYNC_FLAG = 0x10000;
@@ -104,14 +105,16 @@ export function startsWithKeyframe(fragments) {
 
 /**
  * Returns the decode time of the first video frame of fragments, in seconds.
+ * @param {Uint8Array} init
  * @param {Uint8Array} fragments
  */
-export function findStartTime(fragments) {
+export function findStartTime(init, fragments) {
+  const mdhd = ["moov", "trak", "mdia", "mdhd"].reduce((parent, type) => findBoxes(parent, type)[0], init);
   const [tfdt] = findBoxes(findVideoFragment(fragments) ?? new Uint8Array(0), "tfdt");
   if (!tfdt) {
     throw new Error("the segment has no video frame");
   }
-  return Number(createView(tfdt).getBigUint64(4)) / VIDEO_TIMESCALE;
+  return Number(createView(tfdt).getBigUint64(4)) / createView(mdhd).getUint32(TIMESCALE_OFFSET);
 }
 
 /**

@@ -99,6 +99,7 @@ export class CdnReader {
           yield { type: "broadcast", broadcast: entry.broadcast, rendition };
         }
         const part = await this.#loadSegment(entry, rendition);
+        this.#controller.signal.throwIfAborted();
         if (!part && ++failureCount < MAX_SEGMENT_ATTEMPT_COUNT) {
           break;
         }

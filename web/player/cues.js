@@ -55,6 +55,11 @@ export class CueSchedule {
     this.#entries.forEach((entry) => (entry.time = -Infinity));
   }
 
+  /** Returns the time of a live stream's next cue, or Infinity. */
+  getNextTime() {
+    return this.#entries[0]?.time ?? Infinity;
+  }
+
   recordSeek() {
     if (this.#isReplay) {
       this.#time = NaN;

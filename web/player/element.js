@@ -58,7 +58,7 @@ export function watchPicture(video, onChange, signal) {
     const frameCount = document.hidden ? 0 : (video.getVideoPlaybackQuality?.().totalVideoFrames ?? 0);
     const previous = progress;
     progress = frameCount > 0 ? frameCount : video.currentTime;
-    const isHeld = video.paused && video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA;
+    const isHeld = video.paused && video.readyState >= HTMLMediaElement.HAVE_METADATA;
     if (progress !== previous || isHeld) {
       progressAt = performance.now();
     }

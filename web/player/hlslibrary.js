@@ -1,10 +1,13 @@
 // Plays one HLS session with hls.js. The session chooses the pathway, and the player's own policies the rendition
-// and the delay, so that they are the same as over the viewer protocol.
+// and the delay, so that they are the same as over the viewer protocol. hls.js does not notice that an fMP4 segment
+// lacks a keyframe, so it is told where to load from at the start and at each change of rendition.
 
-import { parseCues, startsWithKeyframe } from "./boxes.js";
-import { startPlaying } from "./element.js";
+import { parseCues } from "./boxes.js";
+import { sleep } from "./damping.js";
+import { skipHole, startPlaying } from "./element.js";
 import { createLoaderClass } from "./hlsloader.js";
-import { formatMultivariant } from "./m3u8.js";
+import { PartPolicy } from "./hlsparts.js";
+import { findStartPosition, formatMultivariant, formatSegmentKey, removeParts } from "./m3u8.js";
 import { Pacer } from "./pacer.js";
 
 /** @import Hls from "hls.js" */
@@ -13,6 +16,7 @@ import { Pacer } from "./pacer.js";
 /** @import {CueSchedule} from "./cues.js" */
 /** @import {DelaySettings} from "./delay.js" */
 /** @import {HlsSession} from "./hlssession.js" */
+/** @import {MediaPlaylist} from "./m3u8.js" */
 /** @import {StepDownPolicy} from "./stepdown.js" */
 
 /**
@@ -32,12 +36,12 @@ const BASE_URL = "https://session.invalid/";
 const START_DELAYS = { smooth: 2.5, realtime: 0.9, cdn: 3 };
 /** hls.js requests a part only after it has appended the previous one. */
 const PART_MARGIN_SECONDS = 0.2;
-/** Parts are given up once their requests have taken this much longer than their media. */
-const MAX_PART_DEFICIT_SECONDS = 0.4;
-/** They are taken up again after this many segments in a row whose requests would have suited parts. */
-const MIN_FAST_SEGMENT_COUNT = 30;
-const MAX_FAST_SEGMENT_SECONDS = 0.3;
-const MAX_FAST_ROUND_TRIP_MS = 80;
+const POLL_INTERVAL_MS = 50;
+const KEYFRAME_POLL_MS = 250;
+/** Playback stops about this far before the end of the buffer. */
+const BUFFER_END_SECONDS = 0.15;
+/** Keeps a seek inside its segment, whose audio may start after its video. */
+const SEEK_MARGIN_SECONDS = 0.1;
 const RETRY = { maxNumRetry: 2, retryDelayMs: 300, maxRetryDelayMs: 600 };
 const LOAD_POLICY = {
   default: { maxTimeToFirstByteMs: Infinity, maxLoadTimeMs: Infinity, timeoutRetry: null, errorRetry: RETRY },
@@ -54,11 +58,13 @@ export class LibraryPlayback {
   /** @type {Promise<Outcome>} */
   outcome = new Promise((resolve) => (this.#finish = resolve));
   #variant;
-  /** The furthest end of appended media on the element's timeline, and the start of media that has replaced some. */
+  #parts = new PartPolicy();
+  /** The last segment that was appended, wholly or in part, with its start on the element's timeline. */
+  #last = { number: NaN, start: 0, isComplete: true };
   #endTime = 0;
-  #overlapTime = Infinity;
-  #partDeficit = 0;
-  #fastSegmentCount = 0;
+  /** @type {Map<string, string | ArrayBuffer>} what was loaded ahead of hls.js, by its path */
+  #preloaded = new Map();
+  #isPositioning = false;
   #hasStarted = false;
 
   /**
@@ -66,26 +72,25 @@ export class LibraryPlayback {
    * @param {HlsSession} session
    */
   constructor(context, session) {
-    const { library, video, settings, stepDown, cues } = context;
+    const { library, video, stepDown, cues } = context;
     const { signal } = this.#controller;
     this.#context = context;
     this.#session = session;
-    this.#pacer = new Pacer(video, signal);
+    this.#pacer = new Pacer(video, cues, signal);
     this.#variant = stepDown.chooseIndex(session.variants);
     const hls = new library({
       loader: createLoaderClass((request, loadSignal) => this.#loadResource(request, loadSignal)),
       playlistLoadPolicy: LOAD_POLICY,
       fragLoadPolicy: LOAD_POLICY,
-      lowLatencyMode: this.#prefersParts() && !stepDown.isLowered,
-      liveSyncDuration: START_DELAYS[session.isAtCdn ? "cdn" : settings.mode],
-      liveSyncOnStallIncrease: 0,
+      lowLatencyMode: true, // without it, a blocking reload is sent up to a segment late
+      autoStartLoad: false,
       maxLiveSyncPlaybackRate: 1,
       backBufferLength: 10,
       startLevel: this.#variant,
       testBandwidth: false,
     });
     this.#hls = hls;
-    hls.on(library.Events.MANIFEST_PARSED, () => (hls.loadLevel = this.#variant));
+    hls.on(library.Events.MANIFEST_PARSED, () => this.#position(() => this.#prepareStart()));
     hls.on(library.Events.ERROR, (_, { fatal }) => fatal && this.#finish("failed"));
     hls.on(library.Events.FRAG_BUFFERED, (_, { frag, part }) => this.#handleAppend(frag, part));
     cues.restartTimeline();
@@ -130,7 +135,8 @@ export class LibraryPlayback {
   }
 
   #prefersParts() {
-    return this.#context.settings.mode === "realtime" && !this.#session.isAtCdn;
+    const isLowered = this.#variant < this.#session.variants.length - 1;
+    return this.#context.settings.mode === "realtime" && !this.#session.isAtCdn && !isLowered;
   }
 
   /**
@@ -140,74 +146,141 @@ export class LibraryPlayback {
   async #loadResource(request, signal) {
     const { pathname, search } = new URL(request.url);
     const [, directory, name] = pathname.split("/");
+    const variant = Number(directory);
+    const preloaded = this.#preloaded.get(pathname);
+    if (preloaded !== undefined) {
+      this.#preloaded.delete(pathname);
+      return preloaded;
+    }
     if (name === undefined) {
       return formatMultivariant(this.#session.variants);
     }
-    const variant = Number(directory);
     if (name.endsWith(".m3u8")) {
-      return (await this.#session.loadPlaylist(variant, search, signal)).text;
+      return this.#formatPlaylist(await this.#session.loadPlaylist(variant, search, signal));
+    }
+    const { frag, part } = /** @type {FragmentLoaderContext} */ (request);
+    if (frag.sn === "initSegment") {
+      return this.#loadMedia(variant, name, signal);
     }
     const { stepDown } = this.#context;
-    const { bitrate } = this.#session.variants[variant];
-    const { frag, part } = /** @type {FragmentLoaderContext} */ (request);
+    const isAtKeyframe =
+      !part && frag.sn === this.#last.number + 1 && this.#session.findSegment(variant, frag.sn)?.isKeyframe;
+    if (isAtKeyframe && stepDown.chooseIndex(this.#session.variants) > variant) {
+      await null; // hls.js has finished starting this load, and can abort it
+      this.#position(() => this.#prepareSwitch());
+      signal.throwIfAborted();
+    }
     const startedAt = performance.now();
+    const body = await this.#loadMedia(variant, name, signal);
+    const { duration } = part ?? frag;
+    stepDown.recordMedia(body.byteLength, duration);
+    const loadSeconds = (performance.now() - startedAt) / 1000;
+    this.#parts.recordLoad(Boolean(part), duration, loadSeconds, this.#session.roundTripMs / 1000);
+    return body;
+  }
+
+  /** @param {MediaPlaylist} playlist */
+  #formatPlaylist({ text }) {
+    return this.#parts.isSuitable && this.#prefersParts() ? text : removeParts(text);
+  }
+
+  /**
+   * @param {number} variant
+   * @param {string} key
+   * @param {AbortSignal} signal
+   */
+  async #loadMedia(variant, key, signal) {
+    const { bitrate } = this.#session.variants[variant];
     /** @type {ReadListener} */
     const onRead = (size, waitSeconds) => {
-      if (stepDown.recordRead(size, waitSeconds, bitrate)) {
+      if (this.#context.stepDown.recordRead(size, waitSeconds, bitrate)) {
         this.#stepDown();
       }
     };
-    const body = await this.#session.loadMedia(variant, name, onRead, signal);
-    if (frag.sn !== "initSegment") {
-      const { duration } = part ?? frag;
-      stepDown.recordMedia(body.length, duration);
-      this.#chooseGranularity(Boolean(part), duration, (performance.now() - startedAt) / 1000);
-      // The switch aborts this load, so the new rendition starts with this keyframe and no picture is lost.
-      if (!part?.index && stepDown.chooseIndex(this.#session.variants) > variant && startsWithKeyframe(body)) {
-        this.#switchVariant();
-      }
-    }
-    return body.buffer;
+    return (await this.#session.loadMedia(variant, key, onRead, signal)).buffer;
   }
 
   #stepDown() {
-    this.#hls.lowLatencyMode = false;
-    this.#fastSegmentCount = 0;
+    this.#parts.giveUp();
     if (this.#variant > 0) {
-      this.#switchVariant();
+      this.#session.expectDelay();
+      this.#position(() => (Number.isNaN(this.#last.number) ? this.#prepareStart() : this.#prepareSwitch()));
     } else if (this.#session.hasMoreVariants) {
       this.#finish("more_variants");
     }
   }
 
-  /** Abandons the running request. hls.js returns to the previous keyframe if the next segment lacks one. */
-  #switchVariant() {
-    this.#variant = this.#context.stepDown.chooseIndex(this.#session.variants);
+  /**
+   * Abandons the requests of hls.js, and lets it load the rendition that suits the link from another position.
+   * @param {() => Promise<number>} prepare resolves to that position
+   */
+  async #position(prepare) {
+    if (this.#isPositioning) {
+      return;
+    }
+    this.#isPositioning = true;
     this.#hls.stopLoad();
-    this.#hls.loadLevel = this.#variant;
-    this.#hls.startLoad(this.#hasStarted ? this.#context.video.currentTime : -1, this.#hasStarted);
+    this.#preloaded.clear();
+    this.#variant = this.#context.stepDown.chooseIndex(this.#session.variants);
+    try {
+      const position = await prepare();
+      this.#controller.signal.throwIfAborted();
+      this.#hls.loadLevel = this.#variant;
+      this.#hls.startLoad(position);
+    } catch {
+      this.#finish("failed");
+    }
+    this.#isPositioning = false;
+  }
+
+  async #preloadPlaylist() {
+    const playlist = await this.#session.loadPlaylist(this.#variant, "", this.#controller.signal);
+    this.#preloaded.set(`/${this.#variant}/live.m3u8`, this.#formatPlaylist(playlist));
+    return playlist;
+  }
+
+  async #prepareStart() {
+    const { segments } = await this.#preloadPlaylist();
+    return findStartPosition(segments, START_DELAYS[this.#session.isAtCdn ? "cdn" : this.#context.settings.mode]);
   }
 
   /**
-   * Each part costs a round trip, so a long or slow path gets whole segments.
-   * @param {boolean} isPart
-   * @param {number} duration of the media
-   * @param {number} loadSeconds
+   * Loads the next segment that has a keyframe while the buffer plays. It then skips any segments before that one, or
+   * replaces its parts.
    */
-  #chooseGranularity(isPart, duration, loadSeconds) {
-    if (isPart) {
-      // A part that was delayed by a failover counts like one that is merely slow.
-      this.#partDeficit = Math.max(this.#partDeficit + Math.min(loadSeconds, 2 * duration) - 0.75 * duration, 0);
-    } else {
-      const isFast = loadSeconds < MAX_FAST_SEGMENT_SECONDS && this.#session.roundTripMs < MAX_FAST_ROUND_TRIP_MS;
-      this.#fastSegmentCount = isFast ? this.#fastSegmentCount + 1 : 0;
+  async #prepareSwitch() {
+    const { video } = this.#context;
+    const { signal } = this.#controller;
+    let { segments } = await this.#preloadPlaylist();
+    const firstNumber = this.#last.number + (this.#last.isComplete ? 1 : 0);
+    const findKeyframe = () => segments.find(({ number, isKeyframe }) => isKeyframe && number >= firstNumber);
+    let keyframe = findKeyframe();
+    for (; !keyframe && !this.#session.hasEnded; keyframe = findKeyframe()) {
+      await sleep(KEYFRAME_POLL_MS);
+      ({ segments } = await this.#preloadPlaylist());
     }
-    if (!this.#prefersParts() || this.#partDeficit > MAX_PART_DEFICIT_SECONDS) {
-      this.#hls.lowLatencyMode = false;
-      this.#partDeficit = this.#fastSegmentCount = 0;
-    } else if (this.#fastSegmentCount >= MIN_FAST_SEGMENT_COUNT) {
-      this.#hls.lowLatencyMode = true;
+    if (!keyframe) {
+      throw new Error(`the playlist has ended without a keyframe after segment ${this.#last.number}`);
     }
+    // A relay that has just begun a rendition may not list the last segment, whose duration is then the usual one.
+    const [first] = segments;
+    const lastStart = segments[this.#last.number - first.number]?.start ?? this.#last.number - first.number;
+    const position = this.#last.start + keyframe.start - lastStart;
+    for (const key of [keyframe.initKey, formatSegmentKey(keyframe.number)]) {
+      this.#preloaded.set(`/${this.#variant}/${key}`, await this.#loadMedia(this.#variant, key, signal));
+    }
+    if (Math.abs(position - this.#endTime) > BUFFER_END_SECONDS / 2) {
+      const isPlaying = () => !video.paused && video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA;
+      while (isPlaying() && video.currentTime < this.#endTime - BUFFER_END_SECONDS && !signal.aborted) {
+        await sleep(POLL_INTERVAL_MS);
+      }
+      signal.throwIfAborted();
+      const { BUFFER_FLUSHING } = this.#context.library.Events;
+      this.#hls.trigger(BUFFER_FLUSHING, { startOffset: position, endOffset: Infinity, type: null });
+      this.#endTime = position;
+      video.currentTime = Math.max(position + SEEK_MARGIN_SECONDS, video.currentTime);
+    }
+    return video.currentTime;
   }
 
   /**
@@ -220,16 +293,20 @@ export class LibraryPlayback {
     }
     const { start, duration } = part ?? frag;
     if (start < this.#endTime - duration / 2) {
-      this.#overlapTime = Math.min(this.#overlapTime, start);
-    } else {
-      const captureTime = (frag.programDateTime ?? NaN) / 1000 + start - frag.start;
+      return; // a segment that was begun in parts
+    }
+    this.#endTime = start + duration;
+    this.#last = { number: frag.sn, start: frag.start, isComplete: !part };
+    const captureTime = (frag.programDateTime ?? NaN) / 1000 + start - frag.start;
+    // Filler is late by design, and says nothing about the path.
+    if (!this.#session.findSegment(this.#variant, frag.sn)?.isFiller) {
       this.#pacer.recordArrival(start, { index: part?.index ?? 0, last: !part, duration, captureTime });
     }
-    this.#endTime = Math.max(this.#endTime, start + duration);
-    this.#pacer.handleOverlap(this.#overlapTime);
-    this.#overlapTime = Infinity;
-    const { settings } = this.#context;
+    const { settings, video } = this.#context;
     if (this.#hasStarted) {
+      if (video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA) {
+        skipHole(video);
+      }
       const mode = this.#session.isAtCdn ? "smooth" : settings.mode;
       this.#pacer.adjustPosition({ ...settings, mode, transportMargin: PART_MARGIN_SECONDS });
     }

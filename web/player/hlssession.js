@@ -16,7 +16,7 @@ import { getRelay, raceCandidates, sendRequest } from "./race.js";
  * @property {(playlist: MediaPlaylist) => void} onPlaylist
  *
  * @typedef {{"BASE-ID": string, ID: string, "URI-REPLACEMENT": {"PER-VARIANT-URIS"?: Record<string, string>}}} Clone
- * @typedef {{TTL: number, "PATHWAY-PRIORITY": string[], "PATHWAY-CLONES"?: Clone[]}} SteeringManifest
+ * @typedef {{"PATHWAY-PRIORITY": string[], "PATHWAY-CLONES"?: Clone[]}} SteeringManifest
  */
 
 const CDN_PATHWAY_ID = "cdn";
@@ -29,11 +29,14 @@ const REQUEST_TIMEOUT_MS = 4000;
 /** A session's first playlist waits for a keyframe, for up to 9 s. */
 const FIRST_PLAYLIST_TIMEOUT_MS = 10_000;
 const SILENCE_TIMEOUT_MS = 1000;
+const BACKLOG_ROUND_TRIP_MS = 800;
 const ROUND_TRIP_GAIN = 0.25;
 /** A relay announces its drain in the playlist's status, so steering only has to replace redundant pathways. */
 const RELAY_STEERING_INTERVAL_MS = 60_000;
 /** By then the other relays know that the last one has gone. */
 const STEERING_DELAY_AFTER_MOVE_MS = 5000;
+/** The CDN's answer changes this often. A longer TTL assumes that the return succeeds. */
+const CDN_STEERING_INTERVAL_MS = 10_000;
 const STEERING_POLL_MS = 1000;
 
 /** A request that no pathway has answered with media or a playlist. */
@@ -89,8 +92,25 @@ export class HlsSession {
     return getRelay(this.getPlaylistUrl(0));
   }
 
+  /** A download was abandoned on a slow link, so the next answers wait behind its bytes, and that is no failure. */
+  expectDelay() {
+    this.roundTripMs = Math.max(this.roundTripMs, BACKLOG_ROUND_TRIP_MS);
+  }
+
+  get hasEnded() {
+    return this.#playlists.some(({ text }) => text.includes("#EXT-X-ENDLIST"));
+  }
+
   get hasMoreVariants() {
     return this.#playlists.some((playlist) => playlist.hasMoreVariants);
+  }
+
+  /**
+   * @param {number} variant
+   * @param {number} number of a segment
+   */
+  findSegment(variant, number) {
+    return this.#playlists[variant]?.segments.find((segment) => segment.number === number);
   }
 
   /**
@@ -106,6 +126,10 @@ export class HlsSession {
    * @param {AbortSignal} signal
    */
   async renew(signal) {
+    if (this.isAtCdn) {
+      await this.loadPlaylist(0, "", signal);
+      return this;
+    }
     const ids = this.#order.filter((id) => id !== CDN_PATHWAY_ID);
     const answer = await this.#race(ids, (id) => new URL("../index.m3u8", this.getPlaylistUrl(0, id)).href, signal);
     const session = new HlsSession(await answer.readText(SILENCE_TIMEOUT_MS), answer.url, this.#listener);
@@ -132,7 +156,9 @@ export class HlsSession {
     if (!playlist) {
       const steeredIds = this.#steeredId === "" ? [] : [this.#steeredId];
       this.#steeredId = "";
-      playlist = await this.#load(steeredIds, (id) => this.getPlaylistUrl(variant, id), read, signal);
+      // Without this, a relay holds the first playlist until a keyframe is where a stock player would start.
+      const query = this.#hasListed || this.isAtCdn ? "" : "?start=any";
+      playlist = await this.#load(steeredIds, (id) => this.getPlaylistUrl(variant, id) + query, read, signal);
     }
     this.#hasListed = true;
     if (playlist.endPosition !== this.#playlists[variant]?.endPosition) {
@@ -284,7 +310,7 @@ export class HlsSession {
   /** @param {SteeringManifest} manifest */
   #applySteering(manifest) {
     for (const clone of manifest["PATHWAY-CLONES"] ?? []) {
-      const urls = this.variants.map((_, index) => clone["URI-REPLACEMENT"]["PER-VARIANT-URIS"]?.[index] ?? "");
+      const urls = this.variants.map(({ stableId }) => clone["URI-REPLACEMENT"]["PER-VARIANT-URIS"]?.[stableId] ?? "");
       if (!urls.includes("") && !this.#pathways.has(clone.ID)) {
         this.#pathways.set(clone.ID, urls);
       }
@@ -294,6 +320,6 @@ export class HlsSession {
     const cdnIds = this.#pathways.has(CDN_PATHWAY_ID) ? [CDN_PATHWAY_ID] : [];
     this.#order = [...new Set([currentId, ...priority, ...cdnIds])];
     this.#steeredId = priority.length > 0 && priority[0] !== currentId ? priority[0] : "";
-    this.#nextSteeringAt = performance.now() + (this.isAtCdn ? 1000 * manifest.TTL : RELAY_STEERING_INTERVAL_MS);
+    this.#nextSteeringAt = performance.now() + (this.isAtCdn ? CDN_STEERING_INTERVAL_MS : RELAY_STEERING_INTERVAL_MS);
   }
 }

@@ -2,13 +2,22 @@
 
 /**
  * @typedef {object} Multivariant
- * @property {{bitrate: number, attributes: string}[]} variants lowest first; attributes name no pathway
+ * @property {{bitrate: number, stableId: string, attributes: string}[]} variants lowest first, without their pathway
  * @property {Map<string, string[]>} pathways the URL of each variant, by pathway ID; the initial pathway first
  * @property {string} steeringUrl or ""
+ *
+ * @typedef {object} ListedSegment
+ * @property {number} number its media sequence number
+ * @property {number} start seconds from the start of the playlist
+ * @property {number} duration
+ * @property {boolean} isKeyframe it starts with one
+ * @property {boolean} isFiller
+ * @property {string} initKey
  *
  * @typedef {object} MediaPlaylist
  * @property {string} text with each URI replaced by its key in urls
  * @property {Map<string, string>} urls by NUMBER.m4s for a segment, NUMBER.INDEX.m4s for a part, or init-NAME
+ * @property {ListedSegment[]} segments
  * @property {number} endPosition rises with every segment and part
  * @property {boolean} isInterrupted it ends with filler
  * @property {boolean} hasMoreVariants renditions were added after the join
@@ -22,6 +31,26 @@
  */
 
 const PARTS_PER_POSITION = 1000;
+/** Precedes the EXTINF tag of a segment that does not start with a keyframe. */
+const DEPENDENT_COMMENT = "#D";
+
+/** @param {number} number of a segment */
+export function formatSegmentKey(number) {
+  return `${number}.m4s`;
+}
+
+/**
+ * Returns where to start: within a segment that has a keyframe, as near as possible to delay before the end.
+ * @param {ListedSegment[]} segments
+ * @param {number} delay in seconds
+ */
+export function findStartPosition(segments, delay) {
+  const last = segments.at(-1);
+  const goal = last ? last.start + last.duration - delay : 0;
+  const keyframes = segments.filter(({ isKeyframe }) => isKeyframe);
+  const segment = keyframes.findLast(({ start }) => start <= goal) ?? keyframes[0] ?? segments[0];
+  return segment ? segment.start + Math.max(Math.min(goal - segment.start, 0.8 * segment.duration), 0) : 0;
+}
 
 /**
  * @param {string} line
@@ -41,6 +70,7 @@ export function parseMultivariant(text, url) {
   const entries = [...text.matchAll(/^#EXT-X-STREAM-INF(:.*)\n(.+)$/gm)].map(([, line, uri]) => ({
     bitrate: Number(line.match(/[:,]BANDWIDTH=(\d+)/)?.[1]),
     attributes: line.slice(1).replace(/,PATHWAY-ID="[^"]*"/, ""),
+    stableId: findAttribute(line, "STABLE-VARIANT-ID"),
     pathwayId: findAttribute(line, "PATHWAY-ID"),
     url: new URL(uri, url).href,
   }));
@@ -52,7 +82,7 @@ export function parseMultivariant(text, url) {
   const listEntries = (id) => entries.filter(({ pathwayId }) => pathwayId === id);
   const ids = [initialId, ...entries.map(({ pathwayId }) => pathwayId)];
   return {
-    variants: listEntries(initialId).map(({ bitrate, attributes }) => ({ bitrate, attributes })),
+    variants: listEntries(initialId).map(({ bitrate, stableId, attributes }) => ({ bitrate, stableId, attributes })),
     pathways: new Map(ids.map((id) => [id, listEntries(id).map((entry) => entry.url)])),
     steeringUrl: steering && new URL(findAttribute(steering, "SERVER-URI"), url).href,
   };
@@ -81,7 +111,14 @@ export function parseMediaPlaylist(text, url) {
   let number = Number(text.match(/^#EXT-X-MEDIA-SEQUENCE:(\d+)/m)?.[1] ?? 0);
   let partIndex = 0;
   let isInterrupted = false;
-  const lines = text.split("\n").map((line) => {
+  /** @type {ListedSegment[]} */
+  const segments = [];
+  const next = { start: 0, duration: 0, isKeyframe: true, initKey: "" };
+  const lines = text.split("\n").map((line, index, sourceLines) => {
+    if (line.startsWith("#EXTINF:")) {
+      next.duration = parseFloat(line.slice("#EXTINF:".length));
+      next.isKeyframe = sourceLines[index - 1] !== DEPENDENT_COMMENT;
+    }
     const isSegment = line !== "" && !line.startsWith("#");
     const isPart = line.startsWith("#EXT-X-PART:");
     if (!isSegment && !isPart && !line.startsWith("#EXT-X-MAP:")) {
@@ -92,12 +129,16 @@ export function parseMediaPlaylist(text, url) {
     const [rendition, name] = target.pathname.split("/").slice(-2);
     let key = `init-${rendition}-${name}`;
     if (isSegment) {
-      key = `${number++}.m4s`;
-      partIndex = 0;
       isInterrupted = name.startsWith("f-");
+      segments.push({ ...next, number, isFiller: isInterrupted });
+      next.start += next.duration;
+      key = formatSegmentKey(number++);
+      partIndex = 0;
     } else if (isPart) {
       key = `${number}.${partIndex++}.m4s`;
       isInterrupted = false;
+    } else {
+      next.initKey = key;
     }
     urls.set(key, target.href);
     return isSegment ? key : line.replace(`URI="${uri}"`, `URI="${key}"`);
@@ -105,10 +146,19 @@ export function parseMediaPlaylist(text, url) {
   return {
     text: lines.join("\n"),
     urls,
+    segments,
     endPosition: number * PARTS_PER_POSITION + partIndex,
     isInterrupted,
     hasMoreVariants: lines.includes("#VOKALO-MORE-VARIANTS"),
   };
+}
+
+/**
+ * Returns a Low-Latency playlist as an ordinary one.
+ * @param {string} text
+ */
+export function removeParts(text) {
+  return text.replace(/^#EXT-X-(PART|PART-INF|PRELOAD-HINT|RENDITION-REPORT):.*\n|,PART-HOLD-BACK=[\d.]+/gm, "");
 }
 
 /**

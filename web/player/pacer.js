@@ -3,6 +3,7 @@
 import { CaptureClock } from "./clock.js";
 import { DelayTarget, MODES, RateControl } from "./delay.js";
 
+/** @import {CueSchedule} from "./cues.js" */
 /** @import {DelaySettings} from "./delay.js" */
 
 const MAX_PAUSED_BUFFER_SECONDS = 30;
@@ -10,6 +11,7 @@ const MAX_PAUSED_BUFFER_SECONDS = 30;
 const MIN_SEEK_INTERVAL_SECONDS = 3;
 /** The time after a change of rate over which its cost is measured. */
 const RATE_PROBE_MS = 400;
+const MAX_CUE_DETOUR_SECONDS = 3;
 /** Decoders read this far ahead of the position. */
 const READ_AHEAD_SECONDS = 0.3;
 
@@ -17,6 +19,7 @@ const getSeconds = () => performance.now() / 1000;
 
 export class Pacer {
   #video;
+  #cues;
   #target = new DelayTarget();
   #clock = new CaptureClock();
   // WebKit is known to pause at a change of rate. Any other browser is measured.
@@ -27,10 +30,12 @@ export class Pacer {
 
   /**
    * @param {HTMLVideoElement} video
+   * @param {CueSchedule} cues whose frames a seek must not skip
    * @param {AbortSignal} signal
    */
-  constructor(video, signal) {
+  constructor(video, cues, signal) {
     this.#video = video;
+    this.#cues = cues;
     const handleWaiting = () => {
       this.#interruptedAt = getSeconds();
       if (!video.seeking && video.played.length > 0) {
@@ -71,10 +76,13 @@ export class Pacer {
     const video = this.#video;
     const { position, rateTolerance, seekTolerance } = this.getGoal(settings);
     const excess = position - video.currentTime;
-    const gain = this.#limitPosition(position) - video.currentTime;
+    // A viewer that has been away for long gets the cues that it missed at once.
+    const cueTime = excess < MAX_CUE_DETOUR_SECONDS ? this.#cues.getNextTime() : Infinity;
+    const target = this.#limitPosition(Math.min(position, cueTime));
+    const gain = target - video.currentTime;
     if (gain > (video.paused ? MAX_PAUSED_BUFFER_SECONDS : seekTolerance) && getSeconds() >= this.#nextSeekAt) {
       this.#nextSeekAt = getSeconds() + MIN_SEEK_INTERVAL_SECONDS;
-      this.seek(position);
+      video.currentTime = target;
     } else if (!video.paused && !this.#isProbing) {
       this.#setRate(this.#rates.chooseRate(video.playbackRate, excess, rateTolerance));
     }

@@ -46,7 +46,7 @@ export class Playback {
     this.#getSettings = getSettings;
     this.#cues = cues;
     this.#signal = signal;
-    this.#pacer = new Pacer(video, signal);
+    this.#pacer = new Pacer(video, cues, signal);
     video.addEventListener("waiting", () => skipHole(video), { signal });
     signal.addEventListener("abort", () => clearTimeout(this.#startTimer));
   }

@@ -96,7 +96,7 @@ export class Connection {
 
   /**
    * @param {Answer} answer
-   * @param {ReadListener} onRead is called for the reads of media records
+   * @param {ReadListener} onRead is called for the reads within media records
    */
   constructor(answer, onRead) {
     this.relay = getRelay(answer.url);
@@ -118,6 +118,7 @@ export class Connection {
     const { type, body } = partial;
     while (partial.receivedSize < body.length) {
       const start = performance.now();
+      const mustWait = this.#unread.length === 0;
       const size = await this.#readInto(body.subarray(partial.receivedSize));
       const waitSeconds = (performance.now() - start) / 1000;
       partial.receivedSize += size;
@@ -125,7 +126,9 @@ export class Connection {
       if (type !== SEGMENT_TYPE && type !== PART_TYPE) {
         continue;
       }
-      this.#onRead(size, waitSeconds);
+      if (mustWait) {
+        this.#onRead(size + this.#unread.length, waitSeconds);
+      }
       if (partial.receivedSize >= SEGMENT_HEADER_SIZE && partial.receivedSize < body.length) {
         const duration = new DataView(body.buffer).getUint32(DURATION_OFFSET) / 1e6;
         const receivedShare = partial.receivedSize / body.length;

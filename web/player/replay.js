@@ -34,7 +34,8 @@ export class Replay {
   /** The segments from #firstIndex up to #nextIndex were appended in one run. */
   #firstIndex = 0;
   #nextIndex = 0;
-  #init = "";
+  #initResource = "";
+  #init = new Uint8Array(0);
 
   /**
    * @param {HTMLVideoElement} video
@@ -126,13 +127,14 @@ export class Replay {
    */
   async #appendNext(buffer, fragments) {
     const { start, init, isDiscontinuous } = this.#segments[this.#nextIndex];
-    if (isDiscontinuous || this.#nextIndex === this.#firstIndex) {
-      buffer.timestampOffset = start + TIMELINE_START_SECONDS - findStartTime(fragments);
-    }
-    if (init !== this.#init) {
-      this.#init = init;
-      buffer.appendBuffer(await this.#download(init));
+    if (init !== this.#initResource) {
+      this.#initResource = init;
+      this.#init = await this.#download(init);
+      buffer.appendBuffer(this.#init);
       await waitForEvent(buffer, "updateend");
+    }
+    if (isDiscontinuous || this.#nextIndex === this.#firstIndex) {
+      buffer.timestampOffset = start + TIMELINE_START_SECONDS - findStartTime(this.#init, fragments);
     }
     for (const cue of parseCues(fragments)) {
       this.#cues.addCue({ ...cue, time: cue.time + buffer.timestampOffset });

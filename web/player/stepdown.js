@@ -6,6 +6,8 @@ const MAX_HOLD_SECONDS = 480;
 const MAX_DEFICIT_SECONDS = 0.4;
 /** One long wait may be a brief loss of signal, so it counts for no more than this. */
 const MAX_WAIT_SECONDS = 0.2;
+/** The deficit that each second of media forgives, since small parts arrive in one read and measure nothing. */
+const DEFICIT_DECAY = 0.05;
 const USABLE_SHARE = 0.8;
 /** The time constant of the measured bitrate, and the weight of the declared one, in seconds of media. */
 const BITRATE_WINDOW_SECONDS = 4;
@@ -47,7 +49,7 @@ export class StepDownPolicy {
     if (declaredBitrate !== this.#declaredBitrate) {
       this.#declaredBitrate = declaredBitrate;
       this.#media = { size: (declaredBitrate / 8) * DECLARED_WEIGHT_SECONDS, duration: DECLARED_WEIGHT_SECONDS };
-      this.#shortage = { deficit: 0, size: 0, seconds: 0 };
+      this.#clearShortage();
     }
     this.#reads.size += size;
     this.#reads.seconds += waitSeconds;
@@ -60,7 +62,7 @@ export class StepDownPolicy {
       this.lowerCeiling((USABLE_SHARE * 8 * shortage.size) / shortage.seconds);
     }
     if (isSlow || shortage.deficit <= 0) {
-      this.#shortage = { deficit: 0, size: 0, seconds: 0 };
+      this.#clearShortage();
     }
     return isSlow;
   }
@@ -85,12 +87,20 @@ export class StepDownPolicy {
   recordMedia(size, duration) {
     const decay = Math.exp(-duration / BITRATE_WINDOW_SECONDS);
     this.#media = { size: this.#media.size * decay + size, duration: this.#media.duration * decay + duration };
+    this.#shortage.deficit -= DEFICIT_DECAY * duration;
+    if (this.#shortage.deficit <= 0) {
+      this.#clearShortage();
+    }
     this.#remainingHold -= duration;
     if (this.isLowered && this.#remainingHold <= 0) {
       const usableBitrate = (USABLE_SHARE * 8 * this.#reads.size) / this.#reads.seconds;
       this.#maxBitrate = Math.max(this.#maxBitrate, Number.isNaN(usableBitrate) ? Infinity : usableBitrate);
       this.#startHold();
     }
+  }
+
+  #clearShortage() {
+    this.#shortage = { deficit: 0, size: 0, seconds: 0 };
   }
 
   #startHold() {

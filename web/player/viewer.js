@@ -7,7 +7,7 @@ import { drawBackoff, HedgeBudget, LagMonitor, sleep } from "./damping.js";
 import { Entrance } from "./entrance.js";
 import { raceCandidates, sendRequest } from "./race.js";
 import { Connection } from "./records.js";
-import { StepDownPolicy } from "./stepdown.js";
+import { findRendition, RenditionChoice } from "./rendition.js";
 
 /** @import {JoinOptions, Status} from "./entrance.js" */
 /** @import {Refusal} from "./race.js" */
@@ -24,6 +24,8 @@ import { StepDownPolicy } from "./stepdown.js";
  */
 
 const RESUME_STAGGER_MS = 250;
+/** The relay was alive a moment ago. On a slow link, its answer waits behind what it had already sent. */
+const RENDITION_STAGGER_MS = 1200;
 const ATTEMPT_TIMEOUT_MS = 3000;
 const HANDOFF_TIMEOUT_MS = 700;
 /** A return from the CDN may need a redirect and two handshakes, and the buffer is longer there. */
@@ -41,19 +43,16 @@ export class Viewer {
   #options;
   #listener;
   #signal;
-  #stepDown = new StepDownPolicy();
+  #choice;
   #hedges = new HedgeBudget();
   #lag = new LagMonitor();
   #cursor = new Cursor();
   #entrance;
   /** Fruitless resumes since the last hint or part. */
   #failureCount = 0;
-  /** @type {Rendition[]} of the current broadcast */
-  #renditions = [];
-  #renditionIndex = 0;
-  /** Names of the rendition that the viewer prefers and of the one last requested; "" for the highest. */
-  #preference;
-  #requestedName = "";
+  /** @type {Source | null} */
+  #source = null;
+  /** #source was closed to step down. */
   #isLinkSlow = false;
   /** Unix time in milliseconds, which unlike the monotonic clock advances while a phone sleeps. */
   #lastRecordAt = 0;
@@ -74,7 +73,7 @@ export class Viewer {
     this.#options = options;
     this.#listener = listener;
     this.#signal = signal;
-    this.#preference = options.rendition ?? "";
+    this.#choice = new RenditionChoice(options.rendition ?? "");
     this.#entrance = new Entrance(options, listener.onStatus, signal);
   }
 
@@ -87,8 +86,7 @@ export class Viewer {
    * @param {string} name "" for the highest
    */
   setRendition(name) {
-    this.#preference = name;
-    this.#stepDown = new StepDownPolicy();
+    this.#choice.setPreference(name);
   }
 
   /** Watches until the signal aborts. After a broadcast ends, it waits for the next. Rejects on a permanent refusal. */
@@ -99,13 +97,13 @@ export class Viewer {
       this.#isLinkSlow = false;
       // Any other change of rendition waits for its keyframe.
       if (cause === "rendition" || this.#cursor.after === 0n) {
-        this.#requestedName = this.#chooseName(this.#renditions);
+        this.#choice.updateRequest();
       }
       if (this.isAtCdn) {
         cause = await this.#readRecords(this.#openCdn(cause));
         continue;
       }
-      const result = await this.#requestStream();
+      const result = await this.#requestStream(cause);
       if (result instanceof Answer) {
         cause = await this.#readRecords(this.#openConnection(result, this.#session ? cause : "join"));
       } else if (result.code === "queued" && result.cdn) {
@@ -117,7 +115,8 @@ export class Viewer {
     }
   }
 
-  async #requestStream() {
+  /** @param {string} cause */
+  async #requestStream(cause) {
     if (!this.#session) {
       return this.#entrance.raceEntries(this.#candidates, this.#formatTarget({ cdn: "1" }));
     }
@@ -125,7 +124,7 @@ export class Viewer {
     const resumed = await raceCandidates({
       candidates: [...this.#candidates, ...this.#entrance.listRelays()],
       getUrl: (relay) => relay + target,
-      staggerMs: RESUME_STAGGER_MS,
+      staggerMs: cause === "rendition" ? RENDITION_STAGGER_MS : RESUME_STAGGER_MS,
       hedges: this.#hedges,
       timeoutMs: ATTEMPT_TIMEOUT_MS,
       finalCodes: RESUME_FINAL_CODES,
@@ -172,7 +171,7 @@ export class Viewer {
     const reader = new CdnReader(
       this.#cdnUrl,
       this.#cursor.after,
-      (renditions) => findRendition(renditions, this.#requestedName),
+      (renditions) => findRendition(renditions, this.#choice.requestedName),
       (size, waitSeconds) => this.#recordRead(size, waitSeconds),
       this.#signal,
     );
@@ -180,27 +179,18 @@ export class Viewer {
     return reader;
   }
 
-  /**
-   * Returns the name of the preferred rendition, or of a lower one that the link carries.
-   * @param {Rendition[]} renditions
-   */
-  #chooseName(renditions) {
-    const index = this.#stepDown.chooseIndex(renditions);
-    return index < findRendition(renditions, this.#preference) ? renditions[index].name : this.#preference;
-  }
-
   /** @param {Record<string, string>} parameters replace the usual ones */
   #formatTarget(parameters) {
     const { after, partCount, checksum } = this.#cursor;
     return this.#entrance.formatTarget("live", {
-      rendition: this.#requestedName,
+      rendition: this.#choice.requestedName,
       lower: (this.#options.acceptLower ?? true) ? "1" : "",
       parts: "1",
       ticket: this.#entrance.ticket,
       after: after > 0n ? String(after) : "",
       part: this.#session?.parts || partCount > 0 ? String(partCount) : "",
       checksum: partCount > 0 ? String(checksum) : "",
-      current: this.#session ? String(this.#renditionIndex) : "",
+      current: this.#session ? String(this.#choice.index) : "",
       ...parameters,
     });
   }
@@ -238,9 +228,10 @@ export class Viewer {
    * @param {number} waitSeconds
    */
   #recordRead(size, waitSeconds) {
-    const bitrate = this.#renditions[this.#renditionIndex]?.bitrate ?? 0;
-    if (this.#stepDown.recordRead(size, waitSeconds, bitrate) && this.#renditionIndex > 0) {
+    if (this.#choice.recordRead(size, waitSeconds)) {
+      // The buffer would be empty before the next keyframe had arrived in this rendition.
       this.#isLinkSlow = true;
+      this.#source?.close();
     }
   }
 
@@ -250,7 +241,12 @@ export class Viewer {
    */
   async #readRecords(source) {
     for (let recordCount = 0; ;) {
+      this.#source = source;
       const record = await source.readRecord().catch(() => null);
+      if (this.#isLinkSlow) {
+        this.#cursor.rewindToKeyframe();
+        return this.#leaveForRendition(source);
+      }
       if (!record || record.type === "end") {
         source.close();
         await this.#handleClose(source, record !== null, recordCount);
@@ -266,12 +262,19 @@ export class Viewer {
         return "join";
       }
       if (!this.#handleMedia(record)) {
-        source.close();
-        this.#candidates = this.#session ? [source.relay, ...(this.#session.fallbacks ?? [])] : this.#candidates;
-        return "rendition";
+        return this.#leaveForRendition(source);
       }
       source = await this.#chooseSource(source, record);
     }
+  }
+
+  /** @param {Source} source */
+  #leaveForRendition(source) {
+    source.close();
+    if (this.#session) {
+      this.#candidates = [source.relay, ...(this.#session.fallbacks ?? [])];
+    }
+    return "rendition";
   }
 
   /**
@@ -301,9 +304,9 @@ export class Viewer {
       this.#session = record;
       this.#entrance.ticket = record.ticket;
     }
-    this.#renditions = record.broadcast.renditions;
+    this.#choice.renditions = record.broadcast.renditions;
     if (this.#cursor.partCount === 0) {
-      this.#renditionIndex = record.rendition; // inside a segment, it is that of the segment's parts
+      this.#choice.index = record.rendition; // inside a segment, it is that of the segment's parts
     }
     return this.#listener.onBroadcast(record.broadcast);
   }
@@ -317,36 +320,20 @@ export class Viewer {
       this.#listener.onStatus({ state: record.interrupted ? "host_reconnecting" : "live" });
     } else if (record.type === "gap") {
       this.#cursor.moveAfter(record.last);
-      if (record.slowConsumer && this.#renditionIndex > 0) {
-        this.#stepDown.lowerCeiling(Infinity);
+      if (record.slowConsumer) {
+        this.#choice.recordSkip();
       }
     } else if (record.type === "part") {
-      const isKeyframe = record.index === 0 && record.independent;
-      if (isKeyframe && this.#chooseName(this.#renditions) !== this.#requestedName) {
+      if (this.#choice.shouldSwitchAt(record)) {
         this.#cursor.moveAfter(record.sequence - 1n); // the new rendition starts here, so no picture is lost
         return false;
       }
-      this.#handlePart(record);
+      this.#listener.onPart(record, this.#choice.recordPart(record));
+      this.#cursor.recordPart(record);
+      this.#failureCount = 0;
+      this.#entrance.recordPlayback();
     }
-    // The buffer would be empty before the next keyframe had arrived in this rendition.
-    if (this.#isLinkSlow) {
-      this.#cursor.rewindToKeyframe();
-    }
-    return !this.#isLinkSlow;
-  }
-
-  /** @param {Part} part */
-  #handlePart(part) {
-    const rendition = this.#renditions[part.rendition];
-    if (!rendition) {
-      throw new Error(`segment ${part.sequence} has rendition ${part.rendition}, which no session record describes`);
-    }
-    this.#cursor.recordPart(part);
-    this.#failureCount = 0;
-    this.#renditionIndex = part.rendition;
-    this.#stepDown.recordMedia(part.payload.length, part.duration);
-    this.#listener.onPart(part, rendition);
-    this.#entrance.recordPlayback();
+    return true;
   }
 
   /**
@@ -407,14 +394,4 @@ export class Viewer {
     this.#entrance.recordFailedReturn(result);
     return source;
   }
-}
-
-/**
- * Returns the index of the rendition called name, or else of the highest.
- * @param {Rendition[]} renditions
- * @param {string} name
- */
-function findRendition(renditions, name) {
-  const index = renditions.findIndex((rendition) => rendition.name === name);
-  return index >= 0 ? index : renditions.length - 1;
 }

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { HlsSession } from "../player/hlssession.js";
+import { findStartPosition, parseMediaPlaylist } from "../player/m3u8.js";
 
 const { signal } = new AbortController();
 const formatUrl = (id) => `https://${id}.test/v1/streams/shop/hls/session/0/live.m3u8`;
@@ -43,7 +44,7 @@ for (const [name, isFrozen, expectedMoves] of [
   test(`a reload that blocks on ${name} causes ${expectedMoves.length} moves, and the playlist never steps back`, async (t) => {
     let hasStarted = false;
     const { session, moves } = createSession(t, ["a", "b"], (id, _, query) => {
-      const isSilent = query !== "" || (id === "a" && isFrozen && hasStarted);
+      const isSilent = query.includes("_HLS_msn") || (id === "a" && isFrozen && hasStarted);
       return isSilent ? undefined : new Response(formatPlaylist(id, id === "a" ? 8 : 7));
     });
     const first = await session.loadPlaylist(0, "", signal);
@@ -57,4 +58,15 @@ test("a failure of the CDN sends nobody to a relay's pathway", async (t) => {
   const { session, requests } = createSession(t, ["cdn", "relay"], () => new Response("", { status: 502 }));
   await assert.rejects(session.loadPlaylist(0, "?_HLS_msn=9", signal));
   assert.deepEqual(requests, ["cdn live.m3u8"]);
+});
+
+test("playback starts in a segment that has a keyframe", () => {
+  const entries = [0, 1, 0, 1, 0, 0].map(
+    (isKeyframe, index) => `${isKeyframe ? "" : "#D\n"}#EXTINF:1.0,\n${index}.m4s\n`,
+  );
+  const { segments } = parseMediaPlaylist(`#EXTM3U\n${entries.join("")}`, formatUrl("a"));
+  assert.deepEqual(
+    [0.9, 2.5, 3.5, 9].map((delay) => findStartPosition(segments, delay)),
+    [3.8, 3.5, 1.8, 1],
+  );
 });

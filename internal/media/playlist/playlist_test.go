@@ -230,7 +230,7 @@ func TestUpgradeWaitsForKeyframeAndHandoffDoesNot(t *testing.T) {
 	commit(Destination{})
 	b.send(1, time.Second, false)
 	b.send(1, time.Second, true)
-	expected := "../0/4294967299.m4s\n#EXTINF:1.00000,d\nhttp://cloud/0/4294967300.m4s\n#EXT-X-MAP:URI=\"1.mp4\"\n#EXTINF:1.00000,\nhttp://cloud/1/4294967301.m4s\n"
+	expected := "../0/4294967299.m4s\n#D\n#EXTINF:1.00000,\nhttp://cloud/0/4294967300.m4s\n#EXT-X-MAP:URI=\"1.mp4\"\n#EXTINF:1.00000,\nhttp://cloud/1/4294967301.m4s\n"
 	if text := render(b.windows[0], commit(Destination{BaseURL: "http://cloud/", Ceiling: 1})...); !strings.HasSuffix(text, expected) || !strings.Contains(text, `"../0/1.mp4"`) {
 		t.Errorf("got\n%s", text)
 	}

@@ -31,12 +31,13 @@ func formatDateTag(captureTime time.Time) string {
 	return captureTime.UTC().Format("#EXT-X-PROGRAM-DATE-TIME:2006-01-02T15:04:05.000Z\n")
 }
 
-// formatDurationTag gives a segment that depends on earlier ones the title d. HLS has no attribute for that.
+// formatDurationTag marks a segment that depends on earlier ones with the comment #D. HLS has no attribute for that,
+// and simple parsers fail on a title.
 func formatDurationTag(duration time.Duration, isIndependent bool) string {
 	if isIndependent {
 		return fmt.Sprintf("#EXTINF:%.5f,\n", duration.Seconds())
 	}
-	return fmt.Sprintf("#EXTINF:%.5f,d\n", duration.Seconds())
+	return fmt.Sprintf("#D\n#EXTINF:%.5f,\n", duration.Seconds())
 }
 
 // AppendSegmentTags appends the tags that precede a segment's URI.

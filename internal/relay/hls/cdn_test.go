@@ -89,8 +89,8 @@ func TestChromiumsSharedPlaylistHasAKeyframeWhereItStarts(t *testing.T) {
 	for _, kind := range ".K.K...K.." {
 		c.stream.PublishParts(segment.NewSingleParts(c.buildSet(kind == 'K')), 0)
 		_, text := c.fetch(variant, http.StatusOK)
-		tags := regexp.MustCompile(`#EXTINF.*`).FindAllString(text, -1)
-		if strings.HasSuffix(tags[len(tags)-playlist.StartCount], ",d") {
+		tags := regexp.MustCompile(`(#D\n)?#EXTINF`).FindAllString(text, -1)
+		if strings.HasPrefix(tags[len(tags)-playlist.StartCount], "#D") {
 			t.Fatalf("got\n%s", text)
 		}
 	}
