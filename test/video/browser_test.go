@@ -29,6 +29,7 @@ type measurement struct {
 	FrameCount    int     // presented
 	// LongestFreezeSeconds is the longest time between two presented frames, of which the later follows the reset.
 	LongestFreezeSeconds float64
+	FrozenSeconds        float64 // the sum of such times over 0.3 s
 	StallCount           int     // "waiting" events, which seeks cause too
 	LatencySeconds       float64 // the worst, from the stamp in the picture; meaningful only with newCamera
 	Heights              []int   // of the picture, in order of appearance

@@ -96,8 +96,7 @@ func (c *testCluster) postCues(t *testing.T, stream string, count int) (ids []ui
 	return ids
 }
 
-// It measures time, so it does not run in parallel with other tests.
-func TestCuesFireAtTheirPictures(t *testing.T) {
+func testCuesFireAtTheirPictures(t *testing.T) {
 	const stream = "cues"
 	c := startCluster(t, 1)
 	encoder := c.startPipeline(t, stream, newCamera(t, lowLatency+fmp4Output, "-"))

@@ -43,8 +43,8 @@ func (c *testCluster) waitForSegment(t *testing.T, stream string, hasKeyframe bo
 }
 
 // Each fault hits the player's relay twice: within a segment that starts with a keyframe, and within one that does
-// not. A cue is posted just before each. The test measures time, so it does not run in parallel with other tests.
-func TestPlayerThroughRelayFaults(t *testing.T) {
+// not. A cue is posted just before each.
+func testPlayerThroughRelayFaults(t *testing.T) {
 	for _, kind := range []string{"native", "hls"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

@@ -46,7 +46,7 @@ func publishPiped(t *testing.T, c *testCluster, stream string, paths ...string) 
 
 func listFormatCases() []formatCase {
 	const (
-		short      = standardInput + "-t 5 "
+		short      = standardInput + everySecond + "-t 5 "
 		reordered  = testPicture + testTone + "-t 5 " + encodeVideo + encodeAudio + "-g 30 -sc_threshold 0 -bf 3 "
 		fragmented = "-movflags +frag_keyframe+empty_moov"
 		copyAll    = "-i INPUT -map 0 -c copy "
@@ -67,8 +67,8 @@ func listFormatCases() []formatCase {
 		{name: "open-gop", encode: reordered + "-x264-params open-gop=1:b-adapt=0", publish: rtmp},
 		{name: "scene-cut", encode: short + "-force_key_frames 2.4", publish: post},
 		{name: "early-audio", encode: short, remux: []string{strings.Replace(lateVideo, "0.8", "0.1", 1)}, publish: rtmp},
-		{name: "silent-0.5-fps", encode: testPicture + "-t 8 -r 0.5 " + encodeVideo + lowLatency, publish: rtmp, dependentCount: -1},
-		{name: "audio-stops", encode: testPicture + "-t 2 " + testTone + "-t 6 " + encodeVideo + encodeAudio + lowLatency + "-max_interleave_delta 100000", publish: publishRTMP("-max_interleave_delta 100000")},
+		{name: "silent-0.5-fps", encode: testPicture + "-t 8 -r 0.5 " + encodeVideo + lowLatency + everySecond, publish: rtmp, dependentCount: -1},
+		{name: "audio-stops", encode: testPicture + "-t 2 " + testTone + "-t 6 " + encodeVideo + encodeAudio + lowLatency + everySecond + "-max_interleave_delta 100000", publish: publishRTMP("-max_interleave_delta 100000")},
 
 		{name: "moov-at-end", encode: reordered},
 		{name: "moov-at-start", encode: reordered + "-movflags +faststart"},
@@ -88,7 +88,7 @@ func listFormatCases() []formatCase {
 		{name: "empty-video-edit", encode: short, remux: []string{lateVideo}, dependentCount: 1},
 		{name: "empty-edit-fragmented", encode: short, remux: []string{lateAudio + fragmented + "+delay_moov"}, publish: publishPiped},
 		{name: "trimmed", encode: reordered, remux: []string{"-ss 1.5 " + copyAll}, isTrimmed: true},
-		{name: "one-track-fragments", encode: standardInput + "-movflags +empty_moov+separate_moof -frag_duration 4000000", publish: publishPiped},
+		{name: "one-track-fragments", encode: standardInput + everySecond + "-movflags +empty_moov+separate_moof -frag_duration 4000000", publish: publishPiped},
 		{name: "unused-ac3", encode: short + "-map 0 -map 1 -map 1 -c:a:0 ac3", reference: "-map 0:v -map 0:a:1"},
 		{name: "audio-file", extension: ".m4a", encode: testTone + "-t 5 " + encodeAudio},
 		{name: "gstreamer-mp4", encode: gstreamer + "mp4mux name=mux"},

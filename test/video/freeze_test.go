@@ -40,8 +40,7 @@ func TestStoppedVideoRepeatsItsKeyframe(t *testing.T) {
 	}
 }
 
-// It measures time, so it does not run in parallel with other tests.
-func TestBrowsersPlayOnWhileVideoIsStopped(t *testing.T) {
+func testBrowsersPlayOnWhileVideoIsStopped(t *testing.T) {
 	const stream = "stopped"
 	c := startCluster(t, 1)
 	path := encodeFile(t, "input.mp4", testPicture+testTone+encodeVideo+encodeAudio+"-t 24 "+lowLatency)

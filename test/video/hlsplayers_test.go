@@ -110,20 +110,34 @@ func TestStockPlayersJoinBetweenKeyframes(t *testing.T) {
 	checkPlayers(t, "start", players, time.Now().Add(4*time.Second))
 }
 
-// It measures time, so it does not run in parallel with other tests.
-func TestLowLatencyHLS(t *testing.T) {
+func testLowLatencyHLS(t *testing.T) {
 	const stream, maxLatency = "auction", 1.5
 	c := startCluster(t, 2)
 	encoder := startProcess(t, newCamera(t, lowLatency+"-f flv", c.formatRTMPURL(t, stream)))
 	c.waitForJoin(t, stream)
-	browser := openPlayer(t, c, stream, playerKinds["hls-realtime"])
+	browsers := map[string]*page{"the player": openPlayer(t, c, stream, playerKinds["hls-realtime"])}
+	// By default hls.js never catches up.
+	browsers["hls.js alone"] = openShopPage(t, "")
+	url := c.edgeURLs[0] + hls.FormatEntryPath(stream) + "?latency=low"
+	const start = "startLibrary(%q, { maxLiveSyncPlaybackRate: 1.1, liveSyncOnStallIncrease: 0, liveSyncDuration: 0.9, " +
+		"liveMaxLatencyDuration: 2.5 }), true"
+	evaluateScript[bool](t, browsers["hls.js alone"], fmt.Sprintf(start, url))
+	playAll := func(seconds float64) {
+		for _, browser := range browsers {
+			browser.resetMeasurement(t)
+		}
+		for _, browser := range browsers {
+			browser.waitForPlayback(t, seconds)
+		}
+	}
 	checkLatency := func(phase string) {
-		browser.resetMeasurement(t)
-		browser.waitForPlayback(t, 8) // it starts at a keyframe, and catches up
-		browser.resetMeasurement(t)
-		m := browser.waitForPlayback(t, 6)
-		if t.Logf("%s: %d frames in %.1f s, %d stalls, at most %.2f s behind capture", phase, m.FrameCount, m.PlayedSeconds, m.StallCount, m.LatencySeconds); m.LatencySeconds > maxLatency || m.FrameCount < 5*cameraFPS {
-			t.Errorf("%s: expected at most %g s", phase, maxLatency)
+		playAll(8) // a player starts at a keyframe, and catches up
+		playAll(6)
+		for name, browser := range browsers {
+			m := browser.getMeasurement(t)
+			if t.Logf("%s, %s: %+v", phase, name, m); m.LatencySeconds > maxLatency || m.FrameCount < 5*cameraFPS {
+				t.Errorf("%s, %s: expected at most %g s", phase, name, maxLatency)
+			}
 		}
 	}
 	checkLatency("start")

@@ -14,6 +14,9 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
+// queueSize is what each connection can have waiting for the downlink: 0.9 s at 600 kbit/s.
+const queueSize = 64 << 10
+
 // viewerLink is a proxy for a browser's HTTPS connections to loopback, which share one downlink. Unlike a browser's
 // own throttling, it applies to running requests, and a relay feels it.
 type viewerLink struct {
@@ -68,6 +71,7 @@ func (l *viewerLink) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer relay.Close()
+	relay.(*net.TCPConn).SetReadBuffer(queueSize / 2) // Linux doubles it
 	client, _, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		return

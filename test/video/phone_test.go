@@ -21,15 +21,15 @@ func (p *page) waitForHeight(t *testing.T, height int) {
 	p.waitForCondition(t, fmt.Sprint("getMeasurement().heights.at(-1) === ", height))
 }
 
-// It measures time, so only its subtests run in parallel.
-func TestPlayerOnAPhonesLink(t *testing.T) {
+func testPlayerOnAPhonesLink(t *testing.T) {
 	const stream = "ladder"
 	c := startCluster(t, 1)
 	path := encodeFile(t, "input.mp4", constantLadder)
 	startProcess(t, newFFmpeg("-stream_loop -1 "+formatCopy(path)+fmp4Output, c.formatPostURL(t, stream)))
 	c.waitForJoin(t, stream)
 
-	for kind, maxFreeze := range map[string]float64{"native": 1.5, "hls": 1.5, "hls-realtime": 3} {
+	// Over HTTP/2 an abandoned download stays in the link's queue. The realtime mode has no buffer to cover that.
+	for kind, maxFrozenSeconds := range map[string]float64{"native": 3, "hls": 3, "hls-realtime": 4} {
 		t.Run(kind+" falls to 600 kbit", func(t *testing.T) {
 			t.Parallel()
 			link := startViewerLink(t, 10e6, 40*time.Millisecond)
@@ -39,8 +39,8 @@ func TestPlayerOnAPhonesLink(t *testing.T) {
 			link.setBitrate(600e3)
 			m := browser.waitForPlayback(t, 14)
 			t.Logf("after the fall: %+v", m)
-			if m.LongestFreezeSeconds > maxFreeze || m.Heights[0] != 180 || m.Heights[len(m.Heights)-1] != 90 {
-				t.Errorf("expected a step from the height 180 to 90, and no freeze over %g s", maxFreeze)
+			if m.FrozenSeconds > maxFrozenSeconds || m.Heights[0] != 180 || m.Heights[len(m.Heights)-1] != 90 {
+				t.Errorf("expected a step from the height 180 to 90, with at most %g s of frozen picture", maxFrozenSeconds)
 			}
 			link.setBitrate(20e6)
 			browser.waitForPlayback(t, 30) // about the time for which the player stays low
@@ -95,8 +95,7 @@ const webKitPreamble = `{
 	Date.now = () => now() + 60_000;
 }`
 
-// It measures time, so only its subtests run in parallel.
-func TestPlayerOnAPhone(t *testing.T) {
+func testPlayerOnAPhone(t *testing.T) {
 	streams := []string{"first", "second"}
 	c := startCluster(t, 1)
 	for _, stream := range streams {

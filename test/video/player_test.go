@@ -73,11 +73,19 @@ func TestNativePlayerShowsTheQueue(t *testing.T) {
 
 // startFullCluster publishes stream and fills the cluster and its queue with viewers, who leave when the result is called.
 func startFullCluster(t *testing.T, stream string, modifiers ...func(*cluster.Options)) (*testCluster, func()) {
-	const linkMbps, viewerCount = 4, 25
-	c := startCluster(t, 1, append(modifiers, func(options *cluster.Options) {
-		options.Scenario.Topology.Edges.Mbps, options.Scenario.Topology.Central.Mbps = []float64{linkMbps}, linkMbps
-	})...)
+	c := startCluster(t, 1, append(modifiers, withSmallLinks)...)
 	startProcess(t, c.newPublishCommand(t, stream, "--clip", "--bitrate", "600k"))
+	return c, c.fillWithViewers(t, stream)
+}
+
+func withSmallLinks(options *cluster.Options) {
+	const linkMbps = 4
+	options.Scenario.Topology.Edges.Mbps, options.Scenario.Topology.Central.Mbps = []float64{linkMbps}, linkMbps
+}
+
+// fillWithViewers needs withSmallLinks, and a stream that declares 600 kbit/s.
+func (c *testCluster) fillWithViewers(t *testing.T, stream string) context.CancelFunc {
+	const viewerCount = 25
 	ctx, closeViewers := context.WithCancel(t.Context())
 	t.Cleanup(closeViewers)
 	// The links carry fewer than 20 of these viewers.
@@ -89,7 +97,7 @@ func startFullCluster(t *testing.T, stream string, modifiers ...func(*cluster.Op
 		nodes, err := c.Admin.ListNodes(t.Context())
 		return err == nil && isClusterFull(nodes)
 	})
-	return c, closeViewers
+	return closeViewers
 }
 
 // isClusterFull reports whether the only edge has a queue, and every relay has less free capacity than one of its viewers reserves.

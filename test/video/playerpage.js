@@ -23,9 +23,9 @@ globalThis.startPlayer = async ({ usesHls, ...options }) => {
   globalThis.player = player;
 };
 
-globalThis.startLibrary = (url) => {
+globalThis.startLibrary = (url, config = {}) => {
   const video = document.querySelector("video");
-  const hls = new ObservedHls({});
+  const hls = new ObservedHls(config);
   hls.on(Hls.Events.MANIFEST_PARSED, () => video.play());
   hls.attachMedia(video);
   hls.loadSource(url);

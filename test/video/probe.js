@@ -4,12 +4,14 @@
   const STAMP_BIT_COUNT = 20;
   /** A larger step between two frames is a jump, and not playback. */
   const MAX_STEP_SECONDS = 1.5;
+  const MIN_FREEZE_SECONDS = 0.3;
   const video = document.querySelector("video");
   const context = new OffscreenCanvas(STAMP_BIT_COUNT * 8, 16).getContext("2d", { willReadFrequently: true });
   const newMeasurement = () => ({
     playedSeconds: 0,
     frameCount: 0,
     longestFreezeSeconds: 0,
+    frozenSeconds: 0,
     stallCount: 0,
     latencySeconds: 0,
     heights: [],
@@ -45,6 +47,7 @@
       // A busy page misses the callbacks of frames that were presented all the same.
       const seconds = (frame.presentationTime - previous.presentationTime) / 1000 - (played * (count - 1)) / count;
       measurement.longestFreezeSeconds = Math.max(measurement.longestFreezeSeconds, seconds);
+      measurement.frozenSeconds += seconds > MIN_FREEZE_SECONDS ? seconds : 0;
     }
     measurement.playedSeconds += played;
     measurement.frameCount += count;
