@@ -35,6 +35,10 @@ const (
 	// An HLS viewer's playlist, response heads and acknowledgements for one segment, and for one part.
 	hlsSegmentOverhead = 1100
 	hlsPartOverhead    = 2400
+	// A Low-Latency playlist has about 400 bytes in gzip.
+	hlsCompressedPartOverhead = 1200
+	// hlsPartRate is the most parts in a second of a playlist, whatever chunks the broadcaster sends.
+	hlsPartRate = 6
 )
 
 // AckCost is the wire size of a bare TCP acknowledgement.
@@ -60,16 +64,29 @@ func ComputeViewerCost(bitrate uint64, hasParts bool) float64 {
 	return computeCost(bitrate, 1, wire.SegmentOverhead)
 }
 
+// HLSMode is what an HLS viewer requests.
+type HLSMode uint8
+
+// A viewer of parts reloads its playlist for each, so their encoding matters.
+const (
+	HLSSegments HLSMode = iota
+	HLSParts
+	HLSPartsWithGzip
+)
+
 // ComputeHLSViewerCost returns the egress of an HLS viewer of a rendition with bitrate.
-func ComputeHLSViewerCost(bitrate uint64, hasParts bool) float64 {
-	if hasParts {
-		return computeCost(bitrate, segment.NominalPartRate, hlsPartOverhead)
+func ComputeHLSViewerCost(bitrate uint64, mode HLSMode) float64 {
+	switch mode {
+	case HLSParts:
+		return computeCost(bitrate, hlsPartRate, hlsPartOverhead)
+	case HLSPartsWithGzip:
+		return computeCost(bitrate, hlsPartRate, hlsCompressedPartOverhead)
 	}
 	return computeCost(bitrate, 1, hlsSegmentOverhead)
 }
 
 // ComputeHLSPlaylistCost returns the egress of an HLS viewer's playlists alone. They name another relay or a CDN, which doubles their size.
-func ComputeHLSPlaylistCost(hasParts bool) float64 { return 1.5 * ComputeHLSViewerCost(0, hasParts) }
+func ComputeHLSPlaylistCost(mode HLSMode) float64 { return 1.5 * ComputeHLSViewerCost(0, mode) }
 
 // ComputeSubscriptionCost returns the egress of another relay's subscription to a rendition with bitrate.
 func ComputeSubscriptionCost(bitrate uint64, hasParts bool) float64 {

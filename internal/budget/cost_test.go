@@ -12,7 +12,9 @@ func TestCostsCountFramesRecordsAndPackets(t *testing.T) {
 	for name, test := range map[string]struct{ actual, expected float64 }{
 		"viewer":          {ComputeViewerCost(160_000, false), 20_000 + 31 + 2*22 + 14*66},
 		"viewer of parts": {ComputeViewerCost(160_000, true), 10 * (2000 + 32 + 22 + 2*66)},
-		"HLS viewer":      {ComputeHLSViewerCost(160_000, false), 20_000 + 1100 + 2*22 + 15*66},
+		"HLS viewer":      {ComputeHLSViewerCost(160_000, HLSSegments), 20_000 + 1100 + 2*22 + 15*66},
+		"HLS parts":       {ComputeHLSViewerCost(48_000, HLSParts), 6 * (1000 + 2400 + 22 + 3*66)},
+		"HLS parts, gzip": {ComputeHLSViewerCost(48_000, HLSPartsWithGzip), 6 * (1000 + 1200 + 22 + 2*66)},
 		"subscription":    {ComputeSubscriptionCost(8000, false), 1000 + 56 + 22 + 66},
 		"ingest":          {ComputeIngestCost(broadcast), ingestCost},
 		"gateway":         {ComputeGatewayCost(broadcast), 2*(ingestCost+66) + ingestCost/2896.0*66 + 3*82},

@@ -33,6 +33,9 @@ func (r *Request) IsRead() bool {
 	return r.contentLength == 0 && (r.Method == http.MethodGet || r.Method == http.MethodHead)
 }
 
+// AcceptsGzip reports whether a Response with IsCompressible would be compressed for r.
+func (r *Request) AcceptsGzip() bool { return r.acceptsGzip }
+
 // GetField returns the first value of the header field called name, or "".
 func (r *Request) GetField(name string) string { return findField(r.Fields, name) }
 

@@ -111,7 +111,7 @@ func (s *Server) reserveForCDN(current *session) (isCovered bool) {
 	if broadcast := current.feed.getBroadcast(); broadcast != nil {
 		for index, rendition := range broadcast.Renditions {
 			if current.feed.stores[index].Load() != nil {
-				cost.Rate += budget.ComputeHLSViewerCost(rendition.Bitrate, false)
+				cost.Rate += budget.ComputeHLSViewerCost(rendition.Bitrate, budget.HLSSegments)
 				cost.WriteRate += current.claim.getRequestRate()
 			}
 		}

@@ -19,6 +19,7 @@ type claim struct {
 	canFailOver        bool   // the player is taken to switch to a redundant variant after an error
 	quirk              playlist.Quirk
 	hasParts           bool // Low-Latency HLS
+	acceptsGzip        bool // when it joined
 	isOverflow         bool // it was sent to the CDN, and returns only as a newcomer would be admitted
 	issuedAt           time.Time
 }
@@ -30,6 +31,7 @@ const (
 	claimFailOverBit    = 1 << 8
 	claimPartsBit       = 1 << 9
 	claimOverflowBit    = 1 << 10
+	claimGzipBit        = 1 << 11
 	claimQuirkShift     = 12
 	claimQuirkMask      = 0xf
 	claimHashShift      = 16
@@ -45,6 +47,7 @@ func (c claim) signTicket(keys *auth.Keys, stream string) string {
 	}
 	setBit(claimFailOverBit, c.canFailOver)
 	setBit(claimPartsBit, c.hasParts)
+	setBit(claimGzipBit, c.acceptsGzip)
 	setBit(claimOverflowBit, c.isOverflow)
 	return keys.SignTicket(auth.Ticket{Kind: auth.TicketHLS, NotBefore: c.issuedAt, Session: value}, stream)
 }
@@ -60,6 +63,7 @@ func verifyClaim(keys *auth.Keys, encoded, stream string, now time.Time) (claim,
 		granted: int(value & claimRenditionMask), requested: int(value >> claimRequestedShift & claimRenditionMask),
 		quirk:       playlist.Quirk(value >> claimQuirkShift & claimQuirkMask),
 		canFailOver: value&claimFailOverBit != 0, hasParts: value&claimPartsBit != 0, isOverflow: value&claimOverflowBit != 0, issuedAt: ticket.NotBefore,
+		acceptsGzip: value&claimGzipBit != 0,
 	}, err
 }
 

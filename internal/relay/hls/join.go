@@ -68,7 +68,7 @@ func (s *Server) parseJoin(x *delivery.Exchange, stream, rawQuery string) (j *jo
 		j.Token = token
 	}
 	j.Parts, j.CDN = false, wire.CDNAccepted
-	j.claim = claim{hasParts: latency == "low", issuedAt: s.Now()}
+	j.claim = claim{hasParts: latency == "low", acceptsGzip: x.AcceptsGzip(), issuedAt: s.Now()}
 	j.claim.canFailOver, j.claim.quirk = identifyPlayer(&x.Request)
 	j.keepsTicket = j.Ticket != "" || j.query.Get("steering") == "1"
 	return j, nil

@@ -136,7 +136,7 @@ func (s *session) computePlaylistCost(isListing bool) ledger.Cost {
 		return ledger.Cost{}
 	}
 	p := s.placement.Load()
-	cost := ledger.Cost{Rate: budget.ComputeHLSPlaylistCost(s.claim.hasParts), WriteRate: s.claim.getRequestRate() / 2}
+	cost := ledger.Cost{Rate: budget.ComputeHLSPlaylistCost(s.claim.getMode()), WriteRate: s.claim.getRequestRate() / 2}
 	if p.node != nil && p.Ceiling < s.claim.requested {
 		cost.Deficit = s.getCost(s.claim.requested) - s.getCost(p.Ceiling)
 	}

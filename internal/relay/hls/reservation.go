@@ -30,11 +30,21 @@ func (c claim) getRequestRate() float64 {
 	return 2
 }
 
+func (c claim) getMode() budget.HLSMode {
+	switch {
+	case !c.hasParts:
+		return budget.HLSSegments
+	case c.acceptsGzip:
+		return budget.HLSPartsWithGzip
+	}
+	return budget.HLSParts
+}
+
 // price is edge.Join.Price.
 func (c claim) price(renditions []segment.Rendition) (ledger.Cost, []float64) {
 	rates := make([]float64, len(renditions))
 	for index, rendition := range renditions {
-		rates[index] = budget.ComputeHLSViewerCost(rendition.Bitrate, c.hasParts)
+		rates[index] = budget.ComputeHLSViewerCost(rendition.Bitrate, c.getMode())
 	}
 	return ledger.Cost{Kind: ledger.KindHLS, WriteRate: c.getRequestRate()}, rates
 }
@@ -102,7 +112,7 @@ func (s *session) getCost(variantIndex int) float64 {
 
 // placeSession sets a placement, and the budget that goes with it.
 func (s *Server) placeSession(current *session, next placement) {
-	rate := 4 * budget.ComputeHLSPlaylistCost(current.claim.hasParts) // several variants' playlists
+	rate := 4 * budget.ComputeHLSPlaylistCost(current.claim.getMode()) // several variants' playlists
 	if next.isReserved || current.cdn != nil {
 		rate = max(rate, budgetFactor*current.entry.Rate)
 	}
