@@ -18,8 +18,9 @@ the only long step. With that one in batches, the benchmark found the others:
 
 A set of changed streams was considered for `PlanShows`. When both origins fail, all streams change at once, so it would need batches as well.
 
-With the 800 agents on the replica's cores, 6 to 11 of 180,000 holds still exceeded 10 ms, and even a step of a few lookups took 4 ms:
-the replica was preempted. The benchmark therefore runs it as a process with its own cores.
+After that, 6 to 11 of 180,000 holds still exceeded 10 ms. Even a step of a few lookups took 4 ms, so the guess was preemption by the 800 agents, and
+the replica got a process and cores of its own. 1 to 7 remained. The thread's CPU time showed that about half were real: when 300 edges expired together, each small
+report was subtracted at once, for 10 to 13 ms in all. They now wait for the batches too.
 
 ## Deletions
 

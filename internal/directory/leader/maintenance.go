@@ -79,6 +79,7 @@ func (t *Tracker) PlanMaintenance(replicated *state.State, now time.Duration) st
 	maintenance.Moves = t.planMoves(replicated, input, now)
 	t.settled = maintenance.IsEmpty()
 	maintenance.ErasedVersion = t.planPruning(replicated, nodes)
+	t.sumBatch()
 	t.indexLoads(nodes, now)
 	maintenance.IdleStreams = t.listIdleStreams(replicated, now)
 	return maintenance

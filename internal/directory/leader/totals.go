@@ -25,18 +25,15 @@ func SortReports(streams []topology.StreamReport) {
 	}
 }
 
-// replaceStreams sums a small report at once, and leaves the rest to SumReports.
+// replaceStreams leaves the totals to sumBatch.
 func (t *Tracker) replaceStreams(session *Session, streams []topology.StreamReport) {
 	SortReports(streams)
 	isOrigin := session.node.Role == topology.RoleOrigin
 	t.reportChanges = append(t.reportChanges, reportChange{streams, session.streams, isOrigin})
 	session.streams = streams
-	if len(t.reportChanges) == 1 {
-		t.sumBatch()
-	}
 }
 
-// SumReports brings the totals up to date. Call it after AnswerHeartbeat and PlanMaintenance.
+// SumReports brings the totals up to date. Call it after AnswerHeartbeat and PlanMaintenance, which sum one batch.
 func (t *Tracker) SumReports() {
 	for len(t.reportChanges) > 0 {
 		scan.Yield(t.Lock)

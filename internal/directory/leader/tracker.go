@@ -130,6 +130,7 @@ func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topo
 	if hasStreams {
 		t.replaceStreams(session, report.Streams)
 		session.endedEpochs, session.hasStreams = report.EndedEpochs, true
+		t.sumBatch()
 		session.LastStreams = report.Streams
 	}
 	report.Streams, report.Events = nil, nil
