@@ -20,7 +20,8 @@ A set of changed streams was considered for `PlanShows`. When both origins fail,
 
 After that, 6 to 11 of 180,000 holds still exceeded 10 ms. Even a step of a few lookups took 4 ms, so the guess was preemption by the 800 agents, and
 the replica got a process and cores of its own. 1 to 7 remained. The thread's CPU time showed that about half were real: when 300 edges expired together, each small
-report was subtracted at once, for 10 to 13 ms in all. They now wait for the batches too.
+report was subtracted at once, for 10 to 13 ms in all. They now wait for the batches too. What is left is 0 to 5 holds over 10 ms in
+seven runs, of up to 20 ms. The longest step used 8.2 ms of CPU; the others were descheduled while they held the mutex.
 
 ## Deletions
 
