@@ -44,7 +44,7 @@ type testCluster struct {
 
 // startOverflow returns a cluster that is full and needs tokens, with smallAudience viewers at its CDN.
 func startOverflow(t *testing.T) *testCluster {
-	const linkMbps = 12
+	const linkMbps, viewerCount = 12, 25 // the links carry fewer
 	c := &testCluster{Cluster: harness.StartCluster(t, 2, func(options *cluster.Options) {
 		options.Scenario.Topology.Edges.Mbps, options.Scenario.Topology.Central.Mbps = []float64{linkMbps}, linkMbps
 	})}
@@ -59,17 +59,16 @@ func startOverflow(t *testing.T) *testCluster {
 	requireNoError(t, err)
 	c.audience = newAudience(t, edgeURLs[0]+"/v1/streams/"+stream, token, c.cdn.URL)
 
-	// Viewers that are queued leave, so that any later queue is the CDN's audience.
-	isFull := func() bool {
+	queueContext, leaveQueue := context.WithCancel(t.Context())
+	defer leaveQueue()
+	for range viewerCount {
+		startViewer(t, queueContext, client.ViewerOptions{Entries: edgeURLs, Stream: stream, Token: token})
+	}
+	testutil.WaitUntil(t, "the cluster is full", func() bool {
 		nodes, err := c.Admin.ListNodes(t.Context())
 		return err == nil && !slices.ContainsFunc(nodes, hasCapacity)
-	}
-	for deadline := time.Now().Add(harness.WaitTimeout); !isFull(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the cluster did not fill")
-		}
-		joinUnlessQueued(t, client.ViewerOptions{Entries: edgeURLs, Stream: stream, Token: token})
-	}
+	})
+	leaveQueue() // so that any later queue is the CDN's audience
 	testutil.WaitUntil(t, "nobody is queued", func() bool { return c.countQueued(t) == 0 })
 	if _, err := c.audience.fetch(c.audience.streamURL+"/index.m3u8", http.StatusUnauthorized); err != nil {
 		t.Errorf("without a token: %v", err)
@@ -79,25 +78,24 @@ func startOverflow(t *testing.T) *testCluster {
 }
 
 func hasCapacity(node admin.Node) bool {
-	const viewerRate = 1_600_000 / 8 // the clip's declared bitrate
+	const viewerRate = 220_000 // of the clip's declared bitrate, on the wire
 	report := node.LastReport
 	return scenario.Tier(node.Tier).IsRelay() && (report == nil || report.Limit-report.Reserved > viewerRate)
 }
 
-// joinUnlessQueued adds a viewer that stays until the test ends, if a relay admits it at once.
-func joinUnlessQueued(t *testing.T, options client.ViewerOptions) {
+// startViewer adds a viewer that stays until the test ends, unless queueContext ends before it is admitted.
+func startViewer(t *testing.T, queueContext context.Context, options client.ViewerOptions) {
 	viewer, err := client.NewViewer(options)
 	requireNoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), harness.WaitTimeout)
-	defer cancel()
-	if event, err := viewer.ReadEvent(ctx); err != nil || event.Kind != client.ViewerConnected {
-		viewer.Close()
-		return
-	}
 	go func() {
 		defer viewer.Close()
-		for err == nil {
-			_, err = viewer.ReadEvent(t.Context())
+		for ctx := queueContext; ; {
+			event, err := viewer.ReadEvent(ctx)
+			if err != nil {
+				return
+			} else if event.Kind == client.ViewerConnected {
+				ctx = t.Context()
+			}
 		}
 	}()
 }
