@@ -17,6 +17,7 @@ import (
 func TestStreamHealthExplainsSellers(t *testing.T) {
 	f := startFixture(t, 1)
 	encoder, publisher := f.startEncoder("camera", f.signPublishToken("camera")), f.startPublisher("shop")
+	f.page.setInput("stream-search", "camera")
 	f.page.waitForText("stream", `camera live(?s).*Gateway\s+central-1\s+Bitrate\s+[3-6]\d\d kbit/s\s+Frames/s\s+25\s+Keyframe interval\s+2 s`)
 	f.waitForEvent("shop", `Bitrate +(9\d|10\d) kbit/s`)
 
