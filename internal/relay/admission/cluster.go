@@ -181,6 +181,7 @@ func (c *Controller) setLoads(loads *topology.Loads) {
 	if loads.UpgradedBefore.After(k.upgradedBefore) {
 		k.upgradedBefore = loads.UpgradedBefore
 	}
+	c.queue.reportedRates = [...]float64{c.queue.reportedRates[1], c.queue.reportedRates[2], c.queue.total.rate}
 	senders := k.countSenders(loads)
 	c.fillPools(loads, senders)
 	c.setBudgets(loads, senders)

@@ -45,6 +45,8 @@ type queue struct {
 	// arrivals is the smoothed cost per second of punctual requests, by how long they have waited.
 	arrivals      [waitBucketCount]float64
 	minimumBucket int
+	// reportedRates holds total.rate as of the latest hints, oldest first. That one is as old as the reports in the latest.
+	reportedRates [3]float64
 	// Queued clients get servedRate per second, of which served is since the latest tick.
 	servedRate, served float64
 
@@ -95,9 +97,9 @@ func (q *queue) advance(now time.Time, elapsed time.Duration) {
 // drawQueueTarget returns another relay for a client to wait at, or nil. A relay keeps the clients whose retries it can
 // afford, or else its share of the cluster's queue.
 func (c *Controller) drawQueueTarget() *peer {
-	total := &c.queue.total
-	isAffordable := float64(total.viewerCount) < c.getRefusalRate()*affordableHint.Seconds()
-	if isAffordable || total.rate < maxQueueImbalance*c.cluster.queuedRatePerRelay {
+	isAffordable := float64(c.queue.total.viewerCount) < c.getRefusalRate()*affordableHint.Seconds()
+	// In a surge every queue is longer than the cluster's mean was a hint ago, so this compares the two at one age.
+	if isAffordable || c.queue.reportedRates[0] <= maxQueueImbalance*c.cluster.queuedRatePerRelay {
 		return nil
 	}
 	return c.cluster.fallbacks.draw(c.random)

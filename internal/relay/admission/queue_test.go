@@ -38,7 +38,26 @@ func TestQueueOfOneRelaySpreadsOverTheCluster(t *testing.T) {
 		}
 		c.tick()
 	}
-	if count := c.relays["edge-0"].queue.total.viewerCount; count == 0 || count > queuedCount/6 {
-		t.Fatalf("the entry relay holds %d of %d clients, expected about a twelfth", count, queuedCount)
+	if count := c.relays["edge-0"].queue.total.viewerCount; count == 0 || count > queuedCount/2 {
+		t.Fatalf("the entry relay holds %d of %d clients, expected only those of the first hints", count, queuedCount)
+	}
+}
+
+func TestEvenSurgeWaitsWhereItArrives(t *testing.T) {
+	c := newTestCluster(12, 1)
+	c.fill()
+	for range 80 {
+		c.tick()
+	}
+	for range 8 {
+		for id := range c.relays {
+			for range 100 {
+				request := ViewerRequest{Client: Client{Stream: "star"}, Rates: testRates, Requested: 2}
+				if lastID, decision := c.join(id, request); lastID != id && decision.Action == Queue {
+					t.Fatalf("a client of %s was sent to wait at %s, whose queue is as long", id, lastID)
+				}
+			}
+		}
+		c.tick()
 	}
 }

@@ -130,8 +130,10 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 	if request.CanOverflow {
 		return Decision{Action: Queue, RetryAfter: minRetryAfter}
 	}
-	// A stock HLS player always returns to the address that it was given.
-	if mayRedirect && request.Cost.Kind == ledger.KindViewer {
+	// Waiting elsewhere costs a second connection, so only a first attempt does. A stock HLS player always returns to the
+	// address that it was given.
+	isFirstAttempt := request.Hops == 0 && request.Waited == 0
+	if mayRedirect && isFirstAttempt && request.Cost.Kind == ledger.KindViewer {
 		if target := c.drawQueueTarget(); target != nil {
 			return Decision{Action: Redirect, URL: target.PublicURL}
 		}
