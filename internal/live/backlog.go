@@ -33,7 +33,8 @@ type flow struct {
 	queuedSize  int
 	priority    float64 // see ComputePriority
 	audience    int
-	trimCount   int // segments dropped, the latest at trimmedAt
+	trimCount   int  // segments dropped, the latest at trimmedAt
+	hasLead     bool // of protectionLead
 	trimmedAt   time.Time
 	newest      segment.Sequence
 }
@@ -50,7 +51,14 @@ type outgoing struct {
 	serial          uint64
 }
 
-// outgoingHeap implements heap.Interface, with the earliest dueAt first.
+func (o *outgoing) getTurn() time.Time {
+	if o.flow.hasLead {
+		return o.dueAt.Add(-protectionLead)
+	}
+	return o.dueAt
+}
+
+// outgoingHeap implements heap.Interface, with the earliest getTurn first.
 type outgoingHeap []*outgoing
 
 func (h outgoingHeap) Len() int       { return len(h) }
@@ -58,7 +66,7 @@ func (h outgoingHeap) Swap(i, j int)  { h[i], h[j] = h[j], h[i] }
 func (h *outgoingHeap) Push(item any) { *h = append(*h, item.(*outgoing)) }
 
 func (h outgoingHeap) Less(i, j int) bool {
-	if order := h[i].dueAt.Compare(h[j].dueAt); order != 0 {
+	if order := h[i].getTurn().Compare(h[j].getTurn()); order != 0 {
 		return order < 0
 	}
 	return h[i].serial < h[j].serial
@@ -118,9 +126,7 @@ func (b *backlog) sendDelivery(f *flow, entry *Entry, firstPart, audience int, r
 	}
 	priority := ComputePriority(audience, rate)
 	lead := time.Duration(math.Log2(priority*float64(audience*audience)) * float64(leadPerDoubling))
-	if f.isProtected(now) {
-		lead += protectionLead
-	}
+	b.updateLeadLocked(f, now)
 	f.priority, f.audience = priority, audience
 	b.pushLocked(&outgoing{
 		flow: f, entry: entry, firstPart: firstPart, size: len(entry.Payload) - entry.GetStart(firstPart).Size,
@@ -154,7 +160,7 @@ func (b *backlog) pushLocked(frame *outgoing) {
 	}
 	f.lastDueAt = frame.dueAt
 	if len(b.frames) == 0 {
-		b.drain = drainMeter{}
+		b.drain = drainMeter{startedAt: frame.queuedAt, refilledAt: frame.queuedAt, stalledAt: b.drain.stalledAt}
 	}
 	f.queuedCount++
 	f.queuedSize += frame.size
@@ -181,6 +187,9 @@ func (b *backlog) Refill() {
 		return
 	}
 	now := b.now()
+	if b.drain.recordRefill(now) {
+		return
+	}
 	if b.isTrimDueLocked(now) {
 		b.trimLocked(now)
 	}
@@ -193,6 +202,7 @@ func (b *backlog) Refill() {
 			b.link.Send(wire.StreamStatus{ID: f.id, Status: *frame.status})
 		case frame.isExpired(now):
 			f.recordLoss(now)
+			b.updateLeadLocked(f, now)
 		default:
 			b.drain.sentSize += frame.size
 			b.writeDeliveryLocked(f, frame.entry, frame.firstPart, true, now)

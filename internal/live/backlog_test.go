@@ -69,6 +69,9 @@ func (l *limitedLink) run(duration time.Duration, factor float64) {
 		}
 		if len(l.queue) == 0 {
 			l.credit = 0
+			if factor > 0 {
+				l.Refill() // as after a heartbeat
+			}
 		}
 	}
 }
@@ -190,5 +193,16 @@ func TestEdgeFencesNobody(t *testing.T) {
 	subscribe(topology.TierEdge, 1<<40)
 	if slot := server.Fence(topology.Slot{ID: "7.0"}); slot.Token != 5 || server.GetLoad().Subscriptions != 2 {
 		t.Errorf("the slot is %+v with %d subscriptions, expected token 5 and 2", slot, server.GetLoad().Subscriptions)
+	}
+}
+
+func TestBacklogWaitsAfterAStall(t *testing.T) {
+	l := newLimitedLink(10)
+	l.run(1500*time.Millisecond, 0)
+	if l.run(holdAfterStall, 10); len(l.frames) == 0 {
+		t.Error("the backlog was sent within holdAfterStall")
+	}
+	if l.run(holdAfterStall+2*testStep, 10); len(l.frames) != 0 {
+		t.Errorf("%d frames are left after holdAfterStall", len(l.frames))
 	}
 }

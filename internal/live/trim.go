@@ -17,6 +17,10 @@ const (
 	// The link's rate is measured over drainWindow, and is slow below minDrainFactor times that of its subscriptions.
 	drainWindow    = 300 * time.Millisecond
 	minDrainFactor = 1.5
+	// After a cut, all links retransmit within holdAfterStall. One that finds the shared queue full of another's
+	// backlog waits a second more, so the backlog waits instead, at most once in stallMemory.
+	holdAfterStall = 200 * time.Millisecond
+	stallMemory    = 5 * time.Second
 	// On a slow link, a backlog is trimmed to trimmedBacklog once it exceeds maxBacklog, or has exceeded
 	// standingBacklog for maxStandingTime.
 	maxBacklog      = 1200 * time.Millisecond
@@ -25,7 +29,7 @@ const (
 	trimmedBacklog  = 200 * time.Millisecond
 	// A flow that has lost maxTrimCount segments is not trimmed for trimMemory, and goes ahead by protectionLead.
 	// The cost of one fault is thus spread over many streams.
-	protectionLead = time.Second
+	protectionLead = 2 * time.Second
 	maxTrimCount   = 2
 	trimMemory     = 8 * time.Second
 	// A flow's second loss is a segment of minRepeatedTrimAge, since the one in the socket may arrive late too.
@@ -37,6 +41,7 @@ const (
 // drainMeter measures a link that has a backlog.
 type drainMeter struct {
 	startedAt, refilledAt time.Time
+	stalledAt             time.Time
 	sentSize              int
 	standingSince         time.Time // zero while the backlog is small
 }
@@ -63,18 +68,35 @@ func (f *flow) hasLost(now time.Time) bool { return now.Sub(f.trimmedAt) <= trim
 
 func (f *flow) isProtected(now time.Time) bool { return f.trimCount >= maxTrimCount && f.hasLost(now) }
 
+// updateLeadLocked moves the frames that f has queued when its protection begins or ends.
+func (b *backlog) updateLeadLocked(f *flow, now time.Time) {
+	if isProtected := f.isProtected(now); isProtected != f.hasLead {
+		if f.hasLead = isProtected; f.queuedCount > 0 {
+			heap.Init(&b.frames)
+		}
+	}
+}
+
 // convertToSize returns the bytes of duration of all the link's subscriptions.
 func (b *backlog) convertToSize(duration time.Duration) int {
 	return int(float64(b.rate.Load()) * duration.Seconds())
 }
 
-// isTrimDueLocked is called whenever the link has written. A stall says nothing of the link's rate afterwards.
-func (b *backlog) isTrimDueLocked(now time.Time) bool {
-	m := &b.drain
+// recordRefill is called whenever the link has written, and reports whether media must still wait after a stall.
+// A stall says nothing of the link's rate afterwards.
+func (m *drainMeter) recordRefill(now time.Time) (isHeld bool) {
 	if now.Sub(m.refilledAt) > timing.LinkStalenessLimit {
 		m.startedAt, m.sentSize = now, 0
+		if now.Sub(m.stalledAt) > stallMemory {
+			m.startedAt, m.stalledAt = now.Add(holdAfterStall), now
+		}
 	}
 	m.refilledAt = now
+	return now.Before(m.startedAt)
+}
+
+func (b *backlog) isTrimDueLocked(now time.Time) bool {
+	m := &b.drain
 	if b.size <= b.convertToSize(standingBacklog) {
 		m.standingSince = time.Time{}
 	} else if m.standingSince.IsZero() {
@@ -125,9 +147,8 @@ func (b *backlog) trimLocked(now time.Time) {
 		isDropped := f.isClosed || frame.entry.Sequence <= droppedThrough
 		if isDropped {
 			b.releaseLocked(frame)
-		} else if droppedThrough != 0 && f.isProtected(now) {
-			frame.dueAt = frame.dueAt.Add(-protectionLead)
 		}
+		f.hasLead = f.isProtected(now)
 		return isDropped
 	})
 	heap.Init(&b.frames)

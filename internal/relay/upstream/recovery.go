@@ -88,7 +88,7 @@ func (r *recovery) judgeParents(parents *parentTally, now time.Time) {
 	if parents.count > 0 && parents.silentCount == parents.count {
 		r.cutAt = now
 	}
-	if parents.areMany(parents.staleCount) {
+	if 2*parents.staleCount >= parents.count {
 		r.manyStaleAt = now
 	}
 	if parents.areMany(parents.lateCount) {
@@ -110,7 +110,7 @@ func (r *recovery) explainsLag(late *Source) bool {
 	return r.isCongested && late.peer.Silence < maxQueueingGap || r.isSlowed && late.lag < slowedLagLimit
 }
 
-// isStraggler reports whether late is far behind nearly all parents, as when TCP has lost retransmissions after a cut.
+// isStraggler reports whether late is far behind the other parents, as when TCP has lost retransmissions after a cut.
 // That is a single failure, so its streams move and catch up without the budget.
 func (r *recovery) isStraggler(late *Source, now time.Time) bool {
 	return late.peer.Staleness >= stragglerStaleness && now.Sub(r.manyStaleAt) >= stragglerDelay ||

@@ -150,7 +150,7 @@ func TestBudgetLimitsRecoveryToATenthOnlyWhileItApplies(t *testing.T) {
 }
 
 func TestOnlyASilentParentAmongHeardOnesIsAStraggler(t *testing.T) {
-	for silentCount, expected := range map[int]bool{1: true, 2: true, 3: false, 8: false} {
+	for silentCount, expected := range map[int]bool{1: true, 3: true, 4: false, 8: false} {
 		var sources []*Source
 		for index := range 8 {
 			source := &Source{Node: topology.Node{Role: topology.RoleRelay, Tier: topology.TierCentral}}
