@@ -25,7 +25,6 @@ const (
 	slowedLagLimit = 2 * timing.LinkStalenessLimit
 	// TCP's third retransmission comes after 1.4 s, and its fourth only after 3 s.
 	stragglerStaleness = 1800 * time.Millisecond
-	stragglerLag       = 1200 * time.Millisecond
 	stragglerDelay     = 200 * time.Millisecond
 	// For drainTime after congestion, a link may still be full with the rest of its backlog.
 	drainTime = 2 * timing.SteadyTime
@@ -42,10 +41,10 @@ type recovery struct {
 	// isSlowed: at least half of the sources show a queue, as they do just before the relay is congested.
 	isSlowed bool
 	// isUnsteady: the relay is congested, or has no punctual source, or had no healthy one within timing.SteadyTime.
-	isUnsteady              bool
-	isolatedAt              time.Time
-	manyStaleAt, manyLateAt time.Time // see isStraggler
-	cutAt                   time.Time // when no parent was last heard
+	isUnsteady  bool
+	isolatedAt  time.Time
+	manyStaleAt time.Time // see isStraggler
+	cutAt       time.Time // when no parent was last heard
 	// hasLostOneParent: a parent's link has closed, and nearly all others are healthy. Its streams catch up for free.
 	hasLostOneParent bool
 	hasStarted       bool      // some source has been healthy
@@ -91,9 +90,6 @@ func (r *recovery) judgeParents(parents *parentTally, now time.Time) {
 	if 2*parents.staleCount >= parents.count {
 		r.manyStaleAt = now
 	}
-	if parents.areMany(parents.lateCount) {
-		r.manyLateAt = now
-	}
 	r.hasLostOneParent = parents.isAnyClosed && !parents.areMany(parents.lateCount) && now.Sub(r.cutAt) >= drainTime
 }
 
@@ -110,11 +106,11 @@ func (r *recovery) explainsLag(late *Source) bool {
 	return r.isCongested && late.peer.Silence < maxQueueingGap || r.isSlowed && late.lag < slowedLagLimit
 }
 
-// isStraggler reports whether late is far behind the other parents, as when TCP has lost retransmissions after a cut.
+// isStraggler reports whether late is far behind the other parents after a cut, as when TCP has lost retransmissions.
 // That is a single failure, so its streams move and catch up without the budget.
 func (r *recovery) isStraggler(late *Source, now time.Time) bool {
-	return late.peer.Staleness >= stragglerStaleness && now.Sub(r.manyStaleAt) >= stragglerDelay ||
-		late.lag >= stragglerLag && now.Sub(r.manyLateAt) >= stragglerDelay
+	isAfterCut := now.Sub(r.cutAt) < timing.SteadyTime
+	return isAfterCut && late.peer.Staleness >= stragglerStaleness && now.Sub(r.manyStaleAt) >= stragglerDelay
 }
 
 func (r *recovery) hasBalance() bool { return r.balance >= 0 }

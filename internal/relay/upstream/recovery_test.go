@@ -160,6 +160,7 @@ func TestOnlyASilentParentAmongHeardOnesIsAStraggler(t *testing.T) {
 			sources = append(sources, source)
 		}
 		r, now := new(recovery), time.Unix(1000, 0)
+		r.cutAt = now.Add(-time.Second)
 		if r.update(sources, 0, now); r.isStraggler(sources[0], now) != expected {
 			t.Errorf("%d of 8 parents are silent, and isStraggler is %v", silentCount, !expected)
 		}
