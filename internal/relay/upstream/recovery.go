@@ -44,6 +44,7 @@ type recovery struct {
 	isUnsteady  bool
 	isolatedAt  time.Time
 	manyStaleAt time.Time // see isStraggler
+	manyLateAt  time.Time // see explainsLag
 	cutAt       time.Time // when no parent was last heard
 	// hasLostOneParent: a parent's link has closed, and nearly all others are healthy. Its streams catch up for free.
 	hasLostOneParent bool
@@ -90,6 +91,9 @@ func (r *recovery) judgeParents(parents *parentTally, now time.Time) {
 	if 2*parents.staleCount >= parents.count {
 		r.manyStaleAt = now
 	}
+	if parents.areMany(parents.lateCount) {
+		r.manyLateAt = now
+	}
 	r.hasLostOneParent = parents.isAnyClosed && !parents.areMany(parents.lateCount) && now.Sub(r.cutAt) >= drainTime
 }
 
@@ -102,7 +106,11 @@ func (r *recovery) isReturning(now time.Time) bool {
 
 // explainsLag reports whether late is probably behind the same queue as the other sources, so that a move would
 // gain nothing.
-func (r *recovery) explainsLag(late *Source) bool {
+// That is not so once nearly all parents have been healthy for maxQueueingGap.
+func (r *recovery) explainsLag(late *Source, now time.Time) bool {
+	if late.lag >= slowedLagLimit && now.Sub(r.manyLateAt) >= maxQueueingGap {
+		return false
+	}
 	return r.isCongested && late.peer.Silence < maxQueueingGap || r.isSlowed && late.lag < slowedLagLimit
 }
 

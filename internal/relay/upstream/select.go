@@ -122,7 +122,7 @@ func (r *Router) mayUse(current *route, candidate *Source, now time.Time) bool {
 	}
 	for _, p := range current.paths {
 		if current.isLateAt(p.source, now) &&
-			(!candidate.isBetterThan(p.source, now) || r.recovery.explainsLag(p.source)) {
+			(!candidate.isBetterThan(p.source, now) || r.recovery.explainsLag(p.source, now)) {
 			return false
 		}
 	}

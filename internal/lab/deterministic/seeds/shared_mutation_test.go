@@ -32,7 +32,7 @@ var sharedMutations = []mutation{
 			original: "return !r.isLimited || r.hasBalance()", replacement: "return true",
 		}),
 	combineEdits("shared_lag", budgetFailure,
-		returnEarly(upstreamPath+"recovery.go", "explainsLag(late *Source) bool", "false")),
+		returnEarly(upstreamPath+"recovery.go", "explainsLag(late *Source, now time.Time) bool", "false")),
 	combineEdits("viewer_moves", budgetFailure+"|session_dropped",
 		returnEarly(upstreamPath+"witness.go", "isFaultShared(now time.Time) bool", "false"),
 		returnEarly(upstreamPath+"state.go", "AcceptsResume(isMove bool) bool", "true")),
