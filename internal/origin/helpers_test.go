@@ -293,14 +293,21 @@ func (b testBroadcast) requireStored(index uint32) {
 	}
 }
 
-// storeSegments sends the indexes first to end-1, which must be new, and waits for their reports.
+// storeSegments sends the indexes first to end-1, and waits for one report of each. A segment that repair
+// has already copied is reported at once, and so ahead of earlier ones that wait for a commit.
 func (b testBroadcast) storeSegments(first, end uint32) {
 	b.shard.t.Helper()
+	isExpected := map[wire.Stored]bool{}
 	for index := first; index < end; index++ {
 		b.sendSegment(index)
+		isExpected[wire.Stored{ID: b.id, Index: index, Digest: makeSet(b.stream, b.epoch, index).ComputeDigest()}] = true
 	}
-	for index := first; index < end; index++ {
-		b.requireStored(index)
+	for len(isExpected) > 0 {
+		stored := receiveMessage[wire.Stored](b.testLink)
+		if !isExpected[stored] {
+			b.shard.t.Fatalf("received %+v, expected one report of each index from %d to %d", stored, first, end-1)
+		}
+		delete(isExpected, stored)
 	}
 }
 
