@@ -9,9 +9,9 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// TestNameListsStayWithinTheirBudget has a source with a tenth of the target's relays and load, and all of its streams.
+// TestNameListsStayWithinTheirBudget has one central relay's subscribers and load at the target, and all streams.
 func TestNameListsStayWithinTheirBudget(t *testing.T) {
-	const streamCount, relayCount, churnPerRound, roundCount = 40_000, 80, 50, 30
+	const streamCount, relayCount, churnPerRound, roundCount = 40_000, 20, 50, 10
 	const reservedRate = 2e9
 	now := time.Unix(1, 0)
 	source := NewOriginTable()

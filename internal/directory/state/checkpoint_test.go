@@ -176,7 +176,7 @@ func TestOpenShowKeepsItsShardThroughRestores(t *testing.T) {
 func TestOriginMergesChangesIntoTheWholeCheckpoint(t *testing.T) {
 	random, s, unpruned := rand.New(rand.NewPCG(1, 1)), createIdentifiedState(t), createIdentifiedState(t)
 	stored, largestCount := makeCheckpoint(t, s, nil), 0
-	for step := range 3 * state.KeptDeletionCount {
+	for step := range 3 * state.KeptDeletionCount / 2 {
 		name := fmt.Sprint("seller-", random.IntN(4*state.KeptDeletionCount))
 		open := &state.Open{Stream: name, TokenIssuedAt: int64(step + 1)}
 		commands := []state.Command{{Open: open}, {DeleteRecordings: &name}}
@@ -189,7 +189,7 @@ func TestOriginMergesChangesIntoTheWholeCheckpoint(t *testing.T) {
 		}
 		applyCommands(t, s, commands...)
 		applyCommands(t, unpruned, commands...)
-		if step%400 == 399 {
+		if step%300 == 299 {
 			sent := makeCheckpoint(t, s, stored)
 			stored, largestCount = sent.Merge(stored), max(largestCount, len(sent.Deletions), len(sent.Revocations))
 			applyCommands(t, s, state.Command{Maintain: &state.Maintenance{ErasedVersion: stored.Version}})

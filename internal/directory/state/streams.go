@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -94,9 +93,12 @@ func (s *State) endStream(end End) (uint32, error) {
 		s.Terminated[end.Stream] = Termination{Epoch: stream.Epoch, Revision: s.Revision}
 	}
 	if len(s.Terminated) > maxTerminationCount {
-		oldest := slices.MinFunc(slices.Collect(maps.Keys(s.Terminated)), func(a, b string) int {
-			return cmp.Compare(s.Terminated[a].Revision, s.Terminated[b].Revision)
-		})
+		oldest, oldestRevision := "", uint64(math.MaxUint64)
+		for name, termination := range s.Terminated {
+			if termination.Revision < oldestRevision {
+				oldest, oldestRevision = name, termination.Revision
+			}
+		}
 		delete(s.Terminated, oldest)
 		s.recordChange(change{kind: changedTermination, name: oldest})
 	}
