@@ -36,6 +36,8 @@ const BASE_URL = "https://session.invalid/";
 const START_DELAYS = { smooth: 2.5, realtime: 0.9, cdn: 3 };
 /** hls.js requests a part only after it has appended the previous one. */
 const PART_MARGIN_SECONDS = 0.2;
+/** With parts the buffer is short, and a slow link shows in only two or three reads of each. */
+const MAX_PART_DEFICIT_SECONDS = 0.21;
 const POLL_INTERVAL_MS = 50;
 const KEYFRAME_POLL_MS = 250;
 /** Playback stops about this far before the end of the buffer. */
@@ -191,9 +193,10 @@ export class LibraryPlayback {
    */
   async #loadMedia(variant, key, signal) {
     const { bitrate } = this.#session.variants[variant];
+    const maxDeficit = this.#last.isComplete ? undefined : MAX_PART_DEFICIT_SECONDS;
     /** @type {ReadListener} */
     const onRead = (size, waitSeconds) => {
-      if (this.#context.stepDown.recordRead(size, waitSeconds, bitrate)) {
+      if (this.#context.stepDown.recordRead(size, waitSeconds, bitrate, maxDeficit)) {
         this.#stepDown();
       }
     };
@@ -225,6 +228,7 @@ export class LibraryPlayback {
     try {
       const position = await prepare();
       this.#controller.signal.throwIfAborted();
+      this.#hls.levels[this.#variant].details = undefined; // an old playlist would misalign the new one
       this.#hls.loadLevel = this.#variant;
       this.#hls.startLoad(position);
     } catch {
@@ -269,17 +273,19 @@ export class LibraryPlayback {
     for (const key of [keyframe.initKey, formatSegmentKey(keyframe.number)]) {
       this.#preloaded.set(`/${this.#variant}/${key}`, await this.#loadMedia(this.#variant, key, signal));
     }
-    if (Math.abs(position - this.#endTime) > BUFFER_END_SECONDS / 2) {
-      const isPlaying = () => !video.paused && video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA;
-      while (isPlaying() && video.currentTime < this.#endTime - BUFFER_END_SECONDS && !signal.aborted) {
-        await sleep(POLL_INTERVAL_MS);
-      }
-      signal.throwIfAborted();
+    const isPlaying = () => !video.paused && video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA;
+    while (isPlaying() && video.currentTime < this.#endTime - BUFFER_END_SECONDS && !signal.aborted) {
+      await sleep(POLL_INTERVAL_MS);
+    }
+    signal.throwIfAborted();
+    if (keyframe.number === this.#last.number) {
       const { BUFFER_FLUSHING } = this.#context.library.Events;
       this.#hls.trigger(BUFFER_FLUSHING, { startOffset: position, endOffset: Infinity, type: null });
       this.#endTime = position;
-      video.currentTime = Math.max(position + SEEK_MARGIN_SECONDS, video.currentTime);
+      return Math.max(position + SEEK_MARGIN_SECONDS, video.currentTime);
     }
+    // Even if no segment is skipped: from the buffer's end, hls.js may load the previous segment again.
+    video.currentTime = position + SEEK_MARGIN_SECONDS;
     return video.currentTime;
   }
 
@@ -294,6 +300,9 @@ export class LibraryPlayback {
     const { start, duration } = part ?? frag;
     if (start < this.#endTime - duration / 2) {
       return; // a segment that was begun in parts
+    }
+    if (!part && frag.sn === this.#last.number) {
+      this.#pacer.handleOverlap(start);
     }
     this.#endTime = start + duration;
     this.#last = { number: frag.sn, start: frag.start, isComplete: !part };

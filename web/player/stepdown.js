@@ -44,8 +44,9 @@ export class StepDownPolicy {
    * @param {number} size in bytes
    * @param {number} waitSeconds
    * @param {number} declaredBitrate of the rendition
+   * @param {number} [maxDeficit] in seconds
    */
-  recordRead(size, waitSeconds, declaredBitrate) {
+  recordRead(size, waitSeconds, declaredBitrate, maxDeficit = MAX_DEFICIT_SECONDS) {
     if (declaredBitrate !== this.#declaredBitrate) {
       this.#declaredBitrate = declaredBitrate;
       this.#media = { size: (declaredBitrate / 8) * DECLARED_WEIGHT_SECONDS, duration: DECLARED_WEIGHT_SECONDS };
@@ -57,7 +58,7 @@ export class StepDownPolicy {
     shortage.deficit += Math.min(waitSeconds, MAX_WAIT_SECONDS) - (size * this.#media.duration) / this.#media.size;
     shortage.size += size;
     shortage.seconds += waitSeconds;
-    const isSlow = shortage.deficit > MAX_DEFICIT_SECONDS;
+    const isSlow = shortage.deficit > maxDeficit;
     if (isSlow) {
       this.lowerCeiling((USABLE_SHARE * 8 * shortage.size) / shortage.seconds);
     }
