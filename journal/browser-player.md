@@ -45,13 +45,20 @@ a dependent segment and then the one before it; Chromium kept only the first fra
 the next keyframe's segment while the old buffer plays, and seeks over the segments between. That also saves a download, at the cost of the skipped second. Only going forward froze `realtime` for 3.9 s when the link fell
 just after a keyframe, so a keyframe's segment that was begun in parts is loaded again instead.
 
-| After a fall from 10 Mbit/s to 600 kbit/s | On the lowest rendition after, s | Frozen in stills of over 0.7 s, s |
-| --- | --- | --- |
-| Native | 2 | 0 |
-| HLS | 2 | 0 |
-| HLS, `realtime` | 3 | 2.0 |
+Seconds of frozen picture after a fall from 10 Mbit/s to 600 kbit/s, over HTTP/2 with a queue of 64 KiB in the link. Each row adds one change; the cells are the ranges of 1 to 6 runs.
 
-Part of that 2.0 s was a seek to the very end of the buffer. A seek now stops 0.15 s short of it, and is skipped if that gains little.
+| Change | Native | HLS | HLS, `realtime` |
+| --- | --- | --- | --- |
+| The new rule, with hls.js left to find a keyframe | 8.9 | 3.0 | 11.2 |
+| First reads not counted; the player chooses the keyframe | 6.0 | 3.7 | Hung, waiting for a stalled buffer to play out |
+| No hedge for 2.5 s after a step down | 4.7 to 6.6 | 3.2 | 4.4 |
+| The relay discards an abandoned download; a begun segment is loaded again | 0 to 1.4 | 0.8 to 1.4 | 2.0 to 3.9 |
+| The seek follows the append; a lower threshold with parts | The same | 0.3 to 1.6 | 1.3 to 2.2 |
+
+Most of it was not in the player. Over HTTP/1.1 an abandoned request closes its socket. Over HTTP/2 the relay's kernel kept sending up to 512 KiB of the higher rendition, and the next answer waited over 2.5 s.
+A smaller bound on unsent bytes would cost every viewer more writes, so the relay closes the connection instead, and only at a reset with a large backlog.
+
+After a change of level hls.js looks up the buffer's end with no tolerance, and sometimes loaded the previous segment again, which froze a step up for 1 s. Every change now ends with a seek 0.1 s into the new segment.
 
 hls.js fetches parts one after another, so a round trip above a part's length can never keep up. Fetching them in parallel would keep about half a second of delay, but hides the
 link's rate from the rule above. The player takes whole segments instead, and had no freeze at 250 ms.

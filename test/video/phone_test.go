@@ -28,8 +28,8 @@ func testPlayerOnAPhonesLink(t *testing.T) {
 	startProcess(t, newFFmpeg("-stream_loop -1 "+formatCopy(path)+fmp4Output, c.formatPostURL(t, stream)))
 	c.waitForJoin(t, stream)
 
-	// Over HTTP/2 an abandoned download stays in the link's queue. The realtime mode has no buffer to cover that.
-	for kind, maxFrozenSeconds := range map[string]float64{"native": 3, "hls": 3, "hls-realtime": 4} {
+	const maxFrozenSeconds = 3
+	for _, kind := range []string{"native", "hls", "hls-realtime"} {
 		t.Run(kind+" falls to 600 kbit", func(t *testing.T) {
 			t.Parallel()
 			link := startViewerLink(t, 10e6, 40*time.Millisecond)
@@ -40,7 +40,7 @@ func testPlayerOnAPhonesLink(t *testing.T) {
 			m := browser.waitForPlayback(t, 14)
 			t.Logf("after the fall: %+v", m)
 			if m.FrozenSeconds > maxFrozenSeconds || m.Heights[0] != 180 || m.Heights[len(m.Heights)-1] != 90 {
-				t.Errorf("expected a step from the height 180 to 90, with at most %g s of frozen picture", maxFrozenSeconds)
+				t.Errorf("expected a step from the height 180 to 90, with at most %d s of frozen picture", maxFrozenSeconds)
 			}
 			link.setBitrate(20e6)
 			browser.waitForPlayback(t, 30) // about the time for which the player stays low
