@@ -71,6 +71,7 @@ func TestListProblems(t *testing.T) {
 			c.Nodes[originA].Live, c.Nodes[originB].Live, c.Status.Tiers = false, false, nil
 		}},
 		{"shard without origins", "origin_down: origin_down:", func(c *Cluster) { c.Status.ShardCount = 2 }},
+		{"new cluster", "", func(c *Cluster) { c.IsNewTerm, c.Nodes = true, nil }},
 		{"cut between the halls", "halls_disconnected:a0 halls_disconnected:b0", func(c *Cluster) {
 			addFault(c, originA, topology.FaultPeerUnreachable)
 			addFault(c, originB, topology.FaultPeerUnreachable)

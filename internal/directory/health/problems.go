@@ -106,7 +106,9 @@ func (l *problemList) checkShards(cluster Cluster) {
 		var downNames []string
 		for hall, origin := range origins {
 			if origin == nil {
-				l.add(KindOriginDown, "", "No origin has registered for hall %s of shard %d", topology.Halls[hall], shard)
+				if !cluster.IsNewTerm { // the origins of a new cluster are still starting
+					l.add(KindOriginDown, "", "No origin has registered for hall %s of shard %d", topology.Halls[hall], shard)
+				}
 			} else if cluster.isDown(origin) {
 				downNames = append(downNames, origin.ID)
 			} else if origin.Live {

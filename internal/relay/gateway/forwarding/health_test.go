@@ -35,3 +35,25 @@ func TestInputMeterMeasuresAndDetectsStall(t *testing.T) {
 		t.Errorf("the stall lasted %v, expected 5 s", duration)
 	}
 }
+
+func TestGatewayThatWasPausedDoesNotBlameItsBroadcaster(t *testing.T) {
+	now := time.Unix(1000, 0)
+	s := &Session{heardAt: now, receiver: &receiver{meter: inputMeter{chunkAt: now}}}
+	pollAfter := func(delay time.Duration) (silence time.Duration) {
+		now = now.Add(delay)
+		s.discountPauseLocked(now)
+		silence, _ = s.receiver.meter.takeStallChange(now)
+		return silence
+	}
+	pollAfter(0)
+	if silence := pollAfter(8 * time.Second); silence != 0 || now.After(s.heardAt) {
+		t.Errorf("after the pause the silence is %v, and the idle time %v; expected none", silence, now.Sub(s.heardAt))
+	}
+	var silence time.Duration
+	for range 5 {
+		silence += pollAfter(350 * time.Millisecond)
+	}
+	if silence != 1750*time.Millisecond {
+		t.Errorf("the broadcaster's own silence is reported as %v, expected 1.75 s", silence)
+	}
+}
