@@ -28,7 +28,19 @@ Tried and kept: the bound on newcomers' first segments. Without it `auction`'s d
 Added, because a fault needed them: waiting at another relay, the link that a crowd's answers need, the 5 s stay, the hold on ended subscriptions, the supply of CPU,
 the estimate in the ticket, and two ways to notice that an HLS player has left.
 
-CONSTANTS
+## Constants
+
+The named numeric constants of admission, the ledger, the control tick, `resource`, and the reservations of `edge` and `hls`: 153 before and 153 after. Their lines rose from 3,872 to
+about 4,900, partly since dense lines were split. So there are fewer loops and fewer capacity tests, but not fewer constants; that goal was missed.
+
+| | Constants |
+| --- | --- |
+| Deleted | `recoveryRate`, `recoveryDelay`, `probeTrustTime`, `idleGrowth`, `maxKeptShare`, `probeDelayWeight`, `delayResolution`, `minBurstTime`, `minBurstShare`, `minIsolatedShare`, `isolationMemory`, `isolatedKeptShare`, `dutyHorizon`, `dutySmoothing`, `shortageWait`, `contendedRecoveryTime`, `contendedWaitRatio`; and with the CDN's and the connections' redesigns `maxCopyCount`, `cdnTicketPeriod` and `spareDescriptorShare` |
+| Added for the queue | `affordableHint`, `maxQueueImbalance`, `intakeHoldFactor`, `maxIntakeHoldShare`, `turnoverSmoothing`, `minRemainingShare`, `maxEstimateChange`, `estimateStep` |
+| Added for moves | `minStayTime`, `maxOutsideHops`, `parentHoldTicks`, `cancelTimeout`, `partSilenceTimeout` |
+| Added for the estimates | `firstStepShare`, `maxElasticFactor`, `learningWindow`, `supplySmoothing`, `statTick`, and the three of `estimateMargins` |
+
+The rest were renamed, or had been literals.
 
 ## An HLS session's rendition after a failover
 
@@ -40,10 +52,10 @@ The URLs of a stock player never change, so its new relay cannot know whether th
 | Upgrade by a steering clone with a new ticket | Exact, but players without steering would never be upgraded |
 | Tell the redundant holders | A request between relays for each upgrade, and state that must outlive a restart |
 | Each relay publishes its own time | The hints of a large cluster list a tenth of the relays |
-| One time for the cluster, advanced while every upgrade fits | Chosen. A session can be assumed upgraded a few seconds early, while there is capacity by construction |
+| One time for the cluster, advanced while every upgrade fits | Chosen, and later advanced by quarters. A session can be assumed upgraded a few seconds early, while there is capacity by construction |
 
 Six kills under a standing queue, with 60% HLS players, then still dropped 42 sessions. An HLS move is worse than a native one: its playlists stay behind, and it cannot stay if the target
-is full. Moving native viewers first left 2. Those had been redirected to the killed relay by a stale hint, and were redirected there again at each retry.
+is full. Moving native viewers first left 2 and 3. Those had been redirected to the killed relay by a stale hint, and again at each retry. With a new decision for a repeated request, none was dropped and none missed.
 
 ## The reserve of a full core
 
@@ -55,9 +67,13 @@ A reserve of 1.5% cannot be a share of an estimate that moves by 10 to 25%. With
 | And handshakes cost between 1 and 2.25 times their measured time | 0, 4 | 1.10, 1.12 |
 | And no estimate rises above 1 while handshakes get CPU | 1, 3, 2 | 1.12, 1.11, 1.11 |
 | And learning over whole seconds | 27, 0, 0 | 1.21, 1.08, 1.08 |
-| And the reserve is counted from the latest newcomer, while the relay is on time | RESERVE |
+| And the reserve is counted from the latest newcomer, while the relay is on time | 0 to 2 in nine runs; 6, 24 and 32 in three | 1.0 to 1.33 |
+| And also while it is late, for a client that would otherwise be queued | 0 in ten runs | 1.04 to 1.33 |
+| The same, with an estimate that falls ten times as slowly near the limit (dropped: 8% fewer viewers) | 0 in ten runs | 1.03 to 1.33 |
 
 The wrong guess, three times, was that a better estimate would do. In the run with 27, the same 6,000 viewers took 81% of the core and, two seconds later, 99%, with no miss.
+The cap at 1 was then removed, since it hid a real shortage. A usage of 1.33 means that writes were late. That happens in about a third of these runs, and in 2 of 42 it lasted
+long enough for misses: a target of 80% does not cover a core that becomes a third slower while no other relay has capacity.
 
 ## A hot region
 
@@ -69,6 +85,9 @@ The wrong guess, three times, was that a better estimate would do. In the run wi
 
 The first pass was luck. A hot edge needs 110 kB/s for its answers and had 96; once in debt it stops accepting, and every client hedges to the other two. A hold that followed
 a moving average was in the run with 11.1 s: the edge fills in 3 s.
+
+Waiting elsewhere at first compared a relay's present queue with the cluster's mean, which is 2 s older. In an even surge every relay was above it. Over HTTPS each redirect
+is a handshake, and `starved` had a join answer p99 of 45 s. The two are now compared at one age, and only a first attempt is sent on.
 
 ## The estimated wait
 

@@ -70,8 +70,8 @@ With the ramp alone, seed 207 missed 10 segments, 2 beyond the allowance, and it
 (0.710 and 0.712), so `linkprobe_test.go` is the regression test of the recovery. With 15 streams and no dominant one, the rate returned within 4 to 8 s.
 No native viewer on the link at a tenth stayed behind, before or after this change: the cut's handoffs and the clients' own timeouts move them.
 
-Not solved: a cut for lost upstreams, which may be the inbound link, still uses the ramp. Probes were not run on long or lossy paths.
+[The ledger](ledger.md) later replaced the ramp and the timed bursts by steps that double, removed the cut for lost upstreams, and sampled HLS players too.
 
-**Open fault: HLS players on a link at a tenth.** With `players: {parts: 0.3, segments: 0.3, hls_steering: 0.2, hls_plain: 0.2}` in `slow-edge.yaml`, seed 2 passed, and seed 1 had 180 misses
+**Before that: HLS players on a link at a tenth.** With `players: {parts: 0.3, segments: 0.3, hls_steering: 0.2, hls_plain: 0.2}` in `slow-edge.yaml`, seed 2 passed, and seed 1 had 180 misses
 beyond the allowance, one dropped session and a worst delivery of 11.7 s. The only cut was to 92 Mbit/s on a link of 30, and no probe had enough samples while the link was slow.
 The likely cause: only native viewers are sampled, so once they have left, nothing cuts again and the HLS players stay. No run without probes was made for comparison.

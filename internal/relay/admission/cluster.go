@@ -73,6 +73,7 @@ type cluster struct {
 	loadsAt       time.Time
 	spill         [spillPoolCount]pool // by capacity for newcomers
 	drain, resume pool                 // by capacity at those priorities
+	unreserved    pool                 // by capacity outside the reserve
 	// A viewer at a central relay loads the link that the whole site shares, so it goes there last.
 	outsideSite, outsideDrain pool    // resume and drain, without the central tier
 	centralDrain              pool    // the rest of drain
@@ -197,7 +198,7 @@ func (c *Controller) fillPools(loads *topology.Loads, senders senderCounts) {
 		k.gateways[index].reset()
 	}
 	for _, p := range [...]*pool{
-		&k.drain, &k.rebalance, &k.refill, &k.resume, &k.outsideSite, &k.outsideDrain, &k.centralDrain,
+		&k.drain, &k.rebalance, &k.refill, &k.resume, &k.outsideSite, &k.outsideDrain, &k.centralDrain, &k.unreserved,
 	} {
 		p.reset()
 	}
@@ -216,6 +217,7 @@ func (c *Controller) fillPools(loads *topology.Loads, senders senderCounts) {
 		k.drain.add(p, p.getFree(ledger.PriorityDrain))
 		k.resume.add(p, load.ReserveFree)
 		k.refill.add(p, min(load.Refill-c.ledger.GetTypicalRate(), maxRefillShare*p.EgressRate))
+		k.unreserved.add(p, load.Refill-c.ledger.GetTypicalRate())
 		if p.Tier == topology.TierCentral {
 			k.centralDrain.add(p, p.getFree(ledger.PriorityDrain))
 			continue
@@ -259,6 +261,7 @@ func (c *Controller) setBudgets(loads *topology.Loads, senders senderCounts) {
 	k.lateMoveBudget = maxLateMoveShare * linkRate
 	c.planRefill(loads, sampleCount, relayCount)
 	k.outsideSite.budget, k.centralDrain.budget = k.outsideSite.getTotal(), k.centralDrain.getTotal()
+	k.unreserved.budget = k.unreserved.getTotal()
 	k.drain.budget = drainFactor * k.drain.getTotal()
 	k.gateways[0].budget = handBackFactor * k.gateways[0].getTotal() / relayCount
 }

@@ -60,7 +60,8 @@ func (c *Controller) getRefillHold() float64 {
 // may send from its own. loads lists sampleCount of the cluster's relayCount relays.
 func (c *Controller) planRefill(loads *topology.Loads, sampleCount, relayCount float64) {
 	share, used := 1/relayCount, c.getReserveUsed()
-	if free := c.getFree(ledger.PriorityBalance); free > 0 {
+	// What is only held back for now, as while writes are late, may be free again before the next hint.
+	if free := c.ledger.GetFree(ledger.PriorityBalance); free > 0 {
 		share = max(share, free/max(loads.Refill, free))
 	}
 	c.refill.hold, c.refill.isQueueWaiting = refillHoldFactor*share*loads.ReserveUsed, loads.QueuedRate > 0

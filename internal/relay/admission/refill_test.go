@@ -34,7 +34,12 @@ func (v *testViewer) Move(handoff wire.Handoff) {
 
 // attach returns nil unless the viewer is admitted.
 func (c *fullCluster) attach(id string, client Client, rendition int) *testViewer {
-	id, decision := c.join(id, ViewerRequest{Client: forStar(client), Rates: testRates, Requested: rendition, Current: rendition})
+	request := ViewerRequest{Client: forStar(client), Rates: testRates, Requested: rendition, Current: rendition}
+	id, decision := c.join(id, request)
+	if failed := c.relays[id]; !failed.accepting && client.Resume && client.Handoff == "" {
+		// Stale hints have led to the failed relay itself, after which a client takes its next fallback.
+		id, decision = c.join(failed.PickFallbacks()[1], request)
+	}
 	if decision.Action != Admit {
 		return nil
 	}

@@ -60,8 +60,11 @@ func (c *Controller) drawViewerTarget(reason wire.HandoffReason, rate float64) (
 	k := &c.cluster
 	switch reason {
 	case wire.HandoffOverload:
-		if target = k.outsideSite.drawWithinBudget(c.random, rate); target == nil {
-			target = k.centralDrain.drawWithinBudget(c.random, rate)
+		// A viewer that lands in a reserve must move again, so free capacity comes first.
+		for _, candidates := range [...]*pool{&k.unreserved, &k.outsideSite, &k.centralDrain} {
+			if target = candidates.drawWithinBudget(c.random, rate); target != nil {
+				break
+			}
 		}
 		return target
 	case wire.HandoffRebalance:
