@@ -179,8 +179,11 @@ func (r *Router) updateSources(now time.Time) (isHealthChanged bool) {
 	for _, source := range slices.Clone(r.connected) {
 		isChanged := !r.wasTickLate && source.updateHealth(now)
 		isHealthChanged = isHealthChanged || isChanged && source.suppliesMedia
-		// A parent whose own sources queue is as good as late. Parents do not pass that on, or they would sustain it.
-		if !r.holdsSlot && source.peer.Conditions&link.ConditionUnsteady != 0 {
+		// A parent whose own sources queue is as good as late. Parents do not pass that on, and former
+		// parents do not count, or they would sustain it.
+		isSource := func(holder *topology.Node) bool { return holder != nil && holder.ID == source.Node.ID }
+		isUnsteady := source.peer.Conditions&link.ConditionUnsteady != 0
+		if isUnsteady && !r.holdsSlot && slices.ContainsFunc(r.holders, isSource) {
 			source.unsteadyAt = now
 		}
 		source.logHealth(r.logger, now)
