@@ -259,8 +259,9 @@ func (s *Server) IsLateAtMostPeers() bool {
 func (s *Server) CountSubscribers() (heardCount, silentCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	const maxSilence = timing.LeaseRenewalInterval + link.StalenessLimit // subscribers send heartbeats at that interval
 	for peer := range s.peers {
-		if peer.hasSubscribed && peer.link.GetPeerState().Silence < link.StalenessLimit {
+		if peer.hasSubscribed && peer.link.GetPeerState().Silence < maxSilence {
 			heardCount++
 		} else if peer.hasSubscribed {
 			silentCount++

@@ -15,6 +15,9 @@ const shortageRetryAfter = time.Second
 // screenByUpstream refuses a viewer that would only add load to a link which this relay shares with others.
 func (c *Core) screenByUpstream(join *Join, now time.Time) Outcome {
 	query := &join.query
+	if query.Resume && query.Handoff == wire.HandoffDrain { // its relay is leaving, so the move only comes sooner
+		return Outcome{}
+	}
 	if query.Resume && !c.Upstream.AcceptsResume(query.Handoff != "") {
 		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "a link that this relay shares with others is late")
 	}
