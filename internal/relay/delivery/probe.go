@@ -92,6 +92,11 @@ func (x *Exchange) markResponse(isLastPiece bool) {
 	c := x.connection
 	isPart := x.class == ClassPart
 	endsSegment := isLastPiece && (!isPart || c.worker.now.Sub(c.probe.segmentAt) >= partsSampleTime)
+	// A Low-Latency player requests a segment when it has fallen behind. BBR has only seen one part in a round trip, and
+	// paces at that rate, so it starts again with the larger response.
+	if c.probe.hasParts && !isPart {
+		c.isTuned = false
+	}
 	requestedAt := x.deadline.Add(-slackByClass[x.class])
 	x.MarkMedia(Media{Size: len(x.body), IsPart: isPart, EndsSegment: endsSegment, ArrivedAt: requestedAt})
 }
