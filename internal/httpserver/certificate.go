@@ -23,7 +23,8 @@ import (
 // reloadInterval is the least time between two reads of the certificate files.
 const reloadInterval = time.Second
 
-// Certificate is a listener's one or two certificates, which follow their files. A nil *Certificate stands for plain HTTP.
+// Certificate is a listener's one or two certificates, which follow their files. A nil *Certificate stands for plain
+// HTTP.
 type Certificate struct {
 	pairs  []*keyPair
 	logger *slog.Logger
@@ -126,9 +127,11 @@ func (c *Certificate) reloadPairs() {
 	for _, pair := range c.pairs {
 		isChanged, err := pair.load(c.logger)
 		if err != nil && !pair.isFailing {
-			c.logger.Warn("cannot reload the certificate; serving the previous one", "file", pair.certificateFile, "error", err)
+			c.logger.Warn("cannot reload the certificate; serving the previous one",
+				"file", pair.certificateFile, "error", err)
 		} else if isChanged {
-			c.logger.Info("certificate reloaded", "file", pair.certificateFile, "expires", pair.current.Load().Leaf.NotAfter)
+			c.logger.Info("certificate reloaded",
+				"file", pair.certificateFile, "expires", pair.current.Load().Leaf.NotAfter)
 		}
 		pair.isFailing = err != nil
 	}

@@ -75,7 +75,8 @@ func (c *client) serveRequest(x *delivery.Exchange) {
 	}
 }
 
-// chargePage keeps pages within the link's budget. They are sent after live media, and would otherwise pile up on a full link.
+// chargePage keeps pages within the link's budget. They are sent after live media, and would otherwise pile up on a
+// full link.
 func (s *PublicServer) chargePage(size int) {
 	s.dispatcher.chargeTask(Cost{WireSize: float64(budget.GetWireSize(size))})
 }

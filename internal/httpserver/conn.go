@@ -8,7 +8,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 )
 
-// clientConn lies beneath TLS during the handshake. It charges the handshake, and ends its turn before a call that may block.
+// clientConn lies beneath TLS during the handshake. It charges the handshake, and ends its turn before a call that may
+// block.
 type clientConn struct {
 	*net.TCPConn
 	socket *socket

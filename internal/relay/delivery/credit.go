@@ -8,7 +8,8 @@ import "time"
 const (
 	initialCredit = maxStreamCount + 28
 	maxCredit     = 400
-	// A response earns responseCredit, a refusal that waited for the budget refusalCredit, and creditedOutputSize bytes one.
+	// A response earns responseCredit, a refusal that waited for the budget refusalCredit, and creditedOutputSize bytes
+	// one.
 	responseCredit     = 4
 	refusalCredit      = 2
 	creditedOutputSize = 2 << 10

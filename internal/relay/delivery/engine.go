@@ -21,7 +21,8 @@ const (
 	// workerRate is the link rate, in bytes per second, that one worker is given. That is half a core of the most
 	// expensive viewers: Low-Latency HLS at 400 kbit/s.
 	workerRate = 125e6
-	// maxRunTime is how long a worker runs before it parks. On one processor, only that lets the runtime poll the network.
+	// maxRunTime is how long a worker runs before it parks. On one processor, only that lets the runtime poll the
+	// network.
 	maxRunTime = 4 * time.Millisecond
 )
 

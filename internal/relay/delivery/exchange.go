@@ -8,7 +8,8 @@ import (
 	"time"
 )
 
-// maxUnpacedSize is one packet. Such a response does not wait for the link: a late playlist would delay its segment twice.
+// maxUnpacedSize is one packet. Such a response does not wait for the link: a late playlist would delay its segment
+// twice.
 const maxUnpacedSize = 1400
 
 // Class says what a response carries, and with that by when it is due.

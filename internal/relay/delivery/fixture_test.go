@@ -161,7 +161,8 @@ type clientStream struct {
 
 func (r *virtualRelay) addHTTP2Client(streamWindow int) *http2Client {
 	c := &http2Client{
-		fakeSocket: r.addSocket(true), streams: map[uint32]*clientStream{}, window: initialWindow, streamWindow: streamWindow,
+		fakeSocket: r.addSocket(true), streams: map[uint32]*clientStream{},
+		window: initialWindow, streamWindow: streamWindow,
 	}
 	c.Framer = http2.NewFramer(&c.input, &c.output)
 	c.AllowIllegalWrites = true

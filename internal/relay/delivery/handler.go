@@ -55,8 +55,8 @@ type HandlerOptions struct {
 	ChargeResponse func(size int)
 }
 
-// ServeHandler has a handler answer x on a goroutine of its own. Beyond maxBufferedSize, its writes block until the link
-// has room for them. They are of ClassBackground.
+// ServeHandler has a handler answer x on a goroutine of its own. Beyond maxBufferedSize, its writes block until the
+// link has room for them. They are of ClassBackground.
 func (x *Exchange) ServeHandler(options *HandlerOptions) {
 	parsed, err := url.ParseRequestURI(x.Target)
 	if err != nil {
@@ -83,7 +83,8 @@ func (w *responseWriter) newRequest(parsed *url.URL) *http.Request {
 	x := w.exchange
 	c := x.connection
 	r := &http.Request{
-		Method: x.Method, URL: parsed, RequestURI: x.Target, Host: x.Host, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
+		Method: x.Method, URL: parsed, RequestURI: x.Target, Host: x.Host,
+		Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
 		Header: make(http.Header, len(x.Fields)), Body: http.NoBody, ContentLength: x.contentLength,
 		RemoteAddr: netip.AddrPortFrom(c.Peer.Unmap(), 0).String(),
 	}

@@ -37,7 +37,8 @@ func startServer(t *testing.T, isMultiplexed bool, handler http.HandlerFunc) *ne
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			if socket, err := rawsocket.Adopt(conn); err == nil {
-				engine.AddConnection(&TCPSocket{socket}, ConnectionOptions{Handler: bridge{handler}, IsMultiplexed: isMultiplexed})
+				options := ConnectionOptions{Handler: bridge{handler}, IsMultiplexed: isMultiplexed}
+				engine.AddConnection(&TCPSocket{socket}, options)
 			}
 		}
 	}()
@@ -48,12 +49,14 @@ func TestH2SpecPasses(t *testing.T) {
 	t.Parallel()
 	address := startServer(t, true, func(w http.ResponseWriter, r *http.Request) {
 		io.Copy(io.Discard, r.Body)
-		// Several cases send a second frame after a whole request, and take only the error that it causes for an answer.
+		// Several cases send a second frame after a whole request, and take only the error that it causes for an
+		// answer.
 		time.Sleep(50 * time.Millisecond)
 		io.WriteString(w, "a response of more than a few bytes")
 	})
 	hasPassed, err := h2spec.Run(&config.Config{
-		Host: address.IP.String(), Port: address.Port, Path: "/", Timeout: 10 * time.Second, MaxHeaderLen: 4000, Strict: true,
+		Host: address.IP.String(), Port: address.Port, Path: "/",
+		Timeout: 10 * time.Second, MaxHeaderLen: 4000, Strict: true,
 	})
 	if !hasPassed {
 		t.Errorf("h2spec failed with error %v; its report is above", err)
@@ -100,7 +103,8 @@ func TestHandlerGetsAndSendsBodiesOfAnySize(t *testing.T) {
 	runOnProtocols(t, echo, func(t *testing.T, client *http.Client, url string) {
 		for _, size := range []int{0, 1, maxBufferedSize + 1, 5 * maxUploadSize} {
 			expected := newBody(size)
-			for _, body := range []io.Reader{bytes.NewReader(expected), struct{ io.Reader }{bytes.NewReader(expected)}} {
+			unsized := struct{ io.Reader }{bytes.NewReader(expected)}
+			for _, body := range []io.Reader{bytes.NewReader(expected), unsized} {
 				request, _ := http.NewRequest(http.MethodPost, url, body)
 				request.Header.Set("Expect", "100-continue")
 				if _, echoed, err := fetchBody(client, request); err != nil || !bytes.Equal(echoed, expected) {

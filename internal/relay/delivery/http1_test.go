@@ -32,7 +32,7 @@ func TestHTTP1Requests(t *testing.T) {
 	}{
 		"pipelined":        {formatRequest("/5000") + "\r\n" + formatRequest("/1") + "GET /", "200 200", true},
 		"absolute form":    {formatRequest("http://test/1"), "200", true},
-		"close":            {"GET /1 HTTP/1.1\r\nHost: a\r\nConnection: Close\r\n\r\n" + formatRequest("/1"), "200", false},
+		"close":            {post + "Connection: Close\r\n\r\n" + formatRequest("/1"), "200", false},
 		"version 1.0":      {"GET /1 HTTP/1.0\n\n", "200", false},
 		"request in body":  {post + "Content-Length: 33\r\n\r\n" + formatRequest("/1"), "200", false},
 		"two lengths":      {post + "Content-Length: 0\r\nTransfer-Encoding: chunked\r\n\r\n", "400", false},
@@ -46,7 +46,8 @@ func TestHTTP1Requests(t *testing.T) {
 		s.send(test.input)
 		r.run(time.Second)
 		if statuses := s.listStatuses(); statuses != test.expected || s.isClosed == test.staysOpen {
-			t.Errorf("%s: the statuses are %q and isClosed is %v, expected %+v", name, statuses, s.isClosed, test.expected)
+			t.Errorf("%s: the statuses are %q and isClosed is %v, expected %+v",
+				name, statuses, s.isClosed, test.expected)
 		}
 	}
 }

@@ -63,7 +63,9 @@ type http2Framer struct {
 }
 
 func newHTTP2Framer(c *Connection) *http2Framer {
-	f := &http2Framer{Connection: c, sendWindow: initialWindow, streamWindow: initialWindow, receiveWindow: maxUploadSize}
+	f := &http2Framer{
+		Connection: c, sendWindow: initialWindow, streamWindow: initialWindow, receiveWindow: maxUploadSize,
+	}
 	f.queueSettings()
 	return f
 }

@@ -62,7 +62,8 @@ func checkHTTP2Connection(t *rapid.T) {
 			if rapid.Bool().Draw(t, "isDelivered") {
 				c.exchangeFrames()
 			}
-			if count := len(c.connection.exchanges); count > maxStreamCount || len(c.connection.input) > inputBufferSize {
+			count := len(c.connection.exchanges)
+			if count > maxStreamCount || len(c.connection.input) > inputBufferSize {
 				t.Fatalf("the connection holds %d exchanges and %d bytes of input", count, len(c.connection.input))
 			}
 		},
@@ -71,7 +72,8 @@ func checkHTTP2Connection(t *rapid.T) {
 		isValid = false
 		actions["reset"] = func(*rapid.T) { c.WriteRSTStream(drawOpenStreamID(), http2.ErrCodeCancel) }
 		actions["data"] = func(*rapid.T) {
-			c.WriteData(drawOpenStreamID(), rapid.Bool().Draw(t, "endsStream"), newBody(sizes.Draw(t, "size")%maxFrameSize))
+			data := newBody(sizes.Draw(t, "size") % maxFrameSize)
+			c.WriteData(drawOpenStreamID(), rapid.Bool().Draw(t, "endsStream"), data)
 		}
 		actions["frame"] = func(*rapid.T) {
 			kind := http2.FrameType(rapid.IntRange(0, 10).Draw(t, "type"))
@@ -103,7 +105,7 @@ func checkHTTP2Connection(t *rapid.T) {
 	c.notify()
 	r.run(10 * time.Minute)
 	if !c.isClosed || len(r.connections)+r.idle.Len()+r.tasks.Len() > 0 {
-		t.Fatalf("after the end of its input, isClosed is %v and the worker has %d connections", c.isClosed, len(r.connections))
+		t.Fatalf("after its input, isClosed is %v and %d connections remain", c.isClosed, len(r.connections))
 	}
 	for _, producer := range producers {
 		if len(producer.reasons) != 1 {
@@ -170,7 +172,8 @@ func TestFloodIsReadOnlyAtTheRateOfItsCredit(t *testing.T) {
 		c.notify()
 		r.run(seconds * time.Second)
 		handledCount := frameCount * (totalSize - c.input.Len() - len(c.connection.input)) / totalSize
-		if limit := initialCredit + int(seconds*time.Second/creditInterval) + 20; handledCount > limit || (handledCount < 20 && !c.isClosed) {
+		limit := initialCredit + int(seconds*time.Second/creditInterval) + 20
+		if handledCount > limit || (handledCount < 20 && !c.isClosed) {
 			t.Errorf("%d %s were handled in %d s, expected some and at most %d", handledCount, name, seconds, limit)
 		}
 	}
@@ -260,11 +263,12 @@ func TestStreamWithoutWindowDelaysNoOtherAndIsClosed(t *testing.T) {
 	}
 	c.addWindow(1, 600)
 	if c.exchangeFrames(); producer.drainCount != 1 || !bytes.Equal(stalled.body, newBody(1500)) {
-		t.Errorf("after an update, drainCount is %d and the stream has %d bytes", producer.drainCount, len(stalled.body))
+		t.Errorf("drainCount is %d and the stream has %d bytes", producer.drainCount, len(stalled.body))
 	}
 	r.Do(func() { x.Write(newBody(1500), false) })
 	r.run(stallTimeout + 2*maxSweepDelay)
-	if c.exchangeFrames(); !stalled.isReset || !slices.Equal(producer.reasons, []CloseReason{CloseStalled}) || c.isClosed {
+	c.exchangeFrames()
+	if !stalled.isReset || !slices.Equal(producer.reasons, []CloseReason{CloseStalled}) || c.isClosed {
 		t.Errorf("isReset is %v, the reasons are %v, and isClosed is %v", stalled.isReset, producer.reasons, c.isClosed)
 	}
 }

@@ -10,8 +10,8 @@ import (
 const maxTemplateSize = 31
 
 // requestTemplate is a connection's latest request, if its header block had only references to HPACK's tables besides
-// a literal :path. A browser's player sends such blocks that differ in the path alone. They change no table, so the same
-// references mean the same fields, which need not be looked up and checked again. That saves a tenth of a
+// a literal :path. A browser's player sends such blocks that differ in the path alone. They change no table, so the
+// same references mean the same fields, which need not be looked up and checked again. That saves a tenth of a
 // Low-Latency HLS viewer's CPU time.
 type requestTemplate struct {
 	key     templateKey // the zero value matches nothing
@@ -24,7 +24,8 @@ type templateKey struct {
 	bytes [maxTemplateSize]byte
 }
 
-// splitBlock returns the zero key if block is not of a template's form. The bit patterns are those of RFC 7541, section 6.
+// splitBlock returns the zero key if block is not of a template's form. The bit patterns are those of RFC 7541, section
+// 6.
 func splitBlock(block []byte) (key templateKey, encodedPath []byte, isHuffman bool) {
 	const indexedBit, neverIndexedBit, huffmanBit, prefixMask = 0x80, 0x10, 0x80, 0x7f
 	const rootPathIndex, indexPathIndex = 4, 5 // the static table's entries with the name :path

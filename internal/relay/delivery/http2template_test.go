@@ -27,7 +27,8 @@ func checkTemplate(t *rapid.T) {
 			{":method", "GET"}, {":scheme", "https"}, {":path", rapid.SampledFrom(paths).Draw(t, "path")},
 			{"user-agent", rapid.SampledFrom(agents).Draw(t, "agent")}, {"accept-encoding", "gzip"},
 		} {
-			encoder.WriteField(hpack.HeaderField{Name: field.Name, Value: field.Value, Sensitive: field.Name == ":path"})
+			isPath := field.Name == ":path"
+			encoder.WriteField(hpack.HeaderField{Name: field.Name, Value: field.Value, Sensitive: isPath})
 		}
 		data := block.Bytes()
 		if rapid.IntRange(0, 20).Draw(t, "fault") == 7 {
@@ -41,7 +42,8 @@ func checkTemplate(t *rapid.T) {
 		} else if err != nil {
 			return
 		}
-		if !reflect.DeepEqual(actual.Request, expected.Request) || actual.isValidRequest() != expected.isValidRequest() {
+		isSame := reflect.DeepEqual(actual.Request, expected.Request)
+		if !isSame || actual.isValidRequest() != expected.isValidRequest() {
 			t.Fatalf("the head is %+v, expected %+v", actual, expected)
 		}
 	}

@@ -21,7 +21,8 @@ const (
 	reachabilityCheckDelay = 2 * time.Second
 	// backlogFloor ignores a heartbeat that is still in flight.
 	backlogFloor = 64
-	// Segments that arrive less than burstSpacing apart are a catch-up, and void the samples of the next burstSettleTime.
+	// Segments that arrive less than burstSpacing apart are a catch-up, and void the samples of the next
+	// burstSettleTime.
 	burstSpacing    = 300 * time.Millisecond
 	burstSettleTime = 3 * time.Second
 	// A worker with this many connections probes only every second segment.
@@ -92,8 +93,8 @@ func (x *Exchange) markResponse(isLastPiece bool) {
 	c := x.connection
 	isPart := x.class == ClassPart
 	endsSegment := isLastPiece && (!isPart || c.worker.now.Sub(c.probe.segmentAt) >= partsSampleTime)
-	// A Low-Latency player requests a segment when it has fallen behind. BBR has only seen one part in a round trip, and
-	// paces at that rate, so it starts again with the larger response.
+	// A Low-Latency player requests a segment when it has fallen behind. BBR has only seen one part in a round trip,
+	// and paces at that rate, so it starts again with the larger response.
 	if c.probe.hasParts && !isPart {
 		c.isTuned = false
 	}

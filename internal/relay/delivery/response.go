@@ -43,7 +43,8 @@ type Response struct {
 	compressed                     *Response
 }
 
-// NewStreamHead returns the head of a response whose body is written with Exchange.Write, and ends an HTTP/1.1 connection.
+// NewStreamHead returns the head of a response whose body is written with Exchange.Write, and ends an HTTP/1.1
+// connection.
 func NewStreamHead(header ...Field) *Response {
 	return &Response{Status: http.StatusOK, Header: header, IsLast: true, isOpenEnded: true}
 }

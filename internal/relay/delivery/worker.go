@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// maxBatchCount and maxBatchSize bound each kind of work between two checks of the clock, the inbox and the sockets.
+	// maxBatchCount and maxBatchSize bound each kind of work between two checks of the clock, the inbox and the
+	// sockets.
 	maxBatchCount = 64
 	maxBatchSize  = 2 << 20
 	// maxPieceSize bounds one paced write, and with it what a connection holds after a partial one.

@@ -51,8 +51,10 @@ func TestPartAndItsPlaylistLeaveInOneWrite(t *testing.T) {
 	var signal Signal
 	r.Do(func() {
 		deadline := r.time.Add(time.Second)
-		signal.Wait(r.Worker, waiterFunc(func() { r.pending[0].Respond(newSizedResponse(500), ClassControl) }), deadline)
-		signal.Wait(r.Worker, waiterFunc(func() { r.pending[1].Respond(newSizedResponse(30_000), ClassPart) }), deadline)
+		answerPlaylist := func() { r.pending[0].Respond(newSizedResponse(500), ClassControl) }
+		answerPart := func() { r.pending[1].Respond(newSizedResponse(30_000), ClassPart) }
+		signal.Wait(r.Worker, waiterFunc(answerPlaylist), deadline)
+		signal.Wait(r.Worker, waiterFunc(answerPart), deadline)
 	})
 	c.writeCount = 0
 	signal.Fire()
@@ -72,6 +74,22 @@ func TestWaiterIsRetriedOnceAtItsDeadline(t *testing.T) {
 	signal.Fire()
 	if r.run(0); earlyCount != 0 || retryCount != 1 {
 		t.Errorf("the waiter was retried %d times before its deadline, and %d in all", earlyCount, retryCount)
+	}
+}
+
+func TestSocketIsTunedAgainWhenAPlayerOfPartsRequestsASegment(t *testing.T) {
+	r := newVirtualRelay(t, nil)
+	s := r.addSocket(false)
+	for index, step := range []struct {
+		class      Class
+		isExpected bool
+	}{{ClassPart, true}, {ClassPart, false}, {ClassSegment, true}, {ClassSegment, false}, {ClassPart, false}} {
+		s.isTuned = false
+		s.send(formatRequest("/media"))
+		r.Do(func() { r.pending[index].Respond(newSizedResponse(largeMediaSize), step.class) })
+		if r.run(0); s.isTuned != step.isExpected {
+			t.Errorf("at response %d, isTuned is %v", index, s.isTuned)
+		}
 	}
 }
 

@@ -30,7 +30,8 @@ type Attachment struct {
 	PartChecksum  uint32
 }
 
-// Attach takes over an exchange of w. It calls Session.Release when that ends, or at once if it has, and then returns nil.
+// Attach takes over an exchange of w. It calls Session.Release when that ends, or at once if it has, and then returns
+// nil.
 func (w *Worker) Attach(a Attachment) *Viewer {
 	if a.Exchange.IsClosed() {
 		a.Session.Release(CloseByPeer)
