@@ -141,3 +141,25 @@ func testPlayerOnAPhone(t *testing.T) {
 		})
 	}
 }
+
+// The pause is longer than a playlist, and than what hls.js buffers.
+func TestPlayerReturnsToLiveAfterALongPause(t *testing.T) {
+	t.Parallel()
+	const stream = "paused"
+	c := startCluster(t, 1)
+	startProcess(t, newCamera(t, lowLatency+"-f flv", c.formatRTMPURL(t, stream)))
+	browsers := []*page{openPlayer(t, c, stream, playerKinds["native"]), openPlayer(t, c, stream, playerKinds["hls"])}
+	for _, browser := range browsers {
+		browser.waitForPlayback(t, 1)
+		evaluateScript[bool](t, browser, videoElement+".pause(), true")
+	}
+	time.Sleep(45 * time.Second)
+	for _, browser := range browsers {
+		evaluateScript[bool](t, browser, videoElement+".play(), true")
+		start := time.Now()
+		browser.waitForCondition(t, fmt.Sprint(`player.status.state === "live" && readLatency() < `, maxLatencySeconds))
+		t.Logf("live again after %v", time.Since(start))
+		browser.resetMeasurement(t)
+		browser.waitForPlayback(t, 2)
+	}
+}
