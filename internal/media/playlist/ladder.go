@@ -30,7 +30,7 @@ type Anchor struct {
 // from the anchor's rendition, or their index if that is gone. An empty ladder is one that is not known.
 func (a Anchor) FindRendition(ladder Ladder, variant int) int {
 	if len(ladder) == 0 {
-		return variant
+		return max(variant, 0)
 	}
 	if index := slices.Index(ladder, a.Hash); index >= 0 {
 		variant += index - a.Variant
