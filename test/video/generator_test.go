@@ -79,8 +79,11 @@ func TestLoadGeneratorConnectsLikeChromium(t *testing.T) {
 				real, generated = summarizeTraffic(recorder, "filmed"), summarizeTraffic(recorder, "generated")
 				return mode == "" || min(real.segmentCount, generated.segmentCount) >= comparedSegmentCount
 			})
-			// The rest are Chromium's: for the page's own files.
-			otherCount := len(recorder.listConnections("")) - len(real.connections) - len(generated.connections)
+			// The rest are Chromium's: for the page's own files. A spare one that it opens for any slow navigation
+			// carries no request.
+			isUnused := func(connection tappedConnection) bool { return len(connection.requests) == 0 }
+			used := slices.DeleteFunc(recorder.listConnections(""), isUnused)
+			otherCount := len(used) - len(real.connections) - len(generated.connections)
 			t.Logf("Chromium: %v, and %d connections without media; generator: %v", real, otherCount, generated)
 			if mode == "" && otherCount > 0 {
 				t.Errorf("the watch page has %d connections beside its media's, expected 0", otherCount)
