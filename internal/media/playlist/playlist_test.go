@@ -219,6 +219,19 @@ func TestPlayerThatFindsItsKeyframeWaitsOnlyIfNoneIsListed(t *testing.T) {
 	}
 }
 
+func TestLimitedPlaylistGrowsByThreeSegmentsAtMost(t *testing.T) {
+	b := newBroadcast()
+	var route Route
+	for _, step := range []struct{ sentCount, expectedCount int }{{4, 4}, {5, 7}, {0, 9}} {
+		b.send(step.sentCount, time.Second, true)
+		items, _ := b.windows[0].GetItems()
+		if items = route.LimitGrowth(items); len(items) != step.expectedCount {
+			t.Fatalf("got %d items, expected %d", len(items), step.expectedCount)
+		}
+		route.Commit(items, nil, Destination{})
+	}
+}
+
 func TestUpgradeWaitsForKeyframeAndHandoffDoesNot(t *testing.T) {
 	b := newBroadcast()
 	b.send(4, time.Second, false)

@@ -57,7 +57,8 @@ const (
 	// QuirkKeepsTimeline: after a discontinuity, GStreamer 1.22 shows nothing until the timestamps are back where they were. They are shifted to continue.
 	QuirkKeepsTimeline
 	// QuirkStartsBlindly: Chromium's own player starts StartCount segments from the end, and fails unless a keyframe is
-	// there. A playlist that newcomers share ends accordingly; see TrimToJoin.
+	// there. A playlist that newcomers share ends accordingly; see TrimToJoin. It also skips to there at
+	// each reload, and may stop at the hole; see Route.LimitGrowth.
 	QuirkStartsBlindly
 )
 

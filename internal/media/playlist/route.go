@@ -25,6 +25,14 @@ type Route struct {
 // HasListed reports whether a playlist of the session has had i, whole or in part.
 func (r *Route) HasListed(i *Item) bool { return i.Listed.Media <= r.listedNumber }
 
+// LimitGrowth leaves out the newest items if more than StartCount are new to the session, and some are not.
+func (r *Route) LimitGrowth(items []*Item) []*Item {
+	if index := slices.IndexFunc(items, func(i *Item) bool { return !r.HasListed(i) }); index > 0 {
+		return items[:min(index+StartCount, len(items))]
+	}
+	return items
+}
+
 // Commit returns the legs of a playlist that is about to be sent, which later calls do not modify. The rendition changes only at
 // a keyframe. Nothing changes at filler, which only a relay that has the preceding segment can serve. items is not empty; open may be nil.
 func (r *Route) Commit(items []*Item, open *Item, next Destination) []Leg {

@@ -154,19 +154,23 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	}
 	current.hasListed.Store(true)
 	c := current.claim
+	items := version.items
+	if c.quirk == playlist.QuirkStartsBlindly && !version.isEnded {
+		items = current.route.LimitGrowth(items)
+	}
 	m := playlist.Media{
 		Style: playlist.Style{Variant: e.variantIndex, Anchor: c.getAnchor(), Quirk: c.quirk, Reload: c.getReload()},
-		Items: trimItems(version.items, current.firstNumber, firstSequence), IsEnded: version.isEnded,
+		Items: trimItems(items, current.firstNumber, firstSequence), IsEnded: version.isEnded,
 	}
 	if c.hasParts {
 		m.Open = version.open
 	}
-	m.Legs = current.route.Commit(version.items, m.Open, p.Destination)
+	m.Legs = current.route.Commit(items, m.Open, p.Destination)
 	render := func() *response {
 		const headerSize, itemSize = 256, 40
 		return newResponse(PlaylistType, m.Append(make([]byte, 0, headerSize+len(m.Items)*(itemSize+len(p.BaseURL)))))
 	}
-	if len(m.Legs) > 1 || m.Legs[0].BaseURL != "" {
+	if len(m.Legs) > 1 || m.Legs[0].BaseURL != "" || len(items) < len(version.items) {
 		return render()
 	}
 	return version.share(sharedKey{m.Style, min(m.Legs[0].Ceiling, m.Variant), len(m.Items)}, render)

@@ -208,10 +208,12 @@ func TestRetryWithoutTicketKeepsItsPosition(t *testing.T) {
 		return waited
 	}
 	getWaited()
+	r.retries.mutex.Lock()
 	for _, retries := range r.retries.byIdentity {
 		retries[0].arrivedAt -= time.Minute
 		retries[0].dueAt = r.getInstant()
 	}
+	r.retries.mutex.Unlock()
 	c.userAgent = "another player"
 	other := getWaited()
 	c.userAgent = ""
