@@ -6,20 +6,22 @@ import "github.com/vokalo-live/vokalo/internal/topology"
 // to return to a cluster that is full but for fragments.
 func computeCDNHint(relays []*Session) (hint topology.CDNHint) {
 	var total topology.CDNReport
+	var spareRate, queuedRate float64
 	for _, session := range relays {
 		total.ReturningViewers += session.Report.GetCDN().ReturningViewers
 		total.Rate += session.Report.GetCDN().Rate
+		queuedRate += session.Report.QueuedRate
 		isOutdated := session.Report.CDN == nil && session.node.Tier != topology.TierCloud
 		hint.HasOutdatedRelay = hint.HasOutdatedRelay || isOutdated
 	}
 	for _, session := range relays {
-		switch spare := session.Report.Spare; {
-		case spare <= 0:
-		case total.Rate <= 0: // the estimate may have missed viewers who stay long
-			hint.ReturnShare = 1
-		case spare*total.ReturningViewers >= total.Rate:
-			hint.ReturnShare = min(hint.ReturnShare+spare/total.Rate, 1)
+		if spare := session.Report.Spare; spare*total.ReturningViewers >= total.Rate {
+			spareRate += spare
 		}
+	}
+	// A returning viewer has no position in the queue, and an HLS player that is refused waits for minutes.
+	if queuedRate == 0 && spareRate > 0 {
+		hint.ReturnShare = min(spareRate/total.Rate, 1) // also with no estimate, which misses viewers who stay long
 	}
 	return hint
 }
