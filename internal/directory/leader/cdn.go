@@ -6,11 +6,11 @@ import "github.com/vokalo-live/vokalo/internal/topology"
 // to return to a cluster that is full but for fragments.
 func computeCDNHint(relays []*Session) (hint topology.CDNHint) {
 	var total topology.CDNReport
-	var spareRate, queuedRate float64
+	spareRate, queuedCount := 0.0, 0
 	for _, session := range relays {
 		total.ReturningViewers += session.Report.GetCDN().ReturningViewers
 		total.Rate += session.Report.GetCDN().Rate
-		queuedRate += session.Report.QueuedRate
+		queuedCount += session.Report.QueuedViewers
 		isOutdated := session.Report.CDN == nil && session.node.Tier != topology.TierCloud
 		hint.HasOutdatedRelay = hint.HasOutdatedRelay || isOutdated
 	}
@@ -20,7 +20,7 @@ func computeCDNHint(relays []*Session) (hint topology.CDNHint) {
 		}
 	}
 	// A returning viewer has no position in the queue, and an HLS player that is refused waits for minutes.
-	if queuedRate == 0 && spareRate > 0 {
+	if queuedCount == 0 && spareRate > 0 {
 		hint.ReturnShare = min(spareRate/total.Rate, 1) // also with no estimate, which misses viewers who stay long
 	}
 	return hint

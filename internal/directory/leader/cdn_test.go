@@ -16,7 +16,7 @@ func TestCDNHintCountsSpareCapacityInWholeViewers(t *testing.T) {
 		{[]topology.Report{{CDN: audience}, {CDN: audience, Spare: 500}}, topology.CDNHint{ReturnShare: 0.25}},
 		{[]topology.Report{{CDN: audience, Spare: 5000}}, topology.CDNHint{ReturnShare: 1}},
 		{[]topology.Report{{CDN: &topology.CDNReport{}, Spare: 1}}, topology.CDNHint{ReturnShare: 1}},
-		{[]topology.Report{{CDN: audience, Spare: 5000, QueuedRate: 100}}, topology.CDNHint{}},
+		{[]topology.Report{{CDN: audience, Spare: 5000, QueuedViewers: 1}}, topology.CDNHint{}},
 		{[]topology.Report{{CDN: audience}, {}}, topology.CDNHint{HasOutdatedRelay: true}},
 	} {
 		var relays []*Session

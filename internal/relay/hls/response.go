@@ -20,7 +20,7 @@ const (
 	// cacheableHeader outlasts a segment's listing. A CDN does not check tickets, so this also bounds their use after the show.
 	cacheableHeader     = "public, max-age=60, immutable"
 	listingCacheHeader  = "public, max-age=1"
-	steeringCacheHeader = "public, max-age=10"
+	steeringCacheHeader = "public, max-age=5" // below the TTL, or a player would get each manifest twice
 )
 
 // response is immutable, and may be shared by all who request it.
