@@ -98,3 +98,7 @@ answers is under 8%, so only fewer requests or fewer system calls can close the 
 | A blocked reload returned the unchanged playlist | 503 after three target durations ends hls.js while the seller reconnects | It waits for filler, at most 4.75 s. Simulated players take 1.5 s of silence for a failure, then failed over in every stall, and were dropped by a relay that had started after it. Streams that are not video therefore get a 307 to the same URL |
 | A relay with history added 1 at a reconnection, where a new relay took the epoch | Numbers in steps of 8 would need repeated tags every time | The tag is repeated only if epochs were skipped. gohlslib's parser counts such tags as one |
 | Filler during an encoder's pause forced a discontinuity that a new relay never learns of | A new epoch needs the directory and a valid token. A counter of pauses can overtake the next connection's number | The payload states the paused seconds, and HLS shifts by them. The pause is then a hole like any other |
+
+Chromium's own player stopped after an encoder's reconnection in 1 of 12 runs on the previous release, and in 2 of 16 here. Its requests showed two habits: it
+downloads the last segment again at each unchanged reload, and takes only the last three of a playlist. Limiting each answer to three new segments
+left 1 of 8. Also holding a reload until there is a new one left RESULTS. The counts are small.

@@ -156,6 +156,11 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	c := current.claim
 	items := version.items
 	if c.quirk == playlist.QuirkStartsBlindly && !version.isEnded {
+		// It appends the last segment again whenever a playlist has no newer one.
+		if current.route.HasListed(items[len(items)-1]) && e.mayWait(now, reloadTimeout) {
+			e.keepSession(now)
+			return nil
+		}
 		items = current.route.LimitGrowth(items)
 	}
 	m := playlist.Media{

@@ -278,3 +278,14 @@ func TestBlockedReloadOfAnotherFormatIsRedirectedToItself(t *testing.T) {
 		t.Errorf("got the headers %v", response.Header)
 	}
 }
+
+func TestChromiumGetsNoUnchangedPlaylist(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	ticket := claim{quirk: playlist.QuirkStartsBlindly, issuedAt: time.Now()}.signTicket(c.keys, "shop")
+	variant := formatPlaylistURL(c.relays["edge-0"].url, "shop", sessionName{ticket: ticket}, 0)
+	before, set := c.listURIs(variant), c.buildSet(true)
+	time.AfterFunc(50*time.Millisecond, func() { c.stream.PublishParts(segment.NewSingleParts(set), 0) })
+	if after := c.listURIs(variant); len(after) != len(before)+1 {
+		t.Errorf("the playlist went from %q to %q", before, after)
+	}
+}
