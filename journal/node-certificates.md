@@ -23,12 +23,18 @@ relay and replaced a running edge. The remedy was a rotation: three restarts of 
 
 - An HLS player's ticket is in its URLs and cannot be renewed. It keeps its relay through a replacement of the key, but not a later failover.
   At first a later move of its segments failed too, so a scale-in would have dropped it. Its relay now signs a new ticket for the URIs at another relay.
+  Closing that needs a MAC for each redundant relay in the ticket, under a key of that pair of relays, so that a thief holds only its own pairs.
+  Accepting the replaced key for HLS was rejected: the revoked node could then still admit viewers.
 - Until the shared certificates are retired, the directory hands upgraded relays the old ticket secret, because old relays verify with it.
 
 ## Upgrades
 
 `make test-upgrade` passed at its first run: 14 restarts under the audit's load, longest delay 2.0 s, and 166 s stored of an RTMP
 seller's 169 s. The seller's relay takes 60 s of the run, since it waits for an encoder that cannot be handed off.
+
+A later run failed. Retiring the shared certificates replaced the ticket key as fast as a revocation does, and two viewers that had stopped
+reading followed a handoff with a ticket whose renewal was still behind it in their socket. Nothing is stolen at an upgrade, so relays now accept
+the old key, from memory, until its tickets have expired or the next withdrawal. HLS players keep their failover through an upgrade too.
 
 The steps from 65937c9 cost 63 s because `systemctl restart` drains: old relays waited for handoffs while their origins were gone. Since no
 link survives that upgrade, a drain can save nothing. With SIGKILL to all origins and relays at once, on nine nodes:

@@ -30,6 +30,8 @@ type TicketKeys struct {
 	Generation uint64 `json:"generation"` // see topology.Trust
 	// Secrets has two elements during a rotation. The first signs.
 	Secrets [][]byte `json:"secrets"`
+	// IsRoutine says that no node has been revoked, so the replaced key is accepted until its tickets have expired.
+	IsRoutine bool `json:"routine,omitempty"`
 }
 
 // Equal reports whether t and other are the same keys.
@@ -43,7 +45,10 @@ func (k *Keys) GetTicketKeys() TicketKeys {
 	if k.IsShared() {
 		return TicketKeys{}
 	}
-	return k.deriveTicketKeys(k.trust.getTrust().Generation)
+	trust := k.trust.getTrust()
+	keys := k.deriveTicketKeys(trust.Generation)
+	keys.IsRoutine = len(trust.RevokedIDs) == 0 && !trust.HasRetiredStreamKeys
+	return keys
 }
 
 func (k *Keys) deriveTicketKeys(generation uint64) TicketKeys {
@@ -121,7 +126,6 @@ func (k *Keys) SetTicketKeys(next TicketKeys) {
 
 // ReplaceTicketKeys moves a relay to next, which has a higher generation, while its clients keep their sessions.
 func (k *Keys) ReplaceTicketKeys(next TicketKeys) {
-	isReplaced := func(key *ticketKey) bool { return key.generation < next.Generation }
 	k.ticketKeys.update(next.appendTo)
 	time.AfterFunc(ticketKeySigningDelay, func() {
 		k.ticketKeys.update(func(keys []*ticketKey) []*ticketKey {
@@ -133,7 +137,17 @@ func (k *Keys) ReplaceTicketKeys(next TicketKeys) {
 		})
 		k.TicketClock.requestRenewal(time.Now())
 	})
-	time.AfterFunc(ticketKeyOverlap, func() {
+	overlap := ticketKeyOverlap
+	if next.IsRoutine {
+		overlap = hlsTicketLifetime
+	}
+	k.dropTicketKeysAfter(overlap, next.Generation)
+}
+
+// dropTicketKeysAfter stops accepting the keys below generation after delay.
+func (k *Keys) dropTicketKeysAfter(delay time.Duration, generation uint64) {
+	isReplaced := func(key *ticketKey) bool { return key.generation < generation }
+	time.AfterFunc(delay, func() {
 		k.ticketKeys.update(func(keys []*ticketKey) []*ticketKey { return slices.DeleteFunc(keys, isReplaced) })
 	})
 }

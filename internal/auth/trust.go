@@ -20,7 +20,10 @@ func (k *Keys) SetTrust(trust topology.Trust) {
 	s := &k.trust
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.trust.HasRetiredStreamKeys = s.trust.HasRetiredStreamKeys || trust.HasRetiredStreamKeys
+	if trust.HasRetiredStreamKeys && !s.trust.HasRetiredStreamKeys {
+		s.trust.HasRetiredStreamKeys = true
+		k.dropTicketKeysAfter(ticketKeyOverlap, min(trust.Generation, 1)) // generation 0 is the shared secret
+	}
 	if trust.Generation <= s.trust.Generation {
 		return
 	}

@@ -47,7 +47,7 @@ func TestTicketKeyIsReplacedInSteps(t *testing.T) {
 		}
 		listedTicket := early.SignTicket(Ticket{Kind: TicketCDN, NotBefore: time.Now()}, "shop")
 
-		directory.SetTrust(topology.Trust{Generation: 1})
+		directory.SetTrust(topology.Trust{Generation: 1, RevokedIDs: []string{"edge-2"}})
 		revokedAt := time.Now()
 		early.ReplaceTicketKeys(directory.GetTicketKeys())
 		time.AfterFunc(heartbeatInterval, func() { late.ReplaceTicketKeys(directory.GetTicketKeys()) })
@@ -67,6 +67,34 @@ func TestTicketKeyIsReplacedInSteps(t *testing.T) {
 			t.Errorf("a listed CDN ticket gives %v, and a forged one %v", listedErr, forgedErr)
 		}
 	})
+}
+
+func TestRetiredCertificatesLeaveTicketsValidUntilTheNextWithdrawal(t *testing.T) {
+	_, root := createKeyring(t)
+	for name, trust := range map[string]topology.Trust{
+		"stream keys": {Generation: 1, HasRetiredStreamKeys: true},
+		"revocation":  {Generation: 2, RevokedIDs: []string{"edge-2"}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			directory, relay := issueAndLoad(t, root, replicaIdentity), issueAndLoad(t, root, edgeIdentity)
+			relay.SetTicketKeys(directory.GetTicketKeys())
+			ticket := relay.SignTicket(Ticket{Kind: TicketHLS, NotBefore: time.Now()}, "shop")
+			directory.SetTrust(topology.Trust{Generation: 1})
+			relay.ReplaceTicketKeys(directory.GetTicketKeys())
+			time.Sleep(time.Hour)
+			_, err := relay.VerifyTicket(ticket, "shop", time.Now())
+			requireNoError(t, err)
+
+			directory.SetTrust(trust)
+			if relay.SetTrust(trust); trust.Generation > 1 {
+				relay.ReplaceTicketKeys(directory.GetTicketKeys())
+			}
+			time.Sleep(ticketKeyOverlap + time.Millisecond)
+			if _, err := relay.VerifyTicket(ticket, "shop", time.Now()); err == nil {
+				t.Errorf("%s: the shared secret's ticket is still accepted", name)
+			}
+		})
+	}
 }
 
 func TestWithdrawnCertificatesAreRefused(t *testing.T) {

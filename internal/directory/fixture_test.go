@@ -29,9 +29,10 @@ var requireNoError = testutil.RequireNoError
 var waitUntil = testutil.WaitUntil
 
 // findFreeAddress avoids the ephemeral range, where an outgoing connection could take the port before it is bound.
+// It also stays below the ports from 20,000 up, which network.NewLoopback reserves for other packages' clusters.
 func findFreeAddress() string {
 	for {
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10_000+rand.N(20_000))); err == nil {
+		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10_000+rand.N(10_000))); err == nil {
 			listener.Close()
 			return listener.Addr().String()
 		}

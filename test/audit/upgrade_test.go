@@ -70,7 +70,7 @@ func (w *workload) upgradeCluster(executable string) {
 
 	w.addEvent(event{Kind: kindFault, Detail: "retire the shared certificates"})
 	runNewCommand("trust", "retire-certificates")
-	time.Sleep(6 * time.Second) // the ticket key is replaced within 5 s
+	time.Sleep(6 * time.Second) // every relay signs with the new ticket key by then
 	w.probeExistingTokens("retire-certificates", replayToken)
 	encoder.verifyRecording(replayToken)
 	newToken := runNewCommand("token", "publish", "*")
