@@ -23,6 +23,9 @@ Runs are on 8-core virtual machines whose speeds differ, one run for each figure
 | A central relay's 40 s forecast of its other duties | Gone: its viewers move out when those grow | `flash-sale-small`: goodput 0.980 and reach 0.962 with it, 0.981 and 0.964 without |
 | HLS upgrades from 20 s after the join, and a failover at the requested rendition | One published time | `real-crowd` at a quarter of its size: goodput 0.775 before and 0.776 after, and 0.990 and 0.993 once the cloud is up |
 
+Two tests became weaker with the probes. On a link that recovers to 0.6 of its rate, the estimate must now reach 0.3 and not 0.4, since probes only tell whether twice the rate queues.
+Behind a policer, admitted viewers used to be late once after a probe, and then at each overshoot of the slow ramp; the test now allows 20 s of a minute. That is the price of a rate that returns within 10 s.
+
 Tried and kept: the bound on newcomers' first segments. Without it `auction`'s delivery p99 was 0.55 s against 0.32, and `hot-region`'s join answer 58 s.
 
 Added, because a fault needed them: waiting at another relay, the link that a crowd's answers need, the 5 s stay, the hold on ended subscriptions, the supply of CPU,
@@ -87,7 +90,7 @@ The first pass was luck. A hot edge needs 110 kB/s for its answers and had 96; o
 a moving average was in the run with 11.1 s: the edge fills in 3 s.
 
 Waiting elsewhere at first compared a relay's present queue with the cluster's mean, which is 2 s older. In an even surge every relay was above it. Over HTTPS each redirect
-is a handshake, and `starved` had a join answer p99 of 45 s. The two are now compared at one age, and only a first attempt is sent on.
+is a handshake, and `starved` had a join answer p99 of 45 s. The two are now compared at one age, and only a first attempt is sent on: 2.4 s, where 5e76e0c had 1.6.
 
 ## The estimated wait
 
