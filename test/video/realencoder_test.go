@@ -121,7 +121,7 @@ func startOBS(t *testing.T, home string) *process {
 func checkCommonFrames(t *testing.T, description string, actual, recorded []frame, checkTimes bool) {
 	t.Helper()
 	hasSameHash := func(a, b frame) bool { return a.hash == b.hash }
-	for shift := -len(actual) / 5; shift <= len(actual)/5; shift++ {
+	for shift := -len(recorded); shift <= len(actual)/5; shift++ {
 		a, b := actual[max(shift, 0):], recorded[min(max(-shift, 0), len(recorded)):]
 		const reorderedCount = 4 // an output that stops between B-frames lacks some of its last pictures
 		count := min(len(a), len(b)) - reorderedCount
