@@ -25,7 +25,7 @@ type Upstream interface {
 	// AcceptsResume reports whether an admitted viewer may come here. With isMove it can also stay at its own relay.
 	AcceptsResume(isMove bool) bool
 	// MustQueue reports whether a further viewer of stream would add load to a link that is short.
-	MustQueue(stream string) bool
+	MustQueue(stream string, isNewcomer bool) bool
 }
 
 // Options configures a Core or an Edge.

@@ -61,10 +61,10 @@ type testCore struct {
 	sessionID          uint64
 }
 
-func (c *testCore) IsIsolated() bool        { return c.isIsolated }
-func (c *testCore) AcceptsResume(bool) bool { return true }
-func (c *testCore) MustQueue(string) bool   { return false }
-func (c *testCore) IsLost(string) bool      { return c.isLost }
+func (c *testCore) IsIsolated() bool            { return c.isIsolated }
+func (c *testCore) AcceptsResume(bool) bool     { return true }
+func (c *testCore) MustQueue(string, bool) bool { return false }
+func (c *testCore) IsLost(string) bool          { return c.isLost }
 
 func newTestCore(t *testing.T) *testCore {
 	c := &testCore{now: time.Unix(1000, 0), registry: prometheus.NewRegistry()}

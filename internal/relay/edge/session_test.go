@@ -28,10 +28,10 @@ const linkRate = 1e6
 
 type connectedUpstream struct{}
 
-func (connectedUpstream) IsIsolated() bool        { return false }
-func (connectedUpstream) AcceptsResume(bool) bool { return true }
-func (connectedUpstream) MustQueue(string) bool   { return false }
-func (connectedUpstream) IsLost(string) bool      { return false }
+func (connectedUpstream) IsIsolated() bool            { return false }
+func (connectedUpstream) AcceptsResume(bool) bool     { return true }
+func (connectedUpstream) MustQueue(string, bool) bool { return false }
+func (connectedUpstream) IsLost(string) bool          { return false }
 
 var requireNoError = testutil.RequireNoError
 

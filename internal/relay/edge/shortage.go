@@ -21,7 +21,7 @@ func (c *Core) screenByUpstream(join *Join, now time.Time) Outcome {
 	if query.Resume && !c.Upstream.AcceptsResume(query.Handoff != "") {
 		return refuse(wire.CodeUnavailable, unavailableRetryAfter, "a link that this relay shares with others is late")
 	}
-	if !c.Upstream.MustQueue(query.Stream) {
+	if !c.Upstream.MustQueue(query.Stream, !query.Resume) {
 		return Outcome{}
 	}
 	retryAfter := shortageRetryAfter + time.Duration(c.drawID()%uint64(shortageRetryAfter))

@@ -106,7 +106,7 @@ func TestLastingShortageQueuesTheLeastWatchedStreams(t *testing.T) {
 		}
 	}
 	setDelay(time.Second)
-	if n.run(shortageDelay - time.Second); v.displaced != nil || v.router.MustQueue("new") {
+	if n.run(shortageDelay - time.Second); v.displaced != nil || v.router.MustQueue("new", true) {
 		t.Fatalf("%v were displaced before the shortage had lasted", v.displaced)
 	}
 	n.run(3 * time.Second)
@@ -115,13 +115,13 @@ func TestLastingShortageQueuesTheLeastWatchedStreams(t *testing.T) {
 		t.Fatalf("the shortage is reported: %v; displaced streams: %v", isShort, v.displaced)
 	}
 	for name, expected := range map[string]bool{"tail-0": true, "new": true, "tail-39": false, testStream: false} {
-		if v.router.MustQueue(name) != expected {
+		if v.router.MustQueue(name, true) != expected {
 			t.Errorf("MustQueue(%q) is %v", name, !expected)
 		}
 	}
 	setDelay(0)
 	n.run(shortageHoldTime + timing.SteadyTime + time.Second)
-	if v.router.MustQueue("tail-0") || v.router.MustQueue("new") || v.router.GetConditions() != 0 {
+	if v.router.MustQueue("tail-0", true) || v.router.MustQueue("new", true) || v.router.GetConditions() != 0 {
 		t.Errorf("after the shortage, viewers are still queued or the conditions are %b", v.router.GetConditions())
 	}
 	v.expectAllMedia(idleDelay)

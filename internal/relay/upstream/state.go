@@ -105,13 +105,14 @@ func (r *Router) IsCongested() bool { return r.state.Load().isCongested }
 // IsSiteIngestLate reports whether most parents have link.ConditionIngestLate.
 func (r *Router) IsSiteIngestLate() bool { return r.state.Load().isSiteIngestLate }
 
-// MustQueue reports whether a further viewer of stream would add load to a link that is short or late.
-func (r *Router) MustQueue(stream string) bool {
+// MustQueue reports whether a further viewer of stream would add load to a link that is short.
+// With isNewcomer, it is enough that the link is late.
+func (r *Router) MustQueue(stream string, isNewcomer bool) bool {
 	current := r.state.Load()
 	if _, isShed := slices.BinarySearch(current.shedStreams, stream); isShed {
 		return true
 	}
-	if current.isBehindShortage || current.areSubscribersUnsteady || r.refusesAfterCut() {
+	if current.isBehindShortage || isNewcomer && (current.areSubscribersUnsteady || r.refusesAfterCut()) {
 		return true
 	}
 	return !current.acceptsStreams && r.Table.PeekStatus(stream).State == wire.StatePending

@@ -96,7 +96,7 @@ func drawSharedFault(random *rand.Rand, loads deterministic.SharedLoads) (fault 
 			Action: scenario.ActionPartition,
 			Target: scenario.Target{Tier: scenario.TierEdge, Select: scenario.SelectMostViewers},
 			From:   []scenario.Tier{scenario.TierCentral, scenario.TierOrigin}, Direction: scenario.DirectionBoth,
-			ForS: lengthS,
+			ForS: lengthS, MaxMissed: 1, // a viewer who joins just as the edge returns can miss its first segment
 		}, lengthS
 	case 2:
 		target := scenario.Target{Tier: scenario.TierCentral, Select: scenario.SelectMostSubscribers}
