@@ -24,7 +24,17 @@ Before, at `d30dfa3`:
 | 80% | never, 134% | never, 144% | never, 167% | never, 163% | never, 160% |
 | 90% | never, 139% | never, 158% | never, 173% | never, 170% | never, 166% |
 
-AFTER
+After, at `69ac953`:
+
+| Load | 0.5 s | 1 s | 3 s | 5 s | 10 s |
+| --- | --- | --- | --- | --- | --- |
+| 50% | 0 s, 50% | 1 s, 50% | 4 s, 54% | 1 s, 52% | 2 s, 54% |
+| 70% | 0 s, 70% | 2 s, 70% | 4 s, 77% | 1 s, 74% | 2 s, 76% |
+| 80% | 0 s, 80% | 2 s, 82% | 3 s, 85% | 1 s, 85% | 2 s, 90% |
+| 90% | 0 s, 90% | 3 s, 91% | 4 s, 94% | 1 s, 100% | 2 s, 101% |
+
+No session was dropped. A cut of 3 s is the slowest, because some links time out and others resume with their backlog. It alone cost some viewers more than
+its seconds and three segments, 62 to 255 misses in all.
 
 ## Steps, and what each left
 
@@ -35,7 +45,7 @@ Misses are those above the scenario's allowance, with real processes on one mach
 | Moves only to something better, one budget, and a queue in the process | 1,351 misses, 27 sessions | The backlog kept the link full for many seconds, and looked like a shortage |
 | Trim a backlog that drains slowly | 2,453 to 8,264 misses | After 3 s, the broadcasters' backlogs filled the halls' ingress for 8 s |
 | Only the most watched streams catch up at the gateway | 115 to 211 misses | The broadcaster, the gateway and the trim each dropped a segment of one stream |
-| Each of these counts what the stream has already lost | 30 to 74 misses | A connection that loses a retransmission in the full queue delivers nothing for a further second or two |
+| Each of these counts what the stream has already lost | 21 to 523 misses, in half of the runs under 80 | A connection that loses a retransmission in the full queue delivers nothing for a further second or two |
 
 ## What did not help
 

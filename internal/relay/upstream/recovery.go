@@ -38,6 +38,7 @@ type recovery struct {
 	// isCongested: one source delivers late while another is delayed too, or that was so within timing.SteadyTime.
 	isCongested                 bool
 	congestedSince, congestedAt time.Time
+	isLasting                   bool // the congestion is too long for the backlog of a cut
 	// isSlowed: at least half of the sources show a queue, as they do just before the relay is congested.
 	isSlowed bool
 	// isUnsteady: the relay is congested, or has no punctual source, or had no healthy one within timing.SteadyTime.
@@ -70,8 +71,9 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 		r.congestedAt = now
 	}
 	r.judgeParents(&t.parents, now)
-	isLasting := now.Sub(r.congestedSince) >= shortageDelay && now.Sub(r.cutAt) >= shortageDelayAfterCut
-	if isLasting && t.laggingCount >= max(minQueueingCount, (t.parents.count+1)/2) {
+	r.isLasting = now.Sub(r.congestedAt) <= maxQueueingGap && now.Sub(r.congestedSince) >= shortageDelay &&
+		now.Sub(r.cutAt) >= shortageDelayAfterCut
+	if r.isLasting && t.laggingCount >= max(minQueueingCount, (t.parents.count+1)/2) {
 		r.shortAt = now
 	}
 	r.isSlowed = t.slowedCount >= minQueueingCount && 2*t.slowedCount >= len(sources)

@@ -103,7 +103,7 @@ func (r *Router) shedAt(source *Source) {
 
 // acceptsStreams reports whether the relay may add a stream. In a shortage the budget lets its demand rise again.
 func (r *Router) acceptsStreams(now time.Time) bool {
-	if !r.recovery.isReturning(now) {
+	if !r.recovery.isReturning(now) && !r.recovery.isLasting {
 		return true
 	}
 	return r.recovery.hasBalance() && !slices.ContainsFunc(r.sources, (*Source).isQueueing)

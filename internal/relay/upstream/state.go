@@ -8,6 +8,9 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
+// reconnectTime, after the first source is healthy again, lets the others follow.
+const reconnectTime = time.Second
+
 // state is what a Router publishes for other goroutines. It is never modified.
 type state struct {
 	unreachableShards uint64
@@ -22,8 +25,10 @@ type state struct {
 	areSubscribersUnsteady bool
 	// isSiteIngestLate: most parents, which are the preferred gateways too, report link.ConditionIngestLate.
 	isSiteIngestLate bool
-	acceptsStreams   bool
-	isCutOff         bool // see cutOff
+	// isReconnecting: routes may still lack their source, and then continue at the live edge.
+	isReconnecting bool
+	acceptsStreams bool
+	isCutOff       bool // see cutOff
 
 	lostStreams, shedStreams []string // sorted
 }
@@ -32,6 +37,7 @@ type state struct {
 func (r *Router) publishState(now time.Time) {
 	r.cutOff.update(&r.observed, now)
 	next := state{
+		isReconnecting:         max(now.Sub(r.recovery.isolatedAt), now.Sub(r.recovery.cutAt)) < reconnectTime,
 		isCutOff:               r.cutOff.isActive,
 		isIsolated:             true,
 		isCongested:            r.recovery.isCongested,
@@ -112,7 +118,8 @@ func (r *Router) MustQueue(stream string, isNewcomer bool) bool {
 	if _, isShed := slices.BinarySearch(current.shedStreams, stream); isShed {
 		return true
 	}
-	if current.isBehindShortage || isNewcomer && (current.areSubscribersUnsteady || r.refusesAfterCut()) {
+	isLate := current.isReconnecting || current.areSubscribersUnsteady
+	if current.isBehindShortage || isNewcomer && (isLate || r.refusesAfterCut()) {
 		return true
 	}
 	return !current.acceptsStreams && r.Table.PeekStatus(stream).State == wire.StatePending

@@ -96,9 +96,12 @@ func drawSharedFault(random *rand.Rand, loads deterministic.SharedLoads) (fault 
 			Action: scenario.ActionPartition,
 			Target: scenario.Target{Tier: scenario.TierEdge, Select: scenario.SelectMostViewers},
 			From:   []scenario.Tier{scenario.TierCentral, scenario.TierOrigin}, Direction: scenario.DirectionBoth,
-			ForS: lengthS, MaxMissed: 1, // a viewer who joins just as the edge returns can miss its first segment
+			ForS: lengthS,
 		}, lengthS
 	case 2:
+		if loads.SiteIngress >= 0.9 {
+			break // its broadcasters would overfill the ingress from gateways outside the site, which send two copies
+		}
 		target := scenario.Target{Tier: scenario.TierCentral, Select: scenario.SelectMostSubscribers}
 		return scenario.Fault{Action: scenario.ActionPause, Target: target, ForS: lengthS}, lengthS
 	}
