@@ -1,5 +1,5 @@
 #!/bin/sh
-# Builds static binaries, the deployment files and their checksums.
+# Builds the binaries, the deployment files and their checksums.
 #
 #   deploy/release.sh [OUTPUT_DIRECTORY]
 #
