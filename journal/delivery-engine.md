@@ -79,8 +79,11 @@ AES-GCM on 512-bit registers saved about 40 µs when it was deleted (`tls-record
 | Parts listed for two segments instead of three, so that a late player requests whole segments sooner (kept) | 2, 1, 0, 6, 3, 5, 0, 1, 0, 4 |
 | That, with parts for one segment | 0, 4, 0, 1 |
 | That, with a poll interval of 1 ms | 1, 2, 2, 2 |
-| That, and BBR starts again when a player of parts requests a segment (kept) | 1, 0, 0, 1, 1, 1, 1, 0, 2 |
+| That, and BBR starts again when a player of parts requests a segment | 1, 0, 0, 1, 1, 1, 1, 0, 2 |
 | The same, with parts for one segment | 0, 0, 0, 0 |
+| Parts for two, and BBR starts again when it paces below 75% of what the next part needs | 0, 0, 0, 0, 1, 2, 0, 2, 2 |
+| Parts for two, and both restarts (kept) | 0 in nine runs |
 
 The first guess, that the round trip for each part leaves no slack, was wrong, or not the cause: the misses were a few connections that stayed late for seconds. `ss` showed BBR's estimate for those
 at 0.1 to 1.3 Mbit/s, against 5.6 for the rest, and it recovers by a quarter in eight round trips. Parts stay listed for two segments, as gohlslib lists them, since no Apple player was at hand to try one.
+The restarts were not measured on a link that is really too slow, where they make those viewers more aggressive for one part in each second.

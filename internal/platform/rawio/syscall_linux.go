@@ -72,15 +72,16 @@ const longPathRoundTrip = 10 * time.Millisecond
 
 // TuneForLongPath selects BBR on a long path, if the system permits it. Elsewhere its pacing timers would only cost CPU.
 // If the socket has BBR already, that starts its search for the path's rate again.
-func TuneForLongPath(descriptor int) {
+func TuneForLongPath(descriptor int) (hasBBR bool) {
 	info, err := GetTCPInfo(descriptor)
 	if err != nil || time.Duration(info.Min_rtt)*time.Microsecond <= longPathRoundTrip {
-		return
+		return false
 	}
 	// The first shows whether BBR is permitted. Reno always is, and only a change of algorithm resets the state.
 	for _, name := range [...]string{"bbr", "reno", "bbr"} {
 		if unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) != nil {
-			return
+			return false
 		}
 	}
+	return true
 }

@@ -39,4 +39,4 @@ func DiscardOnClose(descriptor int) {
 func Close(descriptor int) { syscall.Close(descriptor) }
 
 // TuneForLongPath does nothing here.
-func TuneForLongPath(int) {}
+func TuneForLongPath(int) (hasBBR bool) { return false }

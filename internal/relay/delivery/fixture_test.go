@@ -75,6 +75,7 @@ type fakeSocket struct {
 	unsent        []byte
 	room, backlog int
 	writeCount    int
+	pacingRate    float64 // 0 if it is not paced
 
 	isInputEnded, isTuned, isClosed bool
 }
@@ -128,6 +129,8 @@ func (s *fakeSocket) Close(bool) {
 	}
 	s.isClosed = true
 }
+
+func (s *fakeSocket) IsPacedBelow(rate float64) bool { return s.pacingRate > 0 && s.pacingRate < rate }
 
 func (s *fakeSocket) GetUnsentSize() int         { return len(s.unsent) }
 func (s *fakeSocket) GetBacklog() int            { return s.backlog }

@@ -38,7 +38,7 @@ func startServer(t *testing.T, isMultiplexed bool, handler http.HandlerFunc) *ne
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			if socket, err := rawsocket.Adopt(conn); err == nil {
 				options := ConnectionOptions{Handler: bridge{handler}, IsMultiplexed: isMultiplexed}
-				engine.AddConnection(&TCPSocket{socket}, options)
+				engine.AddConnection(&TCPSocket{Socket: socket}, options)
 			}
 		}
 	}()

@@ -37,7 +37,10 @@ type Socket interface {
 }
 
 // TCPSocket is a Socket on a TCP connection, with or without TLS.
-type TCPSocket struct{ rawsocket.Socket }
+type TCPSocket struct {
+	rawsocket.Socket
+	hasBBR bool
+}
 
 // Read implements Socket.
 func (s *TCPSocket) Read(data []byte) (int, error) {

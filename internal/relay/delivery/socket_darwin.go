@@ -8,6 +8,8 @@ import (
 
 func (s *TCPSocket) TuneForLongPath() {}
 
+func (s *TCPSocket) IsPacedBelow(float64) bool { return false }
+
 // GetBacklog returns the bytes that the kernel holds unacknowledged.
 func (s *TCPSocket) GetBacklog() int {
 	backlog, _ := unix.GetsockoptInt(s.GetDescriptor(), unix.SOL_SOCKET, unix.SO_NWRITE) // an error shows at the next write

@@ -13,7 +13,16 @@ import (
 const reachabilityTimeout = 5 * time.Second
 
 // TuneForLongPath implements Socket. CheckBBR reports why it would have no effect.
-func (s *TCPSocket) TuneForLongPath() { rawio.TuneForLongPath(s.GetDescriptor()) }
+func (s *TCPSocket) TuneForLongPath() { s.hasBBR = rawio.TuneForLongPath(s.GetDescriptor()) }
+
+// IsPacedBelow reports whether BBR sends less than rate bytes per second.
+func (s *TCPSocket) IsPacedBelow(rate float64) bool {
+	if !s.hasBBR {
+		return false
+	}
+	info, err := rawio.GetTCPInfo(s.GetDescriptor())
+	return err == nil && float64(info.Pacing_rate) < rate
+}
 
 // GetBacklog returns the bytes that the kernel holds unacknowledged.
 func (s *TCPSocket) GetBacklog() int {

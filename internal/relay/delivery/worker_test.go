@@ -77,14 +77,20 @@ func TestWaiterIsRetriedOnceAtItsDeadline(t *testing.T) {
 	}
 }
 
-func TestSocketIsTunedAgainWhenAPlayerOfPartsRequestsASegment(t *testing.T) {
+func TestSocketIsTunedAgainWhenAPlayerOfPartsFallsBehind(t *testing.T) {
 	r := newVirtualRelay(t, nil)
 	s := r.addSocket(false)
 	for index, step := range []struct {
 		class      Class
+		pacingRate float64
 		isExpected bool
-	}{{ClassPart, true}, {ClassPart, false}, {ClassSegment, true}, {ClassSegment, false}, {ClassPart, false}} {
+	}{
+		{ClassPart, 1e6, true}, {ClassPart, 1e6, false},
+		{ClassPart, 1e5, true}, {ClassPart, 1e5, false}, // within restartInterval
+		{ClassSegment, 1e6, true}, {ClassSegment, 1e6, false}, {ClassPart, 1e6, false},
+	} {
 		s.isTuned = false
+		s.pacingRate = step.pacingRate
 		s.send(formatRequest("/media"))
 		r.Do(func() { r.pending[index].Respond(newSizedResponse(largeMediaSize), step.class) })
 		if r.run(0); s.isTuned != step.isExpected {
