@@ -26,8 +26,6 @@ const (
 	// TCP's third retransmission comes after 1.4 s, and its fourth only after 3 s.
 	stragglerStaleness = 1800 * time.Millisecond
 	stragglerDelay     = 200 * time.Millisecond
-	// For drainTime after congestion, a link may still be full with the rest of its backlog.
-	drainTime = 2 * timing.SteadyTime
 	// punctualLag allows for the interval between two heartbeats.
 	punctualLag = timing.LinkStalenessLimit - timing.LinkHeartbeatInterval
 )
@@ -51,7 +49,7 @@ type recovery struct {
 	hasLostOneParent bool
 	hasStarted       bool      // some source has been healthy
 	shortAt          time.Time // the latest evidence of a shortage
-	// isLimited: the relay is unsteady, isReturning, or was congested within drainTime. The budget applies only then.
+	// isLimited: the relay is unsteady, or isReturning. The budget applies only then.
 	isLimited bool
 
 	balance    float64 // bytes; one payment may overdraw it
@@ -79,7 +77,7 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 	r.isSlowed = t.slowedCount >= minQueueingCount && 2*t.slowedCount >= len(sources)
 	r.isCongested = now.Sub(r.congestedAt) < timing.SteadyTime || t.unsteadyCount >= minQueueingCount
 	r.isUnsteady = r.isCongested || !t.isAnyPunctual || now.Sub(r.isolatedAt) < timing.SteadyTime
-	r.isLimited = r.isUnsteady || r.isReturning(now) || now.Sub(r.congestedAt) < drainTime
+	r.isLimited = r.isUnsteady || r.isReturning(now)
 
 	limit := r.demandRate * recoveryBurstTime.Seconds()
 	r.balance = min(r.balance+recoveryShare*float64(receivedSize), limit)
@@ -96,7 +94,7 @@ func (r *recovery) judgeParents(parents *parentTally, now time.Time) {
 	if parents.areMany(parents.lateCount) {
 		r.manyLateAt = now
 	}
-	r.hasLostOneParent = parents.isAnyClosed && !parents.areMany(parents.lateCount) && now.Sub(r.cutAt) >= drainTime
+	r.hasLostOneParent = parents.isAnyClosed && !parents.areMany(parents.lateCount) && now.Sub(r.cutAt) >= timing.SteadyTime
 }
 
 func (r *recovery) isShort(now time.Time) bool { return now.Sub(r.shortAt) < shortageHoldTime }

@@ -141,7 +141,7 @@ func TestBudgetLimitsRecoveryToATenthOnlyWhileItApplies(t *testing.T) {
 	if paidSize < rate/20 || paidSize > rate/10 {
 		t.Errorf("a second of %d bytes paid for %v, expected 5 to 10%%", rate, paidSize)
 	}
-	r.update(sources, 0, now.Add(drainTime))
+	r.update(sources, 0, now.Add(timing.SteadyTime))
 	for range 2 {
 		if !r.tryPay(10 * rate) {
 			t.Error("a steady relay was refused")
