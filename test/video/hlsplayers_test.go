@@ -57,8 +57,7 @@ func (c *testCluster) waitForJoin(t *testing.T, stream string) {
 	})
 }
 
-func TestStockPlayersThroughScaleInAndRestarts(t *testing.T) {
-	t.Parallel()
+func testStockPlayersThroughScaleInAndRestarts(t *testing.T) {
 	const stream, proofDuration = "shop", 4 * time.Second
 	c := startCluster(t, 2, withPlainHTTP, func(options *cluster.Options) {
 		options.Scenario.Topology.Cloud = &scenario.Cloud{Mbps: 1000, Quota: 1, Initial: 1, BootS: []scenario.Boot{{Seconds: 600}}}

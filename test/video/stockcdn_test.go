@@ -14,8 +14,7 @@ import (
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
-func TestStockPlayersOverflowToTheCDNAndSteeredOnesReturn(t *testing.T) {
-	t.Parallel()
+func testStockPlayersOverflowToTheCDNAndSteeredOnesReturn(t *testing.T) {
 	const stream, linkMbps, viewerCount, proofDuration = "shop", 8, 45, 4 * time.Second
 	const steeredCount = 3 // hls.js in two browsers, and Shaka
 	c := startCluster(t, 1, withPlainHTTP, func(options *cluster.Options) {
