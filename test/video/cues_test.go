@@ -149,7 +149,8 @@ func TestWatchPageShowsACueAsText(t *testing.T) {
 	p := openShopperPage(t, c.edgeURLs[0]+"/watch/"+stream, "")
 	p.waitForPlayback(t, 1)
 	c.postCue(t, stream, fmt.Sprintf(`{"type":"product","title":%q,"price":"$12.00"}`, title))
-	p.waitForCondition(t, fmt.Sprintf(`card.checkVisibility() && card.textContent === %q && !card.querySelector("img")`, title+"$12.00"))
+	const showsText = `card.checkVisibility() && card.textContent === %q && !card.querySelector("img")`
+	p.waitForCondition(t, fmt.Sprintf(showsText, title+"$12.00"))
 	p.saveScreenshot(t, "phone-card")
 	c.postCue(t, stream, `{"type":"product"}`)
 	p.waitForCondition(t, "card.hidden")

@@ -29,7 +29,8 @@ const webDirectory = "../../web"
 var loadHLSLibrary = sync.OnceValues(func() ([]byte, error) {
 	path := filepath.Join(webDirectory, "node_modules/hls.js/dist/hls.min.js")
 	if _, err := os.Stat(filepath.Join(webDirectory, "node_modules/shaka-player")); err != nil {
-		if output, err := exec.Command("npm", "--prefix", webDirectory, "ci", "--ignore-scripts").CombinedOutput(); err != nil {
+		output, err := exec.Command("npm", "--prefix", webDirectory, "ci", "--ignore-scripts").CombinedOutput()
+		if err != nil {
 			return nil, fmt.Errorf("the HLS tests need npm, to install hls.js and Shaka: %w\n%s", err, output)
 		}
 	}

@@ -111,9 +111,10 @@ func testPlayerOnAPhone(t *testing.T) {
 			const maxChangeCount, maxErrorSeconds = 4, 0.25
 			changeCount := evaluateScript[int](t, browser, "changeCount")
 			latencies := evaluateScript[[]float64](t, browser, "[player.getLatency(), readLatency()]")
-			t.Logf("%d changes of rate; the player states a delay of %.2f s, and it is %.2f s", changeCount, latencies[0], latencies[1])
-			if changeCount > maxChangeCount || math.Abs(latencies[0]-latencies[1]) > maxErrorSeconds || latencies[1] > maxLatencySeconds {
-				t.Errorf("expected at most %d changes, and a delay that is right within %g s", maxChangeCount, maxErrorSeconds)
+			stated, actual := latencies[0], latencies[1]
+			t.Logf("%d changes of rate; the stated delay is %.2f s, and the real %.2f s", changeCount, stated, actual)
+			if changeCount > maxChangeCount || math.Abs(stated-actual) > maxErrorSeconds || actual > maxLatencySeconds {
+				t.Errorf("expected at most %d changes, and an error of at most %g s", maxChangeCount, maxErrorSeconds)
 			}
 		})
 	}

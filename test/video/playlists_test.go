@@ -38,7 +38,8 @@ func newPlaylistAudit(t *testing.T) *playlistAudit {
 		audit.mutex.Lock()
 		defer audit.mutex.Unlock()
 		if len(audit.violations) > 0 {
-			t.Errorf("%d of %d playlists violate a MUST; the first: %v", len(audit.violations), audit.count, audit.violations[0])
+			t.Errorf("%d of %d playlists violate a MUST; the first: %v",
+				len(audit.violations), audit.count, audit.violations[0])
 		} else if audit.count > 0 {
 			t.Logf("%d playlists conform", audit.count)
 		}

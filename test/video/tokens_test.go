@@ -24,7 +24,8 @@ const offlinePreamble = `{
 	const originalFetch = fetch;
 	let controller = new AbortController();
 	window.setOffline = (isOffline) => (isOffline ? controller.abort() : (controller = new AbortController()), true);
-	window.fetch = (url, options) => originalFetch(url, { ...options, signal: AbortSignal.any([options.signal, controller.signal]) });
+	window.fetch = (url, options) =>
+		originalFetch(url, { ...options, signal: AbortSignal.any([options.signal, controller.signal]) });
 }`
 
 func TestViewerOutlivesItsToken(t *testing.T) {

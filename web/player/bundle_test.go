@@ -8,7 +8,8 @@ import (
 
 func TestBundleHasEachModuleOnceAfterItsImports(t *testing.T) {
 	bundle, err := bundleModule(fstest.MapFS{
-		"a.js": {Data: []byte("// A.\nimport { b } from \"./b.js\";\nimport { C } from \"./c.js\";\nexport const a = b(C);\n")},
+		"a.js": {Data: []byte("// A.\nimport { b } from \"./b.js\";\nimport { C } from \"./c.js\";\n" +
+			"export const a = b(C);\n")},
 		"b.js": {Data: []byte("import { C } from \"./c.js\";\n/**\n * B.\n */\nexport function b() {\n  return C;\n}\n")},
 		"c.js": {Data: []byte("export const C = /** @type {string} */ (\"//\");\n")},
 	}, "a")
