@@ -46,6 +46,7 @@ type Duties struct {
 		SetView(*topology.View)
 		Observe(upstream.Observations)
 		IsIsolated() bool
+		DeclinesMoves() bool
 		ListUnhealthySources() []string
 	}
 	// Table is where a draining relay follows the streams of timed-out broadcasters.
@@ -144,6 +145,10 @@ func (c *Core) GetReport(now time.Time, includeStreams bool) topology.Report {
 	}
 	c.Admission.FillReport(&report)
 	report.QueuedBroadcasters += counts.QueuedByOrigins
+	// Capacity that would be refused must draw no viewer.
+	if c.Upstream.DeclinesMoves() {
+		report.Spare, report.Refill = 0, 0
+	}
 	if c.Upstream.IsIsolated() {
 		report.Free, report.ReserveFree, report.Spare, report.Refill = 0, 0, 0, 0
 	}

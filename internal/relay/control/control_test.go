@@ -41,7 +41,7 @@ type testRelay struct {
 	broadcasterCount, subscriptionCount     int
 	handoffCounts                           map[wire.HandoffReason]int
 	upgradeCount, refreshCount, reportCount int
-	isIsolated                              bool
+	isIsolated, isUnsteady                  bool
 }
 
 type (
@@ -86,6 +86,7 @@ func (testGateway) JudgeInput(time.Time) bool                        { return fa
 func (testUpstream) Observe(upstream.Observations)                   {}
 func (testUpstream) SetView(*topology.View)                          {}
 func (testUpstream) ListUnhealthySources() []string                  { return nil }
+func (u testUpstream) DeclinesMoves() bool                           { return u.isUnsteady }
 func (u testUpstream) IsIsolated() bool                              { return u.isIsolated }
 
 func newNode(id string, state topology.NodeState) *topology.Node {
@@ -288,5 +289,13 @@ func TestReportHasStreamsTheClusterTimeAndNoCapacityWhileIsolated(t *testing.T) 
 	if !reflect.DeepEqual(report.Streams, expectedStreams) || report.Free+report.ReserveFree+report.Refill > 0 || report.QueuedBroadcasters != 2 ||
 		report.ClusterTime != clusterTime.UnixMilli()+2000 || !report.IsClockSynchronized || report.DeliveryDelay != time.Second {
 		t.Fatalf("report = %+v", report)
+	}
+}
+
+func TestRelayThatDeclinesMovesAdvertisesNoCapacityForThem(t *testing.T) {
+	r := newTestRelay(t, 3, 0)
+	r.isUnsteady = true
+	if report := r.GetReport(r.now, false); report.Refill+report.Spare > 0 || report.Free == 0 {
+		t.Fatalf("report = %+v, expected capacity for newcomers only", report)
 	}
 }

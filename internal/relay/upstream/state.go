@@ -102,6 +102,11 @@ func (r *Router) AcceptsResume(isMove bool) bool {
 	return !r.state.Load().areSubscribersUnsteady && (!isMove || r.IsSteady() && !r.refusesAfterCut())
 }
 
+// DeclinesMoves is the opposite of AcceptsResume(true), and counts as no viewer's request.
+func (r *Router) DeclinesMoves() bool {
+	return !r.AcceptsResume(false) || !r.IsSteady() || r.state.Load().isCutOff
+}
+
 // IsSteady reports whether this relay is without link.ConditionUnsteady.
 func (r *Router) IsSteady() bool { return r.GetConditions()&link.ConditionUnsteady == 0 }
 
