@@ -49,6 +49,11 @@ from 1,604 to 1,346 ms.
 A moved viewer used to get one segment in each pass, and a pass of a full link takes a second, so it never caught up. It now stays in a queue that alternates with late passes. Giving that queue
 the deadline "now" would have starved it whenever the passes are late.
 
+## Evidence from every socket
+
+`slow-edge.yaml` passed once with `tls: {key: ecdsa, http2: true}`. With only its second fault, and only HLS and Low-Latency HLS players, the edge whose 300 Mbit/s link was halved
+estimated 140 and then 121 Mbit/s, and its viewers missed 2 segments in all.
+
 ## Floods
 
 The first rule gave a connection 200 frames a second, and charged a reset 10. It was wrong twice. A stream begins with a segment, whose bytes earned more than its reset cost: two pages that restarted
