@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -18,7 +19,11 @@ import (
 	"time"
 )
 
-const attemptTimeout = 3 * time.Second
+const (
+	attemptTimeout = 3 * time.Second
+	// smallBufferSize is the receive buffer of a slow viewer's socket, and its HTTP/2 window.
+	smallBufferSize = 4096
+)
 
 // request is one client request, which may be tried at several relays.
 type request struct {
@@ -26,6 +31,7 @@ type request struct {
 	header                 http.Header
 	isResume               bool
 	hasSmallReceiveBuffer  bool
+	usesHTTP2              bool
 }
 
 // response is the answer at the end of a redirect chain. Only an open stream of records has a connection.
@@ -94,12 +100,14 @@ func (c *cluster) exchangeHeaders(ctx context.Context, r request, url string) (a
 		c.addEvent(event{Kind: kindMalformed, Client: r.client, Detail: "URL of no relay: " + url})
 		return nil, ""
 	}
-	httpRequest.Header = r.header
+	maps.Copy(httpRequest.Header, r.header)
 	answer = &response{relayURL: httpRequest.URL.Scheme + "://" + httpRequest.Host, relayID: c.getRelayID(httpRequest.URL)}
 	var dialer net.Dialer
+	var windowSize int
 	if r.hasSmallReceiveBuffer {
+		windowSize = smallBufferSize
 		dialer.Control = func(_, _ string, socket syscall.RawConn) (err error) {
-			if controlErr := socket.Control(func(fd uintptr) { err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4096) }); controlErr != nil {
+			if controlErr := socket.Control(func(fd uintptr) { err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, smallBufferSize) }); controlErr != nil {
 				return controlErr
 			}
 			return err
@@ -111,13 +119,21 @@ func (c *cluster) exchangeHeaders(ctx context.Context, r request, url string) (a
 	}
 	socket := connection
 	stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
-	if c.tlsConfig != nil {
-		connection = tls.Client(socket, c.tlsConfig)
-	}
-	reader := bufio.NewReader(connection)
+	var reader *bufio.Reader
 	var httpResponse *http.Response
-	if err = httpRequest.Write(connection); err == nil {
-		httpResponse, err = http.ReadResponse(reader, httpRequest)
+	if r.usesHTTP2 {
+		if httpResponse, err = c.sendOverHTTP2(socket, httpRequest, windowSize); err == nil {
+			connection = &http2Stream{Conn: socket, body: httpResponse.Body}
+			reader = bufio.NewReader(connection)
+		}
+	} else {
+		if c.tlsConfig != nil {
+			connection = tls.Client(socket, c.tlsConfig)
+		}
+		reader = bufio.NewReader(connection)
+		if err = httpRequest.Write(connection); err == nil {
+			httpResponse, err = http.ReadResponse(reader, httpRequest)
+		}
 	}
 	isStream := err == nil && r.method == "GET" && (httpResponse.StatusCode == 200 || httpResponse.StatusCode == 101)
 	if isStream && stopClosing() {

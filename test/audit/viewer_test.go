@@ -37,6 +37,7 @@ type viewer struct {
 	requestedRendition int
 	pinnedURL          string
 	requestsParts      bool
+	usesHTTP2          bool
 	random             *rand.Rand
 
 	session          sessionRecord // its Ticket is a queue ticket until the first session record
@@ -90,6 +91,7 @@ func (v *viewer) buildRequest(handoffReason string) request {
 	return request{
 		client: v.name, method: "GET", target: "/v1/streams/" + v.stream + "/live?" + query.Encode(),
 		isResume: v.isAdmitted && handoffReason == "", hasSmallReceiveBuffer: v.class == classSlow || v.class == classStalling,
+		usesHTTP2: v.usesHTTP2,
 	}
 }
 

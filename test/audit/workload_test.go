@@ -71,10 +71,11 @@ func (w *workload) createViewer(stream string, class viewerClass, rendition int,
 	return &viewer{cluster: w.cluster, name: name, stream: stream, class: class, requestedRendition: rendition, pinnedURL: pinnedURL, random: w.newRandom(name)}
 }
 
-// startViewer starts a viewer that requests parts with a probability of a half.
+// startViewer starts a viewer that requests parts with a probability of a half, and with -tls uses HTTP/2 likewise.
 func (w *workload) startViewer(ctx context.Context, stream string, class viewerClass, rendition int, pinnedURL string, delay time.Duration) *viewer {
 	v := w.createViewer(stream, class, rendition, pinnedURL)
 	v.requestsParts = v.random.IntN(2) == 0
+	v.usesHTTP2 = *tlsFlag && v.random.IntN(2) == 0
 	w.clients.Go(func() {
 		waitForDuration(ctx, delay)
 		v.watchStream(ctx)
