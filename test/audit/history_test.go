@@ -78,7 +78,9 @@ type event struct {
 	Duration      time.Duration `json:"duration,omitempty"`
 	IsResume      bool          `json:"resume,omitempty"`
 	Detail        string        `json:"detail,omitempty"`
-	Expected      string        `json:"expected,omitempty"`
+	// Message is the text of a refusal. No check reads it.
+	Message  string `json:"message,omitempty"`
+	Expected string `json:"expected,omitempty"`
 }
 
 func (e event) String() string {

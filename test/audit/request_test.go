@@ -107,7 +107,9 @@ func (c *cluster) exchangeHeaders(ctx context.Context, r request, url string) (a
 	if r.hasSmallReceiveBuffer {
 		windowSize = smallBufferSize
 		dialer.Control = func(_, _ string, socket syscall.RawConn) (err error) {
-			if controlErr := socket.Control(func(fd uintptr) { err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, smallBufferSize) }); controlErr != nil {
+			if controlErr := socket.Control(func(fd uintptr) {
+				err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, smallBufferSize)
+			}); controlErr != nil {
 				return controlErr
 			}
 			return err
@@ -161,7 +163,10 @@ func (c *cluster) exchangeHeaders(ctx context.Context, r request, url string) (a
 		c.addEvent(event{Kind: kindMalformed, Client: r.client, Node: answer.relayID, Detail: fmt.Sprintf("status %d, Retry-After %d, body %s", answer.status, hintSeconds, body)})
 	}
 	if !answer.isAccepted() {
-		c.addEvent(event{Kind: kindRefused, Client: r.client, Node: answer.relayID, Detail: answer.Code, IsResume: r.isResume, Duration: time.Duration(answer.RetryAfterMS) * time.Millisecond})
+		c.addEvent(event{
+			Kind: kindRefused, Client: r.client, Node: answer.relayID, Detail: answer.Code, Message: answer.Message,
+			IsResume: r.isResume, Duration: time.Duration(answer.RetryAfterMS) * time.Millisecond,
+		})
 	}
 	return answer, ""
 }
