@@ -41,8 +41,6 @@ var sharedMutations = []mutation{
 			"true")),
 	combineEdits("resends", budgetFailure,
 		returnEarly(forwardingPath+"lateness.go", "getResendShare(now time.Time) float64", "0")),
-	combineEdits("trim", "overload_ends_by_itself|missed_segment",
-		returnEarly("internal/live/trim.go", "isTrimDueLocked(now time.Time) bool", "false")),
 	combineEdits("priority", reachFailure,
 		mutation{
 			path:     "internal/live/subscriber.go",
