@@ -101,4 +101,4 @@ answers is under 8%, so only fewer requests or fewer system calls can close the 
 
 Chromium's own player stopped after an encoder's reconnection in 1 of 12 runs on the previous release, and in 2 of 16 here. Its requests showed two habits: it
 downloads the last segment again at each unchanged reload, and takes only the last three of a playlist. Limiting each answer to three new segments
-left 1 of 8. Also holding a reload until there is a new one left RESULTS. The counts are small.
+left 1 of 8. Also holding a reload until there is a new one left 0 of 24. The counts are small.

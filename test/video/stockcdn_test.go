@@ -45,14 +45,15 @@ func testStockPlayersOverflowToTheCDNAndSteeredOnesReturn(t *testing.T) {
 		t.Fatalf("%d of %d players overflowed", count, len(players))
 	}
 
-	encoder.kill()
-	time.Sleep(5 * time.Second) // long enough for filler
-	startEncoder()
-	checkPlayers(t, "reconnect after 5 s", players, time.Now().Add(proofDuration))
-
 	closeViewers()
 	waitUntil(t, "the steered players have returned", func() bool {
 		return c.readEdgeMetric(t, "vokalo_hls_upgrades_total") >= steeredCount
 	})
 	checkPlayers(t, "return", players, time.Now().Add(proofDuration))
+
+	// This comes last: Shaka may then request media from the relay, and after a refusal avoids it for a minute.
+	encoder.kill()
+	time.Sleep(5 * time.Second) // long enough for filler
+	startEncoder()
+	checkPlayers(t, "reconnect after 5 s", players, time.Now().Add(proofDuration))
 }

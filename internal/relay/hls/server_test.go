@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -287,5 +288,38 @@ func TestChromiumGetsNoUnchangedPlaylist(t *testing.T) {
 	time.AfterFunc(50*time.Millisecond, func() { c.stream.PublishParts(segment.NewSingleParts(set), 0) })
 	if after := c.listURIs(variant); len(after) != len(before)+1 {
 		t.Errorf("the playlist went from %q to %q", before, after)
+	}
+}
+
+func TestEveryResourceOfAStreamWithoutStatusIsRefusedOrWaits(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	r := c.relays["edge-0"]
+	cdnTicket := auth.Ticket{Kind: auth.TicketCDN, NotBefore: time.UnixMilli(0), Session: 1}
+	directories := []string{"cdn/" + c.keys.SignTicket(cdnTicket, "pending")}
+	for _, held := range []claim{{}, {requested: segment.MaxRenditions - 1}, {isOverflow: true}, {hasParts: true}} {
+		held.issuedAt = time.Now()
+		directories = append(directories, sessionDirectory+held.signTicket(c.keys, "pending")+".a.b")
+	}
+	paths := []string{entryName, listingName}
+	for variant := -segment.MaxRenditions; variant <= segment.MaxRenditions; variant++ {
+		for _, name := range []string{playlist.FileName, "live-1-0.m3u8", "1.m4s", "1.0.m4s", "1.mp4"} {
+			paths = append(paths, fmt.Sprint(variant, "/", name))
+		}
+	}
+	for _, directory := range directories {
+		for _, path := range paths {
+			request, err := parseTarget(streamPrefix + "pending/" + directory + "/" + path)
+			if err != nil {
+				continue
+			}
+			var e exchange
+			answer := r.begin(&e, request, false, r.getInstant())
+			if answer == nil {
+				answer = r.answer(&e, r.getInstant()+time.Minute)
+			}
+			if answer == nil || !answer.IsRefusal() {
+				t.Errorf("%s/%s got %+v", directory, path, answer)
+			}
+		}
 	}
 }
