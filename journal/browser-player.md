@@ -85,3 +85,8 @@ It omits the path's fixed delay, so the device's clock is still used when it agr
 
 A queue ticket could replace the token, as a resume ticket does. Then someone who polled a public stream before the policy changed would get into a private show. So the token
 must still be authentic, and only its expiry is waived, for 6 hours.
+
+## The margin of `smooth`
+
+When video stops, the packager waits 1 s before it repeats a picture. With a margin of 1.05 s that stalled the player for 60 ms in 1 of 8 runs on a saturated machine, and in 1 of 6 other runs.
+The margin is now 1.1 s, which keeps the delay under 1.4 s.

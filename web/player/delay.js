@@ -11,11 +11,12 @@
 
 /**
  * margin is the media that is still buffered when a late part arrives, and segmentMargin the same for whole segments.
- * Smooth: the 0.8 s silence timeout less one part, 0.3 s for a resume, and what realtime has.
+ * Smooth: the 0.8 s silence timeout less one part, 0.3 s for a resume, and what realtime has. Another 0.05 s covers the
+ * second for which the packager waits when video stops.
  * Realtime: what the browser's decoders and audio output read ahead. See journal/browser-delay.md.
  */
 export const MODES = {
-  smooth: { margin: 1.05, segmentMargin: 1.6, seekTolerance: 0.9 },
+  smooth: { margin: 1.1, segmentMargin: 1.6, seekTolerance: 0.9 },
   realtime: { margin: 0.15, segmentMargin: 0.4, seekTolerance: 0.5 },
 };
 
