@@ -25,10 +25,8 @@ func TestRealTimePhones(t *testing.T) {
 
 // Seven players at once need several cores, and fall far behind beside other tests.
 func TestRealTimeStockPlayers(t *testing.T) {
-	runGroup(t, map[string]func(*testing.T){
-		"relays": testStockPlayersThroughScaleInAndRestarts,
-		"CDN":    testStockPlayersOverflowToTheCDNAndSteeredOnesReturn,
-	})
+	t.Run("relays", testStockPlayersThroughScaleInAndRestarts)
+	t.Run("CDN", testStockPlayersOverflowToTheCDNAndSteeredOnesReturn)
 }
 
 func runGroup(t *testing.T, tests map[string]func(*testing.T)) {
