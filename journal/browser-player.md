@@ -89,4 +89,4 @@ must still be authentic, and only its expiry is waived, for 6 hours.
 ## The margin of `smooth`
 
 When video stops, the packager waits 1 s before it repeats a picture. With a margin of 1.05 s that stalled the player for 60 ms in 1 of 8 runs on a saturated machine, and in 1 of 6 other runs.
-The margin is now 1.1 s, which keeps the delay under 1.4 s.
+The margin is now 1.1 s, which makes the delay 1.37 to 1.40 s.
