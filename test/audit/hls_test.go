@@ -21,6 +21,8 @@ const (
 	hlsRequestTimeout = 1500 * time.Millisecond
 	// basicSessionDuration bounds how long a basic player delays the drain of its holder.
 	basicSessionDuration = 8 * time.Second
+	// A segment that is refused for maxRefusalTime after its capture's end cannot arrive within 4 s of its start.
+	maxRefusalTime = 3 * time.Second
 )
 
 // hlsSession is a player of docs/hls.md, from one request for the multivariant playlist.
@@ -36,6 +38,9 @@ type hlsSession struct {
 	nextNumber uint64
 	hasStarted bool
 	isMarked   bool // the next segment follows a gap, a discontinuity or a skip
+
+	refusedSince time.Time // the first 503 since the latest complete reload, or zero
+	refusalText  string    // the body of the latest answer, unless that was a 200
 }
 
 type playlistEntry struct {
@@ -77,6 +82,7 @@ func (s *hlsSession) fetchResource(ctx context.Context, base *url.URL, reference
 	if s.class == classBasicHLS {
 		request.Header.Set("User-Agent", "Lavf/59.27.100")
 	}
+	s.refusalText = ""
 	response, err := s.client.Do(request)
 	if err != nil {
 		return 0, nil, nil
@@ -84,6 +90,9 @@ func (s *hlsSession) fetchResource(ctx context.Context, base *url.URL, reference
 	defer response.Body.Close()
 	if body, err = io.ReadAll(response.Body); err != nil {
 		return 0, nil, nil
+	}
+	if response.StatusCode != http.StatusOK {
+		s.refusalText = string(body)
 	}
 	return response.StatusCode, body, response.Request.URL
 }
@@ -119,14 +128,18 @@ func (s *hlsSession) playStream(ctx context.Context, random *rand.Rand) {
 		case isEnded || ctx.Err() != nil:
 			return
 		case status == http.StatusOK:
-			if goneCount = 0; s.class == classBasicHLS {
+			goneCount, s.refusedSince = 0, time.Time{}
+			if s.class == classBasicHLS {
 				waitForDuration(ctx, segmentDuration)
 			}
 			continue
 		case status == http.StatusGone:
 			goneCount++
+		case status == http.StatusServiceUnavailable:
+			goneCount = 0 // this variant has not ended
+			s.recordRefusal()
 		}
-		s.addOwnEvent(event{Kind: kindHLSError, Detail: fmt.Sprint(status)})
+		s.addOwnEvent(event{Kind: kindHLSError, Detail: fmt.Sprint(status), Message: s.refusalText})
 		s.leaveHolder()
 		if goneCount == len(variantURIs) {
 			s.addOwnEvent(event{Kind: kindHLSLost, Detail: "every variant answers 410"})
@@ -134,6 +147,15 @@ func (s *hlsSession) playStream(ctx context.Context, random *rand.Rand) {
 		}
 		variantIndex = (variantIndex + 1) % len(variantURIs)
 		waitForDuration(ctx, 100*time.Millisecond)
+	}
+}
+
+// recordRefusal reports a player that has been answered 503 for over maxRefusalTime.
+func (s *hlsSession) recordRefusal() {
+	if s.refusedSince.IsZero() {
+		s.refusedSince = time.Now()
+	} else if duration := time.Since(s.refusedSince); duration > maxRefusalTime {
+		s.addOwnEvent(event{Kind: kindHLSLost, Duration: duration, Detail: "the variants keep answering 503"})
 	}
 }
 
