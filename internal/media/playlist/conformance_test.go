@@ -110,3 +110,28 @@ func TestPartsMeetTheirTargetForAnyChunks(t *testing.T) {
 		}
 	})
 }
+
+// A stream of another format is numbered by its capture time, which a player that fails over relies on.
+func TestOpaqueSegmentHasOneNumberAtEveryRelay(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		b := newBroadcast()
+		b.isOpaque = true
+		b.check = func() {
+			items, _ := b.windows[0].GetItems()
+			for _, i := range items {
+				if !i.IsFiller() && i.Listed.Media != i.Source.Media {
+					t.Fatalf("segment %v is listed as %d, expected %d", i.Name.Sequence, i.Listed.Media, i.Source.Media)
+				}
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"send":  func(t *rapid.T) { b.send(rapid.IntRange(1, 5).Draw(t, "count"), time.Second, true) },
+			"pause": func(t *rapid.T) { b.wait(drawMilliseconds(t, 0, 12_000)) },
+			"lose": func(*rapid.T) {
+				b.wait(time.Second)
+				b.capture(b.now, time.Second, true)
+			},
+			"reconnect": func(*rapid.T) { b.connect(b.now) },
+		})
+	})
+}

@@ -45,10 +45,11 @@ func (e *encoder) capture(now, duration time.Duration, isIndependent bool) Item 
 // broadcast drives windows with one encoder, and calls check after every event.
 type broadcast struct {
 	encoder
-	now     time.Duration
-	windows []*Window
-	cutOff  *Window // gets no segment
-	check   func()
+	now      time.Duration
+	windows  []*Window
+	isOpaque bool
+	cutOff   *Window // gets no segment
+	check    func()
 }
 
 func newBroadcast() *broadcast {
@@ -71,6 +72,9 @@ func (b *broadcast) send(count int, duration time.Duration, isIndependent bool) 
 		b.wait(duration)
 		item := b.capture(b.now, duration, isIndependent)
 		for _, w := range b.windows {
+			if b.isOpaque {
+				item.IsOpaque, item.Source.Media = true, uint64(item.CaptureTime.Unix())
+			}
 			if w != b.cutOff {
 				w.Insert(item)
 			}

@@ -103,13 +103,17 @@ func (w *Window) Extend(prefix Item) (changed bool) {
 	return true
 }
 
-func (i *Item) isFollowedBy(next *Item) bool {
-	if i.IsFiller() || i.Name.Shift != next.Name.Shift {
-		return false
-	}
+// isBefore reports whether no segment is missing between i and next.
+func (i *Item) isBefore(next *Item) bool {
 	// The source numbers of fMP4 continue across the epochs of one encoder connection.
 	startsEpoch := next.Name.Sequence > i.Name.Sequence && next.Name.Sequence.Index() == 0
-	return next.Name.Sequence == i.Name.Sequence+1 || startsEpoch && next.Source.Media == i.Source.Media+1
+	return !i.IsFiller() && (next.Name.Sequence == i.Name.Sequence+1 || startsEpoch && next.Source.Media == i.Source.Media+1)
+}
+
+// isFollowedBy reports whether next can be listed after i without filler. A pause of the source needs some.
+func (i *Item) isFollowedBy(next *Item) bool {
+	hasPaused := i.Name.Shift != next.Name.Shift || next.IsOpaque && next.Source.Media > i.Source.Media+1
+	return i.isBefore(next) && !hasPaused
 }
 
 func (w *Window) getLast() *Item {
@@ -185,9 +189,11 @@ func (w *Window) listNext(now time.Duration, isFinal bool) bool {
 	case next.Name.Sequence <= w.lastSequence:
 	case last.isFollowedBy(next) && (w.open == nil || w.open.Name == next.Name):
 		w.appendSegment(next, isNewTimeline)
-	case !last.IsFiller() && !isFinal && now-next.ArrivedAt < timing.HoleTimeout:
+	case !last.IsFiller() && !last.isBefore(next) && !isFinal && now-next.ArrivedAt < timing.HoleTimeout:
 		return false
-	case !next.Independent && !next.IsOpaque: // its reference pictures are missing, or filler has replaced them
+	case next.IsOpaque:
+		w.listOpaque(next, now)
+	case !next.Independent: // its reference pictures are missing, or filler has replaced them
 	case isNewTimeline:
 		w.bridgeTimelines(next)
 		w.appendSegment(next, true)
@@ -198,6 +204,25 @@ func (w *Window) listNext(now time.Duration, isFinal bool) bool {
 	}
 	w.pending = w.pending[1:]
 	return true
+}
+
+// listOpaque lists a segment of another format after a hole or a pause. It is numbered by its capture time and has no
+// timeline, so filler only takes up the numbers before it, and it is left out if its own is taken.
+func (w *Window) listOpaque(next *Item, now time.Duration) {
+	last := w.getLast()
+	if next.Source.Media <= last.Listed.Media {
+		if w.overlappedAt = cmp.Or(w.overlappedAt, now); now-w.overlappedAt < pauseTimeout {
+			return
+		}
+	}
+	if count := next.Source.Media - last.Listed.Media - 1; count <= uint64(maxBridgedGap/fillerDuration) {
+		available := next.CaptureTime.Sub(last.CaptureTime) - last.Duration
+		for range count {
+			w.appendFiller(min(max(available/time.Duration(count), minLastDuration), fillerDuration))
+		}
+	}
+	isUnmarked := !w.getLast().IsFiller() // a hole is marked by a gap or else by a discontinuity
+	w.appendSegment(next, isUnmarked || next.Source.Discontinuity != last.Source.Discontinuity)
 }
 
 // isReplacedByFiller decides a segment that starts before the end of the filler. One that is too old is left out. So is
