@@ -107,7 +107,8 @@ func (w *Window) Extend(prefix Item) (changed bool) {
 func (i *Item) isBefore(next *Item) bool {
 	// The source numbers of fMP4 continue across the epochs of one encoder connection.
 	startsEpoch := next.Name.Sequence > i.Name.Sequence && next.Name.Sequence.Index() == 0
-	return !i.IsFiller() && (next.Name.Sequence == i.Name.Sequence+1 || startsEpoch && next.Source.Media == i.Source.Media+1)
+	continuesSource := startsEpoch && next.Source.Media == i.Source.Media+1
+	return !i.IsFiller() && (next.Name.Sequence == i.Name.Sequence+1 || continuesSource)
 }
 
 // isFollowedBy reports whether next can be listed after i without filler. A pause of the source needs some.

@@ -21,12 +21,16 @@ const (
 	// ClassPart and ClassSegment are live media, which is due before its successor is requested.
 	ClassPart
 	ClassSegment
+	// ClassBacklog is a segment whose successor is there already. With a segment's slack, a player that is behind
+	// would stay behind on a full link.
+	ClassBacklog
 	// ClassBackground is a page or a replay. It gets what live media leaves of the link.
 	ClassBackground
 )
 
 var slackByClass = [...]time.Duration{
-	ClassPart: 200 * time.Millisecond, ClassSegment: time.Second, ClassBackground: time.Hour,
+	ClassPart: 200 * time.Millisecond, ClassSegment: time.Second, ClassBacklog: 200 * time.Millisecond,
+	ClassBackground: time.Hour,
 }
 
 // CloseReason says why an exchange ended before its response did. It is a metric label.
@@ -244,7 +248,7 @@ func (x *Exchange) takeBody(limit int) []byte {
 	if len(piece) == 0 {
 		return nil
 	}
-	isLive := x.class == ClassPart || x.class == ClassSegment
+	isLive := x.class != ClassControl && x.class != ClassBackground
 	if isLive {
 		w.RecordWriteLag(w.now.Sub(x.queuedAt))
 		x.markResponse(len(piece) == len(x.body))

@@ -87,6 +87,9 @@ func (r *servedRequest) getClass(answer *response) delivery.Class {
 	case r.name.Kind == playlist.KindPart:
 		return delivery.ClassPart
 	}
+	if items := r.waitsFor.items; len(items) > 0 && r.name.Sequence < items[len(items)-1].Name.Sequence {
+		return delivery.ClassBacklog
+	}
 	return delivery.ClassSegment
 }
 
