@@ -96,7 +96,7 @@ queue and no shared link have such players. To reproduce them, make `seeds.HasHL
 | Queue | Twice, a cloud relay's HLS viewers received a higher rate than its ledger held for them. The cause is unknown |
 | Any | A newcomer to a small stream loses its session if its relay dies before the first segment: the next relay must pull the stream, and its playlist starts too late. Seeds therefore set `IsLongTailNative` |
 | Shared links | During a fault of the site's link, a player's position leaves the playlist and its session ends |
-| Overlapping faults | After a stall, two relays number a synthetic stream differently, so a failover repeats or skips a segment |
+| Overlapping faults | After a stall, two relays numbered a synthetic stream differently. [Fixed since](hls-playlists.md#two-faults-from-the-simulator) |
 
 ## Scaling down for `vokalo plan`
 

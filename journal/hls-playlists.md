@@ -102,3 +102,14 @@ answers is under 8%, so only fewer requests or fewer system calls can close the 
 Chromium's own player stopped after an encoder's reconnection in 1 of 12 runs on the previous release, and in 2 of 16 here. Its requests showed two habits: it
 downloads the last segment again at each unchanged reload, and takes only the last three of a playlist. Limiting each answer to three new segments
 left 1 of 8. Also holding a reload until there is a new one left 0 of 24. The counts are small.
+
+## Two faults from the simulator
+
+A payload that is not fMP4 is numbered by its capture time. After a pause of the source, a relay with history counted on while a new one took
+the capture time, so a failover repeated or skipped a segment (seed 391). Filler now takes up the skipped numbers, and a segment whose number is taken is left out.
+
+On a full link, a player that was behind received one segment a second and never caught up, because every segment had 1 s of slack in the
+send queue. A segment whose successor is listed now has 200 ms.
+
+With HLS players forced into 97 seeds, 3 failed after the first change. Those pass after the second, as do seeds 91, 226, 274, 379 and 5115;
+the whole set was not run again. Seed 5034 went from 40 late segments to 1 missed one.
