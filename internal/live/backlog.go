@@ -82,13 +82,16 @@ func (h *outgoingHeap) Pop() any {
 // backlog implements link.Backlog. It holds the media that one link has no room for, so that heartbeats and answers go
 // first, streams go by deadline and audience, and nothing is sent that is too late or no longer subscribed to.
 type backlog struct {
-	link Link
-	now  func() time.Time
-	rate atomic.Int64 // of the link's subscriptions
+	link       Link
+	now        func() time.Time
+	pacedUntil *atomic.Pointer[time.Time] // the Server's
+	rate       atomic.Int64               // of the link's subscriptions
 
 	mutex      sync.Mutex // taken after a stream's mutex
 	frames     outgoingHeap
 	size       int // of the open flows' frames
+	credit     int // bytes that a paced link may send, as of creditedAt
+	creditedAt time.Time
 	drain      drainMeter
 	lastSerial uint64
 	prefix     []byte
@@ -114,13 +117,15 @@ func (b *backlog) GetDelay() (delay time.Duration) {
 
 func (b *backlog) hasRoom() bool { return b.link.GetQueueSize() < b.GetWindow() }
 
+func (b *backlog) hasRoomLocked(now time.Time) bool { return b.hasRoom() && b.hasCreditLocked(now) }
+
 // sendDelivery sends entry's parts from firstPart on. Unless isUrgent, the link may wait for more to write.
 func (b *backlog) sendDelivery(f *flow, entry *Entry, firstPart, audience int, rate float64, isUrgent bool) {
 	now := b.now()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	f.recordSequence(entry.Sequence, now)
-	if len(b.frames) == 0 && b.hasRoom() {
+	if len(b.frames) == 0 && b.hasRoomLocked(now) {
 		b.writeDeliveryLocked(f, entry, firstPart, isUrgent, now)
 		return
 	}
@@ -132,6 +137,9 @@ func (b *backlog) sendDelivery(f *flow, entry *Entry, firstPart, audience int, r
 		flow: f, entry: entry, firstPart: firstPart, size: len(entry.Payload) - entry.GetStart(firstPart).Size,
 		queuedAt: now, dueAt: entry.EndedAt.Add(-lead),
 	})
+	if b.isPaced(now) && b.hasRoom() { // no write is under way that would call Refill
+		b.refillLocked(now)
+	}
 }
 
 func (b *backlog) sendStatus(f *flow, status wire.Status) {
@@ -160,7 +168,7 @@ func (b *backlog) pushLocked(frame *outgoing) {
 	}
 	f.lastDueAt = frame.dueAt
 	if len(b.frames) == 0 {
-		b.drain = drainMeter{startedAt: frame.queuedAt, refilledAt: frame.queuedAt, stalledAt: b.drain.stalledAt}
+		b.drain = drainMeter{}
 	}
 	f.queuedCount++
 	f.queuedSize += frame.size
@@ -183,17 +191,16 @@ func (b *backlog) releaseLocked(frame *outgoing) {
 func (b *backlog) Refill() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.frames) == 0 {
-		return
+	if len(b.frames) > 0 {
+		b.refillLocked(b.now())
 	}
-	now := b.now()
-	if b.drain.recordRefill(now) {
-		return
-	}
+}
+
+func (b *backlog) refillLocked(now time.Time) {
 	if b.isTrimDueLocked(now) {
 		b.trimLocked(now)
 	}
-	for len(b.frames) > 0 && b.hasRoom() {
+	for len(b.frames) > 0 && b.hasRoomLocked(now) {
 		frame := heap.Pop(&b.frames).(*outgoing)
 		b.releaseLocked(frame)
 		switch f := frame.flow; {
@@ -218,6 +225,7 @@ func (o *outgoing) isExpired(now time.Time) bool {
 func (b *backlog) writeDeliveryLocked(f *flow, entry *Entry, firstPart int, isUrgent bool, now time.Time) {
 	delivery := wire.NewDelivery(f.id, now.Sub(entry.EndedAt), &entry.Prefix, firstPart)
 	b.prefix = delivery.AppendPrefix(b.prefix[:0])
+	b.credit -= len(delivery.Segment.Payload)
 	if isUrgent {
 		b.link.SendWithPayload(b.prefix, delivery.Segment.Payload)
 	} else {

@@ -3,6 +3,7 @@ package live
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,7 @@ type limitedLink struct {
 func newLimitedLink(flowCount int) *limitedLink {
 	l := &limitedLink{clock: time.Unix(1000, 0)}
 	l.backlog.link, l.backlog.now = l, func() time.Time { return l.clock }
+	l.pacedUntil = new(atomic.Pointer[time.Time])
 	l.rate.Store(int64(flowCount * testSegmentSize))
 	for id := range flowCount {
 		l.flows, l.delays = append(l.flows, &flow{id: uint64(id)}), append(l.delays, map[uint32]time.Duration{})
@@ -196,13 +198,26 @@ func TestEdgeFencesNobody(t *testing.T) {
 	}
 }
 
-func TestBacklogWaitsAfterAStall(t *testing.T) {
-	l := newLimitedLink(10)
-	l.run(1500*time.Millisecond, 0)
-	if l.run(holdAfterStall, 10); len(l.frames) == 0 {
-		t.Error("the backlog was sent within holdAfterStall")
+func TestPacedLinkTrimsOneSegmentAndSendsATenthMore(t *testing.T) {
+	l := newLimitedLink(20)
+	l.run(3*time.Second, 10)
+	l.run(1400*time.Millisecond, 0)
+	until := l.clock.Add(paceTime)
+	l.pacedUntil.Store(&until)
+	countSent := func() (count int) {
+		for id := range l.flows {
+			count += len(l.delays[id])
+		}
+		return count
 	}
-	if l.run(holdAfterStall+2*testStep, 10); len(l.frames) != 0 {
-		t.Errorf("%d frames are left after holdAfterStall", len(l.frames))
+	before := countSent()
+	if l.run(time.Second, 10); countSent()-before > 26 {
+		t.Errorf("%d segments were sent in a second, expected 22 and those in the link's queue", countSent()-before)
+	}
+	l.run(7*time.Second, 10)
+	for id := range l.flows {
+		if count := l.countLosses(id, 1, 10); count > 1 || id == 19 && count > 0 {
+			t.Errorf("flow %d lost %d segments", id, count)
+		}
 	}
 }

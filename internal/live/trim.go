@@ -17,10 +17,6 @@ const (
 	// The link's rate is measured over drainWindow, and is slow below minDrainFactor times that of its subscriptions.
 	drainWindow    = 300 * time.Millisecond
 	minDrainFactor = 1.5
-	// After a cut, all links retransmit within holdAfterStall. One that finds the shared queue full of another's
-	// backlog waits a second more, so the backlog waits instead, at most once in stallMemory.
-	holdAfterStall = 200 * time.Millisecond
-	stallMemory    = 5 * time.Second
 	// On a slow link, a backlog is trimmed to trimmedBacklog once it exceeds maxBacklog, or has exceeded
 	// standingBacklog for maxStandingTime.
 	maxBacklog      = 1200 * time.Millisecond
@@ -41,7 +37,6 @@ const (
 // drainMeter measures a link that has a backlog.
 type drainMeter struct {
 	startedAt, refilledAt time.Time
-	stalledAt             time.Time
 	sentSize              int
 	standingSince         time.Time // zero while the backlog is small
 }
@@ -82,21 +77,13 @@ func (b *backlog) convertToSize(duration time.Duration) int {
 	return int(float64(b.rate.Load()) * duration.Seconds())
 }
 
-// recordRefill is called whenever the link has written, and reports whether media must still wait after a stall.
-// A stall says nothing of the link's rate afterwards.
-func (m *drainMeter) recordRefill(now time.Time) (isHeld bool) {
-	if now.Sub(m.refilledAt) > timing.LinkStalenessLimit {
-		m.startedAt, m.sentSize = now, 0
-		if now.Sub(m.stalledAt) > stallMemory {
-			m.startedAt, m.stalledAt = now.Add(holdAfterStall), now
-		}
-	}
-	m.refilledAt = now
-	return now.Before(m.startedAt)
-}
-
+// isTrimDueLocked is called whenever the link has written. A stall says nothing of the link's rate afterwards.
 func (b *backlog) isTrimDueLocked(now time.Time) bool {
 	m := &b.drain
+	if now.Sub(m.refilledAt) > timing.LinkStalenessLimit {
+		m.startedAt, m.sentSize = now, 0
+	}
+	m.refilledAt = now
 	if b.size <= b.convertToSize(standingBacklog) {
 		m.standingSince = time.Time{}
 	} else if m.standingSince.IsZero() {
@@ -108,7 +95,7 @@ func (b *backlog) isTrimDueLocked(now time.Time) bool {
 	}
 	isSlow := float64(m.sentSize) < minDrainFactor*float64(b.convertToSize(elapsed))
 	m.startedAt, m.sentSize = now, 0
-	isStanding := !m.standingSince.IsZero() && now.Sub(m.standingSince) >= maxStandingTime
+	isStanding := !m.standingSince.IsZero() && (b.isPaced(now) || now.Sub(m.standingSince) >= maxStandingTime)
 	return isSlow && (isStanding || b.size > b.convertToSize(maxBacklog))
 }
 

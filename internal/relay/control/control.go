@@ -40,6 +40,7 @@ type Duties struct {
 		GetRatesByStream() map[string]float64
 		IsLateAtMostPeers() bool
 		HaveMostPeers(link.Conditions) bool
+		PaceLinks(now time.Time)
 		CountSubscribers() (heardCount, silentCount int)
 	}
 	Upstream interface { // upstream.Manager

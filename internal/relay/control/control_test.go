@@ -81,6 +81,7 @@ func (p testParent) GetLoad() live.Load                              { return li
 func (testParent) GetRatesByStream() map[string]float64              { return map[string]float64{"cold": 5} }
 func (testParent) IsLateAtMostPeers() bool                           { return false }
 func (testParent) CountSubscribers() (int, int)                      { return 0, 0 }
+func (testParent) PaceLinks(time.Time)                               {}
 func (testParent) HaveMostPeers(link.Conditions) bool                { return false }
 func (testGateway) JudgeInput(time.Time) bool                        { return false }
 func (testUpstream) Observe(upstream.Observations)                   {}

@@ -28,6 +28,9 @@ func (c *Core) observeUpstream(now time.Time) {
 	observed := upstream.Observations{IsIngestLate: c.Gateway.JudgeInput(now)}
 	heardCount, silentCount := c.Parent.CountSubscribers()
 	observed.SubscriberCount, observed.AreSubscribersSilent = heardCount, silentCount > max(heardCount, 1)
+	if observed.AreSubscribersSilent {
+		c.Parent.PaceLinks(now)
+	}
 	for _, condition := range [...]link.Conditions{link.ConditionUnsteady, link.ConditionShortage} {
 		if c.Parent.HaveMostPeers(condition) {
 			observed.Subscribers |= condition

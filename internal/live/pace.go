@@ -1,0 +1,42 @@
+package live
+
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/timing"
+)
+
+// After a cut that most subscribers share, their backlogs would fill the shared queue together. A connection that then
+// loses its retransmission is silent for a second more. Each link is therefore paced, and its backlog trimmed at once.
+const (
+	paceFactor = 1.1
+	paceTime   = 4 * time.Second
+	// maxCreditTime covers the interval between two heartbeats, after each of which the link asks for more.
+	maxCreditTime = timing.LinkHeartbeatInterval + timing.LinkWriteSpacing
+)
+
+// PaceLinks limits every link to paceFactor times the rate of its subscriptions, from now for paceTime.
+func (s *Server) PaceLinks(now time.Time) {
+	until := now.Add(paceTime)
+	s.pacedUntil.Store(&until)
+}
+
+func (b *backlog) isPaced(now time.Time) bool {
+	until := b.pacedUntil.Load()
+	return until != nil && now.Before(*until)
+}
+
+// hasCreditLocked reports whether the pace allows a further frame. A stall earns no credit.
+func (b *backlog) hasCreditLocked(now time.Time) bool {
+	if !b.isPaced(now) {
+		b.credit = 0
+		return true
+	}
+	if elapsed := now.Sub(b.creditedAt); elapsed > timing.LinkStalenessLimit {
+		b.credit = 0
+	} else {
+		b.credit += int(paceFactor * float64(b.convertToSize(elapsed)))
+	}
+	b.credit, b.creditedAt = min(b.credit, b.convertToSize(maxCreditTime)), now
+	return b.credit >= 0
+}
