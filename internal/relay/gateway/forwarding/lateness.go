@@ -18,6 +18,9 @@ const (
 	baselineDrift = 0.01
 	// Fewer than minLateCount late broadcasters prove nothing about the link that they share.
 	minLateCount = 4
+	// TCP divides a full link unevenly. For stillLateTime after most were late, one in stillLateDivisor is enough.
+	stillLateTime    = 10 * time.Second
+	stillLateDivisor = 4
 	// For resendLimitTime after most broadcasters were late, and until none waits, resends add at most
 	// sharedResendShare to live media. They start at lateResendShare, since a shard's first one overdraws its budget.
 	resendLimitTime   = time.Minute
@@ -47,6 +50,7 @@ func (m *delayMeter) addChunk(now, sentAt time.Time) {
 type inputState struct {
 	lateAt, silentAt, judgedAt atomic.Pointer[time.Time]
 	deferredAt                 atomic.Pointer[time.Time] // of the latest resend that waited under getResendShare
+	mostLateAt                 time.Time                 // owned by JudgeInput
 	isLimited                  bool                      // see Shard.limitCatchUp; owned by JudgeInput
 }
 
@@ -57,7 +61,7 @@ func (g *Gateway) judgeSilence(now time.Time) {
 		return
 	}
 	g.input.judgedAt.Store(&now)
-	if g.isTrueOfMostInputs(func(r *receiver) bool { return r.getOverdueTime(now) > minSilence }) {
+	if isMajority(g.countInputs(func(r *receiver) bool { return r.getOverdueTime(now) > minSilence })) {
 		g.input.silentAt.Store(&now)
 	}
 }
@@ -66,8 +70,9 @@ func (r *receiver) getOverdueTime(now time.Time) time.Duration {
 	return now.Sub(r.delay.measuredAt) - r.meter.chunkDuration
 }
 
-func (g *Gateway) isTrueOfMostInputs(isTrue func(*receiver) bool) bool {
-	count, trueCount := 0, 0
+func isMajority(count, trueCount int) bool { return trueCount >= minLateCount && 2*trueCount > count }
+
+func (g *Gateway) countInputs(isTrue func(*receiver) bool) (count, trueCount int) {
 	for _, s := range g.listSessions() {
 		s.mutex.Lock()
 		if r := s.receiver; r != nil && !r.delay.measuredAt.IsZero() {
@@ -78,7 +83,7 @@ func (g *Gateway) isTrueOfMostInputs(isTrue func(*receiver) bool) bool {
 		}
 		s.mutex.Unlock()
 	}
-	return trueCount >= minLateCount && 2*trueCount > count
+	return count, trueCount
 }
 
 // JudgeInput reports whether most broadcasters are late, or were within timing.SteadyTime.
@@ -86,7 +91,11 @@ func (g *Gateway) isTrueOfMostInputs(isTrue func(*receiver) bool) bool {
 func (g *Gateway) JudgeInput(now time.Time) (isLate bool) {
 	g.judgeSilence(now)
 	isDelayed := func(r *receiver) bool { return max(r.getOverdueTime(now), r.delay.delay) > maxInputDelay }
-	if g.isTrueOfMostInputs(isDelayed) {
+	count, lateCount := g.countInputs(isDelayed)
+	if isMajority(count, lateCount) {
+		g.input.mostLateAt = now
+	}
+	if now.Sub(g.input.mostLateAt) < stillLateTime && lateCount >= max(count/stillLateDivisor, minLateCount) {
 		g.input.lateAt.Store(&now)
 	}
 	isShared := g.options.Upstream != nil && g.options.Upstream.IsSiteIngestLate()
