@@ -82,14 +82,15 @@ func (h *outgoingHeap) Pop() any {
 // backlog implements link.Backlog. It holds the media that one link has no room for, so that heartbeats and answers go
 // first, streams go by deadline and audience, and nothing is sent that is too late or no longer subscribed to.
 type backlog struct {
-	link       Link
-	now        func() time.Time
-	pacedUntil *atomic.Pointer[time.Time] // the Server's
-	rate       atomic.Int64               // of the link's subscriptions
+	link Link
+	now  func() time.Time
+	rate atomic.Int64 // of the link's subscriptions
 
 	mutex      sync.Mutex // taken after a stream's mutex
 	frames     outgoingHeap
 	size       int // of the open flows' frames
+	pacedUntil time.Time
+	pacedRate  int64
 	credit     int // bytes that a paced link may send, as of creditedAt
 	creditedAt time.Time
 	drain      drainMeter
@@ -137,7 +138,7 @@ func (b *backlog) sendDelivery(f *flow, entry *Entry, firstPart, audience int, r
 		flow: f, entry: entry, firstPart: firstPart, size: len(entry.Payload) - entry.GetStart(firstPart).Size,
 		queuedAt: now, dueAt: entry.EndedAt.Add(-lead),
 	})
-	if b.isPaced(now) && b.hasRoom() { // no write is under way that would call Refill
+	if b.isPacedLocked(now) && b.hasRoom() { // no write is under way that would call Refill
 		b.refillLocked(now)
 	}
 }

@@ -3,7 +3,6 @@ package live
 import (
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,7 +36,6 @@ type limitedLink struct {
 func newLimitedLink(flowCount int) *limitedLink {
 	l := &limitedLink{clock: time.Unix(1000, 0)}
 	l.backlog.link, l.backlog.now = l, func() time.Time { return l.clock }
-	l.pacedUntil = new(atomic.Pointer[time.Time])
 	l.rate.Store(int64(flowCount * testSegmentSize))
 	for id := range flowCount {
 		l.flows, l.delays = append(l.flows, &flow{id: uint64(id)}), append(l.delays, map[uint32]time.Duration{})
@@ -202,8 +200,7 @@ func TestPacedLinkTrimsOneSegmentAndSendsATenthMore(t *testing.T) {
 	l := newLimitedLink(20)
 	l.run(3*time.Second, 10)
 	l.run(1400*time.Millisecond, 0)
-	until := l.clock.Add(paceTime)
-	l.pacedUntil.Store(&until)
+	l.startPacing(l.clock)
 	countSent := func() (count int) {
 		for id := range l.flows {
 			count += len(l.delays[id])

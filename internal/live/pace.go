@@ -15,20 +15,33 @@ const (
 	maxCreditTime = timing.LinkHeartbeatInterval + timing.LinkWriteSpacing
 )
 
-// PaceLinks limits every link to paceFactor times the rate of its subscriptions, from now for paceTime.
+// PaceLinks limits every present link to paceFactor times the rate of its subscriptions, from now for paceTime.
 func (s *Server) PaceLinks(now time.Time) {
-	until := now.Add(paceTime)
-	s.pacedUntil.Store(&until)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for peer := range s.peers {
+		peer.backlog.startPacing(now)
+	}
 }
 
-func (b *backlog) isPaced(now time.Time) bool {
-	until := b.pacedUntil.Load()
-	return until != nil && now.Before(*until)
+func (b *backlog) startPacing(now time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.pacedUntil, b.pacedRate = now.Add(paceTime), b.rate.Load()
+}
+
+// isPacedLocked ends the pacing once the subscriber has moved half of its streams away, or doubled them.
+// It then had other sources, so the fault was this node's own.
+func (b *backlog) isPacedLocked(now time.Time) bool {
+	if rate := b.rate.Load(); 2*rate <= b.pacedRate || rate >= 2*b.pacedRate {
+		b.pacedUntil = time.Time{}
+	}
+	return now.Before(b.pacedUntil)
 }
 
 // hasCreditLocked reports whether the pace allows a further frame. A stall earns no credit.
 func (b *backlog) hasCreditLocked(now time.Time) bool {
-	if !b.isPaced(now) {
+	if !b.isPacedLocked(now) {
 		b.credit = 0
 		return true
 	}

@@ -47,7 +47,7 @@ func (s *Server) Serve(conn *link.Conn) {
 // AddPeer starts serving relay nodeID of tier on link. The caller must Close the result.
 func (s *Server) AddPeer(nodeID string, tier topology.Tier, link Link) *Peer {
 	peer := &Peer{server: s, link: link, nodeID: nodeID, tier: tier, subscribers: map[uint64]*subscriber{}}
-	peer.backlog.link, peer.backlog.now, peer.backlog.pacedUntil = link, s.table.Now, &s.pacedUntil
+	peer.backlog.link, peer.backlog.now = link, s.table.Now
 	link.SetBacklog(&peer.backlog)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

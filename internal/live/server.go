@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/link"
@@ -51,8 +50,6 @@ type Load struct {
 // Server serves a Table to other nodes, and is the resource at which fencing
 // tokens are checked: a subscription under a superseded token is refused or ended.
 type Server struct {
-	pacedUntil atomic.Pointer[time.Time] // see PaceLinks
-
 	table   *Table
 	options ServerOptions
 

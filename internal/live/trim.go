@@ -95,7 +95,7 @@ func (b *backlog) isTrimDueLocked(now time.Time) bool {
 	}
 	isSlow := float64(m.sentSize) < minDrainFactor*float64(b.convertToSize(elapsed))
 	m.startedAt, m.sentSize = now, 0
-	isStanding := !m.standingSince.IsZero() && (b.isPaced(now) || now.Sub(m.standingSince) >= maxStandingTime)
+	isStanding := !m.standingSince.IsZero() && (b.isPacedLocked(now) || now.Sub(m.standingSince) >= maxStandingTime)
 	return isSlow && (isStanding || b.size > b.convertToSize(maxBacklog))
 }
 
