@@ -99,7 +99,8 @@ func (m *Machine) skipIfLongSilent(now time.Duration) {
 	case silence >= fullSkipDelay:
 		m.buffer.skipCompleteThrough(now)
 	case silence >= skipDelay:
-		m.buffer.skipCompleteThrough(c.progress.lastHeard + 2*timing.NominalSegmentDuration)
+		// One that had ended by lastHeard may have been in transit.
+		m.buffer.skipCompleteThrough(c.progress.lastHeard + timing.NominalSegmentDuration)
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 	// wideRaceInterval is the least time between upstream_lost handoffs for the later one to try every candidate.
 	wideRaceInterval = 8 * time.Second
 	// After maxSharedFaultCount refusals, a broadcaster gives TCP reconnectDelay of silence to restore its connection,
-	// since a new one repeats bytes. From holdDelay on it writes nothing. After skipDelay it skips two segments,
+	// since a new one repeats bytes. From holdDelay on it writes nothing. After skipDelay it skips one or two segments,
 	// and after fullSkipDelay, which TCP's retries after a 1 s cut do not reach, it continues at the live edge.
 	maxSharedFaultCount = 2
 	reconnectDelay      = 1700 * time.Millisecond
