@@ -24,17 +24,17 @@ Before, at `d30dfa3`:
 | 80% | never, 134% | never, 144% | never, 167% | never, 163% | never, 160% |
 | 90% | never, 139% | never, 158% | never, 173% | never, 170% | never, 166% |
 
-After, at `69ac953`:
+After:
 
 | Load | 0.5 s | 1 s | 3 s | 5 s | 10 s |
 | --- | --- | --- | --- | --- | --- |
-| 50% | 0 s, 50% | 1 s, 50% | 4 s, 54% | 1 s, 52% | 2 s, 54% |
-| 70% | 0 s, 70% | 2 s, 70% | 4 s, 77% | 1 s, 74% | 2 s, 76% |
-| 80% | 0 s, 80% | 2 s, 82% | 3 s, 85% | 1 s, 85% | 2 s, 90% |
-| 90% | 0 s, 90% | 3 s, 91% | 4 s, 94% | 1 s, 100% | 2 s, 101% |
+| 50% | 0 s, 50% | 2 s, 50% | 7 s, 54% | 5 s, 52% | 3 s, 53% |
+| 70% | 0 s, 70% | 2 s, 71% | 7 s, 76% | 5 s, 73% | 3 s, 78% |
+| 80% | 0 s, 80% | 2 s, 81% | 7 s, 85% | 5 s, 83% | 3 s, 88% |
+| 90% | 0 s, 90% | 2 s, 92% | 7 s, 94% | 5 s, 96% | 3 s, 96% |
 
-No session was dropped. A cut of 3 s is the slowest, because some links time out and others resume with their backlog. It alone cost some viewers more than
-its seconds and three segments, 62 to 255 misses in all.
+No session was dropped. A cut of 3 s is the slowest, and alone cost some viewers more than its seconds and three segments: 37 to 70 misses in all.
+At `69ac953`, before links were paced and newcomers waited for a relay that is reconnecting, no cell took more than 4 s, and the highest peak was 101%.
 
 ## Steps, and what each left
 
@@ -46,6 +46,7 @@ Misses are those above the scenario's allowance, with real processes on one mach
 | Trim a backlog that drains slowly | 2,453 to 8,264 misses | After 3 s, the broadcasters' backlogs filled the halls' ingress for 8 s |
 | Only the most watched streams catch up at the gateway | 115 to 211 misses | The broadcaster, the gateway and the trim each dropped a segment of one stream |
 | Each of these counts what the stream has already lost | 21 to 523 misses, in half of the runs under 80 | A connection that loses a retransmission in the full queue delivers nothing for a further second or two |
+| Pace each link at 1.1 times its rate after a cut | 74 to 107 misses | `site-blip`, whose broadcasters are not cut, rose from about 4 passes in 10 to 11 in 12. In `site-uplink` a few streams still lose a third segment, some at every edge |
 
 ## What did not help
 
@@ -54,9 +55,9 @@ Misses are those above the scenario's allowance, with real processes on one mach
 | Free moves from any parent that lags by 1.2 s while three quarters are healthy | `site-uplink` missed 119 and 224. In a shortage these moves broke the budget in a fifth of the seeds |
 | Sparing the stream with the most viewers per byte | A sale with three renditions ranks below a small stream with one. The trim goes by audience |
 | Limiting resends for a fixed minute | A 10 s cut's resends outlast it, and then took 32% of the ingress |
+| Holding a backlog for 200 ms after a stall | The share of failed runs did not fall |
+| Taking subscribers for silent after 550 ms | They send a heartbeat every second, so central relays refused newcomers and moves in normal operation |
 | Taking any source's report of unsteadiness as evidence | Edges that had once been parents kept each other unsteady for good |
-
-Holding a backlog for 200 ms after a stall lowered the misses of a failed run, but not clearly the share of runs that fail.
 
 ## How the budget is judged
 
