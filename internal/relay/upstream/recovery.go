@@ -43,12 +43,10 @@ type recovery struct {
 	isUnsteady  bool
 	isolatedAt  time.Time
 	manyStaleAt time.Time // see isStraggler
-	manyLateAt  time.Time // see explainsLag
+	manyLateAt  time.Time // see explainsLag and limitCursor
 	cutAt       time.Time // when no parent was last heard
-	// hasLostOneParent: a parent's link has closed, and nearly all others are healthy. Its streams catch up for free.
-	hasLostOneParent bool
-	hasStarted       bool      // some source has been healthy
-	shortAt          time.Time // the latest evidence of a shortage
+	hasStarted  bool      // some source has been healthy
+	shortAt     time.Time // the latest evidence of a shortage
 	// isLimited: the relay is unsteady, or isReturning. The budget applies only then.
 	isLimited bool
 
@@ -94,7 +92,6 @@ func (r *recovery) judgeParents(parents *parentTally, now time.Time) {
 	if parents.areMany(parents.lateCount) {
 		r.manyLateAt = now
 	}
-	r.hasLostOneParent = parents.isAnyClosed && !parents.areMany(parents.lateCount) && now.Sub(r.cutAt) >= timing.SteadyTime
 }
 
 func (r *recovery) isShort(now time.Time) bool { return now.Sub(r.shortAt) < shortageHoldTime }
@@ -165,9 +162,11 @@ func (r *Router) limitCursor(p *path, rendition live.RenditionDemand, isFirst bo
 	case rendition.Rewind:
 		isRecovery = r.recovery.isCongested
 	default:
-		isRecovery = isFirst && cursor.After != 0 && !r.recovery.hasLostOneParent
+		isRecovery = isFirst && cursor.After != 0
 	}
-	if isRecovery && !r.hasStraggler(p.route, now) && !r.payForCatchUp(p, now) {
+	// Whatever else is delayed, the fault is a single one while nearly all parents have been healthy.
+	isShared := now.Sub(r.recovery.manyLateAt) < timing.SteadyTime || r.recovery.isReturning(now)
+	if isRecovery && isShared && !r.hasStraggler(p.route, now) && !r.payForCatchUp(p, now) {
 		return live.Cursor{After: live.FutureCursor}
 	}
 	return cursor

@@ -18,7 +18,6 @@ type sourceTally struct {
 // parentTally counts the sources that are central relays.
 type parentTally struct {
 	count, silentCount, staleCount, lateCount int
-	isAnyClosed                               bool
 }
 
 func countIf(condition bool) int {
@@ -52,7 +51,6 @@ func (t *parentTally) add(parent *Source) {
 	t.silentCount += countIf(!parent.isHeard())
 	t.staleCount += countIf(!parent.isHeard() || parent.peer.Staleness >= stragglerStaleness/2)
 	t.lateCount += countIf(!parent.isHealthy)
-	t.isAnyClosed = t.isAnyClosed || parent.connection == nil
 }
 
 // areMany reports whether count parents are too many to have failed independently.
