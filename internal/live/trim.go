@@ -24,7 +24,7 @@ const (
 	maxStandingTime = 2 * time.Second
 	trimmedBacklog  = 200 * time.Millisecond
 	// A flow that has lost maxTrimCount segments is not trimmed for trimMemory, and goes ahead by protectionLead.
-	// The cost of one fault is thus spread over many streams.
+	// The cost of a short fault is thus spread over many streams. A longer one ends the exemption for all alike.
 	protectionLead = 2 * time.Second
 	maxTrimCount   = 2
 	trimMemory     = 8 * time.Second
@@ -124,7 +124,7 @@ func (b *backlog) trimLocked(now time.Time) {
 		if frame.entry == nil {
 			return false
 		}
-		isSpared := f == top || f.audience >= sparedAudience || f.isProtected(now)
+		isSpared := f == top || f.audience >= sparedAudience || f.isProtected(now) && f.trimCount == maxTrimCount
 		isSpared = isSpared || f.hasLost(now) && now.Sub(frame.entry.EndedAt) < minRepeatedTrimAge
 		mayTrim := !isSpared && b.size > b.convertToSize(trimmedBacklog)
 		if frame.entry.Sequence > droppedThrough && mayTrim && !f.isClosed {

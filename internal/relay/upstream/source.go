@@ -147,7 +147,9 @@ func (s *Source) isSteady(now time.Time) bool {
 // isBetterThan reports whether s has not shared the fault of late: it has been heard since that fell behind,
 // and has not merely recovered first.
 func (s *Source) isBetterThan(late *Source, now time.Time) bool {
-	isAhead := s.lag+timing.LinkHeartbeatInterval < late.lag
+	const margin = timing.LinkHeartbeatInterval
+	// Media arrives more often than heartbeats, and so shows sooner that only late has stopped.
+	isAhead := s.lag+margin < late.lag || s.peer.Silence+margin < late.peer.Silence
 	return isAhead && (s.troubledAt.Before(late.healthyAt) || s.isSteady(now))
 }
 

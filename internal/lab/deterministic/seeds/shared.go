@@ -19,7 +19,7 @@ const (
 	// sharedRecoveryS follows each fault: 10 s for the recovery, and the rest to see that it lasts.
 	sharedRecoveryS = 20
 	// A cut costs the segments of its length, and of the time that TCP and the links need to notice its end.
-	reconnectS = 5
+	reconnectS = 6
 	// A nearly full link clears the rest of its backlog within drainS more.
 	drainS = 4
 	// A throttle leaves the site's link shortageShare of its load, for shortageS.
