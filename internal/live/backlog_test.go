@@ -200,6 +200,9 @@ func TestPacedLinkTrimsOneSegmentAndSendsATenthMore(t *testing.T) {
 	l := newLimitedLink(20)
 	l.run(3*time.Second, 10)
 	l.run(1400*time.Millisecond, 0)
+	if !l.isStalled() {
+		t.Error("a link that is cut does not count as stalled")
+	}
 	l.startPacing(l.clock)
 	countSent := func() (count int) {
 		for id := range l.flows {

@@ -24,6 +24,16 @@ func (s *Server) PaceLinks(now time.Time) {
 	}
 }
 
+// isStalled reports whether media waits, and the link has written nothing for timing.LinkStalenessLimit.
+func (b *backlog) isStalled() bool {
+	if b.GetDelay() <= timing.LinkStalenessLimit {
+		return false
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.now().Sub(b.drain.refilledAt) > timing.LinkStalenessLimit
+}
+
 func (b *backlog) startPacing(now time.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

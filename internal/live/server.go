@@ -255,13 +255,14 @@ func (s *Server) IsLateAtMostPeers() bool {
 	})
 }
 
-// CountSubscribers returns how many of the connected nodes that have subscribed are heard, and how many are not.
+// CountSubscribers returns how many of the connected nodes that have subscribed are heard, and how many are not,
+// or take no media.
 func (s *Server) CountSubscribers() (heardCount, silentCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	const maxSilence = timing.LeaseRenewalInterval + link.StalenessLimit // subscribers send heartbeats at that interval
 	for peer := range s.peers {
-		if peer.hasSubscribed && peer.link.GetPeerState().Silence < maxSilence {
+		if peer.hasSubscribed && peer.link.GetPeerState().Silence < maxSilence && !peer.backlog.isStalled() {
 			heardCount++
 		} else if peer.hasSubscribed {
 			silentCount++
