@@ -111,5 +111,6 @@ the capture time, so a failover repeated or skipped a segment (seed 391). Filler
 On a full link, a player that was behind received one segment a second and never caught up, because every segment had 1 s of slack in the
 send queue. A segment whose successor is listed now has 200 ms.
 
-With HLS players forced into 97 seeds, 3 failed after the first change. Those pass after the second, as do seeds 91, 226, 274, 379 and 5115;
-the whole set was not run again. Seed 5034 went from 40 late segments to 1 missed one.
+With both changes and HLS players forced into every third seed from 1 to 898 (restores excepted), 5 of 300 failed at `2b73f71`. Seeds 202, 298, 490 and 778
+miss 3 to 31 segments; their causes were not examined. In seed 643 a low-latency player fails over after one part of a segment and receives the rest in
+a lower rendition. Seed 5034 went from 40 late segments to 1 missed one.
