@@ -31,6 +31,10 @@ func (c *cutOff) update(observed *Observations, now time.Time) {
 	}
 }
 
+// isEnding reports whether the refusals end within timing.SteadyTime. Before that the relay must keep advertising its
+// capacity: if it has lost its subscribers, only a viewer that is sent to it shows that the cut is over.
+func (c *cutOff) isEnding() bool { return c.isActive && !c.reachedAt.IsZero() }
+
 // refusesAfterCut reports whether a viewer that has another relay to go to must be refused.
 func (r *Router) refusesAfterCut() bool {
 	isCutOff := r.state.Load().isCutOff

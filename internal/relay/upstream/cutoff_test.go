@@ -28,3 +28,24 @@ func TestCutOffEndsSteadyTimeAfterTheFirstViewerOrSubscriber(t *testing.T) {
 		}
 	}
 }
+
+func TestParentWithoutSubscribersAttractsTheViewerThatEndsItsCutOff(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.run(2 * timing.SteadyTime)
+	router := n.findNode("parent-0").router
+	router.Observe(Observations{AreSubscribersSilent: true})
+	n.run(time.Second)
+	router.Observe(Observations{}) // its slots have moved, so no subscriber returns
+	if n.run(time.Second); router.DeclinesMoves() {
+		t.Fatal("the relay advertises no capacity, so no viewer can reach it")
+	}
+	if router.AcceptsResume(true) {
+		t.Fatal("the first move after the cut was accepted")
+	}
+	if n.run(timing.SteadyTime / 2); !router.DeclinesMoves() {
+		t.Error("the relay advertises capacity within timing.SteadyTime of the first move")
+	}
+	if n.run(timing.SteadyTime); router.DeclinesMoves() || !router.AcceptsResume(true) {
+		t.Error("the relay still declines moves after timing.SteadyTime")
+	}
+}

@@ -29,6 +29,7 @@ type state struct {
 	isReconnecting bool
 	acceptsStreams bool
 	isCutOff       bool // see cutOff
+	isCutEnding    bool // see cutOff.isEnding
 
 	lostStreams, shedStreams []string // sorted
 }
@@ -39,6 +40,7 @@ func (r *Router) publishState(now time.Time) {
 	next := state{
 		isReconnecting:         max(now.Sub(r.recovery.isolatedAt), now.Sub(r.recovery.cutAt)) < reconnectTime,
 		isCutOff:               r.cutOff.isActive,
+		isCutEnding:            r.cutOff.isEnding(),
 		isIsolated:             true,
 		isCongested:            r.recovery.isCongested,
 		isBehindShortage:       r.observed.Subscribers&link.ConditionShortage != 0,
@@ -102,9 +104,9 @@ func (r *Router) AcceptsResume(isMove bool) bool {
 	return !r.state.Load().areSubscribersUnsteady && (!isMove || r.IsSteady() && !r.refusesAfterCut())
 }
 
-// DeclinesMoves is the opposite of AcceptsResume(true), and counts as no viewer's request.
+// DeclinesMoves reports whether this relay should advertise no capacity for moves. It counts as no viewer's request.
 func (r *Router) DeclinesMoves() bool {
-	return !r.AcceptsResume(false) || !r.IsSteady() || r.state.Load().isCutOff
+	return !r.AcceptsResume(false) || !r.IsSteady() || r.state.Load().isCutEnding
 }
 
 // IsSteady reports whether this relay is without link.ConditionUnsteady.
