@@ -193,7 +193,8 @@ func (m *Machine) accept(now time.Duration, connection *Connection) {
 			m.observer.OnDisconnect(previous.Relay, m.findFault(now))
 			connection.replacesStalled, previous.IsAbandoned = true, true
 			m.skipIfLongSilent(now)
-			if previous.sharesFault {
+			// One refusal can also precede an ordinary failover, which is sooner and must lose nothing.
+			if previous.sharesFault && now-previous.progress.lastHeard >= reconnectDelay {
 				// The gateway has the start of the interrupted segment, so sending it again would repeat bytes.
 				m.buffer.skipCompleteThrough(previous.progress.lastHeard + timing.NominalSegmentDuration)
 			}
