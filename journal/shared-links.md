@@ -46,7 +46,7 @@ Misses are those above the scenario's allowance, with real processes on one mach
 | Trim a backlog that drains slowly | 2,453 to 8,264 misses | After 3 s, the broadcasters' backlogs filled the halls' ingress for 8 s |
 | Only the most watched streams catch up at the gateway | 115 to 211 misses | The broadcaster, the gateway and the trim each dropped a segment of one stream |
 | Each of these counts what the stream has already lost | 21 to 523 misses, in half of the runs under 80 | A connection that loses a retransmission in the full queue delivers nothing for a further second or two |
-| Pace each link at 1.1 times its rate after a cut | 74 to 107 misses | `site-blip`, whose broadcasters are not cut, rose from about 4 passes in 10 to 11 in 12. In `site-uplink` a few streams still lose a third segment, some at every edge |
+| Pace each link at 1.1 times its rate after a cut | 74 to 107 misses | `site-blip`, whose broadcasters are not cut, rose from about 4 passes in 10 to 11 in 12. Heartbeats alone missed some cuts of a second, so stalled links count too. In `site-uplink` a few streams still lose a third segment, some at every edge |
 
 ## What did not help
 
