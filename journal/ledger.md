@@ -17,16 +17,17 @@ Runs are on 8-core virtual machines whose speeds differ, one run for each figure
 | "Short of CPU" for handshakes: two thresholds, the share of handshakes, and the oldest join's wait | The process uses over 90% of its cores. Steal time lowers the cores | Not measured by itself |
 | Shedding at 90% of a saturated quota, or else at 100% | The limit of the last priority, 90% | Not measured by itself |
 | A learned cost for each request, and a weight of the fourth power against handshakes | Bounds on what the entries cost; see below | It gained: 25 of 60 resumes refused before, 0 and 4 after |
-| A slower recovery of the CPU estimate under contention | The measured supply | Not measured by itself |
+| A slower recovery of the CPU estimate under contention | The measured supply | None found. `cold-burst` on four cores of a slow host collapses either way: 288,000 missed segments with it, 218,000 without. On three faster hosts both builds pass |
 | A link's recovery: a ramp after 10 s, a rate from timed bursts, growth for smooth writes, and distrust after a policer | Steps that double while probes do not queue | A halved link of 150 Mbit/s is used to 85 to 110, where the timed bursts had found 131 to 151. A modelled policer is overloaded for 16 s of a minute. An emptied relay returns to its full rate although its link is still slow |
 | A cut after a repeated isolation | Gone | 1 of seeds 0 to 399 failed without it, and the same seed failed with it |
-| A central relay's 40 s forecast of its other duties | Gone: its viewers move out when those grow | `flash-sale-small`: goodput 0.980 and reach 0.962 with it, 0.981 and 0.964 without |
+| A central relay's 40 s forecast of its other duties | Gone: its viewers move out when those grow | `flash-sale-small`: goodput 0.980 and reach 0.962 with it, 0.981 and 0.964 without. `cold-burst`: goodput 0.912 with it, 0.951 without |
 | HLS upgrades from 20 s after the join, and a failover at the requested rendition | One published time | `real-crowd` at a quarter of its size: goodput 0.775 before and 0.776 after, and 0.990 and 0.993 once the cloud is up |
 
 Two tests became weaker with the probes. On a link that recovers to 0.6 of its rate, the estimate must now reach 0.3 and not 0.4, since probes only tell whether twice the rate queues.
 Behind a policer, admitted viewers used to be late once after a probe, and then at each overshoot of the slow ramp; the test now allows 20 s of a minute. That is the price of a rate that returns within 10 s.
 
-Tried and kept: the bound on newcomers' first segments. Without it `auction`'s delivery p99 was 0.55 s against 0.32, and `hot-region`'s join answer 58 s.
+The bound on newcomers' first segments stays, but the trial without it was inconclusive: `hot-region`'s join answer varied more between builds, and `auction`'s p99 is bimodal.
+That p99 depends on whether the central relay that pauses at 135 s carries the sale. If so, every viewer stalls for 0.6 s and catches up at 0.2 s a second, and the p99 is 0.51 to 0.74 s against a limit of 0.6.
 
 Added, because a fault needed them: waiting at another relay, the link that a crowd's answers need, the 5 s stay, the hold on ended subscriptions, the supply of CPU,
 the estimate in the ticket, and two ways to notice that an HLS player has left.
