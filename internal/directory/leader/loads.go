@@ -30,13 +30,13 @@ type loadIndex struct {
 	queuedRate, reserveUsed, refill float64
 	upgradedBefore                  int64         // see protocol.Loads
 	clockOffset                     time.Duration // from the term's time to the Unix time of the relays' ticket clocks; 0 if unknown
-	upgradeStep                     int64         // the earliest Report.UpgradeStep, or 0
 	upgradeFree                     float64
 	free, reserve                   float64 // summed over all; reserve excludes free
 }
 
 func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 	index, deficit := loadIndex{regions: map[string][]*Session{}, upgradedBefore: t.loads.upgradedBefore}, 0.0
+	var upgradeSteps []int64
 	clockOffsets := map[bool][]time.Duration{} // by Report.IsClockSynchronized
 	for _, node := range nodes {
 		session := t.sessions[node.ID]
@@ -50,8 +50,8 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 		index.queuedRate += session.Report.QueuedRate
 		index.upgradedBefore = max(index.upgradedBefore, session.Report.UpgradedBefore)
 		deficit += session.Report.Deficit
-		if step := session.Report.UpgradeStep; step != 0 && (index.upgradeStep == 0 || step < index.upgradeStep) {
-			index.upgradeStep = step
+		if step := session.Report.UpgradeStep; step != 0 {
+			upgradeSteps = append(upgradeSteps, step)
 		}
 		if node.State != topology.StateActive || session.Report.Sealed {
 			continue
@@ -83,9 +83,11 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 	case deficit == 0:
 	case index.refill >= deficit+committed:
 		t.loads.upgradedBefore = max(index.upgradedBefore, latest)
-	case index.upgradeFree >= deficit/topology.UpgradeStepCount+committed:
-		// A relay counts a session in its step until it is upgraded, so no capacity is granted twice.
-		t.loads.upgradedBefore = max(index.upgradedBefore, min(index.upgradeStep, latest))
+	case len(upgradeSteps) > 0 && index.upgradeFree >= deficit/topology.UpgradeStepCount+committed:
+		// A relay counts a session in its step until it is upgraded, so no capacity is granted twice. The median
+		// keeps a full relay, whose few sessions must move first, from holding up the others.
+		slices.Sort(upgradeSteps)
+		t.loads.upgradedBefore = max(index.upgradedBefore, min(upgradeSteps[(len(upgradeSteps)-1)/2], latest))
 	}
 }
 
