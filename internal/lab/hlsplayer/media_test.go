@@ -97,17 +97,22 @@ func TestAbandonedSegmentWithdrawsItsHint(t *testing.T) {
 	d.expectRequests("http://a/high.m3u8?_HLS_msn=6&_HLS_part=1")
 }
 
-func TestFailoverContinuesInsideTheSegment(t *testing.T) {
+func TestFailoverLoadsTheSegmentFromItsStart(t *testing.T) {
+	withoutParts := formatComplete("", 5) + fmt.Sprintf("#EXTINF:1,\n%d.bin\n", firstSequence+5)
 	for playlist, expectedURI := range map[string]string{
-		formatLowLatency("", 6, 0): formatPartURI("http://b", 5, 1),
-		formatComplete("", 5) + fmt.Sprintf("#EXTINF:1,\n%d.bin\n", firstSequence+5): fmt.Sprintf("http://b/%d.bin", firstSequence+5),
+		formatLowLatency("", 6, 0): formatPartURI("http://b", 5, 0),
+		withoutParts:               fmt.Sprintf("http://b/%d.bin", firstSequence+5),
 	} {
 		d := startAtLiveEdge(t)
 		d.advanceToDeadline()
 		d.expectRequests("http://b/high.m3u8")
 		d.serve("http://b/high.m3u8", playlist)
 		d.serve(expectedURI, "abc")
-		d.expectEvents("disconnect", "accept http://b", "segment 5 5 false")
+		if playlist == withoutParts {
+			d.expectEvents("disconnect", "accept http://b", "segment 5 5 false")
+		} else {
+			d.expectEvents("disconnect", "accept http://b", "part 5 0s 3 1.5s false")
+		}
 	}
 }
 

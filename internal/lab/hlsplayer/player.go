@@ -287,6 +287,10 @@ func (p *Player) handleMedia(now time.Duration, request *Request) error {
 		p.end(fmt.Sprintf("the playlist starts at %d, after the position %d", playlist.firstNumber, p.next.number))
 		return nil
 	}
+	// Like hls.js, it continues in another variant only from an independent part, since the rendition may differ.
+	if last := p.playlistURL; last != nil && (last.Host != request.URL.Host || last.Path != request.URL.Path) {
+		p.next.partIndex, p.size = 0, 0
+	}
 	previous := p.playlist
 	p.playlist, p.playlistURL, p.reloadAt = playlist, request.URL, now+playlist.targetDuration
 	if !p.isAdmitted {

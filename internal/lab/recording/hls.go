@@ -102,13 +102,14 @@ func (o *HLSObserver) OnMedia(media hlsplayer.Media) {
 			received.Rendition, received.Correct = rendition, true
 		}
 	}
+	if media.Start == 0 && media.End > 0 {
+		o.chunkCount = 0
+		v.Record.RestartSegment(media.Sequence)
+	}
 	if media.IsLast {
 		o.nextSequence = max(o.nextSequence, media.Sequence+1)
 		v.Record.RecordSegment(media.ReceivedAt, received)
 		return
-	}
-	if media.Start == 0 {
-		o.chunkCount = 0
 	}
 	// A relay may split and join chunks into parts, so a chunk has arrived when its last byte has.
 	shape, size := v.Scenario.Broadcasters.GetShape(), v.Scenario.GetSegmentBytes(received.Rendition)

@@ -49,6 +49,17 @@ func (v *Viewer) RecordParts(now time.Duration, parts Parts) {
 	v.parts.count, v.parts.sequence, v.parts.rendition = parts.LastIndex+1, parts.Sequence, parts.Rendition
 }
 
+// RestartSegment forgets the parts received of sequence, which an HLS player has chosen to load again from its start.
+func (v *Viewer) RestartSegment(sequence uint64) {
+	if !v.lockIfRunning() {
+		return
+	}
+	defer v.unlock()
+	if v.parts.sequence == sequence {
+		v.parts.count = 0
+	}
+}
+
 // checkPartialSegment checks that a record continues the half-received segment, if there is one,
 // and returns the number of its chunks that have arrived.
 func (v *Viewer) checkPartialSegment(now time.Duration, next Segment) int {
