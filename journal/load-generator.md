@@ -65,6 +65,19 @@ handshakes and request rates equal to Chromium's.
 On virtual machines the tunnel between hosts costs more than the generator: `browser-crowd.yaml` on nine 8-core hosts was void once cloud relays
 joined the edges' hosts.
 
+## `browser-crowd.yaml`
+
+On an idle machine with 32 EPYC cores, the two commits in turn. The longest stall was 0.09 s. On 20 cores of a busy machine, three runs were void.
+
+| Commit | Goodput on seeds 302, 303, 304 (limit 0.88) | `part_delay_p99_s` (limit 1) |
+| --- | --- | --- |
+| `f913bb8` | 0.858, 0.854, 0.876 | 0.84 to 0.95 |
+| `6dcf586` | 0.883, 0.887, and just below 0.88 | 0.39 to 0.40 |
+
+Every other limit was met, with no violation. Between the two, HLS sessions came to be upgraded a quarter at a time, parts got the CPU that a
+full link leaves, and a Low-Latency player's reservation for playlists fell from 26 to 8 KB/s. The quarter was then taken from the median relay
+instead of the slowest. That raised goodput by 0.005 and 0.009 on seeds 303 and 304 in `vokalo plan`; it was not measured with real processes.
+
 ## Stalls
 
 A stall is the longest that input could have waited (from one poll to the end of the next one's reads), or the lateness of an

@@ -61,15 +61,18 @@ func (v *viewer) noteSegment(source *node, sequence segment.Sequence, rendition,
 }
 
 func (v *viewer) OnAccept(relay string, session *wire.Session) {
-	if v.IsAdmitted && v.isResuming && !v.isQueued {
+	// A relay that does not know the ladder of the ticket's epoch gives the requested rendition.
+	if v.IsAdmitted && v.isResuming && !v.isQueued && session.Broadcast.Epoch == v.grantedEpoch {
 		v.checkFailover(relay, session.Rendition)
 	}
 	v.noteAccept(relay, session.Rendition, v.player.GetRelay() != "")
-	v.grantedRendition = session.Rendition
+	v.OnSession(session)
 	v.Viewer.OnAccept(relay, session)
 }
 
-func (v *viewer) OnSession(session *wire.Session) { v.grantedRendition = session.Rendition }
+func (v *viewer) OnSession(session *wire.Session) {
+	v.grantedRendition, v.grantedEpoch = session.Rendition, session.Broadcast.Epoch
+}
 
 func (v *viewer) OnRefusal(relay string, refusal *wire.Refusal) {
 	v.wasRefused = true

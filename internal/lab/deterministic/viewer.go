@@ -37,6 +37,7 @@ type viewer struct {
 	service service
 	// rendition is that of the latest segment, and grantedRendition that of a native viewer's latest session record.
 	rendition, grantedRendition int
+	grantedEpoch                uint32 // of that record
 	wasRefused                  bool
 	// isResuming holds from the loss of a connection to the next accept.
 	isResuming bool
