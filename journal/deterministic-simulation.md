@@ -83,18 +83,19 @@ The first seeds with HLS showed:
 | --- | --- | --- |
 | Players failed over in every stall of a stream | A blocked reload was silent for 6 s, and a scenario's player allows 1.5 s | In the relay |
 | An abandoned segment of parts had no gap mark | Only for a payload that is not fMP4 | In the relay |
-| A segment repeated or skipped at a failover | A payload that is not fMP4 is numbered by its capture time. If a new epoch begins within the same second, a relay that has listed the old one stays one ahead of a relay that has not | None. Seeds with HLS have no takeover and no restore |
+| A segment repeated or skipped at a failover | A payload that is not fMP4 is numbered by its capture time. If a new epoch begins within the same second, a relay that has listed the old one stays one ahead of a relay that has not | In the relay. Seeds with HLS still have no takeover |
 | A drain took 21 s | 8 s of steering, and 12 s until an idle session is removed | Seeds with HLS allow 30 s |
 | The ledger lacked one HLS viewer for a moment | A relay frees a reservation 300 ms after a cancelled request | The check takes the highest of three samples |
 
-With HLS players in every kind of seed but those with a restore, about one in five of 120 seeds failed. These faults are open, so only seeds with single faults, no
-queue and no shared link have such players. To reproduce them, make `seeds.HasHLS` return `seed%3 == 1 && !HasOperations(seed)`.
+With HLS players in every kind of seed but those with a restore, about one in five of 120 seeds failed. Some of these faults are open, so only seeds with no
+queue, shared link or restore have such players. To reproduce them, make `seeds.HasHLS` return `seed%3 == 1 && !HasOperations(seed)`.
 
 | Kind of seed | Fault |
 | --- | --- |
 | Queue | A newcomer whose segments are at a cloud relay that is being filled gets its first five or so segments 4 to 5.5 s after capture |
 | Queue | Twice, a cloud relay's HLS viewers received a higher rate than its ledger held for them. The cause is unknown |
 | Any | A newcomer to a small stream loses its session if its relay dies before the first segment: the next relay must pull the stream, and its playlist starts too late. Seeds therefore set `IsLongTailNative` |
+| Restores | Seeds 1, 49, 133, 181 and 193 fail with `unmarked_gap` if `HasHLS` includes them. The cause is unknown |
 | Shared links | During a fault of the site's link, a player's position leaves the playlist and its session ends |
 | Overlapping faults | After a stall, two relays numbered a synthetic stream differently. [Fixed since](hls-playlists.md#two-faults-from-the-simulator) |
 

@@ -76,7 +76,7 @@ On an idle machine with 32 EPYC cores, the two commits in turn. The longest stal
 
 Every other limit was met, with no violation. Between the two, HLS sessions came to be upgraded a quarter at a time, parts got the CPU that a
 full link leaves, and a Low-Latency player's reservation for playlists fell from 26 to 8 KB/s. The quarter was then taken from the median relay
-instead of the slowest. That raised goodput by 0.005 and 0.009 on seeds 303 and 304 in `vokalo plan`; it was not measured with real processes.
+instead of the slowest. That raised goodput by 0.005 to 0.010 on seeds 302 to 305 in `vokalo plan`; it was not measured with real processes.
 
 ## Stalls
 

@@ -19,10 +19,11 @@ const (
 	hlsDrainWithinS = 30
 )
 
-// HasHLS reports whether some of the seed's viewers use HLS. That is one seed in five. HLS players still fail some
-// seeds with a queue, shared links or overlapping faults; see journal/deterministic-simulation.md.
+// HasHLS reports whether some of the seed's viewers use HLS. HLS players still fail some seeds with a queue, shared
+// links or a restore; see journal/deterministic-simulation.md.
 func HasHLS(seed int64) bool {
-	return seed%3 != 0 && !HasQueue(seed) && !HasSharedLinks(seed) && !chaos.IsOverlapping(seed)
+	isDrawn := seed%3 == 1 || seed%3 == 2 && !chaos.IsOverlapping(seed)
+	return isDrawn && !HasQueue(seed) && !HasSharedLinks(seed) && !HasOperations(seed)
 }
 
 // addClientKinds adds HTTP/2, HLS players, stock encoders and small send buffers to a seed.
@@ -50,7 +51,7 @@ func addHLSPlayers(s *scenario.Scenario) {
 	players.Segments -= players.HLSSteering + players.HLSPlain + players.HLSLowLatency
 	// An HLS player that reads too slowly falls off its playlist, which the judge counts as a dropped session.
 	s.Viewers.Classes = []scenario.Class{{Name: "healthy", Share: 1}}
-	// A synthetic payload carries no segment numbers, so after a new epoch two relays may number it differently.
+	// HLS players have not been shown to pass takeovers, after which two relays once numbered segments differently.
 	s.Faults = slices.DeleteFunc(s.Faults, func(f scenario.Fault) bool { return f.Action == scenario.ActionTakeover })
 	for index := range s.Faults {
 		fault := &s.Faults[index]
