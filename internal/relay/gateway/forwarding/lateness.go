@@ -26,6 +26,10 @@ const (
 	resendLimitTime   = time.Minute
 	sharedResendShare = 0.06
 	lateResendShare   = 0.02
+	// At sharedResendShare, a cut of over 5 s would outlast the broadcasters' buffers. From stillLateTime on, the share
+	// therefore grows by resendShareGrowth a second, and returns to that whenever most chunks wait for minQueueDelay.
+	resendShareGrowth = 0.01
+	minQueueDelay     = 25 * time.Millisecond
 )
 
 // delayMeter measures by how much one connection's live chunks take longer than they have at best.
@@ -50,6 +54,7 @@ func (m *delayMeter) addChunk(now, sentAt time.Time) {
 type inputState struct {
 	lateAt, silentAt, judgedAt atomic.Pointer[time.Time]
 	deferredAt                 atomic.Pointer[time.Time] // of the latest resend that waited under getResendShare
+	queuedAt                   atomic.Pointer[time.Time] // when most chunks last waited in a queue
 	mostLateAt                 time.Time                 // owned by JudgeInput
 	isLimited                  bool                      // see Shard.limitCatchUp; owned by JudgeInput
 }
@@ -98,6 +103,9 @@ func (g *Gateway) JudgeInput(now time.Time) (isLate bool) {
 	if now.Sub(g.input.mostLateAt) < stillLateTime && lateCount >= max(count/stillLateDivisor, minLateCount) {
 		g.input.lateAt.Store(&now)
 	}
+	if isMajority(g.countInputs(func(r *receiver) bool { return r.delay.delay > minQueueDelay })) {
+		g.input.queuedAt.Store(&now)
+	}
 	isShared := g.options.Upstream != nil && g.options.Upstream.IsSiteIngestLate()
 	if isShared || g.input.isLimited {
 		for _, shard := range g.listShards() {
@@ -114,7 +122,11 @@ func (g *Gateway) getResendShare(now time.Time) float64 {
 	case isRecent(now, lateAt, timing.SteadyTime):
 		return lateResendShare
 	case isRecent(now, lateAt, resendLimitTime), isRecent(now, g.input.deferredAt.Load(), timing.SteadyTime):
-		return sharedResendShare
+		clearTime := now.Sub(*lateAt) - stillLateTime
+		if queuedAt := g.input.queuedAt.Load(); queuedAt != nil {
+			clearTime = min(clearTime, now.Sub(*queuedAt))
+		}
+		return sharedResendShare + resendShareGrowth*max(clearTime, 0).Seconds()
 	}
 	return 0
 }

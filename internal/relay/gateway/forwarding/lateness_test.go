@@ -66,3 +66,28 @@ func TestOnlyTheMostWatchedStreamsCatchUpAfterASharedFault(t *testing.T) {
 		}
 	}
 }
+
+func TestResendsOfALongCutFitTheBroadcastersBufferUnlessTheLinkQueues(t *testing.T) {
+	const bufferSeconds, cutSeconds = 90, 20
+	for _, isQueueing := range []bool{false, true} {
+		var g Gateway
+		now := time.Unix(1000, 0)
+		g.input.lateAt.Store(new(now))
+		resentSeconds := 0.0
+		for range bufferSeconds - cutSeconds {
+			now = now.Add(time.Second)
+			g.input.deferredAt.Store(new(now))
+			if isQueueing {
+				g.input.queuedAt.Store(new(now))
+			}
+			share := g.getResendShare(now)
+			if isQueueing && share > sharedResendShare {
+				t.Fatalf("resends add %.2f to a link that queues", share)
+			}
+			resentSeconds += share
+		}
+		if !isQueueing && resentSeconds < cutSeconds {
+			t.Errorf("%.1f s are resent before the oldest segment expires, expected %d", resentSeconds, cutSeconds)
+		}
+	}
+}
