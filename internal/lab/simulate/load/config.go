@@ -134,6 +134,10 @@ func (c Config) countHostWorkers(host int) int {
 	capacity := float64(viewersPerWorker)
 	if s.Topology.TLS != nil {
 		capacity = tlsViewersPerWorker
+		// When an edge fails, all its viewers make a handshake at one instant, and most of them are on one host.
+		if viewerShare > 0 {
+			burst = max(burst, s.FindPeakViewers()/float64(len(c.EdgeHosts)))
+		}
 	}
 	burstWorkers := min(maxBurstWorkers, max(burst/joinsPerBurst, peak/viewersPerBurst))
 	bitrate := s.FindPeakViewers() * viewerShare * s.GetMeanKbps() * 1000 / s.ByteDivisor
