@@ -28,7 +28,9 @@ const (
 	lateResendShare   = 0.02
 	// At sharedResendShare, a cut of over 5 s would outlast the broadcasters' buffers. From stillLateTime on, the share
 	// therefore grows by resendShareGrowth a second, and returns to that whenever most chunks wait for minQueueDelay.
+	// maxResendShare fits beside live media on a link that is 80% used, and stores a cut of 11 s.
 	resendShareGrowth = 0.01
+	maxResendShare    = 0.15
 	minQueueDelay     = 25 * time.Millisecond
 )
 
@@ -126,7 +128,7 @@ func (g *Gateway) getResendShare(now time.Time) float64 {
 		if queuedAt := g.input.queuedAt.Load(); queuedAt != nil {
 			clearTime = min(clearTime, now.Sub(*queuedAt))
 		}
-		return sharedResendShare + resendShareGrowth*max(clearTime, 0).Seconds()
+		return min(sharedResendShare+resendShareGrowth*max(clearTime, 0).Seconds(), maxResendShare)
 	}
 	return 0
 }

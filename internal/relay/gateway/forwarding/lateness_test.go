@@ -68,7 +68,7 @@ func TestOnlyTheMostWatchedStreamsCatchUpAfterASharedFault(t *testing.T) {
 }
 
 func TestResendsOfALongCutFitTheBroadcastersBufferUnlessTheLinkQueues(t *testing.T) {
-	const bufferSeconds, cutSeconds = 90, 20
+	const bufferSeconds, cutSeconds = 90, 10
 	for _, isQueueing := range []bool{false, true} {
 		var g Gateway
 		now := time.Unix(1000, 0)
