@@ -18,13 +18,6 @@ import (
 
 const freezeDuration = 5 * time.Second
 
-func (f *fixture) freezeNode(id string) {
-	resume := f.FindNode(id).Pause()
-	time.Sleep(freezeDuration)
-	resume()
-	f.waitUntilHealthy()
-}
-
 // replaceLeader kills the leader, and requires that no status shows the gap in the reports as current figures.
 func (f *fixture) replaceLeader() {
 	before := f.getStatus()
@@ -34,9 +27,8 @@ func (f *fixture) replaceLeader() {
 		if err != nil || status.Leader == before.Leader || status.Partial {
 			return false
 		}
-		if countViewers(status) != countViewers(before) || status.StreamCount != before.StreamCount {
-			f.t.Errorf("the new leader counts %d viewers and %d streams as current, expected %d and %d",
-				countViewers(status), status.StreamCount, countViewers(before), before.StreamCount)
+		if status.Tiers["central"].EncoderCount != before.Tiers["central"].EncoderCount || status.StreamCount != before.StreamCount {
+			f.t.Errorf("the new leader shows %+v as current, expected the encoders and streams of %+v", status, before)
 		}
 		return true
 	})
@@ -54,46 +46,61 @@ func (f *fixture) findParent(stream string) (id string) {
 	return id
 }
 
-func TestPastFreezesAreNamedAfterAChangeOfLeader(t *testing.T) {
+// startCamera returns a cluster in which central-1 is the gateway of the RTMP stream "camera", which has viewers.
+func startCamera(t *testing.T) (*fixture, *process) {
 	f := startFixture(t, 2)
-	const gateway = "central-1"
-	f.startEncoder("camera", f.signPublishToken("camera"))
-	frozenEncoder := f.startEncoder("phone", f.signPublishToken("phone"))
+	encoder := f.startEncoder("camera", f.signPublishToken("camera"))
+	f.waitForEvent("camera", `Gateway +central-1`)
 	f.startViewers("camera", 2)
-	for _, stream := range []string{"camera", "phone"} {
-		f.waitForEvent(stream, `Gateway +`+gateway)
-	}
-	harness.RequireNoError(t, frozenEncoder.Process.Signal(syscall.SIGSTOP))
-	time.Sleep(freezeDuration)
-	harness.RequireNoError(t, frozenEncoder.Process.Signal(syscall.SIGCONT))
-	edge := f.findBusiestRelay("camera").ID
-	f.freezeNode(edge)
-	f.freezeNode(gateway)
-	parent := f.findParent("camera")
-	f.freezeNode(parent)
-	harness.WaitUntil(t, "the viewers are counted", func() bool { return countViewers(f.getStatus()) == 2 })
-	f.waitForEvent("camera", `(?m)`+parent+` did not run for .* parent`)
-	time.Sleep(time.Second) // the other replicas copy the leader's record twice a second
-	f.replaceLeader()
+	return f, encoder
+}
 
-	f.waitForEvent("phone", "the encoder sends no media")
-	f.page.setInput("stream-search", "camera")
-	for node, duty := range map[string]string{edge: "edge", gateway: "gateway"} {
-		f.waitForEvent("camera", node+` did not run for [4-6]\.\d s .*`+duty)
-		f.page.waitForText("stream", node+` did not run for \d\.\d s It was this stream's .*`+duty)
+// copyTime lets the other replicas copy the leader's record, which they do twice a second.
+const copyTime = 1500 * time.Millisecond
+
+func TestFrozenRelayIsNamedAfterAChangeOfLeader(t *testing.T) {
+	for duty, findRelay := range map[string]func(*fixture) string{
+		admin.DutyGateway: func(*fixture) string { return "central-1" },
+		admin.DutyParent:  func(f *fixture) string { return f.findParent("camera") },
+		admin.DutyEdge:    func(f *fixture) string { return f.findBusiestRelay("camera").ID },
+	} {
+		t.Run(duty, func(t *testing.T) {
+			f, _ := startCamera(t)
+			relay := findRelay(f)
+			resume := f.FindNode(relay).Pause()
+			time.Sleep(freezeDuration)
+			resume()
+			f.waitUntilHealthy()
+			row := relay + ` did not run for [4-6]\.\d s .*` + duty
+			f.waitForEvent("camera", row)
+			time.Sleep(copyTime)
+			f.replaceLeader()
+
+			f.waitForEvent("camera", row)
+			f.page.waitForText("stream", relay+` did not run for \d\.\d s It was this stream's .*`+duty)
+			f.page.waitForText("incidents", relay+` sends no heartbeat.* It had \d viewers? and 1 stream: camera`)
+			f.page.saveScreenshot("incidents")
+			f.page.requireNoOverflow()
+			if output := f.runAdminCommand("stream", "show", "camera"); regexp.MustCompile("input stalled|sends no media").Match(output) {
+				t.Errorf("an encoder that never stalled is blamed:\n%s", output)
+			}
+			if output := string(f.runAdminCommand("incidents")); !strings.Contains(output, relay+" did not run") {
+				t.Errorf("`incidents` does not name %s:\n%s", relay, output)
+			}
+		})
 	}
-	f.waitForEvent("camera", parent+` did not run for .* parent`)
-	f.page.waitForText("stream", parent+` did not run for \d\.\d s It was this stream's .*parent`)
-	f.page.waitForText("incidents", edge+` sends no heartbeat.* It had \d viewers? and 1 stream: camera`)
-	f.page.saveScreenshot("incidents")
-	f.page.requireNoOverflow()
-	output := f.runAdminCommand("stream", "show", "camera")
-	if regexp.MustCompile("input stalled|sends no media").Match(output) {
-		t.Errorf("an encoder that never stalled is blamed:\n%s", output)
-	}
-	if output := string(f.runAdminCommand("incidents")); !strings.Contains(output, edge+" did not run") {
-		t.Errorf("`incidents` does not name %s:\n%s", edge, output)
-	}
+}
+
+func TestFrozenEncoderIsNamedAfterAChangeOfLeader(t *testing.T) {
+	f, encoder := startCamera(t)
+	harness.RequireNoError(t, encoder.Process.Signal(syscall.SIGSTOP))
+	time.Sleep(freezeDuration)
+	harness.RequireNoError(t, encoder.Process.Signal(syscall.SIGCONT))
+	f.waitForEvent("camera", "the encoder was silent")
+	time.Sleep(copyTime)
+	f.replaceLeader()
+	f.waitForEvent("camera", "the encoder sends no media")
+	f.page.waitForText("stream", `Node problems\s+none(?s).*the encoder sends no media`)
 }
 
 func TestRelaysOutOfServiceAreNamed(t *testing.T) {
