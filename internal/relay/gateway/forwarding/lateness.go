@@ -28,7 +28,7 @@ const (
 	lateResendShare   = 0.02
 	// At sharedResendShare, a cut of over 5 s would outlast the broadcasters' buffers. From stillLateTime on, the share
 	// therefore grows by resendShareGrowth a second, and returns to that whenever most chunks wait for minQueueDelay.
-	// maxResendShare fits beside live media on a link that is 80% used, and stores a cut of 11 s.
+	// maxResendShare fits beside live media on a link that is 80% used.
 	resendShareGrowth = 0.01
 	maxResendShare    = 0.15
 	minQueueDelay     = 25 * time.Millisecond
@@ -131,6 +131,15 @@ func (g *Gateway) getResendShare(now time.Time) float64 {
 		return min(sharedResendShare+resendShareGrowth*max(clearTime, 0).Seconds(), maxResendShare)
 	}
 	return 0
+}
+
+// raiseForFewStreams lets a shard resend one whole stream once share has reached its maximum. With only a few of them,
+// a share of their rate would not clear a backlog before it expires.
+func raiseForFewStreams(share float64, sessionCount int) float64 {
+	if share < maxResendShare {
+		return share
+	}
+	return max(share, 1/float64(max(sessionCount, 1)))
 }
 
 func (g *Gateway) isIngestLate(now time.Time) bool {

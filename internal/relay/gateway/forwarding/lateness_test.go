@@ -91,3 +91,14 @@ func TestResendsOfALongCutFitTheBroadcastersBufferUnlessTheLinkQueues(t *testing
 		}
 	}
 }
+
+func TestOneBroadcasterResendsAtItsOwnRateOnceTheLinkIsClear(t *testing.T) {
+	for _, test := range []struct {
+		share, expected float64
+		sessionCount    int
+	}{{maxResendShare, 1, 1}, {maxResendShare, maxResendShare, 100}, {sharedResendShare, sharedResendShare, 1}} {
+		if actual := raiseForFewStreams(test.share, test.sessionCount); actual != test.expected {
+			t.Errorf("%+v gave the share %v", test, actual)
+		}
+	}
+}

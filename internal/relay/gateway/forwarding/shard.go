@@ -89,8 +89,9 @@ func (s *Shard) GetAddress(hall int) string {
 // Tick judges the links. After it returns true, the shard has left the gateway and its links must be closed.
 func (s *Shard) Tick(now time.Time) (isRemoved bool) {
 	s.mutex.RLock()
-	links, ingressRates, cost, isUsed := s.links, s.ingressRates, s.cost, len(s.sessions) > 0
+	links, ingressRates, cost, sessionCount := s.links, s.ingressRates, s.cost, len(s.sessions)
 	s.mutex.RUnlock()
+	isUsed := sessionCount > 0
 	if s.isUsed() {
 		s.usedAt = now
 	} else if now.Sub(s.usedAt) > shardIdleTimeout && s.gateway.removeShardIfEmpty(s) {
@@ -116,7 +117,7 @@ func (s *Shard) Tick(now time.Time) (isRemoved bool) {
 		s.mutex.Unlock()
 	}
 	if share := s.gateway.getResendShare(now); share > 0 && cost > 0 {
-		resendRate = min(resendRate, share*cost/float64(hallCount))
+		resendRate = min(resendRate, raiseForFewStreams(share, sessionCount)*cost/float64(hallCount))
 	}
 	if path != pathLost {
 		s.resendBudget.SetRate(resendRate)
