@@ -2,7 +2,7 @@
 
 Each row is one run of commit `7840019` on default settings, on a seed not used before with that file, and every such run is listed. The machines
 were virtual, with 8 or 32 AMD EPYC cores. A pass means no violation, and every limit of the file met. [Scenarios](../docs/scenarios.md) defines the
-figures, [scale](../docs/scale.md) has the runs on many machines, and [the journal](scenario-runs.md) those on other seeds and earlier commits.
+figures, [scale](first-release-scale.md) has the runs on many machines, and [the journal](scenario-runs.md) those on other seeds and earlier commits.
 
 | Scenario | Seed | Cores | Verdict | Goodput | Reach | Wait p99, s | Delivery p99, s | Ack p99, s | Cloud node-s | Peak viewers |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -29,7 +29,7 @@ Goodput has one value for each window of the file. It is measured against a refe
 `channel-jump`, `second-wave` and `wrong-calendar` it is measured against demand. Wait includes the queue.
 
 **`many-edges` does not fit one 32-core machine.** Its 600 edges, cloud relays and load generator saturate the processors in the ramp, at about
-170,000 of 287,500 viewers. The file passes [on 29 machines](../docs/scale.md). On one machine `many-edges-quarter` passes with all 600 edges and 69,206 viewers (seed 110,
+170,000 of 287,500 viewers. The file passes [on 29 machines](first-release-scale.md). On one machine `many-edges-quarter` passes with all 600 edges and 69,206 viewers (seed 110,
 commit `04de577`); 40% and 50% did not. See [the profile](many-edges.md).
 `origin-overload` passes on one machine of 8 cores (seeds 109, 1101 and 1102: ack p99 0.19 to 0.22 s, acked share 0.65).
 

@@ -2,7 +2,7 @@
 
 **Problem.** `many-edges.yaml` puts 600 edges, up to 200 cloud relays, 287,500 viewers and 5,000 broadcasters on one 32-core machine.
 A minimal prototype on plain loopback carries 300,000 viewers on 9 cores. This system saturates the machine during the ramp, at about
-170,000 viewers, and the run is void. The same file passes on several machines; see `docs/scale.md`.
+170,000 viewers, and the run is void. The same file passes on several machines; see `first-release-scale.md`.
 
 Unless stated otherwise, figures are busy cores in single runs of the scenario's first minute at 40% of its clients, on a virtual machine
 whose other jobs used 2 to 7 cores.

@@ -4,7 +4,7 @@
 
 `full-scale.yaml` kept about 400 cores busy, so it has to run on many machines. The available ones were 8-core virtual machines joined
 by a user-space tunnel. Their processors differ in speed, and the hypervisor took up to 4.5 of a machine's 8 cores at times. Each
-figure below is from one run unless it says otherwise. `docs/scale.md` has the runs that pass.
+figure below is from one run unless it says otherwise. `first-release-scale.md` has the runs that pass.
 
 ## 1. The tunnel's packet rate
 

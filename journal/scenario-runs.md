@@ -84,7 +84,7 @@ Chaos seeds 142 to 189 all passed on `b429e17` and on `f96d8be`, seeds 300 to 32
 
 ## While HTTPS, parts and the new HLS were being built
 
-`docs/results.md` has the runs of `78b1e67`. Before it:
+`second-release-results.md` has the runs of `78b1e67`. Before it:
 
 | Scenario | Commit | Seed | Machines × cores | Result |
 | --- | --- | --- | --- | --- |
@@ -102,3 +102,24 @@ The ramp of `real-crowd` alone, on an otherwise idle machine of 32 cores, altern
 
 We had guessed that only the slower 8-core machines would miss that limit. The 32-core machine misses it too, although it passes `https-sale`:
 part viewers and HLS players take the CPU that the handshakes need.
+
+## Around de5a4c7
+
+`docs/performance.md` has that commit's runs. These came before it, on hosts of 8 cores.
+
+| Commit | Scenario and seed | Result |
+| --- | --- | --- |
+| 0803c30 | `lost-disks`, `miss-storm`, `cold-burst`, `flash-sale-small`, `origin-overload`, each 2702 | Passed |
+| 0803c30 | `https-sale` 2702 | Void by a stall of 485 ms, with no violation |
+| 0803c30 | `flash-sale` 2702, `seller-rush` 2702 | Failed, and void. All origins were on one disk of 8 GiB, which filled in the first; the second was not examined |
+| 0803c30 | `auction` 2702 | Failed, with a part delay p99 of 0.609 s |
+| b2bca32 and 5e76e0c | `auction` 2702, 2703, 2704 | 0.699, 0.540 and 0.401 s, against 0.601, 0.626 and 0.575 s. I had taken it for a regression |
+| b2bca32 and 5e76e0c | `seller-rush` 2702 | Both passed, with goodput 0.960 |
+| b2bca32 and 5e76e0c | `split-ownership` 2703 | 16 misses after a parent's pause, against a reach of 0.903. The low reach of de5a4c7 on seed 2710 is thus not new |
+| b2bca32 | `repeated-failures` 2703, 2704; `slow-edge` 2703 | Passed |
+| b2bca32, 2b73f71 | `real-crowd` 2703 on 8 hosts; 201 and 2704 on 13 | Void by stalls of 350 to 450 ms at the kill, with every limit met. A dead edge's viewers made their handshakes in three workers of one host |
+| With a worker for each 400 of an edge's viewers | `real-crowd` 201, 2703, 2704 on 7 hosts | The first two passed. The third was void, with 51 misses and one dropped session |
+| With resends that grow without a limit | `site-uplink` 300, 2705, 2706 | 150, 61 and 53 misses above the allowance, first of the segment captured just after the 1 s cut |
+
+`browser-crowd` had a part delay p99 of 0.39 s on one idle machine (6dcf586), and 1.12 to 1.17 s on another (de5a4c7). The latter is about the delay of a whole segment, which a newcomer gets
+while its edge has no CPU for parts. Whether the machine or a later change made the difference was not established.

@@ -59,6 +59,21 @@ Misses are those above the scenario's allowance, with real processes on one mach
 | Taking subscribers for silent after 550 ms | They send a heartbeat every second, so central relays refused newcomers and moves in normal operation |
 | Taking any source's report of unsteadiness as evidence | Edges that had once been parents kept each other unsteady for good |
 
+## Resends after a long cut
+
+At a fixed 6% of live media, the 90 s of a broadcaster's buffer hold a cut of about 5 s. `site-uplink.yaml` with one cut of 10 s at 40 s, and an end at 140 s:
+
+| Share of live media | `acked_share`, where no loss is about 0.993 | Seeds 0 to 1,639 |
+| --- | --- | --- |
+| 6% | 0.952 | |
+| Growing by 1% a second until most chunks wait 25 ms | 0.971, 0.970 | Six more break the budget: a link that is nearly full queues before the growth stops |
+| The same, up to 15%; chosen | 0.968, 0.971 | Those six pass |
+
+By arithmetic the last should have stored all of it. Since no limit at all did no better, the limit is not what binds. Short queues may reset the growth; that was not traced.
+
+The audit then found a gateway with one broadcaster, whose backlog of 15 segments was acknowledged at one in 17 s: a share of a few streams is next to nothing.
+At the highest share, a shard may now resend one whole stream.
+
 ## How the budget is judged
 
 The aim was a tenth in any second. A single failover is not paced, and fills a link that is 90% used before any relay can see a queue: a paused

@@ -1,4 +1,4 @@
-# Real segment sizes, sized for a few small machines with delay and loss between them (see docs/scale.md).
+# Real segment sizes, sized for a few small machines with delay and loss between them.
 # Demand rises tenfold to more than the links carry. On separate machines, cut one edge's machine off at about 60 s.
 name: wide-area
 seed: 204

@@ -1,11 +1,9 @@
-# Scale
+# The first release at full scale
 
 `full-scale.yaml` has 600 edges, 2.3 million viewers and 40,000 broadcasters, each client on its own TCP connection, at a hundredth of the
 real bytes. It kills an edge and an origin and pauses the directory's leader during the peak.
 
-**This page's figures are from the first release, and have not been measured again.** There it passed one run of three;
-[the other two](../journal/first-release-results.md#all-runs-of-full-scale) had misses on hosts that were short of CPU. The largest run of the present
-code is [`many-edges`](results.md), with 600 edges and 276,000 viewers.
+The first release passed one run of three; [the other two](first-release-results.md#all-runs-of-full-scale) had misses on hosts that were short of CPU.
 
 ## What was run
 
@@ -37,7 +35,7 @@ factor of 2, and they lose CPU time to other tenants. Each column is one run, on
 
 A viewer ran on the host of its first entry edge. Its packets crossed the tunnel only when it was redirected, handed off or served by
 a relay elsewhere; cloud relays alone served 18% of the viewer-seconds at full scale. Broadcasters, central relays, origins and edges
-were on different hosts. Every node's link was shaped, and packets between hosts were [batched](simulation.md#several-hosts).
+were on different hosts. Every node's link was shaped, and packets between hosts were [batched](../docs/simulation.md#several-hosts).
 
 ```sh
 vokalo simulate scenarios/full-scale.yaml --output DIR --keys keys --start-time TIME --batch-interval 20ms \
@@ -45,7 +43,7 @@ vokalo simulate scenarios/full-scale.yaml --output DIR --keys keys --start-time 
 vokalo verify DIR_OF_H0 ... DIR_OF_H112
 ```
 
-`many-edges.yaml` needs about 29 hosts, 22 of them for edges, cloud relays and viewers. It [does not fit](../journal/many-edges.md) one machine of 32 cores.
+`many-edges.yaml` needs about 29 hosts, 22 of them for edges, cloud relays and viewers. It [does not fit](many-edges.md) one machine of 32 cores.
 
 ## Cost
 
@@ -80,7 +78,7 @@ relays are divided by the viewer-seconds that they served, the other rows by all
 ## What is extrapolated
 
 - **Bytes.** Segments had 500 to 3,200 bytes and an edge's link 45 Mbit/s. The counts of connections, joins and messages are real; the
-  CPU, disk and memory for a hundred times the bytes are not. [Performance](performance.md) measures those on single nodes.
+  CPU, disk and memory for a hundred times the bytes are not. [Performance](../docs/performance.md) measures those on single nodes.
 - **Viewers** used the push protocol without TLS. HLS and TLS were not run at this scale.
 - **The network** had no loss and only the batching's delay. Delay and loss were run with 419 viewers.
 - **Machines.** Several nodes shared each host, and a cloud relay was a process that started after the file's boot delay.
