@@ -83,6 +83,7 @@ func TestSurge(t *testing.T) {
 	p.waitForText("totals", `Queued viewers\s+[1-9]\d`)
 	p.requireTrue("location.hash === ''")
 	p.waitForText("autoscaler", `booting(?s).*Last action`)
+	p.clickButton("streams", "star")
 	p.waitForText("stream", `star live, epoch 1(?s).*origin-a0.*token \d+.*edge-`)
 	p.waitForText("problems", "Viewers in the queue")
 	p.saveScreenshot("queueing")
