@@ -180,7 +180,7 @@ a duplicate, an unmarked gap, a repeated epoch, a crash or a data race.
 | 20 | A central relay that returned from a cut without subscribers refused moves until a viewer asked, and advertised no capacity, so none asked. The next failure's viewers started its 2.5 s of refusals | `standing`, seeds 1071, 1067, 1108 | Fixed in ec9bb4e |
 | 21 | A viewer that leaves a cut-off edge can be redirected back to it, and loses 0.5 s each time. A relay that has just reconnected can skip segments of small streams | Seed 1067, beside 20 | **Open**; no failure by itself |
 | 22 | With no fault and no shared link, a gateway queued a takeover as `link_full`, a second after five broadcasters had moved to it | `-scale 3`, seed 2015 | **Open**; cause unknown |
-| 23 | A resumed broadcaster's 15 old segments were acked one in 17 s, for 100 s after the last fault. 9 were unacked at the timeout. Inferred: `getResendShare` limits resends for as long as any waits, so one late verdict sustains itself | `-tls`, seed 2034 | A shard may now resend one whole stream after 19 s without a queue. That has a unit test, and no audit run |
+| 23 | A resumed broadcaster's 15 old segments were acked one in 17 s, for 100 s after the last fault. 9 were unacked at the timeout. Inferred: `getResendShare` limits resends for as long as any waits, so one late verdict sustains itself | `-tls`, seed 2034 | A shard may now resend one whole stream after 19 s without a queue. That has a unit test. Three audit runs pass with it, but none of them is known to reach the condition |
 | 24 | A viewer was moved with reason `drain` to a central relay just back from a pause, got nothing for 2.1 s, and missed a segment. Inferred: such moves are exempt from the check that the target is steady | `standing`, seed 3033 | **Open** |
 
 Two failures were the checks' own. In seed 1067 the audit's HLS player took three 410s of one variant for the end of all; the other holders had
@@ -207,6 +207,7 @@ Each had an 8-core machine of its own, except where stated. `standing` is `-time
 | 95af63f | Default 2014; `-tls` 2003, 2031, 2034; `race` 2001, 2013; `-timeliness` 2032, with `-tls` 2008, with `-scale 3` 2005, 2015; `standing` 1067, 1108, 2002, 2004, 2006, 2007, 2009 to 2012, 2016, 2017, 2030, 2033; chaos 2020 to 2026, 2028 | **2015 failed** (22), **2034 failed** (23) |
 | 3a9f5c1 | Default 3031; `-tls` 3007; `standing` 3030, 3032, 3033; chaos 3020 to 3023 | **3033 failed** (24), **3023 failed** (the judge). 3001, 3003 to 3005 and 3008 were stopped for the next commit, and are void |
 | de5a4c7 | `-tls` 4001, 2034; `standing` 4005, 4008; chaos 4002, 4003 | Passed. The pass of 2034 does not close 23, which depends on timing. No `race` or `-scale 3` run |
+| 62eb950 | `-tls` 5001; `-timeliness -scale 3` 5002; `standing` 5003 | Passed. No `race` run |
 
 With HLS players added to the simulator's seeds with a queue or overlapping faults, 11 of seeds 5000 to 5119 failed on 9f85d52, and 3 on 2b73f71. In 5019
 and 5103 the judge counts a player that has left by a 410 as attached, since its stream is stalled. 5034 misses one segment.
