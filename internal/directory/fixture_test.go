@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -18,6 +17,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory"
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/testutil"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -28,15 +28,13 @@ var requireNoError = testutil.RequireNoError
 
 var waitUntil = testutil.WaitUntil
 
-// findFreeAddress avoids the ephemeral range, where an outgoing connection could take the port before it is bound.
-// It also stays below the ports from 20,000 up, which network.NewLoopback reserves for other packages' clusters.
-func findFreeAddress() string {
-	for {
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10_000+rand.N(10_000))); err == nil {
-			listener.Close()
-			return listener.Addr().String()
-		}
-	}
+// reserveAddresses returns two addresses that no other test, of any process, gets until this test ends.
+func reserveAddresses(t testing.TB) (nodeAddress, adminAddress string) {
+	loopback := network.NewLoopback()
+	t.Cleanup(func() { loopback.Close() })
+	link, err := loopback.Attach(0, network.Rates{})
+	requireNoError(t, err)
+	return link.GetEndpoint().GetListenAddress(0), link.GetEndpoint().GetListenAddress(1)
 }
 
 // proxy keeps a replica's address bound across restarts, and can silently hold back its traffic.
@@ -150,7 +148,7 @@ func startTask(t testing.TB, task func(context.Context)) (stop func()) {
 
 func (c *testCluster) startReplica(replica *testReplica) {
 	settings := replica.settings
-	settings.Listen, settings.Directory.AdminListen = findFreeAddress(), findFreeAddress()
+	settings.Listen, settings.Directory.AdminListen = reserveAddresses(c.t)
 	replica.nodeProxy.target.Store(&settings.Listen)
 	replica.adminProxy.target.Store(&settings.Directory.AdminListen)
 	stop := startTask(c.t, func(ctx context.Context) {

@@ -49,7 +49,7 @@ func restoreAgedDirectory(b *testing.B) (*testCluster, *topology.Checkpoint, fun
 	}
 	settings := replica.settings
 	settings.DataDirectory = b.TempDir()
-	settings.Listen, settings.Directory.AdminListen = findFreeAddress(), findFreeAddress()
+	settings.Listen, settings.Directory.AdminListen = reserveAddresses(b)
 	replica.nodeProxy.target.Store(&settings.Listen)
 	replica.adminProxy.target.Store(&settings.Directory.AdminListen)
 	requireNoError(b, directory.Restore(settings, checkpoint))
