@@ -46,3 +46,16 @@ The audience is estimated from joins. Returns are not counted, because a viewer 
 A player that ignores steering is then missed; it is not demand that relays could meet.
 
 The estimate is not in a relay's deficit. There it would have made the spare capacity 0, and held back every upgrade for as long as anyone was at the CDN.
+
+## Where the delay goes
+
+"3.4 to 7.4 s behind capture" was the age of the picture in seven stock players, also after an encoder's absence. Promise 3 is about the download, which nothing measured.
+`test/cdn` now does. Its viewers reload every 0.5 s, so add 0.5 s for a stock player.
+
+| Longest download after capture | No fault | The pulled relay freezes, and is killed |
+| --- | --- | --- |
+| `max-age=1`, one run | 3.38 s | 3.61 s |
+| nginx's own second in the cache key of playlists | 2.30 and 1.78 s | 2.98 and 2.35 s |
+
+nginx kept a playlist for 2 s. The key needs no agreement between clocks, as `X-Accel-Expires` would. It costs 4.4 pulls a second for 3.6, and 6% more bytes.
+`max-age` also let a browser keep the playlist for another second, so it is now `s-maxage`; that was not measured by itself. With a playlist that is 1 s younger, `HOLD-BACK` fell from 4 to 3.

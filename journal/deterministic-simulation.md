@@ -87,8 +87,7 @@ The first seeds with HLS showed:
 | A drain took 21 s | 8 s of steering, and 12 s until an idle session is removed | Seeds with HLS allow 30 s |
 | The ledger lacked one HLS viewer for a moment | A relay frees a reservation 300 ms after a cancelled request | The check takes the highest of three samples |
 
-With HLS players in every kind of seed but those with a restore, about one in five of 120 seeds failed. Some of these faults are open, so only seeds with no
-queue, shared link or restore have such players. To reproduce them, make `seeds.HasHLS` return `seed%3 == 1 && !HasOperations(seed)`.
+With HLS players in every kind of seed but those with a restore, about one in five of 120 seeds failed. They were [fixed later](hls-failover.md).
 
 | Kind of seed | Fault |
 | --- | --- |

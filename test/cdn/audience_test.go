@@ -26,7 +26,7 @@ const (
 	pollInterval     = 500 * time.Millisecond
 	steeringInterval = 10 * time.Second
 	// startCount is the segments from the end at which a viewer starts, as HOLD-BACK says.
-	startCount = 4
+	startCount = 3
 )
 
 var (
@@ -46,6 +46,8 @@ type audience struct {
 
 	mutex   sync.Mutex
 	viewers []*viewer
+	// Both maps are by sequence. receivedAt is the latest download by a viewer that had started before.
+	capturedAt, receivedAt map[uint64]time.Time
 }
 
 // viewer is guarded by audience.mutex.
@@ -62,6 +64,7 @@ func newAudience(t *testing.T, streamURL, token, cdnURL string) *audience {
 	transport := &http.Transport{MaxIdleConnsPerHost: 1000}
 	a := &audience{
 		t: t, ctx: ctx, client: &http.Client{Transport: transport}, streamURL: streamURL, token: token, cdnURL: cdnURL,
+		capturedAt: map[uint64]time.Time{}, receivedAt: map[uint64]time.Time{},
 	}
 	t.Cleanup(func() {
 		cancel()
@@ -153,16 +156,24 @@ func (a *audience) joinNatively() (listSegments func() ([]string, error), err er
 	}
 	return func() (addresses []string, err error) {
 		var listing struct {
-			Broadcasts []struct{ Segments []struct{ Sequence string } }
+			Broadcasts []struct {
+				Segments []struct {
+					Sequence          uint64 `json:",string"`
+					CaptureTimeMicros int64  `json:"capture_time_us"`
+				}
+			}
 		}
 		// The recipe must keep such a query from the cache and from the relays.
 		body, err := a.fetch(fmt.Sprint(refusal.CDN, "live.json?random=", rand.Uint64()), http.StatusOK)
 		if err == nil {
 			err = json.Unmarshal(body, &listing)
 		}
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
 		for _, broadcast := range listing.Broadcasts {
 			for _, listed := range broadcast.Segments {
-				addresses = append(addresses, refusal.CDN+"0/w-"+listed.Sequence+".m4s")
+				addresses = append(addresses, fmt.Sprint(refusal.CDN, "0/w-", listed.Sequence, ".m4s"))
+				a.capturedAt[listed.Sequence] = time.UnixMicro(listed.CaptureTimeMicros)
 			}
 		}
 		return addresses, err
@@ -195,7 +206,9 @@ func (a *audience) download(v *viewer, addresses []string) error {
 			v.playedUntil = now
 		}
 		v.lastSequence, v.playedUntil = sequence, v.playedUntil.Add(time.Second)
-		v.segmentCount++
+		if v.segmentCount++; v.segmentCount > startCount {
+			a.receivedAt[sequence] = time.Now()
+		}
 		a.mutex.Unlock()
 	}
 	return nil
@@ -212,4 +225,16 @@ func (a *audience) measureProgress() (segmentCount int, sequence uint64, stall t
 		stall = max(stall, v.stall)
 	}
 	return segmentCount, sequence, stall
+}
+
+// measureDelay returns the longest time from the capture of a segment's first frame until a viewer had it.
+func (a *audience) measureDelay() (longest time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for sequence, receivedAt := range a.receivedAt {
+		if capturedAt, isKnown := a.capturedAt[sequence]; isKnown {
+			longest = max(longest, receivedAt.Sub(capturedAt))
+		}
+	}
+	return longest
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/testutil"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
@@ -29,7 +30,7 @@ const (
 
 var (
 	measuredCount = flag.Int("segments", 12, "segments in each measurement")
-	judgesTime    = flag.Bool("timed", false, "also judge CPU time and stalls, which needs idle cores")
+	judgesTime    = flag.Bool("timed", false, "also judge CPU time, delays and stalls, which needs idle cores")
 
 	requireNoError = testutil.RequireNoError
 )
@@ -163,6 +164,15 @@ func (c *testCluster) measureLoad(t *testing.T) (measured load) {
 	return measured
 }
 
+// checkDelay checks promise 3.
+func (c *testCluster) checkDelay(t *testing.T) {
+	delay := c.audience.measureDelay()
+	t.Logf("the longest delay from capture is %v", delay)
+	if delay == 0 || *judgesTime && delay > timing.DeliveryDeadline {
+		t.Errorf("expected a delay of up to %v", timing.DeliveryDeadline)
+	}
+}
+
 func TestRelaysLoadDoesNotGrowWithTheCDNsAudience(t *testing.T) {
 	t.Parallel()
 	c := startOverflow(t)
@@ -170,6 +180,7 @@ func TestRelaysLoadDoesNotGrowWithTheCDNsAudience(t *testing.T) {
 	c.grow(t, 10*smallAudience)
 	large := c.measureLoad(t)
 	t.Logf("per segment, with %d viewers: %+v; with ten times as many: %+v", smallAudience, small, large)
+	c.checkDelay(t)
 	hasCPUGrown := *judgesTime && large.cpuMilliseconds > maxGrowth*small.cpuMilliseconds
 	if large.pulledSize > maxGrowth*small.pulledSize || hasCPUGrown {
 		t.Errorf("the relays' load grew by more than a factor of %v", maxGrowth)
@@ -190,6 +201,7 @@ func TestAudienceOutlastsTheRelayThatTheCDNPullsFrom(t *testing.T) {
 	c.watch(t, 14)
 	pulled.Kill()
 	c.watch(t, 5)
+	c.checkDelay(t)
 	_, _, stall := c.audience.measureProgress()
 	if t.Logf("the longest stall of a viewer is %v", stall); *judgesTime && stall > 0 {
 		t.Error("expected none")

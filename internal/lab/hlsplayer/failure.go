@@ -55,9 +55,8 @@ func (p *Player) handleError(now time.Duration, request *Request, response Respo
 	case response.Status != 0 && request.kind == kindMedia:
 		failures.refusingRelay, failures.hasHint = GetRelay(request.URL), response.RetryAfter > 0
 	}
-	if request.isForMedia() && p.segmentRelay != "" {
-		p.segmentRelay = ""
-		p.observer.OnDisconnect()
+	if request.isForMedia() {
+		p.leaveSegmentRelay()
 	}
 	p.variants[p.variantIndex].penalizedUntil = now + penaltyDuration
 	p.variantIndex = (p.variantIndex + 1) % len(p.variants)
@@ -66,6 +65,13 @@ func (p *Player) handleError(now time.Duration, request *Request, response Respo
 	p.playlist, p.reloadAt = &mediaPlaylist{}, 0
 	if failures.count%len(p.variants) == 0 {
 		p.endFailureRound(now)
+	}
+}
+
+func (p *Player) leaveSegmentRelay() {
+	if p.segmentRelay != "" {
+		p.segmentRelay = ""
+		p.observer.OnDisconnect()
 	}
 }
 
@@ -83,7 +89,8 @@ func (p *Player) endFailureRound(now time.Duration) {
 	}
 	p.closeRequest(p.steering)
 	p.setDependencies(nil)
-	p.variants, p.failures, p.nextSteeringAt, p.segmentRelay = nil, failureRound{}, never, ""
+	p.leaveSegmentRelay()
+	p.variants, p.failures, p.nextSteeringAt = nil, failureRound{}, never
 	if !p.isAdmitted {
 		p.next = position{number: -1}
 	}

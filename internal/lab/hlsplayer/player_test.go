@@ -192,3 +192,14 @@ func FuzzPlaylists(f *testing.F) {
 		}
 	})
 }
+
+func TestPlayerThatGivesUpItsVariantsLeavesItsRelay(t *testing.T) {
+	d := startPlayer(t, false)
+	d.serve("http://a/index.m3u8", multivariant)
+	d.serve("http://a/high.m3u8", formatMedia("http://a", 0, 0))
+	d.serveSegments("http://a", 0)
+	for d.events = nil; len(d.player.variants) > 0; {
+		d.advanceToDeadline()
+	}
+	d.expectEvents("disconnect")
+}

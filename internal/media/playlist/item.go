@@ -30,6 +30,8 @@ type Item struct {
 	Independent bool
 	Ladder      Ladder
 	IsOpaque    bool // the format is not fMP4: there is no initialization segment, and filler is EXT-X-GAP
+	// IsLeadingGap marks filler for the time before a window's first segment. It is EXT-X-GAP in every format.
+	IsLeadingGap bool
 
 	// Parts are those of the segment PartSequence; nil if it arrived whole. Filler has parts if it stands for an abandoned segment.
 	Parts        []Part

@@ -162,7 +162,7 @@ func TestRelayWithoutHistoryAgreesAfterReconnect(t *testing.T) {
 }
 
 func TestHoleIsFilledOnTheSameTimeline(t *testing.T) {
-	for isOpaque, expected := range map[bool]string{false: "\n#EXTINF:1.00000,\nf-4294967300-0-1000.m4s\n#EXTINF:1.00000,\n4294967302.m4s\n", true: "#EXT-X-GAP\n#EXTINF:1.00000,\nf-"} {
+	for isOpaque, expected := range map[bool]string{false: "\n#EXTINF:1.00000,\nf-4294967300-0-1000.m4s\n#EXTINF:1.00000,\n4294967302.m4s\n", true: "#EXT-X-GAP\n#D\n#EXTINF:1.00000,\nf-"} {
 		b := newBroadcast()
 		for index := range 8 {
 			b.wait(time.Second)
@@ -180,12 +180,12 @@ func TestHoleIsFilledOnTheSameTimeline(t *testing.T) {
 
 func TestSegmentThatArrivesOutOfOrderLeavesNoFiller(t *testing.T) {
 	b := newBroadcast()
-	b.send(5, time.Second, true)
+	b.send(8, time.Second, true)
 	late := b.capture(b.now, time.Second, true)
 	b.send(1, time.Second, true)
 	b.windows[0].Insert(late)
 	b.wait(time.Second)
-	if items, _ := b.windows[0].GetItems(); len(items) != 7 || slices.ContainsFunc(items, (*Item).IsFiller) {
+	if items, _ := b.windows[0].GetItems(); len(items) != 10 || slices.ContainsFunc(items, (*Item).IsFiller) {
 		t.Errorf("got\n%s", render(b.windows[0]))
 	}
 }
@@ -200,7 +200,7 @@ func TestEndOmitsSegmentOfOneAudioFrame(t *testing.T) {
 }
 
 func TestJoinStartsAtKeyframe(t *testing.T) {
-	for pattern, expected := range map[string]int{"KKKKK": 0, "K.K.K": 2, ".K.K.": -1, "...K..": 3, "K.....": -1, ".KK..": 1, "K.": 0, ".K": -1} {
+	for pattern, expected := range map[string]int{"KKKKK": 0, "K.K.K": 2, ".K.K.": -1, "...K..": 3, "K.....": -1, ".KK..": 1, "K.": -1, ".K": -1} {
 		var items []*Item
 		for _, kind := range pattern {
 			items = append(items, &Item{Independent: kind == 'K'})
@@ -229,6 +229,7 @@ func TestLimitedPlaylistGrowsByThreeSegmentsAtMost(t *testing.T) {
 	for _, step := range []struct{ sentCount, expectedCount int }{{4, 4}, {5, 7}, {0, 9}} {
 		b.send(step.sentCount, time.Second, true)
 		items, _ := b.windows[0].GetItems()
+		items = items[slices.IndexFunc(items, func(i *Item) bool { return !i.IsLeadingGap }):]
 		if items = route.LimitGrowth(items); len(items) != step.expectedCount {
 			t.Fatalf("got %d items, expected %d", len(items), step.expectedCount)
 		}
@@ -273,6 +274,33 @@ func TestAbandonedSegmentKeepsItsParts(t *testing.T) {
 	}
 	if b.wait(fillerTimeout); !strings.Contains(renderParts(), parts+"#EXTINF:0.40000,\np-4294967300-1.m4s\n") || !strings.HasSuffix(render(w), "f-4294967299-0-400.m4s\n") {
 		t.Errorf("got\n%s\nand, without parts,\n%s", renderParts(), render(w))
+	}
+}
+
+func TestNewBroadcastDoesNotTakeTheNumberOfAnOpenSegment(t *testing.T) {
+	b := newBroadcast()
+	b.send(4, time.Second, true)
+	w, prefix := b.windows[0], b.capture(b.now, 200*time.Millisecond, true)
+	prefix.Parts = []Part{{Duration: 200 * time.Millisecond}}
+	w.Extend(prefix)
+	b.connect(b.now)
+	b.send(2, time.Second, true)
+	items, _ := w.GetItems()
+	if listed := items[prefix.Source.Media-items[0].Listed.Media]; listed.PartSequence != prefix.PartSequence {
+		t.Errorf("the number of the open segment is listed with %v in\n%s", listed.PartSequence, render(w))
+	}
+}
+
+func TestRelayWithoutHistoryListsEveryNumberOfOneWithIt(t *testing.T) {
+	b := newBroadcast()
+	b.send(15, time.Second, true)
+	b.windows = append(b.windows, &Window{})
+	b.send(2, time.Second, true)
+	withHistory, _ := b.windows[0].GetItems()
+	withoutHistory, _ := b.windows[1].GetItems()
+	text := render(b.windows[1])
+	if withoutHistory[0].Listed != withHistory[0].Listed || strings.Count(text, "#EXT-X-GAP") != 8 {
+		t.Errorf("got\n%s\nexpected 8 gaps and the numbers of\n%s", text, render(b.windows[0]))
 	}
 }
 

@@ -14,8 +14,8 @@ const Header = "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:1\n"
 
 const (
 	blockingControl = "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"
-	// pollingControl's hold-back allows for a cache that keeps a playlist for up to 2 s.
-	pollingControl = "#EXT-X-SERVER-CONTROL:HOLD-BACK=4\n"
+	// pollingControl states the least hold-back that the specification allows.
+	pollingControl = "#EXT-X-SERVER-CONTROL:HOLD-BACK=3\n"
 	// partControl states PartTarget, and a hold-back of more than three parts.
 	partControl = "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=0.75\n#EXT-X-PART-INF:PART-TARGET=0.21\n"
 	// partedCount complete segments list their parts. A player that is further behind requests whole segments, and so
@@ -88,6 +88,10 @@ type Media struct {
 	Open    *Item   // listed after Items with ReloadParts, unless it is nil
 	IsEnded bool
 	Legs    []Leg // not empty
+	// FirstPartedNumber is the lowest media sequence number of Items that is listed with its parts.
+	FirstPartedNumber uint64
+	// IsMissing, unless nil, reports whether a rendition lacks an item, which is then listed with EXT-X-GAP.
+	IsMissing func(i *Item, rendition int) bool
 }
 
 // renderer holds what the tags so far imply for the next item.
@@ -112,13 +116,17 @@ func (m Media) Append(buffer []byte) []byte {
 	}
 	for index, i := range m.Items {
 		r.appendItemTags(i)
-		if m.Reload == ReloadParts && len(m.Items)-index <= partedCount {
+		isMissing := m.IsMissing != nil && m.IsMissing(i, r.rendition)
+		isRecent := len(m.Items)-index <= partedCount && i.Listed.Media >= m.FirstPartedNumber
+		if m.Reload == ReloadParts && isRecent && !isMissing {
 			r.appendParts(i)
 		}
-		if i.IsOpaque && i.IsFiller() {
-			r.appendText("#EXT-X-GAP\n")
+		hasNoFiller := i.IsOpaque && i.IsFiller()
+		if isMissing || hasNoFiller || i.IsLeadingGap {
+			r.appendText("#EXT-X-GAP\n" + formatDurationTag(i.Duration, false))
+		} else {
+			r.appendText(i.durationTag)
 		}
-		r.appendText(i.durationTag)
 		r.appendURI(i, m.chooseName(i))
 		r.appendText("\n")
 	}

@@ -26,8 +26,6 @@ const (
 	RewindTimeout = 200 * time.Millisecond
 	// freshAge is the age below which a segment is taken to be the newest.
 	freshAge = 900 * time.Millisecond
-	// shortStartTimeout is how long the first playlist waits to reach StartCount segments.
-	shortStartTimeout = 2500 * time.Millisecond
 
 	// fillerTimeout without a segment starts filler. Until timing.DeliveryDeadline, the next segment may still arrive on time.
 	fillerTimeout  = timing.DeliveryDeadline + 500*time.Millisecond
@@ -157,7 +155,8 @@ func (w *Window) Advance(now time.Duration, isFinal bool) (changed bool) {
 	return changed
 }
 
-// start lists the first item of the last run without a hole, once upstream's cache has arrived.
+// start lists the first item of the last run without a hole, once upstream's cache has arrived. Gaps precede it, so
+// the first playlist reaches as far back as that of a relay with history, and has the position of any player from there.
 func (w *Window) start(now time.Duration, isFinal bool) {
 	if len(w.pending) == 0 {
 		return
@@ -169,10 +168,27 @@ func (w *Window) start(now time.Duration, isFinal bool) {
 	run := w.pending[first:]
 	waited := now - slices.MinFunc(run, func(a, b *Item) int { return cmp.Compare(a.ArrivedAt, b.ArrivedAt) }).ArrivedAt
 	isLong := sumDurations(run) >= minListedDuration || len(run) == MaxItemCount
-	if isFinal || waited >= shortStartTimeout || isLong && (now-run[len(run)-1].EndedAt < freshAge || waited >= RewindTimeout) {
-		w.pending = run[1:]
-		w.appendSegment(run[0], false)
+	isFresh := now-run[len(run)-1].EndedAt < freshAge
+	hasCache := isLong && (isFresh || waited >= RewindTimeout)
+	if !isFinal && !hasCache && waited < timing.HoleTimeout {
+		return
 	}
+	for distance := min(uint64(ListedDuration/fillerDuration), run[0].Source.Media); distance > 0; distance-- {
+		w.listed = append(w.listed, newLeadingGap(run[0], distance))
+	}
+	w.pending = run[1:]
+	w.appendSegment(run[0], false)
+}
+
+// newLeadingGap returns the item whose number is distance below that of first.
+func newLeadingGap(first *Item, distance uint64) *Item {
+	lead := time.Duration(distance) * fillerDuration
+	return numberItem(&Item{
+		Name:        Name{Kind: KindFiller, Sequence: first.Name.Sequence, Duration: fillerDuration, Shift: -lead},
+		Source:      Numbers{Media: first.Source.Media - distance, Discontinuity: first.Source.Discontinuity},
+		CaptureTime: first.CaptureTime.Add(-lead), Duration: fillerDuration,
+		Ladder: first.Ladder, IsOpaque: first.IsOpaque, IsLeadingGap: true,
+	}, nil, false)
 }
 
 // listNext lists or discards the first pending segment, and returns false if that must wait.
@@ -181,16 +197,17 @@ func (w *Window) listNext(now time.Duration, isFinal bool) bool {
 		return false
 	}
 	last, next := w.getLast(), w.pending[0]
-	if w.open != nil && w.open.Name != next.Name && (isFinal || now-next.ArrivedAt >= timing.HoleTimeout) {
-		w.closeOpen()
-		return true
+	isHoleFinal := isFinal || now-next.ArrivedAt >= timing.HoleTimeout
+	// Players have the parts of the open segment, so no other may take its number.
+	if w.open != nil && w.open.Name != next.Name {
+		return isHoleFinal && w.closeOpen()
 	}
 	isNewTimeline := next.Source.Discontinuity != last.Source.Discontinuity
 	switch {
 	case next.Name.Sequence <= w.lastSequence:
-	case last.isFollowedBy(next) && (w.open == nil || w.open.Name == next.Name):
+	case last.isFollowedBy(next):
 		w.appendSegment(next, isNewTimeline)
-	case !last.IsFiller() && !last.isBefore(next) && !isFinal && now-next.ArrivedAt < timing.HoleTimeout:
+	case !last.IsFiller() && !last.isBefore(next) && !isHoleFinal:
 		return false
 	case next.IsOpaque:
 		w.listOpaque(next, now)
@@ -338,8 +355,8 @@ func sumDurations(items []*Item) (total time.Duration) {
 // FindJoinStart returns the index of the item at which a newcomer's playlist must begin so that its player starts on a
 // keyframe, wherever in that playlist it starts. ok is false if that needs a later playlist.
 func FindJoinStart(items []*Item) (index int, ok bool) {
-	index = max(len(items)-StartCount, 0)
-	if len(items) == 0 || !items[index].Independent {
+	index = len(items) - StartCount
+	if index < 0 || !items[index].Independent {
 		return 0, false
 	}
 	for index > 0 && items[index-1].Independent {

@@ -108,6 +108,13 @@ func (c *Controller) Seal() bool {
 	return true
 }
 
+// IsSealed reports whether Seal has succeeded.
+func (c *Controller) IsSealed() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.sealed
+}
+
 // HasClients reports whether a viewer, a seller or an encoder depends on this relay.
 func (c *Controller) HasClients() bool {
 	c.mutex.Lock()

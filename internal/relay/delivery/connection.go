@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"container/list"
 	"io"
+	"net/http"
 	"net/netip"
 	"slices"
 	"time"
@@ -272,6 +273,8 @@ func (c *Connection) handleRefusal(x *Exchange, response *Response) (isLast bool
 	}
 	if !c.isKept {
 		c.addCredit(refusalCredit, 0)
+	} else if response.Status < http.StatusBadRequest { // a session that was moved has each request redirected
+		c.addCredit(responseCredit, 0)
 	}
 	if hint := response.GetRetryAfter(); hint > 0 && !c.isKept {
 		c.idleTimeout = hint + retryGrace

@@ -228,6 +228,21 @@ func TestServedClientIsNeverThrottled(t *testing.T) {
 	}
 }
 
+func TestRedirectedSessionIsNeverThrottled(t *testing.T) {
+	r := newVirtualRelay(t, nil)
+	c := r.addHTTP2Client(initialWindow)
+	for index := range 2 * maxCredit {
+		c.writeRequest("/part", true)
+		if c.exchangeFrames(); len(r.pending) <= index {
+			t.Fatalf("request %d was not read", index)
+		}
+		r.Do(func() {
+			r.pending[index].KeepConnection(nil, 1)
+			r.pending[index].Respond(NewRedirect("/other"), ClassControl)
+		})
+	}
+}
+
 func TestControlFramesForAClientThatDoesNotReadAreBounded(t *testing.T) {
 	r := newVirtualRelay(t, nil)
 	c := r.addHTTP2Client(0)

@@ -75,7 +75,7 @@ func (s *Server) acquireCDNSession(r *request, now instant) (current *session, e
 func (s *Server) canServeCDN(stream string, now instant) bool {
 	tickedAt := instant(s.tickedAt.Load())
 	wasFrozen := tickedAt != 0 && now-tickedAt > maxTickInterval
-	return !wasFrozen && !s.isDraining.Load() && !s.IsLost(stream)
+	return !wasFrozen && !s.isDraining.Load() && !s.Upstream.IsLost(stream)
 }
 
 // The methods below need Server.mutex.

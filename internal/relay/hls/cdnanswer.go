@@ -10,6 +10,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/overflow"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -17,8 +18,6 @@ import (
 const (
 	// cdnTimeout bounds every wait of a pull. The CDN takes a longer silence for a frozen relay.
 	cdnTimeout = 500 * time.Millisecond
-	// cdnHoldBack is HOLD-BACK of playlist.ReloadPolling, and about what a relay lists when it has just started.
-	cdnHoldBack = 4 * time.Second
 
 	// Pathways of an overflow viewer's multivariant playlist.
 	cdnPathwayID   = "cdn"
@@ -46,29 +45,33 @@ func (s *Server) answerCDN(e *exchange, now instant) *response {
 	case !isKnown:
 		return e.waitForCDN(now, "the stream's status")
 	}
-	v := s.getCDNStore(e, now)
+	rendition := e.findCDNRendition()
+	v := s.getCDNStore(e, rendition, now)
 	if v == nil {
 		return newUnavailableResponse("this relay has no capacity for the CDN's pulls")
 	}
 	if e.kind == resourceMedia {
 		return s.answerCDNMedia(e, v, now)
 	}
-	firstSequence := segment.Sequence(v.firstSequence.Load())
-	if len(version.items) == 0 && version.isEnded {
+	version = e.session.feed.current.Load() // has the inventory of a store that is new
+	e.waitsFor = version
+	items, _ := version.listItems(rendition)
+	items = items[version.countLeadingGaps(rendition):]
+	if len(items) == 0 && version.isEnded {
 		return showEndedResponse
-	} else if len(version.items) == 0 || firstSequence == 0 && !version.isEnded {
+	} else if len(items) < playlist.StartCount && !version.isEnded {
 		return e.waitForCDN(now, "the stream's first segments")
 	}
 	if e.kind == resourceListing {
 		return version.share(resourceListing, func() *response { return s.buildListing(version) })
 	}
-	items := trimItems(version.items, e.chooseCDNFirstNumber(now), firstSequence)
+	items = trimItems(items, e.chooseCDNFirstNumber(now))
 	style := playlist.Style{
 		Variant: e.variantIndex, Anchor: e.getCDNAnchor(), Quirk: e.quirk, Reload: playlist.ReloadPolling,
 	}
 	return version.share(sharedKey{Style: style, itemCount: len(items)}, func() *response {
 		legs := []playlist.Leg{{Destination: playlist.Destination{Ceiling: style.Variant}}}
-		m := playlist.Media{Style: style, Items: items, IsEnded: version.isEnded, Legs: legs}
+		m := playlist.Media{Style: style, Items: items, IsEnded: version.isEnded, Legs: legs, IsMissing: version.isMissing}
 		if style.Quirk == playlist.QuirkStartsBlindly && !m.IsEnded {
 			m.Items = playlist.TrimToJoin(items)
 		}
@@ -82,9 +85,9 @@ func (e *exchange) chooseCDNFirstNumber(now instant) uint64 {
 	current, items := e.session, e.waitsFor.items
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
-	if current.cdn.listedAt != 0 && now-current.cdn.listedAt > cdnHoldBack {
+	if current.cdn.listedAt != 0 && now-current.cdn.listedAt > timing.Retention {
 		index := len(items) - 1
-		for listed := items[index].Duration; index > 0 && listed < cdnHoldBack; listed += items[index].Duration {
+		for listed := items[index].Duration; index > 0 && listed < timing.Retention; listed += items[index].Duration {
 			index--
 		}
 		current.firstNumber = max(current.firstNumber, items[index].Listed.Media)
@@ -104,15 +107,19 @@ func (e *exchange) getCDNAnchor() playlist.Anchor {
 	return playlist.Anchor{Variant: e.variantIndex, Hash: e.anchorHash}
 }
 
-// getCDNStore returns the store that e needs, or nil if there is no capacity to serve it.
-func (s *Server) getCDNStore(e *exchange, now instant) *store {
-	f, index := e.session.feed, e.variantIndex
+func (e *exchange) findCDNRendition() int {
 	switch e.kind {
 	case resourcePlaylist:
-		index = e.getCDNAnchor().FindRendition(e.waitsFor.ladder, index)
+		return e.getCDNAnchor().FindRendition(e.waitsFor.ladder, e.variantIndex)
 	case resourceListing: // any rendition advances it
-		index = f.findPulledRendition(len(e.waitsFor.ladder))
+		return e.session.feed.findPulledRendition(len(e.waitsFor.ladder))
 	}
+	return e.variantIndex
+}
+
+// getCDNStore returns the store of the rendition at index, or nil if there is no capacity to serve it.
+func (s *Server) getCDNStore(e *exchange, index int, now instant) *store {
+	f := e.session.feed
 	if f.stores[index].Load() != nil {
 		return s.getStore(f, index, now)
 	}

@@ -43,6 +43,7 @@ import (
 
 const (
 	testSegmentSize = 100_000
+	lastPartSize    = 30_000
 	testLinkRate    = 1e9
 	firstNumber     = 100
 )
@@ -69,16 +70,17 @@ type testCluster struct {
 
 type testRelay struct {
 	*Server
-	url     string
-	limiter *budget.Limiter
+	url      string
+	limiter  *budget.Limiter
+	upstream *testUpstream
 }
 
-type connectedUpstream struct{}
+type testUpstream struct{ isShort, isLost atomic.Bool }
 
-func (connectedUpstream) IsIsolated() bool            { return false }
-func (connectedUpstream) AcceptsResume(bool) bool     { return true }
-func (connectedUpstream) MustQueue(string, bool) bool { return false }
-func (connectedUpstream) IsLost(string) bool          { return false }
+func (*testUpstream) IsIsolated() bool              { return false }
+func (*testUpstream) AcceptsResume(bool) bool       { return true }
+func (u *testUpstream) MustQueue(string, bool) bool { return u.isShort.Load() }
+func (u *testUpstream) IsLost(string) bool          { return u.isLost.Load() }
 
 var requireNoError = testutil.RequireNoError
 
@@ -131,13 +133,14 @@ func (c *testCluster) startRelay(id string, table *live.Table, tlsConfig *tls.Co
 	controller, limiter, registry, logger := admission.NewController(*self, admission.Settings{}, 1), budget.NewLimiter(testLinkRate), prometheus.NewRegistry(), slog.New(slog.DiscardHandler)
 	engine := delivery.StartEngine(c.t.Context(), limiter, testLinkRate)
 	audiences := overflow.NewTable(overflow.Options{Keys: c.keys, Streams: table, GetView: c.view.Load, GetLoads: c.loads.Load})
+	upstream := &testUpstream{}
 	viewers := edge.New(edge.Options{
-		GetPlayback: func() topology.Playback { return topology.PlaybackPublic }, Keys: c.keys, Table: table, Upstream: connectedUpstream{},
+		GetPlayback: func() topology.Playback { return topology.PlaybackPublic }, Keys: c.keys, Table: table, Upstream: upstream,
 		Admission: controller, Overflow: audiences, Registerer: registry,
 	}, engine, time.Now, rand.Uint64())
 	mux := http.NewServeMux()
-	r := &testRelay{url: self.PublicURL, limiter: limiter, Server: NewServer(Options{
-		Self: *self, Keys: c.keys, Table: table, Admit: viewers.AdmitJoin, IsLost: connectedUpstream{}.IsLost, Admission: controller,
+	r := &testRelay{url: self.PublicURL, limiter: limiter, upstream: upstream, Server: NewServer(Options{
+		Self: *self, Keys: c.keys, Table: table, Admit: viewers.AdmitJoin, Upstream: upstream, Admission: controller,
 		Overflow: audiences,
 		Now:      time.Now, Seed: rand.Uint64(), GetView: c.view.Load, SpareConnectionCount: 10, Logger: logger, Sessions: new(diagnosis.SessionLog), Registerer: registry,
 	})}
@@ -213,6 +216,22 @@ func (c *testCluster) buildSet(isIndependent bool) (set segment.Set) {
 	return set
 }
 
+// buildParts returns the first of the next segment's two parts, and all of it.
+func (c *testCluster) buildParts() (first, whole segment.PrefixSet) {
+	const chunkDuration = 200 * time.Millisecond
+	for _, s := range c.buildSet(true) {
+		s.Duration = 2 * chunkDuration
+		boundaries := []segment.Boundary{
+			{Size: len(s.Payload) - lastPartSize, Duration: chunkDuration, Independent: true},
+			{Size: len(s.Payload), Duration: s.Duration},
+		}
+		whole = append(whole, segment.Prefix{Segment: s, Boundaries: boundaries, IsComplete: true})
+		s.Payload, s.Duration = s.Payload[:boundaries[0].Size], chunkDuration
+		first = append(first, segment.Prefix{Segment: s, Boundaries: boundaries[:1]})
+	}
+	return first, whole
+}
+
 func (c *testCluster) publish(count int) {
 	for range count {
 		c.stream.PublishParts(segment.NewSingleParts(c.buildSet(true)), 0)
@@ -224,6 +243,7 @@ func (r *testRelay) sweep(elapsed time.Duration) {
 	isDraining := r.GetView().Nodes[r.Self.ID].State == topology.StateDraining
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.isDraining.Store(isDraining)
 	if now := r.getInstant(); isDraining {
 		r.drainingSince = cmp.Or(r.drainingSince, now)
 	}

@@ -143,7 +143,8 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 	p := current.placement.Load()
 	// A request that was redirected here is decided anew, or two relays could keep naming each other.
 	// So is one that comes again: its target has failed.
-	isForwarded := p.node != nil && e.hopCount == 0 && !current.wasRedirected(e.name)
+	isForwarded := p.node != nil && e.hopCount == 0 && !current.wasRedirected(e.name) &&
+		s.getRelayIndex().isUsable(p.node)
 	if !isForwarded && (!p.isReserved || variantIndex > p.Ceiling || current.fetchedAt.Load() == 0) {
 		s.mutex.Lock()
 		s.reserveOnUse(current, variantIndex, e.hopCount, now)

@@ -1,6 +1,8 @@
 package hls
 
 import (
+	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +31,8 @@ type snapshot struct {
 	items   []*playlist.Item
 	open    *playlist.Item
 	isEnded bool
+	// inventories of items, by rendition.
+	inventories [segment.MaxRenditions]inventory
 	// shared has the responses that suit more than one request, such as the playlists by sharedKey.
 	shared sync.Map
 }
@@ -42,6 +46,24 @@ func (s *snapshot) share(key any, build func() *response) *response {
 	return answer.(*response)
 }
 
+// isMissing is playlist.Media.IsMissing.
+func (s *snapshot) isMissing(item *playlist.Item, rendition int) bool {
+	return s.inventories[rendition].missing>>(item.Listed.Media-s.items[0].Listed.Media)&1 != 0
+}
+
+// listItems returns what a playlist of rendition lists.
+func (s *snapshot) listItems(rendition int) (items []*playlist.Item, open *playlist.Item) {
+	if count := s.inventories[rendition].awaitedCount; count > 0 && !s.isEnded {
+		return slices.Clip(s.items[:len(s.items)-count]), nil
+	}
+	return s.items, s.open
+}
+
+// countLeadingGaps returns the number of items before the first that rendition has.
+func (s *snapshot) countLeadingGaps(rendition int) int {
+	return bits.TrailingZeros64(^s.inventories[rendition].missing)
+}
+
 // feed is one stream's subscription to the live cache, its playlist window and the stores of its renditions.
 type feed struct {
 	stream  string
@@ -49,6 +71,7 @@ type feed struct {
 	current atomic.Pointer[snapshot]
 	changes delivery.Signal // fires when current is replaced
 	stores  [segment.MaxRenditions]atomic.Pointer[store]
+	isShed  atomic.Bool // the stream has stalled because a shared link is short
 
 	// Guarded by Server.mutex.
 	subscription                   *live.Subscription // nil once closed
@@ -82,9 +105,20 @@ func (f *feed) getBroadcast() *segment.Broadcast {
 	return nil
 }
 
-// publishSnapshot needs f.mutex.
+// takeInventories and publishSnapshot need f.mutex.
+func (f *feed) takeInventories() (inventories [segment.MaxRenditions]inventory) {
+	items, _ := f.window.GetItems()
+	now := f.clock.getInstant()
+	for rendition := range f.stores {
+		if v := f.stores[rendition].Load(); v != nil {
+			inventories[rendition] = v.takeInventory(items, rendition, now)
+		}
+	}
+	return inventories
+}
+
 func (f *feed) publishSnapshot() {
-	next := &snapshot{status: f.status, ladder: f.ladder, isEnded: f.window.IsEnded()}
+	next := &snapshot{status: f.status, ladder: f.ladder, isEnded: f.window.IsEnded(), inventories: f.takeInventories()}
 	next.items, next.open = f.window.GetItems()
 	f.current.Store(next)
 	f.changes.Fire()
@@ -126,7 +160,7 @@ func (f *feed) HandleParts(entry *live.Entry, _ int) {
 			added.media = newResponse(MediaType, payload.Fragments)
 		}
 		v.insert(added)
-		v.expire(now)
+		v.expire()
 	}
 	item.Ladder = f.ladder
 	if prefix.Sequence.Epoch() < broadcast.Epoch {
@@ -186,7 +220,10 @@ func (f *feed) startStore(index int, now instant) *store {
 	if f.subscription == nil {
 		return v
 	}
+	f.mutex.Lock()
 	f.stores[index].Store(v)
+	f.publishSnapshot()
+	f.mutex.Unlock()
 	f.updateRequests()
 	return v
 }
@@ -217,7 +254,6 @@ func (f *feed) tick(now instant) {
 	changed := f.window.Advance(now, f.offAirAt != 0 && now-f.offAirAt >= endDelay)
 	for index := range f.stores {
 		if v := f.stores[index].Load(); v != nil {
-			changed = v.expire(now) || changed
 			// While the stream stalls, its stores could not be restarted.
 			if now-max(instant(v.activeAt.Load()), f.stalledAt) > storeTimeout {
 				f.stores[index].Store(nil)
@@ -227,7 +263,7 @@ func (f *feed) tick(now instant) {
 	if now-f.segmentAt > stallTimeout {
 		f.stalledAt = now
 	}
-	if changed {
+	if changed || f.takeInventories() != f.current.Load().inventories {
 		f.publishSnapshot()
 	}
 	f.mutex.Unlock()

@@ -81,13 +81,17 @@ func (r *servedRequest) respondOrWait(answer *response, now time.Time) {
 }
 
 func (r *servedRequest) getClass(answer *response) delivery.Class {
-	switch {
-	case r.kind != resourceMedia || r.name.Kind == playlist.KindInit || answer.IsRefusal():
+	if r.kind != resourceMedia || r.name.Kind == playlist.KindInit || answer.IsRefusal() {
 		return delivery.ClassControl
-	case r.name.Kind == playlist.KindPart:
-		return delivery.ClassPart
 	}
-	if items := r.waitsFor.items; len(items) > 0 && r.name.Sequence < items[len(items)-1].Name.Sequence {
+	items, isPart := r.waitsFor.items, r.name.Kind == playlist.KindPart
+	hasSuccessor := len(items) > 0 && r.name.Sequence < items[len(items)-1].Name.Sequence
+	switch {
+	case isPart && hasSuccessor: // parts are requested in turn, so any slack would keep their player behind
+		return delivery.ClassControl
+	case isPart:
+		return delivery.ClassPart
+	case hasSuccessor:
 		return delivery.ClassBacklog
 	}
 	return delivery.ClassSegment

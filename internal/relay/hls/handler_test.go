@@ -14,11 +14,14 @@ func TestSegmentWithListedSuccessorIsSentAsBacklog(t *testing.T) {
 	served := &servedRequest{}
 	served.kind = resourceMedia
 	served.waitsFor = &snapshot{items: []*playlist.Item{{Name: older}, {Name: newest}}}
-	expectedByName := map[playlist.Name]delivery.Class{older: delivery.ClassBacklog, newest: delivery.ClassSegment}
+	expectedByName := map[playlist.Name]delivery.Class{
+		older: delivery.ClassBacklog, {Kind: playlist.KindPart, Sequence: 7}: delivery.ClassControl,
+		newest: delivery.ClassSegment, {Kind: playlist.KindPart, Sequence: 8}: delivery.ClassPart,
+	}
 	for name, expected := range expectedByName {
 		served.name = name
 		if class := served.getClass(&response{Status: http.StatusOK}); class != expected {
-			t.Errorf("segment %d has class %d, expected %d", name.Sequence, class, expected)
+			t.Errorf("%s has class %d, expected %d", name.Append(nil), class, expected)
 		}
 	}
 }

@@ -33,7 +33,7 @@ func TestPlayerLeavesCloudRelayBeforeItSeals(t *testing.T) {
 
 	c.drain("cloud-0")
 	for range 50 { // the full holder is never a target, and each draw may exceed the budget
-		holder.sweep(0)
+		c.listURIs(variants[1])
 	}
 	c.publish(1)
 	if after := c.play(variants[1], "cloud-1", 1); !slices.Equal(after[:len(before)], before) {
@@ -69,6 +69,7 @@ func TestOverloadedRelayRedirectsSegments(t *testing.T) {
 
 func TestRedundantVariantTakesOverFromOwnedRelay(t *testing.T) {
 	c := startCluster(t, "", "edge-0", "edge-1")
+	c.publish(6) // a full playlist has no leading gap
 	first, variants := c.relays["edge-0"], c.join("edge-0", "")
 	c.play(variants[1], "edge-0", 1)
 	_, primary := c.fetch(variants[1], http.StatusOK)
@@ -186,7 +187,7 @@ func TestSessionMovesAfterTheTicketKeyIsReplaced(t *testing.T) {
 	c.fetch(strings.Replace(before[0], c.relays["cloud-0"].url, c.relays["cloud-1"].url, 1), http.StatusUnauthorized)
 	c.drain("cloud-0")
 	for range 50 { // the full holder is never a target, and each draw may exceed the budget
-		c.relays["edge-0"].sweep(0)
+		c.listURIs(variant)
 	}
 	c.publish(1)
 	c.play(variant, "cloud-1", 1)

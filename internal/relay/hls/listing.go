@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
-	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -21,6 +20,7 @@ const (
 type sharedKey struct {
 	playlist.Style
 	ceiling, itemCount int
+	first, open        *playlist.Item
 }
 
 // getReload returns the kind of the session's playlists.
@@ -35,8 +35,8 @@ func (c claim) getReload() playlist.Reload {
 }
 
 // hasPosition reports whether the playlist, which is not empty, has the segment or the part that e blocks for.
-func (e *exchange) hasPosition() bool {
-	last, open := e.waitsFor.items[len(e.waitsFor.items)-1], e.waitsFor.open
+func (e *exchange) hasPosition(items []*playlist.Item, open *playlist.Item) bool {
+	last := items[len(items)-1]
 	switch number := last.Listed.Media; {
 	case e.blockPart == 0 || !e.session.claim.hasParts:
 		return e.blockNumber <= number
@@ -112,10 +112,29 @@ func (e *exchange) answerEmptyPlaylist(now instant) *response {
 	return newUnavailableResponse("the broadcast has no segment yet")
 }
 
+// getUsablePlacement first moves a session whose segments are at a relay that is draining or has failed. That relay
+// seals at once unless the player has already reached it, so no further URI may name it.
+func (s *Server) getUsablePlacement(current *session, now instant) *placement {
+	if p := current.placement.Load(); p.node == nil || s.getRelayIndex().isUsable(p.node) {
+		return p
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current.placement.Load().node != nil && !current.isRemoved.Load() {
+		s.leaveRelay(current, now)
+	}
+	return current.placement.Load()
+}
+
 func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	current, version := e.session, e.waitsFor
-	if current.goneAt.Load() != 0 {
+	isSentAway := current.goneAt.Load() != 0
+	if isSentAway && s.isDraining.Load() {
 		return goneResponse
+	}
+	isSealed := !current.hasListed.Load() && s.Admission.IsSealed() // the session's entry prevents a later seal
+	if isSentAway || isSealed || current.feed.isShed.Load() {
+		return unfedResponse
 	}
 	if current.claim.isOverflow && !current.hasListed.Load() {
 		if len(version.ladder) == 0 && e.mayWait(now, mediaTimeout) {
@@ -128,33 +147,42 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 			return goneResponse
 		}
 	}
+	p := s.getUsablePlacement(current, now)
 	// After a change of ladder, the stream may advance only in a rendition that is not pulled yet.
-	p := current.placement.Load()
 	rendition := current.claim.getAnchor().FindRendition(version.ladder, min(e.variantIndex, p.Ceiling))
-	firstSequence := segment.Sequence(s.getStore(current.feed, rendition, now).firstSequence.Load())
-	switch {
-	case len(version.items) == 0:
+	s.getStore(current.feed, rendition, now)
+	version = current.feed.current.Load() // has the inventory of a store that is new
+	e.waitsFor = version
+	items, open := version.listItems(rendition)
+	gapCount := version.countLeadingGaps(rendition)
+	if len(items) == 0 || len(items) == gapCount && !current.hasListed.Load() {
 		return e.answerEmptyPlaylist(now)
-	case !version.isEnded && !e.hasPosition():
-		return e.refuseBlockedReload(now)
-	case firstSequence == 0 && !current.hasListed.Load() && e.mayWait(now, mediaTimeout):
-		return nil
 	}
 
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
+	openNumber := items[len(items)-1].Listed.Media + 1
+	current.firstPartedNumber = min(current.firstPartedNumber, openNumber+1)
+	if !current.claim.hasParts || openNumber < current.firstPartedNumber {
+		open = nil
+	}
+	if !version.isEnded && !e.hasPosition(items, open) {
+		return e.refuseBlockedReload(now)
+	}
 	if current.leavesBy.Load() != 0 && e.isAtKeyframe() {
 		current.goneAt.Store(int64(now))
 		return goneResponse
 	}
 	isRecent := s.Now().Sub(current.claim.issuedAt) < maxJoinAge
 	isNewcomer := isRecent && !current.hasListed.Load() && e.segmentRelay != ""
-	if isNewcomer && !e.chooseFirstNumber(p, now) {
+	if isNewcomer && !e.chooseFirstNumber(items[gapCount:], p, now) {
 		return nil
 	}
 	current.hasListed.Store(true)
 	c := current.claim
-	items := version.items
+	if !c.canFailOver { // it may not know EXT-X-GAP
+		items = items[min(gapCount, len(items)-1):]
+	}
 	if c.quirk == playlist.QuirkStartsBlindly && !version.isEnded {
 		// It appends the last segment again whenever a playlist has no newer one.
 		if current.route.HasListed(items[len(items)-1]) && e.mayWait(now, reloadTimeout) {
@@ -165,31 +193,23 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	}
 	m := playlist.Media{
 		Style: playlist.Style{Variant: e.variantIndex, Anchor: c.getAnchor(), Quirk: c.quirk, Reload: c.getReload()},
-		Items: trimItems(items, current.firstNumber, firstSequence), IsEnded: version.isEnded,
-	}
-	if c.hasParts {
-		m.Open = version.open
+		Items: trimItems(items, current.firstNumber), IsEnded: version.isEnded, IsMissing: version.isMissing,
+		Open: open, FirstPartedNumber: current.firstPartedNumber,
 	}
 	m.Legs = current.route.Commit(items, m.Open, p.Destination)
 	render := func() *response {
 		const headerSize, itemSize = 256, 40
 		return newResponse(PlaylistType, m.Append(make([]byte, 0, headerSize+len(m.Items)*(itemSize+len(p.BaseURL)))))
 	}
-	if len(m.Legs) > 1 || m.Legs[0].BaseURL != "" || len(items) < len(version.items) {
+	if len(m.Legs) > 1 || m.Legs[0].BaseURL != "" || m.FirstPartedNumber > m.Items[0].Listed.Media {
 		return render()
 	}
-	return version.share(sharedKey{m.Style, min(m.Legs[0].Ceiling, m.Variant), len(m.Items)}, render)
+	return version.share(sharedKey{m.Style, min(m.Legs[0].Ceiling, m.Variant), len(m.Items), m.Items[0], m.Open}, render)
 }
 
-// trimItems leaves out the items before firstNumber, and those of firstSequence's epoch before it, which the
-// rendition's store lacks. An earlier epoch's rendition may have had another index.
-func trimItems(items []*playlist.Item, firstNumber uint64, firstSequence segment.Sequence) []*playlist.Item {
-	for len(items) > 1 {
-		sequence := items[0].Name.Sequence
-		isMissing := sequence.Epoch() == firstSequence.Epoch() && sequence < firstSequence
-		if items[0].Listed.Media >= firstNumber && !isMissing {
-			break
-		}
+// trimItems leaves out the items before firstNumber, but not the last.
+func trimItems(items []*playlist.Item, firstNumber uint64) []*playlist.Item {
+	for len(items) > 1 && items[0].Listed.Media < firstNumber {
 		items = items[1:]
 	}
 	return items
@@ -197,8 +217,7 @@ func trimItems(items []*playlist.Item, firstNumber uint64, firstSequence segment
 
 // chooseFirstNumber makes a newcomer's playlist start at a keyframe, and returns false if it must wait for one.
 // It needs session.mutex.
-func (e *exchange) chooseFirstNumber(p *placement, now instant) bool {
-	items := e.waitsFor.items
+func (e *exchange) chooseFirstNumber(items []*playlist.Item, p *placement, now instant) bool {
 	index, isFound := playlist.FindJoinStart(items)
 	if e.findsKeyframe {
 		index, isFound = playlist.FindKeyframeStart(items)

@@ -41,12 +41,12 @@ func (s *Server) tick(now instant, isDraining bool) {
 	} else if s.drainingSince == 0 {
 		s.drainingSince = now
 	}
-	// A change of the view or a lost upstream may leave players without segments, so neither waits for the interval.
-	isDue := now-s.sweptAt >= sweepInterval || s.getRelayIndex() != s.sweptIndex && now-s.sweptAt >= sweepInterval/2
+	isDue := now-s.sweptAt >= sweepInterval
 	for _, f := range s.feeds {
 		f.tick(now)
-		f.isLost = s.IsLost(f.stream)
-		isDue = isDue || f.isLost
+		f.isLost = s.Upstream.IsLost(f.stream)
+		f.isShed.Store(f.stalledAt == now && s.Upstream.MustQueue(f.stream, false))
+		isDue = isDue || f.isLost // its players cannot wait for the interval
 	}
 	if isDue {
 		s.sweepSessions(now)
@@ -61,7 +61,7 @@ func (s *Server) tick(now instant, isDraining bool) {
 // The methods of Server below need Server.mutex, except handleCancel.
 
 func (s *Server) sweepSessions(now instant) {
-	s.sweptAt, s.sweptIndex = now, s.getRelayIndex()
+	s.sweptAt = now
 	s.retries.expire(now)
 	unmovableCount := 0
 	for _, current := range s.listSessions() {
@@ -120,8 +120,6 @@ func (s *Server) maintainSession(current *session, now instant) {
 	case p.isReserved:
 		s.maintainReservation(current, isListing, now)
 	case p.isHere():
-	case p.node != nil && !s.sweptIndex.isUsable(p.node):
-		s.leaveRelay(current, isListing, now)
 	case isListing && p.Ceiling < s.getUpgradeCeiling(current.claim):
 		s.tryImprove(current, now)
 	}
@@ -224,9 +222,9 @@ func (s *Server) tryHandOff(current *session, reason wire.HandoffReason, ceiling
 }
 
 // leaveRelay moves a session whose segments are at a relay that is draining or has failed.
-func (s *Server) leaveRelay(current *session, isListing bool, now instant) {
+func (s *Server) leaveRelay(current *session, now instant) {
 	p := current.placement.Load()
-	if !isListing || !s.sweptIndex.isDraining(p.node) {
+	if !s.getRelayIndex().isDraining(p.node) {
 		s.placeHere(current)
 	} else if isReserved, _ := s.tryReserve(current, p.Ceiling, admission.Client{Handoff: wire.HandoffRebalance}, now); isReserved {
 		s.metrics.handoffs.WithLabelValues(string(wire.HandoffDrain)).Inc()
@@ -254,7 +252,7 @@ func (s *Server) trySendAway(current *session, now instant) bool {
 	current.mutex.Lock()
 	holders := current.holders
 	current.mutex.Unlock()
-	hasOtherHolder := len(s.sweptIndex.findUsable(holders, &s.Self)) > 0
+	hasOtherHolder := len(s.getRelayIndex().findUsable(holders, &s.Self)) > 0
 	if !current.claim.canFailOver || current.isStaying || !hasOtherHolder && !current.claim.isOverflow {
 		return false
 	}

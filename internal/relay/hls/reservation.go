@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"math"
 	"strings"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
@@ -85,12 +86,17 @@ func (s *Server) getUpgradeCeiling(c claim) int {
 // takeOverPlaylists is called, without Server.mutex, when a player begins to take its playlists from this relay. What the
 // relay knew of the session may be from before an upgrade elsewhere.
 func (s *Server) takeOverPlaylists(current *session, holders string, now instant) {
+	ceiling := s.getOwedCeiling(current.claim)
 	current.mutex.Lock()
 	current.holders = strings.Clone(holders)
+	if ceiling > current.claim.granted {
+		// The player may have the first parts of a segment in a lower rendition. The next playlist sets the number.
+		current.firstPartedNumber = math.MaxUint64
+	}
 	current.mutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	p, ceiling := current.placement.Load(), s.getOwedCeiling(current.claim)
+	p := current.placement.Load()
 	switch {
 	case ceiling <= p.Ceiling, current.isRemoved.Load():
 	case p.node != nil:

@@ -19,8 +19,8 @@ const (
 	privateHeader = "no-store"
 	// cacheableHeader outlasts a segment's listing. A CDN does not check tickets, so this also bounds their use after the show.
 	cacheableHeader     = "public, max-age=60, immutable"
-	listingCacheHeader  = "public, max-age=1"
-	steeringCacheHeader = "public, max-age=5" // below the TTL, or a player would get each manifest twice
+	listingCacheHeader  = "public, max-age=0, s-maxage=1" // a browser's cache would add its second to the CDN's
+	steeringCacheHeader = "public, max-age=5"             // below the TTL, or a player would get each manifest twice
 )
 
 // response is immutable, and may be shared by all who request it.
@@ -65,7 +65,9 @@ func newUnavailableResponse(format string, arguments ...any) *response {
 
 var (
 	// goneResponse sends a player to a redundant variant at once. hls.js would retry a 503 for seconds before it moves.
-	goneResponse       = newRefusalResponse(&wire.Refusal{Code: wire.CodeEnded, Message: "this variant has ended; use a redundant one"})
+	goneResponse = newRefusalResponse(&wire.Refusal{Code: wire.CodeEnded, Message: "this variant has ended; use a redundant one"})
+	// unfedResponse is for a fault that passes. After goneResponse, a player whose other variants fail too would stop.
+	unfedResponse      = newUnavailableResponse("%v", errUnfed)
 	overBudgetResponse = markAsLast(newUnavailableResponse(
 		"the session downloads more than it reserved; each player needs a session of its own, from %s", entryName))
 )

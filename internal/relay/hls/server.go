@@ -34,9 +34,8 @@ type Options struct {
 	Table    *live.Table
 	Overflow *overflow.Table
 	// Admit is edge.Edge.AdmitJoin.
-	Admit func(*delivery.Exchange, *edge.Join, func(edge.Outcome))
-	// IsLost reports whether a stream has no source at this relay.
-	IsLost    func(stream string) bool
+	Admit     func(*delivery.Exchange, *edge.Join, func(edge.Outcome))
+	Upstream  edge.Upstream
 	Admission *admission.Controller
 	// GetView returns nil until the relay knows the cluster.
 	GetView func() *topology.View
@@ -82,8 +81,7 @@ type Server struct {
 	unusedCount int
 	unusedRate  float64
 
-	sweptAt    instant
-	sweptIndex *relayIndex
+	sweptAt instant
 }
 
 // NewServer returns a server whose owner calls Tick every admission.TickInterval.

@@ -137,18 +137,9 @@ func TestLowLatencyPlaylistServesPartsAsTheyArrive(t *testing.T) {
 	c := startCluster(t, "", "edge-0")
 	variant := c.join("edge-0", "?latency=low&rendition=low")[0]
 	c.play(variant, "edge-0", 0)
-	whole := c.buildSet(true)[0]
-	const lastSize = 30_000
-	const chunkDuration = 200 * time.Millisecond
-	whole.Duration = 2 * chunkDuration
-	boundaries := []segment.Boundary{
-		{Size: len(whole.Payload) - lastSize, Duration: chunkDuration, Independent: true},
-		{Size: len(whole.Payload), Duration: whole.Duration},
-	}
-	first := segment.Prefix{Segment: whole, Boundaries: boundaries[:1]}
-	first.Payload, first.Duration = whole.Payload[:boundaries[0].Size], chunkDuration
+	first, whole := c.buildParts()
 
-	time.AfterFunc(20*time.Millisecond, func() { c.stream.PublishParts(segment.PrefixSet{first}, 0) })
+	time.AfterFunc(20*time.Millisecond, func() { c.stream.PublishParts(first, 0) })
 	_, text := c.fetch(variant+"?_HLS_msn=104&_HLS_part=0", http.StatusOK)
 	uris := regexp.MustCompile(`(?:PART:.*|HINT:.*)URI="([^"]+)"`).FindAllStringSubmatch(text, -1)
 	if len(uris) != 2 {
@@ -156,10 +147,8 @@ func TestLowLatencyPlaylistServesPartsAsTheyArrive(t *testing.T) {
 	}
 	directory := strings.TrimSuffix(variant, playlist.FileName)
 	_, head := c.fetch(directory+uris[0][1], http.StatusOK)
-	time.AfterFunc(20*time.Millisecond, func() {
-		c.stream.PublishParts(segment.PrefixSet{{Segment: whole, Boundaries: boundaries, IsComplete: true}}, 0)
-	})
-	if _, tail := c.fetch(directory+uris[1][1], http.StatusOK); len(tail) != lastSize || head+tail != buildFragments(104, 0) {
+	time.AfterFunc(20*time.Millisecond, func() { c.stream.PublishParts(whole, 0) })
+	if _, tail := c.fetch(directory+uris[1][1], http.StatusOK); len(tail) != lastPartSize || head+tail != buildFragments(104, 0) {
 		t.Errorf("the parts have %d and %d bytes", len(head), len(tail))
 	}
 	c.play(variant, "edge-0", 0)

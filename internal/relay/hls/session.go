@@ -21,6 +21,8 @@ const (
 	budgetBurst  = 15 * time.Second
 )
 
+var errUnfed = errors.New("this relay does not receive the stream at present")
+
 // placement says where a session's segments are served. It is immutable.
 type placement struct {
 	playlist.Destination
@@ -57,11 +59,12 @@ type session struct {
 	budgetRate   atomic.Int64 // wire bytes per second
 	budgetFullAt atomic.Int64 // instant
 
-	mutex       sync.Mutex
-	route       playlist.Route
-	firstNumber uint64        // of its playlists
-	redirected  playlist.Name // the latest media that was redirected to another relay
-	holders     string        // sessionName.holders
+	mutex             sync.Mutex
+	route             playlist.Route
+	firstNumber       uint64        // of its playlists
+	firstPartedNumber uint64        // see playlist.Media
+	redirected        playlist.Name // the latest media that was redirected to another relay
+	holders           string        // sessionName.holders
 
 	// Guarded by Server.mutex.
 	entry       *ledger.Entry // of a viewer while placement.isReserved, and otherwise of its playlists alone
@@ -112,6 +115,9 @@ func (s *Server) acquireSession(r *request, now instant) (*session, error) {
 	c, err := verifyClaim(s.Keys, r.ticket, r.stream, s.Now())
 	if err != nil {
 		return nil, err
+	}
+	if s.Upstream.MustQueue(r.stream, false) {
+		return nil, errUnfed
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -10,24 +10,23 @@ import (
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
 const (
 	// storedDuration is a segment's time in the playlist, plus its duration and the playlist's (RFC 8216, 6.2.2).
 	storedDuration = 2*playlist.ListedDuration + 3*time.Second
 	maxStoredCount = 2 * playlist.MaxItemCount
-	// readyCount segments make a rendition listable without waiting for more of upstream's cache.
-	readyCount = 4
 )
 
 // stored is one segment of one rendition, or its leading parts. Its bytes alias the live cache's entry.
 type stored struct {
-	prefix     segment.Prefix
-	payload    media.Payload // has no Init unless the format is fMP4
-	parts      []playlist.Part
-	arrivedAt  instant
-	headerSize int       // of the payload before its fragments
-	media      *response // of a complete segment, which most requests get without the mutex
+	prefix               segment.Prefix
+	payload              media.Payload // has no Init unless the format is fMP4
+	parts                []playlist.Part
+	startedAt, arrivedAt instant   // of its first and its latest part
+	headerSize           int       // of the payload before its fragments
+	media                *response // of a complete segment, which most requests get without the mutex
 	// keyframe is the payload of the latest segment, up to this one, that starts with a keyframe; nil if unknown.
 	keyframe []byte
 
@@ -38,9 +37,7 @@ type stored struct {
 // store holds the media of the rendition with one index.
 type store struct {
 	segments atomic.Pointer[[]*stored] // in ascending sequence; never nil
-	// firstSequence is where its playlist begins; 0 until upstream's cache has arrived.
-	firstSequence atomic.Uint64
-	activeAt      atomic.Int64 // instant
+	activeAt atomic.Int64              // instant
 }
 
 func newStore(now instant) *store {
@@ -63,6 +60,9 @@ func (v *store) insert(added *stored) {
 	} else if index > 0 && segments[index-1].payload.Numbers.Discontinuity == added.payload.Numbers.Discontinuity {
 		added.keyframe = segments[index-1].keyframe
 	}
+	if added.startedAt = added.arrivedAt; isRepeat {
+		added.startedAt = segments[index].startedAt
+	}
 	if isRepeat && len(added.parts) == 0 { // a whole copy must not take away the parts that are listed
 		added.parts = segments[index].parts
 	}
@@ -77,22 +77,51 @@ func (v *store) insert(added *stored) {
 	v.segments.Store(new(segments[max(len(segments)-maxStoredCount, 0):]))
 }
 
-// expire drops old segments, and reports whether the rendition has just become listable. It measures age from the
-// newest segment, so that the segments which filler is made from stay while the host is away.
-func (v *store) expire(now instant) (becameReady bool) {
+// expire drops old segments. It measures age from the newest one, so that those which filler is made from stay while
+// the host is away. The successor's arrival counts, because a segment stays listed through the filler that follows it.
+func (v *store) expire() {
 	segments := *v.segments.Load()
-	if len(segments) == 0 {
-		return false
-	}
-	first, newest := segments[0], segments[len(segments)-1]
-	if becameReady = v.firstSequence.Load() == 0 && (len(segments) >= readyCount || now-newest.arrivedAt >= playlist.RewindTimeout); becameReady {
-		v.firstSequence.Store(uint64(first.prefix.Sequence))
-	}
-	// The successor's arrival counts, because a segment stays listed through the filler that follows it.
-	if len(segments) > 1 && newest.arrivedAt-segments[1].arrivedAt > storedDuration {
+	if len(segments) > 1 && segments[len(segments)-1].arrivedAt-segments[1].arrivedAt > storedDuration {
 		v.segments.Store(new(segments[1:]))
 	}
-	return becameReady
+}
+
+// inventory says which of a window's items a store has. Renditions arrive, and are lost, independently, and the window
+// lists a segment once any has it. The zero value is that of a store with every item.
+type inventory struct {
+	// awaitedCount is the number of items from the first one that may still arrive. No playlist lists them yet.
+	awaitedCount int
+	// missing has bit N set if item N did not arrive in time. A window has at most 64 items.
+	missing uint64
+}
+
+// takeInventory depends only on times of arrival, so it never revises whether an item is missing.
+func (v *store) takeInventory(items []*playlist.Item, rendition int, now instant) (taken inventory) {
+	segments := *v.segments.Load()
+	for itemIndex, item := range items {
+		if item.IsLeadingGap {
+			taken.missing |= 1 << itemIndex
+		}
+		if item.IsFiller() || rendition >= len(item.Ladder) {
+			continue
+		}
+		arrivedAt, deadline := now, item.EndedAt+timing.Retention
+		index, isFound := findSequence(segments, item.Name.Sequence)
+		isComplete := isFound && segments[index].prefix.IsComplete
+		if isComplete {
+			arrivedAt = segments[index].arrivedAt
+		}
+		if next, _ := findSequence(segments, item.Name.Sequence+1); next < len(segments) {
+			deadline = min(deadline, segments[next].startedAt+timing.HoleTimeout)
+		}
+		if arrivedAt > max(deadline, item.ArrivedAt+playlist.RewindTimeout) {
+			taken.missing |= 1 << itemIndex
+		} else if !isComplete {
+			taken.awaitedCount = len(items) - itemIndex
+			break
+		}
+	}
+	return taken
 }
 
 // findMedia returns nil if the store lacks the resource. mayArrive is false if it is too late for it.
@@ -108,7 +137,7 @@ func (v *store) findMedia(name playlist.Name, isCacheable bool) (answer *respons
 	}
 	index, isFound := findSequence(segments, name.Sequence)
 	if !isFound {
-		return nil, index > 0 || v.firstSequence.Load() == 0
+		return nil, true
 	}
 	s := segments[index]
 	isPartial := name.Kind == playlist.KindPart || name.Kind == playlist.KindPrefix

@@ -107,7 +107,7 @@ func New(o Options) *Relay {
 		Logger: o.Logger, Sessions: o.Sessions, Registerer: o.Registerer,
 	}, r.Engine, o.Now, seeds.Uint64())
 	r.HLS = hls.NewServer(hls.Options{
-		Self: o.Self, Keys: o.Keys, Table: r.Upstream.Table, Admit: r.Edge.AdmitJoin, IsLost: r.Upstream.IsLost,
+		Self: o.Self, Keys: o.Keys, Table: r.Upstream.Table, Admit: r.Edge.AdmitJoin, Upstream: r.Upstream,
 		Admission: r.Admission, Overflow: audiences, GetView: o.Directory.GetView,
 		SpareConnectionCount: o.SpareConnectionCount,
 		Now:                  o.Now, Seed: seeds.Uint64(), Logger: o.Logger, Sessions: o.Sessions, Registerer: o.Registerer,

@@ -1,0 +1,101 @@
+package hls
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
+)
+
+func TestRenditionListsOnlyItsOwnSegments(t *testing.T) {
+	const start = time.Hour
+	v := newStore(start)
+	var items []*playlist.Item
+	for sequence := range segment.Sequence(3) {
+		name := playlist.Name{Sequence: sequence}
+		items = append(items, &playlist.Item{Name: name, Ladder: playlist.Ladder{0}, EndedAt: start, ArrivedAt: start})
+	}
+	insertSegment := func(sequence segment.Sequence, now instant) {
+		added := &stored{arrivedAt: now}
+		added.prefix.Sequence, added.prefix.IsComplete = sequence, true
+		v.insert(added)
+	}
+	requireInventory := func(now instant, expected inventory) {
+		t.Helper()
+		if actual := v.takeInventory(items, 0, now); actual != expected {
+			t.Fatalf("after %v the inventory is %+v, expected %+v", now-start, actual, expected)
+		}
+	}
+	insertSegment(0, start)
+	requireInventory(start+timing.Retention, inventory{awaitedCount: 2})
+	requireInventory(start+timing.Retention+1, inventory{missing: 0b110})
+	insertSegment(2, start)
+	requireInventory(start+timing.HoleTimeout, inventory{awaitedCount: 2})
+	requireInventory(start+timing.HoleTimeout+1, inventory{missing: 0b010})
+	insertSegment(1, start+time.Second) // a listed gap never changes
+	requireInventory(start+time.Second, inventory{missing: 0b010})
+}
+
+func (c *testCluster) requireHint(address string) {
+	c.t.Helper()
+	if response, _ := c.fetch(address, http.StatusServiceUnavailable); response.Header.Get("Retry-After") == "" {
+		c.t.Errorf("%s is refused without Retry-After", address)
+	}
+}
+
+func TestPlayerOfAShedStreamIsRefusedWithAHint(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "edge-1")
+	holder, variants := c.relays["edge-0"], c.join("edge-0", "?rendition=low")
+	c.play(variants[0], "edge-0", 0)
+	holder.upstream.isShort.Store(true)
+	c.relays["edge-1"].upstream.isShort.Store(true)
+	holder.tick(holder.getInstant()+stallTimeout, false)
+	c.requireHint(variants[0])
+	c.requireHint(variants[1])
+	c.relays["edge-1"].upstream.isShort.Store(false)
+	c.play(variants[1], "edge-1", 0)
+}
+
+func TestLostUpstreamDoesNotEndAVariant(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "edge-1")
+	holder, variants := c.relays["edge-0"], c.join("edge-0", "?rendition=low")
+	c.play(variants[0], "edge-0", 0)
+	holder.upstream.isLost.Store(true)
+	holder.Tick(false)
+	c.requireHint(variants[0])
+}
+
+func TestSealedRelayContinuesNoSession(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "edge-1")
+	variants := c.join("edge-0", "?rendition=low")
+	c.relays["edge-1"].Admission.Seal()
+	c.requireHint(variants[1])
+}
+
+func TestFailoverAfterAnUpgradeListsNoPartsOfABegunSegment(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	issuedAt := time.Now().Add(-time.Minute)
+	formatURL := func(granted int) string {
+		held := claim{granted: granted, requested: 1, hasParts: true, issuedAt: issuedAt}
+		return formatPlaylistURL(c.relays["edge-0"].url, "shop", sessionName{ticket: held.signTicket(c.keys, "shop")}, 1)
+	}
+	listsParts := func(granted int) bool {
+		name := playlist.Name{Kind: playlist.KindPart, Sequence: segment.NewSequence(c.epoch, c.index-1)}
+		_, text := c.fetch(formatURL(granted), http.StatusOK)
+		return strings.Contains(text, string(name.Append(nil))+`",INDEPENDENT`)
+	}
+	c.fetch(formatURL(1), http.StatusOK)
+	c.allowUpgrades()
+	for index := range 2 {
+		first, whole := c.buildParts()
+		c.stream.PublishParts(first, 0)
+		if !listsParts(1) || listsParts(0) != (index > 0) {
+			t.Errorf("segment %d has parts: %t if it was never lowered, else %t", index, listsParts(1), listsParts(0))
+		}
+		c.stream.PublishParts(whole, 0)
+	}
+}

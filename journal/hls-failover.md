@@ -1,0 +1,34 @@
+# HLS players in every kind of seed
+
+## The problem
+
+Seeds had no HLS players with a queue, shared links, a restore, a takeover or a small stream, because they failed there. With HLS players in two thirds of all
+seeds, on every stream and through takeovers, 36 of the 133 such seeds below 200 failed.
+
+## Causes
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| Unmarked skips, 26 seeds | A new broadcast's first segment took the number of a segment that was open in parts. A wrong guess was the restore: it only makes new epochs frequent | The open segment is always closed first |
+| "The playlist starts after the position" | A relay without history listed only what its upstream had cached | A window starts with gaps up to its full length |
+| A player repeats one segment at three relays | The window lists a segment once any rendition has it, but a full link drops renditions separately | Each store has an inventory of the window. A playlist ends before an awaited segment, and marks a missing one |
+| "Every variant has failed, and one is gone" | A lost upstream was answered with 410, and the other holders were slow | 503. Only a drain is 410 |
+| A shed stream's player gets filler | HLS never asked whether the relay must queue | 503 with a hint for a stalled stream, and for a new session |
+| `drain_incomplete` (373) | A sealed relay still served playlists to a player that failed over | 503 |
+| `drain_incomplete` (479) | An empty cloud relay sealed 0.3 s into its drain. The holder's sweep had not yet seen that, and listed a URI there | The holder checks the relay at each playlist, and no longer sweeps at a change of the view |
+| `drain_incomplete` (331) | The simulated player gave up its variants without reporting that it had left its relay | In the player |
+| A Low-Latency player stays 4 s behind (130, 170, 362, 490, 530) | Its relay redirected each request, and a redirect earned no HTTP/2 credit, so two requests a second were read | A session's redirect earns credit |
+
+The first guess for the last row was the 200 ms of slack for each of five parts. A part whose successor is listed now has none. Seeds 202 and 434 then passed, and five others did not.
+The first five rows together left 5 failures in 183 seeds, none of them among the 36.
+
+## Options that were not built
+
+| Option | Why not |
+| --- | --- |
+| A window for each rendition | An upgrade and a change of ladder list several renditions in one playlist |
+| List a segment only when every rendition has it | Each viewer would miss what any rendition loses |
+| Redirect the playlist of a relay without upstream | On its return that relay lists filler under numbers that the player has seen as video |
+| Upgrade at a segment that every relay computes | An upgrade depends on the holder's capacity. A new holder instead lists no parts of a begun segment, which can stall such a player for up to 1 s |
+
+The inventory replaced each store's first sequence and `readyCount`. `shortStartTimeout` went too: only a newcomer now waits for three segments.
