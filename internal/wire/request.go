@@ -28,7 +28,6 @@ type WatchRequest struct {
 	Ticket       string           // the latest queue or resume ticket
 	After        segment.Sequence // cursor; 0 starts at the live edge
 	Parts        bool             // the viewer reads part records
-	HadParts     bool             // the latest session record had Parts, which a resume keeps whatever the CPU load
 	PartCount    int              // parts of segment After+1 already received
 	PartChecksum uint32           // the Checksum of the last of those parts
 	Current      int              // index of the rendition last received; a resume is never served lower
@@ -54,7 +53,7 @@ func (r *WatchRequest) FormatTarget() string {
 	appendParameter("ticket", r.Ticket, r.Ticket != "")
 	appendParameter("after", strconv.FormatUint(uint64(r.After), 10), r.After != 0)
 	appendParameter("parts", "1", r.Parts)
-	appendParameter("part", strconv.Itoa(r.PartCount), r.HadParts || r.PartCount != 0)
+	appendParameter("part", strconv.Itoa(r.PartCount), r.PartCount != 0)
 	appendParameter("checksum", strconv.FormatUint(uint64(r.PartChecksum), 10), r.PartCount != 0)
 	appendParameter("current", strconv.Itoa(r.Current), r.Current != 0)
 	appendParameter("handoff", string(r.Handoff), r.Handoff != "")
@@ -103,7 +102,6 @@ func ParseWatchRequest(stream, rawQuery string) (WatchRequest, error) {
 		Ticket:      query.Get("ticket"),
 		After:       segment.Sequence(parseNumber("after", 64)),
 		Parts:       parseNumber("parts", 1) == 1,
-		HadParts:    query.Has("part"),
 		PartCount:   int(parseNumber("part", 8)),
 		Current:     int(parseNumber("current", 8)),
 		Handoff:     HandoffReason(query.Get("handoff")),

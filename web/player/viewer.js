@@ -188,7 +188,7 @@ export class Viewer {
       parts: "1",
       ticket: this.#entrance.ticket,
       after: after > 0n ? String(after) : "",
-      part: this.#session?.parts || partCount > 0 ? String(partCount) : "",
+      part: partCount > 0 ? String(partCount) : "",
       checksum: partCount > 0 ? String(checksum) : "",
       current: this.#session ? String(this.#choice.index) : "",
       ...parameters,

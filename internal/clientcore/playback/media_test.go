@@ -36,7 +36,7 @@ func TestResumeContinuesAfterTheLastCompletePart(t *testing.T) {
 	h.advanceBy(timing.RecordSilenceTimeout)
 	second, _ := wire.ParsePart(records[1][wire.FrameHeaderSize:])
 	expected := wire.WatchRequest{
-		Stream: "star", Ticket: "resume", After: segment.NewSequence(1, 9), Current: 1, Parts: true, HadParts: true, PartCount: 2, PartChecksum: second.Checksum,
+		Stream: "star", Ticket: "resume", After: segment.NewSequence(1, 9), Current: 1, Parts: true, PartCount: 2, PartChecksum: second.Checksum,
 	}
 	if request := h.parseRequest(h.open[0]); request != expected {
 		t.Errorf("resume is %+v, expected %+v", request, expected)

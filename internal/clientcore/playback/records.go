@@ -74,7 +74,6 @@ func (m *Machine) handleSession(now time.Duration, connection *Connection, body 
 		return fmt.Errorf("%w: session: %w", ErrMalformed, err)
 	}
 	m.config.Request.Ticket, m.isResuming, connection.sendsParts = session.Ticket, true, session.Parts
-	m.config.Request.HadParts = session.Parts
 	m.fallbacks = race.FilterAllowedURLs(session.Fallbacks, m.config.Entries[0])
 	if connection == m.active {
 		m.observer.OnSession(&session)

@@ -227,14 +227,11 @@ func (c *Core) checkStatus(join *Join, status *wire.Status) Outcome {
 		query.Cost, query.Rates = join.Price(join.broadcast.Renditions)
 		return Outcome{}
 	}
-	// A viewer that requests parts reserves their bytes in any case, so that only CPU can keep it on whole segments.
 	query.Cost = ledger.Cost{Kind: ledger.KindViewer}
-	query.Rates = computeRates(join.broadcast.Renditions, request.Parts)
-	withParts := ledger.Cost{Kind: ledger.KindViewer, WriteRate: partWriteRate}
-	hadParts := request.PartCount > 0 || query.Resume && request.HadParts
-	if request.Parts && (hadParts || c.Admission.FitsChange(ledger.PriorityOptional, query.Cost, withParts)) {
-		query.Cost = withParts
+	if request.Parts {
+		query.Cost.WriteRate = partWriteRate
 	}
+	query.Rates = computeRates(join.broadcast.Renditions, request.Parts)
 	return Outcome{}
 }
 

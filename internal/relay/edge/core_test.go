@@ -30,15 +30,14 @@ var liveStatus = wire.Status{State: wire.StateLive, Broadcast: segment.Broadcast
 // testViewer is an edge.Connection that keeps what it is sent.
 type testViewer struct {
 	*edge.Session
-	rendition       int
-	records         []wire.Session
-	handoffs        []wire.Handoff
-	hasStartedParts bool
+	rendition int
+	records   []wire.Session
+	handoffs  []wire.Handoff
 }
 
-func (v *testViewer) GetRendition() int            { return v.rendition }
-func (v *testViewer) HasUnsentRecords() bool       { return false }
-func (v *testViewer) StartParts()                  { v.hasStartedParts = true }
+func (v *testViewer) GetRendition() int      { return v.rendition }
+func (v *testViewer) HasUnsentRecords() bool { return false }
+
 func (v *testViewer) Upgrade(rendition uint8)      { v.rendition = int(rendition) }
 func (v *testViewer) Move(rendition uint8)         { v.rendition = int(rendition) }
 func (v *testViewer) CloseWithRecord(wire.Message) { v.Release(fanout.CloseDisplaced) }

@@ -42,7 +42,6 @@ func (c *Core) UpgradeViewers() {
 }
 
 // RefreshSessions renews tickets before they expire, and fallbacks that have left the cluster.
-// It also starts parts for viewers that began on whole segments, as far as there is CPU.
 func (c *Core) RefreshSessions() {
 	c.runOnPartitions(func(p *partition) {
 		now, adjustedAt, count := c.now(), c.Keys.TicketClock.GetAdjustmentTime(), 0
@@ -51,7 +50,7 @@ func (c *Core) RefreshSessions() {
 			renewAfter := auth.TicketLifetime/4 + time.Duration(s.id>>8)%(auth.TicketLifetime/4)
 			isTicketOld := now.Sub(s.recordAt) > renewAfter || s.recordAt.Before(adjustedAt)
 			isDue := isTicketOld || !c.Admission.AreFallbacksUsable(s.fallbacks)
-			if s.connection.HasUnsentRecords() || !s.startParts(now) && !isDue {
+			if s.connection.HasUnsentRecords() || !isDue {
 				continue
 			}
 			s.fallbacks = c.Admission.PickFallbacks()
@@ -61,20 +60,6 @@ func (c *Core) RefreshSessions() {
 			}
 		}
 	})
-}
-
-// startParts reports whether it has changed the session from whole segments to parts.
-func (s *Session) startParts(now time.Time) bool {
-	if !s.requestsParts || s.hasParts() || s.isLeaving(now) {
-		return false
-	}
-	withParts := s.entry.Cost
-	withParts.WriteRate = partWriteRate
-	if !s.core.Admission.TryChange(now, s.entry, withParts, ledger.PriorityOptional) {
-		return false
-	}
-	s.connection.StartParts()
-	return true
 }
 
 func (s *Session) isLeaving(now time.Time) bool { return now.Sub(s.handedOffAt) < handoffInterval }

@@ -31,32 +31,21 @@ func (c *testCore) fillWithPartViewers(t *testing.T) (viewers []*testViewer) {
 	}
 }
 
-func TestFullLinkStillGivesParts(t *testing.T) {
-	c := newTestCore(t)
-	c.setCoreLimit(8)
-	if viewers := c.fillWithPartViewers(t); len(viewers) < 10 || !viewers[len(viewers)-1].hasParts() {
-		t.Errorf("the last of %d viewers has no parts", len(viewers))
-	}
-}
-
-func TestOnlyNewcomersGetWholeSegmentsWhileCPUIsShort(t *testing.T) {
-	c := newTestCore(t)
-	c.setCoreLimit(0.009)
-	viewers := c.fillWithPartViewers(t)
-	first, last := viewers[0], viewers[len(viewers)-1]
-	if c.RefreshSessions(); !first.hasParts() || last.hasParts() {
-		t.Fatalf("the first of %d viewers has parts: %v, and the last: %v; expected only the first", len(viewers), first.hasParts(), last.hasParts())
-	}
-	for _, hadParts := range []bool{false, true} {
-		request := c.newResume("star", "low")
-		request.Parts, request.HadParts = true, hadParts
-		if v, outcome := c.join(request); v == nil || v.hasParts() != hadParts {
-			t.Errorf("a resume with HadParts %v has outcome %+v, expected the same granularity", hadParts, outcome)
+func TestEveryAdmittedViewerGetsPartsWhetherLinkOrCPUIsFull(t *testing.T) {
+	var admittedCounts []int
+	for _, cores := range []float64{0.009, 8} {
+		c := newTestCore(t)
+		c.setCoreLimit(cores)
+		viewers := c.fillWithPartViewers(t)
+		for index, v := range viewers {
+			if !v.hasParts() {
+				t.Fatalf("with %v cores, viewer %d of %d has no parts", cores, index, len(viewers))
+			}
 		}
+		admittedCounts = append(admittedCounts, len(viewers))
 	}
-	c.setCoreLimit(8)
-	if c.RefreshSessions(); !last.hasParts() || !last.hasStartedParts || first.hasStartedParts {
-		t.Error("with spare CPU, the viewer of whole segments was not the one that changed to parts")
+	if admittedCounts[0] == 0 || admittedCounts[0] >= admittedCounts[1] {
+		t.Errorf("admitted %v viewers, expected the CPU to limit the first count", admittedCounts)
 	}
 }
 

@@ -23,7 +23,6 @@ type Connection interface {
 	CloseWithRecord(wire.Message)
 	Upgrade(rendition uint8)
 	Move(rendition uint8)
-	StartParts()
 }
 
 // Session is an admitted viewer's entry and resume state. It implements fanout.Session and ledger.Session.
@@ -34,7 +33,7 @@ type Session struct {
 	stream        string
 	requestedName string
 	acceptsLower  bool
-	requestsParts bool
+	hasParts      bool
 
 	connection         Connection // nil until attached
 	partitionIndex     int        // set before Attach
@@ -68,7 +67,7 @@ func (c *Core) OpenSession(request *wire.WatchRequest, acceptance *Acceptance) (
 		stream: strings.Clone(request.Stream), requestedName: strings.Clone(request.Rendition),
 		broadcast: acceptance.Broadcast, rendition: acceptance.Rendition, requested: acceptance.Requested,
 		entry: acceptance.Entry, fallbacks: acceptance.Fallbacks,
-		acceptsLower: request.AcceptLower, requestsParts: request.Parts,
+		acceptsLower: request.AcceptLower, hasParts: request.Parts,
 		startedAt: c.now(), isResumed: acceptance.Resumed,
 	}
 	if acceptance.Resumed && request.Handoff == wire.HandoffOverload {
@@ -77,8 +76,6 @@ func (c *Core) OpenSession(request *wire.WatchRequest, acceptance *Acceptance) (
 	return s, s.newRecord(auth.TicketResume, acceptance.Rendition)
 }
 
-func (s *Session) hasParts() bool { return s.entry.WriteRate > 0 }
-
 // NewAttachment describes the session, which was opened for request and acceptance, to the fan-out.
 func (s *Session) NewAttachment(
 	exchange *delivery.Exchange, request *wire.WatchRequest, acceptance *Acceptance,
@@ -86,7 +83,7 @@ func (s *Session) NewAttachment(
 	return fanout.Attachment{
 		Exchange: exchange, ID: s.id, Session: s, Stream: s.stream,
 		Epoch: acceptance.Broadcast.Epoch, Rendition: uint8(acceptance.Rendition), Resumed: acceptance.Resumed,
-		Parts: s.hasParts(), After: request.After, PartCount: request.PartCount,
+		Parts: s.hasParts, After: request.After, PartCount: request.PartCount,
 		PartRendition: uint8(request.Current), PartChecksum: request.PartChecksum,
 	}
 }
@@ -148,7 +145,7 @@ func (s *Session) newRecord(kind auth.TicketKind, rendition int) wire.Session {
 	ticket := auth.Ticket{Kind: kind, NotBefore: s.recordAt, Session: s.id, Epoch: uint16(s.broadcast.Epoch)}
 	return wire.Session{
 		ID: strconv.FormatUint(s.id, 16), Broadcast: s.broadcast, Rendition: rendition, Fallbacks: s.fallbacks,
-		Parts: s.hasParts(), Ticket: s.core.Keys.SignTicket(ticket, s.stream),
+		Parts: s.hasParts, Ticket: s.core.Keys.SignTicket(ticket, s.stream),
 	}
 }
 
@@ -165,7 +162,7 @@ func (s *Session) HandleBroadcast(_ *fanout.Viewer, broadcast *segment.Broadcast
 	if s.acceptsLower {
 		lowest = 0
 	}
-	rendition, fits := s.tryReprice(computeRates(broadcast.Renditions, s.requestsParts), lowest, highest, requested)
+	rendition, fits := s.tryReprice(computeRates(broadcast.Renditions, s.hasParts), lowest, highest, requested)
 	if !fits {
 		s.connection.CloseWithRecord(s.newRecord(auth.TicketDisplaced, previous))
 		return

@@ -281,19 +281,6 @@ func TestHalfShownSegmentIsMarked(t *testing.T) {
 	}
 }
 
-func TestSegmentViewerChangesToPartsAndKeepsItsUpgrade(t *testing.T) {
-	e := newVirtualEdge(t, nil)
-	v := e.attachViewer(false)
-	e.keyframeInterval = 2
-	e.streamParts(0, 12)
-	v.viewer.Upgrade(1)
-	v.viewer.StartParts()
-	e.streamParts(12, 21)
-	if v.expectRecords("segment 0, 1.0, 1.1, 1.2, 1.3, 1.4, 1.5, 1.6, 1.7, 1.8, 1.9, 2.0"); v.parts[10].Rendition != 0 || v.parts[11].Rendition != 1 {
-		t.Error("the upgrade did not happen at the keyframe")
-	}
-}
-
 func TestSilenceOfAPartViewerIsShort(t *testing.T) {
 	e := newVirtualEdge(t, nil)
 	v := e.attachViewer(true)

@@ -106,16 +106,6 @@ func (v *Viewer) Move(rendition uint8) {
 	v.feed.worker.schedule(v)
 }
 
-// StartParts sends v parts from its next segment on. A pending Upgrade stays pending.
-func (v *Viewer) StartParts() {
-	pending := v.upgrade
-	v.cursor.hasParts = true
-	v.Move(v.group.rendition)
-	if pending != nil {
-		v.Upgrade(pending.rendition)
-	}
-}
-
 // CloseWithRecord writes a last control record and closes v's connection, or resets it if its socket is full.
 // Its session is released at once.
 func (v *Viewer) CloseWithRecord(record wire.Message) {
