@@ -188,7 +188,8 @@ func (w *Worker) writeSegment(v *Viewer, next step, now time.Time) bool {
 // writeParts writes up to maxPartCount parts that are due in one write. Its result is that of write.
 func (w *Worker) writeParts(v *Viewer, next step, maxPartCount int, now time.Time) bool {
 	window := v.group.window
-	if next.gap.Reason == 0 && next.entry == window[len(window)-1] && next.firstPart == len(next.entry.Boundaries)-1 {
+	isLatest := next.entry == window[len(window)-1] && next.firstPart == len(next.entry.Boundaries)-1
+	if isLatest && next.gap.Reason == 0 && v.group.userCount > 1 {
 		record := v.group.getLatestPartRecord(next.entry)
 		w.advanceViewer(v, next, next.firstPart+1, len(record), now)
 		return w.write(v, record, true, now)
