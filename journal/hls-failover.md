@@ -17,6 +17,10 @@ seeds, on every stream and through takeovers, 36 of the 133 such seeds below 200
 | `drain_incomplete` (373) | A sealed relay still served playlists to a player that failed over | 503 |
 | `drain_incomplete` (479) | An empty cloud relay sealed 0.3 s into its drain. The holder's sweep had not yet seen that, and listed a URI there | The holder checks the relay at each playlist, and no longer sweeps at a change of the view |
 | `drain_incomplete` (331) | The simulated player gave up its variants without reporting that it had left its relay | In the player |
+| `drain_incomplete` (175, 835) | In a run of gaps, the simulated player still counted at the relay of its last segment | In the player |
+| A session is queued after a kill (530) | Both other holders were full and redirected to the dead relay, which had the most room in their hints. They then listed later URIs there | A target is listed only once a second segment is redirected to it |
+| A player times out on a full link after a late segment (26) | An HLS segment had 1 s of slack, and native ones 0 to 1 s, so HLS was always last | 0.5 s. Less slack only for a segment that is requested late did not help: 8 misses for 3 |
+| "The playlist starts after the position" (52) | By inference: the first holder took a player that came after 26 s for a newcomer, and left out the gaps | A player that can fail over is a newcomer for 4 s |
 | A Low-Latency player stays 4 s behind (130, 170, 362, 490, 530) | Its relay redirected each request, and a redirect earned no HTTP/2 credit, so two requests a second were read | A session's redirect earns credit |
 
 The first guess for the last row was the 200 ms of slack for each of five parts. A part whose successor is listed now has none. Seeds 202 and 434 then passed, and five others did not.

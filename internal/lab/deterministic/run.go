@@ -52,8 +52,6 @@ type Conditions struct {
 	SendBufferSize int
 	// StockEncoderShare of the unnamed channels come from a stock encoder at an edge.
 	StockEncoderShare float64
-	// IsLongTailNative gives native players to the viewers of unnamed channels that would use HLS.
-	IsLongTailNative bool
 	// Loads, unless zero, limits shared links that the scenario does not.
 	Loads SharedLoads
 }

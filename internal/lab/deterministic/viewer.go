@@ -88,9 +88,6 @@ func (v *viewer) startSession() {
 		sim.Schedule(now+resolveInterval, v.startSession)
 		return
 	}
-	if sim.options.Conditions.IsLongTailNative && session.Player.IsHLS() && int(session.Channel) >= len(s.Channels) {
-		session.Player = scenario.PlayerSegments
-	}
 	stream := sim.demand.Broadcasters[session.Channel].Name
 	v.session, v.wasRefused, v.isQueued, v.process = session, false, false, v.host.Start()
 	v.Viewer = recording.Viewer{Environment: sim, Scenario: s, StreamHash: topology.HashString(stream), Record: sim.recorder.NewViewer(now, verify.ViewerInfo{

@@ -56,6 +56,10 @@ func (p *Player) fetchNext(now time.Duration) {
 		switch {
 		case listed != nil && listed.isGap:
 			p.isAfterMark = true
+			hasMoreMedia := slices.ContainsFunc(p.playlist.listFrom(p.next.number), listedSegment.isOwn)
+			if p.segmentRelay != "" && !hasMoreMedia { // a gap needs only the relay of the playlist
+				p.setSegmentRelay(GetRelay(p.playlistURL))
+			}
 			p.passSegment()
 		case listed != nil && (isReceived || uri == ""):
 			p.playReceived(listed, uri, kind)

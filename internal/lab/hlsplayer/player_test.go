@@ -203,3 +203,13 @@ func TestPlayerThatGivesUpItsVariantsLeavesItsRelay(t *testing.T) {
 	}
 	d.expectEvents("disconnect")
 }
+
+func TestPlayerInAGapNeedsOnlyTheRelayOfItsPlaylist(t *testing.T) {
+	d := startPlayer(t, false)
+	d.serve("http://a/index.m3u8", multivariant)
+	d.serve("http://a/high.m3u8", formatMedia("http://c", 0, 0))
+	d.serveSegments("http://c", 0)
+	d.events = nil
+	d.serve("http://a/high.m3u8?_HLS_msn=1", formatMedia("http://c", 0, 0)+"#EXT-X-GAP\n#EXTINF:1,\ngap\n")
+	d.expectEvents("accept http://a")
+}

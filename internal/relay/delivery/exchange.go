@@ -28,8 +28,9 @@ const (
 	ClassBackground
 )
 
+// A segment's slack is the mean of a fan-out pass. With more, every native viewer would go first.
 var slackByClass = [...]time.Duration{
-	ClassPart: 200 * time.Millisecond, ClassSegment: time.Second, ClassBacklog: 200 * time.Millisecond,
+	ClassPart: 200 * time.Millisecond, ClassSegment: time.Second / 2, ClassBacklog: 200 * time.Millisecond,
 	ClassBackground: time.Hour,
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -160,6 +161,7 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 	}
 	current.mutex.Lock()
 	current.redirected = e.name
+	current.isTargetUntried = !isForwarded
 	current.mutex.Unlock()
-	return newRedirect(p.BaseURL + strconv.Itoa(e.variantIndex) + "/" + string(e.name.Append(nil)) + "?hops=" + strconv.Itoa(e.hopCount+1))
+	return delivery.NewRedirect(p.BaseURL + strconv.Itoa(e.variantIndex) + "/" + string(e.name.Append(nil)) + "?hops=" + strconv.Itoa(e.hopCount+1))
 }

@@ -99,3 +99,25 @@ func TestFailoverAfterAnUpgradeListsNoPartsOfABegunSegment(t *testing.T) {
 		c.stream.PublishParts(whole, 0)
 	}
 }
+
+func TestRedirectTargetIsListedOnlyAfterItHasServed(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "edge-1")
+	variant := c.join("edge-0", "?rendition=low")[1]
+	c.fill("edge-1", -testLinkRate)
+	for range 2 {
+		uris := c.listURIs(variant)
+		c.fetch(uris[len(uris)-1], http.StatusTemporaryRedirect)
+		c.publish(1)
+	}
+	c.play(variant, "edge-0", 0)
+}
+
+func TestPlayerThatFailsOverToItsFirstHolderFindsItsPosition(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	holder := c.relays["edge-0"]
+	ticket := claim{canFailOver: true, issuedAt: time.Now().Add(-maxJoinAge / 2)}.signTicket(c.keys, "shop")
+	name := sessionName{ticket, "x", formatNodeHash(&holder.Self)}
+	if uris := c.listURIs(formatPlaylistURL(holder.url, "shop", name, 0)); len(uris) != 10 {
+		t.Errorf("got %q, expected 6 gaps and 4 segments", uris)
+	}
+}

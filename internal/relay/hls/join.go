@@ -135,7 +135,7 @@ func (s *Server) redirectJoin(j *join, baseURL string) {
 		j.query.Set("via", formatNodeHash(&s.Self))
 	}
 	// The player comes back, if at all, on the resume port.
-	j.respond(markAsLast(newRedirect(baseURL + FormatEntryPath(j.Stream) + "?" + j.query.Encode())))
+	j.respond(markAsLast(delivery.NewRedirect(baseURL + FormatEntryPath(j.Stream) + "?" + j.query.Encode())))
 }
 
 // sendOverflow lists the CDN's playlists. A player that can be steered also gets a session to return to, which no

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -63,7 +64,7 @@ func (e *exchange) refuseBlockedReload(now instant) *response {
 	e.keepSession(now)
 	// A program that reads another format has no timeouts from the HLS specification, and takes silence for a failure.
 	if items[0].IsOpaque && now-e.receivedAt >= recheckInterval {
-		return newRedirect(e.formatReloadURI())
+		return delivery.NewRedirect(e.formatReloadURI())
 	}
 	e.deadline = min(e.deadline, now+recheckInterval)
 	if items[0].IsOpaque {
@@ -173,9 +174,7 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 		current.goneAt.Store(int64(now))
 		return goneResponse
 	}
-	isRecent := s.Now().Sub(current.claim.issuedAt) < maxJoinAge
-	isNewcomer := isRecent && !current.hasListed.Load() && e.segmentRelay != ""
-	if isNewcomer && !e.chooseFirstNumber(items[gapCount:], p, now) {
+	if s.isNewcomer(e) && !e.chooseFirstNumber(items[gapCount:], p, now) {
 		return nil
 	}
 	current.hasListed.Store(true)
@@ -196,7 +195,11 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 		Items: trimItems(items, current.firstNumber), IsEnded: version.isEnded, IsMissing: version.isMissing,
 		Open: open, FirstPartedNumber: current.firstPartedNumber,
 	}
-	m.Legs = current.route.Commit(items, m.Open, p.Destination)
+	destination := p.Destination
+	if current.isTargetUntried { // it may have just failed, and a listed URI cannot be changed
+		destination.BaseURL = ""
+	}
+	m.Legs = current.route.Commit(items, m.Open, destination)
 	render := func() *response {
 		const headerSize, itemSize = 256, 40
 		return newResponse(PlaylistType, m.Append(make([]byte, 0, headerSize+len(m.Items)*(itemSize+len(p.BaseURL)))))
@@ -205,6 +208,16 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 		return render()
 	}
 	return version.share(sharedKey{m.Style, min(m.Legs[0].Ceiling, m.Variant), len(m.Items), m.Items[0], m.Open}, render)
+}
+
+// isNewcomer reports whether e asks for its player's first playlist. A player that can fail over may have begun at
+// another relay.
+func (s *Server) isNewcomer(e *exchange) bool {
+	c, maxAge := e.session.claim, maxJoinAge
+	if c.canFailOver {
+		maxAge = reservationTimeout
+	}
+	return !e.session.hasListed.Load() && e.segmentRelay != "" && e.receivedAt-s.convertTime(c.issuedAt) < maxAge
 }
 
 // trimItems leaves out the items before firstNumber, but not the last.

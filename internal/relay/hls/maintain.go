@@ -196,7 +196,7 @@ func (s *session) CanMove(reason wire.HandoffReason) bool {
 	if reason == wire.HandoffOverload {
 		return true
 	}
-	return s.server.getInstant()-instant(s.listedAt.Load()) <= reservationTimeout && !s.server.isDraining.Load()
+	return s.isListing(s.server.getInstant()) && !s.server.isDraining.Load()
 }
 
 // Move implements ledger.Session.

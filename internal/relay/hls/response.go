@@ -38,8 +38,6 @@ func newResponseWithCaching(cacheControl, contentType string, body []byte) *resp
 	return &response{Status: http.StatusOK, Header: header, Body: body, IsCompressible: contentType == PlaylistType}
 }
 
-func newRedirect(location string) *response { return delivery.NewRedirect(location) }
-
 // markAsLast has answer, which is new, end its connection.
 func markAsLast(answer *response) *response {
 	answer.IsLast = true

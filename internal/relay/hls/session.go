@@ -64,6 +64,7 @@ type session struct {
 	firstNumber       uint64        // of its playlists
 	firstPartedNumber uint64        // see playlist.Media
 	redirected        playlist.Name // the latest media that was redirected to another relay
+	isTargetUntried   bool          // no other media has been redirected to that relay
 	holders           string        // sessionName.holders
 
 	// Guarded by Server.mutex.

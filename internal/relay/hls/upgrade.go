@@ -11,10 +11,8 @@ import (
 // It needs Server.mutex.
 func (s *Server) reportUpgradeStep(now instant) {
 	var issueTimes []time.Time
-	for _, current := range s.ordered {
-		listedAt := instant(current.listedAt.Load())
-		isListing := listedAt != 0 && now-listedAt <= reservationTimeout && !current.isRemoved.Load()
-		if isListing && current.placement.Load().Ceiling < current.claim.requested {
+	for _, current := range s.listSessions() {
+		if current.isListing(now) && current.placement.Load().Ceiling < current.claim.requested {
 			issueTimes = append(issueTimes, current.claim.issuedAt)
 		}
 	}

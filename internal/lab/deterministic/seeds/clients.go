@@ -2,11 +2,9 @@ package seeds
 
 import (
 	"math/rand/v2"
-	"slices"
 
 	"github.com/vokalo-live/vokalo/internal/lab/deterministic"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
-	"github.com/vokalo-live/vokalo/internal/lab/simulate/chaos"
 )
 
 const (
@@ -19,14 +17,10 @@ const (
 	hlsDrainWithinS = 30
 )
 
-// HasHLS reports whether some of the seed's viewers use HLS. HLS players still fail some seeds with a queue, shared
-// links or a restore; see journal/deterministic-simulation.md.
-func HasHLS(seed int64) bool {
-	isDrawn := seed%3 == 1 || seed%3 == 2 && !chaos.IsOverlapping(seed)
-	return isDrawn && !HasQueue(seed) && !HasSharedLinks(seed) && !HasOperations(seed)
-}
+// HasHLS reports whether some of the seed's viewers use HLS. That is two seeds in three, of every kind.
+func HasHLS(seed int64) bool { return seed%3 != 0 }
 
-// addClientKinds adds HTTP/2, HLS players, stock encoders and small send buffers to a seed.
+// addClientKinds adds HTTP/2, stock encoders and small send buffers to a seed.
 func addClientKinds(s *scenario.Scenario, conditions *deterministic.Conditions) {
 	random := rand.New(rand.NewPCG(uint64(s.Seed), 7))
 	if tls := s.Topology.TLS; tls != nil {
@@ -35,11 +29,6 @@ func addClientKinds(s *scenario.Scenario, conditions *deterministic.Conditions) 
 	conditions.StockEncoderShare = drawChoice(random, 0, 0.5)
 	// The buffer takes part of the largest segment, and enough to carry its rate over the longest round trip.
 	conditions.SendBufferSize = drawChoice(random, 0, s.GetSegmentBytes(len(s.Renditions)-1)*3/4)
-	if HasHLS(s.Seed) {
-		addHLSPlayers(s)
-		// A relay that must first pull a stream may lack the oldest segment that a failed relay had listed.
-		conditions.IsLongTailNative = true
-	}
 }
 
 func addHLSPlayers(s *scenario.Scenario) {
@@ -51,8 +40,6 @@ func addHLSPlayers(s *scenario.Scenario) {
 	players.Segments -= players.HLSSteering + players.HLSPlain + players.HLSLowLatency
 	// An HLS player that reads too slowly falls off its playlist, which the judge counts as a dropped session.
 	s.Viewers.Classes = []scenario.Class{{Name: "healthy", Share: 1}}
-	// HLS players have not been shown to pass takeovers, after which two relays once numbered segments differently.
-	s.Faults = slices.DeleteFunc(s.Faults, func(f scenario.Fault) bool { return f.Action == scenario.ActionTakeover })
 	for index := range s.Faults {
 		fault := &s.Faults[index]
 		if fault.Action == scenario.ActionDrain {

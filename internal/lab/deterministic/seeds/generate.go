@@ -80,6 +80,9 @@ func Generate(seed int64) (*scenario.Scenario, deterministic.Conditions) {
 	} else {
 		addClientKinds(s, &conditions)
 	}
+	if HasHLS(seed) {
+		addHLSPlayers(s)
+	}
 	return s, conditions
 }
 
