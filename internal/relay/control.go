@@ -13,6 +13,9 @@ import (
 	"github.com/vokalo-live/vokalo/internal/resource"
 )
 
+// scannedHeapGrowth is the bytes that are allocated between two garbage collections for each byte that they scan.
+const scannedHeapGrowth = 2
+
 // runControlLoop is the one goroutine that passes the directory's updates and the measurements to the control core.
 func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Registerer) {
 	ticker := alarm.NewTicker(admission.TickInterval)
@@ -20,7 +23,7 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 	meter := resource.NewMeter()
 	defer meter.Close()
 	resource.LimitCollector(meter.Read(time.Now()))
-	collector := resource.CollectorTuner{MinPercent: 100, MaxPercent: 400}
+	collector := resource.CollectorTuner{MinPercent: 25, MaxPercent: 400}
 	usage := promauto.With(registerer).NewGaugeVec(prometheus.GaugeOpts{
 		Name: "vokalo_relay_usage_ratio", Help: "Estimated need of the admitted load, as a share of what it may use.",
 	}, []string{"resource"})
@@ -36,7 +39,9 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 		case <-ticker.C:
 			var observed control.Observations
 			observed.Resources = meter.Read(time.Now())
-			collector.Update(observed.Resources, encoderHeapGrowth*float64(r.encoderCount.Load()))
+			// Cached media costs a collection nothing, and so needs no equal amount of garbage beside it.
+			minGrowth := min(scannedHeapGrowth*resource.GetScannedSize(), observed.Resources.Memory)
+			collector.Update(observed.Resources, max(minGrowth, encoderHeapGrowth*float64(r.encoderCount.Load())))
 			observed.Resources.ElasticTime = r.public.GetBusyTime()
 			observed.Connections.Served, observed.Connections.Closed = r.public.CountEntryConnections()
 			r.subtractTranscoding(&observed.Resources)

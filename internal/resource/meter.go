@@ -50,6 +50,13 @@ func LimitCollector(sample Sample) {
 	}
 }
 
+// GetScannedSize returns the bytes of memory that have pointers. The cost of a garbage collection depends only on those.
+func GetScannedSize() float64 {
+	samples := []metrics.Sample{{Name: "/gc/scan/total:bytes"}}
+	metrics.Read(samples)
+	return float64(samples[0].Value.Uint64())
+}
+
 // GetDescriptorLimit returns the number of descriptors that the process may open.
 func GetDescriptorLimit() float64 {
 	var limit unix.Rlimit
