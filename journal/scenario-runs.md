@@ -122,4 +122,4 @@ part viewers and HLS players take the CPU that the handshakes need.
 | With resends that grow without a limit | `site-uplink` 300, 2705, 2706 | 150, 61 and 53 misses above the allowance, first of the segment captured just after the 1 s cut |
 
 `browser-crowd` had a part delay p99 of 0.39 s on one idle machine (6dcf586), and 1.12 to 1.17 s on another (de5a4c7). The latter is about the delay of a whole segment, which a newcomer gets
-while its edge has no CPU for parts. Whether the machine or a later change made the difference was not established.
+while its edge has no CPU for parts. It was the machine, and that rule is deleted: see `browser-crowd.md`.

@@ -10,7 +10,7 @@ type Priority uint8
 
 // The priorities below PriorityKeep add load to the cluster, and the others move it.
 const (
-	PriorityOptional   Priority = iota // parts for a newcomer, and replay
+	PriorityOptional   Priority = iota // replay
 	PriorityUpgrade                    // a higher rendition
 	PriorityCrowd                      // a new viewer of a dominant stream
 	PriorityNewcomer                   // a new viewer of another stream
