@@ -1,0 +1,68 @@
+# Resends, and a full ingress
+
+A cut of the site's link of 10 s left about 3 s of each broadcast out of its recording. [Shared links](../docs/shared-links.md#resends) has the rule that replaced the schedule.
+
+## Why a higher share had not helped
+
+Four limits applied at once: the schedule of 2, 6 and 15%, 15% of the gateway's egress, 60% of the halls' spare ingress, and a division of that by live traffic.
+A hall counts resends as load, so by arithmetic 60% of the spare settles at 37% of the room. A request for an expired segment was also charged in full.
+One share, which rises while the links have room and falls while one queues, replaced all four.
+
+## Options
+
+In the deterministic simulator, with 200 sellers and an end at 130 s. A cell has the segments that were lost or still waiting then.
+
+| Fault and load | Schedule | Rise of 15 points a second | Chosen gains, 25 ms | The same, 15 ms |
+| --- | --- | --- | --- | --- |
+| Cut of 10 s, site's ingress 70% | 7 | 0 | | 0 |
+| Cut of 10 s, site's ingress 90% | | 926 | 100 | 96 |
+| Cut of 30 s, site's ingress 60% | 3,758 | 0 | 0 | 1,455 |
+| Cut of 30 s, halls 60% | 3,653 | 0 | | 0 |
+| Both halls down for 10 s, halls 70% | 613 | 0 | | 0 |
+| One hall down for 30 s, or one seller for 60 s | | 0 | | 0 |
+
+In the first column all sellers had started in one instant, which is harder: the second design then left 133 and 141 in the two rows that the halls bind.
+
+| Attempt | Result |
+| --- | --- |
+| A rise of 15 points a second | 6 of 16 seeds with shared links broke `recovery_has_a_budget`. A queue shows about a second after its cause |
+| A baseline of delay that may rise by 10 ms a second, as before | It hides a queue that builds slowly. It now rises by 1 ms |
+| A threshold of 15 ms | Fewer breaches of the budget, but data is lost with distant sellers, as above. Stored data comes first |
+| 25 ms on the links to the halls too | Seed 155: a full edge resent one segment in 10 s, since its own link always queues. It passes with 50 ms |
+
+With real processes, `site-uplink.yaml` with one cut of 10 s at 40 s and an end at 140 s had an `acked_share` of 0.992, after 0.968 to 0.971. No loss is about 0.993.
+A second run was void: its machine was late from 12 s on, before the cut.
+
+## Degrading by audience
+
+The site's ingress is overloaded for 34 s. A cell has the reach of the sale, and that of all viewers.
+
+| Lag at which a broadcaster skips | 115% load | 130% load |
+| --- | --- | --- |
+| 1 s for all | 0.73, 0.82 | 0.72, 0.71 |
+| 0.75 s, and 0.25 s for each doubling of the audience; chosen, as the smaller change | 0.99, 0.95 | 0.98, 0.85 |
+| 0.4 s and 0.35 s | 0.99, 0.95 | 0.98, 0.89 |
+
+## Ablations
+
+Misses above the allowance in one deterministic run of `site-uplink`, which had 68 with every rule.
+
+| Rule removed | Misses | Other results |
+| --- | --- | --- |
+| Only the most watched streams catch up | 455 | |
+| A silent broadcaster writes nothing | 104 | |
+| A gateway with silent broadcasters takes no move | 63 | 611 moves instead of none |
+| A broadcaster skips after a long silence | 47 | 3 of 9 seeds fail, against 2 |
+| A quarter of the broadcasters keeps an ingress late | 52 | 2 of 9 seeds fail |
+| The parents' late ingest counts at other gateways | 68 | 0 of 9. Without this and the previous rule, seed 100 had 284 misses |
+
+None was deleted. The last three are candidates, and need more seeds to tell them from chance.
+
+## Two scenario failures that did not repeat
+
+`split-ownership` had a reach of 0.995 and 0.993 on three machines, with 48 and 83 s between the sale's entry and the first client. An initial instance is held for
+90 s. After that, a sale whose bitrate no stream gives counted as no demand, and the autoscaler returned the instances. That is the likely cause of the
+earlier 0.906, and such a sale now stops the scale-in. Both runs failed by 4 and 24 missed segments after the pause of a central relay.
+
+`flash-sale` with its 2,000 sellers and 16,000 viewers had an ack p99 of 0.33 s. The disk of the four origins wrote 40 MB/s and was busy for under a fifth of the time.
+The cause of the earlier 1.43 s is unknown.
