@@ -21,7 +21,7 @@ func (c *Controller) AdmitBroadcaster(now time.Time, client Client, rate float64
 	var fits bool
 	switch {
 	case client.Resume:
-		if !c.accepting || !c.fits(c.getResumePriority(client, ledger.KindSeller), added) {
+		if !c.acceptsResume(now, client) || !c.fits(c.getResumePriority(client, ledger.KindSeller), added) {
 			return c.refuseResume(now, client, size)
 		}
 		fits = true
@@ -55,9 +55,7 @@ func (c *Controller) drawGateway(client Client, rate float64, fits bool) *peer {
 		if fits && (tier == c.self.Tier || client.Hops > 0) {
 			return nil
 		}
-		// A relay that overflows has just shown the hint about its own tier to be stale.
-		isStale := client.Hops >= 2 && tier == c.self.Tier && tier != topology.TierEdge
-		if candidates := &c.cluster.gateways[index]; candidates.getTotal() >= rate/2 && !isStale {
+		if candidates := &c.cluster.gateways[index]; candidates.getTotal() >= rate/2 {
 			return candidates.draw(c.random)
 		}
 	}

@@ -8,14 +8,12 @@ import (
 )
 
 const (
-	// surgeHorizon is how far ahead growth in demand is kept free of upgrades.
-	surgeHorizon     = 10 * time.Second
-	growthSmoothing  = 1500 * time.Millisecond
-	releaseSmoothing = 3 * time.Second
+	// rateSmoothing is the time constant of every measured rate of requests and departures.
+	rateSmoothing = 2 * time.Second
+	// demandHorizon is how far ahead demand is expected, and how long past demand counts.
+	demandHorizon = 10 * time.Second
 	// Subscriptions that end are expected back for parentHoldTicks: what a failure frees is not free.
-	parentHoldTicks = 40
-	// joinBurst is the link time that newcomers' first segments may occupy at once.
-	joinBurst = 600 * time.Millisecond
+	parentHoldTicks = int(demandHorizon / TickInterval)
 )
 
 // forecast is the load that the relay expects, besides its entries.
@@ -35,9 +33,9 @@ func (c *Controller) advanceForecast(elapsed time.Duration) {
 		*rate += ledger.GetSmoothingWeight(elapsed, timeConstant) * (amount/elapsed.Seconds() - *rate)
 	}
 	demand := viewers.Rate + viewers.Deficit + c.queue.total.rate
-	smooth(&f.growth, demand-f.lastDemand+f.spilled, growthSmoothing)
-	smooth(&f.releaseRate, f.released, releaseSmoothing)
-	smooth(&c.queue.servedRate, c.queue.served, turnoverSmoothing)
+	smooth(&f.growth, demand-f.lastDemand+f.spilled, rateSmoothing)
+	smooth(&f.releaseRate, f.released, rateSmoothing)
+	smooth(&c.queue.servedRate, c.queue.served, demandHorizon)
 	f.lastDemand = demand
 	f.spilled, f.released = 0, 0
 	c.queue.served = 0
@@ -79,7 +77,7 @@ func (c *Controller) getFree(priority ledger.Priority) float64 {
 	}
 	if priority == ledger.PriorityUpgrade {
 		queued := max(c.queue.total.rate, c.cluster.queuedRatePerRelay)
-		expected := max(c.forecast.growth, 0)*surgeHorizon.Seconds() + queued
+		expected := max(c.forecast.growth, 0)*demandHorizon.Seconds() + queued
 		free -= max(expected-c.cluster.cloudFreePerRelay, 0)
 	}
 	if c.ledger.IsLate() {

@@ -67,8 +67,8 @@ type cluster struct {
 	regionEdges  []*peer
 	silentIDs    []string
 
-	// By size of reserve. Only lastFallbacks has the central relays, unless there are too few others.
-	fallbacks, regionFallbacks, lastFallbacks pool
+	// By size of reserve, without the central relays unless there are too few others.
+	fallbacks, regionFallbacks pool
 
 	loadsAt       time.Time
 	spill         [spillPoolCount]pool // by capacity for newcomers
@@ -132,7 +132,6 @@ func (c *Controller) indexPeers(fleet ledger.Fleet) {
 	k.regionEdges = nil
 	k.fallbacks.reset()
 	clear(k.fallbackURLs)
-	k.lastFallbacks.reset()
 	k.regionFallbacks.reset()
 	for _, p := range k.peers {
 		p.shares, p.hasLoad = ledger.GetShares(p.Tier, fleet), false
@@ -141,7 +140,6 @@ func (c *Controller) indexPeers(fleet ledger.Fleet) {
 			k.fallbacks.add(p, p.EgressRate*fleet.ReserveShare)
 			k.fallbackURLs[p.GetResumeURL()] = true
 		}
-		k.lastFallbacks.add(p, p.EgressRate*(p.shares[ledger.PriorityResume]-p.shares[ledger.PriorityCrowd]))
 		if p.isRegionEdge {
 			k.regionEdges = append(k.regionEdges, p)
 			k.regionFallbacks.add(p, p.EgressRate*fleet.ReserveShare)
@@ -216,8 +214,9 @@ func (c *Controller) fillPools(loads *topology.Loads, senders senderCounts) {
 		k.gateways[slices.Index(gatewayTiers[:], p.Tier)].add(p, p.getFree(ledger.PrioritySeller))
 		k.drain.add(p, p.getFree(ledger.PriorityDrain))
 		k.resume.add(p, load.ReserveFree)
-		k.refill.add(p, min(load.Refill-c.ledger.GetTypicalRate(), maxRefillShare*p.EgressRate))
-		k.unreserved.add(p, load.Refill-c.ledger.GetTypicalRate())
+		unreserved := load.Refill - c.ledger.GetTypicalRate()
+		k.refill.add(p, min(unreserved, maxRefillShare*p.EgressRate))
+		k.unreserved.add(p, unreserved)
 		if p.Tier == topology.TierCentral {
 			k.centralDrain.add(p, p.getFree(ledger.PriorityDrain))
 			continue

@@ -67,7 +67,6 @@ type Controller struct {
 	tickets    ticketHistory
 	queue      queue
 	popularity popularity
-	joinTokens float64         // bytes of first segments that may be sent now
 	leaving    []*ledger.Entry // asked to move within leavingTime
 
 	upgradeStep time.Time // see SetUpgradeStep
@@ -80,7 +79,7 @@ func NewController(self topology.Node, settings Settings, seed uint64) *Controll
 	}
 	return &Controller{
 		self: self, settings: settings, random: rand.New(rand.NewPCG(seed, 0)), ledger: ledger.New(self),
-		popularity: popularity{counts: map[uint64]float64{}}, joinTokens: joinBurst.Seconds() * self.EgressRate,
+		popularity: popularity{counts: map[uint64]float64{}},
 	}
 }
 
@@ -150,10 +149,6 @@ func (c *Controller) Tick(now time.Time, evidence *ledger.Evidence) ledger.Estim
 	c.refill.advance()
 	c.tickets.advance(now)
 	c.advanceForecast(elapsed)
-
-	// A first segment is, on average, half a segment more than the steady rate.
-	spare := max(estimates.LinkRate*ledger.PaceShare-c.ledger.GetReserved(), 0)
-	c.joinTokens = min(c.joinTokens+2*spare*elapsed.Seconds(), joinBurst.Seconds()*estimates.LinkRate)
 	c.queue.setMinimumWait(max(c.getFree(ledger.PriorityCrowd), 0) + c.forecast.releaseRate + c.cluster.spillRate)
 	return estimates
 }
@@ -185,9 +180,12 @@ func (c *Controller) FillReport(report *topology.Report) {
 	}
 	report.UpgradeFree = max(c.getFree(ledger.PriorityUpgrade), 0)
 	report.Free = c.getAdvertisedCapacity()
+	report.ReserveUsed = c.getReserveUsed()
+	if !c.ledger.IsSteady(c.tickedAt) { // the remaining fields draw moves
+		return
+	}
 	report.ReserveFree = max(c.getFree(ledger.PriorityResume), 0)
 	report.Refill = max(c.getFree(ledger.PriorityBalance), 0)
-	report.ReserveUsed = c.getReserveUsed()
 	report.Spare = min(max(c.getFree(ledger.PriorityUpgrade)-viewers.Deficit, 0), report.Free)
 }
 

@@ -4,8 +4,7 @@ import "time"
 
 const (
 	// defaultBootTime after its arrival, a client is expected to get a node that has not been announced yet.
-	defaultBootTime   = 60 * time.Second
-	turnoverSmoothing = 10 * time.Second
+	defaultBootTime = 60 * time.Second
 	// A client that has waited so far is expected to wait minRemainingShare of that again, since relays that boot may
 	// not reach its position.
 	minRemainingShare = 0.35

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -17,9 +18,6 @@ const (
 	leavingTime = time.Second
 	// A client that has not followed a handoff is asked again after askInterval, or in a drain after leavingTime.
 	askInterval = 3 * time.Second
-	// drainShare of the link may be in the middle of a handoff at once, for viewers and for sellers each. A moved
-	// client needs a handshake and perhaps an upstream subscription elsewhere.
-	drainShare = 0.4
 )
 
 // Move is a handoff that the caller of PlanMoves must pass to Session.Move.
@@ -95,7 +93,7 @@ func (c *Controller) PlanMoves(now time.Time, isDraining bool) (moves []Move) {
 	var viewers, sellers demand
 	switch {
 	case isDraining:
-		viewers = demand{reason: wire.HandoffDrain, rate: drainShare * c.self.EgressRate}
+		viewers = demand{reason: wire.HandoffDrain, rate: math.Inf(1)}
 		sellers = viewers
 	case c.accepting && !isOverloaded:
 		viewers, sellers = c.getViewerSurplus(), c.getSellerSurplus()
@@ -170,7 +168,9 @@ func (c *Controller) getSellerSurplus() demand {
 	surplus.rate = c.ledger.GetTotal(ledger.KindSeller).Rate
 	if c.self.Tier == topology.TierCentral {
 		dutyRate := c.ledger.GetReserved() - c.ledger.GetViewerTotal().Rate
-		surplus.rate = dutyRate - (c.cluster.ownShares[ledger.PrioritySeller]+handBackMinShare)*c.ledger.GetLinkRate()
+		// Sellers may stay in half of the reserve, so that the last one admitted is not moved.
+		keptShare := (c.cluster.ownShares[ledger.PrioritySeller] + c.cluster.ownShares[ledger.PriorityResume]) / 2
+		surplus.rate = dutyRate - keptShare*c.ledger.GetLinkRate()
 	}
 	return surplus
 }

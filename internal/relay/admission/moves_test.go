@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -106,4 +107,33 @@ func TestSubscriptionsThatEndAreExpectedBack(t *testing.T) {
 	if after := relay.GetFree(ledger.PrioritySeller); during > before+1 || after < before+0.49*testRate {
 		t.Fatalf("%.0f was free, then %.0f and %.0f; expected a rise only after 10 s", before, during, after)
 	}
+}
+
+func TestRelayDeclinesMovesUntilItIsSteadyAfterAPause(t *testing.T) {
+	c := newTestCluster(2, 1)
+	relay := c.relays["edge-0"]
+	checkAdmissions := func(phase string, isSteady bool) {
+		for reason, isExpected := range map[wire.HandoffReason]bool{
+			"": true, wire.HandoffUpstreamLost: true,
+			wire.HandoffDrain: isSteady, wire.HandoffOverload: isSteady, wire.HandoffRebalance: isSteady,
+		} {
+			client := forStar(Client{Resume: true, Handoff: reason})
+			viewer := relay.AdmitViewer(c.now, &ViewerRequest{Client: client, Rates: testRates})
+			seller := relay.AdmitBroadcaster(c.now, client, 1000, nil)
+			if (viewer.Action == Admit) != isExpected || (seller.Action == Admit) != isExpected {
+				t.Errorf("%s, handoff %q: got actions %d and %d, expected admission %v",
+					phase, reason, viewer.Action, seller.Action, isExpected)
+			}
+		}
+	}
+	c.now = c.now.Add(2 * time.Second)
+	checkAdmissions("before the first tick", false)
+	c.tick()
+	checkAdmissions("after the first tick", false)
+	var report topology.Report
+	if relay.FillReport(&report); report.ReserveFree+report.Refill+report.Spare > 0 {
+		t.Errorf("report = %+v, expected no capacity for moves", report)
+	}
+	c.runMoves(timing.SteadyTime)
+	checkAdmissions("after timing.SteadyTime", true)
 }

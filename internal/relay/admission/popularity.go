@@ -7,10 +7,9 @@ import (
 )
 
 const (
-	popularitySmoothing = 10 * time.Second
-	maxTrackedStreams   = 8192
+	maxTrackedStreams = 8192
 
-	hotRequestCount      = 2.5 // within about popularitySmoothing, at this relay
+	hotRequestCount      = 2.5 // within about demandHorizon, at this relay
 	dominantRequestCount = 10
 	dominantShare        = 0.2 // of this relay's requests
 )
@@ -41,7 +40,7 @@ func (p *popularity) decay(elapsed time.Duration) {
 	if p.pending += elapsed; p.pending < time.Second {
 		return
 	}
-	kept := 1 - ledger.GetSmoothingWeight(p.pending, popularitySmoothing)
+	kept := 1 - ledger.GetSmoothingWeight(p.pending, demandHorizon)
 	p.pending = 0
 	p.total *= kept
 	for hash, count := range p.counts {

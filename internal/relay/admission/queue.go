@@ -11,11 +11,9 @@ const (
 	minRetryAfter = time.Second
 	maxRetryAfter = 15 * time.Second
 
-	wheelStep = 250 * time.Millisecond
-	wheelSize = 128 // spans the longest jittered hint
+	wheelSize = 128 // ticks; spans the longest jittered hint
 
-	waitBucketCount  = 96
-	arrivalSmoothing = 2 * time.Second
+	waitBucketCount = 96
 
 	// A relay sends clients to wait elsewhere once its hints exceed affordableHint, and its queue is
 	// maxQueueImbalance times the cluster's mean.
@@ -60,7 +58,7 @@ func getWaitBucket(waited time.Duration) int {
 }
 
 func (q *queue) recordArrival(waited time.Duration, cost float64) {
-	q.arrivals[getWaitBucket(waited)] += cost / arrivalSmoothing.Seconds()
+	q.arrivals[getWaitBucket(waited)] += cost / rateSmoothing.Seconds()
 }
 
 func (q *queue) hasWaitedEnough(waited time.Duration) bool {
@@ -77,14 +75,14 @@ func (q *queue) setMinimumWait(supply float64) {
 }
 
 func (q *queue) advance(now time.Time, elapsed time.Duration) {
-	kept := 1 - ledger.GetSmoothingWeight(elapsed, arrivalSmoothing)
+	kept := 1 - ledger.GetSmoothingWeight(elapsed, rateSmoothing)
 	for index := range q.arrivals {
 		q.arrivals[index] *= kept
 	}
-	if now.Sub(q.steppedAt) > wheelSize*wheelStep {
-		q.steppedAt = now.Add(-wheelSize * wheelStep)
+	if now.Sub(q.steppedAt) > wheelSize*TickInterval {
+		q.steppedAt = now.Add(-wheelSize * TickInterval)
 	}
-	for ; now.Sub(q.steppedAt) >= wheelStep; q.steppedAt = q.steppedAt.Add(wheelStep) {
+	for ; now.Sub(q.steppedAt) >= TickInterval; q.steppedAt = q.steppedAt.Add(TickInterval) {
 		q.position = (q.position + 1) % wheelSize
 		q.total.add(q.wheel[q.position], -1)
 		q.wheel[q.position] = queueSize{}
@@ -110,13 +108,9 @@ func (c *Controller) enqueue(now time.Time, size queueSize, client Client) Decis
 	q := &c.queue
 	count := float64(q.total.viewerCount + q.total.broadcasterCount)
 	hint := min(minRetryAfter+time.Duration(count/c.getRefusalRate()*float64(time.Second)), maxRetryAfter)
-	if untilCapacity := c.cluster.nextCapacityAt.Sub(now); untilCapacity > 0 {
-		// Return soon after the next node boots, but at most double the refusals for it.
-		hint = min(hint, max(untilCapacity+minRetryAfter, hint/2))
-	}
 	hint = time.Duration(float64(hint) * (0.75 + 0.5*c.random.Float64())).Round(time.Millisecond)
 
-	q.wheel[(q.position+int((hint+wheelStep/2)/wheelStep))%wheelSize].add(size, 1)
+	q.wheel[(q.position+int((hint+TickInterval/2)/TickInterval))%wheelSize].add(size, 1)
 	q.total.add(size, 1)
 	return Decision{Action: Queue, RetryAfter: hint, EstimatedWait: c.estimateWait(now, client, hint)}
 }

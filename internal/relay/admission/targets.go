@@ -14,8 +14,6 @@ const (
 	FallbackCount = 3
 	// fallbackCoverage is how many times its own link a region's reserves must hold for all fallbacks to stay in it.
 	fallbackCoverage = 1.5
-	// handBackMinShare of its link must be free on a central relay before broadcasters return to it.
-	handBackMinShare = 0.05
 )
 
 // drawSpillTarget returns a relay with capacity for a newcomer or nil.
@@ -75,8 +73,7 @@ func (c *Controller) drawViewerTarget(reason wire.HandoffReason, rate float64) (
 			c.refill.recordRelease(-rate) // it will not be in a reserve
 		}
 	case wire.HandoffDrain:
-		region, edges, cloud := &k.spill[spillRegion], &k.spill[spillEdge], &k.spill[spillCloud]
-		target = c.drawDrainTarget(rate, region, edges, cloud, &k.outsideDrain)
+		target = c.drawDrainTarget(rate, &k.outsideDrain)
 	default:
 		return cmp.Or(k.outsideSite.draw(c.random), c.drawResumeTarget())
 	}
@@ -117,13 +114,8 @@ func (c *Controller) drawSellerTarget(reason wire.HandoffReason, rate float64) *
 		return c.drawResumeTarget()
 	}
 	target := central.drawWithinBudget(c.random, rate)
-	switch {
-	case target == nil && c.self.Tier == topology.TierCentral:
+	if target == nil && c.self.Tier == topology.TierCentral {
 		return c.drawDrainTarget(rate, cloud, edge)
-	case target == nil || c.self.Tier == topology.TierCentral:
-		return target
-	case target.getFree(ledger.PrioritySeller) < handBackMinShare*target.EgressRate:
-		return nil
 	}
 	return target
 }
@@ -177,8 +169,6 @@ func (c *Controller) appendFallbacks(urls []string) []string {
 		source := &k.fallbacks
 		if attempt == 0 && c.random.Float64()*fallbackCoverage*c.self.EgressRate < k.regionFallbacks.getTotal() {
 			source = &k.regionFallbacks
-		} else if len(urls) == FallbackCount-1 {
-			source = &k.lastFallbacks
 		}
 		if p := source.draw(c.random); p != nil && !slices.Contains(urls, p.GetResumeURL()) {
 			if urls = append(urls, p.GetResumeURL()); len(urls) == FallbackCount {

@@ -9,11 +9,7 @@ import (
 const (
 	// waitPerClose is the time for which one closed connection stands for a waiting viewer. A round of attempts at
 	// up to three relays takes timing.IntakeTimeout and a backoff of up to 4 s. See journal/unanswered-demand.md.
-	waitPerClose        = 1500 * time.Millisecond
-	unansweredSmoothing = 2 * time.Second
-	// maxUnansweredShare of the link is the most that is reported, so that a flood orders about one relay per relay
-	// that it hits.
-	maxUnansweredShare = 1.0
+	waitPerClose = 1500 * time.Millisecond
 	// A relay reports for maxUnansweredTime, which outlasts a boot, and regains that time at unansweredRecoveryShare of
 	// the time without closes. By then a crowd has been answered and is in the queue, and a flood has not ended.
 	maxUnansweredTime       = 2 * time.Minute
@@ -50,7 +46,7 @@ func (c *Controller) ObserveConnections(now time.Time, counts ConnectionCounts) 
 	defer c.mutex.Unlock()
 	m := &c.unanswered
 	if elapsed := now.Sub(m.observedAt); elapsed > 0 && !m.observedAt.IsZero() {
-		weight := ledger.GetSmoothingWeight(elapsed, unansweredSmoothing)
+		weight := ledger.GetSmoothingWeight(elapsed, rateSmoothing)
 		m.servedRate += weight * (float64(counts.Served-m.counts.Served)/elapsed.Seconds() - m.servedRate)
 		m.closedRate += weight * (float64(counts.Closed-m.counts.Closed)/elapsed.Seconds() - m.closedRate)
 		m.viewerRate += weight * (m.viewerCount/elapsed.Seconds() - m.viewerRate)
@@ -64,7 +60,8 @@ func (c *Controller) ObserveConnections(now time.Time, counts ConnectionCounts) 
 	m.counts, m.observedAt, m.viewerCount = counts, now, 0
 }
 
-// getUnansweredRate returns the rate that the viewers of closed connections would request.
+// getUnansweredRate returns the rate that the viewers of closed connections would request. It is at most the link's,
+// so that a flood orders about one relay per relay that it hits.
 func (c *Controller) getUnansweredRate() float64 {
 	m := &c.unanswered
 	if m.closedRate < 1 || m.reportedTime == maxUnansweredTime {
@@ -72,5 +69,5 @@ func (c *Controller) getUnansweredRate() float64 {
 	}
 	viewerShare := min(m.viewerRate/max(m.servedRate, 1), 1)
 	viewerCount := viewerShare * m.closedRate * waitPerClose.Seconds()
-	return min(viewerCount*c.ledger.GetTypicalRate(), maxUnansweredShare*c.self.EgressRate)
+	return min(viewerCount*c.ledger.GetTypicalRate(), c.self.EgressRate)
 }

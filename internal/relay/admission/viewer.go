@@ -111,7 +111,6 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 	case c.accepting && isAdmitted && request.Rates == nil:
 		return Decision{Action: Subscribe}
 	case c.accepting && isAdmitted:
-		c.joinTokens -= cost.Rate
 		if request.Waited > 0 {
 			c.queue.served += requestedRate
 		}
@@ -148,7 +147,7 @@ func (c *Controller) hasCapacityForNewcomer(priority ledger.Priority, cost ledge
 	if free <= 0 || free < max(c.ledger.GetTypicalRate(), cost.Rate/2) {
 		return false
 	}
-	return c.joinTokens > 0 && c.ledger.Fits(ledger.PriorityResume, cost)
+	return c.ledger.Fits(ledger.PriorityResume, cost)
 }
 
 func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) Decision {
@@ -172,13 +171,20 @@ func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) 
 		fits = c.fits(priority, cost)
 	}
 	switch {
-	case !fits || !c.accepting:
+	case !fits || !c.acceptsResume(now, request.Client):
 		return c.refuseResume(now, request.Client, queueSize{rate: cost.Rate, viewerCount: 1})
 	case request.Rates == nil:
 		return Decision{Action: Subscribe}
 	}
 	c.forecast.lastDemand += request.Rates[request.Requested] // a viewer that moves is no growth in demand
 	return c.reserveViewer(now, request, rendition)
+}
+
+// acceptsResume reports whether an admitted client may come here if it fits. One that its own relay still serves gains
+// nothing at a relay that is not steady, and would be moved again.
+func (c *Controller) acceptsResume(now time.Time, client Client) bool {
+	isServed := client.Handoff != "" && client.Handoff != wire.HandoffUpstreamLost
+	return c.accepting && (!isServed || c.ledger.IsSteady(now))
 }
 
 // getResumePriority returns the priority of an admitted client of kind, which is KindViewer or KindSeller. One that can

@@ -1,6 +1,10 @@
 package ledger
 
-import "time"
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/timing"
+)
 
 const (
 	// Viewers are falling behind when lateness grows by congestedGrowth of a segment per
@@ -15,7 +19,6 @@ const (
 	// A cut keeps catchUpFactor of the rate that was delivered, so that the backlog drains.
 	catchUpFactor = 0.85
 
-	evidenceHoldoff  = 2500 * time.Millisecond
 	minLinkRateShare = 0.05
 	// Each round of probes without queueing raises the rate: by firstStepShare of the configured rate,
 	// and then by twice the previous step. Five rounds restore it from the lowest.
@@ -55,14 +58,14 @@ func newLinkEstimator(configuredRate float64) *linkEstimator {
 // observe returns the rate to admit by, and sets the pacing rate.
 func (e *linkEstimator) observe(now time.Time, evidence *linkEvidence) float64 {
 	if evidence.isVoid {
-		e.ignoreUntil = now.Add(evidenceHoldoff)
+		e.ignoreUntil = now.Add(timing.SteadyTime)
 	}
 	if now.Before(e.ignoreUntil) {
 		e.accumulated, e.congestedAt = Delivery{}, time.Time{}
 		e.probe.startRound(now)
 	} else if keptShare := e.judgeDelivery(now, evidence); keptShare < 1 {
 		e.rate = max(keptShare*min(evidence.reserved/FillShare, e.rate), minLinkRateShare*e.configuredRate)
-		e.cutAt, e.ignoreUntil = now, now.Add(evidenceHoldoff)
+		e.cutAt, e.ignoreUntil = now, now.Add(timing.SteadyTime)
 		e.step = firstStepShare * e.configuredRate
 	} else if delay, isOver := e.probe.observe(now, &evidence.Delivery, e.rate < e.configuredRate); isOver {
 		e.applyProbe(now, evidence.reserved, delay)

@@ -45,7 +45,7 @@ type Estimates struct {
 
 // Observe updates the estimate of each resource.
 func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
-	isTickLate := !l.observedAt.IsZero() && now.Sub(l.observedAt) > TickInterval+maxTickDelay
+	isTickLate := l.isTickLate(now)
 	l.observedAt = now
 	l.acceptedRate = min(l.acceptedRate, l.GetReserved())
 	l.isLate = evidence.Delivery.WriteLag > maxWriteLag
@@ -64,6 +64,16 @@ func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
 	})
 	estimates.PacingRate = l.link.pacingRate
 	return estimates
+}
+
+func (l *Ledger) isTickLate(now time.Time) bool {
+	return !l.observedAt.IsZero() && now.Sub(l.observedAt) > TickInterval+maxTickDelay
+}
+
+// IsSteady reports whether the estimates can be relied on: within timing.SteadyTime the process has been neither paused
+// nor short of CPU, and the link rate has not been cut. A pause counts before the Observe that follows it.
+func (l *Ledger) IsSteady(now time.Time) bool {
+	return !l.isTickLate(now) && !now.Before(l.link.ignoreUntil)
 }
 
 // RecordConnection counts a viewer's new connection. isRedirected says that another relay has sent the newcomer here.
