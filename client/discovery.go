@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// With sufficientEntryCount configured entries, discovery is not used.
+	// With sufficientEntryCount configured entries, discovery is used only when none of them answers.
 	sufficientEntryCount = 3
 	maxDiscoveredCount   = 8
 	maxEntriesSize       = 256 << 10
@@ -44,11 +44,11 @@ func (d *discoverer) getDiscovered() []string {
 	return d.discovered
 }
 
-// takeTurn reports whether the caller should call fetchEntries now.
-func (d *discoverer) takeTurn() bool {
+// takeTurn reports whether the caller should call fetchEntries now. isAnswered says that a relay has refused the client.
+func (d *discoverer) takeTurn(isAnswered bool) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if len(d.entries) >= sufficientEntryCount || time.Now().Before(d.nextAt) {
+	if isAnswered && len(d.entries) >= sufficientEntryCount || time.Now().Before(d.nextAt) {
 		return false
 	}
 	d.nextAt = time.Now().Add(discoveryRetryInterval)
@@ -80,11 +80,13 @@ func (d *discoverer) fetchEntries(ctx context.Context, relay string, socket *vie
 	return socket
 }
 
-// selectEntries returns relays in random order, those of the answering relay's region first. firstEntry is as for race.IsAllowedURL.
+// selectEntries returns relays in random order. Those of the answering relay's region come first, and leave half of
+// the list to other regions, since a crowd can silence a whole one. firstEntry is as for race.IsAllowedURL.
 func selectEntries(entries wire.Entries, firstEntry string) (selected []string) {
 	random := rand.NewPCG(rand.Uint64(), 0)
 	own, all := entries.Regions[entries.Region], slices.Concat(slices.Collect(maps.Values(entries.Regions))...)
-	for _, url := range slices.Concat(race.ShuffleRelays(random, own), race.ShuffleRelays(random, all)) {
+	others := slices.DeleteFunc(race.ShuffleRelays(random, all), func(url string) bool { return slices.Contains(own, url) })
+	for _, url := range slices.Insert(race.ShuffleRelays(random, own), min(len(own), maxDiscoveredCount/2), others...) {
 		if url = strings.TrimSuffix(url, "/"); len(selected) < maxDiscoveredCount && race.IsAllowedURL(url, firstEntry) && !slices.Contains(selected, url) {
 			selected = append(selected, url)
 		}

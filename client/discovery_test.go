@@ -75,3 +75,17 @@ func TestDiscoveredEntriesStartInTheRegionAndKeepHTTPS(t *testing.T) {
 		t.Errorf("selected %q", selected)
 	}
 }
+
+func TestUnansweredClientDiscoversOtherRegions(t *testing.T) {
+	var own []string
+	for _, name := range "abcdefgh" {
+		own = append(own, "https://"+string(name))
+	}
+	if d := (discoverer{entries: own}); d.takeTurn(true) || !d.takeTurn(false) {
+		t.Error("expected a client with 8 entries to use discovery only when it has no answer")
+	}
+	entries := wire.Entries{Region: "north", Regions: map[string][]string{"north": own, "south": {"https://south"}}}
+	if selected := selectEntries(entries, own[0]); !slices.Contains(selected, "https://south") {
+		t.Errorf("selected %q, expected a relay of another region among them", selected)
+	}
+}

@@ -47,7 +47,7 @@ func (p publisherObserver) OnWait(_ time.Duration, outcome race.Outcome) {
 			event.Kind = PublisherQueued
 		}
 	}
-	if p.discoverer.takeTurn() {
+	if p.discoverer.takeTurn(outcome.Refusal != nil) {
 		go func() { p.discoverer.fetchEntries(p.values, outcome.Relay, nil).close() }()
 	}
 	p.lastFailure = event.Err

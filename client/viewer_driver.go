@@ -115,7 +115,7 @@ func (d *viewerDriver) takeSocket(relay string) (socket *viewerSocket) {
 
 // startDiscovery asks relay for entries if that is due, on the connection that its refusal has left open.
 func (d *viewerDriver) startDiscovery(relay string) {
-	if !d.discoverer.takeTurn() {
+	if !d.discoverer.takeTurn(relay != "") {
 		return
 	}
 	d.stopDiscovery()

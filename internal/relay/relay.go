@@ -45,9 +45,8 @@ type relay struct {
 	gateway   *gateway.Gateway
 	public    *httpserver.PublicServer
 
-	encoderCount   atomic.Int32
-	ladders        *encoder.Ladders
-	transcodeCores float64 // 0 for the default
+	encoderCount atomic.Int32
+	ladders      *encoder.Ladders
 
 	keys        *auth.Keys
 	certificate *httpserver.Certificate

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media"
@@ -30,13 +31,13 @@ type Picture []media.Sample
 // Job encodes the pictures of one configuration of a Source. The n-th picture in presentation
 // order gets the source's n-th decode time, so every chunk has as many pictures in each rung as in the source.
 type Job struct {
-	source *Source
-	plan   Plan
-	pool   *Pool
-	cores  float64 // reserved in pool
-	launch launchFunc
-	logger *slog.Logger
-	stop   context.CancelFunc
+	source  *Source
+	plan    Plan
+	cores   float64 // held until release
+	release func()
+	launch  launchFunc
+	logger  *slog.Logger
+	stop    context.CancelFunc
 
 	// source.mutex guards these.
 	nextIndex   int             // of the source picture whose decode time the next output gets
@@ -55,20 +56,20 @@ func (p *Pool) StartJob(source *Source, plan Plan, decodeTime time.Duration, rep
 }
 
 func (p *Pool) startJob(job *Job, decodeTime time.Duration, replaced *Job) (*Job, error) {
-	var releasedCores float64
+	var replacedCores float64
 	if replaced != nil {
-		replaced.stop()
-		releasedCores, replaced.cores = replaced.cores, 0
+		replacedCores = replaced.cores
+		replaced.Stop()
 	}
-	err := p.exchangeCores(releasedCores, job.plan.EstimateCores())
+	release, err := p.ReserveCores(job.plan.EstimateCores(), replacedCores)
 	if err != nil && len(job.plan.Rungs) > 1 {
 		job.plan.Rungs = job.plan.Rungs[:1]
-		err = p.exchangeCores(0, job.plan.EstimateCores())
+		release, err = p.ReserveCores(job.plan.EstimateCores(), replacedCores)
 	}
 	if err != nil {
 		return nil, err
 	}
-	job.pool, job.cores = p, job.plan.EstimateCores()
+	job.release, job.cores = sync.OnceFunc(release), job.plan.EstimateCores()
 	job.logger.Info("transcoding started", "rungs", job.plan.Rungs, "cores", fmt.Sprintf("%.2f", job.cores))
 	job.source.mutex.Lock()
 	job.nextIndex = job.source.findIndex(decodeTime)
@@ -82,7 +83,7 @@ func (p *Pool) startJob(job *Job, decodeTime time.Duration, replaced *Job) (*Job
 // Stop kills the process and releases the CPU. It must not be called concurrently with itself or StartJob.
 func (j *Job) Stop() {
 	j.stop()
-	j.pool.exchangeCores(j.cores, 0)
+	j.release()
 	j.cores = 0
 }
 

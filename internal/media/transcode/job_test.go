@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -120,7 +119,11 @@ func TestEveryPictureIsEncodedOnceThroughFaults(t *testing.T) {
 		}
 		var output []Picture
 		var worstDelay time.Duration
-		pool, source := &Pool{maxCores: math.Inf(1), spareCores: math.Inf(1)}, new(Source)
+		source, reservedCores := new(Source), 0.0
+		pool := &Pool{ReserveCores: func(cores, _ float64) (func(), error) {
+			reservedCores += cores
+			return func() { reservedCores -= cores }, nil
+		}}
 		synctest.Test(t, func(*testing.T) {
 			start := time.Now()
 			go func() {
@@ -149,8 +152,8 @@ func TestEveryPictureIsEncodedOnceThroughFaults(t *testing.T) {
 			job.Stop()
 			time.Sleep(time.Second)
 		})
-		if len(output) != pictureCount-firstIndex || worstDelay > 1500*time.Millisecond || len(source.pictures) > groupLength || pool.GetReservedCores() != 0 {
-			r.Fatalf("got %d pictures from index %d, up to %v late; %d pictures and %v cores are held", len(output), firstIndex, worstDelay, len(source.pictures), pool.GetReservedCores())
+		if len(output) != pictureCount-firstIndex || worstDelay > 1500*time.Millisecond || len(source.pictures) > groupLength || reservedCores != 0 {
+			r.Fatalf("got %d pictures from index %d, up to %v late; %d pictures and %v cores are held", len(output), firstIndex, worstDelay, len(source.pictures), reservedCores)
 		}
 		for position, picture := range output {
 			index := firstIndex + position
@@ -181,25 +184,6 @@ func TestPlanKeepsOrientationAndSavesBitrate(t *testing.T) {
 		plan, err := NewPlan(&media.Config{Width: test.width, Height: test.height}, time.Second/time.Duration(test.frameRate), test.maxBitrate)
 		if !slices.Equal(plan.Rungs, test.expected) || (err == nil) != (test.expected != nil) {
 			t.Errorf("%+v: got %v and error %v", test, plan.Rungs, err)
-		}
-	}
-}
-
-func TestPoolAdmitsAgainstBothLimits(t *testing.T) {
-	var pool Pool
-	for index, step := range []struct {
-		maxCores, spareCores, released, needed float64
-		isAdmitted                             bool
-	}{
-		{1, 2, 0, 0.5, true},
-		{1, 2, 0, 0.75, false},
-		{1, 0.25, 0, 0.5, false},
-		{1, 0, 0.5, 0.5, true}, // a replacement needs nothing more
-		{1, 1, 0, 0.5, true},
-	} {
-		pool.SetLimits(step.maxCores, step.spareCores)
-		if err := pool.exchangeCores(step.released, step.needed); (err == nil) != step.isAdmitted {
-			t.Errorf("step %d: got error %v", index, err)
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -72,6 +74,23 @@ func (c *Controller) AdmitEncoder(now time.Time, stream string) *ledger.Entry {
 		return nil
 	}
 	return c.ledger.Open(now, stream, ledger.Cost{Kind: ledger.KindEncoder})
+}
+
+// defaultTranscodeShare of the relay's cores replaces a maxCores of 0.
+const defaultTranscodeShare = 0.5
+
+// AdmitTranscode opens the entry of a transcode that needs cores, if all transcodes then hold at most maxCores.
+// One that replaces a transcode of replacedCores may take those in any case. The caller must call release once.
+func (c *Controller) AdmitTranscode(now time.Time, cores, replacedCores, maxCores float64) (release func(), err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maxCores = cmp.Or(maxCores, defaultTranscodeShare*c.ledger.GetCoreLimit())
+	free := min(c.ledger.GetFreeCores(ledger.PriorityOptional), maxCores-c.ledger.GetTotal(ledger.KindTranscode).Cores)
+	if cores > max(free, replacedCores) {
+		return nil, fmt.Errorf("transcoding needs %.2f cores, and %.2f are free for it", cores, max(free, 0))
+	}
+	entry := c.ledger.Open(now, "", ledger.Cost{Kind: ledger.KindTranscode, Cores: cores})
+	return func() { c.Release(entry) }, nil
 }
 
 // AdmitSubscription reports whether another relay may subscribe; call SetSubscriptions first. That duty outranks the

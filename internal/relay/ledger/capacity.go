@@ -48,6 +48,12 @@ func (l *Ledger) GetFree(priority Priority) float64 {
 	return max(min(l.getHeadroom(priority, &load, reserved), 0), -1) * reserved
 }
 
+// GetFreeCores returns the Cost.Cores that can be added while the other entries stay below the limit of priority.
+func (l *Ledger) GetFreeCores(priority Priority) float64 {
+	neededCores := l.resources.GetUsage(l.getLoad()).CPU * l.resources.GetCores() / l.shares.getMaxUsage(priority).CPU
+	return l.coreLimit - l.totals[KindTranscode].Cores - neededCores
+}
+
 // Fits reports whether there is capacity at priority for a new entry with cost.
 func (l *Ledger) Fits(priority Priority, cost Cost) bool {
 	var unit resource.Load
@@ -112,6 +118,9 @@ func (l *Ledger) getTypicalNewcomer() (unit resource.Load, rate float64) {
 	Cost{Kind: KindSeller, Rate: rate}.addTo(&unit, 1)
 	return unit, rate
 }
+
+// GetCoreLimit returns the cores of the process and its children together, or 0 before the first Observe.
+func (l *Ledger) GetCoreLimit() float64 { return l.coreLimit }
 
 // GetLinkRate returns the configured egress rate, or less while the link is found to be slower.
 func (l *Ledger) GetLinkRate() float64 { return l.link.rate }

@@ -29,6 +29,7 @@ const (
 	KindSeller                    // a broadcaster at this gateway
 	KindEncoder                   // a stock encoder, which this relay packages and publishes
 	KindSubscriptions             // those of all downstream relays; see Ledger.SetSubscriptions
+	KindTranscode                 // one ladder's encoder process
 	kindCount
 )
 
@@ -38,6 +39,7 @@ type Cost struct {
 	Rate      float64
 	Deficit   float64 // the further Rate that it has requested
 	WriteRate float64 // writes per second beyond one; for HLS, requests per second
+	Cores     float64 // of a child process
 }
 
 // Reprice returns c for a viewer that is sent rendition and has requested another, both indexes into rates.
@@ -94,8 +96,8 @@ func (s *stream) countViewers() int { return s.viewers[KindViewer].Len() + s.vie
 
 // Total is the sum of the entries of one or more kinds.
 type Total struct {
-	Count                    int
-	Rate, Deficit, WriteRate float64
+	Count                           int
+	Rate, Deficit, WriteRate, Cores float64
 }
 
 // Ledger is one relay's sessions and estimates.
@@ -110,6 +112,8 @@ type Ledger struct {
 	link      *linkEstimator
 	resources *resource.Model
 	intake    intakeMeter
+	// coreLimit is that of the process and its children together.
+	coreLimit float64
 	// typical is the moving average of what recent viewers requested. typicalRate is 0 until one has.
 	typical     resource.Load
 	typicalRate float64
@@ -181,6 +185,7 @@ func (l *Ledger) addToTotal(cost Cost, sign int) {
 	total.Rate += float64(sign) * cost.Rate
 	total.Deficit += float64(sign) * cost.Deficit
 	total.WriteRate += float64(sign) * cost.WriteRate
+	total.Cores += float64(sign) * cost.Cores
 	if total.Count == 0 {
 		*total = Total{} // discard rounding errors
 	}
@@ -255,6 +260,7 @@ func (l *Ledger) GetTotal(kinds ...Kind) (sum Total) {
 		sum.Rate += total.Rate
 		sum.Deficit += total.Deficit
 		sum.WriteRate += total.WriteRate
+		sum.Cores += total.Cores
 	}
 	return sum
 }

@@ -15,6 +15,8 @@ const (
 	maxWriteLag = 1250 * time.Millisecond
 	// maxTickDelay beyond TickInterval means that the whole process is behind schedule.
 	maxTickDelay = 400 * time.Millisecond
+	// The process counts on minOwnCoreShare of its cores, even if its limit falls below what transcodes hold.
+	minOwnCoreShare = 0.25
 
 	// A relay that uses over busyCPUShare of its cores asks for only as many redirects as fit below redirectCPUShare.
 	// Each costs a second handshake, while a refusal answers the client at once and keeps its connection.
@@ -50,7 +52,12 @@ func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
 	l.acceptedRate = min(l.acceptedRate, l.GetReserved())
 	l.isLate = evidence.Delivery.WriteLag > maxWriteLag
 
-	condition := l.resources.Observe(evidence.Resources, l.getLoad(), l.isLate || isTickLate)
+	sample := evidence.Resources
+	l.coreLimit = sample.CoreLimitWithChildren
+	if childCores := l.totals[KindTranscode].Cores; childCores > 0 {
+		sample.CoreLimit = min(sample.CoreLimit, max(l.coreLimit-childCores, minOwnCoreShare*sample.CoreLimit))
+	}
+	condition := l.resources.Observe(sample, l.getLoad(), l.isLate || isTickLate)
 	estimates := Estimates{
 		Usage: l.resources.GetUsage(l.getLoad()), Cores: l.resources.GetCores(),
 		IntakeCores: l.resources.GetCoresForElasticWork(),

@@ -42,6 +42,9 @@ var classesByKind = [kindCount]struct{ count, rate, writeRate int }{
 }
 
 func addLoad(load *resource.Load, kind Kind, total Total, weight float64) {
+	if kind == KindTranscode { // it uses nothing of this process
+		return
+	}
 	classes := classesByKind[kind]
 	load[classes.count] += weight * float64(total.Count)
 	load[classes.rate] += weight * total.Rate
