@@ -69,7 +69,7 @@ func (c *Controller) getOverload() float64 {
 	if isAdmissionDisabled || c.ledger.GetFree(ledger.PriorityLastResort) >= 0 {
 		return 0
 	}
-	return -c.ledger.GetFree(ledger.PriorityDrain)
+	return c.ledger.GetExcess()
 }
 
 // PlanMoves returns the clients that should move now, as far as other relays have capacity.

@@ -166,14 +166,20 @@ func (r *testRelay) run(duration time.Duration) {
 	}
 }
 
-func TestStarvedRelayShedsInProportionAndOnlyToPeersWithCapacity(t *testing.T) {
-	for peerFree, expectedCount := range map[float64]float64{linkRate: 80, 0: 400} {
+func TestStarvedRelayShedsItsExcessAndOnlyToPeersWithCapacity(t *testing.T) {
+	for _, test := range []struct{ coreLimit, peerFree, expectedCount float64 }{
+		{0.022, linkRate, 235},
+		{0.012, linkRate, 0}, // it could carry 80, which is less than half
+		{0.012, 0, 400},
+	} {
 		r := newTestRelay(t, 400, 0)
-		r.peerFree, r.observed.Resources.CoreLimit = peerFree, 0.012
-		r.tick(admission.TickInterval, 0.012)
+		r.peerFree, r.observed.Resources.CoreLimit = test.peerFree, test.coreLimit
+		r.tick(admission.TickInterval, test.coreLimit)
 		report := r.GetReport(r.now, false)
-		if math.Abs(float64(report.Viewers)-expectedCount) > 30 || report.Free > 0 || r.reportCount != 1 || r.admitViewer(admission.Client{}, 0) {
-			t.Errorf("with %.0f free at the peer: report = %+v, expected about %.0f viewers, no free capacity and an early report", peerFree, report, expectedCount)
+		isCountExpected := math.Abs(float64(report.Viewers)-test.expectedCount) <= 30
+		hasCapacity := report.Free > 0 || r.admitViewer(admission.Client{}, 0)
+		if !isCountExpected || hasCapacity || r.reportCount != 1 {
+			t.Errorf("%+v: report = %+v, expected no free capacity and an early report", test, report)
 		}
 	}
 }

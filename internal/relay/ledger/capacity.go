@@ -48,6 +48,16 @@ func (l *Ledger) GetFree(priority Priority) float64 {
 	return max(min(l.getHeadroom(priority, &load, reserved), 0), -1) * reserved
 }
 
+// GetExcess returns the rate that must leave an overloaded relay. One whose process can carry less than half of its
+// load has failed, and keeps nobody: the rest would wait behind its backlog, and its streams cost as much as before.
+func (l *Ledger) GetExcess() float64 {
+	excess, reserved := -l.GetFree(PriorityDrain), l.GetReserved()
+	if excess > reserved/2 && l.resources.IsShort(l.getLoad()) {
+		return reserved
+	}
+	return excess
+}
+
 // GetFreeCores returns the Cost.Cores that can be added while the other entries stay below the limit of priority.
 func (l *Ledger) GetFreeCores(priority Priority) float64 {
 	neededCores := l.resources.GetUsage(l.getLoad()).CPU * l.resources.GetCores() / l.shares.getMaxUsage(priority).CPU
