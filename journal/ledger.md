@@ -35,7 +35,7 @@ the estimate in the ticket, and two ways to notice that an HLS player has left.
 ## Constants
 
 The named numeric constants of admission, the ledger, the control tick, `resource`, and the reservations of `edge` and `hls`: 153 before and 153 after. Their lines rose from 3,872 to
-about 4,900, partly since dense lines were split. So there are fewer loops and fewer capacity tests, but not fewer constants; that goal was missed.
+about 4,900, partly since dense lines were split. So there are fewer loops and fewer capacity tests, but not fewer constants; that goal was missed. [A later ablation](admission-ablation.md) deleted some.
 
 | | Constants |
 | --- | --- |

@@ -97,13 +97,6 @@ func (c *Controller) fits(priority ledger.Priority, cost ledger.Cost) bool {
 	return c.ledger.Fits(priority, cost) && c.leavesExpectedLoad(priority, cost.Rate)
 }
 
-// FitsChange reports whether TryChange would succeed for an entry whose cost is current.
-func (c *Controller) FitsChange(priority ledger.Priority, current, next ledger.Cost) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.fitsChange(priority, current, next)
-}
-
 func (c *Controller) fitsChange(priority ledger.Priority, current, next ledger.Cost) bool {
 	if isAdmissionDisabled && priority > ledger.PriorityUpgrade {
 		return true

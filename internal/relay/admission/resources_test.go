@@ -10,8 +10,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-func (c *Controller) hasCPUForParts() bool {
-	return c.FitsChange(ledger.PriorityOptional, ledger.Cost{}, ledger.Cost{WriteRate: 9})
+func (c *Controller) hasCapacityForReplay() bool {
+	return c.GetFree(ledger.PriorityOptional) > 0
 }
 
 func TestCapacityIsTheMinimumOverAllResources(t *testing.T) {
@@ -50,29 +50,8 @@ func TestBroadcastersAreAdmittedByCPU(t *testing.T) {
 	c.tick()
 	for relay.AdmitBroadcaster(c.now, Client{}, 1000, nil).Action == Admit {
 	}
-	if count := relay.countClients(); count < 20 || count > 50 || relay.hasCPUForParts() {
+	if count := relay.countClients(); count < 20 || count > 50 || relay.hasCapacityForReplay() {
 		t.Fatalf("0.02 cores took %d broadcasters, expected about 40 and no spare CPU", count)
-	}
-}
-
-func TestPartsMayUseTheCPUThatAFullLinkLeaves(t *testing.T) {
-	const viewerCount, viewerCores = 500, 100e-6
-	for rate, expected := range map[float64]bool{0.3 * testRate: false, 0.9 * testRate: true} {
-		c, sample := newTestCluster(1, 1), resource.Sample{CoreLimit: 0.085}
-		relay := c.relays["edge-0"]
-		for range 2 * viewerCount {
-			count := relay.countClients()
-			sample.At = c.now
-			sample.CPUTime += time.Duration((0.004 + float64(count)*viewerCores) * float64(TickInterval))
-			c.evidence.Resources = sample
-			if count < viewerCount {
-				relay.AdmitViewer(c.now, &ViewerRequest{Client: Client{Stream: "star"}, Rates: []float64{rate / viewerCount}})
-			}
-			c.tick()
-		}
-		if actual := relay.hasCPUForParts(); actual != expected {
-			t.Errorf("hasCPUForParts() = %v with 64%% of the CPU and a rate of %g, expected %v", actual, rate, expected)
-		}
 	}
 }
 
@@ -131,8 +110,8 @@ func TestHandshakesThatSaturateTheCPUSuspendOptionalWork(t *testing.T) {
 			c.tick()
 		}
 		var report topology.Report
-		if relay.FillReport(&report); relay.hasCPUForParts() != phase.expected || !phase.expected && report.Free > 0 {
-			t.Errorf("after phase %+v, hasCPUForParts() = %v and Free = %.0f, which must be 0 without spare CPU", phase, relay.hasCPUForParts(), report.Free)
+		if relay.FillReport(&report); relay.hasCapacityForReplay() != phase.expected || !phase.expected && report.Free > 0 {
+			t.Errorf("after phase %+v, hasCapacityForReplay() = %v and Free = %.0f, which must be 0 without spare CPU", phase, relay.hasCapacityForReplay(), report.Free)
 		}
 	}
 }

@@ -18,12 +18,7 @@ const (
 // limit of priority. It is negative above a limit, and +Inf if unit needs nothing. Every decision about capacity is
 // made by this function.
 func (l *Ledger) getHeadroom(priority Priority, unit *resource.Load, rate float64) float64 {
-	maxUsage := l.shares.getMaxUsage(priority)
-	if priority == PriorityOptional {
-		// CPU is kept for newcomers only as far as the link has room for them.
-		maxUsage.CPU = max(maxUsage.CPU, min(l.GetReserved()/l.link.rate, l.shares[PriorityUpgrade])/FillShare)
-	}
-	count := l.resources.GetHeadroomBelow(l.getLoad(), *unit, maxUsage)
+	count := l.resources.GetHeadroomBelow(l.getLoad(), *unit, l.shares.getMaxUsage(priority))
 	if rate > 0 {
 		count = min(count, (l.shares[priority]*l.link.rate-l.GetReserved())/rate)
 	}

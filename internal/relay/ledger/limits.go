@@ -10,7 +10,7 @@ type Priority uint8
 
 // The priorities below PriorityKeep add load to the cluster, and the others move it.
 const (
-	PriorityOptional   Priority = iota // replay
+	PriorityOptional   Priority = iota // replay and transcodes
 	PriorityUpgrade                    // a higher rendition
 	PriorityCrowd                      // a new viewer of a dominant stream
 	PriorityNewcomer                   // a new viewer of another stream
@@ -50,9 +50,6 @@ const (
 
 // DefaultReserveFactor leaves a quarter of slack for the random choice of fallbacks.
 const DefaultReserveFactor = 1.25
-
-// optionalCPUUsage is the limit of PriorityOptional in resource.Usage.CPU.
-const optionalCPUUsage = 0.7
 
 // estimateMargins are added to the limits of resumes, in the resources whose costs are only estimated. A full relay's
 // estimate drifts by more than a small reserve, which that drift must not use up.
@@ -110,8 +107,6 @@ func GetShares(tier topology.Tier, fleet Fleet) (s Shares) {
 func (s *Shares) getMaxUsage(priority Priority) resource.Usage {
 	usage, marginShare := s[priority]/FillShare, 0.0
 	switch {
-	case priority == PriorityOptional:
-		return resource.Usage{CPU: optionalCPUUsage, Memory: usage, Descriptors: usage}
 	case priority >= PriorityResume:
 		marginShare = 1
 	case priority >= PriorityKeep:
