@@ -164,7 +164,7 @@ func TestRelayWithoutHistoryAgreesAfterReconnect(t *testing.T) {
 func TestHoleIsFilledOnTheSameTimeline(t *testing.T) {
 	for isOpaque, expected := range map[bool]string{false: "\n#EXTINF:1.00000,\nf-4294967300-0-1000.m4s\n#EXTINF:1.00000,\n4294967302.m4s\n", true: "#EXT-X-GAP\n#D\n#EXTINF:1.00000,\nf-"} {
 		b := newBroadcast()
-		for index := range 8 {
+		for index := range 10 {
 			b.wait(time.Second)
 			item := b.capture(b.now, time.Second, true)
 			if item.IsOpaque = isOpaque; index != 5 {
@@ -301,6 +301,15 @@ func TestRelayWithoutHistoryListsEveryNumberOfOneWithIt(t *testing.T) {
 	text := render(b.windows[1])
 	if withoutHistory[0].Listed != withHistory[0].Listed || strings.Count(text, "#EXT-X-GAP") != 8 {
 		t.Errorf("got\n%s\nexpected 8 gaps and the numbers of\n%s", text, render(b.windows[0]))
+	}
+}
+
+func TestRelayWithoutHistoryMarksTheStartOfAnOpaqueEpoch(t *testing.T) {
+	b := newBroadcast()
+	b.isOpaque = true
+	b.send(3, time.Second, true)
+	if text := render(b.windows[0]); strings.Count(text, "#EXT-X-DISCONTINUITY\n") != 1 {
+		t.Errorf("expected one discontinuity in\n%s", text)
 	}
 }
 

@@ -177,15 +177,22 @@ func (w *Window) start(now time.Duration, isFinal bool) {
 		w.listed = append(w.listed, newLeadingGap(run[0], distance))
 	}
 	w.pending = run[1:]
-	w.appendSegment(run[0], false)
+	w.appendSegment(run[0], run[0].startsOpaqueEpoch())
 }
+
+// startsOpaqueEpoch reports whether i is known, without its predecessor, to follow a discontinuity.
+func (i *Item) startsOpaqueEpoch() bool { return i.IsOpaque && i.Name.Sequence.Index() == 0 }
 
 // newLeadingGap returns the item whose number is distance below that of first.
 func newLeadingGap(first *Item, distance uint64) *Item {
 	lead := time.Duration(distance) * fillerDuration
+	numbers := Numbers{Media: first.Source.Media - distance, Discontinuity: first.Source.Discontinuity}
+	if first.startsOpaqueEpoch() {
+		numbers.Discontinuity--
+	}
 	return numberItem(&Item{
 		Name:        Name{Kind: KindFiller, Sequence: first.Name.Sequence, Duration: fillerDuration, Shift: -lead},
-		Source:      Numbers{Media: first.Source.Media - distance, Discontinuity: first.Source.Discontinuity},
+		Source:      numbers,
 		CaptureTime: first.CaptureTime.Add(-lead), Duration: fillerDuration,
 		Ladder: first.Ladder, IsOpaque: first.IsOpaque, IsLeadingGap: true,
 	}, nil, false)
