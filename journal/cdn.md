@@ -58,4 +58,6 @@ The estimate is not in a relay's deficit. There it would have made the spare cap
 | nginx's own second in the cache key of playlists | 2.30 and 1.78 s | 2.98 and 2.35 s |
 
 nginx kept a playlist for 2 s. The key needs no agreement between clocks, as `X-Accel-Expires` would. It costs 4.4 pulls a second for 3.6, and 6% more bytes.
-`max-age` also let a browser keep the playlist for another second, so it is now `s-maxage`; that was not measured by itself. With a playlist that is 1 s younger, `HOLD-BACK` fell from 4 to 3.
+`max-age` also let a browser keep the playlist for another second, so it is now `s-maxage`; that was not measured by itself.
+
+`HOLD-BACK=3` was tried next, and undone. In each of four runs a stock player froze for 0.9 to 4.2 s, and pictures were no younger (3.2 to 6.2 s), since a player that stalls stays behind.

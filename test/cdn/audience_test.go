@@ -26,7 +26,7 @@ const (
 	pollInterval     = 500 * time.Millisecond
 	steeringInterval = 10 * time.Second
 	// startCount is the segments from the end at which a viewer starts, as HOLD-BACK says.
-	startCount = 3
+	startCount = 4
 )
 
 var (

@@ -313,6 +313,18 @@ func TestRelayWithoutHistoryMarksTheStartOfAnOpaqueEpoch(t *testing.T) {
 	}
 }
 
+func TestOpaqueStreamThatStaysLateKeepsItsNumbers(t *testing.T) {
+	b := newBroadcast()
+	b.isOpaque = true
+	b.send(4, time.Second, true)
+	b.dateError = 6 * time.Second
+	b.wait(b.dateError)
+	b.send(6, time.Second, true)
+	if last := b.windows[0].getLast(); last.IsFiller() || last.Listed.Media != last.Source.Media {
+		t.Errorf("expected segment %d at the end of\n%s", last.Source.Media, render(b.windows[0]))
+	}
+}
+
 func TestQuirksChangeOnlyURIs(t *testing.T) {
 	b := newBroadcast()
 	b.send(4, time.Second, true)

@@ -14,8 +14,8 @@ const Header = "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:1\n"
 
 const (
 	blockingControl = "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"
-	// pollingControl states the least hold-back that the specification allows.
-	pollingControl = "#EXT-X-SERVER-CONTROL:HOLD-BACK=3\n"
+	// pollingControl's hold-back allows for the second that a cache keeps a playlist. With 3 s, players stall.
+	pollingControl = "#EXT-X-SERVER-CONTROL:HOLD-BACK=4\n"
 	// partControl states PartTarget, and a hold-back of more than three parts.
 	partControl = "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=0.75\n#EXT-X-PART-INF:PART-TARGET=0.21\n"
 	// partedCount complete segments list their parts. A player that is further behind requests whole segments, and so

@@ -235,10 +235,10 @@ func (w *Window) listNext(now time.Duration, isFinal bool) bool {
 // timeline, so filler only takes up the numbers before it, and it is left out if its own is taken.
 func (w *Window) listOpaque(next *Item, now time.Duration) {
 	last := w.getLast()
-	if next.Source.Media <= last.Listed.Media {
-		if w.overlappedAt = cmp.Or(w.overlappedAt, now); now-w.overlappedAt < pauseTimeout {
-			return
-		}
+	// Filler pauses until a late stream has caught up. A segment under another number would differ from every other relay.
+	if lag := last.Listed.Media - next.Source.Media; lag < uint64(maxBridgedGap/fillerDuration) { // a lead wraps around
+		w.fillerAt = now + fillerTimeout
+		return
 	}
 	if count := next.Source.Media - last.Listed.Media - 1; count <= uint64(maxBridgedGap/fillerDuration) {
 		available := next.CaptureTime.Sub(last.CaptureTime) - last.Duration
