@@ -159,7 +159,7 @@ func (o *hlsObserver) OnMedia(media hlsplayer.Media) {
 }
 
 func (o *hlsObserver) OnDisconnect() {
-	o.viewer.trace("download failed")
+	o.viewer.trace("left its variant")
 	o.viewer.isResuming = true
 	o.HLSObserver.OnDisconnect()
 }

@@ -97,7 +97,7 @@ type Observer interface {
 	OnMedia(Media)
 	// OnError reports a request that failed, with its status or 0.
 	OnError(address *url.URL, status int)
-	// OnDisconnect reports a failed download, or that the player has given up its variants.
+	// OnDisconnect reports that the player has left a variant after an error.
 	OnDisconnect()
 	// OnEnd is the last event: the playlist has ended, is gone, has moved past the player's position,
 	// or is a Low-Latency one that came without HTTP/2.

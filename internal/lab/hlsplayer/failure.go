@@ -55,8 +55,11 @@ func (p *Player) handleError(now time.Duration, request *Request, response Respo
 	case response.Status != 0 && request.kind == kindMedia:
 		failures.refusingRelay, failures.hasHint = GetRelay(request.URL), response.RetryAfter > 0
 	}
-	if request.isForMedia() {
-		p.leaveSegmentRelay()
+	// It discards its playlist, and so depends on no relay until it has another.
+	p.setDependencies(nil)
+	if p.segmentRelay != "" {
+		p.segmentRelay = ""
+		p.observer.OnDisconnect()
 	}
 	p.variants[p.variantIndex].penalizedUntil = now + penaltyDuration
 	p.variantIndex = (p.variantIndex + 1) % len(p.variants)
@@ -65,13 +68,6 @@ func (p *Player) handleError(now time.Duration, request *Request, response Respo
 	p.playlist, p.reloadAt = &mediaPlaylist{}, 0
 	if failures.count%len(p.variants) == 0 {
 		p.endFailureRound(now)
-	}
-}
-
-func (p *Player) leaveSegmentRelay() {
-	if p.segmentRelay != "" {
-		p.segmentRelay = ""
-		p.observer.OnDisconnect()
 	}
 }
 
@@ -88,8 +84,6 @@ func (p *Player) endFailureRound(now time.Duration) {
 		return
 	}
 	p.closeRequest(p.steering)
-	p.setDependencies(nil)
-	p.leaveSegmentRelay()
 	p.variants, p.failures, p.nextSteeringAt = nil, failureRound{}, never
 	if !p.isAdmitted {
 		p.next = position{number: -1}

@@ -65,7 +65,7 @@ type Player struct {
 	reloadAt    time.Duration
 	isAdmitted  bool
 	progress
-	// segmentRelay is "" before the admission, and after a failed download.
+	// segmentRelay is "" before the admission, and after an error.
 	segmentRelay string
 	dependencies []string
 }

@@ -147,7 +147,7 @@ func TestSessionEndsWhenNumbersJumpOrNoVariantIsLeft(t *testing.T) {
 
 	d = startPlaying(t, false)
 	d.respond("http://a/high.m3u8?_HLS_msn=5", Response{Status: 404})
-	d.expectEvents()
+	d.expectEvents("disconnect")
 	d.respond("http://b/high.m3u8", Response{Status: 410})
 	d.expectEvents("end")
 }

@@ -56,7 +56,8 @@ func (e *exchange) refuseBlockedReload(now instant) *response {
 	if last := items[len(items)-1].Listed.Media; e.blockNumber > last+maxBlockAhead {
 		const format = "_HLS_msn is %d, more than %d beyond the last segment, %d"
 		message := fmt.Sprintf(format, e.blockNumber, maxBlockAhead, last)
-		return newRefusalResponse(&wire.Refusal{Code: wire.CodeBadRequest, Message: message})
+		// It has a hint, since the player may come from a relay that is ahead of this one.
+		return newRefusalResponse(&wire.Refusal{Code: wire.CodeBadRequest, Message: message, RetryAfterMillis: 1000})
 	}
 	if !e.mayWait(now, reloadTimeout) {
 		return newUnavailableResponse("segment %d has not arrived within %v", e.blockNumber, reloadTimeout)
