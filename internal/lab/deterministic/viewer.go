@@ -88,6 +88,10 @@ func (v *viewer) startSession() {
 		sim.Schedule(now+resolveInterval, v.startSession)
 		return
 	}
+	// An HLS player that reads too slowly falls off its playlist, which the judge counts as a dropped session.
+	if class := v.getClass(); session.Player.IsHLS() && (class.Exempt || class.Stalls != nil) {
+		session.Player = scenario.PlayerSegments
+	}
 	stream := sim.demand.Broadcasters[session.Channel].Name
 	v.session, v.wasRefused, v.isQueued, v.process = session, false, false, v.host.Start()
 	v.Viewer = recording.Viewer{Environment: sim, Scenario: s, StreamHash: topology.HashString(stream), Record: sim.recorder.NewViewer(now, verify.ViewerInfo{

@@ -76,7 +76,8 @@ type Media struct {
 	Size int
 	// ReceivedAt is the time of the last byte. A hinted part is reported only once a playlist lists it.
 	ReceivedAt time.Duration
-	IsLast     bool
+	// IsFirst is true if the player has nothing else of the segment, or has discarded that.
+	IsFirst, IsLast bool
 	// IsAfterMark is true if a discontinuity or a gap tag has passed since the previous Media.
 	IsAfterMark bool
 	// Source is the URL that answered the latest download, after redirects.

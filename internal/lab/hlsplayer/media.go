@@ -86,6 +86,7 @@ func (p *Player) playReceived(listed *listedSegment, uri string, kind requestKin
 	p.isAfterMark = p.isAfterMark || isFirstPiece && listed.isAfterDiscontinuity
 	media := Media{CapturedAt: listed.capturedAt, Size: p.size, ReceivedAt: p.receivedAt, IsAfterMark: p.isAfterMark}
 	media.Source = p.source
+	media.IsFirst = isFirstPiece
 	if kind == kindPart && uri != "" {
 		part := listed.parts[p.next.partIndex]
 		media.Start, media.End = part.start, part.end

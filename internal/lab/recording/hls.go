@@ -102,7 +102,7 @@ func (o *HLSObserver) OnMedia(media hlsplayer.Media) {
 			received.Rendition, received.Correct = rendition, true
 		}
 	}
-	if media.Start == 0 && media.End > 0 {
+	if media.IsFirst {
 		o.chunkCount = 0
 		v.Record.RestartSegment(media.Sequence)
 	}

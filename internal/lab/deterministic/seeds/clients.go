@@ -38,8 +38,6 @@ func addHLSPlayers(s *scenario.Scenario) {
 		players.HLSLowLatency = hlsLowLatencyShare
 	}
 	players.Segments -= players.HLSSteering + players.HLSPlain + players.HLSLowLatency
-	// An HLS player that reads too slowly falls off its playlist, which the judge counts as a dropped session.
-	s.Viewers.Classes = []scenario.Class{{Name: "healthy", Share: 1}}
 	for index := range s.Faults {
 		fault := &s.Faults[index]
 		if fault.Action == scenario.ActionDrain {
