@@ -155,14 +155,21 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	s.getStore(current.feed, rendition, now)
 	version = current.feed.current.Load() // has the inventory of a store that is new
 	e.waitsFor = version
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
 	items, open := version.listItems(rendition)
+	// What was listed before an upgrade stays, although the new rendition has yet to arrive.
+	isUpgraded := p.Ceiling > current.claim.granted
+	for isUpgraded && len(items) < len(version.items) && current.route.HasListed(version.items[len(items)]) {
+		items = version.items[:len(items)+1]
+	}
+	if len(items) == len(version.items) && version.open != nil && current.route.HasListed(version.open) {
+		open = version.open
+	}
 	gapCount := version.countLeadingGaps(rendition)
 	if len(items) == 0 || len(items) == gapCount && !current.hasListed.Load() {
 		return e.answerEmptyPlaylist(now)
 	}
-
-	current.mutex.Lock()
-	defer current.mutex.Unlock()
 	openNumber := items[len(items)-1].Listed.Media + 1
 	current.firstPartedNumber = min(current.firstPartedNumber, openNumber+1)
 	if !current.claim.hasParts || openNumber < current.firstPartedNumber {
