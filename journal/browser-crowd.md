@@ -28,7 +28,7 @@ so viewers who swipe keep much of the long tail at every edge. Connections took 
 | Garbage between collections | Peak of an edge, MB |
 | --- | --- |
 | The live heap | 440 to 640 |
-| Twice the memory that has pointers, and at least a quarter of the heap (chosen) | 287 to 416, in three runs |
+| Twice the memory that has pointers, and at least a quarter of the heap (chosen) | 283 to 421, in six runs |
 
 The second row also has a change that was not measured by itself: a part's record is no longer allocated for a group of one viewer. Such records, of all groups, were 24% of the allocated bytes.
 
@@ -37,8 +37,19 @@ The second row also has a change that was not measured by itself: a part's recor
 Goodput is limited by bits, not by viewers. Besides the failover reserve, the links are idle while upgrades are held back for the surge (up to 450 of 1,600 MB/s at 45 s,
 gone by 54 s), and for about 6 s after each cloud relay boots. A full edge also sends 5% less than it has reserved.
 
-**Wrong guess:** that the 1.5% of the link which upgrades leave to newcomers was the cheapest gain. With 0.5%, goodput was 0.893 on seed 302, against 0.898 on ea55010; other changes lie between
-the two. Seeds 303 and 304 had 0.892 and 0.900, and were void because the host took the cores away. The change was dropped.
+| Code | Link that upgrades leave to newcomers | Goodput on seeds 302, 303, 304 | Part delay p99, s |
+| --- | --- | --- | --- |
+| ea55010 | 1.5% | 0.898 | 0.38 |
+| 95adc15 with the smaller garbage target | 0.5% | 0.893; 0.892 and 0.900, both void because the host took the cores away | 0.39, 0.56, 0.39 |
+| 80a6e55 | 1.5% | 0.888, 0.887, 0.888; all pass | 0.39, 0.39, 0.38 |
+
+**Wrong guess:** that the smaller margin gains nothing, from the first two rows alone. Against the third it gains about 0.005, with the same wait. It is not adopted:
+deterministic seed 26 failed on that build, and was not traced. What lowered goodput by 0.01 after ea55010 was not established.
+
+## `auction`
+
+Its late parts are of another kind. On 80a6e55, seed 204 failed with a p99 of 0.661 s, and seed 2702 passed with 0.403 s. In the latter, nine tenths of the parts over 0.6 s were
+captured in the 2 s after the central relay's pause, and nearly all others at the edge's pause. The failing run was not traced.
 
 ## Cheaper bytes
 
