@@ -227,3 +227,40 @@ and 5103 the judge counts a player that has left by a 410 as attached, since its
 | `failover_raises_no_cost` exempts a new epoch; the simulated Low-Latency player reloads a segment after a failover | Weaker, and plausible. The relay can still change rendition inside a segment |
 | Browser fault tests allow a freeze of 0.3 or 1 s in place of no stall | Weaker for a kill, with harder faults and presented frames |
 | A blocked reload of a stream that is not fMP4 gets a 307 every 1.3 s | Scenarios thus never meet the silent reload that real video has |
+
+## HLS failover, resends and fewer admission rules
+
+A reader who wrote none of it reviewed the changes from ea55010 to 1923918. **The audit was not completed on 1923918.**
+
+| | Finding | Found by | State at 1923918 |
+| --- | --- | --- | --- |
+| 25 | After an upgrade to a rendition that had not arrived, a playlist went back from segments 100–106 to 100–103. A regression of 08936bc | Reading, then a test that passes on ea55010 | Fixed in e55fc3f, with that test |
+| 26 | The new rendition's leading gaps can also remove listed segments from the start of a basic player's playlist | Reading | **Open**; not reproduced |
+| 27 | While a link queues or the gateway has no free rate, resends settle below 2% of the live rate. A single broadcaster then resends about one segment a minute, as in 23 | Reading | **Open**; not reproduced |
+| 28 | A new client that resumes between two segments sends no `part`. A relay of 5e76e0c that is short of CPU then gives it whole segments | Reading | Costs only delay, during an upgrade |
+
+### Runs
+
+| Product | Run and seed | Result |
+| --- | --- | --- |
+| 80a6e55, on a busy machine; before the changes to resends and admission | `-tls` 6001 | Passed in 148 s |
+| 401e5d9, on a busy machine; before the last five HLS commits | `make test-upgrade` 6002 | Passed in 217 s; longest delay 2.01 s |
+| 1923918, side by side on 16 cores | `race`, `-timeliness -scale 3`, `standing` and `make test-upgrade`, all 7001 | **Void**: started too late, and stopped after about 70 s with no verdict |
+
+No completed run checked the 4 s or used the race detector, so none confirms the fix of 24.
+
+### Changed checks
+
+| Change | Verdict |
+| --- | --- |
+| HLS players in 133 of the first 200 seeds instead of 49, on all streams and through takeovers | Stricter for HLS. The added seeds allow a drain 30 s instead of 20 s. They also lost their slow native viewers, until 2fab88c |
+| The simulated HLS player is attached to no relay after an error, and only to its playlist's relay in a gap | Counts fewer attachments, but agrees with the scenarios' definition |
+| A segment that is loaded again whole discards its recorded parts | Justified: only the part count is reset, so a duplicate segment still counts |
+| `backlog_is_stored`; resends to a hall count as recovery; the ingress is sized without them | Stricter |
+| The tests of a long cut and of a full ingress | New, but they ignore the judge's violations and broken invariants |
+| The tests of one broadcaster's resend rate, and of 600 gateways' resends, are deleted | Weaker: their successor has one gateway with 200 streams |
+| The test of a prompt resend now checks only the order | Follows the product, which waits for the next tick |
+| The tests of whole segments under a short CPU are deleted or replaced | Justified: every admitted viewer must now get parts |
+| A starved relay keeps no viewer instead of 80, with a new proportional case; the transcode limits are tested at the ledger | As strict |
+| `test/cdn` measures the delay from capture | New. The 4 s is judged only with `-timed` |
+| Playlist tests expect leading gaps; the directory's tests reserve ports; CI runs its steps in sequence | As strict |
