@@ -22,11 +22,9 @@ const (
 type limitedLink struct {
 	Link
 	backlog
-	clock       time.Time
-	getAudience func(id int) int
+	clock time.Time
 
-	streams   []*flow
-	isClosed  map[*flow]bool
+	flows     []*flow
 	queue     []wire.Frame
 	queueSize int
 	credit    float64
@@ -36,12 +34,11 @@ type limitedLink struct {
 }
 
 func newLimitedLink(flowCount int) *limitedLink {
-	l := &limitedLink{clock: time.Unix(1000, 0), isClosed: map[*flow]bool{}}
+	l := &limitedLink{clock: time.Unix(1000, 0)}
 	l.backlog.link, l.backlog.now = l, func() time.Time { return l.clock }
-	l.getAudience = func(id int) int { return 1 + id*id*id/100 }
 	l.rate.Store(int64(flowCount * testSegmentSize))
 	for id := range flowCount {
-		l.streams, l.delays = append(l.streams, &flow{id: uint64(id)}), append(l.delays, map[uint32]time.Duration{})
+		l.flows, l.delays = append(l.flows, &flow{id: uint64(id)}), append(l.delays, map[uint32]time.Duration{})
 	}
 	return l
 }
@@ -60,9 +57,9 @@ func (l *limitedLink) SendWithPayload(prefix, payload []byte) {
 func (l *limitedLink) run(duration time.Duration, factor float64) {
 	for end := l.clock.Add(duration); l.clock.Before(end); {
 		l.clock = l.clock.Add(testStep)
-		for id, f := range l.streams {
-			if l.clock.Nanosecond() == int(time.Second)*id/len(l.streams) && !l.isClosed[f] {
-				l.sendDelivery(f, l.newEntry(), 0, l.getAudience(id), false)
+		for id, f := range l.flows {
+			if l.clock.Nanosecond() == int(time.Second)*id/len(l.flows) && !f.isClosed {
+				l.sendDelivery(f, l.newEntry(), 0, 1+id*id*id/100, testSegmentSize, false)
 			}
 		}
 		l.credit += factor * float64(l.rate.Load()) * testStep.Seconds()
@@ -77,11 +74,6 @@ func (l *limitedLink) run(duration time.Duration, factor float64) {
 			}
 		}
 	}
-}
-
-func (l *limitedLink) closeStream(f *flow) {
-	l.isClosed[f] = true
-	l.closeFlow(f)
 }
 
 func (l *limitedLink) newEntry() *Entry {
@@ -114,7 +106,7 @@ func (l *limitedLink) countLosses(id int, first, last uint32) (count int) {
 }
 
 func TestBacklogOfACutIsSentInFullOnlyByALinkWithRoom(t *testing.T) {
-	for factor, lossLimit := range map[float64]int{1.1: maxLossCount, 1.25: maxLossCount, 4: 0} {
+	for factor, maxLossCount := range map[float64]int{1.1: maxTrimCount, 1.25: maxTrimCount, 4: 0} {
 		l := newLimitedLink(20)
 		l.run(3*time.Second, factor)
 		l.run(2*time.Second, 0)
@@ -122,8 +114,8 @@ func TestBacklogOfACutIsSentInFullOnlyByALinkWithRoom(t *testing.T) {
 			t.Errorf("factor %v: the backlog is %v old 6 s after the cut", factor, l.GetDelay())
 		}
 		l.run(2*time.Second, factor)
-		for id := range l.streams {
-			if count := l.countLosses(id, 1, 11); count > lossLimit || id == 19 && count > 0 {
+		for id := range l.flows {
+			if count := l.countLosses(id, 1, 11); count > maxLossCount || id == 19 && count > 0 {
 				t.Errorf("factor %v: flow %d lost %d segments", factor, id, count)
 			}
 		}
@@ -149,8 +141,8 @@ func TestShortLinkKeepsTheMostWatchedStreamOnTime(t *testing.T) {
 func TestStatusFollowsItsMediaAndAClosedFlowSendsNothing(t *testing.T) {
 	l := newLimitedLink(10)
 	l.run(1500*time.Millisecond, 0)
-	l.sendStatus(l.streams[0], onAir)
-	l.closeStream(l.streams[5])
+	l.sendStatus(l.flows[0], onAir)
+	l.closeFlow(l.flows[5])
 	if l.run(400*time.Millisecond, 10); !slices.Equal(l.statuses, []int{1}) || len(l.delays[5]) > 0 {
 		t.Errorf("statuses followed %v deliveries, and the closed flow got %d; expected [1] and 0",
 			l.statuses, len(l.delays[5]))
@@ -162,14 +154,14 @@ func TestBacklogEmptiesAfterAnyRates(t *testing.T) {
 		l, random := newLimitedLink(10), rand.New(rand.NewPCG(seed, 0))
 		for range 10 {
 			l.run(time.Duration(random.IntN(300))*testStep, float64(random.IntN(4))/2)
-			if f := l.streams[random.IntN(10)]; random.IntN(4) == 0 && !l.isClosed[f] {
-				l.closeStream(f)
+			if f := l.flows[random.IntN(10)]; random.IntN(4) == 0 && !f.isClosed {
+				l.closeFlow(f)
 			}
 		}
 		l.run(2*time.Second, 100)
-		isQueued := func(f *flow) bool { return len(f.frames) != 0 }
-		if len(l.flows) != 0 || slices.ContainsFunc(l.streams, isQueued) {
-			t.Fatalf("seed %d: frames are left, and the heap has %d flows", seed, len(l.flows))
+		isQueued := func(f *flow) bool { return f.queuedCount != 0 || f.queuedSize != 0 }
+		if len(l.frames) != 0 || l.size != 0 || slices.ContainsFunc(l.flows, isQueued) {
+			t.Fatalf("seed %d: %d frames and %d bytes are left", seed, len(l.frames), l.size)
 		}
 	}
 }
@@ -204,9 +196,8 @@ func TestEdgeFencesNobody(t *testing.T) {
 	}
 }
 
-func TestPacedLinkIsAtTheLiveEdgeAtOnceAndKeepsToItsRate(t *testing.T) {
+func TestPacedLinkTrimsOneSegmentAndSendsATenthMore(t *testing.T) {
 	l := newLimitedLink(20)
-	l.getAudience = func(id int) int { return 1 + id/19*minPopularAudience }
 	l.run(3*time.Second, 10)
 	l.run(1400*time.Millisecond, 0)
 	if !l.isStalled() {
@@ -214,47 +205,18 @@ func TestPacedLinkIsAtTheLiveEdgeAtOnceAndKeepsToItsRate(t *testing.T) {
 	}
 	l.startPacing(l.clock)
 	countSent := func() (count int) {
-		for id := range l.streams {
+		for id := range l.flows {
 			count += len(l.delays[id])
 		}
 		return count
 	}
 	before := countSent()
-	if l.run(time.Second, 10); countSent()-before > 23 {
-		t.Errorf("%d segments were sent in a second, expected 20 and those in the link's queue", countSent()-before)
-	}
-	if delay := l.GetDelay(); delay > timing.LinkStalenessLimit {
-		t.Errorf("the backlog is %v old 1 s after the cut", delay)
+	if l.run(time.Second, 10); countSent()-before > 26 {
+		t.Errorf("%d segments were sent in a second, expected 22 and those in the link's queue", countSent()-before)
 	}
 	l.run(7*time.Second, 10)
-	for id := range l.streams {
-		if count := l.countLosses(id, 1, 10); count > maxLossCount || id == 19 && count > 0 {
-			t.Errorf("flow %d lost %d segments", id, count)
-		}
-	}
-}
-
-func TestTrimCountsUpstreamLossesAndEachSegmentOnce(t *testing.T) {
-	counter, now := new(lossCounter), time.Unix(1000, 0)
-	counter.recordArrival(segment.NewSequence(1, 1), now)
-	counter.recordArrival(segment.NewSequence(1, 3), now)
-	for _, index := range []uint32{3, 3, 4} {
-		if isTrimmed := counter.tryTrim(segment.NewSequence(1, index), now); isTrimmed != (index == 3) {
-			t.Errorf("tryTrim of index %d is %v after the loss of index 2", index, isTrimmed)
-		}
-	}
-	if !counter.tryTrim(segment.NewSequence(1, 9), now.Add(timing.Retention+1)) {
-		t.Error("the count outlasts timing.Retention")
-	}
-}
-
-func TestLinkThatIsLateByItselfCatchesUpWithoutLoss(t *testing.T) {
-	l := newLimitedLink(20)
-	l.run(3*time.Second, 1.45)
-	l.run(1400*time.Millisecond, 0)
-	l.run(8*time.Second, 1.45)
-	for id := range l.streams {
-		if count := l.countLosses(id, 1, 10); count > 0 {
+	for id := range l.flows {
+		if count := l.countLosses(id, 1, 10); count > 1 || id == 19 && count > 0 {
 			t.Errorf("flow %d lost %d segments", id, count)
 		}
 	}

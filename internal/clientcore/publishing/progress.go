@@ -30,8 +30,7 @@ type progressMonitor struct {
 	isPrompt          bool
 	confirmationDelay time.Duration
 
-	// steadyFrom follows the latest silence. After a cut, the two directions return at different retransmissions.
-	steadyFrom time.Duration
+	heardSince time.Duration // the end of the latest silence
 	// Until sharedUntil, other relays are known to be as slow, so a late confirmation is no stall.
 	sharedUntil time.Duration
 	audience    uint64 // of the latest status
@@ -48,7 +47,7 @@ func (m *progressMonitor) recordSend(now, duration time.Duration) {
 // recordStatus notes a status that confirms the connection's first receivedCount chunks.
 func (m *progressMonitor) recordStatus(now time.Duration, receivedCount uint64, isPrompt bool) {
 	if m.isSilent(now) {
-		m.steadyFrom = now + timing.SteadyTime
+		m.heardSince = now
 	}
 	m.lastHeard, m.isPrompt = now, isPrompt
 	if receivedCount <= m.confirmedCount {
@@ -73,8 +72,8 @@ func (m *progressMonitor) isSilent(now time.Duration) bool {
 // isSharedLinkFull reports whether the connection stays behind on a link that other broadcasters wait for too.
 func (m *progressMonitor) isSharedLinkFull(now time.Duration) bool {
 	maxLag := minSharedLag + time.Duration(bits.Len64(m.audience))*audienceLag
-	isBehind := len(m.sendTimes) > 0 && now-m.sendTimes[0] > maxLag
-	return isBehind && now >= m.steadyFrom && now < m.sharedUntil && !m.isSilent(now)
+	isBehind := len(m.sendTimes) > 0 && now-max(m.sendTimes[0], m.heardSince) > maxLag
+	return isBehind && now < m.sharedUntil && !m.isSilent(now)
 }
 
 // getDeadline returns when the connection counts as stalled unless a status arrives first.

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/live"
@@ -22,6 +23,9 @@ const (
 	// While most sources have that, one must lag by slowedLagLimit to be left.
 	minSlowdown    = 25 * time.Millisecond
 	slowedLagLimit = 2 * timing.LinkStalenessLimit
+	// TCP's third retransmission comes after 1.4 s, and its fourth only after 3 s.
+	stragglerStaleness = 1800 * time.Millisecond
+	stragglerDelay     = 200 * time.Millisecond
 	// punctualLag allows for the interval between two heartbeats.
 	punctualLag = timing.LinkStalenessLimit - timing.LinkHeartbeatInterval
 )
@@ -36,12 +40,13 @@ type recovery struct {
 	// isSlowed: at least half of the sources show a queue, as they do just before the relay is congested.
 	isSlowed bool
 	// isUnsteady: the relay is congested, or has no punctual source, or had no healthy one within timing.SteadyTime.
-	isUnsteady bool
-	isolatedAt time.Time
-	manyLateAt time.Time // see explainsLag and limitCursor
-	silentAt   time.Time // the latest at which no node of the site was heard
-	hasStarted bool      // some source has been healthy
-	shortAt    time.Time // the latest evidence of a shortage
+	isUnsteady  bool
+	isolatedAt  time.Time
+	manyStaleAt time.Time // see isStraggler
+	manyLateAt  time.Time // see explainsLag and limitCursor
+	cutAt       time.Time // when no parent was last heard
+	hasStarted  bool      // some source has been healthy
+	shortAt     time.Time // the latest evidence of a shortage
 	// isLimited: the relay is unsteady, or isReturning. The budget applies only then.
 	isLimited bool
 
@@ -55,21 +60,16 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 	if r.hasStarted = r.hasStarted || t.isAnyHealthy; r.hasStarted && !t.isAnyHealthy {
 		r.isolatedAt = now
 	}
-	if r.hasStarted && !t.isAnyHeard {
-		r.silentAt = now
-	}
 	if t.isAnyQueueing && t.delayedCount >= minQueueingCount {
 		if now.Sub(r.congestedAt) > maxQueueingGap {
 			r.congestedSince = now
 		}
 		r.congestedAt = now
 	}
-	if t.areManyParentsLate() {
-		r.manyLateAt = now
-	}
+	r.judgeParents(&t.parents, now)
 	r.isLasting = now.Sub(r.congestedAt) <= maxQueueingGap && now.Sub(r.congestedSince) >= shortageDelay &&
-		now.Sub(r.silentAt) >= shortageDelayAfterCut
-	if r.isLasting && t.laggingCount >= max(minQueueingCount, (t.parentCount+1)/2) {
+		now.Sub(r.cutAt) >= shortageDelayAfterCut
+	if r.isLasting && t.laggingCount >= max(minQueueingCount, (t.parents.count+1)/2) {
 		r.shortAt = now
 	}
 	r.isSlowed = t.slowedCount >= minQueueingCount && 2*t.slowedCount >= len(sources)
@@ -79,6 +79,19 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 
 	limit := r.demandRate * recoveryBurstTime.Seconds()
 	r.balance = min(r.balance+recoveryShare*float64(receivedSize), limit)
+}
+
+// judgeParents tells a cut of the site from the failure of a few parents.
+func (r *recovery) judgeParents(parents *parentTally, now time.Time) {
+	if parents.count > 0 && parents.silentCount == parents.count {
+		r.cutAt = now
+	}
+	if 2*parents.staleCount >= parents.count {
+		r.manyStaleAt = now
+	}
+	if parents.areMany(parents.lateCount) {
+		r.manyLateAt = now
+	}
 }
 
 func (r *recovery) isShort(now time.Time) bool { return now.Sub(r.shortAt) < shortageHoldTime }
@@ -96,6 +109,13 @@ func (r *recovery) explainsLag(late *Source, now time.Time) bool {
 		return false
 	}
 	return r.isCongested && late.peer.Silence < maxQueueingGap || r.isSlowed && late.lag < slowedLagLimit
+}
+
+// isStraggler reports whether late is far behind the other parents after a cut, as when TCP has lost retransmissions.
+// That is a single failure, so its streams move and catch up without the budget.
+func (r *recovery) isStraggler(late *Source, now time.Time) bool {
+	isAfterCut := now.Sub(r.cutAt) < timing.SteadyTime
+	return isAfterCut && late.peer.Staleness >= stragglerStaleness && now.Sub(r.manyStaleAt) >= stragglerDelay
 }
 
 func (r *recovery) hasBalance() bool { return r.balance >= 0 }
@@ -129,8 +149,7 @@ func (r *Router) payForCatchUp(p *path, now time.Time) bool {
 	return true
 }
 
-// limitCursor returns the cursor for a request of rendition on p.
-// After a cut or a shortage it is the live edge, unless the budget pays for more.
+// limitCursor returns the cursor for a request of rendition on p, which is the live edge if nothing pays for more.
 func (r *Router) limitCursor(p *path, rendition live.RenditionDemand, isFirst bool, now time.Time) live.Cursor {
 	cursor, isRecovery := rendition.Cursor, false
 	switch {
@@ -147,14 +166,14 @@ func (r *Router) limitCursor(p *path, rendition live.RenditionDemand, isFirst bo
 	}
 	// Whatever else is delayed, the fault is a single one while nearly all parents have been healthy.
 	isShared := now.Sub(r.recovery.manyLateAt) < timing.SteadyTime || r.recovery.isReturning(now)
-	if !isRecovery || !isShared || r.payForCatchUp(p, now) {
-		return cursor
-	}
-	// Several parents can be late by chance. Only a cut or a shortage proves that the link lacks the capacity.
-	if now.Sub(r.recovery.silentAt) < timing.SteadyTime || r.recovery.isReturning(now) {
+	if isRecovery && isShared && !r.hasStraggler(p.route, now) && !r.payForCatchUp(p, now) {
 		return live.Cursor{After: live.FutureCursor}
 	}
 	return cursor
+}
+
+func (r *Router) hasStraggler(current *route, now time.Time) bool {
+	return slices.ContainsFunc(current.paths, func(p *path) bool { return r.recovery.isStraggler(p.source, now) })
 }
 
 func (p *path) isHallPull() bool { return p.source.isOrigin() && p.slot != "" }

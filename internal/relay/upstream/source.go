@@ -150,7 +150,7 @@ func (s *Source) isBetterThan(late *Source, now time.Time) bool {
 	const margin = timing.LinkHeartbeatInterval
 	// Media arrives more often than heartbeats, and so shows sooner that only late has stopped.
 	isAhead := s.lag+margin < late.lag || s.peer.Silence+margin < late.peer.Silence
-	return isAhead && s.isSteady(now)
+	return isAhead && (s.troubledAt.Before(late.healthyAt) || s.isSteady(now))
 }
 
 func (s *Source) logHealth(logger *slog.Logger, now time.Time) {

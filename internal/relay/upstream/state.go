@@ -38,7 +38,7 @@ type state struct {
 func (r *Router) publishState(now time.Time) {
 	r.cutOff.update(&r.observed, now)
 	next := state{
-		isReconnecting:         now.Sub(r.recovery.silentAt) < reconnectTime,
+		isReconnecting:         max(now.Sub(r.recovery.isolatedAt), now.Sub(r.recovery.cutAt)) < reconnectTime,
 		isCutOff:               r.cutOff.isActive,
 		isCutEnding:            r.cutOff.isEnding(),
 		isIsolated:             true,

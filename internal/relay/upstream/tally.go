@@ -11,8 +11,13 @@ type sourceTally struct {
 	slowedCount, delayedCount, laggingCount, unsteadyCount int
 	isAnyQueueing                                          bool
 	// These consider only the nodes of the site. A parent outside it stays punctual when that is cut off.
-	isAnyPunctual, isAnyHealthy, isAnyHeard bool
-	parentCount, lateParentCount            int
+	isAnyPunctual, isAnyHealthy bool
+	parents                     parentTally
+}
+
+// parentTally counts the sources that are central relays.
+type parentTally struct {
+	count, silentCount, staleCount, lateCount int
 }
 
 func countIf(condition bool) int {
@@ -30,19 +35,23 @@ func tallySources(sources []*Source, now time.Time) (t sourceTally) {
 		t.unsteadyCount += countIf(source.unsteadyAt.Equal(now))
 		t.isAnyQueueing = t.isAnyQueueing || source.isQueueing()
 		isParent := !source.isOrigin() && source.Node.Tier == topology.TierCentral
-		t.parentCount += countIf(isParent)
-		t.lateParentCount += countIf(isParent && !source.isHealthy)
-		if isParent || source.isOrigin() {
-			isPunctual := source.isHealthy && source.lag < punctualLag
-			t.isAnyPunctual = t.isAnyPunctual || isPunctual
-			t.isAnyHealthy = t.isAnyHealthy || source.isHealthy
-			t.isAnyHeard = t.isAnyHeard || source.isHeard()
+		if isParent {
+			t.parents.add(source)
+		}
+		if source.isHealthy && (isParent || source.isOrigin()) {
+			t.isAnyPunctual = t.isAnyPunctual || source.lag < punctualLag
+			t.isAnyHealthy = true
 		}
 	}
 	return t
 }
 
-// areManyParentsLate reports whether too many are late to have failed independently.
-func (t *sourceTally) areManyParentsLate() bool {
-	return t.lateParentCount > max(t.parentCount/4, 1) || 2*t.lateParentCount >= t.parentCount
+func (t *parentTally) add(parent *Source) {
+	t.count++
+	t.silentCount += countIf(!parent.isHeard())
+	t.staleCount += countIf(!parent.isHeard() || parent.peer.Staleness >= stragglerStaleness/2)
+	t.lateCount += countIf(!parent.isHealthy)
 }
+
+// areMany reports whether count parents are too many to have failed independently.
+func (t *parentTally) areMany(count int) bool { return count > max(t.count/4, 1) || 2*count >= t.count }

@@ -44,11 +44,14 @@ var sharedMutations = []mutation{
 	combineEdits("resend_growth", "backlog_is_stored",
 		mutation{path: forwardingPath + "resends.go", original: "if c.isQueueing || ", replacement: "if true || "}),
 	combineEdits("priority", reachFailure,
-		returnEarly("internal/live/flow.go", "computePopularity(audience int) int", "0")),
+		mutation{
+			path:     "internal/live/subscriber.go",
+			original: "max(audience, 1), float64(p.rate)", replacement: "1+0*audience, float64(p.rate)",
+		}),
 	combineEdits("process_queue", reachFailure+"|overload_ends_by_itself",
 		mutation{
 			path:     "internal/live/backlog.go",
-			original: "b.link.GetQueueSize() < b.GetWindow()", replacement: "true",
+			original: "return b.link.GetQueueSize() < b.GetWindow()", replacement: "return true",
 		}),
 }
 

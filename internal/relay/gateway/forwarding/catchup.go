@@ -66,16 +66,9 @@ func (s *Shard) getCatchUpLimits() (allowance float64, backlogLateness time.Dura
 func (r *receiver) isBacklogLocked(chunk *segment.Chunk, lateness time.Duration) bool {
 	s := r.session
 	maySkip := s.backlogLateness > 0 && chunk.Anchor.Index <= s.liveIndex+maxSkipCount
-	latenessLimit := s.backlogLateness
-	if r.hasReachedSkipLimit {
-		latenessLimit = maxBacklogLateness
-	}
-	r.isSkipping = r.isSkipping && chunk.Offset > 0 || maySkip && lateness > latenessLimit
-	// A link of the tree may drop a late segment, so that counts toward maxSkipCount even if it is forwarded.
-	isAtRisk := lateness > minBacklogLateness && chunk.Anchor.Index <= s.liveIndex+maxSkipCount
-	if !r.isSkipping && !isAtRisk && chunk.EndsSegment() {
+	r.isSkipping = r.isSkipping && chunk.Offset > 0 || maySkip && lateness > s.backlogLateness
+	if !r.isSkipping && chunk.EndsSegment() {
 		s.liveIndex = chunk.Anchor.Index
-		r.hasReachedSkipLimit = lateness > minBacklogLateness
 	}
 	return r.isSkipping
 }

@@ -30,8 +30,6 @@ type receiver struct {
 	meter                      inputMeter
 	delay                      delayMeter
 	isSkipping                 bool // the rest of the present segment; see isBacklogLocked
-	// hasReachedSkipLimit: the segment at Session.liveIndex was late, and forwarded because of maxSkipCount.
-	hasReachedSkipLimit bool
 
 	chunk     segment.Chunk
 	forwarded forwardedChunk
