@@ -1,6 +1,6 @@
 # Resends, and a full ingress
 
-A cut of the site's link of 10 s left about 3 s of each broadcast out of its recording. [Shared links](../docs/shared-links.md#resends) has the rule that replaced the schedule.
+A cut of the site's link of 10 s left about 3 s of each broadcast out of its recording. Commit db3a7e6 replaced the schedule by the rule below. It was reverted: at least 10 of the 24 seeds with shared links from 200 to 583 failed with it, 8 on `recovery_has_a_budget`. The loss remains open, and the changes to skipping and to the autoscaler were reverted with it.
 
 ## Why a higher share had not helped
 

@@ -190,9 +190,6 @@ func (c *Conn) GetStaleness() time.Duration { return c.health.GetStaleness(c.get
 // GetPeerStaleness returns the peer's GetStaleness as of its latest heartbeat, which shows a slow outbound path.
 func (c *Conn) GetPeerStaleness() time.Duration { return c.health.GetPeerStaleness() }
 
-// GetSendDelay is Health.GetSendDelay.
-func (c *Conn) GetSendDelay() time.Duration { return c.health.GetSendDelay() }
-
 // IsHealthy reports whether c is open and within StalenessLimit. A nil Conn is not healthy.
 func (c *Conn) IsHealthy() bool {
 	return c != nil && !c.isClosed() && c.GetStaleness() < StalenessLimit

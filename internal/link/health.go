@@ -63,7 +63,6 @@ type Health struct {
 	hasHeartbeat     atomic.Bool
 	peerConditions   atomic.Uint64
 	peerBacklogDelay atomic.Int64
-	sendDelay        atomic.Int64
 }
 
 // Start records the peer's hello, which carried peerClock.
@@ -79,10 +78,9 @@ func (h *Health) AppendHeartbeat(buffer []byte, now time.Duration, heartbeat Hea
 	e.PutDuration(now)
 	e.PutDuration(h.GetStaleness(now))
 	e.PutUint(heartbeat.Status)
-	if heartbeat != (Heartbeat{}) {
+	if heartbeat.Conditions != 0 || heartbeat.BacklogDelay > 0 {
 		e.PutUint(uint64(heartbeat.Conditions))
 		e.PutDuration(heartbeat.BacklogDelay)
-		e.PutDuration(max(time.Duration(h.heardAt.Load()-h.freshAt.Load()), 0))
 	}
 	return e.EndFrame()
 }
@@ -92,12 +90,9 @@ func (h *Health) HandleHeartbeat(now time.Duration, frame wire.Frame) error {
 	d := wire.NewDecoder(frame)
 	peerClock, peerStaleness, peerStatus := d.GetDuration(), d.GetDuration(), d.GetUint()
 	var conditions uint64
-	var backlogDelay, sendDelay time.Duration
+	var backlogDelay time.Duration
 	if len(d.GetRest()) > 0 {
 		conditions, backlogDelay = d.GetUint(), d.GetDuration()
-	}
-	if len(d.GetRest()) > 0 {
-		sendDelay = d.GetDuration()
 	}
 	if err := d.Err(); err != nil {
 		return err
@@ -110,7 +105,6 @@ func (h *Health) HandleHeartbeat(now time.Duration, frame wire.Frame) error {
 	h.peerStatus.Store(peerStatus)
 	h.peerConditions.Store(conditions)
 	h.peerBacklogDelay.Store(int64(backlogDelay))
-	h.sendDelay.Store(int64(sendDelay))
 	h.hasHeartbeat.Store(true)
 	return nil
 }
@@ -135,9 +129,6 @@ func (h *Health) GetStaleness(now time.Duration) time.Duration {
 
 // GetPeerStaleness returns the peer's GetStaleness as of its latest heartbeat.
 func (h *Health) GetPeerStaleness() time.Duration { return time.Duration(h.peerStaleness.Load()) }
-
-// GetSendDelay returns how long this end's latest heartbeat waited on the path, if the peer reports a status.
-func (h *Health) GetSendDelay() time.Duration { return time.Duration(h.sendDelay.Load()) }
 
 // GetPeerState returns what the peer's heartbeats show.
 func (h *Health) GetPeerState(now time.Duration) PeerState {

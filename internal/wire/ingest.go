@@ -99,7 +99,6 @@ type IngestStatus struct {
 	Live          IndexRanges // synced at one hall: a resume need not resend them
 	Resend        IndexRanges // the broadcaster must send them again
 	IsPrompt      bool        // the gateway sends a status for each chunk that it reads
-	Audience      uint64      // the viewers of the stream, within a factor of two; 0 for one or none
 }
 
 // AppendFrame implements Message.
@@ -109,9 +108,8 @@ func (s IngestStatus) AppendFrame(buffer []byte) []byte {
 	e.putRanges(s.Acked)
 	e.putRanges(s.Live)
 	e.putRanges(s.Resend)
-	if s.IsPrompt || s.Audience > 0 {
-		e.PutBool(s.IsPrompt)
-		e.PutUint(s.Audience)
+	if s.IsPrompt {
+		e.PutBool(true)
 	}
 	return e.EndFrame()
 }
@@ -121,9 +119,6 @@ func ParseIngestStatus(frame Frame) (IngestStatus, error) {
 	d := NewDecoder(frame)
 	s := IngestStatus{ReceivedCount: d.GetUint(), Acked: d.getRanges(), Live: d.getRanges(), Resend: d.getRanges()}
 	s.IsPrompt = len(d.GetRest()) > 0 && d.GetUint()&1 != 0
-	if len(d.GetRest()) > 0 {
-		s.Audience = d.GetUint()
-	}
 	return s, d.Err()
 }
 

@@ -284,10 +284,6 @@ func (b *broadcaster) OnAck(_ string, epoch uint32, indexes wire.IndexRanges) {
 
 func (b *broadcaster) OnLoss(_ string, epoch uint32, indexes wire.IndexRanges) {
 	b.trace("segments lost epoch=%d indexes=%v", epoch, indexes)
-	for range indexes.All {
-		b.sim.invariants.allowedBacklog-- // an expiry is no progress
-		b.sim.statistics.LostSegmentCount++
-	}
 }
 
 // OnLadderReady and OnLadderLost follow only PrepareLadder, which a simulated broadcaster does not call.

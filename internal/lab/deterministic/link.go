@@ -286,7 +286,6 @@ func (l *nodeLink) GetQueueDelay() time.Duration {
 func (l *nodeLink) IsHealthy() bool                 { return !l.isClosed && l.GetStaleness() < link.StalenessLimit }
 func (l *nodeLink) GetStaleness() time.Duration     { return l.health.GetStaleness(l.getClock()) }
 func (l *nodeLink) GetPeerStaleness() time.Duration { return l.health.GetPeerStaleness() }
-func (l *nodeLink) GetSendDelay() time.Duration     { return l.health.GetSendDelay() }
 func (l *nodeLink) GetPeerState() link.PeerState    { return l.health.GetPeerState(l.getClock()) }
 func (l *nodeLink) GetQueueSize() int               { return len(l.pending) + len(l.writing) }
 func (l *nodeLink) SetBacklog(backlog link.Backlog) { l.backlog = backlog }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
-	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -43,6 +42,3 @@ func (c GatewayCapacity) PickFallbacks() []string { return c.Admission.PickGatew
 
 // HandleBroadcasterTimeout delays the seal for a broadcaster of stream that the gateway has closed for silence.
 func (c *Core) HandleBroadcasterTimeout(now time.Time, stream string) { c.timedOut.add(stream, now) }
-
-// GetFreeRate implements forwarding.Capacity. It includes the failover reserve, which resends vacate within a second.
-func (c GatewayCapacity) GetFreeRate() float64 { return c.Admission.GetFree(ledger.PriorityResume) }

@@ -164,8 +164,6 @@ func (c *testCapacity) release() {
 	c.reservedCount--
 }
 
-func (c *testCapacity) GetFreeRate() float64 { return testLinkRate }
-
 func (c *testCapacity) PickFallbacks() []string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -319,7 +317,7 @@ func (c *testCluster) startGateway() *testGateway {
 		directory.addresses[hall] = g.hallLinks[hall].address
 	}
 	g.Gateway = gateway.New("relay", directory, forwarding.Options{
-		Keys: c.keys[topology.RoleRelay], Capacity: g.capacity, Logger: discardLogger,
+		Keys: c.keys[topology.RoleRelay], Capacity: g.capacity, EgressRate: testLinkRate, Logger: discardLogger,
 	})
 	mux := http.NewServeMux()
 	mux.Handle(gateway.Pattern, g.Gateway)

@@ -40,9 +40,7 @@ var sharedMutations = []mutation{
 		returnEarly(forwardingPath+"lateness.go", "acceptsMove(now time.Time, reason wire.HandoffReason) bool",
 			"true")),
 	combineEdits("resends", budgetFailure,
-		mutation{path: forwardingPath + "resends.go", original: "if c.isQueueing || ", replacement: "if "}),
-	combineEdits("resend_growth", "backlog_is_stored",
-		mutation{path: forwardingPath + "resends.go", original: "if c.isQueueing || ", replacement: "if true || "}),
+		returnEarly(forwardingPath+"lateness.go", "getResendShare(now time.Time) float64", "0")),
 	combineEdits("priority", reachFailure,
 		mutation{
 			path:     "internal/live/subscriber.go",

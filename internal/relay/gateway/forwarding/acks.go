@@ -77,7 +77,6 @@ func (s *pendingSegment) countStored() (count int) {
 type ackTracker struct {
 	segments []pendingSegment // ascending, at most wire.MaxPendingSegments
 	acked    wire.IndexRanges // not yet told to the broadcaster
-	resend   wire.IndexRanges // likewise
 }
 
 func (t *ackTracker) findPosition(index uint32) (position int, isFound bool) {
@@ -146,17 +145,20 @@ func (t *ackTracker) recordStored(hall int, index uint32, digest uint64) (isAcke
 	return true, nil
 }
 
-// recordMissing applies a hall's report that it lacks a run of segments.
-func (t *ackTracker) recordMissing(hall int, missing wire.Missing, now time.Time) {
+// recordMissing applies a hall's report that it lacks a run of segments. needsPromptResend is true if no hall has one of them
+// and viewers can still use it, so that its resend should not wait for the next status.
+func (t *ackTracker) recordMissing(hall int, missing wire.Missing, now time.Time) (needsPromptResend bool) {
 	position, _ := t.findPosition(missing.First)
 	for ; position < len(t.segments) && t.segments[position].index-missing.First < missing.Count; position++ {
 		s := &t.segments[position]
 		report := &s.reports[hall]
 		if report.state != reportMissing {
 			report.state, report.missingSince = reportMissing, now
+			needsPromptResend = needsPromptResend || s.reports[1-hall].state == reportMissing && now.Before(s.liveUntil)
 		}
 		report.isRepairable, report.queryAt = missing.Repairable, now.Add(queryInterval)
 	}
+	return needsPromptResend
 }
 
 // takeQueries returns the segments to ask a reachable hall about now.
@@ -171,16 +173,15 @@ func (t *ackTracker) takeQueries(hall int, now time.Time) (queries wire.IndexRan
 }
 
 // takeReports returns what the broadcaster has not been told yet.
-func (t *ackTracker) takeReports() (status wire.IngestStatus) {
+func (t *ackTracker) takeReports() (acked, live wire.IndexRanges) {
 	for position := range t.segments {
 		if s := &t.segments[position]; !s.isLiveReported && s.countStored() > 0 {
 			s.isLiveReported = true
-			status.Live.Add(s.index)
+			live.Add(s.index)
 		}
 	}
-	status.Acked, t.acked = t.acked, nil
-	status.Resend, t.resend = t.resend, nil
-	return status
+	acked, t.acked = t.acked, nil
+	return acked, live
 }
 
 // needsResend reports whether only the broadcaster can supply s to a reachable hall.
@@ -202,15 +203,15 @@ func (s *pendingSegment) needsResend(reachable [hallCount]bool, now time.Time) b
 	return isNeeded
 }
 
-// chooseResend reports whether a segment is to be requested from the broadcaster now: the oldest that viewers can
-// still use, or else the oldest. Only one request is outstanding at a time.
-func (t *ackTracker) chooseResend(reachable [hallCount]bool, now time.Time) bool {
+// takeResend returns the segment to request from the broadcaster now, if none is
+// outstanding and reserveBudget allows it: the oldest that viewers can still use, or else the oldest.
+func (t *ackTracker) takeResend(reachable [hallCount]bool, now time.Time, reserveBudget func() bool) wire.IndexRanges {
 	var chosen *pendingSegment
 	kind := resendNone
 	for position := range t.segments {
 		switch s := &t.segments[position]; {
 		case s.resend != resendNone && now.Sub(s.resendAt) < resendTimeout:
-			return false
+			return nil
 		case kind == resendLive || !s.needsResend(reachable, now):
 		case s.countStored() == 0 && now.Before(s.liveUntil):
 			chosen, kind = s, resendLive
@@ -218,10 +219,9 @@ func (t *ackTracker) chooseResend(reachable [hallCount]bool, now time.Time) bool
 			chosen, kind = s, resendBackfill
 		}
 	}
-	if chosen == nil {
-		return false
+	if chosen == nil || !reserveBudget() {
+		return nil
 	}
 	chosen.resend, chosen.resendAt, chosen.resendOffset = kind, now, 0
-	t.resend = wire.IndexRanges{{First: chosen.index, Count: 1}}
-	return true
+	return wire.IndexRanges{{First: chosen.index, Count: 1}}
 }

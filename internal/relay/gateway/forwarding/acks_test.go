@@ -69,7 +69,8 @@ func (s *ackSimulation) answerQuery(hall int, index uint32) {
 
 func (s *ackSimulation) sendStatus() {
 	s.now = s.now.Add(wire.IngestStatusInterval)
-	for index := range s.tracker.takeReports().Acked.All {
+	acked, _ := s.tracker.takeReports()
+	for index := range acked.All {
 		s.acked[index] = true
 	}
 	var reachable [hallCount]bool
@@ -80,9 +81,7 @@ func (s *ackSimulation) sendStatus() {
 			}
 		}
 	}
-	if s.random.IntN(2) == 0 && s.tracker.chooseResend(reachable, s.now) {
-		s.requested = slices.AppendSeq(s.requested, s.tracker.resend.All)
-	}
+	s.requested = slices.AppendSeq(s.requested, s.tracker.takeResend(reachable, s.now, func() bool { return s.random.IntN(2) == 0 }).All)
 }
 
 func runFirst(queue *[]func()) {
@@ -175,7 +174,7 @@ func TestDifferentDigestsAreNeverAcknowledged(t *testing.T) {
 	tracker.addSkipped(7)
 	tracker.recordStored(0, 7, 1)
 	isAcked, err := tracker.recordStored(1, 7, 2)
-	if acked := tracker.takeReports().Acked; isAcked || err == nil || len(acked) > 0 {
+	if acked, _ := tracker.takeReports(); isAcked || err == nil || len(acked) > 0 {
 		t.Errorf("isAcked is %v, acked is %v and the error is %v; expected only an error", isAcked, acked, err)
 	}
 }
@@ -193,8 +192,7 @@ func TestResendWaitsForRepair(t *testing.T) {
 			elapsed  time.Duration
 			expected wire.IndexRanges
 		}{{delay - 1, nil}, {delay, wire.IndexRanges{{Count: 1}}}, {delay + 1, nil}} {
-			tracker.chooseResend(reachable, start.Add(step.elapsed))
-			if actual := tracker.takeReports().Resend; !slices.Equal(actual, step.expected) {
+			if actual := tracker.takeResend(reachable, start.Add(step.elapsed), func() bool { return true }); !slices.Equal(actual, step.expected) {
 				t.Errorf("repairable %v, after %v: resends are %v, expected %v", isRepairable, step.elapsed, actual, step.expected)
 			}
 		}
@@ -211,16 +209,18 @@ func TestTrackerIsBounded(t *testing.T) {
 	}
 }
 
-func TestSegmentThatViewersCanUseIsRequestedFirst(t *testing.T) {
+func TestOnlyLiveSegmentThatNoHallHasIsRequestedAtOnce(t *testing.T) {
 	var tracker ackTracker
 	now := time.Unix(1000, 0)
-	tracker.addForwarded(0, now, now)
-	tracker.addForwarded(1, now, now.Add(time.Second))
-	for hall, expected := range []wire.IndexRanges{nil, {{First: 1, Count: 1}}} {
-		tracker.recordMissing(hall, wire.Missing{Count: 2}, now)
-		tracker.chooseResend([hallCount]bool{true, true}, now)
-		if actual := tracker.takeReports().Resend; !slices.Equal(actual, expected) {
-			t.Errorf("after the answer of hall %d, resends are %v, expected %v", hall, actual, expected)
+	tracker.addForwarded(0, now, now.Add(time.Second))
+	tracker.addForwarded(1, now, now)
+	for step, test := range []struct {
+		hall     int
+		index    uint32
+		expected bool
+	}{{0, 0, false}, {1, 0, true}, {1, 0, false}, {0, 1, false}, {1, 1, false}} {
+		if needsPromptResend := tracker.recordMissing(test.hall, wire.Missing{First: test.index, Count: 1}, now); needsPromptResend != test.expected {
+			t.Errorf("step %d: needsPromptResend = %t, expected %t", step, needsPromptResend, test.expected)
 		}
 	}
 }

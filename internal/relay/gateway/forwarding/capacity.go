@@ -35,6 +35,4 @@ type Capacity interface {
 	Admit(Request) Decision
 	// PickFallbacks returns base URLs of other relays for one broadcaster to resume at, in the order to try them.
 	PickFallbacks() []string
-	// GetFreeRate returns the wire bytes per second of the link that no session has reserved.
-	GetFreeRate() float64
 }

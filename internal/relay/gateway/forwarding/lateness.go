@@ -15,16 +15,23 @@ const (
 	minSilence      = 150 * time.Millisecond
 	silenceInterval = 50 * time.Millisecond
 	// baselineDrift is how fast a connection's least delay may rise, as when the broadcaster's clock is set back.
-	baselineDrift = 0.001
+	baselineDrift = 0.01
 	// Fewer than minLateCount late broadcasters prove nothing about the link that they share.
 	minLateCount = 4
 	// TCP divides a full link unevenly. For stillLateTime after most were late, one in stillLateDivisor is enough.
 	stillLateTime    = 10 * time.Second
 	stillLateDivisor = 4
-	// A link queues once it delays queuedShare of the broadcasters that are usually punctual by minChunkDelay.
-	minChunkDelay    = 25 * time.Millisecond
-	queuedShare      = 1.0 / 3
-	usualShareWeight = 0.01
+	// For resendLimitTime after most broadcasters were late, and until none waits, resends add at most
+	// sharedResendShare to live media. They start at lateResendShare, since a shard's first one overdraws its budget.
+	resendLimitTime   = time.Minute
+	sharedResendShare = 0.06
+	lateResendShare   = 0.02
+	// At sharedResendShare, a cut of over 5 s would outlast the broadcasters' buffers. From stillLateTime on, the share
+	// therefore grows by resendShareGrowth a second, and returns to that whenever most chunks wait for minQueueDelay.
+	// maxResendShare fits beside live media on a link that is 80% used.
+	resendShareGrowth = 0.01
+	maxResendShare    = 0.15
+	minQueueDelay     = 25 * time.Millisecond
 )
 
 // delayMeter measures by how much one connection's live chunks take longer than they have at best.
@@ -48,9 +55,8 @@ func (m *delayMeter) addChunk(now, sentAt time.Time) {
 // inputState says when most of a gateway's broadcasters were last late, and when they were last silent.
 type inputState struct {
 	lateAt, silentAt, judgedAt atomic.Pointer[time.Time]
-	resentAt                   atomic.Pointer[time.Time] // of the latest request for a segment
-	usualDelayedShare          float64                   // see judgeQueue; owned by JudgeInput
-	isQueueing                 atomic.Bool               // most chunks wait for a link
+	deferredAt                 atomic.Pointer[time.Time] // of the latest resend that waited under getResendShare
+	queuedAt                   atomic.Pointer[time.Time] // when most chunks last waited in a queue
 	mostLateAt                 time.Time                 // owned by JudgeInput
 	isLimited                  bool                      // see Shard.limitCatchUp; owned by JudgeInput
 }
@@ -99,7 +105,9 @@ func (g *Gateway) JudgeInput(now time.Time) (isLate bool) {
 	if now.Sub(g.input.mostLateAt) < stillLateTime && lateCount >= max(count/stillLateDivisor, minLateCount) {
 		g.input.lateAt.Store(&now)
 	}
-	g.input.isQueueing.Store(isMajority(count, lateCount) || g.judgeQueue(now))
+	if isMajority(g.countInputs(func(r *receiver) bool { return r.delay.delay > minQueueDelay })) {
+		g.input.queuedAt.Store(&now)
+	}
 	isShared := g.options.Upstream != nil && g.options.Upstream.IsSiteIngestLate()
 	if isShared || g.input.isLimited {
 		for _, shard := range g.listShards() {
@@ -110,17 +118,28 @@ func (g *Gateway) JudgeInput(now time.Time) (isLate bool) {
 	return isRecent(now, g.input.lateAt.Load(), timing.SteadyTime)
 }
 
-// judgeQueue reports whether the broadcasters' chunks wait for a link that they share. Their own uplinks delay some
-// chunks too, so it learns that share while nothing is resent. A single broadcaster may wait for its own resend.
-func (g *Gateway) judgeQueue(now time.Time) (isQueueing bool) {
-	count, delayedCount := g.countInputs(func(r *receiver) bool {
-		return r.delay.delay > minChunkDelay || r.getOverdueTime(now) > minSilence
-	})
-	excess := float64(delayedCount)/float64(max(count, 1)) - g.input.usualDelayedShare
-	if !isRecent(now, g.input.resentAt.Load(), timing.SteadyTime) {
-		g.input.usualDelayedShare += usualShareWeight * excess
+// getResendShare returns the limit on resends as a share of live media, or zero if there is none.
+func (g *Gateway) getResendShare(now time.Time) float64 {
+	switch lateAt := g.input.lateAt.Load(); {
+	case isRecent(now, lateAt, timing.SteadyTime):
+		return lateResendShare
+	case isRecent(now, lateAt, resendLimitTime), isRecent(now, g.input.deferredAt.Load(), timing.SteadyTime):
+		clearTime := now.Sub(*lateAt) - stillLateTime
+		if queuedAt := g.input.queuedAt.Load(); queuedAt != nil {
+			clearTime = min(clearTime, now.Sub(*queuedAt))
+		}
+		return min(sharedResendShare+resendShareGrowth*max(clearTime, 0).Seconds(), maxResendShare)
 	}
-	return delayedCount > 1 && excess > queuedShare*(1-g.input.usualDelayedShare)
+	return 0
+}
+
+// raiseForFewStreams lets a shard resend one whole stream once share has reached its maximum. With only a few of them,
+// a share of their rate would not clear a backlog before it expires.
+func raiseForFewStreams(share float64, sessionCount int) float64 {
+	if share < maxResendShare {
+		return share
+	}
+	return max(share, 1/float64(max(sessionCount, 1)))
 }
 
 func (g *Gateway) isIngestLate(now time.Time) bool {

@@ -103,9 +103,6 @@ func (r *receiver) handlePendingLocked(frame wire.Frame, now time.Time) error {
 		s.wake()
 	}
 	for index := range pending.Abandoned.All {
-		if abandoned := s.tracker.findSegment(index); abandoned != nil && abandoned.resend != resendNone {
-			s.isResendPaid = abandoned.resendOffset == 0
-		}
 		s.tracker.removeSegment(index)
 	}
 	return nil

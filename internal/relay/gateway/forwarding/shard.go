@@ -3,12 +3,14 @@ package forwarding
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -33,7 +35,6 @@ type Link interface {
 	GetStaleness() time.Duration
 	GetPeerStaleness() time.Duration
 	GetQueueDelay() time.Duration
-	GetSendDelay() time.Duration
 	GetPeerStatus() uint64
 }
 
@@ -50,17 +51,16 @@ func isReachable(conn Link) bool {
 type Shard struct {
 	Index int
 
-	gateway   *Gateway
-	createdAt time.Time
-	fullAt    atomic.Pointer[time.Time]
+	gateway      *Gateway
+	createdAt    time.Time
+	resendBudget *budget.Limiter // wire bytes to one hall
+	fullAt       atomic.Pointer[time.Time]
 
 	// Owned by Tick.
-	random         *rand.Rand
-	filter         pathFilter
-	path           pathState
-	usedAt         time.Time
-	resends        resendBudget
-	resendPosition int // in sessions, of the latest turn
+	random *rand.Rand
+	filter pathFilter
+	path   pathState
+	usedAt time.Time
 
 	mutex        sync.RWMutex // taken after Gateway.mutex and before Session.mutex
 	links        [hallCount]Link
@@ -74,7 +74,7 @@ type Shard struct {
 func newShard(g *Gateway, index int, now time.Time, seed uint64) *Shard {
 	return &Shard{
 		Index: index, gateway: g, createdAt: now, usedAt: now, random: rand.New(rand.NewPCG(seed, 0)),
-		resends: resendBudget{share: maxResendSpareRatio / 2},
+		resendBudget: budget.NewLimiter(computeResendRate(0, 0, 0, g.options.EgressRate)),
 	}
 }
 
@@ -101,13 +101,14 @@ func (s *Shard) Tick(now time.Time) (isRemoved bool) {
 		return false
 	}
 	options := &s.gateway.options
-	path, spareRatio, areLinksQueueing := pathLost, maxSpareRatio, true
+	path, resendRate, spareRatio := pathLost, math.Inf(1), maxSpareRatio
 	for hall, conn := range links {
 		if conn != nil && conn.IsHealthy() {
 			spareRate := float64(conn.GetPeerStatus())
 			spareRatio = min(spareRatio, spareRate/max(ingressRates[hall]-spareRate, 1))
 			path = min(path, classifyPath(getLag(conn), spareRate, ingressRates[hall]))
-			areLinksQueueing = areLinksQueueing && conn.GetSendDelay() > minQueueDelay
+			resendRate = min(resendRate, computeResendRate(cost/float64(hallCount), spareRate, ingressRates[hall],
+				options.EgressRate/float64(s.gateway.environment.Directory.GetView().ShardCount)))
 		}
 	}
 	if !isRecent(now, s.gateway.input.lateAt.Load(), timing.SteadyTime) {
@@ -115,13 +116,12 @@ func (s *Shard) Tick(now time.Time) (isRemoved bool) {
 		s.spareRatio = min(spareRatio, s.spareRatio+spareRatioRise)
 		s.mutex.Unlock()
 	}
-	s.resends.refill(now, resendConditions{
-		liveRate:   cost,
-		maxRate:    options.Capacity.GetFreeRate() / float64(len(s.gateway.listShards())),
-		spareRatio: spareRatio,
-		isQueueing: areLinksQueueing || s.gateway.input.isQueueing.Load(),
-	})
-	s.requestResends(now)
+	if share := s.gateway.getResendShare(now); share > 0 && cost > 0 {
+		resendRate = min(resendRate, raiseForFewStreams(share, sessionCount)*cost/float64(hallCount))
+	}
+	if path != pathLost {
+		s.resendBudget.SetRate(resendRate)
+	}
 	if path = s.filter.apply(path, now); isUsed && path != s.path {
 		options.Logger.Info("path to the halls changed", "shard", s.Index, "state", path)
 	}
@@ -251,4 +251,20 @@ func dispatch[T any](s *Shard, now time.Time, hall int, frame wire.Frame, parse 
 		handle(session, now, hall, message)
 	}
 	return nil
+}
+
+// reserveResend takes wireSize bytes from the budget for resends, unless that is exhausted or the relay's link is busy.
+func (s *Shard) reserveResend(now time.Time, wireSize int) bool {
+	if allowance, _ := s.gateway.options.Limiter.GetAllowance(now); allowance <= 0 {
+		return false
+	}
+	// Sessions ask about three times a second, so the budget may run that far ahead.
+	if _, delay := s.resendBudget.GetAllowance(now); delay > wire.IngestStatusInterval {
+		if s.gateway.getResendShare(now) > 0 {
+			s.gateway.input.deferredAt.Store(&now)
+		}
+		return false
+	}
+	s.resendBudget.Charge(now, wireSize)
+	return true
 }
