@@ -78,3 +78,26 @@ At the highest share, a shard may now resend one whole stream.
 
 The aim was a tenth in any second. A single failover is not paced, and fills a link that is 90% used before any relay can see a queue: a paused
 central relay's broadcasters repeated 22% of the ingress for one second. The seeds therefore exempt a queue's first second, and judge a tenth over 3 s.
+
+## A simpler trim, not adopted
+
+The trial replaced the drain meter, the leads and the straggler rule by one trim: after a shared cut, or 3 s of lateness, subscriptions with fewer than
+8 viewers drop their backlog, up to two segments. Each cell is one run with real processes on 8 cores, and counts misses above the allowance.
+The first two columns repeat the 1 s cut of each scenario.
+
+| Variant | `site-blip`, 3 cuts | `site-uplink`, 4 cuts | `site-uplink`, seed 300 |
+| --- | --- | --- | --- |
+| `ea55010` | | | 86 |
+| Each stream skips to its newest segment at its turn | 50, in one cut | 265 | 73 |
+| The trim, without pacing | 5,400 | | |
+| The same, without the straggler rule | | 5,651 | |
+| The trim, paced at the streams' rate | 3 | 635 | |
+| The same, without the straggler rule | | 99 | |
+| Broadcasters skip nothing for 2.5 s after a cut, and unsteady subscribers no longer cause a trim | 0 | 28 | 956, and 4 sessions |
+| The gateway and the trim avoid a third loss | | 6 | 1,381, and 7 sessions |
+
+- Dropping the backlog does not replace pacing. Without it the shared queue dropped 35,393 packets, against 2,879.
+- The straggler rule causes third losses. It moves streams 1.8 s after the cut begins, and their new subscriptions do not know the earlier losses.
+- `limitCursor` can discard a cursor when two parents are late by chance. That is the suspected cause of the misses in `starved`.
+- The whole scenario became worse. In the run with 956 misses, a second wave of subscriptions and late links began 6 s after the cut had ended.
+  Failback is the suspect; it was not traced.
