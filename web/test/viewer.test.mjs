@@ -135,8 +135,8 @@ test("a resume continues after the last complete part, or after a gap", async (t
     [
       ["1", null, null, null],
       ["1", "4", "2", "101"],
-      ["1", "5", "0", null],
-      ["1", "6", "0", null],
+      ["1", "5", null, null],
+      ["1", "6", null, null],
     ],
   );
 });
@@ -156,7 +156,7 @@ test("another rendition is requested from the next keyframe", async (t) => {
     [parts, listParameters(requests[1], "rendition", "after", "part")],
     [
       [0, 1],
-      ["low", "5", "0"],
+      ["low", "5", null],
     ],
   );
 });
