@@ -14,7 +14,7 @@ import (
 )
 
 // It measures time, so it does not run in parallel with other tests.
-func TestBrowsersPlayOnThroughTranscoderFaults(t *testing.T) {
+func TestRealTimeTranscoderFaults(t *testing.T) {
 	const stream = "faults"
 	script := writeTranscoderScript(t)
 	c := startCluster(t, 1, withTranscoder(script.path, 1000))

@@ -46,7 +46,9 @@ func TestNativePlayerWaitsForAnEncoderThatRestarts(t *testing.T) {
 	browser := openPage(t, c.edgeURLs[0]+"/watch/"+stream)
 	waitForStatus(t, browser, "Nobody is broadcasting")
 	encoder := startProcess(t, newCamera(t, lowLatency+"-f flv", c.formatRTMPURL(t, stream)))
-	browser.waitForPlayback(t, 1)
+	browser.waitForPlayback(t, 3)
+	const bufferedScript = "((ranges) => ranges.end(0) - ranges.start(0))(document.querySelector('video').buffered)"
+	bufferedCount := max(int(evaluateScript[float64](t, browser, bufferedScript)*cameraFPS), 3*cameraFPS)
 	encoder.kill()
 	waitForStatus(t, browser, "Host reconnecting")
 
@@ -56,8 +58,8 @@ func TestNativePlayerWaitsForAnEncoderThatRestarts(t *testing.T) {
 	waitUntil(t, "the browser has shown both encoders", func() bool { return slices.Equal(browser.getMeasurement(t).Heights, []int{180, 360}) })
 	epochs := c.readEndedStream(t, stream)
 	checkStored(t, inputCase{renditions: []string{"360p"}}, epochs[1:], []string{path})
-	if pictures, _ := decodeStored(t, epochs[:1], 0); len(pictures) < 3*cameraFPS {
-		t.Errorf("the first encoder left %d pictures, expected at least those that had been buffered", len(pictures))
+	if pictures, _ := decodeStored(t, epochs[:1], 0); len(pictures) < bufferedCount {
+		t.Errorf("the first encoder left %d pictures, expected the %d that had been buffered", len(pictures), bufferedCount)
 	}
 }
 
