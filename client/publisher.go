@@ -159,6 +159,14 @@ func (p *Publisher) Epoch() uint32 {
 	return sequence.Epoch()
 }
 
+// GetFirstNumber returns the HLS media sequence number with which the first fMP4 segment continues the playlists of the
+// broadcast that this one has replaced, or 0 if any number will do. Call it before the first Write.
+func (p *Publisher) GetFirstNumber() uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.machine.GetFirstNumber()
+}
+
 // Done returns a channel that is closed when the publisher has stopped. No event follows.
 func (p *Publisher) Done() <-chan struct{} { return p.done }
 

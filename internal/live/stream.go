@@ -62,6 +62,14 @@ func (s *Stream) GetProgress() Progress {
 	return s.progress
 }
 
+// GetNewestEntry returns the latest segment of rendition, which may be incomplete and of any age, or nil.
+func (s *Stream) GetNewestEntry(rendition uint8) *Entry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	window := s.renditions[rendition].window
+	return window.Find(window.GetNewest())
+}
+
 // GetRemoteAudience returns the viewers that depend on the stream at the relays that subscribe here, at least 1
 // for each.
 // It takes no mutex.

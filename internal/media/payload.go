@@ -42,8 +42,17 @@ type Numbers struct {
 	Discontinuity uint64
 }
 
-// ComputeFirstSequenceNumber returns Numbers.Sequence for an input that connects at now. It counts
-// seconds, as an earlier input's segments and a playlist's filler about do, so that a playlist can continue with it.
+// GetListedNumber returns the segment's media sequence number in a live playlist.
+func (p *Payload) GetListedNumber() uint64 { return p.Numbers.Sequence + uint64(p.Pause/time.Second) }
+
+// ComputeNextSequenceNumber returns Numbers.Sequence for an input that replaces the one whose last segment is p, age
+// after the end of that segment's capture. It leaves a number for each second of filler that a playlist may have by then.
+func (p *Payload) ComputeNextSequenceNumber(age time.Duration) uint64 {
+	return p.GetListedNumber() + uint64(max(age/time.Second, 1))
+}
+
+// ComputeFirstSequenceNumber returns Numbers.Sequence for an input that connects at now, if no earlier input is known.
+// It counts seconds, as the segments of such an input about do.
 func ComputeFirstSequenceNumber(now time.Time) uint64 {
 	origin := time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC) // keeps numbers below 2^31 until 2093
 	return uint64(max(now.Sub(origin), 0) / time.Second)

@@ -10,8 +10,8 @@ const (
 	MaxBitrate      = 32_000_000 // bit/s of one rendition
 )
 
-// Payload formats. The pipeline carries every format alike; only players and
-// the HLS and replay adapters look inside a payload.
+// Payload formats. The pipeline carries every format alike; only players,
+// the HLS and replay adapters, and an origin that reads the HLS number look inside a payload.
 const (
 	FormatSynthetic = "synthetic"
 	FormatFMP4      = "fmp4"

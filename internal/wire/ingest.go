@@ -85,6 +85,9 @@ type IngestSession struct {
 	Epoch     uint32   `json:"epoch"`
 	Ticket    string   `json:"ticket"`    // resume ticket
 	Fallbacks []string `json:"fallbacks"` // base URLs, in the order to try them
+	// FirstNumber is the HLS media sequence number with which this epoch would continue the playlists of the one that it
+	// has replaced. It is 0 if none is known, and is of use only before the epoch's first chunk.
+	FirstNumber uint64 `json:"first_number,omitempty"`
 }
 
 // AppendFrame implements Message.

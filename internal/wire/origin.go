@@ -95,6 +95,8 @@ type OpenResult struct {
 	// RetryAfter is set with OpenFull. The origin keeps the position in its queue for a retry that is up to a third later.
 	RetryAfter time.Duration
 	Limit      Limit // set with OpenFull
+	// FirstNumber may be set with OpenAccepted; see IngestSession.
+	FirstNumber uint64
 }
 
 // AppendFrame implements Message.
@@ -105,16 +107,23 @@ func (m OpenResult) AppendFrame(buffer []byte) []byte {
 	e.PutString(m.Message)
 	e.PutDuration(m.RetryAfter)
 	e.PutUint(uint64(m.Limit))
+	if m.FirstNumber != 0 {
+		e.PutUint(m.FirstNumber)
+	}
 	return e.EndFrame()
 }
 
 // ParseOpenResult decodes an OpenResult.
 func ParseOpenResult(frame Frame) (OpenResult, error) {
 	d := NewDecoder(frame)
-	return OpenResult{
+	m := OpenResult{
 		ID: d.GetUint(), Outcome: OpenOutcome(d.GetBoundedUint(uint64(OpenTerminated))), Message: d.GetString(),
 		RetryAfter: d.GetDuration(), Limit: Limit(d.GetBoundedUint(uint64(LimitAudience))),
-	}, d.Err()
+	}
+	if len(d.GetRest()) > 0 {
+		m.FirstNumber = d.GetUint()
+	}
+	return m, d.Err()
 }
 
 // ChunkPrefix precedes an encoded chunk (Encoder.PutChunk) in a TypeChunk frame,

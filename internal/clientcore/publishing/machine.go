@@ -85,6 +85,14 @@ func NewMachine(config Config, driver Driver, observer Observer) *Machine {
 // GetEpoch returns the granted epoch, or 0.
 func (m *Machine) GetEpoch() uint32 { return m.epoch }
 
+// GetFirstNumber returns wire.IngestSession.FirstNumber of the latest accepted connection, or 0.
+func (m *Machine) GetFirstNumber() uint64 {
+	if m.current == nil {
+		return 0
+	}
+	return m.current.session.FirstNumber
+}
+
 // GetRelay returns the base URL of the latest accepted connection, or "".
 func (m *Machine) GetRelay() string {
 	if m.current == nil {

@@ -71,6 +71,9 @@ func (s *Show) newEpoch(renditions []segment.Rendition, terms wire.LadderTerms, 
 // GetEpoch returns the epoch of the next chunk, or 0.
 func (s *Show) GetEpoch() uint32 { return s.current.GetEpoch() }
 
+// GetFirstNumber is Machine.GetFirstNumber for the epoch of the next chunk.
+func (s *Show) GetFirstNumber() uint64 { return s.current.GetFirstNumber() }
+
 // GetRenditions returns those that the next chunk is sent in: all that Write takes, or the lowest.
 func (s *Show) GetRenditions() []segment.Rendition { return s.current.getRenditions() }
 

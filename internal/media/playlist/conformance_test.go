@@ -125,8 +125,9 @@ func TestOpaqueSegmentHasOneNumberAtEveryRelay(t *testing.T) {
 			}
 		}
 		t.Repeat(map[string]func(*rapid.T){
-			"send":  func(t *rapid.T) { b.send(rapid.IntRange(1, 5).Draw(t, "count"), time.Second, true) },
-			"pause": func(t *rapid.T) { b.wait(drawMilliseconds(t, 0, 12_000)) },
+			"send":                func(t *rapid.T) { b.send(rapid.IntRange(1, 5).Draw(t, "count"), time.Second, true) },
+			"send short segments": func(t *rapid.T) { b.send(3, drawMilliseconds(t, 500, 999), true) },
+			"pause":               func(t *rapid.T) { b.wait(drawMilliseconds(t, 0, 12_000)) },
 			"lose": func(*rapid.T) {
 				b.wait(time.Second)
 				b.capture(b.now, time.Second, true)

@@ -10,6 +10,7 @@ import (
 	reference "github.com/bluenviron/gohlslib/v2/pkg/playlist"
 	"pgregory.net/rapid"
 
+	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
@@ -158,6 +159,48 @@ func TestRelayWithoutHistoryAgreesAfterReconnect(t *testing.T) {
 		if b.send(12, time.Second, true); render(b.windows[0]) != render(b.windows[1]) {
 			t.Fatalf("after %v away, the playlists are\n%s\nand\n%s", absence, render(b.windows[0]), render(b.windows[1]))
 		}
+	}
+}
+
+// Segments that do not last a second take the numbers away from the clock.
+func TestInputThatContinuesTheNumbersKeepsEveryWindowOnThem(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		b := newBroadcast()
+		for range 3 {
+			b.send(rapid.IntRange(1, 60).Draw(t, "count"), drawMilliseconds(t, 500, 1400), true)
+			last, age := media.Payload{Numbers: media.Numbers{Sequence: b.number - 1}}, drawMilliseconds(t, 0, 29_000)
+			b.wait(age)
+			b.connect(b.now)
+			b.number = last.ComputeNextSequenceNumber(age)
+			b.wait(drawMilliseconds(t, 0, 1000))
+		}
+		if b.send(3, time.Second, true); b.windows[0].HasDiverged() || b.windows[0].getLast().IsFiller() {
+			t.Fatalf("expected the source's numbers, up to %d, in\n%s", b.number-1, render(b.windows[0]))
+		}
+	})
+}
+
+func TestWindowReportsNumbersThatAreNotTheSources(t *testing.T) {
+	for step, expected := range map[time.Duration]bool{-time.Minute: true, -time.Second: true, 0: false, 6 * time.Second: false, 7 * time.Second: true} {
+		b := newBroadcast()
+		b.send(5, time.Second, true)
+		b.connect(b.now + step)
+		if b.send(3, time.Second, true); b.windows[0].HasDiverged() != expected {
+			t.Errorf("after a step of %v, HasDiverged is not %t with\n%s", step, expected, render(b.windows[0]))
+		}
+	}
+}
+
+func TestNewTimelineIsListedFromAKeyframe(t *testing.T) {
+	b := newBroadcast()
+	b.send(5, time.Second, true)
+	b.connect(b.now)
+	dependent := b.capture(b.now, time.Second, false)
+	dependent.Independent = false
+	b.windows[0].Insert(dependent)
+	b.send(2, time.Second, true)
+	if text := render(b.windows[0]); strings.Contains(text, "8589934592.m4s") || b.windows[0].HasDiverged() {
+		t.Errorf("expected filler for the first segment of the new timeline in\n%s", text)
 	}
 }
 

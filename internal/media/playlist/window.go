@@ -35,8 +35,9 @@ const (
 	slideInterval = 1600 * time.Millisecond
 	// shortBridgeDuration is that of filler which only takes up a number. hls.js skips a segment of under 250 ms.
 	shortBridgeDuration = 300 * time.Millisecond
-	// maxBridgeCount bounds the filler that is listed at once to regain the stream's own numbers.
-	maxBridgeCount = 6
+	// These bound the filler that is listed at once to keep the source's numbers: before a new timeline, and in a hole.
+	maxBridgeCount     = 6
+	maxHoleFillerCount = MaxItemCount / 2
 	// pauseTimeout is how long after a silence the stream may take to state its pause.
 	pauseTimeout = 3 * time.Second
 	// maxBridgedGap is the longest step in decode time that filler covers. A longer one is a discontinuity.
@@ -50,8 +51,8 @@ const (
 // Window decides what a stream's playlists list. Its numbers rise by exactly one, it only appends and drops from the
 // front, and it keeps advancing with filler until it ends.
 //
-// Source numbers start at the second in which an encoder connects, and filler takes one number a second. A
-// window therefore normally returns to the source numbers after an interruption, and agrees with one that has no history.
+// A source leaves one number for each second of an interruption, which filler takes. A window therefore normally
+// keeps the source numbers, and agrees with every other window. See HasDiverged.
 // Its discontinuity numbers are the source's, so it covers a hole in one timeline with filler and never with a tag.
 type Window struct {
 	listed  []*Item
@@ -63,6 +64,7 @@ type Window struct {
 	changedAt    time.Duration
 	overlappedAt time.Duration // when a segment first started within the present filler, or 0
 	isEnded      bool
+	hasDiverged  bool
 }
 
 // GetItems returns the listed items, which later calls do not modify, and the incomplete segment after them or nil.
@@ -70,6 +72,10 @@ func (w *Window) GetItems() (items []*Item, open *Item) { return slices.Clip(w.l
 
 // IsEnded reports whether the playlist will never change again.
 func (w *Window) IsEnded() bool { return w.isEnded }
+
+// HasDiverged reports whether the window has listed a segment under another media sequence number than the source's,
+// since that would have jumped or fallen. Its numbers then mean nothing at another relay.
+func (w *Window) HasDiverged() bool { return w.hasDiverged }
 
 // Insert offers a complete segment. It ignores one that it has seen or passed.
 func (w *Window) Insert(added Item) {
@@ -111,8 +117,9 @@ func (i *Item) isBefore(next *Item) bool {
 
 // isFollowedBy reports whether next can be listed after i without filler. A pause of the source needs some.
 func (i *Item) isFollowedBy(next *Item) bool {
-	hasPaused := i.Name.Shift != next.Name.Shift || next.IsOpaque && next.Source.Media > i.Source.Media+1
-	return i.isBefore(next) && !hasPaused
+	hasPaused := i.Name.Shift != next.Name.Shift || next.IsOpaque && next.Source.Media != i.Source.Media+1
+	isDecodable := next.Independent || next.IsOpaque || next.Source.Discontinuity == i.Source.Discontinuity
+	return i.isBefore(next) && !hasPaused && isDecodable
 }
 
 func (w *Window) getLast() *Item {
@@ -264,9 +271,9 @@ func (i *Item) computeGapTo(next *Item) time.Duration {
 	return next.StartTime - i.StartTime - i.Duration
 }
 
-// countFreeNumbers returns the filler that would give next its source number, or 0 if that is too much or too late.
-func (w *Window) countFreeNumbers(next *Item) time.Duration {
-	if count := next.Source.Media - w.getLast().Listed.Media - 1; count <= maxBridgeCount { // a fall wraps around
+// countFreeNumbers returns the filler that would give next its source number, or 0 if that exceeds limit or is too late.
+func (w *Window) countFreeNumbers(next *Item, limit uint64) time.Duration {
+	if count := next.Source.Media - w.getLast().Listed.Media - 1; count <= limit { // a fall wraps around
 		return time.Duration(count)
 	}
 	return 0
@@ -274,7 +281,7 @@ func (w *Window) countFreeNumbers(next *Item) time.Duration {
 
 // bridgeTimelines lists short filler before a discontinuity: players have waited out the gap, and would stay behind by it.
 func (w *Window) bridgeTimelines(next *Item) {
-	last, count := w.getLast(), w.countFreeNumbers(next)
+	last, count := w.getLast(), w.countFreeNumbers(next, maxBridgeCount)
 	// A date may be less than a second before the end of the previous segment.
 	available := next.CaptureTime.Sub(last.CaptureTime) - last.Duration + time.Second/2
 	for range count {
@@ -289,7 +296,7 @@ func (w *Window) bridgeHole(next *Item) {
 		return
 	}
 	minCount := (gap + timing.MaxSegmentDuration - 1) / timing.MaxSegmentDuration
-	count := max(min(w.countFreeNumbers(next), gap/minLastDuration), minCount)
+	count := max(min(w.countFreeNumbers(next, maxHoleFillerCount), gap/minLastDuration), minCount)
 	for range count {
 		w.appendFiller(gap / count)
 	}
@@ -302,6 +309,7 @@ func (w *Window) appendSegment(added *Item, isDiscontinuous bool) {
 	w.listed, w.open = append(w.listed, numberItem(added, w.getLast(), isDiscontinuous)), nil
 	w.lastSequence, w.fillerAt = added.Name.Sequence, added.ArrivedAt+fillerTimeout
 	w.overlappedAt = 0
+	w.hasDiverged = w.hasDiverged || added.Listed.Media != added.Source.Media
 }
 
 // closeOpen turns an abandoned segment into filler that keeps its parts, and reports whether there was one.

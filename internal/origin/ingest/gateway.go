@@ -208,6 +208,8 @@ func (h *Hall) decideOpenLocked(opened *attachment) {
 	result := h.table.open(opened, h.options.Now())
 	if result.Outcome == wire.OpenSuperseded {
 		result.Outcome = h.classifyFence(opened)
+	} else if result.Outcome == wire.OpenAccepted {
+		result.FirstNumber = opened.findFirstNumber(h.options.Now())
 	}
 	h.sendOpenResult(opened.gateway, opened.id, result)
 	held := opened.held

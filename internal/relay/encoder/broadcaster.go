@@ -1,7 +1,6 @@
 package encoder
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -27,6 +26,7 @@ const (
 // epochPublisher is the part of client.Publisher that a broadcaster uses.
 type epochPublisher interface {
 	Epoch() uint32
+	GetFirstNumber() uint64
 	Write(client.Chunk) error
 	RestartTimeline(captureTime time.Time) error
 	PrepareLadder(context.Context, []client.Rendition) error
@@ -78,7 +78,10 @@ type broadcaster struct {
 	refusedLayout   *media.Layout // the latest that removeDerived has replaced
 
 	discontinuityNumber uint64 // media.Numbers.Discontinuity of current; 0 until the first epoch is open
-	splitCount          uint64 // segments that restartSegment has added to the packager's
+	// numberOffset is added to the packager's media.Numbers.Sequence, modulo 2^64. It continues the previous input's
+	// numbers, and counts the segments that restartSegment has added.
+	numberOffset uint64
+	firstNumber  uint64 // that the next segment must have, or 0
 }
 
 func getEndTime(chunk *media.Chunk) time.Duration { return chunk.StartTime + chunk.Duration }
@@ -280,7 +283,9 @@ func (b *broadcaster) awaitEpoch(wait time.Duration) (opened bool, err error) {
 func (b *broadcaster) activateEpoch(publisher epochPublisher) {
 	now, end := time.Now(), getEndTime(&b.backlog[len(b.backlog)-1])
 	b.current.publisher, b.needsAnchor = publisher, true
-	b.discontinuityNumber = cmp.Or(b.discontinuityNumber, uint64(publisher.Epoch()))
+	if b.discontinuityNumber == 0 {
+		b.discontinuityNumber, b.firstNumber = uint64(publisher.Epoch()), publisher.GetFirstNumber()
+	}
 	b.current.limiter = b.current.newLimiter()
 	if b.options.Recorded {
 		b.clock = captureClock{origin: now.Add(-end), earlySince: now}

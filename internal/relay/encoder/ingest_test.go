@@ -34,8 +34,10 @@ type fakeEpoch struct {
 	ended           bool
 	onEvent         func(client.PublisherEvent)
 	suspendErr      error
+	firstNumber     uint64
 }
 
+func (e *fakeEpoch) GetFirstNumber() uint64        { return e.firstNumber }
 func (e *fakeEpoch) Epoch() uint32                 { return 1 }
 func (e *fakeEpoch) Suspend(context.Context) error { return e.suspendErr }
 
@@ -83,11 +85,12 @@ func (e *fakeEpoch) Write(c client.Chunk) error {
 
 // testRun publishes the clip in simulated time.
 type testRun struct {
-	options    Options
-	openDelay  time.Duration
-	duration   time.Duration // 0 means runDuration
-	isFull     bool          // every epoch after the first is queued
-	suspendErr error
+	options     Options
+	openDelay   time.Duration
+	duration    time.Duration // 0 means runDuration
+	isFull      bool          // every epoch after the first is queued
+	suspendErr  error
+	firstNumber uint64 // that every epoch is told
 	// modify may change each sample, and returns when it arrives, counted from the start.
 	modify func(*media.Sample) (arrival time.Duration, err error)
 
@@ -136,6 +139,7 @@ func (r *testRun) publish(t *testing.T) (err error) {
 			r.epochs = append(r.epochs, &fakeEpoch{
 				renditions: options.Renditions, limiter: wire.NewBitrateLimiter(options.Renditions),
 				clock: wire.NewMediaClock(time.Now()), cutter: segment.NewCutter(broadcast), suspendErr: r.suspendErr, onEvent: options.OnEvent,
+				firstNumber: r.firstNumber,
 			})
 			return r.epochs[len(r.epochs)-1], broadcast.Validate()
 		})
@@ -201,6 +205,14 @@ func TestOutgrownDeclarationIsRaisedWithNothingLost(t *testing.T) {
 	run.requireContinuity(t, 3)
 	if first, last := run.epochs[0].renditions[0].Bitrate, run.epochs[2].renditions[0].Bitrate; first > 200_000 || last < 2_000_000 {
 		t.Errorf("the epochs declared from %d to %d bit/s", first, last)
+	}
+}
+
+func TestInputContinuesTheNumbersOfThePreviousOne(t *testing.T) {
+	run := testRun{options: Options{Bitrates: []uint64{200_000}}, modify: padVideo(5500*time.Millisecond, 2_000_000), firstNumber: 77}
+	run.requireContinuity(t, 3)
+	if payload, _ := media.ParsePayload(run.epochs[0].segments[0].Payload); payload.Numbers.Sequence != run.firstNumber {
+		t.Errorf("the first segment has number %d, expected %d", payload.Numbers.Sequence, run.firstNumber)
 	}
 }
 
@@ -311,6 +323,7 @@ type closeRecorder struct {
 	ended chan<- time.Time
 }
 
+func (closeRecorder) GetFirstNumber() uint64          { return 0 }
 func (closeRecorder) Epoch() uint32                   { return 1 }
 func (closeRecorder) Write(client.Chunk) error        { return nil }
 func (closeRecorder) RestartTimeline(time.Time) error { return nil }

@@ -39,7 +39,7 @@ func (b *broadcaster) restartSegment(chunks []media.Chunk) error {
 		if err != nil {
 			return err
 		}
-		payload.Numbers.Sequence -= b.splitCount // the packager's number
+		payload.Numbers.Sequence -= b.numberOffset // the packager's number
 		header := media.AppendPayloadHeader(nil, payload.Init, start.StartTime, payload.Numbers)
 		parts[index] = append(header, fragments...)
 	}
@@ -50,7 +50,7 @@ func (b *broadcaster) restartSegment(chunks []media.Chunk) error {
 	remainder[len(remainder)-1].Last = true
 	b.backlog = slices.Delete(b.backlog, 0, b.sentCount)
 	b.sentCount = 0
-	b.splitCount++
+	b.numberOffset++
 	return nil
 }
 
@@ -60,7 +60,10 @@ func (b *broadcaster) numberSegment(first *media.Chunk) error {
 	if err != nil {
 		return err
 	}
-	numbers := media.Numbers{Sequence: payload.Numbers.Sequence + b.splitCount, Discontinuity: b.discontinuityNumber}
+	if b.firstNumber != 0 {
+		b.numberOffset, b.firstNumber = b.firstNumber-payload.Numbers.Sequence, 0
+	}
+	numbers := media.Numbers{Sequence: payload.Numbers.Sequence + b.numberOffset, Discontinuity: b.discontinuityNumber}
 	for _, part := range first.Parts {
 		if err := media.SetNumbers(part, numbers); err != nil {
 			return err

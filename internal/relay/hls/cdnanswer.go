@@ -55,6 +55,9 @@ func (s *Server) answerCDN(e *exchange, now instant) *response {
 	}
 	version = e.session.feed.current.Load() // has the inventory of a store that is new
 	e.waitsFor = version
+	if version.hasDiverged { // the CDN may pull its next playlist from any relay
+		return s.leaveDivergedFeed(e.session)
+	}
 	items, _ := version.listItems(rendition)
 	items = items[version.countLeadingGaps(rendition):]
 	if len(items) == 0 && version.isEnded {

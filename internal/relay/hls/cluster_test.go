@@ -62,10 +62,10 @@ type testCluster struct {
 	upgradedBefore time.Time
 	checker        *conformance.Checker
 
-	epoch, index uint32
-	number       uint64
-	start        time.Time
-	names        []string // of the renditions
+	show, epoch, index    uint32
+	number, discontinuity uint64
+	start                 time.Time
+	names                 []string // of the renditions
 }
 
 type testRelay struct {
@@ -92,7 +92,7 @@ func startCluster(t *testing.T, protocol string, nodeIDs ...string) *testCluster
 	keys, err := auth.LoadRoleKeys(directory, topology.RoleRelay)
 	requireNoError(t, err)
 	table, transport := live.NewOriginTable(), &http.Transport{}
-	c := &testCluster{t: t, keys: keys, relays: map[string]*testRelay{}, stream: table.Acquire("shop"), number: firstNumber, start: time.Now(), names: []string{"low", "high"}}
+	c := &testCluster{t: t, keys: keys, relays: map[string]*testRelay{}, stream: table.Acquire("shop"), number: firstNumber, discontinuity: 1, start: time.Now(), names: []string{"low", "high"}}
 	c.checker = conformance.NewChecker()
 	var tlsConfig *tls.Config
 	if protocol != "" {
@@ -196,7 +196,7 @@ func (c *testCluster) setBroadcast(bitrates ...uint64) {
 	for index, bitrate := range bitrates {
 		broadcast.Renditions = append(broadcast.Renditions, segment.Rendition{Name: c.names[index], Bitrate: bitrate})
 	}
-	c.stream.SetStatus(wire.Status{State: wire.StateLive, Broadcast: broadcast})
+	c.stream.SetStatus(wire.Status{State: wire.StateLive, Broadcast: broadcast, Show: c.show})
 }
 
 func buildFragments(number uint64, rendition int) string {
@@ -206,7 +206,7 @@ func buildFragments(number uint64, rendition int) string {
 func (c *testCluster) buildSet(isIndependent bool) (set segment.Set) {
 	startTime := time.Duration(c.number-firstNumber) * time.Second
 	for rendition := range c.stream.GetStatus().Broadcast.Renditions {
-		header := media.AppendPayloadHeader(nil, media.AppendInit(nil, nil), startTime, media.Numbers{Sequence: c.number, Discontinuity: 1})
+		header := media.AppendPayloadHeader(nil, media.AppendInit(nil, nil), startTime, media.Numbers{Sequence: c.number, Discontinuity: c.discontinuity})
 		set = append(set, segment.Segment{
 			Sequence: segment.NewSequence(c.epoch, c.index), Rendition: uint8(rendition), Independent: isIndependent,
 			CaptureTime: c.start.Add(startTime), Duration: time.Second, Payload: append(header, buildFragments(c.number, rendition)...),

@@ -31,6 +31,8 @@ type snapshot struct {
 	items   []*playlist.Item
 	open    *playlist.Item
 	isEnded bool
+	// hasDiverged is playlist.Window.HasDiverged.
+	hasDiverged bool
 	// inventories of items, by rendition.
 	inventories [segment.MaxRenditions]inventory
 	// shared has the responses that suit more than one request, such as the playlists by sharedKey.
@@ -120,6 +122,7 @@ func (f *feed) takeInventories() (inventories [segment.MaxRenditions]inventory) 
 func (f *feed) publishSnapshot() {
 	next := &snapshot{status: f.status, ladder: f.ladder, isEnded: f.window.IsEnded(), inventories: f.takeInventories()}
 	next.items, next.open = f.window.GetItems()
+	next.hasDiverged = f.window.HasDiverged()
 	f.current.Store(next)
 	f.changes.Fire()
 }
@@ -190,7 +193,7 @@ func describePrefix(prefix *segment.Prefix, format string) (item playlist.Item, 
 		return item, payload, err
 	}
 	item.Name.Shift, item.StartTime = payload.Pause, payload.StartTime+payload.Pause
-	item.Source.Media = payload.Numbers.Sequence + uint64(payload.Pause/time.Second)
+	item.Source.Media = payload.GetListedNumber()
 	item.Source.Discontinuity = payload.Numbers.Discontinuity
 	item.Parts = playlist.DivideIntoParts(prefix)
 	return item, payload, nil

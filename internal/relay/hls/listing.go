@@ -3,6 +3,7 @@ package hls
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
@@ -155,6 +156,9 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	s.getStore(current.feed, rendition, now)
 	version = current.feed.current.Load() // has the inventory of a store that is new
 	e.waitsFor = version
+	if version.hasDiverged && e.hasOtherPathway() {
+		return s.leaveDivergedFeed(current)
+	}
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	items, open := version.listItems(rendition)
@@ -216,6 +220,26 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 		return render()
 	}
 	return version.share(sharedKey{m.Style, min(m.Legs[0].Ceiling, m.Variant), len(m.Items), m.Items[0], m.Open}, render)
+}
+
+// hasOtherPathway reports whether the player may take its position in e's playlist to another relay or to the CDN.
+func (e *exchange) hasOtherPathway() bool {
+	return e.session.claim.isOverflow || strings.Contains(e.holders, holderSeparator)
+}
+
+// leaveDivergedFeed removes a session whose player must not see its feed's numbers. The session's next request, at any
+// relay, gets a feed with the source's numbers.
+func (s *Server) leaveDivergedFeed(current *session) *response {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !current.isRemoved.Load() {
+		current.goneAt.Store(int64(s.getInstant()))
+		s.removeSession(current)
+	}
+	if current.hasListed.Load() {
+		return goneResponse
+	}
+	return newUnavailableResponse("this relay is restarting the stream's playlist")
 }
 
 // isNewcomer reports whether e asks for its player's first playlist. A player that can fail over may have begun at

@@ -187,10 +187,11 @@ func (s *Server) describeClosing(current *session) diagnosis.Closing {
 	return closing
 }
 
-// acquireFeed returns the feed of stream. A playlist that has ended never changes, so a later broadcast gets a new feed.
+// acquireFeed returns the feed of stream. It replaces one that has ended, since such a playlist never changes, and one
+// whose numbers differ from other relays'.
 func (s *Server) acquireFeed(stream string, now instant) *feed {
 	f := s.feedsByStream[stream]
-	if f == nil || f.current.Load().isEnded {
+	if f == nil || f.current.Load().isEnded || f.current.Load().hasDiverged {
 		f = s.openFeed(strings.Clone(stream), now)
 		s.feedsByStream[f.stream] = f
 	}

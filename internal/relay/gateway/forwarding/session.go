@@ -75,6 +75,7 @@ type Session struct {
 	handoffReason   wire.HandoffReason // of the latest
 	hasUpgradeOffer bool               // not yet sent
 	cues            cueOutbox
+	firstNumber     uint64 // the highest wire.OpenResult.FirstNumber
 
 	audience        int           // as a hall last reported it
 	liveIndex       uint32        // of the latest segment that was not skipped as backlog
@@ -107,6 +108,7 @@ func (s *Session) openLocked(hall int, conn Link) {
 func (s *Session) handleOpenResultLocked(_ time.Time, hall int, result wire.OpenResult) {
 	state := &s.halls[hall]
 	state.isAccepted = result.Outcome == wire.OpenAccepted
+	s.firstNumber = max(s.firstNumber, result.FirstNumber)
 	switch result.Outcome {
 	case wire.OpenFull:
 		state.refusal = &result

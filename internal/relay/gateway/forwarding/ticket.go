@@ -41,10 +41,14 @@ func IsResumeTicket(keys *auth.Keys, encoded, stream string, now time.Time) bool
 }
 
 func (g *Gateway) makeSessionRecord(s *Session, now time.Time) wire.IngestSession {
+	s.mutex.Lock()
+	firstNumber := s.firstNumber
+	s.mutex.Unlock()
 	return wire.IngestSession{
-		Epoch:     s.broadcast.Epoch,
-		Ticket:    s.signResumeTicket(g.options.Keys, now),
-		Fallbacks: append([]string{}, g.options.Capacity.PickFallbacks()...),
+		Epoch:       s.broadcast.Epoch,
+		Ticket:      s.signResumeTicket(g.options.Keys, now),
+		Fallbacks:   append([]string{}, g.options.Capacity.PickFallbacks()...),
+		FirstNumber: firstNumber,
 	}
 }
 

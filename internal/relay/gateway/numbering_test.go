@@ -1,0 +1,28 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/media"
+)
+
+func TestTakeoverIsToldTheNumberThatContinuesThePlaylists(t *testing.T) {
+	const lastNumber = 500
+	c := startCluster(t, testLinkRate)
+	first, second := c.newBroadcaster("shop"), c.newBroadcaster("shop")
+	requireNoError(t, first.open())
+	if number := first.GetFirstNumber(); number != 0 {
+		t.Errorf("the first broadcast is told %d, expected 0", number)
+	}
+	payload := media.AppendPayloadHeader(nil, media.AppendInit(nil, nil), 0, media.Numbers{Sequence: lastNumber})
+	writtenAt := time.Now()
+	requireNoError(t, first.Write(client.Chunk{Duration: time.Second, Keyframe: true, Parts: [][]byte{payload, payload}}))
+	waitUntil(t, "the segment is acknowledged", func() bool { return first.countAcks() == 1 })
+	requireNoError(t, second.open())
+	highest := lastNumber + 1 + uint64(time.Since(writtenAt)/time.Second)
+	if number := second.GetFirstNumber(); number <= lastNumber || number > highest {
+		t.Errorf("the takeover is told %d, expected %d to %d", number, lastNumber+1, highest)
+	}
+}
