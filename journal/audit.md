@@ -235,7 +235,7 @@ A reader who wrote none of it reviewed the changes from ea55010 to 1923918. **Th
 | | Finding | Found by | State at 1923918 |
 | --- | --- | --- | --- |
 | 25 | After an upgrade to a rendition that had not arrived, a playlist went back from segments 100–106 to 100–103. A regression of 08936bc | Reading, then a test that passes on ea55010 | Fixed in e55fc3f, with that test |
-| 26 | The new rendition's leading gaps can also remove listed segments from the start of a basic player's playlist | Reading | **Open**; not reproduced |
+| 26 | The new rendition's leading gaps can also remove listed segments from the start of a basic player's playlist | Reading, then a test. A change of ladder did the same at both ends, also at a CDN | Fixed: each item is judged in the rendition in which it is listed |
 | 27 | While a link queues or the gateway has no free rate, resends settle below 2% of the live rate. A single broadcaster then resends about one segment a minute, as in 23 | Reading | **Open**; not reproduced |
 | 28 | A new client that resumes between two segments sends no `part`. A relay of 5e76e0c that is short of CPU then gives it whole segments | Reading | Costs only delay, during an upgrade |
 

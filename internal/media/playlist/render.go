@@ -81,6 +81,14 @@ type Style struct {
 	Reload  Reload
 }
 
+// FindRendition returns the rendition in which a playlist with legs, which is not empty, lists i.
+func (s Style) FindRendition(i *Item, legs []Leg) int {
+	for len(legs) > 1 && legs[1].FirstNumber <= i.Listed.Media {
+		legs = legs[1:]
+	}
+	return s.Anchor.FindRendition(i.Ladder, min(s.Variant, legs[0].Ceiling))
+}
+
 // Media is one version of a media playlist. A segment's directory is the index of its rendition in its own epoch.
 type Media struct {
 	Style
@@ -177,7 +185,7 @@ func (r *renderer) appendItemTags(i *Item) {
 	for len(r.Legs) > 1 && r.Legs[1].FirstNumber <= i.Listed.Media {
 		r.Legs, isInitMoved = r.Legs[1:], r.Quirk == QuirkReloadsInit
 	}
-	previous, rendition := r.previous, r.Anchor.FindRendition(i.Ladder, min(r.Variant, r.Legs[0].Ceiling))
+	previous, rendition := r.previous, r.FindRendition(i, r.Legs)
 	isDiscontinuous := previous != nil && i.discontinuityCount > 0
 	if isDiscontinuous {
 		r.appendText(strings.Repeat("#EXT-X-DISCONTINUITY\n", int(i.discontinuityCount)))

@@ -33,6 +33,14 @@ func (r *Route) LimitGrowth(items []*Item) []*Item {
 	return items
 }
 
+// Preview returns what Commit would for items, which may be empty, and does not change r.
+func (r *Route) Preview(items []*Item, next Destination) []Leg {
+	if copied := *r; len(items) > 0 {
+		return copied.Commit(items, nil, next)
+	}
+	return nil
+}
+
 // Commit returns the legs of a playlist that is about to be sent, which later calls do not modify. The rendition changes only at
 // a keyframe. Nothing changes at filler, which only a relay that has the preceding segment can serve. items is not empty; open may be nil.
 func (r *Route) Commit(items []*Item, open *Item, next Destination) []Leg {

@@ -58,8 +58,17 @@ func (s *Server) answerCDN(e *exchange, now instant) *response {
 	if version.hasDiverged { // the CDN may pull its next playlist from any relay
 		return s.leaveDivergedFeed(e.session)
 	}
-	items, _ := version.listItems(rendition)
-	items = items[version.countLeadingGaps(rendition):]
+	style := playlist.Style{
+		Variant: e.variantIndex, Anchor: e.getCDNAnchor(), Quirk: e.quirk, Reload: playlist.ReloadPolling,
+	}
+	legs := []playlist.Leg{{Destination: playlist.Destination{Ceiling: style.Variant}}}
+	items, _, gapCount := version.listItems(rendition, func(i *playlist.Item) int {
+		if e.kind == resourceListing {
+			return rendition
+		}
+		return style.FindRendition(i, legs)
+	})
+	items = items[gapCount:]
 	if len(items) == 0 && version.isEnded {
 		return showEndedResponse
 	} else if len(items) < playlist.StartCount && !version.isEnded {
@@ -69,11 +78,7 @@ func (s *Server) answerCDN(e *exchange, now instant) *response {
 		return version.share(resourceListing, func() *response { return s.buildListing(version) })
 	}
 	items = trimItems(items, e.chooseCDNFirstNumber(now))
-	style := playlist.Style{
-		Variant: e.variantIndex, Anchor: e.getCDNAnchor(), Quirk: e.quirk, Reload: playlist.ReloadPolling,
-	}
 	return version.share(sharedKey{Style: style, itemCount: len(items)}, func() *response {
-		legs := []playlist.Leg{{Destination: playlist.Destination{Ceiling: style.Variant}}}
 		m := playlist.Media{Style: style, Items: items, IsEnded: version.isEnded, Legs: legs, IsMissing: version.isMissing}
 		if style.Quirk == playlist.QuirkStartsBlindly && !m.IsEnded {
 			m.Items = playlist.TrimToJoin(items)

@@ -86,6 +86,13 @@ var requireNoError = testutil.RequireNoError
 
 // startCluster takes a relay's tier from its ID. protocol is "" for plain HTTP, or an ALPN name.
 func startCluster(t *testing.T, protocol string, nodeIDs ...string) *testCluster {
+	c := startEmptyCluster(t, protocol, nodeIDs...)
+	c.publish(4)
+	return c
+}
+
+// startEmptyCluster is startCluster without the segments.
+func startEmptyCluster(t *testing.T, protocol string, nodeIDs ...string) *testCluster {
 	t.Parallel()
 	directory := t.TempDir()
 	requireNoError(t, auth.CreateKeys(directory))
@@ -112,7 +119,6 @@ func startCluster(t *testing.T, protocol string, nodeIDs ...string) *testCluster
 	c.view.Store(view)
 	c.changeView(func(*topology.View) {})
 	c.setBroadcast(8*testSegmentSize, 16*testSegmentSize)
-	c.publish(4)
 	return c
 }
 

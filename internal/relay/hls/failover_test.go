@@ -31,10 +31,10 @@ func TestRenditionListsOnlyItsOwnSegments(t *testing.T) {
 		}
 	}
 	insertSegment(0, start)
-	requireInventory(start+timing.Retention, inventory{awaitedCount: 2})
+	requireInventory(start+timing.Retention, inventory{awaited: 0b110})
 	requireInventory(start+timing.Retention+1, inventory{missing: 0b110})
 	insertSegment(2, start)
-	requireInventory(start+timing.HoleTimeout, inventory{awaitedCount: 2})
+	requireInventory(start+timing.HoleTimeout, inventory{awaited: 0b010})
 	requireInventory(start+timing.HoleTimeout+1, inventory{missing: 0b010})
 	insertSegment(1, start+time.Second) // a listed gap never changes
 	requireInventory(start+time.Second, inventory{missing: 0b010})

@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,17 +52,19 @@ func (s *snapshot) isMissing(item *playlist.Item, rendition int) bool {
 	return s.inventories[rendition].missing>>(item.Listed.Media-s.items[0].Listed.Media)&1 != 0
 }
 
-// listItems returns what a playlist of rendition lists.
-func (s *snapshot) listItems(rendition int) (items []*playlist.Item, open *playlist.Item) {
-	if count := s.inventories[rendition].awaitedCount; count > 0 && !s.isEnded {
-		return slices.Clip(s.items[:len(s.items)-count]), nil
+// listItems returns what a playlist lists, which begins with gapCount gaps. After an upgrade or a change of ladder it
+// has several renditions, so findRendition gives each item's. It waits only for segments of pulledRendition: another
+// one's store may have started after they were listed.
+func (s *snapshot) listItems(pulledRendition int, findRendition func(*playlist.Item) int) (items []*playlist.Item, open *playlist.Item, gapCount int) {
+	for gapCount < len(s.items) && (s.items[gapCount].IsLeadingGap || s.isMissing(s.items[gapCount], findRendition(s.items[gapCount]))) {
+		gapCount++
 	}
-	return s.items, s.open
-}
-
-// countLeadingGaps returns the number of items before the first that rendition has.
-func (s *snapshot) countLeadingGaps(rendition int) int {
-	return bits.TrailingZeros64(^s.inventories[rendition].missing)
+	for index, item := range s.items {
+		if s.inventories[pulledRendition].awaited>>index&1 != 0 && findRendition(item) == pulledRendition && !s.isEnded {
+			return slices.Clip(s.items[:index]), nil, gapCount
+		}
+	}
+	return s.items, s.open, gapCount
 }
 
 // feed is one stream's subscription to the live cache, its playlist window and the stores of its renditions.

@@ -161,16 +161,13 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	}
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
-	items, open := version.listItems(rendition)
-	// What was listed before an upgrade stays, although the new rendition has yet to arrive.
-	isUpgraded := p.Ceiling > current.claim.granted
-	for isUpgraded && len(items) < len(version.items) && current.route.HasListed(version.items[len(items)]) {
-		items = version.items[:len(items)+1]
+	c, destination := current.claim, p.Destination
+	if current.isTargetUntried { // it may have just failed, and a listed URI cannot be changed
+		destination.BaseURL = ""
 	}
-	if len(items) == len(version.items) && version.open != nil && current.route.HasListed(version.open) {
-		open = version.open
-	}
-	gapCount := version.countLeadingGaps(rendition)
+	style := playlist.Style{Variant: e.variantIndex, Anchor: c.getAnchor(), Quirk: c.quirk, Reload: c.getReload()}
+	legs := current.route.Preview(version.items, destination)
+	items, open, gapCount := version.listItems(rendition, func(i *playlist.Item) int { return style.FindRendition(i, legs) })
 	if len(items) == 0 || len(items) == gapCount && !current.hasListed.Load() {
 		return e.answerEmptyPlaylist(now)
 	}
@@ -190,7 +187,6 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 		return nil
 	}
 	current.hasListed.Store(true)
-	c := current.claim
 	if !c.canFailOver { // it may not know EXT-X-GAP
 		items = items[min(gapCount, len(items)-1):]
 	}
@@ -203,13 +199,8 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 		items = current.route.LimitGrowth(items)
 	}
 	m := playlist.Media{
-		Style: playlist.Style{Variant: e.variantIndex, Anchor: c.getAnchor(), Quirk: c.quirk, Reload: c.getReload()},
-		Items: trimItems(items, current.firstNumber), IsEnded: version.isEnded, IsMissing: version.isMissing,
+		Style: style, Items: trimItems(items, current.firstNumber), IsEnded: version.isEnded, IsMissing: version.isMissing,
 		Open: open, FirstPartedNumber: current.firstPartedNumber,
-	}
-	destination := p.Destination
-	if current.isTargetUntried { // it may have just failed, and a listed URI cannot be changed
-		destination.BaseURL = ""
 	}
 	m.Legs = current.route.Commit(items, m.Open, destination)
 	render := func() *response {

@@ -89,19 +89,14 @@ func (v *store) expire() {
 // inventory says which of a window's items a store has. Renditions arrive, and are lost, independently, and the window
 // lists a segment once any has it. The zero value is that of a store with every item.
 type inventory struct {
-	// awaitedCount is the number of items from the first one that may still arrive. No playlist lists them yet.
-	awaitedCount int
-	// missing has bit N set if item N did not arrive in time. A window has at most 64 items.
-	missing uint64
+	// Bit N is set if item N may still arrive, or did not arrive in time. A window has at most 64 items.
+	awaited, missing uint64
 }
 
 // takeInventory depends only on times of arrival, so it never revises whether an item is missing.
 func (v *store) takeInventory(items []*playlist.Item, rendition int, now instant) (taken inventory) {
 	segments := *v.segments.Load()
 	for itemIndex, item := range items {
-		if item.IsLeadingGap {
-			taken.missing |= 1 << itemIndex
-		}
 		if item.IsFiller() || rendition >= len(item.Ladder) {
 			continue
 		}
@@ -117,8 +112,7 @@ func (v *store) takeInventory(items []*playlist.Item, rendition int, now instant
 		if arrivedAt > max(deadline, item.ArrivedAt+playlist.RewindTimeout) {
 			taken.missing |= 1 << itemIndex
 		} else if !isComplete {
-			taken.awaitedCount = len(items) - itemIndex
-			break
+			taken.awaited |= 1 << itemIndex
 		}
 	}
 	return taken
