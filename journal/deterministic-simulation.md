@@ -98,6 +98,19 @@ With HLS players in every kind of seed but those with a restore, about one in fi
 | Shared links | During a fault of the site's link, a player's position leaves the playlist and its session ends |
 | Overlapping faults | After a stall, two relays numbered a synthetic stream differently. [Fixed since](hls-playlists.md#two-faults-from-the-simulator) |
 
+## The cost of a seed
+
+The profile of six seeds is flat: no function has over 5%, the event heap 2%, checksums 2%, and allocation with collection about 12%. Nothing is formatted without a trace.
+On one core a plain seed takes 2 to 7 s, one with a queue 15 to 20 s, and one with shared links 35 s.
+
+| Change | CPU time, on a machine with other load |
+| --- | --- |
+| **A process for each worker, with `GOMAXPROCS=1`** | Seeds 5 to 35 on 8 cores: 351 and 303 s in one process, 283 and 265 s with a process for each seed. Wall time 72 and 63 s, against 52 and 43 s |
+| `GOGC` of 1,000 or 1,600 instead of 400 | No difference beyond the noise; 100 is 13 to 22% slower |
+| Transparent huge pages for the heap | 10 to 22% slower in three runs |
+
+The likely cause of the first gain is that a collection in a shared heap turns on the write barrier of every seed. That was not measured.
+
 ## Scaling down for `vokalo plan`
 
 | Viewers, edges | `full-scale.yaml`: time, reach, goodput | `flash-sale.yaml`: reach, goodput, node-seconds |

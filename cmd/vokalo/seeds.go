@@ -23,18 +23,27 @@ func tuneCollectorForSimulation(percent int) {
 
 func newSeedsCommand() *cobra.Command {
 	var series seeds.Series
+	var isWorker bool
 	command := &cobra.Command{
 		Use:   "simulate-seeds",
 		Short: "Run the cluster's logic under random faults in virtual time; a seed repeats its run exactly",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if isWorker {
+				tuneCollectorForSimulation(400)
+				return seeds.ServeJobs(command.Context(), command.InOrStdin(), command.OutOrStdout())
+			}
 			if series.Count < 1 || series.WorkerCount < 1 || series.MaxFailureCount < 1 {
 				return markCannotRun(fmt.Errorf("--count is %d, --workers %d and --max-failures %d, expected 1 or more each", series.Count, series.WorkerCount, series.MaxFailureCount))
 			}
 			if !command.Flags().Changed("seed") {
 				series.First = rand.Int64N(1e9)
 			}
-			tuneCollectorForSimulation(400)
+			executable, err := os.Executable()
+			if err != nil {
+				return markCannotRun(err)
+			}
+			series.WorkerCommand = []string{executable, command.Name(), "--worker"}
 			output, start := command.OutOrStdout(), time.Now()
 			runCount, failed, err := seeds.RunSeries(command.Context(), series, output)
 			if err != nil {
@@ -55,5 +64,7 @@ func newSeedsCommand() *cobra.Command {
 	flags.StringVar(&series.OutputDirectory, "output", filepath.Join("out", "seeds"), "directory that receives the trace and the records of each failed seed; empty for none")
 	flags.BoolVar(&series.SharedOnly, "shared-only", false, "run only the seeds with shared links, one in sixteen")
 	flags.BoolVar(&series.TraceAll, "trace", false, "save the trace and the records of passing seeds too")
+	flags.BoolVar(&isWorker, "worker", false, "run the seeds that standard input names")
+	_ = flags.MarkHidden("worker") // the flag exists
 	return command
 }

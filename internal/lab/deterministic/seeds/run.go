@@ -2,18 +2,13 @@ package seeds
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/vokalo-live/vokalo/internal/lab/deterministic"
 	"github.com/vokalo-live/vokalo/internal/lab/report"
@@ -48,72 +43,19 @@ func Run(ctx context.Context, seed int64, options deterministic.Options) (failur
 	return failures, result, nil
 }
 
-// Series describes a run of consecutive seeds.
-type Series struct {
-	First, Count int64
-	// SharedOnly leaves out the seeds without shared links, which still count towards Count.
-	SharedOnly bool
-	// WorkerCount seeds run at a time.
-	WorkerCount int
-	// The series stops after MaxFailureCount seeds have failed.
-	MaxFailureCount int
-	// OutputDirectory, unless empty, receives a subdirectory with the trace and the records of each seed that fails,
-	// or with TraceAll of every seed.
-	OutputDirectory string
-	TraceAll        bool
-}
-
-// RunSeries writes a line for each failure to output, and returns how many seeds ran and which of them failed.
-func RunSeries(ctx context.Context, series Series, output io.Writer) (runCount int, failed []int64, err error) {
-	var mutex sync.Mutex
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(series.WorkerCount)
-	isStopped := func() bool {
-		mutex.Lock()
-		defer mutex.Unlock()
-		return len(failed) >= series.MaxFailureCount || groupContext.Err() != nil
-	}
-	for seed := series.First; seed < series.First+series.Count && !isStopped(); seed++ {
-		if series.SharedOnly && !HasSharedLinks(seed) {
-			continue
-		}
-		group.Go(func() error {
-			failures, _, err := Run(ctx, seed, deterministic.Options{})
-			tracePath := ""
-			if err == nil && series.OutputDirectory != "" && (len(failures) > 0 || series.TraceAll) {
-				tracePath, err = writeTrace(ctx, seed, filepath.Join(series.OutputDirectory, fmt.Sprintf("seed-%d", seed)))
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			runCount++
-			if len(failures) > 0 {
-				failed = append(failed, seed)
-				fmt.Fprintf(output, "Seed %d failed: %q\n", seed, failures)
-			}
-			if tracePath != "" {
-				fmt.Fprintf(output, "  Trace: %s\n", tracePath)
-			}
-			return err
-		})
-	}
-	err = cmp.Or(group.Wait(), ctx.Err())
-	slices.Sort(failed)
-	return runCount, failed, err
-}
-
-// writeTrace runs seed again, and saves its trace, records and report in directory.
-func writeTrace(ctx context.Context, seed int64, directory string) (path string, err error) {
+// runWithTrace runs seed, and saves its trace, records and report in directory.
+func runWithTrace(ctx context.Context, seed int64, directory string) (jobResult, error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
-		return "", err
+		return jobResult{}, err
 	}
 	file, err := os.Create(filepath.Join(directory, "trace.txt"))
 	if err != nil {
-		return "", err
+		return jobResult{}, err
 	}
 	trace := bufio.NewWriter(file)
-	_, result, err := Run(ctx, seed, deterministic.Options{Trace: trace, OutputDirectory: directory})
+	failures, result, err := Run(ctx, seed, deterministic.Options{Trace: trace, OutputDirectory: directory})
 	if result != nil && err == nil {
 		err = report.WriteFiles(directory, result.Report)
 	}
-	return file.Name(), errors.Join(err, trace.Flush(), file.Close())
+	return jobResult{failures, file.Name()}, errors.Join(err, trace.Flush(), file.Close())
 }

@@ -1,0 +1,98 @@
+package seeds
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Series describes a run of consecutive seeds.
+type Series struct {
+	First, Count int64
+	// SharedOnly leaves out the seeds without shared links, which still count towards Count.
+	SharedOnly bool
+	// WorkerCount processes run one seed each at a time. WorkerCommand starts one that calls ServeJobs.
+	WorkerCount   int
+	WorkerCommand []string
+	// The series stops after MaxFailureCount seeds have failed.
+	MaxFailureCount int
+	// OutputDirectory, unless empty, receives a subdirectory with the trace and the records of each seed that fails,
+	// or with TraceAll of every seed.
+	OutputDirectory string
+	TraceAll        bool
+}
+
+// seriesProgress is what the workers of a series share.
+type seriesProgress struct {
+	Series
+	output io.Writer
+
+	mutex    sync.Mutex
+	nextSeed int64
+	runCount int
+	failed   []int64
+}
+
+// RunSeries writes a line for each failure to output, and returns how many seeds ran and which of them failed.
+func RunSeries(ctx context.Context, series Series, output io.Writer) (runCount int, failed []int64, err error) {
+	progress := &seriesProgress{Series: series, output: output, nextSeed: series.First}
+	group, groupContext := errgroup.WithContext(ctx)
+	for range min(int64(series.WorkerCount), series.Count) {
+		group.Go(func() error { return progress.runWorker(groupContext) })
+	}
+	err = group.Wait()
+	slices.Sort(progress.failed)
+	return progress.runCount, progress.failed, cmp.Or(ctx.Err(), err)
+}
+
+func (p *seriesProgress) runWorker(ctx context.Context) error {
+	process, err := startWorker(ctx, p.WorkerCommand)
+	if err != nil {
+		return err
+	}
+	defer process.stop()
+	for next, isFound := p.takeJob(); isFound; next, isFound = p.takeJob() {
+		result, err := process.runJob(next)
+		if err != nil {
+			return fmt.Errorf("seed %d: %w", next.Seed, err)
+		}
+		p.recordResult(next.Seed, result)
+	}
+	return nil
+}
+
+func (p *seriesProgress) takeJob() (next job, isFound bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for p.SharedOnly && !HasSharedLinks(p.nextSeed) && p.nextSeed < p.First+p.Count {
+		p.nextSeed++
+	}
+	if p.nextSeed >= p.First+p.Count || len(p.failed) >= p.MaxFailureCount {
+		return next, false
+	}
+	next = job{Seed: p.nextSeed, TracesPass: p.TraceAll}
+	if p.OutputDirectory != "" {
+		next.TraceDirectory = filepath.Join(p.OutputDirectory, fmt.Sprintf("seed-%d", next.Seed))
+	}
+	p.nextSeed++
+	return next, true
+}
+
+func (p *seriesProgress) recordResult(seed int64, result jobResult) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.runCount++
+	if len(result.Failures) > 0 {
+		p.failed = append(p.failed, seed)
+		fmt.Fprintf(p.output, "Seed %d failed: %q\n", seed, result.Failures)
+	}
+	if result.TracePath != "" {
+		fmt.Fprintf(p.output, "  Trace: %s\n", result.TracePath)
+	}
+}
