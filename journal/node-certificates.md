@@ -19,12 +19,26 @@ relay and replaced a running edge. The remedy was a rotation: three restarts of 
 | A second process with a node's certificate | The later displaces the earlier, as before; the later waits while the earlier is connected | It waits. A process that exits closes its connection, so a restart is as fast as before; after a power cut it waits for the lease of 3 s |
 | Retiring the shared secrets | One step; certificates and stream keys apart | Apart. Certificates can go minutes after the roll, while keys typed into cameras last for months |
 
+## HLS sessions after a revocation
+
+An HLS player's ticket is in its URLs and cannot be renewed. It kept its relay through a replacement of the key, but got 401 at a later failover.
+At first a later move of its segments failed too; its relay now signs a new ticket for the URIs at another relay.
+
+| Option | Verdict |
+| --- | --- |
+| Accept the replaced key for HLS | The revoked node could still admit viewers |
+| At the revocation, each holder tells the redundant ones of its sessions | A transfer for every session at once, and state that must outlive a restart |
+| A second MAC under the issuer's own key, which the directory discloses to the others at a revocation | The next node to be revoked then has those keys, so sessions survive only one revocation |
+| The redundant holder asks the directory | Puts the directory on the path of a failover |
+| An Ed25519 signature | 86 more characters, and the public keys of cloud relays that no longer exist |
+| **A MAC under a key of the pair of relays** | 25 more characters in a playlist's URL. A thief has only its own pairs, after any number of revocations |
+
+The pair's key is derived from the recipient's secret and the issuer's ID, so a recipient needs one secret and no list of issuers. An issuer asks for the keys that
+it lacks in its heartbeat; sending all of them in every reply would cost the square of the fleet. The deterministic simulator has no revocation, and its URLs have no voucher.
+
 ## What remains
 
-- An HLS player's ticket is in its URLs and cannot be renewed. It keeps its relay through a replacement of the key, but not a later failover.
-  At first a later move of its segments failed too, so a scale-in would have dropped it. Its relay now signs a new ticket for the URIs at another relay.
-  Closing that needs a MAC for each redundant relay in the ticket, under a key of that pair of relays, so that a thief holds only its own pairs.
-  Accepting the replaced key for HLS was rejected: the revoked node could then still admit viewers.
+- A session that joined at the revoked node cannot be told from a forged one, so it survives only the failover that the revocation itself causes.
 - Until the shared certificates are retired, the directory hands upgraded relays the old ticket secret, because old relays verify with it.
 
 ## Upgrades

@@ -58,6 +58,7 @@ type Keys struct {
 
 	trust      trustStore
 	ticketKeys ticketKeyRing
+	vouchers   voucherStore
 
 	verifiedGrants verificationCache[Grant]
 	// confirmedTokens has the compact tokens that the directory has verified for this relay, with their streams.

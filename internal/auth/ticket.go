@@ -90,11 +90,16 @@ func (k *Keys) SignTicket(ticket Ticket, stream string) string {
 
 // VerifyTicket decodes a ticket that a relay of this cluster issued for stream.
 func (k *Keys) VerifyTicket(encoded, stream string, now time.Time) (Ticket, error) {
+	return k.VerifyVouchedTicket(encoded, "", stream, now)
+}
+
+// VerifyVouchedTicket is VerifyTicket, but also accepts a ticket of a replaced key if voucher is valid at this relay.
+func (k *Keys) VerifyVouchedTicket(encoded, voucher, stream string, now time.Time) (Ticket, error) {
 	data, err := base64.RawURLEncoding.DecodeString(encoded)
 	if err != nil || len(data) != ticketBodySize+ticketMACSize {
 		return Ticket{}, errors.New("ticket is malformed")
 	}
-	if err := k.authenticateTicket(data, encoded, stream); err != nil {
+	if err := k.authenticateTicket(data, encoded, stream); err != nil && !k.isVoucherValid(voucher, encoded, stream) {
 		return Ticket{}, err
 	}
 	timeField := binary.BigEndian.Uint64(data[1:])

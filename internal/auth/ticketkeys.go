@@ -32,9 +32,12 @@ type TicketKeys struct {
 	Secrets [][]byte `json:"secrets"`
 	// IsRoutine says that no node has been revoked, so the replaced key is accepted until its tickets have expired.
 	IsRoutine bool `json:"routine,omitempty"`
+	// VoucherSecret and VoucherKeys are for one relay alone. VoucherKeys has those that it asked for, by recipient.
+	VoucherSecret []byte            `json:"voucher_secret,omitempty"`
+	VoucherKeys   map[string][]byte `json:"voucher_keys,omitempty"`
 }
 
-// Equal reports whether t and other are the same keys.
+// Equal reports whether t and other have the same ticket keys.
 func (t TicketKeys) Equal(other TicketKeys) bool {
 	return t.Generation == other.Generation && slices.EqualFunc(t.Secrets, other.Secrets, bytes.Equal)
 }

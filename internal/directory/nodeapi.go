@@ -17,6 +17,9 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
+// maxVoucherKeysPerReply bounds the work of one heartbeat. A relay asks for the rest in its next one.
+const maxVoucherKeysPerReply = 256
+
 // newNodeHandler returns the endpoints of the mutual-TLS listener.
 func (s *server) newNodeHandler() http.Handler {
 	mux := http.NewServeMux()
@@ -185,6 +188,8 @@ func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbea
 	}
 	if reply.Activated && peer.Role == topology.RoleRelay {
 		reply.TicketKeys = t.keys.GetTicketKeys()
+		recipientIDs := heartbeat.VoucherRecipientIDs
+		t.keys.AddVoucherKeys(&reply.TicketKeys, peer, recipientIDs[:min(len(recipientIDs), maxVoucherKeysPerReply)])
 	}
 	if encodeCheckpoint != nil {
 		reply.Checkpoint, err = encodeCheckpoint()

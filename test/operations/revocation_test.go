@@ -3,10 +3,10 @@ package operations
 import (
 	"context"
 	"net/http"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -58,22 +58,38 @@ func (s *watchedSession) waitForSegments(t *testing.T) {
 	harness.WaitUntil(t, "the viewer gets new segments", func() bool { return s.segmentCount.Load() >= expected })
 }
 
-// startHLSSession reloads a media playlist until the test ends, and counts the answers other than 200.
-func startHLSSession(t *testing.T, relayURL, token string) (failureCount *atomic.Int32) {
-	entryURL, err := url.Parse(relayURL + "/v1/streams/" + stream + "/index.m3u8?pin=1&token=" + token)
-	requireNoError(t, err)
-	_, body := fetchURL(t, http.MethodGet, entryURL.String())
-	lines := strings.Fields(body)
-	playlistURL, err := entryURL.Parse(lines[slices.IndexFunc(lines, func(line string) bool { return line[0] != '#' })])
-	requireNoError(t, err)
+// joinWithHLS returns the URL of one media playlist at each of the edges, by ID.
+func (c *stolenEdge) joinWithHLS(t *testing.T, id string) (playlistURLs map[string]string) {
+	entryURL := c.getURL(id) + "/v1/streams/" + stream + "/index.m3u8?pin=1&token=" + c.playToken
+	harness.WaitUntil(t, "the multivariant playlist has a voucher for every edge", func() bool {
+		_, body := fetchURL(t, http.MethodGet, entryURL)
+		playlistURLs = map[string]string{}
+		for _, holderID := range []string{stolenID, "edge-1-2", "edge-1-3"} {
+			pattern := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(c.getURL(holderID)) + `/.*/hls/([^./]*\.){3}.*$`)
+			if playlistURLs[holderID] = pattern.FindString(body); playlistURLs[holderID] == "" {
+				return false
+			}
+		}
+		return true
+	})
+	return playlistURLs
+}
+
+func waitForPlaylist(t *testing.T, playlistURL string) {
+	t.Helper()
 	harness.WaitUntil(t, "the media playlist is served", func() bool {
-		response, _ := fetchURL(t, http.MethodGet, playlistURL.String())
+		response, _ := fetchURL(t, http.MethodGet, playlistURL)
 		return response.StatusCode == http.StatusOK
 	})
+}
+
+// startHLSSession reloads a media playlist until the test ends, and counts the answers other than 200.
+func startHLSSession(t *testing.T, playlistURL string) (failureCount *atomic.Int32) {
+	waitForPlaylist(t, playlistURL)
 	failureCount = new(atomic.Int32)
 	go func() {
 		for ; t.Context().Err() == nil; time.Sleep(500 * time.Millisecond) {
-			request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, playlistURL.String(), nil)
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, playlistURL, nil)
 			response, _, err := sendRequest(new(http.Transport), request)
 			if err != nil || response.StatusCode != http.StatusOK {
 				failureCount.Add(1)
@@ -134,7 +150,8 @@ func TestRevocation(t *testing.T) {
 	expiringToken := signToken(t, c.GetKeys(), auth.ScopePlay, stream, time.Now().Add(-time.Hour-50*time.Second))
 	expiresAt := time.Now().Add(10 * time.Second)
 	otherSession := startSession(t, c.getURL("edge-1-2"), expiringToken)
-	hlsFailureCount := startHLSSession(t, c.getURL("edge-1-3"), c.playToken)
+	playlistURLs, revokedPlaylistURLs := c.joinWithHLS(t, "edge-1-3"), c.joinWithHLS(t, stolenID)
+	hlsFailureCount := startHLSSession(t, playlistURLs["edge-1-3"])
 	incarnations := listIncarnations(t, c.Cluster)
 
 	output := requireSuccess(t, "node", "revoke", stolenID, "--admin", c.ListAdminURLs()[0], "--keys", c.KeyDirectory)
@@ -149,6 +166,10 @@ func TestRevocation(t *testing.T) {
 		if _, err := c.dialMedia(t, id, role); err == nil || links[id].IsHealthy() {
 			t.Errorf("%s still has a link to the revoked edge, or accepts a new one (error %v)", id, err)
 		}
+	}
+	waitForPlaylist(t, playlistURLs["edge-1-2"]) // the session's first request to this relay
+	if response, _ := fetchURL(t, http.MethodGet, revokedPlaylistURLs["edge-1-2"]); response.StatusCode != http.StatusUnauthorized {
+		t.Errorf("the revoked edge's HLS ticket and voucher got %d, expected 401", response.StatusCode)
 	}
 	heartbeat := protocol.Heartbeat{NodeID: stolenID}
 	if status := c.callLeader(t, protocol.PathHeartbeat, heartbeat); status != http.StatusForbidden {

@@ -61,6 +61,7 @@ func New(settings config.Node, keys *auth.Keys, logger *slog.Logger) (*Agent, er
 		logger.Warn("ignoring the cached view", "error", err)
 	}
 	agent.Session = NewSession(settings.Describe(keys.Role), len(settings.Replicas), view, rand.Uint64(), logger)
+	agent.listVoucherRecipients = agent.listMissingVoucherKeys
 	agent.applyTrust()
 	return agent, nil
 }

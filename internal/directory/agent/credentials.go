@@ -127,16 +127,19 @@ func (c *ticketKeyCache) loadInto(keys *auth.Keys) error {
 		return fmt.Errorf("%s: %w", c.path, err)
 	}
 	keys.SetTicketKeys(cached)
+	keys.MergeVoucherKeys(cached)
 	return nil
 }
 
 // applyTicketKeys takes the keys of a heartbeat's reply. The first replace the cached ones at once, which may have
 // been withdrawn long ago.
 func (a *Agent) applyTicketKeys(next auth.TicketKeys) {
+	if len(next.Secrets) == 0 {
+		return
+	}
+	a.keys.MergeVoucherKeys(next)
 	current := a.ticketKeys.latest.Load()
 	switch {
-	case len(next.Secrets) == 0:
-		return
 	case current == nil:
 		a.keys.SetTicketKeys(next)
 	case next.Generation > current.Generation:
@@ -148,6 +151,20 @@ func (a *Agent) applyTicketKeys(next auth.TicketKeys) {
 		a.keys.SetTicketKeys(next)
 	}
 	a.ticketKeys.latest.Store(&next)
+}
+
+// listMissingVoucherKeys returns the relays that can hold an HLS playlist, and for which this relay has no voucher key.
+func (a *Agent) listMissingVoucherKeys() (recipientIDs []string) {
+	view := a.GetView()
+	if view == nil || a.keys.Role != topology.RoleRelay || a.keys.IsShared() {
+		return nil
+	}
+	for id, node := range view.Nodes {
+		if node.Role == topology.RoleRelay && node.Tier != topology.TierCloud && !a.keys.HasVoucherKey(id) {
+			recipientIDs = append(recipientIDs, id)
+		}
+	}
+	return recipientIDs
 }
 
 // runTicketKeyWriter saves new ticket keys until ctx ends.

@@ -31,6 +31,8 @@ type Session struct {
 	bootID      uint64
 	random      *rand.Rand
 	logger      *slog.Logger
+	// listVoucherRecipients, if set, returns protocol.Heartbeat.VoucherRecipientIDs.
+	listVoucherRecipients func() []string
 
 	view          atomic.Pointer[topology.View]
 	loads         atomic.Pointer[topology.Loads]
@@ -117,6 +119,9 @@ func (s *Session) makeHeartbeat(reporter topology.Reporter, hasStreams bool) *pr
 		}
 	} else {
 		heartbeat.Revision = s.GetView().Revision
+	}
+	if s.listVoucherRecipients != nil {
+		heartbeat.VoucherRecipientIDs = s.listVoucherRecipients()
 	}
 	return heartbeat
 }

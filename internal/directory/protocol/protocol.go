@@ -35,6 +35,8 @@ type Heartbeat struct {
 	CachedRevision uint64 `json:"cached_revision,omitempty"`
 	// HasStreams distinguishes an empty Report.Streams from an omitted one.
 	HasStreams bool `json:"has_streams,omitempty"`
+	// VoucherRecipientIDs are the relays for which this relay lacks a voucher key.
+	VoucherRecipientIDs []string `json:"voucher_recipients,omitempty"`
 }
 
 // HeartbeatReply is the leader's answer.

@@ -96,7 +96,7 @@ func (c *publicConnection) serveRequest(x *delivery.Exchange) {
 		return
 	}
 	r.process.Charge(requestCost)
-	if hls.FindTicket(x.Target) == "" {
+	if ticket, _ := hls.FindTicket(x.Target); ticket == "" {
 		r.sim.statistics.RequestCount++
 	}
 	switch {

@@ -52,8 +52,8 @@ func (c claim) signTicket(keys *auth.Keys, stream string) string {
 	return keys.SignTicket(auth.Ticket{Kind: auth.TicketHLS, NotBefore: c.issuedAt, Session: value}, stream)
 }
 
-func verifyClaim(keys *auth.Keys, encoded, stream string, now time.Time) (claim, error) {
-	ticket, err := keys.VerifyTicket(encoded, stream, now)
+func verifyClaim(keys *auth.Keys, r *request, now time.Time) (claim, error) {
+	ticket, err := keys.VerifyVouchedTicket(r.ticket, r.voucher, r.stream, now)
 	if err == nil && ticket.Kind != auth.TicketHLS {
 		err = errors.New("ticket is not an HLS session")
 	}

@@ -306,7 +306,7 @@ func (c *testCluster) join(id, query string) []string {
 // joinEarlier returns the playlist of variant 1 of a lowered session that began a minute ago.
 func (c *testCluster) joinEarlier(holderID, segmentRelayID string) string {
 	ticket := claim{requested: 1, issuedAt: time.Now().Add(-time.Minute)}.signTicket(c.keys, "shop")
-	return formatPlaylistURL(c.relays[holderID].url, "shop", sessionName{ticket, "x", formatNodeHash(&c.relays[segmentRelayID].Self)}, 1)
+	return formatPlaylistURL(c.relays[holderID].url, "shop", sessionName{ticket, "x", formatNodeHash(&c.relays[segmentRelayID].Self), ""}, 1)
 }
 
 // allowUpgrades sends the hints of a cluster that has capacity for every upgrade.

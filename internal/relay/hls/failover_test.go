@@ -116,7 +116,7 @@ func TestPlayerThatFailsOverToItsFirstHolderFindsItsPosition(t *testing.T) {
 	c := startCluster(t, "", "edge-0")
 	holder := c.relays["edge-0"]
 	ticket := claim{canFailOver: true, issuedAt: time.Now().Add(-maxJoinAge / 2)}.signTicket(c.keys, "shop")
-	name := sessionName{ticket, "x", formatNodeHash(&holder.Self)}
+	name := sessionName{ticket, "x", formatNodeHash(&holder.Self), ""}
 	if uris := c.listURIs(formatPlaylistURL(holder.url, "shop", name, 0)); len(uris) != 10 {
 		t.Errorf("got %q, expected 6 gaps and 4 segments", uris)
 	}

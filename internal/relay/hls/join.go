@@ -148,7 +148,7 @@ func (s *Server) sendOverflow(j *join, directoryURL string) {
 		c.id, c.isOverflow, c.hasParts = s.drawID()>>claimIDShift, true, false
 		c.granted, c.requested, c.requestedHash = requested, requested, playlist.NewLadder(renditions)[requested]
 		holder := s.getRelayIndex().chooseHolders(&s.Self, c, j.query.Get("via"))[0]
-		name := sessionName{ticket: c.signTicket(s.Keys, j.Stream), holders: formatNodeHash(holder)}
+		name := sessionName{ticket: c.signTicket(s.Keys, j.Stream), holders: formatNodeHash(holder)}.vouchAt(holder, s.Keys, j.Stream)
 		m.pathways = append(m.pathways, newSessionPathway(relayPathwayID, holder.GetResumeURL(), j.Stream, name))
 		m.steeringURL = directoryURL + formatCohortName(int(c.id%cohortCount))
 	}
@@ -160,10 +160,11 @@ func (s *Server) sendMultivariant(j *join, ticket string, renditions []segment.R
 	holders := s.getRelayIndex().chooseHolders(&s.Self, j.claim, j.query.Get("via"))
 	name := sessionName{ticket: ticket, holders: formatHolders(holders), segmentRelay: formatNodeHash(&s.Self)}
 	m := multivariant{renditions: renditions[:j.claim.requested+1]}
-	m.setHolders(j.Stream, name, holders)
+	m.setHolders(s.Keys, j.Stream, name, holders)
 	// A handshake costs as much as many seconds of serving, so the join's connection is used again: for everything if it is
 	// multiplexed, and otherwise for steering, which can wait behind newcomers if the player needs a new connection.
 	if holders[0].ID == s.Self.ID {
+		name = name.vouchAt(&s.Self, s.Keys, j.Stream)
 		m.steeringURL = formatSessionURL(s.Self.PublicURL, j.Stream, name) + steeringName
 		if j.exchange.IsMultiplexed() && j.claim.canFailOver {
 			m.pathways[0] = newSessionPathway(m.pathways[0].id, s.Self.PublicURL, j.Stream, name)

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -30,9 +31,12 @@ func newSessionPathway(id, baseURL, stream string, name sessionName) pathway {
 }
 
 // setHolders gives m a pathway at each of holders. Only the first is told name.segmentRelay.
-func (m *multivariant) setHolders(stream string, name sessionName, holders []*topology.Node) {
-	m.steeringURL = formatSessionURL(holders[0].GetResumeURL(), stream, name) + steeringName
-	for _, node := range holders {
+func (m *multivariant) setHolders(keys *auth.Keys, stream string, name sessionName, holders []*topology.Node) {
+	for index, node := range holders {
+		name = name.vouchAt(node, keys, stream)
+		if index == 0 {
+			m.steeringURL = formatSessionURL(node.GetResumeURL(), stream, name) + steeringName
+		}
 		m.pathways = append(m.pathways, newSessionPathway(formatNodeHash(node), node.GetResumeURL(), stream, name))
 		name.segmentRelay = ""
 	}
@@ -105,6 +109,6 @@ func (s *Server) answerMultivariant(e *exchange, now instant) *response {
 		m.renditions = append(m.renditions, version.status.Broadcast.Renditions[rendition])
 	}
 	holders := index.chooseHolders(&s.Self, c, "")
-	m.setHolders(e.stream, sessionName{ticket: e.ticket, holders: formatHolders(holders)}, holders)
+	m.setHolders(s.Keys, e.stream, sessionName{ticket: e.ticket, holders: formatHolders(holders)}, holders)
 	return m.buildResponse()
 }

@@ -15,7 +15,7 @@ func TestParseTarget(t *testing.T) {
 		"1/3.mp4?x":                               {kind: resourceMedia, variantIndex: 1, name: playlist.Name{Kind: playlist.KindInit, Discontinuity: 3}},
 		"steering.json?_HLS_pathway=a&_x=1":       {kind: resourceSteering, pathwayID: "a"},
 	} {
-		expected.stream, expected.sessionName = "shop", sessionName{"T", "a-b", "c"}
+		expected.stream, expected.sessionName = "shop", sessionName{"T", "a-b", "c", ""}
 		if actual, err := parseTarget("/v1/streams/shop/hls/T.a-b.c/" + suffix); err != nil || actual != expected {
 			t.Errorf("%s: got %+v and error %v, expected %+v", suffix, actual, err, expected)
 		}

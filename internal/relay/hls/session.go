@@ -113,7 +113,7 @@ func (s *Server) acquireSession(r *request, now instant) (*session, error) {
 	if current != nil && current.feed.stream == r.stream {
 		return current, nil
 	}
-	c, err := verifyClaim(s.Keys, r.ticket, r.stream, s.Now())
+	c, err := verifyClaim(s.Keys, r, s.Now())
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -45,20 +46,20 @@ func (s *Server) answerSteering(r *request, now instant) *response {
 		c = current.claim
 		current.steeredAt.Store(int64(now))
 		r.ticket = s.getPortableTicket(current) // the manifest names it only in other relays' URLs
-	} else if c, err = verifyClaim(s.Keys, r.ticket, r.stream, s.Now()); err != nil {
+	} else if c, err = verifyClaim(s.Keys, r, s.Now()); err != nil {
 		return refuseTicket(err)
 	}
 	if r.holders == "" {
 		return newClientError(wire.CodeBadRequest, errors.New("the URL names no pathway"))
 	}
 	lowestVariant := c.getAnchor().FindLowestVariant(playlist.NewLadder(s.Table.PeekStatus(r.stream).Broadcast.Renditions))
-	body, _ := json.Marshal(s.getRelayIndex().buildManifest(&s.Self, r, c, lowestVariant)) // it has only strings and integers
+	body, _ := json.Marshal(s.getRelayIndex().buildManifest(&s.Self, s.Keys, r, c, lowestVariant)) // it has only strings and integers
 	return newResponse("application/json", body)
 }
 
 // buildManifest keeps a player on its pathway while that relay is usable, and replaces redundant pathways that are not.
 // The player's own holder serves the next manifest, which saves it a connection.
-func (r *relayIndex) buildManifest(self *topology.Node, request *request, c claim, lowestVariant int) steeringManifest {
+func (r *relayIndex) buildManifest(self *topology.Node, keys *auth.Keys, request *request, c claim, lowestVariant int) steeringManifest {
 	manifest := steeringManifest{Version: 1, TTL: int(steeringTTL.Seconds())}
 	listedIDs := strings.Split(request.holders, holderSeparator)
 	// Shaka quotes the ID, as the specification's examples do.
@@ -80,8 +81,9 @@ func (r *relayIndex) buildManifest(self *topology.Node, request *request, c clai
 		}
 		clone := pathwayClone{BaseID: listedIDs[0], ID: id}
 		clone.Replacement.URIsByVariant = map[string]string{}
+		name := sessionName{ticket: request.ticket, holders: formatHolders(nodes)}.vouchAt(node, keys, request.stream)
 		for index := lowestVariant; index <= c.requested; index++ {
-			clone.Replacement.URIsByVariant[strconv.Itoa(index)] = formatPlaylistURL(node.GetResumeURL(), request.stream, sessionName{ticket: request.ticket, holders: formatHolders(nodes)}, index)
+			clone.Replacement.URIsByVariant[strconv.Itoa(index)] = formatPlaylistURL(node.GetResumeURL(), request.stream, name, index)
 		}
 		manifest.Clones = append(manifest.Clones, clone)
 	}
@@ -89,7 +91,8 @@ func (r *relayIndex) buildManifest(self *topology.Node, request *request, c clai
 		manifest.Priority = append(manifest.Priority, currentID)
 	}
 	if len(nodes) > 0 && nodes[0].ID != self.ID {
-		manifest.ReloadURI = formatSessionURL(nodes[0].GetResumeURL(), request.stream, sessionName{ticket: request.ticket, holders: request.holders}) + steeringName
+		name := sessionName{ticket: request.ticket, holders: request.holders}.vouchAt(nodes[0], keys, request.stream)
+		manifest.ReloadURI = formatSessionURL(nodes[0].GetResumeURL(), request.stream, name) + steeringName
 	}
 	return manifest
 }

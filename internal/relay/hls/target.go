@@ -7,9 +7,11 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/overflow"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // The URL space. Below streamPrefix + STREAM + "/" are
@@ -24,9 +26,9 @@ import (
 //	cdn/TICKET/VARIANT/live-HASH-QUIRK.m3u8
 //	cdn/TICKET/RENDITION/NAME
 //
-// SESSION is TICKET[.HOLDERS[.RELAY]]. HOLDERS are the relays that the player knows for its playlists, joined by "-".
+// SESSION is TICKET[.HOLDERS[.RELAY[.VOUCHER]]]. HOLDERS are the relays that the player knows for its playlists, joined by "-".
 // RELAY, which only the first of them is told, holds the reservation. Neither needs a signature: every relay
-// decides for itself whether it reserves.
+// decides for itself whether it reserves. VOUCHER keeps TICKET valid at the URL's relay after a revocation.
 const (
 	streamPrefix     = "/v1/streams/"
 	entryName        = "index.m3u8"
@@ -41,10 +43,16 @@ const (
 func FormatEntryPath(stream string) string { return streamPrefix + stream + "/" + entryName }
 
 // sessionName is SESSION. Relays are named by formatNodeHash.
-type sessionName struct{ ticket, holders, segmentRelay string }
+type sessionName struct{ ticket, holders, segmentRelay, voucher string }
 
 func (n sessionName) String() string {
-	return strings.TrimRight(n.ticket+"."+n.holders+"."+n.segmentRelay, ".")
+	return strings.TrimRight(n.ticket+"."+n.holders+"."+n.segmentRelay+"."+n.voucher, ".")
+}
+
+// vouchAt returns n with the voucher of keys for the relay recipient.
+func (n sessionName) vouchAt(recipient *topology.Node, keys *auth.Keys, stream string) sessionName {
+	n.voucher = keys.SignVoucher(recipient.ID, n.ticket, stream)
+	return n
 }
 
 func formatSessionURL(baseURL, stream string, name sessionName) string {
@@ -114,7 +122,8 @@ func parseTarget(target string) (r request, err error) {
 		return r, r.parseCDNResource(path, query)
 	}
 	r.ticket, session, _ = strings.Cut(session, ".")
-	r.holders, r.segmentRelay, _ = strings.Cut(session, ".")
+	r.holders, session, _ = strings.Cut(session, ".")
+	r.segmentRelay, r.voucher, _ = strings.Cut(session, ".")
 	return r, r.parseSessionResource(path, query)
 }
 
@@ -215,8 +224,8 @@ func findParameter(query, name string) string {
 	return ""
 }
 
-// FindTicket returns the unverified ticket in the target of a session's or the CDN's request, or "".
-func FindTicket(target string) string {
+// FindTicket returns the unverified ticket and voucher in the target of a session's or the CDN's request. Each may be "".
+func FindTicket(target string) (ticket, voucher string) {
 	r, _ := parseTarget(target) // the handler refuses a malformed resource
-	return r.ticket
+	return r.ticket, r.voucher
 }

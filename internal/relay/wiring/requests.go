@@ -31,7 +31,7 @@ func hasSession(keys *auth.Keys, target string, now time.Time) bool {
 	path, rawQuery, _ := strings.Cut(target, "?")
 	path, isStream := strings.CutPrefix(path, "/v1/streams/")
 	stream, resourcePath, _ := strings.Cut(path, "/")
-	encoded := hls.FindTicket(target)
+	encoded, voucher := hls.FindTicket(target)
 	if encoded == "" {
 		query, _ := url.ParseQuery(rawQuery) // the handler refuses a malformed one
 		encoded = query.Get("ticket")
@@ -41,6 +41,6 @@ func hasSession(keys *auth.Keys, target string, now time.Time) bool {
 	} else if resourcePath == "ingest" {
 		return forwarding.IsResumeTicket(keys, encoded, stream, now)
 	}
-	ticket, err := keys.VerifyTicket(encoded, stream, now)
+	ticket, err := keys.VerifyVouchedTicket(encoded, voucher, stream, now)
 	return err == nil && ticket.Kind != auth.TicketQueue
 }

@@ -1,0 +1,62 @@
+package auth
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+func TestVoucherOutlastsRevocationsOfOtherNodes(t *testing.T) {
+	_, root := createKeyring(t)
+	directory := issueAndLoad(t, root, replicaIdentity)
+	ids, relays := []string{"issuer", "holder", "first-revoked", "second-revoked"}, map[string]*Keys{}
+	for _, id := range ids {
+		relays[id] = issueAndLoad(t, root, Identity{Role: topology.RoleRelay, NodeID: id, Tier: topology.TierEdge})
+	}
+	revokeNodes := func(revokedIDs ...string) {
+		trust := topology.Trust{Generation: uint64(len(revokedIDs)), RevokedIDs: revokedIDs}
+		directory.SetTrust(trust)
+		for _, relay := range relays {
+			keys := directory.GetTicketKeys()
+			directory.AddVoucherKeys(&keys, relay.Identity, ids)
+			relay.SetTrust(trust)
+			relay.SetTicketKeys(keys)
+			relay.MergeVoucherKeys(keys)
+		}
+	}
+	revokeNodes()
+	now, issuer, revoked := time.Now(), relays["issuer"], relays["first-revoked"]
+	ticket := issuer.SignTicket(Ticket{Kind: TicketHLS, NotBefore: now, Session: 1}, "shop")
+	otherTicket := issuer.SignTicket(Ticket{Kind: TicketHLS, NotBefore: now, Session: 2}, "shop")
+	voucher := issuer.SignVoucher("holder", ticket, "shop")
+	revokedVoucher := revoked.SignVoucher("holder", ticket, "shop")
+	revokeNodes("first-revoked")
+	revokeNodes("first-revoked", "second-revoked")
+
+	if decoded, err := relays["holder"].VerifyVouchedTicket(ticket, voucher, "shop", now); err != nil || decoded.Session != 1 {
+		t.Errorf("the ticket has session %d and error %v, expected 1 and none", decoded.Session, err)
+	}
+	const issuerLength = issuerHashSize * 8 / 6
+	for name, refused := range map[string]struct{ ticket, voucher, stream string }{
+		"no voucher":                    {ticket, "", "shop"},
+		"another ticket":                {otherTicket, voucher, "shop"},
+		"another stream":                {ticket, voucher, "other"},
+		"another recipient":             {ticket, issuer.SignVoucher("first-revoked", ticket, "shop"), "shop"},
+		"a revoked issuer":              {ticket, revokedVoucher, "shop"},
+		"a replaced hash of the issuer": {ticket, voucher[:issuerLength] + revokedVoucher[issuerLength:], "shop"},
+	} {
+		if _, err := relays["holder"].VerifyVouchedTicket(refused.ticket, refused.voucher, refused.stream, now); err == nil {
+			t.Errorf("a ticket of the replaced key is accepted with %s", name)
+		}
+	}
+}
+
+func TestSharedCertificateGetsNoVoucherKeys(t *testing.T) {
+	_, root := createKeyring(t)
+	directory := issueAndLoad(t, root, replicaIdentity)
+	keys := directory.GetTicketKeys()
+	if directory.AddVoucherKeys(&keys, Identity{Role: topology.RoleRelay}, []string{"holder"}); keys.VoucherSecret != nil || keys.VoucherKeys != nil {
+		t.Errorf("it has %d bytes of secret and %d keys, expected none", len(keys.VoucherSecret), len(keys.VoucherKeys))
+	}
+}
