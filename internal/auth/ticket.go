@@ -51,6 +51,7 @@ type Ticket struct {
 	Waited    time.Duration // queue only: from the first arrival until NotBefore; milliseconds
 	Session   uint64        // for a queue ticket, an ID of which the low queueIDBits are kept
 	// Epoch is the low bits of the epoch whose renditions a viewer's session record listed, or 0 if that is not known.
+	// A queue ticket has its estimated wait here, and a broadcaster's resume ticket the tag of its issuer.
 	Epoch uint16
 }
 

@@ -34,6 +34,23 @@ func (p *pool) draw(random *rand.Rand) *peer {
 	return p.peers[sort.SearchFloat64s(p.totals, random.Float64()*p.getTotal())]
 }
 
+// drawOther is draw without the peers that have tag.
+func (p *pool) drawOther(random *rand.Rand, tag Tag) *peer {
+	drawn := p.draw(random)
+	if drawn == nil || computeTag(drawn.hash) != tag {
+		return drawn
+	}
+	var others pool
+	previousTotal := 0.0
+	for index, member := range p.peers {
+		if computeTag(member.hash) != tag {
+			others.add(member, p.totals[index]-previousTotal)
+		}
+		previousTotal = p.totals[index]
+	}
+	return others.draw(random)
+}
+
 // drawWithinBudget draws a peer and charges cost to the budget. A budget below cost succeeds in proportion.
 func (p *pool) drawWithinBudget(random *rand.Rand, cost float64) *peer {
 	if len(p.peers) == 0 || p.budget <= 0 {

@@ -16,6 +16,17 @@ const (
 	fallbackCoverage = 1.5
 )
 
+// Tag is a hash of a relay's ID, by which a resume ticket names its issuer. It is never 0. Two relays may share one.
+type Tag uint16
+
+// TagMask covers the bits of a Tag.
+const TagMask = 1<<12 - 1
+
+func computeTag(idHash uint64) Tag { return Tag(idHash%TagMask + 1) }
+
+// GetTag returns this relay's Tag.
+func (c *Controller) GetTag() Tag { return computeTag(topology.HashString(c.self.ID)) }
+
 // drawSpillTarget returns a relay with capacity for a newcomer or nil.
 func (c *Controller) drawSpillTarget(rate float64) *peer {
 	for index := range spillPoolCount {
@@ -26,9 +37,9 @@ func (c *Controller) drawSpillTarget(rate float64) *peer {
 	return nil
 }
 
-// drawResumeTarget returns a relay likely to have reserve left, or nil if there is no other relay.
-func (c *Controller) drawResumeTarget() *peer {
-	return cmp.Or(c.cluster.resume.draw(c.random), c.cluster.fallbacks.draw(c.random))
+// drawResumeTarget returns a relay likely to have reserve left, or nil if there is none besides excluded, which may be 0.
+func (c *Controller) drawResumeTarget(excluded Tag) *peer {
+	return cmp.Or(c.cluster.resume.drawOther(c.random, excluded), c.cluster.fallbacks.drawOther(c.random, excluded))
 }
 
 // findGatherTarget returns the edge of this region that gathers a cold stream, or nil if that is this relay.
@@ -75,7 +86,7 @@ func (c *Controller) drawViewerTarget(reason wire.HandoffReason, rate float64) (
 	case wire.HandoffDrain:
 		target = c.drawDrainTarget(rate, &k.outsideDrain)
 	default:
-		return cmp.Or(k.outsideSite.draw(c.random), c.drawResumeTarget())
+		return cmp.Or(k.outsideSite.draw(c.random), c.drawResumeTarget(0))
 	}
 	if target != nil && slices.Contains(k.silentIDs, target.ID) {
 		return nil
@@ -111,7 +122,7 @@ func (c *Controller) drawSellerTarget(reason wire.HandoffReason, rate float64) *
 	case reason == wire.HandoffOverload && central.getTotal() >= rate:
 		return central.draw(c.random)
 	case reason == wire.HandoffOverload:
-		return c.drawResumeTarget()
+		return c.drawResumeTarget(0)
 	}
 	target := central.drawWithinBudget(c.random, rate)
 	if target == nil && c.self.Tier == topology.TierCentral {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
@@ -24,7 +25,9 @@ type Client struct {
 	Resume    bool               // holds a valid resume ticket
 	Handoff   wire.HandoffReason // with Resume: it is following a handoff, and can stay where it is
 	Displaced bool               // with Resume: its relay closed it because its stream changed to higher bitrates
-	Pinned    bool
+	// Previous, with Resume, is the relay that it is leaving. The hints list a failed relay for seconds, so no redirect leads there.
+	Previous Tag
+	Pinned   bool
 	// CanOverflow: a Queue decision sends it to a CDN, so it is not counted as waiting.
 	CanOverflow bool
 	Hops        int
@@ -200,32 +203,39 @@ func (c *Controller) getResumePriority(client Client, kind ledger.Kind) ledger.P
 		return ledger.PriorityDrain
 	case client.Displaced:
 		return ledger.PriorityDisplaced
-	case client.Pinned, client.Hops >= maxResumeHops, len(c.cluster.peers) == 0:
+	case c.isLastHop(client):
 		return ledger.PriorityLastResort
 	}
 	return ledger.PriorityResume
 }
 
+// isLastHop reports whether an admitted client cannot be redirected.
+func (c *Controller) isLastHop(client Client) bool {
+	isCandidate := func(p *peer) bool { return computeTag(p.hash) != client.Previous }
+	return client.Pinned || client.Hops >= maxResumeHops || !slices.ContainsFunc(c.cluster.peers, isCandidate)
+}
+
 // refuseResume answers an admitted client that does not fit.
 func (c *Controller) refuseResume(now time.Time, client Client, size queueSize) Decision {
-	isLastHop := client.Pinned || client.Hops >= maxResumeHops || len(c.cluster.peers) == 0
 	switch {
 	case client.Handoff == wire.HandoffRebalance, client.Handoff == wire.HandoffDrain:
 		return Decision{Action: Decline, RetryAfter: declineRetryAfter}
-	case isLastHop && c.accepting && client.Handoff == "":
+	case c.isLastHop(client) && c.accepting && client.Handoff == "":
 		return c.enqueue(now, size, Client{})
 	}
 	// The hints about the other tiers may be stale, so only a viewer's first hops avoid the central one.
 	avoidsSite := size.viewerCount > 0 && client.Hops < maxOutsideHops && !client.Pinned
 	if outside := &c.cluster.outsideSite; avoidsSite && outside.getTotal() > size.rate {
-		return Decision{Action: Redirect, URL: outside.draw(c.random).GetResumeURL()}
+		if target := outside.drawOther(c.random, client.Previous); target != nil {
+			return Decision{Action: Redirect, URL: target.GetResumeURL()}
+		}
 	}
 	return c.redirectOrDecline(client, maxResumeHops)
 }
 
 // redirectOrDecline redirects a client that this relay cannot take, or declines it at the end of its chain.
 func (c *Controller) redirectOrDecline(client Client, maxHops int) Decision {
-	target := c.drawResumeTarget()
+	target := c.drawResumeTarget(client.Previous)
 	switch {
 	case target == nil, client.Pinned, client.Hops >= maxHops:
 		return Decision{Action: Decline, RetryAfter: declineRetryAfter}

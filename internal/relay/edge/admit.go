@@ -125,8 +125,9 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 	c.metrics.decisions[decision.Action].Inc()
 	switch decision.Action {
 	case admission.Admit:
+		sessionID, _ := splitSession(join.sessionID)
 		return Outcome{Acceptance: &Acceptance{
-			SessionID: join.sessionID, Broadcast: join.broadcast,
+			SessionID: sessionID, Broadcast: join.broadcast,
 			Rendition: decision.Rendition, Requested: query.Requested,
 			Entry: decision.Entry, Fallbacks: c.Admission.PickFallbacks(), Resumed: query.Resume,
 		}}
@@ -167,9 +168,9 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 		case ticket.Kind == auth.TicketResume || ticket.Kind == auth.TicketDisplaced:
 			query.Resume, query.Handoff = true, request.Handoff
 			query.Displaced = ticket.Kind == auth.TicketDisplaced
-			join.sessionID = ticket.Session
+			join.sessionID, query.Previous = splitSession(ticket.Session)
 			join.ticketEpoch = ticket.Epoch
-			query.ReplacesSession = join.Price == nil && c.isAttached(ticket.Session)
+			query.ReplacesSession = join.Price == nil && c.isAttached(join.sessionID)
 			return nil
 		case ticket.Kind != auth.TicketQueue:
 			return fmt.Errorf("ticket of kind %d is not a viewer's", ticket.Kind)
@@ -184,6 +185,11 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 		return nil
 	}
 	return err
+}
+
+// splitSession decodes the auth.Ticket.Session of a resume ticket, whose low bits name its issuer.
+func splitSession(value uint64) (sessionID uint64, issuer admission.Tag) {
+	return value &^ admission.TagMask, admission.Tag(value & admission.TagMask)
 }
 
 // refuseUnknownStream gives a viewer with a token a ticket, so that its wait for the seller outlasts the token. The

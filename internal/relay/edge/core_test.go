@@ -107,7 +107,7 @@ func (c *testCore) joinMany(stream string, count int) (viewers []*testViewer) {
 }
 
 func (c *testCore) newResume(stream, rendition string) wire.WatchRequest {
-	c.sessionID++
+	c.sessionID += admission.TagMask + 1
 	ticket := c.Keys.SignTicket(auth.Ticket{Kind: auth.TicketResume, NotBefore: c.now, Session: c.sessionID}, stream)
 	return wire.WatchRequest{Stream: stream, Rendition: rendition, Ticket: ticket, Pinned: true}
 }
@@ -136,6 +136,31 @@ func countHandoffs(viewers []*testViewer) (count int) {
 		count += len(v.handoffs)
 	}
 	return count
+}
+
+func TestResumeIsNotRedirectedToTheRelayThatItLeft(t *testing.T) {
+	c := newTestCore(t)
+	viewer, _ := c.join(c.newResume("star", "high"))
+	request := wire.WatchRequest{Stream: "star", Ticket: viewer.records[0].Ticket}
+
+	// The fallback does not accept, and its hint says that only the viewer's relay has capacity.
+	fallback := admission.NewController(topology.Node{ID: "fallback", EgressRate: linkRate}, admission.Settings{}, 1)
+	view := &topology.View{Nodes: map[string]*topology.Node{}}
+	for _, id := range []string{"self", "other"} {
+		view.Nodes[id] = &topology.Node{
+			ID: id, PublicURL: id, Role: topology.RoleRelay, Tier: topology.TierEdge, EgressRate: linkRate, Alive: true, State: topology.StateActive,
+		}
+	}
+	fallback.SetView(view)
+	fallback.SetLoads(&topology.Loads{ReceivedAt: c.now, Relays: []topology.RelayLoad{{NodeID: "self", ReserveFree: linkRate}}})
+	options := c.Options
+	options.Admission, options.Registerer = fallback, nil
+	core := edge.NewCore(options, func() time.Time { return c.now }, 1)
+	for request.Hops = range 5 {
+		if outcome := core.Decide(&edge.Join{Request: &request}, liveStatus); outcome.RedirectURL != "other" {
+			t.Errorf("hop %d has outcome %+v, expected a redirect to other", request.Hops, outcome)
+		}
+	}
 }
 
 func TestRefusalsHaveTheirCodeAndAreCounted(t *testing.T) {

@@ -142,7 +142,8 @@ func (s *Session) describeClosing(reason fanout.CloseReason) diagnosis.Closing {
 
 func (s *Session) newRecord(kind auth.TicketKind, rendition int) wire.Session {
 	s.recordAt = s.core.now()
-	ticket := auth.Ticket{Kind: kind, NotBefore: s.recordAt, Session: s.id, Epoch: uint16(s.broadcast.Epoch)}
+	value := s.id | uint64(s.core.Admission.GetTag()) // see splitSession
+	ticket := auth.Ticket{Kind: kind, NotBefore: s.recordAt, Session: value, Epoch: uint16(s.broadcast.Epoch)}
 	return wire.Session{
 		ID: strconv.FormatUint(s.id, 16), Broadcast: s.broadcast, Rendition: rendition, Fallbacks: s.fallbacks,
 		Parts: s.hasParts, Ticket: s.core.Keys.SignTicket(ticket, s.stream),

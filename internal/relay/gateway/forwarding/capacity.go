@@ -14,10 +14,12 @@ type Request struct {
 	Cost    float64            // wire bytes per second; see budget.ComputeGatewayCost
 	Resume  bool               // the broadcaster is admitted and has a valid resume ticket
 	Handoff wire.HandoffReason // set if the resume follows a handoff, so the broadcaster still has another connection
-	Pinned  bool               // do not redirect
-	Hops    int                // redirects so far
-	Waited  time.Duration      // since the first arrival, by the queue ticket
-	Early   time.Duration      // what remains of the queue ticket's hint; 0 for a punctual retry
+	// PreviousTag, with Resume, is the Options.RelayTag of the gateway that issued its ticket, or 0.
+	PreviousTag uint16
+	Pinned      bool          // do not redirect
+	Hops        int           // redirects so far
+	Waited      time.Duration // since the first arrival, by the queue ticket
+	Early       time.Duration // what remains of the queue ticket's hint; 0 for a punctual retry
 }
 
 // Decision answers a Request. If it neither admits nor redirects, it queues.

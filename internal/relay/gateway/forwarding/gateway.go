@@ -49,6 +49,7 @@ type Upstream interface {
 type Options struct {
 	Keys       *auth.Keys // of the relay role
 	Capacity   Capacity
+	RelayTag   uint16          // names this relay in its resume tickets
 	Upstream   Upstream        // nil for one that is always steady
 	Limiter    *budget.Limiter // paces the links to origins; nil for none
 	EgressRate float64         // of the relay's link, in wire bytes per second; it sizes the budget for resends

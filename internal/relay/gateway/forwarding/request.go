@@ -64,7 +64,8 @@ type Exchange struct {
 	addedShard  int // see auth.Grant
 	shardIndex  int
 	isResume    bool
-	hasHeadroom bool // the grant limits the bitrates
+	previousTag uint16 // see Request.PreviousTag
+	hasHeadroom bool   // the grant limits the bitrates
 	waited      time.Duration
 	early       time.Duration
 }
@@ -208,6 +209,7 @@ func (e *Exchange) startAttachment(now time.Time, originGrant string) *Response 
 	decision := g.options.Capacity.Admit(Request{
 		Stream: s.stream, Move: s.requestHandoff, Cost: s.cost,
 		Resume: e.isResume, Handoff: request.Handoff, Pinned: request.Pinned, Hops: request.Hops, Waited: e.waited, Early: e.early,
+		PreviousTag: e.previousTag,
 	})
 	switch {
 	case decision.Admit:

@@ -28,8 +28,10 @@ func getResumeSubject(stream, grant string, broadcast segment.Broadcast) string 
 // and authenticates. The second covers only the stream, because a listener sets a request's priority from its target alone.
 const ticketSeparator = "."
 
-func (s *Session) signResumeTicket(keys *auth.Keys, now time.Time) string {
-	ticket := auth.Ticket{Kind: auth.TicketBroadcastResume, NotBefore: now, Session: uint64(s.addedShard)<<32 | uint64(s.broadcast.Epoch)}
+func (s *Session) signResumeTicket(keys *auth.Keys, relayTag uint16, now time.Time) string {
+	ticket := auth.Ticket{
+		Kind: auth.TicketBroadcastResume, NotBefore: now, Session: uint64(s.addedShard)<<32 | uint64(s.broadcast.Epoch), Epoch: relayTag,
+	}
 	return keys.SignTicket(ticket, getResumeSubject(s.stream, s.grant, s.broadcast)) + ticketSeparator + keys.SignTicket(ticket, getQueueSubject(s.stream))
 }
 
@@ -46,7 +48,7 @@ func (g *Gateway) makeSessionRecord(s *Session, now time.Time) wire.IngestSessio
 	s.mutex.Unlock()
 	return wire.IngestSession{
 		Epoch:       s.broadcast.Epoch,
-		Ticket:      s.signResumeTicket(g.options.Keys, now),
+		Ticket:      s.signResumeTicket(g.options.Keys, g.options.RelayTag, now),
 		Fallbacks:   append([]string{}, g.options.Capacity.PickFallbacks()...),
 		FirstNumber: firstNumber,
 	}
@@ -60,6 +62,7 @@ func (e *Exchange) authenticate() error {
 		ticket, err := keys.VerifyTicket(grantTicket, getResumeSubject(request.Stream, request.Grant, request.Broadcast), e.receivedAt)
 		if err == nil && ticket.Kind == auth.TicketBroadcastResume {
 			e.isResume, e.addedShard, request.Broadcast.Epoch = true, int(ticket.Session>>32), uint32(ticket.Session)
+			e.previousTag = ticket.Epoch
 			return nil
 		} else if errors.Is(err, auth.ErrNoTicketKey) {
 			return err

@@ -17,7 +17,7 @@ func TestIssuedResumeTicketIsRecognisedWithoutItsGrant(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	issued := (&Session{stream: "shop", grant: "grant"}).signResumeTicket(keys, now)
+	issued := (&Session{stream: "shop", grant: "grant"}).signResumeTicket(keys, 0, now)
 	if !IsResumeTicket(keys, issued, "shop", now) || IsResumeTicket(keys, issued, "other", now) {
 		t.Errorf("expected ticket %q to be valid for its own stream only", issued)
 	}
