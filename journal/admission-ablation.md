@@ -41,6 +41,7 @@ With real processes `hot-region` then passed on seeds 301, 2710 and 2711, with a
 | Ended subscriptions are expected back; a resume's first hops avoid the site; silent peers; free capacity before reserves; moves of late viewers | Their faults are rarer than 183 seeds can show |
 
 Replay and queued connections still have no entries. Both get only what the entries leave, and an entry would hold capacity against newcomers.
+Replay's whole rule is one call of `GetFree`, so an entry would delete nothing. A queued connection's entry would make the queue shrink the capacity that it waits for.
 
 ## A starved edge
 

@@ -178,7 +178,7 @@ a duplicate, an unmarked gap, a repeated epoch, a crash or a data race.
 | --- | --- | --- | --- |
 | 19 | A central relay refused moves for 9 s after a pause. The reserve was not refilled, and viewers of the next failed edge missed a segment | `standing`, seed 1011 | Gone after 69ac953: the refusals last 2.2 s |
 | 20 | A central relay that returned from a cut without subscribers refused moves until a viewer asked, and advertised no capacity, so none asked. The next failure's viewers started its 2.5 s of refusals | `standing`, seeds 1071, 1067, 1108 | Fixed in ec9bb4e |
-| 21 | A viewer that leaves a cut-off edge can be redirected back to it, and loses 0.5 s each time. A relay that has just reconnected can skip segments of small streams | Seed 1067, beside 20 | **Open**; no failure by itself |
+| 21 | A viewer that leaves a cut-off edge can be redirected back to it, and loses 0.5 s each time. A relay that has just reconnected can skip segments of small streams | Seed 1067, beside 20 | See [the ledger's journal](ledger.md#a-resume-beside-a-relay-that-was-cut-off) |
 | 22 | With no fault and no shared link, a gateway queued a takeover as `link_full`, a second after five broadcasters had moved to it | `-scale 3`, seed 2015 | **Open**; cause unknown |
 | 23 | A resumed broadcaster's 15 old segments were acked one in 17 s, for 100 s after the last fault. 9 were unacked at the timeout. Inferred: `getResendShare` limits resends for as long as any waits, so one late verdict sustains itself | `-tls`, seed 2034 | A shard may now resend one whole stream after 19 s without a queue. That has a unit test. Three audit runs pass with it, but none of them is known to reach the condition |
 | 24 | A viewer was moved with reason `drain` to a central relay just back from a pause, got nothing for 2.1 s, and missed a segment. Inferred: such moves are exempt from the check that the target is steady | `standing`, seed 3033 | **Open** |

@@ -110,3 +110,13 @@ Counting all departures as the queue's progress told the first clients of `cold-
 With 40% HLS players in `slow-edge`, misses beyond the allowance were 116 and 10 while only native sockets were sampled, and 3, 0, 6, 0, 2 and 0 afterwards.
 What remains is the first 2 to 4 s on a link at a tenth, when a segment that is already listed must still come from there.
 A probe that was neither idle nor queueing at first changed nothing, and left one link below its rate for 42 s. It now takes the smallest step; the rate is back 6 to 8 s after the fault.
+
+## A resume beside a relay that was cut off
+
+The hints list a failed relay for about 3 s, so a full fallback could redirect a resume to the relay that it had just left.
+
+| Option | Verdict |
+| --- | --- |
+| The client does not follow that redirect | A browser follows it unseen, and the chain would lose its count of hops |
+| The request names the previous relay | Three clients change, and released ones gain nothing |
+| **The resume ticket names its issuer** | A tag of 12 bits: the low ones of a viewer's session ID, and a spare field of a broadcaster's ticket. A relay of 5e76e0c takes it for part of the ID |
