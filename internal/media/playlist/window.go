@@ -193,16 +193,33 @@ func (i *Item) startsOpaqueEpoch() bool { return i.IsOpaque && i.Name.Sequence.I
 // newLeadingGap returns the item whose number is distance below that of first.
 func newLeadingGap(first *Item, distance uint64) *Item {
 	lead := time.Duration(distance) * fillerDuration
+	shift := -lead
 	numbers := Numbers{Media: first.Source.Media - distance, Discontinuity: first.Source.Discontinuity}
-	if first.startsOpaqueEpoch() {
+	if first.IsLeadingGap {
+		shift += first.Name.Shift
+	} else if first.startsOpaqueEpoch() {
 		numbers.Discontinuity--
 	}
 	return numberItem(&Item{
-		Name:        Name{Kind: KindFiller, Sequence: first.Name.Sequence, Duration: fillerDuration, Shift: -lead},
+		Name:        Name{Kind: KindFiller, Sequence: first.Name.Sequence, Duration: fillerDuration, Shift: shift},
 		Source:      numbers,
 		CaptureTime: first.CaptureTime.Add(-lead), Duration: fillerDuration,
 		Ladder: first.Ladder, IsOpaque: first.IsOpaque, IsLeadingGap: true,
 	}, nil, false)
+}
+
+// ExtendLeadingGaps makes the first playlist of a window reach as far back as one would have that was listed age earlier.
+// It returns other items unchanged, and does not modify them.
+func ExtendLeadingGaps(items []*Item, age time.Duration) []*Item {
+	first := items[0]
+	if !first.IsLeadingGap || age < fillerDuration {
+		return items
+	}
+	var gaps []*Item
+	for distance := min(uint64(min(age, timing.BroadcastGrace)/fillerDuration), first.Source.Media); distance > 0; distance-- {
+		gaps = append(gaps, newLeadingGap(first, distance))
+	}
+	return append(gaps, items...)
 }
 
 // listNext lists or discards the first pending segment, and returns false if that must wait.

@@ -76,7 +76,9 @@ func (s *Server) answer(e *exchange, now instant) (answer *response) {
 	case e.isCDN:
 		answer = s.answerCDN(e, now)
 	case e.kind == resourcePlaylist:
-		answer = s.answerPlaylist(e, now)
+		if answer = s.answerPlaylist(e, now); answer == nil {
+			answer = e.limitSilence(now)
+		}
 	case e.kind == resourceMultivariant:
 		answer = s.answerMultivariant(e, now)
 	default:

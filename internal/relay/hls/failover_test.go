@@ -2,6 +2,7 @@ package hls
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 func TestRenditionListsOnlyItsOwnSegments(t *testing.T) {
@@ -119,5 +121,56 @@ func TestPlayerThatFailsOverToItsFirstHolderFindsItsPosition(t *testing.T) {
 	name := sessionName{ticket, "x", formatNodeHash(&holder.Self), ""}
 	if uris := c.listURIs(formatPlaylistURL(holder.url, "shop", name, 0)); len(uris) != 10 {
 		t.Errorf("got %q, expected 6 gaps and 4 segments", uris)
+	}
+}
+
+func TestStreamIsPulledOnlyWhileAPlayerWatches(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	r, variant := c.relays["edge-0"], c.join("edge-0", "?rendition=low")[0]
+	requirePulled := func(expected bool) {
+		t.Helper()
+		if actual := c.stream.TakeDemand(time.Now(), 0).Renditions[0].Active; actual != expected {
+			t.Fatalf("the rendition is pulled: %t, expected %t", actual, expected)
+		}
+	}
+	before := c.play(variant, "edge-0", 0)
+	r.sweep(reservationTimeout - time.Second)
+	requirePulled(true)
+	r.sweep(reservationTimeout + time.Second)
+	if after := c.play(variant, "edge-0", 0); !slices.Equal(after, before) {
+		t.Errorf("the playlist changed from %q to %q", before, after)
+	}
+	requirePulled(true)
+	r.sweep(reservationTimeout + time.Second)
+	requirePulled(false)
+	c.publish(4)
+	c.play(c.join("edge-0", "?rendition=low")[0], "edge-0", 0)
+}
+
+// In a cut of the site, a relay that did not carry the stream has not even its status.
+func TestPlayerWaitsAtAColdRelayAndFindsItsPosition(t *testing.T) {
+	const waitCount = 9
+	c := startEmptyCluster(t, "", "edge-0")
+	r, status := c.relays["edge-0"], c.stream.GetStatus()
+	c.stream.SetStatus(wire.Status{Broadcast: status.Broadcast})
+	ticket := claim{canFailOver: true, issuedAt: time.Now().Add(-time.Minute)}.signTicket(c.keys, "shop")
+	variant := formatPlaylistURL(r.url, "shop", sessionName{ticket: ticket}, 0)
+	request, err := parseTarget(strings.TrimPrefix(variant, r.url))
+	requireNoError(t, err)
+	var e exchange
+	start := r.getInstant() - waitCount*time.Second
+	if r.begin(&e, request, false, start) != nil || e.deadline != start+recheckInterval {
+		t.Fatalf("the request waits for %v, expected %v", e.deadline-start, recheckInterval)
+	}
+	if answer := r.answer(&e, e.deadline); answer == nil || answer.Status != http.StatusTemporaryRedirect {
+		t.Fatalf("got %+v, expected a redirect", answer)
+	}
+	c.stream.SetStatus(status)
+	c.publish(4)
+	if uris := c.play(variant, "edge-0", 0); len(uris) < 10+waitCount {
+		t.Errorf("got %q, expected 10 s and %d further gaps", uris, waitCount)
+	}
+	if uris := c.listURIs(variant); len(uris) != 10 {
+		t.Errorf("the next playlist has %q, expected 10 s", uris)
 	}
 }

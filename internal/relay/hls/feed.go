@@ -75,6 +75,8 @@ type feed struct {
 	changes delivery.Signal // fires when current is replaced
 	stores  [segment.MaxRenditions]atomic.Pointer[store]
 	isShed  atomic.Bool // the stream has stalled because a shared link is short
+	// isIdle: every player has left, so no rendition is pulled. It is written under Server.mutex.
+	isIdle atomic.Bool
 
 	// Guarded by Server.mutex.
 	subscription                   *live.Subscription // nil once closed
@@ -83,6 +85,7 @@ type feed struct {
 	sessionCount, partSessionCount int
 	isLost                         bool    // the stream has no source at this relay
 	stalledAt                      instant // of the latest tick at which no segment had come for stallTimeout
+	watchedAt                      instant // of the latest sweep at which a session was watching
 
 	mutex  sync.Mutex
 	window playlist.Window
@@ -203,9 +206,10 @@ func describePrefix(prefix *segment.Prefix, format string) (item playlist.Item, 
 // getStore returns the store of a rendition, which it starts to pull if there is none.
 func (s *Server) getStore(f *feed, index int, now instant) *store {
 	v := f.stores[index].Load()
-	if v == nil {
+	if v == nil || f.isIdle.Load() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
+		f.setIdle(false)
 		v = f.startStore(index, now)
 	}
 	// The store is rare, so that the cache line stays shared between cores.
@@ -215,7 +219,13 @@ func (s *Server) getStore(f *feed, index int, now instant) *store {
 	return v
 }
 
-// startStore, updateRequests, tick and close need Server.mutex.
+// setIdle, startStore, updateRequests, tick and close need Server.mutex.
+func (f *feed) setIdle(isIdle bool) {
+	if f.isIdle.Swap(isIdle) != isIdle && f.subscription != nil {
+		f.updateRequests()
+	}
+}
+
 func (f *feed) startStore(index int, now instant) *store {
 	if v := f.stores[index].Load(); v != nil {
 		return v
@@ -232,12 +242,12 @@ func (f *feed) startStore(index int, now instant) *store {
 	return v
 }
 
-// updateRequests pulls the renditions that have a store.
+// updateRequests pulls the renditions that have a store, unless the feed is idle.
 func (f *feed) updateRequests() {
 	var needed [segment.MaxRenditions]bool
 	hasParts := f.partSessionCount > 0
 	for index := range f.stores {
-		needed[index] = f.stores[index].Load() != nil
+		needed[index] = f.stores[index].Load() != nil && !f.isIdle.Load()
 	}
 	for rendition, isNeeded := range needed {
 		switch {

@@ -1,13 +1,17 @@
 package hls
 
 import (
+	"cmp"
 	"fmt"
+	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -64,27 +68,35 @@ func (e *exchange) refuseBlockedReload(now instant) *response {
 		return newUnavailableResponse("segment %d has not arrived within %v", e.blockNumber, reloadTimeout)
 	}
 	e.keepSession(now)
-	// A program that reads another format has no timeouts from the HLS specification, and takes silence for a failure.
-	if items[0].IsOpaque && now-e.receivedAt >= recheckInterval {
-		return delivery.NewRedirect(e.formatReloadURI())
-	}
 	e.deadline = min(e.deadline, now+recheckInterval)
-	if items[0].IsOpaque {
-		e.deadline = min(e.deadline, e.receivedAt+recheckInterval)
-	}
 	if e.session.claim.hasParts {
 		e.deadline = min(e.deadline, now+partRecheckInterval)
 	}
 	return nil
 }
 
-// formatReloadURI returns the relative URI of e's blocking reload.
-func (e *exchange) formatReloadURI() string {
-	uri := fmt.Sprintf("%s?_HLS_msn=%d", playlist.FileName, e.blockNumber)
-	if e.blockPart > 0 {
-		uri += fmt.Sprintf("&_HLS_part=%d", e.blockPart-1)
+// limitSilence returns nil, or a redirect to its own URL for a playlist request that has waited for recheckInterval. That keeps
+// the player here if the relay has yet to hear of the stream, as in a cut of the site, when no other would do better.
+// And a program that reads another format has no timeouts from the HLS specification, and takes silence for a failure.
+func (e *exchange) limitSilence(now instant) *response {
+	status := &e.waitsFor.status
+	if status.Broadcast.Format == segment.FormatFMP4 || status.State == wire.StateUnknown && len(e.waitsFor.items) == 0 {
+		return nil
 	}
-	return uri
+	if e.deadline = min(e.deadline, e.receivedAt+recheckInterval); now-e.receivedAt < recheckInterval {
+		return nil
+	}
+	query := url.Values{}
+	if e.blockNumber > 0 {
+		query.Set("_HLS_msn", strconv.FormatUint(e.blockNumber, 10))
+	}
+	if e.blockPart > 0 {
+		query.Set("_HLS_part", strconv.Itoa(e.blockPart-1))
+	}
+	if e.findsKeyframe {
+		query.Set("start", "any")
+	}
+	return delivery.NewRedirect((&url.URL{Path: playlist.FileName, RawQuery: query.Encode()}).String())
 }
 
 // isAtKeyframe reports whether the first segment that the player has not been shown starts with a keyframe.
@@ -161,6 +173,7 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	}
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
+	current.awaitedSince = cmp.Or(current.awaitedSince, e.receivedAt)
 	c, destination := current.claim, p.Destination
 	if current.isTargetUntried { // it may have just failed, and a listed URI cannot be changed
 		destination.BaseURL = ""
@@ -186,9 +199,10 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	if s.isNewcomer(e) && !e.chooseFirstNumber(items[gapCount:], p, now) {
 		return nil
 	}
-	current.hasListed.Store(true)
-	if !c.canFailOver { // it may not know EXT-X-GAP
+	if isFirst := !current.hasListed.Swap(true); !c.canFailOver { // it may not know EXT-X-GAP
 		items = items[min(gapCount, len(items)-1):]
+	} else if isFirst { // its position is that at which it began to wait
+		items = playlist.ExtendLeadingGaps(items, now-current.awaitedSince)
 	}
 	if c.quirk == playlist.QuirkStartsBlindly && !version.isEnded {
 		// It appends the last segment again whenever a playlist has no newer one.

@@ -73,6 +73,12 @@ func (s *Server) sweepSessions(now instant) {
 		} else {
 			s.maintainSession(current, now)
 		}
+		if current.isWatching(now) {
+			current.feed.watchedAt = now
+		}
+	}
+	for _, f := range s.feeds {
+		f.setIdle(f.watchedAt != now)
 	}
 	s.unmovableCount.Store(int64(unmovableCount))
 	s.Overflow.Tick(s.Now())
@@ -144,7 +150,7 @@ func (s *session) computePlaylistCost(isListing bool) ledger.Cost {
 // hasLeft reports whether the player of a reserved session has gone. It sends no request for that. A wrong guess costs
 // little, since the session's next request for a segment reserves again.
 func (s *session) hasLeft(now instant) bool {
-	if cancelledAt := instant(s.cancelledAt.Load()); cancelledAt != 0 && now-cancelledAt > cancelTimeout {
+	if s.hasCancelled(now) {
 		return true
 	}
 	since := max(s.reservedAt, s.feed.stalledAt)
@@ -155,6 +161,17 @@ func (s *session) hasLeft(now instant) bool {
 	listedAt := instant(s.listedAt.Load())
 	isPolling := s.claim.hasParts && s.claim.canFailOver && listedAt != 0 && s.fetchedAt.Load() != 0
 	return isPolling && now-max(instant(s.activeAt.Load()), since) > partSilenceTimeout
+}
+
+func (s *session) hasCancelled(now instant) bool {
+	cancelledAt := instant(s.cancelledAt.Load())
+	return cancelledAt != 0 && now-cancelledAt > cancelTimeout
+}
+
+// isWatching reports whether the session needs the stream's next segments. It stays for longer, for what it has listed.
+func (s *session) isWatching(now instant) bool {
+	isRequesting := now-instant(s.activeAt.Load()) <= reservationTimeout && !s.hasCancelled(now)
+	return isRequesting || s.placement.Load().isReserved || s.cdn != nil
 }
 
 // handleCancel notes that the player of current has reset a waiting request, or closed its connection. It takes no lock.

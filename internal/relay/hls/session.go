@@ -61,6 +61,7 @@ type session struct {
 
 	mutex             sync.Mutex
 	route             playlist.Route
+	awaitedSince      instant       // of its first request for a playlist
 	firstNumber       uint64        // of its playlists
 	firstPartedNumber uint64        // see playlist.Media
 	redirected        playlist.Name // the latest media that was redirected to another relay
@@ -187,11 +188,11 @@ func (s *Server) describeClosing(current *session) diagnosis.Closing {
 	return closing
 }
 
-// acquireFeed returns the feed of stream. It replaces one that has ended, since such a playlist never changes, and one
-// whose numbers differ from other relays'.
+// acquireFeed returns the feed of stream. It replaces one that has ended, since such a playlist never changes, one
+// whose numbers differ from other relays', and one that lacks the latest segments.
 func (s *Server) acquireFeed(stream string, now instant) *feed {
 	f := s.feedsByStream[stream]
-	if f == nil || f.current.Load().isEnded || f.current.Load().hasDiverged {
+	if f == nil || f.current.Load().isEnded || f.current.Load().hasDiverged || f.isIdle.Load() {
 		f = s.openFeed(strings.Clone(stream), now)
 		s.feedsByStream[f.stream] = f
 	}
