@@ -2,12 +2,11 @@ package live
 
 import (
 	"container/heap"
-	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -16,140 +15,75 @@ const (
 	// A link's queue holds windowTime of its subscriptions' rate, or minWindow bytes. That covers one spaced write.
 	windowTime = 2 * timing.LinkWriteSpacing
 	minWindow  = 4 << 10
-	// leadPerDoubling is by how much a subscription overtakes another of twice its rate. Twice the viewers count
-	// triple, so that a sale never waits behind the long tail.
-	leadPerDoubling = 250 * time.Millisecond
 )
 
-// ComputePriority returns the rank of a stream with audience viewers that costs rate bytes per second.
-func ComputePriority(audience int, rate float64) float64 { return float64(audience) / max(rate, 1) }
-
-// flow is one subscription's state in its link's backlog. backlog.mutex guards it.
-type flow struct {
-	id          uint64
-	isClosed    bool
-	queuedCount int
-	lastDueAt   time.Time
-	queuedSize  int
-	priority    float64 // see ComputePriority
-	audience    int
-	trimCount   int  // segments dropped, the latest at trimmedAt
-	hasLead     bool // of protectionLead
-	trimmedAt   time.Time
-	newest      segment.Sequence
-}
-
-// outgoing is a delivery, or without an entry a status that must follow the subscription's earlier deliveries.
-type outgoing struct {
-	flow      *flow
-	entry     *Entry
-	firstPart int
-	status    *wire.Status
-
-	size            int // of the payload
-	queuedAt, dueAt time.Time
-	serial          uint64
-}
-
-func (o *outgoing) getTurn() time.Time {
-	if o.flow.hasLead {
-		return o.dueAt.Add(-protectionLead)
-	}
-	return o.dueAt
-}
-
-// outgoingHeap implements heap.Interface, with the earliest getTurn first.
-type outgoingHeap []*outgoing
-
-func (h outgoingHeap) Len() int       { return len(h) }
-func (h outgoingHeap) Swap(i, j int)  { h[i], h[j] = h[j], h[i] }
-func (h *outgoingHeap) Push(item any) { *h = append(*h, item.(*outgoing)) }
-
-func (h outgoingHeap) Less(i, j int) bool {
-	if order := h[i].getTurn().Compare(h[j].getTurn()); order != 0 {
-		return order < 0
-	}
-	return h[i].serial < h[j].serial
-}
-
-func (h *outgoingHeap) Pop() any {
-	last := len(*h) - 1
-	item := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return item
-}
-
 // backlog implements link.Backlog. It holds the media that one link has no room for, so that heartbeats and answers go
-// first, streams go by deadline and audience, and nothing is sent that is too late or no longer subscribed to.
+// first, streams go by audience and deadline, and nothing is sent that is too late or no longer subscribed to.
 type backlog struct {
 	link Link
 	now  func() time.Time
 	rate atomic.Int64 // of the link's subscriptions
 
 	mutex      sync.Mutex // taken after a stream's mutex
-	frames     outgoingHeap
-	size       int // of the open flows' frames
-	pacedUntil time.Time
-	pacedRate  int64
-	credit     int // bytes that a paced link may send, as of creditedAt
-	creditedAt time.Time
-	drain      drainMeter
-	lastSerial uint64
+	flows      flowHeap   // those that have frames
+	pacer      pacer
+	refilledAt time.Time
+	lateSince  time.Time // see isTrimDueLocked
 	prefix     []byte
 }
 
 // GetWindow implements link.Backlog.
 func (b *backlog) GetWindow() int {
-	return max(b.convertToSize(windowTime), minWindow)
+	return max(int(float64(b.rate.Load())*windowTime.Seconds()), minWindow)
 }
 
 // GetDelay implements link.Backlog.
-func (b *backlog) GetDelay() (delay time.Duration) {
+func (b *backlog) GetDelay() time.Duration {
 	now := b.now()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for _, frame := range b.frames {
-		if !frame.flow.isClosed {
-			delay = max(delay, now.Sub(frame.queuedAt))
-		}
+	return b.getDelayLocked(now)
+}
+
+func (b *backlog) getDelayLocked(now time.Time) (delay time.Duration) {
+	for _, f := range b.flows {
+		delay = max(delay, now.Sub(f.frames[0].queuedAt))
 	}
 	return delay
 }
 
-func (b *backlog) hasRoom() bool { return b.link.GetQueueSize() < b.GetWindow() }
-
-func (b *backlog) hasRoomLocked(now time.Time) bool { return b.hasRoom() && b.hasCreditLocked(now) }
+func (b *backlog) hasRoomLocked(now time.Time) bool {
+	return b.link.GetQueueSize() < b.GetWindow() && b.pacer.hasCredit(float64(b.rate.Load()), now)
+}
 
 // sendDelivery sends entry's parts from firstPart on. Unless isUrgent, the link may wait for more to write.
-func (b *backlog) sendDelivery(f *flow, entry *Entry, firstPart, audience int, rate float64, isUrgent bool) {
+func (b *backlog) sendDelivery(f *flow, entry *Entry, firstPart, audience int, isUrgent bool) {
 	now := b.now()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	f.recordSequence(entry.Sequence, now)
-	if len(b.frames) == 0 && b.hasRoomLocked(now) {
-		b.writeDeliveryLocked(f, entry, firstPart, isUrgent, now)
-		return
+	frame := outgoing{entry: entry, firstPart: firstPart, queuedAt: now}
+	f.recordArrival(entry.Sequence, now)
+	if len(b.flows) == 0 {
+		b.lateSince = now
+		if b.hasRoomLocked(now) {
+			b.writeDeliveryLocked(f, frame, isUrgent, now)
+			return
+		}
 	}
-	priority := ComputePriority(audience, rate)
-	lead := time.Duration(math.Log2(priority*float64(audience*audience)) * float64(leadPerDoubling))
-	b.updateLeadLocked(f, now)
-	f.priority, f.audience = priority, audience
-	b.pushLocked(&outgoing{
-		flow: f, entry: entry, firstPart: firstPart, size: len(entry.Payload) - entry.GetStart(firstPart).Size,
-		queuedAt: now, dueAt: entry.EndedAt.Add(-lead),
-	})
-	if b.isPacedLocked(now) && b.hasRoom() { // no write is under way that would call Refill
-		b.refillLocked(now)
+	if f.frames = append(f.frames, frame); len(f.frames) == 1 {
+		f.popularity = computePopularity(audience)
+		heap.Push(&b.flows, f)
 	}
+	b.sendQueuedLocked(now) // on a paced link, no write may be under way that would call Refill
 }
 
 func (b *backlog) sendStatus(f *flow, status wire.Status) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if f.queuedCount == 0 {
+	if len(f.frames) == 0 {
 		b.link.Send(wire.StreamStatus{ID: f.id, Status: status})
 	} else {
-		b.pushLocked(&outgoing{flow: f, status: &status, queuedAt: b.now()})
+		f.frames = append(f.frames, outgoing{status: &status, queuedAt: b.now()})
 	}
 }
 
@@ -157,34 +91,9 @@ func (b *backlog) sendStatus(f *flow, status wire.Status) {
 func (b *backlog) closeFlow(f *flow) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	f.isClosed = true
-	b.size -= f.queuedSize
-}
-
-// pushLocked keeps the frames of one flow in order.
-func (b *backlog) pushLocked(frame *outgoing) {
-	f := frame.flow
-	if f.queuedCount > 0 && frame.dueAt.Before(f.lastDueAt) {
-		frame.dueAt = f.lastDueAt
-	}
-	f.lastDueAt = frame.dueAt
-	if len(b.frames) == 0 {
-		b.drain = drainMeter{}
-	}
-	f.queuedCount++
-	f.queuedSize += frame.size
-	b.size += frame.size
-	b.lastSerial++
-	frame.serial = b.lastSerial
-	heap.Push(&b.frames, frame)
-}
-
-// releaseLocked accounts for a frame that leaves the heap.
-func (b *backlog) releaseLocked(frame *outgoing) {
-	frame.flow.queuedCount--
-	frame.flow.queuedSize -= frame.size
-	if !frame.flow.isClosed {
-		b.size -= frame.size
+	if len(f.frames) > 0 {
+		heap.Remove(&b.flows, f.heapIndex)
+		f.frames = nil
 	}
 }
 
@@ -192,41 +101,41 @@ func (b *backlog) releaseLocked(frame *outgoing) {
 func (b *backlog) Refill() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.frames) > 0 {
-		b.refillLocked(b.now())
+	if len(b.flows) > 0 {
+		now := b.now()
+		delay := b.getDelayLocked(now)
+		b.pacer.observeDelay(delay, now)
+		if b.isTrimDueLocked(delay, now) {
+			b.trimLocked(now)
+		}
+		b.refilledAt = now
+		b.sendQueuedLocked(now)
 	}
 }
 
-func (b *backlog) refillLocked(now time.Time) {
-	if b.isTrimDueLocked(now) {
-		b.trimLocked(now)
-	}
-	for len(b.frames) > 0 && b.hasRoomLocked(now) {
-		frame := heap.Pop(&b.frames).(*outgoing)
-		b.releaseLocked(frame)
-		switch f := frame.flow; {
-		case f.isClosed:
-		case frame.entry == nil:
+func (b *backlog) sendQueuedLocked(now time.Time) {
+	for len(b.flows) > 0 && b.hasRoomLocked(now) {
+		f := b.flows[0]
+		frame := f.frames[0]
+		if f.frames = slices.Delete(f.frames, 0, 1); len(f.frames) == 0 {
+			heap.Pop(&b.flows)
+		} else {
+			heap.Fix(&b.flows, 0)
+		}
+		if frame.entry == nil {
 			b.link.Send(wire.StreamStatus{ID: f.id, Status: *frame.status})
-		case frame.isExpired(now):
-			f.recordLoss(now)
-			b.updateLeadLocked(f, now)
-		default:
-			b.drain.sentSize += frame.size
-			b.writeDeliveryLocked(f, frame.entry, frame.firstPart, true, now)
+		} else if frame.isExpired(now) {
+			f.lostAt = now
+		} else {
+			b.writeDeliveryLocked(f, frame, true, now)
 		}
 	}
 }
 
-// isExpired is false on a link that keeps up, since a failover's catch-up is old and may still be on time.
-func (o *outgoing) isExpired(now time.Time) bool {
-	return now.Sub(o.entry.EndedAt) > timing.MaxBacklogAge && now.Sub(o.queuedAt) > timing.LinkStalenessLimit
-}
-
-func (b *backlog) writeDeliveryLocked(f *flow, entry *Entry, firstPart int, isUrgent bool, now time.Time) {
-	delivery := wire.NewDelivery(f.id, now.Sub(entry.EndedAt), &entry.Prefix, firstPart)
+func (b *backlog) writeDeliveryLocked(f *flow, frame outgoing, isUrgent bool, now time.Time) {
+	delivery := wire.NewDelivery(f.id, now.Sub(frame.entry.EndedAt), &frame.entry.Prefix, frame.firstPart)
 	b.prefix = delivery.AppendPrefix(b.prefix[:0])
-	b.credit -= len(delivery.Segment.Payload)
+	b.pacer.credit -= float64(len(delivery.Segment.Payload))
 	if isUrgent {
 		b.link.SendWithPayload(b.prefix, delivery.Segment.Payload)
 	} else {

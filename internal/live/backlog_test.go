@@ -22,9 +22,11 @@ const (
 type limitedLink struct {
 	Link
 	backlog
-	clock time.Time
+	clock       time.Time
+	getAudience func(id int) int
 
-	flows     []*flow
+	streams   []*flow
+	isClosed  map[*flow]bool
 	queue     []wire.Frame
 	queueSize int
 	credit    float64
@@ -34,11 +36,12 @@ type limitedLink struct {
 }
 
 func newLimitedLink(flowCount int) *limitedLink {
-	l := &limitedLink{clock: time.Unix(1000, 0)}
+	l := &limitedLink{clock: time.Unix(1000, 0), isClosed: map[*flow]bool{}}
 	l.backlog.link, l.backlog.now = l, func() time.Time { return l.clock }
+	l.getAudience = func(id int) int { return 1 + id*id*id/100 }
 	l.rate.Store(int64(flowCount * testSegmentSize))
 	for id := range flowCount {
-		l.flows, l.delays = append(l.flows, &flow{id: uint64(id)}), append(l.delays, map[uint32]time.Duration{})
+		l.streams, l.delays = append(l.streams, &flow{id: uint64(id)}), append(l.delays, map[uint32]time.Duration{})
 	}
 	return l
 }
@@ -57,9 +60,9 @@ func (l *limitedLink) SendWithPayload(prefix, payload []byte) {
 func (l *limitedLink) run(duration time.Duration, factor float64) {
 	for end := l.clock.Add(duration); l.clock.Before(end); {
 		l.clock = l.clock.Add(testStep)
-		for id, f := range l.flows {
-			if l.clock.Nanosecond() == int(time.Second)*id/len(l.flows) && !f.isClosed {
-				l.sendDelivery(f, l.newEntry(), 0, 1+id*id*id/100, testSegmentSize, false)
+		for id, f := range l.streams {
+			if l.clock.Nanosecond() == int(time.Second)*id/len(l.streams) && !l.isClosed[f] {
+				l.sendDelivery(f, l.newEntry(), 0, l.getAudience(id), false)
 			}
 		}
 		l.credit += factor * float64(l.rate.Load()) * testStep.Seconds()
@@ -74,6 +77,11 @@ func (l *limitedLink) run(duration time.Duration, factor float64) {
 			}
 		}
 	}
+}
+
+func (l *limitedLink) closeStream(f *flow) {
+	l.isClosed[f] = true
+	l.closeFlow(f)
 }
 
 func (l *limitedLink) newEntry() *Entry {
@@ -95,6 +103,13 @@ func (l *limitedLink) writeFrame() {
 	l.delays[delivery.ID][delivery.Segment.Sequence.Index()] = l.clock.Sub(delivery.Segment.CaptureTime)
 }
 
+func (l *limitedLink) countSent() (count int) {
+	for _, delays := range l.delays {
+		count += len(delays)
+	}
+	return count
+}
+
 // countLosses returns the segments of a flow that were captured from second first to last, and never sent.
 func (l *limitedLink) countLosses(id int, first, last uint32) (count int) {
 	for index := 1000 + first; index <= 1000+last; index++ {
@@ -106,7 +121,7 @@ func (l *limitedLink) countLosses(id int, first, last uint32) (count int) {
 }
 
 func TestBacklogOfACutIsSentInFullOnlyByALinkWithRoom(t *testing.T) {
-	for factor, maxLossCount := range map[float64]int{1.1: maxTrimCount, 1.25: maxTrimCount, 4: 0} {
+	for factor, lossLimit := range map[float64]int{1.1: 2, 1.25: 2, 4: 0} {
 		l := newLimitedLink(20)
 		l.run(3*time.Second, factor)
 		l.run(2*time.Second, 0)
@@ -114,8 +129,8 @@ func TestBacklogOfACutIsSentInFullOnlyByALinkWithRoom(t *testing.T) {
 			t.Errorf("factor %v: the backlog is %v old 6 s after the cut", factor, l.GetDelay())
 		}
 		l.run(2*time.Second, factor)
-		for id := range l.flows {
-			if count := l.countLosses(id, 1, 11); count > maxLossCount || id == 19 && count > 0 {
+		for id := range l.streams {
+			if count := l.countLosses(id, 1, 11); count > lossLimit || id == 19 && count > 0 {
 				t.Errorf("factor %v: flow %d lost %d segments", factor, id, count)
 			}
 		}
@@ -132,17 +147,24 @@ func TestShortLinkKeepsTheMostWatchedStreamOnTime(t *testing.T) {
 			}
 		}
 	}
-	if least, most := l.countLosses(0, 1, 26), l.countLosses(19, 1, 26); least < 10 || most > 0 {
-		t.Errorf("the least watched flow lost %d segments and the most watched %d, expected 10 or more and 0",
-			least, most)
+	tailCount, tailLossCount := 0, 0
+	for id := range l.streams {
+		if count := l.countLosses(id, 1, 26); l.getAudience(id) < minPopularAudience {
+			tailCount, tailLossCount = tailCount+1, tailLossCount+count
+		} else if count > 0 {
+			t.Errorf("flow %d with %d viewers lost %d segments", id, l.getAudience(id), count)
+		}
+	}
+	if tailLossCount < 10*tailCount {
+		t.Errorf("the %d flows of the long tail lost %d segments, expected 10 or more each", tailCount, tailLossCount)
 	}
 }
 
 func TestStatusFollowsItsMediaAndAClosedFlowSendsNothing(t *testing.T) {
 	l := newLimitedLink(10)
 	l.run(1500*time.Millisecond, 0)
-	l.sendStatus(l.flows[0], onAir)
-	l.closeFlow(l.flows[5])
+	l.sendStatus(l.streams[0], onAir)
+	l.closeStream(l.streams[5])
 	if l.run(400*time.Millisecond, 10); !slices.Equal(l.statuses, []int{1}) || len(l.delays[5]) > 0 {
 		t.Errorf("statuses followed %v deliveries, and the closed flow got %d; expected [1] and 0",
 			l.statuses, len(l.delays[5]))
@@ -154,14 +176,14 @@ func TestBacklogEmptiesAfterAnyRates(t *testing.T) {
 		l, random := newLimitedLink(10), rand.New(rand.NewPCG(seed, 0))
 		for range 10 {
 			l.run(time.Duration(random.IntN(300))*testStep, float64(random.IntN(4))/2)
-			if f := l.flows[random.IntN(10)]; random.IntN(4) == 0 && !f.isClosed {
-				l.closeFlow(f)
+			if f := l.streams[random.IntN(10)]; random.IntN(4) == 0 && !l.isClosed[f] {
+				l.closeStream(f)
 			}
 		}
 		l.run(2*time.Second, 100)
-		isQueued := func(f *flow) bool { return f.queuedCount != 0 || f.queuedSize != 0 }
-		if len(l.frames) != 0 || l.size != 0 || slices.ContainsFunc(l.flows, isQueued) {
-			t.Fatalf("seed %d: %d frames and %d bytes are left", seed, len(l.frames), l.size)
+		isQueued := func(f *flow) bool { return len(f.frames) != 0 }
+		if len(l.flows) != 0 || slices.ContainsFunc(l.streams, isQueued) {
+			t.Fatalf("seed %d: frames are left, and the heap has %d flows", seed, len(l.flows))
 		}
 	}
 }
@@ -196,27 +218,56 @@ func TestEdgeFencesNobody(t *testing.T) {
 	}
 }
 
-func TestPacedLinkTrimsOneSegmentAndSendsATenthMore(t *testing.T) {
-	l := newLimitedLink(20)
-	l.run(3*time.Second, 10)
-	l.run(1400*time.Millisecond, 0)
-	if !l.isStalled() {
-		t.Error("a link that is cut does not count as stalled")
-	}
-	l.startPacing(l.clock)
-	countSent := func() (count int) {
-		for id := range l.flows {
-			count += len(l.delays[id])
+func TestPacedLinkSendsATenthMoreAndTrimsOnlyALongBacklog(t *testing.T) {
+	for stall, lossLimit := range map[time.Duration]int{1400 * time.Millisecond: 0, 2400 * time.Millisecond: 1} {
+		l := newLimitedLink(20)
+		l.getAudience = func(id int) int { return 1 + id/19*minPopularAudience }
+		l.run(3*time.Second, 10)
+		if l.run(stall, 0); !l.isStalled() {
+			t.Errorf("stall %v: the link does not count as stalled", stall)
 		}
-		return count
+		l.startPacing(l.clock)
+		for second := range 8 {
+			before := l.countSent()
+			if l.run(time.Second, 10); l.countSent()-before > 26 {
+				t.Errorf("stall %v: %d segments were sent in second %d, expected 22 and those in the link's queue",
+					stall, l.countSent()-before, second)
+			}
+		}
+		if l.run(5*time.Second, 10); l.GetDelay() > 0 {
+			t.Errorf("stall %v: the backlog is %v old 13 s after the cut", stall, l.GetDelay())
+		}
+		for id := range l.streams {
+			if count := l.countLosses(id, 1, 15); count > lossLimit || id == 19 && count > 0 {
+				t.Errorf("stall %v: flow %d lost %d segments", stall, id, count)
+			}
+		}
 	}
-	before := countSent()
-	if l.run(time.Second, 10); countSent()-before > 26 {
-		t.Errorf("%d segments were sent in a second, expected 22 and those in the link's queue", countSent()-before)
+}
+
+func TestTrimSparesAFlowThatHasLostASegmentUpstream(t *testing.T) {
+	start := time.Unix(1000, 0)
+	for elapsed, expectedCount := range map[time.Duration]int{timing.Retention: 3, timing.Retention + 1: 1} {
+		f := new(flow)
+		f.recordArrival(segment.NewSequence(1, 1), start)
+		for _, index := range []uint32{3, 3, 4} {
+			entry := &Entry{Prefix: segment.NewSinglePart(segment.Segment{Sequence: segment.NewSequence(1, index)})}
+			f.recordArrival(entry.Sequence, start)
+			f.frames = append(f.frames, outgoing{entry: entry, queuedAt: start})
+		}
+		if f.trim(start.Add(elapsed)); len(f.frames) != expectedCount {
+			t.Errorf("%d frames are left %v after the loss, expected %d", len(f.frames), elapsed, expectedCount)
+		}
 	}
-	l.run(7*time.Second, 10)
-	for id := range l.flows {
-		if count := l.countLosses(id, 1, 10); count > 1 || id == 19 && count > 0 {
+}
+
+func TestLinkThatIsLateByItselfCatchesUpWithoutLoss(t *testing.T) {
+	l := newLimitedLink(20)
+	l.run(3*time.Second, 1.45)
+	l.run(1400*time.Millisecond, 0)
+	l.run(8*time.Second, 1.45)
+	for id := range l.streams {
+		if count := l.countLosses(id, 1, 10); count > 0 {
 			t.Errorf("flow %d lost %d segments", id, count)
 		}
 	}

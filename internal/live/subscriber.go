@@ -110,7 +110,7 @@ func (p *subscriber) HandleSegment(entry *Entry) { p.HandleParts(entry, 0) }
 // HandleParts implements PartSink.
 func (p *subscriber) HandleParts(entry *Entry, firstPart int) {
 	audience, isUrgent := int(p.subscription.audience.Load()), p.requests[entry.Rendition].hasParts
-	p.peer.backlog.sendDelivery(&p.flow, entry, firstPart, max(audience, 1), float64(p.rate), isUrgent)
+	p.peer.backlog.sendDelivery(&p.flow, entry, firstPart, audience, isUrgent)
 	if !entry.IsComplete {
 		return
 	}

@@ -27,7 +27,8 @@ type progressMonitor struct {
 	isPrompt          bool
 	confirmationDelay time.Duration
 
-	heardSince time.Duration // the end of the latest silence
+	// steadyFrom follows the latest silence. After a cut, the two directions return at different retransmissions.
+	steadyFrom time.Duration
 	// Until sharedUntil, other relays are known to be as slow, so a late confirmation is no stall.
 	sharedUntil time.Duration
 }
@@ -43,7 +44,7 @@ func (m *progressMonitor) recordSend(now, duration time.Duration) {
 // recordStatus notes a status that confirms the connection's first receivedCount chunks.
 func (m *progressMonitor) recordStatus(now time.Duration, receivedCount uint64, isPrompt bool) {
 	if m.isSilent(now) {
-		m.heardSince = now
+		m.steadyFrom = now + timing.SteadyTime
 	}
 	m.lastHeard, m.isPrompt = now, isPrompt
 	if receivedCount <= m.confirmedCount {
@@ -67,8 +68,8 @@ func (m *progressMonitor) isSilent(now time.Duration) bool {
 
 // isSharedLinkFull reports whether the connection stays behind on a link that other broadcasters wait for too.
 func (m *progressMonitor) isSharedLinkFull(now time.Duration) bool {
-	isBehind := len(m.sendTimes) > 0 && now-max(m.sendTimes[0], m.heardSince) > maxSharedLag
-	return isBehind && now < m.sharedUntil && !m.isSilent(now)
+	isBehind := len(m.sendTimes) > 0 && now-m.sendTimes[0] > maxSharedLag
+	return isBehind && now >= m.steadyFrom && now < m.sharedUntil && !m.isSilent(now)
 }
 
 // getDeadline returns when the connection counts as stalled unless a status arrives first.

@@ -1,7 +1,6 @@
 package upstream
 
 import (
-	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/live"
@@ -23,9 +22,6 @@ const (
 	// While most sources have that, one must lag by slowedLagLimit to be left.
 	minSlowdown    = 25 * time.Millisecond
 	slowedLagLimit = 2 * timing.LinkStalenessLimit
-	// TCP's third retransmission comes after 1.4 s, and its fourth only after 3 s.
-	stragglerStaleness = 1800 * time.Millisecond
-	stragglerDelay     = 200 * time.Millisecond
 	// punctualLag allows for the interval between two heartbeats.
 	punctualLag = timing.LinkStalenessLimit - timing.LinkHeartbeatInterval
 )
@@ -40,13 +36,12 @@ type recovery struct {
 	// isSlowed: at least half of the sources show a queue, as they do just before the relay is congested.
 	isSlowed bool
 	// isUnsteady: the relay is congested, or has no punctual source, or had no healthy one within timing.SteadyTime.
-	isUnsteady  bool
-	isolatedAt  time.Time
-	manyStaleAt time.Time // see isStraggler
-	manyLateAt  time.Time // see explainsLag and limitCursor
-	cutAt       time.Time // when no parent was last heard
-	hasStarted  bool      // some source has been healthy
-	shortAt     time.Time // the latest evidence of a shortage
+	isUnsteady bool
+	isolatedAt time.Time
+	manyLateAt time.Time // see explainsLag and lacksCapacity
+	cutAt      time.Time // when no parent was last heard
+	hasStarted bool      // some source has been healthy
+	shortAt    time.Time // the latest evidence of a shortage
 	// isLimited: the relay is unsteady, or isReturning. The budget applies only then.
 	isLimited bool
 
@@ -86,9 +81,6 @@ func (r *recovery) judgeParents(parents *parentTally, now time.Time) {
 	if parents.count > 0 && parents.silentCount == parents.count {
 		r.cutAt = now
 	}
-	if 2*parents.staleCount >= parents.count {
-		r.manyStaleAt = now
-	}
 	if parents.areMany(parents.lateCount) {
 		r.manyLateAt = now
 	}
@@ -101,6 +93,13 @@ func (r *recovery) isReturning(now time.Time) bool {
 	return now.Sub(r.shortAt) < shortageHoldTime+timing.SteadyTime
 }
 
+// lacksCapacity reports whether the shared link is known to have no capacity for catch-up: in a shortage, or while many
+// parents are late after a cut. Without a cut, several parents can be late by chance.
+func (r *recovery) lacksCapacity(now time.Time) bool {
+	isAfterCut := now.Sub(r.cutAt) < shortageDelayAfterCut && now.Sub(r.manyLateAt) < timing.SteadyTime
+	return isAfterCut || r.isReturning(now)
+}
+
 // explainsLag reports whether late is probably behind the same queue as the other sources, so that a move would
 // gain nothing.
 // That is not so once nearly all parents have been healthy for maxQueueingGap.
@@ -109,13 +108,6 @@ func (r *recovery) explainsLag(late *Source, now time.Time) bool {
 		return false
 	}
 	return r.isCongested && late.peer.Silence < maxQueueingGap || r.isSlowed && late.lag < slowedLagLimit
-}
-
-// isStraggler reports whether late is far behind the other parents after a cut, as when TCP has lost retransmissions.
-// That is a single failure, so its streams move and catch up without the budget.
-func (r *recovery) isStraggler(late *Source, now time.Time) bool {
-	isAfterCut := now.Sub(r.cutAt) < timing.SteadyTime
-	return isAfterCut && late.peer.Staleness >= stragglerStaleness && now.Sub(r.manyStaleAt) >= stragglerDelay
 }
 
 func (r *recovery) hasBalance() bool { return r.balance >= 0 }
@@ -164,16 +156,10 @@ func (r *Router) limitCursor(p *path, rendition live.RenditionDemand, isFirst bo
 	default:
 		isRecovery = isFirst && cursor.After != 0
 	}
-	// Whatever else is delayed, the fault is a single one while nearly all parents have been healthy.
-	isShared := now.Sub(r.recovery.manyLateAt) < timing.SteadyTime || r.recovery.isReturning(now)
-	if isRecovery && isShared && !r.hasStraggler(p.route, now) && !r.payForCatchUp(p, now) {
+	if isRecovery && r.recovery.lacksCapacity(now) && !r.payForCatchUp(p, now) {
 		return live.Cursor{After: live.FutureCursor}
 	}
 	return cursor
-}
-
-func (r *Router) hasStraggler(current *route, now time.Time) bool {
-	return slices.ContainsFunc(current.paths, func(p *path) bool { return r.recovery.isStraggler(p.source, now) })
 }
 
 func (p *path) isHallPull() bool { return p.source.isOrigin() && p.slot != "" }

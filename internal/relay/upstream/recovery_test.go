@@ -149,20 +149,20 @@ func TestBudgetLimitsRecoveryToATenthOnlyWhileItApplies(t *testing.T) {
 	}
 }
 
-func TestOnlyASilentParentAmongHeardOnesIsAStraggler(t *testing.T) {
-	for silentCount, expected := range map[int]bool{1: true, 3: true, 4: false, 8: false} {
-		var sources []*Source
-		for index := range 8 {
-			source := &Source{Node: topology.Node{Role: topology.RoleRelay, Tier: topology.TierCentral}}
-			if source.connection = new(Connection); index < silentCount {
-				source.peer.Silence, source.peer.Staleness = stragglerStaleness, stragglerStaleness
-			}
-			sources = append(sources, source)
+func TestEmptyBudgetDiscardsACursorOnlyAfterACut(t *testing.T) {
+	now := time.Unix(1000, 0)
+	demand := live.RenditionDemand{Active: true, Cursor: live.Cursor{After: 7}}
+	for _, wasCut := range []bool{false, true} {
+		r := &Router{recovery: recovery{isLimited: true, balance: -1, manyLateAt: now}}
+		expected := demand.Cursor
+		if wasCut {
+			r.recovery.cutAt = now
+			expected.After = live.FutureCursor
 		}
-		r, now := new(recovery), time.Unix(1000, 0)
-		r.cutAt = now.Add(-time.Second)
-		if r.update(sources, 0, now); r.isStraggler(sources[0], now) != expected {
-			t.Errorf("%d of 8 parents are silent, and isStraggler is %v", silentCount, !expected)
+		stream := live.NewOriginTable().Acquire(testStream)
+		p := &path{target: target{source: new(Source)}, route: &route{stream: stream}}
+		if cursor := r.limitCursor(p, demand, true, now); cursor != expected {
+			t.Errorf("wasCut %v: the cursor is %v, expected %v", wasCut, cursor, expected)
 		}
 	}
 }

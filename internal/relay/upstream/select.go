@@ -117,8 +117,6 @@ func (r *Router) mayUse(current *route, candidate *Source, now time.Time) bool {
 		return false
 	case !candidate.isOrigin() && len(current.paths) == 0:
 		return true
-	case !candidate.isOrigin() && len(current.paths) == 1 && r.hasStraggler(current, now):
-		return true
 	}
 	for _, p := range current.paths {
 		if current.isLateAt(p.source, now) &&

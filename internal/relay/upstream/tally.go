@@ -17,7 +17,7 @@ type sourceTally struct {
 
 // parentTally counts the sources that are central relays.
 type parentTally struct {
-	count, silentCount, staleCount, lateCount int
+	count, silentCount, lateCount int
 }
 
 func countIf(condition bool) int {
@@ -49,7 +49,6 @@ func tallySources(sources []*Source, now time.Time) (t sourceTally) {
 func (t *parentTally) add(parent *Source) {
 	t.count++
 	t.silentCount += countIf(!parent.isHeard())
-	t.staleCount += countIf(!parent.isHeard() || parent.peer.Staleness >= stragglerStaleness/2)
 	t.lateCount += countIf(!parent.isHealthy)
 }
 

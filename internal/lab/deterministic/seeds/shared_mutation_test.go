@@ -42,14 +42,11 @@ var sharedMutations = []mutation{
 	combineEdits("resends", budgetFailure,
 		returnEarly(forwardingPath+"lateness.go", "getResendShare(now time.Time) float64", "0")),
 	combineEdits("priority", reachFailure,
-		mutation{
-			path:     "internal/live/subscriber.go",
-			original: "max(audience, 1), float64(p.rate)", replacement: "1+0*audience, float64(p.rate)",
-		}),
+		returnEarly("internal/live/flow.go", "computePopularity(audience int) int", "0")),
 	combineEdits("process_queue", reachFailure+"|overload_ends_by_itself",
 		mutation{
 			path:     "internal/live/backlog.go",
-			original: "return b.link.GetQueueSize() < b.GetWindow()", replacement: "return true",
+			original: "b.link.GetQueueSize() < b.GetWindow()", replacement: "true",
 		}),
 }
 

@@ -17,7 +17,8 @@ const (
 	minBacklogLateness = 750 * time.Millisecond
 	maxBacklogLateness = 1500 * time.Millisecond
 	catchUpTime        = 3 * time.Second
-	// A stream loses at most maxSkipCount segments in a row here, with those that its broadcaster has skipped.
+	// Only the maxSkipCount segments that follow a punctual one are skipped. One that is forwarded late counts among
+	// them, since a link of the tree may drop it.
 	maxSkipCount = 2
 	// The streams that catch up cost at most catchUpSpareShare of the halls' spare ingress, which so clears 3 s in 1 s.
 	catchUpSpareShare = 1.0 / 3
@@ -67,7 +68,7 @@ func (r *receiver) isBacklogLocked(chunk *segment.Chunk, lateness time.Duration)
 	s := r.session
 	maySkip := s.backlogLateness > 0 && chunk.Anchor.Index <= s.liveIndex+maxSkipCount
 	r.isSkipping = r.isSkipping && chunk.Offset > 0 || maySkip && lateness > s.backlogLateness
-	if !r.isSkipping && chunk.EndsSegment() {
+	if !r.isSkipping && lateness <= minBacklogLateness && chunk.EndsSegment() {
 		s.liveIndex = chunk.Anchor.Index
 	}
 	return r.isSkipping

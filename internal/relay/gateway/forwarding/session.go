@@ -78,7 +78,7 @@ type Session struct {
 	firstNumber     uint64 // the highest wire.OpenResult.FirstNumber
 
 	audience        int           // as a hall last reported it
-	liveIndex       uint32        // of the latest segment that was not skipped as backlog
+	liveIndex       uint32        // of the latest segment that was forwarded punctually
 	backlogLateness time.Duration // from which a chunk is not forwarded live; zero for no limit
 
 	receivedCount uint64
