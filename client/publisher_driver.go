@@ -15,6 +15,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/clientcore/publishing"
 	"github.com/vokalo-live/vokalo/internal/clientcore/race"
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+	"github.com/vokalo-live/vokalo/internal/platform/retransmit"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -62,6 +63,7 @@ func (d publisherDriver) dialRelay(
 	if err != nil {
 		return nil, err
 	}
+	retransmit.LimitTimeout(socket)
 	// This skips TLS's closing alert, whose write can block on a stalled link.
 	context.AfterFunc(ctx, func() {
 		if tcp, canReset := socket.(interface{ SetLinger(int) error }); canReset && handle.isAbandoned.Load() {

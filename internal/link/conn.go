@@ -20,6 +20,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
+	"github.com/vokalo-live/vokalo/internal/platform/retransmit"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -119,7 +120,7 @@ func (c *Conn) start(options Options, peerClock time.Duration) {
 	c.socket.SetDeadline(time.Time{})
 	if socket, ok := c.socket.Conn.(*rawio.Conn); ok {
 		socket.TuneForLongPath()
-		socket.LimitRetransmitTimeout()
+		retransmit.LimitTimeout(socket)
 	}
 	c.socket.BeginCoalescing()
 	if options.BatchReads {

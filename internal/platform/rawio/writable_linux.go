@@ -14,10 +14,3 @@ func isWritable(descriptor uintptr) bool {
 		unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 	return count > 0 || errno != 0
 }
-
-// LimitRetransmitTimeout stops TCP's backoff at 1 s, its least limit, so that a connection returns soon after a cut.
-// Linux before 6.15 refuses the option.
-func (c *Conn) LimitRetransmitTimeout() {
-	const tcpRTOMaxMillis = 44
-	c.raw.Control(func(descriptor uintptr) { unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, tcpRTOMaxMillis, 1000) })
-}

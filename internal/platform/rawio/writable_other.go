@@ -9,6 +9,3 @@ func isWritable(descriptor uintptr) bool {
 	count, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}, 0)
 	return count > 0 || err != nil
 }
-
-// LimitRetransmitTimeout does nothing here.
-func (c *Conn) LimitRetransmitTimeout() {}

@@ -127,6 +127,9 @@ type uplinkConnection struct {
 	isDropping bool
 }
 
+// SyscallConn lets the publisher set its socket options.
+func (c *uplinkConnection) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallConn() }
+
 func (c *uplinkConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if !c.uplink.waitUntilOpen(c.address, scenario.DirectionInbound, c.closed) || c.isClosed() {

@@ -17,3 +17,16 @@ func TestForwardedLateSegmentCountsTowardTheSkipLimit(t *testing.T) {
 		r.session.backlogLateness = minBacklogLateness
 	}
 }
+
+func TestAgeIncludesABoundedStallButNoJitter(t *testing.T) {
+	start := time.Unix(1000, 0)
+	for delay, expected := range map[time.Duration]time.Duration{
+		maxInputDelay: 0, time.Second: time.Second, time.Minute: maxBacklogLateness,
+	} {
+		var meter delayMeter
+		meter.addChunk(start, start)
+		if meter.addChunk(start, start.Add(-delay)); meter.getTransitDelay() != expected {
+			t.Errorf("a delay of %v adds %v, expected %v", delay, meter.getTransitDelay(), expected)
+		}
+	}
+}

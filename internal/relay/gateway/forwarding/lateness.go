@@ -52,6 +52,15 @@ func (m *delayMeter) addChunk(now, sentAt time.Time) {
 	m.delay, m.measuredAt = offset-m.baseline, now
 }
 
+// getTransitDelay returns what the latest chunk's age lacks because it waited in a stalled connection. Relays order and
+// drop media by age. The bound keeps a broadcaster on air whose path stays slow.
+func (m *delayMeter) getTransitDelay() time.Duration {
+	if m.delay <= maxInputDelay {
+		return 0
+	}
+	return min(m.delay, maxBacklogLateness)
+}
+
 // inputState says when most of a gateway's broadcasters were last late, and when they were last silent.
 type inputState struct {
 	lateAt, silentAt, judgedAt atomic.Pointer[time.Time]

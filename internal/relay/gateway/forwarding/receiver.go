@@ -133,6 +133,7 @@ func (r *receiver) handleChunkLocked(frame wire.Frame, now time.Time) error {
 	}
 	r.meter.addChunk(chunk, s.broadcast.Format, now)
 	r.delay.addChunk(now, chunk.Anchor.CaptureTime.Add(chunk.Offset+chunk.Duration+prefix.Age))
+	r.forwarded.prefix.Age += r.delay.getTransitDelay()
 	var liveUntil time.Time
 	if isLive && !r.isBacklogLocked(chunk, prefix.Age+r.delay.delay) {
 		if err := s.forwardLiveLocked(chunk, &r.forwarded); err != nil {
