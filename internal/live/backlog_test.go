@@ -247,7 +247,7 @@ func TestPacedLinkSendsATenthMoreAndTrimsOnlyALongBacklog(t *testing.T) {
 
 func TestTrimSparesAFlowThatHasLostASegmentUpstream(t *testing.T) {
 	start := time.Unix(1000, 0)
-	for elapsed, expectedCount := range map[time.Duration]int{timing.Retention: 3, timing.Retention + 1: 1} {
+	for elapsed, expectedCount := range map[time.Duration]int{lossMemory: 3, lossMemory + 1: 1} {
 		f := new(flow)
 		f.recordArrival(segment.NewSequence(1, 1), start)
 		for _, index := range []uint32{3, 3, 4} {

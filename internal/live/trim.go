@@ -9,8 +9,12 @@ import (
 	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
-// maxPacedDelay is the backlog that a paced link clears within maxPaceTime, and that leaves its segments on time.
-const maxPacedDelay = 1500 * time.Millisecond
+const (
+	// maxPacedDelay is the backlog that a paced link clears within maxPaceTime, and that leaves its segments on time.
+	maxPacedDelay = 1500 * time.Millisecond
+	// lossMemory covers the time in which a paced link's backlog is long.
+	lossMemory = 8 * time.Second
+)
 
 // recordArrival notes whether the stream has lost segments upstream before sequence.
 func (f *flow) recordArrival(sequence segment.Sequence, now time.Time) {
@@ -47,11 +51,11 @@ func (b *backlog) trimLocked(now time.Time) {
 }
 
 // trim drops the oldest segment of f if that is late. It spares a flow that has lost a segment within
-// timing.Retention, here or upstream, so that the losses of one fault do not add up along the path.
+// lossMemory, here or upstream, so that the losses of one fault do not add up along the path.
 func (f *flow) trim(now time.Time) {
 	oldest := f.frames[0]
 	isLate := oldest.entry != nil && now.Sub(oldest.queuedAt) > timing.LinkStalenessLimit
-	if !isLate || now.Sub(f.lostAt) <= timing.Retention {
+	if !isLate || now.Sub(f.lostAt) <= lossMemory {
 		return
 	}
 	f.lostAt = now

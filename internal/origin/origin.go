@@ -25,6 +25,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/resource"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -148,6 +149,7 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	// Reports are tiny, and a gateway must not take an origin with a full egress queue for a failed one.
 	ingestOptions := link.Options{Keys: o.keys, NodeID: o.node.ID, GetStatus: func() uint64 { return o.hall.LimitSpareRate(o.budget.GetSpareRate(time.Now())) }}
 	repairOptions, historyOptions := liveOptions, liveOptions
+	liveOptions.Timeout = timing.SubscriberTimeout
 	repairOptions.Bulk, repairOptions.Timeout = true, repair.LinkTimeout
 	historyOptions.Bulk, historyOptions.Timeout, historyOptions.HeartbeatInterval = true, history.LinkTimeout, history.LinkHeartbeatInterval
 	historyServer := &history.Server{

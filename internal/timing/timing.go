@@ -31,6 +31,8 @@ const (
 	LinkTimeout = 3 * time.Second
 	// LeaseRenewalInterval is the heartbeat interval of a subscriber. Its subscriptions end with the link.
 	LeaseRenewalInterval = time.Second
+	// SubscriberTimeout replaces LinkTimeout at a source. The last renewal can precede a cut by a whole interval.
+	SubscriberTimeout = LeaseRenewalInterval + LinkTimeout
 )
 
 // Upstream routing.

@@ -9,6 +9,8 @@ import (
 const (
 	treeDelay    = 200 * time.Millisecond // from the broadcaster to an edge
 	connectDelay = 240 * time.Millisecond // TCP, TLS and the request, at an 80 ms round trip
+	// fourthRetransmission follows those at 0.2, 0.6 and 1.4 s, with the backoff limited to 1 s.
+	fourthRetransmission = 2400 * time.Millisecond
 	// Time that a full edge needs to reach its last viewer with a nominal segment, and with a keyframe's part.
 	segmentPassDuration = NominalSegmentDuration
 	partPassDuration    = 350 * time.Millisecond
@@ -24,7 +26,8 @@ func TestInequalities(t *testing.T) {
 		{"one retransmission leaves a link healthy", LinkHeartbeatInterval + RetransmissionDelay, LinkStalenessLimit},
 		{"the three links from a gateway to an edge leave time for the path", 4 * LinkWriteSpacing, treeDelay},
 		{"a link is unhealthy long before it is closed", 2 * parentFailover, LinkTimeout},
-		{"a subscription survives a lost renewal", 2*LeaseRenewalInterval + RetransmissionDelay, LinkTimeout},
+		{"a subscription survives a lost renewal", 2*LeaseRenewalInterval + RetransmissionDelay, SubscriberTimeout},
+		{"a subscription survives a cut of 1 s and a further loss", LeaseRenewalInterval + fourthRetransmission, SubscriberTimeout},
 		{"one retransmission does not time out a subscription", RetransmissionDelay + treeDelay, SubscribeTimeout},
 		{"a join outlasts an unanswered subscription", SubscribeTimeout + RouteTickInterval + treeDelay, StatusTimeout},
 		{"a join outlasts a parent's failover", parentFailover + treeDelay, StatusTimeout},

@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -111,7 +112,7 @@ func (l *nodeLink) start(hello linkHello) {
 	l.health.Start(l.getClock(), hello.clock)
 	l.heartbeats = l.owner.process.Every(interval, func() {
 		now := l.getClock()
-		if err := l.health.CheckTimeout(now, l.GetQueueDelay(), timing.LinkTimeout); err != nil {
+		if err := l.health.CheckTimeout(now, l.GetQueueDelay(), cmp.Or(l.options.Timeout, timing.LinkTimeout)); err != nil {
 			l.HandleClose(err)
 			return
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/origin/repair"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/origin/store/storetest"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -133,7 +134,8 @@ func (o *originProcess) accept(socket *model.Socket) {
 		case !isLink:
 			o.serveRepair(socket)
 		case hello.service == link.ServiceLive:
-			o.serveSubscriber(o.server, o.acceptLink(socket, hello, link.Options{Limiter: o.limiter}))
+			options := link.Options{Limiter: o.limiter, Timeout: timing.SubscriberTimeout}
+			o.serveSubscriber(o.server, o.acceptLink(socket, hello, options))
 		default:
 			l := o.acceptLink(socket, hello, link.Options{GetStatus: func() uint64 { return o.hall.LimitSpareRate(o.budget.GetSpareRate(o.process.Now())) }})
 			gateway := o.hall.AddGateway(l.getPeer().getName(), l)

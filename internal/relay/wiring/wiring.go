@@ -23,6 +23,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/relay/overflow"
 	"github.com/vokalo-live/vokalo/internal/relay/upstream"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -144,5 +145,6 @@ func (r *Relay) GetParentLinkOptions() link.Options {
 	return link.Options{
 		Keys: r.options.Keys, NodeID: r.options.Self.ID, Limiter: r.Limiter,
 		GetStatus: r.Upstream.GetUnreachableShards, GetConditions: r.Upstream.GetConditions,
+		Timeout: timing.SubscriberTimeout,
 	}
 }
