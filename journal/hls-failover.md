@@ -39,9 +39,37 @@ The first five rows together left 5 failures in 183 seeds, none of them among th
 
 The inventory replaced each store's first sequence and `readyCount`. `shortStartTimeout` went too: only a newcomer now waits for three segments.
 
-## What remains
+## After a cut of the site
 
-Before the last three changes, 10 of 430 further seeds failed. Seeds 1274 and 1730 miss one segment as 26 did. In 1796 a player reaches no playlist for over 10 s of a cut.
-Five seeds with shared links (340, 580, 1076, 1108, 1220) stayed short for too long, and pass without HLS players. A guess: a newcomer that times out makes three relays pull its stream.
+Seeds 580, 1076, 1220 and 1844 missed too many segments or stayed short, all with the site's egress 90% used. The trial took the first 32 seeds from 200 that have HLS players, that load and a cut as
+their first fault, and ended each 21 s after the cut.
 
-`slow-edge.yaml` with 40% HLS players has no miss in the deterministic simulator, on seeds 1, 2 and 207. It was not run again with real processes, so that fault stays listed.
+| Build | Failed seeds | Seconds with the egress 99% used or more | Failed HLS requests |
+| --- | --- | --- | --- |
+| Before | 13 | 257 | 657 |
+| A waiting playlist request gets a 307, and a session that was never served is removed early | 10 | 244 | 107 |
+| The 307, and a feed without a watching player pulls nothing | 6 | 220 | 76 |
+| Before, with native viewers in place of the HLS players | 4 | 170 | 0 |
+
+The guess that a newcomer makes three relays pull its stream was right, and the smaller part. Every player that left kept its stream pulled for 15 s, where a native viewer's lingers for 3 s.
+The early removal was dropped, since an idle feed covers it. Removing every departed session early was not tried: a player that returns would find gaps where segments were listed.
+An HLS newcomer still pulls 4 s of cache where a native one pulls 1 s, which may explain the rest.
+
+In seed 1796 a player lost its central holder in a cut of 10 s, timed out at five relays in turn, and then found a playlist that began after its position. It now waits at
+one relay, whose leading gaps cover the wait. Always listing 30 s of gaps was not built: a player that returns to a relay would see the playlist go back.
+
+## A late segment on a full link
+
+Seeds 1274 and 1730 had shifted, and passed. In 88 seeds with a queue, the relay with the most subscribers or broadcasters was paused four times for 2 s. No request for a whole segment
+timed out at another relay. Nor did one in 16 seeds whose broadcaster paused four times, for 0.9 to 1.5 s. There, Low-Latency players timed out on their preload hints and left their variant 773 times.
+A hint of a format other than fMP4 is now refused after 1.3 s, which left 1.
+
+## A link at a tenth
+
+One run of `slow-edge.yaml` with real processes and 40% HLS players had 11 misses beyond the allowance, by four viewers. Three of them stayed on the slow edge throughout.
+The edge reported an excess for 3.5 s. By inference, a player that stays fetches every late segment in turn, where a native viewer is skipped to live. This was not changed.
+
+## Several renditions in one playlist
+
+A playlist's leading gaps and awaited segments were those of its latest rendition. After an upgrade or a change of ladder that rendition lacks the earlier segments, so the playlist lost them, at
+its front or its end, also at a CDN. Each item is now judged in the rendition in which it is listed, which replaced the special case for upgrades.

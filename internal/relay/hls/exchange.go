@@ -8,6 +8,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -82,7 +83,9 @@ func (s *Server) answer(e *exchange, now instant) (answer *response) {
 	case e.kind == resourceMultivariant:
 		answer = s.answerMultivariant(e, now)
 	default:
-		answer = s.answerMedia(e, now)
+		if answer = s.answerMedia(e, now); answer == nil {
+			answer = e.limitPartSilence(now)
+		}
 	}
 	if answer != nil && !e.session.chargeBudget(now, budget.GetWireSize(answer.GetSize())) {
 		return overBudgetResponse
@@ -122,6 +125,17 @@ func (s *Server) answerMedia(e *exchange, now instant) *response {
 		s.metrics.segments.Inc()
 	}
 	return answer
+}
+
+// limitPartSilence is limitSilence for a part. It refuses the request, which for a preload hint is no failure.
+func (e *exchange) limitPartSilence(now instant) *response {
+	if e.name.Kind != playlist.KindPart || e.waitsFor.status.Broadcast.Format == segment.FormatFMP4 {
+		return nil
+	}
+	if e.deadline = min(e.deadline, e.receivedAt+recheckInterval); now-e.receivedAt < recheckInterval {
+		return nil
+	}
+	return newUnavailableResponse("%s has not arrived within %v", e.name.Append(nil), recheckInterval)
 }
 
 // findVariant returns the lowest variant that carries the requested rendition or a higher one. ok is false if the session may not have it.

@@ -174,3 +174,22 @@ func TestPlayerWaitsAtAColdRelayAndFindsItsPosition(t *testing.T) {
 		t.Errorf("the next playlist has %q, expected 10 s", uris)
 	}
 }
+
+func TestLatePartOfAnotherFormatIsRefusedBeforeItsReaderTimesOut(t *testing.T) {
+	c := startEmptyCluster(t, "", "edge-0")
+	r, status := c.relays["edge-0"], c.stream.GetStatus()
+	c.epoch++
+	status.Broadcast.Epoch, status.Broadcast.Format = c.epoch, "other"
+	c.stream.SetStatus(status)
+	hint := playlist.Name{Kind: playlist.KindPart, Sequence: segment.NewSequence(c.epoch, 0)}
+	address := strings.Replace(c.join("edge-0", "?latency=low")[0], playlist.FileName, string(hint.Append(nil)), 1)
+	request, err := parseTarget(strings.TrimPrefix(address, r.url))
+	requireNoError(t, err)
+	var e exchange
+	if start := r.getInstant(); r.begin(&e, request, false, start) != nil || e.deadline-start >= timing.ViewerSilenceTimeout {
+		t.Errorf("the request waits for %v, expected under %v", e.deadline-start, timing.ViewerSilenceTimeout)
+	}
+	if answer := r.answer(&e, e.deadline); answer == nil || answer.Status != http.StatusServiceUnavailable {
+		t.Errorf("got %+v at the deadline, expected status 503", answer)
+	}
+}
