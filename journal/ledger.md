@@ -120,3 +120,6 @@ The hints list a failed relay for about 3 s, so a full fallback could redirect a
 | The client does not follow that redirect | A browser follows it unseen, and the chain would lose its count of hops |
 | The request names the previous relay | Three clients change, and released ones gain nothing |
 | **The resume ticket names its issuer** | A tag of 12 bits: the low ones of a viewer's session ID, and a spare field of a broadcaster's ticket. A relay of 5e76e0c takes it for part of the ID |
+
+HLS had the same fault, and there it ended a session: in one seed a full holder redirected a segment to the cut-off one, whose 503 sent the player back to its first variant.
+An HLS ticket has no spare bits, so a holder takes the one before it in the URL for the relay that was left, for 5 s, and passes that on in the redirect.

@@ -24,8 +24,11 @@ const TagMask = 1<<12 - 1
 
 func computeTag(idHash uint64) Tag { return Tag(idHash%TagMask + 1) }
 
+// ComputeNodeTag returns the Tag of node.
+func ComputeNodeTag(node *topology.Node) Tag { return computeTag(topology.HashString(node.ID)) }
+
 // GetTag returns this relay's Tag.
-func (c *Controller) GetTag() Tag { return computeTag(topology.HashString(c.self.ID)) }
+func (c *Controller) GetTag() Tag { return ComputeNodeTag(&c.self) }
 
 // drawSpillTarget returns a relay with capacity for a newcomer or nil.
 func (c *Controller) drawSpillTarget(rate float64) *peer {
@@ -37,9 +40,14 @@ func (c *Controller) drawSpillTarget(rate float64) *peer {
 	return nil
 }
 
-// drawResumeTarget returns a relay likely to have reserve left, or nil if there is none besides excluded, which may be 0.
-func (c *Controller) drawResumeTarget(excluded Tag) *peer {
-	return cmp.Or(c.cluster.resume.drawOther(c.random, excluded), c.cluster.fallbacks.drawOther(c.random, excluded))
+// drawResumeTarget returns a relay likely to have reserve left, or nil if there is no other relay. It returns one with
+// the tag avoided, which may be 0, only if there is no further choice.
+func (c *Controller) drawResumeTarget(avoided Tag) *peer {
+	k := &c.cluster
+	if target := cmp.Or(k.resume.drawOther(c.random, avoided), k.fallbacks.drawOther(c.random, avoided)); target != nil {
+		return target
+	}
+	return k.fallbacks.draw(c.random)
 }
 
 // findGatherTarget returns the edge of this region that gathers a cold stream, or nil if that is this relay.

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
@@ -25,7 +24,7 @@ type Client struct {
 	Resume    bool               // holds a valid resume ticket
 	Handoff   wire.HandoffReason // with Resume: it is following a handoff, and can stay where it is
 	Displaced bool               // with Resume: its relay closed it because its stream changed to higher bitrates
-	// Previous, with Resume, is the relay that it is leaving. The hints list a failed relay for seconds, so no redirect leads there.
+	// Previous, with Resume, is the relay that it is leaving. The hints list a failed relay for seconds, so a redirect prefers any other.
 	Previous Tag
 	Pinned   bool
 	// CanOverflow: a Queue decision sends it to a CDN, so it is not counted as waiting.
@@ -211,8 +210,7 @@ func (c *Controller) getResumePriority(client Client, kind ledger.Kind) ledger.P
 
 // isLastHop reports whether an admitted client cannot be redirected.
 func (c *Controller) isLastHop(client Client) bool {
-	isCandidate := func(p *peer) bool { return computeTag(p.hash) != client.Previous }
-	return client.Pinned || client.Hops >= maxResumeHops || !slices.ContainsFunc(c.cluster.peers, isCandidate)
+	return client.Pinned || client.Hops >= maxResumeHops || len(c.cluster.peers) == 0
 }
 
 // refuseResume answers an admitted client that does not fit.

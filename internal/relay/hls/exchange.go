@@ -2,11 +2,11 @@ package hls
 
 import (
 	"fmt"
-	"strconv"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -27,6 +27,8 @@ const (
 	maxBlockAhead = 2
 	// maxHopCount is above admission's longest chain of redirects.
 	maxHopCount = 8
+	// staleHintTime is how long after a player's failover the load hints may still list the holder that has failed.
+	staleHintTime = 5 * time.Second
 )
 
 // exchange is a request from its arrival until its answer, on any transport. Nothing here blocks.
@@ -163,8 +165,11 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 	isForwarded := p.node != nil && e.hopCount == 0 && !current.wasRedirected(e.name) &&
 		s.getRelayIndex().isUsable(p.node)
 	if !isForwarded && (!p.isReserved || variantIndex > p.Ceiling || current.fetchedAt.Load() == 0) {
+		if e.leftRelay == 0 && s.Now().Sub(current.startedAt) < staleHintTime {
+			e.leftRelay = s.getRelayIndex().findPreviousHolder(e.holders, &s.Self)
+		}
 		s.mutex.Lock()
-		s.reserveOnUse(current, variantIndex, e.hopCount, now)
+		s.reserveOnUse(current, variantIndex, admission.Client{Hops: e.hopCount, Previous: e.leftRelay}, now)
 		s.mutex.Unlock()
 		p = current.placement.Load()
 	}
@@ -179,5 +184,9 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 	current.redirected = e.name
 	current.isTargetUntried = !isForwarded
 	current.mutex.Unlock()
-	return delivery.NewRedirect(p.BaseURL + strconv.Itoa(e.variantIndex) + "/" + string(e.name.Append(nil)) + "?hops=" + strconv.Itoa(e.hopCount+1))
+	location := fmt.Sprintf("%s%d/%s?hops=%d", p.BaseURL, e.variantIndex, e.name.Append(nil), e.hopCount+1)
+	if e.leftRelay != 0 {
+		location += fmt.Sprint("&left=", e.leftRelay)
+	}
+	return delivery.NewRedirect(location)
 }

@@ -114,6 +114,21 @@ func TestRedirectTargetIsListedOnlyAfterItHasServed(t *testing.T) {
 	c.play(variant, "edge-0", 0)
 }
 
+func TestSegmentIsNotRedirectedToTheHolderThatThePlayerLeft(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "edge-1", "edge-2")
+	left, variant := c.relays["edge-0"], c.join("edge-0", "?rendition=low")[1]
+	c.fill("edge-1", -testLinkRate)
+	c.fill("edge-2", -testLinkRate)
+	uris := c.listURIs(variant)
+	address := uris[len(uris)-1]
+	for hopCount := range 4 {
+		response, _ := c.fetch(address, http.StatusTemporaryRedirect)
+		if address = response.Header.Get("Location"); strings.HasPrefix(address, left.url+"/") {
+			t.Fatalf("hop %d leads to %s, expected another relay than %s", hopCount+1, address, left.Self.ID)
+		}
+	}
+}
+
 func TestPlayerThatFailsOverToItsFirstHolderFindsItsPosition(t *testing.T) {
 	c := startCluster(t, "", "edge-0")
 	holder := c.relays["edge-0"]

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -127,6 +128,15 @@ func (r *relayIndex) findUsable(holders string, excluded *topology.Node) (nodes 
 		}
 	}
 	return nodes
+}
+
+// findPreviousHolder returns the tag of the holder that a player tries just before self, or 0 if there is none.
+func (r *relayIndex) findPreviousHolder(holders string, self *topology.Node) admission.Tag {
+	hashes := strings.Split(holders, holderSeparator)
+	if index := slices.Index(hashes, formatNodeHash(self)); index > 0 && r.nodesByHash[hashes[index-1]] != nil {
+		return admission.ComputeNodeTag(r.nodesByHash[hashes[index-1]])
+	}
+	return 0
 }
 
 // chooseHolders returns the relays that hold the playlists of a session that self has admitted, the primary one first. A

@@ -11,7 +11,7 @@ func TestParseTarget(t *testing.T) {
 	for suffix, expected := range map[string]request{
 		"2/live.m3u8": {kind: resourcePlaylist, variantIndex: 2},
 		"0/live.m3u8?a=b&_HLS_msn=17&_HLS_part=0": {kind: resourcePlaylist, blockNumber: 17, blockPart: 1},
-		"1/42.m4s?hops=2":                         {kind: resourceMedia, variantIndex: 1, name: playlist.Name{Sequence: 42}, hopCount: 2},
+		"1/42.m4s?hops=2&left=7":                  {kind: resourceMedia, variantIndex: 1, name: playlist.Name{Sequence: 42}, hopCount: 2, leftRelay: 7},
 		"1/3.mp4?x":                               {kind: resourceMedia, variantIndex: 1, name: playlist.Name{Kind: playlist.KindInit, Discontinuity: 3}},
 		"steering.json?_HLS_pathway=a&_x=1":       {kind: resourceSteering, pathwayID: "a"},
 	} {

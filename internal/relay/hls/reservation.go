@@ -241,7 +241,7 @@ func (s *Server) tryReprice(current *session, ceiling int, priority ledger.Prior
 
 // reserveOnUse decides a request for media that the session's placement does not settle. Afterwards the
 // placement is reserved here, or names another relay, or the request cannot be served.
-func (s *Server) reserveOnUse(current *session, variantIndex, hopCount int, now instant) {
+func (s *Server) reserveOnUse(current *session, variantIndex int, client admission.Client, now instant) {
 	p := current.placement.Load()
 	ceiling := max(p.Ceiling, variantIndex)
 	s.forgetUnused(current)
@@ -254,14 +254,14 @@ func (s *Server) reserveOnUse(current *session, variantIndex, hopCount int, now 
 		return
 	}
 	s.releaseReservation(current)
-	client := admission.Client{Hops: hopCount, Displaced: current.isDisplaced}
+	client.Displaced = current.isDisplaced
 	if priority == ledger.PriorityBalance {
 		client.Handoff = wire.HandoffRebalance
 	}
 	isReserved, target := s.tryReserve(current, ceiling, client, now)
-	if !isReserved && target == nil && hopCount == 0 && current.feed.isLost {
+	if !isReserved && target == nil && client.Hops == 0 && current.feed.isLost {
 		target = s.pickTarget(wire.HandoffUpstreamLost, current.getCost(ceiling))
-	} else if !isReserved && hopCount == 0 && current.claim.isOverflow {
+	} else if !isReserved && client.Hops == 0 && current.claim.isOverflow {
 		target = s.pickTarget(wire.HandoffRebalance, current.getCost(ceiling))
 	}
 	if target != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/overflow"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -81,8 +82,9 @@ type request struct {
 	stream       string
 	variantIndex int // VARIANT or RENDITION
 
-	name     playlist.Name // resourceMedia
-	hopCount int           // resourceMedia: redirects so far
+	name      playlist.Name // resourceMedia
+	hopCount  int           // resourceMedia: redirects so far
+	leftRelay admission.Tag // resourceMedia: the relay that the player has left, according to the one that redirected it
 
 	blockNumber   uint64 // resourcePlaylist: the segment to wait for; 0 if none
 	blockPart     int    // resourcePlaylist: how many of its parts; 0 for all
@@ -141,7 +143,8 @@ func (r *request) parseSessionResource(path, query string) error {
 		return cmp.Or(r.parseVariant(directory, 1-segment.MaxRenditions), r.parseDirectives(query))
 	}
 	hopCount, _ := strconv.ParseUint(cmp.Or(findParameter(query, "hops"), "0"), 10, 8)
-	r.hopCount = int(hopCount)
+	leftRelay, _ := strconv.ParseUint(cmp.Or(findParameter(query, "left"), "0"), 10, 16)
+	r.hopCount, r.leftRelay = int(hopCount), admission.Tag(leftRelay)
 	return r.parseMedia(directory, name)
 }
 
