@@ -123,3 +123,12 @@ The hints list a failed relay for about 3 s, so a full fallback could redirect a
 
 HLS had the same fault, and there it ended a session: in one seed a full holder redirected a segment to the cut-off one, whose 503 sent the player back to its first variant.
 An HLS ticket has no spare bits, so a holder takes the one before it in the URL for the relay that was left, for 5 s, and passes that on in the redirect.
+
+An edge that alone had been cut off took its late parents for a shared queue, and subscribed again at the live edge. A viewer that resumed there in the next 2.5 s found a hole
+in the cache, and nothing asked for it. A scratch build failed the busiest edge every 20 s, and killed the next busiest 0 to 3 s after the first had returned:
+
+| Build | Failed seeds |
+| --- | --- |
+| Before | 2 of 40, and 6 of 48 on a later commit |
+| A moved viewer's rewind is free unless the witnesses share the fault | 2 of 40: the cursor was dropped earlier, for a subscription that only lingered |
+| **All catch-up is free unless the witnesses shared the cut** | 0 of those 48, and 0 of 48 with a drain in place of the kill |

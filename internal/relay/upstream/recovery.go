@@ -40,6 +40,7 @@ type recovery struct {
 	isolatedAt time.Time
 	manyLateAt time.Time // see explainsLag and lacksCapacity
 	cutAt      time.Time // when no parent was last heard
+	sharedAt   time.Time // when the witnesses last shared a fault
 	hasStarted bool      // some source has been healthy
 	shortAt    time.Time // the latest evidence of a shortage
 	// isLimited: the relay is unsteady, or isReturning. The budget applies only then.
@@ -94,10 +95,10 @@ func (r *recovery) isReturning(now time.Time) bool {
 }
 
 // lacksCapacity reports whether the shared link is known to have no capacity for catch-up: in a shortage, or while many
-// parents are late after a cut. Without a cut, several parents can be late by chance.
+// parents are late after a cut. Without a cut, several parents can be late by chance. A cut of this relay alone leaves no queue.
 func (r *recovery) lacksCapacity(now time.Time) bool {
-	isAfterCut := now.Sub(r.cutAt) < shortageDelayAfterCut && now.Sub(r.manyLateAt) < timing.SteadyTime
-	return isAfterCut || r.isReturning(now)
+	isAfterCut := max(now.Sub(r.cutAt), now.Sub(r.sharedAt)) < shortageDelayAfterCut
+	return isAfterCut && now.Sub(r.manyLateAt) < timing.SteadyTime || r.isReturning(now)
 }
 
 // explainsLag reports whether late is probably behind the same queue as the other sources, so that a move would

@@ -66,6 +66,19 @@ func TestEdgeThatIsCutOffAloneHandsOffAndTakesNoMove(t *testing.T) {
 	}
 }
 
+func TestCatchUpIsLimitedOnlyAfterACutThatOtherEdgesShare(t *testing.T) {
+	for cutCount, expected := range map[int]bool{1: false, 4: true} {
+		n := newNetwork(t, 4)
+		edges := n.nodes[4:][:cutCount]
+		n.cutSite(edges, true, 0, 1, 2, 3)
+		n.run(2 * time.Second)
+		n.cutSite(edges, false, 0, 1, 2, 3)
+		if n.run(500 * time.Millisecond); edges[0].router.recovery.lacksCapacity(n.now) != expected {
+			t.Errorf("after a cut of %d of 4 edges, lacksCapacity is %v", cutCount, !expected)
+		}
+	}
+}
+
 // addTail gives edge count further streams, where "tail-N" has N+1 viewers, and testStream 1,000.
 func (n *network) addTail(edge *node, count int) {
 	viewerCounts := map[string]int{testStream: 1000}
@@ -156,7 +169,7 @@ func TestEmptyBudgetDiscardsACursorOnlyAfterACut(t *testing.T) {
 		r := &Router{recovery: recovery{isLimited: true, balance: -1, manyLateAt: now}}
 		expected := demand.Cursor
 		if wasCut {
-			r.recovery.cutAt = now
+			r.recovery.cutAt, r.recovery.sharedAt = now, now
 			expected.After = live.FutureCursor
 		}
 		stream := live.NewOriginTable().Acquire(testStream)

@@ -199,6 +199,9 @@ func (r *Router) updateSources(now time.Time) (isHealthChanged bool) {
 // subscriptions at other relays.
 func (r *Router) listUnfedStreams(now time.Time) {
 	isFaultShared := r.isFaultShared(now)
+	if isFaultShared {
+		r.recovery.sharedAt = now
+	}
 	r.lostStreams, r.shedStreams = nil, nil
 	for _, each := range r.routes {
 		isUnreachable := each.state == stateUnreachable && now.Sub(each.stateSince) >= timing.UpstreamLostTimeout
