@@ -132,3 +132,10 @@ in the cache, and nothing asked for it. A scratch build failed the busiest edge 
 | Before | 2 of 40, and 6 of 48 on a later commit |
 | A moved viewer's rewind is free unless the witnesses share the fault | 2 of 40: the cursor was dropped earlier, for a subscription that only lingered |
 | **All catch-up is free unless the witnesses shared the cut** | 0 of those 48, and 0 of 48 with a drain in place of the kill |
+
+## A full edge that loses its upstreams
+
+Its hints stop with its link to the directory, so it kept drawing targets whose reserves its own viewers had just filled. A handoff follows no redirect, and in seed 298 two viewers
+were declined five times, while each central relay had a third of its link free. Every third attempt now goes to that tier.
+A scratch build cut off the busiest edge five times under a standing queue: 9 of 16 seeds failed before, with 23 misses, and none after.
+Drawing from all tiers by their reserves from the third attempt on left one miss.

@@ -137,3 +137,20 @@ func TestRelayDeclinesMovesUntilItIsSteadyAfterAPause(t *testing.T) {
 	c.runMoves(timing.SteadyTime)
 	checkAdmissions("after timing.SteadyTime", true)
 }
+
+func TestLostViewerTriesTheCentralTierAfterTwoHandoffs(t *testing.T) {
+	c := newTestCluster(2, 1)
+	central := *c.view.Nodes["edge-1"]
+	central.ID, central.PublicURL, central.Tier = "central", "central", topology.TierCentral
+	c.view.Nodes[central.ID] = &central
+	relay := c.relays["edge-0"]
+	relay.SetView(c.view)
+	relay.SetLoads(&topology.Loads{ReceivedAt: c.now, Relays: []topology.RelayLoad{
+		{NodeID: "edge-1", ReserveFree: testRate}, {NodeID: "central", ReserveFree: testRate},
+	}})
+	for handoffCount, expected := range []string{"edge-1", "edge-1", "central", "edge-1"} {
+		if url, _ := relay.PickLostViewerTarget(handoffCount); url != expected {
+			t.Errorf("after %d handoffs the target is %q, expected %q", handoffCount, url, expected)
+		}
+	}
+}

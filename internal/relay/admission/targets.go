@@ -102,6 +102,18 @@ func (c *Controller) drawViewerTarget(reason wire.HandoffReason, rate float64) (
 	return target
 }
 
+// PickLostViewerTarget is PickViewerTarget for a viewer whose stream has no source here, and which has stayed after
+// handoffCount handoffs. The hints of a relay that is cut off are stale, and a handoff follows no redirect. So after
+// each maxOutsideHops attempts, one goes to the central tier, which keeps more capacity back.
+func (c *Controller) PickLostViewerTarget(handoffCount int) (string, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if handoffCount%(maxOutsideHops+1) == maxOutsideHops {
+		return getURL(cmp.Or(c.cluster.centralDrain.draw(c.random), c.drawResumeTarget(0)))
+	}
+	return getURL(c.drawViewerTarget(wire.HandoffUpstreamLost, 0))
+}
+
 // SetSilentPeers names the nodes to which no viewer is sent that can also stay. The load hints list a failed relay for
 // seconds, and a viewer does not read while it waits for a handoff's target, just when the failure has made it late.
 func (c *Controller) SetSilentPeers(ids []string) {

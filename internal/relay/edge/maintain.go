@@ -84,7 +84,7 @@ func (c *Core) HandOffStreams(streams []string) {
 			for _, s := range p.byStream[stream] {
 				// The target may be cut off too, and there is time to try only a few.
 				isDue := now.Sub(s.handedOffAt) >= handoffInterval/2 && !s.connection.HasUnsentRecords()
-				if isDue && !s.handOff(wire.HandoffUpstreamLost, now) {
+				if isDue && !s.handOffLostViewer(now) {
 					return
 				}
 			}
@@ -112,9 +112,10 @@ func (s *Session) HandleLateWrite(now time.Time, isReceiverFull bool) {
 	}
 }
 
-// handOff reports whether there is a target with capacity for the session.
-func (s *Session) handOff(reason wire.HandoffReason, now time.Time) bool {
-	url, found := s.core.Admission.PickViewerTarget(reason, s.entry.Rate)
+// handOffLostViewer reports whether there is another relay.
+func (s *Session) handOffLostViewer(now time.Time) bool {
+	const reason = wire.HandoffUpstreamLost
+	url, found := s.core.Admission.PickLostViewerTarget(s.handoffCount)
 	if found {
 		s.sendHandoff(wire.Handoff{URL: url, Reason: reason}, string(reason), now)
 	}
