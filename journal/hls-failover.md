@@ -53,7 +53,15 @@ their first fault, and ended each 21 s after the cut.
 
 The guess that a newcomer makes three relays pull its stream was right, and the smaller part. Every player that left kept its stream pulled for 15 s, where a native viewer's lingers for 3 s.
 The early removal was dropped, since an idle feed covers it. Removing every departed session early was not tried: a player that returns would find gaps where segments were listed.
-An HLS newcomer still pulls 4 s of cache where a native one pulls 1 s, which may explain the rest.
+
+Catch-up was then still two to three times that of native viewers alone, since an HLS newcomer pulls 4 s of cache and a native one 1 s. At an unsteady relay it now starts at the live edge.
+On all 77 such seeds below 12,000, with the trim of f675344:
+
+| Build | Failed seeds | Seconds with the egress 99% used or more |
+| --- | --- | --- |
+| A newcomer pulls the cache | 14 | 520 |
+| It does not at an unsteady relay | 7 | 489 |
+| Native viewers alone | 5 | 425 |
 
 In seed 1796 a player lost its central holder in a cut of 10 s, timed out at five relays in turn, and then found a playlist that began after its position. It now waits at
 one relay, whose leading gaps cover the wait. Always listing 30 s of gaps was not built: a player that returns to a relay would see the playlist go back.

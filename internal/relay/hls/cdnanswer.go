@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/overflow"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -133,7 +134,7 @@ func (s *Server) getCDNStore(e *exchange, index int, now instant) *store {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	v := f.startStore(index, now)
+	v := f.startStore(index, live.OldestCursor, now)
 	if !e.session.isRemoved.Load() && s.reserveForCDN(e.session) {
 		return v
 	}

@@ -75,12 +75,12 @@ type testRelay struct {
 	upstream *testUpstream
 }
 
-type testUpstream struct{ isShort, isLost atomic.Bool }
+type testUpstream struct{ isShort, isLost, isUnsteady atomic.Bool }
 
-func (*testUpstream) IsIsolated() bool              { return false }
-func (*testUpstream) AcceptsResume(bool) bool       { return true }
-func (u *testUpstream) MustQueue(string, bool) bool { return u.isShort.Load() }
-func (u *testUpstream) IsLost(string) bool          { return u.isLost.Load() }
+func (*testUpstream) IsIsolated() bool                 { return false }
+func (u *testUpstream) AcceptsResume(isMove bool) bool { return !isMove || !u.isUnsteady.Load() }
+func (u *testUpstream) MustQueue(string, bool) bool    { return u.isShort.Load() }
+func (u *testUpstream) IsLost(string) bool             { return u.isLost.Load() }
 
 var requireNoError = testutil.RequireNoError
 

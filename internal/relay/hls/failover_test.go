@@ -208,3 +208,13 @@ func TestLatePartOfAnotherFormatIsRefusedBeforeItsReaderTimesOut(t *testing.T) {
 		t.Errorf("got %+v at the deadline, expected status 503", answer)
 	}
 }
+
+func TestNewcomerAtAnUnsteadyRelayPullsNoCache(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	c.relays["edge-0"].upstream.isUnsteady.Store(true)
+	variant := c.join("edge-0", "?rendition=low")[0]
+	c.publish(playlist.StartCount - 1)
+	if uris := c.play(variant, "edge-0", 0); len(uris) != playlist.StartCount {
+		t.Errorf("got %q, expected the newest segment at the join and its successors", uris)
+	}
+}

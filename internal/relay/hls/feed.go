@@ -210,7 +210,7 @@ func (s *Server) getStore(f *feed, index int, now instant) *store {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		f.setIdle(false)
-		v = f.startStore(index, now)
+		v = f.startStore(index, live.OldestCursor, now)
 	}
 	// The store is rare, so that the cache line stays shared between cores.
 	if now-instant(v.activeAt.Load()) > time.Second {
@@ -226,7 +226,8 @@ func (f *feed) setIdle(isIdle bool) {
 	}
 }
 
-func (f *feed) startStore(index int, now instant) *store {
+// startStore returns the store at index. A new one is filled from cursor on.
+func (f *feed) startStore(index int, cursor segment.Sequence, now instant) *store {
 	if v := f.stores[index].Load(); v != nil {
 		return v
 	}
@@ -238,12 +239,14 @@ func (f *feed) startStore(index int, now instant) *store {
 	f.stores[index].Store(v)
 	f.publishSnapshot()
 	f.mutex.Unlock()
-	f.updateRequests()
+	f.updateRequestsFrom(cursor)
 	return v
 }
 
 // updateRequests pulls the renditions that have a store, unless the feed is idle.
-func (f *feed) updateRequests() {
+func (f *feed) updateRequests() { f.updateRequestsFrom(live.OldestCursor) }
+
+func (f *feed) updateRequestsFrom(cursor segment.Sequence) {
 	var needed [segment.MaxRenditions]bool
 	hasParts := f.partSessionCount > 0
 	for index := range f.stores {
@@ -255,9 +258,9 @@ func (f *feed) updateRequests() {
 		case !isNeeded:
 			f.subscription.Cancel(uint8(rendition))
 		case hasParts:
-			f.subscription.RequestParts(uint8(rendition), live.OldestCursor)
+			f.subscription.RequestParts(uint8(rendition), cursor)
 		default:
-			f.subscription.Request(uint8(rendition), live.OldestCursor)
+			f.subscription.Request(uint8(rendition), cursor)
 		}
 	}
 	f.requested, f.hasParts = needed, hasParts

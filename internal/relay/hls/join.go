@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
@@ -117,10 +118,19 @@ func (s *Server) acceptJoin(j *join, acceptance *edge.Acceptance) {
 		s.removeSession(previous)
 	}
 	added := s.addSession(j.Stream, ticket, j.claim, acceptance.Entry, now)
-	added.feed.startStore(j.claim.granted, now)
+	added.feed.startStore(j.claim.granted, s.chooseNewcomerCursor(), now)
 	s.adoptAcceptance(added, acceptance, now)
 	s.mutex.Unlock()
 	s.sendMultivariant(j, ticket, acceptance.Broadcast.Renditions)
+}
+
+// chooseNewcomerCursor returns the live edge while the relay's upstream links recover. The newcomer then waits for its
+// first three segments, and adds no more to those links than a native viewer.
+func (s *Server) chooseNewcomerCursor() segment.Sequence {
+	if isSteady := s.Upstream.AcceptsResume(true); isSteady {
+		return live.OldestCursor
+	}
+	return 0
 }
 
 func (s *Server) redirectJoin(j *join, baseURL string) {
