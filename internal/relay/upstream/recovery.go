@@ -64,7 +64,7 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 	}
 	r.judgeParents(&t.parents, now)
 	r.isLasting = now.Sub(r.congestedAt) <= maxQueueingGap && now.Sub(r.congestedSince) >= shortageDelay &&
-		now.Sub(r.cutAt) >= shortageDelayAfterCut
+		!r.isAfterCut(now)
 	if r.isLasting && t.laggingCount >= max(minQueueingCount, (t.parents.count+1)/2) {
 		r.shortAt = now
 	}
@@ -94,17 +94,23 @@ func (r *recovery) isReturning(now time.Time) bool {
 	return now.Sub(r.shortAt) < shortageHoldTime+timing.SteadyTime
 }
 
+// isAfterCut covers the time in which the sources pace the backlog of a cut.
+func (r *recovery) isAfterCut(now time.Time) bool { return now.Sub(r.cutAt) < shortageDelayAfterCut }
+
 // lacksCapacity reports whether the shared link is known to have no capacity for catch-up: in a shortage, or while many
-// parents are late after a cut. Without a cut, several parents can be late by chance. A cut of this relay alone leaves no queue.
+// parents are late for long or after a shared cut. Several can be late by chance, and a cut of this relay alone leaves no queue.
 func (r *recovery) lacksCapacity(now time.Time) bool {
-	isAfterCut := max(now.Sub(r.cutAt), now.Sub(r.sharedAt)) < shortageDelayAfterCut
-	return isAfterCut && now.Sub(r.manyLateAt) < timing.SteadyTime || r.isReturning(now)
+	isCutShared := r.isAfterCut(now) && now.Sub(r.sharedAt) < shortageDelayAfterCut
+	isLongCongested := r.isCongested && r.congestedAt.Sub(r.congestedSince) >= timing.SteadyTime
+	return (isCutShared || isLongCongested) && now.Sub(r.manyLateAt) < timing.SteadyTime || r.isReturning(now)
 }
 
-// explainsLag reports whether late is probably behind the same queue as the other sources, so that a move would
-// gain nothing.
-// That is not so once nearly all parents have been healthy for maxQueueingGap.
+// explainsLag reports whether late is pacing a backlog, or is probably behind the same queue as the other sources,
+// so that a move would gain nothing. The latter is not so once nearly all parents have been healthy for maxQueueingGap.
 func (r *recovery) explainsLag(late *Source, now time.Time) bool {
+	if r.isAfterCut(now) && late.isHeard() {
+		return true
+	}
 	if late.lag >= slowedLagLimit && now.Sub(r.manyLateAt) >= maxQueueingGap {
 		return false
 	}

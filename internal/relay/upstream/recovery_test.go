@@ -179,3 +179,21 @@ func TestEmptyBudgetDiscardsACursorOnlyAfterACut(t *testing.T) {
 		}
 	}
 }
+
+func TestSourceThatPacesABacklogIsNotLeft(t *testing.T) {
+	now := time.Unix(1000, 0)
+	for _, test := range []struct {
+		sinceCut, silence time.Duration
+		expected          bool
+	}{
+		{5 * time.Second, 0, true},
+		{5 * time.Second, link.StalenessLimit, false},
+		{shortageDelayAfterCut, 0, false},
+	} {
+		r := recovery{cutAt: now.Add(-test.sinceCut)}
+		late := &Source{connection: new(Connection), lag: maxQueueingGap, peer: link.PeerState{Silence: test.silence}}
+		if r.explainsLag(late, now) != test.expected {
+			t.Errorf("%+v: explainsLag is %v", test, !test.expected)
+		}
+	}
+}
