@@ -28,7 +28,7 @@ type backlog struct {
 	flows      flowHeap   // those that have frames
 	pacer      pacer
 	refilledAt time.Time
-	lateSince  time.Time // see isTrimDueLocked
+	lateSince  time.Time // see trimIfDueLocked
 	prefix     []byte
 }
 
@@ -105,9 +105,7 @@ func (b *backlog) Refill() {
 		now := b.now()
 		delay := b.getDelayLocked(now)
 		b.pacer.observeDelay(delay, now)
-		if b.isTrimDueLocked(delay, now) {
-			b.trimLocked(now)
-		}
+		b.trimIfDueLocked(delay, now)
 		b.refilledAt = now
 		b.sendQueuedLocked(now)
 	}

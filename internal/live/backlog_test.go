@@ -245,9 +245,19 @@ func TestPacedLinkSendsATenthMoreAndTrimsOnlyALongBacklog(t *testing.T) {
 	}
 }
 
+func TestPacedLinkWithoutSpareCapacityIsTrimmed(t *testing.T) {
+	l := newLimitedLink(20)
+	l.run(3*time.Second, 10)
+	l.run(1200*time.Millisecond, 0)
+	l.startPacing(l.clock)
+	if l.run(7*time.Second, 1); l.GetDelay() > timing.LinkStalenessLimit {
+		t.Errorf("the backlog is %v old 7 s after the cut", l.GetDelay())
+	}
+}
+
 func TestTrimSparesAFlowThatHasLostASegmentUpstream(t *testing.T) {
 	start := time.Unix(1000, 0)
-	for elapsed, expectedCount := range map[time.Duration]int{lossMemory: 3, lossMemory + 1: 1} {
+	for elapsed, expectedCount := range map[time.Duration]int{minTrimInterval: 3, minTrimInterval + 1: 1} {
 		f := new(flow)
 		f.recordArrival(segment.NewSequence(1, 1), start)
 		for _, index := range []uint32{3, 3, 4} {
@@ -255,7 +265,8 @@ func TestTrimSparesAFlowThatHasLostASegmentUpstream(t *testing.T) {
 			f.recordArrival(entry.Sequence, start)
 			f.frames = append(f.frames, outgoing{entry: entry, queuedAt: start})
 		}
-		if f.trim(start.Add(elapsed)); len(f.frames) != expectedCount {
+		b := backlog{flows: flowHeap{f}}
+		if b.trimLocked(minTrimInterval, start.Add(elapsed)); len(f.frames) != expectedCount {
 			t.Errorf("%d frames are left %v after the loss, expected %d", len(f.frames), elapsed, expectedCount)
 		}
 	}

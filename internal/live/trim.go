@@ -12,8 +12,10 @@ import (
 const (
 	// maxPacedDelay is the backlog that a paced link clears within maxPaceTime, and that leaves its segments on time.
 	maxPacedDelay = 1500 * time.Millisecond
-	// lossMemory covers the time in which a paced link's backlog is long.
-	lossMemory = 8 * time.Second
+	// minPacedTrimInterval keeps the losses of one cut from adding up along the path.
+	minPacedTrimInterval = 8 * time.Second
+	// minTrimInterval spreads the losses on a link that is too slow over the long tail.
+	minTrimInterval = timing.Retention
 )
 
 // recordArrival notes whether the stream has lost segments upstream before sequence.
@@ -24,25 +26,29 @@ func (f *flow) recordArrival(sequence segment.Sequence, now time.Time) {
 	f.newest = max(f.newest, sequence)
 }
 
-// isTrimDueLocked gives a link that is late by itself timing.LinkTimeout to catch up, from the end of a stall.
-func (b *backlog) isTrimDueLocked(delay time.Duration, now time.Time) bool {
+// trimIfDueLocked gives a link that is late by itself timing.LinkTimeout to catch up, from the end of a stall.
+// One that waits for its pacer has the capacity to catch up, and is trimmed only while its backlog is long.
+func (b *backlog) trimIfDueLocked(delay time.Duration, now time.Time) {
 	wasStalled := now.Sub(b.refilledAt) > timing.LinkStalenessLimit
-	if wasStalled || delay <= timing.LinkStalenessLimit {
+	isWaitingForPacer := b.pacer.isActive(now) && b.pacer.credit < 0
+	if wasStalled || isWaitingForPacer || delay <= timing.LinkStalenessLimit {
 		b.lateSince = now
 	}
-	if b.pacer.isActive(now) {
-		return delay > maxPacedDelay
+	if now.Sub(b.lateSince) >= timing.LinkTimeout {
+		b.trimLocked(minTrimInterval, now)
+	} else if b.pacer.isActive(now) && delay > maxPacedDelay {
+		b.trimLocked(minPacedTrimInterval, now)
 	}
-	return now.Sub(b.lateSince) >= timing.LinkTimeout
 }
 
-// trimLocked shortens the backlog at the expense of the long tail.
-func (b *backlog) trimLocked(now time.Time) {
+// trimLocked drops the oldest segment of each late flow of the long tail.
+// It spares a flow that has lost one within minInterval, here or upstream.
+func (b *backlog) trimLocked(minInterval time.Duration, now time.Time) {
 	flows := b.flows
 	b.flows = nil
 	for _, f := range flows {
-		if f.popularity == 0 {
-			f.trim(now)
+		if f.popularity == 0 && now.Sub(f.lostAt) > minInterval {
+			f.dropLateSegment(now)
 		}
 		if len(f.frames) > 0 {
 			heap.Push(&b.flows, f)
@@ -50,12 +56,9 @@ func (b *backlog) trimLocked(now time.Time) {
 	}
 }
 
-// trim drops the oldest segment of f if that is late. It spares a flow that has lost a segment within
-// lossMemory, here or upstream, so that the losses of one fault do not add up along the path.
-func (f *flow) trim(now time.Time) {
+func (f *flow) dropLateSegment(now time.Time) {
 	oldest := f.frames[0]
-	isLate := oldest.entry != nil && now.Sub(oldest.queuedAt) > timing.LinkStalenessLimit
-	if !isLate || now.Sub(f.lostAt) <= lossMemory {
+	if oldest.entry == nil || now.Sub(oldest.queuedAt) <= timing.LinkStalenessLimit {
 		return
 	}
 	f.lostAt = now
