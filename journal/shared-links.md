@@ -79,7 +79,9 @@ At the highest share, a shard may now resend one whole stream.
 The aim was a tenth in any second. A single failover is not paced, and fills a link that is 90% used before any relay can see a queue: a paused
 central relay's broadcasters repeated 22% of the ingress for one second. The seeds therefore exempt a queue's first second, and judge a tenth over 3 s.
 
-## A simpler trim, not adopted
+## A simpler trim
+
+Its order of sending is part of [the paced backlog](paced-backlog.md), which mended the cut of 1 s.
 
 The trial replaced the drain meter, the leads and the straggler rule by one trim: after a shared cut, or 3 s of lateness, subscriptions with fewer than
 8 viewers drop their backlog, up to two segments. Each cell is one run with real processes on 8 cores, and counts misses above the allowance.
