@@ -25,6 +25,8 @@ type calendarDemand struct {
 	// stream and isOpen describe the sale that adds the most.
 	stream string
 	isOpen bool
+	// isUnknown: a sale applies, but neither it nor any live stream gives a bitrate.
+	isUnknown bool
 }
 
 // estimateCalendarDemand considers the sales that open within lead.
@@ -38,6 +40,7 @@ func (t totals) estimateCalendarDemand(now time.Time, sales []Sale, catalog Cata
 			continue
 		}
 		viewerRate := t.estimateViewerRate(sale, catalog)
+		demand.isUnknown = demand.isUnknown || viewerRate == 0
 		keptGrowth := (calendarMargin*float64(sale.ExpectedViewers) - float64(sale.CurrentViewers)) * viewerRate
 		orderedGrowth := keptGrowth
 		if untilOpen <= 0 {

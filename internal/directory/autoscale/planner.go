@@ -187,14 +187,15 @@ func (p *Planner) planCapacity(now time.Time, t totals, observation Observation,
 	p.launchInstances(now, f, target-servingCount, reason)
 
 	// Looking twice as far ahead keeps an instance that would be ordered again at once.
-	keptNeed := max(need*scaleInMargin/scaleOutMargin, t.estimateCalendarDemand(now, sales, catalog, 2*lead).kept)
+	calendar := t.estimateCalendarDemand(now, sales, catalog, 2*lead)
+	keptNeed := max(need*scaleInMargin/scaleOutMargin, calendar.kept)
 	p.needs.addSample(now, keptNeed, cancelDelay)
 	p.demands.addSample(now, t.demand+t.silentLoad, scaleInDelay)
 	if p.hasCompleteReports(now, cancelDelay) {
 		keptCount := t.countInstances(p.needs.getMaximumSince(now.Add(-cancelDelay)), instanceLimit)
 		p.cancelBoots(now, f, keptCount-servingCount, reason)
 	}
-	if p.hasCompleteReports(now, scaleInDelay) {
+	if p.hasCompleteReports(now, scaleInDelay) && !calendar.isUnknown {
 		keptNeed = max(keptNeed, p.demands.getMaximumSince(now.Add(-scaleInDelay))*scaleInMargin)
 		p.startDrains(now, t, f, len(f.serving)-t.countInstances(keptNeed, instanceLimit), reason)
 	}

@@ -197,6 +197,16 @@ func TestInitialInstancesAreAdopted(t *testing.T) {
 	}
 }
 
+func TestSaleOfUnknownBitrateKeepsIdleInstancesUntilItLapses(t *testing.T) {
+	c := newCluster(t, autoscale.Settings{}, makeBehavior(40, 40))
+	c.ledger.AddInitial("initial")
+	c.addSale(150, 3600, 12000)
+	c.runFor(150, 0)
+	c.requireInstanceCount(1, 1)
+	c.runFor(200, 0)
+	c.requireInstanceCount(0, 0)
+}
+
 func TestNewLeaderNeitherDoublesNorLeaksInstances(t *testing.T) {
 	c := newCluster(t, reactive, makeBehavior(40, 60))
 	c.runFor(10, surgeDemand)
