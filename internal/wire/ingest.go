@@ -102,6 +102,7 @@ type IngestStatus struct {
 	Live          IndexRanges // synced at one hall: a resume need not resend them
 	Resend        IndexRanges // the broadcaster must send them again
 	IsPrompt      bool        // the gateway sends a status for each chunk that it reads
+	Audience      uint64      // the viewers of the stream, within a factor of two; 0 for one or none
 }
 
 // AppendFrame implements Message.
@@ -111,8 +112,9 @@ func (s IngestStatus) AppendFrame(buffer []byte) []byte {
 	e.putRanges(s.Acked)
 	e.putRanges(s.Live)
 	e.putRanges(s.Resend)
-	if s.IsPrompt {
-		e.PutBool(true)
+	if s.IsPrompt || s.Audience > 0 {
+		e.PutBool(s.IsPrompt)
+		e.PutUint(s.Audience)
 	}
 	return e.EndFrame()
 }
@@ -122,6 +124,9 @@ func ParseIngestStatus(frame Frame) (IngestStatus, error) {
 	d := NewDecoder(frame)
 	s := IngestStatus{ReceivedCount: d.GetUint(), Acked: d.getRanges(), Live: d.getRanges(), Resend: d.getRanges()}
 	s.IsPrompt = len(d.GetRest()) > 0 && d.GetUint()&1 != 0
+	if len(d.GetRest()) > 0 {
+		s.Audience = d.GetUint()
+	}
 	return s, d.Err()
 }
 

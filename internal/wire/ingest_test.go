@@ -14,6 +14,7 @@ import (
 
 func FuzzIngestStatus(f *testing.F) {
 	f.Add(IngestStatus{ReceivedCount: 9, Acked: IndexRanges{{1, 2}, {5, 1}}, Resend: IndexRanges{{1<<32 - 1, 1}}}.AppendFrame(nil)[FrameHeaderSize:])
+	f.Add(IngestStatus{Audience: 4096}.AppendFrame(nil)[FrameHeaderSize:])
 	f.Add(IngestStatus{Live: IndexRanges{{0, MaxPendingSegments}, {9000, 1}}}.AppendFrame(nil)[FrameHeaderSize:])
 	f.Add(IngestStatus{Live: IndexRanges{{1<<32 - 1, 2}}}.AppendFrame(nil)[FrameHeaderSize:])
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -1,6 +1,7 @@
 package publishing
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/timing"
@@ -9,8 +10,10 @@ import (
 const (
 	// sharedFaultTime is how long a broadcaster stays at a slow gateway after another has proved no faster.
 	sharedFaultTime = 5 * time.Second
-	// maxSharedLag is the lag at which it then sends no further segment live.
-	maxSharedLag = time.Second
+	// It then sends no further segment live at a lag of minSharedLag, plus audienceLag for each doubling of its audience.
+	// The least watched streams thus vacate the link before the most watched are late.
+	minSharedLag = 750 * time.Millisecond
+	audienceLag  = 250 * time.Millisecond
 )
 
 // progressMonitor decides when a connection has stalled: the gateway is silent,
@@ -31,6 +34,7 @@ type progressMonitor struct {
 	steadyFrom time.Duration
 	// Until sharedUntil, other relays are known to be as slow, so a late confirmation is no stall.
 	sharedUntil time.Duration
+	audience    uint64 // of the latest status
 }
 
 // recordSend notes a chunk of the given duration. A burst leaves at an assumed
@@ -68,7 +72,8 @@ func (m *progressMonitor) isSilent(now time.Duration) bool {
 
 // isSharedLinkFull reports whether the connection stays behind on a link that other broadcasters wait for too.
 func (m *progressMonitor) isSharedLinkFull(now time.Duration) bool {
-	isBehind := len(m.sendTimes) > 0 && now-m.sendTimes[0] > maxSharedLag
+	maxLag := minSharedLag + time.Duration(bits.Len64(m.audience))*audienceLag
+	isBehind := len(m.sendTimes) > 0 && now-m.sendTimes[0] > maxLag
 	return isBehind && now >= m.steadyFrom && now < m.sharedUntil && !m.isSilent(now)
 }
 

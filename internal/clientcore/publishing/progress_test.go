@@ -29,3 +29,14 @@ func TestChunkTimeoutFollowsAPromptGateway(t *testing.T) {
 		}
 	}
 }
+
+func TestLargerAudienceToleratesMoreLagOnAFullLink(t *testing.T) {
+	const lag = 1100 * time.Millisecond
+	for audience, expected := range map[uint64]bool{0: true, 1: true, 2: false, 1 << 20: false} {
+		m := progressMonitor{timeout: timing.IngestSilenceTimeout, lastHeard: lag, sharedUntil: sharedFaultTime, audience: audience}
+		m.recordSend(0, 0)
+		if isFull := m.isSharedLinkFull(lag); isFull != expected {
+			t.Errorf("audience %d: isSharedLinkFull(%v) is %v, expected %v", audience, lag, isFull, expected)
+		}
+	}
+}

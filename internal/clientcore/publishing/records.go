@@ -72,6 +72,7 @@ func (m *Machine) applyStatus(now time.Duration, status *wire.IngestStatus) {
 		m.requestOutput()
 	}
 	c.progress.recordStatus(now, status.ReceivedCount, status.IsPrompt)
+	c.progress.audience = status.Audience
 	if m.state == stateResuming && m.findFault(now) == nil {
 		m.stopRacing() // a false alarm
 	}

@@ -292,6 +292,7 @@ func (s *Session) Close(reason CloseReason) {
 func (s *Session) takeStatusLocked(now time.Time) (status wire.IngestStatus) {
 	status.ReceivedCount, status.IsPrompt = s.receivedCount, s.hasPartDemandLocked()
 	status.Acked, status.Live = s.tracker.takeReports()
+	status.Audience = uint64(s.audience)
 	if len(s.tracker.segments) == 0 {
 		return status
 	}
