@@ -68,7 +68,7 @@ func OpenPublisher(ctx context.Context, options PublisherOptions) (*Publisher, e
 	}
 	p.discoverer = discoverer{dialer: newViewerDialer(options.Dial, options.TLSConfig), entries: options.Entries}
 	p.machine = publishing.NewShow(publishing.Config{
-		Entries: options.Entries, Discovered: p.discoverer.getDiscovered, Retention: options.ResendBuffer, Seed: rand.Uint64(),
+		Entries: options.Entries, Discovered: p.discoverer.getDiscovered, ResendBuffer: options.ResendBuffer, Seed: rand.Uint64(),
 		Request: wire.IngestRequest{
 			Stream: options.Stream, Token: options.Token, Pinned: options.Pinned, Ladder: wire.LadderTerms{AcceptLower: options.AcceptLower},
 			Broadcast: segment.Broadcast{Format: options.Format, Renditions: options.Renditions},

@@ -29,7 +29,7 @@ type PublisherOptions struct {
 	// AcceptLower lets a cluster that is short of capacity admit the broadcast with only its lowest rendition. Write takes
 	// every rendition regardless. The others are added at a keyframe once there is capacity, if Token is still valid.
 	AcceptLower bool
-	// ResendBuffer is how long unacknowledged media is kept. 0 means DefaultResendBuffer.
+	// ResendBuffer is how much unacknowledged media is kept, whatever its age. 0 means DefaultResendBuffer.
 	ResendBuffer time.Duration
 	// Pinned asks relays not to redirect. Handoffs and fallbacks still apply.
 	Pinned bool

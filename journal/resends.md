@@ -1,6 +1,26 @@
 # Resends, and a full ingress
 
-A cut of the site's link of 10 s left about 3 s of each broadcast out of its recording. Commit db3a7e6 replaced the schedule by the rule below. It was reverted: at least 10 of the 24 seeds with shared links from 200 to 583 failed with it, 8 on `recovery_has_a_budget`. The loss remains open, and the changes to skipping and to the autoscaler were reverted with it.
+A cut of the site's link of 10 s left about 3 s of each broadcast out of its recording. [Shared links](../docs/shared-links.md#resends) has the present rule.
+
+## The deadline was the fault
+
+Three designs tried to resend faster, because a broadcaster discarded each segment 90 s after its capture. The site's ingress reports no rate, so a
+gateway can find its room only by filling it, which the budget of recovery forbids. The deadline had no purpose: acknowledged segments leave the buffer,
+so at the time of the loss it held about 3 s of media. It now holds 90 s of unacknowledged media of any age, in the same memory. Any positive share
+then stores everything, and a constant 8% replaces the schedule, its probe, and the limit on the gateway's egress.
+
+| Considered | Why not |
+| --- | --- |
+| 8% for every backlog | A lone phone that stalls for more than 8% of the time would fall behind for good. The halls report their room, so it can be used |
+| The hall grants each resend | It needs a new frame and a fallback for older halls, and does not know the site's ingress either |
+| Resends that a leaving broadcaster pays with its unused live rate | Two such broadcasters of 200 would exceed the budget. They go first within it instead |
+
+The price is time: a cut of 10 s takes about 140 s to store, and a broadcaster that is killed meanwhile loses its part.
+
+## The probing rule
+
+Commit db3a7e6 let the share rise until a link queued. It was reverted: at least 10 of the 24 seeds with shared links from 200 to 583 failed with it,
+8 on `recovery_has_a_budget`. The next two sections describe it.
 
 ## Why a higher share had not helped
 

@@ -21,7 +21,8 @@ type bufferedChunk struct {
 type bufferedSegment struct {
 	index      uint32
 	chunks     []bufferedChunk // nil once expired; the segment can still be acknowledged
-	captureEnd time.Duration   // of the latest chunk
+	duration   time.Duration
+	captureEnd time.Duration // of the latest chunk
 	isComplete bool
 	isSkipped  bool // never send it live again: a hall has it, or it is too old
 }
@@ -29,9 +30,9 @@ type bufferedSegment struct {
 // resendBuffer holds a broadcast's unacknowledged segments, and decides what a
 // connection sends next. It performs no I/O and reads no clock.
 type resendBuffer struct {
-	retention time.Duration
-	segments  []bufferedSegment // ascending; only the last may be incomplete
-	lost      wire.IndexRanges  // given up, and not yet reported to the application
+	capacity time.Duration     // of unacknowledged media, whatever its age
+	segments []bufferedSegment // ascending; only the last may be incomplete
+	lost     wire.IndexRanges  // given up, and not yet reported to the application
 }
 
 // sendCursor is one connection's position in a resendBuffer. The zero value resends everything that is due.
@@ -51,7 +52,7 @@ func (b *resendBuffer) findSegment(index uint32) (position int, isFound bool) {
 	return slices.BinarySearchFunc(b.segments, index, func(s bufferedSegment, index uint32) int { return cmp.Compare(s.index, index) })
 }
 
-// addChunk appends chunk to segment index, and expires what is older than the retention.
+// addChunk appends chunk to segment index, and expires the oldest segments once the others fill the capacity.
 func (b *resendBuffer) addChunk(index uint32, chunk bufferedChunk, endsSegment bool) {
 	if count := len(b.segments); count == 0 || b.segments[count-1].index != index {
 		if count == wire.MaxPendingSegments {
@@ -62,8 +63,14 @@ func (b *resendBuffer) addChunk(index uint32, chunk bufferedChunk, endsSegment b
 	}
 	last := &b.segments[len(b.segments)-1]
 	last.chunks, last.captureEnd, last.isComplete = append(last.chunks, chunk), chunk.captureEnd, endsSegment
-	for position := 0; chunk.captureEnd-b.segments[position].captureEnd > b.retention; position++ {
-		b.segments[position].chunks, b.segments[position].isSkipped = nil, true
+	last.duration += chunk.duration
+	var laterDuration time.Duration
+	for position := len(b.segments) - 1; position >= 0 && b.segments[position].chunks != nil; position-- {
+		s := &b.segments[position]
+		if laterDuration > b.capacity {
+			s.chunks, s.isSkipped = nil, true
+		}
+		laterDuration += s.duration
 	}
 }
 

@@ -15,7 +15,8 @@ func getInstant(seconds float64) time.Duration {
 
 // captureHalfSecond adds chunk number n, whose content is n, to segment n/2.
 func captureHalfSecond(buffer *resendBuffer, number int) {
-	buffer.addChunk(uint32(number/2), bufferedChunk{encoded: []byte{byte(number)}, captureEnd: getInstant(float64(number+1) / 2)}, number%2 == 1)
+	chunk := bufferedChunk{encoded: []byte{byte(number)}, duration: time.Second / 2, captureEnd: getInstant(float64(number+1) / 2)}
+	buffer.addChunk(uint32(number/2), chunk, number%2 == 1)
 }
 
 func listChunkNumbers(chunks []outgoingChunk) (numbers []int) {
@@ -36,7 +37,7 @@ func TestResumeResendsOnlyWhatViewersNeed(t *testing.T) {
 		{"one hall is down", wire.IngestStatus{Live: wire.IndexRanges{{Count: 9}}}, []int{18, 19, 20}, wire.IndexRanges{{Count: 9}}},
 		{"long outage", wire.IngestStatus{Acked: wire.IndexRanges{{Count: 2}}}, []int{18, 19, 20}, wire.IndexRanges{{First: 2, Count: 7}}},
 	} {
-		buffer := resendBuffer{retention: time.Minute}
+		buffer := resendBuffer{capacity: time.Minute}
 		for number := range 21 {
 			captureHalfSecond(&buffer, number)
 		}
@@ -49,7 +50,7 @@ func TestResumeResendsOnlyWhatViewersNeed(t *testing.T) {
 }
 
 func TestExpiredSegmentIsAcknowledgedOrLost(t *testing.T) {
-	buffer, cursor := resendBuffer{retention: 2 * time.Second}, &sendCursor{}
+	buffer, cursor := resendBuffer{capacity: 2 * time.Second}, &sendCursor{}
 	for number := range 10 {
 		captureHalfSecond(&buffer, number)
 	}
@@ -63,12 +64,24 @@ func TestExpiredSegmentIsAcknowledgedOrLost(t *testing.T) {
 	}
 }
 
+func TestAcknowledgedSegmentsDoNotExpireAnOlderOne(t *testing.T) {
+	buffer, cursor := resendBuffer{capacity: 2 * time.Second}, &sendCursor{}
+	for number := range 100 {
+		captureHalfSecond(&buffer, number)
+		buffer.applyStatus(&wire.IngestStatus{Acked: wire.IndexRanges{{First: 1, Count: 50}}}, cursor)
+	}
+	buffer.applyStatus(&wire.IngestStatus{Resend: wire.IndexRanges{{Count: 1}}}, cursor)
+	if chunks, _ := buffer.collect(cursor, getInstant(50), nil); !slices.Equal(listChunkNumbers(chunks), []int{0, 1}) {
+		t.Errorf("resent chunks %v, expected 0 and 1", listChunkNumbers(chunks))
+	}
+}
+
 // On every connection, live chunks rise and start at a segment's first, and the
 // gateway learns of every unacknowledged segment, by its chunks or as skipped.
 func TestEveryConnectionLearnsOfEveryUnackedSegment(t *testing.T) {
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		buffer, cursor := resendBuffer{retention: 8 * time.Second}, &sendCursor{}
+		buffer, cursor := resendBuffer{capacity: 8 * time.Second}, &sendCursor{}
 		known, acked, previous := map[uint32]bool{}, map[uint32]bool{}, -1
 		for number := range 200 {
 			captureHalfSecond(&buffer, number)
@@ -126,7 +139,7 @@ func TestProgressMonitorSeparatesStallFromBurst(t *testing.T) {
 }
 
 func TestBacklogThatArrivesChunkByChunkIsNotSentLive(t *testing.T) {
-	buffer, cursor := resendBuffer{retention: time.Minute}, &sendCursor{}
+	buffer, cursor := resendBuffer{capacity: time.Minute}, &sendCursor{}
 	var sent []int
 	var skipped wire.IndexRanges
 	for number := range 20 {

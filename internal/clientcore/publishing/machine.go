@@ -26,8 +26,8 @@ type Config struct {
 	Discovered race.Discovered
 	// Request is the first request. The machine maintains its Grant, Ticket and Handoff.
 	Request wire.IngestRequest
-	// Retention is how long unacknowledged media is kept.
-	Retention time.Duration
+	// ResendBuffer is how much unacknowledged media is kept, whatever its age.
+	ResendBuffer time.Duration
 	// Seed determines the jitter and the order of entries on retries.
 	Seed uint64
 }
@@ -76,7 +76,7 @@ type Machine struct {
 
 // NewMachine returns a machine that makes its first attempt in the first Advance.
 func NewMachine(config Config, driver Driver, observer Observer) *Machine {
-	m := &Machine{driver: driver, observer: observer, config: config, pacing: openPacing, buffer: resendBuffer{retention: config.Retention}}
+	m := &Machine{driver: driver, observer: observer, config: config, pacing: openPacing, buffer: resendBuffer{capacity: config.ResendBuffer}}
 	m.random.Seed(config.Seed, 0x9e3779b97f4a7c15)
 	m.race.ScheduleRound(0, config.Entries)
 	return m

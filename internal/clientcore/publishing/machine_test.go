@@ -28,7 +28,7 @@ type fixture struct {
 func newFixture(t *testing.T, seed uint64) *fixture {
 	f := &fixture{t: t}
 	request := wire.IngestRequest{Stream: "shop", Broadcast: segment.Broadcast{Renditions: []segment.Rendition{{Name: "low", Bitrate: 8000}}}}
-	f.Machine = NewMachine(Config{Entries: []string{"http://a", "http://b"}, Request: request, Retention: time.Minute, Seed: seed}, f, f)
+	f.Machine = NewMachine(Config{Entries: []string{"http://a", "http://b"}, Request: request, ResendBuffer: time.Minute, Seed: seed}, f, f)
 	f.Advance(0)
 	return f
 }

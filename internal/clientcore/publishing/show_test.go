@@ -152,7 +152,7 @@ func TestShowStartsLowAndIsUpgradedWithoutLoss(t *testing.T) {
 			written: map[segment.Sequence]bool{}, settled: map[segment.Sequence]bool{}, unacked: map[*Connection]wire.IndexRanges{},
 		}
 		request := wire.IngestRequest{Ladder: wire.LadderTerms{AcceptLower: true}, Broadcast: segment.Broadcast{Renditions: []segment.Rendition{{Bitrate: 1}, {Bitrate: 2}}}}
-		m.Show = NewShow(Config{Entries: []string{"http://a", "http://b"}, Request: request, Retention: time.Minute, Seed: seed}, m, m)
+		m.Show = NewShow(Config{Entries: []string{"http://a", "http://b"}, Request: request, ResendBuffer: time.Minute, Seed: seed}, m, m)
 		if m.run(time.Second, false); len(m.GetRenditions()) != 1 || m.GetRelay() == "" {
 			t.Fatalf("seed %d: %d renditions at relay %q, expected 1 on air at once", seed, len(m.GetRenditions()), m.GetRelay())
 		}

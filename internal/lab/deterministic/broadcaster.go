@@ -44,6 +44,8 @@ type broadcaster struct {
 	parts        [][]byte
 	isClosing    bool
 	hasSentEnd   bool
+
+	peakUnackedCount int
 }
 
 type broadcasterConnection struct {
@@ -96,7 +98,7 @@ func (sim *simulation) scheduleBroadcast(planned *demand.Broadcaster, start time
 			entries, request.Pinned = []string{encoder.relay.description.PublicURL}, true
 		}
 		b.machine = publishing.NewShow(publishing.Config{
-			Entries: entries, Request: request, Retention: scenario.Seconds(s.Broadcasters.ResendBufferS), Seed: sim.Random.Uint64(),
+			Entries: entries, Request: request, ResendBuffer: scenario.Seconds(s.Broadcasters.ResendBufferS), Seed: sim.Random.Uint64(),
 		}, b, b)
 		sim.broadcasters = append(sim.broadcasters, b)
 		b.process.AfterEvent, b.captureTimer = b.finishEvent, b.process.NewTimer(b.captureChunk)
@@ -284,6 +286,7 @@ func (b *broadcaster) OnAck(_ string, epoch uint32, indexes wire.IndexRanges) {
 
 func (b *broadcaster) OnLoss(_ string, epoch uint32, indexes wire.IndexRanges) {
 	b.trace("segments lost epoch=%d indexes=%v", epoch, indexes)
+	b.checkLoss(epoch, indexes)
 }
 
 // OnLadderReady and OnLadderLost follow only PrepareLadder, which a simulated broadcaster does not call.

@@ -65,6 +65,8 @@ type invariantChecker struct {
 	faultSeenAt time.Duration
 	// ackCount and lateAckCount are of the segments that were captured in the present throttle of the site's link.
 	ackCount, lateAckCount int
+	// allowedBacklog is the number of old segments that broadcasters may still hold; see checkBacklog.
+	allowedBacklog float64
 }
 
 type syncedKey struct {
@@ -113,6 +115,7 @@ func (sim *simulation) checkInvariants() {
 	sim.checkLedgers()
 	sim.checkRecovery()
 	sim.checkShortageAcks()
+	sim.checkBacklog()
 }
 
 // recordAckDelay takes the time since the end of an acknowledged segment's capture.

@@ -49,6 +49,7 @@ type sharedLink struct {
 	// recentLoads has the seconds since the link began to queue.
 	recentLoads  []LinkLoad
 	carriedSizes []int
+	liveSize     int // carried in the previous second, without recovery
 }
 
 // network holds the links that hosts share.
@@ -151,6 +152,7 @@ func (sim *simulation) measureSharedLinks() {
 		if l.Rate > 0 {
 			sim.checkBudget(l, load)
 		}
+		l.liveSize = load.CarriedSize - load.RecoverySize
 		l.CarriedSize, l.QueuedSize = 0, 0
 		clear(l.recoverySizes[:])
 		if l.loadShare > 0 {
@@ -165,6 +167,9 @@ func (sim *simulation) resizeLink(l *sharedLink, load LinkLoad) {
 	if load.IsQueueing || sim.wasFaultInEffect(recoveryTime, isAny) {
 		l.carriedSizes = nil
 		return
+	}
+	if l == sim.network.siteIngress { // resends outlast recoveryTime
+		load.CarriedSize = l.liveSize
 	}
 	l.carriedSizes = append(l.carriedSizes, load.CarriedSize)
 	if count := len(l.carriedSizes); count >= calibrationSeconds && sim.Now() >= sim.options.Conditions.Loads.From {

@@ -141,6 +141,7 @@ func (o *originProcess) accept(socket *model.Socket) {
 			gateway := o.hall.AddGateway(l.getPeer().getName(), l)
 			l.handler = linkHandler{handleClose: gateway.Close, handleFrame: func(frame wire.Frame) error {
 				o.budget.AddLiveBytes(budget.GetWireSize(wire.FrameHeaderSize + len(frame.Body)))
+				o.sim.recordForwarded(socket, o.node, frame)
 				return gateway.HandleFrame(frame)
 			}}
 		}

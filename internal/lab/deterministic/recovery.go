@@ -159,3 +159,13 @@ func (sim *simulation) recordIngest(socket *model.Socket, gateway *node, frame w
 	}
 	totals.chunks[key] = struct{}{}
 }
+
+// recordForwarded takes a frame that a hall has read from a gateway's socket.
+func (sim *simulation) recordForwarded(socket *model.Socket, hall *node, frame wire.Frame) {
+	if sim.FindPath == nil || frame.Type != wire.TypeChunk {
+		return
+	}
+	if prefix, _ := wire.ParseChunk(frame, &segment.Chunk{}); prefix.Backfill { // the hall reports a malformed frame
+		sim.recordRecovery(recoveryCatchUp, socket.GetPeerHost(), hall.host, len(frame.Body))
+	}
+}

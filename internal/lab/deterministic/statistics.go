@@ -8,6 +8,9 @@ import (
 
 // Statistics describe the queue and the fleet. They explain a run and decide nothing.
 type Statistics struct {
+	// BacklogCounts has, for each second, the old segments that broadcasters hold.
+	BacklogCounts []int
+
 	// Waits has the time to admission of each viewer that was refused at least once. For NeverServedCount of
 	// them, who left or gave up first, it is their whole stay.
 	Waits            []time.Duration

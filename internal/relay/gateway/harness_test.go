@@ -317,7 +317,7 @@ func (c *testCluster) startGateway() *testGateway {
 		directory.addresses[hall] = g.hallLinks[hall].address
 	}
 	g.Gateway = gateway.New("relay", directory, forwarding.Options{
-		Keys: c.keys[topology.RoleRelay], Capacity: g.capacity, EgressRate: testLinkRate, Logger: discardLogger,
+		Keys: c.keys[topology.RoleRelay], Capacity: g.capacity, Logger: discardLogger,
 	})
 	mux := http.NewServeMux()
 	mux.Handle(gateway.Pattern, g.Gateway)

@@ -95,7 +95,7 @@ func New(o Options) *Relay {
 	r.Parent = live.NewServer(r.Upstream.Table, r.Control.GetParentOptions())
 	r.Gateway = o.StartGateway(forwarding.Options{
 		Keys: o.Keys, Capacity: control.GatewayCapacity{Admission: r.Admission, Now: o.Now}, Upstream: r.Upstream,
-		Limiter: r.Limiter, EgressRate: o.Self.EgressRate, Logger: o.Logger, Sessions: o.Sessions, Registerer: o.Registerer,
+		Limiter: r.Limiter, Logger: o.Logger, Sessions: o.Sessions, Registerer: o.Registerer,
 		RelayTag:      uint16(r.Admission.GetTag()),
 		HandleTimeout: func(stream string) { r.Control.HandleBroadcasterTimeout(o.Now(), stream) },
 	})

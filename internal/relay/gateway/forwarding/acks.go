@@ -57,6 +57,7 @@ type pendingSegment struct {
 	resendAt       time.Time
 	resendOffset   time.Duration // of the next requested chunk
 	liveUntil      time.Time     // until when a resend can still reach viewers
+	firstMissingAt time.Time     // when a hall first reported it missing
 	reports        [hallCount]hallReport
 }
 
@@ -69,6 +70,11 @@ func (s *pendingSegment) countStored() (count int) {
 	return count
 }
 
+// isAwaitedLive reports whether a resend would be the first copy of s, and still reach viewers.
+func (s *pendingSegment) isAwaitedLive(now time.Time) bool {
+	return s.countStored() == 0 && now.Before(s.liveUntil)
+}
+
 // ackTracker decides, for one broadcaster's connection, which segments are
 // acknowledged, queried or resent. It performs no I/O and reads no clock.
 //
@@ -77,6 +83,7 @@ func (s *pendingSegment) countStored() (count int) {
 type ackTracker struct {
 	segments []pendingSegment // ascending, at most wire.MaxPendingSegments
 	acked    wire.IndexRanges // not yet told to the broadcaster
+	resend   wire.IndexRanges // likewise
 }
 
 func (t *ackTracker) findPosition(index uint32) (position int, isFound bool) {
@@ -145,20 +152,18 @@ func (t *ackTracker) recordStored(hall int, index uint32, digest uint64) (isAcke
 	return true, nil
 }
 
-// recordMissing applies a hall's report that it lacks a run of segments. needsPromptResend is true if no hall has one of them
-// and viewers can still use it, so that its resend should not wait for the next status.
-func (t *ackTracker) recordMissing(hall int, missing wire.Missing, now time.Time) (needsPromptResend bool) {
+// recordMissing applies a hall's report that it lacks a run of segments.
+func (t *ackTracker) recordMissing(hall int, missing wire.Missing, now time.Time) {
 	position, _ := t.findPosition(missing.First)
 	for ; position < len(t.segments) && t.segments[position].index-missing.First < missing.Count; position++ {
 		s := &t.segments[position]
 		report := &s.reports[hall]
 		if report.state != reportMissing {
 			report.state, report.missingSince = reportMissing, now
-			needsPromptResend = needsPromptResend || s.reports[1-hall].state == reportMissing && now.Before(s.liveUntil)
 		}
+		s.firstMissingAt = cmp.Or(s.firstMissingAt, now)
 		report.isRepairable, report.queryAt = missing.Repairable, now.Add(queryInterval)
 	}
-	return needsPromptResend
 }
 
 // takeQueries returns the segments to ask a reachable hall about now.
@@ -173,15 +178,16 @@ func (t *ackTracker) takeQueries(hall int, now time.Time) (queries wire.IndexRan
 }
 
 // takeReports returns what the broadcaster has not been told yet.
-func (t *ackTracker) takeReports() (acked, live wire.IndexRanges) {
+func (t *ackTracker) takeReports() (status wire.IngestStatus) {
 	for position := range t.segments {
 		if s := &t.segments[position]; !s.isLiveReported && s.countStored() > 0 {
 			s.isLiveReported = true
-			live.Add(s.index)
+			status.Live.Add(s.index)
 		}
 	}
-	acked, t.acked = t.acked, nil
-	return acked, live
+	status.Acked, t.acked = t.acked, nil
+	status.Resend, t.resend = t.resend, nil
+	return status
 }
 
 // needsResend reports whether only the broadcaster can supply s to a reachable hall.
@@ -203,25 +209,26 @@ func (s *pendingSegment) needsResend(reachable [hallCount]bool, now time.Time) b
 	return isNeeded
 }
 
-// takeResend returns the segment to request from the broadcaster now, if none is
-// outstanding and reserveBudget allows it: the oldest that viewers can still use, or else the oldest.
-func (t *ackTracker) takeResend(reachable [hallCount]bool, now time.Time, reserveBudget func() bool) wire.IndexRanges {
-	var chosen *pendingSegment
-	kind := resendNone
+// findResend returns the segment to request from the broadcaster next: the oldest that viewers can still use, or else
+// the oldest. It returns nil while a request is outstanding.
+func (t *ackTracker) findResend(reachable [hallCount]bool, now time.Time) (chosen *pendingSegment) {
 	for position := range t.segments {
 		switch s := &t.segments[position]; {
 		case s.resend != resendNone && now.Sub(s.resendAt) < resendTimeout:
 			return nil
-		case kind == resendLive || !s.needsResend(reachable, now):
-		case s.countStored() == 0 && now.Before(s.liveUntil):
-			chosen, kind = s, resendLive
-		case chosen == nil:
-			chosen, kind = s, resendBackfill
+		case chosen != nil && (chosen.isAwaitedLive(now) || !s.isAwaitedLive(now)):
+		case s.needsResend(reachable, now):
+			chosen = s
 		}
 	}
-	if chosen == nil || !reserveBudget() {
-		return nil
+	return chosen
+}
+
+// addResend makes the next status request s.
+func (t *ackTracker) addResend(s *pendingSegment, now time.Time) {
+	s.resend, s.resendAt, s.resendOffset = resendBackfill, now, 0
+	if s.isAwaitedLive(now) {
+		s.resend = resendLive
 	}
-	chosen.resend, chosen.resendAt, chosen.resendOffset = kind, now, 0
-	return wire.IndexRanges{{First: chosen.index, Count: 1}}
+	t.resend = wire.IndexRanges{{First: s.index, Count: 1}}
 }

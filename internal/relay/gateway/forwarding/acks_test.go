@@ -69,8 +69,7 @@ func (s *ackSimulation) answerQuery(hall int, index uint32) {
 
 func (s *ackSimulation) sendStatus() {
 	s.now = s.now.Add(wire.IngestStatusInterval)
-	acked, _ := s.tracker.takeReports()
-	for index := range acked.All {
+	for index := range s.tracker.takeReports().Acked.All {
 		s.acked[index] = true
 	}
 	var reachable [hallCount]bool
@@ -81,7 +80,16 @@ func (s *ackSimulation) sendStatus() {
 			}
 		}
 	}
-	s.requested = slices.AppendSeq(s.requested, s.tracker.takeResend(reachable, s.now, func() bool { return s.random.IntN(2) == 0 }).All)
+	if s.random.IntN(2) == 0 {
+		s.requested = slices.AppendSeq(s.requested, takeResend(s.tracker, reachable, s.now).All)
+	}
+}
+
+func takeResend(tracker *ackTracker, reachable [hallCount]bool, now time.Time) wire.IndexRanges {
+	if pending := tracker.findResend(reachable, now); pending != nil {
+		tracker.addResend(pending, now)
+	}
+	return tracker.takeReports().Resend
 }
 
 func runFirst(queue *[]func()) {
@@ -174,7 +182,7 @@ func TestDifferentDigestsAreNeverAcknowledged(t *testing.T) {
 	tracker.addSkipped(7)
 	tracker.recordStored(0, 7, 1)
 	isAcked, err := tracker.recordStored(1, 7, 2)
-	if acked, _ := tracker.takeReports(); isAcked || err == nil || len(acked) > 0 {
+	if acked := tracker.takeReports().Acked; isAcked || err == nil || len(acked) > 0 {
 		t.Errorf("isAcked is %v, acked is %v and the error is %v; expected only an error", isAcked, acked, err)
 	}
 }
@@ -192,7 +200,7 @@ func TestResendWaitsForRepair(t *testing.T) {
 			elapsed  time.Duration
 			expected wire.IndexRanges
 		}{{delay - 1, nil}, {delay, wire.IndexRanges{{Count: 1}}}, {delay + 1, nil}} {
-			if actual := tracker.takeResend(reachable, start.Add(step.elapsed), func() bool { return true }); !slices.Equal(actual, step.expected) {
+			if actual := takeResend(&tracker, reachable, start.Add(step.elapsed)); !slices.Equal(actual, step.expected) {
 				t.Errorf("repairable %v, after %v: resends are %v, expected %v", isRepairable, step.elapsed, actual, step.expected)
 			}
 		}
@@ -209,18 +217,15 @@ func TestTrackerIsBounded(t *testing.T) {
 	}
 }
 
-func TestOnlyLiveSegmentThatNoHallHasIsRequestedAtOnce(t *testing.T) {
+func TestSegmentThatViewersCanUseIsRequestedFirst(t *testing.T) {
 	var tracker ackTracker
 	now := time.Unix(1000, 0)
-	tracker.addForwarded(0, now, now.Add(time.Second))
-	tracker.addForwarded(1, now, now)
-	for step, test := range []struct {
-		hall     int
-		index    uint32
-		expected bool
-	}{{0, 0, false}, {1, 0, true}, {1, 0, false}, {0, 1, false}, {1, 1, false}} {
-		if needsPromptResend := tracker.recordMissing(test.hall, wire.Missing{First: test.index, Count: 1}, now); needsPromptResend != test.expected {
-			t.Errorf("step %d: needsPromptResend = %t, expected %t", step, needsPromptResend, test.expected)
+	tracker.addForwarded(0, now, now)
+	tracker.addForwarded(1, now, now.Add(time.Second))
+	for hall, expected := range []wire.IndexRanges{nil, {{First: 1, Count: 1}}} {
+		tracker.recordMissing(hall, wire.Missing{Count: 2}, now)
+		if actual := takeResend(&tracker, [hallCount]bool{true, true}, now); !slices.Equal(actual, expected) {
+			t.Errorf("after the answer of hall %d, resends are %v, expected %v", hall, actual, expected)
 		}
 	}
 }

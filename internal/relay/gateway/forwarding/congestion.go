@@ -7,7 +7,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/link"
 )
 
-// Every move and every resend adds load to the origins. The rules in this file keep a
+// Every move adds load to the origins. The rules in this file keep a
 // congested shard from congesting itself further; see journal/ingest-acks.md.
 
 // pathState is the condition of a gateway's better link to a shard, from best to worst.
@@ -34,12 +34,6 @@ const (
 	lostPathOfferDelay = 400 * time.Millisecond
 	// While the path stays bad, offers are repeated after between one and three times this.
 	repeatedOfferDelay = 2 * time.Second
-
-	// All gateways' resends together take resendSpareShare of a hall's spare ingress.
-	// One gateway's take at most resendEgressShare of its egress.
-	resendSpareShare  = 0.6
-	resendEgressShare = 0.15
-	minResendShare    = 0.001
 )
 
 // classifyPath judges a link whose hall is heard. spareRate is the ingress that the hall reports unused.
@@ -63,14 +57,6 @@ func (f *pathFilter) apply(path pathState, now time.Time) pathState {
 		return min(path, pathSaturated)
 	}
 	return path
-}
-
-// computeResendRate returns the wire bytes per second that a gateway may resend to one
-// hall. Gateways divide the spare ingress in proportion to their live traffic, ownRate.
-// egressRate is the part of the gateway's link that falls to this shard.
-func computeResendRate(ownRate, spareRate, ingressRate, egressRate float64) float64 {
-	share := min(ownRate/max(ingressRate-spareRate, 1), 1)
-	return max(min(resendSpareShare*spareRate*share, resendEgressShare*egressRate/float64(hallCount)), minResendShare*egressRate)
 }
 
 // handoffSchedule decides when one broadcaster is offered a handoff because a hall is unreachable. It reads no clock.

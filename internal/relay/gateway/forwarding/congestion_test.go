@@ -39,15 +39,6 @@ func TestSaturatedHallCausesNoHandoff(t *testing.T) {
 	}
 }
 
-func TestResendsOfAllGatewaysFitSpareIngress(t *testing.T) {
-	const ingressRate, liveRate, spareRate = 1e6, 800e3, 160e3
-	for _, gatewayCount := range []float64{1, 8, 600} {
-		if total := gatewayCount * computeResendRate(liveRate/gatewayCount, spareRate, ingressRate, 4*liveRate/gatewayCount); total > spareRate || total < spareRate/2 {
-			t.Errorf("%v gateways may resend %v bytes/s, expected %v to %v", gatewayCount, total, spareRate/2, spareRate)
-		}
-	}
-}
-
 func TestRecentMoveDelaysHandoffFromLostPathOnlyBriefly(t *testing.T) {
 	movedAt, random := time.Unix(0, 0), rand.New(rand.NewPCG(1, 0))
 	schedule := handoffSchedule{movedAt: movedAt}

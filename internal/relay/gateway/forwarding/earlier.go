@@ -77,7 +77,7 @@ func (s *Session) handleEarlierAnswerLocked(now time.Time, hall int, answer wire
 func (s *Session) appendEarlierStatusLocked(buffer []byte, now time.Time) []byte {
 	for _, earlier := range s.earlier {
 		for hall, state := range s.halls {
-			if !state.isAccepted || !isReachable(state.conn) {
+			if !state.isReachable() {
 				continue
 			}
 			for _, span := range earlier.takeQueries(hall, now) {
@@ -85,7 +85,7 @@ func (s *Session) appendEarlierStatusLocked(buffer []byte, now time.Time) []byte
 			}
 		}
 		status := wire.IngestEarlierStatus{Epoch: earlier.epoch, Lost: earlier.takeLost(now)}
-		if status.Acked, _ = earlier.takeReports(); len(status.Acked)+len(status.Lost) > 0 {
+		if status.Acked = earlier.takeReports().Acked; len(status.Acked)+len(status.Lost) > 0 {
 			buffer = status.AppendFrame(buffer)
 		}
 	}

@@ -20,7 +20,7 @@ func TestEarlierSegmentIsAckedOrLostOnlyByBothHalls(t *testing.T) {
 	if lost := earlier.takeLost(now); len(lost) > 0 {
 		t.Errorf("%v are lost while their writes may be in progress", lost)
 	}
-	acked, _ := earlier.takeReports()
+	acked := earlier.takeReports().Acked
 	lost := earlier.takeLost(now.Add(time.Hour))
 	if !slices.Equal(slices.Collect(acked.All), []uint32{0}) || !slices.Equal(slices.Collect(lost.All), []uint32{2}) {
 		t.Errorf("%v are acked and %v lost, expected 0 and 2", acked, lost)

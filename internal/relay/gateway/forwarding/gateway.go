@@ -52,7 +52,6 @@ type Options struct {
 	RelayTag   uint16          // names this relay in its resume tickets
 	Upstream   Upstream        // nil for one that is always steady
 	Limiter    *budget.Limiter // paces the links to origins; nil for none
-	EgressRate float64         // of the relay's link, in wire bytes per second; it sizes the budget for resends
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer // nil for none
 	Sessions   *diagnosis.SessionLog // nil for none

@@ -21,17 +21,6 @@ const (
 	// TCP divides a full link unevenly. For stillLateTime after most were late, one in stillLateDivisor is enough.
 	stillLateTime    = 10 * time.Second
 	stillLateDivisor = 4
-	// For resendLimitTime after most broadcasters were late, and until none waits, resends add at most
-	// sharedResendShare to live media. They start at lateResendShare, since a shard's first one overdraws its budget.
-	resendLimitTime   = time.Minute
-	sharedResendShare = 0.06
-	lateResendShare   = 0.02
-	// At sharedResendShare, a cut of over 5 s would outlast the broadcasters' buffers. From stillLateTime on, the share
-	// therefore grows by resendShareGrowth a second, and returns to that whenever most chunks wait for minQueueDelay.
-	// maxResendShare fits beside live media on a link that is 80% used.
-	resendShareGrowth = 0.01
-	maxResendShare    = 0.15
-	minQueueDelay     = 25 * time.Millisecond
 )
 
 // delayMeter measures by how much one connection's live chunks take longer than they have at best.
@@ -64,8 +53,7 @@ func (m *delayMeter) getTransitDelay() time.Duration {
 // inputState says when most of a gateway's broadcasters were last late, and when they were last silent.
 type inputState struct {
 	lateAt, silentAt, judgedAt atomic.Pointer[time.Time]
-	deferredAt                 atomic.Pointer[time.Time] // of the latest resend that waited under getResendShare
-	queuedAt                   atomic.Pointer[time.Time] // when most chunks last waited in a queue
+	sharedFaultAt              atomic.Pointer[time.Time] // when this gateway or the parents last reported late ingest
 	mostLateAt                 time.Time                 // owned by JudgeInput
 	isLimited                  bool                      // see Shard.limitCatchUp; owned by JudgeInput
 }
@@ -114,9 +102,6 @@ func (g *Gateway) JudgeInput(now time.Time) (isLate bool) {
 	if now.Sub(g.input.mostLateAt) < stillLateTime && lateCount >= max(count/stillLateDivisor, minLateCount) {
 		g.input.lateAt.Store(&now)
 	}
-	if isMajority(g.countInputs(func(r *receiver) bool { return r.delay.delay > minQueueDelay })) {
-		g.input.queuedAt.Store(&now)
-	}
 	isShared := g.options.Upstream != nil && g.options.Upstream.IsSiteIngestLate()
 	if isShared || g.input.isLimited {
 		for _, shard := range g.listShards() {
@@ -124,31 +109,11 @@ func (g *Gateway) JudgeInput(now time.Time) (isLate bool) {
 		}
 	}
 	g.input.isLimited = isShared
-	return isRecent(now, g.input.lateAt.Load(), timing.SteadyTime)
-}
-
-// getResendShare returns the limit on resends as a share of live media, or zero if there is none.
-func (g *Gateway) getResendShare(now time.Time) float64 {
-	switch lateAt := g.input.lateAt.Load(); {
-	case isRecent(now, lateAt, timing.SteadyTime):
-		return lateResendShare
-	case isRecent(now, lateAt, resendLimitTime), isRecent(now, g.input.deferredAt.Load(), timing.SteadyTime):
-		clearTime := now.Sub(*lateAt) - stillLateTime
-		if queuedAt := g.input.queuedAt.Load(); queuedAt != nil {
-			clearTime = min(clearTime, now.Sub(*queuedAt))
-		}
-		return min(sharedResendShare+resendShareGrowth*max(clearTime, 0).Seconds(), maxResendShare)
+	isLate = isRecent(now, g.input.lateAt.Load(), timing.SteadyTime)
+	if isLate || isShared {
+		g.input.sharedFaultAt.Store(&now)
 	}
-	return 0
-}
-
-// raiseForFewStreams lets a shard resend one whole stream once share has reached its maximum. With only a few of them,
-// a share of their rate would not clear a backlog before it expires.
-func raiseForFewStreams(share float64, sessionCount int) float64 {
-	if share < maxResendShare {
-		return share
-	}
-	return max(share, 1/float64(max(sessionCount, 1)))
+	return isLate
 }
 
 func (g *Gateway) isIngestLate(now time.Time) bool {

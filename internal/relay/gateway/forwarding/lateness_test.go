@@ -66,39 +66,3 @@ func TestOnlyTheMostWatchedStreamsCatchUpAfterASharedFault(t *testing.T) {
 		}
 	}
 }
-
-func TestResendsOfALongCutFitTheBroadcastersBufferUnlessTheLinkQueues(t *testing.T) {
-	const bufferSeconds, cutSeconds = 90, 10
-	for _, isQueueing := range []bool{false, true} {
-		var g Gateway
-		now := time.Unix(1000, 0)
-		g.input.lateAt.Store(new(now))
-		resentSeconds := 0.0
-		for range bufferSeconds - cutSeconds {
-			now = now.Add(time.Second)
-			g.input.deferredAt.Store(new(now))
-			if isQueueing {
-				g.input.queuedAt.Store(new(now))
-			}
-			share := g.getResendShare(now)
-			if isQueueing && share > sharedResendShare {
-				t.Fatalf("resends add %.2f to a link that queues", share)
-			}
-			resentSeconds += share
-		}
-		if !isQueueing && resentSeconds < cutSeconds {
-			t.Errorf("%.1f s are resent before the oldest segment expires, expected %d", resentSeconds, cutSeconds)
-		}
-	}
-}
-
-func TestOneBroadcasterResendsAtItsOwnRateOnceTheLinkIsClear(t *testing.T) {
-	for _, test := range []struct {
-		share, expected float64
-		sessionCount    int
-	}{{maxResendShare, 1, 1}, {maxResendShare, maxResendShare, 100}, {sharedResendShare, sharedResendShare, 1}} {
-		if actual := raiseForFewStreams(test.share, test.sessionCount); actual != test.expected {
-			t.Errorf("%+v gave the share %v", test, actual)
-		}
-	}
-}

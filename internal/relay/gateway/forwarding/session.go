@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
-	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -23,11 +22,6 @@ const (
 
 	// sessionRefreshInterval is the period at which a broadcaster's ticket and fallbacks are renewed.
 	sessionRefreshInterval = 15 * time.Second
-
-	// minResendInterval bounds one broadcaster's resends to about three times its bitrate.
-	minResendInterval = 320 * time.Millisecond
-	// maxResendLag pauses resends while a link has a backlog.
-	maxResendLag = link.DefaultHeartbeatInterval + 100*time.Millisecond
 )
 
 // hallState is a session's state on one hall's current link.
@@ -39,6 +33,8 @@ type hallState struct {
 	hasPartDemand bool
 	refusal       *wire.OpenResult // with wire.OpenFull
 }
+
+func (h *hallState) isReachable() bool { return h.isAccepted && isReachable(h.conn) }
 
 // Session is one broadcaster's connection, and its attachment to both halls.
 type Session struct {
@@ -150,9 +146,7 @@ func (s *Session) hasPartDemandLocked() bool {
 }
 
 func (s *Session) handleMissingLocked(now time.Time, hall int, missing wire.Missing) {
-	if s.tracker.recordMissing(hall, missing, now) {
-		s.wake()
-	}
+	s.tracker.recordMissing(hall, missing, now)
 }
 
 // fail ends the session with an error record. The first failure stands.
@@ -289,27 +283,15 @@ func (s *Session) Close(reason CloseReason) {
 }
 
 // takeStatusLocked sends the queries that are due, and returns the next status for the broadcaster.
-func (s *Session) takeStatusLocked(now time.Time) (status wire.IngestStatus) {
-	status.ReceivedCount, status.IsPrompt = s.receivedCount, s.hasPartDemandLocked()
-	status.Acked, status.Live = s.tracker.takeReports()
-	status.Audience = uint64(s.audience)
-	if len(s.tracker.segments) == 0 {
-		return status
-	}
-	var reachable [hallCount]bool
-	mayResend := now.Sub(s.resendAt) >= minResendInterval
+func (s *Session) takeStatusLocked(now time.Time) wire.IngestStatus {
 	for hall, state := range s.halls {
-		if reachable[hall] = state.isAccepted && isReachable(state.conn); reachable[hall] {
-			mayResend = mayResend && getLag(state.conn) < maxResendLag
+		if len(s.tracker.segments) > 0 && state.isReachable() {
 			for _, span := range s.tracker.takeQueries(hall, now) {
 				state.conn.SendLazily(wire.Query{ID: s.id, First: span.First, Count: span.Count})
 			}
 		}
 	}
-	status.Resend = s.tracker.takeResend(reachable, now, func() bool { return mayResend && s.shard.reserveResend(now, int(s.cost)/hallCount) })
-	if len(status.Resend) > 0 {
-		s.resendAt = now
-		s.shard.gateway.metrics.resends.Inc()
-	}
+	status := s.tracker.takeReports()
+	status.ReceivedCount, status.IsPrompt, status.Audience = s.receivedCount, s.hasPartDemandLocked(), uint64(s.audience)
 	return status
 }

@@ -3,14 +3,12 @@ package forwarding
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -51,16 +49,16 @@ func isReachable(conn Link) bool {
 type Shard struct {
 	Index int
 
-	gateway      *Gateway
-	createdAt    time.Time
-	resendBudget *budget.Limiter // wire bytes to one hall
-	fullAt       atomic.Pointer[time.Time]
+	gateway   *Gateway
+	createdAt time.Time
+	fullAt    atomic.Pointer[time.Time]
 
 	// Owned by Tick.
-	random *rand.Rand
-	filter pathFilter
-	path   pathState
-	usedAt time.Time
+	random       *rand.Rand
+	filter       pathFilter
+	path         pathState
+	usedAt       time.Time
+	resendCredit float64 // wire bytes to both halls; a request may overdraw it
 
 	mutex        sync.RWMutex // taken after Gateway.mutex and before Session.mutex
 	links        [hallCount]Link
@@ -72,10 +70,7 @@ type Shard struct {
 }
 
 func newShard(g *Gateway, index int, now time.Time, seed uint64) *Shard {
-	return &Shard{
-		Index: index, gateway: g, createdAt: now, usedAt: now, random: rand.New(rand.NewPCG(seed, 0)),
-		resendBudget: budget.NewLimiter(computeResendRate(0, 0, 0, g.options.EgressRate)),
-	}
+	return &Shard{Index: index, gateway: g, createdAt: now, usedAt: now, random: rand.New(rand.NewPCG(seed, 0))}
 }
 
 // GetAddress returns the address of a hall's origin, or "" while it is unknown.
@@ -89,9 +84,8 @@ func (s *Shard) GetAddress(hall int) string {
 // Tick judges the links. After it returns true, the shard has left the gateway and its links must be closed.
 func (s *Shard) Tick(now time.Time) (isRemoved bool) {
 	s.mutex.RLock()
-	links, ingressRates, cost, sessionCount := s.links, s.ingressRates, s.cost, len(s.sessions)
+	links, ingressRates, isUsed := s.links, s.ingressRates, len(s.sessions) > 0
 	s.mutex.RUnlock()
-	isUsed := sessionCount > 0
 	if s.isUsed() {
 		s.usedAt = now
 	} else if now.Sub(s.usedAt) > shardIdleTimeout && s.gateway.removeShardIfEmpty(s) {
@@ -101,14 +95,14 @@ func (s *Shard) Tick(now time.Time) (isRemoved bool) {
 		return false
 	}
 	options := &s.gateway.options
-	path, resendRate, spareRatio := pathLost, math.Inf(1), maxSpareRatio
+	path, spareRatio := pathLost, maxSpareRatio
+	var loads []hallLoad
 	for hall, conn := range links {
 		if conn != nil && conn.IsHealthy() {
 			spareRate := float64(conn.GetPeerStatus())
-			spareRatio = min(spareRatio, spareRate/max(ingressRates[hall]-spareRate, 1))
+			load := hallLoad{spareRate: spareRate, usedRate: max(ingressRates[hall]-spareRate, 1)}
+			spareRatio, loads = min(spareRatio, load.spareRate/load.usedRate), append(loads, load)
 			path = min(path, classifyPath(getLag(conn), spareRate, ingressRates[hall]))
-			resendRate = min(resendRate, computeResendRate(cost/float64(hallCount), spareRate, ingressRates[hall],
-				options.EgressRate/float64(s.gateway.environment.Directory.GetView().ShardCount)))
 		}
 	}
 	if !isRecent(now, s.gateway.input.lateAt.Load(), timing.SteadyTime) {
@@ -116,12 +110,7 @@ func (s *Shard) Tick(now time.Time) (isRemoved bool) {
 		s.spareRatio = min(spareRatio, s.spareRatio+spareRatioRise)
 		s.mutex.Unlock()
 	}
-	if share := s.gateway.getResendShare(now); share > 0 && cost > 0 {
-		resendRate = min(resendRate, raiseForFewStreams(share, sessionCount)*cost/float64(hallCount))
-	}
-	if path != pathLost {
-		s.resendBudget.SetRate(resendRate)
-	}
+	s.requestResends(now, loads)
 	if path = s.filter.apply(path, now); isUsed && path != s.path {
 		options.Logger.Info("path to the halls changed", "shard", s.Index, "state", path)
 	}
@@ -251,20 +240,4 @@ func dispatch[T any](s *Shard, now time.Time, hall int, frame wire.Frame, parse 
 		handle(session, now, hall, message)
 	}
 	return nil
-}
-
-// reserveResend takes wireSize bytes from the budget for resends, unless that is exhausted or the relay's link is busy.
-func (s *Shard) reserveResend(now time.Time, wireSize int) bool {
-	if allowance, _ := s.gateway.options.Limiter.GetAllowance(now); allowance <= 0 {
-		return false
-	}
-	// Sessions ask about three times a second, so the budget may run that far ahead.
-	if _, delay := s.resendBudget.GetAllowance(now); delay > wire.IngestStatusInterval {
-		if s.gateway.getResendShare(now) > 0 {
-			s.gateway.input.deferredAt.Store(&now)
-		}
-		return false
-	}
-	s.resendBudget.Charge(now, wireSize)
-	return true
 }

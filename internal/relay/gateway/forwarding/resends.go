@@ -1,0 +1,129 @@
+package forwarding
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/link"
+)
+
+// A gateway resends at a share of its live rate: what the halls have room for, and after a shared fault at most
+// sharedFaultShare. A broadcaster's buffer does not expire by age, so no share is too low; see journal/resends.md.
+const (
+	// All gateways' resends together take spareIngressShare of a hall's spare ingress. A hall counts them as used.
+	spareIngressShare = 0.6
+	minResendShare    = 0.005
+	// The site's ingress reports no rate, so sharedFaultShare fits the budget of recovery, a tenth, even if that link is full.
+	// It applies while a segment waits that went missing within sharedFaultWindow of late ingest.
+	sharedFaultShare  = 0.08
+	sharedFaultWindow = time.Minute
+	// lateIngestPause covers the interval between two calls of JudgeInput.
+	lateIngestPause = 500 * time.Millisecond
+
+	// minResendInterval bounds one broadcaster's resends to about three times its bitrate.
+	minResendInterval = 3 * TickInterval
+	// maxResendLag pauses resends while a link to a hall has a backlog.
+	maxResendLag = link.DefaultHeartbeatInterval + 100*time.Millisecond
+)
+
+// hallLoad is a hall's ingress from all gateways, in wire bytes per second.
+type hallLoad struct{ usedRate, spareRate float64 }
+
+// computeResendShare returns the rate of resends as a share of the live rate, which is the same at every gateway.
+// streamRate is what one stream sends to a hall: a hall with only a few streams may take one more.
+func computeResendShare(loads []hallLoad, streamRate float64, followsSharedFault bool) float64 {
+	share := math.Inf(1)
+	for _, load := range loads {
+		share = min(share, spareIngressShare*load.spareRate/load.usedRate)
+		if followsSharedFault {
+			share = min(share, max(sharedFaultShare, streamRate/load.usedRate))
+		}
+	}
+	return max(share, minResendShare)
+}
+
+// resendCandidate is a session whose broadcaster has a segment that a hall needs.
+type resendCandidate struct {
+	session   *Session
+	missingAt time.Time
+	// rank orders the requests. It is the time of the previous one, or zero if the segment cannot wait for its turn.
+	rank time.Time
+}
+
+// requestResends spends one tick's budget on the sessions in turn. loads has the halls that are heard.
+func (s *Shard) requestResends(now time.Time, loads []hallLoad) {
+	sessions, liveRate := s.appendSessions(nil), 0.0
+	if len(sessions) == 0 || len(loads) == 0 {
+		return
+	}
+	var candidates []resendCandidate
+	faultAt, followsSharedFault := s.gateway.input.sharedFaultAt.Load(), false
+	for _, session := range sessions {
+		liveRate += session.cost
+		if candidate, isFound := session.findResendCandidate(now); isFound {
+			candidates = append(candidates, candidate)
+			followsSharedFault = followsSharedFault || isRecent(candidate.missingAt, faultAt, sharedFaultWindow)
+		}
+	}
+	meanCost := liveRate / float64(len(sessions))
+	if isRecent(now, faultAt, lateIngestPause) {
+		// Live media needs the link. The debt keeps the gateways' first requests apart.
+		s.resendCredit = -s.random.Float64() * meanCost
+		return
+	}
+	followsSharedFault = followsSharedFault || isRecent(now, faultAt, sharedFaultWindow)
+	share := computeResendShare(loads, meanCost/float64(hallCount), followsSharedFault)
+	s.resendCredit = min(s.resendCredit, 0) + share*liveRate*TickInterval.Seconds()
+	if allowance, _ := s.gateway.options.Limiter.GetAllowance(now); allowance <= 0 {
+		return
+	}
+	slices.SortStableFunc(candidates, func(a, b resendCandidate) int { return a.rank.Compare(b.rank) })
+	for _, candidate := range candidates {
+		if s.resendCredit > 0 && candidate.session.requestResend(now) {
+			s.resendCredit -= candidate.session.cost
+			s.gateway.metrics.resends.Inc()
+		}
+	}
+}
+
+func (s *Session) findResendCandidate(now time.Time) (candidate resendCandidate, isFound bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pending := s.findResendLocked(now)
+	if pending == nil {
+		return resendCandidate{}, false
+	}
+	candidate = resendCandidate{session: s, missingAt: pending.firstMissingAt, rank: s.resendAt}
+	// A broadcaster that sends nothing live is waiting for its last acks, and leaves after a timeout.
+	if pending.isAwaitedLive(now) || s.receiver.getOverdueTime(now) > maxInputDelay {
+		candidate.rank = time.Time{}
+	}
+	return candidate, true
+}
+
+// requestResend reports whether the next status asks the broadcaster for a further segment.
+func (s *Session) requestResend(now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pending := s.findResendLocked(now)
+	if pending != nil {
+		s.tracker.addResend(pending, now)
+		s.resendAt = now
+		s.wake()
+	}
+	return pending != nil
+}
+
+func (s *Session) findResendLocked(now time.Time) *pendingSegment {
+	if len(s.tracker.segments) == 0 || now.Sub(s.resendAt) < minResendInterval {
+		return nil
+	}
+	var reachable [hallCount]bool
+	for hall, state := range s.halls {
+		if reachable[hall] = state.isReachable(); reachable[hall] && getLag(state.conn) >= maxResendLag {
+			return nil
+		}
+	}
+	return s.tracker.findResend(reachable, now)
+}

@@ -1,0 +1,117 @@
+package forwarding
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const testStreamRate = 1000.0
+
+// idleLink is a healthy link without delay.
+type idleLink struct{ Link }
+
+func (idleLink) IsHealthy() bool                 { return true }
+func (idleLink) GetStaleness() time.Duration     { return 0 }
+func (idleLink) GetPeerStaleness() time.Duration { return 0 }
+func (idleLink) GetQueueDelay() time.Duration    { return 0 }
+
+// resendFixture is one shard whose broadcasters each have a backlog, and answer every request at once.
+type resendFixture struct {
+	*Shard
+	now          time.Time
+	load         hallLoad
+	leavingCount int // of the first sessions, which send no live chunk
+}
+
+func newResendFixture(sessionCount, backlogCount int, spareRatio float64) *resendFixture {
+	now, usedRate := time.Unix(1000, 0), float64(sessionCount)*testStreamRate
+	f := &resendFixture{now: now, load: hallLoad{usedRate: usedRate, spareRate: spareRatio * usedRate}}
+	f.Shard = newShard(New(Options{}, Environment{}, now), 0, now, 1)
+	for range sessionCount {
+		s := &Session{cost: float64(hallCount) * testStreamRate, receiver: &receiver{}, wake: func() {}}
+		for index := range uint32(backlogCount) {
+			s.tracker.addSkipped(index)
+		}
+		for hall := range s.halls {
+			s.halls[hall] = hallState{conn: idleLink{}, isAccepted: true}
+			s.tracker.recordMissing(hall, wire.Missing{Count: uint32(backlogCount)}, now)
+		}
+		f.sessions = append(f.sessions, s)
+	}
+	return f
+}
+
+func (f *resendFixture) reportLateIngest() { f.gateway.input.sharedFaultAt.Store(new(f.now)) }
+
+// runFor returns the number of segments that each session has resent.
+func (f *resendFixture) runFor(duration time.Duration) (counts []int, totalCount int) {
+	counts = make([]int, len(f.sessions))
+	for range duration / TickInterval {
+		f.now = f.now.Add(TickInterval)
+		for _, s := range f.sessions[f.leavingCount:] {
+			s.receiver.delay.measuredAt = f.now
+		}
+		f.requestResends(f.now, []hallLoad{f.load})
+		for position, s := range f.sessions {
+			for index := range s.tracker.takeReports().Resend.All {
+				s.tracker.removeSegment(index)
+				counts[position]++
+				totalCount++
+			}
+		}
+	}
+	return counts, totalCount
+}
+
+func TestBacklogOfASharedFaultIsResentInTurnWithinTheBudget(t *testing.T) {
+	const sessionCount, backlogCount = 100, 10
+	f := newResendFixture(sessionCount, backlogCount, 3)
+	for range 10 {
+		f.reportLateIngest()
+		if _, count := f.runFor(2 * TickInterval); count > 0 {
+			t.Fatalf("%d segments are resent while ingest is late", count)
+		}
+	}
+	for second := range 130 {
+		if _, count := f.runFor(time.Second); count > sessionCount/10 {
+			t.Fatalf("second %d has %d resends for %d streams, expected at most a tenth", second, count, sessionCount)
+		}
+		if first, last := len(f.sessions[0].tracker.segments), len(f.sessions[sessionCount-1].tracker.segments); last-first > 1 {
+			t.Fatalf("in second %d the backlogs are %d and %d, expected a difference of at most 1", second, first, last)
+		}
+	}
+	if position := slices.IndexFunc(f.sessions, func(s *Session) bool { return len(s.tracker.segments) > 0 }); position >= 0 {
+		t.Errorf("session %d still has a backlog", position)
+	}
+}
+
+func TestLoneBroadcasterResendsAtItsOwnRateAfterASharedFault(t *testing.T) {
+	f := newResendFixture(1, 20, 3)
+	f.reportLateIngest()
+	if _, count := f.runFor(12 * time.Second); count < 10 || count > 12 {
+		t.Errorf("%d segments are resent in 12 s, expected 10 to 12", count)
+	}
+}
+
+func TestOtherBacklogsUseTheSpareIngressOfTheHalls(t *testing.T) {
+	for spareRatio, expectedShare := range map[float64]float64{0: minResendShare, 0.5: 0.3, 100: 10.0 / 3} {
+		f := newResendFixture(100, 40, spareRatio)
+		f.gateway.input.sharedFaultAt.Store(new(f.now.Add(-sharedFaultWindow)))
+		if _, count := f.runFor(9 * time.Second); math.Abs(float64(count)-900*expectedShare) > 1 {
+			t.Errorf("spare ratio %v: %d segments are resent, expected %.0f", spareRatio, count, 900*expectedShare)
+		}
+	}
+}
+
+func TestLeavingBroadcasterResendsFirst(t *testing.T) {
+	f := newResendFixture(100, 10, 3)
+	f.leavingCount = 1
+	f.reportLateIngest()
+	if counts, _ := f.runFor(4 * time.Second); counts[0] != 10 {
+		t.Errorf("it has resent %d segments, expected all 10", counts[0])
+	}
+}
