@@ -117,9 +117,13 @@ func (s *Server) answerMedia(e *exchange, now instant) *response {
 			return refusal
 		}
 	}
-	answer, mayArrive := s.getStore(current.feed, e.variantIndex, now).findMedia(e.name, false)
+	v, deadline := s.getStore(current.feed, e.variantIndex, now), e.receivedAt+mediaTimeout
+	answer, mayArrive := v.findMedia(e.name, false)
+	if answer == nil && !isInit {
+		deadline = limitDeadline(*v.segments.Load(), e.name.Sequence, deadline)
+	}
 	switch {
-	case answer == nil && mayArrive && e.mayWait(now, mediaTimeout):
+	case answer == nil && mayArrive && e.mayWait(now, deadline-e.receivedAt):
 		return nil
 	case answer == nil:
 		return newUnavailableResponse("this relay does not have %s", e.name.Append(nil))

@@ -42,6 +42,21 @@ func TestRenditionListsOnlyItsOwnSegments(t *testing.T) {
 	requireInventory(start+time.Second, inventory{missing: 0b010})
 }
 
+func TestRequestForASegmentThatALaterOneHasPassedWaitsOnlyForTheHole(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	r, uris := c.relays["edge-0"], c.play(c.join("edge-0", "?rendition=low")[0], "edge-0", 0)
+	request, err := parseTarget(strings.TrimPrefix(uris[len(uris)-1], r.url))
+	requireNoError(t, err)
+	request.name.Sequence++
+	c.publishRenditions(1, 1, 2)
+	c.publish(1)
+	var e exchange
+	answer := r.begin(&e, request, false, r.getInstant()+timing.HoleTimeout)
+	if answer == nil || answer.Status != http.StatusServiceUnavailable {
+		t.Errorf("got %+v after timing.HoleTimeout, expected status 503", answer)
+	}
+}
+
 func (c *testCluster) requireHint(address string) {
 	c.t.Helper()
 	if response, _ := c.fetch(address, http.StatusServiceUnavailable); response.Header.Get("Retry-After") == "" {

@@ -93,6 +93,14 @@ type inventory struct {
 	awaited, missing uint64
 }
 
+// limitDeadline returns until when sequence may arrive: by deadline, and within timing.HoleTimeout of a later segment.
+func limitDeadline(segments []*stored, sequence segment.Sequence, deadline instant) instant {
+	if next, _ := findSequence(segments, sequence+1); next < len(segments) {
+		return min(deadline, segments[next].startedAt+timing.HoleTimeout)
+	}
+	return deadline
+}
+
 // takeInventory depends only on times of arrival, so it never revises whether an item is missing.
 func (v *store) takeInventory(items []*playlist.Item, rendition int, now instant) (taken inventory) {
 	segments := *v.segments.Load()
@@ -100,14 +108,11 @@ func (v *store) takeInventory(items []*playlist.Item, rendition int, now instant
 		if item.IsFiller() || rendition >= len(item.Ladder) {
 			continue
 		}
-		arrivedAt, deadline := now, item.EndedAt+timing.Retention
+		arrivedAt, deadline := now, limitDeadline(segments, item.Name.Sequence, item.EndedAt+timing.Retention)
 		index, isFound := findSequence(segments, item.Name.Sequence)
 		isComplete := isFound && segments[index].prefix.IsComplete
 		if isComplete {
 			arrivedAt = segments[index].arrivedAt
-		}
-		if next, _ := findSequence(segments, item.Name.Sequence+1); next < len(segments) {
-			deadline = min(deadline, segments[next].startedAt+timing.HoleTimeout)
 		}
 		if arrivedAt > max(deadline, item.ArrivedAt+playlist.RewindTimeout) {
 			taken.missing |= 1 << itemIndex
