@@ -70,6 +70,7 @@ type ingestConnection struct {
 func (r *relayProcess) acceptBroadcaster(socket *model.Socket, request *ingestRequest) {
 	c := &ingestConnection{relay: r, socket: socket}
 	socket.Receiver = c
+	r.sim.meterIngest(socket, r.node)
 	class := intake.Join
 	if request.isResumePort {
 		class = intake.Resume
@@ -152,7 +153,6 @@ func (c *ingestConnection) poll() {
 func (c *ingestConnection) Receive(message model.Message) {
 	c.relay.process.Charge(getTransferCost(len(message.Data)))
 	c.frames.visitFrames(message.Data, func(header []byte, frame wire.Frame) bool {
-		c.relay.sim.recordIngest(c.socket, c.relay.node, frame)
 		if c.session.CheckHeader(header) && c.session.HandleFrame(c.relay.process.Now(), frame) {
 			c.HandleClose(nil)
 		}

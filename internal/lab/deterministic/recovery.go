@@ -140,9 +140,23 @@ func (m *subscriptionMeter) recordReceived(frame wire.Frame) {
 	}
 }
 
-// recordIngest takes a frame that a gateway has read from a broadcaster's socket.
+// meterIngest observes a broadcaster's socket at its gateway. A chunk counts when it crosses the link, and not when a
+// paused gateway reads it.
+func (sim *simulation) meterIngest(socket *model.Socket, gateway *node) {
+	if sim.FindPath == nil {
+		return
+	}
+	var frames frameBuffer
+	socket.OnArrival = func(message model.Message) {
+		frames.visitFrames(message.Data, func(_ []byte, frame wire.Frame) bool {
+			sim.recordIngest(socket, gateway, frame)
+			return true
+		})
+	}
+}
+
 func (sim *simulation) recordIngest(socket *model.Socket, gateway *node, frame wire.Frame) {
-	if sim.FindPath == nil || frame.Type != wire.TypeIngestChunk {
+	if frame.Type != wire.TypeIngestChunk {
 		return
 	}
 	var chunk segment.Chunk

@@ -53,6 +53,8 @@ type Socket struct {
 	Receiver Receiver
 	// OnDrain, if set, is called in the process once, when the peer next acknowledges bytes.
 	OnDrain func()
+	// OnArrival, if set, observes each message when the network delivers it, even if the process is paused.
+	OnArrival func(Message)
 
 	host, peerHost *Host
 	peer           *Socket
@@ -359,6 +361,9 @@ func (s *Socket) receive(arrived packet) {
 		s.isDiscarded, s.unsent = true, queue[packet]{}
 	}
 	if !s.isClosed {
+		if s.OnArrival != nil && arrived.err == nil {
+			s.OnArrival(arrived.Message)
+		}
 		s.unread.push(arrived)
 		s.scheduleRead()
 	}

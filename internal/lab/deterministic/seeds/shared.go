@@ -99,9 +99,6 @@ func drawSharedFault(random *rand.Rand, loads deterministic.SharedLoads) (fault 
 			ForS: lengthS,
 		}, lengthS
 	case 2:
-		if loads.SiteIngress >= 0.9 {
-			break // its broadcasters would overfill the ingress from gateways outside the site, which send two copies
-		}
 		target := scenario.Target{Tier: scenario.TierCentral, Select: scenario.SelectMostSubscribers}
 		return scenario.Fault{Action: scenario.ActionPause, Target: target, ForS: lengthS}, lengthS
 	}
