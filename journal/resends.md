@@ -17,6 +17,13 @@ then stores everything, and a constant 8% replaces the schedule, its probe, and 
 
 The price is time: a cut of 10 s takes about 140 s to store, and a broadcaster that is killed meanwhile loses its part.
 
+| Check | Before | After |
+| --- | --- | --- |
+| `acked_share` of `site-uplink.yaml` with one cut of 10 s, real processes | 0.968 to 0.971 at 140 s | 0.996 at 195 s; 188,188 of 188,343 segments acknowledged |
+| Failures among the 72 seeds with shared links from 0 to 1,151 | 5 | 7, none on the site's ingress or on `backlog_is_stored` |
+
+Those seeds fail on the site's egress, or in a failover of the tree. With one throttle or cut of that link in each of 32 runs, 4 failed with either build.
+
 ## The probing rule
 
 Commit db3a7e6 let the share rise until a link queued. It was reverted: at least 10 of the 24 seeds with shared links from 200 to 583 failed with it,
@@ -76,7 +83,24 @@ Misses above the allowance in one deterministic run of `site-uplink`, which had 
 | A quarter of the broadcasters keeps an ingress late | 52 | 2 of 9 seeds fail |
 | The parents' late ingest counts at other gateways | 68 | 0 of 9. Without this and the previous rule, seed 100 had 284 misses |
 
-None was deleted. The last three are candidates, and need more seeds to tell them from chance.
+The last three were candidates for deletion. Cuts had been the wrong test for two of them, which matter on a full ingress. A cell has the missed segments of
+200 sellers' viewers, and the runs that broke an invariant.
+
+| Runs | Every rule | Without the quarter | Without the parents' late ingest |
+| --- | --- | --- | --- |
+| 30 cuts of 1 to 10 s, ingress 70 or 90% used | 34,475, 0 | 34,475, 0 | 34,478, 0 |
+| 15 with the ingress at 105 to 130% | 4,771, 3 | 5,401, 7 | 4,795, 4 |
+| 8 surges to 300 sellers, on full central relays and an ingress 85% used | 2,510, 0 | | 4,230, 7 |
+
+Both stay. So does the skip after a long silence, which was not measured again. At 105%, broadcasters that replace a slow connection repeat up to a fifth
+of the link for a second, which is what broke the budget in the two runs that were traced with every rule.
+
+## A failed central relay on a full ingress
+
+The seeds did not pause a central relay while the ingress was 90% used. The stated reason was that its broadcasters move to edges, which send two copies.
+With one of three paused for 1 to 10 s, up to 15 of 200 did, and they broke nothing. The 2 failures in 20 runs were the meter's: it counted the chunks that the
+relay read on waking as duplicates of that second, although they had crossed the link before their repeats. Counted on arrival, 0 of 24 runs fail, and the seeds now
+include that fault. A pause of 30 s also sends new broadcasters to edges, and 1 of 16 such runs missed segments. That remains.
 
 ## Two scenario failures that did not repeat
 
