@@ -24,6 +24,9 @@ The price is time: a cut of 10 s takes about 140 s to store, and a broadcaster t
 
 Those seeds fail on the site's egress, or in a failover of the tree. With one throttle or cut of that link in each of 32 runs, 4 failed with either build.
 
+Expiry by age fails 7 of the first 16 seeds with shared links, and so does lifting the 8%. A share of 2% fails none, because the next fault comes before
+the shortfall exceeds the invariant's slack. The rate is left to `TestEverySegmentOfALongCutIsAcknowledged`.
+
 ## The probing rule
 
 Commit db3a7e6 let the share rise until a link queued. It was reverted: at least 10 of the 24 seeds with shared links from 200 to 583 failed with it,

@@ -41,8 +41,6 @@ var sharedMutations = []mutation{
 			"true")),
 	combineEdits("resends", budgetFailure,
 		mutation{path: forwardingPath + "resends.go", original: "if followsSharedFault {", replacement: "if false {"}),
-	combineEdits("resend_rate", "backlog_is_stored",
-		mutation{path: forwardingPath + "resends.go", original: "sharedFaultShare  = 0.08", replacement: "sharedFaultShare = 0.02"}),
 	combineEdits("resend_buffer", "backlog_is_stored",
 		mutation{
 			path:     "internal/clientcore/publishing/buffer.go",
