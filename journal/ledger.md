@@ -139,3 +139,12 @@ Its hints stop with its link to the directory, so it kept drawing targets whose 
 were declined five times, while each central relay had a third of its link free. Every third attempt now goes to that tier.
 A scratch build cut off the busiest edge five times under a standing queue: 9 of 16 seeds failed before, with 23 misses, and none after.
 Drawing from all tiers by their reserves from the third attempt on left one miss.
+
+## Seeds after these changes
+
+Of 320 seeds from 1,001 without shared links, two failed. Neither was fixed.
+
+| Seed at `adf67ca` | Failure |
+| --- | --- |
+| 1106 | An HLS player on a halved link got one segment 0.3 s late. It was captured before the fault, so the fault's allowance does not cover it |
+| 1194 | A central relay lost power under a standing queue. Five of its viewers resumed at full edges within 1.3 s, and each got one segment late, the first by 7 ms. The cause was not traced |
