@@ -51,6 +51,9 @@ deterministic seed 26 failed on that build, and was not traced. What lowered goo
 Its late parts are of another kind. On 80a6e55, seed 204 failed with a p99 of 0.661 s, and seed 2702 passed with 0.403 s. In the latter, nine tenths of the parts over 0.6 s were
 captured in the 2 s after the central relay's pause, and nearly all others at the edge's pause. The failing run was not traced.
 
+A copy of 85 s paused one central relay four times, and had a p99 of 0.75 s. That relay was never the sale's parent, but was its gateway at the first pause, and the broadcaster resumed
+after 0.39 s. So the verdict probably depends on whether the paused relay carries the sale, and on how slowly full edges then catch up.
+
 ## Cheaper bytes
 
 An HLS viewer costs 165 µs a second in `make bench-browser`. Twice nginx would be 120.

@@ -34,4 +34,6 @@ Deleted: the drain meter, the standing backlog, the lead per doubling, the prote
 | A paced source reports its lag, so streams moved away from it | A source that delivers is not left for 12 s after a cut |
 | On a link that is 90% used, the paced backlog does not clear | A link that is not waiting for its pacer is trimmed after 3 s |
 
+A review then found that only the first flow's frames expired. With an order by audience, a flow that got no capacity held 119 s of media. Every flow now expires after each write.
+
 Five of the eight passed with the first two changes. Seeds 580 and 852, whose links are nearly full, still miss segments over 10 s after a cut.

@@ -103,6 +103,7 @@ func (b *backlog) Refill() {
 	defer b.mutex.Unlock()
 	if len(b.flows) > 0 {
 		now := b.now()
+		b.shortenFlowsLocked(func(f *flow) { b.dropExpiredLocked(f, now) })
 		delay := b.getDelayLocked(now)
 		b.pacer.observeDelay(delay, now)
 		b.trimIfDueLocked(delay, now)
@@ -111,22 +112,47 @@ func (b *backlog) Refill() {
 	}
 }
 
+// shortenFlowsLocked calls shorten, which may remove frames, for each flow that has any.
+func (b *backlog) shortenFlowsLocked(shorten func(*flow)) {
+	b.flows = slices.DeleteFunc(b.flows, func(f *flow) bool {
+		shorten(f)
+		return len(f.frames) == 0
+	})
+	for index, f := range b.flows {
+		f.heapIndex = index
+	}
+	heap.Init(&b.flows)
+}
+
+// dropExpiredLocked bounds the queue of a flow that more popular ones leave no capacity.
+func (b *backlog) dropExpiredLocked(f *flow, now time.Time) {
+	for len(f.frames) > 0 && (f.frames[0].entry == nil || f.frames[0].isExpired(now)) {
+		b.sendFirstLocked(f, now)
+	}
+}
+
 func (b *backlog) sendQueuedLocked(now time.Time) {
 	for len(b.flows) > 0 && b.hasRoomLocked(now) {
 		f := b.flows[0]
-		frame := f.frames[0]
-		if f.frames = slices.Delete(f.frames, 0, 1); len(f.frames) == 0 {
+		if b.sendFirstLocked(f, now); len(f.frames) == 0 {
 			heap.Pop(&b.flows)
 		} else {
 			heap.Fix(&b.flows, 0)
 		}
-		if frame.entry == nil {
-			b.link.Send(wire.StreamStatus{ID: f.id, Status: *frame.status})
-		} else if frame.isExpired(now) {
-			f.lostAt = now
-		} else {
-			b.writeDeliveryLocked(f, frame, true, now)
-		}
+	}
+}
+
+// sendFirstLocked removes the first frame of f, and sends it unless it has expired. The caller restores the heap.
+func (b *backlog) sendFirstLocked(f *flow, now time.Time) {
+	frame := f.frames[0]
+	f.frames = slices.Delete(f.frames, 0, 1)
+	switch {
+	case frame.entry == nil:
+		b.link.Send(wire.StreamStatus{ID: f.id, Status: *frame.status})
+	case frame.isExpired(now):
+		f.lostAt = now
+	default:
+		b.writeDeliveryLocked(f, frame, true, now)
 	}
 }
 

@@ -156,7 +156,17 @@ func TestShortLinkKeepsTheMostWatchedStreamOnTime(t *testing.T) {
 		}
 	}
 	if tailLossCount < 10*tailCount {
-		t.Errorf("the %d flows of the long tail lost %d segments, expected 10 or more each", tailCount, tailLossCount)
+		t.Errorf("the %d flows of the long tail lost %d segments, expected a mean of 10 or more", tailCount, tailLossCount)
+	}
+}
+
+func TestFlowThatGetsNoCapacityExpiresAndSendsItsStatus(t *testing.T) {
+	l := newLimitedLink(20)
+	l.getAudience = func(id int) int { return []int{1, minPopularAudience, 100}[min(id, 2)] }
+	l.run(20*time.Second, 0.7)
+	l.sendStatus(l.streams[0], onAir)
+	if l.run(4*time.Second, 0.7); l.GetDelay() > timing.MaxSegmentAge || len(l.statuses) != 1 {
+		t.Errorf("the backlog is %v old and %d statuses were sent, expected 1", l.GetDelay(), len(l.statuses))
 	}
 }
 

@@ -1,7 +1,6 @@
 package live
 
 import (
-	"container/heap"
 	"slices"
 	"time"
 
@@ -44,16 +43,11 @@ func (b *backlog) trimIfDueLocked(delay time.Duration, now time.Time) {
 // trimLocked drops the oldest segment of each late flow of the long tail.
 // It spares a flow that has lost one within minInterval, here or upstream.
 func (b *backlog) trimLocked(minInterval time.Duration, now time.Time) {
-	flows := b.flows
-	b.flows = nil
-	for _, f := range flows {
+	b.shortenFlowsLocked(func(f *flow) {
 		if f.popularity == 0 && now.Sub(f.lostAt) > minInterval {
 			f.dropLateSegment(now)
 		}
-		if len(f.frames) > 0 {
-			heap.Push(&b.flows, f)
-		}
-	}
+	})
 }
 
 func (f *flow) dropLateSegment(now time.Time) {
