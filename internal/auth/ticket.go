@@ -122,6 +122,9 @@ func (k *Keys) VerifyVouchedTicket(encoded, voucher, stream string, now time.Tim
 	if now.Sub(ticket.NotBefore) > lifetime && isTrusted && !lastsForShow {
 		return Ticket{}, errors.New("ticket has expired")
 	}
+	if ticket.Kind == TicketHLS && ticket.NotBefore.Sub(now) > lifetime && isTrusted {
+		return Ticket{}, errors.New("ticket is dated in the future")
+	}
 	return ticket, nil
 }
 

@@ -47,9 +47,11 @@ func (k *Keys) deriveVoucherSecret(nodeID string) []byte {
 }
 
 // AddVoucherKeys adds to keys, at a directory replica, those with which relay verifies vouchers and issues them for
-// recipientIDs. A relay whose certificate names no node gets none.
+// recipientIDs. A relay whose certificate names no node gets none, nor does any while the cluster accepts such
+// certificates: relays of the releases that had them misread a URL with a voucher.
 func (k *Keys) AddVoucherKeys(keys *TicketKeys, relay Identity, recipientIDs []string) {
-	if len(keys.Secrets) == 0 || relay.IsShared() {
+	isUpgrading := k.HasSharedSecret() && k.trust.getTrust().AcceptsSharedCertificates()
+	if len(keys.Secrets) == 0 || relay.IsShared() || isUpgrading {
 		return
 	}
 	keys.VoucherSecret, keys.VoucherKeys = k.deriveVoucherSecret(relay.NodeID), map[string][]byte{}

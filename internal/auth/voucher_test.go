@@ -60,3 +60,31 @@ func TestSharedCertificateGetsNoVoucherKeys(t *testing.T) {
 		t.Errorf("it has %d bytes of secret and %d keys, expected none", len(keys.VoucherSecret), len(keys.VoucherKeys))
 	}
 }
+
+func TestUpgradedClusterIssuesVoucherKeysOnceSharedCertificatesAreRetired(t *testing.T) {
+	_, root := createKeyring(t)
+	directory := issueAndLoad(t, root, replicaIdentity)
+	directory.sharedSecrets = [][]byte{[]byte("the secret of an earlier release")}
+	relay := Identity{Role: topology.RoleRelay, NodeID: "issuer", Tier: topology.TierEdge}
+	for generation := range uint64(2) {
+		directory.SetTrust(topology.Trust{Generation: generation})
+		keys := directory.GetTicketKeys()
+		if directory.AddVoucherKeys(&keys, relay, []string{"holder"}); len(keys.VoucherKeys) != int(generation) {
+			t.Errorf("generation %d has %d voucher keys, expected %d", generation, len(keys.VoucherKeys), generation)
+		}
+	}
+}
+
+func TestHLSTicketCannotBeDatedFarAhead(t *testing.T) {
+	_, root := createKeyring(t)
+	relay := issueAndLoad(t, root, Identity{Role: topology.RoleRelay, NodeID: "edge", Tier: topology.TierEdge})
+	relay.SetTicketKeys(issueAndLoad(t, root, replicaIdentity).GetTicketKeys())
+	now := time.Now()
+	relay.TicketClock.Synchronize(now, now)
+	for lead, expected := range map[time.Duration]bool{time.Hour: true, hlsTicketLifetime + time.Hour: false} {
+		ticket := relay.SignTicket(Ticket{Kind: TicketHLS, NotBefore: now.Add(lead)}, "shop")
+		if _, err := relay.VerifyTicket(ticket, "shop", now); (err == nil) != expected {
+			t.Errorf("a ticket that is dated %v ahead has error %v", lead, err)
+		}
+	}
+}

@@ -166,6 +166,26 @@ func TestSteeringReplacesRelaysThatAreNotUsable(t *testing.T) {
 	}
 }
 
+func TestSteeringVouchesOnlyForASession(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "edge-1", "edge-2", "edge-3")
+	variant := c.join("edge-0", "?rendition=low")[1]
+	c.keys.MergeVoucherKeys(auth.TicketKeys{VoucherKeys: map[string][]byte{"edge-0": []byte("a voucher key")}})
+	steeringURL := strings.TrimSuffix(variant, "0/live.m3u8") + steeringName
+	hasVoucher := func() bool {
+		var manifest steeringManifest
+		_, body := c.fetch(steeringURL, http.StatusOK)
+		requireNoError(t, json.Unmarshal([]byte(body), &manifest))
+		_, voucher := FindTicket(manifest.ReloadURI[strings.Index(manifest.ReloadURI, streamPrefix):])
+		return voucher != ""
+	}
+	if hasVoucher() {
+		t.Error("a relay without the session issued a voucher")
+	}
+	if c.listURIs(variant); !hasVoucher() {
+		t.Error("a relay with the session issued no voucher")
+	}
+}
+
 func TestBroadcasterCannotWriteIntoMultivariantPlaylist(t *testing.T) {
 	renditions := []segment.Rendition{{Bitrate: 1, Codecs: "a\",X=\"\n#EXT-X-ENDLIST\na"}, {Bitrate: 2, Codecs: "avc1.64001f,mp4a.40.2"}}
 	m := multivariant{renditions: renditions, pathways: []pathway{newSessionPathway("", "", "shop", sessionName{})}}

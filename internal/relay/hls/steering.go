@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -42,7 +41,12 @@ func (s *Server) answerSteering(r *request, now instant) *response {
 	s.mutex.RUnlock()
 	var c claim
 	var err error
+	// A ticket without a session may be forged by a stolen node, and must not outlast its revocation.
+	vouch := func(name sessionName, _ *topology.Node) sessionName { return name }
 	if current.matches(r) {
+		vouch = func(name sessionName, recipient *topology.Node) sessionName {
+			return name.vouchAt(recipient, s.Keys, r.stream)
+		}
 		c = current.claim
 		current.steeredAt.Store(int64(now))
 		r.ticket = s.getPortableTicket(current) // the manifest names it only in other relays' URLs
@@ -53,13 +57,15 @@ func (s *Server) answerSteering(r *request, now instant) *response {
 		return newClientError(wire.CodeBadRequest, errors.New("the URL names no pathway"))
 	}
 	lowestVariant := c.getAnchor().FindLowestVariant(playlist.NewLadder(s.Table.PeekStatus(r.stream).Broadcast.Renditions))
-	body, _ := json.Marshal(s.getRelayIndex().buildManifest(&s.Self, s.Keys, r, c, lowestVariant)) // it has only strings and integers
+	body, _ := json.Marshal(s.getRelayIndex().buildManifest(&s.Self, vouch, r, c, lowestVariant)) // it has only strings and integers
 	return newResponse("application/json", body)
 }
 
 // buildManifest keeps a player on its pathway while that relay is usable, and replaces redundant pathways that are not.
 // The player's own holder serves the next manifest, which saves it a connection.
-func (r *relayIndex) buildManifest(self *topology.Node, keys *auth.Keys, request *request, c claim, lowestVariant int) steeringManifest {
+func (r *relayIndex) buildManifest(
+	self *topology.Node, vouch func(sessionName, *topology.Node) sessionName, request *request, c claim, lowestVariant int,
+) steeringManifest {
 	manifest := steeringManifest{Version: 1, TTL: int(steeringTTL.Seconds())}
 	listedIDs := strings.Split(request.holders, holderSeparator)
 	// Shaka quotes the ID, as the specification's examples do.
@@ -81,7 +87,7 @@ func (r *relayIndex) buildManifest(self *topology.Node, keys *auth.Keys, request
 		}
 		clone := pathwayClone{BaseID: listedIDs[0], ID: id}
 		clone.Replacement.URIsByVariant = map[string]string{}
-		name := sessionName{ticket: request.ticket, holders: formatHolders(nodes)}.vouchAt(node, keys, request.stream)
+		name := vouch(sessionName{ticket: request.ticket, holders: formatHolders(nodes)}, node)
 		for index := lowestVariant; index <= c.requested; index++ {
 			clone.Replacement.URIsByVariant[strconv.Itoa(index)] = formatPlaylistURL(node.GetResumeURL(), request.stream, name, index)
 		}
@@ -91,7 +97,7 @@ func (r *relayIndex) buildManifest(self *topology.Node, keys *auth.Keys, request
 		manifest.Priority = append(manifest.Priority, currentID)
 	}
 	if len(nodes) > 0 && nodes[0].ID != self.ID {
-		name := sessionName{ticket: request.ticket, holders: request.holders}.vouchAt(nodes[0], keys, request.stream)
+		name := vouch(sessionName{ticket: request.ticket, holders: request.holders}, nodes[0])
 		manifest.ReloadURI = formatSessionURL(nodes[0].GetResumeURL(), request.stream, name) + steeringName
 	}
 	return manifest
