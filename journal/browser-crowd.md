@@ -67,3 +67,8 @@ An HLS viewer costs 165 µs a second in `make bench-browser`. Twice nginx would 
 | 6% | Copies: into frames, into a record, and into the write | Removing two would gain at most 4%. Not built |
 
 Records are already full, and larger DATA frames would save 9 bytes in 16 KB.
+
+## Spread of `make bench-browser`
+
+Three alternating runs of 80a6e55 and 7929a20 on a fresh machine gave Low-Latency HLS 1.44 (1.41 to 1.59) and 1.35 (1.28 to 1.78) times nginx. An earlier machine
+had given 1.7. The delivery engine is the same in both commits, so 1.7 was a good day, and the threshold of 1.5 is not met reliably.
