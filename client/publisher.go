@@ -11,13 +11,9 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/clientcore/publishing"
 	"github.com/vokalo-live/vokalo/internal/clientcore/race"
-	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
-
-// endTimeout bounds the wait for the gateway to close the connection after the end record.
-const endTimeout = 500 * time.Millisecond
 
 // Publisher sends one broadcast: one epoch of a stream, and a further one for each change of its renditions. It keeps every
 // segment until both halls have stored it, and moves between gateways by itself.
@@ -30,8 +26,8 @@ type Publisher struct {
 	discoverer discoverer
 
 	opened  chan struct{} // closed after the first PublisherConnected
-	settled chan struct{} // a segment has left the buffer
-	done    chan struct{} // closed after err is set and the last event is delivered
+	stopped chan struct{} // closed after err is set, when the broadcast has left the air
+	done    chan struct{} // closed after that, once the last event is delivered
 	err     error
 
 	// eventMutex is taken before mutex, and is held while effects run, which keeps them in order.
@@ -40,14 +36,15 @@ type Publisher struct {
 	mutex   sync.Mutex
 	machine *publishing.Show
 	// effects are events and closes, which run without mutex so that OnEvent may call Write.
-	effects      []func()
-	timer        *time.Timer
-	timerAt      time.Duration // race.Never unless timer is armed
-	lastFailure  error         // of the latest round without an acceptance
-	ladderResult chan error    // of the PrepareLadder that waits, or nil
-	isClosing    bool          // Write fails
-	isStopped    bool
-	cues         cueWriter
+	effects        []func()
+	timer          *time.Timer
+	timerAt        time.Duration // race.Never unless timer is armed
+	lastFailure    error         // of the latest round without an acceptance
+	ladderResult   chan error    // of the PrepareLadder that waits, or nil
+	isClosing      bool          // Write fails
+	isDone         bool
+	abandonedCount int // segments lost while isClosing
+	cues           cueWriter
 }
 
 // A timer beyond minAlignedDelay is rounded down, so that the publishers of one process share their wake-ups.
@@ -64,11 +61,12 @@ func OpenPublisher(ctx context.Context, options PublisherOptions) (*Publisher, e
 	}
 	p := &Publisher{
 		options: options, startedAt: time.Now(), values: context.WithoutCancel(ctx), timerAt: race.Never,
-		opened: make(chan struct{}), settled: make(chan struct{}, 1), done: make(chan struct{}),
+		opened: make(chan struct{}), stopped: make(chan struct{}), done: make(chan struct{}),
 	}
 	p.discoverer = discoverer{dialer: newViewerDialer(options.Dial, options.TLSConfig), entries: options.Entries}
 	p.machine = publishing.NewShow(publishing.Config{
-		Entries: options.Entries, Discovered: p.discoverer.getDiscovered, ResendBuffer: options.ResendBuffer, Seed: rand.Uint64(),
+		Entries: options.Entries, Discovered: p.discoverer.getDiscovered, Seed: rand.Uint64(),
+		ResendBuffer: options.ResendBuffer, AckTimeout: options.AckTimeout,
 		Request: wire.IngestRequest{
 			Stream: options.Stream, Token: options.Token, Pinned: options.Pinned, Ladder: wire.LadderTerms{AcceptLower: options.AcceptLower},
 			Broadcast: segment.Broadcast{Format: options.Format, Renditions: options.Renditions},
@@ -127,6 +125,13 @@ func (p *Publisher) callMachine(call func(now time.Duration)) {
 	var effects []func()
 	p.callQuietly(func(now time.Duration) {
 		call(now)
+		if !p.isDone && p.machine.IsDone() {
+			p.isDone = true
+			if p.timer != nil {
+				p.timer.Stop()
+			}
+			p.effects = append(p.effects, func() { close(p.done) })
+		}
 		effects, p.effects = p.effects, nil
 	})
 	for _, effect := range effects {
@@ -141,16 +146,12 @@ func (p *Publisher) advanceMachine() {
 	})
 }
 
-// stopLocked follows the machine's end. Only the first err stands.
+// stopLocked follows the end of the broadcast. Only the first err stands.
 func (p *Publisher) stopLocked(err error) {
-	if p.isStopped {
-		return
+	if p.err == nil {
+		p.err = err
+		p.effects = append(p.effects, func() { close(p.stopped) })
 	}
-	p.isStopped, p.err = true, err
-	if p.timer != nil {
-		p.timer.Stop()
-	}
-	p.effects = append(p.effects, func() { close(p.done) })
 }
 
 // Epoch returns the high half of the next chunk's Sequence. It changes only with the renditions.
@@ -167,12 +168,12 @@ func (p *Publisher) GetFirstNumber() uint64 {
 	return p.machine.GetFirstNumber()
 }
 
-// Done returns a channel that is closed when the publisher has stopped. No event follows.
+// Done returns a channel that is closed when the broadcast has stopped and no segment awaits its acknowledgement. No event follows.
 func (p *Publisher) Done() <-chan struct{} { return p.done }
 
-// Err returns why the publisher stopped, or nil while it runs.
+// Err returns why the broadcast stopped, or nil while it runs.
 func (p *Publisher) Err() error {
-	if isClosed(p.done) {
+	if isClosed(p.stopped) {
 		return p.err
 	}
 	return nil
@@ -213,7 +214,7 @@ func (p *Publisher) RestartTimeline(captureTime time.Time) error {
 func (p *Publisher) extendTimeline(extend func(now time.Duration) error) (err error) {
 	p.callQuietly(func(now time.Duration) {
 		switch {
-		case p.isStopped:
+		case p.err != nil:
 			err = p.err
 		case p.isClosing:
 			err = ErrPublisherClosed
@@ -224,54 +225,39 @@ func (p *Publisher) extendTimeline(extend func(now time.Duration) error) (err er
 	return err
 }
 
-// Close waits until every complete segment is acknowledged or lost, or ctx ends,
-// and then ends the broadcast. An incomplete segment is discarded; see Chunk.Last.
-// It returns an error if segments remain unacknowledged, or if the cluster ended the broadcast first.
-func (p *Publisher) Close(ctx context.Context) error {
-	unackedCount := p.waitForAcks(ctx)
-	p.callMachine(p.machine.End)
-	select {
-	case <-p.done:
-	case <-time.After(endTimeout):
-	}
-	return p.finish(ctx, unackedCount)
-}
+// Close ends the broadcast for its viewers, and then waits until every complete segment is acknowledged or lost. After a
+// cut that can take minutes, so ctx should have no deadline: the wait ends by itself once no segment has been stored for
+// PublisherOptions.AckTimeout. An incomplete segment is discarded; see Chunk.Last. Close returns an error if it gives up a
+// segment, or if the cluster ended the broadcast first. After ErrSuperseded it still waits for the earlier segments.
+func (p *Publisher) Close(ctx context.Context) error { return p.finish(ctx, p.machine.End) }
 
-// Suspend is like Close, but does not end the broadcast: viewers wait for the stream's next one.
-func (p *Publisher) Suspend(ctx context.Context) error { return p.finish(ctx, p.waitForAcks(ctx)) }
+// Suspend is like Close, but does not end the broadcast: viewers wait for the stream's next one, which may open meanwhile.
+func (p *Publisher) Suspend(ctx context.Context) error { return p.finish(ctx, p.machine.Suspend) }
 
-func (p *Publisher) finish(ctx context.Context, unackedCount int) error {
-	p.Abort()
-	switch {
-	case p.err != ErrPublisherClosed:
-		return p.err
-	case unackedCount > 0:
-		return errors.Join(fmt.Errorf("%d segments of stream %q were not acknowledged", unackedCount, p.options.Stream), ctx.Err())
-	}
-	return nil
-}
-
-func (p *Publisher) waitForAcks(ctx context.Context) (unackedCount int) {
-	defer alarm.Signal(p.settled) // wakes a concurrent Close
-	for {
-		p.mutex.Lock()
+func (p *Publisher) finish(ctx context.Context, leaveAir func(now time.Duration)) error {
+	p.callMachine(func(now time.Duration) {
 		p.isClosing = true
-		unackedCount = p.machine.CountUnacked()
-		p.mutex.Unlock()
-		if unackedCount == 0 || ctx.Err() != nil || p.Err() != nil {
-			return unackedCount
-		}
-		select {
-		case <-p.settled:
-		case <-ctx.Done():
-		case <-p.done:
-		}
+		p.answerLadderLocked(ErrPublisherClosed)
+		leaveAir(now)
+	})
+	defer context.AfterFunc(ctx, func() { p.callMachine(p.machine.CancelAckWait) })()
+	<-p.done
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var lossErr error
+	if p.abandonedCount > 0 {
+		lossErr = errors.Join(fmt.Errorf("%d segments of stream %q were not acknowledged", p.abandonedCount, p.options.Stream), ctx.Err())
 	}
+	if p.err != ErrPublisherClosed {
+		return errors.Join(p.err, lossErr)
+	}
+	return lossErr
 }
 
-// Abort stops at once and does not end the broadcast, so viewers see an interruption.
+// Abort discards the unacknowledged segments and stops at once. It does not end the broadcast, so viewers see an interruption.
 func (p *Publisher) Abort() {
 	p.callMachine(func(time.Duration) {
+		p.abandonedCount += p.machine.CountUnacked()
 		p.machine.Stop()
 		p.stopLocked(ErrPublisherClosed)
 	})

@@ -53,13 +53,17 @@ func (d publisherDriver) RequestOutput(connection *publishing.Connection) {
 
 // dialRelay returns a socket that is closed when ctx ends.
 func (d publisherDriver) dialRelay(
-	ctx context.Context, request *http.Request, handle *publisherConnection,
+	ctx context.Context, request *http.Request, connection *publishing.Connection,
 ) (net.Conn, error) {
+	handle, dial := connection.Handle.(*publisherConnection), d.options.Dial
+	if connection.Request.IsBackfill {
+		dial = d.options.BackfillDial
+	}
 	port := request.URL.Port()
 	if port == "" {
 		port = request.URL.Scheme
 	}
-	socket, err := d.options.Dial(ctx, "tcp", net.JoinHostPort(request.URL.Hostname(), port))
+	socket, err := dial(ctx, "tcp", net.JoinHostPort(request.URL.Hostname(), port))
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +95,7 @@ func (d publisherDriver) serveConnection(ctx context.Context, connection *publis
 	if err != nil {
 		return err
 	}
-	socket, err := d.dialRelay(ctx, request, connection.Handle.(*publisherConnection))
+	socket, err := d.dialRelay(ctx, request, connection)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/publishing"
 	"github.com/vokalo-live/vokalo/internal/clientcore/race"
-	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -63,6 +62,11 @@ func (p publisherObserver) OnAck(relay string, epoch uint32, indexes wire.IndexR
 }
 
 func (p publisherObserver) OnLoss(relay string, epoch uint32, indexes wire.IndexRanges) {
+	if p.isClosing {
+		for _, span := range indexes {
+			p.abandonedCount += int(span.Count)
+		}
+	}
 	p.queueRanges(PublisherLost, relay, epoch, indexes)
 }
 
@@ -71,7 +75,6 @@ func (p publisherObserver) queueRanges(kind PublisherEventKind, relay string, ep
 		first := segment.NewSequence(epoch, span.First)
 		p.queueEvent(PublisherEvent{Kind: kind, Relay: relay, First: first, Last: first + Sequence(span.Count-1)})
 	}
-	alarm.Signal(p.settled)
 }
 
 func (p publisherObserver) OnFinish(relay string, refusal *Refusal) {

@@ -42,7 +42,7 @@ func (p *Publisher) PrepareLadder(ctx context.Context, renditions []Rendition) e
 	select {
 	case err := <-result:
 		return err
-	case <-p.done:
+	case <-p.stopped:
 		return p.err
 	case <-ctx.Done():
 	}

@@ -15,6 +15,9 @@ import (
 // DefaultResendBuffer is the default of PublisherOptions.ResendBuffer.
 const DefaultResendBuffer = 90 * time.Second
 
+// DefaultAckTimeout is the default of PublisherOptions.AckTimeout.
+const DefaultAckTimeout = publishing.DefaultAckTimeout
+
 // PublisherOptions describes a broadcast and how to reach the cluster.
 type PublisherOptions struct {
 	// Entries are base URLs of relays, such as "http://192.0.2.1:8080". Some may be down.
@@ -31,10 +34,14 @@ type PublisherOptions struct {
 	AcceptLower bool
 	// ResendBuffer is how much unacknowledged media is kept, whatever its age. 0 means DefaultResendBuffer.
 	ResendBuffer time.Duration
+	// AckTimeout ends the wait for the last acknowledgements once no segment has been stored for this long. 0 means DefaultAckTimeout.
+	AckTimeout time.Duration
 	// Pinned asks relays not to redirect. Handoffs and fallbacks still apply.
 	Pinned bool
 	// Dial replaces the default dialer.
 	Dial DialFunc
+	// BackfillDial replaces Dial for the connections that store the rest of an epoch which has left the air.
+	BackfillDial DialFunc
 	// TLSConfig is used for https URLs. nil means the default configuration.
 	TLSConfig *tls.Config
 	// OnEvent, if set, receives events one at a time, the first of them before
@@ -59,8 +66,17 @@ func (o *PublisherOptions) applyDefaults() error {
 	if o.ResendBuffer == 0 {
 		o.ResendBuffer = DefaultResendBuffer
 	}
+	if o.AckTimeout < 0 {
+		return fmt.Errorf("option AckTimeout is %v, expected 0 or more", o.AckTimeout)
+	}
+	if o.AckTimeout == 0 {
+		o.AckTimeout = DefaultAckTimeout
+	}
 	if o.Dial == nil {
 		o.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	if o.BackfillDial == nil {
+		o.BackfillDial = o.Dial
 	}
 	return nil
 }
@@ -95,11 +111,11 @@ const (
 	PublisherHandoffDeclined PublisherEventKind = "handoff_declined"
 	// PublisherAcked: both halls have stored First to Last. No segment is reported twice.
 	PublisherAcked PublisherEventKind = "acked"
-	// PublisherLost: First to Last left the resend buffer, or reached no hall before a change of ladder, and will never be acknowledged.
+	// PublisherLost: First to Last left the resend buffer, or were given up after their epoch left the air, and will never be acknowledged.
 	PublisherLost PublisherEventKind = "lost"
 	// PublisherLadderChanged: the broadcast continues at Relay with Renditions, from sequence First. The earlier connection is closed.
 	PublisherLadderChanged PublisherEventKind = "ladder_changed"
-	// PublisherStopped: the cluster ended the broadcast with Err. It is the last event.
+	// PublisherStopped: the cluster ended the broadcast with Err. Only PublisherAcked and PublisherLost follow.
 	PublisherStopped PublisherEventKind = "stopped"
 )
 

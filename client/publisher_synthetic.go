@@ -47,7 +47,7 @@ func (p *Publisher) WriteSyntheticShape(ctx context.Context, shape SyntheticShap
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-p.done:
+		case <-p.stopped:
 			return p.err
 		case <-timer.C:
 		}

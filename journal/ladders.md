@@ -45,3 +45,4 @@ A change of ladder fences the previous epoch, and its connection was the only wa
 reported lost, though repair later gave them to both halls. Waiting with the change does not work: an encoder's new resolution forces it. Keeping the old
 connection open would need resumes of a fenced epoch. The next epoch's connection now names those segments, and the gateway queries both halls.
 The messages have new types, because an older origin would ignore an added epoch field and answer for the wrong epoch.
+[Backfills](backfill.md) have since replaced them, because they could not resend.

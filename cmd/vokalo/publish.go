@@ -18,7 +18,7 @@ const publishTokenVariable = "VOKALO_PUBLISH_TOKEN"
 
 func newPublishCommand() *cobra.Command {
 	options := client.PublisherOptions{Format: client.FormatSynthetic}
-	var duration, ackTimeout time.Duration
+	var duration time.Duration
 	var kbps []uint
 	var video videoFlags
 	command := &cobra.Command{
@@ -42,11 +42,11 @@ func newPublishCommand() *cobra.Command {
 			options.Stream = arguments[0]
 			options.OnEvent = func(event client.PublisherEvent) { printPublisherEvent(command.OutOrStdout(), event) }
 			if video.isSet() {
-				return video.publish(command, options, duration, ackTimeout)
+				return video.publish(command, options, duration)
 			} else if video.ladder {
 				return errors.New("--ladder needs --input, --rtmp-listen or --clip")
 			}
-			return publishSynthetic(command.Context(), options, duration, ackTimeout)
+			return publishSynthetic(command.Context(), options, duration)
 		},
 	}
 	flags := command.Flags()
@@ -56,14 +56,14 @@ func newPublishCommand() *cobra.Command {
 	flags.BoolVar(&options.AcceptLower, "accept-lower", false, "in a full cluster, start with only the lowest rendition instead of waiting")
 	flags.UintSliceVar(&kbps, "kbps", []uint{400, 1200, 2560}, "kbit/s of the renditions low, mid and high")
 	flags.DurationVar(&duration, "duration", 0, "end the broadcast after this long (default: at Ctrl-C)")
-	flags.DurationVar(&ackTimeout, "ack-timeout", 10*time.Second, "how long to wait for the last acknowledgements")
+	flags.DurationVar(&options.AckTimeout, "ack-timeout", client.DefaultAckTimeout, "at the end, give up the unacknowledged segments once none has been stored for this long")
 	addAuthorityFlag(command)
 	video.addFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("relay"))
 	return command
 }
 
-func publishSynthetic(ctx context.Context, options client.PublisherOptions, duration, ackTimeout time.Duration) error {
+func publishSynthetic(ctx context.Context, options client.PublisherOptions, duration time.Duration) error {
 	publisher, err := client.OpenPublisher(ctx, options)
 	if err != nil {
 		return err
@@ -78,9 +78,7 @@ func publishSynthetic(ctx context.Context, options client.PublisherOptions, dura
 	if errors.Is(err, ctx.Err()) || publisher.Err() != nil {
 		err = nil // Close reports why the publisher stopped
 	}
-	closeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), ackTimeout)
-	defer cancel()
-	return errors.Join(err, publisher.Close(closeContext))
+	return errors.Join(err, publisher.Close(context.WithoutCancel(ctx)))
 }
 
 func printPublisherEvent(output io.Writer, event client.PublisherEvent) {

@@ -37,8 +37,8 @@ func (f *videoFlags) addFlags(command *cobra.Command) {
 
 func (f *videoFlags) isSet() bool { return f.input != "" || f.rtmpListen != "" || f.clip }
 
-func (f *videoFlags) publish(command *cobra.Command, publisher client.PublisherOptions, duration, ackTimeout time.Duration) (err error) {
-	options := encoder.Options{Publisher: publisher, EndOnCancel: true, FinishTimeout: ackTimeout, Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))}
+func (f *videoFlags) publish(command *cobra.Command, publisher client.PublisherOptions, duration time.Duration) (err error) {
+	options := encoder.Options{Publisher: publisher, EndOnCancel: true, Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))}
 	if options.Bitrates, err = encoder.ParseBitrates(f.bitrates); err != nil {
 		return err
 	}

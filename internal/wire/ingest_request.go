@@ -23,6 +23,8 @@ const IngestProtocol = "vokalo-ingest/1"
 const (
 	grantHeader     = "Vokalo-Grant"
 	broadcastHeader = "Vokalo-Broadcast"
+	// backfillHeader replaces grantHeader, so that release 5e76e0c refuses the request instead of putting the epoch on air.
+	backfillHeader = "Vokalo-Backfill"
 )
 
 // IngestGrant is the JSON body of the response to a request for a grant.
@@ -43,6 +45,8 @@ type IngestRequest struct {
 	Handoff   HandoffReason     // set when following a handoff
 	Hops      int               // redirects so far; set by relays
 	Ladder    LadderTerms
+	// IsBackfill attaches an epoch that has left the air, only to store its unacknowledged segments. It needs a resume ticket.
+	IsBackfill bool
 }
 
 // LadderTerms relates an epoch's renditions to those of the same show's other epochs.
@@ -102,9 +106,16 @@ func (r *IngestRequest) NewHTTPRequest(location string) (*http.Request, error) {
 	request.Method = http.MethodGet
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", IngestProtocol)
-	request.Header.Set(grantHeader, r.Grant)
+	request.Header.Set(r.getGrantHeader(), r.Grant)
 	request.Header.Set(broadcastHeader, string(description))
 	return request, err
+}
+
+func (r *IngestRequest) getGrantHeader() string {
+	if r.IsBackfill {
+		return backfillHeader
+	}
+	return grantHeader
 }
 
 // ParseIngestRequest validates and decodes a request for stream, except for its
@@ -138,7 +149,8 @@ func ParseIngestRequest(stream string, request *http.Request) (IngestRequest, er
 	case !strings.EqualFold(upgrade, IngestProtocol):
 		return IngestRequest{}, fmt.Errorf("header Upgrade is %q, expected %q", upgrade, IngestProtocol)
 	}
-	if parsed.Grant = request.Header.Get(grantHeader); parsed.Grant == "" {
+	parsed.IsBackfill = request.Header.Get(backfillHeader) != ""
+	if parsed.Grant = request.Header.Get(parsed.getGrantHeader()); parsed.Grant == "" {
 		return IngestRequest{}, fmt.Errorf("header %s is required; POST to this path to get a grant", grantHeader)
 	}
 	if err := json.Unmarshal([]byte(request.Header.Get(broadcastHeader)), &parsed.Broadcast); err != nil {

@@ -22,6 +22,8 @@ const (
 	TypeUpgradeOffer Type = 56
 	TypeHeldParts    Type = 57
 	TypeFence        Type = 58 // gateway to origin
+	// TypeOpenBackfill is an Open with IsBackfill. Release 5e76e0c ignores it, where an Open would put the epoch on air.
+	TypeOpenBackfill Type = 59
 )
 
 // Open attaches a broadcast. The origin answers with an OpenResult.
@@ -31,13 +33,18 @@ type Open struct {
 	Broadcast segment.Broadcast
 	Resume    bool // the broadcaster is already admitted: never refuse for capacity
 	// ArrivedAt is the broadcaster's first arrival, by the gateway's wall clock and the queue ticket. It orders the origin's queue.
-	ArrivedAt time.Time
-	Ladder    LadderTerms
+	ArrivedAt  time.Time
+	Ladder     LadderTerms
+	IsBackfill bool // see IngestRequest
 }
 
 // AppendFrame implements Message.
 func (m Open) AppendFrame(buffer []byte) []byte {
-	e := BeginFrame(buffer, TypeOpen)
+	frameType := TypeOpen
+	if m.IsBackfill {
+		frameType = TypeOpenBackfill
+	}
+	e := BeginFrame(buffer, frameType)
 	e.PutUint(m.ID)
 	e.PutString(m.Grant)
 	e.PutBroadcast(&m.Broadcast)
@@ -54,8 +61,9 @@ func ParseOpen(frame Frame) (Open, error) {
 	d := NewDecoder(frame)
 	return Open{
 		ID: d.GetUint(), Grant: d.GetString(), Broadcast: d.GetBroadcast(), Resume: d.GetBool(),
-		ArrivedAt: time.UnixMicro(int64(d.GetBoundedUint(math.MaxInt64))),
-		Ladder:    LadderTerms{AcceptLower: d.GetBool(), FullBitrate: d.GetBoundedUint(maxFullBitrate), Continues: d.GetUint32()},
+		ArrivedAt:  time.UnixMicro(int64(d.GetBoundedUint(math.MaxInt64))),
+		Ladder:     LadderTerms{AcceptLower: d.GetBool(), FullBitrate: d.GetBoundedUint(maxFullBitrate), Continues: d.GetUint32()},
+		IsBackfill: frame.Type == TypeOpenBackfill,
 	}, d.Err()
 }
 

@@ -32,8 +32,8 @@ func startClip(t *testing.T, c *cluster.Cluster, stream, token string) (stop fun
 	go func() {
 		defer close(stopped)
 		_ = encoder.PublishClip(ctx, encoder.Options{ // a failure shows as a timeout of the viewer
-			Publisher: client.PublisherOptions{Entries: entries, Stream: stream, Token: token},
-			Logger:    slog.New(slog.DiscardHandler), FinishTimeout: time.Second,
+			Publisher: client.PublisherOptions{Entries: entries, Stream: stream, Token: token, AckTimeout: time.Second},
+			Logger:    slog.New(slog.DiscardHandler),
 		})
 	}()
 	stop = func() {

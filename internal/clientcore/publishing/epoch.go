@@ -1,6 +1,7 @@
 package publishing
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/race"
@@ -17,6 +18,7 @@ type ShowObserver interface {
 	OnHandoffDeclined(relay string, reason wire.HandoffReason, outcome race.Outcome)
 	OnAck(relay string, epoch uint32, indexes wire.IndexRanges)
 	OnLoss(relay string, epoch uint32, indexes wire.IndexRanges)
+	// OnFinish reports that the show has left the air. Only OnAck and OnLoss follow, until Show.IsDone.
 	OnFinish(relay string, refusal *wire.Refusal)
 
 	// OnLadderReady reports that the cluster has reserved the ladder of PrepareLadder.
@@ -41,7 +43,18 @@ type epoch struct {
 func (e *epoch) getRenditions() []segment.Rendition { return e.config.Request.Broadcast.Renditions }
 
 func (e *epoch) isOnAir() bool {
-	return e == e.show.previous || e == e.show.current && e.show.previous == nil
+	return e == e.show.previous || e == e.show.current && e.show.previous == nil && e.show.phase != phaseOffAir
+}
+
+// getHandoverTimeout returns how long e stays on air after its last chunk.
+func (e *epoch) getHandoverTimeout() time.Duration {
+	switch unacked := e.buffer.segments[:e.CountUnacked()]; {
+	case len(unacked) == 0 || e.state == stateFinished:
+		return 0
+	case !slices.ContainsFunc(unacked, func(buffered bufferedSegment) bool { return !buffered.isSkipped }):
+		return storedHandoverTimeout
+	}
+	return handoverTimeout
 }
 
 func (e *epoch) OnConnect(relay, cause string) {

@@ -28,6 +28,8 @@ type Config struct {
 	Request wire.IngestRequest
 	// ResendBuffer is how much unacknowledged media is kept, whatever its age.
 	ResendBuffer time.Duration
+	// AckTimeout is how long a Show that leaves the air waits for a hall to store any further segment.
+	AckTimeout time.Duration
 	// Seed determines the jitter and the order of entries on retries.
 	Seed uint64
 }
@@ -72,6 +74,8 @@ type Machine struct {
 	offset   time.Duration  // of the next chunk
 	isEnding bool
 	isHeld   bool // chunks stay in the buffer; see Show
+	// progressAt is when a status last reported a segment as stored, in one hall or both.
+	progressAt time.Duration
 }
 
 // NewMachine returns a machine that makes its first attempt in the first Advance.

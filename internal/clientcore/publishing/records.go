@@ -79,6 +79,9 @@ func (m *Machine) applyStatus(now time.Duration, status *wire.IngestStatus) {
 	if m.state == stateAttached && now-c.connectedAt > stallRepeatWindow+2*c.progress.timeout {
 		c.progress.timeout, c.replacesStalled = wire.IngestSilenceTimeout, false
 	}
+	if len(status.Acked)+len(status.Live) > 0 {
+		m.progressAt = now
+	}
 	if acked := m.buffer.applyStatus(status, &c.cursor); len(acked) > 0 {
 		m.observer.OnAck(c.Relay, acked)
 	}

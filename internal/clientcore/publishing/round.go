@@ -197,6 +197,10 @@ func isFinal(refusal *wire.Refusal) bool {
 }
 
 func (m *Machine) handleRefusal(now time.Duration, attempt *Connection, refusal *wire.Refusal) {
+	if attempt.Request.IsBackfill && refusal.Code == wire.CodeBadRequest { // the answer of release 5e76e0c
+		m.failAttempt(now, attempt, refusal)
+		return
+	}
 	if isFinal(refusal) && m.state != stateHandingOff {
 		m.finish(refusal)
 		return

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/race"
@@ -12,9 +11,9 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// A new epoch's first chunk fences the previous one, so it waits for that one's last acknowledgement.
+// A new epoch's first chunk, like an end record, takes an epoch off the air. It waits for that epoch's last segments.
 const (
-	// storedHandoverTimeout applies once a hall has every segment, from which repair copies them to the other.
+	// storedHandoverTimeout applies once every segment is in a hall or too old to show.
 	storedHandoverTimeout = 500 * time.Millisecond
 	// handoverTimeout allows for a resume, and leaves the first segment time to reach its viewers.
 	handoverTimeout = 2500 * time.Millisecond
@@ -33,17 +32,19 @@ type Show struct {
 	observer ShowObserver
 	random   rand.PCG
 
-	current  *epoch          // takes the chunks
-	previous *epoch          // waits for its last acknowledgements; current sends no chunk meanwhile
-	next     *epoch          // is being attached, or waits for the switch
-	earlier  []*earlierEpoch // oldest first
+	current   *epoch   // takes the chunks
+	previous  *epoch   // waits for its last acknowledgements; current sends no chunk meanwhile
+	next      *epoch   // is being attached, or waits for the switch
+	backfills []*epoch // have left the air, oldest first; in phaseOffAir, current may be among them
 	// isUpgrade: next has the whole of config's ladder, and Write switches to it by itself.
 	isUpgrade  bool
 	switchedAt time.Duration
 
 	announcesKeyframes bool // some chunk had BeforeKeyframe
 	isTokenRefused     bool // so no further grant can be had
-	isFinished         bool
+
+	phase           showPhase
+	leftAt, endedAt time.Duration // when phaseOnAir ended, and when phaseEnded began
 }
 
 // NewShow returns a show that makes its first attempt in the first Advance. If config.Request.Ladder.AcceptLower is set and the
@@ -84,7 +85,12 @@ func (s *Show) GetRelay() string { return s.current.GetRelay() }
 func (s *Show) GetPosition() (segment.Sequence, time.Time) { return s.current.GetPosition() }
 
 // CountUnacked is Machine.CountUnacked.
-func (s *Show) CountUnacked() int { return s.countSendable() + s.countEarlier() }
+func (s *Show) CountUnacked() (count int) {
+	for e := range s.listEpochs {
+		count += e.CountUnacked()
+	}
+	return count
+}
 
 // countSendable counts the unacknowledged segments of the epochs that are not fenced.
 func (s *Show) countSendable() int {
@@ -96,7 +102,12 @@ func (s *Show) countSendable() int {
 
 func (s *Show) listEpochs(yield func(*epoch) bool) {
 	for _, e := range [...]*epoch{s.previous, s.current, s.next} {
-		if e != nil && !yield(e) {
+		if e != nil && s.phase != phaseOffAir && !yield(e) {
+			return
+		}
+	}
+	for _, e := range s.backfills {
+		if !yield(e) {
 			return
 		}
 	}
@@ -104,7 +115,10 @@ func (s *Show) listEpochs(yield func(*epoch) bool) {
 
 // GetDeadline is Machine.GetDeadline.
 func (s *Show) GetDeadline() time.Duration {
-	deadline := s.getHandoverDeadline()
+	deadline := min(s.getHandoverDeadline(), s.getPhaseDeadline())
+	if len(s.backfills) > 0 {
+		deadline = min(deadline, s.getAckDeadline())
+	}
 	for e := range s.listEpochs {
 		deadline = min(deadline, e.GetDeadline())
 	}
@@ -113,15 +127,10 @@ func (s *Show) GetDeadline() time.Duration {
 
 // getHandoverDeadline returns when current may send, or race.Never if it does already or has nothing to send.
 func (s *Show) getHandoverDeadline() time.Duration {
-	switch previous := s.previous; {
-	case previous == nil || len(s.current.buffer.segments) == 0:
+	if s.previous == nil || len(s.current.buffer.segments) == 0 {
 		return race.Never
-	case previous.CountUnacked() == 0 || previous.state == stateFinished:
-		return s.switchedAt
-	case !slices.ContainsFunc(previous.buffer.segments, func(buffered bufferedSegment) bool { return !buffered.isSkipped }):
-		return s.switchedAt + storedHandoverTimeout
 	}
-	return s.switchedAt + handoverTimeout
+	return s.switchedAt + s.previous.getHandoverTimeout()
 }
 
 // Advance is Machine.Advance.
@@ -136,11 +145,6 @@ func (s *Show) Advance(now time.Duration) {
 func (s *Show) HandleFrame(now time.Duration, connection *Connection, frame wire.Frame) {
 	if frame.Type == wire.TypeIngestUpgrade && connection == s.current.current && !connection.isClosed {
 		s.startUpgrade()
-	}
-	if frame.Type == wire.TypeIngestEarlierStatus && !connection.isClosed {
-		if err := s.applyEarlierStatus(connection, frame); err != nil {
-			connection.machine.HandleFailure(now, connection, err)
-		}
 	}
 	connection.machine.HandleFrame(now, connection, frame)
 	s.applyTransitions(now)
@@ -160,22 +164,24 @@ func (s *Show) HandleFailure(now time.Duration, connection *Connection, cause er
 
 // AppendOutput is Machine.AppendOutput.
 func (s *Show) AppendOutput(now time.Duration, connection *Connection, output []byte) []byte {
-	return connection.machine.AppendOutput(now, connection, s.appendEarlierPending(connection, output))
+	return connection.machine.AppendOutput(now, connection, output)
 }
 
 // applyTransitions acts on what the machines have reported, since their observers must not call them.
 func (s *Show) applyTransitions(now time.Duration) {
-	if s.isFinished {
+	defer s.removeBackfills(now)
+	if s.phase == phaseOffAir {
 		return
 	}
 	if now >= s.getHandoverDeadline() {
-		s.finishHandover()
+		s.finishHandover(now)
 	}
-	s.expireEarlier(now)
+	if now >= s.getPhaseDeadline() {
+		s.advancePhase(now)
+	}
 	switch current := s.current; {
 	case current.state == stateFinished:
-		s.Stop()
-		s.observer.OnFinish(current.GetRelay(), current.refusal)
+		s.leaveAir(now)
 		return
 	case current.isRefused:
 		// A hall that accepted has stored the epoch's renditions, so fewer need another grant.
@@ -192,18 +198,17 @@ func (s *Show) applyTransitions(now time.Duration) {
 	}
 }
 
-func (s *Show) finishHandover() {
+func (s *Show) finishHandover(now time.Duration) {
 	previous := s.previous
 	s.previous, s.current.isHeld = nil, false
-	previous.Stop()
-	s.addEarlier(previous)
+	s.retireEpoch(now, previous)
 	s.current.requestOutput()
 	s.observer.OnLadderChange(s.current.GetRelay(), s.current.GetEpoch(), s.GetRenditions())
 }
 
 func (s *Show) startUpgrade() {
 	ladder := s.config.Request.Broadcast.Renditions
-	if s.next == nil && len(s.GetRenditions()) < len(ladder) && !s.isTokenRefused && !s.current.isEnding && s.countSendable() <= maxUpgradeUnacked {
+	if s.next == nil && len(s.GetRenditions()) < len(ladder) && !s.isTokenRefused && s.phase == phaseOnAir && s.countSendable() <= maxUpgradeUnacked {
 		s.PrepareLadder(ladder)
 		s.isUpgrade = true
 	}
@@ -213,7 +218,7 @@ func (s *Show) startUpgrade() {
 // earlier. It retries until ShowObserver.OnLadderReady or OnLadderLost, or until CancelLadder.
 func (s *Show) PrepareLadder(renditions []segment.Rendition) {
 	s.CancelLadder()
-	if !s.isFinished {
+	if s.phase == phaseOnAir {
 		s.next, s.isUpgrade = s.newEpoch(renditions, wire.LadderTerms{Continues: s.GetEpoch()}, s.GetRelay()), false
 	}
 }
@@ -277,28 +282,4 @@ func (s *Show) Write(now, captureEnd time.Duration, chunk segment.Chunk) error {
 // RestartTimeline is Machine.RestartTimeline.
 func (s *Show) RestartTimeline(now time.Duration, captureTime time.Time) error {
 	return s.current.RestartTimeline(now, captureTime)
-}
-
-// End is Machine.End.
-func (s *Show) End(now time.Duration) {
-	if s.isFinished {
-		return
-	}
-	s.CancelLadder()
-	if s.previous != nil && len(s.current.buffer.segments) == 0 { // an epoch without a chunk cannot end the show
-		s.current.Stop()
-		s.current, s.previous = s.previous, nil
-	} else if s.previous != nil {
-		s.finishHandover()
-	}
-	s.current.End()
-	s.applyTransitions(now)
-}
-
-// Stop is Machine.Stop.
-func (s *Show) Stop() {
-	for e := range s.listEpochs {
-		e.Stop()
-	}
-	s.previous, s.next, s.isFinished = nil, nil, true
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	clipStream          = "clip"
-	clipFinishTimeout   = 200 * time.Millisecond
+	clipAckTimeout      = 200 * time.Millisecond
 	productCardInterval = 10 * time.Second
 	cueRetryInterval    = 500 * time.Millisecond
 )
@@ -34,8 +34,8 @@ func (c *Cluster) StartClip() (watchURL string, stop func(), err error) {
 	}
 	relays := append(c.ListAddresses(scenario.TierCentral, GetPublicURL), c.ListAddresses(scenario.TierEdge, GetPublicURL)...)
 	options := encoder.Options{
-		Publisher: client.PublisherOptions{Entries: relays, Stream: clipStream, Token: token},
-		Logger:    slog.New(slog.DiscardHandler), EndOnCancel: true, FinishTimeout: clipFinishTimeout,
+		Publisher: client.PublisherOptions{Entries: relays, Stream: clipStream, Token: token, AckTimeout: clipAckTimeout},
+		Logger:    slog.New(slog.DiscardHandler), EndOnCancel: true,
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan struct{})

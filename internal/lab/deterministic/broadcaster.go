@@ -16,11 +16,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-const (
-	// finalAckTimeout is how long a broadcaster that leaves waits for its last acks, and endTimeout for the gateway's close.
-	finalAckTimeout = 3 * time.Second
-	endTimeout      = 500 * time.Millisecond
-)
+// finalAckTimeout is how long the run continues after the scenario's end, for the last acks.
+const finalAckTimeout = 3 * time.Second
 
 // broadcaster is one publishing.Show, from its first attempt to its end. It is the machine's driver and observer.
 type broadcaster struct {
@@ -38,12 +35,11 @@ type broadcaster struct {
 	admittedAt, heardAt    time.Duration
 	writable               []*broadcasterConnection // whose output has been requested
 
-	captureTimer *model.Timer
-	captureStart time.Duration // of the next chunk's segment
-	chunkIndex   int
-	parts        [][]byte
-	isClosing    bool
-	hasSentEnd   bool
+	captureTimer        *model.Timer
+	captureStart        time.Duration // of the next chunk's segment
+	chunkIndex          int
+	parts               [][]byte
+	isClosing, isOffAir bool
 
 	peakUnackedCount int
 }
@@ -99,6 +95,7 @@ func (sim *simulation) scheduleBroadcast(planned *demand.Broadcaster, start time
 		}
 		b.machine = publishing.NewShow(publishing.Config{
 			Entries: entries, Request: request, ResendBuffer: scenario.Seconds(s.Broadcasters.ResendBufferS), Seed: sim.Random.Uint64(),
+			AckTimeout: publishing.DefaultAckTimeout,
 		}, b, b)
 		sim.broadcasters = append(sim.broadcasters, b)
 		b.process.AfterEvent, b.captureTimer = b.finishEvent, b.process.NewTimer(b.captureChunk)
@@ -150,25 +147,18 @@ func (b *broadcaster) captureChunk() {
 func (b *broadcaster) startClosing() {
 	b.isClosing, b.hasStopped = true, !b.isAdmitted
 	b.captureTimer.Set(model.Never)
-	b.process.After(finalAckTimeout, b.sendEnd)
-}
-
-func (b *broadcaster) sendEnd() {
-	if !b.hasSentEnd {
-		b.hasSentEnd = true
-		b.record.Finish(b.sim.Now())
+	if b.isAdmitted {
 		b.machine.End(b.sim.Now())
-		b.process.After(endTimeout, b.stop)
 	}
 }
 
 func (b *broadcaster) finishEvent() {
-	if b.isClosing && !b.hasStopped && b.machine.CountUnacked() == 0 {
-		b.sendEnd()
-	}
-	if b.hasStopped {
+	if b.hasStopped || b.machine.IsDone() {
 		b.stop()
 		return
+	}
+	if b.isOffAir && b.relay != nil { // it still stores its backlog
+		b.OnDisconnect(b.machine.GetRelay(), nil)
 	}
 	b.writable = slices.DeleteFunc(b.writable, (*broadcasterConnection).writeOutput)
 	b.timer.Set(b.machine.GetDeadline())
@@ -299,10 +289,11 @@ func (b *broadcaster) OnLadderChange(relay string, epoch uint32, renditions []se
 }
 
 func (b *broadcaster) OnFinish(_ string, refusal *wire.Refusal) {
-	b.hasStopped = true
 	if refusal == nil {
+		b.isOffAir = true
 		return
 	}
+	b.hasStopped = true
 	b.trace("stopped refusal=%v", refusal)
 	now, isSuperseded := b.sim.Now(), refusal.Code == wire.CodeSuperseded
 	switch {

@@ -43,11 +43,7 @@ func (sim *simulation) checkBacklog() {
 	}
 }
 
-// countBacklog is 0 for a broadcaster that is leaving.
 func (b *broadcaster) countBacklog() int {
-	if b.isClosing {
-		return 0
-	}
 	return max(b.machine.CountUnacked()-inFlightSegmentCount, 0)
 }
 
@@ -68,9 +64,10 @@ func (sim *simulation) computeExpectedResendRate() (rate float64) {
 	return rate
 }
 
-// checkLoss allows a broadcaster to lose segments of its present epoch only if its buffer has been full.
+// checkLoss allows a broadcaster to lose segments only if its buffer has been full, or an operator or a takeover has stopped it.
 func (b *broadcaster) checkLoss(epoch uint32, indexes wire.IndexRanges) {
-	if epoch == b.machine.GetEpoch() && float64(b.peakUnackedCount+inFlightSegmentCount) < b.sim.scenario.Broadcasters.ResendBufferS {
+	isStopped := b.hasStopped || b.sim.isDeleted(grantKey{b.planned.Name, epoch}, false)
+	if !isStopped && float64(b.peakUnackedCount+inFlightSegmentCount) < b.sim.scenario.Broadcasters.ResendBufferS {
 		b.sim.addBreach(invariantBacklog, "%s lost segments %v, and held at most %d", b.planned.Name, indexes, b.peakUnackedCount)
 	}
 }

@@ -40,6 +40,21 @@ func TestEverySegmentOfALongCutIsAcknowledged(t *testing.T) {
 	}
 }
 
+func TestBroadcastersThatEndAfterACutStoreTheirBacklogs(t *testing.T) {
+	t.Parallel()
+	result := runSellers(t, 0, func(s *scenario.Scenario) {
+		s.DurationS, s.Channels[0].Viewers, s.LongTail.Viewers = 120, scenario.Curve{{0, 2}}, scenario.Curve{{0, 0}}
+		s.Broadcasters.Count = scenario.Curve{{0, 1}, {3, 21}, {15, 21}, {21, 1}} // half of them end within the cut
+		site := scenario.Target{Tier: scenario.TierSite}
+		s.Faults = []scenario.Fault{{AtS: 12, Action: scenario.ActionPartition, Target: site, ForS: 6, MaxMissed: 12}}
+	})
+	backlogCount, details := result.Statistics.BacklogCounts[24], result.Report.Details
+	if backlogCount < 20 || details.SegmentsAcked != details.SegmentsCaptured {
+		t.Errorf("the backlog at 25 s is %d segments, and %d of %d are acknowledged; expected at least 20, and all",
+			backlogCount, details.SegmentsAcked, details.SegmentsCaptured)
+	}
+}
+
 func TestMostWatchedStreamStaysOnTimeOnAFullIngress(t *testing.T) {
 	t.Parallel()
 	result := runSellers(t, 1.2, func(s *scenario.Scenario) {

@@ -36,7 +36,7 @@ func (g *Gateway) handleChunk(attached *attachment, prefix wire.ChunkPrefix) err
 		return fmt.Errorf("segment index %d exceeds the limit %d", g.chunk.Anchor.Index, uint32(history.MaxSegmentIndex))
 	}
 	prefixes, err := attached.cutter.Cut(&g.chunk)
-	cut := cutSegment{prefixes: prefixes, isBackfill: prefix.Backfill}
+	cut := cutSegment{prefixes: prefixes, isBackfill: prefix.Backfill || attached.isBackfill}
 	cut.endedAt = g.hall.options.Now().Add(-prefix.Age - link.ComputeTransitDelay(g.conn.GetStaleness()))
 	if set := prefixes.GetSet(); set != nil {
 		cut.record = history.EncodeSegment(attached.stream.name, set)

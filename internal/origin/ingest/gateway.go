@@ -41,7 +41,7 @@ type attachment struct {
 	ladder    wire.LadderTerms
 	// Wire bytes per second: as declared, of the renditions that it cannot start without, and after an upgrade (or 0).
 	rate, minimumRate, fullRate float64
-	isResume                    bool
+	isResume, isBackfill        bool
 	arrivedAt                   time.Time
 	headroom                    auth.Headroom
 
@@ -50,14 +50,13 @@ type attachment struct {
 	// Guarded by Hall.mutex.
 	state attachmentState
 	// isAdmitted is false until a resume or a segment shows that the other hall has not refused it.
-	isAdmitted        bool
-	hasPartDemand     bool         // as last reported to the gateway
-	audience          int          // likewise
-	needsDescription  bool         // the last append of the description failed
-	held              []cutSegment // cut in attachmentOpening
-	writing           []uint32     // indexes whose append is in progress
-	queries           []*pendingQuery
-	earlierQueryCount int // whose index read is in progress
+	isAdmitted       bool
+	hasPartDemand    bool         // as last reported to the gateway
+	audience         int          // likewise
+	needsDescription bool         // the last append of the description failed
+	held             []cutSegment // cut in attachmentOpening
+	writing          []uint32     // indexes whose append is in progress
+	queries          []*pendingQuery
 }
 
 // Gateway is the hall's end of one gateway's link. Calls of its methods must not overlap; those of different gateways
@@ -92,7 +91,7 @@ func (g *Gateway) Close() {
 // HandleFrame returns an error only for a malformed frame, which must end the link.
 func (g *Gateway) HandleFrame(frame wire.Frame) error {
 	switch frame.Type {
-	case wire.TypeOpen:
+	case wire.TypeOpen, wire.TypeOpenBackfill:
 		request, err := wire.ParseOpen(frame)
 		if err == nil {
 			g.handleOpen(request)
@@ -114,12 +113,6 @@ func (g *Gateway) HandleFrame(frame wire.Frame) error {
 		query, err := wire.ParseQuery(frame)
 		if attached := g.attachments[query.ID]; err == nil && attached != nil {
 			g.hall.handleQuery(attached, query)
-		}
-		return err
-	case wire.TypeEarlierQuery:
-		query, err := wire.ParseEarlierQuery(frame)
-		if attached := g.attachments[query.ID]; err == nil && attached != nil {
-			g.hall.handleEarlierQuery(attached, query)
 		}
 		return err
 	case wire.TypeFence:
@@ -158,7 +151,7 @@ func (g *Gateway) handleOpen(request wire.Open) {
 		id: request.ID, gateway: g, stream: h.table.getStream(grant.Stream, h.options.Now()), broadcast: request.Broadcast,
 		rate: budget.ComputeIngestCost(&request.Broadcast), ladder: request.Ladder, show: grant.Show,
 		isResume: request.Resume, isAdmitted: request.Resume, arrivedAt: request.ArrivedAt, headroom: grant.Headroom,
-		cutter: segment.NewCutter(request.Broadcast),
+		cutter: segment.NewCutter(request.Broadcast), isBackfill: request.IsBackfill,
 	}
 	opened.minimumRate = opened.rate
 	if request.Ladder.AcceptLower {
@@ -204,7 +197,9 @@ func (h *Hall) decideOpenLocked(opened *attachment) {
 	if stream.live == nil {
 		stream.live = h.options.LiveTable.Acquire(stream.name)
 	}
-	stream.lowestEpoch = max(stream.lowestEpoch, h.findEndedEpoch(stream.name)+1)
+	endedEpoch := h.findEndedEpoch(stream.name)
+	stream.lowestEpoch = max(stream.lowestEpoch, endedEpoch+1)
+	h.table.refuseBackfills(stream, endedEpoch)
 	result := h.table.open(opened, h.options.Now())
 	if result.Outcome == wire.OpenSuperseded {
 		result.Outcome = h.classifyFence(opened)
@@ -229,7 +224,9 @@ func (h *Hall) decideOpenLocked(opened *attachment) {
 }
 
 func (h *Hall) startBroadcastLocked(attached *attachment) {
-	h.options.HandleAttach(attached.rate)
+	if !attached.isBackfill {
+		h.options.HandleAttach(attached.rate)
+	}
 	h.appendDescriptionLocked(attached)
 }
 

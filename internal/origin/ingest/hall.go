@@ -119,9 +119,14 @@ func (h *Hall) ApplyView(view *topology.View) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, name := range slices.Sorted(maps.Keys(view.Terminated)) {
-		if stream := h.table.byName[name]; stream != nil && h.table.fenceBelow(stream, view.Terminated[name]+1, wire.StateEnded, h.options.Now()) {
+		stream := h.table.byName[name]
+		if stream == nil {
+			continue
+		}
+		if h.table.fenceBelow(stream, view.Terminated[name]+1, wire.StateEnded, h.options.Now()) {
 			h.appendLocked(stream, history.EncodeMarker(name, stream.Broadcast.Epoch, history.TerminationIndex), func(error) {})
 		}
+		h.table.refuseBackfills(stream, view.Terminated[name])
 	}
 }
 
@@ -139,6 +144,7 @@ func (h *Hall) ApplyRepairedRecord(record *store.Record) {
 		h.table.endBroadcast(stream, sequence.Epoch(), now)
 	case index == history.TerminationIndex:
 		h.table.fenceBelow(stream, sequence.Epoch()+1, wire.StateEnded, now)
+		h.table.refuseBackfills(stream, sequence.Epoch())
 	case index <= history.MaxSegmentIndex:
 		stream.recordStored(sequence, record.Digest)
 		h.compareRepairedLocked(stream, record)
@@ -157,10 +163,13 @@ func (h *Hall) compareRepairedLocked(stream *streamState, record *store.Record) 
 		return
 	}
 	if _, isConflict := stream.filter.completeParts(segment.NewSingleParts(set)); isConflict {
-		for _, attached := range slices.Clone(stream.attachments) {
-			h.refuseConflictLocked(attached, sequence)
+		for _, attached := range slices.Concat(stream.attachments, stream.backfills) {
+			if attached.broadcast.Epoch == sequence.Epoch() {
+				h.refuseConflictLocked(attached, sequence)
+			}
 		}
 		stream.lowestEpoch = max(stream.lowestEpoch, sequence.Epoch()+1)
+		h.table.refuseBackfills(stream, sequence.Epoch())
 	}
 }
 

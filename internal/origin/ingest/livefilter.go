@@ -77,8 +77,7 @@ func (f *liveFilter) recordParts(prefixes segment.PrefixSet) (open *openSegment,
 	}
 	position := f.findOpen(sequence)
 	if position < 0 {
-		// Lower epochs are fenced, and a gateway tracks no more unacknowledged segments than this.
-		for len(f.open) > 0 && (f.open[0].sequence.Epoch() < sequence.Epoch() || len(f.open) == wire.MaxPendingSegments) {
+		if len(f.open) == wire.MaxPendingSegments { // a gateway tracks no more unacknowledged segments than this
 			f.open = slices.Delete(f.open, 0, 1)
 		}
 		position, f.open = len(f.open), append(f.open, openSegment{sequence: sequence})

@@ -76,34 +76,3 @@ func (h *Hall) answerQueryLocked(attached *attachment, query *pendingQuery, entr
 	}
 	sendMissing()
 }
-
-// handleEarlierQuery answers about an epoch that attached has fenced. It leaves one of another shard unanswered.
-func (h *Hall) handleEarlierQuery(attached *attachment, request wire.EarlierQuery) {
-	end := uint32(min(uint64(request.First)+uint64(request.Count), history.MaxSegmentIndex+1))
-	isStoredHere := h.listAssignments(attached.stream.name).FindShard(request.Epoch) == h.options.Node.Shard
-	if end <= request.First || request.Epoch >= attached.broadcast.Epoch || !isStoredHere {
-		return
-	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if attached.state == attachmentStopped || attached.earlierQueryCount >= maxPendingQueries {
-		return
-	}
-	attached.earlierQueryCount++
-	keys := history.NewKey(attached.stream.id, request.Epoch, request.First).Range()
-	keys.Last += uint64(end - request.First - 1)
-	h.options.Store.ReadIndex(func(index Index) {
-		entries, err := index.List(keys, wire.MaxQueryCount)
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		attached.earlierQueryCount--
-		for index := request.First; index < end && err == nil; index++ {
-			answer := wire.EarlierAnswer{ID: attached.id, Epoch: request.Epoch, Index: index}
-			if len(entries) > 0 && uint32(entries[0].Key.Sequence) == index {
-				answer.IsStored, answer.Digest = entries[0].State == store.Present, entries[0].Digest
-				entries = entries[1:]
-			}
-			attached.gateway.conn.SendLazily(answer)
-		}
-	})
-}

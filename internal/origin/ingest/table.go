@@ -28,6 +28,7 @@ type streamState struct {
 	isLoaded      bool
 	opening       []*attachment    // their Open waits for isLoaded
 	lowestEpoch   uint32           // every lower one is fenced
+	refusedEpoch  uint32           // the highest that an operator or a conflict has ended, or 0; see refuseBackfills
 	endedEpoch    uint32           // the highest that reached wire.StateEnded and was not attached again, or 0
 	lastStored    segment.Sequence // the highest durable segment of the highest epoch that has one, or 0
 	unsyncedCount int
@@ -38,6 +39,7 @@ type streamState struct {
 	rate        float64       // reserved while the state is on air
 	changedAt   time.Time     // of State, or of the latest refusal
 	attachments []*attachment // several while a broadcaster moves between gateways
+	backfills   []*attachment // of any epoch; they do not affect Status
 
 	standby   []*attachment // of later epochs, each until its first chunk
 	fullRate  float64       // of the broadcaster's whole ladder, or 0; see wire.LadderTerms
@@ -66,7 +68,7 @@ type tableListener interface {
 	setStatus(stream *streamState)
 	// release says that stream has left the table.
 	release(stream *streamState)
-	// fence tells an attachment's gateway that it is superseded. The table has already detached it.
+	// fence tells an attachment's gateway that it is superseded, and detaches it unless the table has.
 	fence(fenced *attachment, reason string)
 }
 
@@ -98,6 +100,9 @@ func (t *table) open(request *attachment, now time.Time) wire.OpenResult {
 	stream := request.stream
 	if !stream.State.IsOnAir() {
 		stream.changedAt = now // so that a retry needs no index read
+	}
+	if request.isBackfill {
+		return t.openBackfill(request, now)
 	}
 	refusal := checkEpoch(request)
 	if refusal == nil {
@@ -180,6 +185,7 @@ func (t *table) detach(detached *attachment, isEnded bool, now time.Time) (hasEn
 	stream := detached.stream
 	isDetached := func(other *attachment) bool { return other == detached }
 	stream.opening = slices.DeleteFunc(stream.opening, isDetached)
+	stream.backfills = slices.DeleteFunc(stream.backfills, isDetached)
 	if t.removeStandby(detached) {
 		isEnded = false
 	} else if !slices.Contains(stream.attachments, detached) {
@@ -229,7 +235,7 @@ func (t *table) expire(now time.Time) {
 		switch elapsed := now.Sub(stream.changedAt); {
 		case stream.State == wire.StateInterrupted && elapsed >= gracePeriod:
 			t.setState(stream, wire.StateExpired, now)
-		case !stream.State.IsOnAir() && stream.isLoaded && len(stream.attachments)+len(stream.standby)+stream.unsyncedCount == 0 && elapsed >= lingerPeriod:
+		case !stream.State.IsOnAir() && stream.isLoaded && len(stream.attachments)+len(stream.standby)+len(stream.backfills)+stream.unsyncedCount == 0 && elapsed >= lingerPeriod:
 			delete(t.byName, stream.name)
 			t.listener.release(stream)
 			return true

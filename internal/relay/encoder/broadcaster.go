@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
@@ -19,7 +20,7 @@ const (
 	openWait = 1500 * time.Millisecond
 	// maxBacklog is the media kept while no epoch is open. Anything older is too late to show.
 	maxBacklog = 2 * time.Second
-	// suspendTimeout bounds the wait for an epoch's last acknowledgements, which never come while a hall is down.
+	// suspendTimeout is how long the next epoch, or an encoder's error, waits for an epoch's last acknowledgements.
 	suspendTimeout = 600 * time.Millisecond
 )
 
@@ -34,6 +35,7 @@ type epochPublisher interface {
 	SwitchLadder() error
 	Suspend(context.Context) error
 	Close(context.Context) error
+	Err() error
 }
 
 type openFunc func(context.Context, client.PublisherOptions) (epochPublisher, error)
@@ -65,6 +67,8 @@ type broadcaster struct {
 	// inputLost forbids a new epoch, which could supersede the same encoder's next connection.
 	inputLost bool
 	gate      *dialGate
+
+	unackedCount, lostCount atomic.Int64 // complete segments of all epochs
 
 	clock           captureClock
 	pauses          pauseTotal
@@ -181,7 +185,7 @@ func (b *broadcaster) writeChunk(chunk *media.Chunk) error {
 	err := publisher.Write(written)
 	b.sentCount++
 	if chunk.EndsSegment() {
-		b.current.progress.unackedCount.Add(1)
+		b.unackedCount.Add(1)
 		b.current.usage.addSegment(b.backlog[:b.sentCount])
 		b.backlog, b.sentCount = slices.Delete(b.backlog, 0, b.sentCount), 0
 	}
@@ -234,13 +238,9 @@ func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 	b.current, b.opening = next, opening
 	go func() {
 		if previous.publisher != nil {
-			ctx, cancel := context.WithTimeout(b.openContext, suspendTimeout)
-			defer cancel()
-			if err := previous.publisher.Suspend(ctx); isFenced(err) {
+			if err := b.suspendEpoch(previous.publisher); isFenced(err) {
 				opening <- openResult{err: err} // reopening would undo a takeover or an operator's decision
 				return
-			} else if err != nil {
-				b.logger.Warn("left an epoch before it was stored", "epoch", previous.publisher.Epoch(), "error", err)
 			}
 		}
 		publisher, err := b.openUnlessLadderWaits(options, next.derivedCount > 0)
@@ -296,7 +296,7 @@ func (b *broadcaster) activateEpoch(publisher epochPublisher) {
 }
 
 // finish closes the current epoch. openContext must have ended.
-func (b *broadcaster) finish(ctx context.Context, endBroadcast bool) error {
+func (b *broadcaster) finish(endBroadcast bool) error {
 	publisher := b.current.publisher
 	if b.opening != nil {
 		publisher = (<-b.opening).publisher
@@ -305,11 +305,25 @@ func (b *broadcaster) finish(ctx context.Context, endBroadcast bool) error {
 	case publisher == nil:
 		return nil
 	case endBroadcast:
-		b.current.progress.waitUntilAttached(ctx) // the input may end right after a silence
-		return publisher.Close(ctx)
+		return publisher.Close(context.Background())
 	}
-	// The encoder's error is reported after this, and should not wait for a hall that is down.
-	ctx, cancel := context.WithTimeout(ctx, suspendTimeout)
-	defer cancel()
-	return publisher.Suspend(ctx)
+	return b.suspendEpoch(publisher)
+}
+
+// suspendEpoch waits for publisher's last acknowledgements for suspendTimeout, and then in the background.
+func (b *broadcaster) suspendEpoch(publisher epochPublisher) error {
+	result := make(chan error, 1)
+	b.options.stops.Go(func() {
+		err := publisher.Suspend(context.Background())
+		if err != nil && !isFenced(err) {
+			b.logger.Warn("left an epoch before it was stored", "epoch", publisher.Epoch(), "error", err)
+		}
+		result <- err
+	})
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(suspendTimeout):
+		return publisher.Err()
+	}
 }

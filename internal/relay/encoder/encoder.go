@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	defaultFinishTimeout = 10 * time.Second
+	// finishTimeout bounds the wait for admission when the input ends.
+	finishTimeout = 10 * time.Second
 	// keyframeTimeout is above the longest keyframe interval that encoders use by default.
 	keyframeTimeout = 30 * time.Second
 )
@@ -35,15 +36,13 @@ type Options struct {
 	// StopWindow, if positive, is how long a broadcast stays open after source has ended, so that viewers
 	// wait for an encoder that starts again. Publish then returns, and ends the broadcast in the background.
 	StopWindow time.Duration
-	// ConfirmsStorage makes Publish wait for the last acknowledgements before it starts StopWindow.
+	// ConfirmsStorage makes Publish wait for the last acknowledgements in spite of StopWindow.
 	ConfirmsStorage bool
 	stops           *stopGroup // nil if nothing waits for the end of StopWindow
 	// LimitsWait is for an encoder that takes an open connection for being on air. Publish then fails instead of
 	// waiting for disk space, or for longer than maxAdmissionWait.
 	LimitsWait bool
-	// FinishTimeout bounds the wait for admission, and then for acknowledgements, when the input ends. 0 means 10 s.
-	FinishTimeout time.Duration
-	Logger        *slog.Logger
+	Logger     *slog.Logger
 	// Metrics and Ladders may be nil.
 	Metrics *Metrics
 	Ladders *Ladders
@@ -64,12 +63,17 @@ func Publish(ctx context.Context, source media.Source, options Options) error {
 
 func publishThrough(ctx context.Context, source media.Source, options Options, open openFunc) error {
 	options.Publisher.Format = client.FormatFMP4
-	options.FinishTimeout = cmp.Or(options.FinishTimeout, defaultFinishTimeout)
+	if options.stops == nil {
+		options.stops = &stopGroup{ctx: context.Background()}
+		if options.StopWindow == 0 {
+			defer options.stops.Wait()
+		}
+	}
 	openContext, cancelOpen := context.WithCancelCause(ctx)
 	defer cancelOpen(nil)
 	b := &broadcaster{options: options, open: open, openContext: openContext, cancelOpen: cancelOpen, logger: options.Logger.With("stream", options.Publisher.Stream)}
 	b.gate = newDialGate(options.Publisher.Dial)
-	b.options.Publisher.Dial = b.gate.dial
+	b.options.Publisher.Dial, b.options.Publisher.BackfillDial = b.gate.dial, b.gate.dialNetwork
 	keyframes := keyframeMonitor{logger: b.logger, metrics: options.Metrics}
 	defer keyframes.close()
 	err := b.readSource(ctx, &watchedSource{source: source, gate: b.gate, keyframes: &keyframes, logger: b.logger})
@@ -78,9 +82,7 @@ func publishThrough(ctx context.Context, source media.Source, options Options, o
 	if err == io.EOF && options.StopWindow > 0 && b.opening == nil && b.current.publisher != nil {
 		return b.startStopWindow()
 	}
-	finishContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), options.FinishTimeout)
-	defer cancel()
-	switch finishErr := b.finish(finishContext, ended); {
+	switch finishErr := b.finish(ended); {
 	case !ended:
 		return err
 	case b.discontinuityNumber == 0: // no epoch was ever open
@@ -142,8 +144,8 @@ func (b *broadcaster) sendRemainder() error {
 	if b.clock.origin.IsZero() {
 		return media.NewInputError("the input ended before its first keyframe or audio frame")
 	}
-	if err := b.sendBacklog(b.options.FinishTimeout); err != nil || b.opening == nil {
+	if err := b.sendBacklog(finishTimeout); err != nil || b.opening == nil {
 		return err
 	}
-	return fmt.Errorf("the input ended, and the cluster did not admit the broadcast within another %v", b.options.FinishTimeout)
+	return fmt.Errorf("the input ended, and the cluster did not admit the broadcast within another %v", finishTimeout)
 }

@@ -38,6 +38,7 @@ type fakeEpoch struct {
 }
 
 func (e *fakeEpoch) GetFirstNumber() uint64        { return e.firstNumber }
+func (e *fakeEpoch) Err() error                    { return nil }
 func (e *fakeEpoch) Epoch() uint32                 { return 1 }
 func (e *fakeEpoch) Suspend(context.Context) error { return e.suspendErr }
 

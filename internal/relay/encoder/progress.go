@@ -1,7 +1,6 @@
 package encoder
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -19,11 +18,9 @@ var diskSpaceReason = "origin_" + wire.LimitDiskSpace.String()
 
 // epochProgress follows the events of one epoch's publisher. It is safe for concurrent use.
 type epochProgress struct {
-	unackedCount   atomic.Int64           // complete segments
 	relay          atomic.Pointer[string] // base URL of the latest gateway
-	isAttached     atomic.Bool
-	isLow          atomic.Bool  // only the lowest rendition is sent
-	renditionCount atomic.Int64 // that Write takes
+	isLow          atomic.Bool            // only the lowest rendition is sent
+	renditionCount atomic.Int64           // that Write takes
 }
 
 // prepareEpoch returns the options that open next. onRefusal, unless it is nil, is called when the cluster makes next wait.
@@ -41,15 +38,16 @@ func (b *broadcaster) prepareEpoch(next *epoch, onRefusal func()) client.Publish
 	options.OnEvent = func(event client.PublisherEvent) {
 		switch event.Kind {
 		case client.PublisherAcked, client.PublisherLost:
-			progress.unackedCount.Add(-int64(event.Last - event.First + 1))
+			count := int64(event.Last - event.First + 1)
+			if event.Kind == client.PublisherLost {
+				b.lostCount.Add(count)
+			}
+			b.unackedCount.Add(-count)
 		case client.PublisherConnected, client.PublisherLadderChanged:
 			if isLow := len(event.Renditions) < int(progress.renditionCount.Load()); progress.isLow.Swap(isLow) != isLow {
 				b.logger.Info("the number of renditions on air changed", "on_air", len(event.Renditions), "sent_by_encoder", progress.renditionCount.Load())
 			}
 			progress.relay.Store(&event.Relay)
-			progress.isAttached.Store(true)
-		case client.PublisherDisconnected:
-			progress.isAttached.Store(false)
 		case client.PublisherQueued, client.PublisherUnavailable:
 			if onRefusal != nil {
 				onRefusal()
@@ -67,12 +65,4 @@ func (b *broadcaster) prepareEpoch(next *epoch, onRefusal func()) client.Publish
 		}
 	}
 	return options
-}
-
-// waitUntilAttached gives a resume time to finish, since only an attached publisher can end its broadcast.
-func (p *epochProgress) waitUntilAttached(ctx context.Context) {
-	const pollInterval, timeout = 20 * time.Millisecond, 2 * time.Second
-	for start := time.Now(); !p.isAttached.Load() && ctx.Err() == nil && time.Since(start) < timeout; {
-		time.Sleep(pollInterval)
-	}
 }

@@ -14,27 +14,27 @@ const (
 	restartAllowance = 2 * time.Second
 )
 
-// stopGroup cuts stop windows short when ctx ends, and waits for their broadcasts to end.
+// stopGroup cuts stop windows short when ctx ends, and waits for the publishers that close in the background.
 type stopGroup struct {
 	sync.WaitGroup
 	ctx context.Context
 }
 
 // startStopWindow returns an error only if Options.ConfirmsStorage is set and the input was not stored whole.
-func (b *broadcaster) startStopWindow() (err error) {
-	const pollInterval = 10 * time.Millisecond
-	for start := time.Now(); b.options.ConfirmsStorage && b.current.progress.unackedCount.Load() > 0; time.Sleep(pollInterval) {
-		if time.Since(start) >= b.options.FinishTimeout {
-			err = fmt.Errorf("%d segments were not acknowledged within %v", b.current.progress.unackedCount.Load(), b.options.FinishTimeout)
-			break
-		}
-	}
+func (b *broadcaster) startStopWindow() error {
 	stops := b.options.stops
-	if stops == nil {
-		stops = &stopGroup{ctx: context.Background()}
-	}
 	stops.Go(func() { b.finishAfterStopWindow(stops.ctx) })
-	return err
+	if !b.options.ConfirmsStorage {
+		return nil
+	}
+	const pollInterval = 10 * time.Millisecond
+	for b.unackedCount.Load() > 0 { // a publisher that times out reports its segments as lost
+		time.Sleep(pollInterval)
+	}
+	if count := b.lostCount.Load(); count > 0 {
+		return fmt.Errorf("%d segments were not acknowledged", count)
+	}
+	return nil
 }
 
 // finishAfterStopWindow treats the end of the input as silence, and then ends the epoch. If the encoder
@@ -50,9 +50,7 @@ func (b *broadcaster) finishAfterStopWindow(ctx context.Context) {
 		b.gate.disarm(true)
 	case <-window.Done():
 	}
-	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), b.options.FinishTimeout)
-	defer cancel()
-	if err := b.finish(ctx, true); err != nil && !isFenced(err) {
+	if err := b.finish(true); err != nil && !isFenced(err) {
 		b.logger.Warn("a stopped broadcast did not end cleanly", "error", err)
 	}
 }

@@ -79,10 +79,14 @@ func TestShowEndsBetweenSwitchAndFirstChunk(t *testing.T) {
 	c := startCluster(t, testLinkRate)
 	b := c.openBroadcaster("shop")
 	requireNoError(t, errors.Join(b.PrepareLadder(t.Context(), addedRenditions), b.SwitchLadder(), b.Close(t.Context())))
-	reader := c.dialHistory(0)
+	c.waitForEndMarker("shop")
+}
+
+func (c *testCluster) waitForEndMarker(stream string) {
+	t, reader := c.t, c.dialHistory(0)
 	defer reader.Close()
 	waitUntil(t, "the origin records the end", func() bool {
-		listing, err := reader.ListBroadcasts(t.Context(), "shop", 0)
+		listing, err := reader.ListBroadcasts(t.Context(), stream, 0)
 		requireNoError(t, err)
 		return listing.Broadcasts[0].Ended
 	})

@@ -21,7 +21,7 @@ func (g *Gateway) ForwardCues(cuesByStream map[string][]cue.Cue) {
 		return
 	}
 	for _, session := range g.listSessions() {
-		if cues := cuesByStream[session.stream]; len(cues) > 0 {
+		if cues := cuesByStream[session.stream]; len(cues) > 0 && !session.isBackfill {
 			session.queueCues(cues)
 		}
 	}

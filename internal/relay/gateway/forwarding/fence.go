@@ -10,7 +10,7 @@ import (
 // fenceEarlierShards tells the shards that stored the stream before s.shard that s is admitted. Each hall is told again
 // on every new link until finishSession. A change of ladder fences nothing: its previous epoch is still on air.
 func (g *Gateway) fenceEarlierShards(now time.Time, s *Session) {
-	if s.ladder.Continues != 0 {
+	if s.ladder.Continues != 0 || s.isBackfill {
 		return
 	}
 	for _, assignment := range g.environment.Directory.GetView().GetShardTable().ListAssignments(s.stream) {

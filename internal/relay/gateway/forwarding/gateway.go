@@ -82,7 +82,7 @@ type Gateway struct {
 	mutex         sync.Mutex
 	random        *rand.Rand
 	shards        []*Shard       // by ascending Index; only those in use, so an edge without broadcasters has no links
-	sessionCounts map[string]int // by stream
+	sessionCounts map[string]int // by Session.getAccountName
 	lastID        uint64
 	isStopped     bool
 }
@@ -185,10 +185,10 @@ func (g *Gateway) startSession(now time.Time, s *Session, shardIndex int) *admis
 	if g.isStopped {
 		return errShuttingDown
 	}
-	if g.sessionCounts[s.stream] >= maxSessionsPerStream {
+	if g.sessionCounts[s.getAccountName()] >= maxSessionsPerStream {
 		return errTooManySessions
 	}
-	g.sessionCounts[s.stream]++
+	g.sessionCounts[s.getAccountName()]++
 	g.lastID++
 	s.id, s.shard = g.lastID, g.acquireShardLocked(now, shardIndex)
 	s.shard.addSession(s)
@@ -202,8 +202,8 @@ func (g *Gateway) finishSession(s *Session, isEnded bool) {
 		shard.removeFence(s)
 	}
 	g.mutex.Lock()
-	if g.sessionCounts[s.stream]--; g.sessionCounts[s.stream] == 0 {
-		delete(g.sessionCounts, s.stream)
+	if g.sessionCounts[s.getAccountName()]--; g.sessionCounts[s.getAccountName()] == 0 {
+		delete(g.sessionCounts, s.getAccountName())
 	}
 	g.mutex.Unlock()
 	s.release()

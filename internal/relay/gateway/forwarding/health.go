@@ -38,7 +38,7 @@ type inputMeter struct {
 	open, complete                  mediaTotals // windows
 	sinceKeyframe, keyframeInterval time.Duration
 	hasKeyframe                     bool
-	// isStandby: the connection holds a prepared ladder, which has no input until the change.
+	// isStandby: the connection holds a prepared ladder, which has no input until the change, or is a backfill.
 	isStandby bool
 
 	chunkAt       time.Time
@@ -206,7 +206,7 @@ func (s *Session) recordClosing(reason CloseReason) {
 	s.mutex.Unlock()
 	closing := diagnosis.Closing{
 		Kind: diagnosis.KindBroadcaster, Stream: s.stream, ID: diagnosis.SessionID(s.broadcast.Epoch), StartedAt: s.receiver.startedAt,
-		Reason: string(reason), Handoff: handoff, Resumed: s.isResume, IsAbnormal: reason != closeFinished && handoff == "",
+		Reason: string(reason), Handoff: handoff, Resumed: s.isResume, IsAbnormal: reason != closeFinished && handoff == "" && (!s.isBackfill || unackedCount > 0),
 	}
 	options.Sessions.Add(closing)
 	level := slog.LevelInfo

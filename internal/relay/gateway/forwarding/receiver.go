@@ -26,7 +26,7 @@ type receiver struct {
 	clock                      wire.MediaClock
 	liveBitrate, resendBitrate wire.BitrateLimiter
 	resendSize                 int // of the requested segment so far
-	skippedCount, earlierCount int
+	skippedCount               int
 	meter                      inputMeter
 	delay                      delayMeter
 	isSkipping                 bool // the rest of the present segment; see isBacklogLocked
@@ -38,7 +38,7 @@ type receiver struct {
 func newReceiver(s *Session, now time.Time) *receiver {
 	limiter := s.newBitrateLimiter()
 	return &receiver{session: s, startedAt: now, maxChunkSize: limiter.GetMaxChunkSize(), clock: wire.NewMediaClock(now), liveBitrate: limiter, resendBitrate: limiter,
-		meter: inputMeter{chunkAt: now, chunkDuration: segment.FullDuration, isStandby: s.ladder.Continues != 0 && !s.isResume}}
+		meter: inputMeter{chunkAt: now, chunkDuration: segment.FullDuration, isStandby: s.isBackfill || s.ladder.Continues != 0 && !s.isResume}}
 }
 
 // CheckHeader reports whether the body of a record with this frame header may be read. If not, the session has failed.
@@ -76,8 +76,6 @@ func (s *Session) HandleFrame(now time.Time, frame wire.Frame) (isEnded bool) {
 	case wire.TypeIngestPending:
 		s.heardAt = now
 		err = s.receiver.handlePendingLocked(frame, now)
-	case wire.TypeIngestEarlierPending:
-		err = s.receiver.handleEarlierPendingLocked(frame)
 	case wire.TypeIngestEnd:
 		s.closeReason = closeFinished
 		return true
@@ -94,7 +92,10 @@ func (r *receiver) handlePendingLocked(frame wire.Frame, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	limit := wire.MaxPendingSegments + int(maxSkipsPerSecond*now.Sub(r.startedAt).Seconds())
+	limit := wire.MaxPendingSegments
+	if !s.isBackfill {
+		limit += int(maxSkipsPerSecond * now.Sub(r.startedAt).Seconds())
+	}
 	for index := range pending.Skipped.All {
 		if r.skippedCount++; r.skippedCount > limit {
 			return fmt.Errorf("pending records name more than %d skipped segments on one connection", limit)
@@ -123,6 +124,8 @@ func (r *receiver) handleChunkLocked(frame wire.Frame, now time.Time) error {
 	r.forwarded = forwardedChunk{prefix: wire.ChunkPrefix{ID: s.id, Age: prefix.Age}, encoded: encoded, endsSegment: chunk.EndsSegment()}
 	if prefix.Requested {
 		return r.forwardRequestedLocked(now)
+	} else if s.isBackfill {
+		return fmt.Errorf("a chunk of segment %d has requested = 0, expected 1 in a backfill", chunk.Anchor.Index)
 	}
 	if err := r.liveBitrate.Charge(chunk); err != nil {
 		return err

@@ -201,13 +201,13 @@ func (e *Exchange) startAttachment(now time.Time, originGrant string) *Response 
 	s := &Session{
 		stream: request.Stream, grant: request.Grant, originGrant: originGrant, broadcast: request.Broadcast, cost: budget.ComputeGatewayCost(&request.Broadcast),
 		arrivedAt: e.receivedAt.Add(-e.waited), isAdmitted: e.isResume, hasNoAlternative: e.isResume && request.Handoff == "", wake: e.wake,
-		ladder: request.Ladder, isResume: e.isResume, addedShard: e.addedShard,
+		ladder: request.Ladder, isResume: e.isResume, addedShard: e.addedShard, isBackfill: request.IsBackfill, ticket: request.Ticket,
 	}
 	if request.Handoff == wire.HandoffUpstreamLost {
 		s.handoffs.movedAt = now
 	}
 	decision := g.options.Capacity.Admit(Request{
-		Stream: s.stream, Move: s.requestHandoff, Cost: s.cost,
+		Stream: s.getAccountName(), Move: s.requestHandoff, Cost: s.getReservedCost(),
 		Resume: e.isResume, Handoff: request.Handoff, Pinned: request.Pinned, Hops: request.Hops, Waited: e.waited, Early: e.early,
 		PreviousTag: e.previousTag,
 	})
@@ -242,7 +242,9 @@ func (e *Exchange) finishAttachment(now time.Time) *Response {
 	switch {
 	case verdict.isAdmitted:
 		kind := "open"
-		if e.isResume {
+		if s.isBackfill {
+			kind = "backfill"
+		} else if e.isResume {
 			kind = "resume"
 		}
 		g.metrics.accepts.WithLabelValues(kind).Inc()

@@ -45,10 +45,21 @@ func computeResendShare(loads []hallLoad, streamRate float64, followsSharedFault
 
 // resendCandidate is a session whose broadcaster has a segment that a hall needs.
 type resendCandidate struct {
-	session   *Session
-	missingAt time.Time
-	// rank orders the requests. It is the time of the previous one, or zero if the segment cannot wait for its turn.
-	rank time.Time
+	session     *Session
+	missingAt   time.Time
+	isUrgent    bool
+	requestedAt time.Time // of the session's previous request
+}
+
+// compareCandidates puts the urgent ones first. Each group takes turns, so that no broadcaster's wait for acks times out.
+func compareCandidates(a, b resendCandidate) int {
+	switch {
+	case a.isUrgent == b.isUrgent:
+		return a.requestedAt.Compare(b.requestedAt)
+	case a.isUrgent:
+		return -1
+	}
+	return 1
 }
 
 // requestResends spends one tick's budget on the sessions in turn. loads has the halls that are heard.
@@ -61,6 +72,11 @@ func (s *Shard) requestResends(now time.Time, loads []hallLoad) {
 	faultAt, followsSharedFault := s.gateway.input.sharedFaultAt.Load(), false
 	for _, session := range sessions {
 		liveRate += session.cost
+		if session.isBackfill { // it keeps the share that it had on air
+			for hall := range loads {
+				loads[hall].usedRate += session.cost / float64(hallCount)
+			}
+		}
 		if candidate, isFound := session.findResendCandidate(now); isFound {
 			candidates = append(candidates, candidate)
 			followsSharedFault = followsSharedFault || isRecent(candidate.missingAt, faultAt, sharedFaultWindow)
@@ -78,7 +94,7 @@ func (s *Shard) requestResends(now time.Time, loads []hallLoad) {
 	if allowance, _ := s.gateway.options.Limiter.GetAllowance(now); allowance <= 0 {
 		return
 	}
-	slices.SortStableFunc(candidates, func(a, b resendCandidate) int { return a.rank.Compare(b.rank) })
+	slices.SortStableFunc(candidates, compareCandidates)
 	for _, candidate := range candidates {
 		if s.resendCredit > 0 && candidate.session.requestResend(now) {
 			s.resendCredit -= candidate.session.cost
@@ -94,12 +110,9 @@ func (s *Session) findResendCandidate(now time.Time) (candidate resendCandidate,
 	if pending == nil {
 		return resendCandidate{}, false
 	}
-	candidate = resendCandidate{session: s, missingAt: pending.firstMissingAt, rank: s.resendAt}
-	// A broadcaster that sends nothing live is waiting for its last acks, and leaves after a timeout.
-	if pending.isAwaitedLive(now) || s.receiver.getOverdueTime(now) > maxInputDelay {
-		candidate.rank = time.Time{}
-	}
-	return candidate, true
+	// A broadcaster that sends nothing live is waiting for its last acks, and its user may not wait for long.
+	isUrgent := pending.isAwaitedLive(now) || s.receiver.getOverdueTime(now) > maxInputDelay
+	return resendCandidate{session: s, missingAt: pending.firstMissingAt, isUrgent: isUrgent, requestedAt: s.resendAt}, true
 }
 
 // requestResend reports whether the next status asks the broadcaster for a further segment.

@@ -51,6 +51,8 @@ type Session struct {
 	release      func()    // see Decision
 	arrivedAt    time.Time // of the first request, by the queue ticket
 	isResume     bool
+	isBackfill   bool   // see wire.IngestRequest
+	ticket       string // of the request
 	// hasNoAlternative: a resume that follows no handoff, which is never refused because a hall is unreachable.
 	hasNoAlternative bool
 	wake             func()
@@ -62,7 +64,6 @@ type Session struct {
 	receiver        *receiver // nil until the connection is upgraded
 	halls           [hallCount]hallState
 	tracker         ackTracker
-	earlier         []*earlierEpoch
 	chunks          chunkLog
 	failure         *wire.Refusal // ends the session
 	closeReason     CloseReason   // "" while the session runs
@@ -83,21 +84,34 @@ type Session struct {
 	resendAt      time.Time // of the latest request, plus the delay for an oversized answer
 }
 
+// getAccountName returns the name under which s counts towards limits. Backfills take nothing from the epoch that is on air.
+func (s *Session) getAccountName() string {
+	if s.isBackfill {
+		return s.stream + "/backfill"
+	}
+	return s.stream
+}
+
+// getReservedCost is cost, or for a backfill the share of it that it adds to the budget of resends after a shared fault.
+func (s *Session) getReservedCost() float64 {
+	if s.isBackfill {
+		return sharedFaultShare * s.cost
+	}
+	return s.cost
+}
+
 // setLink voids everything that hall has said, and opens the broadcast on conn unless it is nil.
 func (s *Session) setLink(hall int, conn Link) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.tracker.resetHall(hall)
-	for _, earlier := range s.earlier {
-		earlier.resetHall(hall)
-	}
 	s.openLocked(hall, conn)
 }
 
 func (s *Session) openLocked(hall int, conn Link) {
 	s.halls[hall] = hallState{conn: conn, isResume: s.isAdmitted}
 	if conn != nil {
-		conn.Send(wire.Open{ID: s.id, Grant: s.originGrant, Broadcast: s.broadcast, Resume: s.isAdmitted, ArrivedAt: s.arrivedAt, Ladder: s.ladder})
+		conn.Send(wire.Open{ID: s.id, Grant: s.originGrant, Broadcast: s.broadcast, Resume: s.isAdmitted, ArrivedAt: s.arrivedAt, Ladder: s.ladder, IsBackfill: s.isBackfill})
 	}
 }
 
@@ -237,7 +251,6 @@ func (s *Session) Poll(now time.Time, buffer []byte) Output {
 	s.mutex.Lock()
 	s.discountPauseLocked(now)
 	buffer = s.takeStatusLocked(now).AppendFrame(buffer)
-	buffer = s.appendEarlierStatusLocked(buffer, now)
 	buffer = s.cues.takeRecords(buffer)
 	if s.hasUpgradeOffer {
 		buffer, s.hasUpgradeOffer = wire.AppendFrameHeader(buffer, wire.TypeIngestUpgrade, 0), false

@@ -213,8 +213,6 @@ func (s *Shard) HandleFrame(now time.Time, hall int, frame wire.Frame) error {
 		return dispatch(s, now, hall, frame, wire.ParseStored, (*Session).handleStoredLocked)
 	case wire.TypeMissing:
 		return dispatch(s, now, hall, frame, wire.ParseMissing, (*Session).handleMissingLocked)
-	case wire.TypeEarlierAnswer:
-		return dispatch(s, now, hall, frame, wire.ParseEarlierAnswer, (*Session).handleEarlierAnswerLocked)
 	case wire.TypeUpgradeOffer:
 		return dispatch(s, now, hall, frame, wire.ParseUpgradeOffer, (*Session).handleUpgradeOfferLocked)
 	case wire.TypePartDemand:

@@ -46,9 +46,13 @@ func (g *Gateway) makeSessionRecord(s *Session, now time.Time) wire.IngestSessio
 	s.mutex.Lock()
 	firstNumber := s.firstNumber
 	s.mutex.Unlock()
+	ticket := s.ticket // not renewed for a backfill, so an epoch that has left the air cannot be attached indefinitely
+	if !s.isBackfill {
+		ticket = s.signResumeTicket(g.options.Keys, g.options.RelayTag, now)
+	}
 	return wire.IngestSession{
 		Epoch:       s.broadcast.Epoch,
-		Ticket:      s.signResumeTicket(g.options.Keys, g.options.RelayTag, now),
+		Ticket:      ticket,
 		Fallbacks:   append([]string{}, g.options.Capacity.PickFallbacks()...),
 		FirstNumber: firstNumber,
 	}
@@ -66,6 +70,8 @@ func (e *Exchange) authenticate() error {
 			return nil
 		} else if errors.Is(err, auth.ErrNoTicketKey) {
 			return err
+		} else if request.IsBackfill {
+			return errors.New("a backfill needs a valid resume ticket of its grant")
 		}
 		grant, err := keys.VerifyGrant(request.Grant)
 		if err != nil {
