@@ -55,11 +55,12 @@ func (r *run) resolveFaults() error {
 func (r *run) addFaultEvent(event FaultEvent) {
 	fault, node := &r.scenario.Faults[event.FaultIndex], r.nodes[event.Node]
 	_, hasHitClients := r.clients.ClientFaults[event.FaultIndex]
+	lacksNode := event.Skipped || node == nil
 	switch {
 	case event.Error != "":
 		r.addProblem("faults[%d] (%s at %g s) failed: %s", event.FaultIndex, fault.Action, fault.AtS, event.Error)
-	case event.Skipped && fault.Target.SameAs != "" || hasHitClients:
-	case event.Skipped || node == nil:
+	case event.Skipped && fault.Target.SameAs != "", lacksNode && hasHitClients:
+	case lacksNode:
 		r.addProblem("faults[%d] (%s at %g s) had no target: %q is skipped or not a node", event.FaultIndex, fault.Action, fault.AtS, event.Node)
 	default:
 		span := interval{event.Start, event.End}

@@ -107,6 +107,11 @@ func TestMissedSegments(t *testing.T) {
 		{"fault without max_missed", edgeFault, withFault("edge-0", 21, 23, 1), counts{MissedSegment: 1}},
 		{"within max_missed", edgeFault + ", max_missed: 3", withFault("edge-0", 21, 23, 3), nil},
 		{"beyond max_missed", edgeFault + ", max_missed: 3", withFault("edge-0", 21, 23, 5), counts{MissedSegment: 2}},
+		{"relay of a stock encoder", edgeFault + ", max_missed: 3", func(f *fixture) {
+			f.startBroadcast(1, 0, 59, nil)
+			f.recorder.NewBroadcaster(0, 2, "other").MarkTargeted(toDuration(21), 0)
+			withFault("edge-0", 21, 23, 5)(f)
+		}, counts{MissedSegment: 2}},
 		{"other relay", edgeFault + ", max_missed: 3", withFault("edge-1", 21, 23, 3), counts{MissedSegment: 3}},
 		{"before the window", edgeFault + ", max_missed: 3", withFault("edge-0", 25, 27, 3), counts{MissedSegment: 1}},
 		{"after the window", edgeFault + ", max_missed: 3", withFault("edge-0", 14, 16, 3), counts{MissedSegment: 1}},
