@@ -112,6 +112,11 @@ func (x *Exchange) SetProducer(producer Producer) { x.producer = producer }
 
 // Respond sends all of the response.
 func (x *Exchange) Respond(response *Response, class Class) {
+	x.RespondWithMedia(response, class, time.Time{})
+}
+
+// RespondWithMedia is Respond for live media whose capture ended at endedAt; see Worker.LimitDeadline.
+func (x *Exchange) RespondWithMedia(response *Response, class Class, endedAt time.Time) {
 	if x.isClosed {
 		return
 	}
@@ -120,7 +125,7 @@ func (x *Exchange) Respond(response *Response, class Class) {
 	x.producer = nil
 	x.isEnding = true
 	x.isShared = true
-	x.queueBody(response.Body, class)
+	x.queueBody(response.Body, class, endedAt)
 }
 
 // StartStream begins a response that Write continues. first, which it keeps, is sent with head at once. A nil head
@@ -132,7 +137,7 @@ func (x *Exchange) StartStream(head *Response, first []byte) {
 	x.setHead(head)
 	x.Request = Request{Method: http.MethodGet} // the strings alias the whole head
 	x.connection.hasStream = true
-	x.queueBody(first, ClassControl)
+	x.queueBody(first, ClassControl, time.Time{})
 }
 
 func (x *Exchange) setHead(head *Response) {
@@ -155,7 +160,7 @@ func (x *Exchange) setHead(head *Response) {
 }
 
 // queueBody needs an empty x.body.
-func (x *Exchange) queueBody(body []byte, class Class) {
+func (x *Exchange) queueBody(body []byte, class Class, endedAt time.Time) {
 	c := x.connection
 	if x.Method == http.MethodHead {
 		body = nil
@@ -163,7 +168,7 @@ func (x *Exchange) queueBody(body []byte, class Class) {
 	x.body = body
 	x.class = class
 	x.queuedAt = c.worker.now
-	x.deadline = c.worker.now.Add(slackByClass[class])
+	x.deadline = c.worker.LimitDeadline(c.worker.now.Add(slackByClass[class]), endedAt)
 	if x.isPaced = len(body) > maxUnpacedSize; x.isPaced {
 		c.worker.Schedule(&c.task, x.deadline)
 	} else {

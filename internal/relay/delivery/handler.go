@@ -210,7 +210,7 @@ func (w *responseWriter) sendPiece(head *Response, piece []byte) {
 				if head != nil {
 					x.setHead(head)
 				}
-				x.queueBody(piece, ClassBackground)
+				x.queueBody(piece, ClassBackground, time.Time{})
 			}
 			isBlocked = x.AwaitDrain()
 		})

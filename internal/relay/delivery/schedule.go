@@ -3,7 +3,13 @@ package delivery
 import (
 	"container/heap"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/timing"
 )
+
+// overdueAge after the end of its capture, a segment is due however late it has arrived or was requested.
+// A full link writes a punctual segment before that age.
+const overdueAge = 1750 * time.Millisecond
 
 // Task is work that a worker runs under its lock: in the order of deadlines after Schedule, or at a time after
 // SetTimer. It runs once for each such call that was not superseded.
@@ -38,6 +44,16 @@ func (w *Worker) ScheduleAlternately(task *Task) {
 		deadline = min(deadline, w.tasks.items[0].at)
 	}
 	w.tasks.add(task, deadline)
+}
+
+// LimitDeadline returns deadline, or an earlier one if the media whose capture ended at endedAt would be overdue then.
+// A backlog is thus sent oldest first across streams, renditions and protocols. endedAt is zero for no media.
+func (w *Worker) LimitDeadline(deadline, endedAt time.Time) time.Time {
+	if endedAt.IsZero() {
+		return deadline
+	}
+	age := min(w.now.Sub(endedAt), timing.MaxSegmentAge) // bounds the wait of other work
+	return selectEarlier(deadline, w.now.Add(overdueAge-age))
 }
 
 // SetTimer runs task at the first wake-up from at on. A task that is waiting keeps the earlier of its times.

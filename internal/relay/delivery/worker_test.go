@@ -127,3 +127,20 @@ func TestEveryKindOfMediaGivesEvidenceAndGetsBBR(t *testing.T) {
 		}
 	}
 }
+
+func TestOverdueSegmentsLeaveOldestFirst(t *testing.T) {
+	const size, rate = 2000, 10_000
+	limiter := budget.NewLimiter(rate)
+	r := newVirtualRelay(t, limiter)
+	limiter.Charge(r.time, rate/10)
+	var sockets []*fakeSocket
+	for index, age := range []time.Duration{0, overdueAge, overdueAge + time.Second} {
+		sockets = append(sockets, r.addSocket(false))
+		sockets[index].send(formatRequest("/pending"))
+		r.Do(func() { r.pending[index].RespondWithMedia(newSizedResponse(size), ClassSegment, r.time.Add(-age)) })
+	}
+	r.run(time.Second)
+	if slices.Reverse(sockets); !slices.Equal(r.writeOrder, sockets) {
+		t.Error("the segments were not written in descending age")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -81,5 +82,34 @@ func TestIdleUnreachableViewerIsClosedWhileHandoffsReplaceItsHeartbeats(t *testi
 	}
 	if v.closeReason != CloseUnreachable {
 		t.Errorf("close reason is %q, expected %q", v.closeReason, CloseUnreachable)
+	}
+}
+
+// Rendition 0 is a segment behind rendition 1 when both get the next. Equal shares of the link would let its oldest expire.
+func TestBacklogIsSentOldestFirstAcrossGroups(t *testing.T) {
+	const viewerCount, segmentSize = 100, 10_000
+	e := newVirtualEdge(t, budget.NewLimiter(1.05*viewerCount*float64(budget.GetWireSize(segmentSize))))
+	deliver := func(index int, rendition uint8, age time.Duration) {
+		prefix := segment.NewSinglePart(newEntry(index, rendition, segmentSize).Segment)
+		if err := e.stream.Deliver(e.now, new(wire.NewDelivery(0, age, &prefix, 0)), 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	viewers := make([]*virtualViewer, viewerCount)
+	for index := range viewers {
+		viewers[index] = &virtualViewer{position: Attachment{ID: uint64(index + 1), Rendition: uint8(index % 2)}}
+		viewers[index].connect(e)
+	}
+	deliver(0, 0, 0)
+	deliver(0, 1, 0)
+	e.run(time.Second)
+	deliver(1, 1, 0)
+	e.run(2200 * time.Millisecond)
+	deliver(1, 0, 2200*time.Millisecond)
+	deliver(2, 0, 1200*time.Millisecond)
+	deliver(2, 1, 1200*time.Millisecond)
+	e.run(1600 * time.Millisecond)
+	for _, v := range viewers {
+		v.expectRecords("segment 0, segment 1, segment 2")
 	}
 }

@@ -43,6 +43,9 @@ type group struct {
 	task     delivery.Task // serves the next viewer
 	deadline time.Time     // of task
 	isInPass bool
+	// oldestEndedAt is the result of findOldestDue for the next oldestTurnCount turns.
+	oldestEndedAt   time.Time
+	oldestTurnCount int
 }
 
 // partRecord is the record of an entry's last part, which most viewers of a pass are sent.
@@ -174,5 +177,26 @@ func (g *group) takeNext() *Viewer {
 		return nil
 	}
 	v.generation, g.next = g.generation, v.ringNext
+	g.oldestTurnCount--
 	return v
+}
+
+// findOldestDue returns the end of capture of the oldest segment that waits only for the pass, or the zero time.
+// It walks the ring about once per pass.
+func (g *group) findOldestDue(now time.Time) time.Time {
+	if g.oldestTurnCount > 0 {
+		return g.oldestEndedAt
+	}
+	oldestCursor := g.window.GetNewest()
+	for v, turnCount := g.next, 1; v != nil && (v != g.next || turnCount == 1); v, turnCount = v.ringNext, turnCount+1 {
+		if v.cursor.sequence <= oldestCursor && v.keepsUp(now) {
+			oldestCursor, g.oldestTurnCount = v.cursor.sequence, turnCount
+		}
+	}
+	if index := g.window.FindAfter(oldestCursor); index < len(g.window) {
+		g.oldestEndedAt = g.window[index].EndedAt
+	} else {
+		g.oldestEndedAt, g.oldestTurnCount = time.Time{}, g.userCount
+	}
+	return g.oldestEndedAt
 }

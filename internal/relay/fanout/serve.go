@@ -76,6 +76,12 @@ func (v *Viewer) noteBlocked(now time.Time) {
 	v.cursor.isSlow = v.cursor.isSlow || now.Sub(v.mediaAt) > delivery.ProbeDelay
 }
 
+// keepsUp is false for a viewer that is starting, or is catching up after its own socket was full. Such a viewer's
+// backlog says nothing about the worker.
+func (v *Viewer) keepsUp(now time.Time) bool {
+	return v.cursor.isStarted && !v.cursor.isSlow && now.Sub(v.blockedAt) > timing.MaxSegmentAge
+}
+
 // selectNext also completes an upgrade, if the next record starts a segment with a keyframe.
 func (v *Viewer) selectNext(now time.Time) step {
 	next := v.cursor.selectNext(v.group.window, now)
@@ -142,8 +148,7 @@ func (w *Worker) observeStep(v *Viewer, next step, now time.Time) {
 			v.session.HandleLateWrite(now, v.exchange.IsReceiverFull())
 		}
 	}
-	// A viewer that is catching up after its own socket was full says nothing about the worker.
-	if v.cursor.isStarted && now.Sub(v.blockedAt) > timing.MaxSegmentAge && arrivedAt.After(v.cursor.joinedAt) {
+	if v.keepsUp(now) && arrivedAt.After(v.cursor.joinedAt) {
 		// The pass of a longer segment takes longer on a link that keeps up.
 		w.RecordWriteLag(now.Sub(arrivedAt) - max(entry.Duration-timing.NominalSegmentDuration, 0))
 		w.delay = max(w.delay, now.Sub(endedAt))

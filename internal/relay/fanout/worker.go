@@ -59,9 +59,18 @@ func (w *Worker) startPass(g *group) {
 	g.generation++
 	if !g.isInPass {
 		g.isInPass = true
-		g.deadline = w.Now()
-		w.Schedule(&g.task, g.deadline)
+		g.deadline, g.oldestTurnCount = w.Now(), 0
+		w.scheduleTurn(g)
 	}
+}
+
+// scheduleTurn continues the pass of g. On a full link, a group with an older backlog goes first.
+func (w *Worker) scheduleTurn(g *group) {
+	deadline := g.deadline
+	if w.IsLinkBound() {
+		deadline = w.LimitDeadline(deadline, g.findOldestDue(w.Now()))
+	}
+	w.Schedule(&g.task, deadline)
 }
 
 // advancePass serves the next viewer of g. The deadlines of a pass are spread evenly over the time until the next is
@@ -84,7 +93,7 @@ func (w *Worker) advancePass(g *group, now time.Time) {
 	} else if g.deadline.Sub(now) > passTime {
 		g.deadline = now.Add(passTime)
 	}
-	w.Schedule(&g.task, g.deadline)
+	w.scheduleTurn(g)
 }
 
 // schedule has v served, turn after turn, until nothing is due to it.

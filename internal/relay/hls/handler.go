@@ -2,6 +2,7 @@ package hls
 
 import (
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
@@ -69,7 +70,7 @@ func (s *Server) serveRequest(x *delivery.Exchange, r request, likely *session) 
 
 func (r *servedRequest) respondOrWait(answer *response, now time.Time) {
 	if answer != nil {
-		r.client.Respond(answer, r.getClass(answer))
+		r.client.RespondWithMedia(answer, r.getClass(answer), r.findCaptureEnd())
 		return
 	}
 	f := r.session.feed
@@ -95,6 +96,19 @@ func (r *servedRequest) getClass(answer *response) delivery.Class {
 		return delivery.ClassBacklog
 	}
 	return delivery.ClassSegment
+}
+
+// findCaptureEnd returns when the capture of the requested segment ended, or the zero time if no such segment is listed.
+func (r *servedRequest) findCaptureEnd() time.Time {
+	if r.kind != resourceMedia || r.name.Kind == playlist.KindInit || r.waitsFor == nil {
+		return time.Time{}
+	}
+	for _, item := range slices.Backward(r.waitsFor.items) {
+		if item.Name.Sequence == r.name.Sequence {
+			return r.server.origin.Add(item.EndedAt)
+		}
+	}
+	return time.Time{}
 }
 
 // Retry implements delivery.Waiter.
