@@ -38,7 +38,8 @@ type renditionState struct {
 	activeSince      time.Time        // zero unless requested or lingering
 	idleSince        time.Time        // when requestCount last fell to 0
 	partsIdleSince   time.Time        // when partRequestCount last fell to 0
-	rewind           segment.Sequence // a requested cursor below the window, not yet passed upstream
+	rewind           segment.Sequence // a requested cursor below the window
+	rewoundAt        time.Time        // when rewind was last passed to the present sources; zero while it must still be
 }
 
 // Progress describes a stream's latest arrivals.
@@ -202,6 +203,15 @@ type RenditionDemand struct {
 	Rewind bool   // existing sources must be asked for Cursor too
 }
 
+// awaitsRewind reports whether the segments after r.rewind may still arrive. A new source must be asked for them too,
+// since the previous one may be closed before it has answered.
+func (r *renditionState) awaitsRewind(now time.Time) bool {
+	if r.rewoundAt.IsZero() {
+		return r.rewind != 0
+	}
+	return now.Sub(r.rewoundAt) < HoleTimeout && r.window.startsAbove(r.rewind)
+}
+
 // TakeDemand returns the stream's demand, and clears its rewinds. A rendition
 // stays active for linger after its last request; its segments are then dropped.
 func (s *Stream) TakeDemand(now time.Time, linger time.Duration) (demand Demand) {
@@ -232,11 +242,10 @@ func (s *Stream) TakeDemand(now time.Time, linger time.Duration) (demand Demand)
 		if waited := now.Sub(r.activeSince); len(r.window) == 0 && (waited > firstSegmentTimeout || rendition.Parts && waited > timing.MinPartDuration) {
 			rendition.Cursor.After = OldestCursor
 		}
-		if r.rewind != 0 {
-			rendition.Cursor, rendition.Rewind = Cursor{After: r.rewind}, true
-			// An empty window yields no cursor, so a source chosen later still needs this one.
-			if len(r.window) > 0 {
-				r.rewind = 0
+		if r.awaitsRewind(now) {
+			rendition.Cursor, rendition.Rewind = Cursor{After: r.rewind}, r.rewoundAt.IsZero()
+			if rendition.Rewind && len(r.window) > 0 {
+				r.rewoundAt = now
 			}
 		}
 		demand.Renditions[index] = rendition

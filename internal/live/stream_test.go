@@ -24,3 +24,29 @@ func TestNewBroadcastKeepsOnlySegmentsOfOneThatItReplacesOnAir(t *testing.T) {
 		}
 	}
 }
+
+type discardingSink struct{}
+
+func (discardingSink) HandleStatus(wire.Status) {}
+func (discardingSink) HandleSegment(*Entry)     {}
+
+func TestRewindIsTheCursorOfANewSourceUntilItIsAnswered(t *testing.T) {
+	table := NewRelayTable(func(string) {})
+	stream, now := table.Acquire("star"), table.Now()
+	expectDemand := func(afterIndex uint32, isRewind bool) {
+		t.Helper()
+		expected := RenditionDemand{Active: true, Cursor: Cursor{After: segment.NewSequence(1, afterIndex)}, Rewind: isRewind}
+		if actual := stream.TakeDemand(now, 0).Renditions[0]; actual != expected {
+			t.Fatalf("demand is %+v, expected %+v", actual, expected)
+		}
+	}
+	stream.SetStatus(onAir)
+	subscription := table.Subscribe("star", Lease{}, discardingSink{})
+	subscription.Request(0, 0)
+	publishSegment(stream, 1, 5)
+	subscription.Request(0, segment.NewSequence(1, 3))
+	expectDemand(3, true)
+	expectDemand(3, false)
+	publishSegment(stream, 1, 4)
+	expectDemand(5, false)
+}

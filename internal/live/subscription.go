@@ -103,9 +103,12 @@ func (s *Subscription) addRequest(rendition uint8, cursor Cursor, partSink PartS
 		if q.after = cursor.After; q.after == 0 {
 			q.after = findStartCursor(r.window, partSink != nil, now)
 		}
-		isBelowWindow := len(r.window) == 0 || r.window[0].Sequence > q.after+1
-		if q.after != 0 && q.after != FutureCursor && isBelowWindow && (r.rewind == 0 || q.after < r.rewind) {
-			r.rewind, isChanged = q.after, true
+		isBelowWindow := q.after != 0 && q.after != FutureCursor && r.window.startsAbove(q.after)
+		if isBelowWindow && (!r.awaitsRewind(now) || q.after < r.rewind) {
+			r.rewind = q.after
+		}
+		if isBelowWindow {
+			r.rewoundAt, isChanged = time.Time{}, true
 		}
 		for _, entry := range r.window[r.window.FindAfter(q.after) : len(r.window)-len(offered)] {
 			s.replay(entry, cursor, now)

@@ -55,6 +55,11 @@ func (w Window) Find(sequence segment.Sequence) *Entry {
 	return nil
 }
 
+// startsAbove reports whether w lacks the successor of cursor and all that precedes it.
+func (w Window) startsAbove(cursor segment.Sequence) bool {
+	return len(w) == 0 || w[0].Sequence > cursor+1
+}
+
 // GetNewest returns the highest sequence, or 0.
 func (w Window) GetNewest() segment.Sequence {
 	if len(w) == 0 {
