@@ -121,10 +121,10 @@ func (m *Machine) HandleResponse(now time.Duration, attempt *Connection, respons
 	switch {
 	case attempt.isClosed || attempt == m.active || response.Status == http.StatusOK:
 		return
+	case response.Status == http.StatusTemporaryRedirect && (m.active == nil || m.isUpstreamLost):
+		m.followRedirect(now, attempt, response.Location)
 	case m.active != nil:
 		m.failAttempt(now, attempt, nil)
-	case response.Status == http.StatusTemporaryRedirect:
-		m.followRedirect(now, attempt, response.Location)
 	default:
 		m.hedges.addToken()
 		m.handleRefusal(now, attempt, response)
@@ -137,6 +137,9 @@ func (m *Machine) followRedirect(now time.Duration, attempt *Connection, locatio
 	if !isValid {
 		m.failAttempt(now, attempt, err)
 		return
+	}
+	if m.active != nil {
+		next.OpenedAt = attempt.OpenedAt // HandoffTimeout covers the whole chain
 	}
 	m.closeAttempt(attempt)
 	m.openAttempt(next)

@@ -103,8 +103,8 @@ func (c *Controller) drawViewerTarget(reason wire.HandoffReason, rate float64) (
 }
 
 // PickLostViewerTarget is PickViewerTarget for a viewer whose stream has no source here, and which has stayed after
-// handoffCount handoffs. The hints of a relay that is cut off are stale, and a handoff follows no redirect. So after
-// each maxOutsideHops attempts, one goes to the central tier, which keeps more capacity back.
+// handoffCount handoffs. The hints of a relay that is cut off are stale, and older clients follow no redirect then. So
+// after each maxOutsideHops attempts, one goes to the central tier, which keeps more capacity back.
 func (c *Controller) PickLostViewerTarget(handoffCount int) (string, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
