@@ -89,6 +89,7 @@ type Observer interface {
 	// OnAccept reports the relay of the segments: at the first playlist that lists the stream's own, and when it changes.
 	OnAccept(relay string)
 	// OnDependencies reports the relays of the playlist and of the listed segments that are yet to be fetched.
+	// During a download it adds the target of a redirect, if that relay has served the previous media too.
 	OnDependencies(relays []string)
 	// OnRefusal reports a refused join, or that no variant of an admitted player works and one was refused.
 	OnRefusal(relay string, hasHint bool)

@@ -172,6 +172,9 @@ func (p *Player) reportDependencies() {
 			addRelay(listed.getFirstURI())
 		}
 	}
+	if running := p.fetching; running != nil && running.redirectCount > 0 && p.source != nil && running.URL.Host == p.source.Host {
+		addRelay(running.URL.String())
+	}
 	if p.playlist.hintURI != "" {
 		addRelay(p.playlist.hintURI)
 	}

@@ -210,6 +210,9 @@ func (p *Player) HandleResponse(now time.Duration, request *Request, response Re
 	case response.Status/100 == 3 && err == nil && request.redirectCount < maxRedirects:
 		redirectCount := request.redirectCount + 1
 		p.startRequest(now, &Request{URL: target, kind: request.kind, media: request.media, redirectCount: redirectCount})
+		if request.isForMedia() {
+			p.reportDependencies()
+		}
 	case request.kind == kindMultivariant:
 		p.handleRefusal(now, request, response)
 	default:

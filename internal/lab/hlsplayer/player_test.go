@@ -20,10 +20,11 @@ const (
 // testDriver records requests and events, and lets a test answer the open requests.
 type testDriver struct {
 	*testing.T
-	player   *Player
-	now      time.Duration
-	requests []*Request
-	events   []string
+	player       *Player
+	now          time.Duration
+	requests     []*Request
+	events       []string
+	dependencies []string
 }
 
 func startPlayer(t *testing.T, useSteering bool) *testDriver {
@@ -49,7 +50,7 @@ func (d *testDriver) addEvent(values ...any) {
 	d.events = append(d.events, strings.TrimSpace(fmt.Sprintln(values...)))
 }
 func (d *testDriver) OnAccept(relay string)                { d.addEvent("accept", relay) }
-func (d *testDriver) OnDependencies([]string)              {}
+func (d *testDriver) OnDependencies(relays []string)       { d.dependencies = relays }
 func (d *testDriver) OnRefusal(relay string, hasHint bool) { d.addEvent("refusal", relay, hasHint) }
 func (d *testDriver) OnPayload(uint64, int, []byte)        {}
 func (d *testDriver) OnDisconnect()                        { d.addEvent("disconnect") }
@@ -129,6 +130,23 @@ func TestSilentSegmentMovesToTheRedundantVariant(t *testing.T) {
 	d.serve("http://b/high.m3u8", formatMedia("", 2, 6))
 	d.serveSegments("http://b", 5, 6)
 	d.expectEvents("disconnect", "accept http://b", "segment 5 5 false", "segment 6 6 false")
+}
+
+func TestPlayerDependsOnTheRelayThatKeepsServingItsRedirectedSegments(t *testing.T) {
+	d := startPlaying(t, false)
+	for offset, expected := range [][]string{{"http://a"}, {"http://a", "http://c"}} {
+		index := 5 + offset
+		d.serve(fmt.Sprint("http://a/high.m3u8?_HLS_msn=", index), formatMedia("http://cloud", 1, index))
+		name := fmt.Sprintf("/%d.bin", firstSequence+index)
+		d.respond("http://cloud"+name, Response{Status: 307, Location: "http://c" + name})
+		if !slices.Equal(d.dependencies, expected) {
+			t.Errorf("dependencies during segment %d are %v, expected %v", index, d.dependencies, expected)
+		}
+		d.serveSegments("http://c", index)
+	}
+	if !slices.Equal(d.dependencies, []string{"http://a"}) {
+		t.Errorf("dependencies between downloads are %v, expected only the playlist's relay", d.dependencies)
+	}
 }
 
 func TestOnlyTagsMarkAGap(t *testing.T) {
