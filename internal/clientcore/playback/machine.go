@@ -63,8 +63,6 @@ type Machine struct {
 	lastByteAt time.Duration
 	// unread holds the bytes that followed a handoff record.
 	unread []byte
-	// isUpstreamLost is the reason of the latest handoff. Staying is then no alternative, so the viewer follows redirects.
-	isUpstreamLost bool
 	// declineCount handoffs have been declined on this connection, the latest at declinedAt.
 	declineCount int
 	declinedAt   time.Duration

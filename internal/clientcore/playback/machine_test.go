@@ -147,19 +147,15 @@ func TestHandoff(t *testing.T) {
 	h.expectOpen("http://t")
 }
 
-func TestOnlyAHandoffWithoutUpstreamFollowsRedirects(t *testing.T) {
-	for reason, expected := range map[wire.HandoffReason][]string{
-		wire.HandoffUpstreamLost: {"http://a", "http://u"}, wire.HandoffOverload: {"http://a"},
-	} {
-		h := startPlaying(t)
-		h.send("http://a", wire.Handoff{URL: "http://t", Reason: reason}.AppendFrame(nil))
-		h.advanceBy(HandoffTimeout / 2)
-		h.redirect(h.findConnection("http://t"), "http://u")
-		h.expectOpen(expected...)
-		h.advanceBy(HandoffTimeout / 2)
-		h.expectOpen("http://a")
-		h.expectEvents("declined")
-	}
+func TestHandoffFollowsRedirectsWithinItsTimeout(t *testing.T) {
+	h := startPlaying(t)
+	h.send("http://a", wire.Handoff{URL: "http://t", Reason: wire.HandoffOverload}.AppendFrame(nil))
+	h.advanceBy(HandoffTimeout / 2)
+	h.redirect(h.findConnection("http://t"), "http://u")
+	h.expectOpen("http://a", "http://u")
+	h.advanceBy(HandoffTimeout / 2)
+	h.expectOpen("http://a")
+	h.expectEvents("declined")
 }
 
 func TestQueuedHandoffsDoNotHoldMediaBack(t *testing.T) {

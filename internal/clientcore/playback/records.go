@@ -112,7 +112,6 @@ func (m *Machine) followHandoff(now time.Duration, body []byte) error {
 func (m *Machine) startHandoff(now time.Duration, handoff wire.Handoff) {
 	request := m.config.Request
 	request.Handoff = handoff.Reason
-	m.isUpstreamLost = handoff.Reason == wire.HandoffUpstreamLost
 	m.driver.SetReading(m.active, false)
 	m.openAttempt(race.Attempt{Relay: handoff.URL, Target: request.FormatTarget(), OpenedAt: now})
 }

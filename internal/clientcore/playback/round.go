@@ -121,7 +121,7 @@ func (m *Machine) HandleResponse(now time.Duration, attempt *Connection, respons
 	switch {
 	case attempt.isClosed || attempt == m.active || response.Status == http.StatusOK:
 		return
-	case response.Status == http.StatusTemporaryRedirect && (m.active == nil || m.isUpstreamLost):
+	case response.Status == http.StatusTemporaryRedirect:
 		m.followRedirect(now, attempt, response.Location)
 	case m.active != nil:
 		m.failAttempt(now, attempt, nil)

@@ -154,3 +154,20 @@ func TestLostViewerTriesTheCentralTierAfterTwoHandoffs(t *testing.T) {
 		}
 	}
 }
+
+func TestHandoffForOverloadIsRedirectedOnlyToKnownCapacity(t *testing.T) {
+	c := newTestCluster(3, 1)
+	request := ViewerRequest{Client: forStar(Client{Resume: true, Handoff: wire.HandoffOverload}), Rates: testRates}
+	c.relays["edge-0"].SetAccepting(false)
+	c.tick()
+	if _, decision := c.join("edge-0", request); decision.Action != Admit {
+		t.Errorf("action with capacity elsewhere is %d, expected Admit", decision.Action)
+	}
+	for _, relay := range c.relays {
+		relay.SetAccepting(false)
+	}
+	c.tick()
+	if decision := c.relays["edge-0"].AdmitViewer(c.now, &request); decision.Action != Decline {
+		t.Errorf("action without capacity elsewhere is %d, expected Decline", decision.Action)
+	}
+}

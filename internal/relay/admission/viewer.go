@@ -228,6 +228,10 @@ func (c *Controller) refuseResume(now time.Time, client Client, size queueSize) 
 			return Decision{Action: Redirect, URL: target.GetResumeURL()}
 		}
 	}
+	if client.Handoff == wire.HandoffOverload && size.viewerCount > 0 {
+		// If every relay is overloaded, a longer search would only multiply the handshakes.
+		return Decision{Action: Decline, RetryAfter: declineRetryAfter}
+	}
 	return c.redirectOrDecline(client, maxResumeHops)
 }
 
