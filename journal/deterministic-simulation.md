@@ -120,3 +120,25 @@ The likely cause of the first gain is that a collection in a shared heap turns o
 | 5,000, 40 | 64 s, 0.829, 0.839, with 63,017 misses; the cause was not examined | 0.955, 0.975, 3,671 |
 
 The rows are from different commits and machines. The earlier model took 9 s, and was as close on `flash-sale.yaml`, but ignored most faults.
+
+## Rare failures without shared links
+
+At `00b43c5`, 2 of 610 seeds from 1,300 failed, both with a queue and single faults. A scratch build therefore gave such seeds only faults of relays,
+with a CPU limit in place of each drain. Its seeds are numbered from 100,000. A second profile of five seeds was as flat as the first.
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 1386, 100370 | After a gateway failed, a segment reached the edges over a second late. Passes shared the full link by their viewers, and one that had caught up went first. One rendition stayed at 4.0 s while another was at 2.8 s | A deadline is at most 1.75 s after the end of capture |
+| 100090, 101050 | An HLS newcomer waited up to 1.2 s for each old segment behind late passes, and so stayed late | The same limit |
+| 101226 | A relay became a parent 7 ms after it had asked its source for a rewind. It closed that source, and asked the halls from its newest part | A rewind is the cursor until it is answered, for up to `HoleTimeout` |
+| 100970, 200258 | A full target answered a handoff with a redirect, which the client took for a refusal. The old relay was cut off or starved, and its next handoff came late or never | The client follows redirects, as a browser does. For overload the target redirects only to hinted reserves |
+| 1690, and by their traces 100418 and 100642 | The judge dropped a relay's fault if it had also targeted a stock encoder, and with it the allowance. The earlier guess for 1106, a capture before the fault, was wrong: the window starts 4 s earlier | In the judge. A drain of such a relay is now checked too |
+| 100946 | An HLS player got its segments from the faulty relay through redirects, and was recorded only at the listed one | In the player's record |
+
+Seeds of the scratch build that failed: 4 of 122 at first, 2 of 121 with the judge's fix, 3 of 313 with the deadlines, and 0 of 367 with the rewind, the player's record and redirects for `upstream_lost`.
+The counts are too small to rank the changes. On 130 common seeds, the deadlines lowered the segments that arrived after 3.4 s around a starved central relay from 360 to 149.
+Around a starved edge they rose from 284 to 541; whether that is more than chance was not examined. No other limit than 1.75 s was tried.
+
+**Open.** An HLS session whose listed relay is full can be forwarded by it for minutes, and so depends on three relays.
+In 200258 `repeatedSkipDistance` also discarded a segment that was 1.2 s old.
+On one commit between these changes, seed 100 failed `recovery_has_a_budget`: 11 s after a cut of 10 s, broadcasters still timed out and resumed on an ingress that was 90% used. None of them addresses that.

@@ -142,7 +142,7 @@ Drawing from all tiers by their reserves from the third attempt on left one miss
 
 ## Seeds after these changes
 
-Of 320 seeds from 1,001 without shared links, two failed. Neither was fixed.
+Of 320 seeds from 1,001 without shared links, two failed. Both pass on later commits by chance; [failures like them](deterministic-simulation.md#rare-failures-without-shared-links) were traced since.
 
 | Seed at `adf67ca` | Failure |
 | --- | --- |
