@@ -17,10 +17,10 @@ const (
 	// HedgeDelay is the time after which the next candidate joins the race. Two
 	// silent entry relays then cost a join half a second.
 	HedgeDelay = timing.ResumeHedgeDelay
-	// HandoffTimeout bounds the time for which a viewer stops reading.
+	// HandoffTimeout bounds the time for which a viewer stops reading, for each request of a handoff.
 	HandoffTimeout = timing.HandoffTimeout
 	// From its second declined handoff, a viewer ignores handoff records for minReadTime. They would otherwise queue
-	// up faster than it tries them, ahead of the media.
+	// up faster than it tries them, ahead of the media. After any declined handoff, it reads that long before a timeout.
 	minReadTime = 200 * time.Millisecond
 	// AttemptTimeout allows for a retransmitted SYN and a TLS handshake.
 	AttemptTimeout = timing.AttemptTimeout
@@ -119,9 +119,9 @@ func (m *Machine) getTimeout() time.Duration {
 	case m.active != nil && m.active.parser.isInBody:
 		timeout = m.lastByteAt + wire.RecordSilenceTimeout
 	case m.active != nil && m.active.sendsParts:
-		timeout = m.lastByteAt + timing.PartSilenceTimeout
+		timeout = max(m.lastByteAt+timing.PartSilenceTimeout, m.declinedAt+minReadTime)
 	case m.active != nil:
-		timeout = m.lastByteAt + wire.SilenceTimeout
+		timeout = max(m.lastByteAt+wire.SilenceTimeout, m.declinedAt+minReadTime)
 	case len(m.race.Attempts) > 0:
 		timeout = m.race.Attempts[0].OpenedAt + AttemptTimeout
 	}

@@ -147,14 +147,37 @@ func TestHandoff(t *testing.T) {
 	h.expectOpen("http://t")
 }
 
-func TestHandoffFollowsRedirectsWithinItsTimeout(t *testing.T) {
+func TestHandoffFollowsRedirectsWithATimeoutForEach(t *testing.T) {
 	h := startPlaying(t)
 	h.send("http://a", wire.Handoff{URL: "http://t", Reason: wire.HandoffOverload}.AppendFrame(nil))
 	h.advanceBy(HandoffTimeout / 2)
 	h.redirect(h.findConnection("http://t"), "http://u")
+	h.advanceBy(HandoffTimeout / 2)
 	h.expectOpen("http://a", "http://u")
 	h.advanceBy(HandoffTimeout / 2)
 	h.expectOpen("http://a")
+	h.expectEvents("declined")
+}
+
+func TestDeclinedHandoffDoesNotRestartTheSilenceTimeout(t *testing.T) {
+	h := startPlaying(t)
+	expected := h.now + wire.SilenceTimeout
+	h.send("http://a", wire.Handoff{URL: "http://t", Reason: wire.HandoffUpstreamLost}.AppendFrame(nil))
+	h.advanceBy(HandoffTimeout)
+	h.expectEvents("declined")
+	if deadline := h.machine.GetDeadline(); deadline != expected {
+		t.Errorf("deadline is %v, expected %v", deadline, expected)
+	}
+}
+
+func TestViewerReadsAgainAfterAHandoffThatOutlastsTheSilenceTimeout(t *testing.T) {
+	h := startPlaying(t)
+	h.send("http://a", wire.Handoff{URL: "http://t", Reason: wire.HandoffUpstreamLost}.AppendFrame(nil))
+	for range 2 {
+		h.advanceBy(HandoffTimeout - 1)
+		h.redirect(h.findConnection("http://t"), "http://t")
+	}
+	h.advanceBy(HandoffTimeout + minReadTime - 1)
 	h.expectEvents("declined")
 }
 

@@ -131,6 +131,10 @@ func (m *Machine) declineHandoff(now time.Duration) {
 	m.driver.SetReading(m.active, true)
 	m.declineCount, m.declinedAt = m.declineCount+1, now
 	unread := m.unread
-	m.unread, m.lastByteAt, m.lag.isMoving = nil, now, false
-	m.HandleData(now, m.active, unread)
+	m.unread, m.lag.isMoving = nil, false
+	// Otherwise the silence counts from the handoff record, which may be the last that a failed relay has sent.
+	if len(unread) > 0 || m.active.parser.isInBody {
+		m.lastByteAt = now
+		m.HandleData(now, m.active, unread)
+	}
 }

@@ -138,9 +138,6 @@ func (m *Machine) followRedirect(now time.Duration, attempt *Connection, locatio
 		m.failAttempt(now, attempt, err)
 		return
 	}
-	if m.active != nil {
-		next.OpenedAt = attempt.OpenedAt // HandoffTimeout covers the whole chain
-	}
 	m.closeAttempt(attempt)
 	m.openAttempt(next)
 }
