@@ -133,6 +133,7 @@ with a CPU limit in place of each drain. Its seeds are numbered from 100,000. A 
 | 101226 | A relay became a parent 7 ms after it had asked its source for a rewind. It closed that source, and asked the halls from its newest part | A rewind is the cursor until it is answered, for up to `HoleTimeout` |
 | 100970, 200258 | A full target answered a handoff with a redirect, which the client took for a refusal. The old relay was cut off or starved, and its next handoff came late or never | The client follows redirects, as a browser does. For overload the target redirects only to hinted reserves |
 | 5730 at `ac20e53` | One timeout of 700 ms covered a handoff's whole chain of redirects, with an RSA handshake each. The declined handoff then restarted the silence timeout of a relay that was cut off | Each request has its own timeout, and the silence counts from the handoff record |
+| 8770 at `4257bdc` | A relay kept an HLS session's start as a local time. Its ticket clock was set back by 1.1 s, so it upgraded a session that the next relay, going by the ticket, lowered. Why the clock moved was not traced | A claim keeps the time that its ticket states |
 | 1690, and by their traces 100418 and 100642 | The judge dropped a relay's fault if it had also targeted a stock encoder, and with it the allowance. The earlier guess for 1106, a capture before the fault, was wrong: the window starts 4 s earlier | In the judge. A drain of such a relay is now checked too |
 | 100946 | An HLS player got its segments from the faulty relay through redirects, and was recorded only at the listed one | In the player's record |
 

@@ -53,6 +53,9 @@ type Ticket struct {
 	// Epoch is the low bits of the epoch whose renditions a viewer's session record listed, or 0 if that is not known.
 	// A queue ticket has its estimated wait here, and a broadcaster's resume ticket the tag of its issuer.
 	Epoch uint16
+	// ClusterTime is NotBefore as a TicketHLS states it, which no adjustment of the TicketClock changes.
+	// SignTicket reads that clock if it is zero.
+	ClusterTime time.Time
 }
 
 // NewQueueTicket returns the ticket of a client that has waited until now, and may retry after retryAfter.
@@ -76,7 +79,9 @@ func (k *Keys) SignTicket(ticket Ticket, stream string) string {
 	if ticket.Kind == TicketQueue {
 		value = value<<(64-queueIDBits) | min(uint64(ticket.Waited.Milliseconds()), 1<<queueWaitedBits-1)
 	}
-	if ticket.Kind != TicketCDN { // all relays must sign the same string for a CDN
+	if !ticket.ClusterTime.IsZero() {
+		ticket.NotBefore = ticket.ClusterTime
+	} else if ticket.Kind != TicketCDN { // all relays must sign the same string for a CDN
 		ticket.NotBefore, _ = k.TicketClock.Read(ticket.NotBefore)
 	}
 	data := append(make([]byte, 0, ticketBodySize+sha256.Size), byte(ticket.Kind))
@@ -113,6 +118,7 @@ func (k *Keys) VerifyVouchedTicket(encoded, voucher, stream string, now time.Tim
 	lifetime := TicketLifetime
 	if ticket.Kind == TicketHLS {
 		lifetime = hlsTicketLifetime
+		ticket.ClusterTime = ticket.NotBefore
 	}
 	clusterTime, isTrusted := k.TicketClock.Read(now)
 	if ticket.Kind != TicketCDN {

@@ -22,6 +22,7 @@ type claim struct {
 	acceptsGzip        bool // when it joined
 	isOverflow         bool // it was sent to the CDN, and returns only as a newcomer would be admitted
 	issuedAt           time.Time
+	clusterTime        time.Time // issuedAt on the ticket clock; see auth.Ticket.ClusterTime
 }
 
 // The layout of auth.Ticket.Session.
@@ -49,7 +50,8 @@ func (c claim) signTicket(keys *auth.Keys, stream string) string {
 	setBit(claimPartsBit, c.hasParts)
 	setBit(claimGzipBit, c.acceptsGzip)
 	setBit(claimOverflowBit, c.isOverflow)
-	return keys.SignTicket(auth.Ticket{Kind: auth.TicketHLS, NotBefore: c.issuedAt, Session: value}, stream)
+	ticket := auth.Ticket{Kind: auth.TicketHLS, NotBefore: c.issuedAt, ClusterTime: c.clusterTime, Session: value}
+	return keys.SignTicket(ticket, stream)
 }
 
 func verifyClaim(keys *auth.Keys, r *request, now time.Time) (claim, error) {
@@ -63,7 +65,7 @@ func verifyClaim(keys *auth.Keys, r *request, now time.Time) (claim, error) {
 		granted: int(value & claimRenditionMask), requested: int(value >> claimRequestedShift & claimRenditionMask),
 		quirk:       playlist.Quirk(value >> claimQuirkShift & claimQuirkMask),
 		canFailOver: value&claimFailOverBit != 0, hasParts: value&claimPartsBit != 0, isOverflow: value&claimOverflowBit != 0, issuedAt: ticket.NotBefore,
-		acceptsGzip: value&claimGzipBit != 0,
+		acceptsGzip: value&claimGzipBit != 0, clusterTime: ticket.ClusterTime,
 	}, err
 }
 
@@ -81,8 +83,8 @@ func (c claim) getAnchor() playlist.Anchor {
 
 // getCeiling returns the variant that c has a right to if sessions have been upgraded that began before a reading of the
 // ticket clock. The URLs of a session cannot change, so every relay must reach the same answer from its ticket alone.
-func (c claim) getCeiling(keys *auth.Keys, upgradedBefore time.Time) int {
-	if issuedAt, _ := keys.TicketClock.Read(c.issuedAt); issuedAt.Before(upgradedBefore) {
+func (c claim) getCeiling(upgradedBefore time.Time) int {
+	if c.clusterTime.Before(upgradedBefore) {
 		return c.requested
 	}
 	return c.granted

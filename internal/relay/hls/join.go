@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/live"
@@ -70,6 +71,8 @@ func (s *Server) parseJoin(x *delivery.Exchange, stream, rawQuery string) (j *jo
 	}
 	j.Parts, j.CDN = false, wire.CDNAccepted
 	j.claim = claim{hasParts: latency == "low", acceptsGzip: x.AcceptsGzip(), issuedAt: s.Now()}
+	clusterTime, _ := s.Keys.TicketClock.Read(j.claim.issuedAt)
+	j.claim.clusterTime = clusterTime.Truncate(time.Millisecond)
 	j.claim.canFailOver, j.claim.quirk = identifyPlayer(&x.Request)
 	j.keepsTicket = j.Ticket != "" || j.query.Get("steering") == "1"
 	return j, nil

@@ -74,13 +74,13 @@ func (s *session) computeCost(broadcast *segment.Broadcast, ceiling int) ledger.
 // getOwedCeiling returns the highest variant that some relay may have given the bearer of c.
 func (s *Server) getOwedCeiling(c claim) int {
 	_, upgradedBefore := s.Admission.GetUpgradeTimes()
-	return c.getCeiling(s.Keys, upgradedBefore)
+	return c.getCeiling(upgradedBefore)
 }
 
 // getUpgradeCeiling returns the highest variant that this relay may give the bearer of c.
 func (s *Server) getUpgradeCeiling(c claim) int {
 	upgradableBefore, _ := s.Admission.GetUpgradeTimes()
-	return c.getCeiling(s.Keys, upgradableBefore)
+	return c.getCeiling(upgradableBefore)
 }
 
 // takeOverPlaylists is called, without Server.mutex, when a player begins to take its playlists from this relay. What the

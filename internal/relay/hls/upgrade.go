@@ -13,13 +13,13 @@ func (s *Server) reportUpgradeStep(now instant) {
 	var issueTimes []time.Time
 	for _, current := range s.listSessions() {
 		if current.isListing(now) && current.placement.Load().Ceiling < current.claim.requested {
-			issueTimes = append(issueTimes, current.claim.issuedAt)
+			issueTimes = append(issueTimes, current.claim.clusterTime)
 		}
 	}
 	var stepTime time.Time
 	if len(issueTimes) > 0 {
 		slices.SortFunc(issueTimes, time.Time.Compare)
-		stepTime, _ = s.Keys.TicketClock.Read(issueTimes[len(issueTimes)/topology.UpgradeStepCount].Add(time.Millisecond))
+		stepTime = issueTimes[len(issueTimes)/topology.UpgradeStepCount].Add(time.Millisecond)
 	}
 	s.Admission.SetUpgradeStep(stepTime)
 }

@@ -78,3 +78,21 @@ func TestNewLadderRemovesNoListedSegment(t *testing.T) {
 		})
 	}
 }
+
+func TestAdjustmentOfTheTicketClockDoesNotUpgradeASession(t *testing.T) {
+	c, now := startCluster(t, "", "edge-0"), time.Now()
+	signAndVerify := func(signed claim) claim {
+		verified, err := verifyClaim(c.keys, &request{stream: "shop", sessionName: sessionName{ticket: signed.signTicket(c.keys, "shop")}}, now)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return verified
+	}
+	held := signAndVerify(claim{requested: 1, issuedAt: now})
+	c.keys.TicketClock.Synchronize(now, now.Add(-2*time.Second))
+	for name, current := range map[string]claim{"held": held, "renewed": signAndVerify(held)} {
+		if ceiling := current.getCeiling(now.Add(-time.Second)); ceiling != 0 {
+			t.Errorf("ceiling of the %s claim is %d, expected 0", name, ceiling)
+		}
+	}
+}
