@@ -21,4 +21,17 @@ The second rule alone gives the promise. The first keeps it rare, since it moves
 The first number is the last one plus its age in seconds, and at least one more. Filler begins after 4.5 s, so 2.5 s remain for the first segment to arrive.
 
 With consecutive numbers, a new timeline could follow directly without a keyframe. A window now requires one.
-The 410 was tested against the server only, and not with a real player.
+
+## Falling numbers in real players
+
+An encoder with segments of 0.53 s was killed, both halls were restarted 3 s later, and a new encoder started. In one run, every player continued.
+
+| Player | Longest freeze, s | Notes |
+| --- | --- | --- |
+| ffmpeg, VLC, GStreamer, Chromium's own | 2.7 to 4.0 | One holder, so no 410 |
+| The browser player over HLS | 8.9 | hls.js failed with "discontinuity sequence mismatch", and the player resumed |
+| Shaka | 9.3 | It asked for its old `_HLS_msn` and got 400. It then played 8.3 s behind |
+| hls.js in Chromium and Firefox | 14.4, 14.7 | By inference, it waits until the numbers reach its old position |
+
+The conformance check also found a playlist URL whose numbers went back. So a 410 does not make a player forget its numbers. Not built: halls that read
+the first number from the disk after a restart, which would remove this cause of a fall.
