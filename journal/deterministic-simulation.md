@@ -144,3 +144,15 @@ Around a starved edge they rose from 284 to 541; whether that is more than chanc
 **Open.** An HLS session whose listed relay is full can be forwarded by it for minutes, and so depends on three relays.
 In 200258 `repeatedSkipDistance` also discarded a segment that was 1.2 s old.
 On one commit between these changes, seed 100 failed `recovery_has_a_budget`: 11 s after a cut of 10 s, broadcasters still timed out and resumed on an ingress that was 90% used. None of them addresses that.
+
+| Commit | Seeds without shared links, besides 0 to 199 | Failed |
+| --- | --- | --- |
+| `ac20e53` | 819 of 2 modulo 8, up to 6,770 | 5730 |
+| `4257bdc` | 402 of 2 modulo 8, up to 9,994, and 33 others | 8770 |
+| `822aed9` | 1,660 others, from 2,500 to 4,545 | The three below, which are not fixed |
+
+| Seed | Failure |
+| --- | --- |
+| 2795, `drain_incomplete` | A drain steered an HLS player to another holder while its broadcast was interrupted. That holder sent no playlist for 15 s, probably for lack of any segment, and the session ended. The player's record still named the drained relay |
+| 3473, `unmarked_gap` | An HLS player lost all three holders at a takeover, loaded `index.m3u8` again, and saw no mark before the new epoch. By inference that segment was first in its playlist, where only `EXT-X-DISCONTINUITY-SEQUENCE` shows the change. The scenario's player reads only the segments' tags |
+| 3989, `backlog_is_stored` | An operator's deletion stopped a broadcaster that was resending. `checkLoss` means to allow that, but ran 3 ms before the deletion was confirmed |
