@@ -68,6 +68,9 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 	logger.Info("origin started", "hall", settings.Origin.Hall, "shard", settings.Origin.Shard, "log_bytes", o.store.GetLogBytes())
 	startedAt := time.Now()
 	monitor.RegisterReadiness(registerer, func() error {
+		if err := monitor.CheckFaults(o.listFaults()); err != nil { // first, since only these need an operator
+			return err
+		}
 		if time.Since(startedAt) < warmUpDuration {
 			return errors.New("only the peer hall has the start of the segments in progress")
 		}
@@ -77,7 +80,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 		if !o.repairer.IsInSync() {
 			return errors.New("the origin is not in sync with its peer hall")
 		}
-		return monitor.CheckFaults(o.listFaults())
+		return nil
 	})
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return o.Serve(groupContext, listener, directory) })
