@@ -167,11 +167,13 @@ func TestSteeredViewerReturnsOnlyToFreeCapacity(t *testing.T) {
 	if none, all := countReturning(0), countReturning(1); none != 0 || all != cohortCount {
 		t.Errorf("%d cohorts return to a full cluster, and %d to an empty one", none, all)
 	}
+	c.publish(1) // a join needs a segment below timing.MaxFirstSegmentAge
 	c.play(variants[1], "edge-0", 1)
 	if c.fetch(variants[3], http.StatusGone); holder.countSessions() != 0 || holder.getReport().QueuedViewers != 0 {
 		t.Errorf("a refused return left %d sessions and the report %+v", holder.countSessions(), holder.getReport())
 	}
 	release()
+	c.publish(1)
 	if c.play(variants[3], "edge-1", 1); holder.getReport().Viewers != 1 {
 		t.Errorf("after the return, the report is %+v", holder.getReport())
 	}
