@@ -9,6 +9,8 @@ import (
 const (
 	// paceFactor applies to the subscriptions' cost, which includes headers. The payload is thus a tenth faster than live.
 	paceFactor = 1.05
+	// The factor rises by paceRise each second, so that a backlog of maxPacedDelay clears well before maxPaceTime.
+	paceRise = 0.02
 	// Pacing outlasts a cut, and then a late backlog, by paceTime. It ends at most maxPaceTime after the cut.
 	paceTime    = 3 * time.Second
 	maxPaceTime = 12 * time.Second
@@ -46,7 +48,8 @@ func (p *pacer) hasCredit(rate float64, now time.Time) bool {
 	if !p.isActive(now) || elapsed > timing.LinkStalenessLimit {
 		p.credit = 0
 	} else {
-		p.credit = min(p.credit+paceFactor*rate*elapsed.Seconds(), rate*maxCreditTime.Seconds())
+		factor := paceFactor + paceRise*now.Sub(p.cutAt).Seconds()
+		p.credit = min(p.credit+factor*rate*elapsed.Seconds(), rate*maxCreditTime.Seconds())
 	}
 	return p.credit >= 0
 }

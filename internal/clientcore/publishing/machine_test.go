@@ -237,6 +237,20 @@ func TestStalledBroadcasterMovesOnlyToABetterRelayAndAsksFewer(t *testing.T) {
 	}
 }
 
+func TestConnectionThatReturnsFromASharedCutIsKept(t *testing.T) {
+	f := newAttachedFixture(t)
+	current := f.findConnection("a")
+	current.progress.recordSend(f.now, time.Second)
+	f.advanceBy(wire.IngestSilenceTimeout)
+	f.respond("c", http.StatusServiceUnavailable, sharedFault)
+	f.respond("b", http.StatusServiceUnavailable, sharedFault)
+	f.advanceBy(reconnectDelay - wire.IngestSilenceTimeout)
+	f.HandleFrame(f.now, current, toFrame(wire.IngestStatus{})) // it confirms no chunk
+	if len(f.open) != 1 || f.open[0] != current {
+		t.Errorf("%d connections are open, expected only the current one", len(f.open))
+	}
+}
+
 func TestBroadcasterOnAFullSharedLinkStaysAndSkipsSegments(t *testing.T) {
 	f := newAttachedFixture(t)
 	current := f.findConnection("a")

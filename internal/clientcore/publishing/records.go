@@ -69,6 +69,8 @@ func (m *Machine) applyStatus(now time.Duration, status *wire.IngestStatus) {
 	if c.sharesFault {
 		m.skipIfLongSilent(now)
 		c.sharesFault = false
+		// The chunks in transit are still to be confirmed, and a new connection would repeat them.
+		c.progress.sharedUntil = now + timing.SteadyTime
 		m.requestOutput()
 	}
 	c.progress.recordStatus(now, status.ReceivedCount, status.IsPrompt)

@@ -12,6 +12,11 @@ const (
 	// Together they are the tenth that recovery may add to a second.
 	recoveryShare     = 0.07
 	recoveryBurstTime = 30 * time.Millisecond
+	// queueingRecoveryShare replaces recoveryShare while a source queues, since its backlog needs the spare capacity.
+	queueingRecoveryShare = recoveryShare / 4
+	// cutRecoveryTime follows a shared cut. The broadcasters' backlog can reach the tree that late,
+	// so punctual sources prove nothing until then.
+	cutRecoveryTime = 7 * time.Second
 	// minQueueingCount sources that queue have a common cause. One alone has failed, and its streams move.
 	minQueueingCount = 2
 	// maxQueueingGap, as after a source has trimmed its backlog, does not end a period of congestion.
@@ -35,14 +40,15 @@ type recovery struct {
 	isLasting                   bool // the congestion is too long for the backlog of a cut
 	// isSlowed: at least half of the sources show a queue, as they do just before the relay is congested.
 	isSlowed bool
-	// isUnsteady: the relay is congested, or has no punctual source, or had no healthy one within timing.SteadyTime.
-	isUnsteady bool
-	isolatedAt time.Time
-	manyLateAt time.Time // see explainsLag and lacksCapacity
-	cutAt      time.Time // when no parent was last heard
-	sharedAt   time.Time // when the witnesses last shared a fault
-	hasStarted bool      // some source has been healthy
-	shortAt    time.Time // the latest evidence of a shortage
+	// isUnsteady: the relay is congested, or has no punctual source, or had no healthy one within timing.SteadyTime,
+	// or isAfterSharedCut.
+	isUnsteady  bool
+	isolatedAt  time.Time
+	manyLateAt  time.Time // see explainsLag and lacksCapacity
+	cutAt       time.Time // when no parent was last heard
+	sharedCutAt time.Time // the latest cutAt of a cut that the witnesses shared
+	hasStarted  bool      // some source has been healthy
+	shortAt     time.Time // the latest evidence of a shortage
 	// isLimited: the relay is unsteady, or isReturning. The budget applies only then.
 	isLimited bool
 
@@ -70,11 +76,16 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 	}
 	r.isSlowed = t.slowedCount >= minQueueingCount && 2*t.slowedCount >= len(sources)
 	r.isCongested = now.Sub(r.congestedAt) < timing.SteadyTime || t.unsteadyCount >= minQueueingCount
-	r.isUnsteady = r.isCongested || !t.isAnyPunctual || now.Sub(r.isolatedAt) < timing.SteadyTime
+	r.isUnsteady = r.isCongested || !t.isAnyPunctual || now.Sub(r.isolatedAt) < timing.SteadyTime ||
+		r.isAfterSharedCut(now)
 	r.isLimited = r.isUnsteady || r.isReturning(now)
 
 	limit := r.demandRate * recoveryBurstTime.Seconds()
-	r.balance = min(r.balance+recoveryShare*float64(receivedSize), limit)
+	share := recoveryShare
+	if t.isAnyQueueing {
+		share = queueingRecoveryShare
+	}
+	r.balance = min(r.balance+share*float64(receivedSize), limit)
 }
 
 // judgeParents tells a cut of the site from the failure of a few parents.
@@ -97,12 +108,22 @@ func (r *recovery) isReturning(now time.Time) bool {
 // isAfterCut covers the time in which the sources pace the backlog of a cut.
 func (r *recovery) isAfterCut(now time.Time) bool { return now.Sub(r.cutAt) < shortageDelayAfterCut }
 
-// lacksCapacity reports whether the shared link is known to have no capacity for catch-up: in a shortage, or while many
-// parents are late for long or after a shared cut. Several can be late by chance, and a cut of this relay alone leaves no queue.
+// recordSharedFault notes that the witnesses do no better than this relay.
+func (r *recovery) recordSharedFault(now time.Time) {
+	if max(now.Sub(r.cutAt), now.Sub(r.isolatedAt)) < cutRecoveryTime {
+		r.sharedCutAt = r.cutAt
+	}
+}
+
+func (r *recovery) isAfterSharedCut(now time.Time) bool {
+	return now.Sub(r.sharedCutAt) < cutRecoveryTime
+}
+
+// lacksCapacity reports whether the shared link is known to have no spare capacity: after a shared cut, in a shortage, or
+// while many parents are late for long. Several can be late by chance, and a cut of this relay alone leaves no queue.
 func (r *recovery) lacksCapacity(now time.Time) bool {
-	isCutShared := r.isAfterCut(now) && now.Sub(r.sharedAt) < shortageDelayAfterCut
 	isLongCongested := r.isCongested && r.congestedAt.Sub(r.congestedSince) >= timing.SteadyTime
-	return (isCutShared || isLongCongested) && now.Sub(r.manyLateAt) < timing.SteadyTime || r.isReturning(now)
+	return r.isAfterSharedCut(now) || r.isReturning(now) || isLongCongested && now.Sub(r.manyLateAt) < timing.SteadyTime
 }
 
 // explainsLag reports whether late is pacing a backlog, or is probably behind the same queue as the other sources,
@@ -140,7 +161,8 @@ func (r *Router) payForCatchUp(p *path, now time.Time) bool {
 		return true
 	}
 	silence, _ := p.route.getSilence(now)
-	behind := min(silence+timing.NominalSegmentDuration, timing.Retention)
+	age := max(p.route.stream.GetProgress().Age, p.source.lag)
+	behind := min(silence+age+timing.NominalSegmentDuration, timing.Retention)
 	if !r.recovery.tryPay(p.route.rate * behind.Seconds()) {
 		return false
 	}

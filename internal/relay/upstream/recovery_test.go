@@ -79,6 +79,28 @@ func TestCatchUpIsLimitedOnlyAfterACutThatOtherEdgesShare(t *testing.T) {
 	}
 }
 
+func TestPunctualSourcesDoNotEndTheRecoveryFromASharedCut(t *testing.T) {
+	n := newNetwork(t, 4)
+	edges := n.nodes[4:]
+	router := edges[0].router
+	if n.run(timing.SteadyTime); router.MustQueue("new", true) {
+		t.Fatal("the start of the cluster counts as a cut")
+	}
+	n.cutSite(edges, true, 0, 1, 2, 3)
+	n.run(2 * time.Second)
+	n.cutSite(edges, false, 0, 1, 2, 3)
+	n.run(cutRecoveryTime - time.Second)
+	if router.AcceptsResume(true) || !router.MustQueue("new", true) {
+		t.Error("the edge accepts a move or a newcomer's stream within cutRecoveryTime")
+	}
+	if !router.AcceptsResume(false) || router.MustQueue("new", false) {
+		t.Error("the edge refuses a viewer that has lost its relay")
+	}
+	if n.run(2 * time.Second); !router.AcceptsResume(true) || router.MustQueue("new", true) {
+		t.Error("the edge refuses a move or a newcomer's stream after cutRecoveryTime")
+	}
+}
+
 // addTail gives edge count further streams, where "tail-N" has N+1 viewers, and testStream 1,000.
 func (n *network) addTail(edge *node, count int) {
 	viewerCounts := map[string]int{testStream: 1000}
@@ -119,8 +141,11 @@ func TestLastingShortageQueuesTheLeastWatchedStreams(t *testing.T) {
 		}
 	}
 	setDelay(time.Second)
-	if n.run(shortageDelay - time.Second); v.displaced != nil || v.router.MustQueue("new", true) {
+	if n.run(shortageDelay - time.Second); v.displaced != nil || v.router.MustQueue("new", false) {
 		t.Fatalf("%v were displaced before the shortage had lasted", v.displaced)
+	}
+	if !v.router.MustQueue("new", true) || v.router.MustQueue("tail-0", true) {
+		t.Error("a congested relay must queue only those newcomers whose stream it does not carry")
 	}
 	n.run(3 * time.Second)
 	isShort := v.router.GetConditions()&link.ConditionShortage != 0
@@ -169,7 +194,7 @@ func TestEmptyBudgetDiscardsACursorOnlyAfterACut(t *testing.T) {
 		r := &Router{recovery: recovery{isLimited: true, balance: -1, manyLateAt: now}}
 		expected := demand.Cursor
 		if wasCut {
-			r.recovery.cutAt, r.recovery.sharedAt = now, now
+			r.recovery.sharedCutAt = now
 			expected.After = live.FutureCursor
 		}
 		stream := live.NewOriginTable().Acquire(testStream)

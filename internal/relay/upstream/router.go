@@ -200,7 +200,7 @@ func (r *Router) updateSources(now time.Time) (isHealthChanged bool) {
 func (r *Router) listUnfedStreams(now time.Time) {
 	isFaultShared := r.isFaultShared(now)
 	if isFaultShared {
-		r.recovery.sharedAt = now
+		r.recovery.recordSharedFault(now)
 	}
 	r.lostStreams, r.shedStreams = nil, nil
 	for _, each := range r.routes {

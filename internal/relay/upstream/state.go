@@ -27,6 +27,8 @@ type state struct {
 	isSiteIngestLate bool
 	// isReconnecting: routes may still lack their source, and then continue at the live edge.
 	isReconnecting bool
+	// isLinkFull: a stream that a newcomer adds would outlast the queue, and take the capacity that clears it.
+	isLinkFull     bool
 	acceptsStreams bool
 	isCutOff       bool // see cutOff
 	isCutEnding    bool // see cutOff.isEnding
@@ -46,6 +48,7 @@ func (r *Router) publishState(now time.Time) {
 		isBehindShortage:       r.observed.Subscribers&link.ConditionShortage != 0,
 		areSubscribersUnsteady: r.observed.Subscribers&link.ConditionUnsteady != 0,
 		acceptsStreams:         r.acceptsStreams(now),
+		isLinkFull:             r.recovery.isCongested || r.recovery.lacksCapacity(now),
 		lostStreams:            r.lostStreams,
 		shedStreams:            r.shedStreams,
 	}
@@ -129,5 +132,6 @@ func (r *Router) MustQueue(stream string, isNewcomer bool) bool {
 	if current.isBehindShortage || isNewcomer && (isLate || r.refusesAfterCut()) {
 		return true
 	}
-	return !current.acceptsStreams && r.Table.PeekStatus(stream).State == wire.StatePending
+	acceptsStream := current.acceptsStreams && !(isNewcomer && current.isLinkFull)
+	return !acceptsStream && r.Table.PeekStatus(stream).State == wire.StatePending
 }

@@ -21,6 +21,9 @@ const (
 	// TCP divides a full link unevenly. For stillLateTime after most were late, one in stillLateDivisor is enough.
 	stillLateTime    = 10 * time.Second
 	stillLateDivisor = 4
+	// A link that is only just full delays one in slowedDivisor broadcasters by minInputSlowdown.
+	slowedDivisor    = 8
+	minInputSlowdown = 150 * time.Millisecond
 )
 
 // delayMeter measures by how much one connection's live chunks take longer than they have at best.
@@ -54,6 +57,7 @@ func (m *delayMeter) getTransitDelay() time.Duration {
 type inputState struct {
 	lateAt, silentAt, judgedAt atomic.Pointer[time.Time]
 	sharedFaultAt              atomic.Pointer[time.Time] // when this gateway or the parents last reported late ingest
+	slowedAt                   atomic.Pointer[time.Time] // see slowedDivisor
 	mostLateAt                 time.Time                 // owned by JudgeInput
 	isLimited                  bool                      // see Shard.limitCatchUp; owned by JudgeInput
 }
@@ -90,12 +94,18 @@ func (g *Gateway) countInputs(isTrue func(*receiver) bool) (count, trueCount int
 	return count, trueCount
 }
 
+func (g *Gateway) countDelayedInputs(minDelay time.Duration, now time.Time) (count, delayedCount int) {
+	return g.countInputs(func(r *receiver) bool { return max(r.getOverdueTime(now), r.delay.delay) > minDelay })
+}
+
 // JudgeInput reports whether most broadcasters are late, or were within timing.SteadyTime.
 // Call it several times a second.
 func (g *Gateway) JudgeInput(now time.Time) (isLate bool) {
 	g.judgeSilence(now)
-	isDelayed := func(r *receiver) bool { return max(r.getOverdueTime(now), r.delay.delay) > maxInputDelay }
-	count, lateCount := g.countInputs(isDelayed)
+	if count, slowedCount := g.countDelayedInputs(minInputSlowdown, now); slowedCount >= max(count/slowedDivisor, minLateCount) {
+		g.input.slowedAt.Store(&now)
+	}
+	count, lateCount := g.countDelayedInputs(maxInputDelay, now)
 	if isMajority(count, lateCount) {
 		g.input.mostLateAt = now
 	}

@@ -20,6 +20,9 @@ const (
 	sharedFaultWindow = time.Minute
 	// lateIngestPause covers the interval between two calls of JudgeInput.
 	lateIngestPause = 500 * time.Millisecond
+	// After a shared fault, slowedIngestShare applies for slowedIngestHoldTime once the resends fill the link.
+	slowedIngestShare    = sharedFaultShare / 4
+	slowedIngestHoldTime = time.Second
 
 	// minResendInterval bounds one broadcaster's resends to about three times its bitrate.
 	minResendInterval = 3 * TickInterval
@@ -90,6 +93,9 @@ func (s *Shard) requestResends(now time.Time, loads []hallLoad) {
 	}
 	followsSharedFault = followsSharedFault || isRecent(now, faultAt, sharedFaultWindow)
 	share := computeResendShare(loads, meanCost/float64(hallCount), followsSharedFault)
+	if followsSharedFault && isRecent(now, s.gateway.input.slowedAt.Load(), slowedIngestHoldTime) {
+		share = min(share, slowedIngestShare)
+	}
 	s.resendCredit = min(s.resendCredit, 0) + share*liveRate*TickInterval.Seconds()
 	if allowance, _ := s.gateway.options.Limiter.GetAllowance(now); allowance <= 0 {
 		return

@@ -89,6 +89,26 @@ func TestBacklogOfASharedFaultIsResentInTurnWithinTheBudget(t *testing.T) {
 	}
 }
 
+func TestResendsSlowDownWhileTheyDelaySomeBroadcasters(t *testing.T) {
+	const sessionCount = 100
+	f := newResendFixture(sessionCount, 10, 3)
+	f.gateway.shards = []*Shard{f.Shard}
+	f.reportLateIngest()
+	f.runFor(time.Second)
+	for _, s := range f.sessions[:sessionCount/slowedDivisor] {
+		s.receiver.delay.delay = 2 * minInputSlowdown
+	}
+	totalCount := 0
+	for range 10 * time.Second / TickInterval {
+		f.gateway.JudgeInput(f.now)
+		_, count := f.runFor(TickInterval)
+		totalCount += count
+	}
+	if totalCount < 18 || totalCount > 22 {
+		t.Errorf("%d segments are resent in 10 s, expected 18 to 22", totalCount)
+	}
+}
+
 func TestLoneBroadcasterResendsAtItsOwnRateAfterASharedFault(t *testing.T) {
 	f := newResendFixture(1, 20, 3)
 	f.reportLateIngest()
