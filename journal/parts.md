@@ -102,3 +102,20 @@ The worst part, 1.0 to 1.3 s, is that of a viewer whose relay froze: 0.8 s of si
 
 On five machines joined by a user-space tunnel, p50 and p99 were alike (0.15 and 0.43 s, with the first send order), but a few viewers were up to 3 s late
 for many seconds in one run of two. The tunnel's own connections had full send queues at the time; the cause was not established.
+
+### A paused central relay, again
+
+`auction` failed about half of its runs, and the suspect was a slower failover between parents. A copy with all its cloud relays from the start paused a central relay
+nine times, for 2 s. A cell has the range, over those pauses, of the median time between two parts of the sale at the affected relays. One run each, on a busy machine.
+
+| Build | The parent is paused, ms | The gateway is paused, ms | Part delay p99, s |
+| --- | --- | --- | --- |
+| 5e76e0c | 439 to 498 | 533, 621 | 0.655 |
+| f728b73 | 426 to 494 | 455 to 675 | 0.665 |
+| The broadcaster omits what the halls hold | 452 to 487 | 445 to 548 | 0.597 |
+
+**Wrong guess:** neither failover had become slower. The broadcaster had its new connection after about 420 ms in every build. It then resent its open segment over an uplink
+of four times its bitrate, so the stall depended on where in a segment the pause fell. The gateway dropped those chunks, and now tells the broadcaster not to send them.
+The halls also name the segment that they have just completed, whose ack the paused gateway may hold.
+
+A route is judged every 100 ms, which adds 50 ms on average to the 400 ms of a parent's failover. That was not changed.
