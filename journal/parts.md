@@ -119,3 +119,6 @@ of four times its bitrate, so the stall depended on where in a segment the pause
 The halls also name the segment that they have just completed, whose ack the paused gateway may hold.
 
 A route is judged every 100 ms, which adds 50 ms on average to the 400 ms of a parent's failover. That was not changed.
+
+That design is 8b71d02, and the next commit reverts it. It barely meets the limit of 0.6 s, and with it 8 of 64 seeds with shared links failed, against 5 without.
+Those seeds ran before the changes for [nearly full links](nearly-full-links.md), so it deserves another trial.

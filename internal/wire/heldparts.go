@@ -8,7 +8,6 @@ import (
 
 // HeldParts precedes the OpenResult of a resume. It says that the hall has the start of one segment from an earlier
 // connection, and continues it with the chunk after Extent, so the gateway need not forward the chunks before that.
-// An empty Extent says that the hall has shown the segment before Index.
 type HeldParts struct {
 	ID     uint64
 	Index  uint32

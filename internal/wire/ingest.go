@@ -88,14 +88,6 @@ type IngestSession struct {
 	// FirstNumber is the HLS media sequence number with which this epoch would continue the playlists of the one that it
 	// has replaced. It is 0 if none is known, and is of use only before the epoch's first chunk.
 	FirstNumber uint64 `json:"first_number,omitempty"`
-	// Held is set in the first record of a resume, if the halls know where the previous connection stopped.
-	Held HeldPosition `json:"held,omitzero"`
-}
-
-// HeldPosition says that the halls have the chunks of segment Index before an offset, or if that is 0, all of the previous segment.
-type HeldPosition struct {
-	Index        uint32 `json:"index"`
-	OffsetMicros int64  `json:"offset"`
 }
 
 // AppendFrame implements Message.

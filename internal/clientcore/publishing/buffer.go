@@ -40,19 +40,6 @@ type sendCursor struct {
 	index      uint32 // of the next segment to send live
 	chunkCount int    // already sent of that segment
 	requested  []uint32
-	held       wire.HeldPosition // as of the start of the connection
-}
-
-// countHeldChunks returns how many leading chunks of s the halls have already.
-func (c *sendCursor) countHeldChunks(s *bufferedSegment) int {
-	var offset time.Duration
-	for count, chunk := range s.chunks {
-		if c.held == (wire.HeldPosition{Index: s.index, OffsetMicros: offset.Microseconds()}) {
-			return count
-		}
-		offset += chunk.duration
-	}
-	return 0
 }
 
 // outgoingChunk is a chunk that a connection should send now.
@@ -141,10 +128,10 @@ func (b *resendBuffer) collect(cursor *sendCursor, now time.Duration, chunks []o
 		if !isBeingSent && !s.isSkipped && now-s.captureEnd >= window {
 			s.isSkipped, window = true, catchUpWindow
 		}
-		if isHeld := cursor.held == (wire.HeldPosition{Index: s.index + 1}); (s.isSkipped || isHeld) && s.isComplete {
+		if s.isSkipped && s.isComplete {
 			pending.Skipped.Add(s.index)
 		} else if !s.isSkipped {
-			for _, chunk := range s.chunks[max(cursor.chunkCount, cursor.countHeldChunks(s)):] {
+			for _, chunk := range s.chunks[cursor.chunkCount:] {
 				chunks = append(chunks, outgoingChunk{bufferedChunk: chunk})
 			}
 			cursor.chunkCount = len(s.chunks)

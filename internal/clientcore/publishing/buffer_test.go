@@ -49,27 +49,6 @@ func TestResumeResendsOnlyWhatViewersNeed(t *testing.T) {
 	}
 }
 
-func TestResumeOmitsWhatTheHallsHold(t *testing.T) {
-	for held, expectedChunks := range map[wire.HeldPosition][]int{
-		{}:                                {0, 1, 2, 3, 4},
-		{Index: 0, OffsetMicros: 500_000}: {1, 2, 3, 4},
-		{Index: 0, OffsetMicros: 400_000}: {0, 1, 2, 3, 4}, // no chunk starts there
-		{Index: 1}:                        {2, 3, 4},
-		{Index: 1, OffsetMicros: 500_000}: {0, 1, 3, 4},
-		{Index: 2}:                        {0, 1, 4},
-	} {
-		buffer := resendBuffer{capacity: time.Minute}
-		for number := range 5 {
-			captureHalfSecond(&buffer, number)
-		}
-		chunks, pending := buffer.collect(&sendCursor{held: held}, getInstant(2.5), nil)
-		expectsSkip := held.Index > 0 && held.OffsetMicros == 0
-		if numbers := listChunkNumbers(chunks); !slices.Equal(numbers, expectedChunks) || expectsSkip != (len(pending.Skipped) > 0) {
-			t.Errorf("with %+v held, sent %v and skipped %v; expected %v, and a skip %t", held, numbers, pending.Skipped, expectedChunks, expectsSkip)
-		}
-	}
-}
-
 func TestExpiredSegmentIsAcknowledgedOrLost(t *testing.T) {
 	buffer, cursor := resendBuffer{capacity: 2 * time.Second}, &sendCursor{}
 	for number := range 10 {

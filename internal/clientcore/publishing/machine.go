@@ -217,9 +217,6 @@ func (m *Machine) accept(now time.Duration, connection *Connection) {
 	}
 	connection.connectedAt, connection.keepaliveAt = now, now+wire.IngestKeepaliveInterval
 	connection.progress = progressMonitor{timeout: timeout, lastHeard: now}
-	if previous != nil && previous.progress.isPrompt { // only viewers of parts wait for the next chunk
-		connection.cursor.held = connection.session.Held
-	}
 	m.observer.OnConnect(connection.Relay, cause)
 	m.race.Remove(connection)
 	m.current = connection

@@ -64,13 +64,12 @@ func (g *Gateway) handleChunk(attached *attachment, prefix wire.ChunkPrefix) err
 
 // continueOpenSegment lets a resume go on with the parts that an earlier attachment has cut. It must run on the goroutine that owns the cutter.
 func (a *attachment) continueOpenSegment() {
-	switch parts, newest := a.stream.filter.latestParts, a.stream.filter.newest; {
-	case parts != nil && parts[0].Sequence.Epoch() == a.broadcast.Epoch && len(parts) == len(a.broadcast.Renditions):
-		a.cutter.Continue(parts)
-		a.gateway.conn.Send(wire.HeldParts{ID: a.id, Index: parts[0].Sequence.Index(), Extent: parts.GetExtent()})
-	case newest.Epoch() == a.broadcast.Epoch && a.stream.live != nil && !a.stream.live.IsNew(newest, 0):
-		a.gateway.conn.Send(wire.HeldParts{ID: a.id, Index: newest.Index() + 1})
+	parts := a.stream.filter.latestParts
+	if parts == nil || parts[0].Sequence.Epoch() != a.broadcast.Epoch || len(parts) != len(a.broadcast.Renditions) {
+		return
 	}
+	a.cutter.Continue(parts)
+	a.gateway.conn.Send(wire.HeldParts{ID: a.id, Index: parts[0].Sequence.Index(), Extent: parts.GetExtent()})
 }
 
 // reportPartDemand tells the gateway when relays start or stop requesting parts, and when the audience has changed.

@@ -1,7 +1,6 @@
 package forwarding
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -18,28 +17,6 @@ type heldFilter struct {
 
 func (s *Session) handleHeldPartsLocked(_ time.Time, hall int, held wire.HeldParts) {
 	s.halls[hall].held = heldFilter{held: held}
-}
-
-// offerHeldPositionLocked returns the position from which a resume may send: the earlier of those that the halls hold.
-// On the broadcaster's uplink, the chunks before it would delay the next part by up to a quarter of a second.
-func (s *Session) offerHeldPositionLocked() wire.HeldPosition {
-	var earliest *wire.HeldParts
-	for hall := range s.halls {
-		if held := &s.halls[hall].held.held; s.halls[hall].conn != nil && (earliest == nil || compareHeldParts(held, earliest) < 0) {
-			earliest = held
-		}
-	}
-	if earliest == nil {
-		return wire.HeldPosition{}
-	}
-	if earliest.Extent.Duration > 0 {
-		s.chunks.findOrAddSegment(earliest.Index).live = earliest.Extent
-	}
-	return wire.HeldPosition{Index: earliest.Index, OffsetMicros: earliest.Extent.Duration.Microseconds()}
-}
-
-func compareHeldParts(a, b *wire.HeldParts) int {
-	return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Extent.Duration, b.Extent.Duration))
 }
 
 // filterChunk reports whether the hall has chunk. It returns an error if the dropped chunks are not what the hall has.

@@ -44,10 +44,7 @@ func IsResumeTicket(keys *auth.Keys, encoded, stream string, now time.Time) bool
 
 func (g *Gateway) makeSessionRecord(s *Session, now time.Time) wire.IngestSession {
 	s.mutex.Lock()
-	firstNumber, held := s.firstNumber, wire.HeldPosition{}
-	if s.polledAt.IsZero() {
-		held = s.offerHeldPositionLocked()
-	}
+	firstNumber := s.firstNumber
 	s.mutex.Unlock()
 	ticket := s.ticket // not renewed for a backfill, so an epoch that has left the air cannot be attached indefinitely
 	if !s.isBackfill {
@@ -58,7 +55,6 @@ func (g *Gateway) makeSessionRecord(s *Session, now time.Time) wire.IngestSessio
 		Ticket:      ticket,
 		Fallbacks:   append([]string{}, g.options.Capacity.PickFallbacks()...),
 		FirstNumber: firstNumber,
-		Held:        held,
 	}
 }
 
