@@ -157,6 +157,9 @@ func DecodeSnapshot(data []byte) (*State, error) {
 	if err := json.Unmarshal(data, s); err != nil {
 		return nil, err
 	}
+	if s.Policy.Playback == "" { // the next snapshot would omit it, and so make it public
+		return nil, fmt.Errorf("the snapshot's policy.playback is empty, expected %q or %q", topology.PlaybackPublic, topology.PlaybackToken)
+	}
 	s.orderDeletions()
 	return s, checkVersion("snapshot", s.Version)
 }

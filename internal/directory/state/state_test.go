@@ -163,6 +163,7 @@ func FuzzApply(f *testing.F) {
 // FuzzDecodeSnapshot checks that the encoding of any accepted snapshot is canonical.
 func FuzzDecodeSnapshot(f *testing.F) {
 	f.Add([]byte(`{"version":1,"nodes":{"a":{"id":"a"}}}`))
+	f.Add([]byte(`{"version":1,"policy":{"playback":""}}`))
 	s := newState()
 	s.Apply(makeActivation("c0", topology.TierCentral, 1, 0))
 	seed, err := s.EncodeSnapshot()
