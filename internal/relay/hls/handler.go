@@ -99,13 +99,17 @@ func (r *servedRequest) getClass(answer *response) delivery.Class {
 }
 
 // findCaptureEnd returns when the capture of the requested segment ended, or the zero time if no such segment is listed.
+// So too if it ended before the session began, since a newcomer must not overtake the admitted viewers.
 func (r *servedRequest) findCaptureEnd() time.Time {
-	if r.kind != resourceMedia || r.name.Kind == playlist.KindInit || r.waitsFor == nil {
+	if r.kind != resourceMedia || r.name.Kind == playlist.KindInit || r.waitsFor == nil || r.session == nil {
 		return time.Time{}
 	}
 	for _, item := range slices.Backward(r.waitsFor.items) {
 		if item.Name.Sequence == r.name.Sequence {
-			return r.server.origin.Add(item.EndedAt)
+			if endedAt := r.server.origin.Add(item.EndedAt); endedAt.After(r.session.startedAt) {
+				return endedAt
+			}
+			break
 		}
 	}
 	return time.Time{}
