@@ -116,6 +116,19 @@ func TestHallLearnsSegmentsTakeoverAndEndFromPeer(t *testing.T) {
 	parent.requireState(wire.StateEnded, 1)
 }
 
+func TestEndCoversTheSegmentsOfALaterBackfill(t *testing.T) {
+	hall := newShard(t).startHall("a", storetest.NewDisk())
+	ended, lastUnacked := hall.dialIngest().open("shop", 1, wire.OpenAccepted), segment.NewSequence(1, 9)
+	ended.storeSegments(0, 1)
+	parent := hall.subscribe("shop")
+	parent.requireState(wire.StateLive, 1)
+	parent.requireDelivery(segment.NewSequence(1, 0))
+	ended.Send(wire.Close{ID: ended.id, Ended: true, LastUnacked: lastUnacked})
+	if status := receiveMessage[wire.StreamStatus](parent); status.State != wire.StateEnded || status.LastSequence != lastUnacked {
+		t.Errorf("the stream has state %d and last sequence %v, expected the end at %v", status.State, status.LastSequence, lastUnacked)
+	}
+}
+
 func TestCorruptRecordIsRepairedFromPeer(t *testing.T) {
 	shard := newShard(t)
 	a, b := shard.startHall("a", storetest.NewDisk()), shard.startHall("b", storetest.NewDisk())

@@ -234,6 +234,8 @@ func ParseMissing(frame Frame) (Missing, error) {
 type Close struct {
 	ID    uint64
 	Ended bool // the broadcast is over, or was never admitted: release its reservation now
+	// LastUnacked is the highest segment that the broadcaster may still backfill, or 0. Release 5e76e0c omits it.
+	LastUnacked segment.Sequence
 }
 
 // AppendFrame implements Message.
@@ -241,13 +243,18 @@ func (m Close) AppendFrame(buffer []byte) []byte {
 	e := BeginFrame(buffer, TypeClose)
 	e.PutUint(m.ID)
 	e.PutBool(m.Ended)
+	e.PutUint(uint64(m.LastUnacked))
 	return e.EndFrame()
 }
 
 // ParseClose decodes a Close.
 func ParseClose(frame Frame) (Close, error) {
 	d := NewDecoder(frame)
-	return Close{ID: d.GetUint(), Ended: d.GetBool()}, d.Err()
+	m := Close{ID: d.GetUint(), Ended: d.GetBool()}
+	if len(d.GetRest()) > 0 {
+		m.LastUnacked = segment.Sequence(d.GetUint())
+	}
+	return m, d.Err()
 }
 
 // PartDemand says whether relays request the broadcast's parts. While none does, the gateway may batch a segment's chunks.

@@ -144,7 +144,7 @@ func (s StreamState) IsOnAir() bool { return s == StateLive || s == StateInterru
 type Status struct {
 	State     StreamState
 	Broadcast segment.Broadcast
-	// LastSequence is the highest stored segment of a broadcast that has ended or expired, and otherwise 0.
+	// LastSequence is the highest stored or announced segment of a broadcast that has ended or expired, and otherwise 0.
 	// It is the end of the epoch if a relay has expired a broadcast that both halls forgot.
 	LastSequence segment.Sequence
 	// Previous is the broadcast that this one replaced on air, and otherwise has epoch 0. PreviousLast is its last complete

@@ -81,7 +81,7 @@ func (h *Hall) AddGateway(peerID string, conn Link) *Gateway {
 // Close interrupts the broadcasts that have no other link.
 func (g *Gateway) Close() {
 	for _, id := range slices.Sorted(maps.Keys(g.attachments)) {
-		g.closeAttachment(id, false, closeLinkLost)
+		g.closeAttachment(wire.Close{ID: id}, closeLinkLost)
 	}
 	g.hall.mutex.Lock()
 	defer g.hall.mutex.Unlock()
@@ -124,7 +124,7 @@ func (g *Gateway) HandleFrame(frame wire.Frame) error {
 	case wire.TypeClose:
 		request, err := wire.ParseClose(frame)
 		if err == nil {
-			g.closeAttachment(request.ID, request.Ended, closeRequested)
+			g.closeAttachment(request, closeRequested)
 		}
 		return err
 	}
@@ -133,7 +133,7 @@ func (g *Gateway) HandleFrame(frame wire.Frame) error {
 
 func (g *Gateway) handleOpen(request wire.Open) {
 	h := g.hall
-	g.closeAttachment(request.ID, false, closeRequested)
+	g.closeAttachment(wire.Close{ID: request.ID}, closeRequested)
 	grant, err := h.verifyOpen(request)
 	if err != nil {
 		h.sendOpenResult(g, request.ID, wire.OpenResult{Outcome: wire.OpenInvalid, Message: err.Error()})
@@ -257,16 +257,19 @@ func (h *Hall) stopAttachmentLocked(stopped *attachment, outcome wire.OpenOutcom
 	}
 }
 
-func (g *Gateway) closeAttachment(id uint64, isEnded bool, reason string) {
-	closed := g.attachments[id]
+func (g *Gateway) closeAttachment(request wire.Close, reason string) {
+	closed := g.attachments[request.ID]
 	if closed == nil {
 		return
 	}
-	delete(g.attachments, id)
+	delete(g.attachments, request.ID)
 	g.hall.mutex.Lock()
 	defer g.hall.mutex.Unlock()
 	if closed.state != attachmentStopped {
-		g.hall.detachLocked(closed, isEnded, reason)
+		if closed.state == attachmentAccepted && request.LastUnacked.Epoch() == closed.broadcast.Epoch {
+			closed.stream.lastAnnounced = max(closed.stream.lastAnnounced, request.LastUnacked)
+		}
+		g.hall.detachLocked(closed, request.Ended, reason)
 	}
 }
 

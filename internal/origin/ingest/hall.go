@@ -177,9 +177,9 @@ func (h *Hall) compareRepairedLocked(stream *streamState, record *store.Record) 
 func (h *Hall) setStatus(stream *streamState) {
 	status := stream.Status
 	h.options.Logger.Debug("broadcast changed state", "stream", stream.name, "epoch", status.Broadcast.Epoch, "state", status.State)
-	// The last segments may have come too late to be shown.
-	if !status.State.IsOnAir() && stream.lastStored.Epoch() == status.Broadcast.Epoch {
-		status.LastSequence = stream.lastStored
+	// The last segments may have come too late to be shown, or may come in a backfill.
+	if last := max(stream.lastStored, stream.lastAnnounced); !status.State.IsOnAir() && last.Epoch() == status.Broadcast.Epoch {
+		status.LastSequence = last
 	}
 	stream.live.SetStatus(status)
 }

@@ -31,6 +31,7 @@ type streamState struct {
 	refusedEpoch  uint32           // the highest that an operator or a conflict has ended, or 0; see refuseBackfills
 	endedEpoch    uint32           // the highest that reached wire.StateEnded and was not attached again, or 0
 	lastStored    segment.Sequence // the highest durable segment of the highest epoch that has one, or 0
+	lastAnnounced segment.Sequence // the highest wire.Close.LastUnacked
 	unsyncedCount int
 	filter        liveFilter
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
 // A gateway resends at a share of its live rate: what the halls have room for, and after a shared fault at most
@@ -145,4 +146,15 @@ func (s *Session) findResendLocked(now time.Time) *pendingSegment {
 		}
 	}
 	return s.tracker.findResend(reachable, now)
+}
+
+// getLastUnacked returns the highest segment that awaits its acknowledgement, or 0.
+func (s *Session) getLastUnacked() segment.Sequence {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pending := s.tracker.segments
+	if len(pending) == 0 {
+		return 0
+	}
+	return segment.NewSequence(s.broadcast.Epoch, pending[len(pending)-1].index)
 }

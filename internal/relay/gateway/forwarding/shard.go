@@ -151,6 +151,7 @@ func (s *Shard) addSession(session *Session) {
 }
 
 func (s *Shard) removeSession(session *Session, isEnded bool) {
+	request := wire.Close{ID: session.id, Ended: isEnded, LastUnacked: session.getLastUnacked()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	position, _ := s.findPositionLocked(session.id)
@@ -158,7 +159,7 @@ func (s *Shard) removeSession(session *Session, isEnded bool) {
 	for hall, conn := range s.links {
 		session.setLink(hall, nil)
 		if conn != nil {
-			conn.Send(wire.Close{ID: session.id, Ended: isEnded})
+			conn.Send(request)
 		}
 	}
 }
