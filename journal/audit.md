@@ -235,7 +235,7 @@ A reader who wrote none of it reviewed the changes from ea55010 to 1923918. **Th
 | | Finding | Found by | State at 1923918 |
 | --- | --- | --- | --- |
 | 25 | After an upgrade to a rendition that had not arrived, a playlist went back from segments 100–106 to 100–103. A regression of 08936bc | Reading, then a test that passes on ea55010 | Fixed in e55fc3f, with that test |
-| 26 | The new rendition's leading gaps can also remove listed segments from the start of a basic player's playlist | Reading, then a test. A change of ladder did the same at both ends, also at a CDN | Fixed: each item is judged in the rendition in which it is listed |
+| 26 | The new rendition's leading gaps can also remove listed segments from the start of a basic player's playlist | Reading, then a test. A change of ladder did the same at both ends, also at a CDN | Fixed in 750f7a2: each item is judged in the rendition in which it is listed |
 | 27 | While a link queues or the gateway has no free rate, resends settle below 2% of the live rate. A single broadcaster then resends about one segment a minute, as in 23 | Reading | **Open**; not reproduced |
 | 28 | A new client that resumes between two segments sends no `part`. A relay of 5e76e0c that is short of CPU then gives it whole segments | Reading | Costs only delay, during an upgrade |
 
@@ -264,3 +264,43 @@ No completed run checked the 4 s or used the race detector, so none confirms the
 | A starved relay keeps no viewer instead of 80, with a new proportional case; the transcode limits are tested at the ledger | As strict |
 | `test/cdn` measures the delay from capture | New. The 4 s is judged only with `-timed` |
 | Playlist tests expect leading gaps; the directory's tests reserve ports; CI runs its steps in sequence | As strict |
+
+## Backfills, the order of a backlog and redirected handoffs
+
+A reader who wrote none of it reviewed the changes from 00b43c5 to c7bfacb, and e09c753 and 8528ab2. All findings come from reading, and none was reproduced from outside.
+
+| | Finding | State at c7bfacb |
+| --- | --- | --- |
+| 29 | The end record preceded the backlog, and the final gap covered only what was stored by then. Later segments were acked with no gap, as in 2. A regression of f728b73 | Fixed in 1daf57c, with package tests: the gateway names its last unacked segment. A hall keeps that only in memory, and one that misses the end does not learn it |
+| 30 | `stream.ended` precedes the backfill, so an export at that event can lack segments for minutes | Documented |
+| 31 | A backfill that must reconnect after 10 minutes loses its unacked rest. A drain does not wait for the backlog of an encoder that has left | **Open**; listed in the open faults |
+| 32 | On a full link, an HLS player's old segments went before the live ones of other viewers | Fixed for newcomers in 47e54de, without a test. **Open** for slow players |
+| 33 | A handoff with five slow redirects can stop a viewer's reading for 4.2 s. The limit was 0.7 s | **Open** |
+| 34 | A restarted hall that has no view yet accepts the backfill of an epoch that an operator has ended | **Open**; nothing is shown |
+
+### Runs
+
+On c7bfacb with seed 3109, one after another, on 8 cores of a shared machine with a load average of 7 to 11.
+
+| Run | Result |
+| --- | --- |
+| `make test-upgrade` | Passed in 216 s; longest delay 2.01 s |
+| `race` | Passed in 223 s; longest delay 4.12 s, under overlapping faults, which promise 3 does not cover |
+| `standing` | Passed in 169 s; longest delay 2.45 s |
+| `-timeliness -scale 3` | **Not run**, for lack of time |
+
+So `make audit` is incomplete: no run checked the 4 s through every kind of fault. None ran `-timeliness` with oversized bitrates, so 18 stays open.
+The eight full `-timeliness` runs at `-scale 1` that are recorded from 764b9c9 on did not show it.
+
+### Changed checks
+
+| Change | Verdict |
+| --- | --- |
+| The judge keeps the fault of a relay that carries a stock encoder | Justified: only the declared `max_missed` is allowed, and the drain is now checked |
+| An HLS player depends on the relay that keeps serving its redirects | Justified: only during a download, and the removal check becomes stricter |
+| `TestLastingShortageQueuesTheLeastWatchedStreams` expects a congested relay to queue a newcomer's new stream | Follows the product. As strict for admitted viewers |
+| A CDN test publishes fresh segments; the race run has less parallelism | No assertion changed |
+| The race run skips two tests of whole seeds | Slightly weaker; `make test` still runs them |
+| The simulator checks the backlog and the losses of a broadcaster that leaves | Stricter |
+| The simulator counts a backfilling broadcaster as disconnected | Weaker: promise 5 is not judged for it. No seed runs a backfill after a takeover |
+| The test of earlier epochs is deleted | Justified: it went with its code, and backfills have their own |
