@@ -287,9 +287,9 @@ On c7bfacb with seed 3109, one after another, on 8 cores of a shared machine wit
 | `make test-upgrade` | Passed in 216 s; longest delay 2.01 s |
 | `race` | Passed in 223 s; longest delay 4.12 s, under overlapping faults, which promise 3 does not cover |
 | `standing` | Passed in 169 s; longest delay 2.45 s |
-| `-timeliness -scale 3` | **Not run**, for lack of time |
+| `-timeliness -scale 3` | Passed in 381 s; longest delay 2.02 s. Run later, on 1daf57c and not by the reviewer. A first attempt had a timeout of 6 minutes, which is too short, and gave no verdict |
 
-So `make audit` is incomplete: no run checked the 4 s through every kind of fault. None ran `-timeliness` with oversized bitrates, so 18 stays open.
+None ran the full `-timeliness` at `-scale 1`, so 18 stays open.
 The eight full `-timeliness` runs at `-scale 1` that are recorded from 764b9c9 on did not show it.
 
 ### Changed checks
