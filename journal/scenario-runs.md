@@ -123,3 +123,9 @@ part viewers and HLS players take the CPU that the handshakes need.
 
 `browser-crowd` had a part delay p99 of 0.39 s on one idle machine (6dcf586), and 1.12 to 1.17 s on another (de5a4c7). The latter is about the delay of a whole segment, which a newcomer gets
 while its edge has no CPU for parts. It was the machine, and that rule is deleted: see `browser-crowd.md`.
+
+## A void run of `origin-overload` on 1daf57c
+
+Seed 3101 ran on 8 cores while the audit and the video tests used the machine's other cores and its disk. The load generator stalled for 1 s, so the run was void.
+It had 541,065 misses from 36 s on, 8,170 dropped sessions and a reach of 0.44. Alone on the machine, the same seed passed with a reach of 0.993.
+The first run was not traced. It is probably the open fault of a saturated host.
