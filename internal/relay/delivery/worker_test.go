@@ -8,11 +8,17 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 )
 
-func TestResponsesLeaveInTheOrderOfTheirDeadlinesAtTheLinksRate(t *testing.T) {
-	const size, rate = 2000, 10_000
-	limiter := budget.NewLimiter(rate)
+// newBusyRelay returns a relay whose link of rate bytes per second has been charged for 100 ms.
+func newBusyRelay(t *testing.T, rate int) *virtualRelay {
+	limiter := budget.NewLimiter(float64(rate))
 	r := newVirtualRelay(t, limiter)
 	limiter.Charge(r.time, rate/10)
+	return r
+}
+
+func TestResponsesLeaveInTheOrderOfTheirDeadlinesAtTheLinksRate(t *testing.T) {
+	const size, rate = 2000, 10_000
+	r := newBusyRelay(t, rate)
 	var sockets []*fakeSocket
 	for index, class := range []Class{ClassBackground, ClassSegment, ClassPart, ClassControl} {
 		sockets = append(sockets, r.addSocket(false))
@@ -130,9 +136,7 @@ func TestEveryKindOfMediaGivesEvidenceAndGetsBBR(t *testing.T) {
 
 func TestOverdueSegmentsLeaveOldestFirst(t *testing.T) {
 	const size, rate = 2000, 10_000
-	limiter := budget.NewLimiter(rate)
-	r := newVirtualRelay(t, limiter)
-	limiter.Charge(r.time, rate/10)
+	r := newBusyRelay(t, rate)
 	var sockets []*fakeSocket
 	for index, age := range []time.Duration{0, overdueAge, overdueAge + time.Second} {
 		sockets = append(sockets, r.addSocket(false))
