@@ -21,6 +21,10 @@ const (
 	maxOpenSegments = 4
 )
 
+// MaxCaptureTime is in the year 2255. Up to it, a time is exact as a JavaScript number of microseconds, fits into Unix
+// nanoseconds, and has an RFC 3339 form.
+var MaxCaptureTime = time.UnixMicro(1<<53 - 1)
+
 // Anchor is the start of a segment. Every chunk carries its segment's anchor,
 // so an origin that starts late cuts the same bytes as one that saw everything.
 type Anchor struct {
@@ -63,6 +67,9 @@ func (c *Chunk) Validate(renditionCount int) error {
 		return fmt.Errorf("chunk of segment %d has duration %v, expected above 0 and at most %v", c.Anchor.Index, c.Duration, MaxChunkDuration)
 	case c.Offset < 0 || c.Offset >= FullDuration:
 		return fmt.Errorf("chunk of segment %d has offset %v, expected below %v", c.Anchor.Index, c.Offset, FullDuration)
+	case c.Anchor.CaptureTime.After(MaxCaptureTime):
+		return fmt.Errorf("chunk of segment %d has capture_time %d, expected Unix microseconds of at most %d",
+			c.Anchor.Index, c.Anchor.CaptureTime.UnixMicro(), MaxCaptureTime.UnixMicro())
 	}
 	return nil
 }

@@ -90,3 +90,12 @@ func TestCutterRefusesInvalidChunks(t *testing.T) {
 		}
 	}
 }
+
+func TestCaptureTimeIsBounded(t *testing.T) {
+	for microseconds, isValid := range map[int64]bool{0: true, 1<<53 - 1: true, 1 << 53: false, 639_000_000_000_000_000: false} {
+		chunk := Chunk{Anchor: Anchor{CaptureTime: time.UnixMicro(microseconds)}, Duration: time.Second, Parts: [][]byte{{1}}}
+		if err := chunk.Validate(1); (err == nil) != isValid {
+			t.Errorf("capture time %d gives error %v, expected valid = %t", microseconds, err, isValid)
+		}
+	}
+}

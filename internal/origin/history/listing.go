@@ -67,7 +67,7 @@ func (s *session) readInto(info *BroadcastInfo, listed store.Entry) error {
 		return err
 	}
 	set, _, err := decodeSegment(record)
-	if len(set) > 0 {
+	if len(set) > 0 && !set[0].CaptureTime.After(segment.MaxCaptureTime) { // release 547cd82 stores times that JSON cannot encode
 		info.StartTime = set[0].CaptureTime
 	}
 	return err

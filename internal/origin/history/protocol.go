@@ -85,7 +85,7 @@ type BroadcastInfo struct {
 	SegmentCount int    `json:"segment_count"`
 	FirstIndex   uint32 `json:"first_index"`
 	LastIndex    uint32 `json:"last_index"`
-	// StartTime is the capture time of segment FirstIndex, or zero if that is unreadable.
+	// StartTime is the capture time of segment FirstIndex, or zero if that is unreadable or after segment.MaxCaptureTime.
 	StartTime time.Time `json:"start_time"`
 }
 
