@@ -1,0 +1,142 @@
+#!/usr/bin/env python3
+"""Runs the fault cases side by side, and compares their results with expected-failures.txt."""
+
+import argparse
+import concurrent.futures
+import dataclasses
+import os
+import pathlib
+import queue
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+
+CASE_DIRECTORY = pathlib.Path(__file__).resolve().parent
+PROJECT_DIRECTORY = CASE_DIRECTORY.parent.parent
+HLS_JS_DIRECTORY = PROJECT_DIRECTORY / "web/node_modules/hls.js/dist"
+RELEASE_COMMITS = {"RELEASED_BINARY": "5e76e0c", "PREVIOUS_BINARY": "547cd82"}
+TIMEOUT_SECONDS = 600
+LONG_TIMEOUT_SECONDS = 1500
+EXIT_CODE_CORRECT = 0
+EXIT_CODE_BUG = 1
+
+
+@dataclasses.dataclass(frozen=True)
+class Result:
+    case: str
+    exit_code: int
+    duration_seconds: float
+    output_lines: list[str]
+
+
+def read_case_list(file_name: str) -> list[str]:
+    """Returns the cases of a list file. A case is a script's path, followed by its NAME=VALUE variables."""
+    lines = (CASE_DIRECTORY / file_name).read_text().splitlines()
+    return [case for line in lines if (case := " ".join(line.partition("#")[0].split()))]
+
+
+def list_cases() -> list[str]:
+    paths = [path for path in CASE_DIRECTORY.glob("*/*") if path.is_file() and path.stat().st_mode & 0o100]
+    return sorted([str(path.relative_to(CASE_DIRECTORY)) for path in paths] + read_case_list("variants.txt"))
+
+
+def classify_result(exit_code: int, is_expected_failure: bool) -> str:
+    if exit_code == EXIT_CODE_CORRECT:
+        return "XPASS" if is_expected_failure else "PASS"
+    if exit_code == EXIT_CODE_BUG:
+        return "XFAIL" if is_expected_failure else "FAIL"
+    return "ERROR"
+
+
+def build_release(commit: str) -> pathlib.Path:
+    binary = PROJECT_DIRECTORY / "bin" / f"vokalo-{commit}"
+    if not binary.exists():
+        with tempfile.TemporaryDirectory() as source_directory:
+            archive = subprocess.check_output(["git", "archive", commit], cwd=PROJECT_DIRECTORY)
+            subprocess.run(["tar", "-x"], input=archive, cwd=source_directory, check=True)
+            command = ["go", "build", "-ldflags", f"-X main.releaseVersion={commit}", "-o", binary, "./cmd/vokalo"]
+            subprocess.run(command, cwd=source_directory, env=os.environ | {"CGO_ENABLED": "0"}, check=True)
+    return binary
+
+
+def run_case(case: str, cores: str, options: argparse.Namespace) -> Result:
+    script, *variables = case.split()
+    hls_js = HLS_JS_DIRECTORY / ("hls.mjs" if script.endswith(".mjs") else "hls.min.js")
+    timeout_seconds = LONG_TIMEOUT_SECONDS if options.long else TIMEOUT_SECONDS
+    command = ["timeout", "-k", "15", str(timeout_seconds), "taskset", "-c", cores]
+    command += ["env", f"HLS_JS={hls_js}", *variables, str(CASE_DIRECTORY / script), str(options.binary.resolve())]
+    log_path = options.output / ("-".join(case.replace("/", " ").split()) + ".log")
+    start_time = time.monotonic()
+    with log_path.open("w") as log:
+        process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+        exit_code = process.wait()
+    try:
+        os.killpg(process.pid, signal.SIGKILL)
+    except ProcessLookupError:
+        pass
+    return Result(case, exit_code, time.monotonic() - start_time, log_path.read_text(errors="replace").splitlines())
+
+
+def run_cases(cases: list[str], expected_failures: list[str], options: argparse.Namespace) -> list[str]:
+    """Runs each case on cores of its own, prints its result, and returns the statuses in the order of cases."""
+    cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
+    worker_count = max(1, len(cores) // options.cores)
+    free_cores: queue.Queue[str] = queue.Queue()
+    for index in range(worker_count):
+        free_cores.put(",".join(cores[index * options.cores : (index + 1) * options.cores]))
+
+    def run_on_free_cores(case: str) -> str:
+        case_cores = free_cores.get()
+        try:
+            result = run_case(case, case_cores, options)
+        finally:
+            free_cores.put(case_cores)
+        status = classify_result(result.exit_code, case in expected_failures)
+        line_count = {"FAIL": 30, "ERROR": 30, "XFAIL": 1}.get(status, 0)
+        details = "".join(f"\n    {line[:400]}" for line in result.output_lines[-line_count:] if line_count)
+        print(f"{status:5} {case} ({result.duration_seconds:.0f} s){details}", flush=True)
+        return status
+
+    with concurrent.futures.ThreadPoolExecutor(worker_count) as executor:
+        return list(executor.map(run_on_free_cores, cases))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=pathlib.Path, help="path of the vokalo binary")
+    parser.add_argument("prefixes", nargs="*", metavar="AREA[/SCRIPT]", help="default: every case")
+    parser.add_argument("--long", action="store_true", help="run the cases of long-cases.txt instead of the others")
+    parser.add_argument("--cores", type=int, default=2, help="cores for each case (default: 2)")
+    parser.add_argument("--output", type=pathlib.Path, default=PROJECT_DIRECTORY / "out/faults", help="log directory")
+    options = parser.parse_intermixed_args()
+
+    all_cases = list_cases()
+    expected_failures = read_case_list("expected-failures.txt")
+    long_cases = read_case_list("long-cases.txt")
+    if unknown_cases := sorted(set(expected_failures + long_cases) - set(all_cases)):
+        parser.error(f"expected-failures.txt or long-cases.txt names unknown cases: {unknown_cases}")
+    prefixes = tuple(options.prefixes or [""])
+    cases = [case for case in all_cases if case.startswith(prefixes) and (case in long_cases) == options.long]
+    if unused_prefixes := [prefix for prefix in prefixes if not any(case.startswith(prefix) for case in cases)]:
+        parser.error(f"no case starts with {unused_prefixes}")
+    if os.environ.get("CONTROL") == "1":
+        expected_failures = []
+    for variable, commit in RELEASE_COMMITS.items():
+        if variable not in os.environ:
+            os.environ[variable] = str(build_release(commit))
+    options.output.mkdir(parents=True, exist_ok=True)
+
+    statuses = run_cases(cases, expected_failures, options)
+    failed_cases = [case for case, status in zip(cases, statuses) if status in ("FAIL", "ERROR")]
+    print(f"Logs are in {options.output}.")
+    print(f"Of the expected failures, {statuses.count('XFAIL')} failed and {statuses.count('XPASS')} passed.")
+    for case in failed_cases:
+        print("Failed:", case)
+    print(f"{statuses.count('PASS')} passed, {len(failed_cases)} failed")
+    return 1 if failed_cases else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
