@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -148,17 +147,19 @@ func (t *term) initializeCluster(ctx context.Context) {
 	t.initialized.Store(true)
 }
 
-// upgradeState raises the version of the state once every replica implements it.
+// upgradeState raises the version of the state to the highest that every replica implements.
 func (t *term) upgradeState(ctx context.Context) {
 	t.mutex.Lock()
-	isUpgraded := t.state.IsUpgraded()
+	committed, version := t.state.Version, state.LatestVersion
 	t.mutex.Unlock()
-	isEarlier := func(replica admin.Replica) bool { return replica.StateVersion < state.LatestVersion }
-	if isUpgraded || slices.ContainsFunc(t.listReplicas(), isEarlier) {
+	if committed >= version {
 		return
 	}
-	if t.execute(ctx, state.Command{Upgrade: state.LatestVersion}) == nil {
-		t.logger.Info("state version raised", "version", state.LatestVersion)
+	for _, replica := range t.listReplicas() {
+		version = min(version, replica.StateVersion)
+	}
+	if version > committed && t.execute(ctx, state.Command{Upgrade: version}) == nil {
+		t.logger.Info("state version raised", "version", version)
 	}
 }
 

@@ -8,24 +8,34 @@ import "fmt"
 const (
 	// baseVersion is that of the releases 65937c9 and 5e76e0c, and of every command.
 	baseVersion = 1
+	// Version2 is that of the release 547cd82.
+	Version2 = 2
+	// Version3 is that of the release after it.
+	Version3 = 3
 	// LatestVersion is the highest State.Version that this build implements.
-	LatestVersion = 2
+	LatestVersion = Version3
 )
 
-// IsUpgraded reports whether every replica implements LatestVersion.
-func (s *State) IsUpgraded() bool { return s.Version >= LatestVersion }
+// IsUpgraded reports whether every replica implements Version2.
+func (s *State) IsUpgraded() bool { return s.HasVersion(Version2) }
+
+// HasVersion reports whether every replica implements version.
+func (s *State) HasVersion(version int) bool { return s.Version >= version }
 
 // CheckVersion returns an error if a replica might be unable to decode command.
 func (s *State) CheckVersion(command Command) error {
-	if command.needsUpgrade() && !s.IsUpgraded() {
+	if !s.HasVersion(command.getRequiredVersion()) {
 		return fmt.Errorf("%w: this change needs every directory replica to run this release", ErrUnavailable)
 	}
 	return nil
 }
 
-// needsUpgrade reports whether c has a field that baseVersion lacks, other than Upgrade.
-func (c Command) needsUpgrade() bool {
-	return c.Withdraw != nil || c.Enroll != nil
+// getRequiredVersion returns the lowest version that has every field of c, other than Upgrade.
+func (c Command) getRequiredVersion() int {
+	if c.Withdraw != nil || c.Enroll != nil {
+		return Version2
+	}
+	return baseVersion
 }
 
 func (s *State) upgrade(version int) {
