@@ -69,6 +69,8 @@ relay:
   #require_playback_token: true
   # Requests per second from one address. Default: 20000.
   #max_request_rate: 20000
+  # What a CDN must send in the header Vokalo-CDN-Secret; see docs/cdn.md. Default: a pull needs only its URL.
+  #cdn_secret: replace-with-a-random-string
 
 origin:
   # a or b. Every shard needs one origin in each hall.

@@ -90,6 +90,9 @@ func (n Node) FormatRedacted(role topology.Role) ([]byte, error) {
 	if role != topology.RoleDirectory {
 		n.Directory = Directory{}
 	}
+	if n.Relay.CDNSecret != "" {
+		n.Relay.CDNSecret = redacted
+	}
 	if n.Relay.LaunchToken != "" {
 		n.Relay.LaunchToken = redacted
 	}

@@ -59,6 +59,7 @@ type Relay struct {
 	TranscodeCores       float64       `yaml:"transcode_cores,omitempty" help:"most cores for all transcoding (default: half of the relay's)"`
 	RequirePlaybackToken bool          `yaml:"require_playback_token,omitempty" help:"set the whole cluster's playback policy to token when this relay starts"`
 	MaxRequestRate       int           `yaml:"max_request_rate,omitempty" help:"requests per second from one address (default 20000)"`
+	CDNSecret            string        `yaml:"cdn_secret,omitempty"` // which the CDN must send with every pull; see docs/cdn.md
 }
 
 // Origin holds an origin's settings.

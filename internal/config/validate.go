@@ -149,6 +149,8 @@ func (v *validator) checkRelay(relay Relay) {
 	v.require(relay.TranscodeCores >= 0, "relay.transcode_cores", "expected a positive number, got %v", relay.TranscodeCores)
 	v.require(relay.StopWindow >= 0 && relay.StopWindow <= timing.MaxStopWindow, "relay.stop_window", "expected a duration up to %v, got %v", timing.MaxStopWindow, relay.StopWindow)
 	v.require(relay.MaxRequestRate >= 0, "relay.max_request_rate", "expected a positive rate, got %d", relay.MaxRequestRate)
+	v.require(!strings.ContainsFunc(relay.CDNSecret, func(r rune) bool { return r <= ' ' || r > '~' }), "relay.cdn_secret",
+		"expected printable ASCII characters without spaces")
 }
 
 func (v *validator) checkDirectory(directory Directory) {

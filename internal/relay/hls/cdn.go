@@ -32,6 +32,9 @@ const (
 type cdnPulls struct {
 	servedSize atomic.Int64 // wire bytes since measuredAt
 	listedAt   instant      // of the latest playlist; guarded by session.mutex
+	copyRate   atomic.Int64 // wire bytes per second of one copy of each pulled rendition
+	// peerBuckets measure what each address requests. Addresses with the same hash share one.
+	peerBuckets [peerBucketCount]tokenBucket
 
 	// Guarded by Server.mutex.
 	measuredAt instant
@@ -91,8 +94,7 @@ func (s *Server) removeCDNSessions() {
 
 func (s *Server) maintainCDNSession(current *session, now instant) {
 	f, pulls := current.feed, current.cdn
-	hasRestarted := f.current.Load().isEnded && s.Table.PeekStatus(f.stream).State.IsOnAir()
-	if now-instant(current.activeAt.Load()) > sessionTimeout || f.isLost || hasRestarted {
+	if now-instant(current.activeAt.Load()) > sessionTimeout || f.isLost {
 		s.removeSession(current)
 		return
 	}
@@ -116,6 +118,7 @@ func (s *Server) reserveForCDN(current *session) (isCovered bool) {
 			}
 		}
 	}
+	current.cdn.copyRate.Store(int64(cost.Rate))
 	copies, now := cost, s.Now()
 	copyCount := min(max(cdnMargin*current.cdn.rate/cmp.Or(cost.Rate, 1), 1), maxCopyCount)
 	copies.Rate *= copyCount

@@ -30,8 +30,6 @@ const (
 	returnedTTL    = 5 * time.Minute
 )
 
-var showEndedResponse = newRefusalResponse(&wire.Refusal{Code: wire.CodeEnded, Message: "the show of this URL is over"})
-
 // answerCDN returns nil if e must wait.
 func (s *Server) answerCDN(e *exchange, now instant) *response {
 	version := e.waitsFor
@@ -41,9 +39,9 @@ func (s *Server) answerCDN(e *exchange, now instant) *response {
 		return newUnavailableResponse("this relay does not serve the CDN at present")
 	case e.kind == resourceSteering:
 		return s.answerCohort(&e.request)
-	case !isKnown && version.isEnded, isKnown && e.show != 0 && e.show < overflow.GetShow(&version.status):
+	case isKnown && e.show != 0 && e.show < overflow.GetShow(&version.status):
 		return showEndedResponse
-	case !isKnown:
+	case !isKnown || e.show > version.status.Broadcast.Epoch:
 		return e.waitForCDN(now, "the stream's status")
 	}
 	rendition := e.findCDNRendition()

@@ -16,6 +16,7 @@ type claim struct {
 	// granted and requested are variants: indexes of renditions in the epoch in which the session began.
 	granted, requested int
 	requestedHash      uint16 // see playlist.Anchor
+	epoch              uint16 // the low bits of the epoch in which the session began, or 0 if that is not known
 	canFailOver        bool   // the player is taken to switch to a redundant variant after an error
 	quirk              playlist.Quirk
 	hasParts           bool // Low-Latency HLS
@@ -50,7 +51,7 @@ func (c claim) signTicket(keys *auth.Keys, stream string) string {
 	setBit(claimPartsBit, c.hasParts)
 	setBit(claimGzipBit, c.acceptsGzip)
 	setBit(claimOverflowBit, c.isOverflow)
-	ticket := auth.Ticket{Kind: auth.TicketHLS, NotBefore: c.issuedAt, ClusterTime: c.clusterTime, Session: value}
+	ticket := auth.Ticket{Kind: auth.TicketHLS, NotBefore: c.issuedAt, ClusterTime: c.clusterTime, Session: value, Epoch: c.epoch}
 	return keys.SignTicket(ticket, stream)
 }
 
@@ -65,7 +66,7 @@ func verifyClaim(keys *auth.Keys, r *request, now time.Time) (claim, error) {
 		granted: int(value & claimRenditionMask), requested: int(value >> claimRequestedShift & claimRenditionMask),
 		quirk:       playlist.Quirk(value >> claimQuirkShift & claimQuirkMask),
 		canFailOver: value&claimFailOverBit != 0, hasParts: value&claimPartsBit != 0, isOverflow: value&claimOverflowBit != 0, issuedAt: ticket.NotBefore,
-		acceptsGzip: value&claimGzipBit != 0, clusterTime: ticket.ClusterTime,
+		acceptsGzip: value&claimGzipBit != 0, clusterTime: ticket.ClusterTime, epoch: ticket.Epoch,
 	}, err
 }
 

@@ -46,6 +46,9 @@ const (
 	lastPartSize    = 30_000
 	testLinkRate    = 1e9
 	firstNumber     = 100
+	// Only the relay secretRelayID requires testCDNSecret.
+	secretRelayID = "edge-secret"
+	testCDNSecret = "secret"
 )
 
 // testCluster is Servers with the real edge, admission and public server, on one table that the test publishes to.
@@ -150,6 +153,9 @@ func (c *testCluster) startRelay(id string, table *live.Table, tlsConfig *tls.Co
 		Overflow: audiences,
 		Now:      time.Now, Seed: rand.Uint64(), GetView: c.view.Load, SpareConnectionCount: 10, Logger: logger, Sessions: new(diagnosis.SessionLog), Registerer: registry,
 	})}
+	if id == secretRelayID {
+		r.CDNSecret = testCDNSecret
+	}
 	public := httpserver.NewPublic(httpserver.PublicOptions{
 		Engine: engine, ServeSession: r.ServeSession,
 		Serve:   func(x *delivery.Exchange) bool { return viewers.ServeViewer(x) || r.ServeJoin(x) || r.ServeResource(x) },

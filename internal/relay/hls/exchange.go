@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
@@ -76,6 +75,13 @@ func (s *Server) begin(e *exchange, r request, isHead bool, now instant) *respon
 func (s *Server) answer(e *exchange, now instant) (answer *response) {
 	e.waitsFor = e.session.feed.current.Load()
 	switch {
+	case e.needsSuccessor():
+		s.discardSession(e.session)
+		return s.begin(e, e.request, e.isHead, now)
+	case e.waitsFor.isExpired || e.session.claim.precedesShow(&e.waitsFor.status):
+		if answer = showEndedResponse; e.kind == resourcePlaylist && !e.isCDN {
+			answer = emptyFinalPlaylistResponse
+		}
 	case e.isCDN:
 		answer = s.answerCDN(e, now)
 	case e.kind == resourcePlaylist:
@@ -89,11 +95,8 @@ func (s *Server) answer(e *exchange, now instant) (answer *response) {
 			answer = e.limitPartSilence(now)
 		}
 	}
-	if answer != nil && !e.session.chargeBudget(now, budget.GetWireSize(answer.GetSize())) {
+	if answer != nil && !e.chargeBudget(answer, now) {
 		return overBudgetResponse
-	}
-	if answer != nil && e.isCDN {
-		e.session.cdn.servedSize.Add(int64(budget.GetWireSize(answer.GetSize())))
 	}
 	return answer
 }

@@ -25,11 +25,15 @@ const (
 
 // snapshot is one immutable version of a feed. Any event that a request may wait for makes a new one.
 type snapshot struct {
-	status  wire.Status     // its Broadcast is the latest that was on air, and has no renditions until there is one
+	status  wire.Status     // its Broadcast is the show's latest, and has no renditions until there is one
 	ladder  playlist.Ladder // of status.Broadcast
 	items   []*playlist.Item
 	open    *playlist.Item
 	isEnded bool
+	// successor is the latest on-air status that came too late for the feed, or is of a later show; otherwise nil.
+	successor *wire.Status
+	// isExpired: the feed has ended, and has dropped its media.
+	isExpired bool
 	// hasDiverged is playlist.Window.HasDiverged.
 	hasDiverged bool
 	// inventories of items, by rendition.
@@ -67,7 +71,7 @@ func (s *snapshot) listItems(pulledRendition int, findRendition func(*playlist.I
 	return s.items, s.open, gapCount
 }
 
-// feed is one stream's subscription to the live cache, its playlist window and the stores of its renditions.
+// feed is one show's subscription to the live cache, its playlist window and the stores of its renditions.
 type feed struct {
 	stream  string
 	clock   clock
@@ -93,6 +97,8 @@ type feed struct {
 	ladder playlist.Ladder // of status.Broadcast
 	// previousLadder is that of the epoch before, whose last segments may still arrive.
 	previousLadder playlist.Ladder
+	successor      *wire.Status // see snapshot
+	isExpired      bool
 	offAirAt       instant // 0 while on air
 	segmentAt      instant
 }
@@ -126,7 +132,7 @@ func (f *feed) takeInventories() (inventories [segment.MaxRenditions]inventory) 
 func (f *feed) publishSnapshot() {
 	next := &snapshot{status: f.status, ladder: f.ladder, isEnded: f.window.IsEnded(), inventories: f.takeInventories()}
 	next.items, next.open = f.window.GetItems()
-	next.hasDiverged = f.window.HasDiverged()
+	next.hasDiverged, next.successor, next.isExpired = f.window.HasDiverged(), f.successor, f.isExpired
 	f.current.Store(next)
 	f.changes.Fire()
 }
@@ -135,11 +141,21 @@ func (f *feed) publishSnapshot() {
 func (f *feed) HandleStatus(status wire.Status) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.status.State = status.State
-	if status.State.IsOnAir() {
-		f.status, f.offAirAt = status, 0
+	switch {
+	case f.window.IsEnded() || f.successor != nil || isLaterShow(&status, &f.status):
+		if status.State.IsOnAir() {
+			f.successor = &status
+		}
+		f.status.State = wire.StateEnded
+	case status.State.IsOnAir() || status.State > wire.StateUnknown && len(f.ladder) == 0:
+		f.status = status
 		f.ladder, f.previousLadder = playlist.NewLadder(status.Broadcast.Renditions), playlist.NewLadder(status.Previous.Renditions)
-	} else if status.State > wire.StateUnknown && f.offAirAt == 0 {
+	default:
+		f.status.State, f.status.LastSequence = status.State, status.LastSequence
+	}
+	if f.status.State.IsOnAir() {
+		f.offAirAt = 0
+	} else if f.status.State > wire.StateUnknown && f.offAirAt == 0 {
 		f.offAirAt = f.clock.getInstant()
 	}
 	f.publishSnapshot()
@@ -157,7 +173,7 @@ func (f *feed) HandleParts(entry *live.Entry, _ int) {
 	prefix, endedAt := entry.Prefix, f.clock.convertTime(entry.EndedAt)
 	now, broadcast := f.clock.getInstant(), &f.status.Broadcast
 	item, payload, err := describePrefix(&prefix, broadcast.Format)
-	if err != nil || prefix.Duration > media.MaxSegmentDuration || f.window.IsEnded() {
+	if err != nil || prefix.Duration > media.MaxSegmentDuration || f.window.IsEnded() || !f.hasEpoch(prefix.Sequence.Epoch()) {
 		return
 	}
 	if v := f.stores[prefix.Rendition].Load(); v != nil {
@@ -269,10 +285,13 @@ func (f *feed) updateRequestsFrom(cursor segment.Sequence) {
 func (f *feed) tick(now instant) {
 	f.mutex.Lock()
 	changed := f.window.Advance(now, f.offAirAt != 0 && now-f.offAirAt >= endDelay)
+	if f.window.IsEnded() && !f.isExpired && now-f.offAirAt > storedDuration {
+		f.isExpired, changed = true, true
+	}
 	for index := range f.stores {
 		if v := f.stores[index].Load(); v != nil {
 			// While the stream stalls, its stores could not be restarted.
-			if now-max(instant(v.activeAt.Load()), f.stalledAt) > storeTimeout {
+			if now-max(instant(v.activeAt.Load()), f.stalledAt) > storeTimeout || f.isExpired {
 				f.stores[index].Store(nil)
 			}
 		}

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"crypto/subtle"
 	"net/http"
 	"slices"
 	"time"
@@ -59,6 +60,13 @@ type servedRequest struct {
 
 // serveRequest tries likely, which may be nil, before it looks r's session up.
 func (s *Server) serveRequest(x *delivery.Exchange, r request, likely *session) {
+	if r.isCDN {
+		if s.CDNSecret != "" && subtle.ConstantTimeCompare([]byte(x.GetField(cdnSecretField)), []byte(s.CDNSecret)) == 0 {
+			x.Respond(missingSecretResponse, delivery.ClassControl)
+			return
+		}
+		r.peer = x.GetPeer()
+	}
 	served := &servedRequest{exchange: exchange{session: likely}, server: s, client: x}
 	now := x.GetWorker().Now()
 	answer := s.begin(&served.exchange, r, x.Method == http.MethodHead, s.convertTime(now))

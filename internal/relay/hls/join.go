@@ -74,6 +74,12 @@ func (s *Server) parseJoin(x *delivery.Exchange, stream, rawQuery string) (j *jo
 	clusterTime, _ := s.Keys.TicketClock.Read(j.claim.issuedAt)
 	j.claim.clusterTime = clusterTime.Truncate(time.Millisecond)
 	j.claim.canFailOver, j.claim.quirk = identifyPlayer(&x.Request)
+	// A native viewer's ticket is for one connection, which a resume replaces. Each HLS join would add a session.
+	ticket, _ := s.Keys.VerifyTicket(j.Ticket, stream, s.Now()) // admission refuses an invalid one
+	if ticket.Kind == auth.TicketResume || ticket.Kind == auth.TicketDisplaced {
+		j.Ticket = ""
+		j.query.Del("ticket")
+	}
 	j.keepsTicket = j.Ticket != "" || j.query.Get("steering") == "1"
 	return j, nil
 }
@@ -109,7 +115,7 @@ func (s *Server) answerJoin(j *join, outcome edge.Outcome) {
 }
 
 func (s *Server) acceptJoin(j *join, acceptance *edge.Acceptance) {
-	j.claim.id = acceptance.SessionID >> claimIDShift
+	j.claim.id, j.claim.epoch = acceptance.SessionID>>claimIDShift, uint16(acceptance.Broadcast.Epoch)
 	j.claim.granted, j.claim.requested = acceptance.Rendition, max(acceptance.Requested, acceptance.Rendition)
 	if !j.claim.canFailOver {
 		j.claim.requested = j.claim.granted
@@ -117,7 +123,7 @@ func (s *Server) acceptJoin(j *join, acceptance *edge.Acceptance) {
 	j.claim.requestedHash = playlist.NewLadder(acceptance.Broadcast.Renditions)[j.claim.requested]
 	ticket, now := j.claim.signTicket(s.Keys, j.Stream), s.getInstant()
 	s.mutex.Lock()
-	if previous := s.sessions[ticket]; previous != nil { // one resume ticket, twice in a millisecond
+	if previous := s.sessions[ticket]; previous != nil { // the same ID, drawn twice in a millisecond
 		s.removeSession(previous)
 	}
 	added := s.addSession(j.Stream, ticket, j.claim, acceptance.Entry, now)
@@ -160,6 +166,7 @@ func (s *Server) sendOverflow(j *join, directoryURL string) {
 	if c := j.claim; c.canFailOver {
 		c.id, c.isOverflow, c.hasParts = s.drawID()>>claimIDShift, true, false
 		c.granted, c.requested, c.requestedHash = requested, requested, playlist.NewLadder(renditions)[requested]
+		c.epoch = uint16(s.Table.PeekStatus(j.Stream).Broadcast.Epoch)
 		holder := s.getRelayIndex().chooseHolders(&s.Self, c, j.query.Get("via"))[0]
 		name := sessionName{ticket: c.signTicket(s.Keys, j.Stream), holders: formatNodeHash(holder)}.vouchAt(holder, s.Keys, j.Stream)
 		m.pathways = append(m.pathways, newSessionPathway(relayPathwayID, holder.GetResumeURL(), j.Stream, name))

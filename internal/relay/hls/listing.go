@@ -120,7 +120,7 @@ func (e *exchange) keepSession(now instant) {
 func (e *exchange) answerEmptyPlaylist(now instant) *response {
 	switch {
 	case e.waitsFor.isEnded:
-		return newResponse(PlaylistType, []byte(playlist.Header+"#EXT-X-ENDLIST\n"))
+		return emptyFinalPlaylistResponse
 	case e.mayWait(now, mediaTimeout):
 		return nil
 	}
@@ -235,12 +235,8 @@ func (e *exchange) hasOtherPathway() bool {
 // leaveDivergedFeed removes a session whose player must not see its feed's numbers. The session's next request, at any
 // relay, gets a feed with the source's numbers.
 func (s *Server) leaveDivergedFeed(current *session) *response {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !current.isRemoved.Load() {
-		current.goneAt.Store(int64(s.getInstant()))
-		s.removeSession(current)
-	}
+	current.goneAt.Store(int64(s.getInstant()))
+	s.discardSession(current)
 	if current.hasListed.Load() {
 		return goneResponse
 	}

@@ -41,6 +41,8 @@ type Options struct {
 	GetView func() *topology.View
 	// SpareConnectionCount connections are kept open in addition to those of this relay's own sessions.
 	SpareConnectionCount int
+	// CDNSecret must be in the header of every pull of the CDN, unless it is "".
+	CDNSecret string
 	// Now and Seed are the only sources of time and of randomness.
 	Now        func() time.Time
 	Seed       uint64

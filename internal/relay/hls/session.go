@@ -57,7 +57,7 @@ type session struct {
 	goneAt      atomic.Int64 // since when its playlists get goneResponse
 
 	budgetRate   atomic.Int64 // wire bytes per second
-	budgetFullAt atomic.Int64 // instant
+	budgetBucket tokenBucket
 
 	mutex             sync.Mutex
 	route             playlist.Route
@@ -75,21 +75,6 @@ type session struct {
 	pricedEpoch uint32
 	isDisplaced bool // a new broadcast's bitrate did not fit here
 	isStaying   bool // its player ignored goneResponse
-}
-
-// chargeBudget reports whether a response of wireSize bytes is within the session's budget. It keeps
-// players that share one URL from taking more of the link than was reserved for it.
-func (s *session) chargeBudget(now instant, wireSize int) bool {
-	cost := time.Duration(wireSize) * time.Second / time.Duration(s.budgetRate.Load())
-	for {
-		previous := s.budgetFullAt.Load()
-		if instant(previous) > now+budgetBurst {
-			return false
-		}
-		if s.budgetFullAt.CompareAndSwap(previous, int64(max(instant(previous), now)+cost)) {
-			return true
-		}
-	}
 }
 
 func (s *session) wasRedirected(name playlist.Name) bool {
@@ -131,6 +116,15 @@ func (s *Server) acquireSession(r *request, now instant) (*session, error) {
 		s.placeNewSession(current, r)
 	}
 	return current, nil
+}
+
+// discardSession removes current, unless it has been removed.
+func (s *Server) discardSession(current *session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !current.isRemoved.Load() {
+		s.removeSession(current)
+	}
 }
 
 // addSession takes over entry, or opens one if that is nil. It and the functions below need Server.mutex.
@@ -189,10 +183,10 @@ func (s *Server) describeClosing(current *session) diagnosis.Closing {
 }
 
 // acquireFeed returns the feed of stream. It replaces one that has ended, since such a playlist never changes, one
-// whose numbers differ from other relays', and one that lacks the latest segments.
+// of an earlier show, one whose numbers differ from other relays', and one that lacks the latest segments.
 func (s *Server) acquireFeed(stream string, now instant) *feed {
 	f := s.feedsByStream[stream]
-	if f == nil || f.current.Load().isEnded || f.current.Load().hasDiverged || f.isIdle.Load() {
+	if f == nil || f.current.Load().isEnded || f.current.Load().successor != nil || f.current.Load().hasDiverged || f.isIdle.Load() {
 		f = s.openFeed(strings.Clone(stream), now)
 		s.feedsByStream[f.stream] = f
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/netip"
 	"strconv"
 	"strings"
 
@@ -92,6 +93,7 @@ type request struct {
 	pathwayID     string // resourceSteering
 
 	// Of the CDN.
+	peer       netip.Addr
 	show       uint32         // that the verified ticket names
 	cohort     int            // resourceSteering
 	anchorHash uint16         // resourcePlaylist; see playlist.Anchor

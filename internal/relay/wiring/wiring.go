@@ -53,8 +53,9 @@ type Options struct {
 	// Now and Seed are the only sources of time and of randomness.
 	Now  func() time.Time
 	Seed uint64
-	// SpareConnectionCount is hls.Options.SpareConnectionCount.
+	// SpareConnectionCount and CDNSecret are those of hls.Options.
 	SpareConnectionCount int
+	CDNSecret            string
 
 	Logger     *slog.Logger
 	Sessions   *diagnosis.SessionLog // nil for none
@@ -111,8 +112,8 @@ func New(o Options) *Relay {
 	r.HLS = hls.NewServer(hls.Options{
 		Self: o.Self, Keys: o.Keys, Table: r.Upstream.Table, Admit: r.Edge.AdmitJoin, Upstream: r.Upstream,
 		Admission: r.Admission, Overflow: audiences, GetView: o.Directory.GetView,
-		SpareConnectionCount: o.SpareConnectionCount,
-		Now:                  o.Now, Seed: seeds.Uint64(), Logger: o.Logger, Sessions: o.Sessions, Registerer: o.Registerer,
+		SpareConnectionCount: o.SpareConnectionCount, CDNSecret: o.CDNSecret,
+		Now: o.Now, Seed: seeds.Uint64(), Logger: o.Logger, Sessions: o.Sessions, Registerer: o.Registerer,
 	})
 	r.Control.Duties = control.Duties{
 		Edge: r.Edge, HLS: r.HLS, Gateway: r.Gateway, Parent: r.Parent, Upstream: r.Upstream, Table: r.Upstream.Table,

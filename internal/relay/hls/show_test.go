@@ -1,0 +1,99 @@
+package hls
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const endTag = "#EXT-X-ENDLIST\n"
+
+func (c *testCluster) setState(state wire.StreamState) {
+	status := wire.Status{State: state, Broadcast: c.stream.GetStatus().Broadcast, Show: c.show}
+	if !state.IsOnAir() {
+		status.Show, status.LastSequence = 0, segment.NewSequence(c.epoch, c.index-1)
+	}
+	c.stream.SetStatus(status)
+}
+
+func (c *testCluster) startNextShow() {
+	c.show, c.discontinuity = c.epoch+1, c.discontinuity+1
+	c.setBroadcast(8*testSegmentSize, 16*testSegmentSize)
+	c.publish(4)
+}
+
+// advanceFeeds runs the feeds' tick that would be due after elapsed. No session expires.
+func (r *testRelay) advanceFeeds(elapsed time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, f := range r.feeds {
+		f.tick(r.getInstant() + elapsed)
+	}
+}
+
+// requireEpoch requires that the playlist at address lists only epoch, and that it has ended if and only if isEnded.
+func (c *testCluster) requireEpoch(address string, epoch uint32, isEnded bool) {
+	c.t.Helper()
+	_, text := c.fetch(address, http.StatusOK)
+	uris := uriPattern.FindAllString(text, -1)
+	isExpected := len(uris) > 0 && strings.HasSuffix(text, endTag) == isEnded
+	for _, uri := range uris {
+		name, err := playlist.ParseName(uri)
+		isExpected = isExpected && err == nil && name.Sequence.Epoch() == epoch
+	}
+	if !isExpected {
+		c.t.Errorf("expected only epoch %d, and isEnded %t, in\n%s", epoch, isEnded, text)
+	}
+}
+
+func TestShowThatFollowsAtOnceHasItsOwnPlaylist(t *testing.T) {
+	for name, isEndSeen := range map[string]bool{"after the end": true, "without the end": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, "", "edge-0", "edge-1")
+			variants := c.join("edge-0", "?rendition=low")
+			c.play(variants[0], "edge-0", 0)
+			if isEndSeen {
+				c.setState(wire.StateEnded)
+			}
+			c.startNextShow()
+			c.requireEpoch(c.join("edge-0", "?rendition=low")[0], 2, false)
+			c.relays["edge-0"].advanceFeeds(endDelay)
+			c.requireEpoch(variants[0], 1, true)
+			if _, text := c.fetch(variants[1], http.StatusOK); text != playlist.Header+endTag {
+				t.Errorf("the first show's redundant variant is\n%s", text)
+			}
+		})
+	}
+}
+
+func TestNextShowAtTheCDNHasNothingOfThePreviousOne(t *testing.T) {
+	c, _ := startFullCluster(t)
+	variant := c.join("edge-1", "")[1]
+	c.play(variant, "edge-0", 1)
+	c.setState(wire.StateEnded)
+	c.relays["edge-0"].advanceFeeds(endDelay)
+	c.requireEpoch(variant, 1, true)
+	// Another relay may learn of the next show first.
+	c.requireHint(c.relays["edge-1"].Overflow.FormatURL("shop", &wire.Status{Show: 2}) + listingName)
+	c.startNextShow()
+	c.requireEpoch(c.join("edge-1", "")[1], 2, false)
+}
+
+func TestEndedShowIsNotServedForAsLongAsItIsRequested(t *testing.T) {
+	c, release := startFullCluster(t)
+	cdnURI := c.listURIs(c.join("edge-1", "")[0])[0]
+	release()
+	sessionURI := c.listURIs(c.join("edge-1", "")[0])[0]
+	c.setState(wire.StateEnded)
+	for _, r := range c.relays {
+		r.advanceFeeds(storeTimeout / 2)
+		r.advanceFeeds(storedDuration + time.Millisecond)
+	}
+	c.fetch(cdnURI, http.StatusGone)
+	c.fetch(sessionURI, http.StatusGone)
+}
