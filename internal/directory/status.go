@@ -60,6 +60,9 @@ func (t *term) observeHealth(status *admin.Status) health.Cluster {
 	for _, id := range slices.Sorted(maps.Keys(t.state.Nodes)) {
 		node := t.state.Nodes[id]
 		cluster.Nodes = append(cluster.Nodes, t.describeNode(node, 0))
+		if t.isLive(node, now) && !t.isReportCurrent(node, now) {
+			cluster.StaleNodeIDs = append(cluster.StaleNodeIDs, id)
+		}
 		t.addNode(status, node, now)
 	}
 	return cluster

@@ -283,5 +283,8 @@ func (o *Origin) listFaults() []topology.Fault {
 	if !o.repairer.IsPeerReachable() {
 		faults = append(faults, topology.Fault{Kind: topology.FaultPeerUnreachable, Detail: "cannot reach its peer in the other hall"})
 	}
+	if !o.repairer.HasCaughtUp() {
+		faults = append(faults, topology.Fault{Kind: topology.FaultIncomplete, Detail: "has yet to copy what it lacks from its peer"})
+	}
 	return faults
 }

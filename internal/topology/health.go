@@ -19,6 +19,9 @@ const (
 	FaultDiskFull            FaultKind = "disk_full"
 	FaultDiskSlow            FaultKind = "disk_slow"
 	FaultPeerUnreachable     FaultKind = "halls_disconnected"
+	FaultRecordsLost         FaultKind = "records_lost"
+	// FaultIncomplete means that an origin may lack acknowledged segments. Its problem is origin_out_of_sync.
+	FaultIncomplete FaultKind = "origin_incomplete"
 	// FaultDuplicateNode is added by the directory, while it refuses a second process with the node's certificate.
 	FaultDuplicateNode FaultKind = "duplicate_node"
 )

@@ -55,7 +55,7 @@ func TestListProblems(t *testing.T) {
 			c.Nodes[edge].LastReport.UnmovableViewerCount = 1
 		}},
 		{"booting", "", func(c *Cluster) { c.Nodes[edge] = admin.Node{ID: "auto-1", State: admin.StateOrdered} }},
-		{"new leader", "", func(c *Cluster) {
+		{"new leader", "origin_out_of_sync:a0 origin_out_of_sync:b0", func(c *Cluster) {
 			c.IsNewTerm, c.UnheldGroupCount = true, topology.GroupCount
 			for index := range c.Nodes {
 				c.Nodes[index].Live, c.Nodes[index].LastReport = false, nil
@@ -71,12 +71,19 @@ func TestListProblems(t *testing.T) {
 			c.Nodes[originA].Live, c.Nodes[originB].Live, c.Status.Tiers = false, false, nil
 		}},
 		{"shard without origins", "origin_down: origin_down:", func(c *Cluster) { c.Status.ShardCount = 2 }},
-		{"new cluster", "", func(c *Cluster) { c.IsNewTerm, c.Nodes = true, nil }},
+		{"new cluster", "origin_out_of_sync: origin_out_of_sync:", func(c *Cluster) { c.IsNewTerm, c.Nodes = true, nil }},
 		{"cut between the halls", "halls_disconnected:a0 halls_disconnected:b0", func(c *Cluster) {
 			addFault(c, originA, topology.FaultPeerUnreachable)
 			addFault(c, originB, topology.FaultPeerUnreachable)
 		}},
 		{"repair", "origin_out_of_sync:b0", func(c *Cluster) { c.Nodes[originB].LastReport.Repairing = true }},
+		{"refill that has not reached its peer", "origin_out_of_sync:b0", func(c *Cluster) {
+			addFault(c, originB, topology.FaultPeerUnreachable)
+			addFault(c, originB, topology.FaultIncomplete)
+		}},
+		{"report of a process that has exited", "origin_out_of_sync:a0", func(c *Cluster) { c.StaleNodeIDs = []string{"a0"} }},
+		{"records that neither hall has", "records_lost:b0", func(c *Cluster) { addFault(c, originB, topology.FaultRecordsLost) }},
+		{"replica that has not answered yet", "replica_catching_up:host", func(c *Cluster) { c.Status.Replicas[1] = admin.Replica{Address: "host"} }},
 		{"critical first", "disk_full:b0 relay_isolated:edge replica_down:d2 replica_catching_up:d3", func(c *Cluster) {
 			c.Status.Replicas[1].Phase, c.Status.Replicas[2].Phase = admin.PhaseUnreachable, "catching_up"
 			addFault(c, edge, topology.FaultIsolated)
@@ -107,7 +114,7 @@ func TestListProblems(t *testing.T) {
 
 func TestTimelineHoldsAndDatesProblems(t *testing.T) {
 	var timeline Timeline
-	start, down, repair := time.Unix(1000, 0), NewProblem(KindRelayDown, "edge", ""), NewProblem(KindOutOfSync, "b0", "")
+	start, down, repair := time.Unix(1000, 0), NewProblem(KindRelayDown, "edge", ""), NewProblem(string(topology.FaultPeerUnreachable), "b0", "")
 	for second, step := range []struct {
 		problems []admin.Problem
 		expected string // active, started and ended
@@ -117,7 +124,7 @@ func TestTimelineHoldsAndDatesProblems(t *testing.T) {
 		{[]admin.Problem{repair}, "||relay_down:edge"},
 		{[]admin.Problem{repair}, "||"},
 		{[]admin.Problem{repair}, "||"},
-		{[]admin.Problem{repair}, "origin_out_of_sync:b0|origin_out_of_sync:b0|"},
+		{[]admin.Problem{repair}, "halls_disconnected:b0|halls_disconnected:b0|"},
 	} {
 		changes := timeline.Update(start.Add(time.Duration(second)*time.Second), step.problems)
 		if actual := formatProblems(changes.Active) + "|" + formatProblems(changes.Started) + "|" + formatProblems(changes.Ended); actual != step.expected {
@@ -125,6 +132,17 @@ func TestTimelineHoldsAndDatesProblems(t *testing.T) {
 		}
 		if second == 5 && changes.Active[0].Since.Unix() != 1002 {
 			t.Errorf("the problem dates from %v", changes.Active[0].Since)
+		}
+	}
+}
+
+func TestCatchingUpIsActiveAtOnceAndStartsAfterItsHoldTime(t *testing.T) {
+	var timeline Timeline
+	problems := []admin.Problem{NewProblem(KindReplicaCatchingUp, "d1", ""), NewProblem(KindOutOfSync, "b0", "")}
+	for step, expectedCount := range []int{0, 2, 0} {
+		changes := timeline.Update(time.Unix(3*int64(step), 0), problems)
+		if len(changes.Active) != 2 || len(changes.Started) != expectedCount {
+			t.Errorf("step %d gives %+v, expected 2 active and %d started problems", step, changes, expectedCount)
 		}
 	}
 }

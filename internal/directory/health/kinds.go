@@ -46,6 +46,12 @@ type Kind struct {
 	Runbook  string
 }
 
+// blocksMaintenance reports whether operators wait for the absence of k before they stop another node. Such a problem
+// is active from its first moment, and HoldTime only delays its incident.
+func (k Kind) blocksMaintenance() bool {
+	return k.Name == KindOutOfSync || k.Name == KindReplicaCatchingUp
+}
+
 const critical, warning = admin.SeverityCritical, admin.SeverityWarning
 
 // Kinds is in the order of the list: by severity, and causes before their symptoms.
@@ -75,6 +81,7 @@ var Kinds = []Kind{
 	{KindReplicaCatchingUp, warning, 2 * time.Second, "It does not count as a voter yet. Restart no other replica.", "A replica is down"},
 	{string(topology.FaultPeerUnreachable), warning, 3 * time.Second, "The halls cannot repair each other. Video and acks continue.", "A hall is out of sync"},
 	{KindOutOfSync, warning, 3 * time.Second, "Some recordings have only the other hall's copy. Do not restart that hall.", "A hall is out of sync"},
+	{string(topology.FaultRecordsLost), warning, 0, "Replay fails for the ranges that contain them.", "A hall is out of sync"},
 	{string(topology.FaultDiskSlow), warning, 2 * time.Second, "Acks are late, and the shard admits no new broadcast.", "Acks are waiting"},
 	{KindProviderFailing, warning, 0, "No cloud relay can be launched. Admitted viewers are not affected.", "The cloud refuses"},
 	{KindQuotaReached, warning, time.Second, "Newcomers start at a lower rendition or queue. Admitted viewers are not affected.", "Clients are queued"},

@@ -27,6 +27,8 @@ type Cluster struct {
 	Nodes  []admin.Node
 	// IsNewTerm: nodes that have not reported may still be searching for this leader.
 	IsNewTerm bool
+	// StaleNodeIDs are the live nodes whose latest report is overdue, or came from a process that has disconnected.
+	StaleNodeIDs []string
 	// UnheldGroupCount is the number of groups without a live holder.
 	UnheldGroupCount int
 }
@@ -82,6 +84,9 @@ func (l *problemList) checkReplicas(replicas []admin.Replica) {
 		case admin.PhaseUnreachable:
 			l.add(KindReplicaDown, name, "Directory replica %s does not answer", name)
 		case admin.PhaseCaughtUp, "":
+			if replica.ID == "" {
+				l.add(KindReplicaCatchingUp, name, "Directory replica %s has not answered yet", name)
+			}
 			l.addFaults(name, replica.Faults)
 		default:
 			l.add(KindReplicaCatchingUp, name, "Directory replica %s is in phase %s", name, replica.Phase)
@@ -106,13 +111,17 @@ func (l *problemList) checkShards(cluster Cluster) {
 		var downNames []string
 		for hall, origin := range origins {
 			if origin == nil {
-				if !cluster.IsNewTerm { // the origins of a new cluster are still starting
-					l.add(KindOriginDown, "", "No origin has registered for hall %s of shard %d", topology.Halls[hall], shard)
+				kind := KindOriginDown
+				if cluster.IsNewTerm { // the origins of a new cluster are still starting
+					kind = KindOutOfSync
 				}
+				l.add(kind, "", "No origin has registered for hall %s of shard %d", topology.Halls[hall], shard)
 			} else if cluster.isDown(origin) {
 				downNames = append(downNames, origin.ID)
 			} else if origin.Live {
-				l.checkLiveOrigin(origin, origins[1-hall])
+				l.checkLiveOrigin(origin, origins[1-hall], slices.Contains(cluster.StaleNodeIDs, origin.ID))
+			} else {
+				l.addUnreportedOrigin(origin)
 			}
 		}
 		if len(downNames) == len(origins) {
@@ -123,7 +132,11 @@ func (l *problemList) checkShards(cluster Cluster) {
 	}
 }
 
-func (l *problemList) checkLiveOrigin(origin, peer *admin.Node) {
+func (l *problemList) addUnreportedOrigin(origin *admin.Node) {
+	l.add(KindOutOfSync, origin.ID, "The leader has no current report of %s, which may be out of sync", origin.ID)
+}
+
+func (l *problemList) checkLiveOrigin(origin, peer *admin.Node, isReportStale bool) {
 	// The survivor of a failed peer is not at fault, so a broken link counts only if both ends report it.
 	if peer != nil && peer.Live && topology.FindFault(peer.LastReport.Faults, topology.FaultPeerUnreachable) != nil {
 		l.addFaults(origin.ID, origin.LastReport.Faults)
@@ -132,6 +145,10 @@ func (l *problemList) checkLiveOrigin(origin, peer *admin.Node) {
 	}
 	if origin.LastReport.Repairing && peer != nil && peer.Live {
 		l.add(KindOutOfSync, origin.ID, "%s is copying what it lacks from %s", origin.ID, peer.ID)
+	} else if fault := topology.FindFault(origin.LastReport.Faults, topology.FaultIncomplete); fault != nil {
+		l.add(KindOutOfSync, origin.ID, "%s %s", origin.ID, fault.Detail)
+	} else if isReportStale {
+		l.addUnreportedOrigin(origin)
 	}
 }
 

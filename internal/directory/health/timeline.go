@@ -34,7 +34,8 @@ func (t *Timeline) Resume(incidents []admin.Incident, deadline time.Time) {
 // Changes is the result of Timeline.Update. Started and Ended are relative to the previous call.
 type Changes struct{ Active, Started, Ended []admin.Problem }
 
-// Update takes the result of ListProblems, and returns as active the problems that have lasted for their hold time.
+// Update takes the result of ListProblems, and returns as active the problems that have lasted for their hold time,
+// or that block maintenance.
 func (t *Timeline) Update(now time.Time, problems []admin.Problem) (changes Changes) {
 	conditions := make(map[problemKey]condition, len(problems))
 	for _, problem := range problems {
@@ -45,11 +46,13 @@ func (t *Timeline) Update(now time.Time, problems []admin.Problem) (changes Chan
 		}
 		problem.Since = current.startedAt.UTC().Truncate(time.Second)
 		current.problem, current.heldUntil = problem, time.Time{}
-		if current.isListed || now.Sub(current.startedAt) >= Kinds[findKind(problem.Kind)].HoldTime {
+		if kind := Kinds[findKind(problem.Kind)]; current.isListed || now.Sub(current.startedAt) >= kind.HoldTime {
 			changes.Active = append(changes.Active, problem)
 			if !current.isListed {
 				changes.Started, current.isListed = append(changes.Started, problem), true
 			}
+		} else if kind.blocksMaintenance() {
+			changes.Active = append(changes.Active, problem)
 		}
 		conditions[key] = current
 	}
