@@ -28,6 +28,9 @@ var errNoHall = errors.New("no hall that has caught up with its peer answered")
 type archive struct {
 	stream string
 	shards []storedShard // by ascending firstEpoch; empty while the relay has no view
+	reads  *readLimiter
+
+	payloadSize int // of the last payload that was read, or 0
 }
 
 // listShardBroadcasts returns the union of the halls' newest broadcasts up to highestEpoch (0 for no limit), newest first.
@@ -83,7 +86,7 @@ func mergeInfo(info, other history.BroadcastInfo) history.BroadcastInfo {
 // vouches for its absence; if it may exist and no hall can deliver it, that is an error.
 func (a *archive) readBatch(ctx context.Context, first, last segment.Sequence, renditions history.Renditions) ([]segment.Set, error) {
 	sets := make([]segment.Set, last-first+1)
-	isAbsent := make([]bool, len(sets))
+	isAbsent, isAnyGone := make([]bool, len(sets)), false
 	if len(a.shards) == 0 {
 		return nil, errNoHall
 	}
@@ -101,6 +104,7 @@ func (a *archive) readBatch(ctx context.Context, first, last segment.Sequence, r
 					sets[sequence-first] = result.Set
 				case history.NotYet, history.Gone:
 					isAbsent[sequence-first] = true
+					isAnyGone = isAnyGone || result.Availability == history.Gone
 				}
 			}
 		}
@@ -113,7 +117,21 @@ func (a *archive) readBatch(ctx context.Context, first, last segment.Sequence, r
 			return nil, fmt.Errorf("segment %v of stream %q cannot be read: %w", first+segment.Sequence(index), a.stream, failure)
 		}
 	}
+	if isAnyGone {
+		if err := a.checkStored(ctx, first.Epoch()); err != nil {
+			return nil, err
+		}
+	}
 	return slices.DeleteFunc(sets, func(set segment.Set) bool { return set == nil }), nil
+}
+
+// checkStored fails if nothing is left of epoch. Expired segments are skipped, but a deletion must not pass for the end of a download.
+func (a *archive) checkStored(ctx context.Context, epoch uint32) error {
+	broadcasts, err := a.listShardBroadcasts(ctx, a.findShard(epoch).halls, epoch)
+	if err == nil && (len(broadcasts) == 0 || broadcasts[0].Broadcast.Epoch != epoch) {
+		return newRefusal(wire.CodeNotFound, "broadcast %d of stream %q has been deleted or has expired", epoch, a.stream)
+	}
+	return err
 }
 
 // readRanges passes the selected rendition of each stored segment to handle, in order.
@@ -127,12 +145,16 @@ func (a *archive) readRanges(ctx context.Context, ranges []selection, withPayloa
 }
 
 func (a *archive) readRange(ctx context.Context, r selection, withPayloads bool, handle func(*segment.Segment) error) error {
-	batchSize, renditions := segment.Sequence(headerBatchSize), history.HeadersOnly
-	if withPayloads {
-		batchSize, renditions = payloadBatchSize, 1<<r.rendition
-	}
-	for first := r.first; first <= r.last; first += batchSize {
-		sets, err := a.readBatch(ctx, first, min(first+batchSize-1, r.last), renditions)
+	for first, last := r.first, r.first; first <= r.last; first = last + 1 {
+		batchSize, segmentSize, renditions := headerBatchSize, headerSize, history.HeadersOnly
+		if withPayloads {
+			segmentSize = cmp.Or(a.payloadSize, initialPayloadSize)
+			batchSize, renditions = a.reads.getBatchSize(segmentSize), 1<<r.rendition
+		}
+		last = min(first+segment.Sequence(batchSize)-1, r.last)
+		sets, err := a.reads.runRead(ctx, int(last-first+1)*segmentSize, func() ([]segment.Set, error) {
+			return a.readBatch(ctx, first, last, renditions)
+		})
 		if err != nil {
 			return err
 		}
@@ -140,6 +162,7 @@ func (a *archive) readRange(ctx context.Context, r selection, withPayloads bool,
 			if r.rendition >= len(set) {
 				return newRefusal(wire.CodeNotFound, "segment %v has no rendition %d", set[0].Sequence, r.rendition)
 			}
+			a.payloadSize = cmp.Or(len(set[r.rendition].Payload), a.payloadSize)
 			if err := handle(&set[r.rendition]); err != nil {
 				return err
 			}

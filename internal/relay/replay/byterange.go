@@ -3,64 +3,17 @@ package replay
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
-const (
-	// A fileIndex is kept for indexLifetime, since a player that seeks makes many requests. It takes 100 bytes a segment.
-	indexLifetime = 10 * time.Minute
-	maxIndexCount = 16
-)
-
-// fileIndex maps the bytes of a remuxed file to its segments. No stored size gives that: building it reads the whole file.
-type fileIndex struct {
-	key      string
-	builtAt  time.Time
-	pieces   []piece
-	checksum uint32 // of the file
-}
-
-// piece is the bytes of one segment in the file.
-type piece struct {
-	source   selection
-	before   remuxer
-	end      int64
-	checksum uint32
-}
-
-type indexCache struct {
-	mutex   sync.Mutex
-	indexes []*fileIndex // oldest first
-}
-
-func (c *indexCache) find(key string) *fileIndex {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.indexes = slices.DeleteFunc(c.indexes, func(i *fileIndex) bool { return time.Since(i.builtAt) > indexLifetime })
-	if position := slices.IndexFunc(c.indexes, func(i *fileIndex) bool { return i.key == key }); position >= 0 {
-		return c.indexes[position]
-	}
-	return nil
-}
-
-func (c *indexCache) add(added *fileIndex) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.indexes = append(slices.Delete(c.indexes, 0, max(len(c.indexes)+1-maxIndexCount, 0)), added)
-}
-
-func (c *indexCache) remove(removed *fileIndex) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.indexes = slices.DeleteFunc(c.indexes, func(i *fileIndex) bool { return i == removed })
-}
+var errOutdatedIndex = errors.New("the index of the file is outdated")
 
 // isPartial reports whether the request needs the file's size. Media elements ask for "bytes=0-" by default, which a whole response satisfies.
 func (e *exchange) isPartial() bool {
@@ -69,51 +22,25 @@ func (e *exchange) isPartial() bool {
 
 // serveFileRange serves the request's byte ranges of the file that m makes of ranges.
 func (e *exchange) serveFileRange(m remuxer, ranges []selection) error {
-	cache, key := &e.output.server.indexes, fmt.Sprint(e.archive.stream, ranges, m.start)
-	index := cache.find(key)
-	if index == nil {
-		var err error
-		if index, err = e.buildIndex(key, m, ranges); err != nil {
-			return err
-		}
-		cache.add(index)
-	}
-	e.output.response.Header().Set("ETag", fmt.Sprintf(`"%08x-%d"`, index.checksum, len(index.pieces)))
-	reader := &fileReader{exchange: e, index: index}
-	e.serveContent(io.NewSectionReader(reader, 0, index.pieces[len(index.pieces)-1].end))
-	if reader.err != nil {
-		cache.remove(index)
-		e.output.hasStarted = true // the head has been written
-	}
-	return reader.err
-}
-
-func (e *exchange) buildIndex(key string, m remuxer, ranges []selection) (*fileIndex, error) {
-	index := &fileIndex{key: key, builtAt: time.Now()}
-	var buffer []byte
-	var end int64
-	err := e.archive.readRanges(e.Context(), ranges, true, func(stored *segment.Segment) (err error) {
-		before := m
-		buffer, err = m.appendSegment(buffer[:0], stored)
-		if before.videoConfig.IsEqual(m.videoConfig) {
-			m.videoConfig = before.videoConfig // a configuration may alias its segment's payload
-		}
-		end, index.checksum = end+int64(len(buffer)), segment.ExtendChecksum(index.checksum, buffer)
-		source := selection{stored.Sequence, stored.Sequence, int(stored.Rendition)}
-		index.pieces = append(index.pieces, piece{source: source, before: before, end: end, checksum: segment.ComputeChecksum(buffer)})
-		e.output.extendDeadline()
+	pieces, err := e.listPieces(m, ranges)
+	if err != nil {
 		return err
-	})
-	if err == nil && len(index.pieces) == 0 {
-		err = newEmptyRangeRefusal(ranges[0])
 	}
-	return index, err
+	last := &pieces[len(pieces)-1]
+	e.output.response.Header().Set("ETag", fmt.Sprintf(`"%08x-%d"`, last.fileChecksum, len(pieces)))
+	reader := &fileReader{exchange: e, pieces: pieces}
+	e.serveContent(io.NewSectionReader(reader, 0, last.end))
+	if errors.Is(reader.err, errOutdatedIndex) {
+		e.output.server.indexes.removeIndex(e.formatIndexKey(m, ranges))
+	}
+	e.output.hasStarted = true // the head has been written
+	return reader.err
 }
 
 // fileReader is an io.ReaderAt that remuxes one piece at a time.
 type fileReader struct {
 	*exchange
-	index   *fileIndex
+	pieces  []piece
 	current *piece
 	data    []byte // of current
 	err     error
@@ -121,8 +48,8 @@ type fileReader struct {
 
 func (r *fileReader) ReadAt(destination []byte, offset int64) (size int, err error) {
 	for size < len(destination) && r.err == nil {
-		position, _ := slices.BinarySearchFunc(r.index.pieces, offset+1, func(p piece, end int64) int { return cmp.Compare(p.end, end) })
-		if p := &r.index.pieces[position]; p != r.current {
+		position, _ := slices.BinarySearchFunc(r.pieces, offset+1, func(p piece, end int64) int { return cmp.Compare(p.end, end) })
+		if p := &r.pieces[position]; p != r.current {
 			r.current, r.err = p, r.loadPiece(p)
 			continue
 		}
@@ -135,11 +62,11 @@ func (r *fileReader) ReadAt(destination []byte, offset int64) (size int, err err
 func (r *fileReader) loadPiece(p *piece) error {
 	stored, err := r.readSegment(p.source.first, p.source.rendition)
 	if err != nil || stored == nil {
-		return cmp.Or(err, fmt.Errorf("segment %v is no longer stored", p.source.first))
+		return cmp.Or(err, fmt.Errorf("segment %v is no longer stored: %w", p.source.first, errOutdatedIndex))
 	}
 	m := p.before
 	if r.data, err = m.appendSegment(r.data[:0], stored); err == nil && segment.ComputeChecksum(r.data) != p.checksum {
-		err = fmt.Errorf("segment %v has changed", p.source.first)
+		err = fmt.Errorf("segment %v has changed: %w", p.source.first, errOutdatedIndex)
 	}
 	return err
 }

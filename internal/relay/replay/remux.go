@@ -14,6 +14,9 @@ type remuxer struct {
 	// start is the time on the current epoch's timeline that is 0 in the file. Earlier samples are
 	// dropped. If negative before the first segment, it becomes that segment's start.
 	start time.Duration
+	// repeatsParameterSets is set for a file with several video configurations. After a seek in
+	// either direction a decoder may have another one, so each keyframe carries its own.
+	repeatsParameterSets bool
 
 	nextNumber     uint64 // of the segment that would follow without a hole
 	hasKeyframe    bool   // since the start or the last hole
@@ -65,7 +68,8 @@ func (m *remuxer) appendSegment(buffer []byte, stored *segment.Segment) ([]byte,
 			if m.hasKeyframe = m.hasKeyframe || sample.Keyframe; !m.hasKeyframe {
 				continue
 			}
-			if m.videoConfig != nil && !m.videoConfig.IsEqual(sample.Config) {
+			hasChanged := m.videoConfig != nil && !m.videoConfig.IsEqual(sample.Config)
+			if isSeekTarget := sample.Keyframe && m.repeatsParameterSets; hasChanged || isSeekTarget {
 				sample.Data = media.InsertParameterSets(sample.Config, sample.Data)
 			}
 			m.videoConfig = sample.Config

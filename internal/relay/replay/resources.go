@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -85,6 +86,7 @@ func serveFile(e *exchange) error {
 		return err
 	}
 	m, ranges := remuxer{start: start}, append(ranges, files[index][1:]...)
+	m.repeatsParameterSets = slices.ContainsFunc(show, func(epoch showEpoch) bool { return epoch.changesConfig && !epoch.startsFile })
 	if e.isPartial() {
 		return e.serveFileRange(m, ranges)
 	}

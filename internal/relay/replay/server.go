@@ -43,6 +43,7 @@ type Options struct {
 type Server struct {
 	Options
 	limiter               *budget.Limiter
+	reads                 *readLimiter
 	longSlots, shortSlots chan struct{}
 	indexes               indexCache
 	listShards            func(stream string) []storedShard
@@ -52,7 +53,7 @@ type Server struct {
 func NewServer(options Options) *Server {
 	origins := &originPool{keys: options.Keys, getView: options.GetView, byAddress: map[string]*origin{}}
 	return &Server{
-		Options: options, limiter: budget.NewLimiter(minRate), listShards: origins.listShards,
+		Options: options, limiter: budget.NewLimiter(minRate), reads: newReadLimiter(options.GetSpareRate), listShards: origins.listShards,
 		longSlots: make(chan struct{}, maxLongRequestCount), shortSlots: make(chan struct{}, maxShortRequestCount),
 	}
 }
@@ -103,7 +104,7 @@ func (s *Server) newHandler(slots chan struct{}, serve func(*exchange) error) ht
 		if err == nil {
 			defer func() { <-slots }()
 			r = r.WithContext(history.WithReplayToken(r.Context(), auth.GetRequestToken(r)))
-			err = serve(&exchange{Request: r, archive: &archive{stream: stream, shards: s.listShards(stream)}, output: output, publicURL: s.PublicURL})
+			err = serve(&exchange{Request: r, archive: &archive{stream: stream, shards: s.listShards(stream), reads: s.reads}, output: output, publicURL: s.PublicURL})
 		}
 		var refusal *wire.Refusal
 		switch {

@@ -28,6 +28,8 @@ type showEpoch struct {
 	startsFile bool
 	// isContinuation is set if the epoch has the previous one's timeline and codec parameters.
 	isContinuation bool
+	// changesConfig is set if the epoch has other codec parameters than the previous one.
+	changesConfig bool
 }
 
 // resolveShow returns what the request selects, oldest first: a whole show if it names neither an epoch nor a range, and otherwise one range.
@@ -170,6 +172,7 @@ func (e *exchange) compareEpochs(previous selection, next *showEpoch) error {
 	}
 	payloads[0].Numbers.Sequence++
 	next.isContinuation = payloads[0].Numbers == payloads[1].Numbers && bytes.Equal(payloads[0].Init, payloads[1].Init)
+	next.changesConfig = !slices.EqualFunc(configs[0], configs[1], (*media.Config).IsEqual)
 	next.startsFile = !slices.EqualFunc(configs[0], configs[1], (*media.Config).CanChangeInBand)
 	return nil
 }
