@@ -53,8 +53,13 @@ func isReadable(descriptor uintptr) bool {
 }
 
 // DiscardOnClose makes closing the socket reset its connection.
-func DiscardOnClose(descriptor int) {
-	linger := unix.Linger{Onoff: 1}
+func DiscardOnClose(descriptor int) { setLinger(descriptor, 1) }
+
+// DeliverOnClose undoes DiscardOnClose.
+func DeliverOnClose(descriptor int) { setLinger(descriptor, 0) }
+
+func setLinger(descriptor int, onOff int32) {
+	linger := unix.Linger{Onoff: onOff}
 	unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, unix.SO_LINGER, uintptr(unsafe.Pointer(&linger)), unsafe.Sizeof(linger), 0)
 }
 

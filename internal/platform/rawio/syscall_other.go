@@ -31,8 +31,13 @@ func getTimeSinceData(uintptr) time.Duration { return 0 }
 func isReadable(uintptr) bool                { return true }
 
 // DiscardOnClose makes closing the socket reset its connection.
-func DiscardOnClose(descriptor int) {
-	syscall.SetsockoptLinger(descriptor, syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
+func DiscardOnClose(descriptor int) { setLinger(descriptor, 1) }
+
+// DeliverOnClose undoes DiscardOnClose.
+func DeliverOnClose(descriptor int) { setLinger(descriptor, 0) }
+
+func setLinger(descriptor int, onOff int32) {
+	syscall.SetsockoptLinger(descriptor, syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: onOff})
 }
 
 // Close closes a socket.

@@ -204,6 +204,15 @@ func (s *Socket) Flush() (written int, err error) {
 	return written, nil
 }
 
+// SetResetOnClose sets whether every close resets the connection, including the kernel's at the exit of the process.
+func (s *Socket) SetResetOnClose(resets bool) {
+	if resets {
+		rawio.DiscardOnClose(int(s.descriptor))
+	} else {
+		rawio.DeliverOnClose(int(s.descriptor))
+	}
+}
+
 // Close ends the connection. With isAbort, it resets it and discards what the kernel has not delivered.
 // Otherwise TLS ends with close_notify, or the alert for invalid input, unless a record is incomplete.
 func (s *Socket) Close(isAbort bool) {

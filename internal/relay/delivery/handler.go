@@ -43,6 +43,7 @@ type responseWriter struct {
 
 	isHead, isVersion10              bool
 	isStarted, isChunked, isHijacked bool
+	isCloseDelimited                 bool  // the body ends with the connection
 	remainingSize                    int64 // of a declared Content-Length
 }
 
@@ -174,8 +175,21 @@ func (w *responseWriter) newOpenHead() *Response {
 	case !w.isHead && !w.isVersion10 && !w.exchange.IsMultiplexed():
 		w.isChunked = true
 		head.Header = append(head.Header, Field{"Transfer-Encoding", "chunked"})
+	case !w.isHead && w.isVersion10:
+		// Only a reset tells the client that such a body is incomplete.
+		w.isCloseDelimited = true
+		w.setResetOnClose(true)
 	}
 	return head
+}
+
+func (w *responseWriter) setResetOnClose(resets bool) {
+	c := w.exchange.connection
+	c.worker.Do(func() {
+		if c.tcp != nil && !c.isClosed() {
+			c.tcp.SetResetOnClose(resets)
+		}
+	})
 }
 
 // FlushError sends what has been written, and waits until the kernel has taken it.
@@ -247,9 +261,12 @@ func (w *responseWriter) finish() {
 	}
 	if isTruncated := w.remainingSize > 0 && !w.isHead; w.err != nil || isTruncated {
 		x.GetWorker().Do(x.Abort)
-	} else {
-		x.GetWorker().Do(x.End)
+		return
 	}
+	if w.isCloseDelimited {
+		w.setResetOnClose(false)
+	}
+	x.GetWorker().Do(x.End)
 }
 
 // Hijack takes an HTTP/1.1 connection away from its worker. It returns a *net.TCPConn, or a *tls.Conn on a
