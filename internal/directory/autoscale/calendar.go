@@ -95,10 +95,12 @@ func CheckSale(settings Settings, observation Observation, sale Sale) (warning s
 		}
 	}
 	need := t.estimateCalendarDemand(sale.Opens, concurrent, observation.Catalog, 0).kept
+	capacity := newCapacityModel(t, settings.InstanceRate)
+	ownedCapacity := capacity.estimateFixedCapacity(0)
 	plan := fmt.Sprintf("with a margin of %.0f%% and any overlapping sale, demand will be %.0f Mbit/s and owned capacity is %.0f Mbit/s",
-		100*(calendarMargin-1), need*8/1e6, t.fixedCapacity*8/1e6)
-	switch count := t.countInstances(need, t.estimateInstanceLimit(settings.InstanceRate)); {
-	case need > t.fixedCapacity && (settings.Quota == 0 || settings.DisableCalendar):
+		100*(calendarMargin-1), need*8/1e6, ownedCapacity*8/1e6)
+	switch count := capacity.countInstances(need); {
+	case need > ownedCapacity && (settings.Quota == 0 || settings.DisableCalendar):
 		warning = plan + ", but the autoscaler or its calendar is off"
 	case count > settings.Quota:
 		warning = fmt.Sprintf("%s, which needs %d instances, but directory.cloud.quota is %d", plan, count, settings.Quota)

@@ -17,6 +17,8 @@ const (
 	PlanInterval = 500 * time.Millisecond
 
 	listInterval = 2 * time.Second
+	// failureLifetime is how long a failed launch or termination is reported once none is needed.
+	failureLifetime = 10 * time.Second
 	// commitTimeout bounds one change to the State.
 	commitTimeout = 5 * time.Second
 	// maxConcurrentActions bounds the calls in progress, which may be processes.
@@ -34,8 +36,9 @@ type Controller struct {
 	planner   *Planner
 	inventory Inventory
 	outcomes  []outcome
-	// listError and actionError are the outcomes of the latest provider calls.
-	listError, actionError error
+	// These are the outcomes of the latest provider call of each kind.
+	listError                   error
+	lastLaunch, lastTermination outcome
 }
 
 // NewController returns a controller with no memory of earlier leaders.
@@ -72,10 +75,14 @@ func (c *Controller) Status() Status {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	status := c.planner.Status()
-	for _, err := range []error{c.actionError, c.listError} {
-		if err != nil {
-			status.ProviderError = err.Error()
+	for _, last := range []outcome{c.lastTermination, c.lastLaunch} {
+		isRepeated := c.planner.isPending(last.action.Kind) || last.action.Kind == Launch && c.planner.lacksInstances
+		if last.err != nil && (isRepeated || time.Since(last.at) < failureLifetime) {
+			status.ProviderError = last.err.Error()
 		}
+	}
+	if c.listError != nil {
+		status.ProviderError = c.listError.Error()
 	}
 	return status
 }
@@ -155,9 +162,13 @@ func (c *Controller) completeAction(action Action, err error) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.outcomes = append(c.outcomes, outcome{time.Now(), action, err})
-	if action.Kind == Launch || (action.Kind == Terminate && err != nil) {
-		c.actionError = err
+	completed := outcome{time.Now(), action, err}
+	c.outcomes = append(c.outcomes, completed)
+	switch action.Kind {
+	case Launch:
+		c.lastLaunch = completed
+	case Terminate:
+		c.lastTermination = completed
 	}
 }
 

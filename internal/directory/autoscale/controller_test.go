@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,6 +67,55 @@ func TestControllerRentsAndReturnsInstances(t *testing.T) {
 		hasInstance := slices.ContainsFunc(cloud.Entries(), func(entry provider.Entry) bool { return !entry.Terminated })
 		if relays := state.Observe().Relays; len(cloud.Entries()) != 3 || hasInstance || len(relays) != 1 {
 			t.Errorf("ledger is %+v and relays are %+v, expected 3 terminated instances and only the edge", cloud.Entries(), relays)
+		}
+	})
+}
+
+// failingProvider has one dead instance, whose first termination fails. It refuses every launch.
+type failingProvider struct{ terminationCount atomic.Int32 }
+
+func (*failingProvider) Launch(context.Context, string) error { return provider.ErrRefused }
+
+func (p *failingProvider) List(context.Context) ([]provider.Instance, error) {
+	if p.terminationCount.Load() > 1 {
+		return nil, nil
+	}
+	return []provider.Instance{{ID: "auto-old-1", State: provider.Dead}}, nil
+}
+
+func (p *failingProvider) Terminate(context.Context, string) error {
+	if p.terminationCount.Add(1) == 1 {
+		return provider.ErrThrottled
+	}
+	return nil
+}
+
+func TestProviderErrorEndsWithItsCause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var state memorystate.State
+		if err := state.Activate("edge", false); err != nil {
+			t.Fatal(err)
+		}
+		controller := autoscale.NewController(autoscale.Settings{InstanceRate: 1000, Quota: 3}, &state, &failingProvider{}, slog.New(slog.DiscardHandler))
+		go controller.Run(t.Context())
+		for _, step := range []struct {
+			name         string
+			queued       float64
+			duration     time.Duration
+			expectsError bool
+		}{
+			{"failed termination", 0, 750 * time.Millisecond, true},
+			{"repeated termination", 0, 3 * time.Second, false},
+			{"refused launches", 5 * relayLimit, time.Minute, true},
+			{"no more demand", 0, time.Minute, false},
+		} {
+			state.UpdateRelay("edge", func(relay *autoscale.Relay) {
+				relay.Reported, relay.Load = true, autoscale.Load{Limit: relayLimit, Queued: step.queued}
+			})
+			time.Sleep(step.duration)
+			if text := controller.Status().ProviderError; (text != "") != step.expectsError {
+				t.Errorf("%s: ProviderError is %q", step.name, text)
+			}
 		}
 	})
 }

@@ -1,9 +1,6 @@
 package autoscale
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// maxReportAge is the age beyond which a relay counts as silent.
@@ -12,8 +9,6 @@ const (
 	silentLoadLifetime = time.Minute
 	// minFreshShare is the share of relays that must report for totals to be complete.
 	minFreshShare = 0.75
-	// assumedLimitShare is an instance's Limit over its link rate until one reports.
-	assumedLimitShare = 0.9
 )
 
 // totals sums the relays' reports at one instant.
@@ -22,8 +17,10 @@ type totals struct {
 	demand, queued float64
 	// silentLoad is the last load of relays that recently stopped reporting.
 	silentLoad float64
-	// fixedCapacity is the limit of the active relays that the planner does not manage.
+	// fixedCapacity is the limit of fixedRelays, the active relays that the planner does not manage.
 	fixedCapacity float64
+	fixedRelays   []Relay
+	hasLinkRates  bool
 	// rentedCapacity is the limit of the rentedCount active ones that it does.
 	rentedCapacity float64
 	rentedCount    int
@@ -53,6 +50,7 @@ func sumReports(relays []Relay, isManaged func(id string) bool) totals {
 			continue
 		}
 		t.freshCount++
+		t.hasLinkRates = t.hasLinkRates || relay.LinkRate > 0
 		t.demand += relay.getDemand()
 		t.queued += relay.Queued
 		t.viewerDemand += relay.ViewerReserved + relay.Deficit
@@ -66,6 +64,7 @@ func sumReports(relays []Relay, isManaged func(id string) bool) totals {
 			t.rentedCount++
 		default:
 			t.fixedCapacity += relay.Limit
+			t.fixedRelays = append(t.fixedRelays, relay)
 		}
 	}
 	return t
@@ -73,24 +72,4 @@ func sumReports(relays []Relay, isManaged func(id string) bool) totals {
 
 func (t totals) isComplete() bool {
 	return t.freshCount > 0 && float64(t.freshCount) >= minFreshShare*float64(t.relayCount)
-}
-
-// estimateInstanceLimit returns what one more instance is expected to admit. The
-// lower bound keeps a few relays that admit nothing from inflating the order.
-func (t totals) estimateInstanceLimit(instanceRate float64) float64 {
-	if t.rentedCount == 0 {
-		return assumedLimitShare * instanceRate
-	}
-	return max(t.rentedCapacity/float64(t.rentedCount), instanceRate/2)
-}
-
-// countInstances returns how many instances serve demand. Once any are needed,
-// it adds capacity for the viewers of the largest relay: the failover reserve
-// absorbs a failure or a drain, but newcomers wait until it is free again.
-func (t totals) countInstances(demand, instanceLimit float64) int {
-	shortfall := demand - t.fixedCapacity
-	if !(shortfall > 0 && instanceLimit > 0) {
-		return 0
-	}
-	return int(min(math.Ceil((shortfall+t.largestViewerLoad)/instanceLimit), math.MaxInt32))
 }

@@ -36,6 +36,9 @@ type cluster struct {
 	// isThrottled, if set, is asked at each launch.
 	isThrottled func() bool
 
+	// afterReports, if set, is called before each plan.
+	afterReports func()
+
 	demand       float64
 	silent       map[string]bool
 	drainElapsed map[string]time.Duration
@@ -153,6 +156,9 @@ func (c *cluster) runFor(seconds, demand float64) {
 	c.demand = demand
 	for range int(seconds / autoscale.PlanInterval.Seconds()) {
 		c.advanceRelays()
+		if c.afterReports != nil {
+			c.afterReports()
+		}
 		for _, action := range c.planner.Plan(c.getTime(), c.state.Observe(), c.getInventory()) {
 			c.planner.CompleteAction(c.getTime(), action, c.performAction(action))
 		}

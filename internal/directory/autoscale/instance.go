@@ -183,7 +183,7 @@ func (p *Planner) classifyInstances(now time.Time, instances []*instance) fleet 
 			f.overdue = append(f.overdue, i)
 		case phase == Ordered && !i.launchFailed,
 			// An initial instance that has not registered yet, or one just activated.
-			(phase == "" || phase == Active && !i.record.Reported) && age <= deadline:
+			(phase == "" || phase == Active && !i.record.Reported && !i.record.LeaseExpired) && age <= deadline:
 			f.booting = append(f.booting, i)
 		}
 	}

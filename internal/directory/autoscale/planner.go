@@ -62,6 +62,8 @@ type Planner struct {
 	launchRetryAt time.Time
 	// relaunchWindow is how many throttled launches are repeated at once. It grows with each success and halves with each throttle.
 	relaunchWindow int
+	// lacksInstances is set while fewer instances serve than the target.
+	lacksInstances bool
 
 	actions []Action
 	status  Status
@@ -82,20 +84,24 @@ func (p *Planner) Plan(now time.Time, observation Observation, inventory Invento
 	p.actions = nil
 	instances := p.updateInstances(now, observation.Relays, inventory)
 	for _, i := range instances {
+		if mayHaveClients := observation.IsUnconfirmed && i.record.Phase == "" && i.state != provider.Dead; mayHaveClients {
+			continue
+		}
 		if kind, reason := p.planLifecycle(now, i, inventory.ListedAt); kind != "" {
 			p.startAction(now, i, kind, reason)
 		}
 	}
 	t := sumReports(observation.Relays, func(id string) bool { return p.instances[id] != nil })
-	instanceLimit := t.estimateInstanceLimit(p.settings.InstanceRate)
+	capacity := newCapacityModel(t, p.settings.InstanceRate)
 	p.forecaster.addObservation(now, observation.Relays)
 	if p.trackCompleteness(now, t) {
-		p.planCapacity(now, t, observation, p.classifyInstances(now, instances), instanceLimit)
+		p.planCapacity(now, t, observation, p.classifyInstances(now, instances), capacity)
 	}
 	p.repeatThrottledLaunches(now, instances)
 	p.status.Demand, p.status.Capacity = t.demand, t.fixedCapacity+t.rentedCapacity
 	p.status.MeasuredBootCount = len(p.boots.samples)
-	p.status.Booting = p.estimateArrivals(now, p.classifyInstances(now, instances).booting, instanceLimit)
+	booting := p.classifyInstances(now, instances).booting
+	p.status.Booting = p.estimateArrivals(now, booting, capacity.estimateInstanceLimit(t.rentedCount+len(booting)))
 	return p.actions
 }
 
@@ -126,6 +132,16 @@ func (p *Planner) CompleteAction(now time.Time, action Action, err error) {
 
 // Status describes the latest call of Plan.
 func (p *Planner) Status() Status { return p.status }
+
+// isPending reports whether an action of kind is in progress.
+func (p *Planner) isPending(kind ActionKind) bool {
+	for _, i := range p.instances {
+		if i.pendingAction == kind {
+			return true
+		}
+	}
+	return false
+}
 
 // startAction emits an action unless i is busy, and reports whether it did.
 func (p *Planner) startAction(now time.Time, i *instance, kind ActionKind, reason string) bool {
@@ -171,19 +187,20 @@ func (p *Planner) estimateNeed(now time.Time, t totals, calendar calendarDemand)
 	return need, source
 }
 
-func (p *Planner) planCapacity(now time.Time, t totals, observation Observation, f fleet, instanceLimit float64) {
+func (p *Planner) planCapacity(now time.Time, t totals, observation Observation, f fleet, capacity *capacityModel) {
 	sales, catalog := observation.Sales, observation.Catalog
 	if p.settings.DisableCalendar {
 		sales = nil
 	}
 	lead := p.boots.getDeadline()
 	need, source := p.estimateNeed(now, t, t.estimateCalendarDemand(now, sales, catalog, lead))
-	p.status.NeededCount, p.status.Quota = t.countInstances(need, instanceLimit), p.settings.Quota
+	p.status.NeededCount, p.status.Quota = capacity.countInstances(need), p.settings.Quota
 	target := min(p.status.NeededCount, p.settings.Quota)
 	p.status.TargetCount = target
 	reason := fmt.Sprintf("%s is %.0f Mbit/s and owned capacity is %.0f Mbit/s, so the target is %d instances",
 		source, need*8/1e6, t.fixedCapacity*8/1e6, target)
 	servingCount := len(f.serving) + p.cancelDrains(now, f.draining, target-len(f.serving), reason)
+	p.lacksInstances = servingCount < target
 	p.launchInstances(now, f, target-servingCount, reason)
 
 	// Looking twice as far ahead keeps an instance that would be ordered again at once.
@@ -192,12 +209,12 @@ func (p *Planner) planCapacity(now time.Time, t totals, observation Observation,
 	p.needs.addSample(now, keptNeed, cancelDelay)
 	p.demands.addSample(now, t.demand+t.silentLoad, scaleInDelay)
 	if p.hasCompleteReports(now, cancelDelay) {
-		keptCount := t.countInstances(p.needs.getMaximumSince(now.Add(-cancelDelay)), instanceLimit)
+		keptCount := capacity.countInstances(p.needs.getMaximumSince(now.Add(-cancelDelay)))
 		p.cancelBoots(now, f, keptCount-servingCount, reason)
 	}
 	if p.hasCompleteReports(now, scaleInDelay) && !calendar.isUnknown {
 		keptNeed = max(keptNeed, p.demands.getMaximumSince(now.Add(-scaleInDelay))*scaleInMargin)
-		p.startDrains(now, t, f, len(f.serving)-t.countInstances(keptNeed, instanceLimit), reason)
+		p.startDrains(now, t, f, len(f.serving)-capacity.countInstances(keptNeed), reason)
 	}
 }
 

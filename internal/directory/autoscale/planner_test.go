@@ -252,3 +252,37 @@ func TestThrottledOrderIsCancelledWhenDemandFalls(t *testing.T) {
 		t.Errorf("%d instances are still ordered", count)
 	}
 }
+
+func TestNewLeaderKeepsTheReplacementsOfSilentInstances(t *testing.T) {
+	const demand = ownedCapacity + 4*relayLimit
+	c := newCluster(t, autoscale.Settings{}, makeBehavior(30, 40))
+	c.runFor(120, demand)
+	for _, instance := range c.ledger.ListInstances() {
+		c.silent[instance.ID] = true
+		c.state.UpdateRelay(instance.ID, func(relay *autoscale.Relay) { relay.LeaseExpired = true })
+	}
+	c.runFor(15, demand)
+	c.changeLeader()
+	for id := range c.silent {
+		c.state.UpdateRelay(id, func(relay *autoscale.Relay) { relay.Reported = false })
+	}
+	c.runFor(10, demand)
+	for _, booting := range c.planner.Status().Booting {
+		if c.silent[booting.ID] {
+			t.Errorf("the silent instance %s is listed as booting", booting.ID)
+		}
+	}
+	c.runFor(30, demand)
+	c.requireCapacity(demand)
+}
+
+func TestUnconfirmedDirectoryLeavesUnrecordedInstancesRunning(t *testing.T) {
+	planner := autoscale.NewPlanner(autoscale.Settings{InstanceRate: 1000, Quota: 3}, "new")
+	inventory := autoscale.Inventory{Instances: []provider.Instance{{ID: "auto-old-1", State: provider.Running}}, ListedAt: startTime}
+	if actions := planner.Plan(startTime, autoscale.Observation{IsUnconfirmed: true}, inventory); len(actions) != 0 {
+		t.Fatalf("before the confirmation the actions are %+v, expected none", actions)
+	}
+	if actions := planner.Plan(startTime, autoscale.Observation{}, inventory); len(actions) != 1 || actions[0].Kind != autoscale.Bar {
+		t.Errorf("after the confirmation the actions are %+v, expected one bar", actions)
+	}
+}

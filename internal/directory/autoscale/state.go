@@ -62,8 +62,13 @@ type Load struct {
 type Relay struct {
 	ID string
 	// Cloud is true for the cloud tier and for every recorded instance.
-	Cloud bool
-	Phase Phase
+	Cloud   bool
+	Central bool
+	// LinkRate is the rate of its link, or 0 if unknown.
+	LinkRate float64
+	Phase    Phase
+	// LeaseExpired is true when this or an earlier leader has committed that the relay is silent.
+	LeaseExpired bool
 	// AutomaticDrain is true when State.StartDrain, not an operator, began the drain.
 	AutomaticDrain bool
 	// Reported is true when this leader has a report; ReportAge is then its monotonic age.
@@ -97,6 +102,8 @@ type Observation struct {
 	Sales  []Sale
 	// Catalog may be zero if there are no Sales.
 	Catalog Catalog
+	// IsUnconfirmed is true while the cluster may have had another directory, whose instances have no record in this one.
+	IsUnconfirmed bool
 }
 
 // State is the replicated directory as the Controller uses it. Each mutating
@@ -148,7 +155,7 @@ type Status struct {
 	// LastAction says what the planner last did and why; LastActionAt is when.
 	LastAction   string    `json:"last_action,omitempty"`
 	LastActionAt time.Time `json:"last_action_at,omitzero"`
-	// ProviderError is the latest provider failure. A successful list or launch clears its own kind.
+	// ProviderError is the latest provider failure. A success clears its own kind, and a failure that is not repeated expires.
 	ProviderError string `json:"provider_error,omitempty"`
 }
 

@@ -22,7 +22,8 @@ func BuildObservation(replicated *state.State, tracker *leader.Tracker, now time
 		}
 		relay := autoscale.Relay{
 			ID: id, Cloud: node.Tier == topology.TierCloud, Phase: autoscale.Phase(node.State),
-			AutomaticDrain: node.DrainCause == state.DrainByAutoscaler,
+			AutomaticDrain: node.DrainCause == state.DrainByAutoscaler, LeaseExpired: !node.Alive,
+			Central: node.Tier == topology.TierCentral, LinkRate: node.EgressRate,
 		}
 		if session := tracker.GetSession(node); session != nil && session.Reported {
 			relay.Reported, relay.ReportAge, relay.Load = true, now-session.HeardAt, convertReport(&session.Report)
@@ -32,6 +33,7 @@ func BuildObservation(replicated *state.State, tracker *leader.Tracker, now time
 	for _, id := range slices.Sorted(maps.Keys(replicated.Sales)) {
 		observation.Sales = append(observation.Sales, ConvertSale(replicated.Sales[id], tracker))
 	}
+	observation.IsUnconfirmed = replicated.CheckConfirmation() != nil
 	if len(observation.Sales) > 0 {
 		observation.Catalog = summarizeStreams(tracker.GetStreamTotals())
 	}

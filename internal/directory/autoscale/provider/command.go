@@ -1,13 +1,13 @@
 package provider
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -84,28 +84,17 @@ func (c *Command) runHook(ctx context.Context, variables []string, operation ...
 	defer cancel()
 	command := exec.CommandContext(ctx, c.arguments[0], slices.Concat(c.arguments[1:], []string{"v1"}, operation)...)
 	command.Env = append(command.Environ(), variables...)
-	var stdout, stderr boundedBuffer
-	command.Stdout, command.Stderr, command.WaitDelay = &stdout, &stderr, time.Second
-	if err := command.Run(); err != nil {
-		return "", fmt.Errorf("%s %s: %w: %.200q", c.arguments[0], strings.Join(operation, " "), err, bytes.TrimSpace(stderr.data))
+	// The timeout also ends the command's children, so that none of them launches an instance later.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	stdout, stderr, err := runCommand(command)
+	if err != nil {
+		return "", fmt.Errorf("%s %s: %w: %.200q", c.arguments[0], strings.Join(operation, " "), err, strings.TrimSpace(stderr))
 	}
-	if stdout.overflowed {
+	if len(stdout) > maxListBytes {
 		return "", fmt.Errorf("output of %s %s exceeds %d bytes", c.arguments[0], operation[0], maxListBytes)
 	}
-	return string(stdout.data), nil
-}
-
-// boundedBuffer keeps at most maxListBytes and discards the rest.
-type boundedBuffer struct {
-	data       []byte
-	overflowed bool
-}
-
-func (b *boundedBuffer) Write(data []byte) (int, error) {
-	keptCount := min(len(data), maxListBytes-len(b.data))
-	b.data = append(b.data, data[:keptCount]...)
-	b.overflowed = b.overflowed || keptCount < len(data)
-	return len(data), nil
+	return stdout, nil
 }
 
 func parseInstanceLines(output string) ([]Instance, error) {

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 func TestEC2ExampleFollowsTheProtocol(t *testing.T) {
@@ -123,4 +125,16 @@ func TestLaunchCarriesItsToken(t *testing.T) {
 	if token := <-tokens; token != "token-of-auto-2" {
 		t.Errorf("the HTTP provider got token %q, expected token-of-auto-2", token)
 	}
+}
+
+func TestCommandMayLeaveABackgroundProcess(t *testing.T) {
+	markerPath := filepath.Join(t.TempDir(), "started")
+	script := `(sleep 3; echo starting; echo starting >&2; touch "$0") &`
+	hook, err := NewCommand([]string{"sh", "-c", script, markerPath}, signTestToken)
+	requireNoError(t, err)
+	requireNoError(t, hook.Launch(t.Context(), "a"))
+	testutil.WaitUntil(t, "the background process has finished", func() bool {
+		_, err := os.Stat(markerPath)
+		return err == nil
+	})
 }

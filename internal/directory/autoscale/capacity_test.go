@@ -1,0 +1,52 @@
+package autoscale_test
+
+import (
+	"testing"
+
+	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+)
+
+// useSmallEdges gives each edge a tenth of an instance's link, and each relay the limit that the failover reserve leaves.
+// It returns the sum of the active relays' limits, which follows the simulation.
+func (c *cluster) useSmallEdges() (capacity *float64) {
+	capacity = new(float64)
+	linkRates := map[bool]float64{false: c.settings.InstanceRate / 10, true: c.settings.InstanceRate}
+	c.afterReports = func() {
+		relays, totalRate, largestRate := c.state.Observe().Relays, 0.0, 0.0
+		for _, relay := range relays {
+			if relay.Phase == autoscale.Active {
+				totalRate, largestRate = totalRate+linkRates[relay.Cloud], max(largestRate, linkRates[relay.Cloud])
+			}
+		}
+		share := ledger.FillShare - ledger.ComputeReserveShare(largestRate, totalRate, ledger.DefaultReserveFactor)
+		*capacity = share * totalRate
+		for _, observed := range relays {
+			c.state.UpdateRelay(observed.ID, func(relay *autoscale.Relay) {
+				relay.LinkRate = linkRates[relay.Cloud]
+				relay.Limit = share * linkRates[relay.Cloud]
+			})
+		}
+	}
+	return capacity
+}
+
+func TestSaleGetsItsCapacityFromLargeInstancesAndKeepsIt(t *testing.T) {
+	for expectedViewers := 700; expectedViewers < 4000; expectedViewers += 100 {
+		c := newCluster(t, autoscale.Settings{}, makeBehavior(20, 60))
+		capacity := c.useSmallEdges()
+		c.addSale(100, 1000, expectedViewers)
+		sales := c.state.Observe().Sales
+		sales[0].HighestRate = 1
+		c.state.SetSales(sales)
+		c.runFor(100, 0)
+		if expected := 1.3 * float64(expectedViewers); *capacity < expected {
+			t.Errorf("a sale of %d viewers opens with capacity for %.0f, expected %.0f", expectedViewers, *capacity, expected)
+		}
+		launchCount := c.actionCounts[autoscale.Launch]
+		c.runFor(100, 0)
+		if *capacity < 1.3*float64(expectedViewers) || c.actionCounts[autoscale.Launch] != launchCount {
+			t.Errorf("a sale of %d viewers has capacity for %.0f after the actions %v", expectedViewers, *capacity, c.actionCounts)
+		}
+	}
+}
