@@ -79,6 +79,7 @@ type assembler struct {
 
 	incomplete  Sample // ends within a NAL unit
 	missingSize int    // of that unit
+	unitStart   int    // of that unit, in incomplete.Data
 
 	prefix           []byte // NAL units of the next access unit
 	isPrefixKeyframe bool   // a sample that gave some of prefix was marked as a keyframe
@@ -99,7 +100,10 @@ func (a *assembler) setSPS(encoded []byte) {
 // joinIncomplete holds a sample that ends within a NAL unit, and joins it to those that follow with the same
 // timestamp. It reports whether sample is ready. A unit whose remainder never arrives is discarded with its sample.
 func (a *assembler) joinIncomplete(sample *Sample, lengthSize int) bool {
-	if a.missingSize > 0 && sample.DecodeTime == a.incomplete.DecodeTime {
+	isJoined := a.missingSize > 0 && sample.DecodeTime == a.incomplete.DecodeTime
+	if !isJoined {
+		a.unitStart = 0
+	} else {
 		a.incomplete.Data = append(a.incomplete.Data, sample.Data...)
 		if a.missingSize -= len(sample.Data); a.missingSize > 0 {
 			return false
@@ -107,15 +111,17 @@ func (a *assembler) joinIncomplete(sample *Sample, lengthSize int) bool {
 		*sample = a.incomplete
 	}
 	a.incomplete, a.missingSize = Sample{}, 0
-	unit, rest, missingSize := splitUnit(sample.Data, lengthSize)
+	unit, rest, missingSize := splitUnit(sample.Data[a.unitStart:], lengthSize)
 	for unit != nil {
 		unit, rest, missingSize = splitUnit(rest, lengthSize)
 	}
 	if missingSize == 0 || sample.Duration > 0 || len(sample.Data)+missingSize > segment.MaxPayloadSize {
 		return true
 	}
-	a.incomplete, a.missingSize = *sample, missingSize
-	a.incomplete.Data = slices.Clip(sample.Data)
+	a.incomplete, a.missingSize, a.unitStart = *sample, missingSize, len(sample.Data)-len(rest)
+	if !isJoined { // the data is the caller's
+		a.incomplete.Data = slices.Clip(sample.Data)
+	}
 	return false
 }
 
@@ -147,6 +153,9 @@ func (a *assembler) addSample(sample Sample) ([]picturePiece, error) {
 		head, pieceStart, a.prefix = a.prefix, start, nil
 	}
 	for unit, rest, _ := splitUnit(data, lengthSize); unit != nil; unit, rest, _ = splitUnit(rest, lengthSize) {
+		if len(a.pieces) > maxQueuedSampleCount {
+			return nil, NewInputError("one video message or sample has more than %d pictures: send each with its own timestamp", maxQueuedSampleCount)
+		}
 		hasPrefix := start < position || a.prefix != nil
 		position = len(data) - len(rest)
 		switch nalType := unit[0] & 0x1f; {

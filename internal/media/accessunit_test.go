@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 func joinUnits(units ...[]byte) (data []byte) {
@@ -108,7 +109,7 @@ func TestRecoveryPointStartsAStreamWithoutIDRPictures(t *testing.T) {
 // FuzzAccessUnits sends data as messages that end at each byte 0xfe.
 func FuzzAccessUnits(f *testing.F) {
 	f.Add(slices.Concat(joinUnits(recoveryPointSEI), []byte{0xfe}, joinUnits(newSlice(0, 0)), []byte{0xfe}, joinUnits(newSlice(0, 1), fillerData, delimiter, newSlice(1, 0))))
-	f.Fuzz(func(t *testing.T, data []byte) {
+	f.Fuzz(testutil.LimitCost(func(t *testing.T, data []byte) {
 		var packager media.Packager
 		config := newVideoConfig(t, sps180p)
 		original := bytes.Clone(data)
@@ -120,5 +121,5 @@ func FuzzAccessUnits(f *testing.F) {
 		if packager.Flush(); !bytes.Equal(data, original) {
 			t.Fatal("the packager changed its input")
 		}
-	})
+	}))
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"regexp"
 	"testing"
+
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 // codecPattern is what may go into a playlist's CODECS attribute and a MIME type.
@@ -51,7 +53,16 @@ func FuzzParseVideoConfig(f *testing.F) {
 	}
 	f.Add(record, []byte("\x00\x00\x00\x02\x09\xf0\x00\x00\x00\x08"+sps+"\x00\x00\x00\x04"+pps+"\x00\x00\x00\x02\x65\x88"))
 	f.Fuzz(func(t *testing.T, record, frame []byte) {
-		config, err := ParseVideoConfig(record, 0)
+		var config *Config
+		var err error
+		testutil.RequireProportionalCost(t, func() int {
+			if config, err = ParseVideoConfig(record, 0); err == nil {
+				if encoder := newSkipEncoder(&Sample{Config: config, Data: frame}); encoder != nil {
+					encoder.encodePicture(1)
+				}
+			}
+			return len(record) + len(frame)
+		})
 		if checkParsedConfig(t, config, err); err != nil {
 			return
 		}

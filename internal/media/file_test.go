@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 // newBox returns a box of fields, each an int for a 32-bit word, a string or bytes.
@@ -169,7 +170,7 @@ func TestLongFragmentsOfOneTrackAreInterleaved(t *testing.T) {
 func FuzzFileReader(f *testing.F) {
 	video := testTrack{config: newVideoConfig(f, sps180p), edits: []any{300, -1, 1 << 16, 500, 200, 1 << 16}, sampleCount: 12}
 	f.Add(buildFile(false, video, testTrack{config: generateAudio(f, time.Second)[0].Config, sampleCount: 3}))
-	f.Fuzz(func(t *testing.T, file []byte) {
+	f.Fuzz(testutil.LimitCost(func(t *testing.T, file []byte) {
 		packageSource(t, media.NewFileReader(bytes.NewReader(file), int64(len(file))))
-	})
+	}))
 }

@@ -11,13 +11,13 @@ import (
 // its end and for duration. It has silence, and the first picture of the payload keyframe, which may be nil. It
 // decodes with last's initialization segment, so a player needs no discontinuity. Consecutive calls give contiguous tracks.
 func BuildFiller(last, keyframe []byte, offset, duration time.Duration) ([]byte, error) {
-	samples, err := ReadAllSamples(last)
+	samples, err := ReadSegmentSamples(last)
 	if err != nil {
 		return nil, err
 	}
 	var pictures []Sample
 	if keyframe != nil {
-		if pictures, err = ReadAllSamples(keyframe); err != nil {
+		if pictures, err = ReadSegmentSamples(keyframe); err != nil {
 			return nil, err
 		}
 	}
@@ -62,7 +62,7 @@ func buildSilence(config *Config, origin, first, end time.Duration) (run []Sampl
 // ShiftSamples returns the cues and samples of a fragmented MP4 as one fragment, with shift added to their times.
 // It drops those that would start before 0.
 func ShiftSamples(file []byte, shift time.Duration) ([]byte, error) {
-	samples, err := ReadAllSamples(file)
+	samples, err := ReadSegmentSamples(file)
 	if err != nil {
 		return nil, err
 	}

@@ -9,11 +9,12 @@ type fragmentDefaults struct{ descriptionIndex, duration, size, flags uint32 }
 type fragmentParser struct {
 	nextPosition int64 // of the next sample in the input
 	sampleCount  int   // includes ignored samples
+	sampleLimit  int
 }
 
 // parseFragment returns the samples of the used tracks, without their data. Absolute offsets count from base.
-func parseFragment(moof []byte, tracks []*inputTrack, moofPosition, base int64) (runs []trackRun, err error) {
-	f := fragmentParser{nextPosition: moofPosition}
+func (f *fragmentParser) parseFragment(moof []byte, tracks []*inputTrack, moofPosition, base int64) (runs []trackRun, err error) {
+	f.nextPosition = moofPosition
 	for traf := range listBoxes(moof, "traf") {
 		header := fieldReader{rest: findBox(traf, "tfhd")}
 		flags, trackID := header.getUint32(), header.getUint32()
@@ -53,8 +54,8 @@ func parseFragment(moof []byte, tracks []*inputTrack, moofPosition, base int64) 
 func (f *fragmentParser) parseRun(run *trackRun, defaults fragmentDefaults, basePosition int64, trun []byte) error {
 	fields, track := fieldReader{rest: trun}, run.track
 	flags, count := fields.getUint32(), fields.getUint32()
-	if uint64(f.sampleCount)+uint64(count) > maxFragmentSampleCount {
-		return NewInputError("an MP4 fragment has more than %d samples: %s", maxFragmentSampleCount, fragmentHint)
+	if uint64(f.sampleCount)+uint64(count) > uint64(f.sampleLimit) {
+		return NewInputError("an MP4 fragment has more than %d samples: %s", f.sampleLimit, fragmentHint)
 	}
 	f.sampleCount += int(count)
 	if flags&trunDataOffset != 0 {

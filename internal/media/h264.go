@@ -13,6 +13,7 @@ import (
 
 const (
 	maxPictureSide  = 8192
+	macroblockSide  = 16
 	avcHeaderLength = 6
 )
 
@@ -46,6 +47,10 @@ func ParseVideoConfig(record []byte, bitrate uint64) (*Config, error) {
 	width, height := sps.Width(), sps.Height()
 	if width < 1 || height < 1 || width > maxPictureSide || height > maxPictureSide {
 		return nil, NewInputError("picture size is %dx%d: set each side to at most %d pixels", width, height, maxPictureSide)
+	}
+	// Cropping can make a picture of any coded size small, and the work on a picture follows its macroblocks.
+	if sps.PicWidthInMbsMinus1 > maxPictureSide/macroblockSide || sps.PicHeightInMapUnitsMinus1 > maxPictureSide/macroblockSide {
+		return nil, NewInputError("the picture has %dx%d macroblocks before cropping: set each side to at most %d pixels", uint64(sps.PicWidthInMbsMinus1)+1, uint64(sps.PicHeightInMapUnitsMinus1)+1, maxPictureSide)
 	}
 	return &Config{
 		Kind: Video, Record: bytes.Clone(record), Codec: fmt.Sprintf("avc1.%x", encodedSPS[1:4]),

@@ -45,7 +45,7 @@ func (v *interleaver) addRuns(runs []trackRun) {
 		if queue.started && (first.decodeTime-queue.end).Abs() > maxForwardStep && !v.isMultiplexed {
 			v.releaseAll() // times before and after a jump cannot be compared
 		}
-		v.isMultiplexed = v.isMultiplexed || slices.ContainsFunc(runs, func(other trackRun) bool { return other.track.kind != run.track.kind })
+		v.isMultiplexed = v.isMultiplexed || run.track.kind != runs[0].track.kind
 		v.longestFragment = max(v.longestFragment, min(last.decodeTime-first.decodeTime, firstFragmentTimeout))
 		if !queue.started {
 			queue.start = first.decodeTime

@@ -35,19 +35,20 @@ func parseMovie(moov []byte) (tracks []*inputTrack, err error) {
 	movieTimescale := int64(getFieldAfterTimes(findBox(moov, "mvhd")))
 	var codecErrors [Audio + 1]error
 	var audio *inputTrack
+	defaults := map[uint32]fragmentDefaults{}
+	for trex := range listBoxes(findBox(moov, "mvex"), "trex") {
+		fields := fieldReader{rest: trex}
+		fields.getBytes(4)
+		trackID := fields.getUint32()
+		defaults[trackID] = fragmentDefaults{fields.getUint32(), fields.getUint32(), fields.getUint32(), fields.getUint32()}
+	}
 	for trak := range listBoxes(moov, "trak") {
 		if len(tracks) == maxTrackCount {
 			return nil, NewInputError("the MP4 has more than %d tracks: send only the video renditions and one audio track", maxTrackCount)
 		}
 		track, err := parseTrack(trak, movieTimescale)
 		codecErrors[track.kind] = cmp.Or(codecErrors[track.kind], err)
-		for trex := range listBoxes(findBox(moov, "mvex"), "trex") {
-			fields := fieldReader{rest: trex}
-			fields.getBytes(4)
-			if fields.getUint32() == track.id {
-				track.defaults = fragmentDefaults{fields.getUint32(), fields.getUint32(), fields.getUint32(), fields.getUint32()}
-			}
-		}
+		track.defaults = defaults[track.id]
 		if track.kind == Audio && track.configs != nil && (audio == nil || track.isEnabled && !audio.isEnabled) {
 			audio = track
 		}

@@ -136,8 +136,16 @@ func ParseInit(init []byte) (configs []*Config, err error) {
 // ReadAllSamples returns the samples of a whole fragmented MP4, such as a
 // segment's payload, in decode order. With AppendInit and AppendFragment it
 // allows remuxing: to start at a keyframe, for example, or at time 0.
-func ReadAllSamples(data []byte) (samples []Sample, err error) {
-	reader := NewReader(bytes.NewReader(data))
+func ReadAllSamples(data []byte) ([]Sample, error) { return readSamples(data, len(data)) }
+
+// ReadSegmentSamples is ReadAllSamples for at most one segment, as a broadcaster has sent it. It refuses more samples
+// than a Packager puts into one.
+func ReadSegmentSamples(data []byte) ([]Sample, error) {
+	return readSamples(data, min(len(data), maxSegmentSampleCount))
+}
+
+func readSamples(data []byte, sampleLimit int) (samples []Sample, err error) {
+	reader := &Reader{source: bytes.NewReader(data), sampleLimit: int64(sampleLimit)}
 	for {
 		sample, err := reader.ReadSample()
 		if err == io.EOF {

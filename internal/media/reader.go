@@ -12,6 +12,7 @@ const (
 	maxMetadataBoxSize     = 1 << 20  // moov or moof of a stream
 	maxMediaBoxSize        = 64 << 20 // mdat of a stream: 16 s at the bitrate limit of a rendition
 	maxFragmentSampleCount = 65536
+	maxSegmentSampleCount  = 2 * maxQueuedSampleCount // of one payload, which has two tracks
 	// A file's limits allow 12 hours at 60 frames/s.
 	maxFileMetadataBoxSize = 128 << 20
 	maxFileSampleCount     = 5_000_000
@@ -28,7 +29,9 @@ type Reader struct {
 	position int64             // of the next box
 	base     int64             // of the latest ftyp box, from which absolute offsets count in concatenated files
 	tracks   []*inputTrack
-	err      error // returned once every queued sample has been
+	// sampleCount is the samples that all boxes so far have declared, of which sampleLimit are allowed.
+	sampleCount, sampleLimit int64
+	err                      error // returned once every queued sample has been
 
 	interleaver   interleaver
 	announcements []Sample
@@ -45,11 +48,11 @@ type trackRun struct {
 }
 
 // NewReader returns a reader of fragmented MP4 as it arrives.
-func NewReader(source io.Reader) *Reader { return &Reader{source: source} }
+func NewReader(source io.Reader) *Reader { return &Reader{source: source, sampleLimit: math.MaxInt64} }
 
 // NewFileReader returns a reader of a whole file of size bytes, which need not be fragmented.
 func NewFileReader(file io.ReaderAt, size int64) *Reader {
-	return &Reader{file: io.NewSectionReader(file, 0, size)}
+	return &Reader{file: io.NewSectionReader(file, 0, size), sampleLimit: size}
 }
 
 // ReadSample implements Source. It returns io.EOF only between fragments.
@@ -108,6 +111,8 @@ func (r *Reader) readBox() error {
 		return NewInputError("the MP4 has media data outside a fragment: %s", fragmentHint)
 	case boxType == "moof" && r.tracks == nil:
 		return NewInputError("the MP4 has a fragment before its moov box: %s", fragmentHint)
+	case boxType == "moof" && len(r.unread) > 0:
+		return NewInputError("the MP4 has samples without an mdat box: %s", fragmentHint)
 	case boxType == "ftyp":
 		r.base = start
 	}
@@ -133,8 +138,9 @@ func (r *Reader) readBox() error {
 	case "moov":
 		err = r.setMovie(body)
 	case "moof":
-		r.unread, err = parseFragment(body, r.tracks, start, r.base)
-		r.hasUnread = true
+		parser := fragmentParser{sampleLimit: r.limitSampleCount(maxFragmentSampleCount)}
+		r.unread, err = parser.parseFragment(body, r.tracks, start, r.base)
+		r.hasUnread, r.sampleCount = true, r.sampleCount+int64(parser.sampleCount)
 	case "mdat":
 		err = attachData(r.unread, body, bodyPosition)
 	}
@@ -143,6 +149,16 @@ func (r *Reader) readBox() error {
 		r.unread, r.hasUnread = nil, false
 	}
 	return err
+}
+
+// limitSampleCount returns how many samples the next box may declare, at most boxLimit. A few bytes can declare any
+// number, but a real sample has at least one byte, so only those of a stream's latest box may be ahead of the input.
+func (r *Reader) limitSampleCount(boxLimit int) int {
+	limit := r.sampleLimit
+	if r.file == nil {
+		limit = min(limit, r.position+maxFragmentSampleCount)
+	}
+	return int(min(int64(boxLimit), limit-r.sampleCount))
 }
 
 func (r *Reader) readBoxHeader() (boxType string, bodySize int64, err error) {
@@ -202,7 +218,8 @@ func (r *Reader) setMovie(moov []byte) (err error) {
 		if track.configs == nil {
 			continue
 		}
-		samples, err := parseSampleTable(track, r.base, sampleLimit)
+		samples, err := parseSampleTable(track, r.base, r.limitSampleCount(sampleLimit))
+		r.sampleCount += int64(cap(samples)) // which includes the empty ones
 		if err == nil && !isFragmented {
 			samples, err = applyEditList(track.edits, samples, sampleLimit)
 		} else {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/clip"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 func TestClipLoopsWithoutHoles(t *testing.T) {
@@ -75,7 +76,7 @@ func FuzzReader(f *testing.F) {
 	secondFragment := bytes.LastIndex(clip.File[:len(clip.File)/5], []byte("moof")) - 4
 	f.Add(clip.File[:secondFragment])
 	f.Add(packageSamples(f, interleaveTracks(generateVideo(newVideoConfig(f, sps180p), 0, 5, 2, time.Second), generateAudio(f, time.Second/4)))[0].set[0].Payload)
-	f.Fuzz(func(t *testing.T, data []byte) {
+	f.Fuzz(testutil.LimitCost(func(t *testing.T, data []byte) {
 		if payload, err := media.ParsePayload(data); err == nil && len(payload.Init)+len(payload.Fragments) >= len(data) {
 			t.Fatalf("the parts of a payload of %d bytes overlap", len(data))
 		}
@@ -83,7 +84,7 @@ func FuzzReader(f *testing.F) {
 			t.Fatalf("%d bytes have %d frames", len(data), count)
 		}
 		packageSource(t, media.NewReader(bytes.NewReader(data)))
-	})
+	}))
 }
 
 // packageSource requires valid chunks from whatever source gives before it fails.

@@ -14,7 +14,7 @@ func SliceFragments(init, fragments []byte, start, end time.Duration) (sliced []
 			sliced = AppendCue(sliced, found)
 		}
 	}
-	samples, err := ReadAllSamples(slices.Concat(init, fragments))
+	samples, err := ReadSegmentSamples(slices.Concat(init, fragments))
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 func FuzzIngestStatus(f *testing.F) {
@@ -17,7 +18,7 @@ func FuzzIngestStatus(f *testing.F) {
 	f.Add(IngestStatus{Audience: 4096}.AppendFrame(nil)[FrameHeaderSize:])
 	f.Add(IngestStatus{Live: IndexRanges{{0, MaxPendingSegments}, {9000, 1}}}.AppendFrame(nil)[FrameHeaderSize:])
 	f.Add(IngestStatus{Live: IndexRanges{{1<<32 - 1, 2}}}.AppendFrame(nil)[FrameHeaderSize:])
-	f.Fuzz(func(t *testing.T, body []byte) {
+	f.Fuzz(testutil.LimitCost(func(t *testing.T, body []byte) {
 		status, err := ParseIngestStatus(Frame{Body: body})
 		if err != nil {
 			return
@@ -33,25 +34,25 @@ func FuzzIngestStatus(f *testing.F) {
 		if again, err := ParseIngestStatus(Frame{Body: status.AppendFrame(nil)[FrameHeaderSize:]}); err != nil || !reflect.DeepEqual(again, status) {
 			t.Fatalf("%+v became %+v, error %v", status, again, err)
 		}
-	})
+	}))
 }
 
 func FuzzIngestPending(f *testing.F) {
 	f.Add(IngestPending{Skipped: IndexRanges{{3, 4}}, Abandoned: IndexRanges{{1, 1}}}.AppendFrame(nil)[FrameHeaderSize:])
-	f.Fuzz(func(t *testing.T, body []byte) {
+	f.Fuzz(testutil.LimitCost(func(t *testing.T, body []byte) {
 		if pending, err := ParseIngestPending(Frame{Body: body}); err == nil {
 			if again, err := ParseIngestPending(Frame{Body: pending.AppendFrame(nil)[FrameHeaderSize:]}); err != nil || !reflect.DeepEqual(again, pending) {
 				t.Fatalf("%+v became %+v, error %v", pending, again, err)
 			}
 		}
-	})
+	}))
 }
 
 // FuzzIngestChunk checks that an origin decodes forwarded bytes as the chunk that the gateway checked.
 func FuzzIngestChunk(f *testing.F) {
 	seed := segment.Chunk{Anchor: segment.Anchor{Index: 3, CaptureTime: time.Unix(9, 0)}, Duration: time.Second, Keyframe: true, Parts: [][]byte{{1}, {2, 3}}}
 	f.Add(append(IngestChunkPrefix{Requested: true, Age: time.Second}.AppendChunk(nil, EncodeChunk(&seed))[FrameHeaderSize:], "trailing"...))
-	f.Fuzz(func(t *testing.T, body []byte) {
+	f.Fuzz(testutil.LimitCost(func(t *testing.T, body []byte) {
 		var checked, forwarded segment.Chunk
 		_, encoded, err := ParseIngestChunk(Frame{Body: body}, &checked)
 		if err != nil {
@@ -61,7 +62,7 @@ func FuzzIngestChunk(f *testing.F) {
 		if err != nil || !reflect.DeepEqual(checked, forwarded) {
 			t.Fatalf("%+v was forwarded as %+v, error %v", checked, forwarded, err)
 		}
-	})
+	}))
 }
 
 func FuzzIngestRequest(f *testing.F) {
@@ -91,7 +92,7 @@ func FuzzIngestRequest(f *testing.F) {
 		}
 		f.Add(seed)
 	}
-	f.Fuzz(func(t *testing.T, data []byte) {
+	f.Fuzz(testutil.LimitCost(func(t *testing.T, data []byte) {
 		request, err := decode(data)
 		if err != nil {
 			return
@@ -100,7 +101,7 @@ func FuzzIngestRequest(f *testing.F) {
 		if again, decodeErr := decode(encoded); err != nil || decodeErr != nil || !reflect.DeepEqual(again, request) {
 			t.Fatalf("%+v became %+v, errors %v and %v", request, again, err, decodeErr)
 		}
-	})
+	}))
 }
 
 func TestBitrateLimiterToleratesKeyframesOnly(t *testing.T) {

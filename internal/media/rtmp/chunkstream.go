@@ -23,6 +23,7 @@ const (
 	typeCommandAMF3      = 17
 	typeData             = 18
 	typeCommand          = 20
+	typeAggregate        = 22
 )
 
 const (

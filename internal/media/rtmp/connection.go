@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media"
@@ -16,7 +17,7 @@ const (
 	protocolVersion = 3
 	handshakeSize   = 1536
 	mediaBufferSize = 96 << 10 // takes a chunk of deferred input in one call
-	maxCommandSize  = 16 << 10 // also bounds all memory before the publish command is accepted
+	maxCommandSize  = 16 << 10 // also bounds all messages before the publish command is accepted
 	windowSize      = 2_500_000
 	// ffmpeg adopts the server's chunk size, and makes two system calls for each chunk. See journal/video-packaging.md.
 	announcedChunkSize = 64 << 10
@@ -31,6 +32,7 @@ type connection struct {
 	transport io.ReadWriter
 	messages  *messageReader
 	demultiplexer
+	limits       inputLimits
 	isPublishing bool
 	chunkSize    int // of outgoing messages
 
@@ -45,6 +47,9 @@ func newConnection(transport io.ReadWriter) *connection {
 
 // Read counts the bytes received, and acknowledges them if the peer has asked for that.
 func (c *connection) Read(buffer []byte) (int, error) {
+	if err := c.limits.checkRead(c.receivedSize); err != nil {
+		return 0, err
+	}
 	if c.peerWindowSize > 0 && c.receivedSize-c.acknowledgedSize >= c.peerWindowSize {
 		c.acknowledgedSize = c.receivedSize
 		if _, err := c.transport.Write(appendControl(nil, typeAcknowledgement, c.receivedSize)); err != nil {
@@ -97,22 +102,34 @@ func (c *connection) handleMessage() (request command, err error) {
 	if err != nil {
 		return request, err
 	}
+	c.packetCount = 0
 	switch m.messageType {
 	case typeAudio, typeVideo:
 		if c.isPublishing {
 			err = c.addMessage(m)
 		}
+	case typeAggregate:
+		if c.isPublishing {
+			err = c.addAggregate(m)
+		}
 	case typeData:
-		c.setMetadata(m.body)
+		if c.setMetadata(m.body); !c.isPublishing && len(c.samples) > 1 {
+			c.samples = slices.Delete(c.samples, 0, len(c.samples)-1) // nothing reads them yet
+		}
 	case typeWindowSize:
 		if len(m.body) >= 4 {
 			c.peerWindowSize = binary.BigEndian.Uint32(m.body)
 		}
 	case typeUserControl:
 		if len(m.body) >= 6 && binary.BigEndian.Uint16(m.body) == eventPingRequest {
-			err = c.sendEvent(eventPingResponse, binary.BigEndian.Uint32(m.body[2:]))
+			if err = c.limits.chargeRequest(time.Now()); err == nil {
+				err = c.sendEvent(eventPingResponse, binary.BigEndian.Uint32(m.body[2:]))
+			}
 		}
 	case typeCommand, typeCommandAMF3:
+		if err = c.limits.chargeRequest(time.Now()); err != nil {
+			return request, err
+		}
 		if request, err = parseCommand(m); err == nil {
 			err = c.answerCommand(request)
 		}
@@ -146,6 +163,7 @@ func (p *publication) ReadSample() (media.Sample, error) {
 	}
 	if !p.isAccepted {
 		p.isAccepted, c.isPublishing, c.messages.sizeLimit = true, true, segment.MaxPayloadSize
+		c.limits.wasAccepted = true
 		c.messages.source = bufio.NewReaderSize(c.messages.source, mediaBufferSize)
 		p.onAccept()
 		if err := c.acceptPublish(); err != nil {
@@ -155,15 +173,22 @@ func (p *publication) ReadSample() (media.Sample, error) {
 	for p.nextSample == len(c.samples) {
 		clear(c.samples)
 		c.samples, p.nextSample = c.samples[:0], 0
+		if c.limits.mediaDeadline.IsZero() {
+			c.limits.mediaDeadline = time.Now().Add(mediaTimeout)
+		}
 		request, err := c.handleMessage()
 		if request.endsPublishing() { // err may only say that the encoder closed without reading the answer
 			p.isUnpublished, c.isPublishing, c.demultiplexer = true, false, demultiplexer{}
+			c.limits.mediaDeadline = time.Time{}
 			p.onUnpublish()
 			return media.Sample{}, io.EOF
 		} else if err != nil {
 			return media.Sample{}, err
 		}
 	}
-	p.nextSample++
-	return c.samples[p.nextSample-1], nil
+	sample := c.samples[p.nextSample]
+	if p.nextSample++; len(sample.Data) > 0 {
+		c.limits.mediaDeadline = time.Time{}
+	}
+	return sample, nil
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/clip"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 var audioRecord = []byte{0x12, 0x10} // AAC-LC, 44.1 kHz, stereo
@@ -148,7 +149,7 @@ func TestServeSendsTheHandlersErrorAndLogsNoStreamKey(t *testing.T) {
 		defer close(stopped)
 		Serve(ctx, listener, func(_ context.Context, key string, _ media.Source) error {
 			keys <- key
-			return errors.New("the token has expired")
+			return errors.New("the token has expired: " + key)
 		}, slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug})))
 	}()
 	socket, err := net.Dial("tcp", listener.Addr().String())
@@ -175,7 +176,7 @@ func TestServeSendsTheHandlersErrorAndLogsNoStreamKey(t *testing.T) {
 func FuzzConnection(f *testing.F) {
 	f.Add(encodeSession())
 	f.Add(append(appendControl(nil, typeWindowSize, 10), encodeSetup("again")[1+2*handshakeSize:]...))
-	f.Fuzz(func(t *testing.T, input []byte) {
+	f.Fuzz(testutil.LimitCost(func(t *testing.T, input []byte) {
 		frames, _ := readSession(input)
 		var packager media.Packager
 		totalSize := 0
@@ -188,5 +189,5 @@ func FuzzConnection(f *testing.F) {
 			}
 		}
 		packager.Flush()
-	})
+	}))
 }

@@ -8,12 +8,14 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/platform/panics"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 	"github.com/vokalo-live/vokalo/internal/platform/rawsocket"
 )
@@ -29,7 +31,7 @@ const (
 
 // Handler publishes source, and returns when it ends. streamKey may contain a
 // token and must not be logged. The encoder is accepted at the first
-// source.ReadSample. The text of a returned error is sent to the encoder.
+// source.ReadSample. The text of a returned error is sent to the encoder, and is not logged.
 type Handler func(ctx context.Context, streamKey string, source media.Source) error
 
 // KeyError marks a Handler's error as the fault of the stream key, so that a retry with that key is pointless.
@@ -64,8 +66,13 @@ func Serve(ctx context.Context, listener net.Listener, handler Handler, logger *
 		}
 		leavePool := s.handshaking.add(socket, getSourcePrefix(socket.RemoteAddr()))
 		connections.Go(func() {
-			if err := s.serveConnection(ctx, socket, leavePool); err != nil {
-				logger.Debug("RTMP connection closed", "peer", socket.RemoteAddr().String(), "error", err)
+			defer leavePool()
+			peer := socket.RemoteAddr().String()
+			err := panics.Call(func() error { return s.serveConnection(ctx, socket, leavePool) })
+			if recovered, isPanic := errors.AsType[*panics.Error](err); isPanic {
+				logger.Error("RTMP connection panicked", "peer", peer, "cause", recovered.Cause, "stack", recovered.Stack)
+			} else if err != nil {
+				logger.Debug("RTMP connection closed", "peer", peer, "error", err)
 			}
 		})
 	}
@@ -140,25 +147,35 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn, leavePool
 		source.onUnpublish = func() {
 			transport.enabled = false
 			transport.SetDeadline(time.Now().Add(setupTimeout))
-			nextKey.Go(func() { streamKey, err = c.readStreamKey() })
+			nextKey.Go(func() {
+				defer panics.Recover(func(recovered *panics.Error) { err = recovered })
+				streamKey, err = c.readStreamKey()
+			})
 		}
 		failure := s.handler(ctx, streamKey, source)
 		nextKey.Wait()
 		if !source.isUnpublished {
-			return reportFailure(c, transport.Conn, failure)
+			reportFailure(c, transport.Conn, failure)
+			return nil // failure may quote streamKey
 		}
 	}
 	if _, ok := errors.AsType[*media.InputError](err); ok {
-		return reportFailure(c, transport.Conn, err)
+		reportFailure(c, transport.Conn, err)
 	}
 	return err
 }
 
-// reportFailure sends failure, unless it is nil, and returns it.
-func reportFailure(c *connection, socket net.Conn, failure error) error {
-	socket.SetDeadline(time.Now().Add(lingerTimeout))
+// reportFailure sends failure, unless it is nil.
+func reportFailure(c *connection, socket net.Conn, failure error) {
+	deadline := time.Now().Add(lingerTimeout)
+	socket.SetDeadline(deadline)
 	if failure != nil && c.sendFailure(failure) == nil {
-		io.Copy(io.Discard, socket) // ends with the peer's close or the deadline
+		limit := int64(maxSetupSize)
+		if c.limits.wasAccepted {
+			limit = math.MaxInt64
+		}
+		if _, err := io.CopyN(io.Discard, socket, limit); err == nil { // otherwise the peer has closed, or the deadline has passed
+			time.Sleep(time.Until(deadline))
+		}
 	}
-	return failure
 }

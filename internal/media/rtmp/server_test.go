@@ -21,6 +21,7 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 func startServer(t *testing.T, handler Handler) (address string) {
@@ -163,11 +164,11 @@ func TestMetadataWithEveryValueTypeKeepsItsBitrate(t *testing.T) {
 
 func FuzzDecodeValues(f *testing.F) {
 	f.Add([]byte(everyValueType))
-	f.Fuzz(func(t *testing.T, body []byte) {
+	f.Fuzz(testutil.LimitCost(func(t *testing.T, body []byte) {
 		if expected, err := amf0.Unmarshal(body); err == nil && len(body) <= maxValueDepth && len(decodeValues(body)) != len(expected) {
 			t.Errorf("got %v, expected as many values as %v", decodeValues(body), expected)
 		}
-	})
+	}))
 }
 
 func TestContinuationChunksWithAndWithoutExtendedTimestamp(t *testing.T) {

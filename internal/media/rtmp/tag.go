@@ -61,6 +61,7 @@ type demultiplexer struct {
 	// parameterSets are the NAL units that a video track has sent before it had a configuration.
 	parameterSets     map[trackKey][]byte
 	droppedAudioCount int
+	packetCount       int // of the current message
 
 	lastTimestamp uint32
 	decodeTime    time.Duration // lastTimestamp without its wraps
@@ -98,6 +99,42 @@ func (d *demultiplexer) addMessage(m message) error {
 		p.body = p.body[min(3, len(p.body)):] // the legacy format has a composition offset here too
 	}
 	return d.addPacket(p)
+}
+
+// addAggregate takes the FLV tags of an aggregate message (RTMP specification, section 7.1.6). The first has the
+// message's timestamp, and the others keep their distance from it.
+func (d *demultiplexer) addAggregate(aggregate message) error {
+	const headerSize, backPointerSize = 11, 4
+	var offset uint32
+	for rest := aggregate.body; len(rest) > 0; {
+		if len(rest) < headerSize || int(getUint24(rest[1:])) > len(rest)-headerSize {
+			return errTruncatedTag
+		}
+		timestamp, end := getUint24(rest[4:])|uint32(rest[7])<<24, headerSize+int(getUint24(rest[1:]))
+		if len(rest) == len(aggregate.body) {
+			offset = aggregate.timestamp - timestamp
+		}
+		switch m := (message{rest[0], timestamp + offset, rest[headerSize:end:end]}); m.messageType {
+		case typeAudio, typeVideo:
+			if err := d.addMessage(m); err != nil {
+				return err
+			}
+		case typeData:
+			d.setMetadata(m.body)
+		}
+		if err := d.countPacket(); err != nil {
+			return err
+		}
+		rest = rest[min(end+backPointerSize, len(rest)):]
+	}
+	return nil
+}
+
+func (d *demultiplexer) countPacket() error {
+	if d.packetCount++; d.packetCount > maxPacketCount {
+		return media.NewInputError("one RTMP message has more than %d packets: send each frame in a message of its own", maxPacketCount)
+	}
+	return nil
 }
 
 // addEnhanced parses what follows the first byte of an Enhanced RTMP message.
@@ -156,6 +193,9 @@ func (d *demultiplexer) addEnhanced(p packet, packetType byte, rest []byte) erro
 }
 
 func (d *demultiplexer) addPacket(p packet) error {
+	if err := d.countPacket(); err != nil {
+		return err
+	}
 	sample := media.Sample{Track: p.id, Config: d.configs[p.trackKey], DecodeTime: d.decodeTime, Keyframe: p.keyframe, Data: p.body}
 	switch {
 	case p.packetType == packetSequenceStart && len(p.body) > 0:
@@ -181,6 +221,9 @@ func (d *demultiplexer) addPacket(p packet) error {
 func (d *demultiplexer) addAudio(p packet, sample media.Sample) error {
 	for rest, frameCount := sample.Data, int64(0); len(rest) > 0; frameCount++ {
 		record, frame, next, err := media.SplitADTS(rest)
+		if err == nil && frameCount > 0 {
+			err = d.countPacket()
+		}
 		switch {
 		case err != nil:
 			return err

@@ -1,12 +1,15 @@
 package hls
 
 import (
+	"errors"
+	"log/slog"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/platform/panics"
 )
 
 // maxDerivedCount bounds the resources that are kept of one segment, since clients choose their names.
@@ -18,21 +21,28 @@ type derivedKey struct {
 	isCacheable bool
 }
 
-// derive returns a resource of s, which it builds at the first request, or nil if that needs another format.
+// derive returns a resource of s, which it builds at the first request, or nil if that needs another format or the
+// payload is malformed.
 func (s *stored) derive(key derivedKey) *response {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if answer := s.derived[key]; answer != nil {
+	if answer, isKnown := s.derived[key]; isKnown {
 		return answer
 	}
-	body, err := s.buildBody(key.name)
-	if err != nil {
-		return nil
+	var body []byte
+	err := panics.Call(func() (err error) {
+		body, err = s.buildBody(key.name)
+		return err
+	})
+	if recovered, isPanic := errors.AsType[*panics.Error](err); isPanic {
+		slog.Error("payload parser panicked", "sequence", s.prefix.Sequence, "cause", recovered.Cause, "stack", recovered.Stack)
 	}
 	if s.derived == nil || len(s.derived) >= maxDerivedCount {
 		s.derived = map[derivedKey]*response{}
 	}
-	if key.isCacheable {
+	if err != nil {
+		s.derived[key] = nil
+	} else if key.isCacheable {
 		s.derived[key] = newResponseWithCaching(cacheableHeader, MediaType, body)
 	} else {
 		s.derived[key] = newResponse(MediaType, body)

@@ -30,7 +30,7 @@ type remuxer struct {
 
 func readSamples(stored *segment.Segment) (payload media.Payload, samples []media.Sample, err error) {
 	if payload, err = media.ParsePayload(stored.Payload); err == nil {
-		samples, err = media.ReadAllSamples(stored.Payload)
+		samples, err = media.ReadSegmentSamples(stored.Payload)
 	}
 	if err != nil {
 		err = fmt.Errorf("segment %v: %w", stored.Sequence, err)
