@@ -24,7 +24,7 @@ const (
 	EntryPort Port = "entry"
 	// ResumePort serves only requests with a session. Its handshakes come first.
 	ResumePort Port = "resume"
-	// encoderPort is a listener of ListenTLS.
+	// encoderPort is a listener of ListenTLS or ListenPlain.
 	encoderPort Port = "encoder"
 )
 
@@ -43,7 +43,7 @@ const (
 func (s *PublicServer) ServePort(listener *net.TCPListener, port Port) error {
 	_, raw, err := s.adoptListener(listener, port)
 	if err == nil {
-		s.acceptSockets(raw, &endpoint{port, s.tlsConfig, serveHTTPS})
+		s.acceptSockets(raw, &endpoint{port: port, tlsConfig: s.tlsConfig, deliver: serveHTTPS})
 		err = http.ErrServerClosed
 	}
 	return err
@@ -53,6 +53,15 @@ func (s *PublicServer) ServePort(listener *net.TCPListener, port Port) error {
 // completed a handshake by config, which must have GetCertificate, under the server's budget. They rank above joins,
 // because an encoder that reconnects cannot be told from a new one.
 func (s *PublicServer) ListenTLS(listener *net.TCPListener, config *tls.Config) (net.Listener, error) {
+	return s.listenForEncoders(listener, newHandshakeConfig(config, s.options.GetTicketKeys))
+}
+
+// ListenPlain is ListenTLS without TLS.
+func (s *PublicServer) ListenPlain(listener *net.TCPListener) (net.Listener, error) {
+	return s.listenForEncoders(listener, nil)
+}
+
+func (s *PublicServer) listenForEncoders(listener *net.TCPListener, config *tls.Config) (net.Listener, error) {
 	file, raw, err := s.adoptListener(listener, encoderPort)
 	if err != nil {
 		return nil, err
@@ -60,10 +69,10 @@ func (s *PublicServer) ListenTLS(listener *net.TCPListener, config *tls.Config) 
 	ready := newReadyListener(listener.Addr(), func() { file.Close() })
 	go func() {
 		defer ready.Close()
-		s.acceptSockets(raw, &endpoint{encoderPort, newHandshakeConfig(config, s.options.GetTicketKeys), func(conn *tls.Conn, _ *clientConn) {
+		s.acceptSockets(raw, &endpoint{encoderPort, config, func(conn *tls.Conn, _ *clientConn) {
 			conn.SetDeadline(time.Time{})
 			ready.addConn(conn)
-		}})
+		}, ready.addConn})
 	}()
 	return ready, nil
 }
@@ -74,6 +83,8 @@ type endpoint struct {
 	tlsConfig *tls.Config // nil without TLS
 	// deliver takes a connection that has had its turn and its handshake.
 	deliver func(*tls.Conn, *clientConn)
+	// deliverPlain, if set, takes a connection without TLS in place of the delivery engine.
+	deliverPlain func(net.Conn)
 }
 
 // acceptSockets returns when raw is closed.

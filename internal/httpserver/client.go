@@ -78,7 +78,7 @@ func (c *client) serveRequest(x *delivery.Exchange) {
 // chargePage keeps pages within the link's budget. They are sent after live media, and would otherwise pile up on a
 // full link.
 func (s *PublicServer) chargePage(size int) {
-	s.dispatcher.chargeTask(Cost{WireSize: float64(budget.GetWireSize(size))})
+	s.dispatcher.chargePage(budget.GetWireSize(size))
 }
 
 // HandleRefusal implements delivery.Handler. It charges the refusal to the budget.
@@ -117,10 +117,10 @@ func (r *request) getClass() intake.Class { return r.class }
 
 func (r *request) run() {
 	r.exchange.GetWorker().Do(func() {
-		if !r.exchange.IsClosed() {
+		r.exchange.RunDeferred(func() {
 			r.client.workStart = time.Now()
 			r.client.serveRequest(r.exchange)
-		}
+		})
 	})
 }
 

@@ -185,6 +185,12 @@ func (d *dispatcher) chargeTask(cost Cost) {
 	d.busyTime += cost.CPUTime
 }
 
+func (d *dispatcher) chargePage(wireSize int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.budget.ChargePage(wireSize)
+}
+
 // chargeConnection accounts for an accepted connection, and returns intake.Budget.GetAcceptDelay.
 func (d *dispatcher) chargeConnection() (acceptDelay time.Duration) {
 	d.limiter.Charge(time.Now(), connectionWireSize)

@@ -16,6 +16,9 @@ import (
 // maxPeekSize is the longest request line by which a connection without TLS is classified.
 const maxPeekSize = 2048
 
+// plainSetupSize is charged for a connection of ListenPlain: RTMP's handshake and the answers up to a publish command.
+const plainSetupSize = 4 << 10
+
 // socket is an accepted connection that has no goroutine, no buffer and no entry in the runtime's poller.
 type socket struct {
 	// descriptor is a non-blocking TCP socket.
@@ -63,7 +66,7 @@ func (s *socket) run() {
 	if s.isJoin() {
 		server.servedCount.Add(1)
 	}
-	if s.tlsConfig == nil {
+	if s.tlsConfig == nil && s.deliverPlain == nil {
 		cost := Cost{CPUTime: s.acceptTime, WireSize: connectionWireSize}
 		server.dispatcher.chargeTask(Cost{CPUTime: cost.CPUTime})
 		s.serveHTTP(rawsocket.FromDescriptor(s.descriptor), false, cost)
@@ -72,6 +75,11 @@ func (s *socket) run() {
 	conn, err := s.openConn()
 	if err != nil {
 		server.metrics.countClose(closeNoDescriptor)
+		return
+	}
+	if s.tlsConfig == nil {
+		conn.chargeWork(plainSetupSize, maxTaskTime)
+		s.deliverPlain(conn.TCPConn)
 		return
 	}
 	released := make(chan struct{})
@@ -84,7 +92,7 @@ func (s *socket) run() {
 func (s *socket) serveHTTP(connection rawsocket.Socket, isMultiplexed bool, cost Cost) {
 	s.server.options.Engine.AddConnection(&delivery.TCPSocket{Socket: connection}, delivery.ConnectionOptions{
 		Handler: &client{server: s.server, peer: s.peer, port: s.port, workStart: time.Now(), cost: cost},
-		Peer:    s.peer, IsMultiplexed: isMultiplexed,
+		Peer:    s.peer, IsMultiplexed: isMultiplexed, Logger: s.server.options.Logger,
 	})
 }
 

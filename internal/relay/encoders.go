@@ -56,6 +56,8 @@ func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, mux *h
 			if listener, err = r.public.ListenTLS(listener.(*net.TCPListener), tlsConfig); err != nil {
 				return err
 			}
+		} else if listener, err = r.public.ListenPlain(listener.(*net.TCPListener)); err != nil {
+			return err
 		}
 		go rtmp.Serve(ctx, listener, adapter.HandleRTMP, r.logger)
 	}

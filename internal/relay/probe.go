@@ -6,6 +6,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -28,6 +29,10 @@ func answerPreflights(handler http.Handler) http.Handler {
 func addHeadRoutes(mux *http.ServeMux, checkAccess func(token, stream string) *wire.Refusal) {
 	for path, contentType := range map[string]string{"/v1/streams/{stream}/live": edge.ContentType, hls.FormatEntryPath("{stream}"): hls.PlaylistType} {
 		mux.HandleFunc("HEAD "+path, func(w http.ResponseWriter, r *http.Request) {
+			if err := segment.ValidateStreamName(r.PathValue("stream")); err != nil {
+				(&wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()}).WriteResponse(w)
+				return
+			}
 			if refusal := checkAccess(auth.GetRequestToken(r), r.PathValue("stream")); refusal != nil {
 				refusal.WriteResponse(w)
 				return

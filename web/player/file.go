@@ -64,5 +64,5 @@ func serveFile(w http.ResponseWriter, request *http.Request, name, contentType s
 	}
 	header.Set("Content-Type", contentType)
 	header.Set("Content-Length", strconv.Itoa(len(content)))
-	w.Write(content) // a write error means that the client has left
+	delivery.WriteSharedBody(w, content)
 }

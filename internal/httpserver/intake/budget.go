@@ -98,10 +98,16 @@ func (b *Budget) RecordTask(now time.Duration, class Class, duration time.Durati
 // ChargeTask charges wireSize bytes that a task sent.
 func (b *Budget) ChargeTask(wireSize int) { b.linkCredit -= float64(wireSize) }
 
+// ChargePage charges a response of wireSize bytes that is known only after its task. Many tasks may have started by
+// then, so it leaves Resume a quarter of its debt.
+func (b *Budget) ChargePage(wireSize int) { b.chargeUpTo(wireSize, b.getLinkBurstSize()*3/4) }
+
 // ChargeConnection charges the wireSize bytes that the kernel sends for a connection, answered or not. They take at
 // most half of the debt that Resume may use.
-func (b *Budget) ChargeConnection(wireSize int) {
-	b.linkCredit = max(b.linkCredit-float64(wireSize), min(b.linkCredit, -b.getLinkBurstSize()/2))
+func (b *Budget) ChargeConnection(wireSize int) { b.chargeUpTo(wireSize, b.getLinkBurstSize()/2) }
+
+func (b *Budget) chargeUpTo(wireSize int, maxDebt float64) {
+	b.linkCredit = max(b.linkCredit-float64(wireSize), min(b.linkCredit, -maxDebt))
 }
 
 // GetAcceptDelay returns for how long after the last Observe newcomers' connections should stay unaccepted. It is

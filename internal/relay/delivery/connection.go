@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"container/list"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+	"github.com/vokalo-live/vokalo/internal/platform/panics"
 	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 )
@@ -41,6 +43,8 @@ type ConnectionOptions struct {
 	Peer          netip.Addr
 	IsMultiplexed bool // HTTP/2; otherwise HTTP/1.1
 	IsEncrypted   bool // of a Socket that is no TCPSocket
+	// Logger, if set, gets a panic in the handling of the connection's requests, which then ends only this connection.
+	Logger *slog.Logger
 }
 
 // framer is one version of HTTP.
@@ -49,6 +53,8 @@ type framer interface {
 	consumeInput(data []byte) (size int)
 	// isReading reports whether there is a use, or room, for more input.
 	isReading() bool
+	// hasIncompleteHead reports whether consumeInput has taken the start of a request's head, and not its end.
+	hasIncompleteHead() bool
 	// handleInputEnd follows the client's last input.
 	handleInputEnd()
 	// releaseInput notes that size bytes of a request's body have left x.upload.
@@ -84,6 +90,7 @@ type Connection struct {
 	idleElement    *list.Element // in Worker.idle
 	activeAt       time.Time     // when an exchange last closed
 	wroteAt        time.Time     // when the kernel last took output
+	incompleteAt   time.Time     // since when it has had a part of a request or frame; zero if it has none
 	idleTimeout    time.Duration
 	credit         int
 	resetCredit    int
@@ -190,6 +197,9 @@ func (c *Connection) readInput() {
 	if c.isClosed() {
 		return
 	}
+	if c.Logger != nil {
+		defer panics.Recover(c.handlePanic)
+	}
 	if !c.hasCredit() {
 		if c.isHungUp && !c.hasUpload() {
 			c.close(CloseByPeer, true)
@@ -206,6 +216,11 @@ func (c *Connection) readInput() {
 	if c.input = nil; consumedSize < len(data) {
 		c.input = bytes.Clone(data[consumedSize:])
 	}
+	if c.input == nil && !c.framer.hasIncompleteHead() {
+		c.incompleteAt = time.Time{}
+	} else if c.incompleteAt.IsZero() || !c.hasCredit() {
+		c.incompleteAt = c.worker.now
+	}
 	switch {
 	case c.isClosed():
 	case err != nil && err != io.EOF:
@@ -220,6 +235,11 @@ func (c *Connection) readInput() {
 	case c.isHungUp && !c.framer.isReading() && !c.hasUpload():
 		c.close(CloseByPeer, true)
 	}
+}
+
+func (c *Connection) handlePanic(recovered *panics.Error) {
+	c.Logger.Error("request panicked", "peer", c.Peer, "cause", recovered.Cause, "stack", recovered.Stack)
+	c.close(CloseWriteError, true)
 }
 
 // IsIdle reports whether every request has been answered in full, or reset.
@@ -282,31 +302,6 @@ func (c *Connection) handleRefusal(x *Exchange, response *Response) (isLast bool
 	// Evicting the oldest instead would close every connection of a long queue just before its retry.
 	maxCount := int(c.worker.maxIdleCount.Load())
 	return c.worker.idle.Len() >= maxCount-maxCount/8
-}
-
-func (c *Connection) leaveIdleList() {
-	if c.idleElement != nil {
-		c.worker.idle.Remove(c.idleElement)
-		c.idleElement = nil
-	}
-}
-
-// enterIdleList closes the oldest idle connections beyond the limit. Refusing the newest instead would let clients
-// that stay silent lock out those that send at once.
-func (c *Connection) enterIdleList() {
-	w := c.worker
-	if c.idleElement != nil || c.isKept {
-		return
-	}
-	c.idleElement = w.idle.PushBack(c)
-	for maxCount := int(w.maxIdleCount.Load()); w.idle.Len() > maxCount; {
-		oldest := w.idle.Front().Value.(*Connection)
-		if w.now.Sub(oldest.activeAt) < minEvictionAge && w.idle.Len() <= 2*maxCount {
-			return
-		}
-		w.evictedCount.Add(1)
-		oldest.close(CloseStalled, false)
-	}
 }
 
 // close ends the connection and its exchanges. See Socket.Close.

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/platform/panics"
 )
 
 // maxUnpacedSize is one packet. Such a response does not wait for the link: a late playlist would delay its segment
@@ -66,6 +68,9 @@ type Exchange struct {
 	deadline time.Time // of body, while isPaced
 	class    Class
 
+	respondedAt    time.Time
+	hasOwnDeadline bool // it is a live stream, or its handler has replaced writeTimeout
+
 	hasResponse bool
 	isShared    bool // body never changes
 	isPaced     bool // body waits for the connection's task
@@ -93,6 +98,17 @@ func (x *Exchange) IsEncrypted() bool { return x.connection.IsEncrypted }
 // IsClosed reports whether x is over.
 func (x *Exchange) IsClosed() bool { return x.isClosed }
 
+// RunDeferred runs serve, which continues Handler.ServeExchange at a later time, unless x is closed. See
+// ConnectionOptions.Logger.
+func (x *Exchange) RunDeferred(serve func()) {
+	if x.connection.Logger != nil {
+		defer panics.Recover(x.connection.handlePanic)
+	}
+	if !x.isClosed {
+		serve()
+	}
+}
+
 // GetConnectionState returns the value of the latest KeepConnection on x's connection, or nil.
 func (x *Exchange) GetConnectionState() any { return x.connection.state }
 
@@ -103,6 +119,7 @@ func (x *Exchange) KeepConnection(state any, maxCount int) {
 	c.state = state
 	if !c.isKept && !x.isClosed && c.worker.sessionCount.Load() < int64(maxCount) {
 		c.isKept = true
+		c.leaveIdleList()
 		c.worker.sessionCount.Add(1)
 	}
 }
@@ -122,6 +139,7 @@ func (x *Exchange) RespondWithMedia(response *Response, class Class, endedAt tim
 	}
 	response = response.selectEncoding(x.acceptsGzip)
 	x.setHead(response)
+	x.hasOwnDeadline = false
 	x.producer = nil
 	x.isEnding = true
 	x.isShared = true
@@ -137,13 +155,22 @@ func (x *Exchange) StartStream(head *Response, first []byte) {
 	x.setHead(head)
 	x.Request = Request{Method: http.MethodGet} // the strings alias the whole head
 	x.connection.hasStream = true
+	x.removeWriteTimeout()
 	x.queueBody(first, ClassControl, time.Time{})
+}
+
+func (x *Exchange) removeWriteTimeout() {
+	if !x.isClosed {
+		x.hasOwnDeadline = true
+		x.connection.leaveIdleList()
+	}
 }
 
 func (x *Exchange) setHead(head *Response) {
 	c := x.connection
 	x.head = head
 	x.hasResponse = true
+	x.respondedAt = c.worker.now
 	c.idleTimeout = idleTimeout
 	if head == nil {
 		c.isLast = true

@@ -38,8 +38,10 @@ type responseWriter struct {
 	reader   uploadReader
 	cancel   func()
 	drained  chan struct{} // also signalled when the exchange closes
-	deadline time.Time
-	err      error // of an earlier write
+	err      error         // of an earlier write
+
+	deadline       time.Time
+	hasOwnDeadline bool
 
 	isHead, isVersion10              bool
 	isStarted, isChunked, isHijacked bool
@@ -136,8 +138,12 @@ func (w *responseWriter) SetReadDeadline(deadline time.Time) error {
 	return nil
 }
 
+// SetWriteDeadline also exempts the connection from the limit on idle ones while the handler runs.
 func (w *responseWriter) SetWriteDeadline(deadline time.Time) error {
-	w.deadline = deadline
+	if w.deadline = deadline; !w.hasOwnDeadline {
+		w.hasOwnDeadline = true
+		w.exchange.GetWorker().Do(w.exchange.removeWriteTimeout)
+	}
 	return nil
 }
 
@@ -150,6 +156,17 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 		w.FlushError()
 	}
 	return len(data), w.err
+}
+
+// WriteSharedBody writes the whole body of a response, which must never change. An exchange's writer does not copy it,
+// and lets the handler return before the client reads it.
+func WriteSharedBody(w http.ResponseWriter, body []byte) {
+	if writer, isExchange := w.(*responseWriter); isExchange && !writer.isStarted && len(writer.body) == 0 {
+		writer.WriteHeader(http.StatusOK)
+		writer.body = slices.Clip(body)
+	} else {
+		w.Write(body) // a write error means that the client has left
+	}
 }
 
 // newHead adds the fields that net/http would.
@@ -250,7 +267,11 @@ func (w *responseWriter) finish() {
 			response.Body = w.body
 		}
 		if w.options.ChargeResponse != nil && !response.IsRefusal() {
-			w.options.ChargeResponse(response.GetSize())
+			size := response.GetSize()
+			if w.isHead {
+				size -= len(response.Body)
+			}
+			w.options.ChargeResponse(size)
 		}
 		x.GetWorker().Do(func() { x.Respond(response, ClassBackground) })
 		return

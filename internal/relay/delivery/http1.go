@@ -41,6 +41,8 @@ func (f *http1Framer) isReading() bool {
 	return len(f.input) <= maxHeadSize
 }
 
+func (f *http1Framer) hasIncompleteHead() bool { return false }
+
 func (f *http1Framer) consumeInput(data []byte) (size int) {
 	if f.getExchange() == nil && !f.isLast {
 		size = f.consumeHead(data)

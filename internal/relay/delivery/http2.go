@@ -74,6 +74,8 @@ func (f *http2Framer) isReading() bool { return true }
 
 func (f *http2Framer) handleInputEnd() { f.close(CloseByPeer, f.hasStream) }
 
+func (f *http2Framer) hasIncompleteHead() bool { return f.block.streamID != 0 }
+
 func (f *http2Framer) consumeInput(data []byte) (size int) {
 	if !f.hasPreface {
 		size = min(len(data), len(http2.ClientPreface))

@@ -103,10 +103,12 @@ func (c *Connection) settle() {
 		c.close(CloseWriteError, true)
 	}
 	switch {
+	case c.isBlocked:
+		c.enterIdleList()
 	case c.isClosed() || len(c.exchanges) > 0:
-	case c.isLast && !isSocketFull:
+	case c.isLast:
 		c.framer.shutDown()
-	case !isSocketFull:
+	default:
 		c.enterIdleList()
 	}
 }

@@ -189,12 +189,12 @@ func (c *Connection) requestSweep(at time.Time) {
 func (c *Connection) sweep(now time.Time) {
 	p := &c.probe
 	c.addTimeCredit(now)
-	if c.isBlocked {
-		c.closeStalled(now)
+	if c.closeStalled(now); c.isBlocked {
+		c.enterIdleList() // a request without a response has taken it out
 	}
 	switch {
 	case c.isClosed():
-	case len(c.exchanges) == 0 && !c.isBlocked && now.Sub(c.activeAt) > c.idleTimeout:
+	case len(c.exchanges) == 0 && !c.isBlocked && c.isIdleTooLong(now):
 		c.isLast = true
 		c.framer.shutDown()
 	case !p.dueAt.IsZero():
@@ -211,18 +211,6 @@ func (c *Connection) sweep(now time.Time) {
 		c.requestSweep(now)
 	} else if !p.dueAt.IsZero() {
 		c.requestSweep(p.dueAt)
-	}
-}
-
-func (c *Connection) closeStalled(now time.Time) {
-	if c.socket.GetUnsentSize() > 0 && now.Sub(c.wroteAt) > stallTimeout {
-		c.close(CloseStalled, true)
-	}
-	isStalled := func(x *Exchange) bool {
-		return len(x.body) > 0 && c.framer.getWindow(x) <= 0 && now.Sub(x.queuedAt) > stallTimeout
-	}
-	if index := slices.IndexFunc(c.exchanges, isStalled); index >= 0 {
-		c.exchanges[index].abort(CloseStalled)
 	}
 }
 
