@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httputil"
@@ -30,7 +31,7 @@ const (
 func (s *server) serveAdmin(ctx context.Context) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/replica", s.requireAdminToken(http.HandlerFunc(s.serveReplicaStatus)))
-	mux.Handle("/v1/", s.requireAdminToken(s.forwardToLeader(s.newLeaderAdminHandler())))
+	mux.Handle("/v1/", s.requireAdminToken(s.addRequestID(s.forwardToLeader(s.newLeaderAdminHandler()))))
 	mux.Handle("/", dashboard.NewHandler())
 	return s.serveOperators(ctx, allowOtherOrigins(mux))
 }
@@ -45,7 +46,7 @@ func allowOtherOrigins(handler http.Handler) http.Handler {
 			handler.ServeHTTP(writer, request)
 			return
 		}
-		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, "+admin.RequestIDHeader)
 		header.Set("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
 		header.Set("Access-Control-Max-Age", "7200")
 		writer.WriteHeader(http.StatusNoContent)
@@ -70,12 +71,12 @@ func (s *server) requireAdminToken(handler http.Handler) http.Handler {
 // forwardToLeader proxies to the leader's mutual-TLS listener, which never forwards again, or else calls local.
 func (s *server) forwardToLeader(local http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		status := s.node.Status()
-		if status.Leader == 0 || s.settings.Replicas[status.Leader-1] == s.settings.Advertise {
+		address := s.findOtherLeader()
+		if address == "" {
 			local.ServeHTTP(writer, request)
 			return
 		}
-		target := &url.URL{Scheme: "https", Host: s.settings.Replicas[status.Leader-1]}
+		target := &url.URL{Scheme: "https", Host: address}
 		proxy := httputil.ReverseProxy{
 			Rewrite:   func(forwarded *httputil.ProxyRequest) { forwarded.SetURL(target) },
 			Transport: s.peerClient.Transport,
@@ -92,47 +93,46 @@ func (s *server) forwardToLeader(local http.Handler) http.Handler {
 // deposed leader never reports stale state.
 func (s *server) newLeaderAdminHandler() http.Handler {
 	mux := http.NewServeMux()
-	for pattern, handle := range map[string]func(*term, *http.Request) (any, error){
+	for pattern, handle := range map[string]adminHandler{
+		"GET /v1/request-id":                   (*term).serveRequestID,
 		"GET /v1/status":                       (*term).serveStatus,
 		"GET /v1/nodes":                        (*term).serveNodeList,
 		"GET /v1/nodes/{id}":                   (*term).serveNode,
 		"DELETE /v1/nodes/{id}":                (*term).serveNodeRemoval,
-		"POST /v1/nodes/{id}/drain":            (*term).serveDrain,
-		"POST /v1/nodes/{id}/undrain":          (*term).serveUndrain,
+		"POST /v1/nodes/{id}/drain":            requireAuthority((*term).serveDrain),
+		"POST /v1/nodes/{id}/undrain":          requireAuthority((*term).serveUndrain),
 		"GET /v1/streams":                      (*term).serveStreamList,
 		"GET /v1/streams/{name}":               (*term).serveStream,
-		"POST /v1/streams/{name}/end":          (*term).serveStreamEnd,
-		"POST /v1/streams/{name}/cues":         (*term).serveCue,
+		"POST /v1/streams/{name}/end":          requireCheckpoint((*term).serveStreamEnd),
+		"POST /v1/streams/{name}/cues":         requireAuthority((*term).serveCue),
 		"GET /v1/streams/{name}/relays":        (*term).serveStreamRelays,
-		"DELETE /v1/streams/{name}/recordings": (*term).serveRecordingDeletion,
+		"DELETE /v1/streams/{name}/recordings": requireCheckpoint((*term).serveRecordingDeletion),
 		"GET /v1/streams/{name}/deletion":      (*term).serveDeletion,
 		"GET /v1/incidents":                    (*term).serveIncidents,
 		"GET /v1/history":                      (*term).serveHistory,
 		"GET /v1/policy":                       (*term).servePolicy,
-		"PATCH /v1/policy":                     (*term).servePolicyChange,
+		"PATCH /v1/policy":                     requireCheckpoint((*term).servePolicyChange),
 		"GET /v1/trust":                        (*term).serveTrust,
-		"POST /v1/trust/withdrawals":           (*term).serveWithdrawal,
+		"POST /v1/trust/withdrawals":           requireCheckpoint((*term).serveWithdrawal),
 		"GET /v1/shards":                       (*term).serveShards,
-		"PUT /v1/shards":                       (*term).serveShardGrowth,
+		"PUT /v1/shards":                       requireCheckpoint((*term).serveShardGrowth),
 		"GET /v1/sales":                        (*term).serveSaleList,
-		"POST /v1/sales":                       (*term).serveSaleAddition,
-		"DELETE /v1/sales/{id}":                (*term).serveSaleRemoval,
+		"POST /v1/sales":                       requireCheckpoint((*term).serveSaleAddition),
+		"DELETE /v1/sales/{id}":                requireCheckpoint((*term).serveSaleRemoval),
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			var reply any
 			current, err := s.getTerm()
-			if err == nil && request.Method == http.MethodGet {
+			if err == nil && isChange(request) {
+				request, err = parseRequestID(request)
+			} else if err == nil {
 				err = s.node.ConfirmLeadership(request.Context())
 			}
 			if err == nil {
 				reply, err = handle(current, request)
 			}
-			if errors.Is(err, replica.ErrNotLeader) && s.node.Status().Leader == 0 {
-				problems := health.ListLeaderlessProblems(s.listReplicas())
-				writeJSON(writer, http.StatusServiceUnavailable, admin.Error{Message: problems[0].Summary, Problems: problems})
-				return
-			} else if err != nil {
-				writeError(writer, err)
+			if err != nil {
+				s.writeLeaderError(writer, err)
 				return
 			}
 			writeJSON(writer, http.StatusOK, reply)
@@ -141,11 +141,24 @@ func (s *server) newLeaderAdminHandler() http.Handler {
 	return mux
 }
 
+// writeLeaderError adds the replicas' problems if err is due to the lack of a leader.
+func (s *server) writeLeaderError(writer http.ResponseWriter, err error) {
+	if errors.Is(err, replica.ErrNotLeader) && s.node.Status().Leader == 0 {
+		problems := health.ListLeaderlessProblems(s.listReplicas())
+		writeJSON(writer, http.StatusServiceUnavailable, admin.Error{Message: problems[0].Summary, Problems: problems})
+	} else {
+		writeError(writer, err)
+	}
+}
+
 func decodeAdminBody(request *http.Request, value any) error {
 	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxAdminBodyBytes))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil {
 		return fmt.Errorf("%w: %w", state.ErrInvalid, err)
+	}
+	if _, err := decoder.Token(); err != io.EOF {
+		return fmt.Errorf("%w: the body must be one JSON value of at most %d bytes", state.ErrInvalid, maxAdminBodyBytes)
 	}
 	return nil
 }
@@ -155,22 +168,29 @@ func writeError(writer http.ResponseWriter, err error) {
 }
 
 func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
+	body, err := json.Marshal(value)
+	if err != nil {
+		writeJSON(writer, http.StatusInternalServerError, admin.Error{Message: "encode the answer: " + err.Error()})
+		return
+	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.WriteHeader(statusCode)
-	_ = json.NewEncoder(writer).Encode(value) // fails only if the client has gone
+	_, _ = writer.Write(append(body, '\n')) // fails only if the client has gone
 }
 
 func (t *term) serveDrain(request *http.Request) (any, error) {
-	if err := t.startDrain(request.Context(), state.Drain{NodeID: request.PathValue("id"), Cause: state.DrainByOperator}); err != nil {
+	drain := state.Drain{NodeID: request.PathValue("id"), Cause: state.DrainByOperator}
+	if err := t.executeRequest(request, state.Command{StartDrain: &drain}); err != nil {
 		return nil, err
 	}
+	t.logDrain(drain)
 	return t.serveNode(request)
 }
 
 func (t *term) serveUndrain(request *http.Request) (any, error) {
 	drain := state.Drain{NodeID: request.PathValue("id"), Cause: state.DrainByOperator}
-	if err := t.execute(request.Context(), state.Command{CancelDrain: &drain}); err != nil {
+	if err := t.executeRequest(request, state.Command{CancelDrain: &drain}); err != nil {
 		return nil, err
 	}
 	t.logger.Info("drain cancelled by an operator", "node", drain.NodeID)
@@ -178,7 +198,7 @@ func (t *term) serveUndrain(request *http.Request) (any, error) {
 }
 
 func (t *term) serveNodeRemoval(request *http.Request) (any, error) {
-	return struct{}{}, t.execute(request.Context(), state.Command{RemoveNode: request.PathValue("id")})
+	return struct{}{}, t.executeRequest(request, state.Command{RemoveNode: request.PathValue("id")})
 }
 
 func (t *term) serveStreamEnd(request *http.Request) (any, error) {
@@ -190,9 +210,12 @@ func (t *term) serveStreamEnd(request *http.Request) (any, error) {
 	default:
 		return nil, fmt.Errorf("%w: revoke is %q, expected true or false", state.ErrInvalid, revoke)
 	}
-	result, err := t.commit(request.Context(), state.Command{End: &end})
+	result, err := t.commitRequest(request, state.Command{End: &end})
 	if err != nil {
 		return nil, err
+	}
+	if result.IsRepeat {
+		return t.serveStream(request)
 	}
 	t.logger.Info("stream ended by an operator", "stream", end.Stream, "epoch", result.Epoch, "revoked", end.RevokeAt != 0)
 	t.journal.AddEvent(end.Stream, admin.Event{

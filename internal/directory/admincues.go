@@ -68,5 +68,7 @@ func (t *term) postCue(request *http.Request, stream string) (*leader.PostedCue,
 	if isPublishToken && right.IssuedAt.Unix() <= record.RevokedAt {
 		return nil, fmt.Errorf("%w: the publish token of stream %q has been revoked", leader.ErrForbidden, stream)
 	}
-	return t.tracker.GetCueBoard().Post(t.state, stream, data, time.Now())
+	return t.cueRequests.postOnce(stream, getRequestID(request), t.number, t.getElapsed(), func() (*leader.PostedCue, error) {
+		return t.tracker.GetCueBoard().Post(t.state, stream, data, time.Now())
+	})
 }

@@ -11,15 +11,9 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-const (
-	// confirmationTimeout covers two heartbeats of an origin, and is below the timeout of an admin.Client's attempt.
-	confirmationTimeout  = 1200 * time.Millisecond
-	confirmationInterval = 20 * time.Millisecond
-)
-
 func (t *term) serveRecordingDeletion(request *http.Request) (any, error) {
 	name, deadline := request.PathValue("name"), time.Now().Add(confirmationTimeout)
-	result, err := t.commit(request.Context(), state.Command{DeleteRecordings: &name})
+	result, err := t.commitRequest(request, state.Command{DeleteRecordings: &name})
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ func (t *term) servePolicyChange(request *http.Request) (any, error) {
 	if err := decodeAdminBody(request, &change); err != nil {
 		return nil, err
 	}
-	if err := t.execute(request.Context(), state.Command{ChangePolicy: &change}); err != nil {
+	if err := t.executeRequest(request, state.Command{ChangePolicy: &change}); err != nil {
 		return nil, err
 	}
 	policy, err := t.servePolicy(request)

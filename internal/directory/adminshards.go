@@ -22,7 +22,7 @@ func (t *term) serveShardGrowth(request *http.Request) (any, error) {
 	if growth.TargetCount < 1 {
 		return nil, fmt.Errorf("%w: target_count is %d, expected at least 1", state.ErrInvalid, growth.TargetCount)
 	}
-	if err := t.execute(request.Context(), state.Command{SetTargetShardCount: growth.TargetCount}); err != nil {
+	if err := t.executeRequest(request, state.Command{SetTargetShardCount: growth.TargetCount}); err != nil {
 		return nil, err
 	}
 	t.logger.Info("shard count requested by an operator", "target_count", growth.TargetCount)

@@ -1,10 +1,8 @@
 package directory
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -45,11 +43,11 @@ func (s *server) copyJournal(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		status := s.node.Status()
-		if status.Leader == 0 || s.settings.Replicas[status.Leader-1] == s.settings.Advertise {
+		address := s.findOtherLeader()
+		if address == "" {
 			continue
 		}
-		batch, err := s.fetchBatch(ctx, s.settings.Replicas[status.Leader-1], cursor)
+		batch, err := s.fetchBatch(ctx, address, cursor)
 		if err != nil {
 			s.logger.Debug("cannot copy the leader's journal", "error", err)
 			continue
@@ -60,22 +58,9 @@ func (s *server) copyJournal(ctx context.Context) {
 }
 
 func (s *server) fetchBatch(ctx context.Context, address string, after health.Cursor) (batch health.Batch, err error) {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
 	body, _ := json.Marshal(after) // it has only integers
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+pathJournal, bytes.NewReader(body))
-	if err != nil {
-		return batch, err
-	}
-	response, err := s.peerClient.Do(request)
-	if err != nil {
-		return batch, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return batch, fmt.Errorf("replica %s answered %s", address, response.Status)
-	}
-	return batch, json.NewDecoder(response.Body).Decode(&batch)
+	err = s.callPeer(ctx, address, pathJournal, body, &batch)
+	return batch, err
 }
 
 func (t *term) serveIncidents(*http.Request) (any, error) { return t.journal.ListIncidents(), nil }

@@ -25,6 +25,7 @@ func (s *server) newNodeHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+pathRaft, s.requireRole(s.node, topology.RoleDirectory))
 	mux.Handle("GET "+pathReplica, s.requireRole(http.HandlerFunc(s.serveReplicaStatus), topology.RoleDirectory))
+	mux.Handle("GET "+pathRequestID, s.requireRole(http.HandlerFunc(s.servePeerRequestID), topology.RoleDirectory))
 	mux.Handle("POST "+pathJournal, s.requireRole(http.HandlerFunc(s.serveJournal), topology.RoleDirectory))
 	mux.Handle("/v1/", s.requireRole(s.requireAdminToken(s.newLeaderAdminHandler()), topology.RoleDirectory))
 	mux.Handle("POST "+protocol.PathHeartbeat,
@@ -68,6 +69,8 @@ func getStatusCode(err error) int {
 		return http.StatusNotFound
 	case errors.Is(err, state.ErrConflict):
 		return http.StatusConflict
+	case errors.Is(err, state.ErrStaleRequest):
+		return http.StatusPreconditionFailed
 	case errors.Is(err, topology.ErrRevoked):
 		return http.StatusGone
 	case errors.Is(err, cue.ErrTooFrequent):
@@ -111,10 +114,7 @@ func (t *term) handleOpen(ctx context.Context, peer auth.Identity, request *prot
 	if err != nil {
 		return nil, err
 	}
-	t.mutex.Lock()
-	err = t.tracker.CheckAuthority(t.state)
-	t.mutex.Unlock()
-	if err != nil {
+	if err := t.checkAuthority(); err != nil {
 		return nil, err
 	}
 	open := &state.Open{Stream: request.Stream, TokenIssuedAt: issuedAt, NamesShow: true}
@@ -147,15 +147,16 @@ func (t *term) handleDrain(ctx context.Context, peer auth.Identity, request *pro
 	if err := checkCaller(peer, request.NodeID); err != nil {
 		return nil, err
 	}
-	return struct{}{}, t.startDrain(ctx, state.Drain{NodeID: request.NodeID, Cause: state.DrainByNode, Incarnation: request.Incarnation})
-}
-
-func (t *term) startDrain(ctx context.Context, drain state.Drain) error {
+	drain := state.Drain{NodeID: request.NodeID, Cause: state.DrainByNode, Incarnation: request.Incarnation}
 	err := t.execute(ctx, state.Command{StartDrain: &drain})
 	if err == nil {
-		t.logger.Info("drain started", "node", drain.NodeID, "cause", drain.Cause)
+		t.logDrain(drain)
 	}
-	return err
+	return struct{}{}, err
+}
+
+func (t *term) logDrain(drain state.Drain) {
+	t.logger.Info("drain started", "node", drain.NodeID, "cause", drain.Cause)
 }
 
 func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbeat *protocol.Heartbeat) (any, error) {

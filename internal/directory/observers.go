@@ -23,7 +23,7 @@ var adminLimits = httpserver.Limits{MaxWaitingCount: 1024, MaxRequestRate: 5000}
 // serveOperators serves handler on the admin listener until ctx ends.
 func (s *server) serveOperators(ctx context.Context, handler http.Handler) error {
 	httpServer := httpserver.New(handler, adminLimits, s.logger).Server
-	httpServer.TLSConfig = s.certificate.NewConfig()
+	httpServer.TLSConfig, httpServer.ConnContext = s.certificate.NewConfig(), addSocket
 	return serveHTTP(ctx, "directory.admin_listen", s.settings.Directory.AdminListen, httpServer)
 }
 

@@ -1,8 +1,10 @@
 package directory
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -70,23 +72,47 @@ func (s *server) pollPeers(ctx context.Context) {
 }
 
 func (s *server) fetchReplica(ctx context.Context, address string) (replica admin.Replica, err error) {
+	if err = s.callPeer(ctx, address, pathReplica, nil, &replica); isUnknownEndpoint(err) {
+		return admin.Replica{Address: address}, nil
+	}
+	return replica, err
+}
+
+// callPeer decodes the answer of the replica at address into reply. It sends a GET if body is nil, and otherwise a POST.
+func (s *server) callPeer(ctx context.Context, address, path string, body []byte, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+pathReplica, nil)
+	method := http.MethodPost
+	if body == nil {
+		method = http.MethodGet
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, bytes.NewReader(body))
 	if err != nil {
-		return replica, err
+		return err
 	}
 	response, err := s.peerClient.Do(request)
 	if err != nil {
-		return replica, err
+		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusNotFound { // an earlier release, during an upgrade
-		return admin.Replica{Address: address}, nil
-	} else if response.StatusCode != http.StatusOK {
-		return replica, fmt.Errorf("replica %s answered %s", address, response.Status)
+	if response.StatusCode != http.StatusOK {
+		return &admin.Error{StatusCode: response.StatusCode, Message: fmt.Sprintf("replica %s answered %s", address, response.Status)}
 	}
-	return replica, json.NewDecoder(response.Body).Decode(&replica)
+	return json.NewDecoder(response.Body).Decode(reply)
+}
+
+// isUnknownEndpoint reports whether callPeer failed with err because the replica runs an earlier release.
+func isUnknownEndpoint(err error) bool {
+	refusal, ok := errors.AsType[*admin.Error](err)
+	return ok && refusal.StatusCode == http.StatusNotFound
+}
+
+// findOtherLeader returns the leader's address, or "" if this replica leads or knows no leader.
+func (s *server) findOtherLeader() string {
+	if id := s.node.Status().Leader; id != 0 && s.settings.Replicas[id-1] != s.settings.Advertise {
+		return s.settings.Replicas[id-1]
+	}
+	return ""
 }
 
 func (p *peerTable) record(index int, replica admin.Replica) {

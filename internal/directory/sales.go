@@ -2,7 +2,6 @@ package directory
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"net/http"
@@ -21,16 +20,17 @@ const maxCheckedSales = 100
 
 func (t *term) serveSaleAddition(request *http.Request) (any, error) {
 	var body admin.Sale
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxAdminBodyBytes))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&body); err != nil {
-		return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
+	if err := decodeAdminBody(request, &body); err != nil {
+		return nil, err
+	}
+	if body.ID == "." || body.ID == ".." {
+		return nil, fmt.Errorf("%w: id is %q, which a URL's path cannot name", state.ErrInvalid, body.ID)
 	}
 	sale := state.Sale{
 		ID:     cmp.Or(body.ID, body.Stream+"-"+strconv.FormatInt(body.Opens.Unix(), 10)),
 		Stream: body.Stream, Opens: body.Opens, Ends: body.Ends, ExpectedViewers: body.ExpectedViewers, Bitrates: body.Bitrates,
 	}
-	if err := t.execute(request.Context(), state.Command{AddSale: &state.SaleAddition{Sale: sale, Now: time.Now()}}); err != nil {
+	if err := t.executeRequest(request, state.Command{AddSale: &state.SaleAddition{Sale: sale, Now: time.Now()}}); err != nil {
 		return nil, err
 	}
 	added := t.describeSales([]state.Sale{sale})[0]
@@ -41,7 +41,7 @@ func (t *term) serveSaleAddition(request *http.Request) (any, error) {
 }
 
 func (t *term) serveSaleRemoval(request *http.Request) (any, error) {
-	return struct{}{}, t.execute(request.Context(), state.Command{RemoveSale: request.PathValue("id")})
+	return struct{}{}, t.executeRequest(request, state.Command{RemoveSale: request.PathValue("id")})
 }
 
 func (t *term) serveSaleList(*http.Request) (any, error) {

@@ -37,6 +37,7 @@ type term struct {
 	reportedPauses map[string]topology.Pause
 	// contestedAt has, by node, the time at which a second process was last heard.
 	contestedAt map[string]time.Duration
+	cueRequests cueRequestLog
 
 	timelineMutex sync.Mutex // taken before server.mutex
 	timeline      health.Timeline

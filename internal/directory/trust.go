@@ -77,7 +77,7 @@ func (t *term) serveWithdrawal(request *http.Request) (any, error) {
 		NodeID: asked.NodeID, MayBeUnknown: asked.IsForced,
 		SharedCertificates: asked.SharedCertificates, SharedStreamKeys: asked.SharedStreamKeys,
 	}
-	if err := t.execute(request.Context(), state.Command{Withdraw: &withdrawal}); err != nil {
+	if err := t.executeRequest(request, state.Command{Withdraw: &withdrawal}); err != nil {
 		return nil, err
 	}
 	t.logger.Warn("credentials withdrawn by an operator", "node", asked.NodeID,

@@ -55,6 +55,15 @@ func (d *checkpointDriver) handleChange() {
 	}
 }
 
+// saveAndReport asks for a heartbeat after the save, for which the admin API waits.
+func (d *checkpointDriver) saveAndReport() error {
+	err := d.Save()
+	if err == nil && d.source != nil {
+		d.source.ReportNow()
+	}
+	return err
+}
+
 func (d *checkpointDriver) pollSource() {
 	if d.source == nil {
 		d.FollowDirectory(nil)
@@ -79,7 +88,7 @@ func (o *Origin) runCheckpointTasks(ctx context.Context) {
 	d := o.checkpoints
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { o.runTask(ctx, d.saveSignal, "save the directory's checkpoint", d.Save) })
+	tasks.Go(func() { o.runTask(ctx, d.saveSignal, "save the directory's checkpoint", d.saveAndReport) })
 	o.runTask(ctx, d.eraseSignal, "erase deleted recordings", func() error {
 		return d.Erase(ctx, func() error { return o.pacer.Wait(ctx, history.ClassReplay, store.BlockSize) })
 	})

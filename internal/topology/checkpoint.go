@@ -165,6 +165,8 @@ func (c *Checkpoint) Validate() error {
 type CheckpointReport struct {
 	CheckpointID      // in force
 	IsMergeable  bool `json:"mergeable,omitempty"` // see Checkpoint
+	// SavedVersion is the latest that is on the disk. An origin of release 547cd82 reports only ErasedVersion.
+	SavedVersion uint64 `json:"saved_version,omitempty"`
 	// ErasedVersion is the latest that is on the disk, and whose deletions have left it. It starts at 0 in every process.
 	ErasedVersion uint64 `json:"erased_version,omitempty"`
 	// HighestEpoch is the highest of any stream that the origin has stored.

@@ -66,7 +66,7 @@ export function hasToken() {
 /** @param {string} baseUrl @param {string} path @param {RequestInit} options @returns {Promise<any>} */
 async function sendRequest(baseUrl, path, options) {
   const headers = { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY) ?? "")}` };
-  const response = await fetch(`${baseUrl}v1/${path}`, { ...options, headers });
+  const response = await fetch(`${baseUrl}v1/${path}`, { ...options, headers: { ...headers, ...options.headers } });
   if (!response.ok) {
     const body = await response.json().catch(() => ({}));
     throw new ApiError(response.status, body.error ?? body.message ?? response.statusText, body.problems);
@@ -74,10 +74,13 @@ async function sendRequest(baseUrl, path, options) {
   return response.json();
 }
 
-/** Calls the replica that last answered fetchStatus, once: a change must not be repeated blindly.
+/** Calls the replica that last answered fetchStatus, once. A change gets a request ID, so that it never undoes a later one.
  * @param {string} path @param {string} method @param {object} [body] */
-export function callApi(path, method = "GET", body) {
-  return sendRequest(currentUrl, path, { method, body: JSON.stringify(body), signal: AbortSignal.any([departure.signal, AbortSignal.timeout(TIMEOUT_MS)]) });
+export async function callApi(path, method = "GET", body) {
+  const signal = AbortSignal.any([departure.signal, AbortSignal.timeout(TIMEOUT_MS)]);
+  // A replica adds the ID to a change that has none.
+  const { id } = method === "GET" ? { id: "" } : await sendRequest(currentUrl, "request-id", { signal, cache: "no-store" }).catch(() => ({}));
+  return sendRequest(currentUrl, path, { method, body: JSON.stringify(body), signal, headers: id ? { "Vokalo-Request-Id": id } : {} });
 }
 
 /** Moves to another replica if the current one fails. Of their errors, it throws the one that says most.

@@ -22,7 +22,17 @@ const (
 	retryInterval    = 100 * time.Millisecond
 	defaultTimeout   = 15 * time.Second
 	maxResponseBytes = 64 << 20
+	// leaderRefusalPrefix begins a 503 in which a leader gives its reason.
+	leaderRefusalPrefix = "unavailable: "
 )
+
+// RequestIDHeader carries RequestID.ID in every attempt of one change.
+const RequestIDHeader = "Vokalo-Request-Id"
+
+// RequestID makes a change take effect at most once, and never over a later one.
+type RequestID struct {
+	ID string `json:"id"` // empty while a replica runs an earlier release
+}
 
 // Client calls the admin API. It tries the replicas in turn until one answers or the context ends (after 15 s if the
 // context has no deadline). It is safe for concurrent use.
@@ -115,11 +125,11 @@ func (c *Client) ListSales(ctx context.Context) ([]Sale, error) {
 
 // RemoveSale deletes a calendar entry.
 func (c *Client) RemoveSale(ctx context.Context, id string) error {
-	_, err := callAPI[struct{}](ctx, c, http.MethodDelete, "/v1/sales/"+url.PathEscape(id), nil)
+	_, err := callAPI[struct{}](ctx, c, http.MethodDelete, "/v1/sales/"+strings.ReplaceAll(url.PathEscape(id), ".", "%2E"), nil)
 	return err
 }
 
-// callAPI retries transport failures and 5xx answers. Other refusals are final.
+// callAPI gives all attempts of a change one RequestID, and replaces one that has become stale without an effect.
 func callAPI[Result any](ctx context.Context, c *Client, method, path string, body []byte) (result Result, err error) {
 	if len(c.urls) == 0 {
 		return result, errors.New("no directory admin URL is configured")
@@ -129,18 +139,36 @@ func callAPI[Result any](ctx context.Context, c *Client, method, path string, bo
 		ctx, cancel = context.WithTimeout(ctx, defaultTimeout)
 		defer cancel()
 	}
+	if method == http.MethodGet {
+		return tryReplicas[Result](ctx, c, method, path, "", body)
+	}
+	for {
+		id, err := tryReplicas[RequestID](ctx, c, http.MethodGet, "/v1/request-id", "", nil)
+		// An earlier release has no IDs, and a publish token gets none. The change itself repeats any other refusal.
+		if err != nil && ctx.Err() != nil {
+			return result, err
+		}
+		result, err = tryReplicas[Result](ctx, c, method, path, id.ID, body)
+		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.StatusCode != http.StatusPreconditionFailed {
+			return result, err
+		}
+	}
+}
+
+// tryReplicas retries transport failures and 5xx answers until ctx ends. Other refusals are final.
+func tryReplicas[Result any](ctx context.Context, c *Client, method, path, requestID string, body []byte) (result Result, err error) {
 	var lastRefusal error // says more than a later replica's failure to answer
 	for timeout := attemptTimeout; ; {
 		index := c.preferred.Load()
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		err = c.sendRequest(attemptContext, method, strings.TrimSuffix(c.urls[index], "/")+path, body, &result)
+		err = c.sendRequest(attemptContext, method, strings.TrimSuffix(c.urls[index], "/")+path, requestID, body, &result)
 		if attemptContext.Err() != nil {
 			timeout += timeout / 2
 		}
 		cancel()
 		if refusal, ok := errors.AsType[*Error](err); err == nil || ok && refusal.StatusCode < http.StatusInternalServerError {
 			return result, err
-		} else if ok && (len(refusal.Problems) > 0 || lastRefusal == nil) {
+		} else if ok && (len(refusal.Problems) > 0 || lastRefusal == nil || strings.HasPrefix(refusal.Message, leaderRefusalPrefix)) {
 			lastRefusal = err
 		}
 		c.preferred.CompareAndSwap(index, (index+1)%int64(len(c.urls)))
@@ -152,13 +180,16 @@ func callAPI[Result any](ctx context.Context, c *Client, method, path string, bo
 	}
 }
 
-func (c *Client) sendRequest(ctx context.Context, method, url string, body []byte, result any) error {
+func (c *Client) sendRequest(ctx context.Context, method, url, requestID string, body []byte, result any) error {
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return &Error{StatusCode: http.StatusBadRequest, Message: err.Error()}
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("Content-Type", "application/json")
+	if requestID != "" {
+		request.Header.Set(RequestIDHeader, requestID)
+	}
 	response, err := c.HTTPClient.Do(request)
 	if err != nil {
 		return err

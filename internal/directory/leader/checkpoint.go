@@ -160,3 +160,24 @@ func (t *Tracker) planPruning(replicated *state.State, nodes []*state.Node) uint
 	}
 	return erasedVersion
 }
+
+// CheckpointCopies counts the origins that store checkpoints, those that have saved a version, and the live ones that have not.
+type CheckpointCopies struct{ OriginCount, SavedCount, AwaitedCount int }
+
+// CountCheckpointCopies returns the origins' progress with version of the checkpoint.
+func (t *Tracker) CountCheckpointCopies(replicated *state.State, version uint64, now time.Duration) (copies CheckpointCopies) {
+	for _, node := range replicated.Nodes {
+		session := t.GetSession(node)
+		hasReported := session != nil && session.Reported
+		if node.Role != topology.RoleOrigin || hasReported && session.Report.Checkpoint == nil {
+			continue
+		}
+		copies.OriginCount++
+		if hasReported && max(session.Report.Checkpoint.SavedVersion, session.Report.Checkpoint.ErasedVersion) >= version {
+			copies.SavedCount++
+		} else if session.IsLive(now) || node.Alive && !hasReported {
+			copies.AwaitedCount++
+		}
+	}
+	return copies
+}

@@ -20,9 +20,11 @@ var (
 	ErrUnavailable = errors.New("unavailable")
 )
 
-// Command is one change. Exactly one field besides Version is set.
+// Command is one change. Exactly one field besides Version and Request is set.
 type Command struct {
 	Version int `json:"v"`
+	// Request is set for an operator's command.
+	Request *RequestID `json:"request,omitempty"`
 	// Upgrade raises State.Version.
 	Upgrade int `json:"upgrade,omitempty"`
 	// Initialize sets the shard count, once.
@@ -134,11 +136,13 @@ type SaleAddition struct {
 	Now  time.Time `json:"now"`
 }
 
-// Result is the outcome of a Command. A command with an error has changed nothing.
+// Result is the outcome of a Command. A command with an error has changed nothing but State.TargetChanges.
 type Result struct {
 	Err   error
 	Epoch uint32 // of Open, End and DeleteRecordings
 	Show  uint32 // of Open
+	// IsRepeat: this is the result of an earlier command with the same RequestID.
+	IsRepeat bool
 }
 
 // EncodeCommand returns the log entry for command.
@@ -157,8 +161,7 @@ func DecodeCommand(data []byte) (command Command, err error) {
 	return command, checkVersion("command", max(command.Version, command.Upgrade))
 }
 
-// Apply executes command.
-func (s *State) Apply(command Command) (result Result) {
+func (s *State) applyChange(command Command) (result Result) {
 	switch {
 	case command.Open != nil:
 		result.Epoch, result.Err = s.openStream(*command.Open)

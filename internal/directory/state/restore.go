@@ -21,7 +21,7 @@ import (
 const (
 	// restoreEpochMargin covers the epochs that one stream got after the latest checkpoint had reached an origin.
 	restoreEpochMargin = 100_000
-	// restoreCounterShift gives each restore its own range of tokens, incarnations and revisions.
+	// restoreCounterShift gives each restore its own range of tokens, incarnations, revisions, request IDs and event numbers.
 	restoreCounterShift = 32
 )
 
@@ -51,6 +51,7 @@ func Restore(checkpoint *topology.Checkpoint) (*State, error) {
 	s.TargetShardCount = checkpoint.TargetShardCount
 	first := checkpoint.Version << restoreCounterShift
 	s.Revision, s.LastToken, s.LastIncarnation = first, first, first
+	s.TargetChangeCount, s.FirstEvent = first, first
 	s.inheritEpochs(checkpoint.EpochBound)
 	s.Deletions, s.PrunedVersion = maps.Clone(checkpoint.Deletions), checkpoint.OmittedDeletions.Until
 	s.orderDeletions()

@@ -124,6 +124,10 @@ type State struct {
 	FirstEvent uint64            `json:"first_event,omitempty"`
 	Receivers  map[string]uint64 `json:"receivers,omitempty"`
 
+	// TargetChanges are the latest of TargetChangeCount, oldest first. They need Version3.
+	TargetChanges     []TargetChange `json:"target_changes,omitempty"`
+	TargetChangeCount uint64         `json:"target_change_count,omitempty"`
+
 	// These are not part of a snapshot.
 	changes           []change           // the last one made Revision
 	checkpointChanges []checkpointChange // the last one made Lineage.Version

@@ -32,7 +32,10 @@ func (s *State) CheckVersion(command Command) error {
 
 // getRequiredVersion returns the lowest version that has every field of c, other than Upgrade.
 func (c Command) getRequiredVersion() int {
-	if c.Withdraw != nil || c.Enroll != nil {
+	switch {
+	case c.Request != nil:
+		return Version3
+	case c.Withdraw != nil || c.Enroll != nil:
 		return Version2
 	}
 	return baseVersion

@@ -177,6 +177,7 @@ func (k *Keeper) GetReport() *topology.CheckpointReport {
 	current := k.Get()
 	return &topology.CheckpointReport{
 		CheckpointID: current.GetID(), IsMergeable: current != nil && current.IsMergeable,
+		SavedVersion:  k.saved.Load().GetID().Version,
 		ErasedVersion: min(k.erasedVersion.Load(), k.saved.Load().GetID().Version),
 		HighestEpoch:  k.options.Store.GetHighestEpoch(),
 	}

@@ -1,0 +1,88 @@
+package directory
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+)
+
+const (
+	// confirmationTimeout covers two heartbeats of an origin, and is below the timeout of an admin.Client's attempt.
+	confirmationTimeout  = 1200 * time.Millisecond
+	confirmationInterval = 20 * time.Millisecond
+	// reportTimeout bounds the wait for a node's report. It covers the node's search for a new leader.
+	reportTimeout = 3 * time.Second
+)
+
+// adminHandler returns the body of the answer to an admin request.
+type adminHandler func(*term, *http.Request) (any, error)
+
+// pollState calls isDone, with server.mutex and the time since start, until it returns true or ctx ends.
+func (t *term) pollState(ctx context.Context, start time.Time, isDone func(waited time.Duration) bool) error {
+	for ; ctx.Err() == nil; time.Sleep(confirmationInterval) {
+		t.mutex.Lock()
+		done := isDone(time.Since(start))
+		t.mutex.Unlock()
+		if done {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+// checkAuthority takes server.mutex.
+func (t *term) checkAuthority() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.tracker.CheckAuthority(t.state)
+}
+
+// requireAuthority refuses a change while the operator may yet have to discard this directory, and restore another.
+func requireAuthority(handle adminHandler) adminHandler {
+	return func(t *term, request *http.Request) (any, error) {
+		if err := t.checkAuthority(); err != nil {
+			return nil, err
+		}
+		return handle(t, request)
+	}
+}
+
+// requireCheckpoint confirms a change only once a restore would keep it.
+func requireCheckpoint(handle adminHandler) adminHandler {
+	return requireAuthority(func(t *term, request *http.Request) (any, error) {
+		start := time.Now()
+		reply, err := handle(t, request)
+		if err != nil {
+			return nil, err
+		}
+		return reply, t.waitForCheckpoint(request.Context(), start)
+	})
+}
+
+// waitForCheckpoint returns nil once every live origin has saved the present checkpoint, or after confirmationTimeout,
+// once one has. A cluster that has no origin yet has no checkpoint that lacks the change.
+func (t *term) waitForCheckpoint(ctx context.Context, start time.Time) error {
+	t.mutex.Lock()
+	version := t.state.Lineage.Version
+	t.mutex.Unlock()
+	var failure error
+	err := t.pollState(ctx, start, func(waited time.Duration) bool {
+		copies := t.tracker.CountCheckpointCopies(t.state, version, t.getElapsed())
+		switch failure = t.tracker.CheckAuthority(t.state); {
+		case failure != nil:
+		case copies.OriginCount == 0: // the nodes of an earlier directory show themselves within confirmationTimeout
+			return t.state.IsConfirmed || t.getElapsed() >= confirmationTimeout
+		case copies.SavedCount > 0:
+			return copies.AwaitedCount == 0 || waited >= confirmationTimeout
+		case waited >= reportTimeout:
+			failure = fmt.Errorf("%w: the change is committed and in force, but no origin has saved it, so a restore of "+
+				"the directory would lose it; the origins save it once they reach the directory", state.ErrUnavailable)
+		}
+		return failure != nil
+	})
+	return cmp.Or(failure, err)
+}
