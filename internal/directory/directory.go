@@ -55,6 +55,7 @@ type server struct {
 	peers          peerTable
 	journal        *health.Journal
 	sharedKeyUsers sharedKeyUsers
+	callers        callerSet
 
 	// mutex guards state and the soft state of every term. Only the Raft goroutine modifies state.
 	mutex timedMutex
@@ -103,6 +104,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 		return err
 	}
 	s := &server{settings: settings, keys: keys, logger: logger, peerClient: protocol.NewHTTPClient(keys), state: state.New()}
+	s.callers.heardAt = map[string]time.Time{}
 	s.journal = health.NewJournal(rand.Uint64())
 	defer s.peerClient.CloseIdleConnections()
 	if s.cloud, err = newProvider(settings.Directory.Cloud, keys.SignLaunchToken); err != nil {
@@ -166,7 +168,8 @@ func (s *server) runReplica(ctx context.Context) error {
 		if status.Leading {
 			termContext, cancel := context.WithCancel(ctx)
 			current := s.newTerm(status.Term)
-			endTerm = func() { cancel(); s.term.CompareAndSwap(current, nil) }
+			current.end = func() { cancel(); s.term.CompareAndSwap(current, nil) }
+			endTerm = current.end
 			s.term.Store(current)
 			terms.Go(func() { current.runLeader(termContext) })
 		}

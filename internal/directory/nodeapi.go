@@ -29,7 +29,7 @@ func (s *server) newNodeHandler() http.Handler {
 	mux.Handle("POST "+pathJournal, s.requireRole(http.HandlerFunc(s.serveJournal), topology.RoleDirectory))
 	mux.Handle("/v1/", s.requireRole(s.requireAdminToken(s.newLeaderAdminHandler()), topology.RoleDirectory))
 	mux.Handle("POST "+protocol.PathHeartbeat,
-		s.requireRole(adaptNodeCall(s, (*term).handleHeartbeat), topology.RoleRelay, topology.RoleOrigin))
+		s.requireRole(s.callers.recordCalls(adaptNodeCall(s, (*term).handleHeartbeat)), topology.RoleRelay, topology.RoleOrigin))
 	mux.Handle("POST "+protocol.PathOpen, s.requireRole(adaptNodeCall(s, (*term).handleOpen), topology.RoleRelay))
 	mux.Handle("POST "+protocol.PathRenew, s.requireRole(adaptNodeCall(s, (*term).handleRenew), topology.RoleRelay))
 	mux.Handle("POST "+protocol.PathDrain, s.requireRole(adaptNodeCall(s, (*term).handleDrain), topology.RoleRelay))

@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
-	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/monitor"
@@ -30,13 +29,14 @@ func (s *server) serveOperators(ctx context.Context, handler http.Handler) error
 // registerMonitoring exports the replica's readiness and, while it leads, the cluster's totals. registerer may be nil.
 func (s *server) registerMonitoring(registerer prometheus.Registerer) {
 	monitor.RegisterReadiness(registerer, func() error {
-		switch status := s.node.Status(); {
-		case status.Phase != replica.PhaseCaughtUp:
-			return fmt.Errorf("the replica is in phase %s", status.Phase)
-		case status.Leader == 0:
+		self := s.describeSelf()
+		switch {
+		case self.Phase != admin.PhaseCaughtUp:
+			return fmt.Errorf("the replica is in phase %s", self.Phase)
+		case self.LeaderAddress == "":
 			return errors.New("the replica knows no leader")
 		}
-		return monitor.CheckFaults(s.describeSelf().Faults)
+		return monitor.CheckFaults(self.Faults)
 	})
 	monitor.RegisterClusterStatus(registerer, func() (admin.Status, bool) {
 		current, err := s.getTerm()

@@ -40,7 +40,11 @@ func (s *server) describeSelf() admin.Replica {
 	self := admin.Replica{
 		ID: s.settings.ID, Address: s.settings.Advertise, AdminURL: s.settings.GetAdminURL(), Phase: status.Phase.String(), Term: status.Term,
 		Time: now.UTC(), Faults: append(s.keys.ListFaults(now), s.certificate.ListFaults(now)...),
-		StateVersion: state.LatestVersion,
+		StateVersion: state.LatestVersion, CallerCount: s.callers.countCallers(),
+	}
+	if s.node.GetStallDuration() > peerTimeout {
+		self.Phase = admin.PhaseStalled
+		return self
 	}
 	if status.Leader != 0 {
 		self.LeaderAddress = s.settings.Replicas[status.Leader-1]
@@ -61,6 +65,7 @@ func (s *server) pollPeers(ctx context.Context) {
 			for address != s.settings.Advertise && ctx.Err() == nil {
 				if replica, err := s.fetchReplica(ctx, address); err == nil {
 					s.peers.record(index, replica)
+					s.endDeposedTerm()
 				}
 				select {
 				case <-ctx.Done():

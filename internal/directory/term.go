@@ -25,6 +25,7 @@ type term struct {
 	*server
 	number      uint64
 	startedAt   time.Time
+	end         func()                // may be called repeatedly
 	initialized atomic.Bool           // the shard count and the identity are committed
 	autoscaler  *autoscale.Controller // nil if it is off
 	// originActivation is held from an origin's check for a vacancy until its activation is applied.
@@ -58,7 +59,7 @@ func (s *server) newTerm(number uint64) *term {
 
 // getTerm returns the current term, or replica.ErrNotLeader.
 func (s *server) getTerm() (*term, error) {
-	if current := s.term.Load(); current != nil && current.initialized.Load() {
+	if current := s.term.Load(); current != nil && current.initialized.Load() && !current.mayBeDeposed() {
 		return current, nil
 	}
 	return nil, replica.ErrNotLeader
@@ -110,6 +111,7 @@ func (t *term) runLeader(ctx context.Context) {
 		workers.Go(func() { t.autoscaler.Run(ctx) })
 	}
 	workers.Go(func() { t.runObservers(ctx) })
+	workers.Go(func() { t.runLeadershipTransfers(ctx) })
 	workers.Go(func() { t.runShows(ctx) })
 	workers.Go(func() { t.webhooks.Run(ctx, t) })
 	ticker := time.NewTicker(leader.MaintenanceInterval)

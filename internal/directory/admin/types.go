@@ -60,6 +60,7 @@ type Status struct {
 const (
 	PhaseCaughtUp    = "caught_up"
 	PhaseUnreachable = "unreachable"
+	PhaseStalled     = "stalled" // a write to its disk has not returned
 )
 
 // Replica is one directory replica's latest account of itself. ID is empty if it has never answered.
@@ -76,6 +77,8 @@ type Replica struct {
 	ClockOffsetSeconds *float64 `json:"clock_offset_s,omitempty"`
 	// StateVersion is the highest version of the replicated state that its build implements. 0 stands for 1.
 	StateVersion int `json:"state_version,omitempty"`
+	// CallerCount is the number of nodes that have sent it a heartbeat in the last 1.5 s.
+	CallerCount int `json:"caller_count,omitempty"`
 }
 
 // Tier counts the nodes of one tier, and sums their current reports. A sealed relay is not live, and the limit of

@@ -83,6 +83,8 @@ func (l *problemList) checkReplicas(replicas []admin.Replica) {
 		switch name := cmp.Or(replica.ID, replica.Address); replica.Phase {
 		case admin.PhaseUnreachable:
 			l.add(KindReplicaDown, name, "Directory replica %s does not answer", name)
+		case admin.PhaseStalled:
+			l.add(KindReplicaDown, name, "Directory replica %s waits for a write to its disk", name)
 		case admin.PhaseCaughtUp, "":
 			if replica.ID == "" {
 				l.add(KindReplicaCatchingUp, name, "Directory replica %s has not answered yet", name)

@@ -133,6 +133,13 @@ func (c *Core) RequestRead(id []byte) error {
 	return nil
 }
 
+// TransferLeadership makes a leader ask replica id to campaign. It refuses proposals for up to leaderTimeoutTicks.
+func (c *Core) TransferLeadership(id uint8) {
+	if c.Status().Leading {
+		c.node.TransferLeader(uint64(id))
+	}
+}
+
 // Tick advances time by one heartbeat interval. Only leaders tick the Raft library, whose election jitter cannot be
 // seeded; the other roles use the timer here.
 func (c *Core) Tick() {
@@ -193,6 +200,10 @@ func (c *Core) stepMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if (Position{message.GetLogTerm(), message.GetIndex()}).Less(c.gate.floor) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if c.gate.phase != PhaseCaughtUp {
 			return
 		}
 	}

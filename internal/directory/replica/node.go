@@ -53,6 +53,9 @@ type Node struct {
 	requests chan request
 	stopped  chan struct{}
 	status   atomic.Pointer[Status]
+	// flushStart is nil unless Run is in Core.Flush.
+	flushStart atomic.Pointer[time.Time]
+	transfers  chan uint8
 }
 
 // NewNode loads store and returns a replica that is ready to Run. send must not block.
@@ -69,6 +72,7 @@ func NewNode(config Config, store *Store, machine StateMachine, send func(Envelo
 		core:  core,
 		host:  nodeHost{Store: store, StateMachine: machine, send: send, waiters: map[uint64]chan outcome{}},
 		inbox: make(chan Envelope, queueLength), requests: make(chan request, queueLength), stopped: make(chan struct{}),
+		transfers: make(chan uint8, 1),
 	}
 	node.status.Store(new(core.Status()))
 	return node, nil
@@ -76,6 +80,22 @@ func NewNode(config Config, store *Store, machine StateMachine, send func(Envelo
 
 // Status returns the summary as of the last completed disk write.
 func (n *Node) Status() Status { return *n.status.Load() }
+
+// GetStallDuration returns how long the present disk write has kept the replica out of Raft, and Status unchanged.
+func (n *Node) GetStallDuration() time.Duration {
+	if start := n.flushStart.Load(); start != nil {
+		return time.Since(*start)
+	}
+	return 0
+}
+
+// TransferLeadership calls Core.TransferLeadership soon.
+func (n *Node) TransferLeadership(id uint8) {
+	select {
+	case n.transfers <- id:
+	default:
+	}
+}
 
 // Receive queues an envelope from a peer, or drops it if the queue is full.
 func (n *Node) Receive(envelope Envelope) {
@@ -121,9 +141,11 @@ func (n *Node) Run(ctx context.Context, onChange func(Status)) error {
 	requests, nextBatch := n.requests, time.NewTimer(batchInterval)
 	defer nextBatch.Stop()
 	for {
+		n.flushStart.Store(new(time.Now()))
 		if err := n.core.Flush(&n.host); err != nil {
 			return fmt.Errorf("replica %d: %w", n.core.config.ID, err)
 		}
+		n.flushStart.Store(nil)
 		if status := n.core.Status(); status != n.Status() {
 			n.core.config.Logger.Info("replica status changed",
 				"phase", status.Phase.String(), "term", status.Term, "leader", status.Leader, "leading", status.Leading)
@@ -140,6 +162,8 @@ func (n *Node) Run(ctx context.Context, onChange func(Status)) error {
 			n.core.Tick()
 		case envelope := <-n.inbox:
 			n.core.Receive(envelope)
+		case id := <-n.transfers:
+			n.core.TransferLeadership(id)
 		case <-nextBatch.C:
 			requests = n.requests
 		case request := <-requests:
