@@ -25,6 +25,9 @@ type audioGrid struct {
 	windowEnd                  time.Duration
 	minDeviation, maxDeviation time.Duration // of timestamps from the count, in the current window
 	excess                     time.Duration // still to be discarded
+
+	filledUntil time.Duration // end of the silence that replaced a stalled track
+	lateCount   int           // frames that were discarded because that silence has their time
 }
 
 // getEnd returns the decode time of the next frame.
@@ -63,6 +66,9 @@ func (g *audioGrid) appendFrame(queue []Sample, sample *Sample) []Sample {
 	frameDuration, deviation := g.config.GetAudioDuration(1), sample.DecodeTime-g.getEnd()
 	switch {
 	case g.mustAlign && deviation < -max(frameDuration, audioDriftTolerance), deviation < -stallTimeout:
+		if sample.DecodeTime < g.filledUntil {
+			g.lateCount++
+		}
 		return queue
 	case g.mustAlign || deviation > audioGapTolerance || sample.Duration > 0 && deviation > audioDriftTolerance:
 		queue, g.excess = g.appendSilence(queue, sample.DecodeTime-frameDuration/2), 0

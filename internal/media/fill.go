@@ -7,7 +7,7 @@ import (
 
 // fillAudio extends the audio track with silence until end.
 func (p *Packager) fillAudio(end time.Duration) {
-	p.audio.queue = p.grid.appendSilence(p.audio.queue, end)
+	p.audio.queue, p.grid.filledUntil = p.grid.appendSilence(p.audio.queue, end), end
 }
 
 // isAudioDeferred reports whether the input's first audio has another format than the silence that was sent in its place.
@@ -32,7 +32,9 @@ func (p *Packager) startDeferredAudio() {
 // fillVideo extends the first video track with black frames as far as there is audio, until a keyframe arrives.
 // It starts to when no picture has arrived for maxFrameDuration, and freezeVideo could not repeat one.
 func (p *Packager) fillVideo() {
-	isActive := func(t *track) bool { return len(t.queue) > 0 || p.planner.start-t.clock.last <= maxFrameDuration }
+	isActive := func(t *track) bool {
+		return len(t.queue) > 0 || p.planner.start <= max(t.clock.last+maxFrameDuration, t.clock.getStatedEnd()+freezeIntervalCount*t.clock.interval)
+	}
 	if p.black == nil && p.planner.offset == 0 && !p.flushing && !slices.ContainsFunc(p.videos, isActive) {
 		p.black = &blackSource{next: p.planner.start}
 		for _, t := range p.videos {

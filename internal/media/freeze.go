@@ -30,8 +30,8 @@ func (p *Packager) hasStopped(t *track) bool {
 	if monitor := &p.timeline.monitor; monitor.hasBaseline {
 		timeout = min(freezeTimeout+2*monitor.uncertainty, stallTimeout)
 	}
-	return t.frozen == nil && t.clock.sampleCount > freezeIntervalCount &&
-		p.timeline.getOppositePosition(Video)-t.horizon > max(timeout, freezeIntervalCount*t.clock.interval)
+	return t.frozen == nil && t.clock.sampleCount > freezeIntervalCount && !p.allowsLookahead(t) &&
+		p.timeline.getOppositePosition(Video)-max(t.horizon, t.clock.getStatedEnd()) > max(timeout, freezeIntervalCount*t.clock.interval)
 }
 
 // freezeVideo extends the video tracks with repeats once all of them have stopped, each until its next keyframe.

@@ -49,6 +49,8 @@ type Packager struct {
 	black         *blackSource // non-nil while it supplies videos[0]
 	queuedSize    int
 	flushing      bool
+	hasDurations  bool // the input states them, as an MP4 does
+	droppedCounts FrameCounts
 
 	started        bool
 	origin         time.Duration // the timeline's value at decode time 0
@@ -57,9 +59,21 @@ type Packager struct {
 	fragmentNumber uint32
 }
 
+// FrameCounts has a number of frames for each Kind.
+type FrameCounts [Audio + 1]int
+
+// CountDroppedFrames returns how many frames are in no chunk because they lacked their keyframe, or arrived after
+// their replacement. It omits the audio frames that keep the tracks in sync, and the leading pictures of an open group.
+func (p *Packager) CountDroppedFrames() FrameCounts {
+	counts := p.droppedCounts
+	counts[Audio] += p.grid.lateCount + len(p.deferredAudio)
+	return counts
+}
+
 // Add takes the next sample and returns the chunks that it completes.
 func (p *Packager) Add(sample Sample) ([]Chunk, error) {
 	t, err := p.getTrack(&sample)
+	p.hasDurations = p.hasDurations || sample.Duration > 0
 	switch {
 	case t == nil:
 		return nil, err
@@ -68,7 +82,14 @@ func (p *Packager) Add(sample Sample) ([]Chunk, error) {
 	case len(sample.Data) > 0:
 		err = p.addVideo(t, sample)
 	}
-	if err == nil && (p.queuedSize > maxQueuedSize || len(t.queue) > maxQueuedSampleCount) {
+	if len(sample.Data) > 0 {
+		p.advanceLookaheads(t, &sample)
+	}
+	countLimit := maxQueuedSampleCount
+	if t.kind == Audio && p.hasDurations {
+		countLimit += maxLookaheadFrameCount
+	}
+	if err == nil && (p.queuedSize > maxQueuedSize || len(t.queue) > countLimit) {
 		err = NewInputError("%d bytes and %d frames arrived within %v of timestamps: check the encoder's frame rate and bitrate", p.queuedSize, len(t.queue), stallTimeout)
 	}
 	if err != nil {
@@ -79,11 +100,15 @@ func (p *Packager) Add(sample Sample) ([]Chunk, error) {
 
 // Flush returns the remaining chunks, the last of which ends its segment. The Packager must not be used afterwards.
 func (p *Packager) Flush() []Chunk {
-	p.flushing = true
 	if p.tracks == nil {
 		return nil
 	}
-	return p.buildChunks()
+	for _, t := range p.tracks {
+		t.lookahead.isExpired = true
+	}
+	chunks := p.buildChunks() // a track that ended early is replaced
+	p.flushing = true
+	return append(chunks, p.buildChunks()...)
 }
 
 // getTrack returns the track of sample, or nil if that track is ignored.
@@ -126,10 +151,12 @@ func (p *Packager) addAudio(sample *Sample) error {
 		p.queueAudio(sample)
 		return nil
 	}
+	offeredCount := len(p.deferredAudio) + 1
 	p.deferredAudio = slices.DeleteFunc(p.deferredAudio, func(old Sample) bool { return old.DecodeTime < p.planner.start })
 	if len(p.deferredAudio) < maxQueuedSampleCount {
 		p.deferredAudio = append(p.deferredAudio, *sample)
 	}
+	p.droppedCounts[Audio] += offeredCount - len(p.deferredAudio)
 	return nil
 }
 
@@ -170,6 +197,9 @@ func (p *Packager) addPicture(t *track, sample *Sample) (err error) {
 	if t.acceptsSlices && p.started && sample.DecodeTime < p.origin {
 		t.frameConfig, t.acceptsSlices = nil, false
 	}
+	if t.frameConfig == nil {
+		p.droppedCounts[Video]++
+	}
 	if t.acceptsSlices {
 		p.stopBlack(sample.DecodeTime)
 		t.frozen = nil
@@ -196,13 +226,6 @@ func (p *Packager) queuePicture(t *track, sample *Sample) {
 	}
 	p.queuedSize += len(sample.Data)
 }
-
-func (p *Packager) isStalled(t *track) bool {
-	return p.timeline.isStalled(t.kind, t.horizon) || t == p.audio && !p.hasAudio && p.started
-}
-
-// isWaitedFor reports whether more samples of t are expected soon.
-func (p *Packager) isWaitedFor(t *track) bool { return !p.flushing && !p.isStalled(t) }
 
 func (p *Packager) buildChunks() (chunks []Chunk) {
 	for p.started || p.tryStart() {
@@ -288,7 +311,7 @@ func (p *Packager) findBoundary() (end time.Duration, cut bool) {
 		end, cut = max(horizon, planner.start+minFrameInterval), true
 	}
 	for _, t := range p.tracks {
-		if index := t.findConfigChange(); index >= 0 {
+		if index := t.findConfigChange(planner.start + 2*MaxSegmentDuration); index >= 0 {
 			if change := max(t.queue[index].DecodeTime, planner.start+minFrameInterval); change <= end && (end != noTime || change <= planner.start+maxChunkDuration) {
 				end, cut = change, true
 			}

@@ -32,7 +32,7 @@ func (p *Packager) tryStart() bool {
 		}
 	}
 	if awaitsKeyframe || videoStart != noTime && p.videos[0].hasDropped {
-		p.audio.dropBefore(min(videoStart, latest-stallTimeout) - audioPreroll)
+		p.dropAudioBefore(min(videoStart, latest-stallTimeout) - audioPreroll)
 	}
 	switch hasAudio := len(p.audio.queue) > 0; {
 	case videoStart == noTime && !hasAudio:
@@ -54,7 +54,7 @@ func (p *Packager) tryStart() bool {
 func (p *Packager) setOrigin(videoStart time.Duration) {
 	audio := p.audio
 	if videoStart != noTime && p.videos[0].hasDropped {
-		audio.dropBefore(videoStart - audioPreroll)
+		p.dropAudioBefore(videoStart - audioPreroll)
 	}
 	p.started, p.origin = true, videoStart
 	switch {
@@ -73,4 +73,11 @@ func (p *Packager) setOrigin(videoStart time.Duration) {
 		first := p.videos[slices.IndexFunc(p.videos, func(t *track) bool { return len(t.queue) > 0 && t.queue[0].DecodeTime == videoStart })]
 		first.queue = append(black.appendFrames(nil, videoStart-minFrameInterval), first.queue...)
 	}
+}
+
+// dropAudioBefore discards the queued audio frames that start before limit.
+func (p *Packager) dropAudioBefore(limit time.Duration) {
+	count := len(p.audio.queue)
+	p.audio.queue = slices.DeleteFunc(p.audio.queue, func(sample Sample) bool { return sample.DecodeTime < limit })
+	p.droppedCounts[Audio] += count - len(p.audio.queue)
 }

@@ -16,8 +16,12 @@ const (
 	audioStallTimeout = 800 * time.Millisecond
 	// backlogLead is how far a resumed track may run ahead before its samples count as a backlog.
 	backlogLead = 400 * time.Millisecond
-	// maxCompositionOffset is above any real reordering delay.
+	// maxSlideDuration replaces maxFrameDuration between two pictures that both state a long duration.
+	maxSlideDuration = time.Minute
+	// maxCompositionOffset is above the reordering delay of a live encoder.
 	maxCompositionOffset = 10 * time.Second
+	// maxStatedTime bounds a picture's duration and composition offset in an MP4. Pictures are reordered across a still picture.
+	maxStatedTime = time.Hour
 
 	minFrameInterval     = 100 * time.Microsecond
 	defaultFrameInterval = 33_333 * time.Microsecond
@@ -35,10 +39,11 @@ type timeline struct {
 
 // kindClock is what the tracks of one Kind share.
 type kindClock struct {
-	started    bool
-	latest     time.Duration // highest decode time
-	interval   time.Duration // between its samples
-	correction time.Duration // added to every timestamp; see skewMonitor
+	started       bool
+	latest        time.Duration // highest decode time
+	interval      time.Duration // between its samples
+	slideDuration time.Duration // stated by its latest sample, up to maxSlideDuration
+	correction    time.Duration // added to every timestamp; see skewMonitor
 }
 
 // trackClock is one track's position on a timeline.
@@ -101,6 +106,7 @@ func (t *timeline) retime(clock *trackClock, sample *Sample) (moved bool) {
 	}
 	clock.advance(sample, stamped)
 	own.started, own.latest, own.interval = true, max(own.latest, sample.DecodeTime), clock.interval
+	own.slideDuration = min(clock.statedDuration, maxSlideDuration)
 	return moved
 }
 
@@ -119,7 +125,10 @@ func (t *timeline) followJump(clock *trackClock, sample *Sample, input time.Dura
 	kind := sample.Config.Kind
 	position := max(t.getOppositePosition(kind), t.kinds[kind].latest)
 	// An MP4 states how its tracks are aligned, so one may start well before another that was read first.
-	earliest, latest := position-maxFrameDuration, position+stallTimeout
+	// Video with B-frames starts a few pictures before its audio.
+	const maxReorderedCount = 4
+	reordering := maxReorderedCount * t.kinds[Video].slideDuration
+	earliest, latest := position-maxFrameDuration-reordering, position+stallTimeout+reordering
 	if clock.sampleCount > 0 {
 		// The order of an MP4's samples is no evidence of time, so its track continues where it ended unless it had stalled.
 		expected := clock.stamped + clock.interval
@@ -145,13 +154,29 @@ func (t *timeline) followJump(clock *trackClock, sample *Sample, input time.Dura
 	clock.shift, clock.provisionalShift = t.shift, 0
 }
 
-// isLongFrame reports whether the time since the last picture of silent video has really passed.
+// isLongFrame reports whether the time since the last picture of silent or slow video has really passed.
 func (t *timeline) isLongFrame(clock *trackClock, sample *Sample) bool {
 	step, audio := sample.DecodeTime-clock.input, &t.kinds[Audio]
-	if step <= maxForwardStep || step > maxFrameDuration || audio.started && clock.last-audio.latest < maxForwardStep {
+	if clock.isNextSlide(sample) {
+		return true
+	} else if step <= maxForwardStep || step > maxFrameDuration || audio.started && clock.last-audio.latest < maxForwardStep {
 		return false
 	}
 	return clock.sampleCount == 1 || max(clock.statedDuration, sample.ArrivalTime-clock.arrivalTime) > step/2
+}
+
+// isNextSlide reports whether sample follows a long picture as stated, and is long itself. The picture after a jump is short.
+func (c *trackClock) isNextSlide(sample *Sample) bool {
+	step := sample.DecodeTime - c.input
+	return min(step, sample.Duration) > maxForwardStep && step <= maxSlideDuration && (step-c.statedDuration).Abs() < maxBackwardStep
+}
+
+// getStatedEnd returns when the latest sample ends by its stated duration, or 0 if it states none.
+func (c *trackClock) getStatedEnd() time.Duration {
+	if c.statedDuration == 0 {
+		return 0
+	}
+	return c.stamped + c.statedDuration.Round(time.Microsecond)
 }
 
 // followLag moves a track that is too far behind to the present, and back again if it then catches up.
@@ -179,18 +204,22 @@ func (t *timeline) followLag(clock *trackClock, kind Kind, input time.Duration) 
 
 // advance sets the times of sample, whose timestamp is stamped on the timeline.
 func (c *trackClock) advance(sample *Sample, stamped time.Duration) {
-	step := sample.DecodeTime - c.input
-	c.input, c.statedDuration, c.arrivalTime = sample.DecodeTime, sample.Duration, sample.ArrivalTime
+	step, isSlide := sample.DecodeTime-c.input, c.isNextSlide(sample)
+	c.input, c.statedDuration, c.arrivalTime = sample.DecodeTime, min(max(sample.Duration, 0), maxStatedTime), sample.ArrivalTime
 	sample.DecodeTime = stamped
 	if sample.Config.Kind == Audio {
 		c.interval = sample.Config.GetAudioDuration(1)
 	} else {
-		sample.CompositionOffset = min(max(sample.CompositionOffset, -maxCompositionOffset), maxCompositionOffset)
+		offsetLimit := maxCompositionOffset
+		if sample.Duration > 0 {
+			offsetLimit = maxStatedTime
+		}
+		sample.CompositionOffset = min(max(sample.CompositionOffset, -offsetLimit), offsetLimit)
 		if c.sampleCount > 0 {
 			sample.DecodeTime = max(stamped, c.last+minFrameInterval)
 		}
 		// One long step is a pause; two in a row are the frame rate.
-		if c.sampleCount > 0 && step >= minFrameInterval && step <= maxFrameDuration {
+		if c.sampleCount > 0 && step >= minFrameInterval && (step <= maxFrameDuration || isSlide) {
 			if c.step == 0 {
 				c.step = step
 			}

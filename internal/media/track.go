@@ -7,10 +7,11 @@ import (
 
 // track is the packager's state for one output track.
 type track struct {
-	kind     Kind
-	id       int
-	hasInput bool // id is that of an input track
-	clock    trackClock
+	kind      Kind
+	id        int
+	hasInput  bool // id is that of an input track
+	clock     trackClock
+	lookahead lookahead
 
 	// horizon is the time before which no further sample will start. It also
 	// advances with frames that are dropped because their keyframe is missing.
@@ -64,9 +65,14 @@ func (t *track) applyConfig(sample *Sample) (decodable bool, err error) {
 	return t.frameConfig != nil, nil
 }
 
-// findConfigChange returns the index of the first queued sample that does not fit the layout, or -1.
-func (t *track) findConfigChange() int {
-	return slices.IndexFunc(t.queue, func(sample Sample) bool { return !sample.Config.IsEqual(t.layoutConfig) })
+// findConfigChange returns the index of the first queued sample up to decode time limit that does not fit the layout, or -1.
+func (t *track) findConfigChange(limit time.Duration) int {
+	for index := 0; index < len(t.queue) && t.queue[index].DecodeTime <= limit; index++ {
+		if !t.queue[index].Config.IsEqual(t.layoutConfig) {
+			return index
+		}
+	}
+	return -1
 }
 
 // takeRun moves the samples that start before end from queue to run, and sets their final durations.
@@ -78,7 +84,7 @@ func (t *track) takeRun(end time.Duration, stalled bool) {
 			sample.Duration = t.queue[count+1].DecodeTime - sample.DecodeTime
 		case sample.Duration > 0:
 		case stalled:
-			sample.Duration = stallTimeout // the picture stays for at least this long
+			sample.Duration = max(stallTimeout, t.clock.getStatedEnd()-sample.DecodeTime) // the picture stays for at least this long
 		default:
 			sample.Duration = t.clock.interval
 		}
@@ -86,9 +92,4 @@ func (t *track) takeRun(end time.Duration, stalled bool) {
 	clear(t.run)
 	t.run = append(t.run[:0], t.queue[:count]...)
 	t.queue = slices.Delete(t.queue, 0, count)
-}
-
-// dropBefore discards the queued samples that start before limit.
-func (t *track) dropBefore(limit time.Duration) {
-	t.queue = slices.DeleteFunc(t.queue, func(sample Sample) bool { return sample.DecodeTime < limit })
 }
