@@ -43,7 +43,7 @@ type Publisher struct {
 	ladderResult   chan error    // of the PrepareLadder that waits, or nil
 	isClosing      bool          // Write fails
 	isDone         bool
-	abandonedCount int // segments lost while isClosing
+	abandonedCount int // segments lost since OpenPublisher
 	cues           cueWriter
 }
 
@@ -227,8 +227,8 @@ func (p *Publisher) extendTimeline(extend func(now time.Duration) error) (err er
 
 // Close ends the broadcast for its viewers, and then waits until every complete segment is acknowledged or lost. After a
 // cut that can take minutes, so ctx should have no deadline: the wait ends by itself once no segment has been stored for
-// PublisherOptions.AckTimeout. An incomplete segment is discarded; see Chunk.Last. Close returns an error if it gives up a
-// segment, or if the cluster ended the broadcast first. After ErrSuperseded it still waits for the earlier segments.
+// PublisherOptions.AckTimeout. An incomplete segment is discarded; see Chunk.Last. Close returns an error if any segment
+// was lost, or if the cluster ended the broadcast first. After ErrSuperseded it still waits for the earlier segments.
 func (p *Publisher) Close(ctx context.Context) error { return p.finish(ctx, p.machine.End) }
 
 // Suspend is like Close, but does not end the broadcast: viewers wait for the stream's next one, which may open meanwhile.

@@ -62,10 +62,8 @@ func (p publisherObserver) OnAck(relay string, epoch uint32, indexes wire.IndexR
 }
 
 func (p publisherObserver) OnLoss(relay string, epoch uint32, indexes wire.IndexRanges) {
-	if p.isClosing {
-		for _, span := range indexes {
-			p.abandonedCount += int(span.Count)
-		}
+	for _, span := range indexes {
+		p.abandonedCount += int(span.Count)
 	}
 	p.queueRanges(PublisherLost, relay, epoch, indexes)
 }

@@ -32,20 +32,22 @@ type Adapter struct {
 	// Publisher says how to reach the relay's own gateway. The adapter sets the stream and token.
 	Publisher client.PublisherOptions
 	// Admit checks a publish token and the relay's state. It returns a release
-	// function for an accepted encoder, or else a *wire.Refusal.
+	// function for an accepted encoder, or else a *wire.Refusal. It is called once nothing of the encoder remains to be stored.
 	Admit func(stream, token string) (release func(), err error)
 	// StopWindow is Options.StopWindow. 0 means DefaultStopWindow.
 	StopWindow time.Duration
 	Logger     *slog.Logger
 	Metrics    *Metrics
 	Ladders    *Ladders
+
+	open openFunc // nil means openPublisher
 }
 
 // HandleRTMP publishes an encoder whose stream key is "STREAM?token=TOKEN", with the optional parameters bitrate and lower.
 func (a *Adapter) HandleRTMP(ctx context.Context, streamKey string, source media.Source) error {
 	stream, rawQuery, _ := strings.Cut(strings.TrimSpace(streamKey), "?")
 	query, _ := url.ParseQuery(rawQuery) // a malformed pair is left out
-	err := a.publishSource(ctx, "rtmp", stream, query.Get("token"), query, source)
+	err := a.publishSource(ctx, "rtmp", stream, query.Get("token"), query, source, nil)
 	if err != nil && convertToRefusal(err).Code == wire.CodeUnauthorized {
 		return rtmp.KeyError{Err: err}
 	}
@@ -59,7 +61,7 @@ func (a *Adapter) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	ctx, controller := context.WithoutCancel(request.Context()), http.NewResponseController(w)
 	controller.SetWriteDeadline(time.Time{})
 	source := media.NewReader(bufio.NewReader(&idleBody{body: request.Body, controller: controller}))
-	err := a.publishSource(ctx, "http", request.PathValue("stream"), auth.GetRequestToken(request), request.URL.Query(), source)
+	err := a.publishSource(ctx, "http", request.PathValue("stream"), auth.GetRequestToken(request), request.URL.Query(), source, request.Context().Done())
 	controller.SetWriteDeadline(time.Now().Add(postIdleTimeout))
 	if err == nil {
 		w.WriteHeader(http.StatusNoContent)
@@ -102,7 +104,7 @@ func (b *idleBody) Read(buffer []byte) (int, error) {
 
 // publishSource quotes nothing of a request until its token is verified:
 // a seller may have pasted the token in place of the stream name.
-func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token string, query url.Values, source media.Source) error {
+func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token string, query url.Values, source media.Source, senderDone <-chan struct{}) error {
 	if segment.ValidateStreamName(stream) != nil || token == "" {
 		const message = "expected a stream name and a publish token, as in STREAM?token=TOKEN"
 		diagnosis.LogRefusal(a.Logger, protocol, "(malformed key)", message)
@@ -113,14 +115,22 @@ func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token str
 		diagnosis.LogRefusal(a.Logger, protocol, stream, convertToRefusal(err).Message)
 		return err
 	}
-	defer release()
+	// The publishers outlive the connection, by the stop window and until their backlog is stored.
+	stops := &stopGroup{ctx: context.Background()}
+	defer func() {
+		go func() {
+			stops.Wait()
+			release()
+		}()
+	}()
 	options := Options{Publisher: a.Publisher, LimitsWait: true, Metrics: a.Metrics, Ladders: a.Ladders, Logger: a.Logger.With("protocol", protocol)}
 	// The answer to a POST says that its body is stored.
 	options.StopWindow, options.ConfirmsStorage = cmp.Or(a.StopWindow, DefaultStopWindow), protocol == "http"
+	options.senderDone, options.stops = senderDone, stops
 	options.Publisher.Stream, options.Publisher.Token = stream, token
 	options.Publisher.AcceptLower = query.Get("lower") == "1"
 	if options.Bitrates, err = ParseBitrates(query.Get("bitrate")); err == nil {
-		err = Publish(ctx, source, options)
+		err = publishThrough(ctx, source, options, a.open)
 	}
 	options.Logger.Info("encoder left", "stream", stream, "error", err)
 	return err

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
@@ -16,10 +15,8 @@ import (
 )
 
 const (
-	// openWait is how long a live input is left unread for an epoch to open. After that it is read and dropped.
+	// openWait is how long a live input is left unread for an epoch to open. After that it is read into the backlog.
 	openWait = 1500 * time.Millisecond
-	// maxBacklog is the media kept while no epoch is open. Anything older is too late to show.
-	maxBacklog = 2 * time.Second
 	// suspendTimeout is how long the next epoch, or an encoder's error, waits for an epoch's last acknowledgements.
 	suspendTimeout = 600 * time.Millisecond
 )
@@ -68,18 +65,17 @@ type broadcaster struct {
 	inputLost bool
 	gate      *dialGate
 
-	unackedCount, lostCount atomic.Int64 // complete segments of all epochs
+	storage storageLedger
 
-	clock           captureClock
-	pauses          pauseTotal
-	needsAnchor     bool // the next segment must state its capture time
-	isStoredOnly    bool // the segment that is being sent is of no use to viewers
-	current         epoch
-	opening         chan openResult // non-nil while current is being opened
-	backlog         []media.Chunk   // starts with the first chunk of the oldest segment that is not sent whole
-	sentCount       int             // chunks of backlog that the current epoch has taken
-	droppedDuration time.Duration
-	refusedLayout   *media.Layout // the latest that removeDerived has replaced
+	clock         captureClock
+	pauses        pauseTotal
+	needsAnchor   bool // the next segment must state its capture time
+	isStoredOnly  bool // the segment that is being sent is of no use to viewers
+	current       epoch
+	opening       chan openResult // non-nil while current is being opened
+	backlog       []media.Chunk   // starts with the first chunk of the oldest segment that is not sent whole
+	sentCount     int             // chunks of backlog that the current epoch has taken
+	refusedLayout *media.Layout   // the latest that removeDerived has replaced
 
 	discontinuityNumber uint64 // media.Numbers.Discontinuity of current; 0 until the first epoch is open
 	// numberOffset is added to the packager's media.Numbers.Sequence, modulo 2^64. It continues the previous input's
@@ -93,7 +89,13 @@ func getEndTime(chunk *media.Chunk) time.Duration { return chunk.StartTime + chu
 func (b *broadcaster) addChunk(ctx context.Context, packaged packagedChunk) error {
 	chunk := packaged.Chunk
 	end := getEndTime(&chunk)
-	if delay := b.clock.getDelay(end, time.Now(), b.options.Recorded); delay > 0 {
+	if b.options.Recorded && chunk.Offset == 0 {
+		if err := b.storage.waitForBufferSpace(ctx, &b.options.Publisher); err != nil {
+			return err
+		}
+	}
+	delay := b.clock.getDelay(end, time.Now(), b.options.Recorded)
+	if delay > 0 {
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():
@@ -104,32 +106,27 @@ func (b *broadcaster) addChunk(ctx context.Context, packaged packagedChunk) erro
 	arrivedAt := packaged.packagedAt
 	if b.options.Recorded { // it is read ahead, and counts as captured when it is due
 		arrivedAt = now
+		if lag := now.Sub(b.clock.paceOrigin) - end; !b.clock.paceOrigin.IsZero() && lag > maxLag {
+			b.clock.postponeInput(lag)
+		}
 	}
 	b.clock.addArrival(end, arrivedAt, packaged.followsSilence)
 	if b.clock.paceOrigin.IsZero() && chunk.EndsSegment() {
 		b.clock.startPacing(end, now)
 	}
 	b.backlog = append(b.backlog, chunk)
-	for b.opening != nil && getEndTime(&chunk)-b.backlog[0].StartTime > maxBacklog {
-		first := b.getFirstSegment()
-		b.droppedDuration += getEndTime(&first[len(first)-1]) - first[0].StartTime
-		b.backlog = slices.Delete(b.backlog, 0, len(first))
+	if b.isBacklogFull() && b.options.ConfirmsStorage && delay > 0 { // an input that is ahead of real time can wait
+		defer func() { b.clock.postponeInput(time.Since(now)) }()
+		return b.sendBacklog(math.MaxInt64)
 	}
+	b.trimBacklog()
 	switch {
 	case b.options.Recorded:
 		return b.sendBacklog(math.MaxInt64)
-	case b.opening == nil:
+	case b.opening == nil && !packaged.isInputEnded:
 		return b.sendBacklog(openWait)
 	}
 	return b.sendBacklog(0)
-}
-
-// getFirstSegment returns the chunks of the backlog's first segment, or nil if it is incomplete.
-func (b *broadcaster) getFirstSegment() []media.Chunk {
-	if index := slices.IndexFunc(b.backlog, func(chunk media.Chunk) bool { return chunk.EndsSegment() }); index >= 0 {
-		return b.backlog[:index+1]
-	}
-	return nil
 }
 
 // sendBacklog sends all that it can, and waits up to wait for an epoch to open.
@@ -185,7 +182,7 @@ func (b *broadcaster) writeChunk(chunk *media.Chunk) error {
 	err := publisher.Write(written)
 	b.sentCount++
 	if chunk.EndsSegment() {
-		b.unackedCount.Add(1)
+		b.storage.addSegment(chunk.Offset + chunk.Duration)
 		b.current.usage.addSegment(b.backlog[:b.sentCount])
 		b.backlog, b.sentCount = slices.Delete(b.backlog, 0, b.sentCount), 0
 	}
@@ -199,7 +196,7 @@ func (b *broadcaster) startSegment(first *media.Chunk) error {
 	}
 	now := time.Now()
 	isLive, hasMoved := b.clock.startSegment(first.StartTime, now)
-	b.isStoredOnly = !isLive
+	b.isStoredOnly = !isLive || b.getBacklogDuration() > maxLiveBacklog
 	pause := b.pauses.startSegment(b.clock.advance, first.Keyframe)
 	for _, part := range first.Parts {
 		if err := media.SetPause(part, pause); err != nil {
@@ -291,8 +288,7 @@ func (b *broadcaster) activateEpoch(publisher epochPublisher) {
 		b.clock = captureClock{origin: now.Add(-end), earlySince: now}
 		b.clock.startPacing(end, now)
 	}
-	b.logger.Info("broadcast opened", "epoch", publisher.Epoch(), "renditions", b.current.renditions, "dropped", b.droppedDuration)
-	b.droppedDuration = 0
+	b.logger.Info("broadcast opened", "epoch", publisher.Epoch(), "renditions", b.current.renditions, "dropped", b.storage.droppedDuration)
 }
 
 // finish closes the current epoch. openContext must have ended.

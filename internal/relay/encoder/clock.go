@@ -112,6 +112,12 @@ func (c *captureClock) startPacing(end time.Duration, now time.Time) {
 	c.paceOrigin, c.paceStart = now.Add(-end), end
 }
 
+// postponeInput continues an input that has waited for delay where it was, instead of letting it catch up.
+func (c *captureClock) postponeInput(delay time.Duration) {
+	c.paceOrigin = c.paceOrigin.Add(delay)
+	c.moveOrigin(delay)
+}
+
 // getDelay returns how long to hold media up to end. Recorded input is never early; live input may lead.
 func (c *captureClock) getDelay(end time.Duration, now time.Time, recorded bool) time.Duration {
 	if c.paceOrigin.IsZero() {

@@ -6,6 +6,7 @@ package encoder
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -16,7 +17,9 @@ import (
 )
 
 const (
-	// finishTimeout bounds the wait for admission when the input ends.
+	// Once the sender has left, its epoch may take grantTimeout to get a grant. A later grant could supersede the sender's
+	// next connection, which asks for its own after one segment. With a grant it may wait in the queue for finishTimeout.
+	grantTimeout  = 500 * time.Millisecond
 	finishTimeout = 10 * time.Second
 	// keyframeTimeout is above the longest keyframe interval that encoders use by default.
 	keyframeTimeout = 30 * time.Second
@@ -36,9 +39,11 @@ type Options struct {
 	// StopWindow, if positive, is how long a broadcast stays open after source has ended, so that viewers
 	// wait for an encoder that starts again. Publish then returns, and ends the broadcast in the background.
 	StopWindow time.Duration
-	// ConfirmsStorage makes Publish wait for the last acknowledgements in spite of StopWindow.
+	// ConfirmsStorage is for an input whose sender takes success to mean that all of it is stored. Publish then keeps
+	// what arrives before the admission, and waits for the last acknowledgements in spite of StopWindow.
 	ConfirmsStorage bool
-	stops           *stopGroup // nil if nothing waits for the end of StopWindow
+	senderDone      <-chan struct{} // with ConfirmsStorage, closed when the sender stops waiting for the result; may be nil
+	stops           *stopGroup      // nil if nothing waits for the end of StopWindow
 	// LimitsWait is for an encoder that takes an open connection for being on air. Publish then fails instead of
 	// waiting for disk space, or for longer than maxAdmissionWait.
 	LimitsWait bool
@@ -52,16 +57,21 @@ type Options struct {
 // broadcast, or ctx ends. The caller must make a blocked source fail when ctx
 // ends. It returns nil if source returned io.EOF and every segment was stored.
 func Publish(ctx context.Context, source media.Source, options Options) error {
-	return publishThrough(ctx, source, options, func(ctx context.Context, options client.PublisherOptions) (epochPublisher, error) {
-		publisher, err := client.OpenPublisher(ctx, options)
-		if err != nil {
-			return nil, err
-		}
-		return publisher, nil
-	})
+	return publishThrough(ctx, source, options, openPublisher)
+}
+
+func openPublisher(ctx context.Context, options client.PublisherOptions) (epochPublisher, error) {
+	publisher, err := client.OpenPublisher(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	return publisher, nil
 }
 
 func publishThrough(ctx context.Context, source media.Source, options Options, open openFunc) error {
+	if open == nil {
+		open = openPublisher
+	}
 	options.Publisher.Format = client.FormatFMP4
 	if options.stops == nil {
 		options.stops = &stopGroup{ctx: context.Background()}
@@ -82,7 +92,14 @@ func publishThrough(ctx context.Context, source media.Source, options Options, o
 	if err == io.EOF && options.StopWindow > 0 && b.opening == nil && b.current.publisher != nil {
 		return b.startStopWindow()
 	}
-	switch finishErr := b.finish(ended); {
+	finishErr := b.finish(ended)
+	if ended && (b.options.ConfirmsStorage || b.options.Recorded) {
+		options.stops.Wait() // for the backfills of earlier epochs
+		if lossErr := b.storage.getLossError(); lossErr != nil {
+			finishErr = errors.Join(finishErr, lossErr)
+		}
+	}
+	switch {
 	case !ended:
 		return err
 	case b.discontinuityNumber == 0: // no epoch was ever open
@@ -98,7 +115,11 @@ func (b *broadcaster) readSource(ctx context.Context, source *watchedSource) err
 	sender := b.startSender(ctx, &packager)
 	err := packageSource(ctx, source, &packager, sender)
 	if err = cmp.Or(sender.close(), err); err == io.EOF {
-		return cmp.Or(b.sendRemainder(), err)
+		err = cmp.Or(b.sendRemainder(), err)
+	}
+	b.storage.droppedFrames = packager.CountDroppedFrames()
+	if b.current.publisher == nil && !b.options.Recorded {
+		b.storage.droppedDuration += b.getBacklogDuration()
 	}
 	return err
 }
@@ -122,7 +143,7 @@ func packageSource(ctx context.Context, source *watchedSource, packager *media.P
 		}
 		for index := range chunks {
 			packaged := packagedChunk{
-				Chunk: chunks[index], packagedAt: time.Now(), isInputLost: err != nil && err != io.EOF,
+				Chunk: chunks[index], packagedAt: time.Now(), isInputLost: err != nil && err != io.EOF, isInputEnded: err != nil,
 				followsSilence: source.takeSilence(),
 			}
 			if sendErr := sender.sendChunk(ctx, packaged); sendErr != nil {
@@ -144,8 +165,24 @@ func (b *broadcaster) sendRemainder() error {
 	if b.clock.origin.IsZero() {
 		return media.NewInputError("the input ended before its first keyframe or audio frame")
 	}
-	if err := b.sendBacklog(finishTimeout); err != nil || b.opening == nil {
-		return err
+	const pollInterval = 50 * time.Millisecond
+	for leftAt := time.Now(); ; {
+		if err := b.sendBacklog(pollInterval); err != nil || b.opening == nil {
+			return err
+		}
+		if b.isSenderWaiting() {
+			leftAt = time.Now()
+		} else if elapsed := time.Since(leftAt); elapsed > finishTimeout || elapsed > grantTimeout && !b.current.progress.hasGrant.Load() {
+			return fmt.Errorf("the input ended before the cluster admitted the broadcast, and its last %v are not stored", b.getBacklogDuration().Round(time.Millisecond))
+		}
 	}
-	return fmt.Errorf("the input ended, and the cluster did not admit the broadcast within another %v", finishTimeout)
+}
+
+func (b *broadcaster) isSenderWaiting() bool {
+	select {
+	case <-b.options.senderDone:
+		return false
+	default:
+		return b.options.ConfirmsStorage
+	}
 }

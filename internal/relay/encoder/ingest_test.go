@@ -35,7 +35,11 @@ type fakeEpoch struct {
 	onEvent         func(client.PublisherEvent)
 	suspendErr      error
 	firstNumber     uint64
+	settleSegment   settleFunc
 }
+
+// settleFunc reports a complete segment as acknowledged or lost. nil acknowledges it at once.
+type settleFunc func(index int, report func(client.PublisherEvent))
 
 func (e *fakeEpoch) GetFirstNumber() uint64        { return e.firstNumber }
 func (e *fakeEpoch) Err() error                    { return nil }
@@ -77,7 +81,11 @@ func (e *fakeEpoch) Write(c client.Chunk) error {
 	set := prefixes.GetSet()
 	if set != nil {
 		e.segments = append(e.segments, set[0])
-		e.onEvent(client.PublisherEvent{Kind: client.PublisherAcked})
+		if e.settleSegment != nil {
+			e.settleSegment(len(e.segments)-1, e.onEvent)
+		} else {
+			e.onEvent(client.PublisherEvent{Kind: client.PublisherAcked})
+		}
 		e.lastAge = time.Since(e.next.Anchor.CaptureTime)
 		e.worstAge = max(e.worstAge, e.lastAge)
 	}
@@ -86,12 +94,13 @@ func (e *fakeEpoch) Write(c client.Chunk) error {
 
 // testRun publishes the clip in simulated time.
 type testRun struct {
-	options     Options
-	openDelay   time.Duration
-	duration    time.Duration // 0 means runDuration
-	isFull      bool          // every epoch after the first is queued
-	suspendErr  error
-	firstNumber uint64 // that every epoch is told
+	options       Options
+	openDelay     time.Duration
+	duration      time.Duration // 0 means runDuration
+	isFull        bool          // every epoch after the first is queued
+	suspendErr    error
+	firstNumber   uint64 // that every epoch is told
+	settleSegment settleFunc
 	// modify may change each sample, and returns when it arrives, counted from the start.
 	modify func(*media.Sample) (arrival time.Duration, err error)
 
@@ -140,7 +149,7 @@ func (r *testRun) publish(t *testing.T) (err error) {
 			r.epochs = append(r.epochs, &fakeEpoch{
 				renditions: options.Renditions, limiter: wire.NewBitrateLimiter(options.Renditions),
 				clock: wire.NewMediaClock(time.Now()), cutter: segment.NewCutter(broadcast), suspendErr: r.suspendErr, onEvent: options.OnEvent,
-				firstNumber: r.firstNumber,
+				firstNumber: r.firstNumber, settleSegment: r.settleSegment,
 			})
 			return r.epochs[len(r.epochs)-1], broadcast.Validate()
 		})

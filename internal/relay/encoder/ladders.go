@@ -87,6 +87,7 @@ const chunkQueueLength = 16
 type packagedChunk struct {
 	media.Chunk
 	packagedAt     time.Time
+	isInputEnded   bool
 	isInputLost    bool
 	followsSilence bool // the input was silent since the previous chunk
 }

@@ -42,6 +42,7 @@ func PublishFile(ctx context.Context, path string, options Options) error {
 // PublishPipe publishes MP4 from input: a regular file in real time, and fragments from anything else as they arrive.
 // Input that is neither is first copied to a temporary file. A read of input may still be blocked when it returns.
 func PublishPipe(ctx context.Context, input io.Reader, options Options) error {
+	options.ConfirmsStorage = true
 	if file, ok := input.(*os.File); ok {
 		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
 			options.Recorded = true
@@ -94,8 +95,6 @@ func PublishLocalRTMP(ctx context.Context, address string, options Options) erro
 	options.Logger.Info("waiting for an encoder; any stream key is accepted", "server", "rtmp://"+listener.Addr().String()+"/live")
 	serveContext, stop := context.WithCancelCause(ctx)
 	options.stops = &stopGroup{ctx: serveContext}
-	defer options.stops.Wait()
-	defer stop(nil)
 	rtmp.Serve(serveContext, listener, func(ctx context.Context, _ string, source media.Source) error {
 		err := Publish(ctx, source, options)
 		options.Logger.Info("encoder left", "error", err)
@@ -104,8 +103,12 @@ func PublishLocalRTMP(ctx context.Context, address string, options Options) erro
 		}
 		return err
 	}, options.Logger)
-	if ctx.Err() != nil {
-		return nil
+	stop(nil)
+	options.stops.Wait()
+	if ctx.Err() == nil {
+		return context.Cause(serveContext)
+	} else if count := options.stops.lostCount.Load(); count > 0 {
+		return fmt.Errorf("the recordings are incomplete: %d segments were not acknowledged", count)
 	}
-	return context.Cause(serveContext)
+	return nil
 }

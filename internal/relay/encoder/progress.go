@@ -20,6 +20,7 @@ var diskSpaceReason = "origin_" + wire.LimitDiskSpace.String()
 type epochProgress struct {
 	relay          atomic.Pointer[string] // base URL of the latest gateway
 	isLow          atomic.Bool            // only the lowest rendition is sent
+	hasGrant       atomic.Bool            // it has been queued, which follows the grant
 	renditionCount atomic.Int64           // that Write takes
 }
 
@@ -40,15 +41,19 @@ func (b *broadcaster) prepareEpoch(next *epoch, onRefusal func()) client.Publish
 		case client.PublisherAcked, client.PublisherLost:
 			count := int64(event.Last - event.First + 1)
 			if event.Kind == client.PublisherLost {
-				b.lostCount.Add(count)
+				b.storage.lostCount.Add(count)
+				b.options.stops.lostCount.Add(count)
 			}
-			b.unackedCount.Add(-count)
+			b.storage.unackedCount.Add(-count)
 		case client.PublisherConnected, client.PublisherLadderChanged:
 			if isLow := len(event.Renditions) < int(progress.renditionCount.Load()); progress.isLow.Swap(isLow) != isLow {
 				b.logger.Info("the number of renditions on air changed", "on_air", len(event.Renditions), "sent_by_encoder", progress.renditionCount.Load())
 			}
 			progress.relay.Store(&event.Relay)
 		case client.PublisherQueued, client.PublisherUnavailable:
+			if event.Kind == client.PublisherQueued {
+				progress.hasGrant.Store(true)
+			}
 			if onRefusal != nil {
 				onRefusal()
 			} else if progress.relay.Load() == nil && !isWaitLogged {

@@ -97,10 +97,7 @@ func (s *watchedSource) deferInput(chunk *media.Chunk) {
 		deferrer.DeferInput(0)
 		return
 	}
-	size := 1
-	for _, part := range chunk.Parts {
-		size += len(part)
-	}
+	size := getChunkSize(chunk) + 1
 	deferrer.DeferInput(min(chunk.Duration-deferralMargin, chunk.Duration*maxDeferredSize/time.Duration(size), maxDeferral))
 }
 

@@ -19,7 +19,7 @@ func (b *broadcaster) closeSegment() error {
 	if b.sentCount == 0 {
 		return nil
 	}
-	b.unackedCount.Add(1)
+	b.storage.addSegment(b.backlog[b.sentCount].Offset)
 	emptyParts := make([][]byte, len(b.backlog[0].Parts))
 	return b.current.publisher.Write(client.Chunk{Duration: closingDuration, Last: true, Parts: emptyParts})
 }

@@ -2,8 +2,8 @@ package encoder
 
 import (
 	"context"
-	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,7 +17,8 @@ const (
 // stopGroup cuts stop windows short when ctx ends, and waits for the publishers that close in the background.
 type stopGroup struct {
 	sync.WaitGroup
-	ctx context.Context
+	ctx       context.Context
+	lostCount atomic.Int64 // segments, of all its publishers
 }
 
 // startStopWindow returns an error only if Options.ConfirmsStorage is set and the input was not stored whole.
@@ -27,14 +28,8 @@ func (b *broadcaster) startStopWindow() error {
 	if !b.options.ConfirmsStorage {
 		return nil
 	}
-	const pollInterval = 10 * time.Millisecond
-	for b.unackedCount.Load() > 0 { // a publisher that times out reports its segments as lost
-		time.Sleep(pollInterval)
-	}
-	if count := b.lostCount.Load(); count > 0 {
-		return fmt.Errorf("%d segments were not acknowledged", count)
-	}
-	return nil
+	b.storage.waitForAcks()
+	return b.storage.getLossError()
 }
 
 // finishAfterStopWindow treats the end of the input as silence, and then ends the epoch. If the encoder

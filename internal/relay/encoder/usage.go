@@ -35,7 +35,7 @@ func (w *usageWindow) addSegment(chunks []media.Chunk) {
 // epoch fences the current one, so it starts between two segments, once all earlier ones are acknowledged.
 func (b *broadcaster) lowerDeclaration() bool {
 	current := &b.current
-	isAllStored := b.sentCount == 0 && b.unackedCount.Load() == 0
+	isAllStored := b.sentCount == 0 && b.storage.unackedCount.Load() == 0
 	if current.usage.duration < usageWindowDuration || b.inputLost || !isAllStored {
 		return false
 	}
