@@ -108,3 +108,7 @@ func ComputeGatewayCost(broadcast *segment.Broadcast) float64 {
 	ackRate := max(copyCost/bytesPerTCPAck, chunksPerSecond)
 	return float64(len(topology.Halls))*(copyCost+reportsPerSecond*AckCost) + ackRate*AckCost + statusesPerSecond*float64(GetWireSize(statusSize))
 }
+
+// HallIngressShare is the part of a hall's ingress link that live traffic and repair may use together.
+// An idle hall reports that much as spare.
+const HallIngressShare = 0.96

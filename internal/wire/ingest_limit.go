@@ -13,9 +13,10 @@ const (
 	IngestBurst = 2 * time.Second
 	// IngestMaxLead is how far media time may run ahead of real time. It covers a resume's resend.
 	IngestMaxLead = 6 * time.Second
+	// ClockRateTolerance is the rate, relative to real time, at which media time may run for good.
+	ClockRateTolerance = 1.01
 
 	bitrateTolerance   = 1.02
-	clockRateTolerance = 1.01
 	burstAllowanceSize = 1024 // bytes, for headers at very low bitrates
 	// Shorter chunks and segments count as this long, which bounds their rate.
 	minChargedChunk   = 10 * time.Millisecond
@@ -71,22 +72,28 @@ func NewMediaClock(now time.Time) MediaClock { return MediaClock{updatedAt: now}
 // runs ahead of real time. Otherwise isLive is false if the chunk makes up for a
 // stall faster than viewers' reservations allow, and must not be forwarded.
 func (c *MediaClock) Charge(chunk *segment.Chunk, now time.Time) (isLive bool, err error) {
-	elapsed := time.Duration(float64(now.Sub(c.updatedAt)) * clockRateTolerance)
+	elapsed := time.Duration(float64(now.Sub(c.updatedAt)) * ClockRateTolerance)
 	c.updatedAt, c.lead, c.burst = now, c.lead-elapsed, max(c.burst-elapsed, 0)
 	if c.lead > IngestMaxLead {
 		return false, fmt.Errorf("media time is %v ahead of real time at segment %d, limit %v; send media at the speed of its capture",
 			c.lead.Round(time.Millisecond), chunk.Anchor.Index, IngestMaxLead)
 	}
-	duration := max(chunk.Duration, minChargedChunk)
-	if chunk.Last {
-		duration = max(duration, minChargedSegment-chunk.Offset)
-	}
+	duration := GetChargedDuration(chunk)
 	c.lead += duration
 	if c.burst > IngestMaxLead {
 		return false, nil
 	}
 	c.burst += duration
 	return true, nil
+}
+
+// GetChargedDuration returns the media time that a MediaClock counts for chunk.
+func GetChargedDuration(chunk *segment.Chunk) time.Duration {
+	duration := max(chunk.Duration, minChargedChunk)
+	if chunk.Last {
+		return max(duration, minChargedSegment-chunk.Offset)
+	}
+	return duration
 }
 
 // StreamLimiter bounds the rate at which a stream's segments are shown, over all its connections and
@@ -107,7 +114,7 @@ const (
 // Charge accounts for the parts of prefixes after shown, which arrive at now for the first time, and reports
 // whether they may be shown.
 func (l *StreamLimiter) Charge(prefixes segment.PrefixSet, shown *segment.Extent, renditions []segment.Rendition, now time.Time) (isShown bool) {
-	elapsed := now.Sub(l.updatedAt).Seconds() * clockRateTolerance
+	elapsed := now.Sub(l.updatedAt).Seconds() * ClockRateTolerance
 	l.updatedAt = now
 	// The first part pays for the shortest segment, which bounds the rate of segments that are started and abandoned.
 	duration, penaltyShare := max(prefixes[0].Duration, minChargedSegment), 0.0

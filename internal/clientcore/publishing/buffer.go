@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -12,10 +13,15 @@ import (
 // then unavoidable, and older segments would only delay the return to live.
 const catchUpWindow = 1500 * time.Millisecond
 
+// maxLiveLead is how far a connection's live media may be ahead of real time at the start of a segment. Its last chunk
+// then starts within wire.IngestMaxLead, above which the gateway ends the broadcast.
+const maxLiveLead = (wire.IngestMaxLead - segment.FullDuration) * 100 / (wire.ClockRateTolerance * 100)
+
 type bufferedChunk struct {
-	encoded    []byte // immutable
-	duration   time.Duration
-	captureEnd time.Duration
+	encoded         []byte // immutable
+	duration        time.Duration
+	chargedDuration time.Duration // see wire.GetChargedDuration
+	captureEnd      time.Duration
 }
 
 type bufferedSegment struct {
@@ -40,6 +46,8 @@ type sendCursor struct {
 	index      uint32 // of the next segment to send live
 	chunkCount int    // already sent of that segment
 	requested  []uint32
+	// mediaEnd is the instant until which the live chunks so far last, counted from the connection's start.
+	mediaEnd time.Duration
 }
 
 // outgoingChunk is a chunk that a connection should send now.
@@ -128,11 +136,13 @@ func (b *resendBuffer) collect(cursor *sendCursor, now time.Duration, chunks []o
 		if !isBeingSent && !s.isSkipped && now-s.captureEnd >= window {
 			s.isSkipped, window = true, catchUpWindow
 		}
+		s.isSkipped = s.isSkipped || cursor.chunkCount == 0 && cursor.mediaEnd-now > maxLiveLead
 		if s.isSkipped && s.isComplete {
 			pending.Skipped.Add(s.index)
 		} else if !s.isSkipped {
 			for _, chunk := range s.chunks[cursor.chunkCount:] {
 				chunks = append(chunks, outgoingChunk{bufferedChunk: chunk})
+				cursor.mediaEnd += time.Duration(float64(chunk.chargedDuration) / wire.ClockRateTolerance)
 			}
 			cursor.chunkCount = len(s.chunks)
 		}

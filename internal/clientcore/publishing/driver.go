@@ -38,14 +38,15 @@ type Connection struct {
 	machine  *Machine
 	isClosed bool
 	// The rest is set once the connection is accepted.
-	connectedAt time.Duration
-	session     wire.IngestSession
-	progress    progressMonitor
-	cursor      sendCursor
-	unsent      []outgoingChunk // passed by cursor, and not yet in an output
-	keepaliveAt time.Duration
-	isIdle      bool // keepaliveAt has passed without an output
-	isEndSent   bool
+	connectedAt  time.Duration
+	session      wire.IngestSession
+	progress     progressMonitor
+	cursor       sendCursor
+	unsent       []outgoingChunk // passed by cursor, and not yet in an output
+	keepaliveAt  time.Duration
+	isIdle       bool // keepaliveAt has passed without an output
+	isSourceLate bool // see sourceMonitor; not yet in an output
+	isEndSent    bool
 
 	failure         error         // why it closed
 	handoff         *wire.Handoff // the latest that has not been followed

@@ -69,6 +69,7 @@ type Machine struct {
 	// its fault.
 	stalledRoundCount, sharedFaultCount int
 
+	source   sourceMonitor
 	buffer   resendBuffer
 	anchor   segment.Anchor // of the next chunk; CaptureTime is zero until the timeline starts
 	offset   time.Duration  // of the next chunk
@@ -81,6 +82,7 @@ type Machine struct {
 // NewMachine returns a machine that makes its first attempt in the first Advance.
 func NewMachine(config Config, driver Driver, observer Observer) *Machine {
 	m := &Machine{driver: driver, observer: observer, config: config, pacing: openPacing, buffer: resendBuffer{capacity: config.ResendBuffer}}
+	m.source.overdueAt = race.Never
 	m.random.Seed(config.Seed, 0x9e3779b97f4a7c15)
 	m.race.ScheduleRound(0, config.Entries)
 	return m
@@ -110,7 +112,7 @@ func (m *Machine) GetDeadline() time.Duration {
 	if m.state == stateFinished {
 		return race.Never
 	}
-	deadline := m.pause.Postpone(m.getTimeout())
+	deadline := min(m.pause.Postpone(m.getTimeout()), m.source.overdueAt)
 	if m.race.HasCandidates() {
 		deadline = min(deadline, m.race.NextStepAt)
 	}
@@ -136,6 +138,9 @@ func (m *Machine) Advance(now time.Duration) {
 	if c := m.current; c != nil && !c.isClosed && c.keepaliveAt <= now {
 		c.keepaliveAt, c.isIdle = race.Never, true
 		m.driver.RequestOutput(c)
+	}
+	if m.source.overdueAt <= now {
+		m.reportLateSource()
 	}
 	switch {
 	case !m.pause.IsExpired(now, m.getTimeout()):
@@ -216,6 +221,7 @@ func (m *Machine) accept(now time.Duration, connection *Connection) {
 		}
 	}
 	connection.connectedAt, connection.keepaliveAt = now, now+wire.IngestKeepaliveInterval
+	connection.cursor.mediaEnd = now
 	connection.progress = progressMonitor{timeout: timeout, lastHeard: now}
 	m.observer.OnConnect(connection.Relay, cause)
 	m.race.Remove(connection)

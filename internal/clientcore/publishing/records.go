@@ -132,6 +132,9 @@ func (m *Machine) AppendOutput(now time.Duration, c *Connection, output []byte) 
 		for _, chunk := range c.unsent {
 			c.progress.recordSend(now, chunk.duration)
 		}
+		if c.isSourceLate {
+			output, c.isSourceLate, c.isIdle = wire.IngestPending{}.AppendFrame(output), false, false
+		}
 		if c.isIdle || len(pending.Skipped)+len(pending.Abandoned) > 0 {
 			output = pending.AppendFrame(output)
 		}

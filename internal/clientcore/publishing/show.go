@@ -270,6 +270,9 @@ func (s *Show) Write(now, captureEnd time.Duration, chunk segment.Chunk) error {
 	}
 	chunk.Parts = chunk.Parts[:len(s.GetRenditions())]
 	err := s.current.Write(captureEnd, chunk)
+	if err == nil {
+		s.current.recordSourceTiming(now, captureEnd, chunk.Duration)
+	}
 	if err == nil && chunk.BeforeKeyframe {
 		s.announcesKeyframes = true
 		if !chunk.Last {

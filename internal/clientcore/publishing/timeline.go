@@ -32,7 +32,8 @@ func (m *Machine) Write(captureEnd time.Duration, chunk segment.Chunk) error {
 	if len(encoded) > segment.MaxPayloadSize {
 		return fmt.Errorf("chunk has %d bytes, limit %d", len(encoded), segment.MaxPayloadSize)
 	}
-	m.buffer.addChunk(m.anchor.Index, bufferedChunk{encoded: encoded, duration: chunk.Duration, captureEnd: captureEnd}, chunk.EndsSegment())
+	buffered := bufferedChunk{encoded: encoded, duration: chunk.Duration, chargedDuration: wire.GetChargedDuration(&chunk), captureEnd: captureEnd}
+	m.buffer.addChunk(m.anchor.Index, buffered, chunk.EndsSegment())
 	// The segment is stored later, when the gateway asks for it. Its viewers get a gap, and the following ones on time.
 	if m.offset == 0 && m.current != nil && m.current.progress.isSharedLinkFull(captureEnd) {
 		m.buffer.segments[len(m.buffer.segments)-1].isSkipped = true

@@ -4,11 +4,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/budget"
 )
 
 const (
-	// linkShare is the part of the ingress link that live traffic and repair may use together.
-	linkShare = 0.96
+	linkShare = budget.HallIngressShare
 	// minimumShare keeps repair progressing on a link that live traffic fills.
 	minimumShare = 0.01
 	// measurementWindow spans several chunks of every broadcaster.

@@ -19,6 +19,8 @@ type loggedSegment struct {
 	index           uint32
 	longest         segment.Extent // of all copies
 	live, requested segment.Extent // of the latest copy of each kind
+	isIndependent   bool           // by the latest copy
+	isComplete      bool           // longest is the whole segment
 }
 
 // checkChunk records chunk, and returns an error if its copy of the segment does not begin with the longest earlier
@@ -30,7 +32,7 @@ func (l *chunkLog) checkChunk(chunk *segment.Chunk, isRequested bool) error {
 		current = &logged.requested
 	}
 	if chunk.Offset == 0 {
-		*current = segment.Extent{}
+		*current, logged.isIndependent = segment.Extent{}, chunk.Keyframe
 	} else if chunk.Offset != current.Duration {
 		return nil // no hall adds it to a segment
 	}
@@ -48,17 +50,46 @@ func (l *chunkLog) checkChunk(chunk *segment.Chunk, isRequested bool) error {
 	}
 	current.AddChunk(chunk)
 	if isLonger {
-		*longest = *current
+		*longest, logged.isComplete = *current, chunk.EndsSegment()
+	}
+	return nil
+}
+
+// checkDigest returns an error if the connection has received all of segment sequence, and a hall's digest is that of
+// other bytes. A hall cannot tell, if the copy was not forwarded to it.
+func (l *chunkLog) checkDigest(sequence segment.Sequence, renditionCount int, digest uint64) error {
+	logged := l.findSegment(sequence.Index())
+	if logged == nil || !logged.isComplete {
+		return nil
+	}
+	var set [segment.MaxRenditions]segment.Segment
+	var sizes [segment.MaxRenditions]int
+	for rendition := range renditionCount {
+		extent := &logged.longest
+		set[rendition] = segment.Segment{
+			Sequence: sequence, Independent: logged.isIndependent, CaptureTime: extent.CaptureTime, Duration: extent.Duration, Checksum: extent.Checksums[rendition],
+		}
+		sizes[rendition] = int(extent.Sizes[rendition])
+	}
+	if segment.ComputeHeaderDigest(set[:renditionCount], sizes[:]) != digest {
+		return fmt.Errorf("segment %d is stored with different bytes; a resent segment must repeat the same bytes", logged.index)
+	}
+	return nil
+}
+
+func (l *chunkLog) findSegment(index uint32) *loggedSegment {
+	for position := len(l.segments) - 1; position >= 0; position-- {
+		if l.segments[position].index == index {
+			return &l.segments[position]
+		}
 	}
 	return nil
 }
 
 // findOrAddSegment's result is valid until the next call.
 func (l *chunkLog) findOrAddSegment(index uint32) *loggedSegment {
-	for position := len(l.segments) - 1; position >= 0; position-- {
-		if l.segments[position].index == index {
-			return &l.segments[position]
-		}
+	if logged := l.findSegment(index); logged != nil {
+		return logged
 	}
 	l.segments = append(l.segments[max(len(l.segments)+1-wire.MaxPendingSegments, 0):], loggedSegment{index: index})
 	return &l.segments[len(l.segments)-1]

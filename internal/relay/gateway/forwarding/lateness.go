@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -24,24 +25,63 @@ const (
 	// A link that is only just full delays one in slowedDivisor broadcasters by minInputSlowdown.
 	slowedDivisor    = 8
 	minInputSlowdown = 150 * time.Millisecond
+
+	// Chunks that were sent within burstSpacing of each other are one burst.
+	burstSpacing = 20 * time.Millisecond
+	// A source that pauses twice within repeatedPauseWindow is irregular, until it has not paused for irregularHoldTime.
+	repeatedPauseWindow = 20 * time.Second
+	irregularHoldTime   = 5 * time.Second
 )
 
 // delayMeter measures by how much one connection's live chunks take longer than they have at best.
-// It compares no clocks.
+// It compares no clocks, and leaves out what the broadcaster's own source causes.
 type delayMeter struct {
-	baseline, delay time.Duration
-	measuredAt      time.Time
+	baseline, delay    time.Duration
+	measuredAt, sentAt time.Time     // of the latest chunk
+	burstDuration      time.Duration // of the chunks that were sent together with it, and before it
+
+	isWithholding            bool // a pending record has followed it, so no chunk is in transit
+	hasPaused                bool // that record was empty: the source had nothing to send
+	pausedAt, irregularUntil time.Time
+}
+
+// addPending takes a pending record, which isEmpty if it names no segment.
+func (m *delayMeter) addPending(now time.Time, isEmpty bool) {
+	m.isWithholding = true
+	if !isEmpty || m.measuredAt.IsZero() {
+		return
+	}
+	if now.Before(m.irregularUntil) || !m.hasPaused && now.Sub(m.pausedAt) < repeatedPauseWindow {
+		m.irregularUntil = now.Add(irregularHoldTime)
+	}
+	m.hasPaused, m.pausedAt = true, now
+}
+
+// measuresLink reports whether the connection's timing says anything about its link.
+func (m *delayMeter) measuresLink(now time.Time) bool {
+	isStale := m.isWithholding && now.Sub(m.measuredAt) > wire.IngestIdleTimeout
+	return !m.measuredAt.IsZero() && !m.hasPaused && !isStale && !now.Before(m.irregularUntil)
+}
+
+// measureDelay takes a live chunk before inputMeter does. age is that of its record.
+func (r *receiver) measureDelay(now time.Time, chunk *segment.Chunk, age time.Duration) {
+	m, sentAt := &r.delay, chunk.Anchor.CaptureTime.Add(chunk.Offset+chunk.Duration+age)
+	if m.burstDuration += r.meter.chunkDuration; sentAt.Sub(m.sentAt).Abs() > min(burstSpacing, chunk.Duration/2) {
+		m.burstDuration = 0
+	}
+	m.addChunk(now, sentAt)
 }
 
 // addChunk takes the time at which the chunk was sent, by the broadcaster's clock.
 func (m *delayMeter) addChunk(now, sentAt time.Time) {
 	offset := now.Sub(sentAt)
-	if m.measuredAt.IsZero() {
+	if m.measuredAt.IsZero() || m.hasPaused {
 		m.baseline = offset
 	} else {
 		m.baseline = min(offset, m.baseline+time.Duration(baselineDrift*float64(now.Sub(m.measuredAt))))
 	}
-	m.delay, m.measuredAt = offset-m.baseline, now
+	m.delay, m.measuredAt, m.sentAt = offset-m.baseline, now, sentAt
+	m.isWithholding, m.hasPaused = false, false
 }
 
 // getTransitDelay returns what the latest chunk's age lacks because it waited in a stalled connection. Relays order and
@@ -69,7 +109,7 @@ func (g *Gateway) judgeSilence(now time.Time) {
 		return
 	}
 	g.input.judgedAt.Store(&now)
-	if isMajority(g.countInputs(func(r *receiver) bool { return r.getOverdueTime(now) > minSilence })) {
+	if isMajority(g.countInputs(now, func(r *receiver) bool { return r.getLinkSilence(now) > minSilence })) {
 		g.input.silentAt.Store(&now)
 	}
 }
@@ -78,12 +118,20 @@ func (r *receiver) getOverdueTime(now time.Time) time.Duration {
 	return now.Sub(r.delay.measuredAt) - r.meter.chunkDuration
 }
 
+// getLinkSilence returns for how long the next chunk is overdue with no cause at the broadcaster.
+func (r *receiver) getLinkSilence(now time.Time) time.Duration {
+	if r.delay.isWithholding {
+		return 0
+	}
+	return r.getOverdueTime(now) - r.delay.burstDuration
+}
+
 func isMajority(count, trueCount int) bool { return trueCount >= minLateCount && 2*trueCount > count }
 
-func (g *Gateway) countInputs(isTrue func(*receiver) bool) (count, trueCount int) {
+func (g *Gateway) countInputs(now time.Time, isTrue func(*receiver) bool) (count, trueCount int) {
 	for _, s := range g.listSessions() {
 		s.mutex.Lock()
-		if r := s.receiver; r != nil && !r.delay.measuredAt.IsZero() {
+		if r := s.receiver; r != nil && r.delay.measuresLink(now) {
 			count++
 			if isTrue(r) {
 				trueCount++
@@ -95,7 +143,7 @@ func (g *Gateway) countInputs(isTrue func(*receiver) bool) (count, trueCount int
 }
 
 func (g *Gateway) countDelayedInputs(minDelay time.Duration, now time.Time) (count, delayedCount int) {
-	return g.countInputs(func(r *receiver) bool { return max(r.getOverdueTime(now), r.delay.delay) > minDelay })
+	return g.countInputs(now, func(r *receiver) bool { return max(r.getLinkSilence(now), r.delay.delay) > minDelay })
 }
 
 // JudgeInput reports whether most broadcasters are late, or were within timing.SteadyTime.

@@ -92,6 +92,7 @@ func (r *receiver) handlePendingLocked(frame wire.Frame, now time.Time) error {
 	if err != nil {
 		return err
 	}
+	r.delay.addPending(now, len(pending.Skipped)+len(pending.Abandoned) == 0)
 	limit := wire.MaxPendingSegments
 	if !s.isBackfill {
 		limit += int(maxSkipsPerSecond * now.Sub(r.startedAt).Seconds())
@@ -134,8 +135,8 @@ func (r *receiver) handleChunkLocked(frame wire.Frame, now time.Time) error {
 	if err != nil {
 		return err
 	}
+	r.measureDelay(now, chunk, prefix.Age)
 	r.meter.addChunk(chunk, s.broadcast.Format, now)
-	r.delay.addChunk(now, chunk.Anchor.CaptureTime.Add(chunk.Offset+chunk.Duration+prefix.Age))
 	r.forwarded.prefix.Age += r.delay.getTransitDelay()
 	var liveUntil time.Time
 	if isLive && !r.isBacklogLocked(chunk, prefix.Age+r.delay.delay) {

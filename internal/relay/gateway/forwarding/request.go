@@ -201,7 +201,7 @@ func (e *Exchange) startAttachment(now time.Time, originGrant string) *Response 
 	s := &Session{
 		stream: request.Stream, grant: request.Grant, originGrant: originGrant, broadcast: request.Broadcast, cost: budget.ComputeGatewayCost(&request.Broadcast),
 		arrivedAt: e.receivedAt.Add(-e.waited), isAdmitted: e.isResume, hasNoAlternative: e.isResume && request.Handoff == "", wake: e.wake,
-		ladder: request.Ladder, isResume: e.isResume, addedShard: e.addedShard, isBackfill: request.IsBackfill, ticket: request.Ticket,
+		ladder: request.Ladder, isResume: e.isResume, addedShard: e.addedShard, isBackfill: request.IsBackfill,
 	}
 	if request.Handoff == wire.HandoffUpstreamLost {
 		s.handoffs.movedAt = now

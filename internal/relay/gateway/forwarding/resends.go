@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
@@ -33,6 +34,11 @@ const (
 
 // hallLoad is a hall's ingress from all gateways, in wire bytes per second.
 type hallLoad struct{ usedRate, spareRate float64 }
+
+// newHallLoad takes the spare rate that a hall reports, and the rate of its whole link.
+func newHallLoad(spareRate, ingressRate float64) hallLoad {
+	return hallLoad{spareRate: spareRate, usedRate: max(budget.HallIngressShare*ingressRate-spareRate, 1)}
+}
 
 // computeResendShare returns the rate of resends as a share of the live rate, which is the same at every gateway.
 // streamRate is what one stream sends to a hall: a hall with only a few streams may take one more.
@@ -68,14 +74,14 @@ func compareCandidates(a, b resendCandidate) int {
 
 // requestResends spends one tick's budget on the sessions in turn. loads has the halls that are heard.
 func (s *Shard) requestResends(now time.Time, loads []hallLoad) {
-	sessions, liveRate := s.appendSessions(nil), 0.0
+	sessions, liveRate, maxCost := s.appendSessions(nil), 0.0, 0.0
 	if len(sessions) == 0 || len(loads) == 0 {
 		return
 	}
 	var candidates []resendCandidate
 	faultAt, followsSharedFault := s.gateway.input.sharedFaultAt.Load(), false
 	for _, session := range sessions {
-		liveRate += session.cost
+		liveRate, maxCost = liveRate+session.cost, max(maxCost, session.cost)
 		if session.isBackfill { // it keeps the share that it had on air
 			for hall := range loads {
 				loads[hall].usedRate += session.cost / float64(hallCount)
@@ -97,7 +103,8 @@ func (s *Shard) requestResends(now time.Time, loads []hallLoad) {
 	if followsSharedFault && isRecent(now, s.gateway.input.slowedAt.Load(), slowedIngestHoldTime) {
 		share = min(share, slowedIngestShare)
 	}
-	s.resendCredit = min(s.resendCredit, 0) + share*liveRate*TickInterval.Seconds()
+	// The remaining sessions would repay the last request of a much larger one too slowly.
+	s.resendCredit = min(max(s.resendCredit, -maxCost), 0) + share*liveRate*TickInterval.Seconds()
 	if allowance, _ := s.gateway.options.Limiter.GetAllowance(now); allowance <= 0 {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/origin/repair"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -143,5 +144,29 @@ func TestLeavingBroadcasterResendsFirst(t *testing.T) {
 	f.reportLateIngest()
 	if counts, _ := f.runFor(4 * time.Second); counts[0] != 10 {
 		t.Errorf("it has resent %d segments, expected all 10", counts[0])
+	}
+}
+
+func TestSmallBroadcasterDoesNotRepayTheRequestOfOneThatLeft(t *testing.T) {
+	f := newResendFixture(2, 10, 3)
+	f.load.usedRate, f.load.spareRate = 1000*testStreamRate, 1000*testStreamRate
+	f.sessions[0].cost *= 15
+	f.gateway.input.sharedFaultAt.Store(new(f.now.Add(-time.Second)))
+	if counts, _ := f.runFor(TickInterval); counts[0] != 1 {
+		t.Fatalf("the large broadcaster has resent %d segments, expected 1", counts[0])
+	}
+	f.sessions = f.sessions[1:]
+	if _, count := f.runFor(15 * time.Second); count == 0 {
+		t.Error("the small broadcaster has resent nothing in 15 s")
+	}
+}
+
+func TestHallWithOneStreamTakesASecondAfterASharedFault(t *testing.T) {
+	const ingressRate = 1000 * testStreamRate
+	hall := repair.NewBudget(ingressRate, testStart)
+	hall.AddLiveBytes(testStreamRate)
+	load := newHallLoad(hall.GetSpareRate(testStart.Add(time.Second)), ingressRate)
+	if share := computeResendShare([]hallLoad{load}, testStreamRate, true); math.Abs(share-1) > 0.01 {
+		t.Errorf("the share of resends is %v, expected 1", share)
 	}
 }

@@ -51,8 +51,7 @@ type Session struct {
 	release      func()    // see Decision
 	arrivedAt    time.Time // of the first request, by the queue ticket
 	isResume     bool
-	isBackfill   bool   // see wire.IngestRequest
-	ticket       string // of the request
+	isBackfill   bool // see wire.IngestRequest
 	// hasNoAlternative: a resume that follows no handoff, which is never refused because a hall is unreachable.
 	hasNoAlternative bool
 	wake             func()
@@ -136,7 +135,10 @@ func (s *Session) handleOpenResultLocked(_ time.Time, hall int, result wire.Open
 }
 
 func (s *Session) handleStoredLocked(_ time.Time, hall int, stored wire.Stored) {
-	isAcked, err := s.tracker.recordStored(hall, stored.Index, stored.Digest)
+	isAcked, err := false, s.chunks.checkDigest(segment.NewSequence(s.broadcast.Epoch, stored.Index), len(s.broadcast.Renditions), stored.Digest)
+	if err == nil {
+		isAcked, err = s.tracker.recordStored(hall, stored.Index, stored.Digest)
+	}
 	if err != nil {
 		s.failLocked(&wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()})
 	} else if isAcked {

@@ -100,7 +100,7 @@ func (s *Shard) Tick(now time.Time) (isRemoved bool) {
 	for hall, conn := range links {
 		if conn != nil && conn.IsHealthy() {
 			spareRate := float64(conn.GetPeerStatus())
-			load := hallLoad{spareRate: spareRate, usedRate: max(ingressRates[hall]-spareRate, 1)}
+			load := newHallLoad(spareRate, ingressRates[hall])
 			spareRatio, loads = min(spareRatio, load.spareRate/load.usedRate), append(loads, load)
 			path = min(path, classifyPath(getLag(conn), spareRate, ingressRates[hall]))
 		}

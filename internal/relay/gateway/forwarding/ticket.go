@@ -46,13 +46,9 @@ func (g *Gateway) makeSessionRecord(s *Session, now time.Time) wire.IngestSessio
 	s.mutex.Lock()
 	firstNumber := s.firstNumber
 	s.mutex.Unlock()
-	ticket := s.ticket // not renewed for a backfill, so an epoch that has left the air cannot be attached indefinitely
-	if !s.isBackfill {
-		ticket = s.signResumeTicket(g.options.Keys, g.options.RelayTag, now)
-	}
 	return wire.IngestSession{
 		Epoch:       s.broadcast.Epoch,
-		Ticket:      ticket,
+		Ticket:      s.signResumeTicket(g.options.Keys, g.options.RelayTag, now),
 		Fallbacks:   append([]string{}, g.options.Capacity.PickFallbacks()...),
 		FirstNumber: firstNumber,
 	}
