@@ -22,12 +22,18 @@ type encodedFile struct {
 	entityTag         string // weak, so that it stands for both
 }
 
-// encodedFiles holds an *encodedFile for each name that has been requested and exists.
-var encodedFiles sync.Map
+// encodedFiles holds each file that has been requested and exists. Its mutex is held during a compression, which takes
+// a megabyte, so that concurrent first requests share one.
+var (
+	encodedFiles      = map[string]*encodedFile{}
+	encodedFilesMutex sync.Mutex
+)
 
 func getEncodedFile(name string) (*encodedFile, error) {
-	if file, isFound := encodedFiles.Load(name); isFound {
-		return file.(*encodedFile), nil
+	encodedFilesMutex.Lock()
+	defer encodedFilesMutex.Unlock()
+	if file, isFound := encodedFiles[name]; isFound {
+		return file, nil
 	}
 	content, err := readFile(name)
 	if err != nil {
@@ -39,7 +45,7 @@ func getEncodedFile(name string) (*encodedFile, error) {
 	compressor.Close()
 	digest := sha256.Sum256(content)
 	file := &encodedFile{content, compressed.Bytes(), fmt.Sprintf(`W/"%x"`, digest[:8])}
-	encodedFiles.Store(name, file)
+	encodedFiles[strings.Clone(name)] = file
 	return file, nil
 }
 

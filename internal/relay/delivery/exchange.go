@@ -68,6 +68,7 @@ type Exchange struct {
 	deadline time.Time // of body, while isPaced
 	class    Class
 
+	chargePiece    func(size int) // if set, is told of each piece of body that is framed
 	respondedAt    time.Time
 	hasOwnDeadline bool // it is a live stream, or its handler has replaced writeTimeout
 
@@ -280,6 +281,9 @@ func (x *Exchange) takeBody(limit int) []byte {
 	piece := x.body[:min(len(x.body), limit)]
 	if len(piece) == 0 {
 		return nil
+	}
+	if x.chargePiece != nil {
+		x.chargePiece(len(piece))
 	}
 	isLive := x.class != ClassControl && x.class != ClassBackground
 	if isLive {

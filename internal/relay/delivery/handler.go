@@ -54,7 +54,8 @@ type HandlerOptions struct {
 	Handler http.Handler
 	Logger  *slog.Logger // gets the handler's panics
 	// ChargeResponse, if set, is told the size of a response that is no refusal, and that the handler has completed
-	// without waiting for the link. Nothing else limits the rate of those.
+	// without waiting for the link. Nothing else limits the rate of those. It runs under the worker's lock, and may get
+	// one response in several calls.
 	ChargeResponse func(size int)
 }
 
@@ -266,14 +267,10 @@ func (w *responseWriter) finish() {
 		if isBodyAllowed(response.Status) {
 			response.Body = w.body
 		}
-		if w.options.ChargeResponse != nil && !response.IsRefusal() {
-			size := response.GetSize()
-			if w.isHead {
-				size -= len(response.Body)
-			}
-			w.options.ChargeResponse(size)
-		}
-		x.GetWorker().Do(func() { x.Respond(response, ClassBackground) })
+		x.GetWorker().Do(func() {
+			w.chargeResponse(response)
+			x.Respond(response, ClassBackground)
+		})
 		return
 	}
 	w.FlushError()
@@ -288,6 +285,20 @@ func (w *responseWriter) finish() {
 		w.setResetOnClose(false)
 	}
 	x.GetWorker().Do(x.End)
+}
+
+// chargeResponse charges the body in advance, unless it waits behind another of its connection. One connection could
+// otherwise use up the budget with responses that it never takes.
+func (w *responseWriter) chargeResponse(response *Response) {
+	x, charge := w.exchange, w.options.ChargeResponse
+	if charge == nil || response.IsRefusal() || x.isClosed {
+		return
+	}
+	size := response.GetSize()
+	if w.isHead || slices.ContainsFunc(x.connection.exchanges, func(other *Exchange) bool { return len(other.body) > 0 }) {
+		size, x.chargePiece = size-len(response.Body), charge
+	}
+	charge(size)
 }
 
 // Hijack takes an HTTP/1.1 connection away from its worker. It returns a *net.TCPConn, or a *tls.Conn on a

@@ -49,3 +49,27 @@ func TestUnreadSharedBodyIsChargedAndNotCopied(t *testing.T) {
 		t.Errorf("isShared is %v, isEnding %v and chargedSize %d", isShared, isEnding, chargedSize)
 	}
 }
+
+func TestPagesBehindAnUnreadOneAreChargedAsTheyAreSent(t *testing.T) {
+	const pageSize = 10_000
+	r, chargedSize := newVirtualRelay(t, nil), 0
+	c := r.addHTTP2Client(0)
+	options := &HandlerOptions{
+		Handler:        http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(newBody(pageSize)) }),
+		ChargeResponse: func(size int) { chargedSize += size },
+	}
+	for index := range 3 {
+		c.writeRequest("/page", true)
+		c.exchangeFrames()
+		r.Do(func() { r.pending[index].ServeHandler(options) })
+		testutil.WaitUntil(t, "the page is queued", func() (hasResponse bool) {
+			r.Do(func() { hasResponse = r.pending[index].hasResponse })
+			return hasResponse
+		})
+	}
+	unreadSize := chargedSize
+	c.addWindow(3, pageSize)
+	if c.exchangeFrames(); unreadSize/pageSize != 1 || chargedSize != unreadSize+pageSize {
+		t.Errorf("%d bytes were charged for three unread pages, and %d once the second was sent", unreadSize, chargedSize)
+	}
+}
