@@ -20,6 +20,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale/provider"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -162,6 +163,12 @@ func TestStreamsAreReportedSpreadEndedAndRevoked(t *testing.T) {
 	waitUntil(t, "the origin sees the termination", func() bool { return origin.GetView().Terminated["star"] == 2 })
 	if _, err := relay.OpenBroadcast(ctx, "star", cluster.signPublishToken(stream.RevokedAt)); !errors.Is(err, topology.ErrRevoked) {
 		t.Fatalf("error %v, expected ErrRevoked", err)
+	}
+	testutil.WaitUntil(t, "an encoder with the revoked token is refused", func() bool {
+		return relay.AuthorizeEncoder(ctx, "star", cluster.signPublishToken(stream.RevokedAt)) != nil
+	})
+	if refusal := relay.AuthorizeEncoder(ctx, "star", cluster.signPublishToken(stream.RevokedAt.Add(time.Second))); refusal != nil {
+		t.Fatalf("an encoder with a later token got %v", refusal)
 	}
 	_, err = relay.OpenBroadcast(ctx, "star", cluster.signPublishToken(stream.RevokedAt.Add(time.Second)))
 	requireNoError(t, err)

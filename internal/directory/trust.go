@@ -154,10 +154,13 @@ func (t *term) handleEnroll(ctx context.Context, _ auth.Identity, request *proto
 }
 
 func (t *term) handleTokenCheck(_ context.Context, _ auth.Identity, request *protocol.OpenRequest) (any, error) {
-	if _, err := t.keys.VerifyPublishToken(request.Token, request.Stream); err != nil {
+	right, err := t.keys.VerifyPublishToken(request.Token, request.Stream)
+	if err != nil {
 		return protocol.TokenReply{Refusal: err.Error()}, nil
 	}
-	return protocol.TokenReply{IsValid: true}, nil
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return protocol.TokenReply{IsValid: true, IsRevoked: t.state.Streams[request.Stream].IsRevoked(right.IssuedAt.Unix())}, nil
 }
 
 // findIssueTime returns the issue time of the request's publish token, which it verifies. A relay with the shared

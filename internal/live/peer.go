@@ -1,6 +1,7 @@
 package live
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -29,6 +30,7 @@ type Peer struct {
 	tier          topology.Tier
 	backlog       backlog
 	nodeID        string
+	serial        uint64
 	subscribers   map[uint64]*subscriber // by ID; guarded by server.mutex
 	hasSubscribed bool                   // guarded by server.mutex
 }
@@ -52,7 +54,36 @@ func (s *Server) AddPeer(nodeID string, tier topology.Tier, link Link) *Peer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.peers[peer] = struct{}{}
+	s.lastSerial++
+	peer.serial = s.lastSerial
+	peer.sendAccessNoticeLocked()
 	return peer
+}
+
+// setViewLocked sends every peer the wire.AccessNotice of view.
+func (s *Server) setViewLocked(view *topology.View) {
+	if s.view == view {
+		return
+	}
+	s.view = view
+	for _, peer := range slices.SortedFunc(maps.Keys(s.peers), func(a, b *Peer) int { return cmp.Compare(a.serial, b.serial) }) {
+		peer.sendAccessNoticeLocked()
+	}
+}
+
+func (p *Peer) sendAccessNoticeLocked() {
+	view := p.server.view
+	if view == nil {
+		return
+	}
+	node := view.Nodes[p.nodeID]
+	notice := wire.AccessNotice{
+		Revision: view.Revision, RequiresToken: view.Policy.Playback == topology.PlaybackToken,
+		IsSealed: node != nil && node.State == topology.StateSealed,
+	}
+	if notice.RequiresToken || notice.IsSealed {
+		p.link.Send(notice)
+	}
 }
 
 // Close ends the peer's subscriptions.

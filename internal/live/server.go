@@ -60,6 +60,7 @@ type Server struct {
 	mutex             sync.Mutex
 	slots             map[string]*slotState // by slot ID; "" holds the direct pulls
 	lastToken         uint64                // of the latest view
+	view              *topology.View        // nil before FenceView
 	subscriptionCount int
 	lastSerial        uint64
 	peers             map[*Peer]struct{}
@@ -187,6 +188,7 @@ func (s *Server) Fence(slot topology.Slot) topology.Slot {
 func (s *Server) FenceView(view *topology.View) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.setViewLocked(view)
 	fenceAll := func(slots []topology.Slot) {
 		for _, slot := range slots {
 			s.fenceLocked(slot).viewToken = view.LastToken

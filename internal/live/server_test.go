@@ -247,3 +247,15 @@ func TestCopyOfCancelledRenditionIsNotCached(t *testing.T) {
 		t.Errorf("delivered %v, expected nothing", sink.indexes)
 	}
 }
+
+func TestPeersAreToldWhatTheViewForbids(t *testing.T) {
+	server, _, dial := startServer(t, ServerOptions{Admit: admitAll})
+	server.FenceView(&topology.View{Revision: 3, Nodes: map[string]*topology.Node{"edge": {State: topology.StateSealed}}})
+	conn := dial("edge")
+	for _, expected := range []wire.AccessNotice{{Revision: 3, IsSealed: true}, {Revision: 4, RequiresToken: true}} {
+		if actual, err := wire.ParseAccessNotice(expectFrame(t, conn, wire.TypeAccessNotice)); err != nil || actual != expected {
+			t.Errorf("got %+v and error %v, expected %+v", actual, err, expected)
+		}
+		server.FenceView(&topology.View{Revision: 4, Policy: topology.Policy{Playback: topology.PlaybackToken}})
+	}
+}

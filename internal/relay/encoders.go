@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"time"
@@ -17,6 +18,10 @@ import (
 // encoderHeapGrowth is about two seconds of one encoder's garbage: packaging allocates each byte three times.
 const encoderHeapGrowth = 2 << 20
 
+// maxStreamEncoderCount leaves room for an encoder's earlier connections, which count until they time out and their
+// backlog is stored.
+const maxStreamEncoderCount = 32
+
 // serveEncoders takes stock encoders until ctx ends, and publishes them through
 // this relay's own gateway. They cannot be handed off, so only owned relays take them.
 func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, mux *http.ServeMux, metrics *encoder.Metrics) error {
@@ -27,7 +32,7 @@ func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, mux *h
 	adapter := &encoder.Adapter{
 		Publisher: client.PublisherOptions{Entries: []string{encoder.LocalURL}, Dial: gateway.Dial, Pinned: true},
 		Admit: func(stream, token string) (func(), error) {
-			if refusal := r.directory.AuthorizePublisher(ctx, stream, token); refusal != nil {
+			if refusal := r.directory.AuthorizeEncoder(ctx, stream, token); refusal != nil {
 				return nil, refusal
 			}
 			return r.admitEncoder(stream)
@@ -68,6 +73,10 @@ func (r *relay) admitEncoder(stream string) (release func(), err error) {
 	entry := r.Admission.AdmitEncoder(time.Now(), stream)
 	if entry == nil {
 		return nil, &wire.Refusal{Code: wire.CodeUnavailable, Message: "this relay is rented, starting or draining: point the encoder at another owned relay"}
+	}
+	if r.Admission.CountEncoders(stream) > maxStreamEncoderCount {
+		r.Admission.Release(entry)
+		return nil, &wire.Refusal{Code: wire.CodeUnavailable, Message: fmt.Sprintf("this relay has its limit of %d encoders of stream %q", maxStreamEncoderCount, stream)}
 	}
 	r.encoderCount.Add(1)
 	return func() {

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
@@ -28,10 +29,13 @@ const requestTimeout = 15 * time.Second
 type Agent struct {
 	*Session // only Run may call the methods that are not safe for concurrent use
 
-	client  *leaderClient
-	cache   viewCache
-	changes signal
-	wake    chan struct{}
+	client     *leaderClient
+	cache      viewCache
+	cachedView *topology.View // as of New; may be nil
+	changes    signal
+	wake       chan struct{}
+	// isSealed is set by the relay's report, and isSealSaved once the cache has that seal.
+	isSealed, isSealSaved atomic.Bool
 
 	keys            *auth.Keys // follow the directory's revocations and ticket keys
 	ticketKeys      *ticketKeyCache
@@ -60,6 +64,7 @@ func New(settings config.Node, keys *auth.Keys, logger *slog.Logger) (*Agent, er
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		logger.Warn("ignoring the cached view", "error", err)
 	}
+	agent.cachedView = view
 	agent.Session = NewSession(settings.Describe(keys.Role), len(settings.Replicas), view, rand.Uint64(), logger)
 	agent.listVoucherRecipients = agent.listMissingVoucherKeys
 	agent.applyTrust()
@@ -128,12 +133,13 @@ func (a *Agent) Run(ctx context.Context, reporter topology.Reporter) error {
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	workers.Go(func() { a.runCacheWriter(ctx) })
+	workers.Go(func() { a.runCacheWriter(ctx, a.cachedView) })
 	workers.Go(func() { a.runTicketKeyWriter(ctx) })
 	var pauses diagnosis.PauseMonitor
 	workers.Go(func() { pauses.Run(ctx) })
 	reportWithPause := func(includeStreams bool) topology.Report {
 		report := reporter(includeStreams)
+		a.withholdSeal(&report)
 		report.Pause = pauses.Check(time.Now())
 		return report
 	}

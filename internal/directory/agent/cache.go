@@ -2,9 +2,11 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
@@ -17,8 +19,8 @@ const (
 	writeIntervalPerNode = 50 * time.Millisecond
 )
 
-// viewCache keeps a view for a restart during a directory outage. It is never synced: a lost file only means that the
-// node waits for the directory. The file name carries the format version.
+// viewCache keeps a view for a restart during a directory outage. A lost file only means that the node waits for the
+// directory, so only a change of access is written at once and synced. The file name carries the format version.
 type viewCache struct{ path string }
 
 func newViewCache(dataDirectory string) viewCache {
@@ -38,36 +40,98 @@ func (c viewCache) loadView() (*topology.View, error) {
 	return delta.ApplyTo(nil)
 }
 
-func (c viewCache) saveView(view *topology.View) error {
+func (c viewCache) saveView(view *topology.View, isDurable bool) error {
 	data, err := protocol.EncodeBody(protocol.DescribeView(view))
 	if err != nil {
 		return err
 	}
-	return replaceFile(c.path, data)
+	return replaceFile(c.path, data, isDurable)
 }
 
-func replaceFile(path string, data []byte) error {
-	if err := os.WriteFile(path+".tmp", data, 0o600); err != nil {
+// removeView makes a restart wait for the directory. It needs no free space.
+func (c viewCache) removeView() error {
+	if err := os.Remove(c.path); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	return os.Rename(path+".tmp", path)
+	return syncFile(filepath.Dir(c.path))
 }
 
-// runCacheWriter saves new views until ctx ends, and the last one then. A slow disk never delays a heartbeat.
-func (a *Agent) runCacheWriter(ctx context.Context) {
-	var saved *topology.View
+func replaceFile(path string, data []byte, isDurable bool) error {
+	err := os.WriteFile(path+".tmp", data, 0o600)
+	if err == nil && isDurable {
+		err = syncFile(path + ".tmp")
+	}
+	if err == nil {
+		err = os.Rename(path+".tmp", path)
+	}
+	if err == nil && isDurable {
+		err = syncFile(filepath.Dir(path))
+	}
+	return err
+}
+
+func syncFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// hasSameAccess reports whether node nodeID admits and trusts the same clients and nodes by both views.
+func hasSameAccess(first, second *topology.View, nodeID string) bool {
+	isActive := func(view *topology.View) bool {
+		return view.Nodes[nodeID] != nil && view.Nodes[nodeID].State == topology.StateActive
+	}
+	return first.Policy == second.Policy && reflect.DeepEqual(first.Trust, second.Trust) && isActive(first) == isActive(second)
+}
+
+// withholdSeal clears report.Sealed until no restart of this relay would serve from its cached view. A cloud relay
+// never does.
+func (a *Agent) withholdSeal(report *topology.Report) {
+	if report.Sealed && a.description.Tier != topology.TierCloud && !a.isSealSaved.Load() {
+		report.Sealed = false
+		a.isSealed.Store(true)
+		a.changes.notifyAll()
+	}
+}
+
+// runCacheWriter saves new views until ctx ends, and the last one then. A slow disk never delays a heartbeat. saved is
+// the view in the cache, or nil.
+func (a *Agent) runCacheWriter(ctx context.Context, saved *topology.View) {
+	var nextWriteAt time.Time
+	timer := time.AfterFunc(time.Hour, a.changes.notifyAll)
+	defer timer.Stop()
 	a.followChanges(ctx, func() {
-		view := a.GetView()
-		if view == saved || !a.IsActivated() {
+		view, isSealed := a.GetView(), a.isSealed.Load()
+		if view == nil || view == saved && !isSealed {
 			return
 		}
-		saved = view
-		if err := a.cache.saveView(view); err != nil {
+		if isSealed {
+			view = markSealed(view, a.description.ID)
+		}
+		isUrgent := saved != nil && !hasSameAccess(saved, view, a.description.ID) || isSealed && !a.isSealSaved.Load()
+		if delay := time.Until(nextWriteAt); !isUrgent && !a.IsActivated() {
+			return
+		} else if !isUrgent && delay > 0 && ctx.Err() == nil {
+			timer.Reset(delay)
+			return
+		}
+		nextWriteAt = time.Now().Add(minimumWriteInterval + time.Duration(len(view.Nodes))*writeIntervalPerNode)
+		err := a.cache.saveView(view, isUrgent)
+		if err != nil {
 			a.logger.Warn("cannot cache the view", "error", err)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(minimumWriteInterval + time.Duration(len(view.Nodes))*writeIntervalPerNode):
+		if err != nil && isUrgent {
+			if err := a.cache.removeView(); err != nil {
+				a.logger.Error("cannot replace or remove the outdated cached view; the node cannot be sealed", "error", err)
+				return
+			}
+		}
+		if saved = view; isSealed && !a.isSealSaved.Swap(true) {
+			a.ReportNow()
 		}
 	})
 }

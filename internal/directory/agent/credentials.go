@@ -92,6 +92,18 @@ func (a *Agent) AuthorizePublisher(ctx context.Context, stream, token string) *w
 	return nil
 }
 
+// AuthorizeEncoder is AuthorizePublisher for a client that is accepted before it asks for a grant, so it also asks the
+// directory whether token is revoked. Without an answer that is left to the grant.
+func (a *Agent) AuthorizeEncoder(ctx context.Context, stream, token string) *wire.Refusal {
+	if refusal := a.AuthorizePublisher(ctx, stream, token); refusal != nil {
+		return refusal
+	}
+	if reply, err := a.requestTokenCheck(ctx, protocol.OpenRequest{Stream: stream, Token: token}); err == nil && reply.IsRevoked {
+		return &wire.Refusal{Code: wire.CodeUnauthorized, Message: topology.ErrRevoked.Error()}
+	}
+	return nil
+}
+
 func (a *Agent) requestTokenCheck(ctx context.Context, request protocol.OpenRequest) (protocol.TokenReply, error) {
 	var reply protocol.TokenReply
 	ctx, cancel := context.WithTimeout(ctx, tokenCheckTimeout)
@@ -177,7 +189,7 @@ func (a *Agent) runTicketKeyWriter(ctx context.Context) {
 		}
 		saved = latest
 		data, err := json.Marshal(latest)
-		if err := errors.Join(err, replaceFile(a.ticketKeys.path, data)); err != nil {
+		if err := errors.Join(err, replaceFile(a.ticketKeys.path, data, true)); err != nil {
 			a.logger.Warn("cannot cache the ticket key", "error", err)
 		}
 	})

@@ -42,6 +42,8 @@ type Session struct {
 	cues          atomic.Pointer[map[string][]cue.Cue]
 	// isViewSettled is set once the directory has answered with a view or has been found unreachable.
 	isViewSettled atomic.Bool
+	// tokenRevision is the latest revision for which a source has said that playback needs a token.
+	tokenRevision atomic.Uint64
 	// incarnation is this process's, or 0 while it is not activated.
 	incarnation atomic.Uint64
 

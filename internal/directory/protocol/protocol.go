@@ -113,6 +113,8 @@ func NewOpenRequest(stream, token string) OpenRequest {
 type TokenReply struct {
 	IsValid bool   `json:"valid"`
 	Refusal string `json:"refusal,omitempty"`
+	// IsRevoked says that a valid token would get no grant.
+	IsRevoked bool `json:"revoked,omitempty"`
 }
 
 // EnrollRequest exchanges a cloud instance's launch token for a certificate of PublicKey, an Ed25519 key.

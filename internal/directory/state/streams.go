@@ -45,12 +45,15 @@ func (s *State) forgetStreams(names []string) {
 	}
 }
 
+// IsRevoked reports whether the stream refuses a publish token that was issued at issuedAt, in Unix seconds.
+func (s Stream) IsRevoked(issuedAt int64) bool { return s.RevokedAt != 0 && issuedAt <= s.RevokedAt }
+
 func (s *State) openStream(open Open) (uint32, error) {
 	stream, _ := s.findStream(open.Stream)
 	switch err := segment.ValidateStreamName(open.Stream); {
 	case err != nil:
 		return 0, fmt.Errorf("%w: %w", ErrInvalid, err)
-	case stream.RevokedAt != 0 && open.TokenIssuedAt <= stream.RevokedAt:
+	case stream.IsRevoked(open.TokenIssuedAt):
 		return 0, topology.ErrRevoked
 	case s.CheckAdoption() != nil:
 		return 0, s.CheckAdoption()

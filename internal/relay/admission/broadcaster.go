@@ -76,6 +76,13 @@ func (c *Controller) AdmitEncoder(now time.Time, stream string) *ledger.Entry {
 	return c.ledger.Open(now, stream, ledger.Cost{Kind: ledger.KindEncoder})
 }
 
+// CountEncoders returns the number of open entries of AdmitEncoder for stream.
+func (c *Controller) CountEncoders(stream string) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.ledger.CountEncoders(stream)
+}
+
 // defaultTranscodeShare of the relay's cores replaces a maxCores of 0.
 const defaultTranscodeShare = 0.5
 

@@ -252,6 +252,14 @@ func (l *Ledger) GetEncoderRate(streamName string) float64 {
 	return 0
 }
 
+// CountEncoders returns the number of entries of KindEncoder for streamName.
+func (l *Ledger) CountEncoders(streamName string) int {
+	if owner := l.streams[streamName]; owner != nil {
+		return len(owner.encoders)
+	}
+	return 0
+}
+
 // GetTotal returns the sum of the entries of kinds.
 func (l *Ledger) GetTotal(kinds ...Kind) (sum Total) {
 	for _, kind := range kinds {

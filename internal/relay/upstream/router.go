@@ -19,6 +19,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // Driver performs a Router's actions, other than sending on a Link. Its methods must not block.
@@ -41,6 +42,8 @@ type Driver interface {
 type Router struct {
 	// Table holds the streams that the router feeds.
 	Table *live.Table
+	// HandleNotice, if set before SetView, is called on the goroutine of the link, ahead of its later frames.
+	HandleNotice func(wire.AccessNotice)
 
 	self     topology.Node
 	selfHash uint64

@@ -239,6 +239,12 @@ func (c *Connection) HandleFrame(now time.Time, frame wire.Frame) error {
 			c.queuePathEvent(p, func(now time.Time) { r.handleRejection(p, message, now) })
 		}
 		return err
+	case wire.TypeAccessNotice:
+		notice, err := wire.ParseAccessNotice(frame)
+		if err == nil && r.HandleNotice != nil && c.source.Node.Tier != topology.TierEdge { // an edge may be in other hands
+			r.HandleNotice(notice)
+		}
+		return err
 	case wire.TypeNames:
 		names, err := wire.ParseNames(frame)
 		if err == nil {

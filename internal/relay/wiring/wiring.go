@@ -25,6 +25,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/upstream"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // Directory is the relay's agent of the directory.
@@ -32,6 +33,7 @@ type Directory interface {
 	GetView() *topology.View
 	GetLoads() *topology.Loads
 	GetPlayback() topology.Playback
+	HandleNotice(wire.AccessNotice)
 	IsActivated() bool
 	ReportNow()
 }
@@ -93,6 +95,7 @@ func New(o Options) *Relay {
 		HandleLost: func(streams []string) { r.Edge.HandOffStreams(streams) },
 		HandleShed: func(streams []string) { r.Edge.DisplaceStreams(streams) },
 	})
+	r.Upstream.HandleNotice = o.Directory.HandleNotice
 	r.Parent = live.NewServer(r.Upstream.Table, r.Control.GetParentOptions())
 	r.Gateway = o.StartGateway(forwarding.Options{
 		Keys: o.Keys, Capacity: control.GatewayCapacity{Admission: r.Admission, Now: o.Now}, Upstream: r.Upstream,
