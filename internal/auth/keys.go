@@ -145,7 +145,9 @@ func (k *Keys) loadSecretFiles(directory string) (err error) {
 			sharedPath = getSharedSecretPath(root)
 		}
 	}
-	k.sharedSecrets, err = readOptionalPEMFile(sharedPath, parseSecret)
+	if !hasRetiredSharedSecret(directory) {
+		k.sharedSecrets, err = readOptionalPEMFile(sharedPath, parseSecret)
+	}
 	return err
 }
 

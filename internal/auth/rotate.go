@@ -43,6 +43,9 @@ func RotateKeys(rootDirectory string, step RotationStep) error {
 		return err
 	}
 	previous := RotationStep(strings.TrimSpace(string(recorded)))
+	if step == StepRetire && previous == "" && hasRetiredSharedSecret(filepath.Dir(workspace)) {
+		return os.RemoveAll(workspace)
+	}
 	expected := RotationSteps[min(slices.Index(RotationSteps, previous)+1, len(RotationSteps)-1)]
 	if step != expected && (step != previous || step == "") {
 		return fmt.Errorf("step is %q, but the next step for %s is %q", step, rootDirectory, expected)
@@ -119,6 +122,9 @@ func writeRotatedFiles(rootDirectory, workspace string, role topology.Role, gene
 				files[name] = append(files[name], strings.TrimSpace(string(data))+"\n"...)
 			}
 		}
+	}
+	if len(generations) == 1 && role != roleBackend {
+		files[grantPublicFile] = append(files[grantPublicFile], sharedSecretRetirement...)
 	}
 	return writeRoleFiles(filepath.Join(rootDirectory, string(role)), role, files)
 }

@@ -3,9 +3,20 @@ package auth
 import (
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
+
+// sharedSecretRetirement is a line of grantPublicFile after a rotation. It voids a sharedSecretFile that remains in a
+// key directory onto which the new files were copied.
+const sharedSecretRetirement = "# These keys were rotated, so " + sharedSecretFile + " is not accepted.\n"
+
+// hasRetiredSharedSecret reports whether the key directory has sharedSecretRetirement.
+func hasRetiredSharedSecret(directory string) bool {
+	data, err := os.ReadFile(filepath.Join(directory, grantPublicFile))
+	return err == nil && strings.Contains(string(data), strings.TrimSpace(sharedSecretRetirement))
+}
 
 // getSharedSecretPath returns where rootDirectory has its sharedSecretFile, if it has one.
 func getSharedSecretPath(rootDirectory string) string {

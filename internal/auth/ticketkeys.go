@@ -32,6 +32,9 @@ type TicketKeys struct {
 	Secrets [][]byte `json:"secrets"`
 	// IsRoutine says that no node has been revoked, so the replaced key is accepted until its tickets have expired.
 	IsRoutine bool `json:"routine,omitempty"`
+	// ReplacedSecrets are those of generation 0 after a routine replacement. They are accepted until ReplacedUntil.
+	ReplacedSecrets [][]byte  `json:"replaced_secrets,omitempty"`
+	ReplacedUntil   time.Time `json:"replaced_until,omitzero"`
 	// VoucherSecret and VoucherKeys are for one relay alone. VoucherKeys has those that it asked for, by recipient.
 	VoucherSecret []byte            `json:"voucher_secret,omitempty"`
 	VoucherKeys   map[string][]byte `json:"voucher_keys,omitempty"`
@@ -51,6 +54,9 @@ func (k *Keys) GetTicketKeys() TicketKeys {
 	trust := k.trust.getTrust()
 	keys := k.deriveTicketKeys(trust.Generation)
 	keys.IsRoutine = len(trust.RevokedIDs) == 0 && !trust.HasRetiredStreamKeys
+	if until := time.Unix(trust.CertificatesRetiredAt, 0).Add(hlsTicketLifetime); keys.IsRoutine && time.Now().Before(until) {
+		keys.ReplacedSecrets, keys.ReplacedUntil = k.deriveTicketKeys(0).Secrets, until
+	}
 	return keys
 }
 
@@ -124,7 +130,12 @@ func (t TicketKeys) appendTo(keys []*ticketKey) []*ticketKey {
 
 // SetTicketKeys makes next the only keys of a relay, at once.
 func (k *Keys) SetTicketKeys(next TicketKeys) {
-	k.ticketKeys.update(func([]*ticketKey) []*ticketKey { return next.appendTo(nil) })
+	keys, overlap := next.appendTo(nil), min(time.Until(next.ReplacedUntil), hlsTicketLifetime)
+	if overlap > 0 {
+		keys = TicketKeys{Secrets: next.ReplacedSecrets}.appendTo(keys)
+		defer k.dropTicketKeysAfter(overlap, next.Generation)
+	}
+	k.ticketKeys.update(func([]*ticketKey) []*ticketKey { return keys })
 }
 
 // ReplaceTicketKeys moves a relay to next, which has a higher generation, while its clients keep their sessions.

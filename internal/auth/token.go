@@ -31,6 +31,14 @@ const AnyStream = "*"
 // clockTolerance keeps a node with a stepped clock from refusing a valid token.
 const clockTolerance = time.Minute
 
+// ErrFutureIssueTime refuses a token that a revocation at this time would miss.
+var ErrFutureIssueTime = errors.New("its issue time, in Unix seconds, is over a minute ahead of this node's clock")
+
+// IsInFuture reports whether issuedAt, in Unix seconds, is too late for a token at now.
+func IsInFuture(issuedAt int64, now time.Time) bool {
+	return issuedAt > now.Add(clockTolerance).Unix()
+}
+
 type claims struct {
 	jwt.RegisteredClaims
 	Epoch      uint32 `json:"epoch,omitempty"`
@@ -83,6 +91,8 @@ func (k *Keys) VerifyToken(token string, scope Scope, stream string) (issuedAt t
 		return time.Time{}, fmt.Errorf("invalid %s token: %w", scope, err)
 	case c.IssuedAt == nil:
 		return time.Time{}, fmt.Errorf("invalid %s token: claim iat is required", scope)
+	case IsInFuture(c.IssuedAt.Unix(), time.Now()):
+		return time.Time{}, fmt.Errorf("invalid %s token: %w", scope, ErrFutureIssueTime)
 	case c.Subject != stream && c.Subject != AnyStream:
 		return time.Time{}, fmt.Errorf("the %s token is for stream %q, not %q", scope, c.Subject, stream)
 	}
@@ -175,6 +185,8 @@ func ExplainAdminTokenError(err error) string {
 		cause = "This token is not an admin token of this cluster"
 	case errors.Is(err, jwt.ErrTokenInvalidAudience):
 		cause = "This token is for publishing, playback or replay"
+	case errors.Is(err, ErrFutureIssueTime):
+		cause = "The admin token was signed by a clock that is over a minute ahead of this replica's"
 	case errors.Is(err, jwt.ErrTokenExpired):
 		cause = "The admin token has expired"
 	}

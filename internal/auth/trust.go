@@ -28,6 +28,7 @@ func (k *Keys) SetTrust(trust topology.Trust) {
 		return
 	}
 	s.trust.Generation, s.trust.RevokedIDs = trust.Generation, trust.RevokedIDs
+	s.trust.CertificatesRetiredAt = trust.CertificatesRetiredAt
 	if s.changed != nil {
 		close(s.changed)
 		s.changed = nil

@@ -185,3 +185,21 @@ func TestRotationReissuesNodeKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayThatStartsLaterAcceptsRoutinelyReplacedTicketKey(t *testing.T) {
+	root, _ := createUpgradedKeys(t)
+	synctest.Test(t, func(t *testing.T) {
+		directory, issuer, started := issueAndLoad(t, root, replicaIdentity), issueAndLoad(t, root, edgeIdentity), issueAndLoad(t, root, edgeIdentity)
+		issuer.SetTicketKeys(directory.GetTicketKeys())
+		directory.SetTrust(topology.Trust{Generation: 1, CertificatesRetiredAt: time.Now().Unix()})
+		time.Sleep(hlsTicketLifetime - time.Hour)
+		started.SetTicketKeys(directory.GetTicketKeys())
+		for _, expected := range []bool{true, false} {
+			ticket := issuer.SignTicket(Ticket{Kind: TicketHLS, NotBefore: time.Now()}, "shop")
+			if _, err := started.VerifyTicket(ticket, "shop", time.Now()); (err == nil) != expected {
+				t.Errorf("a ticket of the replaced key has error %v, expected acceptance %t", err, expected)
+			}
+			time.Sleep(2 * time.Hour)
+		}
+	})
+}

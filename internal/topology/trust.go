@@ -8,6 +8,8 @@ type Trust struct {
 	// Generation numbers the ticket key, and rises with every withdrawal of a certificate. From generation 1 on, nodes
 	// refuse the certificates that all nodes of a role shared in earlier releases.
 	Generation uint64 `json:"generation,omitempty"`
+	// CertificatesRetiredAt is when generation 1 began without a revocation, in Unix seconds, or 0 if that is not known.
+	CertificatesRetiredAt int64 `json:"certificates_retired_at,omitempty"`
 	// RevokedIDs are sorted.
 	RevokedIDs []string `json:"revoked,omitempty"`
 	// HasRetiredStreamKeys refuses the compact publish tokens whose key relays held in earlier releases.

@@ -1,0 +1,55 @@
+package auth
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+// createUpgradedKeys returns keys of a release with a shared secret, and a stream key that was signed with that.
+func createUpgradedKeys(t *testing.T) (root, streamKey string) {
+	_, root = createKeyring(t)
+	err := os.WriteFile(filepath.Join(root, "relay", sharedSecretFile), encodePEM("VOKALO TICKET SECRET", generateSecret()), 0o600)
+	requireNoError(t, errors.Join(err, writeCompactKey(root)))
+	streamKey, err = loadKeyring(t, root).admin.SignCompactToken("shop", newPublishRight(time.Hour))
+	requireNoError(t, errors.Join(err, RemoveSharedKeys(root)))
+	return root, streamKey
+}
+
+func TestRotationVoidsRemainingSharedSecret(t *testing.T) {
+	root, streamKey := createUpgradedKeys(t)
+	directory, err := IssueNodeKeys(root, replicaIdentity)
+	requireNoError(t, err)
+	secret, err := os.ReadFile(filepath.Join(directory, sharedSecretFile))
+	requireNoError(t, err)
+	for index, step := range []RotationStep{StepTrust, StepSwitch, StepRetire, StepRetire, StepTrust} {
+		requireNoError(t, errors.Join(RotateKeys(root, step), os.WriteFile(filepath.Join(directory, sharedSecretFile), secret, 0o600)))
+		keys, err := LoadNodeKeys(directory, replicaIdentity)
+		requireNoError(t, err)
+		if _, err := keys.VerifyPublishToken(streamKey, "shop"); (err == nil) != (index < 2) {
+			t.Errorf("after step %d (%s), the old stream key has error %v", index, step, err)
+		}
+	}
+}
+
+func TestTokenFromTheFutureIsRefused(t *testing.T) {
+	keys, root := createKeyring(t)
+	directory := issueAndLoad(t, root, replicaIdentity)
+	for lead, expected := range map[time.Duration]bool{30 * time.Second: true, 8 * time.Hour: false} {
+		issuedAt := time.Now().Add(lead)
+		right := PublishRight{IssuedAt: issuedAt, ExpiresAt: issuedAt.Add(time.Hour)}
+		for _, sign := range []func(string, PublishRight) (string, error){keys.admin.SignCompactToken, keys.admin.SignPublishJWT} {
+			token, err := sign("shop", right)
+			requireNoError(t, err)
+			if _, err := directory.VerifyPublishToken(token, "shop"); (err == nil) != expected {
+				t.Errorf("a publish token from %v ahead has error %v", lead, err)
+			}
+		}
+		token, err := keys.admin.SignToken(ScopePlay, "shop", issuedAt, time.Hour)
+		if err != nil || directory.PermitsWaitingViewer(token, "shop", time.Now()) != expected {
+			t.Errorf("a waiting viewer's token from %v ahead: error %v, expected acceptance %t", lead, err, expected)
+		}
+	}
+}
