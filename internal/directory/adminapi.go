@@ -194,6 +194,9 @@ func (t *term) serveUndrain(request *http.Request) (any, error) {
 		return nil, err
 	}
 	t.logger.Info("drain cancelled by an operator", "node", drain.NodeID)
+	if err := t.waitForUndrain(request.Context(), drain.NodeID); err != nil {
+		return nil, err
+	}
 	return t.serveNode(request)
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 const (
@@ -81,6 +82,33 @@ func (t *term) waitForCheckpoint(ctx context.Context, start time.Time) error {
 		case waited >= reportTimeout:
 			failure = fmt.Errorf("%w: the change is committed and in force, but no origin has saved it, so a restore of "+
 				"the directory would lose it; the origins save it once they reach the directory", state.ErrUnavailable)
+		}
+		return failure != nil
+	})
+	return cmp.Or(failure, err)
+}
+
+// waitForUndrain returns nil once the relay id has reported that it acts on the cancellation of its drain. Until then
+// it can still seal itself.
+func (t *term) waitForUndrain(ctx context.Context, id string) error {
+	t.mutex.Lock()
+	revision := t.state.Revision
+	t.mutex.Unlock()
+	var failure error
+	err := t.pollState(ctx, time.Now(), func(waited time.Duration) bool {
+		node := t.state.Nodes[id]
+		if node == nil {
+			return true
+		}
+		switch session := t.tracker.GetSession(node); {
+		case node.State == topology.StateSealed || session != nil && session.Report.Sealed:
+			failure = fmt.Errorf("%w: node %q had already sealed itself; only an owned node returns, by restarting", state.ErrConflict, id)
+		case node.State != topology.StateActive:
+			failure = fmt.Errorf("%w: node %q is %s again", state.ErrConflict, id, node.State)
+		case session != nil && session.Revision >= revision && !session.Report.IsInactive:
+			return true
+		case waited >= reportTimeout:
+			failure = fmt.Errorf("%w: the drain is cancelled, but node %q has not confirmed that, and may have sealed itself", state.ErrUnavailable, id)
 		}
 		return failure != nil
 	})

@@ -65,7 +65,7 @@ func (t *term) postCue(request *http.Request, stream string) (*leader.PostedCue,
 	if !isKnown {
 		return nil, fmt.Errorf("%w: stream %q", state.ErrNotFound, stream)
 	}
-	if isPublishToken && right.IssuedAt.Unix() <= record.RevokedAt {
+	if isPublishToken && record.IsRevoked(right.IssuedAt.Unix()) {
 		return nil, fmt.Errorf("%w: the publish token of stream %q has been revoked", leader.ErrForbidden, stream)
 	}
 	return t.cueRequests.postOnce(stream, getRequestID(request), t.number, t.getElapsed(), func() (*leader.PostedCue, error) {

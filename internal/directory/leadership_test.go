@@ -1,9 +1,12 @@
 package directory_test
 
 import (
+	"net/http"
 	"testing"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -19,4 +22,36 @@ func TestLeaderThatNoNodeReachesIsReplaced(t *testing.T) {
 		}
 	}
 	waitUntil(t, "the relay is activated", cluster.startNode(settings).IsActivated)
+}
+
+// startRelayBehindProxy returns an activated relay, and its only path to the first replica.
+func (c *testCluster) startRelayBehindProxy(id string) (*testNode, *proxy) {
+	path, settings := newProxy(c.t), c.describeRelay(id, topology.TierCentral)
+	path.target.Store(&c.addresses[0])
+	settings.Replicas = []string{path.address}
+	relay := c.startNode(settings)
+	waitUntil(c.t, id+" is activated", relay.IsActivated)
+	return relay, path
+}
+
+func TestDuplicateWaitsForFirstLeaseOfNewLeader(t *testing.T) {
+	cluster, _ := startShop(t)
+	_, path := cluster.startRelayBehindProxy("twin")
+	cluster.replicas[0].stop()
+	second := cluster.startRelay("twin", topology.TierCentral)
+	path.blocked.Store(true)
+	start := time.Now()
+	cluster.startReplica(cluster.replicas[0])
+	waitUntil(t, "the second process is activated", second.IsActivated)
+	if waited := time.Since(start); waited < leader.FirstLeaseDuration {
+		t.Errorf("the second process displaced the first after %v, expected at least %v", waited, leader.FirstLeaseDuration)
+	}
+}
+
+func TestUndrainNeedsTheRelaysConfirmation(t *testing.T) {
+	cluster, _ := startShop(t)
+	_, path := cluster.startRelayBehindProxy("silent")
+	cluster.requireAnswer(http.StatusOK, cluster.fetchRequestID(), "POST /v1/nodes/silent/drain")
+	path.blocked.Store(true)
+	cluster.requireAnswer(http.StatusServiceUnavailable, cluster.fetchRequestID(), "POST /v1/nodes/silent/undrain")
 }

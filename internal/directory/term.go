@@ -122,6 +122,7 @@ func (t *term) runLeader(ctx context.Context) {
 			return
 		case <-ticker.C:
 			t.upgradeState(ctx)
+			t.boundIssueTimes(ctx)
 			t.runMaintenance(ctx)
 		}
 	}
@@ -164,6 +165,22 @@ func (t *term) upgradeState(ctx context.Context) {
 	if version > committed && t.execute(ctx, state.Command{Upgrade: version}) == nil {
 		t.logger.Info("state version raised", "version", version)
 	}
+}
+
+// boundIssueTimes commits state.Command.BoundIssueTimes once. It takes the latest of the replicas' clocks, since a slow
+// one would undo valid revocations.
+func (t *term) boundIssueTimes(ctx context.Context) {
+	t.mutex.Lock()
+	isDue := t.state.HasVersion(state.Version3) && !t.state.HasBoundedIssueTimes
+	t.mutex.Unlock()
+	if !isDue {
+		return
+	}
+	var now int64
+	for _, replica := range t.listReplicas() {
+		now = max(now, replica.Time.Unix())
+	}
+	_ = t.execute(ctx, state.Command{BoundIssueTimes: now}) // the next call repeats it
 }
 
 func (t *term) runMaintenance(ctx context.Context) {

@@ -77,6 +77,11 @@ func (t *term) serveWithdrawal(request *http.Request) (any, error) {
 		NodeID: asked.NodeID, MayBeUnknown: asked.IsForced,
 		SharedCertificates: asked.SharedCertificates, SharedStreamKeys: asked.SharedStreamKeys,
 	}
+	t.mutex.Lock()
+	if t.state.HasVersion(state.Version3) {
+		withdrawal.At = time.Now().Unix()
+	}
+	t.mutex.Unlock()
 	if err := t.executeRequest(request, state.Command{Withdraw: &withdrawal}); err != nil {
 		return nil, err
 	}
@@ -166,7 +171,9 @@ func (t *term) handleTokenCheck(_ context.Context, _ auth.Identity, request *pro
 // findIssueTime returns the issue time of the request's publish token, which it verifies. A relay with the shared
 // certificate is believed instead, as in the release from which it has it: that sends no token.
 func (t *term) findIssueTime(peer auth.Identity, request *protocol.OpenRequest) (int64, error) {
-	if peer.IsShared() {
+	if peer.IsShared() && auth.IsInFuture(request.TokenIssuedAt, time.Now()) {
+		return 0, errors.Join(topology.ErrRevoked, auth.ErrFutureIssueTime)
+	} else if peer.IsShared() {
 		return request.TokenIssuedAt, nil
 	}
 	right, err := t.keys.VerifyPublishToken(request.Token, request.Stream)
@@ -199,8 +206,12 @@ func (t *term) checkActivation(peer auth.Identity, heartbeat *protocol.Heartbeat
 	if node == nil || node.BootID == heartbeat.BootID {
 		return nil
 	}
-	// A process that has exited has closed its connection, so a restart does not wait for the lease.
 	session := t.tracker.GetSession(node)
+	hasReported := session != nil && session.Reported
+	if !hasReported && node.Alive && node.State != topology.StateSealed && t.getElapsed() < leader.FirstLeaseDuration {
+		return fmt.Errorf("%w: the previous process of node %q may still be searching for this leader", state.ErrUnavailable, node.ID)
+	}
+	// A process that has exited has closed its connection, so a restart does not wait for the lease.
 	if !session.IsLive(t.getElapsed()) || session.IsDisconnected == nil || session.IsDisconnected.Load() {
 		return nil
 	}

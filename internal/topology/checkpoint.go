@@ -65,6 +65,10 @@ type Checkpoint struct {
 	Revocations  map[string]int64    `json:"revocations,omitempty"`
 	Terminations map[string]uint32   `json:"terminations,omitempty"`
 	Deletions    map[string]Deletion `json:"deletions,omitempty"`
+	// RevokedIssueTimes has, by stream, one refused issue time from the future, below which its revocation was lowered.
+	RevokedIssueTimes map[string]int64 `json:"revoked_issue_times,omitempty"`
+	// OperatorDrains has the IDs of the relays that drain by an operator's order.
+	OperatorDrains []string `json:"operator_drains,omitempty"`
 	// OmittedDeletions are the versions whose deletions may be absent.
 	OmittedDeletions VersionSpan `json:"omitted_deletions,omitzero"`
 	// Sales is read only by the directory. It is absent if it has not changed.
@@ -81,6 +85,13 @@ func (c *Checkpoint) Merge(earlier *Checkpoint) *Checkpoint {
 	}
 	merged := *c
 	merged.Revocations = mergeHighest(earlier.Revocations, c.Revocations, func(a, b int64) bool { return a > b })
+	merged.RevokedIssueTimes = mergeHighest(earlier.RevokedIssueTimes, c.RevokedIssueTimes, func(a, b int64) bool { return a > b })
+	for name, issueTime := range c.RevokedIssueTimes {
+		if merged.Revocations[name] == issueTime {
+			merged.Revocations = maps.Clone(merged.Revocations)
+			merged.Revocations[name] = c.Revocations[name]
+		}
+	}
 	merged.Terminations = mergeHighest(earlier.Terminations, c.Terminations, func(a, b uint32) bool { return a > b })
 	merged.Deletions = mergeHighest(earlier.Deletions, c.Deletions, func(a, b Deletion) bool { return a.Epoch > b.Epoch })
 	merged.OmittedDeletions = earlier.findOmitted(c.OmittedDeletions)

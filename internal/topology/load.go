@@ -9,6 +9,8 @@ import (
 type Report struct {
 	// Sealed: this incarnation is empty and refuses all clients and subscribers for good.
 	Sealed bool `json:"sealed,omitempty"`
+	// IsInactive: the relay does not act as an active one, whatever the revision of its view.
+	IsInactive bool `json:"inactive,omitempty"`
 
 	// Limit is the rate up to which the node admits newcomers: egress for a relay, ingress for an origin.
 	Limit       float64 `json:"limit"`

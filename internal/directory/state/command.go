@@ -49,6 +49,8 @@ type Command struct {
 	End  *End  `json:"end,omitempty"`
 	// DeleteRecordings names a stream.
 	DeleteRecordings *string `json:"delete_recordings,omitempty"`
+	// BoundIssueTimes is the present in Unix seconds.
+	BoundIssueTimes int64 `json:"bound_issue_times,omitempty"`
 
 	UpdateShows    *ShowUpdate    `json:"update_shows,omitempty"`
 	RecordDelivery *EventDelivery `json:"record_delivery,omitempty"`
@@ -165,13 +167,15 @@ func (s *State) applyChange(command Command) (result Result) {
 	switch {
 	case command.Open != nil:
 		result.Epoch, result.Err = s.openStream(*command.Open)
-		result.Show = s.Streams[command.Open.Stream].Show
+		result.Show = s.GetGrantedShow(command.Open.Stream)
 	case command.UpdateShows != nil:
 		s.updateShows(command.UpdateShows)
 	case command.RecordDelivery != nil:
 		s.recordDelivery(*command.RecordDelivery)
 	case command.End != nil:
 		result.Epoch, result.Err = s.endStream(*command.End)
+	case command.BoundIssueTimes != 0:
+		s.boundIssueTimes(command.BoundIssueTimes)
 	case command.Upgrade != 0:
 		s.upgrade(command.Upgrade)
 	case command.Initialize != 0:

@@ -74,6 +74,12 @@ func (s *State) activateNode(activation Activation) error {
 	if previous.State == topology.StateDraining && previous.DrainCause != DrainByNode {
 		node.State, node.DrainCause = previous.State, previous.DrainCause
 	}
+	if slices.Contains(s.OperatorDrains, id) && node.Role == topology.RoleRelay {
+		node.State, node.DrainCause = topology.StateDraining, DrainByOperator
+	}
+	if s.HasVersion(Version3) {
+		node.EnrolledKey = previous.EnrolledKey
+	}
 	s.Nodes[id] = node
 	s.applyRelayPolicy(node)
 	if node.Role == topology.RoleOrigin {
@@ -110,7 +116,9 @@ func (s *State) startDrain(drain Drain) error {
 		s.setNodeState(node, topology.StateDraining, drain.Cause)
 	case node.State == topology.StateDraining && (drain.Cause == DrainByOperator || node.DrainCause == DrainByAutoscaler):
 		node.DrainCause = drain.Cause
+		s.recordOperatorDrain(node.ID)
 	}
+	node.IsStopping = node.IsStopping || drain.Cause == DrainByNode && s.HasVersion(Version3)
 	return nil
 }
 
@@ -121,6 +129,8 @@ func (s *State) cancelDrain(drain Drain) error {
 		return err
 	case node.State == topology.StateSealed:
 		return fmt.Errorf("%w: node %q is sealed; only an owned node returns, by restarting", ErrConflict, node.ID)
+	case node.IsStopping:
+		return fmt.Errorf("%w: node %q is shutting down, and exits whether or not it drains", ErrConflict, node.ID)
 	case drain.Cause != DrainByOperator && drain.Cause != node.DrainCause:
 		return fmt.Errorf("%w: the drain of node %q was started by the %s", ErrConflict, node.ID, node.DrainCause)
 	}
@@ -131,6 +141,22 @@ func (s *State) cancelDrain(drain Drain) error {
 func (s *State) setNodeState(node *Node, state topology.NodeState, cause DrainCause) {
 	node.State, node.DrainCause = state, cause
 	s.recordChange(change{kind: changedNode, name: node.ID})
+	s.recordOperatorDrain(node.ID)
+}
+
+// recordOperatorDrain updates OperatorDrains after a change of the node id.
+func (s *State) recordOperatorDrain(id string) {
+	node := s.Nodes[id]
+	isDraining := node != nil && node.State == topology.StateDraining && node.DrainCause == DrainByOperator
+	switch index, isListed := slices.BinarySearch(s.OperatorDrains, id); {
+	case isListed == isDraining || !s.HasVersion(Version3):
+		return
+	case isDraining:
+		s.OperatorDrains = slices.Concat(s.OperatorDrains[:index], []string{id}, s.OperatorDrains[index:])
+	default:
+		s.OperatorDrains = slices.Concat(s.OperatorDrains[:index], s.OperatorDrains[index+1:])
+	}
+	s.recordCheckpointChange()
 }
 
 // setInstanceState makes id ordered or barred.
@@ -175,6 +201,7 @@ func (s *State) deleteNode(id string) {
 		s.recordChange(change{kind: changedNode, name: id})
 	}
 	delete(s.Nodes, id)
+	s.recordOperatorDrain(id)
 }
 
 func (s *State) findProcess(process Process) *Node {

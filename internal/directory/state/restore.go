@@ -44,7 +44,7 @@ func Restore(checkpoint *topology.Checkpoint) (*State, error) {
 	s.IsAdopting, s.IsRecovering = true, true
 	s.MissingOriginCount = checkpoint.MissingOriginCount
 	s.ClusterID, s.Policy = checkpoint.ClusterID, checkpoint.Policy
-	s.Trust = checkpoint.Trust
+	s.Trust, s.OperatorDrains = checkpoint.Trust, slices.Sorted(slices.Values(checkpoint.OperatorDrains))
 	s.Lineage.Version = checkpoint.Version
 	s.Lineage.Ancestors = append(slices.Clip(checkpoint.Ancestors), checkpoint.CheckpointID)
 	s.ShardCount, s.ShardAdditions = checkpoint.Shards.Count, checkpoint.Shards.Additions
@@ -63,7 +63,7 @@ func Restore(checkpoint *topology.Checkpoint) (*State, error) {
 func (s *State) restoreTerminations(checkpoint *topology.Checkpoint) {
 	for name, revokedAt := range checkpoint.Revocations {
 		epoch := checkpoint.Terminations[name]
-		s.Streams[name] = Stream{Epoch: epoch, RevokedAt: revokedAt, RevokedEpoch: epoch}
+		s.Streams[name] = Stream{Epoch: epoch, RevokedAt: revokedAt, RevokedEpoch: epoch, RevokedIssueTime: checkpoint.RevokedIssueTimes[name]}
 	}
 	names := slices.SortedFunc(maps.Keys(checkpoint.Terminations), func(a, b string) int {
 		return cmp.Or(cmp.Compare(checkpoint.Revocations[a], checkpoint.Revocations[b]), cmp.Compare(a, b))

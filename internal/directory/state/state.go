@@ -33,6 +33,8 @@ type Node struct {
 	// BootID is a random number of the process that has Incarnation. It makes activation idempotent.
 	BootID     uint64     `json:"boot_id,omitempty"`
 	DrainCause DrainCause `json:"drain_cause,omitempty"`
+	// IsStopping: the process exits after its drain. It needs Version3.
+	IsStopping bool `json:"stopping,omitempty"`
 	// EnrolledKey is the public key on which an ordered instance has spent its launch token.
 	EnrolledKey []byte `json:"enrolled_key,omitempty"`
 }
@@ -47,6 +49,8 @@ type Stream struct {
 	TokenIssuedAt int64 `json:"t,omitempty"`
 	// RevokedAt invalidates the publish tokens issued up to and including it.
 	RevokedAt int64 `json:"r,omitempty"`
+	// RevokedIssueTime is one later issue time that is invalid too; see boundIssueTimes.
+	RevokedIssueTime int64 `json:"ri,omitempty"`
 	// RevokedEpoch is the highest that an operator ended while the stream had a revocation.
 	RevokedEpoch uint32 `json:"x,omitempty"`
 	// OpenNumber is State.OpenCount as of the stream's latest open.
@@ -123,6 +127,12 @@ type State struct {
 	Events     []Event           `json:"events,omitempty"`
 	FirstEvent uint64            `json:"first_event,omitempty"`
 	Receivers  map[string]uint64 `json:"receivers,omitempty"`
+
+	// HasBoundedIssueTimes is set by Command.BoundIssueTimes.
+	HasBoundedIssueTimes bool `json:"bounded_issue_times,omitempty"`
+	// OperatorDrains has the sorted IDs of the relays that drain by an operator's order, also before they have
+	// registered with a restored directory. It is immutable, and needs Version3.
+	OperatorDrains []string `json:"operator_drains,omitempty"`
 
 	// TargetChanges are the latest of TargetChangeCount, oldest first. They need Version3.
 	TargetChanges     []TargetChange `json:"target_changes,omitempty"`

@@ -46,7 +46,9 @@ func (s *State) forgetStreams(names []string) {
 }
 
 // IsRevoked reports whether the stream refuses a publish token that was issued at issuedAt, in Unix seconds.
-func (s Stream) IsRevoked(issuedAt int64) bool { return s.RevokedAt != 0 && issuedAt <= s.RevokedAt }
+func (s Stream) IsRevoked(issuedAt int64) bool {
+	return s.RevokedAt != 0 && (issuedAt <= s.RevokedAt || issuedAt == s.RevokedIssueTime)
+}
 
 func (s *State) openStream(open Open) (uint32, error) {
 	stream, _ := s.findStream(open.Stream)
@@ -71,6 +73,15 @@ func (s *State) openStream(open Open) (uint32, error) {
 	return stream.Epoch, nil
 }
 
+// GetGrantedShow returns the show of a stream's next grant. That follows an operator's end at once, before the
+// EventEnded that advances Stream.Show.
+func (s *State) GetGrantedShow(name string) uint32 {
+	if show := s.Streams[name].Show; show != 0 {
+		return max(show, s.Terminated[name].Epoch+1)
+	}
+	return 0
+}
+
 func (s *State) endStream(end End) (uint32, error) {
 	if err := segment.ValidateStreamName(end.Stream); err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -81,8 +92,7 @@ func (s *State) endStream(end End) (uint32, error) {
 	}
 	stream.Epoch = max(stream.Epoch, s.InheritedEpochBound)
 	if end.RevokeAt != 0 {
-		// TokenIssuedAt covers the token in use even if the leader's clock is behind the issuer's.
-		stream.RevokedAt = max(stream.RevokedAt, end.RevokeAt, stream.TokenIssuedAt)
+		s.revokeTokens(&stream, end.RevokeAt)
 	}
 	if stream.RevokedAt != 0 && s.IsUpgraded() {
 		stream.RevokedEpoch = stream.Epoch

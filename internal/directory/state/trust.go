@@ -20,6 +20,8 @@ type Withdrawal struct {
 	MayBeUnknown       bool `json:"may_be_unknown,omitempty"`
 	SharedCertificates bool `json:"shared_certificates,omitempty"`
 	SharedStreamKeys   bool `json:"shared_stream_keys,omitempty"`
+	// At is the present in Unix seconds. It needs Version3.
+	At int64 `json:"at,omitempty"`
 }
 
 // Enrollment spends the launch token of an ordered cloud instance on one key.
@@ -44,8 +46,8 @@ func (s *State) withdrawCredentials(withdrawal Withdrawal) error {
 		trust.Generation++
 		s.dropRevokedNode(id)
 	}
-	if withdrawal.SharedCertificates {
-		trust.Generation = max(trust.Generation, 1)
+	if withdrawal.SharedCertificates && trust.Generation == 0 {
+		trust.Generation, trust.CertificatesRetiredAt = 1, withdrawal.At
 	}
 	trust.HasRetiredStreamKeys = trust.HasRetiredStreamKeys || withdrawal.SharedStreamKeys
 	if trust.Generation != s.Trust.Generation || trust.HasRetiredStreamKeys != s.Trust.HasRetiredStreamKeys {

@@ -159,6 +159,7 @@ func (c *Controller) FillReport(report *topology.Report) {
 	defer c.mutex.Unlock()
 	viewers := c.ledger.GetViewerTotal()
 	report.Sealed = c.sealed
+	report.IsInactive = !c.accepting
 	report.Limit = max(c.ledger.GetReserved()+c.ledger.GetFree(ledger.PriorityCrowd), 0)
 	report.ViewerRate = viewers.Rate
 	report.GatewayRate = c.ledger.GetTotal(ledger.KindSeller, ledger.KindEncoder).Rate
