@@ -112,7 +112,7 @@ func (s *Server) subscribeLocked(peer *Peer, request wire.Subscribe) {
 	added := &subscriber{server: s, peer: peer, flow: flow{id: request.ID}, serial: s.lastSerial, slot: slot,
 		token: request.Token}
 	added.subscription = s.table.Subscribe(request.Stream,
-		Lease{Slot: request.Slot, Token: slot.Token, MayUseReserve: request.MayUseReserve, isDirect: isDirect}, added)
+		Lease{Slot: request.Slot, Token: slot.Token, MayUseReserve: request.MayUseReserve, AcceptsExpired: true, isDirect: isDirect}, added)
 	added.subscription.setAudience(1)
 	peer.subscribers[added.id], slot.subscribers[added] = added, struct{}{}
 	peer.hasSubscribed = true

@@ -119,6 +119,9 @@ func (s *Stream) applyStatusLocked(status wire.Status) {
 	}
 	for _, subscription := range s.subscriptions {
 		subscription.sink.HandleStatus(status)
+		for rendition := range subscription.requests {
+			subscription.replayExpired(uint8(rendition), subscription.requests[rendition].requestedAt)
+		}
 	}
 }
 

@@ -30,6 +30,8 @@ type Lease struct {
 	Slot          string
 	Token         uint64
 	MayUseReserve bool
+	// AcceptsExpired: OldestCursor also gets the last segments before an interruption, at any age. HLS builds filler from them.
+	AcceptsExpired bool
 
 	isDirect bool // a relay pulls from an origin without a slot
 }
@@ -110,6 +112,7 @@ func (s *Subscription) addRequest(rendition uint8, cursor Cursor, partSink PartS
 		if isBelowWindow {
 			r.rewoundAt, isChanged = time.Time{}, true
 		}
+		s.replayExpired(rendition, now)
 		for _, entry := range r.window[r.window.FindAfter(q.after) : len(r.window)-len(offered)] {
 			s.replay(entry, cursor, now)
 		}
@@ -156,14 +159,42 @@ func (s *Subscription) setPartSinkLocked(rendition uint8, partSink PartSink, now
 	return r.partRequestCount == max(change, 0)
 }
 
-// replay passes on a cached entry, without the parts that cursor covers.
+// replay is passCached for an entry that has not expired.
 func (s *Subscription) replay(entry *Entry, cursor Cursor, now time.Time) {
+	// The newest entry outlives Retention as a cursor only. This source may have lost the stream while another has it.
+	if !entry.isExpired(now) {
+		s.passCached(entry, cursor)
+	}
+}
+
+// isExpired is also true of an entry that was already too old when it arrived.
+func (e *Entry) isExpired(now time.Time) bool {
+	return now.Sub(e.ArrivedAt) > Retention || e.ArrivedAt.Sub(e.EndedAt) > Retention && now.Sub(e.EndedAt) > Retention
+}
+
+func (s *Subscription) acceptsExpired(rendition uint8) bool {
+	return s.lease.AcceptsExpired && s.requests[rendition].after == OldestCursor
+}
+
+// replayExpired passes on the entries that had expired by at, if Lease.AcceptsExpired applies.
+func (s *Subscription) replayExpired(rendition uint8, at time.Time) {
+	if s.stream.status.State != wire.StateInterrupted || !s.acceptsExpired(rendition) {
+		return
+	}
+	for _, entry := range s.stream.renditions[rendition].window {
+		if entry.isExpired(at) {
+			s.passCached(entry, Cursor{})
+		}
+	}
+}
+
+// passCached passes on a cached entry, without the parts that cursor covers.
+func (s *Subscription) passCached(entry *Entry, cursor Cursor) {
 	firstPart, partSink := 0, s.requests[entry.Rendition].partSink
 	if partSink != nil && entry.Sequence == cursor.After+1 {
 		firstPart = cursor.PartCount
 	}
-	// The newest entry outlives Retention as a cursor only. This source may have lost the stream while another has it.
-	if now.Sub(entry.ArrivedAt) > Retention || firstPart >= len(entry.Boundaries) || partSink == nil && !entry.IsComplete {
+	if firstPart >= len(entry.Boundaries) || partSink == nil && !entry.IsComplete {
 		return
 	}
 	if s.lease.isDirect {
@@ -179,6 +210,9 @@ func (s *Subscription) offer(entry *Entry, firstPart int) {
 	// A cursor comes from a client. It cannot cover what was captured after the request, and if it
 	// claims to, obeying it would starve everyone who shares this subscription.
 	if !q.isActive || entry.Sequence <= q.after && !entry.EndedAt.After(q.requestedAt) {
+		return
+	}
+	if entry.isExpired(q.requestedAt) && !s.acceptsExpired(entry.Rendition) {
 		return
 	}
 	if q.after == 0 {

@@ -91,8 +91,11 @@ func (w *Window) Insert(entry *Entry, now time.Time) bool {
 		(*w)[index-1] = entry
 		return true
 	}
-	if index < len(*w) && now.Sub(entry.EndedAt) > Retention {
-		return false
+	if now.Sub(entry.EndedAt) > Retention {
+		if index < len(*w) {
+			return false
+		}
+		now = entry.EndedAt // the last segments before an interruption stay together
 	}
 	*w = slices.Insert(*w, index, entry)
 	newest := w.GetNewest()

@@ -6,6 +6,8 @@ type CDNReport struct {
 	// ReturningViewers of them can be brought back to the relays, where they would take Rate.
 	ReturningViewers float64 `json:"returning,omitempty"`
 	Rate             float64 `json:"rate,omitempty"`
+	// HasSharedTimeline: the relay serves playlist.QuirkKeepsSharedTimeline, which release 547cd82 refuses.
+	HasSharedTimeline bool `json:"shared_timeline,omitempty"`
 }
 
 // GetCDN returns Report.CDN, or an empty estimate.
@@ -22,4 +24,6 @@ type CDNHint struct {
 	ReturnShare float64 `json:"return_share,omitempty"`
 	// HasOutdatedRelay: an owned relay is of the previous release, and would refuse the CDN's pulls of playlists.
 	HasOutdatedRelay bool `json:"outdated_relay,omitempty"`
+	// HasSharedTimeline: every owned relay reports CDNReport.HasSharedTimeline.
+	HasSharedTimeline bool `json:"shared_timeline,omitempty"`
 }

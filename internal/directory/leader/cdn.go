@@ -7,12 +7,16 @@ import "github.com/vokalo-live/vokalo/internal/topology"
 func computeCDNHint(relays []*Session) (hint topology.CDNHint) {
 	var total topology.CDNReport
 	spareRate, queuedCount := 0.0, 0
+	hint.HasSharedTimeline = len(relays) > 0
 	for _, session := range relays {
 		total.ReturningViewers += session.Report.GetCDN().ReturningViewers
 		total.Rate += session.Report.GetCDN().Rate
 		queuedCount += session.Report.QueuedViewers
 		isOutdated := session.Report.CDN == nil && session.node.Tier != topology.TierCloud
 		hint.HasOutdatedRelay = hint.HasOutdatedRelay || isOutdated
+		if session.node.Tier != topology.TierCloud && !session.Report.GetCDN().HasSharedTimeline {
+			hint.HasSharedTimeline = false
+		}
 	}
 	for _, session := range relays {
 		if spare := session.Report.Spare; spare*total.ReturningViewers >= total.Rate {

@@ -1,6 +1,7 @@
 package playlist
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -19,6 +20,24 @@ const (
 type Part struct {
 	Offset, Duration time.Duration // within its segment
 	Independent      bool
+	IsFiller         bool // it completes an abandoned segment
+}
+
+// ExtendParts returns parts, which it does not modify, with further ones up to duration. It adds none to no parts.
+func ExtendParts(parts []Part, duration time.Duration, isFiller bool) []Part {
+	parts = slices.Clip(parts)
+	for len(parts) > 0 {
+		offset := parts[len(parts)-1].Offset + parts[len(parts)-1].Duration
+		if duration-offset < emptyChunkDuration {
+			break
+		}
+		added := Part{Offset: offset, Duration: duration - offset, Independent: isFiller, IsFiller: isFiller}
+		if added.Duration > PartTarget {
+			added.Duration = minPartDuration // leaves the last part enough for a frame
+		}
+		parts = append(parts, added)
+	}
+	return parts
 }
 
 // DivideIntoParts joins and splits the chunks of prefix into parts from minPartDuration to PartTarget, whatever

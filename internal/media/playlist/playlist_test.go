@@ -315,7 +315,12 @@ func TestAbandonedSegmentKeepsItsParts(t *testing.T) {
 		!strings.HasSuffix(renderParts(), parts+"#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"4294967300.2.m4s\"\n#EXT-X-RENDITION-REPORT:URI=\"../1/live.m3u8\",LAST-MSN=3604,LAST-PART=1\n") {
 		t.Fatalf("got\n%s", renderParts())
 	}
-	if b.wait(fillerTimeout); !strings.Contains(renderParts(), parts+"#EXTINF:0.40000,\np-4294967300-1.m4s\n") || !strings.HasSuffix(render(w), "f-4294967299-0-400.m4s\n") {
+	const filler = "#EXTINF:1.00000,\nf-4294967299-0-1000.m4s\n"
+	allParts := parts
+	for _, part := range [][2]int{{400, 179}, {579, 179}, {758, 179}, {937, 63}} {
+		allParts += fmt.Sprintf("#EXT-X-PART:DURATION=0.%03d00,URI=\"f-4294967299-%d-%[1]d.m4s\",INDEPENDENT=YES\n", part[1], part[0])
+	}
+	if b.wait(fillerTimeout); !strings.Contains(renderParts(), allParts+filler) || !strings.HasSuffix(render(w), filler) {
 		t.Errorf("got\n%s\nand, without parts,\n%s", renderParts(), render(w))
 	}
 }

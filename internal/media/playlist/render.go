@@ -60,6 +60,8 @@ const (
 	// there. A playlist that newcomers share ends accordingly; see TrimToJoin. It also skips to there at
 	// each reload, and may stop at the hole; see Route.LimitGrowth.
 	QuirkStartsBlindly
+	// QuirkKeepsSharedTimeline is QuirkKeepsTimeline for a playlist that any relay may continue. Timestamps are capture times.
+	QuirkKeepsSharedTimeline
 )
 
 // Reload is how a player learns of a playlist's changes.
@@ -153,20 +155,29 @@ func (m *Media) findLowestVariant() int {
 func (m *Media) chooseName(i *Item) Name {
 	name := i.Name
 	switch {
-	case m.Reload == ReloadParts && i.IsFiller() && len(i.Parts) > 0:
+	case m.Reload == ReloadParts && i.IsFiller() && len(i.Parts) > 0 && !i.Parts[len(i.Parts)-1].IsFiller:
 		return Name{Kind: KindPrefix, Sequence: i.PartSequence, PartIndex: len(i.Parts) - 1, Shift: name.Shift}
 	case i.IsOpaque:
 	case m.Quirk == QuirkForgetsInit && i.discontinuityCount > 0:
 		name.Kind = KindWhole
+	case m.Quirk == QuirkKeepsSharedTimeline:
+		name.Shift += i.computeShiftToDate()
 	case m.Quirk == QuirkKeepsTimeline && m.Reload != ReloadParts:
 		name.Shift += i.shift
 	}
 	return name
 }
 
+// computeShiftToDate returns the shift that makes i start at its capture time, counted from an origin that keeps it within a Name.
+func (i *Item) computeShiftToDate() time.Duration {
+	const period = 16 * 365 * 24 * time.Hour
+	date := i.CaptureTime.Sub(time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC))
+	return ((date%period+period)%period - i.StartTime).Round(time.Millisecond)
+}
+
 // HasName reports whether a playlist without parts, with any Quirk, lists i under name.
 func (i *Item) HasName(name Name) bool {
-	for _, quirk := range [...]Quirk{0, QuirkForgetsInit, QuirkKeepsTimeline} {
+	for _, quirk := range [...]Quirk{0, QuirkForgetsInit, QuirkKeepsTimeline, QuirkKeepsSharedTimeline} {
 		if m := (Media{Style: Style{Quirk: quirk}}); m.chooseName(i) == name {
 			return true
 		}
@@ -230,7 +241,12 @@ func (r *renderer) appendParts(i *Item) {
 	for index, part := range i.Parts {
 		r.buffer = strconv.AppendFloat(append(r.buffer, "#EXT-X-PART:DURATION="...), part.Duration.Seconds(), 'f', 5, 64)
 		r.appendText(`,URI="`)
-		r.appendURI(i, Name{Kind: KindPart, Sequence: i.PartSequence, PartIndex: index, Shift: i.Name.Shift})
+		name := Name{Kind: KindPart, Sequence: i.PartSequence, PartIndex: index, Shift: i.Name.Shift}
+		if part.IsFiller {
+			name = i.Name
+			name.Offset, name.Duration = part.Offset, part.Duration
+		}
+		r.appendURI(i, name)
 		r.appendText(`"`)
 		if part.Independent {
 			r.appendText(",INDEPENDENT=YES")

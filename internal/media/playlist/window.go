@@ -27,6 +27,9 @@ const (
 	// freshAge is the age below which a segment is taken to be the newest.
 	freshAge = 900 * time.Millisecond
 
+	// backlogAge is the age above which a segment's successor is due.
+	backlogAge = timing.MaxSegmentDuration
+
 	// fillerTimeout without a segment starts filler. Until timing.DeliveryDeadline, the next segment may still arrive on time.
 	fillerTimeout  = timing.DeliveryDeadline + 500*time.Millisecond
 	fillerDuration = timing.NominalSegmentDuration
@@ -38,6 +41,8 @@ const (
 	// These bound the filler that is listed at once to keep the source's numbers: before a new timeline, and in a hole.
 	maxBridgeCount     = 6
 	maxHoleFillerCount = MaxItemCount / 2
+	// maxLeadingGapDuration bounds ExtendLeadingGaps, and so a playlist to about 50 kB.
+	maxLeadingGapDuration = 10 * time.Minute
 	// pauseTimeout is how long after a silence the stream may take to state its pause.
 	pauseTimeout = 3 * time.Second
 	// maxBridgedGap is the longest step in decode time that filler covers. A longer one is a discontinuity.
@@ -61,10 +66,13 @@ type Window struct {
 	// lastSequence is the highest segment that was listed, whole or in part. fillerAt is when the next filler is due.
 	lastSequence segment.Sequence
 	fillerAt     time.Duration
-	changedAt    time.Duration
-	overlappedAt time.Duration // when a segment first started within the present filler, or 0
-	isEnded      bool
-	hasDiverged  bool
+	// fillerInterval is at least the last segment's duration, so that filler takes numbers no faster than the source.
+	fillerInterval time.Duration
+	finalSequence  segment.Sequence // see SetFinalSequence
+	changedAt      time.Duration
+	overlappedAt   time.Duration // when a segment first started within the present filler, or 0
+	isEnded        bool
+	hasDiverged    bool
 }
 
 // GetItems returns the listed items, which later calls do not modify, and the incomplete segment after them or nil.
@@ -73,9 +81,12 @@ func (w *Window) GetItems() (items []*Item, open *Item) { return slices.Clip(w.l
 // IsEnded reports whether the playlist will never change again.
 func (w *Window) IsEnded() bool { return w.isEnded }
 
-// HasDiverged reports whether the window has listed a segment under another media sequence number than the source's,
-// since that would have jumped or fallen. Its numbers then mean nothing at another relay.
+// HasDiverged reports whether the window has listed a segment under other numbers than the source's,
+// since those would have jumped or fallen. Its numbers then mean nothing at another relay.
 func (w *Window) HasDiverged() bool { return w.hasDiverged }
+
+// SetFinalSequence states the stream's last segment, so that the playlist ends with filler if it lacks that one.
+func (w *Window) SetFinalSequence(sequence segment.Sequence) { w.finalSequence = sequence }
 
 // Insert offers a complete segment. It ignores one that it has seen or passed.
 func (w *Window) Insert(added Item) {
@@ -140,13 +151,15 @@ func (w *Window) Advance(now time.Duration, isFinal bool) (changed bool) {
 	}
 	for len(w.listed) > 0 && w.listNext(now, isFinal) {
 	}
-	if isFinal {
-		w.closeOpen()
-	} else if len(w.listed) > 0 && now >= w.fillerAt {
-		if !w.closeOpen() {
-			w.appendFiller(fillerDuration)
-		}
-		w.fillerAt = max(w.fillerAt, now-fillerDuration/2) + fillerDuration
+	switch {
+	case len(w.listed) == 0:
+	case isFinal:
+		w.markMissingEnd()
+	case previous == nil:
+		w.appendOverdueFiller(now)
+	case now >= w.fillerAt:
+		w.fillerAt = max(w.fillerAt, now-fillerDuration/2)
+		w.appendDueFiller()
 	}
 	for len(w.listed) > MaxItemCount || len(w.listed) > 0 && sumDurations(w.listed[1:]) >= ListedDuration {
 		w.listed = w.listed[1:]
@@ -216,7 +229,7 @@ func ExtendLeadingGaps(items []*Item, age time.Duration) []*Item {
 		return items
 	}
 	var gaps []*Item
-	for distance := min(uint64(min(age, timing.BroadcastGrace)/fillerDuration), first.Source.Media); distance > 0; distance-- {
+	for distance := min(uint64(min(age, maxLeadingGapDuration)/fillerDuration), first.Source.Media); distance > 0; distance-- {
 		gaps = append(gaps, newLeadingGap(first, distance))
 	}
 	return append(gaps, items...)
@@ -230,7 +243,7 @@ func (w *Window) listNext(now time.Duration, isFinal bool) bool {
 	last, next := w.getLast(), w.pending[0]
 	isHoleFinal := isFinal || now-next.ArrivedAt >= timing.HoleTimeout
 	// Players have the parts of the open segment, so no other may take its number.
-	if w.open != nil && w.open.Name != next.Name {
+	if w.open != nil && w.open.Name != next.Name && (!isHoleFinal || w.open.IsOpaque) {
 		return isHoleFinal && w.closeOpen()
 	}
 	isNewTimeline := next.Source.Discontinuity != last.Source.Discontinuity
@@ -247,6 +260,7 @@ func (w *Window) listNext(now time.Duration, isFinal bool) bool {
 		w.bridgeTimelines(next)
 		w.appendSegment(next, true)
 	case last.computeGapTo(next) < -timelineTolerance && w.isReplacedByFiller(next, now):
+	case now-next.EndedAt > backlogAge && !w.canBridgeHole(next): // a later segment, which is due, leaves more numbers
 	default:
 		w.bridgeHole(next)
 		w.appendSegment(next, w.getLast().computeGapTo(next).Abs() > timelineTolerance)
@@ -274,87 +288,20 @@ func (w *Window) listOpaque(next *Item, now time.Duration) {
 	w.appendSegment(next, isUnmarked || next.Source.Discontinuity != last.Source.Discontinuity)
 }
 
-// isReplacedByFiller decides a segment that starts before the end of the filler. One that is too old is left out. So is
-// one whose date says so, for a while: an encoder's relay needs time to tell a pause from a backlog, and to state it.
-func (w *Window) isReplacedByFiller(next *Item, now time.Duration) bool {
-	last := w.getLast()
-	w.overlappedAt = cmp.Or(w.overlappedAt, now)
-	isDatedEarlier := next.CaptureTime.Before(last.CaptureTime.Add(last.Duration))
-	return now-next.EndedAt > timing.MaxSegmentAge || isDatedEarlier && now-w.overlappedAt < pauseTimeout
-}
-
-// computeGapTo returns the decode time from the end of i to the start of next.
-func (i *Item) computeGapTo(next *Item) time.Duration {
-	return next.StartTime - i.StartTime - i.Duration
-}
-
-// countFreeNumbers returns the filler that would give next its source number, or 0 if that exceeds limit or is too late.
-func (w *Window) countFreeNumbers(next *Item, limit uint64) time.Duration {
-	if count := next.Source.Media - w.getLast().Listed.Media - 1; count <= limit { // a fall wraps around
-		return time.Duration(count)
-	}
-	return 0
-}
-
-// bridgeTimelines lists short filler before a discontinuity: players have waited out the gap, and would stay behind by it.
-func (w *Window) bridgeTimelines(next *Item) {
-	last, count := w.getLast(), w.countFreeNumbers(next, maxBridgeCount)
-	// A date may be less than a second before the end of the previous segment.
-	available := next.CaptureTime.Sub(last.CaptureTime) - last.Duration + time.Second/2
-	for range count {
-		w.appendFiller(min(max(available/count, minLastDuration), shortBridgeDuration))
-	}
-}
-
-// bridgeHole lists filler up to the start of next, on the same timeline.
-func (w *Window) bridgeHole(next *Item) {
-	gap := w.getLast().computeGapTo(next)
-	if gap <= timelineTolerance || gap > maxBridgedGap {
-		return
-	}
-	minCount := (gap + timing.MaxSegmentDuration - 1) / timing.MaxSegmentDuration
-	count := max(min(w.countFreeNumbers(next, maxHoleFillerCount), gap/minLastDuration), minCount)
-	for range count {
-		w.appendFiller(gap / count)
-	}
-}
-
 func (w *Window) appendSegment(added *Item, isDiscontinuous bool) {
-	if w.open != nil && len(added.Parts) == 0 {
-		added.Parts, added.PartSequence = w.open.Parts, w.open.PartSequence
+	if w.open != nil && w.open.Name != added.Name {
+		w.closeOpen()
+	} else if w.open != nil && len(added.Parts) == 0 {
+		added.Parts, added.PartSequence = ExtendParts(w.open.Parts, added.Duration, false), w.open.PartSequence
 	}
 	w.listed, w.open = append(w.listed, numberItem(added, w.getLast(), isDiscontinuous)), nil
 	w.lastSequence, w.fillerAt = added.Name.Sequence, added.ArrivedAt+fillerTimeout
-	w.overlappedAt = 0
+	w.overlappedAt, w.fillerInterval = 0, fillerDuration
 	w.hasDiverged = w.hasDiverged || added.Listed.Media != added.Source.Media
-}
-
-// closeOpen turns an abandoned segment into filler that keeps its parts, and reports whether there was one.
-func (w *Window) closeOpen() bool {
-	open := w.open
-	if open == nil {
-		return false
+	if !added.IsOpaque {
+		w.fillerInterval = max(added.Duration, fillerDuration)
+		w.hasDiverged = w.hasDiverged || added.Listed != added.Source
 	}
-	filler := newFiller(w.getLast(), open.Duration)
-	filler.Parts, filler.PartSequence, filler.Independent = open.Parts, open.PartSequence, open.Independent
-	w.listed, w.open, w.lastSequence = append(w.listed, filler), nil, open.Name.Sequence
-	return true
-}
-
-func (w *Window) appendFiller(duration time.Duration) {
-	w.listed = append(w.listed, newFiller(w.getLast(), duration))
-}
-
-func newFiller(last *Item, duration time.Duration) *Item {
-	duration = max(duration.Round(time.Millisecond), time.Millisecond)
-	return numberItem(&Item{
-		Name: Name{
-			Kind: KindFiller, Sequence: last.Name.Sequence, Shift: last.Name.Shift,
-			Offset: last.Name.Offset + last.Name.Duration, Duration: duration,
-		},
-		Source: last.Source, CaptureTime: last.CaptureTime.Add(last.Duration), StartTime: last.StartTime + last.Duration, Duration: duration,
-		Independent: true, Ladder: last.Ladder, IsOpaque: last.IsOpaque,
-	}, last, false)
 }
 
 // numberItem prepares added to be listed after last, which is nil for the first item.

@@ -20,8 +20,8 @@ const (
 	// up to maxCopyCount copies.
 	cdnMargin    = 1.25
 	maxCopyCount = 64
-	// cdnLinkShare of the link is open to first copies even at a full relay.
-	cdnLinkShare = 0.5
+	// cdnLinkShare of the link is open to first copies even at a full relay. A relay writes that much faster than it admits.
+	cdnLinkShare = 0.02
 	// cdnRateWindow smooths the measured pulls.
 	cdnRateWindow = 4 * time.Second
 	// maxTickInterval is exceeded only by a relay that was frozen.
@@ -32,6 +32,7 @@ const (
 type cdnPulls struct {
 	servedSize atomic.Int64 // wire bytes since measuredAt
 	listedAt   instant      // of the latest playlist; guarded by session.mutex
+	drain      cdnDrain
 	copyRate   atomic.Int64 // wire bytes per second of one copy of each pulled rendition
 	// peerBuckets measure what each address requests. Addresses with the same hash share one.
 	peerBuckets [peerBucketCount]tokenBucket
@@ -75,10 +76,10 @@ func (s *Server) acquireCDNSession(r *request, now instant) (current *session, e
 
 // canServeCDN reports whether this relay's playlists can be trusted to agree with the others'. If not, the CDN
 // is told to pull from one of those.
-func (s *Server) canServeCDN(stream string, now instant) bool {
+func (s *Server) canServeCDN(e *exchange, now instant) bool {
 	tickedAt := instant(s.tickedAt.Load())
 	wasFrozen := tickedAt != 0 && now-tickedAt > maxTickInterval
-	return !wasFrozen && !s.isDraining.Load() && !s.Upstream.IsLost(stream)
+	return !wasFrozen && !s.Upstream.IsLost(e.stream) && !s.isHandingOffCDN(e, now)
 }
 
 // The methods below need Server.mutex.
@@ -104,10 +105,11 @@ func (s *Server) maintainCDNSession(current *session, now instant) {
 		pulls.measuredAt = now
 	}
 	s.reserveForCDN(current)
+	s.maintainCDNDrain(current, now)
 }
 
 // reserveForCDN adjusts the session's reservation, and reports whether it covers a copy of each pulled rendition.
-// The first copies carry an audience as a relay's subscription does. They outrank viewers, who are moved if need be.
+// The first copies carry an audience, so they may take the whole reserve, but nothing that an admitted viewer needs.
 func (s *Server) reserveForCDN(current *session) (isCovered bool) {
 	cost := ledger.Cost{Kind: ledger.KindCDN}
 	if broadcast := current.feed.getBroadcast(); broadcast != nil {
@@ -124,7 +126,7 @@ func (s *Server) reserveForCDN(current *session) (isCovered bool) {
 	copies.Rate *= copyCount
 	copies.WriteRate *= copyCount
 	isCovered = s.Admission.TryChange(now, current.entry, copies, ledger.PriorityDisplaced) ||
-		current.entry.Rate >= cost.Rate
+		current.entry.Rate >= cost.Rate || s.Admission.TryChange(now, current.entry, cost, ledger.PriorityLastResort)
 	othersRate := s.Admission.GetTotal(ledger.KindCDN).Rate - current.entry.Rate
 	if !isCovered && othersRate+cost.Rate <= cdnLinkShare*s.Self.EgressRate {
 		s.Admission.Change(now, current.entry, cost)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/overflow"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
@@ -35,7 +36,7 @@ func (s *Server) answerCDN(e *exchange, now instant) *response {
 	version := e.waitsFor
 	isKnown := len(version.status.Broadcast.Renditions) > 0
 	switch {
-	case !s.canServeCDN(e.stream, now):
+	case !s.canServeCDN(e, now):
 		return newUnavailableResponse("this relay does not serve the CDN at present")
 	case e.kind == resourceSteering:
 		return s.answerCohort(&e.request)
@@ -45,6 +46,9 @@ func (s *Server) answerCDN(e *exchange, now instant) *response {
 		return e.waitForCDN(now, "the stream's status")
 	}
 	rendition := e.findCDNRendition()
+	if refusal := e.checkCDNPlaylistName(rendition); refusal != nil {
+		return refusal
+	}
 	v := s.getCDNStore(e, rendition, now)
 	if v == nil {
 		return newUnavailableResponse("this relay has no capacity for the CDN's pulls")
@@ -73,6 +77,7 @@ func (s *Server) answerCDN(e *exchange, now instant) *response {
 	} else if len(items) < playlist.StartCount && !version.isEnded {
 		return e.waitForCDN(now, "the stream's first segments")
 	}
+	e.session.recordListed(items[len(items)-1])
 	if e.kind == resourceListing {
 		return version.share(resourceListing, func() *response { return s.buildListing(version) })
 	}
@@ -122,6 +127,25 @@ func (e *exchange) findCDNRendition() int {
 		return e.session.feed.findPulledRendition(len(e.waitsFor.ladder))
 	}
 	return e.variantIndex
+}
+
+// checkCDNPlaylistName returns nil unless e is for a playlist that no known ladder of the show has given to a viewer.
+// If the show had earlier ladders, it redirects such a name to that of rendition, so that a cache holds one copy.
+func (e *exchange) checkCDNPlaylistName(rendition int) *response {
+	if e.kind != resourcePlaylist {
+		return nil
+	}
+	version := e.waitsFor
+	isListed := slices.ContainsFunc(version.anchors, func(known playlist.Anchor) bool {
+		return known.Hash == e.anchorHash && (known.Variant == e.variantIndex || version.hasMissedEpoch)
+	})
+	switch {
+	case e.quirk == playlist.QuirkReloadsInit, !isListed && !version.hasMissedEpoch:
+		return newUnavailableResponse("the show has no playlist %d/%s", e.variantIndex, formatCDNPlaylistName(e.anchorHash, e.quirk))
+	case !isListed:
+		return delivery.NewRedirect(fmt.Sprintf("../%d/%s", rendition, formatCDNPlaylistName(version.ladder[rendition], e.quirk)))
+	}
+	return nil
 }
 
 // getCDNStore returns the store of the rendition at index, or nil if there is no capacity to serve it.

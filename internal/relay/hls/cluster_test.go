@@ -68,7 +68,8 @@ type testCluster struct {
 	show, epoch, index    uint32
 	number, discontinuity uint64
 	start                 time.Time
-	names                 []string // of the renditions
+	timelineStart         time.Duration // after start, at which the decode time is 0
+	names                 []string      // of the renditions
 }
 
 type testRelay struct {
@@ -78,9 +79,9 @@ type testRelay struct {
 	upstream *testUpstream
 }
 
-type testUpstream struct{ isShort, isLost, isUnsteady atomic.Bool }
+type testUpstream struct{ isShort, isLost, isUnsteady, isIsolated atomic.Bool }
 
-func (*testUpstream) IsIsolated() bool                 { return false }
+func (u *testUpstream) IsIsolated() bool               { return u.isIsolated.Load() }
 func (u *testUpstream) AcceptsResume(isMove bool) bool { return !isMove || !u.isUnsteady.Load() }
 func (u *testUpstream) MustQueue(string, bool) bool    { return u.isShort.Load() }
 func (u *testUpstream) IsLost(string) bool             { return u.isLost.Load() }
@@ -218,7 +219,7 @@ func buildFragments(number uint64, rendition int) string {
 func (c *testCluster) buildSet(isIndependent bool) (set segment.Set) {
 	startTime := time.Duration(c.number-firstNumber) * time.Second
 	for rendition := range c.stream.GetStatus().Broadcast.Renditions {
-		header := media.AppendPayloadHeader(nil, media.AppendInit(nil, nil), startTime, media.Numbers{Sequence: c.number, Discontinuity: c.discontinuity})
+		header := media.AppendPayloadHeader(nil, media.AppendInit(nil, nil), startTime-c.timelineStart, media.Numbers{Sequence: c.number, Discontinuity: c.discontinuity})
 		set = append(set, segment.Segment{
 			Sequence: segment.NewSequence(c.epoch, c.index), Rendition: uint8(rendition), Independent: isIndependent,
 			CaptureTime: c.start.Add(startTime), Duration: time.Second, Payload: append(header, buildFragments(c.number, rendition)...),

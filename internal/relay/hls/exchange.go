@@ -119,6 +119,8 @@ func (s *Server) answerMedia(e *exchange, now instant) *response {
 		if refusal := s.checkPlacement(e, now); refusal != nil {
 			return refusal
 		}
+	} else if !isInit && !e.isHead {
+		s.reserveAfterEnd(e, now)
 	}
 	v, deadline := s.getStore(current.feed, e.variantIndex, now), e.receivedAt+mediaTimeout
 	answer, mayArrive := v.findMedia(e.name, false)
@@ -134,6 +136,15 @@ func (s *Server) answerMedia(e *exchange, now instant) *response {
 		s.metrics.segments.Inc()
 	}
 	return answer
+}
+
+// reserveAfterEnd reserves for the rest of a final playlist. It never redirects, since no other relay can get those segments.
+func (s *Server) reserveAfterEnd(e *exchange, now instant) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if p := e.session.placement.Load(); !p.isReserved && !e.session.isRemoved.Load() {
+		s.tryReserve(e.session, p.Ceiling, admission.Client{Pinned: true}, now)
+	}
 }
 
 // limitPartSilence is limitSilence for a part. It refuses the request, which for a preload hint is no failure.

@@ -205,6 +205,20 @@ func TestPlayerWaitsAtAColdRelayAndFindsItsPosition(t *testing.T) {
 	}
 }
 
+func TestPlayerThatWaitedElsewhereInACutFindsItsPosition(t *testing.T) {
+	const cutSeconds = 70
+	c := startCluster(t, "", "edge-0")
+	r := c.relays["edge-0"]
+	r.upstream.isIsolated.Store(true)
+	r.tick(r.getInstant()-cutSeconds*time.Second, false)
+	r.Tick(false)
+	r.upstream.isIsolated.Store(false)
+	ticket := claim{canFailOver: true, issuedAt: time.Now().Add(-5 * time.Minute)}.signTicket(c.keys, "shop")
+	if uris := c.listURIs(formatPlaylistURL(r.url, "shop", sessionName{ticket: ticket}, 0)); len(uris) < cutSeconds {
+		t.Errorf("got %d items, expected those of %d s", len(uris), cutSeconds)
+	}
+}
+
 func TestLatePartOfAnotherFormatIsRefusedBeforeItsReaderTimesOut(t *testing.T) {
 	c := startEmptyCluster(t, "", "edge-0")
 	r, status := c.relays["edge-0"], c.stream.GetStatus()

@@ -30,6 +30,7 @@ type snapshot struct {
 	items   []*playlist.Item
 	open    *playlist.Item
 	isEnded bool
+	ladderHistory
 	// successor is the latest on-air status that came too late for the feed, or is of a later show; otherwise nil.
 	successor *wire.Status
 	// isExpired: the feed has ended, and has dropped its media.
@@ -95,6 +96,7 @@ type feed struct {
 	window playlist.Window
 	status wire.Status
 	ladder playlist.Ladder // of status.Broadcast
+	ladderHistory
 	// previousLadder is that of the epoch before, whose last segments may still arrive.
 	previousLadder playlist.Ladder
 	successor      *wire.Status // see snapshot
@@ -106,7 +108,7 @@ type feed struct {
 func newFeed(table *live.Table, source clock, stream string, now instant) *feed {
 	f := &feed{stream: stream, clock: source, segmentAt: now}
 	f.current.Store(&snapshot{})
-	f.subscription = table.Subscribe(stream, live.Lease{MayUseReserve: true}, f)
+	f.subscription = table.Subscribe(stream, live.Lease{MayUseReserve: true, AcceptsExpired: true}, f)
 	return f
 }
 
@@ -130,7 +132,7 @@ func (f *feed) takeInventories() (inventories [segment.MaxRenditions]inventory) 
 }
 
 func (f *feed) publishSnapshot() {
-	next := &snapshot{status: f.status, ladder: f.ladder, isEnded: f.window.IsEnded(), inventories: f.takeInventories()}
+	next := &snapshot{status: f.status, ladder: f.ladder, ladderHistory: f.ladderHistory, isEnded: f.window.IsEnded(), inventories: f.takeInventories()}
 	next.items, next.open = f.window.GetItems()
 	next.hasDiverged, next.successor, next.isExpired = f.window.HasDiverged(), f.successor, f.isExpired
 	f.current.Store(next)
@@ -148,6 +150,7 @@ func (f *feed) HandleStatus(status wire.Status) {
 		}
 		f.status.State = wire.StateEnded
 	case status.State.IsOnAir() || status.State > wire.StateUnknown && len(f.ladder) == 0:
+		f.recordLadders(&status, f.status.Broadcast.Epoch)
 		f.status = status
 		f.ladder, f.previousLadder = playlist.NewLadder(status.Broadcast.Renditions), playlist.NewLadder(status.Previous.Renditions)
 	default:
@@ -284,6 +287,7 @@ func (f *feed) updateRequestsFrom(cursor segment.Sequence) {
 
 func (f *feed) tick(now instant) {
 	f.mutex.Lock()
+	f.window.SetFinalSequence(f.status.LastSequence)
 	changed := f.window.Advance(now, f.offAirAt != 0 && now-f.offAirAt >= endDelay)
 	if f.window.IsEnded() && !f.isExpired && now-f.offAirAt > storedDuration {
 		f.isExpired, changed = true, true

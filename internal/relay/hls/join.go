@@ -162,7 +162,11 @@ func (s *Server) redirectJoin(j *join, baseURL string) {
 func (s *Server) sendOverflow(j *join, directoryURL string) {
 	renditions, requested := j.decided.GetOverflowTerms()
 	m := multivariant{renditions: renditions[:requested+1]}
-	m.pathways = []pathway{newCDNPathway(directoryURL, m.renditions, j.claim.quirk)}
+	quirk := j.claim.quirk
+	if quirk == playlist.QuirkKeepsTimeline && s.Overflow.HasSharedTimeline() {
+		quirk = playlist.QuirkKeepsSharedTimeline
+	}
+	m.pathways = []pathway{newCDNPathway(directoryURL, m.renditions, quirk)}
 	if c := j.claim; c.canFailOver {
 		c.id, c.isOverflow, c.hasParts = s.drawID()>>claimIDShift, true, false
 		c.granted, c.requested, c.requestedHash = requested, requested, playlist.NewLadder(renditions)[requested]

@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"cmp"
 	"fmt"
 	"net/url"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -173,7 +173,9 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	}
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
-	current.awaitedSince = cmp.Or(current.awaitedSince, e.receivedAt)
+	if current.awaitedSince == 0 {
+		current.awaitedSince = s.findWaitStart(e)
+	}
 	c, destination := current.claim, p.Destination
 	if current.isTargetUntried { // it may have just failed, and a listed URI cannot be changed
 		destination.BaseURL = ""
@@ -183,6 +185,9 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	items, open, gapCount := version.listItems(rendition, func(i *playlist.Item) int { return style.FindRendition(i, legs) })
 	if len(items) == 0 || len(items) == gapCount && !current.hasListed.Load() {
 		return e.answerEmptyPlaylist(now)
+	}
+	if len(items) <= gapCount && len(items) < len(version.items) && e.mayWait(now, timing.HoleTimeout) {
+		return nil // the first segments of a new store are due
 	}
 	openNumber := items[len(items)-1].Listed.Media + 1
 	current.firstPartedNumber = min(current.firstPartedNumber, openNumber+1)
@@ -225,6 +230,14 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 		return render()
 	}
 	return version.share(sharedKey{m.Style, min(m.Legs[0].Ceiling, m.Variant), len(m.Items), m.Items[0], m.Open}, render)
+}
+
+// findWaitStart returns since when e's player may have had no playlist. In a cut of the site, it has also waited at other relays.
+func (s *Server) findWaitStart(e *exchange) instant {
+	if since := instant(s.isolatedSince.Load()); since != 0 && !s.isNewcomer(e) {
+		return min(max(since, s.convertTime(e.session.claim.issuedAt)), e.receivedAt)
+	}
+	return e.receivedAt
 }
 
 // hasOtherPathway reports whether the player may take its position in e's playlist to another relay or to the CDN.

@@ -21,6 +21,8 @@ const (
 	sessionTimeout = playlist.ListedDuration + 2*time.Second
 	// goneTimeout is how long a player is told to use a redundant variant. One that is still here afterwards is served again.
 	goneTimeout = 3 * time.Second
+	// isolationHoldTime covers the retries of the players that have waited through a cut of the site.
+	isolationHoldTime = sessionTimeout
 	// steeringGrace is the time within which a steered player has reloaded its steering manifest.
 	steeringGrace = steeringTTL + 2*time.Second
 )
@@ -40,6 +42,12 @@ func (s *Server) tick(now instant, isDraining bool) {
 		s.drainingSince = 0
 	} else if s.drainingSince == 0 {
 		s.drainingSince = now
+	}
+	if s.Upstream.IsIsolated() {
+		s.isolatedSince.CompareAndSwap(0, int64(now))
+		s.isolatedAt = now
+	} else if now-s.isolatedAt > isolationHoldTime {
+		s.isolatedSince.Store(0)
 	}
 	isDue := now-s.sweptAt >= sweepInterval
 	for _, f := range s.feeds {

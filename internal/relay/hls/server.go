@@ -64,9 +64,11 @@ type Server struct {
 	isClosed       atomic.Bool
 	isDraining     atomic.Bool
 	tickedAt       atomic.Int64 // instant
-	relayIndex     atomic.Pointer[relayIndex]
-	retries        retryTable
-	metrics        metrics
+	// isolatedSince is the instant at which the relay lost every upstream, until isolationHoldTime after one is back; otherwise 0.
+	isolatedSince atomic.Int64
+	relayIndex    atomic.Pointer[relayIndex]
+	retries       retryTable
+	metrics       metrics
 
 	mutex         sync.RWMutex
 	sessions      map[string]*session // by session.ticket
@@ -83,7 +85,8 @@ type Server struct {
 	unusedCount int
 	unusedRate  float64
 
-	sweptAt instant
+	sweptAt    instant
+	isolatedAt instant // of the latest tick without an upstream
 }
 
 // NewServer returns a server whose owner calls Tick every admission.TickInterval.

@@ -151,6 +151,8 @@ func (s *Server) addSession(stream, ticket string, c claim, entry *ledger.Entry,
 func (s *Server) removeSession(current *session) {
 	if current.cdn == nil {
 		s.Sessions.Add(s.describeClosing(current))
+	} else {
+		s.setSealPrevented(current, false)
 	}
 	current.isRemoved.Store(true)
 	s.releaseReservation(current)

@@ -1,7 +1,10 @@
 package hls
 
 import (
+	"slices"
+
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -9,6 +12,9 @@ import (
 
 // maxEpochLead is how far a ticket's epoch may be ahead of a relay's status. A ticket has only its low bits.
 const maxEpochLead = 1024
+
+// maxAnchorCount bounds ladderHistory, since a broadcaster chooses its renditions' names.
+const maxAnchorCount = 256
 
 var (
 	showEndedResponse          = newRefusalResponse(&wire.Refusal{Code: wire.CodeEnded, Message: "the show of this URL is over"})
@@ -27,6 +33,29 @@ func isLaterShow(next, previous *wire.Status) bool {
 // hasEpoch reports whether epoch is of the feed's show. The live cache may also have another's segments. It needs f.mutex.
 func (f *feed) hasEpoch(epoch uint32) bool {
 	return epoch >= f.status.Show && epoch <= f.status.Broadcast.Epoch
+}
+
+// ladderHistory is what a feed knows of its show's ladders.
+type ladderHistory struct {
+	anchors        []playlist.Anchor // of every rendition; only appended to
+	hasMissedEpoch bool              // the show may have had others
+}
+
+// recordLadders adds those of status, which follows a status of previousEpoch, or 0.
+func (h *ladderHistory) recordLadders(status *wire.Status, previousEpoch uint32) {
+	nextEpoch := max(previousEpoch+1, status.Show)
+	for _, broadcast := range []*segment.Broadcast{&status.Previous, &status.Broadcast} {
+		h.hasMissedEpoch = h.hasMissedEpoch || broadcast.Epoch > nextEpoch
+		nextEpoch = max(nextEpoch, broadcast.Epoch+1)
+		if len(h.anchors) > maxAnchorCount {
+			h.anchors, h.hasMissedEpoch = nil, true
+		}
+		for variant, hash := range playlist.NewLadder(broadcast.Renditions) {
+			if anchor := (playlist.Anchor{Variant: variant, Hash: hash}); !slices.Contains(h.anchors, anchor) {
+				h.anchors = append(h.anchors, anchor)
+			}
+		}
+	}
 }
 
 // precedesShow reports whether the session is known to have begun before the show of status.

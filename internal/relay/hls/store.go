@@ -36,12 +36,13 @@ type stored struct {
 
 // store holds the media of the rendition with one index.
 type store struct {
-	segments atomic.Pointer[[]*stored] // in ascending sequence; never nil
-	activeAt atomic.Int64              // instant
+	segments  atomic.Pointer[[]*stored] // in ascending sequence; never nil
+	activeAt  atomic.Int64              // instant
+	startedAt instant
 }
 
 func newStore(now instant) *store {
-	v := &store{}
+	v := &store{startedAt: now}
 	v.segments.Store(new([]*stored))
 	v.activeAt.Store(int64(now))
 	return v
@@ -64,7 +65,7 @@ func (v *store) insert(added *stored) {
 		added.startedAt = segments[index].startedAt
 	}
 	if isRepeat && len(added.parts) == 0 { // a whole copy must not take away the parts that are listed
-		added.parts = segments[index].parts
+		added.parts = playlist.ExtendParts(segments[index].parts, added.prefix.Duration, false)
 	}
 	switch {
 	case !isRepeat:
@@ -105,10 +106,13 @@ func limitDeadline(segments []*stored, sequence segment.Sequence, deadline insta
 func (v *store) takeInventory(items []*playlist.Item, rendition int, now instant) (taken inventory) {
 	segments := *v.segments.Load()
 	for itemIndex, item := range items {
-		if item.IsFiller() || rendition >= len(item.Ladder) {
+		if item.IsLeadingGap || item.IsFiller() && item.IsOpaque || rendition >= len(item.Ladder) {
 			continue
 		}
 		arrivedAt, deadline := now, limitDeadline(segments, item.Name.Sequence, item.EndedAt+timing.Retention)
+		if item.IsFiller() { // it is built from that segment, which a new store gets however old it is
+			deadline = max(deadline, v.startedAt+timing.HoleTimeout)
+		}
 		index, isFound := findSequence(segments, item.Name.Sequence)
 		isComplete := isFound && segments[index].prefix.IsComplete
 		if isComplete {

@@ -174,7 +174,7 @@ func (r *request) parseCDNResource(path, query string) error {
 	}
 	r.kind = resourcePlaylist
 	_, _ = fmt.Sscanf(name, cdnPlaylistFormat, &r.anchorHash, &r.quirk) // the comparison detects an error
-	if r.quirk > playlist.QuirkStartsBlindly || name != formatCDNPlaylistName(r.anchorHash, r.quirk) {
+	if r.quirk > playlist.QuirkKeepsSharedTimeline || name != formatCDNPlaylistName(r.anchorHash, r.quirk) {
 		return fmt.Errorf("playlist is %.40q, expected one that %s lists", name, entryName)
 	}
 	return r.parseVariant(directory, 0)

@@ -100,6 +100,12 @@ func (t *Table) GetReturnShare(now time.Time) float64 {
 	return 0
 }
 
+// HasSharedTimeline is topology.CDNHint.HasSharedTimeline.
+func (t *Table) HasSharedTimeline() bool {
+	loads := t.options.GetLoads()
+	return loads != nil && loads.CDN.HasSharedTimeline
+}
+
 // FormatURL returns the directory of a show at the CDN, or "" if there is none. It is the same at every relay.
 func (t *Table) FormatURL(stream string, status *wire.Status) string {
 	baseURL := t.GetCDNURL()
@@ -139,7 +145,7 @@ func (t *Table) AddViewer(stream string, status *wire.Status, rate float64, canR
 func (t *Table) FillReport(report *topology.Report) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	report.CDN = &topology.CDNReport{}
+	report.CDN = &topology.CDNReport{HasSharedTimeline: true}
 	for _, current := range t.audiences {
 		report.CDN.Viewers += current.returningCount + current.stayingCount
 		report.CDN.ReturningViewers += current.returningCount

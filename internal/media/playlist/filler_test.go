@@ -1,0 +1,100 @@
+package playlist
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+// openSegment gives the first window three parts of the next segment, and returns all of that segment.
+func (b *broadcast) openSegment(duration time.Duration) Item {
+	whole := b.capture(b.now+duration, duration, true)
+	prefix := whole
+	for index := range time.Duration(3) {
+		prefix.Parts = append(prefix.Parts, Part{Offset: index * 200 * time.Millisecond, Duration: 200 * time.Millisecond})
+	}
+	b.windows[0].Extend(prefix)
+	return whole
+}
+
+func TestAbandonedSegmentTakesTheSameNumbersAsAMissingOne(t *testing.T) {
+	for _, duration := range []time.Duration{700 * time.Millisecond, time.Second, 1400 * time.Millisecond} {
+		for lostCount := range 20 {
+			b := newBroadcast()
+			b.windows = append(b.windows, &Window{})
+			b.send(6, duration, true)
+			b.openSegment(duration)
+			b.wait(duration)
+			for range lostCount {
+				b.wait(duration)
+				b.capture(b.now, duration, true)
+			}
+			b.send(3, duration, true)
+			if b.windows[0].HasDiverged() || render(b.windows[0]) != render(b.windows[1]) {
+				t.Fatalf("after %d lost segments of %v, got\n%s\nand, without parts,\n%s", lostCount+1, duration, render(b.windows[0]), render(b.windows[1]))
+			}
+		}
+	}
+}
+
+func TestFillerLeavesTheNumbersOfLongSegments(t *testing.T) {
+	b := newBroadcast()
+	b.send(6, 1400*time.Millisecond, true)
+	b.cutOff = b.windows[0]
+	b.send(20, 1400*time.Millisecond, true)
+	b.cutOff = nil
+	if b.send(3, 1400*time.Millisecond, true); b.windows[0].HasDiverged() {
+		t.Errorf("expected the last number %d in\n%s", b.number-1, render(b.windows[0]))
+	}
+}
+
+func TestBacklogIsListedFromASegmentThatKeepsItsNumber(t *testing.T) {
+	b := newBroadcast()
+	b.send(6, time.Second, true)
+	endedAt := b.now + 1300*time.Millisecond
+	b.capture(endedAt, 1300*time.Millisecond, true)
+	b.wait(fillerTimeout)
+	for range 3 {
+		endedAt += time.Second
+		item := b.capture(endedAt, time.Second, true)
+		item.ArrivedAt = b.now
+		b.windows[0].Insert(item)
+	}
+	if b.wait(tickInterval); b.windows[0].HasDiverged() || b.windows[0].getLast().IsFiller() {
+		t.Errorf("expected the last number %d in\n%s", b.number-1, render(b.windows[0]))
+	}
+}
+
+func TestSegmentThatArrivesWholeAfterSomePartsHasTheRest(t *testing.T) {
+	b := newBroadcast()
+	b.send(4, time.Second, true)
+	b.windows[0].Insert(b.openSegment(time.Second))
+	b.wait(time.Second)
+	parts := b.windows[0].getLast().Parts
+	if last := parts[len(parts)-1]; last.Offset+last.Duration != time.Second {
+		t.Errorf("a segment of 1 s has the parts %v", parts)
+	}
+}
+
+func TestWindowReportsADiscontinuityNumberThatIsNotTheSources(t *testing.T) {
+	b := newBroadcast()
+	b.send(5, time.Second, true)
+	b.epoch += 100_000 // as after a restore of the directory
+	b.connect(b.now)
+	if b.send(3, time.Second, true); !b.windows[0].HasDiverged() {
+		t.Errorf("HasDiverged is false with\n%s", render(b.windows[0]))
+	}
+}
+
+func TestWindowThatStartsDuringAnInterruptionHasTheSameFiller(t *testing.T) {
+	b := newBroadcast()
+	b.send(5, time.Second, true)
+	last, late := *b.windows[0].getLast(), &Window{}
+	b.wait(20 * time.Second)
+	last.ArrivedAt = b.now
+	late.Insert(last)
+	b.windows = append(b.windows, late)
+	if b.wait(2 * time.Second); render(late) != render(b.windows[0]) || strings.Contains(render(late), "GAP") {
+		t.Errorf("got\n%s\nexpected\n%s", render(late), render(b.windows[0]))
+	}
+}
