@@ -164,7 +164,7 @@ func fetchInventory(client *history.Client, rate float64, deadline time.Time) (r
 			return recordCount, err
 		}
 		for request := range slices.Chunk(ranges, 32) {
-			err := client.FetchRecords(context.Background(), request, rate, func(*store.Record) error {
+			err := client.FetchRecords(context.Background(), request, rate, func(history.Result) {}, func(*store.Record) error {
 				recordCount++
 				return nil
 			})

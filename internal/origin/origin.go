@@ -57,7 +57,7 @@ type Options struct {
 	Keys        *auth.Keys
 	FileSystem  store.FileSystem
 	Checkpoints CheckpointSource // may be nil
-	Store       store.Options    // OnDamage and QueueBytes are set by the origin
+	Store       store.Options    // the callbacks and QueueBytes are set by the origin
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer // may be nil
 	// ReadResources, if set, replaces the measurement of this process.
@@ -72,14 +72,15 @@ type Origin struct {
 	directory     Directory
 	readResources func(now time.Time) resource.Sample
 
-	store       *store.Store
-	checkpoints *checkpointDriver
-	changes     history.ChangeLog
-	budget      *repair.Budget
-	repairer    *repair.Repairer
-	pacer       *history.Pacer
-	egress      *budget.Limiter
-	liveServer  *live.Server
+	store        *store.Store
+	checkpoints  *checkpointDriver
+	changes      *history.ChangeLog
+	recentReader *repair.RecentReader
+	budget       *repair.Budget
+	repairer     *repair.Repairer
+	pacer        *history.Pacer
+	egress       *budget.Limiter
+	liveServer   *live.Server
 
 	hall        *ingest.Hall
 	readBatcher readBatcher
@@ -98,7 +99,9 @@ func Open(options Options) (*Origin, error) {
 		return nil, err
 	}
 	damage := repair.NewDamageQueue()
-	options.Store.OnDamage = damage.Add
+	changes := &history.ChangeLog{}
+	options.Store.OnDamage, options.Store.OnFileLoss = damage.Add, damage.RequestComparison
+	options.Store.OnChange = func(key store.Key) { changes.Add(key, time.Now()) }
 	options.Store.QueueBytes = int64(min(writeQueueTime.Seconds()*options.Node.IngressRate, maxWriteQueueBytes))
 	opened, err := store.Open(options.FileSystem, options.Store, options.Logger)
 	if err != nil {
@@ -106,6 +109,7 @@ func Open(options Options) (*Origin, error) {
 	}
 	o := &Origin{
 		node: options.Node, keys: options.Keys, logger: options.Logger, store: opened, pacer: history.NewPacer(), readResources: options.ReadResources,
+		changes: changes, recentReader: repair.NewRecentReader(),
 		budget:      repair.NewBudget(options.Node.IngressRate, time.Now()),
 		egress:      budget.NewLimiter(EgressShare * options.Node.EgressRate),
 		readBatcher: readBatcher{conns: map[*link.Conn]struct{}{}},
@@ -118,11 +122,12 @@ func Open(options Options) (*Origin, error) {
 		GetEndedEpoch:   o.checkpoints.GetEndedEpoch,
 		IsPeerReachable: func() bool { return o.repairer.IsPeerReachable() },
 		HandleAttach:    func(rate float64) { o.budget.AddBroadcast(rate, time.Now()) },
-		HandleDurable:   func(key store.Key) { o.changes.Add(key, time.Now()) },
+		HandleDurable:   options.Store.OnChange,
+		ReadPeerRecent:  o.recentReader.ReadRecent,
 	})
 	o.repairer = repair.New(repair.Options{
 		Store: opened, Budget: o.budget, Pacer: o.pacer, Damage: damage, OnRepaired: o.hall.ApplyRepairedRecord,
-		Checkpoints: o.checkpoints.Keeper, Logger: o.logger,
+		OnFences: o.hall.ApplyFences, Checkpoints: o.checkpoints.Keeper, Logger: o.logger,
 	})
 	o.liveServer = live.NewServer(liveTable, live.ServerOptions{Admit: func(request wire.Subscribe, load live.Load) bool {
 		return AdmitSubscription(request, load, o.node.EgressRate)
@@ -154,7 +159,7 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	historyOptions.Bulk, historyOptions.Timeout, historyOptions.HeartbeatInterval = true, history.LinkTimeout, history.LinkHeartbeatInterval
 	historyServer := &history.Server{
 		Keys:  o.keys,
-		Store: o.store, Changes: &o.changes, Pacer: o.pacer, HasCaughtUp: o.repairer.HasCaughtUp, GetStatus: o.getHistoryStatus,
+		Store: o.store, Changes: o.changes, Pacer: o.pacer, HasCaughtUp: o.repairer.HasCaughtUp, GetStatus: o.getHistoryStatus,
 		GetCheckpoint: o.checkpoints.Get, WaitForDeletions: o.checkpoints.waitForDeletions,
 	}
 	serveHistory := func(class history.Class) func(*link.Conn) {
@@ -170,26 +175,42 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 			Roles: []topology.Role{topology.RoleRelay, topology.RoleOrigin, topology.RoleDirectory, topology.RoleAdmin},
 		},
 	}
-	peerClient := link.Client{
-		GetAddress: func() string { return o.findPeer().Address },
-		PeerRole:   topology.RoleOrigin, Service: link.ServiceRepair,
-		Options: link.Options{Keys: o.keys, NodeID: o.node.ID, Timeout: repair.LinkTimeout},
-		Serve: func(conn *link.Conn) {
-			// Another origin may have taken over a stale address, and comparing with it proves nothing.
-			if conn.PeerID == o.findPeer().ID {
-				o.repairer.Serve(ctx, conn)
-			}
-		},
-	}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { link.Serve(ctx, listener, o.keys, handlers, o.logger) })
-	tasks.Go(func() { peerClient.Run(ctx) })
+	tasks.Go(func() { o.runPeerClient(ctx, func(conn *link.Conn) { o.repairer.Serve(ctx, conn) }) })
+	tasks.Go(func() { o.runRecentReader(ctx) })
 	tasks.Go(func() { o.runCheckpointTasks(ctx) })
 	tasks.Go(func() { repair.RunScrubber(ctx, o.store, o.pacer, scrubShare*o.node.IngressRate, o.logger) })
 	o.runControlLoop(ctx)
 	cancel()
 	tasks.Wait()
 	return o.store.Close()
+}
+
+// runPeerClient keeps a connection to the peer hall until ctx ends.
+func (o *Origin) runPeerClient(ctx context.Context, serve func(*link.Conn)) {
+	link.Client{
+		GetAddress: func() string { return o.findPeer().Address },
+		PeerRole:   topology.RoleOrigin, Service: link.ServiceRepair,
+		Options: link.Options{Keys: o.keys, NodeID: o.node.ID, Timeout: repair.LinkTimeout},
+		Serve: func(conn *link.Conn) {
+			// Another origin may have taken over a stale address, and comparing with it proves nothing.
+			if conn.PeerID == o.findPeer().ID {
+				serve(conn)
+			}
+		},
+	}.Run(ctx)
+}
+
+// runRecentReader ends with ctx, or once the hall has caught up.
+func (o *Origin) runRecentReader(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	o.runPeerClient(ctx, func(conn *link.Conn) {
+		if o.recentReader.Serve(ctx, conn, o.repairer.HasCaughtUp); o.repairer.HasCaughtUp() {
+			cancel()
+		}
+	})
 }
 
 // findPeer returns the other hall of this shard, or the zero Node.
@@ -255,7 +276,7 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 func (o *Origin) getHistoryStatus() history.Status {
 	status := history.Status{
 		CaughtUp: o.repairer.IsInSync(), RepairedRecords: o.repairer.GetRepairedCount(),
-		MaxReads: o.liveServer.GetMaxSendCount(),
+		MaxReads: o.liveServer.GetMaxSendCount(), ProtocolVersion: history.ProtocolVersion, Shard: o.node.Shard,
 	}
 	o.checkpoints.FillStatus(&status)
 	return status
@@ -276,14 +297,17 @@ func (o *Origin) GetReport(includeStreams bool) topology.Report {
 func (o *Origin) listFaults() []topology.Fault {
 	faults := o.keys.ListFaults(time.Now())
 	if o.store.IsSpaceExhausted() {
-		faults = append(faults, topology.Fault{Kind: topology.FaultDiskFull, Detail: fmt.Sprintf("has a full disk (%d MB free)", o.store.GetFreeBytes()/1e6)})
+		faults = append(faults, topology.Fault{Kind: topology.FaultDiskFull, Detail: fmt.Sprintf("has a full disk or quota (%d MB free)", o.store.GetFreeBytes()/1e6)})
 	} else if o.store.IsSpaceLow() {
 		faults = append(faults, topology.Fault{Kind: topology.FaultDiskLow, Detail: fmt.Sprintf("has a nearly full disk (%d MB free)", o.store.GetFreeBytes()/1e6)})
 	}
 	if !o.repairer.IsPeerReachable() {
 		faults = append(faults, topology.Fault{Kind: topology.FaultPeerUnreachable, Detail: "cannot reach its peer in the other hall"})
 	}
-	if !o.repairer.HasCaughtUp() {
+	if count := o.store.CountLost(); count > 0 {
+		faults = append(faults, topology.Fault{Kind: topology.FaultRecordsLost, Detail: fmt.Sprintf("has %d records that neither hall can read", count)})
+	}
+	if !o.repairer.IsComplete() {
 		faults = append(faults, topology.Fault{Kind: topology.FaultIncomplete, Detail: "has yet to copy what it lacks from its peer"})
 	}
 	return faults

@@ -88,15 +88,24 @@ func openStore(o *originProcess) (*originStore, error) {
 func (s *originStore) Append(record *store.Record, done func(error)) error {
 	o := s.origin
 	o.process.Charge(getTransferCost(record.Size()))
-	if !s.isSyncing {
-		s.timer.Set(max(s.nextCommitAt, o.sim.Now()))
-	}
+	s.scheduleCommit()
 	return s.Stepper.Append(o.sim.replacePayloads(record), func(err error) {
 		if err == nil {
 			o.sim.invariants.recordSync(o.node, record.Key())
 		}
 		done(err)
 	})
+}
+
+func (s *originStore) AppendPlaceholder(placeholder store.Placeholder, done func(error)) error {
+	s.scheduleCommit()
+	return s.Stepper.AppendPlaceholder(placeholder, done)
+}
+
+func (s *originStore) scheduleCommit() {
+	if !s.isSyncing {
+		s.timer.Set(max(s.nextCommitAt, s.origin.sim.Now()))
+	}
 }
 
 func (s *originStore) advanceCommit() {

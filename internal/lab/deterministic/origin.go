@@ -53,7 +53,7 @@ func startOrigin(n *node) *originProcess {
 	})
 	o.repairer = repair.New(repair.Options{
 		Store: o.store, Budget: o.budget, Pacer: history.NewPacer(), Damage: repair.NewDamageQueue(),
-		OnRepaired: o.hall.ApplyRepairedRecord, Checkpoints: o.checkpoints, Logger: n.logger,
+		OnRepaired: o.hall.ApplyRepairedRecord, OnFences: o.hall.ApplyFences, Checkpoints: o.checkpoints, Logger: n.logger,
 	})
 	startRepairClient(o)
 	o.server = live.NewServer(table, live.ServerOptions{Admit: func(request wire.Subscribe, load live.Load) bool {

@@ -114,6 +114,8 @@ func (c *repairClient) Receive(message model.Message) {
 		c.session.HandleChanges(answer.ranges)
 	case repair.RequestInventory:
 		c.session.HandleInventory(answer.ranges, now)
+	case repair.RequestExpired:
+		c.session.HandleExpired(answer.ranges, now)
 	}
 	c.isAwaiting = false
 	c.sendRequest()
@@ -150,6 +152,7 @@ func (s *repairServer) Receive(message model.Message) {
 	var err error
 	switch request.Kind {
 	case repair.RequestStatus:
+		answer.status.ProtocolVersion = history.ProtocolVersion
 		o.checkpoints.FillStatus(&answer.status)
 	case repair.RequestCheckpoint:
 		answer.checkpoint = o.checkpoints.Get()
@@ -157,6 +160,8 @@ func (s *repairServer) Receive(message model.Message) {
 		answer.ranges, err = s.feed.ReadChanges(o.process.Now())
 	case repair.RequestInventory:
 		answer.ranges, err = s.feed.ReadInventory(func(int) error { return nil })
+	case repair.RequestExpired:
+		answer.ranges, err = s.feed.ReadExpired(func(int) error { return nil })
 	case repair.RequestRecords:
 		var records []*store.Record
 		for _, keys := range request.Ranges {

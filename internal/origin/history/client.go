@@ -126,10 +126,14 @@ func (c *Client) ReadSegments(ctx context.Context, stream string, first, last se
 }
 
 // FetchRecords passes the present records of at most MaxRangeCount ranges to handle, metadata
-// included. The origin sends at most rate wire bytes per second.
-func (c *Client) FetchRecords(ctx context.Context, ranges []store.Range, rate float64, handle func(*store.Record) error) error {
+// included, and the other sequences to handleUnavailable, all in the order of ranges. The origin sends at most rate
+// wire bytes per second.
+func (c *Client) FetchRecords(ctx context.Context, ranges []store.Range, rate float64, handleUnavailable func(Result), handle func(*store.Record) error) error {
 	request := readRequest{renditions: AllRenditions, rate: uint64(rate), ranges: ranges}
-	return c.read(ctx, request, func(Result) error { return nil }, handle)
+	return c.read(ctx, request, func(result Result) error {
+		handleUnavailable(result)
+		return nil
+	}, handle)
 }
 
 func (c *Client) read(ctx context.Context, request readRequest, handleUnavailable func(Result) error, handleRecord func(*store.Record) error) error {
@@ -187,7 +191,7 @@ func callJSON[T any](ctx context.Context, c *Client, request []byte) (answer T, 
 	return answer, err
 }
 
-// GetInventory returns the next page of everything that the origin holds, recently written records
+// GetInventory returns the next page of everything that the origin holds, damaged or not, recently written records
 // first. The page after the last is empty.
 func (c *Client) GetInventory(ctx context.Context) ([]store.Range, error) {
 	return c.callRanges(ctx, typeGetInventory)
@@ -199,11 +203,26 @@ func (c *Client) GetChanges(ctx context.Context) ([]store.Range, error) {
 	return c.callRanges(ctx, typeGetChanges)
 }
 
-func (c *Client) callRanges(ctx context.Context, requestType wire.Type) (ranges []store.Range, err error) {
-	err = c.call(ctx, wire.AppendFrameHeader(nil, requestType, 0), func(frame wire.Frame) (err error) {
+// GetExpired returns the next page of store.Store.IterateExpired. The page after the last is empty.
+func (c *Client) GetExpired(ctx context.Context) ([]store.Range, error) {
+	return c.callRanges(ctx, typeGetExpired)
+}
+
+// GetRecent returns the origin's result of ListRecentSegments.
+func (c *Client) GetRecent(ctx context.Context, stream store.StreamID) ([]store.Range, error) {
+	return c.callRanges(ctx, typeGetRecent, stream[:]...)
+}
+
+func (c *Client) callRanges(ctx context.Context, requestType wire.Type, body ...byte) (ranges []store.Range, err error) {
+	err = c.call(ctx, append(wire.AppendFrameHeader(nil, requestType, len(body)), body...), func(frame wire.Frame) (err error) {
 		d := wire.NewDecoder(frame)
-		ranges, err = getRanges(&d)
-		return err
+		if ranges, err = getRanges(&d); err != nil || len(d.GetRest()) == 0 {
+			return err
+		}
+		for index := range ranges {
+			ranges[index].Digest = d.GetUint()
+		}
+		return d.Err()
 	})
 	return ranges, err
 }

@@ -20,6 +20,8 @@ const (
 	typeGetInventory   wire.Type = 67 // empty; answered by typeRanges
 	typeGetChanges     wire.Type = 68 // empty; answered by typeRanges
 	typeGetCheckpoint  wire.Type = 69 // empty; answered by JSON in typePart frames
+	typeGetExpired     wire.Type = 70 // empty; answered by typeRanges
+	typeGetRecent      wire.Type = 71 // a store.StreamID; answered by typeRanges
 
 	typeDone        wire.Type = 80
 	typeError       wire.Type = 81 // the message
@@ -27,8 +29,11 @@ const (
 	typePart        wire.Type = 83 // the bytes; empty if the part was not selected
 	typeUnavailable wire.Type = 84 // first sequence, last sequence, Availability
 	typeJSON        wire.Type = 85
-	typeRanges      wire.Type = 86
+	typeRanges      wire.Type = 86 // the ranges, and then the digest of each, which release 547cd82 neither sends nor reads
 )
+
+// ProtocolVersion is Status.ProtocolVersion. An origin answers Client.GetExpired and Client.GetRecent from version 1 on.
+const ProtocolVersion = 1
 
 // MaxRangeCount bounds the ranges in one frame.
 const MaxRangeCount = 1024
@@ -112,6 +117,8 @@ type Status struct {
 	// IsCheckpointConfirmed is false while the checkpoint may be that of an old disk.
 	IsCheckpointConfirmed bool                 `json:"checkpoint_confirmed,omitempty"`
 	OmittedDeletions      topology.VersionSpan `json:"omitted_deletions,omitzero"` // see topology.Checkpoint
+	ProtocolVersion       int                  `json:"protocol_version,omitempty"`
+	Shard                 int                  `json:"shard,omitempty"` // from ProtocolVersion 1 on
 }
 
 type listRequest struct {

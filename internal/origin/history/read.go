@@ -78,6 +78,8 @@ func (s *session) sendRecords(request readRequest) error {
 			next, isCovered = sequence+1, sequence == keys.Last
 			if listed.State == store.Expired {
 				addUnavailable(sequence, sequence, Gone)
+			} else if listed.State == store.Damaged && s.class == ClassRepair { // a read would make each hall ask the other again
+				addUnavailable(sequence, sequence, Unknown)
 			} else {
 				item, err := s.startRead(listed, request.renditions)
 				if err != nil {

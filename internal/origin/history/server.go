@@ -98,8 +98,19 @@ func (s *session) handleRequest(frame wire.Frame) error {
 	case typeGetStatus:
 		s.conn.SendWithPayload(wire.AppendJSONFrame(nil, typeJSON, s.GetStatus()), nil)
 		return nil
+	case typeGetExpired:
+		ranges, err := s.feed.ReadExpired(s.waitForPacer)
+		s.sendRanges(ranges)
+		return err
+	case typeGetRecent:
+		if len(frame.Body) != len(store.StreamID{}) {
+			return fmt.Errorf("the stream identifier has %d bytes, expected %d", len(frame.Body), len(store.StreamID{}))
+		}
+		ranges, err := ListRecentSegments(s.Store, store.StreamID(frame.Body))
+		s.sendRanges(ranges)
+		return err
 	case typeGetInventory:
-		ranges, err := s.feed.ReadInventory(func(size int) error { return s.Pacer.Wait(s.ctx, s.class, size) })
+		ranges, err := s.feed.ReadInventory(s.waitForPacer)
 		s.sendRanges(ranges)
 		return err
 	case typeGetChanges:
@@ -110,8 +121,13 @@ func (s *session) handleRequest(frame wire.Frame) error {
 	return fmt.Errorf("unknown history request of type %d", frame.Type)
 }
 
+func (s *session) waitForPacer(size int) error { return s.Pacer.Wait(s.ctx, s.class, size) }
+
 func (s *session) sendRanges(ranges []store.Range) {
 	e := wire.BeginFrame(nil, typeRanges)
 	putRanges(&e, ranges)
+	for _, keys := range ranges {
+		e.PutUint(keys.Digest)
+	}
 	s.conn.SendWithPayload(e.EndFrame(), nil)
 }

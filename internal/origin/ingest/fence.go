@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -36,4 +37,15 @@ func (h *Hall) handleFence(request wire.Fence) {
 	}
 	h.table.fenceBelow(stream, epoch, wire.StateInterrupted, h.options.Now())
 	h.appendLocked(stream, history.EncodeMarker(stream.name, epoch, history.MovedIndex), func(error) {})
+}
+
+// ApplyFences fences the epochs below highestEpochs, which repair has stored without a stream name.
+func (h *Hall) ApplyFences(highestEpochs map[store.StreamID]uint32) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, stream := range h.table.streams {
+		if epoch, isFound := highestEpochs[stream.id]; isFound {
+			h.table.fenceBelow(stream, epoch, wire.StateInterrupted, h.options.Now())
+		}
+	}
 }

@@ -28,11 +28,8 @@ import (
 // TickInterval is the period of Hall.Tick.
 const TickInterval = 240 * time.Millisecond
 
-// Index is the part of store.Store that may read the disk. After an error the store has failed, and the process exits.
-type Index interface {
-	List(keys store.Range, limit int) ([]store.Entry, error)
-	FindFloor(limit store.Key) (sequence uint64, found bool, err error)
-}
+// Index is the part of store.Store that may read the disk.
+type Index = history.Index
 
 // Store is a hall's access to its disk. No method blocks, or calls its argument before it returns.
 type Store interface {
@@ -53,8 +50,11 @@ type Options struct {
 	IsPeerReachable func() bool                // the hall is copying from the other one
 	HandleAttach    func(rate float64)         // a broadcast of rate wire bytes per second has attached
 	HandleDurable   func(store.Key)            // a record from a gateway is durable
-	Logger          *slog.Logger
-	Registerer      prometheus.Registerer // may be nil
+	// ReadPeerRecent, which may be nil, passes the peer hall's history.ListRecentSegments to done while this hall may
+	// lack them, and otherwise nil. It may call done before it returns.
+	ReadPeerRecent func(stream store.StreamID, done func([]store.Range))
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer // may be nil
 }
 
 // Hall is the state of one origin's broadcasts.

@@ -3,12 +3,12 @@ package ingest
 import (
 	"slices"
 
+	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// recentDigestCount segments span live.Retention even at the shortest duration that the rate limit allows.
-const recentDigestCount = 16
+const recentDigestCount = history.RecentSegmentCount
 
 // liveFilter decides which of a stream's segments are shown, over all its attachments and epochs.
 type liveFilter struct {

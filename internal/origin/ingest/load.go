@@ -18,13 +18,22 @@ const endSearchDepth = 3
 type storedSummary struct {
 	lowestEpoch uint32
 	endedEpoch  uint32        // the highest of the last endSearchDepth epochs that has an end marker, or 0
-	recent      []store.Entry // the last segments of the highest epoch
+	recent      []store.Range // the last segments of the highest epoch
 }
 
 // startLoadLocked reads the summary of stream, and then answers the opens that wait for it. Records that repair
 // stores meanwhile reach stream through ApplyRepairedRecord.
 func (h *Hall) startLoadLocked(stream *streamState) {
 	h.loadingCount++
+	if h.options.ReadPeerRecent == nil {
+		h.startIndexRead(stream, nil)
+	} else {
+		h.options.ReadPeerRecent(stream.id, func(peerRecent []store.Range) { h.startIndexRead(stream, peerRecent) })
+	}
+}
+
+// startIndexRead continues startLoadLocked, with or without the mutex.
+func (h *Hall) startIndexRead(stream *streamState, peerRecent []store.Range) {
 	h.options.Store.ReadIndex(func(index Index) {
 		summary, err := readSummary(index, stream.id)
 		if err != nil {
@@ -35,8 +44,11 @@ func (h *Hall) startLoadLocked(stream *streamState) {
 		h.loadingCount--
 		stream.isLoaded, stream.lowestEpoch = true, max(stream.lowestEpoch, summary.lowestEpoch)
 		stream.endedEpoch = max(stream.endedEpoch, summary.endedEpoch)
-		for _, listed := range summary.recent {
-			stream.recordStored(segment.Sequence(listed.Key.Sequence), listed.Digest)
+		for _, keys := range peerRecent {
+			stream.filter.recordDigest(segment.Sequence(keys.First), keys.Digest)
+		}
+		for _, keys := range summary.recent {
+			stream.recordStored(segment.Sequence(keys.First), keys.Digest)
 		}
 		opening := stream.opening
 		stream.opening = nil
@@ -61,11 +73,7 @@ func readSummary(index Index, stream store.StreamID) (summary storedSummary, err
 		return summary, err
 	}
 	// Lower epochs are fenced, so their segments are never compared.
-	floor, _, err := index.FindFloor(history.NewKey(stream, epoch, history.MaxSegmentIndex))
-	if last := segment.Sequence(floor); err == nil && last.Epoch() == epoch {
-		first := floor - uint64(min(last.Index(), recentDigestCount-1))
-		summary.recent, err = index.List(store.Range{Stream: stream, First: first, Last: floor}, recentDigestCount)
-	}
+	summary.recent, err = history.ListRecentSegments(index, stream)
 	return summary, err
 }
 

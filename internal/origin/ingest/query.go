@@ -30,7 +30,8 @@ func (h *Hall) handleQuery(attached *attachment, request wire.Query) {
 	query := &pendingQuery{first: request.First, end: end, written: slices.Clone(attached.writing)}
 	keys := history.NewKey(attached.stream.id, attached.broadcast.Epoch, query.first).Range()
 	keys.Last += uint64(end - query.first - 1)
-	if keys.First > uint64(attached.stream.lastStored) { // the segments that viewers wait for need no disk
+	// The segments that viewers wait for need no disk. lastStored may not cover a lower epoch, as that of a backfill.
+	if keys.First > uint64(attached.stream.lastStored) && attached.broadcast.Epoch >= attached.stream.lowestEpoch {
 		h.answerQueryLocked(attached, query, nil)
 		return
 	}
@@ -61,7 +62,7 @@ func (h *Hall) answerQueryLocked(attached *attachment, query *pendingQuery, entr
 			listed, entries = &entries[0], entries[1:]
 		}
 		switch {
-		case listed != nil && listed.State != store.Damaged:
+		case listed != nil && listed.State != store.Damaged && listed.HasDigest():
 			sendMissing()
 			conn.Send(wire.Stored{ID: attached.id, Index: index, Digest: listed.Digest})
 		// A segment that is being written gets its Stored without asking. Calling it missing would

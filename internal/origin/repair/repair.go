@@ -37,7 +37,11 @@ type Store interface {
 	Append(record *store.Record, done func(error)) error
 	IterateEntries(keys store.Range) iter.Seq2[store.Entry, error]
 	FindGoneLimit(first store.Key) (uint64, error)
-	IsSpaceLow() bool
+	AppendPlaceholder(placeholder store.Placeholder, done func(error)) error
+	HasRetainedSegment(key store.Key) (bool, error)
+	IsUnverified(listed store.Entry) bool
+	MarkVerified() error
+	IsSpaceExhausted() bool
 }
 
 // Options configures a Repairer.
@@ -48,7 +52,9 @@ type Options struct {
 	// Damage delivers the keys that reads have found damaged.
 	Damage *DamageQueue
 	// OnRepaired is called when a copied record is durable. It must not block.
-	OnRepaired  func(*store.Record)
+	OnRepaired func(*store.Record)
+	// OnFences is called with the highest epochs of streams whose expired records were copied. It must not block.
+	OnFences    func(map[store.StreamID]uint32)
 	Checkpoints *checkpoint.Keeper
 	Logger      *slog.Logger
 }
@@ -62,6 +68,8 @@ type DamageQueue struct {
 // NewDamageQueue returns an empty queue.
 func NewDamageQueue() *DamageQueue { return &DamageQueue{keys: make(chan store.Key, maxDamageReports)} }
 
+func (q *DamageQueue) isEmpty() bool { return len(q.keys) == 0 && !q.overflowed.Load() }
+
 // Add never blocks. An overflow makes the Repairer compare whole inventories again.
 func (q *DamageQueue) Add(key store.Key) {
 	select {
@@ -71,13 +79,17 @@ func (q *DamageQueue) Add(key store.Key) {
 	}
 }
 
+// RequestComparison makes the Repairer compare whole inventories again, as after an overflow.
+func (q *DamageQueue) RequestComparison() { q.overflowed.Store(true) }
+
 // Repairer pulls from the peer hall.
 type Repairer struct {
 	Options
-	unsyncedBytes atomic.Int64
-	current       atomic.Pointer[Session]
-	hasCaughtUp   atomic.Bool
-	repairedCount atomic.Uint64
+	unsyncedBytes       atomic.Int64
+	current             atomic.Pointer[Session]
+	hasCaughtUp         atomic.Bool
+	hasUnrepairedDamage atomic.Bool // that has left Damage
+	repairedCount       atomic.Uint64
 }
 
 // New returns a Repairer that has not caught up.
@@ -96,7 +108,12 @@ func (r *Repairer) IsPeerReachable() bool {
 // IsInSync reports whether the peer is reachable and nothing is known to be missing.
 func (r *Repairer) IsInSync() bool {
 	current := r.current.Load()
-	return current != nil && r.IsPeerReachable() && current.isCompared.Load() && !current.hasBacklog.Load() && len(r.Damage.keys) == 0
+	return current != nil && r.IsPeerReachable() && current.isCompared.Load() && !current.hasBacklog.Load() && r.Damage.isEmpty()
+}
+
+// IsComplete reports whether the hall is known to have every acknowledged record that its peer has.
+func (r *Repairer) IsComplete() bool {
+	return r.IsInSync() || r.HasCaughtUp() && r.Damage.isEmpty() && !r.hasUnrepairedDamage.Load()
 }
 
 // GetRepairedCount returns the number of records copied since the process started.
@@ -113,7 +130,7 @@ func (r *Repairer) Serve(ctx context.Context, conn *link.Conn) {
 	if ctx.Err() == nil {
 		r.Logger.Info("repair interrupted", "peer", conn.PeerID, "error", err)
 	}
-	for errors.Is(err, store.ErrFull) && sleepContext(ctx, time.Second) == nil && r.Store.IsSpaceLow() {
+	for errors.Is(err, store.ErrFull) && sleepContext(ctx, time.Second) == nil && r.Store.IsSpaceExhausted() {
 	}
 }
 
@@ -164,8 +181,14 @@ func sendRequest(ctx context.Context, session *Session, peer *history.Client, re
 			return err
 		}
 		session.HandleInventory(ranges, time.Now())
+	case RequestExpired:
+		ranges, err := peer.GetExpired(ctx)
+		if err != nil {
+			return err
+		}
+		session.HandleExpired(ranges, time.Now())
 	case RequestRecords:
-		return peer.FetchRecords(ctx, request.Ranges, request.Rate, func(record *store.Record) error {
+		return peer.FetchRecords(ctx, request.Ranges, request.Rate, session.HandleUnavailable, func(record *store.Record) error {
 			session.HandleRecord(record, time.Now())
 			return nil
 		})

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"time"
 
@@ -12,6 +11,9 @@ import (
 
 // scrubPause precedes each pass. It keeps the disk free for catch-up after a start.
 const scrubPause = time.Hour
+
+// minScrubSleep is above the resolution of a timer.
+const minScrubSleep = 5 * time.Millisecond
 
 // RunScrubber reads every stored record again and again at up to rate bytes per second, until ctx ends. The
 // store reports a damaged record as it does for any read, so that it is repaired while the peer's copy
@@ -26,27 +28,16 @@ func RunScrubber(ctx context.Context, local *store.Store, pacer *history.Pacer, 
 }
 
 func scrubRecords(ctx context.Context, local *store.Store, pacer *history.Pacer, rate float64) (recordCount, damagedCount int, err error) {
-	for keys, err := range local.IterateInventory() {
-		if err != nil {
-			return recordCount, damagedCount, err
+	var unsleptTime time.Duration
+	result, err := local.Scrub(func(size int) error {
+		unsleptTime += time.Duration(float64(max(size, store.BlockSize)) / rate * float64(time.Second))
+		if unsleptTime >= minScrubSleep {
+			if err := sleepContext(ctx, unsleptTime); err != nil {
+				return err
+			}
+			unsleptTime = 0
 		}
-		for listed, err := range local.IterateEntries(keys) {
-			if err == nil {
-				err = pacer.Wait(ctx, history.ClassReplay, listed.Size)
-			}
-			if err == nil {
-				recordCount++
-				_, err = local.Read(listed)
-			}
-			if errors.Is(err, store.ErrDamaged) {
-				damagedCount++
-			} else if err != nil && !errors.Is(err, store.ErrExpired) {
-				return recordCount, damagedCount, err
-			}
-			if err := sleepContext(ctx, time.Duration(float64(max(listed.Size, store.BlockSize))/rate*float64(time.Second))); err != nil {
-				return recordCount, damagedCount, err
-			}
-		}
-	}
-	return recordCount, damagedCount, nil
+		return pacer.Wait(ctx, history.ClassReplay, size)
+	})
+	return result.RecordCount, result.DamagedCount, err
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -37,7 +38,8 @@ const (
 	RequestCheckpoint             // HandleCheckpoint
 	RequestChanges                // HandleChanges
 	RequestInventory              // HandleInventory
-	RequestRecords                // HandleRecord, for each
+	RequestRecords                // HandleRecord, for each, and HandleUnavailable
+	RequestExpired                // HandleExpired
 )
 
 // Request is what to ask the peer.
@@ -68,10 +70,17 @@ type Session struct {
 	inventory, changes copyTask
 	latest             *copyTask // made the latest request
 
-	pollStep   RequestKind // the next of a poll; RequestRecords while its changes are copied
-	pollAt     time.Time
-	peerStatus history.Status
-	isLastPage bool // of the peer's changes
+	requested []store.Key // by the latest RequestRecords, and not yet answered
+
+	inventoryStep RequestKind               // RequestInventory, and then RequestExpired
+	copiedPage    []store.Range             // of the inventory, until its digests have been compared
+	fences        map[store.StreamID]uint32 // of the latest page of expired records, until that is durable
+
+	hasPeerCheckpoint bool
+	pollStep          RequestKind // the next of a poll; RequestRecords while its changes are copied
+	pollAt            time.Time
+	peerStatus        history.Status
+	isLastPage        bool // of the peer's changes
 
 	startedAt   time.Time
 	countBefore uint64
@@ -83,21 +92,25 @@ type Session struct {
 // copyTask copies what the hall lacks of one page of ranges.
 type copyTask struct {
 	ranges        []store.Range // not yet compared
-	recordLimit   int           // of the latest request
-	largestSize   int           // of recent records
+	selectKeys    keySelector
+	recordLimit   int // of the latest request
+	largestSize   int // of recent records
 	unsyncedCount atomic.Int64
 }
 
-func (t *copyTask) start(ranges []store.Range) {
-	t.ranges, t.recordLimit, t.largestSize = ranges, 0, 0
+func (t *copyTask) start(ranges []store.Range, selectKeys keySelector) {
+	t.ranges, t.selectKeys, t.recordLimit, t.largestSize = ranges, selectKeys, 0, 0
 }
 
 func (t *copyTask) isDone() bool { return len(t.ranges) == 0 && t.unsyncedCount.Load() == 0 }
 
 // StartSession replaces the previous session, which must have been closed.
 func (r *Repairer) StartSession(peer Peer, now time.Time) *Session {
-	s := &Session{repairer: r, peer: peer, pollStep: RequestStatus, startedAt: now, countBefore: r.GetRepairedCount()}
-	r.Damage.overflowed.Store(false)
+	s := &Session{repairer: r, peer: peer, pollStep: RequestStatus, inventoryStep: RequestInventory, startedAt: now, countBefore: r.GetRepairedCount()}
+	if r.Damage.overflowed.Load() {
+		r.hasUnrepairedDamage.Store(true)
+		r.Damage.overflowed.Store(false)
+	}
 	r.current.Store(s)
 	return s
 }
@@ -111,7 +124,7 @@ func (s *Session) NextRequest(now time.Time) (Request, error) {
 		return Request{}, *failure
 	}
 	if s.repairer.Damage.overflowed.Load() {
-		return Request{}, errors.New("more records are damaged than the queue holds")
+		return Request{}, errors.New("a log file is missing, or more records are damaged than the queue holds")
 	}
 	tasks := [...]*copyTask{&s.changes, &s.inventory}
 	if s.latest == &s.changes && s.pollStep == RequestRecords {
@@ -140,7 +153,7 @@ func (s *Session) planTask(task *copyTask, now time.Time) (Request, error) {
 	case task == &s.changes:
 		return s.planPoll(now), nil
 	case !s.isCompared.Load():
-		return Request{Kind: RequestInventory}, nil
+		return s.planInventory(now)
 	}
 	return Request{}, nil
 }
@@ -150,6 +163,9 @@ func (s *Session) planPoll(now time.Time) Request {
 		s.pollStep = RequestStatus
 		if s.isLastPage {
 			s.hasBacklog.Store(false)
+			if s.isCompared.Load() {
+				s.repairer.hasUnrepairedDamage.Store(false)
+			}
 			s.pollAt = now.Add(pollInterval)
 		}
 	}
@@ -170,17 +186,23 @@ func (s *Session) planFetch(task *copyTask, now time.Time) (Request, error) {
 	// Requests grow gradually, since the first records may be metadata and so understate the size.
 	limit := getFetchRecordCount(min(rate, float64(freeBytes)/fetchDuration.Seconds()), task.largestSize)
 	task.recordLimit, task.largestSize = min(max(2*task.recordLimit, 1), limit), task.largestSize*7/8
-	missing, rest, err := findMissing(r.Store, task.ranges, task.recordLimit)
+	missing, rest, err := findKeys(r.Store, task.ranges, task.recordLimit, task.selectKeys)
 	if task.ranges = rest; len(missing) == 0 {
 		return Request{}, err
 	}
-	return Request{Kind: RequestRecords, Ranges: missing, Rate: rate}, err
+	request := Request{Kind: RequestRecords, Rate: rate}
+	for _, key := range missing {
+		request.Ranges = store.AppendToRanges(request.Ranges, key)
+	}
+	s.requested = missing
+	return request, err
 }
 
 // HandleStatus takes the answer to RequestStatus.
 func (s *Session) HandleStatus(status history.Status, now time.Time) {
 	s.peerStatus, s.pollStep = status, RequestChanges
-	if s.repairer.Checkpoints.HandlePeerStatus(status, now) {
+	// Also at an equal version, the peer may have terminations and revocations that the directory has pruned.
+	if s.repairer.Checkpoints.HandlePeerStatus(status, now) || !s.hasPeerCheckpoint && status.CheckpointVersion > 0 {
 		s.pollStep = RequestCheckpoint
 	}
 }
@@ -188,7 +210,7 @@ func (s *Session) HandleStatus(status history.Status, now time.Time) {
 // HandleCheckpoint takes the answer to RequestCheckpoint.
 func (s *Session) HandleCheckpoint(checkpoint *topology.Checkpoint) {
 	s.repairer.Checkpoints.FollowPeer(s.peerStatus, checkpoint)
-	s.pollStep = RequestChanges
+	s.pollStep, s.hasPeerCheckpoint = RequestChanges, true
 }
 
 // HandleChanges takes the answer to RequestChanges.
@@ -196,25 +218,17 @@ func (s *Session) HandleChanges(ranges []store.Range) {
 	s.pollStep, s.isLastPage = RequestRecords, len(ranges) < history.MaxRangeCount
 	for damage := s.repairer.Damage.keys; len(damage) > 0; {
 		s.hasBacklog.Store(true)
+		s.repairer.hasUnrepairedDamage.Store(true)
 		ranges = append(ranges, (<-damage).Range())
 	}
-	s.changes.start(ranges)
-}
-
-// HandleInventory takes the answer to RequestInventory.
-func (s *Session) HandleInventory(ranges []store.Range, now time.Time) {
-	s.inventory.start(ranges)
-	if r := s.repairer; len(ranges) == 0 && s.failure.Load() == nil {
-		s.isCompared.Store(true)
-		r.hasCaughtUp.Store(true)
-		r.Logger.Info("caught up with the peer hall", "peer", s.peer.ID,
-			"records", r.GetRepairedCount()-s.countBefore, "duration", now.Sub(s.startedAt))
-	}
+	s.changes.start(ranges, visitMissing)
 }
 
 // HandleRecord takes one record of the answer to RequestRecords, and starts its append.
 func (s *Session) HandleRecord(record *store.Record, now time.Time) {
 	r, task, size := s.repairer, s.latest, record.Size()
+	s.requested = s.requested[slices.Index(s.requested, record.Key())+1:]
+	record.IsPeerCopy = task == &s.inventory
 	r.Pacer.Charge(now, history.ClassRepair, size)
 	task.largestSize = max(task.largestSize, size)
 	weight := int64(max(size, minRecordWeight))
@@ -241,6 +255,37 @@ func (s *Session) recordResult(record *store.Record, err error) {
 		// A broadcaster sent the halls different bytes. Neither copy was acknowledged.
 		r.Logger.Warn("the halls differ", "stream", record.Stream, "sequence", record.Sequence)
 	default:
+		s.recordFailure(err)
+	}
+}
+
+// recordFailure ends the session, unless err is nil.
+func (s *Session) recordFailure(err error) {
+	if err != nil {
 		s.failure.CompareAndSwap(nil, &err)
+	}
+}
+
+// HandleUnavailable takes the answer for consecutive keys of RequestRecords. A hall has stored each of them, so unless
+// they are gone, neither has a readable copy.
+func (s *Session) HandleUnavailable(result history.Result) {
+	count := min(uint64(result.Last-result.First)+1, uint64(len(s.requested)))
+	for _, key := range s.requested[:count] {
+		if result.Availability != history.Gone {
+			s.appendPlaceholder(s.latest, store.NewLostPlaceholder(key))
+		}
+	}
+	s.requested = s.requested[count:]
+}
+
+func (s *Session) appendPlaceholder(task *copyTask, placeholder store.Placeholder) {
+	task.unsyncedCount.Add(1)
+	complete := func(err error) {
+		s.recordFailure(err)
+		task.unsyncedCount.Add(-1)
+		s.peer.Wake()
+	}
+	if err := s.repairer.Store.AppendPlaceholder(placeholder, complete); err != nil {
+		complete(err)
 	}
 }

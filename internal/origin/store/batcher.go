@@ -1,9 +1,12 @@
 package store
 
 import (
-	"cmp"
+	"bytes"
 	"errors"
+	"math"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
@@ -25,12 +28,16 @@ const (
 	parallelCopyBytes = 128 << 10
 	// maxCachedBroadcasts bounds each of the two generations of the batcher's cache.
 	maxCachedBroadcasts = 3 * maxBatchRecords
+	// maxRepeatReadCount bounds the concurrent reads that compare a repeat with the stored record.
+	maxRepeatReadCount = 8
 )
 
 type appendRequest struct {
-	record *Record
-	size   int
-	done   func(error)
+	record      *Record
+	placeholder *Placeholder // in place of record
+	isRewrite   bool         // record is written also if it is present
+	size        int
+	done        func(error)
 }
 
 // Append queues record and never blocks. If it returns nil, done is called exactly once: with nil
@@ -41,15 +48,19 @@ func (s *Store) Append(record *Record, done func(error)) error {
 	if err := record.validate(); err != nil {
 		return err
 	}
+	return s.enqueueRequest(appendRequest{record: record, size: record.Size(), done: done})
+}
+
+func (s *Store) enqueueRequest(request appendRequest) error {
 	s.queueMutex.RLock()
 	defer s.queueMutex.RUnlock()
 	if s.queueClosed || s.Err() != nil {
 		return ErrClosed
 	}
-	size := record.Size()
+	size := request.size
 	if queuedBytes := s.queuedBytes.Add(int64(size)); queuedBytes <= s.options.QueueBytes {
 		select {
-		case s.queue <- appendRequest{record: record, size: size, done: done}:
+		case s.queue <- request:
 			if queuedBytes >= backlogBytes || len(s.queue) >= backlogRecords {
 				alarm.Signal(s.backlogSignal)
 			}
@@ -68,12 +79,15 @@ func (s *Store) completeRequest(request appendRequest, err error) {
 
 // batch is the unit of group commit: one write and one fdatasync.
 type batch struct {
-	buffer    []byte // aligned; the first length bytes hold frames
-	length    int
-	entries   []entry     // never reallocated; offsets are relative to buffer until the commit
-	positions map[Key]int // in entries; used by the batcher only
-	requests  []appendRequest
-	encoders  sync.WaitGroup // goroutines that still write to buffer and entries
+	buffer        []byte // aligned; the first length bytes hold frames
+	length        int
+	entries       []entry     // never reallocated; offsets are relative to buffer until the commit
+	positions     map[Key]int // in entries; used by the batcher only
+	offsets       []int       // of each entry's frame in buffer; used by the batcher only
+	requests      []appendRequest
+	replacedFiles []uint32       // the log files with earlier frames of its keys
+	isFinished    atomic.Bool    // the log writer has indexed it, or failed
+	encoders      sync.WaitGroup // goroutines that still write to buffer and entries
 }
 
 func newBatch(buffer []byte) *batch {
@@ -91,6 +105,20 @@ func (b *batch) findEntry(key Key) *entry {
 	}
 	b.encoders.Wait()
 	return &b.entries[position]
+}
+
+// hasRecord reports whether the record that b has under key is encoded.
+func (b *batch) hasRecord(key Key, encoded []byte) bool {
+	position := b.positions[key]
+	return bytes.Equal(b.buffer[b.offsets[position]+frameHeaderSize:][:b.entries[position].length], encoded)
+}
+
+// addFrame reserves a frame for a record of size bytes, and returns its entry, which the caller must set.
+func (b *batch) addFrame(key Key, size int, request appendRequest) *entry {
+	b.positions[key] = len(b.entries)
+	b.entries, b.offsets, b.requests = append(b.entries, entry{}), append(b.offsets, b.length), append(b.requests, request)
+	b.length += frameHeaderSize + size
+	return &b.entries[len(b.entries)-1]
 }
 
 // batcher checks queued records against the index and copies them into one batch while the log
@@ -171,6 +199,8 @@ func (b *batcher) swapBatches() {
 	b.filling, b.writing = b.writing, b.filling
 	b.filling.length = 0
 	b.filling.entries, b.filling.requests = b.filling.entries[:0], b.filling.requests[:0]
+	b.filling.offsets, b.filling.replacedFiles = b.filling.offsets[:0], nil
+	b.filling.isFinished.Store(false)
 	clear(b.filling.positions)
 }
 
@@ -180,8 +210,11 @@ func (b *batcher) takeRequest(request appendRequest) {
 	}
 }
 
-// addRequest reports whether request now waits for the filling batch. If not, err is its result.
+// addRequest reports whether request is completed later. If not, err is its result.
 func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
+	if request.placeholder != nil {
+		return b.addPlaceholder(request)
+	}
 	key, record, filling := request.record.Key(), request.record, b.filling
 	frame := filling.buffer[filling.length:]
 	request.record = nil
@@ -195,26 +228,35 @@ func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
 		return false, b.store.handleIndexError(err)
 	}
 	// A repeat of a record that is being written is written again, since that write can still fail.
-	inFilling := filling.findEntry(key)
-	if earlier := cmp.Or(inFilling, b.writing.findEntry(key), indexed); earlier != nil {
-		switch repeated := encodeFrame(frame, key, record); {
-		case !earlier.hasSameContent(&repeated):
-			return false, ErrConflict
-		case inFilling != nil:
+	if earlier, pending := b.findNewest(key, indexed); earlier != nil && !earlier.isPlaceholder() {
+		repeated, file := encodeFrame(frame, key, record), uint32(math.MaxUint32)
+		if pending == nil {
+			file = earlier.file
+		}
+		switch {
+		case !earlier.hasSameContent(&repeated) || pending != nil && !pending.hasRecord(key, frame[frameHeaderSize:][:request.size]):
+			if !record.IsPeerCopy || !b.store.isFileUnverified(file) {
+				return false, ErrConflict
+			}
+		case pending == filling:
 			filling.requests = append(filling.requests, request)
 			return true, nil
-		case indexed != nil && b.store.files.getState(*indexed) == Present:
+		case indexed == nil || request.isRewrite || b.store.files.getState(*indexed) != Present:
+		case key.isMetadata():
 			return false, b.store.Err()
+		default:
+			b.store.startComparison(request, record, *indexed)
+			return true, nil
 		}
 	}
 	if !key.isMetadata() && b.store.space.getLevel() == spaceExhausted {
 		return false, ErrFull
 	}
-	filling.positions[key] = len(filling.entries)
-	filling.entries = append(filling.entries, entry{})
-	filling.requests = append(filling.requests, request)
-	added, offset := &filling.entries[len(filling.entries)-1], uint32(filling.length)
-	filling.length += frameHeaderSize + request.size
+	if indexed != nil && !indexed.isPlaceholder() && !key.isMetadata() {
+		filling.replacedFiles = append(filling.replacedFiles, indexed.file)
+	}
+	offset := uint32(filling.length)
+	added := filling.addFrame(key, request.size, request)
 	encode := func() {
 		*added = encodeFrame(frame, key, record)
 		added.offset = offset
@@ -225,6 +267,35 @@ func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
 		encode()
 	}
 	return true, nil
+}
+
+// findNewest returns the newest entry of key, and its batch unless it is indexed.
+func (b *batcher) findNewest(key Key, indexed *entry) (*entry, *batch) {
+	for _, pending := range [...]*batch{b.filling, b.writing} {
+		if found := pending.findEntry(key); found != nil {
+			return found, pending
+		}
+	}
+	return indexed, nil
+}
+
+// startComparison completes request once record, which has the checksums of indexed, has been compared with its bytes.
+func (s *Store) startComparison(request appendRequest, record *Record, indexed entry) {
+	s.startRead(func() {
+		stored, err := s.Read(s.describeEntry(indexed))
+		switch {
+		case err == nil && bytes.Equal(stored.Header, record.Header) && slices.EqualFunc(stored.Parts, record.Parts, bytes.Equal):
+			err = s.Err()
+		case err == nil:
+			err = ErrConflict
+		case err == ErrDamaged || err == ErrExpired:
+			if err = s.Append(record, request.done); err == nil {
+				s.queuedBytes.Add(-int64(request.size))
+				return
+			}
+		}
+		s.completeRequest(request, err)
+	})
 }
 
 // findExisting returns the index entry of key, if there is one, and raises nextIndex past key. It returns ErrExpired

@@ -22,6 +22,10 @@ type entry struct {
 	location
 }
 
+// getEnd returns the offset that follows the frame.
+func (e *entry) getEnd() int64 { return int64(e.offset) + frameHeaderSize + int64(e.length) }
+
+// hasSameContent compares checksums. Those of two payloads are equal if each ends in its own CRC-32C.
 func (e *entry) hasSameContent(other *entry) bool {
 	return e.digest == other.digest && e.length == other.length && e.checksum == other.checksum
 }

@@ -1,16 +1,12 @@
 package store
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"maps"
 	"math"
 	"slices"
-	"syscall"
 	"time"
 )
 
@@ -28,7 +24,7 @@ func (d Deletions) contains(key Key) bool {
 
 // SetDeletions makes the segments of deletions Expired at once, and Append refuse them. The store does not persist
 // deletions. The caller must not modify it afterwards.
-func (s *Store) SetDeletions(deletions Deletions) { s.files.deletions.Store(&deletions) }
+func (s *Store) SetDeletions(deletions Deletions) { s.files.setDeletions(deletions) }
 
 // IsDeleted reports whether key is part of the latest SetDeletions.
 func (s *Store) IsDeleted(key Key) bool { return s.files.getDeletions().contains(key) }
@@ -38,6 +34,7 @@ func (s *Store) IsDeleted(key Key) bool { return s.files.getDeletions().contains
 func (s *Store) Erase(ctx context.Context, pace func() error) error {
 	deletions := s.files.getDeletions()
 	if len(deletions) == 0 {
+		s.erased = Deletions{}
 		return nil
 	}
 	// Two batches may hold records that were accepted before SetDeletions.
@@ -46,36 +43,59 @@ func (s *Store) Erase(ctx context.Context, pace func() error) error {
 			return ctx.Err()
 		}
 	}
-	// The scan at Open has left half-erased records out of the index.
-	pending := map[uint32][]entry{}
-	for _, number := range s.scannedFiles {
-		pending[number] = nil
-	}
+	pending := pendingFiles{}
+	var streams []StreamID // with a new deletion
 	for stream, epoch := range deletions {
 		if s.erased[stream] < epoch {
-			if err := s.findUnerased(Range{Stream: stream, Last: uint64(epoch)<<32 | math.MaxUint32}, pending, pace); err != nil {
+			streams = append(streams, stream)
+			keys := Range{Stream: stream, First: uint64(s.erased[stream]+1) << 32, Last: uint64(epoch)<<32 | math.MaxUint32}
+			if err := s.findUnerased(keys, pending, pace); err != nil {
 				return err
 			}
 		}
 	}
-	for _, number := range slices.Sorted(maps.Keys(pending)) {
-		file := s.files.find(number)
-		if err := s.eraseFile(file, pending[number], deletions, pace); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("erase in %s: %w", file.getName(), err)
+	orphanFiles := s.orphanFiles.listNumbers()
+	maps.DeleteFunc(s.sweptFiles, func(number uint32, swept sweptFile) bool { return s.files.find(number).size != swept.size })
+	for _, number := range orphanFiles {
+		if swept, isSwept := s.sweptFiles[number]; !isSwept || slices.ContainsFunc(streams, func(id StreamID) bool { return swept.hasStream[id] }) {
+			pending.addFile(number)
 		}
 	}
-	s.erased, s.scannedFiles = deletions, nil
+	for _, number := range slices.Sorted(maps.Keys(pending)) {
+		file := s.files.find(number)
+		swept, err := s.eraseFile(file, pending[number], deletions, pace)
+		if ignoreNotExist(err) != nil {
+			return fmt.Errorf("erase in %s: %w", file.getName(), err)
+		}
+		if _, hasOrphans := slices.BinarySearch(orphanFiles, number); hasOrphans {
+			s.sweptFiles[number] = swept
+		}
+	}
+	s.erased = deletions
 	return nil
 }
 
-// findUnerased adds the entries of keys to pending, by log file, unless that file's erasure is complete.
-func (s *Store) findUnerased(keys Range, pending map[uint32][]entry, pace func() error) error {
+// pendingFiles has the log files to erase in, each with its deleted entries.
+type pendingFiles map[uint32][]entry
+
+func (p pendingFiles) addFile(number uint32, entries ...entry) {
+	p[number] = append(p[number], entries...)
+}
+
+// sweptFile describes a log file with orphans, so that only the deletion of one of its streams reads it again.
+type sweptFile struct {
+	size      int64
+	hasStream map[StreamID]bool
+}
+
+// findUnerased adds the entries of keys to pending, by log file, unless an earlier process has erased that file.
+func (s *Store) findUnerased(keys Range, pending pendingFiles, pace func() error) error {
 	byFile := map[uint32][]entry{}
 	for listed, err := range s.IterateEntries(keys) {
 		if err != nil {
 			return err
 		}
-		if !listed.Key.isMetadata() {
+		if !listed.Key.isMetadata() && !listed.indexed.isPlaceholder() {
 			byFile[listed.indexed.file] = append(byFile[listed.indexed.file], listed.indexed)
 		}
 	}
@@ -84,68 +104,84 @@ func (s *Store) findUnerased(keys Range, pending map[uint32][]entry, pace func()
 			return err
 		}
 		// The highest sequence belongs to the latest deletion.
-		mark, err := s.readBytes(s.files.find(number), entries[len(entries)-1], 0, erasureMarkSize)
-		if err != nil || !bytes.Equal(mark, make([]byte, erasureMarkSize)) {
+		if s.erased != nil || !s.hasErasureMark(entries[len(entries)-1]) {
 			// A record that was written twice has its earlier frame in this file or the previous one.
-			pending[number], pending[number-1] = append(pending[number], entries...), append(pending[number-1], []entry{}...)
+			pending.addFile(number, entries...)
+			pending.addFile(number - 1)
 		}
 	}
 	return nil
 }
 
-// eraseFile erases indexed, and the other deleted frames of file, to which the index does not point.
-func (s *Store) eraseFile(file logFile, indexed []entry, deletions Deletions, pace func() error) error {
-	if file.size == 0 {
-		return nil
-	}
-	found, err := s.walkFrameHeaders(file, pace)
+// hasErasureMark requires an intact header and zeros at both ends of the record, which a zeroed sector does not produce.
+func (s *Store) hasErasureMark(frame entry) bool {
+	file := s.files.find(frame.file)
+	start, err := s.readBytes(file, frame, -frameHeaderSize, frameHeaderSize+erasureMarkSize)
 	if err != nil {
-		return err
+		return false
 	}
-	var bodies, marks []Extent
-	isListed := map[uint32]bool{}
-	for _, frame := range slices.Concat(indexed, found) {
-		start := int64(frame.offset) + frameHeaderSize
-		end := min(start+int64(frame.length), file.size)
-		if deletions.contains(frame.key) && !isListed[frame.offset] && end > start+erasureMarkSize {
-			isListed[frame.offset] = true
+	_, isValid := parseFrameHeader(start, file.salt)
+	end, err := s.readBytes(file, frame, int(frame.length)-erasureMarkSize, erasureMarkSize)
+	return err == nil && isValid && isZero(start[frameHeaderSize:]) && isZero(end)
+}
+
+// eraseFile erases indexed, the deleted frames of file to which the index does not point, and the bytes of no known frame.
+func (s *Store) eraseFile(file logFile, indexed []entry, deletions Deletions, pace func() error) (sweptFile, error) {
+	swept := sweptFile{size: file.size, hasStream: map[StreamID]bool{}}
+	found, bodies, err := s.listFrames(file, pace)
+	if err != nil {
+		return swept, err
+	}
+	var marks []Extent
+	for _, frame := range sortFrames(slices.Concat(indexed, found)) {
+		swept.hasStream[frame.key.Stream] = true
+		start, end := int64(frame.offset)+frameHeaderSize, min(frame.getEnd(), file.size)
+		if deletions.contains(frame.key) && end > start+erasureMarkSize {
 			bodies, marks = append(bodies, Extent{start + erasureMarkSize, end - start - erasureMarkSize}), append(marks, Extent{start, erasureMarkSize})
 		}
 	}
 	if len(bodies) == 0 {
-		return nil
+		return swept, nil
 	}
 	if err := s.fileSystem.ZeroExtents(file.getName(), bodies); err != nil {
-		return err
+		return swept, err
 	}
-	return s.fileSystem.ZeroExtents(file.getName(), marks)
+	return swept, s.fileSystem.ZeroExtents(file.getName(), marks)
 }
 
-// walkFrameHeaders reads only the headers of file. After padding or damage it continues at the next block.
-func (s *Store) walkFrameHeaders(file logFile, pace func() error) (frames []entry, err error) {
-	handle, err := s.fileSystem.OpenFile(file.getName())
+// sortFrames orders the frames of one file by offset, and removes duplicates.
+func sortFrames(frames []entry) []entry {
+	slices.SortFunc(frames, func(a, b entry) int { return cmp.Compare(a.offset, b.offset) })
+	return slices.CompactFunc(frames, func(a, b entry) bool { return a.offset == b.offset })
+}
+
+// listFrames returns the frames of file that their headers or the index identify. unidentified has the other bytes that
+// are not zero, which no read can reach.
+func (s *Store) listFrames(file logFile, pace func() error) (frames []entry, unidentified []Extent, err error) {
+	frames, gaps, err := s.walkFrameHeaders(file, pace)
+	if err != nil || len(gaps) == 0 {
+		return frames, nil, err
+	}
+	byFile, err := s.listFileEntries(file.number, file.number, pace)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	defer handle.Close()
-	header := make([]byte, frameHeaderSize)
-	for offset := int64(0); offset+frameHeaderSize <= file.size; {
-		if err := pace(); err != nil {
-			return nil, err
-		}
-		if _, err := handle.ReadAt(header, offset); errors.Is(err, io.EOF) {
-			break
-		} else if errors.Is(err, syscall.EIO) {
-			clear(header)
-		} else if err != nil {
-			return nil, err
-		}
-		if frame, isValid := parseFrameHeader(header, file.salt); isValid {
-			frame.location = location{file: file.number, offset: uint32(offset)}
-			frames, offset = append(frames, frame), offset+frameHeaderSize+int64(frame.length)
-		} else {
-			offset = (offset/BlockSize + 1) * BlockSize
+	frames = sortFrames(append(frames, byFile[file.number]...))
+	remaining := frames
+	for _, gap := range gaps {
+		for start, end := gap.Offset, gap.Offset+gap.Size; start < end; {
+			for len(remaining) > 0 && remaining[0].getEnd() <= start {
+				remaining = remaining[1:]
+			}
+			frameStart, frameEnd := end, end
+			if len(remaining) > 0 {
+				frameStart, frameEnd = min(int64(remaining[0].offset), end), remaining[0].getEnd()
+			}
+			if start < frameStart {
+				unidentified = append(unidentified, Extent{start, frameStart - start})
+			}
+			start = frameEnd
 		}
 	}
-	return frames, nil
+	return frames, unidentified, nil
 }

@@ -18,6 +18,7 @@ const BlockSize = 4096
 // FileSystem is one flat directory. A full disk is reported as syscall.ENOSPC or syscall.EDQUOT.
 type FileSystem interface {
 	ListFiles() ([]FileInfo, error)
+	GetFileSize(name string) (int64, error)
 	// CreateFile creates or truncates a file for writing. With direct set, the caller aligns its
 	// writes to BlockSize and the implementation may bypass the page cache.
 	CreateFile(name string, direct bool) (File, error)
@@ -53,6 +54,13 @@ type FileInfo struct {
 
 func isOutOfSpace(err error) bool {
 	return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // Directory is the FileSystem of the operating system.
@@ -110,12 +118,23 @@ func (d *Directory) ListFiles() ([]FileInfo, error) {
 	files := make([]FileInfo, 0, len(entries))
 	for _, directoryEntry := range entries {
 		info, err := directoryEntry.Info()
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) { // removed since ReadDir
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		files = append(files, FileInfo{Name: info.Name(), Size: info.Size(), ModifiedAt: info.ModTime()})
 	}
 	return files, nil
+}
+
+// GetFileSize implements FileSystem.
+func (d *Directory) GetFileSize(name string) (int64, error) {
+	info, err := os.Stat(filepath.Join(d.path, name))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
 }
 
 // CreateFile implements FileSystem.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"syscall"
 )
 
 // A log file is a sequence of frames, with zero padding to a block boundary after each commit.
@@ -28,11 +29,16 @@ var frameMagic = []byte("VKR1")
 func encodeFrame(buffer []byte, key Key, record *Record) entry {
 	body := AppendRecord(buffer[frameHeaderSize:frameHeaderSize], record)
 	encoded := entry{key: key, digest: record.Digest, length: uint32(len(body)), checksum: crc32.Checksum(body, castagnoli)}
-	header := AppendKey(append(buffer[:0], frameMagic...), key)
+	putFrameHeader(buffer, encoded)
+	return encoded
+}
+
+// putFrameHeader leaves out the header checksum.
+func putFrameHeader(buffer []byte, encoded entry) {
+	header := AppendKey(append(buffer[:0], frameMagic...), encoded.key)
 	header = binary.BigEndian.AppendUint64(header, encoded.digest)
 	header = binary.BigEndian.AppendUint32(header, encoded.length)
 	binary.BigEndian.PutUint32(buffer[len(header):], encoded.checksum)
-	return encoded
 }
 
 func computeHeaderChecksum(frame []byte, salt uint32) uint32 {
@@ -55,14 +61,13 @@ func parseFrameHeader(header []byte, salt uint32) (parsed entry, valid bool) {
 }
 
 // scanFrames returns an entry for every intact frame of a log file, in file order. It skips
-// padding, a torn tail and damaged frames alike.
-func scanFrames(source io.Reader, file logFile) ([]entry, error) {
-	var entries []entry
+// padding, a torn tail and damaged frames alike. hasDamage is true if it has skipped more than padding.
+func scanFrames(source io.Reader, file logFile) (entries []entry, hasDamage bool, err error) {
 	reader := bufio.NewReaderSize(source, 1<<20)
 	for offset := 0; ; {
 		header, err := reader.Peek(frameHeaderSize)
 		if err != nil {
-			return entries, ignoreEOF(err)
+			return entries, hasDamage || !isZero(header), ignoreEOF(err)
 		}
 		found, valid := parseFrameHeader(header, file.salt)
 		if !valid {
@@ -71,6 +76,7 @@ func scanFrames(source io.Reader, file logFile) ([]entry, error) {
 			if distance == 0 {
 				distance = len(window) - len(frameMagic)
 			}
+			hasDamage = hasDamage || !isZero(window[:distance])
 			reader.Discard(distance)
 			offset += distance
 			continue
@@ -80,7 +86,7 @@ func scanFrames(source io.Reader, file logFile) ([]entry, error) {
 		for remaining := int(found.length); remaining > 0; {
 			data, err := reader.Peek(min(remaining, max(reader.Buffered(), 1)))
 			if err != nil {
-				return entries, ignoreEOF(err)
+				return entries, true, ignoreEOF(err)
 			}
 			checksum = crc32.Update(checksum, castagnoli, data)
 			reader.Discard(len(data))
@@ -89,8 +95,76 @@ func scanFrames(source io.Reader, file logFile) ([]entry, error) {
 		if checksum == found.checksum {
 			found.location = location{file: file.number, offset: uint32(offset)}
 			entries = append(entries, found)
+		} else {
+			hasDamage = true
 		}
 		offset += frameHeaderSize + int(found.length)
+	}
+}
+
+func isZero(data []byte) bool { return bytes.Count(data, []byte{0}) == len(data) }
+
+// tolerantReader fills each block that fails with EIO with unreadableByte, so that it counts as damage.
+type tolerantReader struct{ source io.ReaderAt }
+
+const unreadableByte = 0xff
+
+func (r tolerantReader) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	if count, err = r.source.ReadAt(buffer, offset); !errors.Is(err, syscall.EIO) {
+		return count, err
+	}
+	for count = 0; count < len(buffer); {
+		blockOffset := offset + int64(count)
+		block := buffer[count:min(count+BlockSize-int(blockOffset%BlockSize), len(buffer))]
+		if blockCount, err := r.source.ReadAt(block, blockOffset); errors.Is(err, syscall.EIO) {
+			copy(block, bytes.Repeat([]byte{unreadableByte}, len(block)))
+		} else if err != nil {
+			return count + blockCount, err
+		}
+		count += len(block)
+	}
+	return count, nil
+}
+
+// walkFrameHeaders returns the frames of file that have an intact header, without reading their records. gaps are the
+// extents between them that are not zero. A missing file has neither. It calls pace before each read.
+func (s *Store) walkFrameHeaders(file logFile, pace func() error) (frames []entry, gaps []Extent, err error) {
+	handle, err := s.fileSystem.OpenFile(file.getName())
+	if err != nil {
+		return nil, nil, ignoreNotExist(err)
+	}
+	defer handle.Close()
+	source, buffer := io.NewSectionReader(tolerantReader{handle}, 0, file.size), make([]byte, BlockSize+frameHeaderSize)
+	for offset := int64(0); offset < file.size; {
+		if err := pace(); err != nil {
+			return nil, nil, err
+		}
+		count, err := source.ReadAt(buffer, offset)
+		if ignoreEOF(err) != nil || count == 0 {
+			return frames, gaps, ignoreEOF(err)
+		}
+		frame, distance, isFound := findFrameHeader(buffer[:count], file.salt)
+		if !isZero(buffer[:distance]) {
+			gaps = append(gaps, Extent{offset, int64(distance)})
+		}
+		if offset += int64(distance); isFound {
+			frame.location = location{file: file.number, offset: uint32(offset)}
+			frames, offset = append(frames, frame), frame.getEnd()
+		}
+	}
+	return frames, gaps, nil
+}
+
+// findFrameHeader returns the first intact header of window and its offset. If there is none, no header starts before distance.
+func findFrameHeader(window []byte, salt uint32) (frame entry, distance int, isFound bool) {
+	for ; ; distance++ {
+		skipped := bytes.Index(window[distance:], frameMagic)
+		if distance += skipped; skipped < 0 || distance+frameHeaderSize > len(window) {
+			return entry{}, min(len(window), BlockSize), false
+		}
+		if frame, isFound = parseFrameHeader(window[distance:], salt); isFound {
+			return frame, distance, true
+		}
 	}
 }
 

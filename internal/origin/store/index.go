@@ -154,8 +154,8 @@ func (x *index) findFloor(limit Key) (sequence uint64, found bool, err error) {
 }
 
 // iterateNewestFirst yields the entries of each memtable and run in key order, starting with the
-// most recently written one. It skips the runs below log file floor.
-func (x *index) iterateNewestFirst(floor uint32) iter.Seq2[entry, error] {
+// most recently written one. It skips the runs that isSelected rejects.
+func (x *index) iterateNewestFirst(isSelected func(*run) bool) iter.Seq2[entry, error] {
 	return func(yield func(entry, error) bool) {
 		var memtableSources, sources []iter.Seq2[entry, error]
 		runs, err := x.acquireSnapshot(func(table *memtable) {
@@ -167,7 +167,7 @@ func (x *index) iterateNewestFirst(floor uint32) iter.Seq2[entry, error] {
 		}
 		defer releaseRuns(runs)
 		for _, r := range runs {
-			if r.lastFile >= floor {
+			if isSelected(r) {
 				sources = append(sources, mergeRuns([]*run{r}))
 			}
 		}

@@ -57,6 +57,8 @@ func (k Key) getBroadcast() Key { return Key{Stream: k.Stream, Sequence: k.Seque
 type Range struct {
 	Stream      StreamID
 	First, Last uint64
+	// Digest is the sum of the records' digests, or 0 if it is not stated.
+	Digest uint64
 }
 
 // Range returns the range that contains only k.

@@ -15,7 +15,6 @@ const (
 	formatVersion   = 1
 	logNameFormat   = "%010d-%08x.v%d.log"    // file number, salt, version
 	runNameFormat   = "%010d-%010d.v%d.index" // first and last log file covered, version
-	floorNameFormat = "%010d.v%d.retention"   // lowest log file that retention has kept, version
 	temporarySuffix = ".tmp"
 )
 
@@ -37,11 +36,12 @@ type logFiles struct {
 	totalBytes     int64
 	retentionFloor uint32
 	damaged        map[Key]location // found by reads; removed when the key is appended again
+	lost           map[Key]location // damaged here and in the peer hall; likewise
 	deletions      atomic.Pointer[Deletions]
 }
 
 func newLogFiles() *logFiles {
-	return &logFiles{byNumber: map[uint32]logFile{}, damaged: map[Key]location{}}
+	return &logFiles{byNumber: map[uint32]logFile{}, damaged: map[Key]location{}, lost: map[Key]location{}}
 }
 
 // update adds a file or records its new size.
@@ -52,23 +52,70 @@ func (l *logFiles) update(file logFile) {
 	l.byNumber[file.number] = file
 }
 
+// shrinkFile reports whether the file was larger than size.
+func (l *logFiles) shrinkFile(number uint32, size int64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	file := l.byNumber[number]
+	if file.size <= size {
+		return false
+	}
+	l.totalBytes, file.size = l.totalBytes+size-file.size, size
+	l.byNumber[number] = file
+	return true
+}
+
+// markLost takes an entry that is Damaged.
+func (l *logFiles) markLost(indexed entry) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isObsoleteLocked(indexed.key, indexed.location) {
+		l.lost[indexed.key] = indexed.location
+	}
+}
+
+// isObsoleteLocked reports whether a record has expired, or belongs to a deleted epoch.
+func (l *logFiles) isObsoleteLocked(key Key, stored location) bool {
+	return stored.file < l.retentionFloor || l.getDeletions().contains(key.getBroadcast())
+}
+
+func (l *logFiles) isLost(indexed entry) bool {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.lost[indexed.key] == indexed.location
+}
+
+func (l *logFiles) countLost() int {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return len(l.lost)
+}
+
+func (l *logFiles) setDeletions(deletions Deletions) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.deletions.Store(&deletions)
+	maps.DeleteFunc(l.lost, l.isObsoleteLocked)
+}
+
 // clearDamage forgets the damaged frames that appended entries have replaced.
 func (l *logFiles) clearDamage(appended []entry) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, added := range appended {
 		delete(l.damaged, added.key)
+		delete(l.lost, added.key)
 	}
 }
 
 func (l *logFiles) locate(indexed entry) (logFile, State) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	if indexed.file < l.retentionFloor || l.getDeletions().contains(indexed.key) {
+	if indexed.file < l.retentionFloor || l.getDeletions().contains(indexed.key) || indexed.isExpiredPlaceholder() {
 		return logFile{}, Expired
 	}
 	file := l.byNumber[indexed.file]
-	if int64(indexed.offset)+frameHeaderSize+int64(indexed.length) > file.size || l.damaged[indexed.key] == indexed.location {
+	if indexed.isPlaceholder() || indexed.getEnd() > file.size || l.damaged[indexed.key] == indexed.location {
 		return file, Damaged
 	}
 	return file, Present
@@ -130,5 +177,6 @@ func (l *logFiles) raiseFloor(floor uint32) (expired []logFile, previousFloor ui
 			delete(l.byNumber, number)
 		}
 	}
+	maps.DeleteFunc(l.lost, l.isObsoleteLocked)
 	return expired, previousFloor
 }

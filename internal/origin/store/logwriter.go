@@ -37,6 +37,7 @@ func (w *logWriter) finishBatch(next *batch, err error) {
 	if err != nil && err != ErrFull {
 		w.store.fail(err)
 	}
+	next.isFinished.Store(true)
 	for _, request := range next.requests {
 		w.store.completeRequest(request, err)
 	}
@@ -55,10 +56,10 @@ func (w *logWriter) writeBatch(next *batch) error {
 	if err := w.store.Err(); err != nil {
 		return err
 	}
-	if w.handle == nil {
-		if err := w.createFile(); err != nil {
-			return err
-		}
+	if err := w.prepareFiles(next); w.store.space.recordFailure(err) {
+		return ErrFull
+	} else if err != nil {
+		return err
 	}
 	for i := range next.entries {
 		added := &next.entries[i]
@@ -74,12 +75,28 @@ func (w *logWriter) writeBatch(next *batch) error {
 	}
 	if err != nil {
 		// Frames of a partial write must not reappear at recovery: their keys are free again.
-		if isOutOfSpace(err) && w.handle.Truncate(w.file.size) == nil && w.handle.Sync() == nil {
+		if w.store.space.recordFailure(err) && w.handle.Truncate(w.file.size) == nil && w.handle.Sync() == nil {
 			return ErrFull
 		}
 		return fmt.Errorf("write %d bytes to %s: %w", len(padded), w.file.getName(), err)
 	}
 	return nil
+}
+
+// prepareFiles marks the files whose frames next replaces, and leaves a log file open that a read can find by its name.
+func (w *logWriter) prepareFiles(next *batch) error {
+	for _, number := range next.replacedFiles {
+		if err := w.store.orphanFiles.addMarker(number); err != nil {
+			return err
+		}
+	}
+	if w.handle != nil {
+		if isIntact, err := w.store.checkFile(w.file); isIntact || err != nil {
+			return err
+		}
+		w.sealFile()
+	}
+	return w.createFile()
 }
 
 func (w *logWriter) syncBatch(next *batch) error {
@@ -93,6 +110,12 @@ func (w *logWriter) syncBatch(next *batch) error {
 	w.store.files.update(w.file)
 	w.store.index.insert(w.file.number, next.entries)
 	w.store.files.clearDamage(next.entries)
+	for _, added := range next.entries {
+		if added.isLostPlaceholder() {
+			w.store.files.markLost(added)
+			w.store.announceChange(added.key)
+		}
+	}
 	return nil
 }
 
@@ -100,17 +123,19 @@ func (w *logWriter) createFile() error {
 	var salt [4]byte
 	rand.Read(salt[:])
 	file := logFile{number: w.nextNumber, salt: binary.BigEndian.Uint32(salt[:]), modifiedAt: time.Now()}
+	if err := errors.Join(w.store.identities.addFirstMarker(file.salt), w.store.markUnverified(file.number)); err != nil {
+		return err
+	}
 	w.nextNumber++
 	handle, err := w.store.fileSystem.CreateFile(file.getName(), true)
-	if isOutOfSpace(err) {
-		return ErrFull
-	} else if err != nil {
+	if err != nil {
 		return fmt.Errorf("create a log file: %w", err)
 	}
-	w.handle, w.file, w.recordCount = handle, file, 0
 	if err := w.store.fileSystem.SyncDirectory(); err != nil {
+		handle.Close()
 		return fmt.Errorf("sync the directory after creating %s: %w", file.getName(), err)
 	}
+	w.handle, w.file, w.recordCount = handle, file, 0
 	return nil
 }
 

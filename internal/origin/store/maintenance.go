@@ -57,7 +57,7 @@ func (s *Store) runMerger() {
 }
 
 func (s *Store) handleMaintenanceError(err error) {
-	if err != nil && !isOutOfSpace(err) {
+	if err != nil && !s.space.recordFailure(err) {
 		s.handleIndexError(err)
 	}
 }
@@ -145,7 +145,7 @@ func (s *Store) mergeUntilClosed(runs []*run) iter.Seq2[entry, error] {
 // replaceRuns installs added, and deletes the runs that they cover.
 func (s *Store) replaceRuns(added ...*run) (err error) {
 	for _, replaced := range s.index.install(added...) {
-		err = errors.Join(err, s.fileSystem.RemoveFile(replaced.getName()))
+		err = errors.Join(err, ignoreNotExist(s.fileSystem.RemoveFile(replaced.getName())))
 		replaced.release()
 	}
 	return err

@@ -37,9 +37,26 @@ func (s *Store) List(keys Range, limit int) ([]Entry, error) {
 	found, err := s.index.findRange(keys, limit)
 	entries := make([]Entry, len(found))
 	for i, indexed := range found {
-		entries[i] = Entry{Key: indexed.key, Digest: indexed.digest, Size: int(indexed.length), State: s.files.getState(indexed), indexed: indexed}
+		entries[i] = s.describeEntry(indexed)
 	}
 	return entries, s.handleIndexError(err)
+}
+
+func (s *Store) describeEntry(indexed entry) Entry {
+	return Entry{Key: indexed.key, Digest: indexed.digest, Size: int(indexed.length), State: s.files.getState(indexed), indexed: indexed}
+}
+
+// HasRetainedSegment reports whether the epoch of key has a segment that is neither expired nor deleted.
+func (s *Store) HasRetainedSegment(key Key) (bool, error) {
+	if s.IsDeleted(key.getBroadcast()) {
+		return false, nil
+	}
+	for listed, err := range s.IterateEntries(Range{Stream: key.Stream, First: key.getBroadcast().Sequence, Last: key.getLastSegment().Sequence}) {
+		if err != nil || listed.State != Expired {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // IterateEntries yields the entries of keys in ascending order, reading the index in pages.
@@ -100,7 +117,7 @@ func (s *Store) Read(listed Entry) (*Record, error) {
 	if state == Expired {
 		return nil, ErrExpired
 	}
-	if s.options.OnDamage != nil {
+	if s.options.OnDamage != nil && !s.files.isLost(listed.indexed) {
 		s.options.OnDamage(listed.Key)
 	}
 	return nil, ErrDamaged
@@ -153,30 +170,4 @@ func (s *Store) readUnverified(listed Entry, offset, size int) ([]byte, error) {
 		return nil, ErrDamaged
 	}
 	return s.readBytes(file, listed.indexed, offset, size)
-}
-
-// IterateInventory yields ranges that cover every record that was present when the iteration began,
-// recently written ones first. A range never spans two epochs. Ranges can overlap.
-func (s *Store) IterateInventory() iter.Seq2[Range, error] {
-	return func(yield func(Range, error) bool) {
-		ranges := make([]Range, 0, 2)
-		for indexed, err := range s.index.iterateNewestFirst(s.files.getRetentionFloor()) {
-			if err != nil {
-				yield(Range{}, s.handleIndexError(err))
-				return
-			}
-			if s.files.getState(indexed) != Present {
-				continue
-			}
-			if ranges = AppendToRanges(ranges, indexed.key); len(ranges) == 2 {
-				if !yield(ranges[0], nil) {
-					return
-				}
-				ranges = append(ranges[:0], ranges[1])
-			}
-		}
-		if len(ranges) == 1 {
-			yield(ranges[0], nil)
-		}
-	}
 }

@@ -22,6 +22,8 @@ type Record struct {
 	Digest uint64
 	Header []byte
 	Parts  [][]byte
+	// IsPeerCopy lets Append replace other bytes; see Store.IsUnverified. It is not encoded.
+	IsPeerCopy bool
 }
 
 // recordPrefixSize covers sequence u64, digest u64, stream length u16, header length u16 and part

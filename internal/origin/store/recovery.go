@@ -66,31 +66,48 @@ func (s *Store) loadFileNames() (runFiles []runFile, floors []uint32, err error)
 	for _, info := range infos {
 		var first, second uint32
 		var version int
-		matches := func(format string, fields ...any) bool {
-			_, err := fmt.Sscanf(info.Name+"\n", format+"\n", fields...)
-			return err == nil
-		}
+		matches := func(format string, fields ...any) bool { return parseFileName(info.Name, format, fields...) }
 		switch {
 		case matches(logNameFormat, &first, &second, &version):
+			if other := s.files.find(first); other.number != 0 {
+				return nil, nil, newMixedStoreError(other.getName(), info.Name)
+			}
 			s.files.update(logFile{number: first, salt: second, size: info.Size, modifiedAt: info.ModifiedAt})
 		case matches(runNameFormat, &first, &second, &version):
 			runFiles = append(runFiles, runFile{firstFile: first, lastFile: second, size: info.Size})
 		case matches(floorNameFormat, &first, &version):
 			floors = append(floors, first)
-		case strings.HasSuffix(info.Name, ".index"+temporarySuffix):
+		case strings.HasSuffix(info.Name, ".index"+temporarySuffix) || info.Name == probeName:
 			temporaryNames = append(temporaryNames, info.Name)
 			continue
 		default:
+			for _, markers := range []*markerSet{s.identities, s.orphanFiles, s.unverifiedFrom, s.scrubCursor} {
+				markers.loadName(info.Name)
+			}
 			continue
 		}
 		if version != formatVersion {
 			return nil, nil, fmt.Errorf("file %s has format version %d; this build reads version %d", info.Name, version, formatVersion)
 		}
 	}
+	if identities := s.identities.listNumbers(); len(identities) > 1 {
+		return nil, nil, newMixedStoreError(s.identities.formatName(identities[0]), s.identities.formatName(identities[1]))
+	}
 	for _, name := range temporaryNames {
 		err = errors.Join(err, s.fileSystem.RemoveFile(name))
 	}
 	return runFiles, floors, err
+}
+
+func parseFileName(name, format string, fields ...any) bool {
+	_, err := fmt.Sscanf(name+"\n", format+"\n", fields...)
+	return err == nil
+}
+
+// newMixedStoreError refuses a directory in which one store's index and retention floor would apply to another's log.
+func newMixedStoreError(name, otherName string) error {
+	return fmt.Errorf("data_directory has the files of two disks, such as %s and %s, as after a backup was copied over existing files; "+
+		"move the directory away, and copy the backup into an empty one", name, otherName)
 }
 
 // openRuns installs and returns the intact runs, less those that a completed merge replaced.
@@ -127,11 +144,16 @@ func (s *Store) scanLogFile(file logFile) error {
 	if err := handle.Sync(); err != nil {
 		return err
 	}
-	entries, err := scanFrames(io.NewSectionReader(handle, 0, file.size), file)
+	entries, hasDamage, err := scanFrames(io.NewSectionReader(tolerantReader{handle}, 0, file.size), file)
 	if err != nil {
 		return err
 	}
-	s.scannedFiles = append(s.scannedFiles, file.number)
+	if hasDamage {
+		s.logger.Warn("skipped torn, erased or unreadable frames", "file", file.getName())
+		if err := s.orphanFiles.addMarker(file.number); err != nil && !isOutOfSpace(err) {
+			return err
+		}
+	}
 	s.index.insert(file.number, entries)
 	s.index.seal()
 	return nil

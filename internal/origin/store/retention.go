@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 )
 
 // Retention deletes whole log files, and then their index entries. What is left of those is the oldest run, the
@@ -14,6 +17,9 @@ import (
 
 // expiryRatio bounds the index: it is rewritten once it covers one expired log file for this many kept ones.
 const expiryRatio = 4
+
+// maxExpiredFileCount bounds the log files that are deleted between two flushes of the index.
+const maxExpiredFileCount = 16
 
 // selectRetentionFloor returns the lowest file number to keep, or 0 to keep all. Files are oldest
 // first, and those above lastIndexedFile are always kept.
@@ -40,17 +46,17 @@ func (s *Store) applyRetention(now time.Time) error {
 	if flushedCount == 0 {
 		return err
 	}
-	floor := selectRetentionFloor(s.files.list(), s.files.getTotalBytes(), runs[flushedCount-1].lastFile, s.options, now)
-	if floor == 0 {
-		return nil
+	files := s.files.list()
+	files = files[:min(len(files), maxExpiredFileCount)]
+	floor := selectRetentionFloor(files, s.files.getTotalBytes(), runs[flushedCount-1].lastFile, s.options, now)
+	files = slices.DeleteFunc(files, func(file logFile) bool { return file.number >= floor })
+	if mayDelete, err := s.copyMetadata(files); !mayDelete || floor == 0 {
+		return err
 	}
-	marker, err := s.fileSystem.CreateFile(fmt.Sprintf(floorNameFormat, floor, formatVersion), false)
-	if err == nil {
-		err = errors.Join(marker.Close(), s.fileSystem.SyncDirectory())
+	if err := createMarker(s.fileSystem, fmt.Sprintf(floorNameFormat, floor, formatVersion)); err != nil {
+		return err
 	}
-	if err != nil {
-		return fmt.Errorf("record retention floor %d: %w", floor, err)
-	}
+	alarm.Signal(s.flushSignal) // for further files, and for uncopiedMetadata
 	return s.removeExpiredFiles(floor)
 }
 
@@ -59,13 +65,13 @@ func (s *Store) removeExpiredFiles(floor uint32) (err error) {
 	expired, previousFloor := s.files.raiseFloor(floor)
 	for _, file := range expired {
 		s.logger.Debug("retention deletes a log file", "file", file.getName())
-		err = errors.Join(err, s.fileSystem.RemoveFile(file.getName()))
+		err = errors.Join(err, ignoreNotExist(s.fileSystem.RemoveFile(file.getName())))
 	}
 	if previousFloor != 0 {
 		name := fmt.Sprintf(floorNameFormat, min(previousFloor, floor), formatVersion)
-		err = errors.Join(err, s.fileSystem.RemoveFile(name))
+		err = errors.Join(err, ignoreNotExist(s.fileSystem.RemoveFile(name)))
 	}
-	return err
+	return errors.Join(err, s.orphanFiles.removeMarkers(0, floor-1))
 }
 
 // countExpiredRuns returns 1 if runs begin with an expired run, and otherwise 0.
@@ -132,7 +138,7 @@ func filterEntries(entries iter.Seq2[entry, error], isKept func(entry) bool) ite
 	}
 }
 
-// summarizeExpired drops every entry that precedes a segment of its stream.
+// summarizeExpired drops every entry that precedes a segment of its stream, except for a gone limit.
 func summarizeExpired(entries iter.Seq2[entry, error]) iter.Seq2[entry, error] {
 	return func(yield func(entry, error) bool) {
 		var tail []entry // of one stream
@@ -149,7 +155,8 @@ func summarizeExpired(entries iter.Seq2[entry, error]) iter.Seq2[entry, error] {
 				yield(entry{}, err)
 				return
 			}
-			isNextStream := len(tail) > 0 && tail[0].key.Stream != next.key.Stream
+			isNextStream := len(tail) > 0 && (tail[0].key.Stream != next.key.Stream || tail[0].isGoneLimit() ||
+				next.key.Sequence <= tail[len(tail)-1].key.Sequence) // or the start of another sorted source
 			if isNextStream && !yieldTail() {
 				return
 			}
@@ -162,8 +169,20 @@ func summarizeExpired(entries iter.Seq2[entry, error]) iter.Seq2[entry, error] {
 	}
 }
 
-// findLastExpired returns the sequence of a stream's last segment in the expired run, or 0.
+// findLastExpired returns the sequence of a stream's last segment in the expired run or in the peer hall's, or 0.
 func (s *Store) findLastExpired(stream StreamID) (uint64, error) {
+	last, err := s.searchExpiredRun(stream)
+	if err != nil {
+		return 0, err
+	}
+	limits, err := s.index.findRange(Key{stream, goneLimitSequence}.Range(), 1)
+	if len(limits) > 0 && limits[0].isGoneLimit() {
+		last = max(last, limits[0].digest)
+	}
+	return last, err
+}
+
+func (s *Store) searchExpiredRun(stream StreamID) (uint64, error) {
 	floor := s.files.getRetentionFloor()
 	if floor == 0 {
 		return 0, nil

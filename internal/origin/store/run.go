@@ -15,7 +15,7 @@ import (
 
 // A run is an immutable index file: the entries of consecutive log files, sorted by key. It
 // consists of blocks of entriesPerBlock entries (the last is zero-padded) followed by a trailer
-// block that holds the entry count and the highest epoch.
+// block that holds the entry count, the highest epoch and the number of expired placeholders.
 // Each block ends with its CRC-32C, seeded with its number.
 const (
 	runBlockSize    = 1024
@@ -33,11 +33,12 @@ func (e *damagedRunError) Error() string {
 }
 
 type run struct {
-	firstFile, lastFile uint32
-	entryCount          int
-	highestEpoch        uint32
-	file                File
-	references          atomic.Int32
+	firstFile, lastFile    uint32
+	entryCount             int
+	highestEpoch           uint32
+	hasExpiredPlaceholders bool
+	file                   File
+	references             atomic.Int32
 
 	// topKeys caches the last key of the blocks that the first cachedSearchDepth steps of a
 	// binary search visit, indexed as a binary heap. Its size is independent of entryCount.
@@ -93,13 +94,16 @@ func writeRunBlocks(destination io.Writer, entries iter.Seq2[entry, error]) (siz
 		writer.Write(binary.BigEndian.AppendUint32(block, crc32.Update(uint32(size/runBlockSize), castagnoli, block)))
 		block, size = block[:0], size+runBlockSize
 	}
-	var entryCount uint64
+	var entryCount, placeholderCount uint64
 	var highestEpoch uint32
 	for next, err := range entries {
 		if err != nil {
 			return 0, err
 		}
 		block, highestEpoch = appendEntry(block, next), max(highestEpoch, next.key.getEpoch())
+		if next.isExpiredPlaceholder() {
+			placeholderCount++
+		}
 		if entryCount++; entryCount%entriesPerBlock == 0 {
 			finishBlock()
 		}
@@ -108,6 +112,7 @@ func writeRunBlocks(destination io.Writer, entries iter.Seq2[entry, error]) (siz
 		finishBlock()
 	}
 	block = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(block, entryCount), highestEpoch)
+	block = binary.BigEndian.AppendUint64(block, placeholderCount)
 	finishBlock()
 	return size, writer.Flush()
 }
@@ -124,6 +129,7 @@ func openRun(fileSystem FileSystem, firstFile, lastFile uint32, size int64) (*ru
 	trailer, trailerNumber := make([]byte, runBlockSize), max(int(size/runBlockSize)-1, 0)
 	if err = r.readBlocks(trailer, trailerNumber); err == nil {
 		r.entryCount, r.highestEpoch = int(binary.BigEndian.Uint64(trailer)), binary.BigEndian.Uint32(trailer[8:])
+		r.hasExpiredPlaceholders = binary.BigEndian.Uint64(trailer[12:]) > 0
 		if r.getBlockCount() == trailerNumber {
 			return r, nil
 		}

@@ -2,8 +2,10 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +17,9 @@ const (
 	spaceExhausted spaceLevel = "exhausted" // only metadata and the index are written
 
 	spaceCheckInterval = 100 * time.Millisecond
+
+	probeName = "space-probe" + temporarySuffix
+	probeSize = 1 << 20
 )
 
 // spaceMonitor caches the disk's free space for spaceCheckInterval.
@@ -22,6 +27,8 @@ type spaceMonitor struct {
 	fileSystem   FileSystem
 	reserveBytes int64
 	logger       *slog.Logger
+	// hasFailedWrite is set by a write that fails for space, as under a quota that GetSpace does not show.
+	hasFailedWrite atomic.Bool
 
 	mutex     sync.Mutex
 	level     spaceLevel
@@ -56,4 +63,30 @@ func (m *spaceMonitor) getFreeBytes() int64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.freeBytes
+}
+
+// recordFailure reports whether err is a lack of space, and then sets hasFailedWrite.
+func (m *spaceMonitor) recordFailure(err error) bool {
+	if !isOutOfSpace(err) {
+		return false
+	}
+	if !m.hasFailedWrite.Swap(true) {
+		m.logger.Warn("a write failed for lack of space", "error", err)
+	}
+	return true
+}
+
+// probeSpace clears hasFailedWrite once probeSize bytes can be written. An origin that admits no broadcast has no other writes.
+func (m *spaceMonitor) probeSpace() {
+	if !m.hasFailedWrite.Load() {
+		return
+	}
+	probe, err := m.fileSystem.CreateFile(probeName, false)
+	if err != nil {
+		return
+	}
+	_, err = probe.WriteAt(make([]byte, probeSize), 0)
+	if errors.Join(err, probe.Sync(), probe.Close(), m.fileSystem.RemoveFile(probeName)) == nil {
+		m.hasFailedWrite.Store(false)
+	}
 }

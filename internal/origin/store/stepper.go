@@ -27,7 +27,14 @@ func OpenStepper(fileSystem FileSystem, options Options, logger *slog.Logger) (*
 		return nil, err
 	}
 	writer := logWriter{store: s, nextNumber: nextFileNumber}
-	return &Stepper{Store: s, memory: memory, batcher: newBatcher(s, memory), writer: writer}, nil
+	stepper := &Stepper{Store: s, memory: memory, batcher: newBatcher(s, memory), writer: writer}
+	s.startRead = func(read func()) { read() }
+	s.commitQueue = func() {
+		for stepper.StartCommit() {
+			stepper.writer.finishBatch(stepper.batcher.writing, stepper.writeError)
+		}
+	}
+	return stepper, nil
 }
 
 // GetCommitInterval returns Options.CommitInterval.

@@ -55,6 +55,10 @@ type Options struct {
 	QueueBytes int64
 	// OnDamage is called when a read finds a damaged record. It must not block.
 	OnDamage func(Key)
+	// OnFileLoss is called when a log file turns out to be deleted or truncated. It must not block.
+	OnFileLoss func()
+	// OnChange is called when a lost placeholder, or a record that retention has copied, is durable. It must not block.
+	OnChange func(Key)
 }
 
 // Store is safe for concurrent use.
@@ -73,16 +77,28 @@ type Store struct {
 	writeTime   atomic.Int64  // see Activity
 	batchCount  atomic.Uint64 // of completed commits
 
+	identities, orphanFiles, unverifiedFrom, scrubCursor *markerSet
+	verificationMutex                                    sync.Mutex // orders changes of unverifiedFrom and isVerified
+	isVerified                                           atomic.Bool
+
 	// Owned by Erase.
-	erased       Deletions
-	scannedFiles []uint32 // by Open
+	erased     Deletions // nil until it has succeeded
+	sweptFiles map[uint32]sweptFile
+
+	// uncopiedMetadata, which retention owns, did not fit on the disk before its log file was deleted.
+	uncopiedMetadata []*Record
+
+	// A Stepper replaces these. startRead calls read where it may wait for the disk, and commitQueue starts the commits
+	// of the queued appends.
+	startRead   func(read func())
+	commitQueue func()
 
 	backlogSignal chan struct{} // the queue should not wait for the end of Options.CommitInterval
 	flushSignal   chan struct{}
 	mergeSignal   chan struct{}
 	stopping      chan struct{}
 	writers       sync.WaitGroup // the batcher and the log writer
-	maintainers   sync.WaitGroup // the index flusher and merger
+	maintainers   sync.WaitGroup // the index flusher, the merger and the file checker
 	closeOnce     sync.Once
 
 	failOnce sync.Once
@@ -102,6 +118,7 @@ func Open(fileSystem FileSystem, options Options, logger *slog.Logger) (*Store, 
 	}
 	s.maintainers.Go(s.runFlusher)
 	s.maintainers.Go(s.runMerger)
+	s.maintainers.Go(s.runFileChecker)
 	alarm.Signal(s.flushSignal)
 	return s, nil
 }
@@ -113,18 +130,32 @@ func recoverStore(fileSystem FileSystem, options Options, logger *slog.Logger) (
 	options.FileRecords = cmp.Or(options.FileRecords, 32768)
 	options.CommitInterval = cmp.Or(options.CommitInterval, 60*time.Millisecond)
 	s := &Store{
-		fileSystem:    fileSystem,
-		options:       options,
-		logger:        logger,
-		files:         newLogFiles(),
-		index:         &index{},
-		space:         spaceMonitor{fileSystem: fileSystem, reserveBytes: options.ReserveBytes, logger: logger},
-		queue:         make(chan appendRequest, maxQueuedRecords),
-		backlogSignal: make(chan struct{}, 1),
-		flushSignal:   make(chan struct{}, 1),
-		mergeSignal:   make(chan struct{}, 1),
-		stopping:      make(chan struct{}),
-		failed:        make(chan struct{}),
+		fileSystem:     fileSystem,
+		options:        options,
+		logger:         logger,
+		files:          newLogFiles(),
+		index:          &index{},
+		space:          spaceMonitor{fileSystem: fileSystem, reserveBytes: options.ReserveBytes, logger: logger},
+		queue:          make(chan appendRequest, maxQueuedRecords),
+		backlogSignal:  make(chan struct{}, 1),
+		flushSignal:    make(chan struct{}, 1),
+		mergeSignal:    make(chan struct{}, 1),
+		stopping:       make(chan struct{}),
+		failed:         make(chan struct{}),
+		identities:     newMarkerSet(fileSystem, identityNameFormat),
+		orphanFiles:    newMarkerSet(fileSystem, orphanNameFormat),
+		unverifiedFrom: newMarkerSet(fileSystem, unverifiedNameFormat),
+		scrubCursor:    newMarkerSet(fileSystem, scrubNameFormat),
+		sweptFiles:     map[uint32]sweptFile{},
+	}
+	readSlots := make(chan struct{}, maxRepeatReadCount)
+	s.commitQueue = func() { alarm.Signal(s.backlogSignal) }
+	s.startRead = func(read func()) {
+		s.writers.Go(func() {
+			readSlots <- struct{}{}
+			defer func() { <-readSlots }()
+			read()
+		})
 	}
 	nextFileNumber, err := s.recoverState()
 	if err != nil {
@@ -165,10 +196,14 @@ func (s *Store) Err() error {
 }
 
 // IsSpaceLow reports whether the disk is nearly full, so that new broadcasts should be refused.
-func (s *Store) IsSpaceLow() bool { return s.space.getLevel() != spaceAvailable }
+func (s *Store) IsSpaceLow() bool {
+	return s.space.getLevel() != spaceAvailable || s.space.hasFailedWrite.Load()
+}
 
 // IsSpaceExhausted reports whether segments are refused with ErrFull.
-func (s *Store) IsSpaceExhausted() bool { return s.space.getLevel() == spaceExhausted }
+func (s *Store) IsSpaceExhausted() bool {
+	return s.space.getLevel() == spaceExhausted || s.space.hasFailedWrite.Load()
+}
 
 // GetFreeBytes returns the free space of the disk.
 func (s *Store) GetFreeBytes() int64 { return s.space.getFreeBytes() }
@@ -193,6 +228,12 @@ func (s *Store) GetActivity() Activity {
 
 // GetLogBytes returns the total size of the log files.
 func (s *Store) GetLogBytes() int64 { return s.files.getTotalBytes() }
+
+func (s *Store) announceChange(key Key) {
+	if s.options.OnChange != nil {
+		s.options.OnChange(key)
+	}
+}
 
 func (s *Store) fail(err error) {
 	s.failOnce.Do(func() {

@@ -138,6 +138,16 @@ func (d *Disk) ListFiles() ([]store.FileInfo, error) {
 	return infos, nil
 }
 
+// GetFileSize implements store.FileSystem.
+func (d *Disk) GetFileSize(name string) (int64, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.files[name] == nil {
+		return 0, fs.ErrNotExist
+	}
+	return int64(len(d.files[name].data)), nil
+}
+
 // CreateFile implements store.FileSystem.
 func (d *Disk) CreateFile(name string, direct bool) (store.File, error) {
 	created := &file{disk: d, name: name, node: &inode{modifiedAt: time.Now()}, direct: direct}

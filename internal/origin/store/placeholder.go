@@ -1,0 +1,108 @@
+package store
+
+import (
+	"errors"
+	"math"
+)
+
+// A placeholder is a frame without a record. It keeps what the peer hall knows of a record that it cannot deliver, so
+// that an acknowledged segment is never taken for one that did not exist. A record with its key replaces it.
+
+// Placeholder is the argument of AppendPlaceholder.
+type Placeholder struct {
+	key   Key
+	value uint64 // in the frame's digest field: a State, or under goneLimitSequence the limit
+}
+
+// goneLimitSequence is a metadata index of epoch 0, which no broadcast has.
+const goneLimitSequence = FirstMetadataIndex
+
+// NewLostPlaceholder states that key was stored and that neither hall can read it. Its entry is Damaged.
+func NewLostPlaceholder(key Key) Placeholder { return Placeholder{key, uint64(Damaged)} }
+
+// NewExpiredPlaceholder takes a range of IterateExpired.
+func NewExpiredPlaceholder(keys Range) Placeholder {
+	if keys.First == 0 {
+		return Placeholder{Key{keys.Stream, goneLimitSequence}, keys.Last}
+	}
+	return Placeholder{Key{keys.Stream, keys.Last}, uint64(Expired)}
+}
+
+func (e *entry) isPlaceholder() bool { return e.length == 0 }
+
+func (e *entry) isGoneLimit() bool { return e.isPlaceholder() && e.key.Sequence == goneLimitSequence }
+
+func (e *entry) isLostPlaceholder() bool {
+	return e.isPlaceholder() && !e.isGoneLimit() && e.digest == uint64(Damaged)
+}
+
+func (e *entry) isExpiredPlaceholder() bool { return e.isPlaceholder() && !e.isLostPlaceholder() }
+
+// HasDigest is false for a placeholder.
+func (e *Entry) HasDigest() bool { return e.Size > 0 }
+
+// AppendPlaceholder is Append for a placeholder. It succeeds without a write if the store knows as much.
+func (s *Store) AppendPlaceholder(placeholder Placeholder, done func(error)) error {
+	return s.enqueueRequest(appendRequest{placeholder: &placeholder, size: frameHeaderSize, done: done})
+}
+
+// addPlaceholder is addRequest for a placeholder.
+func (b *batcher) addPlaceholder(request appendRequest) (isQueued bool, err error) {
+	added := entry{key: request.placeholder.key, digest: request.placeholder.value}
+	// This precedes the lookup, which covers a finished batch. An unfinished write of a placeholder can still fail.
+	if unfinished := b.writing.findEntry(added.key); unfinished != nil && !unfinished.isPlaceholder() && !b.writing.isFinished.Load() {
+		return false, nil
+	}
+	indexed, err := b.findExisting(added.key)
+	isGone := errors.Is(err, ErrExpired)
+	if err != nil && !isGone {
+		return false, b.store.handleIndexError(err)
+	} else if isGone && !added.isGoneLimit() || b.store.IsDeleted(added.key) {
+		return false, nil
+	}
+	for _, earlier := range []*entry{b.filling.findEntry(added.key), indexed} {
+		if earlier == nil || added.isGoneLimit() && earlier.digest < added.digest {
+			continue
+		}
+		if earlier == indexed && added.isLostPlaceholder() && b.store.files.getState(*indexed) == Damaged {
+			b.store.files.markLost(*indexed)
+		}
+		return false, nil
+	}
+	putFrameHeader(b.filling.buffer[b.filling.length:], added)
+	added.offset = uint32(b.filling.length)
+	*b.filling.addFrame(added.key, 0, request) = added
+	return true, nil
+}
+
+// CountLost returns the number of records, neither expired nor deleted, that a lost placeholder has named since Open.
+func (s *Store) CountLost() int { return s.files.countLost() }
+
+// IsUnverified reports whether a Record with IsPeerCopy would replace the record of listed. That holds for what was
+// written between a start and MarkVerified: the disk may then lack other bytes that were acknowledged under its key.
+func (s *Store) IsUnverified(listed Entry) bool { return s.isFileUnverified(listed.indexed.file) }
+
+func (s *Store) isFileUnverified(number uint32) bool {
+	numbers := s.unverifiedFrom.listNumbers()
+	return !s.isVerified.Load() && len(numbers) > 0 && number >= numbers[0]
+}
+
+// MarkVerified states that the store has been compared with the peer hall's, and has all of its keys.
+func (s *Store) MarkVerified() error {
+	s.verificationMutex.Lock()
+	defer s.verificationMutex.Unlock()
+	if s.isVerified.Swap(true) {
+		return nil
+	}
+	return errors.Join(s.unverifiedFrom.removeMarkers(0, math.MaxUint32), s.fileSystem.SyncDirectory())
+}
+
+// markUnverified precedes the creation of log file number.
+func (s *Store) markUnverified(number uint32) error {
+	s.verificationMutex.Lock()
+	defer s.verificationMutex.Unlock()
+	if s.isVerified.Load() {
+		return nil
+	}
+	return s.unverifiedFrom.addFirstMarker(number)
+}

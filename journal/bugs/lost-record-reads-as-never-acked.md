@@ -1,0 +1,15 @@
+# A record that repair could not copy became "never acknowledged"
+
+**Found by:** a model testing storage.
+
+**How it showed:** With one corrupt byte in hall a and an empty disk in hall b, hall b answered `not_yet`, and a download ended normally without the segment.
+
+**Cause:** The inventory left out damaged records, and repair dropped the peer's `unknown`.
+
+**Fix:** The inventory lists damaged records. For one that the peer cannot deliver, repair writes a placeholder frame, which reads as damaged and is itself copied by later refills. A set in memory would have been forgotten at a restart.
+Both halls report `records_lost`. They stay ready, since waiting would repair nothing and would block every rolling restart.
+Still open: the scan at a start drops a corrupt frame of the newest log file, which it cannot tell from a torn tail. If the peer's disk is lost before the repair that follows, that segment reads as `not_yet`.
+
+**Cost:** A new kind of frame, which 547cd82 cannot read after a downgrade. Peers never receive it.
+
+**Tests:** `TestRecordThatNeitherHallCanReadStaysUnknown` failed without the fix. `test/faults/storage/unrepaired-damage-reads-as-never-acked.py`.
