@@ -19,6 +19,8 @@ const (
 
 	// maxOpenSegments allows live chunks to interleave with resent ones.
 	maxOpenSegments = 4
+	// maxPreallocationRatio bounds a segment's buffer by the size of its first chunk, which may be its only one.
+	maxPreallocationRatio = 64
 )
 
 // MaxCaptureTime is in the year 2255. Up to it, a time is exact as a JavaScript number of microseconds, fits into Unix
@@ -164,7 +166,7 @@ func (c *Cutter) startSegment(previous int, sequence Sequence, chunk *Chunk) int
 	for index := range prefixes {
 		prefixes[index] = Prefix{Boundaries: make([]Boundary, 0, partCount), Segment: Segment{
 			Sequence: sequence, Rendition: uint8(index), Independent: chunk.Keyframe, CaptureTime: chunk.Anchor.CaptureTime,
-			Payload: make([]byte, 0, c.broadcast.Renditions[index].Bitrate/8),
+			Payload: make([]byte, 0, min(int(c.broadcast.Renditions[index].Bitrate/8), maxPreallocationRatio*len(chunk.Parts[index]))),
 		}}
 	}
 	c.open = append(c.open, openSegment{prefixes: prefixes})

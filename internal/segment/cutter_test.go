@@ -99,3 +99,11 @@ func TestCaptureTimeIsBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallChunkDoesNotAllocateTheDeclaredBitrate(t *testing.T) {
+	cutter := NewCutter(Broadcast{Epoch: 1, Renditions: []Rendition{{Bitrate: MaxBitrate}}})
+	prefixes, err := cutter.Cut(&Chunk{Duration: time.Microsecond, Last: true, Parts: [][]byte{make([]byte, 10)}})
+	if err != nil || cap(prefixes[0].Payload) > 1000 {
+		t.Errorf("a chunk of 10 bytes allocates %d, with error %v", cap(prefixes[0].Payload), err)
+	}
+}

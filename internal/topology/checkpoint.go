@@ -71,6 +71,9 @@ type Checkpoint struct {
 	OperatorDrains []string `json:"operator_drains,omitempty"`
 	// OmittedDeletions are the versions whose deletions may be absent.
 	OmittedDeletions VersionSpan `json:"omitted_deletions,omitzero"`
+	// WaivedVersion is set only by origins. The deletions up to it may be absent too, but both halls started without a
+	// checkpoint after them, and so need them only if an earlier backup is restored.
+	WaivedVersion uint64 `json:"waived_version,omitempty"`
 	// Sales is read only by the directory. It is absent if it has not changed.
 	Sales json.RawMessage `json:"sales,omitempty"`
 
@@ -101,12 +104,23 @@ func (c *Checkpoint) Merge(earlier *Checkpoint) *Checkpoint {
 	return &merged
 }
 
+// RevokeWaiver returns c as it applies to another disk: WaivedVersion becomes OmittedDeletions, unless that is set.
+// c may be nil.
+func (c *Checkpoint) RevokeWaiver() *Checkpoint {
+	if c == nil || c.WaivedVersion == 0 || !c.OmittedDeletions.IsEmpty() {
+		return c
+	}
+	revoked := *c
+	revoked.OmittedDeletions, revoked.WaivedVersion = VersionSpan{Until: c.WaivedVersion}, 0
+	return &revoked
+}
+
 // MergeCheckpoints returns the latest of checkpoints with what only the others hold, or nil if all are nil.
 // unrelatedIndex is that of one which the latest does not include, or -1.
 func MergeCheckpoints(checkpoints []*Checkpoint) (latest *Checkpoint, unrelatedIndex int) {
 	for _, checkpoint := range checkpoints {
 		if checkpoint.GetID().Version > latest.GetID().Version {
-			latest = checkpoint
+			latest = checkpoint.RevokeWaiver()
 		}
 	}
 	for index, checkpoint := range checkpoints {
@@ -115,7 +129,7 @@ func MergeCheckpoints(checkpoints []*Checkpoint) (latest *Checkpoint, unrelatedI
 		} else if !latest.Includes(checkpoint.GetID()) {
 			return latest, index
 		}
-		latest = latest.Merge(checkpoint) // an origin of an added shard lacks the deletions that were pruned before
+		latest = latest.Merge(checkpoint.RevokeWaiver()) // an origin of an added shard lacks the deletions that were pruned before
 	}
 	return latest, -1
 }

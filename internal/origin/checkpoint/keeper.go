@@ -72,7 +72,11 @@ func (k *Keeper) FollowDirectory(sent *topology.Checkpoint) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if current := k.Get(); isLater(sent, current) {
-		k.replaceLocked(sent.Merge(current), sent)
+		merged := sent.Merge(current)
+		if current != nil {
+			merged.WaivedVersion = current.WaivedVersion
+		}
+		k.replaceLocked(merged, sent)
 	}
 	k.isConfirmed.Store(true)
 }
@@ -114,11 +118,15 @@ func (k *Keeper) HandlePeerStatus(peer history.Status, now time.Time) (needsChec
 	if peer.IsCheckpointConfirmed {
 		k.isConfirmed.Store(true)
 	}
-	if current == nil || current.OmittedDeletions.IsEmpty() {
+	own := current.RevokeWaiver()
+	if own == nil || own.OmittedDeletions.IsEmpty() {
 		return false
 	}
+	stated := &topology.Checkpoint{OmittedDeletions: peer.OmittedDeletions, WaivedVersion: peer.WaivedVersion}
+	stated.Version = peer.CheckpointVersion
 	omitted := current.OmittedDeletions
-	return peer.CheckpointVersion >= omitted.Until && (peer.OmittedDeletions.IsEmpty() || omitted.After == 0)
+	mayWaive := !omitted.IsEmpty() && omitted.After == 0 && peer.CheckpointVersion >= omitted.Until
+	return mayWaive || own.Merge(stated.RevokeWaiver()).OmittedDeletions != own.OmittedDeletions
 }
 
 // FollowPeer takes the checkpoint that the peer hall has sent after its status.
@@ -126,7 +134,8 @@ func (k *Keeper) FollowPeer(peer history.Status, sent *topology.Checkpoint) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	var merged topology.Checkpoint
-	switch current := k.Get(); {
+	current, sent := k.Get().RevokeWaiver(), sent.RevokeWaiver()
+	switch {
 	case isLater(sent, current):
 		merged = *sent.Merge(current)
 	case sent != nil && current.Includes(sent.GetID()):
@@ -134,8 +143,15 @@ func (k *Keeper) FollowPeer(peer history.Status, sent *topology.Checkpoint) {
 	default:
 		return
 	}
-	if merged.OmittedDeletions.After == 0 { // neither disk had a checkpoint, so neither has what was deleted before
-		merged.OmittedDeletions = topology.VersionSpan{}
+	switch { // a waiver is left only beside omitted deletions
+	case current == nil:
+	case current.OmittedDeletions.IsEmpty():
+		merged.WaivedVersion = 0
+	default:
+		merged.WaivedVersion = max(current.WaivedVersion, sent.WaivedVersion)
+	}
+	if omitted := merged.OmittedDeletions; omitted.After == 0 { // neither disk had a checkpoint, so neither has what was deleted before
+		merged.OmittedDeletions, merged.WaivedVersion = topology.VersionSpan{}, max(merged.WaivedVersion, omitted.Until)
 	}
 	k.replaceLocked(&merged, sent)
 	if peer.IsCheckpointConfirmed {
@@ -169,6 +185,7 @@ func (k *Keeper) FillStatus(status *history.Status) {
 	status.IsCheckpointConfirmed = k.isConfirmed.Load() // read first, so that it holds for the version below
 	if current := k.Get(); current != nil {
 		status.CheckpointVersion, status.OmittedDeletions = current.Version, current.OmittedDeletions
+		status.WaivedVersion = current.WaivedVersion
 	}
 }
 

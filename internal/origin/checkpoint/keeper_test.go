@@ -84,6 +84,36 @@ func TestPrunedDeletionsComeFromThePeer(t *testing.T) {
 	}
 }
 
+func TestBackupIsNotServedAfterBothHallsRanEmpty(t *testing.T) {
+	a, b := startHall(t, nil), startHall(t, nil)
+	exchangeCheckpoints := func(sent *topology.Checkpoint, mayReplay bool) {
+		t.Helper()
+		a.FollowDirectory(sent)
+		b.FollowDirectory(sent)
+		a.poll(b, 0)
+		b.poll(a, 0)
+		if a.poll(b, time.Minute) || b.poll(a, time.Minute) {
+			t.Error("a hall fetches its peer's checkpoint again")
+		}
+		if (a.CheckDeletions() == nil) != mayReplay || (b.CheckDeletions() == nil) != mayReplay {
+			t.Errorf("the halls give %v and %v, expected replay = %t", a.CheckDeletions(), b.CheckDeletions(), mayReplay)
+		}
+	}
+	exchangeCheckpoints(makeCheckpoint(10, 6), true)
+	laterBackup := a.Get()
+	if merged, _ := topology.MergeCheckpoints([]*topology.Checkpoint{a.Get(), b.Get()}); merged.OmittedDeletions.Until != 6 {
+		t.Errorf("a restore would omit the deletions of %+v, expected those until 6", merged.OmittedDeletions)
+	}
+	exchangeCheckpoints(makeCheckpoint(12, 8), true)
+	for _, disk := range []*topology.Checkpoint{laterBackup, nil} {
+		a = startHall(t, disk)
+		exchangeCheckpoints(makeCheckpoint(15, 11), true)
+		a, b = b, a
+	}
+	a = startHall(t, makeCheckpoint(2, 0))
+	exchangeCheckpoints(makeCheckpoint(15, 11), false)
+}
+
 func TestPeerSendsOnlyWhatTheDirectoryDoesNot(t *testing.T) {
 	a, b := startHall(t, makeCheckpoint(2, 0)), startHall(t, makeCheckpoint(2, 0))
 	a.FollowDirectory(nil)

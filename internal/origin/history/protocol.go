@@ -117,6 +117,7 @@ type Status struct {
 	// IsCheckpointConfirmed is false while the checkpoint may be that of an old disk.
 	IsCheckpointConfirmed bool                 `json:"checkpoint_confirmed,omitempty"`
 	OmittedDeletions      topology.VersionSpan `json:"omitted_deletions,omitzero"` // see topology.Checkpoint
+	WaivedVersion         uint64               `json:"waived_version,omitempty"`   // likewise
 	ProtocolVersion       int                  `json:"protocol_version,omitempty"`
 	Shard                 int                  `json:"shard,omitempty"` // from ProtocolVersion 1 on
 }
