@@ -40,15 +40,43 @@ func checkResources(ctx context.Context, role topology.Role, node config.Node, w
 	case topology.RoleDirectory:
 		faults, err = checkCertificate(node.Directory.TLS, node.Directory.AdminURL)
 		addResult("directory.tls", faults, err)
-		if cloud := node.Directory.Cloud; cloud.Quota > 0 && len(cloud.Command) > 0 {
-			addResult("directory.cloud.command", nil, checkProvider(ctx, cloud.Command))
+		if hasProviderCommand(role, node) {
+			addResult("directory.cloud.command", nil, checkProvider(ctx, node.Directory.Cloud.Command))
 		}
 	}
 	return errors.Join(failures...)
 }
 
+// loadResources returns those failures of checkResources with which the node cannot start.
+func loadResources(role topology.Role, node config.Node) error {
+	var failures []error
+	addFailure := func(key string, err error) {
+		if err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", key, err))
+		}
+	}
+	_, err := loadNodeKeys(role, node)
+	addFailure("key_directory", err)
+	files := map[topology.Role]config.TLS{topology.RoleRelay: node.Relay.TLS, topology.RoleDirectory: node.Directory.TLS}[role]
+	_, err = httpserver.LoadCertificate(files, slog.New(slog.DiscardHandler))
+	addFailure(string(role)+".tls", err)
+	if hasProviderCommand(role, node) {
+		_, err = provider.NewCommand(node.Directory.Cloud.Command, nil)
+		addFailure("directory.cloud.command", err)
+	}
+	return errors.Join(failures...)
+}
+
+func hasProviderCommand(role topology.Role, node config.Node) bool {
+	return role == topology.RoleDirectory && node.Directory.Cloud.Quota > 0 && len(node.Directory.Cloud.Command) > 0
+}
+
+func loadNodeKeys(role topology.Role, node config.Node) (*auth.Keys, error) {
+	return auth.LoadNodeKeys(node.KeyDirectory, auth.NewIdentity(node.Describe(role)))
+}
+
 func checkKeys(role topology.Role, node config.Node) ([]topology.Fault, error) {
-	keys, err := auth.LoadNodeKeys(node.KeyDirectory, auth.NewIdentity(node.Describe(role)))
+	keys, err := loadNodeKeys(role, node)
 	if err != nil || !keys.HasCertificate() { // a cloud relay gets its certificate when it starts
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -74,6 +75,9 @@ func newNodeCommand(role topology.Role, summary string, run runFunc) *cobra.Comm
 				return err
 			}
 			if !isCheck {
+				if err := loadResources(role, node); err != nil {
+					return newResourceError(command, err)
+				}
 				return runNode(command.Context(), role, node, command.ErrOrStderr(), run)
 			}
 			text, err := node.FormatRedacted(role)
@@ -81,7 +85,7 @@ func newNodeCommand(role topology.Role, summary string, run runFunc) *cobra.Comm
 				_, err = command.OutOrStdout().Write(text)
 			}
 			if failure := checkResources(command.Context(), role, node, command.ErrOrStderr()); failure != nil {
-				return exitError{code: exitBadConfig, err: failure}
+				return newResourceError(command, failure)
 			}
 			return err
 		},
@@ -98,6 +102,14 @@ func newNodeCommand(role topology.Role, summary string, run runFunc) *cobra.Comm
 		}
 	}
 	return command
+}
+
+// newResourceError adds exitBadConfig and the name of the config file to err.
+func newResourceError(command *cobra.Command, err error) error {
+	if path := command.Flag("config").Value.String(); path != "" {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return exitError{code: exitBadConfig, err: err}
 }
 
 func loadConfig(command *cobra.Command, role topology.Role) (config.Node, error) {

@@ -1,14 +1,18 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/hmac"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -64,5 +68,48 @@ func (k *Keys) Enroll(dataDirectory string, request func(ed25519.PublicKey) (cha
 			return err
 		}
 	}
-	return k.setCertificate(chain, encodePrivateKey(keys[0]))
+	if err := k.setCertificate(chain, encodePrivateKey(keys[0])); err != nil {
+		return err
+	}
+	k.enrollment = &enrollment{chainPath: chainPath, encodedKey: encodePrivateKey(keys[0])}
+	k.enrollment.latest.Store(&k.certificate)
+	return nil
+}
+
+// enrollment is the certificate of a cloud relay, which the directory renews during a rotation.
+type enrollment struct {
+	chainPath  string
+	encodedKey []byte
+	latest     atomic.Pointer[tls.Certificate]
+}
+
+// GetEnrollmentAuthority returns the key ID of the authority behind an enrolled relay's certificate, or nil.
+func (k *Keys) GetEnrollmentAuthority() []byte {
+	if k.enrollment == nil {
+		return nil
+	}
+	chain := k.enrollment.latest.Load().Certificate
+	replica, err := x509.ParseCertificate(chain[len(chain)-1])
+	if err != nil {
+		return nil
+	}
+	return replica.AuthorityKeyId
+}
+
+// IsOtherAuthority reports whether keyID, from GetEnrollmentAuthority, names another authority than this replica's.
+func (k *Keys) IsOtherAuthority(keyID []byte) bool {
+	return len(keyID) > 0 && !bytes.Equal(keyID, k.certificate.Leaf.AuthorityKeyId)
+}
+
+// RenewCertificate makes an enrolled relay present chain on new connections, and saves it.
+func (k *Keys) RenewCertificate(chain []byte) error {
+	if k.enrollment == nil {
+		return fmt.Errorf("%v has not enrolled", k.Identity)
+	}
+	certificate, err := tls.X509KeyPair(chain, k.enrollment.encodedKey)
+	if err != nil {
+		return err
+	}
+	k.enrollment.latest.Store(&certificate)
+	return replaceFile(k.enrollment.chainPath, chain)
 }

@@ -56,6 +56,7 @@ type Keys struct {
 	sharedSecrets [][]byte
 	compactKey    []byte // signs compact tokens
 
+	enrollment *enrollment // nil unless Enroll has supplied the certificate
 	trust      trustStore
 	ticketKeys ticketKeyRing
 	vouchers   voucherStore

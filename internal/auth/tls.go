@@ -25,7 +25,10 @@ func (k *Keys) NewClientConfig(serverRole topology.Role) *tls.Config {
 
 func (k *Keys) newConfig() *tls.Config {
 	config := &tls.Config{MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true}
-	if k.HasCertificate() {
+	if enrolled := k.enrollment; enrolled != nil {
+		config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return enrolled.latest.Load(), nil }
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return enrolled.latest.Load(), nil }
+	} else if k.HasCertificate() {
 		config.Certificates = []tls.Certificate{k.certificate}
 	}
 	return config

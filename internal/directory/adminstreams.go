@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"iter"
 	"maps"
@@ -38,8 +39,9 @@ func (t *term) findOriginlessShards(now time.Duration) (shards shardSet) {
 
 // classifyStream returns admin.Stream.State. Without the origins, the relays' reports show that a stream has not ended.
 func (t *term) classifyStream(name string, total leader.StreamTotal, originless *shardSet) string {
+	show, hasOpenShow := t.state.Shows[name]
 	switch {
-	case total != leader.StreamTotal{} && originless[t.state.FindStreamShard(name)]:
+	case (total != leader.StreamTotal{} || hasOpenShow) && originless[t.state.FindStreamShard(name)]:
 		return admin.StreamNoOrigin
 	case total.OriginCount > total.InterruptedCount:
 		return admin.StreamLive
@@ -47,13 +49,47 @@ func (t *term) classifyStream(name string, total leader.StreamTotal, originless 
 		return admin.StreamInterrupted
 	case total.QueuedCount > 0:
 		return admin.StreamQueued
+	case show.IsInterrupted:
+		return admin.StreamInterrupted
 	}
 	return admin.StreamEnded
 }
 
-// scanStreamTotals takes server.mutex itself.
+// waitForStreamReports waits until a new leader knows the streams of every alive node of roles, or isKnown, which is
+// called with server.mutex, returns true. It takes server.mutex itself.
+func (t *term) waitForStreamReports(ctx context.Context, isKnown func() bool, roles ...topology.Role) error {
+	return t.pollState(ctx, t.startedAt, func(elapsed time.Duration) bool {
+		for _, node := range t.state.Nodes {
+			if slices.Contains(roles, node.Role) && t.awaitsStreamReport(node, elapsed) {
+				return isKnown()
+			}
+		}
+		return true
+	})
+}
+
+func (t *term) awaitsStreamReport(node *state.Node, now time.Duration) bool {
+	return now < leader.FirstLeaseDuration && node.Alive && !t.tracker.GetSession(node).HasStreams()
+}
+
+// scanStreamTotals includes the open shows that no node reports. It takes server.mutex itself.
 func (t *term) scanStreamTotals() iter.Seq2[string, leader.StreamTotal] {
-	return scan.Locking(&t.mutex, maps.All(t.tracker.GetStreamTotals()))
+	return func(yield func(string, leader.StreamTotal) bool) {
+		t.mutex.Lock()
+		totals, shows, count := t.tracker.GetStreamTotals(), t.state.Shows, len(t.tracker.GetStreamTotals())
+		t.mutex.Unlock()
+		listed := make(map[string]bool, count)
+		for name, total := range scan.Locking(&t.mutex, maps.All(totals)) {
+			if listed[name] = true; !yield(name, total) {
+				return
+			}
+		}
+		for name := range scan.Locking(&t.mutex, maps.All(shows)) {
+			if !listed[name] && !yield(name, totals[name]) {
+				return
+			}
+		}
+	}
 }
 
 func (t *term) serveStreamList(request *http.Request) (any, error) {
@@ -65,6 +101,9 @@ func (t *term) serveStreamList(request *http.Request) (any, error) {
 	}
 	if order := query.Get("order"); byViewers && after != "" || !byViewers && order != "" && order != "name" {
 		return nil, fmt.Errorf("%w: order is %q, expected name, or viewers without after", state.ErrInvalid, order)
+	}
+	if err := t.waitForStreamReports(request.Context(), func() bool { return len(t.state.Streams) == 0 }, topology.RoleOrigin); err != nil {
+		return nil, err
 	}
 	type row struct {
 		name        string
@@ -100,6 +139,13 @@ func (t *term) serveStreamList(request *http.Request) (any, error) {
 
 func (t *term) serveStream(request *http.Request) (any, error) {
 	name := request.PathValue("name")
+	isKnown := func() bool {
+		total := t.tracker.GetStreamTotals()[name]
+		return total.OriginCount > total.InterruptedCount || t.state.Streams[name].Epoch <= t.state.Terminated[name].Epoch
+	}
+	if err := t.waitForStreamReports(request.Context(), isKnown, topology.RoleOrigin, topology.RoleRelay); err != nil {
+		return nil, err
+	}
 	incidents, events := t.journal.ListStreamIncidents(name), t.journal.ListEvents(name)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

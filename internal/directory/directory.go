@@ -137,7 +137,9 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 	s.metrics = newMetrics(s, registerer)
 	s.registerMonitoring(registerer)
 
+	savedJournal := loadJournalFile(settings.DataDirectory, s.journal)
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { s.runJournalWriter(ctx, savedJournal); return nil })
 	group.Go(func() error {
 		return serveHTTP(ctx, "listen", settings.Listen, trackConnections(s.newNodeServer()))
 	})

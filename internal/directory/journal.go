@@ -6,10 +6,12 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/health"
+	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -19,6 +21,8 @@ const (
 	// A status has up to recentIncidentCount incidents that ended within recentIncidentAge.
 	recentIncidentCount = 5
 	recentIncidentAge   = time.Hour
+	// firstMergeTimeout is how long a new leader waits for a replica's journal.
+	firstMergeTimeout = time.Second
 	// maxStreamIncidentCount bounds those of one stream's description.
 	maxStreamIncidentCount = 32
 )
@@ -63,7 +67,40 @@ func (s *server) fetchBatch(ctx context.Context, address string, after health.Cu
 	return batch, err
 }
 
-func (t *term) serveIncidents(*http.Request) (any, error) { return t.journal.ListIncidents(), nil }
+// mergeJournals adds what the other replicas hold, which this one lacks if it has been down, and resumes their incidents.
+func (t *term) mergeJournals(ctx context.Context) {
+	var copiers sync.WaitGroup
+	for _, address := range t.settings.Replicas {
+		copiers.Go(func() {
+			for cursor, timeout := (health.Cursor{}), firstMergeTimeout; address != t.settings.Advertise; timeout = peerTimeout {
+				attemptContext, cancel := context.WithTimeout(ctx, timeout)
+				batch, err := t.fetchBatch(attemptContext, address, cursor)
+				cancel()
+				if err != nil {
+					return
+				}
+				t.journal.ApplyBatch(batch)
+				if cursor = batch.Next; !batch.IsFull() {
+					return
+				}
+			}
+		})
+	}
+	copiers.Wait()
+	t.timelineMutex.Lock()
+	defer t.timelineMutex.Unlock()
+	t.resumeIncidents()
+	t.isJournalMerged.Store(true)
+}
+
+func (t *term) resumeIncidents() {
+	t.timeline.Resume(t.journal.ListIncidents(), t.startedAt.Add(leader.FirstLeaseDuration))
+}
+
+func (t *term) serveIncidents(request *http.Request) (any, error) {
+	err := t.pollState(request.Context(), t.startedAt, func(time.Duration) bool { return t.isJournalMerged.Load() })
+	return t.journal.ListIncidents(), err
+}
 
 // listRecentIncidents returns admin.Status.RecentIncidents.
 func (t *term) listRecentIncidents(now time.Time) []admin.Incident {

@@ -188,7 +188,7 @@ func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbea
 		t.sharedKeyUsers.recordCall(heartbeat.NodeID, peer)
 	}
 	if reply.Activated && peer.Role == topology.RoleRelay {
-		reply.TicketKeys = t.keys.GetTicketKeys()
+		reply.TicketKeys, reply.Certificates = t.keys.GetTicketKeys(), t.renewCertificate(heartbeat)
 		recipientIDs := heartbeat.VoucherRecipientIDs
 		t.keys.AddVoucherKeys(&reply.TicketKeys, peer, recipientIDs[:min(len(recipientIDs), maxVoucherKeysPerReply)])
 	}

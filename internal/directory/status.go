@@ -38,7 +38,9 @@ func (t *term) getStatus() admin.Status {
 	now := time.Now()
 	changes := t.timeline.Update(now, health.ListProblems(cluster))
 	status.SetProblems(changes.Active)
-	t.recordChanges(changes, now)
+	if t.isJournalMerged.Load() && t.hasQuorum(status.Replicas) { // a deposed leader finds every node silent
+		t.recordChanges(changes, now)
+	}
 	status.RecentIncidents = t.listRecentIncidents(now)
 	return status
 }
@@ -54,6 +56,7 @@ func (t *term) observeHealth(status *admin.Status) health.Cluster {
 	if err := t.tracker.CheckReadiness(t.state, now); err != nil {
 		status.Ready, status.NotReadyReason = false, err.Error()
 	}
+	cluster.AuthorityError, cluster.AdoptionError = t.tracker.CheckAuthority(t.state), t.state.CheckAdoption()
 	status.Tiers = map[string]admin.Tier{
 		string(topology.TierCentral): {}, string(topology.TierCloud): {}, string(topology.TierEdge): {}, string(topology.RoleOrigin): {},
 	}
@@ -116,7 +119,7 @@ func (t *term) addNode(status *admin.Status, node *state.Node, now time.Duration
 		tier.SealedCount++
 	}
 	session := t.tracker.GetSession(node)
-	if node.Alive && !session.HasStreams() && now < leader.FirstLeaseDuration {
+	if t.awaitsStreamReport(node, now) {
 		status.Partial = true
 	}
 	if !t.isLive(node, now) || node.State == topology.StateSealed {

@@ -23,11 +23,12 @@ import (
 // its soft state is never committed by a later leader's authority.
 type term struct {
 	*server
-	number      uint64
-	startedAt   time.Time
-	end         func()                // may be called repeatedly
-	initialized atomic.Bool           // the shard count and the identity are committed
-	autoscaler  *autoscale.Controller // nil if it is off
+	number          uint64
+	startedAt       time.Time
+	end             func()      // may be called repeatedly
+	initialized     atomic.Bool // the shard count and the identity are committed
+	isJournalMerged atomic.Bool
+	autoscaler      *autoscale.Controller // nil if it is off
 	// originActivation is held from an origin's check for a vacancy until its activation is applied.
 	originActivation sync.Mutex
 
@@ -49,7 +50,7 @@ func (s *server) newTerm(number uint64) *term {
 	t := &term{server: s, number: number, startedAt: time.Now(), tracker: leader.NewTracker(newRandom())}
 	t.tracker.Lock = &s.mutex
 	t.reportedPauses = map[string]topology.Pause{}
-	t.timeline.Resume(s.journal.ListIncidents(), t.startedAt.Add(leader.FirstLeaseDuration))
+	t.resumeIncidents()
 	t.contestedAt = map[string]time.Duration{}
 	if s.cloud != nil {
 		t.autoscaler = autoscale.NewController(newScalingSettings(s.settings.Directory.Cloud), observe.State{Observer: t.observeCluster, Execute: t.execute}, s.cloud, s.logger)
@@ -110,6 +111,7 @@ func (t *term) runLeader(ctx context.Context) {
 	if t.autoscaler != nil && ctx.Err() == nil {
 		workers.Go(func() { t.autoscaler.Run(ctx) })
 	}
+	workers.Go(func() { t.mergeJournals(ctx) })
 	workers.Go(func() { t.runObservers(ctx) })
 	workers.Go(func() { t.runLeadershipTransfers(ctx) })
 	workers.Go(func() { t.runShows(ctx) })

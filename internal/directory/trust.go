@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -156,6 +157,26 @@ func (t *term) handleEnroll(ctx context.Context, _ auth.Identity, request *proto
 		return nil, err
 	}
 	return protocol.EnrollReply{Certificates: string(chain)}, nil
+}
+
+// renewCertificate returns protocol.HeartbeatReply.Certificates. It certifies only the key that a launch token was
+// spent on, so a certificate that was forged with a replica's stolen key does not outlast a rotation.
+func (t *term) renewCertificate(heartbeat *protocol.Heartbeat) string {
+	if !t.keys.IsOtherAuthority(heartbeat.EnrollmentAuthority) {
+		return ""
+	}
+	t.mutex.Lock()
+	key := cmp.Or(t.state.Nodes[heartbeat.NodeID], new(state.Node)).EnrolledKey
+	t.mutex.Unlock()
+	if key == nil {
+		return ""
+	}
+	chain, err := t.keys.IssueCloudCertificate(heartbeat.NodeID, key)
+	if err != nil {
+		t.logger.Warn("certificate not renewed", "node", heartbeat.NodeID, "error", err)
+		return ""
+	}
+	return string(chain)
 }
 
 func (t *term) handleTokenCheck(_ context.Context, _ auth.Identity, request *protocol.OpenRequest) (any, error) {

@@ -67,6 +67,7 @@ func New(settings config.Node, keys *auth.Keys, logger *slog.Logger) (*Agent, er
 	agent.cachedView = view
 	agent.Session = NewSession(settings.Describe(keys.Role), len(settings.Replicas), view, rand.Uint64(), logger)
 	agent.listVoucherRecipients = agent.listMissingVoucherKeys
+	agent.enrollmentAuthority = keys.GetEnrollmentAuthority()
 	agent.applyTrust()
 	return agent, nil
 }
@@ -173,6 +174,7 @@ func (a *Agent) runRound(ctx context.Context, reporter topology.Reporter, result
 		case result := <-results:
 			if result.err == nil { // first, so that an activated relay never lacks them
 				a.applyTicketKeys(result.reply.TicketKeys)
+				a.renewCertificate(result.reply.Certificates)
 			}
 			outcome := a.HandleReply(time.Now(), result.attempt, &result.reply, result.err)
 			if outcome.HasChanged {

@@ -71,6 +71,17 @@ func (c *leaderClient) requestCertificate(ctx context.Context, request protocol.
 	}
 }
 
+// renewCertificate takes protocol.HeartbeatReply.Certificates.
+func (a *Agent) renewCertificate(chain string) {
+	if chain == "" {
+		return
+	}
+	if err := a.keys.RenewCertificate([]byte(chain)); err != nil {
+		a.logger.Warn("cannot store the renewed certificate", "error", err)
+	}
+	a.enrollmentAuthority = a.keys.GetEnrollmentAuthority()
+}
+
 // AuthorizePublisher returns nil if token permits publishing stream. It asks the directory once about a compact token.
 func (a *Agent) AuthorizePublisher(ctx context.Context, stream, token string) *wire.Refusal {
 	_, err := a.keys.VerifyPublishToken(token, stream)

@@ -33,6 +33,8 @@ type Session struct {
 	logger      *slog.Logger
 	// listVoucherRecipients, if set, returns protocol.Heartbeat.VoucherRecipientIDs.
 	listVoucherRecipients func() []string
+	// enrollmentAuthority is protocol.Heartbeat.EnrollmentAuthority.
+	enrollmentAuthority []byte
 
 	view          atomic.Pointer[topology.View]
 	loads         atomic.Pointer[topology.Loads]
@@ -122,6 +124,7 @@ func (s *Session) makeHeartbeat(reporter topology.Reporter, hasStreams bool) *pr
 	} else {
 		heartbeat.Revision = s.GetView().Revision
 	}
+	heartbeat.EnrollmentAuthority = s.enrollmentAuthority
 	if s.listVoucherRecipients != nil {
 		heartbeat.VoucherRecipientIDs = s.listVoucherRecipients()
 	}

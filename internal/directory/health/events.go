@@ -51,6 +51,9 @@ func (s *EventStore) Add(stream string, event admin.Event) (isNew bool) {
 		}
 	}
 	if sameCount == maxEventsPerMessage || len(entry.events) == maxEventsPerStream {
+		if event.Time.Before(entry.events[removedIndex].Time) && event.Node == entry.events[removedIndex].Node {
+			return false // another journal repeats one that was displaced
+		}
 		entry.events = slices.Delete(entry.events, removedIndex, removedIndex+1)
 		s.eventCount--
 	}

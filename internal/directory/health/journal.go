@@ -60,6 +60,15 @@ type Batch struct {
 	Next      Cursor           `json:"next"`
 }
 
+// IsFull reports whether more may follow b.
+func (b Batch) IsFull() bool {
+	touchedCount := 0
+	for _, incident := range b.Incidents {
+		touchedCount += len(incident.Streams)
+	}
+	return max(touchedCount, len(b.Events)) >= maxBatchSize
+}
+
 // NewJournal returns an empty journal. id must differ from that of any other.
 func NewJournal(id uint64) *Journal { return &Journal{id: id} }
 
@@ -67,7 +76,7 @@ func NewJournal(id uint64) *Journal { return &Journal{id: id} }
 func (j *Journal) AddEvent(stream string, event admin.Event) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	if j.events.Add(stream, event) {
+	if event.Time = event.Time.UTC(); j.events.Add(stream, event) {
 		retained := j.eventLog[max(len(j.eventLog)+1-maxLoggedEventCount, 0):]
 		j.eventLog = append(retained, StreamEvent{stream, event})
 		j.eventCount++

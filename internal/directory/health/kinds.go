@@ -15,6 +15,7 @@ import (
 const (
 	KindUnreachable       = "directory_unreachable"
 	KindNoLeader          = "directory_no_leader"
+	KindRestoring         = "directory_restoring"
 	KindReplicaDown       = "replica_down"
 	KindReplicaCatchingUp = "replica_catching_up"
 	KindShardDown         = "shard_down"
@@ -58,6 +59,7 @@ const critical, warning = admin.SeverityCritical, admin.SeverityWarning
 var Kinds = []Kind{
 	{KindUnreachable, critical, 0, "The cluster's state is unknown. Running streams and viewers do not depend on the directory.", "The directory has no leader"},
 	{KindNoLeader, critical, 0, "Running streams continue. No broadcast can start, no slot moves and nothing is scaled.", "The directory has no leader"},
+	{KindRestoring, critical, 0, "Running streams continue. No broadcast can start.", "The directory is being restored"},
 	{KindShardDown, critical, 0, "The shard's streams have no video, and none can start. Broadcasters keep what is not acknowledged.", "Both halls are down"},
 	{KindOriginDown, critical, 0, "Video flows from the other hall. The shard's segments have one copy and are not acknowledged.", "A hall is down"},
 	{string(topology.FaultDiskFull), critical, 0, "The shard stores and acknowledges nothing, and admits no new broadcast. Live video continues.", "The disk is filling"},

@@ -31,6 +31,8 @@ type Cluster struct {
 	StaleNodeIDs []string
 	// UnheldGroupCount is the number of groups without a live holder.
 	UnheldGroupCount int
+	// These name the stage of a restore. Without authority the leader refuses the nodes, and so does not know their health.
+	AuthorityError, AdoptionError error
 }
 
 type problemList []admin.Problem
@@ -56,6 +58,12 @@ func (l problemList) sort() []admin.Problem {
 func ListProblems(cluster Cluster) []admin.Problem {
 	var list problemList
 	list.checkReplicas(cluster.Status.Replicas)
+	if stage := cmp.Or(cluster.AuthorityError, cluster.AdoptionError); stage != nil {
+		list.add(KindRestoring, "", "The directory was restored or bootstrapped again, and is still %v", stage)
+	}
+	if cluster.AuthorityError != nil {
+		return list.sort()
+	}
 	list.checkShards(cluster)
 	list.checkRelays(cluster, list.hasOriginProblem())
 	list.checkDrains(cluster)

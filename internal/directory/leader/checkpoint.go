@@ -86,6 +86,8 @@ func (t *Tracker) checkConfirmation(replicated *state.State) error {
 func (t *Tracker) CheckAuthority(replicated *state.State) error {
 	err := t.checkConfirmation(replicated)
 	switch {
+	case err != nil && t.refusedOrigin != "":
+		return fmt.Errorf("%w; origin %q has a later checkpoint, so repeat the restore", err, t.refusedOrigin)
 	case err != nil || !isUnplaced(replicated) || t.hasNothingToPlace:
 		return err
 	case t.refusedOrigin != "":

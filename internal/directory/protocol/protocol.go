@@ -37,6 +37,8 @@ type Heartbeat struct {
 	HasStreams bool `json:"has_streams,omitempty"`
 	// VoucherRecipientIDs are the relays for which this relay lacks a voucher key.
 	VoucherRecipientIDs []string `json:"voucher_recipients,omitempty"`
+	// EnrollmentAuthority is that of auth.Keys.GetEnrollmentAuthority.
+	EnrollmentAuthority []byte `json:"authority,omitempty"`
 }
 
 // HeartbeatReply is the leader's answer.
@@ -51,6 +53,8 @@ type HeartbeatReply struct {
 	Loads *Loads          `json:"loads,omitempty"` // for relays
 	// TicketKeys are for an activated relay.
 	TicketKeys auth.TicketKeys `json:"ticket_keys,omitzero"`
+	// Certificates replaces EnrollReply.Certificates if the leader has another authority than Heartbeat.EnrollmentAuthority.
+	Certificates string `json:"certificates,omitempty"`
 	// Checkpoint is an encoded topology.Checkpoint, to be merged. It is present if an origin reports an earlier one.
 	Checkpoint json.RawMessage `json:"checkpoint,omitempty"`
 	// Audiences has the viewer count of each watched stream that the heartbeat lists with AwaitsUpgrade.
