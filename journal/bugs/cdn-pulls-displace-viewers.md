@@ -6,7 +6,7 @@
 
 **Cause:** First copies were reserved without admission, up to half of a link.
 
-**Fix:** They may take the whole reserve, and beyond it only the 2% by which a relay writes faster than it admits.
+**Fix:** They may take the whole reserve, and beyond it only the 2% by which a relay writes faster than it admits. With only that, 5 of 20 viewers still had gaps: a refused rendition was pulled from upstream at each attempt. It is reserved first.
 
 **Cost:** A full source refuses further streams with 503 and a retry hint. Their viewers have been given the CDN's URL by then, since no relay knows the CDN's sources.
 

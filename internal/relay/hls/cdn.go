@@ -3,6 +3,7 @@ package hls
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -79,7 +80,7 @@ func (s *Server) acquireCDNSession(r *request, now instant) (current *session, e
 func (s *Server) canServeCDN(e *exchange, now instant) bool {
 	tickedAt := instant(s.tickedAt.Load())
 	wasFrozen := tickedAt != 0 && now-tickedAt > maxTickInterval
-	return !wasFrozen && !s.Upstream.IsLost(e.stream) && !s.isHandingOffCDN(e, now)
+	return !wasFrozen && !s.Admission.IsSealed() && !s.Upstream.IsLost(e.stream) && !s.isHandingOffCDN(e, now)
 }
 
 // The methods below need Server.mutex.
@@ -108,13 +109,13 @@ func (s *Server) maintainCDNSession(current *session, now instant) {
 	s.maintainCDNDrain(current, now)
 }
 
-// reserveForCDN adjusts the session's reservation, and reports whether it covers a copy of each pulled rendition.
+// reserveForCDN adjusts the session's reservation, and reports whether it covers a copy of each pulled or added rendition.
 // The first copies carry an audience, so they may take the whole reserve, but nothing that an admitted viewer needs.
-func (s *Server) reserveForCDN(current *session) (isCovered bool) {
+func (s *Server) reserveForCDN(current *session, addedIndexes ...int) (isCovered bool) {
 	cost := ledger.Cost{Kind: ledger.KindCDN}
 	if broadcast := current.feed.getBroadcast(); broadcast != nil {
 		for index, rendition := range broadcast.Renditions {
-			if current.feed.stores[index].Load() != nil {
+			if current.feed.stores[index].Load() != nil || slices.Contains(addedIndexes, index) {
 				cost.Rate += budget.ComputeHLSViewerCost(rendition.Bitrate, budget.HLSSegments)
 				cost.WriteRate += current.claim.getRequestRate()
 			}

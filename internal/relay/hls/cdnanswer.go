@@ -156,12 +156,10 @@ func (s *Server) getCDNStore(e *exchange, index int, now instant) *store {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	v := f.startStore(index, live.OldestCursor, now)
-	if !e.session.isRemoved.Load() && s.reserveForCDN(e.session) {
-		return v
+	if e.session.isRemoved.Load() || !s.reserveForCDN(e.session, index) {
+		return nil
 	}
-	f.stores[index].Store(nil)
-	return nil
+	return f.startStore(index, live.OldestCursor, now)
 }
 
 // findPulledRendition returns the lowest of count renditions that has a store, or 0.

@@ -59,6 +59,9 @@ func TestFirstCopyTakesNothingFromAdmittedViewers(t *testing.T) {
 	if c.requireHint(variant); r.Admission.GetReserved() > ledger.PaceShare*testLinkRate {
 		t.Errorf("the relay has reserved %.0f of %.0f", r.Admission.GetReserved(), testLinkRate)
 	}
+	if c.stream.TakeDemand(time.Now(), time.Minute).Renditions[1].Active {
+		t.Error("the refused rendition is pulled from upstream")
+	}
 }
 
 func TestDrainingRelayServesTheCDNUntilItHasAnotherSource(t *testing.T) {

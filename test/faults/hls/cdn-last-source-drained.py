@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Both of the CDN's source relays are drained in turn. The first must seal, and the second must keep serving the CDN (B5, HL13).
+"""Both of the CDN's source relays are drained in turn, and stopped once sealed. The second must keep serving (B5, HL13).
 
 The control drains only the first.
 """
@@ -24,10 +24,14 @@ def check_playback(cluster) -> tuple[bool, str]:
     second = "edge-2" if first == "edge-1" else "edge-1"
     cluster.start_process([cluster.binary, "node", "drain", first], "drain")
     wait_until(lambda: is_sealed(cluster, first), f"seal of {first}")
+    cluster.kill_node(first)
     time.sleep(3)
     if not IS_CONTROL:
         cluster.start_process([cluster.binary, "node", "drain", second], "drain")
-    time.sleep(15)
+    time.sleep(8)
+    if is_sealed(cluster, second):
+        cluster.kill_node(second)
+    time.sleep(9)
     poller.stop_polling()
     recent_count = sum(response.status == 200 for at, _, response in poller.downloads if at > time.monotonic() - 8)
     return recent_count >= 5, f"{recent_count} segments in the last 8 s; {second} is sealed: {is_sealed(cluster, second)}"
