@@ -37,7 +37,8 @@ func (g *Gateway) handleChunk(attached *attachment, prefix wire.ChunkPrefix) err
 	}
 	prefixes, err := attached.cutter.Cut(&g.chunk)
 	cut := cutSegment{prefixes: prefixes, isBackfill: prefix.Backfill || attached.isBackfill}
-	cut.endedAt = g.hall.options.Now().Add(-prefix.Age - link.ComputeTransitDelay(g.conn.GetStaleness()))
+	now := g.hall.options.Now()
+	cut.endedAt = now.Add(-prefix.Age - link.ComputeTransitDelay(g.conn.GetStaleness()))
 	if set := prefixes.GetSet(); set != nil {
 		cut.record = history.EncodeSegment(attached.stream.name, set)
 		if size := cut.record.Size(); size > store.MaxRecordBytes {
@@ -51,6 +52,11 @@ func (g *Gateway) handleChunk(attached *attachment, prefix wire.ChunkPrefix) err
 	defer g.hall.mutex.Unlock()
 	g.hall.activateLocked(attached)
 	attached.isAdmitted = true
+	if !cut.isBackfill {
+		if err := attached.chargeOverlap(g.chunk.Duration, now); err != nil {
+			return err
+		}
+	}
 	if cut.record != nil {
 		g.hall.handleSegmentLocked(attached, cut)
 	} else if prefixes != nil && attached.state == attachmentAccepted {

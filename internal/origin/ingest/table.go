@@ -34,6 +34,7 @@ type streamState struct {
 	lastAnnounced segment.Sequence // the highest wire.Close.LastUnacked
 	unsyncedCount int
 	filter        liveFilter
+	overlapEnd    time.Time // see chargeOverlap
 
 	wire.Status               // of the highest epoch that was accepted; wire.StatePending before the first
 	show        uint32        // of that epoch; see auth.Grant

@@ -38,5 +38,7 @@ func (a *archive) listBroadcasts(ctx context.Context, highestEpoch uint32) (broa
 		}
 		broadcasts = append(broadcasts, listed...)
 	}
-	return broadcasts[:min(len(broadcasts), history.MaxListedBroadcasts)], nil
+	broadcasts = broadcasts[:min(len(broadcasts), history.MaxListedBroadcasts)]
+	a.deriveDescriptions(ctx, broadcasts)
+	return broadcasts, nil
 }
