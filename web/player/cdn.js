@@ -49,6 +49,7 @@ export class CdnReader {
   #after;
   #chooseRendition;
   #onRead;
+  #isTicketExpiring;
   #controller = new AbortController();
   #records = this.#generateRecords();
 
@@ -57,14 +58,16 @@ export class CdnReader {
    * @param {bigint} after the last sequence that the viewer has, or 0
    * @param {(renditions: Rendition[]) => number} chooseRendition
    * @param {ReadListener} onRead is called for the reads of segments
+   * @param {() => boolean} isTicketExpiring whether a relay must be tried even if none has capacity
    * @param {AbortSignal} signal
    */
-  constructor(url, after, chooseRendition, onRead, signal) {
+  constructor(url, after, chooseRendition, onRead, isTicketExpiring, signal) {
     this.relay = getRelay(url);
     this.#url = url;
     this.#after = after;
     this.#chooseRendition = chooseRendition;
     this.#onRead = onRead;
+    this.#isTicketExpiring = isTicketExpiring;
     signal.addEventListener("abort", () => this.close(), { signal: this.#controller.signal });
   }
 
@@ -119,7 +122,7 @@ export class CdnReader {
       // Just after a segment the buffer is at its fullest, and covers the attempt.
       if (listing && entries.length > 0 && performance.now() >= returnAt) {
         returnAt = performance.now() + RETURN_INTERVAL_MS;
-        if (Math.random() < listing.return_share) {
+        if (Math.random() < listing.return_share || this.#isTicketExpiring()) {
           yield { type: "return" };
         }
       }

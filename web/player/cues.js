@@ -16,6 +16,8 @@ export class CueSchedule {
   #entries = [];
   /** @type {Set<string>} the latest cues of a live stream, which its segments repeat */
   #knownKeys = new Set();
+  /** The last cue that a live stream has carried. Media up to its time may be appended again, with earlier cues. */
+  #latest = { key: "", time: -Infinity };
   #currentKey = "";
   /** Of the last frame, or NaN before the first one and after a seek in a replay. */
   #time = NaN;
@@ -30,7 +32,7 @@ export class CueSchedule {
     const key = `${id} ${text}`; // the next show may use the ID again
     const isKnown = this.#isReplay
       ? this.#entries.some((entry) => entry.key === key && Math.abs(entry.time - time) < TIME_TOLERANCE_SECONDS)
-      : this.#knownKeys.has(key);
+      : this.#recordLiveCue(key, time);
     if (isKnown) {
       return;
     }
@@ -50,9 +52,32 @@ export class CueSchedule {
     }
   }
 
+  /**
+   * Returns whether the cue is a repeat. An earlier cue that follows the latest one is current again.
+   * @param {string} key
+   * @param {number} time
+   */
+  #recordLiveCue(key, time) {
+    const isLatest = key === this.#latest.key;
+    if (!isLatest && this.#knownKeys.has(key) && time <= this.#latest.time + TIME_TOLERANCE_SECONDS) {
+      return true;
+    }
+    const isRewound = isLatest && Number.isFinite(this.#latest.time) && time < this.#latest.time;
+    this.#latest = isRewound ? this.#latest : { key, time };
+    return isLatest;
+  }
+
+  /** The show has ended. The next one may have a cue with the same ID and text. */
+  forgetShow() {
+    this.#knownKeys.clear();
+    this.#latest = { key: "", time: -Infinity };
+    this.#currentKey = "";
+  }
+
   /** The element has a new source, so cues that have not fired are due at its first frame. */
   restartTimeline() {
     this.#entries.forEach((entry) => (entry.time = -Infinity));
+    this.#latest.time = Infinity;
   }
 
   /** Returns the time of a live stream's next cue, or Infinity. */

@@ -168,13 +168,20 @@ export class Entrance {
   }
 
   /**
-   * Prepares the next attempt of a viewer that stays at the CDN. Its status does not change.
+   * Prepares the next attempt of a viewer that stays at the CDN, or keeps its session. Its status does not change.
    * @param {Refusal} refusal
    */
   recordFailedReturn({ code, ticket }) {
     this.ticket = code === "unauthorized" ? "" : (ticket ?? this.ticket);
+    if (code === "unauthorized") {
+      this.startTokenRefresh();
+    }
+  }
+
+  /** Calls a token function once, in the background. */
+  startTokenRefresh() {
     const { token } = this.#options;
-    if (code === "unauthorized" && typeof token === "function") {
+    if (typeof token === "function") {
       callWithTimeout(token).then(
         (fresh) => (this.#token = fresh ?? ""),
         (error) => console.warn("vokalo: options.token failed", error),

@@ -26,6 +26,7 @@ import { Pacer } from "./pacer.js";
  * @property {DelaySettings} settings read at every segment
  * @property {StepDownPolicy} stepDown
  * @property {CueSchedule} cues
+ * @property {boolean} isPaused the viewer has paused the playback that this one replaces
  *
  * @typedef {"failed" | "ended" | "more_variants"} Outcome
  */
@@ -44,6 +45,9 @@ const KEYFRAME_POLL_MS = 250;
 const BUFFER_END_SECONDS = 0.15;
 /** Keeps a seek inside its segment, whose audio may start after its video. */
 const SEEK_MARGIN_SECONDS = 0.1;
+const WATCHDOG_INTERVAL_MS = 500;
+/** Playback has failed if its position stands still while the playlist advances by this many segments. */
+const MAX_STALLED_SEGMENT_COUNT = 10;
 const RETRY = { maxNumRetry: 2, retryDelayMs: 300, maxRetryDelayMs: 600 };
 const LOAD_POLICY = {
   default: { maxTimeToFirstByteMs: Infinity, maxLoadTimeMs: Infinity, timeoutRetry: null, errorRetry: RETRY },
@@ -99,10 +103,39 @@ export class LibraryPlayback {
     this.#collectCues();
     video.addEventListener("ended", () => this.#finish("ended"), { signal });
     video.addEventListener("playing", () => (this.#hasStarted = true), { signal });
-    video.addEventListener("canplay", () => startPlaying(video), { signal, once: true });
+    video.addEventListener("canplay", () => context.isPaused || startPlaying(video), { signal, once: true });
     hls.loadSource(`${BASE_URL}index.m3u8`);
     hls.attachMedia(video);
     void session.followSteering(signal);
+    void this.#runWatchdog(signal);
+  }
+
+  get isPausedByViewer() {
+    return this.#context.video.paused && !this.#context.video.ended && (this.#hasStarted || this.#context.isPaused);
+  }
+
+  /**
+   * Reports what no event does: an end that a paused element never reaches, and a stall without an error.
+   * @param {AbortSignal} signal
+   */
+  async #runWatchdog(signal) {
+    const { video } = this.#context;
+    let position = NaN;
+    let numberAtProgress = NaN;
+    for (; !signal.aborted; await sleep(WATCHDOG_INTERVAL_MS)) {
+      const isHeld = this.isPausedByViewer || (video.paused && video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA);
+      const hasMoved = video.currentTime !== position;
+      position = video.currentTime;
+      const { lastNumber } = this.#session;
+      if (hasMoved || isHeld || this.#isPositioning || Number.isNaN(numberAtProgress)) {
+        numberAtProgress = lastNumber;
+      }
+      if (isHeld && this.#session.hasEnded) {
+        this.#finish("ended");
+      } else if (lastNumber - numberAtProgress >= MAX_STALLED_SEGMENT_COUNT) {
+        this.#finish("failed");
+      }
+    }
   }
 
   /** Returns the seconds since the current frame was captured, or NaN. */
@@ -243,8 +276,26 @@ export class LibraryPlayback {
     return playlist;
   }
 
+  /**
+   * Reloads the playlist until it lists a segment with a keyframe. Rejects if it ends without one.
+   * @param {() => number} getFirstNumber returns the lowest number of that segment, which a pending append may raise
+   */
+  async #waitForKeyframe(getFirstNumber) {
+    for (; ; await sleep(KEYFRAME_POLL_MS)) {
+      const { segments } = await this.#preloadPlaylist();
+      const keyframe = segments.find(({ number, isKeyframe }) => isKeyframe && number >= getFirstNumber());
+      if (keyframe) {
+        return { segments, keyframe };
+      }
+      if (this.#session.hasEnded) {
+        this.#finish("ended");
+        throw new Error(`the playlist has ended without a keyframe from segment ${getFirstNumber()}`);
+      }
+    }
+  }
+
   async #prepareStart() {
-    const { segments } = await this.#preloadPlaylist();
+    const { segments } = await this.#waitForKeyframe(() => 0);
     return findStartPosition(segments, START_DELAYS[this.#session.isAtCdn ? "cdn" : this.#context.settings.mode]);
   }
 
@@ -255,17 +306,7 @@ export class LibraryPlayback {
   async #prepareSwitch() {
     const { video } = this.#context;
     const { signal } = this.#controller;
-    let { segments } = await this.#preloadPlaylist();
-    const firstNumber = this.#last.number + (this.#last.isComplete ? 1 : 0);
-    const findKeyframe = () => segments.find(({ number, isKeyframe }) => isKeyframe && number >= firstNumber);
-    let keyframe = findKeyframe();
-    for (; !keyframe && !this.#session.hasEnded; keyframe = findKeyframe()) {
-      await sleep(KEYFRAME_POLL_MS);
-      ({ segments } = await this.#preloadPlaylist());
-    }
-    if (!keyframe) {
-      throw new Error(`the playlist has ended without a keyframe after segment ${this.#last.number}`);
-    }
+    const { segments, keyframe } = await this.#waitForKeyframe(() => this.#last.number + (this.#last.isComplete ? 1 : 0));
     // A relay that has just begun a rendition may not list the last segment, whose duration is then the usual one.
     const [first] = segments;
     const lastStart = segments[this.#last.number - first.number]?.start ?? this.#last.number - first.number;

@@ -101,6 +101,12 @@ export class HlsSession {
     return this.#playlists.some(({ text }) => text.includes("#EXT-X-ENDLIST"));
   }
 
+  /** The highest media sequence number that has been listed, or NaN. */
+  get lastNumber() {
+    const numbers = this.#playlists.flatMap(({ segments }) => segments.slice(-1).map(({ number }) => number));
+    return numbers.length > 0 ? Math.max(...numbers) : NaN;
+  }
+
   get hasMoreVariants() {
     return this.#playlists.some((playlist) => playlist.hasMoreVariants);
   }
@@ -123,15 +129,17 @@ export class HlsSession {
 
   /**
    * Returns this session with its current variants and pathways, which needs no token. Rejects with a SessionError.
+   * @param {string} rendition name of the highest one to list, or ""
    * @param {AbortSignal} signal
    */
-  async renew(signal) {
+  async renew(rendition, signal) {
     if (this.isAtCdn) {
       await this.loadPlaylist(0, "", signal);
       return this;
     }
     const ids = this.#order.filter((id) => id !== CDN_PATHWAY_ID);
-    const answer = await this.#race(ids, (id) => new URL("../index.m3u8", this.getPlaylistUrl(0, id)).href, signal);
+    const target = rendition === "" ? "../index.m3u8" : `../index.m3u8?rendition=${encodeURIComponent(rendition)}`;
+    const answer = await this.#race(ids, (id) => new URL(target, this.getPlaylistUrl(0, id)).href, signal);
     const session = new HlsSession(await answer.readText(SILENCE_TIMEOUT_MS), answer.url, this.#listener);
     session.#hasListed = this.#hasListed;
     return session;

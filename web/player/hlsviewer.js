@@ -24,7 +24,7 @@ const ELEMENT_START_TIMEOUT_MS = 20_000;
 const ELEMENT_STALL_TIMEOUT_MS = 6000;
 /** Playback that fails sooner than this is restarted after a backoff, and not at once. */
 const MIN_PLAYBACK_MS = 5000;
-/** A session is given up after this many such failures in a row. */
+/** After this many such failures in a row, a join is tried. The session is kept unless that succeeds. */
 const MAX_FAILURE_COUNT = 3;
 
 export class HlsViewer {
@@ -36,6 +36,7 @@ export class HlsViewer {
   #signal;
   #entrance;
   #preference;
+  #hasNewPreference = false;
   #stepDown = new StepDownPolicy();
   /** @type {HlsSession | null} it outlives a failure of playback, since it needs no token */
   #session = null;
@@ -79,14 +80,14 @@ export class HlsViewer {
   }
 
   /**
-   * Joins again with another highest rendition.
+   * Joins again with another highest rendition. If that is refused, the session continues with at most that rendition.
    * @param {string} name
    */
   setRendition(name) {
     if (name !== this.#preference) {
       this.#preference = name;
       this.#stepDown = new StepDownPolicy();
-      this.#session = null;
+      this.#hasNewPreference = true;
       this.#interrupt();
     }
   }
@@ -101,7 +102,9 @@ export class HlsViewer {
     }
     let failureCount = 0;
     while (!this.#signal.aborted) {
-      const refusal = await this.#acquireSession();
+      const prefersJoin = this.#hasNewPreference || failureCount >= MAX_FAILURE_COUNT;
+      this.#hasNewPreference = false;
+      const refusal = await this.#acquireSession(prefersJoin);
       if (this.#signal.aborted) {
         return;
       }
@@ -110,11 +113,14 @@ export class HlsViewer {
         await this.#entrance.handleRefusal(refusal);
         continue;
       }
+      if (this.#hasNewPreference) {
+        continue;
+      }
       const startedAt = performance.now();
       const outcome = await this.#playSession(/** @type {HlsSession} */ (this.#session));
       const hasFailedEarly = outcome === "failed" && performance.now() - startedAt < MIN_PLAYBACK_MS;
       failureCount = hasFailedEarly ? failureCount + 1 : 0;
-      if (outcome === "ended" || failureCount >= MAX_FAILURE_COUNT) {
+      if (outcome === "ended") {
         this.#session = null;
       }
       if (outcome === "ended" || hasFailedEarly) {
@@ -138,14 +144,23 @@ export class HlsViewer {
 
   /**
    * Renews the session, or else joins. Returns null if there is then a session to play.
+   * @param {boolean} prefersJoin tries a join first
    * @returns {Promise<Refusal | null>}
    */
-  async #acquireSession() {
+  async #acquireSession(prefersJoin) {
     const previous = this.#session;
+    if (previous && prefersJoin) {
+      const refusal = await this.#joinStream();
+      if (!refusal || refusal.code === "ended" || refusal.code === "unknown_stream") {
+        this.#session = refusal ? null : this.#session;
+        return refusal;
+      }
+      this.#entrance.recordFailedReturn(refusal);
+    }
     let isUnreachable = false;
     if (previous) {
       try {
-        return this.#adoptSession(await previous.renew(this.#signal), "resume");
+        return this.#adoptSession(await previous.renew(this.#preference, this.#signal), "resume");
       } catch (error) {
         const refusal = error instanceof SessionError ? error.refusal : UNREACHABLE;
         isUnreachable = refusal.code === "unavailable";
@@ -155,10 +170,19 @@ export class HlsViewer {
         }
       }
     }
+    const refusal = await this.#joinStream();
+    // The session's own relays may still return, and they need no token.
+    return isUnreachable && refusal?.code === "unauthorized" && !this.#entrance.canRefreshToken ? UNREACHABLE : refusal;
+  }
+
+  /**
+   * Replaces the session with a new one, or returns why there is none.
+   * @returns {Promise<Refusal | null>}
+   */
+  async #joinStream() {
     const result = await this.#entrance.raceEntries(this.#candidates, this.#formatTarget());
     if (!(result instanceof Answer)) {
-      // The session's own relays may still return, and they need no token.
-      return isUnreachable && result.code === "unauthorized" && !this.#entrance.canRefreshToken ? UNREACHABLE : result;
+      return result;
     }
     try {
       const session = new HlsSession(await result.readText(JOIN_BODY_TIMEOUT_MS), result.url, {
@@ -192,6 +216,7 @@ export class HlsViewer {
     if (!library) {
       return this.#playSource(session.getPlaylistUrl(session.variants.length - 1));
     }
+    const isPaused = this.#playback?.isPausedByViewer ?? false;
     this.#playback?.close();
     const context = {
       library,
@@ -199,6 +224,7 @@ export class HlsViewer {
       settings: this.#settings,
       stepDown: this.#stepDown,
       cues: this.#cues,
+      isPaused,
     };
     const playback = new LibraryPlayback(context, session);
     this.#playback = playback;

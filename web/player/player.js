@@ -33,7 +33,7 @@ export class Player extends EventTarget {
   rendition = null;
   /** @type {Rendition[]} of the broadcast, lowest first; empty over HLS */
   renditions = [];
-  /** @type {Cue | null} the latest cue of the stream */
+  /** @type {Cue | null} the latest cue of the show */
   cue = null;
   /** Base URL of the latest relay. */
   relay = "";
@@ -168,7 +168,20 @@ export class Player extends EventTarget {
     watchPicture(video, (isFrozen) => this.#setFrozen(isFrozen), signal);
     /** @type {Listener} */
     const listener = {
-      onStatus: (status) => signal.aborted || this.#setTransportStatus(status),
+      onStatus: (status) => {
+        if (signal.aborted) {
+          return;
+        }
+        const hasEnded = status.state === "ended";
+        // The ended show's last cues still fire while its buffer plays.
+        if (options.replay === undefined && (hasEnded || this.#transportStatus.state === "ended")) {
+          this.cue = null;
+          if (hasEnded) {
+            cues.forgetShow();
+          }
+        }
+        this.#setTransportStatus(status);
+      },
       onConnect: (relay, cause) => signal.aborted || this.#emitEvent("connect", { relay: (this.relay = relay), cause }),
     };
     // hls.js needs a MediaSource too.

@@ -3,11 +3,11 @@
 import { Answer } from "./body.js";
 import { findCodecs, findStartTime, parseCues, startsWithKeyframe } from "./boxes.js";
 import { attachSource, formatMimeType, getMediaSourceClass, TIMELINE_START_SECONDS, waitForEvent } from "./buffer.js";
-import { sleep } from "./damping.js";
-import { skipHole, startPlaying } from "./element.js";
+import { HedgeBudget, sleep } from "./damping.js";
+import { skipHole, startPlaying, watchPicture } from "./element.js";
 import { Entrance } from "./entrance.js";
 import { parseReplayPlaylist } from "./m3u8.js";
-import { sendRequest, UNREACHABLE } from "./race.js";
+import { raceCandidates, UNREACHABLE } from "./race.js";
 
 /** @import {CueSchedule} from "./cues.js" */
 /** @import {JoinOptions, Status} from "./entrance.js" */
@@ -16,6 +16,11 @@ import { sendRequest, UNREACHABLE } from "./race.js";
 
 /** A hall reads the header of every segment of a playlist. */
 const REQUEST_TIMEOUT_MS = 20_000;
+/** The next relay is asked in parallel after this, which is well within the forward buffer. */
+const SEGMENT_STAGGER_MS = 1500;
+const PLAYLIST_STAGGER_MS = 3000;
+const SILENCE_TIMEOUT_MS = 5000;
+const FINAL_CODES = ["bad_request", "unauthorized", "not_found"];
 const FORWARD_BUFFER_SECONDS = 15;
 const BACK_BUFFER_SECONDS = 40;
 const POLL_INTERVAL_MS = 100;
@@ -29,6 +34,9 @@ export class Replay {
   #reportStatus;
   #signal;
   #entrance;
+  #hedges = new HedgeBudget();
+  /** @type {string[]} to try before the others; the one that answered last is first */
+  #relays;
   /** @type {StoredSegment[]} */
   #segments = [];
   /** The segments from #firstIndex up to #nextIndex were appended in one run. */
@@ -47,6 +55,7 @@ export class Replay {
   constructor(video, options, cues, reportStatus, signal) {
     this.#video = video;
     this.#options = options;
+    this.#relays = options.relays;
     this.#cues = cues;
     this.#reportStatus = reportStatus;
     this.#signal = signal;
@@ -60,10 +69,11 @@ export class Replay {
     video.addEventListener("playing", () => this.#entrance.recordPlayback(), { signal });
     video.addEventListener("ended", () => this.#reportStatus({ state: "ended" }), { signal });
     video.addEventListener("canplay", () => startPlaying(video), { signal, once: true });
+    watchPicture(video, (isFrozen) => isFrozen && this.#restartDecoder(), signal);
     await this.#entrance.refreshToken();
     const resource = `broadcasts/${encodeURIComponent(this.#options.replay)}/index.m3u8`;
     const parameters = { rendition: this.#options.rendition ?? "" };
-    const playlist = await this.#download(resource, parameters);
+    const playlist = await this.#download(resource, parameters, PLAYLIST_STAGGER_MS);
     if (!getMediaSourceClass()) {
       video.src = this.#entrance.listRelays()[0] + this.#entrance.formatTarget(resource, parameters);
       return;
@@ -134,6 +144,7 @@ export class Replay {
       await waitForEvent(buffer, "updateend");
     }
     if (isDiscontinuous || this.#nextIndex === this.#firstIndex) {
+      buffer.abort(); // otherwise the browser may notice the jump only after the keyframe, and wait for the next
       buffer.timestampOffset = start + TIMELINE_START_SECONDS - findStartTime(this.#init, fragments);
     }
     for (const cue of parseCues(fragments)) {
@@ -152,6 +163,15 @@ export class Replay {
     }
   }
 
+  /** At a hole, a browser may stop the picture while its clock runs on into the next buffered range. */
+  #restartDecoder() {
+    const { buffered, currentTime, seeking, played } = this.#video;
+    const isPastHole = buffered.length > 1 && currentTime >= buffered.start(1);
+    if (isPastHole && !seeking && played.length > 0) {
+      this.#video.currentTime = currentTime;
+    }
+  }
+
   /** After segments that were never stored, video resumes only at a keyframe. */
   #skipHole() {
     if (this.#video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA) {
@@ -163,14 +183,27 @@ export class Replay {
    * Retries at any relay, with a fresh token if necessary.
    * @param {string} resource of the stream
    * @param {Record<string, string>} [parameters]
+   * @param {number} [staggerMs]
    */
-  async #download(resource, parameters = {}) {
+  async #download(resource, parameters = {}, staggerMs = SEGMENT_STAGGER_MS) {
     for (let index = 0; ; index++) {
       this.#signal.throwIfAborted();
-      const relays = [...this.#options.relays, ...this.#entrance.listRelays()];
-      const url = relays[index % relays.length] + this.#entrance.formatTarget(resource, parameters);
-      const result = await sendRequest(url, REQUEST_TIMEOUT_MS, this.#signal, "default");
-      const body = result instanceof Answer && (await result.readAll(REQUEST_TIMEOUT_MS).catch(() => null));
+      const relays = [...new Set([...this.#relays, ...this.#entrance.listRelays()])];
+      const result = await raceCandidates({
+        candidates: relays,
+        getUrl: (relay) => relay + this.#entrance.formatTarget(resource, parameters),
+        staggerMs,
+        hedges: this.#hedges,
+        timeoutMs: REQUEST_TIMEOUT_MS,
+        finalCodes: FINAL_CODES,
+        cache: "default",
+        signal: this.#signal,
+      });
+      const body = result instanceof Answer && (await result.readAll(SILENCE_TIMEOUT_MS).catch(() => null));
+      if (result instanceof Answer) {
+        const others = relays.filter((relay) => relay !== result.candidate);
+        this.#relays = body ? [result.candidate, ...others] : [...others, result.candidate];
+      }
       this.#signal.throwIfAborted();
       if (body) {
         if (index > 0 && this.#video.played.length > 0) {

@@ -30,6 +30,8 @@ const ATTEMPT_TIMEOUT_MS = 3000;
 const HANDOFF_TIMEOUT_MS = 700;
 /** A return from the CDN may need a redirect and two handshakes, and the buffer is longer there. */
 const RETURN_TIMEOUT_MS = 1500;
+/** At the CDN a viewer tries a relay after one to two times this at the latest, which renews its queue ticket of 10 minutes. */
+const TICKET_RENEWAL_MS = 240_000;
 const MIN_RESUME_BACKOFF_MS = 400;
 const MAX_RESUME_BACKOFF_MS = 1000;
 /**
@@ -37,7 +39,8 @@ const MAX_RESUME_BACKOFF_MS = 1000;
  * `unknown_stream`.
  */
 const END_RETENTION_MS = 30_000;
-const RESUME_FINAL_CODES = ["bad_request", "unauthorized", "ended"];
+/** One relay may refuse a ticket that the others accept, such as just after a change of the ticket key. */
+const RESUME_FINAL_CODES = ["bad_request", "ended"];
 
 export class Viewer {
   #options;
@@ -60,6 +63,10 @@ export class Viewer {
   #session = null;
   /** The show's directory while the viewer is at the CDN, or "". */
   #cdnUrl = "";
+  /** The same after the CDN has failed, until a relay admits the viewer. It needs no token. */
+  #previousCdnUrl = "";
+  /** Unix time in milliseconds. */
+  #ticketRenewalAt = 0;
   /** @type {string[]} relays to try before the entries */
   #candidates = [];
   #previousRelay = "";
@@ -109,6 +116,9 @@ export class Viewer {
       } else if (result.code === "queued" && result.cdn) {
         this.#overflow(result.cdn, result);
         cause = "overflow";
+      } else if (result.code === "unauthorized" && this.#previousCdnUrl !== "") {
+        this.#entrance.recordFailedReturn(result);
+        this.#cdnUrl = this.#previousCdnUrl;
       } else if (!this.#signal.aborted) {
         await this.#handleRefusal(result);
       }
@@ -136,7 +146,13 @@ export class Viewer {
     }
     // The resume ticket is kept unless this join shows that the broadcast is over.
     const joined = await this.#entrance.raceEntries(this.#candidates, this.#formatTarget({ ticket: "" }));
-    return joined instanceof Answer || ["unknown_stream", "unauthorized"].includes(joined.code) ? joined : resumed;
+    if (joined instanceof Answer || joined.code === "unknown_stream") {
+      return joined;
+    }
+    if (joined.code === "unauthorized") {
+      this.#entrance.startTokenRefresh();
+    }
+    return resumed;
   }
 
   /**
@@ -145,7 +161,7 @@ export class Viewer {
    */
   #openConnection(answer, cause) {
     const connection = new Connection(answer, (size, waitSeconds) => this.#recordRead(size, waitSeconds));
-    this.#cdnUrl = "";
+    this.#cdnUrl = this.#previousCdnUrl = "";
     this.#previousRelay = connection.relay;
     this.#lag.recordAccept(performance.now(), false);
     this.#listener.onConnect(connection.relay, cause);
@@ -157,13 +173,18 @@ export class Viewer {
    * @param {Refusal} refusal
    */
   #overflow(url, { ticket = "", relay }) {
-    this.#cdnUrl = url;
+    this.#cdnUrl = this.#previousCdnUrl = url;
+    this.#scheduleTicketRenewal();
     this.#session = null;
     this.#entrance.ticket = ticket;
     this.#candidates = relay ? [relay] : [];
     if (this.#cursor.partCount > 0) {
       this.#cursor.rewindToKeyframe(); // the CDN has only whole segments
     }
+  }
+
+  #scheduleTicketRenewal() {
+    this.#ticketRenewalAt = Date.now() + TICKET_RENEWAL_MS * (1 + Math.random());
   }
 
   /** @param {string} cause */
@@ -173,6 +194,7 @@ export class Viewer {
       this.#cursor.after,
       (renditions) => findRendition(renditions, this.#choice.requestedName),
       (size, waitSeconds) => this.#recordRead(size, waitSeconds),
+      () => Date.now() >= this.#ticketRenewalAt,
       this.#signal,
     );
     this.#listener.onConnect(reader.relay, cause);
@@ -218,7 +240,7 @@ export class Viewer {
 
   #forgetBroadcast() {
     this.#session = null;
-    this.#cdnUrl = "";
+    this.#cdnUrl = this.#previousCdnUrl = "";
     this.#entrance.ticket = "";
     this.#cursor = new Cursor();
   }
@@ -390,6 +412,9 @@ export class Viewer {
     if (result instanceof Answer) {
       source.close();
       return this.#openConnection(result, "return");
+    }
+    if (result.relay !== undefined) {
+      this.#scheduleTicketRenewal();
     }
     this.#entrance.recordFailedReturn(result);
     return source;

@@ -68,3 +68,24 @@ test("a replay fires the cue of the position after a seek, and none that it skip
   }
   assert.deepEqual(takeIds(schedule, 3), [[2]]);
 });
+
+test("a corrected cue that a new epoch repeats does not stay current", () => {
+  const schedule = createSchedule(false, [2, 1], [2, 2], [1, 3], [2, 3.1], [2, 4]);
+  assert.deepEqual(takeIds(schedule, 1, 2, 3, 4), [[2], [], [1], [2]]);
+});
+
+test("media that is appended again fires no cue again", () => {
+  const schedule = createSchedule(false, [1, 1], [2, 2], [1, 1], [2, 2]);
+  assert.deepEqual(takeIds(schedule, 1, 2), [[1], [2]]);
+  schedule.restartTimeline();
+  [1, 2].forEach((id) => schedule.addCue({ id, time: 10 + id, text: "{}" }));
+  assert.deepEqual(takeIds(schedule, 20), [[]]);
+});
+
+test("the next show may repeat the last cue of the previous one", () => {
+  const schedule = createSchedule(false, [1, 1]);
+  takeIds(schedule, 1);
+  schedule.forgetShow();
+  schedule.addCue({ id: 1, time: 5, text: "{}" });
+  assert.deepEqual(takeIds(schedule, 5), [[1]]);
+});

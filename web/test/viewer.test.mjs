@@ -290,3 +290,45 @@ test("a queued viewer plays from the CDN, and keeps its cursor when it returns",
   );
   assert.deepEqual([requests.at(-1).searchParams.get("after"), [...states]], ["7", ["live"]]);
 });
+
+/** Answers as a CDN whose cluster is full, and whose listing ends at lastSequence. */
+function respondAsCdn(url, lastSequence) {
+  const broadcast = { epoch: 1, renditions: [{ name: "only", bitrate: 1e6 }] };
+  const segments = [{ sequence: String(lastSequence), keyframe: true, duration_us: 1e6 }];
+  return url.pathname.endsWith("live.json")
+    ? Response.json({ state: "live", return_share: 0, broadcasts: [{ broadcast, segments }] })
+    : new Response("media");
+}
+
+const overflow = (ticket) => refuse("queued", { ticket, cdn: "https://cdn.test/v1/show/" });
+
+test("a viewer at the CDN renews its ticket before that expires", async (t) => {
+  let minute = 1;
+  t.mock.method(Date, "now", () => 60_000 * minute);
+  t.mock.method(performance, "now", () => 5000 * minute);
+  const respond = (url) => (url.hostname === "cdn.test" ? respondAsCdn(url, minute) : overflow("queue"));
+  const requests = await listRequests(t, RELAYS, 10n, respond, { onPart: () => minute++ });
+  const renewal = requests.find((url) => url.searchParams.get("cdn") === "return");
+  assert.equal(renewal?.searchParams.get("ticket"), "queue");
+});
+
+test("after an outage, a viewer without a valid credential continues at the CDN", async (t) => {
+  let now = 0;
+  let isOffline = true;
+  t.mock.method(performance, "now", () => now);
+  const requests = await listRequests(t, RELAYS, 1n, (url, count) => {
+    if (url.hostname !== "cdn.test") {
+      isOffline = count === 1;
+      return count === 1 ? overflow("queue") : refuse("unauthorized");
+    }
+    now += isOffline ? 9000 : 0;
+    return isOffline ? Promise.reject(new TypeError("offline")) : respondAsCdn(url, 1);
+  });
+  assert.equal(requests.at(-1).hostname, "cdn.test");
+});
+
+test("a resume that one relay refuses is tried at the others", async (t) => {
+  const responses = [accept(encodePart(1n, 0, true)), refuse("unauthorized"), accept(encodePart(2n, 0))];
+  const requests = await listRequests(t, RELAYS, 2n, respondInTurn(...responses));
+  assert.equal(requests[2].searchParams.get("ticket"), "resume");
+});
