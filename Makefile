@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-cdn bench-latency bench-ingest bench-ladder bench-origin bench-storm
+.PHONY: test-faults lint-scripts test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-cdn bench-latency bench-ingest bench-ladder bench-origin bench-storm
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 SEED ?= $(shell date +%s)
@@ -26,6 +26,10 @@ test-race: ## Run the unit tests under the race detector
 test-operations: ## Test commands, drains and tokens on real processes
 	go test -count 1 ./test/operations
 
+test-faults: build ## Run the cases of test/faults; needs root and the programs that its README lists
+	npm --prefix web ci --no-audit --no-fund --ignore-scripts --silent
+	test/faults/run.py bin/vokalo $(ARGS)
+
 test-alerts: ## Test every alert rule; needs promtool
 	promtool check rules deploy/alerts.yaml
 	promtool test rules deploy/alerts_test.yaml
@@ -48,6 +52,12 @@ lint: ## Run gofmt, go vet and staticcheck on all Go code
 	go vet -tags vokalo_no_admission ./...
 	go tool staticcheck -tags vokalo_no_admission ./...
 	GOOS=darwin go vet ./...
+	staticcheck=$$(go tool -n staticcheck) && cd test/faults/history/audit && go vet ./... && $$staticcheck ./...
+
+lint-scripts: ## Lint the fault cases; needs ruff, and `npm ci` in web/
+	ruff check --no-cache test/faults
+	ruff format --no-cache --check test/faults
+	cd test/faults/player && ../../../web/node_modules/.bin/eslint .
 
 test-video: ## Test real encoders, players and the dashboard; needs ffmpeg, OBS, Xvfb, GStreamer, Chromium and npm
 	go test -v -count 1 -p 1 -parallel 8 -timeout 40m -tags video $(ARGS) ./test/video/... ./test/dashboard/... ./test/cdn/...

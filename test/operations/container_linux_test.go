@@ -9,13 +9,14 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/vokalo-live/vokalo/internal/testutil"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
 // TestImageUserListensOnPort443 needs no container engine: it gives the binary the Dockerfile's capability and user, in a new network namespace.
 func TestImageUserListensOnPort443(t *testing.T) {
 	if os.Getuid() != 0 {
-		t.Skip("setcap needs root")
+		testutil.SkipOutsideCI(t, "setcap needs root")
 	}
 	dockerfile, err := os.ReadFile("../../Dockerfile")
 	requireNoError(t, err)

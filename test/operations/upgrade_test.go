@@ -20,6 +20,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/synthetic"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
@@ -60,7 +61,7 @@ func runProgram(t *testing.T, directory string, arguments ...string) []byte {
 // buildRelease builds commit from the repository's history.
 func buildRelease(t *testing.T, commit string) string {
 	if err := exec.Command("git", "cat-file", "-e", commit).Run(); err != nil && os.Getenv("CI") == "" {
-		t.Skipf("commit %s is not in this copy's history: %v", commit, err)
+		testutil.SkipOutsideCI(t, "commit %s is not in this copy's history: %v", commit, err)
 	}
 	directory := harness.CreateDirectory(t)
 	runProgram(t, "../..", "git", "archive", "--output", filepath.Join(directory, "source.tar"), commit, "go.mod", "go.sum", "client", "cmd", "internal", "web")

@@ -20,7 +20,7 @@ func newSigner(t testing.TB) (*rsa.PrivateKey, crypto.Signer) {
 	testutil.RequireNoError(t, err)
 	signer, err := NewRSASigner(key)
 	if err != nil {
-		t.Skipf("libcrypto is not available: %v", err)
+		testutil.SkipOutsideCI(t, "libcrypto is not available: %v", err)
 	}
 	return key, signer
 }

@@ -146,7 +146,7 @@ func TestReleaseReturnsAWorkingConnection(t *testing.T) {
 // TestOpenSSLKeyUpdatesAndClose checks the records against another implementation.
 func TestOpenSSLKeyUpdatesAndClose(t *testing.T) {
 	if version, _ := exec.Command("openssl", "version").Output(); !bytes.HasPrefix(version, []byte("OpenSSL")) {
-		t.Skip("OpenSSL is not installed")
+		testutil.SkipOutsideCI(t, "OpenSSL is not installed")
 	}
 	listener := listen(t)
 	command := exec.CommandContext(t.Context(), "openssl", "s_client", "-tls1_3", "-msg", "-connect", listener.Addr().String())

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/vishvananda/netlink"
+
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 func FuzzSplitBatch(f *testing.F) {
@@ -35,7 +37,7 @@ func FuzzSplitBatch(f *testing.F) {
 func TestBatchingCarriesConnection(t *testing.T) {
 	skipUnlessIsolated(t)
 	if device, err := os.OpenFile("/dev/net/tun", os.O_RDWR, 0); err != nil {
-		t.Skip(err)
+		testutil.SkipOutsideCI(t, "%v", err)
 	} else {
 		device.Close()
 	}

@@ -39,7 +39,7 @@ var requireNoError = testutil.RequireNoError
 
 func skipUnlessIsolated(t testing.TB) {
 	if isolationErr != nil {
-		t.Skip(isolationErr)
+		testutil.SkipOutsideCI(t, "%v", isolationErr)
 	}
 }
 

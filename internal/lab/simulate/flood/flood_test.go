@@ -10,12 +10,13 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 func TestEachRequestHasItsOwnHandshakeAndName(t *testing.T) {
 	sources, err := network.NewLoopback().AddFloodAddresses()
 	if err != nil {
-		t.Skip(err)
+		testutil.SkipOutsideCI(t, "%v", err)
 	}
 	var mutex sync.Mutex
 	paths, addresses := map[string]bool{}, map[netip.Addr]bool{}
