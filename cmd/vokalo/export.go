@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -41,9 +42,15 @@ func newExportCommand() *cobra.Command {
 			defer hall.Close()
 			output := bufio.NewWriter(command.OutOrStdout())
 			first, last := segment.NewSequence(epoch, 0), segment.NewSequence(epoch, history.MaxSegmentIndex)
+			printAnswer := func(result history.Result) {
+				command.PrintErrf("segments %d to %d: %s\n", result.First.Index(), result.Last.Index(), result.Availability)
+			}
+			isAbsent := false
 			err = hall.ReadSegments(command.Context(), arguments[0], first, last, history.AllRenditions, func(result history.Result) error {
-				if result.Availability != history.Present {
-					command.PrintErrf("segments %d to %d: %s\n", result.First.Index(), result.Last.Index(), result.Availability)
+				if result.Availability == history.NotYet && result.First == first && result.Last == last {
+					isAbsent = true
+				} else if result.Availability != history.Present {
+					printAnswer(result)
 				}
 				for i := range result.Set {
 					if _, err := output.Write(append(wire.AppendSegmentHeader(nil, &result.Set[i]), result.Set[i].Payload...)); err != nil {
@@ -52,6 +59,11 @@ func newExportCommand() *cobra.Command {
 				}
 				return nil
 			})
+			if err == nil && isAbsent {
+				if err = checkShard(command.Context(), hall, arguments[0], epoch); err == nil {
+					printAnswer(history.Result{First: first, Last: last, Availability: history.NotYet})
+				}
+			}
 			return errors.Join(err, output.Flush())
 		},
 	}
@@ -60,4 +72,20 @@ func newExportCommand() *cobra.Command {
 	flags.Uint32Var(&epoch, "epoch", 0, "the broadcast's epoch")
 	flags.StringVar(&keyDirectory, "keys", cmp.Or(os.Getenv("VOKALO_KEYS"), "keys"), "directory written by vokalo init (variable VOKALO_KEYS)")
 	return command
+}
+
+// checkShard returns an error if the checkpoint of hall assigns the epoch to another shard.
+func checkShard(ctx context.Context, hall *history.Client, stream string, epoch uint32) error {
+	status, err := hall.GetStatus(ctx)
+	if err != nil || status.ProtocolVersion == 0 {
+		return err
+	}
+	checkpoint, err := hall.GetCheckpoint(ctx)
+	if err != nil || checkpoint == nil {
+		return err
+	}
+	if shard := checkpoint.Shards.ListAssignments(stream).FindShard(epoch); shard != status.Shard {
+		return fmt.Errorf("epoch %d of stream %q belongs to shard %d, and origin %s is in shard %d", epoch, stream, shard, hall.GetOriginID(), status.Shard)
+	}
+	return nil
 }

@@ -74,7 +74,7 @@ type Hall struct {
 // New returns a hall that knows no broadcast. It learns what the disk holds of a stream when that is first opened.
 func New(options Options) *Hall {
 	h := &Hall{options: options, startedAt: options.Now(), metrics: newMetrics(options.Registerer), capacity: newCapacity(options.Node.IngressRate)}
-	h.table = table{listener: h, capacity: &h.capacity, byName: map[string]*streamState{}}
+	h.table = table{startedAt: h.startedAt, listener: h, capacity: &h.capacity, byName: map[string]*streamState{}}
 	return h
 }
 

@@ -76,14 +76,15 @@ type tableListener interface {
 
 // table decides fencing, admission and stream status. It is not synchronised.
 type table struct {
-	listener tableListener
-	capacity *capacity
-	reserved broadcastLoad // on air
-	attached broadcastLoad // in wire.StateLive
-	queue    waitingQueue
-	arrivals arrivalForecast
-	streams  []*streamState // in order of creation
-	byName   map[string]*streamState
+	startedAt time.Time
+	listener  tableListener
+	capacity  *capacity
+	reserved  broadcastLoad // on air
+	attached  broadcastLoad // in wire.StateLive
+	queue     waitingQueue
+	arrivals  arrivalForecast
+	streams   []*streamState // in order of creation
+	byName    map[string]*streamState
 }
 
 // getStream returns the stream called name, which it adds if necessary.
@@ -107,7 +108,7 @@ func (t *table) open(request *attachment, now time.Time) wire.OpenResult {
 		return t.openBackfill(request, now)
 	}
 	refusal := checkEpoch(request)
-	if refusal == nil {
+	if refusal == nil && !t.hadReservation(request, now) {
 		refusal = t.checkCapacity(request, now)
 	}
 	if refusal != nil {
