@@ -6,7 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"net"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,7 +39,15 @@ func newCheckpointCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		latest, originCount, err := fetchLatestCheckpoint(command.Context(), *addresses, keys)
+		fetch := func(address string) (originCheckpoint, error) {
+			return fetchCheckpoint(command.Context(), address, keys)
+		}
+		latest, originCount, err := fetchLatestCheckpoint(*addresses, fetch, func(err error) bool {
+			if *allowsMissing {
+				fmt.Fprintf(command.ErrOrStderr(), "warning: an origin counts as lost: %v\n", err)
+			}
+			return *allowsMissing
+		})
 		if err != nil {
 			return err
 		}
@@ -47,7 +58,7 @@ func newCheckpointCommand() *cobra.Command {
 		}
 		encoded, err := json.MarshalIndent(latest, "", "  ")
 		if err == nil {
-			err = os.WriteFile(*outputPath, append(encoded, '\n'), 0o600)
+			err = replaceOutput(*outputPath, append(encoded, '\n'))
 		}
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "Saved checkpoint %d of cluster %s. Shards: %d. Revocations: %d. Deletions: %d. Playback: %s.\n",
@@ -58,21 +69,40 @@ func newCheckpointCommand() *cobra.Command {
 	return command
 }
 
-// fetchLatestCheckpoint returns the checkpoint that includes those of all origins, and the number of distinct origins.
-func fetchLatestCheckpoint(ctx context.Context, addresses []string, keys *auth.Keys) (latest *topology.Checkpoint, originCount int, err error) {
-	checkpoints, originIDs := make([]*topology.Checkpoint, len(addresses)), map[string]bool{}
+// originCheckpoint is one origin's answer.
+type originCheckpoint struct {
+	originID   string
+	shard      int
+	checkpoint *topology.Checkpoint // nil on an empty disk
+}
+
+func fetchCheckpoint(ctx context.Context, address string, keys *auth.Keys) (originCheckpoint, error) {
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	hall, err := history.Dial(ctx, address, keys)
+	if err != nil {
+		return originCheckpoint{}, err
+	}
+	defer hall.Close()
+	status, statusErr := hall.GetStatus(ctx)
+	checkpoint, err := hall.GetCheckpoint(ctx)
+	return originCheckpoint{hall.GetOriginID(), status.Shard, checkpoint}, cmp.Or(statusErr, err)
+}
+
+// fetchLatestCheckpoint returns the checkpoint that includes those of all origins, and the number of distinct origins of
+// its shards. It skips an address that accepts no connection if isLost returns true.
+func fetchLatestCheckpoint(
+	addresses []string, fetch func(address string) (originCheckpoint, error), isLost func(error) bool,
+) (latest *topology.Checkpoint, originCount int, err error) {
+	checkpoints, shardsByOrigin := make([]*topology.Checkpoint, len(addresses)), map[string]int{}
 	for index, address := range addresses {
-		ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
-		hall, err := history.Dial(ctx, address, keys)
-		if err == nil {
-			checkpoints[index], err = hall.GetCheckpoint(ctx)
-			originIDs[hall.GetOriginID()] = true
-			hall.Close()
-		}
-		cancel()
-		if err != nil {
+		answer, err := fetch(address)
+		if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" && isLost(err) {
+			continue
+		} else if err != nil {
 			return nil, 0, fmt.Errorf("origin %s: %w", address, err)
 		}
+		checkpoints[index], shardsByOrigin[answer.originID] = answer.checkpoint, answer.shard
 	}
 	latest, index := topology.MergeCheckpoints(checkpoints)
 	if latest == nil {
@@ -81,7 +111,25 @@ func fetchLatestCheckpoint(ctx context.Context, addresses []string, keys *auth.K
 		return nil, 0, fmt.Errorf("origin %s has a checkpoint of directory %s, and another origin an unrelated one of "+
 			"directory %s; see docs/recovery.md", addresses[index], checkpoints[index].DirectoryID, latest.DirectoryID)
 	}
-	return latest, len(originIDs), nil
+	maps.DeleteFunc(shardsByOrigin, func(_ string, shard int) bool { return shard >= latest.Shards.Count })
+	return latest, len(shardsByOrigin), nil
+}
+
+// replaceOutput keeps an earlier file at path until data is on the disk. It writes a link or device in place.
+func replaceOutput(path string, data []byte) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return os.WriteFile(path, data, 0o600)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
 }
 
 func loadCheckpoint(path string) (*topology.Checkpoint, error) {

@@ -36,6 +36,16 @@ func (c *TicketClock) Synchronize(receivedAt, clusterTime time.Time) {
 	}
 }
 
+// FollowSource advances a clock that is not synchronized, and over clockTolerance behind that of a node which it pulls
+// from. Its tickets could otherwise be expired elsewhere.
+func (c *TicketClock) FollowSource(now, sourceTime time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.local.IsZero() && !c.isSynchronized && sourceTime.Sub(c.cluster.Add(now.Sub(c.local))) > clockTolerance {
+		c.local, c.cluster = now, sourceTime
+	}
+}
+
 // Read returns the cluster's time at a local instant. isTrusted is false between Start and Synchronize.
 func (c *TicketClock) Read(instant time.Time) (clusterTime time.Time, isTrusted bool) {
 	c.mutex.RLock()

@@ -55,3 +55,15 @@ func TestUndrainNeedsTheRelaysConfirmation(t *testing.T) {
 	path.blocked.Store(true)
 	cluster.requireAnswer(http.StatusServiceUnavailable, cluster.fetchRequestID(), "POST /v1/nodes/silent/undrain")
 }
+
+func TestNewProcessRegistersAfterRunningOnesInRestore(t *testing.T) {
+	cluster, _ := startShop(t)
+	checkpoint := cluster.fetchCheckpoint()
+	start := time.Now()
+	cluster.restoreDirectory(checkpoint)
+	cluster.startOrigin("a", 0)
+	waitUntil(t, "the origin has a record", func() bool { return cluster.getStatus().Tiers["origin"].NodeCount == 1 })
+	if waited := time.Since(start); waited < 2*time.Second {
+		t.Errorf("a new process took the ID after %v, expected that a running one has 2 s to claim it", waited)
+	}
+}

@@ -224,6 +224,9 @@ func (t *term) checkActivation(peer auth.Identity, heartbeat *protocol.Heartbeat
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	node := t.state.Nodes[heartbeat.NodeID]
+	if node == nil && heartbeat.IsNewProcess && t.tracker.AwaitsRunningNodes(t.state, peer.Role, t.getElapsed()) {
+		return fmt.Errorf("%w: a running process of node %q may yet register with the restored directory", state.ErrUnavailable, heartbeat.NodeID)
+	}
 	if node == nil || node.BootID == heartbeat.BootID {
 		return nil
 	}

@@ -27,13 +27,18 @@ type hello struct {
 	service Service
 	nodeID  string
 	clock   time.Duration
+	// clusterTime is that of the sender's auth.TicketClock if that is trusted. Releases up to 547cd82 omit and ignore it.
+	clusterTime time.Time
 }
 
-func (c *Conn) writeHello(service Service, nodeID string) error {
+func (c *Conn) writeHello(service Service, nodeID string, keys *auth.Keys) error {
 	e := wire.BeginFrame(nil, wire.TypeLinkHello)
 	e.PutString(string(service))
 	e.PutString(nodeID)
 	e.PutDuration(time.Since(c.openedAt))
+	if clusterTime, isTrusted := keys.TicketClock.Read(time.Now()); isTrusted {
+		e.PutUint(uint64(clusterTime.UnixMilli()))
+	}
 	_, err := c.secure.Write(e.EndFrame())
 	return err
 }
@@ -48,6 +53,9 @@ func (c *Conn) readHello() (hello, error) {
 	}
 	d := wire.NewDecoder(frame)
 	peer := hello{service: Service(d.GetString()), nodeID: d.GetString(), clock: d.GetDuration()}
+	if len(d.GetRest()) > 0 {
+		peer.clusterTime = time.UnixMilli(int64(d.GetUint()))
+	}
 	state := c.secure.ConnectionState()
 	c.Peer = auth.GetPeer(&state)
 	c.PeerID, c.PeerRole = cmp.Or(c.Peer.NodeID, peer.nodeID), c.Peer.Role
@@ -74,13 +82,14 @@ func Dial(ctx context.Context, address string, peerRole topology.Role, service S
 	c := newConn(socket, func(s net.Conn) *tls.Conn { return tls.Client(s, config) })
 	socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	var peer hello
-	if err = c.writeHello(service, options.NodeID); err == nil {
+	if err = c.writeHello(service, options.NodeID, options.Keys); err == nil {
 		peer, err = c.readHello()
 	}
 	if err != nil {
 		socket.Close()
 		return nil, fmt.Errorf("open %s link to %s %s: %w", service, peerRole, address, err)
 	}
+	options.Keys.TicketClock.FollowSource(time.Now(), peer.clusterTime)
 	c.start(options, peer.clock)
 	go c.closeOnRevocation(options.Keys)
 	return c, nil
@@ -136,7 +145,7 @@ func (c *Conn) accept(keys *auth.Keys, handlers map[Service]Handler) (Handler, e
 	if err := keys.CheckPeer(c.Peer); err != nil {
 		return Handler{}, err
 	}
-	if err := c.writeHello(peer.service, handler.Options.NodeID); err != nil {
+	if err := c.writeHello(peer.service, handler.Options.NodeID, keys); err != nil {
 		return Handler{}, err
 	}
 	c.start(handler.Options, peer.clock)

@@ -117,7 +117,7 @@ func (s *Session) makeHeartbeat(reporter topology.Reporter, hasStreams bool) *pr
 	if !s.IsActivated() && !s.isSuperseded {
 		// Revision stays 0, so a cached view is replaced and never patched.
 		heartbeat.Activate = new(s.description)
-		heartbeat.Activate.Incarnation = s.recordedIncarnation
+		heartbeat.Activate.Incarnation, heartbeat.IsNewProcess = s.recordedIncarnation, !s.wasActivated
 		if cached := s.GetView(); cached != nil {
 			heartbeat.CachedRevision = cached.Revision
 		}

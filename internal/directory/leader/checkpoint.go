@@ -16,6 +16,8 @@ import (
 const (
 	// registrationDuration is how long the relays have to register with a restored directory before it places the slots.
 	registrationDuration = 4 * time.Second
+	// precedenceDuration is the first part of it, in which only the processes that were already activated register.
+	precedenceDuration = 2500 * time.Millisecond
 	// recoveryDuration is how long one leader of a restored directory waits for cloud relays that it has no record of.
 	recoveryDuration = time.Minute
 )
@@ -35,7 +37,11 @@ type checkpointCache struct {
 // AnswerHeartbeat whose reply has Activated.
 func (t *Tracker) PrepareCheckpoint(replicated *state.State, stored *topology.CheckpointReport) CheckpointEncoder {
 	cache, current := &t.checkpoints, replicated.Lineage.CheckpointID
-	if stored == nil || stored.CheckpointID == current {
+	if stored == nil {
+		return nil
+	}
+	lacksFields := replicated.IsUpgraded() && !stored.IsMergeable && stored.SavedVersion != 0 // upgraded from release 5e76e0c
+	if stored.CheckpointID == current && !lacksFields {
 		return nil
 	}
 	if cache.id != current {
@@ -95,6 +101,14 @@ func (t *Tracker) CheckAuthority(replicated *state.State) error {
 			state.ErrUnavailable, t.refusedOrigin)
 	}
 	return errRegistering
+}
+
+// AwaitsRunningNodes reports whether the processes of role that ran through a restore may not have registered yet.
+func (t *Tracker) AwaitsRunningNodes(replicated *state.State, role topology.Role, now time.Duration) bool {
+	if role == topology.RoleRelay {
+		now -= t.registrationStart
+	}
+	return isUnplaced(replicated) && now < precedenceDuration
 }
 
 // isUnplaced reports whether a restored directory has yet to place its first slot.

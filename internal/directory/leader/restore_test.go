@@ -123,3 +123,13 @@ func TestOriginOfAnUnknownShardRefutesTheRestore(t *testing.T) {
 		}
 	}
 }
+
+func TestUpgradedOriginGetsWhatItsEarlierReleaseDropped(t *testing.T) {
+	f := foundDirectory(t, state.New())
+	for savedVersion, expected := range map[uint64]bool{0: false, f.state.Lineage.Version: true} {
+		stored := &topology.CheckpointReport{CheckpointID: f.state.Lineage.CheckpointID, SavedVersion: savedVersion}
+		if isSent := f.tracker.PrepareCheckpoint(f.state, stored) != nil; isSent != expected {
+			t.Errorf("with saved_version %d, sent=%t, expected %t", savedVersion, isSent, expected)
+		}
+	}
+}

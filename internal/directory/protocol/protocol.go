@@ -28,6 +28,8 @@ type Heartbeat struct {
 	BootID uint64 `json:"boot"`
 	// Activate is set until the process is activated. Its Incarnation is the last HeartbeatReply.Incarnation, or 0.
 	Activate *topology.Node `json:"activate,omitempty"`
+	// IsNewProcess, beside Activate: no directory has ever activated the process.
+	IsNewProcess bool `json:"new_process,omitempty"`
 	// Revision is that of the node's view, or 0 to request a whole one.
 	Revision uint64          `json:"revision"`
 	Report   topology.Report `json:"report"`

@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -26,18 +27,28 @@ var (
 	checksumTable  = crc32.MakeTable(crc32.Castagnoli)
 )
 
+// lockTimeout bounds the wait for another process to release the file.
+const lockTimeout = 2 * time.Second
+
 // Store is a replica's disk: one bbolt file. Every value ends with a CRC-32C, since bbolt checks only its meta pages.
 type Store struct{ database *bbolt.DB }
 
 // OpenStore opens or creates the store in dataDirectory. identity names this replica and its group; a store that was
 // created with a different identity is refused.
-func OpenStore(dataDirectory, identity string) (*Store, error) {
+func OpenStore(dataDirectory, identity string) (_ *Store, err error) {
 	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
 		return nil, err
 	}
 	path := filepath.Join(dataDirectory, "raft.db")
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil { // bbolt panics at a damaged page
+			err = describeCorruption(path, fmt.Errorf("%v", cause))
+		}
+	}()
+	readAllPages(path)
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{
-		Timeout: 2 * time.Second, NoFreelistSync: true, FreelistType: bbolt.FreelistMapType,
+		Timeout: lockTimeout, NoFreelistSync: true, FreelistType: bbolt.FreelistMapType,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", path, err)
@@ -55,6 +66,28 @@ func OpenStore(dataDirectory, identity string) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), database.Close())
 	}
 	return &Store{database}, nil
+}
+
+// readAllPages meets a damaged page in the caller's goroutine. A writable open reads them in another, whose panic
+// cannot be recovered. That open repeats any error.
+func readAllPages(path string) {
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout, ReadOnly: true})
+	if err != nil {
+		return
+	}
+	defer database.Close()
+	_ = database.View(func(transaction *bbolt.Tx) error {
+		return transaction.ForEach(func(_ []byte, bucket *bbolt.Bucket) error {
+			return bucket.ForEach(func(key, value []byte) error {
+				crc32.Update(crc32.Checksum(key, checksumTable), checksumTable, value)
+				return nil
+			})
+		})
+	})
+}
+
+func describeCorruption(path string, err error) error {
+	return fmt.Errorf("%s is corrupt (delete it to catch up from the other replicas): %w", path, err)
 }
 
 // PinClusterID records clusterID at first use, and refuses any other afterwards.
@@ -112,7 +145,7 @@ func (s *Store) Load() (Update, error) {
 		})
 	})
 	if err != nil {
-		return Update{}, fmt.Errorf("%s is corrupt (delete it to catch up from the other replicas): %w", s.database.Path(), err)
+		return Update{}, describeCorruption(s.database.Path(), err)
 	}
 	return disk, nil
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -102,4 +103,32 @@ func FuzzParseEnvelopes(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestCorruptPageIsAnError(t *testing.T) {
+	dataDirectory := t.TempDir()
+	store := openTestStore(t, dataDirectory)
+	if err := errors.Join(store.Persist(Update{Snapshot: makeSnapshot(1), Entries: makeEntries(2, 2, 400)}), store.Close()); err != nil {
+		t.Fatal(err)
+	}
+	intact, err := os.ReadFile(filepath.Join(dataDirectory, "raft.db"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	failureCount := 0
+	for offset := 2 * os.Getpagesize(); offset < len(intact); offset += os.Getpagesize() {
+		corrupt, directory := slices.Clone(intact), t.TempDir()
+		copy(corrupt[offset+8:], bytes.Repeat([]byte{0x7f}, 64))
+		if err := os.WriteFile(filepath.Join(directory, "raft.db"), corrupt, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if reopened, err := OpenStore(directory, "a of a,b,c"); err == nil { // the page is free
+			reopened.Close()
+		} else if failureCount++; !strings.Contains(err.Error(), "is corrupt") {
+			t.Errorf("damage at offset %d gives %v, expected that the file is named as corrupt", offset, err)
+		}
+	}
+	if failureCount == 0 {
+		t.Error("no damage was detected")
+	}
 }

@@ -82,7 +82,10 @@ func (k *Keeper) FollowDirectory(sent *topology.Checkpoint) {
 }
 
 func isLater(next, current *topology.Checkpoint) bool {
-	return next != nil && next.GetID() != current.GetID() && next.Includes(current.GetID())
+	if next != nil && next.GetID() == current.GetID() { // release 5e76e0c stored only a part of it
+		return next.IsMergeable && current != nil && !current.IsMergeable
+	}
+	return next != nil && next.Includes(current.GetID())
 }
 
 // replaceLocked puts next in force. Only source has deletions that are new.

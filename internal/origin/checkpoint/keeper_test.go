@@ -140,3 +140,11 @@ func TestErasureIsReportedOnlyWithASavedCheckpoint(t *testing.T) {
 		t.Errorf("the erased version is %d before the save and %d after it, expected 0 and 3", before, after)
 	}
 }
+
+func TestCheckpointOfEarlierReleaseIsCompleted(t *testing.T) {
+	upgraded, whole := startHall(t, makeCheckpoint(2, 0)), makeCheckpoint(2, 0)
+	whole.IsMergeable, whole.Terminations = true, map[string]uint32{"shop": 3}
+	if upgraded.FollowDirectory(whole); upgraded.GetEndedEpoch("shop") != 3 {
+		t.Errorf("the ended epoch is %d, expected 3", upgraded.GetEndedEpoch("shop"))
+	}
+}
