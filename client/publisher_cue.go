@@ -37,6 +37,22 @@ func (p *Publisher) PostCue(data []byte) (id uint32, err error) {
 	return id, err
 }
 
+// InheritCues continues the current and the unwritten cues of previous, whose broadcast p replaces within one show.
+// Call it before the first Write.
+func (p *Publisher) InheritCues(previous *Publisher) {
+	previous.mutex.Lock()
+	inherited := previous.cues
+	previous.cues.pending, previous.cues.issuer = nil, nil
+	previous.mutex.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	received := p.cues.pending
+	p.cues = inherited
+	for _, next := range received {
+		p.cues.addCue(next)
+	}
+}
+
 // cueWriter inserts cues into the chunks of an fmp4 broadcast. Its zero value is ready for use.
 type cueWriter struct {
 	issuer       *cue.Issuer
@@ -69,12 +85,23 @@ func (w *cueWriter) handleFrame(frame wire.Frame) {
 	if frame.Type != wire.TypeIngestCue {
 		return
 	}
-	received, err := wire.ParseIngestCue(frame)
-	if err != nil || !cue.IsAfter(received.ID, w.lastRemoteID) {
-		return
+	if received, err := wire.ParseIngestCue(frame); err == nil {
+		w.addCue(received)
 	}
-	w.lastRemoteID = received.ID
-	w.pending = append(w.pending, received)
+}
+
+func (w *cueWriter) addCue(next cue.Cue) {
+	if next.GetSource() == cue.SourceDirectory {
+		if !cue.IsAfter(next.ID, w.lastRemoteID) {
+			return
+		}
+		// A cue from before this publisher was opened is older than any that it has posted.
+		isReplaced := next.IsRepeat && w.lastRemoteID == 0 && w.issuer != nil
+		if w.lastRemoteID = next.ID; isReplaced {
+			return
+		}
+	}
+	w.pending = append(w.pending, next)
 	w.pending = w.pending[max(len(w.pending)-maxPendingCueCount, 0):]
 }
 

@@ -114,3 +114,25 @@ func TestCuesNeverExceedTheGatewaysLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestInheritedCuesAreNeitherLostNorRepeated(t *testing.T) {
+	var previous, next Publisher
+	cues := []cue.Cue{{ID: 2, Data: "{}"}, {ID: 4, Data: "{}"}, {ID: 6, Data: "{}"}}
+	previous.cues.addCue(cues[0])
+	previous.cues.insertCues(1, cueRenditions, buildCueChunk(0, 0.5))
+	previous.cues.addCue(cues[1])
+	for _, received := range cues {
+		next.cues.addCue(received)
+	}
+	if next.InheritCues(&previous); next.cues.current != cues[0] || !slices.Equal(next.cues.pending, cues[1:]) {
+		t.Errorf("the current cue is %v and %v are pending, expected the first and the rest of %v", next.cues.current, next.cues.pending, cues)
+	}
+}
+
+func TestCueOfAnEarlierConnectionDoesNotReplaceAPostedOne(t *testing.T) {
+	var w cueWriter
+	id, _ := w.post(time.Unix(10, 0), "{}")
+	if w.handleFrame(encodeCueFrame(t, cue.Cue{ID: 8, Data: "{}", IsRepeat: true})); len(w.pending) != 1 {
+		t.Errorf("%v are pending, expected only cue %d", w.pending, id)
+	}
+}

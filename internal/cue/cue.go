@@ -26,6 +26,8 @@ var ErrTooFrequent = fmt.Errorf("too many cues: the limit is %d at once, and the
 type Cue struct {
 	ID   uint32 `json:"id"`
 	Data string `json:"data"` // a JSON object
+	// IsRepeat, on the way to a broadcaster, says that an earlier epoch was sent it.
+	IsRepeat bool `json:"repeat,omitempty"`
 }
 
 // Compact returns data without insignificant white space, or an error unless it is a JSON object within MaxSize.
@@ -56,6 +58,9 @@ const (
 	SourcePublisher
 )
 
+// GetSource returns who has numbered c.
+func (c Cue) GetSource() Source { return Source(c.ID & 1) }
+
 // idUnit is the resolution of the clock in an ID, which wraps around after 6.8 years.
 const idUnit = 100 * time.Millisecond
 
@@ -81,6 +86,13 @@ func (i *Issuer) Issue(now time.Time, data string) (Cue, error) {
 		return Cue{}, ErrTooFrequent
 	}
 	id := uint32(now.UnixNano()/int64(idUnit))<<1 | uint32(i.source)
+	return Cue{ID: i.takeID(id), Data: data}, nil
+}
+
+// IssueIDAfter returns a new ID that follows other, which a predecessor with a faster clock may have issued.
+func (i *Issuer) IssueIDAfter(other uint32) uint32 { return i.takeID(other + 2) }
+
+func (i *Issuer) takeID(id uint32) uint32 {
 	if !IsAfter(id, i.lastID) {
 		id = i.lastID + 2
 	}
@@ -88,5 +100,5 @@ func (i *Issuer) Issue(now time.Time, data string) (Cue, error) {
 		id = 2
 	}
 	i.lastID = id
-	return Cue{ID: id, Data: data}, nil
+	return id
 }

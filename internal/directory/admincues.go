@@ -68,7 +68,11 @@ func (t *term) postCue(request *http.Request, stream string) (*leader.PostedCue,
 	if isPublishToken && record.IsRevoked(right.IssuedAt.Unix()) {
 		return nil, fmt.Errorf("%w: the publish token of stream %q has been revoked", leader.ErrForbidden, stream)
 	}
-	return t.cueRequests.postOnce(stream, getRequestID(request), t.number, t.getElapsed(), func() (*leader.PostedCue, error) {
+	posted, err := t.cueRequests.postOnce(stream, getRequestID(request), t.number, t.getElapsed(), func() (*leader.PostedCue, error) {
 		return t.tracker.GetCueBoard().Post(t.state, stream, data, time.Now())
 	})
+	if err == nil {
+		posted.AddWaiter()
+	}
+	return posted, err
 }

@@ -61,6 +61,8 @@ type IngestReport struct {
 
 	AcceptsCues bool   `json:"accepts_cues,omitempty"`
 	CueID       uint32 `json:"cue,omitempty"` // of the latest cue that this connection was sent
+	// ReplacedCueID is that of the directory's latest cue which the broadcaster has replaced with one of its own.
+	ReplacedCueID uint32 `json:"replaced_cue,omitempty"`
 }
 
 // StreamEvent is one of a node's log records about a stream.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/cue"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 const (
@@ -20,10 +21,15 @@ const (
 type PostedCue struct {
 	cue.Cue
 	// Sent is closed when a reply to the stream's gateway first has the cue.
-	Sent     chan struct{}
-	isSent   bool
-	postedAt time.Time
+	Sent        chan struct{}
+	isSent      bool
+	postedAt    time.Time
+	sentEpoch   uint32 // of the connection that was sent it first
+	waiterCount int
 }
+
+// AddWaiter records a request that waits for the cue, and will call Withdraw. Retries share one cue.
+func (c *PostedCue) AddWaiter() { c.waiterCount++ }
 
 // streamCues is the current cue of one show, last, and those that it has lately replaced.
 type streamCues struct {
@@ -89,9 +95,10 @@ func (c *streamCues) expire(now time.Time) {
 	}
 }
 
-// Withdraw removes a cue of stream unless it has been sent, and reports whether it did.
+// Withdraw ends one request's wait for a cue of stream, and reports whether the cue is unsent. The last request removes such a cue.
 func (b *CueBoard) Withdraw(stream string, withdrawn *PostedCue) bool {
-	if cues := b.byStream[stream]; cues != nil && !withdrawn.isSent {
+	withdrawn.waiterCount--
+	if cues := b.byStream[stream]; cues != nil && !withdrawn.isSent && withdrawn.waiterCount <= 0 {
 		cues.posted = slices.DeleteFunc(cues.posted, func(other *PostedCue) bool { return other == withdrawn })
 	}
 	return !withdrawn.isSent
@@ -112,18 +119,34 @@ func (b *CueBoard) TakeCues(replicated *state.State, gateway *Session, now time.
 			continue
 		}
 		cues.expire(now)
-		for _, posted := range cues.posted {
-			if !cue.IsAfter(posted.ID, report.Ingest.CueID) {
-				continue
-			}
-			cuesByStream[report.Stream] = append(cuesByStream[report.Stream], posted.Cue)
-			if !posted.isSent {
-				posted.isSent = true
-				close(posted.Sent)
-			}
+		if offered := cues.takeUnconfirmed(report.Ingest); len(offered) > 0 {
+			cuesByStream[report.Stream] = offered
 		}
 	}
 	return cuesByStream
+}
+
+// takeUnconfirmed returns the cues for the connection of report. Of those that an earlier epoch was sent, that is only the current one.
+func (c *streamCues) takeUnconfirmed(report *topology.IngestReport) (offered []cue.Cue) {
+	if index := slices.IndexFunc(c.posted, func(posted *PostedCue) bool { return posted.isSent && posted.ID == report.ReplacedCueID }); index >= 0 {
+		c.posted = c.posted[index+1:]
+	}
+	lastID := report.CueID
+	for index, posted := range c.posted {
+		if !posted.isSent {
+			if !cue.IsAfter(posted.ID, lastID) {
+				posted.ID = c.issuer.IssueIDAfter(lastID)
+			}
+			posted.isSent, posted.sentEpoch = true, report.Epoch
+			close(posted.Sent)
+		}
+		next := posted.Cue
+		next.IsRepeat = posted.sentEpoch < report.Epoch
+		if cue.IsAfter(next.ID, lastID) && (!next.IsRepeat || index == len(c.posted)-1) {
+			offered, lastID = append(offered, next), next.ID
+		}
+	}
+	return offered
 }
 
 // GetCueBoard returns the term's cues.

@@ -53,3 +53,71 @@ func TestCueBoardOffersUnconfirmedCuesOfOneShow(t *testing.T) {
 	replicated.Streams["shop"], ingest.Epoch = state.Stream{Epoch: 5, Show: 5}, 5
 	requireOffered(0)
 }
+
+// cueFixture is a board, and the gateway of its only stream.
+type cueFixture struct {
+	CueBoard
+	ingest topology.IngestReport
+}
+
+var (
+	cueTime  = time.Unix(1_800_000_000, 0)
+	cueState = &state.State{Streams: map[string]state.Stream{"shop": {Epoch: 1, Show: 1}}}
+)
+
+func newCueFixture() *cueFixture {
+	return &cueFixture{ingest: topology.IngestReport{Epoch: 1, AcceptsCues: true}}
+}
+
+func (f *cueFixture) postCue(data string) *PostedCue {
+	posted, _ := f.Post(cueState, "shop", data, cueTime)
+	posted.AddWaiter()
+	return posted
+}
+
+func (f *cueFixture) takeCues() []cue.Cue {
+	return f.TakeCues(cueState, &Session{streams: []topology.StreamReport{{Stream: "shop", Ingest: &f.ingest}}}, cueTime)["shop"]
+}
+
+func TestNewEpochGetsOnlyTheCurrentCue(t *testing.T) {
+	f := newCueFixture()
+	f.postCue(`{"price":1.2}`)
+	current := f.postCue(`{"price":12}`)
+	if first, moved := f.takeCues(), f.takeCues(); len(first) != 2 || len(moved) != 2 {
+		t.Errorf("two connections of one epoch got %v and %v, expected both cues", first, moved)
+	}
+	f.ingest.Epoch++
+	if cues := f.takeCues(); len(cues) != 1 || cues[0].ID != current.ID || !cues[0].IsRepeat {
+		t.Errorf("the next epoch got %v, expected a repeat of %v", cues, current.Cue)
+	}
+}
+
+func TestCueThatThePublisherReplacedIsNotOfferedAgain(t *testing.T) {
+	f := newCueFixture()
+	f.postCue("{}")
+	id := f.takeCues()[0].ID
+	f.ingest.CueID, f.ingest.ReplacedCueID = id, id
+	f.takeCues()
+	f.ingest = topology.IngestReport{Epoch: 2, AcceptsCues: true}
+	if cues := f.takeCues(); len(cues) > 0 {
+		t.Errorf("the next epoch got %v, expected no cue", cues)
+	}
+}
+
+func TestCueStaysWhileItsRetryWaits(t *testing.T) {
+	f := newCueFixture()
+	first := f.postCue("{}")
+	f.postCue("{}")
+	if f.Withdraw("shop", first); len(f.takeCues()) != 1 {
+		t.Error("the first request's cancellation dropped the cue")
+	}
+}
+
+func TestCueFollowsOneOfALeaderWithAFasterClock(t *testing.T) {
+	f := newCueFixture()
+	posted := f.postCue("{}")
+	f.ingest.CueID = posted.ID + 1000
+	if cues := f.takeCues(); len(cues) != 1 || cues[0].ID != posted.ID || !cue.IsAfter(posted.ID, f.ingest.CueID) {
+		t.Errorf("got %v, expected one cue after ID %d", cues, f.ingest.CueID)
+	}
+}
