@@ -137,7 +137,7 @@ func (a *assembler) addSample(sample Sample) ([]picturePiece, error) {
 		return nil, nil
 	}
 	// Data before start belongs to a.pieces, the last of which begins at pieceStart. Data from start to position precedes a slice.
-	data, pieceStart, start, position := sample.Data, 0, 0, 0
+	data, pieceStart, start, position := removeEmptyUnits(sample.Data, lengthSize), 0, 0, 0
 	var head []byte // of the last piece, from earlier samples
 	finishPiece := func() {
 		if count := len(a.pieces); count > 0 {

@@ -114,7 +114,8 @@ func FuzzAccessUnits(f *testing.F) {
 		config := newVideoConfig(t, sps180p)
 		original := bytes.Clone(data)
 		for index, message := range bytes.Split(data, []byte{0xfe}) {
-			if _, err := packager.Add(media.Sample{Config: config, DecodeTime: time.Duration(index/2) * 40 * time.Millisecond, Keyframe: true, Data: media.ConvertAnnexB(message)}); err != nil {
+			data, _ := media.ConvertAnnexB(message, index%2 == 1)
+			if _, err := packager.Add(media.Sample{Config: config, DecodeTime: time.Duration(index/2) * 40 * time.Millisecond, Keyframe: true, Data: data}); err != nil {
 				return
 			}
 		}

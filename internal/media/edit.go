@@ -50,7 +50,7 @@ func (e edit) shiftSamples(samples []storedSample) []storedSample {
 }
 
 // applyEditList returns what edits show of a whole track, on the movie's timeline, or an error if that is more than limit samples.
-func applyEditList(edits []edit, samples []storedSample, limit int) (edited []storedSample, err error) {
+func applyEditList(edits []edit, samples []storedSample, limit int, maxBitrate uint64) (edited []storedSample, err error) {
 	for index, e := range edits {
 		selected := e.selectSamples(samples, index == 0)
 		if len(edited)+len(selected) > limit {
@@ -59,7 +59,7 @@ func applyEditList(edits []edit, samples []storedSample, limit int) (edited []st
 		if len(edits) > 1 {
 			selected = slices.Clone(selected)
 		}
-		e.compressHidden(e.shiftSamples(selected))
+		e.compressHidden(e.shiftSamples(selected), index == 0, maxBitrate)
 		if edited == nil {
 			edited = selected
 		} else {
@@ -106,21 +106,35 @@ func (e edit) selectSamples(samples []storedSample, isFirst bool) []storedSample
 }
 
 // compressHidden shortens the pictures that are decoded before the first that e shows. A player cannot be told to hide them.
-func (e edit) compressHidden(samples []storedSample) {
+// Before the first edit there is room for them to pass no faster than maxBitrate allows.
+func (e edit) compressHidden(samples []storedSample, isFirst bool, maxBitrate uint64) {
 	count := slices.IndexFunc(samples, func(sample storedSample) bool {
 		return sample.decodeTime+sample.compositionOffset+sample.duration > e.start
 	})
 	if count <= 0 || samples[0].config.Kind != Video {
 		return
 	}
-	pivot := samples[count].decodeTime
+	pivot, ratio := samples[count].decodeTime, 1.0/hiddenSpeed
+	if span := pivot - samples[0].decodeTime; isFirst && span > 0 {
+		ratio = min(max(ratio, computeMinSeconds(samples[:count], maxBitrate)/span.Seconds()), 1)
+	}
 	compress := func(value time.Duration) time.Duration {
-		return value + max(pivot-value, 0)/hiddenSpeed*(hiddenSpeed-1)
+		return value + time.Duration(float64(max(pivot-value, 0))*(1-ratio))
 	}
 	for index := range samples[:count] {
 		sample := &samples[index]
 		decodeTime := compress(sample.decodeTime)
 		sample.compositionOffset = compress(sample.decodeTime+sample.compositionOffset) - decodeTime
-		sample.decodeTime, sample.duration = decodeTime, sample.duration/hiddenSpeed
+		sample.decodeTime, sample.duration = decodeTime, time.Duration(float64(sample.duration)*ratio)
 	}
+}
+
+// computeMinSeconds returns the time in which pictures use half of a gateway's burst allowance. It leaves a quarter of maxBitrate to audio.
+func computeMinSeconds(pictures []storedSample, maxBitrate uint64) float64 {
+	const burstSeconds, videoShare = 1, 0.75
+	bitCount := 0.0
+	for index := range pictures {
+		bitCount += 8 * float64(pictures[index].size)
+	}
+	return (bitCount/float64(maxBitrate) - burstSeconds) / videoShare
 }

@@ -31,7 +31,7 @@ func (p *Packager) hasStopped(t *track) bool {
 		timeout = min(freezeTimeout+2*monitor.uncertainty, stallTimeout)
 	}
 	return t.frozen == nil && t.clock.sampleCount > freezeIntervalCount && !p.allowsLookahead(t) &&
-		p.timeline.getOppositePosition(Video)-max(t.horizon, t.clock.getStatedEnd()) > max(timeout, freezeIntervalCount*t.clock.interval)
+		p.timeline.getOppositePosition(Video)-max(t.horizon, t.clock.getStatedEnd(), t.pauseEnd) > max(timeout, freezeIntervalCount*t.clock.interval)
 }
 
 // freezeVideo extends the video tracks with repeats once all of them have stopped, each until its next keyframe.
@@ -43,7 +43,7 @@ func (p *Packager) freezeVideo() {
 	if !slices.ContainsFunc(p.videos, func(t *track) bool { return t.layoutConfig != nil && !p.hasStopped(t) }) {
 		start := p.planner.start
 		for _, t := range p.videos {
-			start = max(start, t.horizon, t.clock.last+t.clock.interval)
+			start = max(start, t.horizon, t.clock.last+t.clock.interval, t.pauseEnd+freezeMargin)
 		}
 		for _, t := range p.videos {
 			t.startFreeze(start)
@@ -76,12 +76,26 @@ func (t *track) shortenReordering(sample *Sample) {
 	}
 }
 
+// removePause takes a pause that the timeline has removed out of the queued pictures that were reordered across it.
+func (t *track) removePause(pause time.Duration) {
+	const maxBufferedCount = 16
+	for index := max(len(t.queue)-maxBufferedCount, 0); index < len(t.queue) && pause > freezeTimeout; index++ {
+		if picture := &t.queue[index]; picture.CompositionOffset > pause {
+			picture.CompositionOffset -= pause
+			t.pauseEnd = 0
+		}
+	}
+}
+
 func (t *track) buildFrozenFrame() *Sample {
 	frame, source := t.keyframe, t.frozen
 	if source.frameIndex > 0 {
 		frame.Keyframe, frame.Data = false, source.encoder.encodePicture(source.frameIndex)
 	}
 	frame.DecodeTime, frame.Duration = source.next, 0
+	if frame.CompositionOffset > freezeTimeout { // it was reordered across a pause
+		frame.CompositionOffset = 0
+	}
 	frame.CompositionOffset = max(frame.CompositionOffset, t.latestPresentation+time.Millisecond-frame.DecodeTime)
 	t.horizon, t.clock.last = frame.DecodeTime, max(t.clock.last, frame.DecodeTime)
 	source.next, source.frameIndex = source.next+frozenFrameDuration, (source.frameIndex+1)%frozenFrameCount

@@ -111,27 +111,60 @@ func splitUnit(data []byte, lengthSize int) (unit, rest []byte, missingSize int)
 	return fields.rest[:size], fields.rest[size:], 0
 }
 
+// isIDR reports whether no later picture refers to one before picture.
+func isIDR(picture *Sample) bool {
+	lengthSize := getLengthSize(picture.Config)
+	unit, rest, _ := splitUnit(picture.Data, lengthSize)
+	for unit != nil && unit[0]&0x1f > nalTypeIDR {
+		unit, rest, _ = splitUnit(rest, lengthSize)
+	}
+	return unit != nil && unit[0]&0x1f == nalTypeIDR
+}
+
 // ConvertAnnexB returns data with 4-byte length fields in place of start codes, if it has start codes
 // and is not a valid sequence of length-prefixed NAL units. Otherwise it returns data.
-func ConvertAnnexB(data []byte) []byte {
+// hadStartCodes is the second result for the track's previous frame.
+func ConvertAnnexB(data []byte, hadStartCodes bool) (converted []byte, hasStartCodes bool) {
 	// An access unit starts with the 4-byte start code (H.264, B.1.2). The 3-byte one would also match a length of 256 to 511.
-	if !bytes.HasPrefix(data, []byte{0, 0, 0, 1}) {
-		return data
+	isShort := hadStartCodes && bytes.HasPrefix(data, []byte{0, 0, 1})
+	if !isShort && !bytes.HasPrefix(data, []byte{0, 0, 0, 1}) {
+		return data, false
 	}
 	unit, rest, _ := splitUnit(data, 4)
 	for unit != nil && len(rest) > 0 {
 		unit, rest, _ = splitUnit(rest, 4)
 	}
 	if len(rest) == 0 {
-		return data
+		return data, isShort
 	}
-	var converted []byte
 	for unit := range bytes.SplitSeq(data, []byte{0, 0, 1}) {
 		if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 {
 			converted = append(binary.BigEndian.AppendUint32(converted, uint32(len(unit))), unit...)
 		}
 	}
-	return converted
+	return converted, true
+}
+
+// removeEmptyUnits returns data without the NAL units of length 0 that precede other data. Decoders refuse them.
+func removeEmptyUnits(data []byte, lengthSize int) []byte {
+	var kept []byte
+	end, start := len(bytes.TrimRight(data, "\x00")), 0
+	for position := 0; position+lengthSize < end; {
+		unit, rest, missingSize := splitUnit(data[position:], lengthSize)
+		if missingSize > 0 {
+			break
+		} else if unit != nil {
+			position = len(data) - len(rest)
+			continue
+		}
+		kept = append(kept, data[start:position]...)
+		position += lengthSize
+		start = position
+	}
+	if start == 0 {
+		return data
+	}
+	return append(kept, data[start:]...)
 }
 
 // buildVideoRecord returns an AVCDecoderConfigurationRecord of the parameter sets that precede
@@ -187,7 +220,7 @@ func applyParameterSets(config *Config, frame []byte) (*Config, error) {
 	}
 	// What the container stated remains true while the picture size does.
 	applied.Transform = config.Transform
-	if applied.Width == config.Width && applied.Height == config.Height {
+	if config.Width == 0 || applied.Width == config.Width && applied.Height == config.Height {
 		applied.PixelAspect = cmp.Or(applied.PixelAspect, config.PixelAspect)
 	}
 	return applied, nil
@@ -204,7 +237,7 @@ func InsertParameterSets(config *Config, frame []byte) []byte {
 			if fields.truncated || len(set)>>(8*lengthSize) > 0 {
 				return frame
 			}
-			sets = append(append(sets, binary.BigEndian.AppendUint32(nil, uint32(len(set)))[4-lengthSize:]...), set...)
+			sets = appendUnit(sets, set, lengthSize)
 		}
 	}
 	position := 0

@@ -16,6 +16,8 @@ const (
 
 // inputTrack is a track of an MP4 that is being read.
 type inputTrack struct {
+	inBandConfig *Config // see completeConfig
+
 	id        uint32
 	kind      Kind      // 0 for subtitles, timecodes and the like
 	configs   []*Config // by sample description; nil for an ignored track
@@ -138,8 +140,11 @@ func parseVideoEntry(entryType string, entry, tkhd []byte) (*Config, error) {
 	if len(record) == 0 {
 		return nil, NewInputError("the H.264 track has no decoder configuration: with ffmpeg, add -flags +global_header")
 	}
-	config, err := ParseVideoConfig(record, getStatedBitrate(findBox(children, "btrt"), 4))
-	if err != nil {
+	bitrate := getStatedBitrate(findBox(children, "btrt"), 4)
+	config, err := ParseVideoConfig(record, bitrate)
+	if IsEmptyVideoRecord(record) {
+		config = &Config{Kind: Video, Record: record, Bitrate: bitrate} // see completeConfig
+	} else if err != nil {
 		return nil, err
 	}
 	header := fieldReader{rest: tkhd}

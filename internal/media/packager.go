@@ -73,10 +73,12 @@ func (p *Packager) CountDroppedFrames() FrameCounts {
 // Add takes the next sample and returns the chunks that it completes.
 func (p *Packager) Add(sample Sample) ([]Chunk, error) {
 	t, err := p.getTrack(&sample)
-	p.hasDurations = p.hasDurations || sample.Duration > 0
-	switch {
-	case t == nil:
+	if t == nil {
 		return nil, err
+	}
+	p.hasDurations = p.hasDurations || sample.Duration > 0
+	t.clock.isAwaited = p.allowsLookahead(t)
+	switch {
 	case t.kind == Audio:
 		err = p.addAudio(&sample)
 	case len(sample.Data) > 0:
@@ -190,7 +192,10 @@ func (p *Packager) addVideo(t *track, sample Sample) error {
 
 func (p *Packager) addPicture(t *track, sample *Sample) (err error) {
 	t.shortenReordering(sample)
+	shift := t.clock.shift
 	p.timeline.retime(&t.clock, sample)
+	t.removePause(shift - t.clock.shift)
+	t.applyDecodeLead(sample)
 	if t.acceptsSlices, err = t.applyConfig(sample); err != nil {
 		return err
 	}
@@ -223,6 +228,8 @@ func (p *Packager) queuePicture(t *track, sample *Sample) {
 	t.queue = append(t.queue, *sample)
 	if sample.CompositionOffset <= freezeTimeout {
 		t.latestPresentation = max(t.latestPresentation, sample.DecodeTime+sample.CompositionOffset)
+	} else if sample.Duration == 0 {
+		t.pauseEnd = sample.DecodeTime + sample.CompositionOffset
 	}
 	p.queuedSize += len(sample.Data)
 }
@@ -350,6 +357,9 @@ func (p *Packager) buildChunk(end time.Duration, cut bool) Chunk {
 	chunk.Offset, chunk.Duration = planner.offset, end-planner.start
 	chunk.Keyframe = chunk.StartTime == 0 || p.isKeyframeAt(end) // audio may lead, but no picture precedes the first keyframe
 	for _, t := range p.tracks {
+		if cut && t.kind == Video && t != lead {
+			t.alignKeyframe(end)
+		}
 		t.takeRun(end, p.isStalled(t))
 		for index := range t.run {
 			sample := &t.run[index]

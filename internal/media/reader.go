@@ -1,10 +1,13 @@
 package media
 
 import (
+	"cmp"
 	"encoding/binary"
 	"io"
 	"math"
 	"slices"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
 // Limits on an MP4 input.
@@ -24,6 +27,9 @@ var ErrNotFragmented = NewInputError("the MP4 is not fragmented: %s, or send the
 
 // Reader is a Source that demultiplexes MP4 or QuickTime. A new moov box may appear between fragments. Sample.Track is the track ID.
 type Reader struct {
+	// MaxBitrate, in bit/s, bounds the speed of the pictures that an edit list hides. 0 means segment.MaxBitrate.
+	MaxBitrate uint64
+
 	source   io.Reader
 	file     *io.SectionReader // nil for a stream
 	position int64             // of the next box
@@ -63,7 +69,11 @@ func (r *Reader) ReadSample() (Sample, error) {
 			r.announcements = r.announcements[1:]
 			return sample, nil
 		} else if track, stored := r.interleaver.takeSample(); track != nil {
-			return r.loadSample(track, stored)
+			sample, err := r.loadSample(track, stored)
+			if err == nil {
+				sample.Config, err = track.completeConfig(sample.Config, sample.Data)
+			}
+			return sample, err
 		} else if r.err != nil {
 			return Sample{}, r.err
 		}
@@ -221,7 +231,7 @@ func (r *Reader) setMovie(moov []byte) (err error) {
 		samples, err := parseSampleTable(track, r.base, r.limitSampleCount(sampleLimit))
 		r.sampleCount += int64(cap(samples)) // which includes the empty ones
 		if err == nil && !isFragmented {
-			samples, err = applyEditList(track.edits, samples, sampleLimit)
+			samples, err = applyEditList(track.edits, samples, sampleLimit, min(cmp.Or(r.MaxBitrate, segment.MaxBitrate), segment.MaxBitrate))
 		} else {
 			samples = track.edits[0].shiftSamples(samples)
 		}
@@ -233,7 +243,9 @@ func (r *Reader) setMovie(moov []byte) (err error) {
 			r.unread = append(r.unread, trackRun{track, samples})
 		}
 		if len(samples) > 0 || isFragmented {
-			used, r.announcements = append(used, track), append(r.announcements, Sample{Track: int(track.id), Config: track.configs[0]})
+			if used = append(used, track); track.kind == Audio || !IsEmptyVideoRecord(track.configs[0].Record) {
+				r.announcements = append(r.announcements, Sample{Track: int(track.id), Config: track.configs[0]})
+			}
 		}
 	}
 	r.hasUnread = r.unread != nil

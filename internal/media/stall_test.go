@@ -84,3 +84,47 @@ func TestPicturesThatFollowAFreezeAreCountedAsDropped(t *testing.T) {
 		t.Errorf("the dropped frames are %v, expected %v and some pictures", actual, expected)
 	}
 }
+
+func TestPauseThatAReorderedPictureAnnouncesLosesNoPicture(t *testing.T) {
+	const end = 6200 * time.Millisecond
+	input, expected := readClipWithStillPicture(end)
+	var lastBeforePause *media.Sample
+	for index := range input {
+		if input[index].Duration = 0; input[index].Config.Kind == media.Video && input[index].DecodeTime < end {
+			lastBeforePause = &input[index]
+		}
+	}
+	lastBeforePause.CompositionOffset = end - lastBeforePause.DecodeTime
+	if actual := len(readTrack(t, packageSamples(t, input), 0, media.Video)); actual != expected {
+		t.Errorf("got %d pictures, expected %d", actual, expected)
+	}
+}
+
+func TestSilentScreenRecordingKeepsALongStillPicture(t *testing.T) {
+	const stillDuration = 20 * time.Second
+	video := generateVideo(newVideoConfig(t, sps180p), 0, 25, 1000, 4*time.Second)
+	for index := range video {
+		if video[index].Duration = 40 * time.Millisecond; index > 50 {
+			video[index].DecodeTime += stillDuration
+		}
+	}
+	video[50].Duration += stillDuration
+	if actual := readTrack(t, packageSamples(t, video), 0, media.Video)[51].DecodeTime; actual != video[51].DecodeTime {
+		t.Errorf("the next picture starts at %v, expected %v", actual, video[51].DecodeTime)
+	}
+}
+
+func TestVideoThatIsWrittenFarBehindItsAudioStaysInSync(t *testing.T) {
+	c := newCapture(t, 25, 48000, time.Minute)
+	input := slices.Concat([]media.Sample{{Config: c.video[0].Config}}, c.audio, c.video)
+	for index := range input[1:] {
+		input[1+index].Duration = 40 * time.Millisecond
+	}
+	c.checkSync(t, packageSamples(t, input), time.Millisecond)
+}
+
+func TestPictureThatIsShownBeforeAnIDRPictureIsKept(t *testing.T) {
+	video := generateVideo(newVideoConfig(t, sps180p), 0, 25, 25, time.Second)
+	video[0].Data[4], video[0].CompositionOffset = 0x65, 200*time.Millisecond
+	checkTrack(t, readTrack(t, packageSamples(t, video), 0, media.Video), video)
+}

@@ -38,7 +38,7 @@ func (p *Packager) tryStart() bool {
 	case videoStart == noTime && !hasAudio:
 		return false
 	case p.flushing:
-	case videoStart == noTime && (awaitsKeyframe || latest-p.audio.queue[0].DecodeTime <= stallTimeout):
+	case videoStart == noTime && (awaitsKeyframe || p.allowsLookahead(p.videos[0]) || latest-p.audio.queue[0].DecodeTime <= stallTimeout):
 		return false
 	case videoStart == noTime:
 	case latest-videoStart < renditionTolerance, !isVideoComplete && latest-videoStart <= stallTimeout:
@@ -46,6 +46,7 @@ func (p *Packager) tryStart() bool {
 	case !hasAudio && (p.audio.hasInput && p.isWaitedFor(p.audio) || latest-videoStart < maxAudioLead):
 		return false
 	}
+	p.alignRenditions(videoStart)
 	p.setOrigin(videoStart)
 	return true
 }

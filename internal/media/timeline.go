@@ -16,8 +16,10 @@ const (
 	audioStallTimeout = 800 * time.Millisecond
 	// backlogLead is how far a resumed track may run ahead before its samples count as a backlog.
 	backlogLead = 400 * time.Millisecond
-	// maxSlideDuration replaces maxFrameDuration between two pictures that both state a long duration.
+	// maxSlideDuration replaces maxFrameDuration for a picture that states its duration.
 	maxSlideDuration = time.Minute
+	// maxReorderedCount is how many pictures an encoder's decode times run ahead, at most.
+	maxReorderedCount = 4
 	// maxCompositionOffset is above the reordering delay of a live encoder.
 	maxCompositionOffset = 10 * time.Second
 	// maxStatedTime bounds a picture's duration and composition offset in an MP4. Pictures are reordered across a still picture.
@@ -49,6 +51,7 @@ type kindClock struct {
 // trackClock is one track's position on a timeline.
 type trackClock struct {
 	sampleCount int
+	isAwaited   bool // nothing has been packaged in place of the track
 	shift       time.Duration
 	stamped     time.Duration // of the latest sample, by its timestamp
 	last        time.Duration // decode time of the latest sample; for video it strictly increases
@@ -126,9 +129,11 @@ func (t *timeline) followJump(clock *trackClock, sample *Sample, input time.Dura
 	position := max(t.getOppositePosition(kind), t.kinds[kind].latest)
 	// An MP4 states how its tracks are aligned, so one may start well before another that was read first.
 	// Video with B-frames starts a few pictures before its audio.
-	const maxReorderedCount = 4
 	reordering := maxReorderedCount * t.kinds[Video].slideDuration
 	earliest, latest := position-maxFrameDuration-reordering, position+stallTimeout+reordering
+	if clock.isAwaited {
+		earliest = min(earliest, -maxFrameDuration)
+	}
 	if clock.sampleCount > 0 {
 		// The order of an MP4's samples is no evidence of time, so its track continues where it ended unless it had stalled.
 		expected := clock.stamped + clock.interval
@@ -157,9 +162,11 @@ func (t *timeline) followJump(clock *trackClock, sample *Sample, input time.Dura
 // isLongFrame reports whether the time since the last picture of silent or slow video has really passed.
 func (t *timeline) isLongFrame(clock *trackClock, sample *Sample) bool {
 	step, audio := sample.DecodeTime-clock.input, &t.kinds[Audio]
-	if clock.isNextSlide(sample) {
+	// A long picture among the first makes the reordering delay as long, and puts the video's decode times ahead of the audio.
+	isReordered := clock.sampleCount <= maxReorderedCount || sample.CompositionOffset < -step/2
+	if clock.isNextSlide(sample) || step > maxForwardStep && clock.isStatedStep(step) && isReordered {
 		return true
-	} else if step <= maxForwardStep || step > maxFrameDuration || audio.started && clock.last-audio.latest < maxForwardStep {
+	} else if step <= maxForwardStep || step > maxFrameDuration && !clock.isStatedStep(step) || audio.started && clock.last-audio.latest < maxForwardStep {
 		return false
 	}
 	return clock.sampleCount == 1 || max(clock.statedDuration, sample.ArrivalTime-clock.arrivalTime) > step/2
@@ -168,7 +175,11 @@ func (t *timeline) isLongFrame(clock *trackClock, sample *Sample) bool {
 // isNextSlide reports whether sample follows a long picture as stated, and is long itself. The picture after a jump is short.
 func (c *trackClock) isNextSlide(sample *Sample) bool {
 	step := sample.DecodeTime - c.input
-	return min(step, sample.Duration) > maxForwardStep && step <= maxSlideDuration && (step-c.statedDuration).Abs() < maxBackwardStep
+	return min(step, sample.Duration) > maxForwardStep && c.isStatedStep(step)
+}
+
+func (c *trackClock) isStatedStep(step time.Duration) bool {
+	return step <= maxSlideDuration && (step-c.statedDuration).Abs() < maxBackwardStep
 }
 
 // getStatedEnd returns when the latest sample ends by its stated duration, or 0 if it states none.

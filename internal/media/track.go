@@ -24,7 +24,9 @@ type track struct {
 
 	// The other fields are for video.
 	assembler   assembler
-	frameConfig *Config // of the latest keyframe, with in-band parameter sets applied; nil until there is one
+	pictureSets pictureSetCache
+	decodeLead  time.Duration // by which its pictures are decoded earlier; see alignRenditions
+	frameConfig *Config       // of the latest keyframe, with in-band parameter sets applied; nil until there is one
 	// inBandConfig is the latest that a packaged keyframe carried. ffmpeg ignores every
 	// initialization segment of an HLS stream but the first, so it needs a change in band.
 	inBandConfig *Config
@@ -38,6 +40,7 @@ type track struct {
 
 	keyframe           Sample        // the latest that was queued
 	latestPresentation time.Duration // of the queued pictures, except any that is shown only after a pause
+	pauseEnd           time.Duration // presentation time of the latest such picture, if its source states no durations
 	isReturning        bool          // the pictures after a freeze still have decode times from before it
 	frozen             *frozenSource // non-nil while it supplies the pictures
 }
@@ -51,7 +54,7 @@ func (t *track) applyConfig(sample *Sample) (decodable bool, err error) {
 	switch presentationTime := sample.DecodeTime + sample.CompositionOffset; {
 	case sample.Keyframe:
 		if t.isEntering = t.frameConfig == nil; t.isEntering {
-			t.frameConfig, t.entryTime = sample.Config, presentationTime
+			t.frameConfig, t.entryTime, t.isEntering = sample.Config, presentationTime, !isIDR(sample)
 		}
 		if t.frameConfig, err = applyParameterSets(t.frameConfig, sample.Data); err != nil {
 			return false, err
@@ -61,7 +64,9 @@ func (t *track) applyConfig(sample *Sample) (decodable bool, err error) {
 	default:
 		t.isEntering = false
 	}
-	sample.Config = t.frameConfig
+	if sample.Config = t.frameConfig; t.frameConfig != nil {
+		t.pictureSets.completePicture(sample)
+	}
 	return t.frameConfig != nil, nil
 }
 

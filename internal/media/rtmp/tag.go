@@ -55,9 +55,10 @@ type packet struct {
 
 // demultiplexer turns audio, video and metadata messages into samples.
 type demultiplexer struct {
-	configs  map[trackKey]*media.Config
-	metadata amf0.Object
-	samples  []media.Sample // output
+	hasStartCodes bool // the latest picture came in Annex B form
+	configs       map[trackKey]*media.Config
+	metadata      amf0.Object
+	samples       []media.Sample // output
 	// parameterSets are the NAL units that a video track has sent before it had a configuration.
 	parameterSets     map[trackKey][]byte
 	droppedAudioCount int
@@ -255,7 +256,7 @@ func (d *demultiplexer) dropAudio() error {
 
 // addVideo takes NAL units. Without a sequence header, the parameter sets among them make the configuration.
 func (d *demultiplexer) addVideo(p packet, sample media.Sample) error {
-	sample.Data = media.ConvertAnnexB(sample.Data)
+	sample.Data, d.hasStartCodes = media.ConvertAnnexB(sample.Data, d.hasStartCodes)
 	if sample.Config == nil {
 		if d.parameterSets == nil {
 			d.parameterSets = map[trackKey][]byte{}
@@ -278,6 +279,8 @@ func (d *demultiplexer) setConfig(p packet) error {
 	parseConfig, prefix := media.ParseVideoConfig, "video"
 	if p.kind == media.Audio {
 		parseConfig, prefix = media.ParseAudioConfig, "audio"
+	} else if media.IsEmptyVideoRecord(p.body) {
+		return nil // the parameter sets follow in band
 	}
 	config, err := parseConfig(p.body, d.getBitrate(prefix, p.id))
 	if err != nil {

@@ -63,3 +63,11 @@ func TestMetadataAnnouncesTheAudioFormat(t *testing.T) {
 		t.Errorf("got %+v, expected an announcement of %+v", d.samples, expected)
 	}
 }
+
+func TestEmptySequenceHeaderAndShortStartCodes(t *testing.T) {
+	const header, sets = "\x17\x01\x00\x00\x00", "\x00\x00\x00\x01\x67\x42\xc0\x1e\xda\x05\x07\xe4\x00\x00\x01\x68\xce\x3c\x80"
+	frames, err := demultiplex(typeVideo, "\x17\x00\x00\x00\x00\x01\x42\xc0\x1e\xff\xe0\x00", header+sets+"\x00\x00\x01\x65\x88", header+"\x00\x00\x01\x41\x9a")
+	if expected := "\x00\x00\x00\x02\x41\x9a"; err != nil || len(frames) != 2 || string(frames[1].Data) != expected {
+		t.Errorf("got %+v and error %v, expected a second frame with the data %q", frames, err, expected)
+	}
+}

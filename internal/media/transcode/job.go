@@ -122,7 +122,12 @@ func (j *Job) WaitForPictures(end time.Duration, deadline time.Time) (pictures [
 	if isComplete = !j.isDue(end); !isComplete {
 		j.checkProgress(time.Now())
 	}
-	if len(j.ready) > 0 && j.ready[0][0].DecodeTime < end-maxLag || j.isDue(end-maxLag) {
+	isLate := len(j.ready) > 0 && j.ready[0][0].DecodeTime < end-maxLag || j.isDue(end-maxLag)
+	// A decoder holds the last pictures before a pause of the source until the next arrive.
+	releasing := j.source.getPicture(max(j.nextIndex-len(j.ready)+maxReorderCount, j.source.firstIndex))
+	if isLate && (releasing == nil || releasing.DecodeTime > end-maxLag/2) {
+		isComplete = true
+	} else if isLate {
 		j.ready, j.nextIndex, isComplete = nil, j.source.findIndex(end), false
 		j.replaceProcess(errors.New("ffmpeg fell too far behind, so pictures were skipped"))
 	}

@@ -200,3 +200,19 @@ func FuzzReadTags(f *testing.F) {
 		})
 	})
 }
+
+func TestKeyframeInALaterSlotReplacesTheProcess(t *testing.T) {
+	source, config := new(Source), getClipConfig(t)
+	source.AddPicture(makePicture(config, 0))
+	r := &run{Job: &Job{source: source, hasOutput: true}, pending: []time.Duration{2 * frameInterval}}
+	if err := r.addOutput(t.Context(), Picture{{Config: config, Keyframe: true}}, frameInterval); err == nil {
+		t.Error("a keyframe got the time of the next picture, expected an error")
+	}
+}
+
+func TestProcessIsKeptThroughAPauseOfTheSource(t *testing.T) {
+	source := new(Source)
+	source.AddPicture(makePicture(getClipConfig(t), 0))
+	job := &Job{source: source, plan: Plan{Source: getClipConfig(t)}, killProcess: func(cause error) { t.Errorf("the process was killed: %v", cause) }}
+	job.WaitForPictures(2*maxLag, time.Time{})
+}

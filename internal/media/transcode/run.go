@@ -189,6 +189,10 @@ func (r *run) addOutput(ctx context.Context, picture Picture, timestamp time.Dur
 	if count > len(r.pending) || slot == nil {
 		return errors.New("ffmpeg produced a picture that the retained source lacks")
 	}
+	// After one picture out of order every later one has a later slot than its own. A new process starts aligned.
+	if r.hasOutput && picture[0].Keyframe && timestamp+2*time.Millisecond < r.convertTime(r.pending[count-1]) {
+		return errors.New("ffmpeg's keyframes are no longer aligned with those of the source")
+	}
 	for index := range picture {
 		sample := &picture[index]
 		sample.DecodeTime, sample.CompositionOffset = slot.DecodeTime, r.pending[count-1]-slot.DecodeTime
