@@ -29,6 +29,16 @@ func (p *Publisher) GetRenditions() []Rendition {
 //
 // Viewers of a rendition continue on the one that has its name, so keep the names of those that remain.
 func (p *Publisher) PrepareLadder(ctx context.Context, renditions []Rendition) error {
+	return p.prepareEpoch(ctx, renditions, p.machine.PrepareLadder)
+}
+
+// PrepareWithdrawal is PrepareLadder for some of the present renditions, when the others can no longer be produced.
+// It does not wait until their viewers fit at a higher bitrate: those who do not are queued.
+func (p *Publisher) PrepareWithdrawal(ctx context.Context, remaining []Rendition) error {
+	return p.prepareEpoch(ctx, remaining, p.machine.PrepareWithdrawal)
+}
+
+func (p *Publisher) prepareEpoch(ctx context.Context, renditions []Rendition, prepare func([]Rendition)) error {
 	broadcast := segment.Broadcast{Format: p.options.Format, Renditions: slices.Clone(renditions)}
 	if err := broadcast.Validate(); err != nil {
 		return err
@@ -37,7 +47,7 @@ func (p *Publisher) PrepareLadder(ctx context.Context, renditions []Rendition) e
 	p.callMachine(func(time.Duration) {
 		p.answerLadderLocked(errLadderReplaced)
 		p.ladderResult = result
-		p.machine.PrepareLadder(broadcast.Renditions)
+		prepare(broadcast.Renditions)
 	})
 	select {
 	case err := <-result:

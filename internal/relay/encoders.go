@@ -39,6 +39,7 @@ func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, mux *h
 		},
 		StopWindow: settings.StopWindow, Logger: r.logger, Metrics: metrics, Ladders: r.ladders,
 	}
+	r.encoders = adapter
 	mux.Handle("POST "+encoder.PostPath, adapter)
 	mux.Handle("PUT "+encoder.PostPath, adapter)
 	for _, endpoint := range []struct {

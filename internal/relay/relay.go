@@ -45,6 +45,7 @@ type relay struct {
 	gateway   *gateway.Gateway
 	public    *httpserver.PublicServer
 
+	encoders     *encoder.Adapter
 	encoderCount atomic.Int32
 	ladders      *encoder.Ladders
 
@@ -116,6 +117,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	select {
 	case <-ctx.Done():
 		r.drainForShutdown(serving)
+		r.encoders.Shutdown(serving)
 	case <-serving.Done():
 	}
 	if err := context.Cause(serving); !errors.Is(err, context.Canceled) {

@@ -53,6 +53,8 @@ type IngestRequest struct {
 type LadderTerms struct {
 	// AcceptLower: if it is queued, the broadcaster starts again at once with only its lowest rendition.
 	AcceptLower bool
+	// IsWithdrawal: the broadcaster can no longer produce the renditions that this epoch omits, so it cannot wait for their viewers to fit.
+	IsWithdrawal bool
 	// FullBitrate, unless 0, is the bit/s of all renditions that the broadcaster would send after an upgrade record.
 	FullBitrate uint64
 	// Continues, unless 0, is the broadcaster's own previous epoch, which stays on air until this one's first chunk.
@@ -78,6 +80,9 @@ func (r *IngestRequest) FormatTarget() string {
 	}
 	if r.Ladder.AcceptLower {
 		query.Set("lower", "1")
+	}
+	if r.Ladder.IsWithdrawal {
+		query.Set("withdraw", "1")
 	}
 	if r.Ladder.FullBitrate != 0 {
 		query.Set("full_bitrate", strconv.FormatUint(r.Ladder.FullBitrate, 10))
@@ -137,6 +142,7 @@ func ParseIngestRequest(stream string, request *http.Request) (IngestRequest, er
 	}
 	parsed.Ladder = LadderTerms{
 		AcceptLower: query.AcceptLower, FullBitrate: parseNumber("full_bitrate", maxFullBitrate), Continues: uint32(parseNumber("continues", math.MaxUint32)),
+		IsWithdrawal: parseNumber("withdraw", 1) == 1,
 	}
 	if err != nil {
 		return IngestRequest{}, err

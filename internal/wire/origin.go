@@ -53,6 +53,9 @@ func (m Open) AppendFrame(buffer []byte) []byte {
 	e.PutBool(m.Ladder.AcceptLower)
 	e.PutUint(m.Ladder.FullBitrate)
 	e.PutUint(uint64(m.Ladder.Continues))
+	if m.Ladder.IsWithdrawal {
+		e.PutBool(true)
+	}
 	return e.EndFrame()
 }
 
@@ -61,8 +64,11 @@ func ParseOpen(frame Frame) (Open, error) {
 	d := NewDecoder(frame)
 	return Open{
 		ID: d.GetUint(), Grant: d.GetString(), Broadcast: d.GetBroadcast(), Resume: d.GetBool(),
-		ArrivedAt:  time.UnixMicro(int64(d.GetBoundedUint(math.MaxInt64))),
-		Ladder:     LadderTerms{AcceptLower: d.GetBool(), FullBitrate: d.GetBoundedUint(maxFullBitrate), Continues: d.GetUint32()},
+		ArrivedAt: time.UnixMicro(int64(d.GetBoundedUint(math.MaxInt64))),
+		Ladder: LadderTerms{
+			AcceptLower: d.GetBool(), FullBitrate: d.GetBoundedUint(maxFullBitrate), Continues: d.GetUint32(),
+			IsWithdrawal: len(d.GetRest()) > 0 && d.GetBool(),
+		},
 		IsBackfill: frame.Type == TypeOpenBackfill,
 	}, d.Err()
 }

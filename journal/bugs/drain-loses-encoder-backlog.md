@@ -6,7 +6,7 @@
 
 **Cause:** The encoder's ledger entry was released with its connection, while its publisher continued in the background.
 
-**Fix:** The entry is released when the input's last publisher has finished. That also keeps a relay from sealing within a stop window.
+**Fix:** The entry is released when the input's last publisher has finished. That also keeps a relay from sealing within a stop window. The simulator's record keeps a backfilling broadcaster attached, so that the judge decides promise 5 for it (`TestDrainHandsOffBackfills`).
 
 **Cost:** A drain, or SIGTERM, waits for the stop window (12 s) after an encoder has stopped, and for its backlog.
 

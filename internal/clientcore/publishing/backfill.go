@@ -79,3 +79,13 @@ func (s *Show) removeBackfills(now time.Duration) {
 		}
 	}
 }
+
+// GetBackfillConnection returns the open connection of the newest backfill that has one, or nil.
+func (s *Show) GetBackfillConnection() *Connection {
+	for _, e := range slices.Backward(s.backfills) {
+		if !e.current.isClosed {
+			return e.current
+		}
+	}
+	return nil
+}

@@ -273,3 +273,10 @@ func TestBroadcasterOnAFullSharedLinkStaysAndSkipsSegments(t *testing.T) {
 		t.Errorf("%d segments were sent and %d are kept, expected 2 and 4", sentCount, f.CountUnacked())
 	}
 }
+
+func TestProxyErrorDoesNotEndTheBroadcast(t *testing.T) {
+	f := newAttachedFixture(t)
+	f.advanceBy(wire.IngestSilenceTimeout)
+	f.respond("c", http.StatusBadGateway, wire.Refusal{Code: "upstream_timeout"})
+	f.expectLog("open c", "close c", "open b")
+}

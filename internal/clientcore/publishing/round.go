@@ -191,9 +191,9 @@ func (m *Machine) handleGrant(now time.Duration, attempt *Connection, body []byt
 	m.race.ScheduleRound(now, []string{attempt.Relay}, m.config.Entries) // that relay is known to be up
 }
 
-// isFinal reports whether no retry and no other relay would change refusal.
+// isFinal reports whether no retry and no other relay would change refusal. An unknown code may be a proxy's.
 func isFinal(refusal *wire.Refusal) bool {
-	return refusal.Code != wire.CodeQueued && refusal.Code != wire.CodeUnavailable
+	return slices.Contains([]string{wire.CodeBadRequest, wire.CodeUnauthorized, wire.CodeSuperseded, wire.CodeEnded}, refusal.Code)
 }
 
 func (m *Machine) handleRefusal(now time.Duration, attempt *Connection, refusal *wire.Refusal) {

@@ -223,6 +223,13 @@ func (s *Show) PrepareLadder(renditions []segment.Rendition) {
 	}
 }
 
+// PrepareWithdrawal is PrepareLadder with wire.LadderTerms.IsWithdrawal.
+func (s *Show) PrepareWithdrawal(renditions []segment.Rendition) {
+	if s.PrepareLadder(renditions); s.next != nil {
+		s.next.config.Request.Ladder.IsWithdrawal = true
+	}
+}
+
 // CancelLadder releases the prepared ladder, if there is one.
 func (s *Show) CancelLadder() {
 	if s.next != nil {

@@ -40,6 +40,7 @@ type broadcaster struct {
 	chunkIndex          int
 	parts               [][]byte
 	isClosing, isOffAir bool
+	backfill            *publishing.Connection // the latest that followBackfill has seen
 
 	peakUnackedCount int
 }
@@ -157,11 +158,22 @@ func (b *broadcaster) finishEvent() {
 		b.stop()
 		return
 	}
-	if b.isOffAir && b.relay != nil { // it still stores its backlog
-		b.OnDisconnect(b.machine.GetRelay(), nil)
+	if b.isOffAir {
+		b.followBackfill()
 	}
 	b.writable = slices.DeleteFunc(b.writable, (*broadcasterConnection).writeOutput)
 	b.timer.Set(b.machine.GetDeadline())
+}
+
+// followBackfill keeps a broadcaster that still stores its backlog attached in the record, so that a removal of its relay is judged.
+func (b *broadcaster) followBackfill() {
+	connection := b.machine.GetBackfillConnection()
+	if connection == nil && b.relay != nil {
+		b.OnDisconnect(b.machine.GetRelay(), nil)
+	} else if connection != nil && connection != b.backfill {
+		b.recordAccept(connection.Relay)
+	}
+	b.backfill = connection
 }
 
 // writeOutput reports whether all output is written. The socket takes a second of media.

@@ -67,3 +67,18 @@ func TestMostWatchedStreamStaysOnTimeOnAFullIngress(t *testing.T) {
 		t.Errorf("broadcasters deferred %d segments, expected a shortage that defers at least 100", peak)
 	}
 }
+
+func TestDrainHandsOffBackfills(t *testing.T) {
+	t.Parallel()
+	result := runSellers(t, 0, func(s *scenario.Scenario) {
+		s.DurationS, s.Channels[0].Viewers, s.LongTail.Viewers = 130, scenario.Curve{{0, 2}}, scenario.Curve{{0, 0}}
+		s.Broadcasters.Count = scenario.Curve{{0, 1}, {3, 21}, {20, 21}, {22, 1}}
+		s.Faults = []scenario.Fault{
+			{AtS: 12, Action: scenario.ActionPartition, Target: scenario.Target{Tier: scenario.TierSite}, ForS: 6, MaxMissed: 12},
+			{AtS: 35, Action: scenario.ActionDrain, Target: scenario.Target{Tier: scenario.TierCentral, Select: scenario.SelectMostBroadcasters, Count: 1}, WithinS: 20},
+		}
+	})
+	if backlogCount, details := result.Statistics.BacklogCounts[35], result.Report.Details; backlogCount < 20 || details.SegmentsAcked != details.SegmentsCaptured {
+		t.Errorf("the backlog at the drain is %d segments, and %d of %d are acknowledged; expected at least 20, and all", backlogCount, details.SegmentsAcked, details.SegmentsCaptured)
+	}
+}

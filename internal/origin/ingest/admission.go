@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
@@ -47,6 +48,12 @@ func (t *table) checkIncrease(request *attachment, now time.Time) *wire.OpenResu
 		if refusal := t.checkRate(increase, freeRate, limit); refusal != nil {
 			return refusal
 		}
+	}
+	isNew := func(rendition segment.Rendition) bool {
+		return !slices.Contains(stream.Broadcast.Renditions, rendition)
+	}
+	if request.ladder.IsWithdrawal && !slices.ContainsFunc(request.broadcast.Renditions, isNew) {
+		return nil // the viewers of the omitted renditions have no video, and each relay keeps as many as fit
 	}
 	if message := checkHeadroom(stream.Status, &request.broadcast, request.headroom); message != "" {
 		return &wire.OpenResult{Outcome: wire.OpenFull, Limit: wire.LimitAudience, RetryAfter: minRetryHint, Message: message}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
@@ -40,7 +41,19 @@ type Adapter struct {
 	Metrics    *Metrics
 	Ladders    *Ladders
 
-	open openFunc // nil means openPublisher
+	open           openFunc // nil means openPublisher
+	isShuttingDown atomic.Bool
+	inputCount     atomic.Int64 // that are admitted and not released
+}
+
+var errShuttingDown = &wire.Refusal{Code: wire.CodeUnavailable, Message: "this relay is stopping: reconnect to another owned relay"}
+
+// Shutdown disconnects the encoders, and returns once all that they have sent is stored or given up, or ctx ends.
+func (a *Adapter) Shutdown(ctx context.Context) {
+	a.isShuttingDown.Store(true)
+	for a.inputCount.Load() > 0 && ctx.Err() == nil {
+		time.Sleep(ackPollInterval)
+	}
 }
 
 // HandleRTMP publishes an encoder whose stream key is "STREAM?token=TOKEN", with the optional parameters bitrate and lower.
@@ -117,16 +130,18 @@ func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token str
 	}
 	// The publishers outlive the connection, by the stop window and until their backlog is stored.
 	stops := &stopGroup{ctx: context.Background()}
+	a.inputCount.Add(1)
 	defer func() {
 		go func() {
 			stops.Wait()
 			release()
+			a.inputCount.Add(-1)
 		}()
 	}()
 	options := Options{Publisher: a.Publisher, LimitsWait: true, Metrics: a.Metrics, Ladders: a.Ladders, Logger: a.Logger.With("protocol", protocol)}
 	// The answer to a POST says that its body is stored.
 	options.StopWindow, options.ConfirmsStorage = cmp.Or(a.StopWindow, DefaultStopWindow), protocol == "http"
-	options.senderDone, options.stops = senderDone, stops
+	options.senderDone, options.stops, options.isShuttingDown = senderDone, stops, &a.isShuttingDown
 	options.Publisher.Stream, options.Publisher.Token = stream, token
 	options.Publisher.AcceptLower = query.Get("lower") == "1"
 	if options.Bitrates, err = ParseBitrates(query.Get("bitrate")); err == nil {

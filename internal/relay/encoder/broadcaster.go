@@ -28,11 +28,20 @@ type epochPublisher interface {
 	Write(client.Chunk) error
 	RestartTimeline(captureTime time.Time) error
 	PrepareLadder(context.Context, []client.Rendition) error
+	PrepareWithdrawal(context.Context, []client.Rendition) error
 	CancelLadder()
 	SwitchLadder() error
 	Suspend(context.Context) error
 	Close(context.Context) error
 	Err() error
+	inheritCues(previous epochPublisher)
+}
+
+// clientPublisher implements epochPublisher.
+type clientPublisher struct{ *client.Publisher }
+
+func (p clientPublisher) inheritCues(previous epochPublisher) {
+	p.InheritCues(previous.(clientPublisher).Publisher)
 }
 
 type openFunc func(context.Context, client.PublisherOptions) (epochPublisher, error)
@@ -72,6 +81,7 @@ type broadcaster struct {
 	needsAnchor   bool // the next segment must state its capture time
 	isStoredOnly  bool // the segment that is being sent is of no use to viewers
 	current       epoch
+	lastPublisher epochPublisher  // of the latest epoch that was open
 	opening       chan openResult // non-nil while current is being opened
 	backlog       []media.Chunk   // starts with the first chunk of the oldest segment that is not sent whole
 	sentCount     int             // chunks of backlog that the current epoch has taken
@@ -235,6 +245,7 @@ func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 	b.current, b.opening = next, opening
 	go func() {
 		if previous.publisher != nil {
+			previous.waitForGateway(b.openContext)
 			if err := b.suspendEpoch(previous.publisher); isFenced(err) {
 				opening <- openResult{err: err} // reopening would undo a takeover or an operator's decision
 				return
@@ -244,6 +255,14 @@ func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 		opening <- openResult{publisher, err}
 	}()
 	return nil
+}
+
+// waitForGateway gives a detached publisher the time to resume, since only a gateway can tell it of a takeover.
+func (e *epoch) waitForGateway(ctx context.Context) {
+	const timeout = 3 * time.Second
+	for start := time.Now(); e.progress.isDetached.Load() && e.publisher.Err() == nil && ctx.Err() == nil && time.Since(start) < timeout; {
+		time.Sleep(ackPollInterval)
+	}
 }
 
 func isFenced(err error) bool {
@@ -279,7 +298,10 @@ func (b *broadcaster) awaitEpoch(wait time.Duration) (opened bool, err error) {
 // activateEpoch makes publisher that of the current epoch.
 func (b *broadcaster) activateEpoch(publisher epochPublisher) {
 	now, end := time.Now(), getEndTime(&b.backlog[len(b.backlog)-1])
-	b.current.publisher, b.needsAnchor = publisher, true
+	if b.lastPublisher != nil {
+		publisher.inheritCues(b.lastPublisher)
+	}
+	b.current.publisher, b.lastPublisher, b.needsAnchor = publisher, publisher, true
 	if b.discontinuityNumber == 0 {
 		b.discontinuityNumber, b.firstNumber = uint64(publisher.Epoch()), publisher.GetFirstNumber()
 	}

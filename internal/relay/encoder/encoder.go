@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
@@ -44,6 +45,7 @@ type Options struct {
 	ConfirmsStorage bool
 	senderDone      <-chan struct{} // with ConfirmsStorage, closed when the sender stops waiting for the result; may be nil
 	stops           *stopGroup      // nil if nothing waits for the end of StopWindow
+	isShuttingDown  *atomic.Bool    // makes the input fail; may be nil
 	// LimitsWait is for an encoder that takes an open connection for being on air. Publish then fails instead of
 	// waiting for disk space, or for longer than maxAdmissionWait.
 	LimitsWait bool
@@ -65,7 +67,7 @@ func openPublisher(ctx context.Context, options client.PublisherOptions) (epochP
 	if err != nil {
 		return nil, err
 	}
-	return publisher, nil
+	return clientPublisher{publisher}, nil
 }
 
 func publishThrough(ctx context.Context, source media.Source, options Options, open openFunc) error {
@@ -86,7 +88,7 @@ func publishThrough(ctx context.Context, source media.Source, options Options, o
 	b.options.Publisher.Dial, b.options.Publisher.BackfillDial = b.gate.dial, b.gate.dialNetwork
 	keyframes := keyframeMonitor{logger: b.logger, metrics: options.Metrics}
 	defer keyframes.close()
-	err := b.readSource(ctx, &watchedSource{source: source, gate: b.gate, keyframes: &keyframes, logger: b.logger})
+	err := b.readSource(ctx, &watchedSource{source: source, gate: b.gate, keyframes: &keyframes, logger: b.logger, isShuttingDown: options.isShuttingDown})
 	ended := err == io.EOF || ctx.Err() != nil && options.EndOnCancel
 	cancelOpen(nil)
 	if err == io.EOF && options.StopWindow > 0 && b.opening == nil && b.current.publisher != nil {

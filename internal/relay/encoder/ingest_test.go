@@ -32,6 +32,7 @@ type fakeEpoch struct {
 	lastAge         time.Duration
 	storedOnlyCount int // segments
 	ended           bool
+	cueSource       epochPublisher
 	onEvent         func(client.PublisherEvent)
 	suspendErr      error
 	firstNumber     uint64
@@ -46,11 +47,17 @@ func (e *fakeEpoch) Err() error                    { return nil }
 func (e *fakeEpoch) Epoch() uint32                 { return 1 }
 func (e *fakeEpoch) Suspend(context.Context) error { return e.suspendErr }
 
+func (e *fakeEpoch) inheritCues(previous epochPublisher) { e.cueSource = previous }
+
 func (e *fakeEpoch) CancelLadder()       {}
 func (e *fakeEpoch) SwitchLadder() error { return client.ErrNoLadder }
 
 func (e *fakeEpoch) PrepareLadder(context.Context, []client.Rendition) error {
 	return errors.ErrUnsupported
+}
+
+func (e *fakeEpoch) PrepareWithdrawal(ctx context.Context, renditions []client.Rendition) error {
+	return e.PrepareLadder(ctx, renditions)
 }
 
 func (e *fakeEpoch) Close(context.Context) error {
@@ -215,6 +222,13 @@ func TestOutgrownDeclarationIsRaisedWithNothingLost(t *testing.T) {
 	run.requireContinuity(t, 3)
 	if first, last := run.epochs[0].renditions[0].Bitrate, run.epochs[2].renditions[0].Bitrate; first > 200_000 || last < 2_000_000 {
 		t.Errorf("the epochs declared from %d to %d bit/s", first, last)
+	}
+}
+
+func TestEachEpochInheritsTheCuesOfThePreviousOne(t *testing.T) {
+	run := testRun{options: Options{Bitrates: []uint64{300_000}}, modify: padVideo(5*time.Second, 1_000_000)}
+	if run.requireContinuity(t, 2); run.epochs[0].cueSource != nil || run.epochs[1].cueSource != run.epochs[0] {
+		t.Error("expected only the second epoch to inherit cues, from the first")
 	}
 }
 

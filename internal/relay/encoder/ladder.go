@@ -68,7 +68,7 @@ func (s *ladderStage) extendChunk(chunk *packagedChunk) {
 	now, ladders := chunk.StartTime, s.options.Ladders
 	isDemanded := ladders.IsDemanded(s.options.Publisher.Stream)
 	isNeeded := isDemanded && len(chunk.Layout.Renditions) == 1 && chunk.Layout.Renditions[0].Width > 0
-	if !isNeeded && s.problem != nil {
+	if !isNeeded && !s.isOnAir && s.problem != nil {
 		s.setProblem(nil)
 	}
 	if ladders.Pool == nil {
@@ -175,8 +175,11 @@ func (s *ladderStage) findStopReason(now time.Duration) (mustStop bool, failure 
 func (s *ladderStage) advanceJob(chunk *packagedChunk) {
 	now, end := chunk.StartTime, getEndTime(&chunk.Chunk)
 	mustStop, failure := s.findStopReason(now)
+	if s.isOnAir {
+		s.setProblem(failure) // the removal needs the directory, and may take long
+	}
 	needsChange := s.deriveLadder() && mustStop == s.isOnAir
-	isSwitchable := s.prepareChange(needsChange, now) && chunk.Offset == 0 && chunk.Keyframe && len(s.backlog) == 0
+	isSwitchable := s.prepareChange(needsChange, failure != nil, now) && chunk.Offset == 0 && chunk.Keyframe && len(s.backlog) == 0
 	if mustStop && (!s.isOnAir || isSwitchable && s.switchLadder(s.sourceLayout)) {
 		s.stopJob()
 		if failure != nil {
@@ -225,7 +228,7 @@ func (s *ladderStage) getDeadline(chunk *packagedChunk) time.Time {
 }
 
 // prepareChange starts or cancels the reservation for a change, and reports whether it is held.
-func (s *ladderStage) prepareChange(isNeeded bool, now time.Duration) bool {
+func (s *ladderStage) prepareChange(isNeeded, hasFailed bool, now time.Duration) bool {
 	current := &s.current
 	if !isNeeded || s.change != nil && s.change.publisher != current.publisher {
 		s.cancelChange()
@@ -240,7 +243,7 @@ func (s *ladderStage) prepareChange(isNeeded bool, now time.Duration) bool {
 			next = s.ladder.layout
 		}
 		if current.layout == expectedLayout {
-			s.change = startChange(s.openContext, current.publisher, current.replaceDerived(next).clamp())
+			s.change = startChange(s.openContext, current.publisher, current.replaceDerived(next).clamp(), hasFailed)
 		}
 		return false
 	}
@@ -259,13 +262,17 @@ func (s *ladderStage) prepareChange(isNeeded bool, now time.Duration) bool {
 	return true
 }
 
-func startChange(ctx context.Context, publisher epochPublisher, next declaration) *ladderChange {
+func startChange(ctx context.Context, publisher epochPublisher, next declaration, isWithdrawal bool) *ladderChange {
+	prepare := publisher.PrepareLadder
+	if isWithdrawal {
+		prepare = publisher.PrepareWithdrawal
+	}
 	change := &ladderChange{publisher: publisher, declaration: next, done: make(chan struct{})}
 	ctx, change.cancel = context.WithTimeout(ctx, prepareTimeout)
 	go func(renditions []segment.Rendition) {
 		defer close(change.done)
 		defer change.cancel()
-		change.err = publisher.PrepareLadder(ctx, renditions)
+		change.err = prepare(ctx, renditions)
 	}(next.renditions)
 	return change
 }

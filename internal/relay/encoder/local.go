@@ -10,6 +10,7 @@ import (
 	"os"
 
 	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/clip"
 	"github.com/vokalo-live/vokalo/internal/media/rtmp"
@@ -46,7 +47,9 @@ func PublishPipe(ctx context.Context, input io.Reader, options Options) error {
 	if file, ok := input.(*os.File); ok {
 		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
 			options.Recorded = true
-			return Publish(ctx, media.NewFileReader(file, info.Size()), options)
+			source := media.NewFileReader(file, info.Size())
+			source.MaxBitrate = auth.PeekPublishRight(options.Publisher.Token).Bitrate
+			return Publish(ctx, source, options)
 		}
 	}
 	// A read of standard input cannot be interrupted; a read of this pipe can.

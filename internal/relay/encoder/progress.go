@@ -20,6 +20,7 @@ var diskSpaceReason = "origin_" + wire.LimitDiskSpace.String()
 type epochProgress struct {
 	relay          atomic.Pointer[string] // base URL of the latest gateway
 	isLow          atomic.Bool            // only the lowest rendition is sent
+	isDetached     atomic.Bool            // it has lost its gateway, and not resumed yet
 	hasGrant       atomic.Bool            // it has been queued, which follows the grant
 	renditionCount atomic.Int64           // that Write takes
 }
@@ -50,6 +51,9 @@ func (b *broadcaster) prepareEpoch(next *epoch, onRefusal func()) client.Publish
 				b.logger.Info("the number of renditions on air changed", "on_air", len(event.Renditions), "sent_by_encoder", progress.renditionCount.Load())
 			}
 			progress.relay.Store(&event.Relay)
+			progress.isDetached.Store(false)
+		case client.PublisherDisconnected:
+			progress.isDetached.Store(true)
 		case client.PublisherQueued, client.PublisherUnavailable:
 			if event.Kind == client.PublisherQueued {
 				progress.hasGrant.Store(true)

@@ -31,10 +31,11 @@ const (
 // watchedSource blocks gate while source is silent. An encoder that sends long fragments, or a picture every few
 // seconds, is expected to pause for as long as its last burst of media lasts.
 type watchedSource struct {
-	source    media.Source
-	gate      *dialGate
-	keyframes *keyframeMonitor
-	logger    *slog.Logger
+	source         media.Source
+	gate           *dialGate
+	keyframes      *keyframeMonitor
+	logger         *slog.Logger
+	isShuttingDown *atomic.Bool // may be nil
 
 	timer                  *time.Timer
 	deadline               atomic.Pointer[time.Time] // of timer
@@ -45,6 +46,9 @@ type watchedSource struct {
 
 // ReadSample implements media.Source.
 func (s *watchedSource) ReadSample() (media.Sample, error) {
+	if s.isShuttingDown != nil && s.isShuttingDown.Load() {
+		return media.Sample{}, errShuttingDown
+	}
 	// The time spent on sending the burst, which is paced, counts towards the expected pause.
 	start := time.Now()
 	timeout := silenceTimeout + max(s.decodeTime-s.burstStart-start.Sub(s.burstArrivedAt), 0)

@@ -2,6 +2,7 @@ package encoder
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -96,6 +97,57 @@ func TestEncoderIsReleasedOnlyAfterItsPublisher(t *testing.T) {
 		err := adapter.HandleRTMP(t.Context(), "shop?token=t", source)
 		if lead := (<-ended).Sub(<-released); err != nil || lead > 0 {
 			t.Errorf("got error %v, and the release %v before the publisher closed", err, lead)
+		}
+	})
+}
+
+func TestShutdownStoresWhatAnEncoderHasSent(t *testing.T) {
+	const shutdownTime = 3500 * time.Millisecond
+	var adapter Adapter
+	run := testRun{options: Options{isShuttingDown: &adapter.isShuttingDown}, modify: func(sample *media.Sample) (time.Duration, error) {
+		if sample.DecodeTime >= shutdownTime {
+			adapter.Shutdown(context.Background())
+		}
+		return sample.DecodeTime, nil
+	}}
+	err, storedDuration := run.publish(t), time.Duration(0)
+	for _, stored := range run.epochs[0].segments {
+		storedDuration += stored.Duration
+	}
+	if err != errShuttingDown || storedDuration < shutdownTime || run.epochs[0].ended {
+		t.Errorf("got error %v with %v stored, expected %v, at least %v and no end", err, storedDuration, errShuttingDown, shutdownTime)
+	}
+}
+
+// detachedEpoch learns at supersededAt that it is superseded.
+type detachedEpoch struct {
+	closeRecorder
+	supersededAt time.Time
+}
+
+func (e detachedEpoch) Suspend(context.Context) error { return e.Err() }
+
+func (e detachedEpoch) Err() error {
+	if time.Now().Before(e.supersededAt) {
+		return nil
+	}
+	return client.ErrSuperseded
+}
+
+func TestReopenWaitsUntilADetachedPublisherLearnsOfATakeover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, openCount := &testRun{start: time.Now(), duration: runDuration, modify: padVideo(5*time.Second, 5_000_000)}, 0
+		source.loop, _ = clip.NewLoop()
+		options := Options{Bitrates: []uint64{300_000}, Logger: slog.New(slog.DiscardHandler)}
+		err := publishThrough(t.Context(), source, options, func(_ context.Context, options client.PublisherOptions) (epochPublisher, error) {
+			if openCount++; openCount > 1 {
+				return nil, errors.New("the broadcast was reopened")
+			}
+			options.OnEvent(client.PublisherEvent{Kind: client.PublisherDisconnected})
+			return detachedEpoch{supersededAt: source.start.Add(7 * time.Second)}, nil
+		})
+		if err != client.ErrSuperseded {
+			t.Errorf("error is %v, expected %v", err, client.ErrSuperseded)
 		}
 	})
 }

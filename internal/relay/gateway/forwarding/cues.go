@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"github.com/vokalo-live/vokalo/internal/cue"
+	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -13,6 +14,19 @@ const maxUnsentCueSize = 64 << 10
 type cueOutbox struct {
 	lastID  uint32
 	records []byte // not yet sent
+	// writtenID is that of the latest which a chunk has carried. See topology.IngestReport for replacedID.
+	writtenID, replacedID uint32
+}
+
+// readChunk follows the cues in one rendition of a live chunk of format fmp4.
+func (o *cueOutbox) readChunk(part []byte) {
+	for _, written := range media.ListCues(part) {
+		if written.GetSource() == cue.SourceDirectory {
+			o.writtenID = written.ID
+		} else {
+			o.replacedID = o.writtenID
+		}
+	}
 }
 
 // ForwardCues sends the broadcasters of each stream those of its cues that their connections have not had.

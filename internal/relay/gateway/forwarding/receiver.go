@@ -1,8 +1,11 @@
 package forwarding
 
 import (
+	"cmp"
 	"fmt"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -13,6 +16,11 @@ const (
 	maxControlSize = 16 << 10
 	// maxSkipsPerSecond, beyond the first wire.MaxPendingSegments, bounds the queries that a connection can cause.
 	maxSkipsPerSecond = 4
+	// Records that no bitrate limit covers may have overheadRate bytes per second, plus the answers to requests that have lapsed.
+	// Each counts as at least minOverheadSize bytes.
+	overheadRate    = 32 << 10
+	overheadBurst   = 256 << 10
+	minOverheadSize = 64
 	// maxForwardLag stops a stalled link from collecting a burst, while the other hall is reachable.
 	maxForwardLag = time.Second
 )
@@ -25,7 +33,8 @@ type receiver struct {
 
 	clock                      wire.MediaClock
 	liveBitrate, resendBitrate wire.BitrateLimiter
-	resendSize                 int // of the requested segment so far
+	resendSize                 int           // of the requested segment so far
+	overhead                   *rate.Limiter // bytes; see overheadRate
 	skippedCount               int
 	meter                      inputMeter
 	delay                      delayMeter
@@ -38,7 +47,8 @@ type receiver struct {
 func newReceiver(s *Session, now time.Time) *receiver {
 	limiter := s.newBitrateLimiter()
 	return &receiver{session: s, startedAt: now, maxChunkSize: limiter.GetMaxChunkSize(), clock: wire.NewMediaClock(now), liveBitrate: limiter, resendBitrate: limiter,
-		meter: inputMeter{chunkAt: now, chunkDuration: segment.FullDuration, isStandby: s.isBackfill || s.ladder.Continues != 0 && !s.isResume}}
+		overhead: rate.NewLimiter(rate.Limit(overheadRate+maxSkipsPerSecond*s.broadcast.SumBitrates()/8), overheadBurst+maxSkipsPerSecond*limiter.GetMaxChunkSize()),
+		meter:    inputMeter{chunkAt: now, chunkDuration: segment.FullDuration, isStandby: s.isBackfill || s.ladder.Continues != 0 && !s.isResume}}
 }
 
 // CheckHeader reports whether the body of a record with this frame header may be read. If not, the session has failed.
@@ -75,15 +85,24 @@ func (s *Session) HandleFrame(now time.Time, frame wire.Frame) (isEnded bool) {
 		err = s.receiver.handleChunkLocked(frame, now)
 	case wire.TypeIngestPending:
 		s.heardAt = now
-		err = s.receiver.handlePendingLocked(frame, now)
+		err = cmp.Or(s.receiver.handlePendingLocked(frame, now), s.receiver.chargeOverhead(now, len(frame.Body)))
 	case wire.TypeIngestEnd:
 		s.closeReason = closeFinished
 		return true
+	default:
+		err = s.receiver.chargeOverhead(now, len(frame.Body))
 	}
 	if err != nil {
 		s.failLocked(&wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()})
 	}
 	return false
+}
+
+func (r *receiver) chargeOverhead(now time.Time, size int) error {
+	if !r.overhead.AllowN(now, max(size, minOverheadSize)) {
+		return fmt.Errorf("pending, unknown and unrequested records exceed the limit of %.0f bytes per second", r.overhead.Limit())
+	}
+	return nil
 }
 
 func (r *receiver) handlePendingLocked(frame wire.Frame, now time.Time) error {
@@ -116,6 +135,9 @@ func (r *receiver) handleChunkLocked(frame wire.Frame, now time.Time) error {
 	if err == nil {
 		err = chunk.Validate(len(s.broadcast.Renditions))
 	}
+	if extraSize := len(frame.Body) - len(encoded); err == nil && (prefix.Requested || extraSize > minOverheadSize) {
+		err = r.chargeOverhead(now, extraSize)
+	}
 	if err != nil {
 		return err
 	}
@@ -137,6 +159,9 @@ func (r *receiver) handleChunkLocked(frame wire.Frame, now time.Time) error {
 	}
 	r.measureDelay(now, chunk, prefix.Age)
 	r.meter.addChunk(chunk, s.broadcast.Format, now)
+	if s.cues.lastID != 0 {
+		s.cues.readChunk(chunk.Parts[0])
+	}
 	r.forwarded.prefix.Age += r.delay.getTransitDelay()
 	var liveUntil time.Time
 	if isLive && !r.isBacklogLocked(chunk, prefix.Age+r.delay.delay) {
@@ -157,7 +182,7 @@ func (r *receiver) forwardRequestedLocked(now time.Time) error {
 	s, chunk := r.session, &r.chunk
 	pending := s.tracker.findSegment(chunk.Anchor.Index)
 	if pending == nil || pending.resend == resendNone || chunk.Offset != pending.resendOffset {
-		return nil
+		return r.chargeOverhead(now, len(r.forwarded.encoded))
 	}
 	pending.resendOffset += chunk.Duration
 	// Requested segments need not be consecutive, so each has its own burst allowance.
@@ -172,12 +197,12 @@ func (r *receiver) forwardRequestedLocked(now time.Time) error {
 		isStored[hall] = report.state == reportStored
 	}
 	// A request is budgeted as one second of the declared bitrate, but its answer can hold over ten.
-	rate, previousSize := float64(s.broadcast.SumBitrates())/8, r.resendSize
+	byteRate, previousSize := float64(s.broadcast.SumBitrates())/8, r.resendSize
 	for _, part := range chunk.Parts {
 		r.resendSize += len(part)
 	}
-	if excessSize := float64(r.resendSize) - max(float64(previousSize), rate); excessSize > 0 {
-		s.resendAt = s.resendAt.Add(time.Duration(excessSize / rate * float64(minResendInterval)))
+	if excessSize := float64(r.resendSize) - max(float64(previousSize), byteRate); excessSize > 0 {
+		s.resendAt = s.resendAt.Add(time.Duration(excessSize / byteRate * float64(minResendInterval)))
 	}
 	r.forwarded.prefix.Backfill = pending.resend == resendBackfill
 	s.forwardLocked(&r.forwarded, isStored)

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/cue"
+	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -95,6 +97,39 @@ func TestSegmentIsAckedOnlyIfTheHallsStoreTheReceivedBytes(t *testing.T) {
 		}
 		if isAcked := len(s.tracker.acked) > 0; isAcked != expectsAck || (s.failure == nil) != expectsAck {
 			t.Errorf("received %q: isAcked is %v and the failure %v, expected an ack: %v", received, isAcked, s.failure, expectsAck)
+		}
+	}
+}
+
+func TestFloodOfRecordsWithoutMediaEndsTheBroadcast(t *testing.T) {
+	for name, record := range map[string][]byte{
+		"pending":     wire.IngestPending{Abandoned: wire.IndexRanges{{Count: 1}}}.AppendFrame(nil),
+		"unknown":     wire.AppendFrameHeader(nil, 99, 0),
+		"unrequested": wire.IngestChunkPrefix{Requested: true}.AppendChunk(nil, wire.EncodeChunk(newTestChunk(0, "x"))),
+	} {
+		s, now := newAdmittedShard(1).sessions[0], testStart
+		for range 10_000 {
+			now = now.Add(10 * time.Millisecond)
+			s.receiveRecord(t, now, record)
+		}
+		for range 10_000 {
+			s.HandleFrame(now, wire.Frame{Type: wire.Type(record[0]), Body: record[wire.FrameHeaderSize:]})
+		}
+		if s.failure == nil {
+			t.Errorf("10,000 %s records at once were accepted", name)
+		}
+	}
+}
+
+func TestGatewayReportsACueThatItsBroadcasterHasReplaced(t *testing.T) {
+	shard := newAdmittedShard(1)
+	s := shard.sessions[0]
+	s.queueCues([]cue.Cue{{ID: 8, Data: "{}"}})
+	for number, step := range []struct{ writtenID, expected uint32 }{{5, 0}, {8, 0}, {9, 8}} {
+		part := media.AppendCue(nil, media.TimedCue{Cue: cue.Cue{ID: step.writtenID, Data: "{}"}})
+		s.receiveRecord(t, testStart, wire.IngestChunkPrefix{}.AppendChunk(nil, wire.EncodeChunk(newTestChunk(number, string(part)))))
+		if actual := shard.gateway.ListIngests(testStart)[s.stream].ReplacedCueID; actual != step.expected {
+			t.Errorf("after cue %d the replaced one is %d, expected %d", step.writtenID, actual, step.expected)
 		}
 	}
 }
