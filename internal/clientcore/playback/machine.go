@@ -19,6 +19,8 @@ const (
 	HedgeDelay = timing.ResumeHedgeDelay
 	// HandoffTimeout bounds the time for which a viewer stops reading, for each request of a handoff.
 	HandoffTimeout = timing.HandoffTimeout
+	// maxHandoffTime bounds all requests of a handoff, so that the segment which waits meanwhile stays on time.
+	maxHandoffTime = 3 * HandoffTimeout
 	// From its second declined handoff, a viewer ignores handoff records for minReadTime. They would otherwise queue
 	// up faster than it tries them, ahead of the media. After any declined handoff, it reads that long before a timeout.
 	minReadTime = 200 * time.Millisecond
@@ -62,7 +64,8 @@ type Machine struct {
 	active     *Connection
 	lastByteAt time.Duration
 	// unread holds the bytes that followed a handoff record.
-	unread []byte
+	unread    []byte
+	handoffAt time.Duration
 	// declineCount handoffs have been declined on this connection, the latest at declinedAt.
 	declineCount int
 	declinedAt   time.Duration
@@ -115,7 +118,7 @@ func (m *Machine) getTimeout() time.Duration {
 	timeout := Never
 	switch {
 	case m.isInHandoff():
-		timeout = m.race.Attempts[0].OpenedAt + HandoffTimeout
+		timeout = min(m.race.Attempts[0].OpenedAt+HandoffTimeout, m.handoffAt+maxHandoffTime)
 	case m.active != nil && m.active.parser.isInBody:
 		timeout = m.lastByteAt + wire.RecordSilenceTimeout
 	case m.active != nil && m.active.sendsParts:

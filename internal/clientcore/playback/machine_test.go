@@ -244,3 +244,23 @@ func TestExpiredTicketIsDropped(t *testing.T) {
 		t.Errorf("retry is %+v, expected no ticket", request)
 	}
 }
+
+func TestSlowRedirectsOfAHandoffHaveATotalTimeout(t *testing.T) {
+	h := startPlaying(t)
+	h.send("http://a", wire.Handoff{URL: "http://t", Reason: wire.HandoffDrain}.AppendFrame(nil), encodeSegment(8, 10))
+	for range 3 {
+		h.advanceBy(HandoffTimeout - 1)
+		h.redirect(h.findConnection("http://t"), "http://t")
+	}
+	h.advanceBy(3)
+	h.expectEvents("declined", "segment 8")
+}
+
+func TestResumeNamesTheRenditionOfTheLatestSessionRecord(t *testing.T) {
+	h := startPlaying(t)
+	h.send("http://a", wire.Session{Ticket: "next", Broadcast: segment.Broadcast{Epoch: 2}, Rendition: 4}.AppendFrame(nil))
+	h.machine.HandleFailure(h.now, h.open[0], io.EOF)
+	if request := h.parseRequest(h.open[0]); request.Ticket != "next" || request.Current != 4 {
+		t.Errorf("resume is %+v, expected the ticket and the rendition of the new ladder", request)
+	}
+}

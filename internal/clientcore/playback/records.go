@@ -75,6 +75,10 @@ func (m *Machine) handleSession(now time.Duration, connection *Connection, body 
 	}
 	m.config.Request.Ticket, m.isResuming, connection.sendsParts = session.Ticket, true, session.Parts
 	m.fallbacks = race.FilterAllowedURLs(session.Fallbacks, m.config.Entries[0])
+	// Inside a segment, Current names the rendition of its parts.
+	if request := &m.config.Request; request.PartCount == 0 || (request.After+1).Epoch() < session.Broadcast.Epoch {
+		request.Current = session.Rendition
+	}
 	if connection == m.active {
 		m.observer.OnSession(&session)
 		return nil
@@ -84,11 +88,7 @@ func (m *Machine) handleSession(now time.Duration, connection *Connection, body 
 	m.race.Remove(connection)
 	m.closeAttempts()
 	m.closeActive()
-	// Inside a segment, Current names the rendition of its parts.
 	m.active, m.previousRelay = connection, connection.Relay
-	if m.config.Request.PartCount == 0 {
-		m.config.Request.Current = session.Rendition
-	}
 	m.race, m.lastByteAt, m.keptRelay, connection.Target = race.Race[*Connection]{}, now, "", ""
 	m.pauseGuard.RecordInput()
 	m.lag.recordAccept(now)
@@ -111,7 +111,7 @@ func (m *Machine) followHandoff(now time.Duration, body []byte) error {
 
 func (m *Machine) startHandoff(now time.Duration, handoff wire.Handoff) {
 	request := m.config.Request
-	request.Handoff = handoff.Reason
+	request.Handoff, m.handoffAt = handoff.Reason, now
 	m.driver.SetReading(m.active, false)
 	m.openAttempt(race.Attempt{Relay: handoff.URL, Target: request.FormatTarget(), OpenedAt: now})
 }
