@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/platform/panics"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
@@ -47,6 +48,11 @@ type fileReader struct {
 }
 
 func (r *fileReader) ReadAt(destination []byte, offset int64) (size int, err error) {
+	// For several ranges, http.ServeContent reads on a goroutine of its own.
+	defer panics.Recover(func(recovered *panics.Error) {
+		r.output.server.Logger.Error("replay panicked", "cause", recovered.Cause, "stack", recovered.Stack)
+		r.err, err = recovered, recovered
+	})
 	for size < len(destination) && r.err == nil {
 		position, _ := slices.BinarySearchFunc(r.pieces, offset+1, func(p piece, end int64) int { return cmp.Compare(p.end, end) })
 		if p := &r.pieces[position]; p != r.current {
