@@ -30,7 +30,7 @@ func TestTicketsIgnoreTheRelaysWallClocks(t *testing.T) {
 			t.Errorf("skew %v, before the verifier has heard the directory: %v", skew, err)
 		}
 		verifier.TicketClock.Synchronize(verifiedAt, clusterTime)
-		for age, expectedValid := range map[time.Duration]bool{0: true, TicketLifetime - time.Second: true, TicketLifetime + time.Second: false} {
+		for age, expectedValid := range map[time.Duration]bool{0: true, 15*time.Minute - time.Second: true, 15*time.Minute + time.Second: false} {
 			if _, err := verifier.VerifyTicket(resume, "shop", verifiedAt.Add(age)); (err == nil) != expectedValid {
 				t.Errorf("skew %v, age %v: error = %v", skew, age, err)
 			}

@@ -26,6 +26,9 @@ const (
 // TicketLifetime is how long a ticket stays valid after Ticket.NotBefore.
 const TicketLifetime = 10 * time.Minute
 
+// viewerTicketLifetime replaces TicketLifetime for an admitted viewer, whose ticket may be half that old when it disconnects.
+const viewerTicketLifetime = TicketLifetime * 3 / 2
+
 // hlsTicketLifetime replaces TicketLifetime for TicketHLS: a stock player cannot renew the URLs of its redundant variants.
 const hlsTicketLifetime = 24 * time.Hour
 
@@ -119,6 +122,8 @@ func (k *Keys) VerifyVouchedTicket(encoded, voucher, stream string, now time.Tim
 	if ticket.Kind == TicketHLS {
 		lifetime = hlsTicketLifetime
 		ticket.ClusterTime = ticket.NotBefore
+	} else if ticket.Kind == TicketResume || ticket.Kind == TicketDisplaced {
+		lifetime = viewerTicketLifetime
 	}
 	clusterTime, isTrusted := k.TicketClock.Read(now)
 	if ticket.Kind != TicketCDN {
