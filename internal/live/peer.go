@@ -107,18 +107,12 @@ func (p *Peer) HandleFrame(frame wire.Frame) error {
 		}
 		return err
 	}
+	if frame.Type == wire.TypeSubscribe {
+		return p.handleSubscribe(frame)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch frame.Type {
-	case wire.TypeSubscribe:
-		request, err := wire.ParseSubscribe(frame)
-		if err != nil {
-			return err
-		}
-		if p.subscribers[request.ID] != nil {
-			return fmt.Errorf("subscription %d repeats an ID", request.ID)
-		}
-		s.subscribeLocked(p, request)
 	case wire.TypeRequest:
 		request, err := wire.ParseRequest(frame)
 		if remote := p.subscribers[request.ID]; err == nil && remote != nil {
@@ -137,6 +131,27 @@ func (p *Peer) HandleFrame(frame wire.Frame) error {
 			s.removeLocked(remote)
 		}
 		return err
+	}
+	return nil
+}
+
+func (p *Peer) handleSubscribe(frame wire.Frame) error {
+	request, err := wire.ParseSubscribe(frame)
+	if err != nil {
+		return err
+	}
+	s := p.server
+	s.mutex.Lock()
+	isRepeat := p.subscribers[request.ID] != nil
+	if !isRepeat {
+		s.subscribeLocked(p, request)
+	}
+	s.mutex.Unlock()
+	if isRepeat {
+		return fmt.Errorf("subscription %d repeats an ID", request.ID)
+	}
+	if s.options.HandleUnknown != nil && s.table.PeekStatus(request.Stream).State == wire.StateUnknown {
+		s.options.HandleUnknown(request.Stream)
 	}
 	return nil
 }

@@ -36,6 +36,8 @@ type ServerOptions struct {
 	LargeRate float64
 	// GetIncreaseExcess, if set, is as for ShedIncreases. A request that adds over LargeRate is refused while it is positive.
 	GetIncreaseExcess func(Load) float64
+	// HandleUnknown, if set, follows a subscription to a stream in wire.StateUnknown. No mutex is held.
+	HandleUnknown func(stream string)
 }
 
 // Load is what a Server has promised, in wire bytes per second.

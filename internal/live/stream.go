@@ -90,7 +90,8 @@ func (s *Stream) HasPartDemand() bool { return s.partRequestCount.Load() > 0 }
 func (s *Stream) SetStatus(status wire.Status) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if epoch, currentEpoch := status.Broadcast.Epoch, s.status.Broadcast.Epoch; epoch > currentEpoch || epoch == currentEpoch && status.State != s.status.State {
+	if epoch, currentEpoch := status.Broadcast.Epoch, s.status.Broadcast.Epoch; epoch > currentEpoch ||
+		epoch == currentEpoch && (status.State != s.status.State || status.LastSequence > s.status.LastSequence) {
 		s.applyStatusLocked(status)
 	}
 }
@@ -114,7 +115,7 @@ func (s *Stream) applyStatusLocked(status wire.Status) {
 	}
 	s.status = status
 	s.isOnAir.Store(status.State.IsOnAir())
-	if status.State > wire.StateUnknown {
+	if status.State.IsOnAir() {
 		s.markConfirmed()
 	}
 	for _, subscription := range s.subscriptions {
@@ -210,7 +211,7 @@ type RenditionDemand struct {
 // since the previous one may be closed before it has answered.
 func (r *renditionState) awaitsRewind(now time.Time) bool {
 	if r.rewoundAt.IsZero() {
-		return r.rewind != 0
+		return r.rewind != 0 && r.window.startsAbove(r.rewind) // a client's cursor may turn out to be ahead of the stream
 	}
 	return now.Sub(r.rewoundAt) < HoleTimeout && r.window.startsAbove(r.rewind)
 }

@@ -50,3 +50,16 @@ func TestRewindIsTheCursorOfANewSourceUntilItIsAnswered(t *testing.T) {
 	publishSegment(stream, 1, 4)
 	expectDemand(5, false)
 }
+
+func TestCursorAheadOfTheStreamIsNotThatOfALaterSource(t *testing.T) {
+	table := NewRelayTable(func(string) {})
+	stream, now := table.Acquire("star"), table.Now()
+	stream.SetStatus(onAir)
+	table.Subscribe("star", Lease{}, discardingSink{}).Request(0, segment.NewSequence(1, 1000))
+	stream.TakeDemand(now, 0)
+	publishSegment(stream, 1, 5)
+	expected := RenditionDemand{Active: true, Cursor: Cursor{After: segment.NewSequence(1, 5)}}
+	if actual := stream.TakeDemand(now, 0).Renditions[0]; actual != expected {
+		t.Errorf("demand is %+v, expected %+v", actual, expected)
+	}
+}

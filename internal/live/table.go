@@ -16,7 +16,7 @@ type Table struct {
 
 	isOrigin bool
 	onDemand func(stream string)
-	// unconfirmedCount is the number of streams whose state is pending or unknown.
+	// unconfirmedCount is the number of streams that have not been on air.
 	unconfirmedCount atomic.Int64
 	partRequestCount atomic.Int64 // of all streams
 	names            nameLists
@@ -83,6 +83,14 @@ func (t *Table) PeekStatus(name string) wire.Status {
 		return stream.GetStatus()
 	}
 	return wire.Status{}
+}
+
+// PeekProgress returns the progress of a stream without creating it.
+func (t *Table) PeekProgress(name string) (progress Progress, isPresent bool) {
+	if stream := t.findStream(name); stream != nil {
+		return stream.GetProgress(), true
+	}
+	return Progress{}, false
 }
 
 // HasPartDemand reports whether any subscriber of any stream requests parts.

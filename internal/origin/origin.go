@@ -131,7 +131,7 @@ func Open(options Options) (*Origin, error) {
 	})
 	o.liveServer = live.NewServer(liveTable, live.ServerOptions{Admit: func(request wire.Subscribe, load live.Load) bool {
 		return AdmitSubscription(request, load, o.node.EgressRate)
-	}})
+	}, HandleUnknown: o.hall.LookUpEnd})
 	registerMetrics(o, options.Registerer)
 	return o, nil
 }

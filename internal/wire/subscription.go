@@ -155,6 +155,11 @@ type Status struct {
 	Show uint32
 }
 
+// FollowsShowOf reports whether the broadcast on air is known to have begun after the show of epoch was over.
+func (s *Status) FollowsShowOf(epoch uint32) bool {
+	return epoch != 0 && s.Show > epoch && s.Previous.Epoch != epoch
+}
+
 // StreamStatus reports a subscription's Status.
 type StreamStatus struct {
 	ID uint64

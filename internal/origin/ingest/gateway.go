@@ -267,7 +267,7 @@ func (g *Gateway) closeAttachment(request wire.Close, reason string) {
 	defer g.hall.mutex.Unlock()
 	if closed.state != attachmentStopped {
 		if closed.state == attachmentAccepted && request.LastUnacked.Epoch() == closed.broadcast.Epoch {
-			closed.stream.lastAnnounced = max(closed.stream.lastAnnounced, request.LastUnacked)
+			g.hall.announceLocked(closed.stream, request.LastUnacked)
 		}
 		g.hall.detachLocked(closed, request.Ended, reason)
 	}

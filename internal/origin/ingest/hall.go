@@ -31,11 +31,13 @@ const TickInterval = 240 * time.Millisecond
 // Index is the part of store.Store that may read the disk.
 type Index = history.Index
 
-// Store is a hall's access to its disk. No method blocks, or calls its argument before it returns.
+// Store is a hall's access to its disk. No method but Read blocks, or calls its argument before it returns.
 type Store interface {
 	Append(record *store.Record, done func(error)) error
 	// ReadIndex calls read later, where it may wait for the disk.
 	ReadIndex(read func(Index))
+	// Read waits for the disk, and may be called only by the argument of ReadIndex.
+	Read(listed store.Entry) (*store.Record, error)
 }
 
 // Options configures a Hall. No function may block or call the Hall.
@@ -68,6 +70,7 @@ type Hall struct {
 	table        table
 	capacity     capacity
 	gateways     []*Gateway
+	ends         endLookups
 	loadingCount int // streams whose index read is in progress
 }
 
@@ -75,6 +78,7 @@ type Hall struct {
 func New(options Options) *Hall {
 	h := &Hall{options: options, startedAt: options.Now(), metrics: newMetrics(options.Registerer), capacity: newCapacity(options.Node.IngressRate)}
 	h.table = table{startedAt: h.startedAt, listener: h, capacity: &h.capacity, byName: map[string]*streamState{}}
+	h.ends.isListed = map[string]bool{}
 	return h
 }
 
@@ -93,6 +97,7 @@ func (h *Hall) Tick(observations Observations) history.Utilization {
 	defer h.mutex.Unlock()
 	now := h.options.Now()
 	h.table.expire(now)
+	h.startEndReadsLocked(now)
 	h.offerUpgradesLocked(now, observations.Audiences)
 	lateCount := 0
 	for _, gateway := range h.gateways {

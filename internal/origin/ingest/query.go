@@ -5,6 +5,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -24,7 +25,11 @@ func (h *Hall) handleQuery(attached *attachment, request wire.Query) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.activateLocked(attached)
-	if end <= request.First || attached.state != attachmentAccepted || len(attached.queries) >= maxPendingQueries {
+	if end <= request.First || attached.state != attachmentAccepted {
+		return
+	}
+	h.announceLocked(attached.stream, segment.NewSequence(attached.broadcast.Epoch, end-1))
+	if len(attached.queries) >= maxPendingQueries {
 		return
 	}
 	query := &pendingQuery{first: request.First, end: end, written: slices.Clone(attached.writing)}

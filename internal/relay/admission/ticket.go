@@ -71,3 +71,11 @@ func (l *ticketHistory) recordDecision(now time.Time, request *ViewerRequest, de
 		l.retries.add(now, request.TicketID, now.Add(decision.RetryAfter))
 	}
 }
+
+// IsTicketRedeemed reports whether this relay has admitted a bearer of the queue ticket with ticketID.
+func (c *Controller) IsTicketRedeemed(ticketID uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, isRedeemed := c.tickets.redeemed.find(ticketID)
+	return isRedeemed
+}

@@ -63,6 +63,7 @@ type Join struct {
 	query       admission.ViewerRequest
 	sessionID   uint64
 	ticketEpoch uint16
+	tokenErr    error             // set if only its queue ticket excuses its expired token
 	broadcast   segment.Broadcast // that query's rendition indexes refer to
 }
 
@@ -117,12 +118,18 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 	case c.Upstream.IsIsolated():
 		return refuseAsUnavailable("this relay reaches no upstream")
 	}
+	if join.tokenErr != nil && c.Admission.IsTicketRedeemed(query.TicketID) {
+		return refuseAccess(join.tokenErr)
+	}
 	decision := c.Admission.AdmitViewer(now, query)
 	if decision.Action == admission.Subscribe {
 		query.IsRepeated = true
 		return Outcome{}
 	}
 	c.metrics.decisions[decision.Action].Inc()
+	if status.State == wire.StateEnded && decision.Action != admission.Admit && decision.Action != admission.Redirect {
+		return refuseAsEnded(request, status.LastSequence)
+	}
 	switch decision.Action {
 	case admission.Admit:
 		sessionID, _ := splitSession(join.sessionID)
@@ -182,6 +189,7 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 	join.sessionID = c.drawID()
 	err := c.checkToken(request.Token, request.Stream)
 	if err != nil && request.Ticket != "" && c.Keys.PermitsWaitingViewer(request.Token, request.Stream, now) {
+		join.tokenErr = err
 		return nil
 	}
 	return err
@@ -211,21 +219,15 @@ func (c *Core) checkStatus(join *Join, status *wire.Status) Outcome {
 	switch {
 	case c.Upstream.IsLost(request.Stream):
 		return refuseAsUnavailable("this relay has no upstream for stream %q", request.Stream)
+	case query.Resume && status.FollowsShowOf(join.findResumedEpoch(status)):
+		return refuseAsEnded(request, segment.NewSequence(status.Show, 0)-1)
 	case status.State.IsOnAir():
 	case !query.Resume:
 		return c.refuseUnknownStream(join)
-	case status.State == wire.StateUnknown || status.Broadcast.Epoch < request.After.Epoch():
+	case status.State == wire.StateUnknown || status.Broadcast.Epoch < max(request.After.Epoch(), join.findResumedEpoch(status)):
 		return refuseAsUnavailable("the origins do not know stream %q at present", request.Stream)
-	default:
-		outcome := refuse(wire.CodeEnded, 0, "the broadcast of stream %q is over", request.Stream)
-		last := status.LastSequence
-		if request.PartCount > 0 {
-			last = max(last, request.After+1) // a segment that was half shown is marked even if it was not stored
-		}
-		if request.After != 0 && request.After < last {
-			outcome.Refusal.Gap = &wire.FinalGap{First: request.After + 1, Last: last}
-		}
-		return outcome
+	case !c.canSendLastSegments(join, status):
+		return refuseAsEnded(request, status.LastSequence)
 	}
 	join.selectBroadcast(status)
 	query.Requested = resolveRendition(&join.broadcast, request.Rendition)

@@ -20,9 +20,10 @@ func (c *Core) offerCDN(join *Join, status *wire.Status) Outcome {
 		return Outcome{}
 	case status.State == wire.StatePending:
 		return Outcome{Refusal: join.overflowRefusal}
+	case !status.State.IsOnAir() && query.Resume: // it keeps its ticket, and learns of the end at its retry
+		return Outcome{Refusal: join.overflowRefusal}
 	case !status.State.IsOnAir():
-		return refuse(wire.CodeUnknownStream, unknownStreamRetryAfter,
-			"nobody is broadcasting stream %q", request.Stream)
+		return c.refuseUnknownStream(join)
 	}
 	join.overflowRefusal.CDN = c.Overflow.FormatURL(request.Stream, status)
 	join.broadcast = status.Broadcast

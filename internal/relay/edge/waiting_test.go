@@ -6,6 +6,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
+	"github.com/vokalo-live/vokalo/internal/relay/overflow"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -40,5 +41,24 @@ func TestOnlyAWaitingViewerOutlivesItsToken(t *testing.T) {
 		if refusal.Code != test.expectedCode || isRenewed != (test.expectedCode == wire.CodeUnknownStream) {
 			t.Errorf("%s: got %+v, expected code %q", name, refusal, test.expectedCode)
 		}
+	}
+	for _, isAdmitted := range []bool{true, false} {
+		if v, outcome := c.join(wire.WatchRequest{Stream: "star", Token: signToken("star", time.Hour), Ticket: ticket, Pinned: true}); (v != nil) != isAdmitted {
+			t.Errorf("got refusal %v, expected only the ticket's first bearer to be admitted", outcome.Refusal)
+		}
+	}
+}
+
+type queueingUpstream struct{ *testCore }
+
+func (queueingUpstream) MustQueue(string, bool) bool { return true }
+
+func TestWaitingViewerOfACDNKeepsATicket(t *testing.T) {
+	c := newTestCore(t)
+	view := &topology.View{Policy: topology.Policy{CDNURL: "http://cdn"}}
+	c.Upstream, c.Overflow = queueingUpstream{c}, overflow.NewTable(overflow.Options{GetView: func() *topology.View { return view }})
+	request := &wire.WatchRequest{Stream: "star", Token: "token", CDN: wire.CDNReturning}
+	if refusal := c.Decide(&edge.Join{Request: request}, wire.Status{State: wire.StateUnknown}).Refusal; refusal.Code != wire.CodeUnknownStream || refusal.Ticket == "" {
+		t.Errorf("got %+v, expected unknown_stream with a ticket", *refusal)
 	}
 }

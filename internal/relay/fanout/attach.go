@@ -56,7 +56,9 @@ func (w *Worker) Attach(a Attachment) *Viewer {
 	}
 	if a.Parts && a.PartCount > 0 {
 		v.cursor.partCount, v.cursor.partRendition, v.cursor.partChecksum = a.PartCount, a.PartRendition, a.PartChecksum
-		rendition = min(rendition, a.PartRendition) // a segment is finished in the rendition that it began in
+		if (a.After + 1).Epoch() >= a.Epoch {
+			rendition = min(rendition, a.PartRendition) // a segment is finished in the rendition that it began in
+		}
 	}
 	f.acquireGroup(rendition, a.Parts, after).insert(v, now)
 	if rendition != a.Rendition {

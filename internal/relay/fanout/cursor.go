@@ -21,7 +21,7 @@ const (
 type cursor struct {
 	sequence segment.Sequence // last sent or skipped; 0 before the first segment
 	afterGap segment.Sequence // the first segment sent after the latest gap; 0 if none
-	// firstEpoch is the lowest in which the viewer may start. In an earlier one, its index may name another rendition.
+	// firstEpoch is the lowest that the viewer may be sent. In an earlier one, its index may name another rendition.
 	firstEpoch uint32
 	// partCount parts of the next sequence have been sent. They are of partRendition, and end with partChecksum.
 	partCount     int
@@ -56,7 +56,7 @@ func (c *cursor) canContinue(entry *live.Entry) bool {
 }
 
 func (c *cursor) selectNext(window live.Window, now time.Time) step {
-	if c.sequence == 0 && c.firstEpoch != 0 {
+	if c.firstEpoch != 0 && len(window) > 0 && window[0].Sequence.Epoch() < c.firstEpoch {
 		window = window[window.FindAfter(segment.NewSequence(c.firstEpoch, 0)-1):]
 	}
 	index, newest := window.FindAfter(c.sequence), len(window)-1

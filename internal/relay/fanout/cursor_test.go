@@ -112,3 +112,12 @@ func TestNewcomerStartsInItsOwnEpoch(t *testing.T) {
 		}
 	}
 }
+
+func TestCursorOfAnEarlierEpochGetsNoneOfItsSegments(t *testing.T) {
+	previous, first := newEntry(7, 0, 100), newEntry(1<<32, 0, 100)
+	rejoined := cursor{sequence: getSequence(6), firstEpoch: 2, joinedAt: previous.EndedAt}
+	expected := segment.Gap{First: previous.Sequence, Last: first.Sequence - 1, Reason: segment.GapRestart}
+	if next := rejoined.selectNext(live.Window{previous, first}, previous.EndedAt); next.entry != first || next.gap != expected {
+		t.Errorf("a viewer of epoch 2 gets %v after gap %+v, expected %v after %+v", next.entry.Sequence, next.gap, first.Sequence, expected)
+	}
+}

@@ -17,6 +17,8 @@ type feed struct {
 	subscription, partSubscription *live.Subscription
 	status                         wire.Status
 	epochAt                        time.Time                         // when status first had its epoch
+	ended                          wire.Status                       // the latest that was not on air
+	endedAt                        time.Time                         // when ended began
 	groups                         [2 * segment.MaxRenditions]*group // by getGroupIndex
 	viewerCount                    int
 }
@@ -93,6 +95,13 @@ func (f *feed) applyStatus(status wire.Status) {
 		return
 	}
 	isNewEpoch := status.Broadcast.Epoch > f.status.Broadcast.Epoch
+	if !status.State.IsOnAir() {
+		if f.ended = status; isNewEpoch || f.status.State.IsOnAir() {
+			f.endedAt = f.worker.table.Now()
+		}
+	} else if !status.FollowsShowOf(f.ended.Broadcast.Epoch) {
+		f.ended = wire.Status{} // its show continues
+	}
 	f.status = status
 	if isNewEpoch {
 		f.epochAt = f.worker.table.Now()
@@ -108,6 +117,17 @@ func (f *feed) applyStatus(status wire.Status) {
 			f.worker.schedule(v)
 		}
 	}
+}
+
+// findEnd returns the last sequence of the show of epoch, if a viewer in epoch has no later broadcast to follow.
+func (f *feed) findEnd(epoch uint32) (last segment.Sequence, isOver bool) {
+	switch {
+	case !f.status.FollowsShowOf(epoch):
+		return f.status.LastSequence, !f.status.State.IsOnAir() && f.status.State > wire.StateUnknown && epoch == f.status.Broadcast.Epoch
+	case f.ended.Broadcast.Epoch >= epoch:
+		return f.ended.LastSequence, true
+	}
+	return segment.NewSequence(f.status.Show, 0) - 1, true
 }
 
 func (f *feed) applyEntry(entry *live.Entry, hasParts bool) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -108,16 +109,24 @@ func (v *Viewer) getBacklogLimit(next step) int {
 
 // handleNothingDue polls for a hole, or ends the session if its broadcast is over.
 func (w *Worker) handleNothingDue(v *Viewer, next step, now time.Time) {
-	if v.epoch < v.feed.status.Broadcast.Epoch {
+	last, isOver := v.feed.findEnd(v.epoch)
+	switch {
+	case !isOver && v.epoch < v.feed.status.Broadcast.Epoch:
 		w.followBroadcast(v, now)
-	} else if !next.retryAt.IsZero() {
+	case !next.retryAt.IsZero() || isOver && v.awaitsLastSegment(last, now):
 		w.SetTimer(&v.retryTask, now.Add(holePollDelay))
-	} else if state := v.feed.status.State; state == wire.StateEnded || state == wire.StateExpired {
-		records := w.appendGap(v, nil, step{gap: v.cursor.skipTo(v.feed.status.LastSequence)})
+	case isOver:
+		records := w.appendGap(v, nil, step{gap: v.cursor.skipTo(last)})
 		v.exchange.Write(wire.End{}.AppendFrame(records), true)
 		v.exchange.End()
 		w.removeViewer(v, CloseEnded)
 	}
+}
+
+// awaitsLastSegment reports whether the segments up to last may still come, from the other hall or by a rewind.
+func (v *Viewer) awaitsLastSegment(last segment.Sequence, now time.Time) bool {
+	isOwed := v.cursor.sequence != 0 && v.cursor.sequence < last && v.feed.ended.State == wire.StateEnded
+	return isOwed && min(now.Sub(v.feed.endedAt), now.Sub(v.cursor.joinedAt)) < live.HoleTimeout
 }
 
 // followBroadcast moves v, which has nothing due of its own epoch, to the stream's. It first waits for that epoch's last

@@ -27,7 +27,7 @@ const (
 	stateUnreachable                       // no source serves the stream or confirms that its halls are down
 	stateSubscribing                       // no selected source has answered
 	stateFallback                          // its source is not the preferred one
-	stateForgotten                         // its sources no longer know the broadcast, as after both halls restart
+	stateForgotten                         // its sources no longer know the broadcast, as after both halls restart, or have expired it in an outage
 	stateLingering                         // some demand ends when its linger time passes
 	stateSettled
 )
@@ -45,6 +45,7 @@ type route struct {
 	requestedSince time.Time // zero while no rendition is requested
 	hasParts       bool      // some rendition is requested in parts
 	forgottenSince time.Time
+	expiresAt      time.Time // when its sources' wire.StateExpired is published; zero while they report another state
 
 	rate           float64 // of the requested renditions, in bytes per second
 	audience       int     // here and at subscribing relays
@@ -102,7 +103,7 @@ func (r *Router) reconcileRoute(current *route, now time.Time) {
 			r.sendRequests(p, &demand, now)
 		}
 	}
-	current.publishStatus(selected.isPartial, now)
+	current.publishStatus(selected.isPartial, r.getExpiryDelay(current, now), now)
 
 	state := stateSettled
 	switch {
@@ -112,7 +113,7 @@ func (r *Router) reconcileRoute(current *route, now time.Time) {
 		state = stateSubscribing
 	case !selected.isPreferred:
 		state = stateFallback
-	case !current.forgottenSince.IsZero():
+	case !current.forgottenSince.IsZero() || now.Before(current.expiresAt):
 		state = stateForgotten
 	case demand.Lingering:
 		state = stateLingering
@@ -201,22 +202,32 @@ func (r *route) isAvoided(source *Source, now time.Time) bool {
 }
 
 // publishStatus sets the stream's status to the best among the paths. With isPartial, a shard that they lack may have the stream.
-func (r *route) publishStatus(isPartial bool, now time.Time) {
+func (r *route) publishStatus(isPartial bool, expiryDelay time.Duration, now time.Time) {
 	var best wire.Status
 	isAnswerAwaited := false
 	for _, p := range r.paths {
 		isAnswerAwaited = isAnswerAwaited || p.status.State == wire.StatePending && p.source.isHealthy
-		if cmp.Or(cmp.Compare(p.status.Broadcast.Epoch, best.Broadcast.Epoch), cmp.Compare(p.status.State, best.State)) > 0 {
+		if cmp.Or(cmp.Compare(p.status.Broadcast.Epoch, best.Broadcast.Epoch), cmp.Compare(p.status.State, best.State),
+			cmp.Compare(p.status.LastSequence, best.LastSequence)) > 0 {
 			best = p.status
 		}
 	}
-	// One hall's "not on air" is not final while the other has yet to answer.
-	if best.State == wire.StatePending || isAnswerAwaited && !best.State.IsOnAir() || isPartial && best.State == wire.StateUnknown {
+	current, isWithheld := r.stream.GetStatus(), r.withholdExpiry(&best, expiryDelay, now)
+	isUnknown := best.State == wire.StateUnknown || best.Broadcast.Epoch < current.Broadcast.Epoch
+	if best.State == wire.StatePending || isPartial && isUnknown {
+		r.forgottenSince = time.Time{} // no broadcaster can return to halls that are down
 		return
+	} else if isAnswerAwaited && !best.State.IsOnAir() {
+		return // one hall's "not on air" is not final while the other has yet to answer
 	}
-	current := r.stream.GetStatus()
 	if best.Broadcast.Epoch >= current.Broadcast.Epoch || !current.State.IsOnAir() {
 		r.forgottenSince = time.Time{}
+		if isWithheld && current.State.IsOnAir() {
+			best = current
+			best.State = wire.StateInterrupted
+		} else if isWithheld && current.State <= wire.StateUnknown {
+			best = wire.Status{State: wire.StateUnknown}
+		}
 		r.stream.SetStatus(best)
 		return
 	}

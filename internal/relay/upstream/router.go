@@ -80,6 +80,8 @@ type Router struct {
 	observed  Observations
 	cutOff    cutOff
 	rankedAt  time.Time
+	// hallOutage: no source reaches some shard. subscriberOutage: see cutOff.
+	hallOutage, subscriberOutage outage
 
 	lostStreams, shedStreams []string // sorted, and never modified
 }
@@ -165,6 +167,7 @@ func (r *Router) Tick(now time.Time) {
 	r.routes = slices.DeleteFunc(r.routes, func(each *route) bool { return each.state == stateClosed })
 	r.listUnfedStreams(now)
 	r.publishState(now)
+	r.updateOutages(now)
 	if len(r.lostStreams) > 0 {
 		r.driver.HandOff(r.lostStreams)
 	}

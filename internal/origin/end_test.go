@@ -1,0 +1,36 @@
+package origin_test
+
+import (
+	"testing"
+
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/origin/store/storetest"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+func (l *testLink) requireEnd(t *testing.T, last segment.Sequence) {
+	t.Helper()
+	if status := receiveMessage[wire.StreamStatus](l); status.State != wire.StateEnded || status.LastSequence != last {
+		t.Fatalf("the stream has state %d and last sequence %v, expected the end at %v", status.State, status.LastSequence, last)
+	}
+}
+
+func TestSubscriberLearnsOfAStoredEnd(t *testing.T) {
+	records := append(makeBroadcastRecords(1, 3), history.EncodeMarker("shop", 1, history.EndIndex))
+	parent := newShard(t).startHall("a", writeLogFile(t, storetest.NewDisk(), records...)).subscribe("shop")
+	parent.requireState(wire.StateUnknown, 0)
+	parent.requireEnd(t, segment.NewSequence(1, 2))
+}
+
+func TestEndCoversWhatABackfillHasAskedAbout(t *testing.T) {
+	hall := newShard(t).startHall("a", storetest.NewDisk())
+	ended := hall.dialIngest().open("shop", 1, wire.OpenAccepted, setResume)
+	parent := hall.subscribe("shop")
+	parent.requireState(wire.StateLive, 1)
+	ended.Send(wire.Close{ID: ended.id, Ended: true})
+	parent.requireEnd(t, 0)
+	backfill := hall.dialIngest().open("shop", 1, wire.OpenAccepted, func(request *wire.Open) { request.IsBackfill = true })
+	backfill.Send(wire.Query{ID: backfill.id, First: 5, Count: 20})
+	parent.requireEnd(t, segment.NewSequence(1, 24))
+}

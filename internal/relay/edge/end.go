@@ -1,0 +1,44 @@
+package edge
+
+import (
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// findResumedEpoch returns the epoch of the resume's latest session record, or 0 if that is not known. Its ticket has
+// only the low bits, so it is the epoch with those that is nearest to that of status.
+func (j *Join) findResumedEpoch(status *wire.Status) uint32 {
+	epoch := j.Request.After.Epoch()
+	if j.ticketEpoch == 0 || j.ticketEpoch == uint16(epoch) && epoch <= status.Broadcast.Epoch {
+		return epoch
+	}
+	return uint32(max(int64(status.Broadcast.Epoch)+int64(int16(j.ticketEpoch-uint16(status.Broadcast.Epoch))), 0))
+}
+
+// canSendLastSegments reports whether a resume of a broadcast that is over lacks segments that may still be cached.
+func (c *Core) canSendLastSegments(join *Join, status *wire.Status) bool {
+	const maxCachedCount = segment.Sequence(timing.Retention / timing.NominalSegmentDuration)
+	after := join.Request.After
+	isOfBroadcast := after.Epoch() == status.Broadcast.Epoch || after.Epoch() == status.Previous.Epoch
+	if join.Price != nil || status.State != wire.StateEnded || after.Epoch() == 0 || !isOfBroadcast || after >= status.LastSequence {
+		return false
+	}
+	progress, isSubscribed := c.Table.PeekProgress(join.Request.Stream)
+	if progress.ArrivedAt.IsZero() { // only its source knows their age
+		return isSubscribed && status.LastSequence-after <= maxCachedCount
+	}
+	return c.now().Sub(progress.ArrivedAt)+progress.Age < timing.MaxSegmentAge
+}
+
+// refuseAsEnded marks the segments from the request's cursor to last as a gap.
+func refuseAsEnded(request *wire.WatchRequest, last segment.Sequence) Outcome {
+	outcome := refuse(wire.CodeEnded, 0, "the broadcast of stream %q is over", request.Stream)
+	if request.PartCount > 0 {
+		last = max(last, request.After+1) // a segment that was half shown is marked even if it was not stored
+	}
+	if request.After != 0 && request.After < last {
+		outcome.Refusal.Gap = &wire.FinalGap{First: request.After + 1, Last: last}
+	}
+	return outcome
+}

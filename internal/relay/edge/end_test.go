@@ -1,0 +1,38 @@
+package edge_test
+
+import (
+	"testing"
+
+	"github.com/vokalo-live/vokalo/internal/relay/edge"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+func TestResumeJustBeforeTheEndIsAdmitted(t *testing.T) {
+	ended := wire.Status{State: wire.StateEnded, Broadcast: liveStatus.Broadcast, LastSequence: 2<<32 | 19}
+	for missingCount, isAdmitted := range map[segment.Sequence]bool{0: false, 1: true, 10: false} {
+		c := newTestCore(t)
+		c.Table.Acquire("star").SetStatus(ended)
+		request := c.newResume("star", "low")
+		request.After = ended.LastSequence - missingCount
+		if outcome := c.Decide(&edge.Join{Request: &request}, ended); (outcome.Acceptance != nil) != isAdmitted {
+			t.Errorf("a resume that lacks %d segments got refusal %v", missingCount, outcome.Refusal)
+		}
+	}
+}
+
+func TestResumeDoesNotEnterTheNextShow(t *testing.T) {
+	for _, after := range []segment.Sequence{0, 2<<32 | 5, 4 << 32} {
+		for show, isEnded := range map[uint32]bool{2: false, 3: true} {
+			c := newTestCore(t)
+			v, _ := c.join(c.newResume("star", "low"))
+			later := liveStatus
+			later.Broadcast.Epoch, later.Show = 4, show
+			request := wire.WatchRequest{Stream: "star", Ticket: v.records[0].Ticket, After: after, Pinned: true}
+			refusal := c.Decide(&edge.Join{Request: &request}, later).Refusal
+			if (refusal != nil) != isEnded || isEnded && (refusal.Code != wire.CodeEnded || (refusal.Gap != nil) != (after.Epoch() == 2)) {
+				t.Errorf("a ticket of epoch 2 with cursor %v got refusal %+v in show %d", after, refusal, show)
+			}
+		}
+	}
+}
