@@ -56,7 +56,9 @@ func (queueingUpstream) MustQueue(string, bool) bool { return true }
 func TestWaitingViewerOfACDNKeepsATicket(t *testing.T) {
 	c := newTestCore(t)
 	view := &topology.View{Policy: topology.Policy{CDNURL: "http://cdn"}}
-	c.Upstream, c.Overflow = queueingUpstream{c}, overflow.NewTable(overflow.Options{GetView: func() *topology.View { return view }})
+	c.Upstream, c.Overflow = queueingUpstream{c}, overflow.NewTable(overflow.Options{
+		GetView: func() *topology.View { return view }, GetLoads: func() *topology.Loads { return nil },
+	})
 	request := &wire.WatchRequest{Stream: "star", Token: "token", CDN: wire.CDNReturning}
 	if refusal := c.Decide(&edge.Join{Request: request}, wire.Status{State: wire.StateUnknown}).Refusal; refusal.Code != wire.CodeUnknownStream || refusal.Ticket == "" {
 		t.Errorf("got %+v, expected unknown_stream with a ticket", *refusal)
