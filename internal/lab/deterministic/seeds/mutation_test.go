@@ -84,8 +84,8 @@ var mutations = []mutation{
 		expectedFailure: "deleted_recording_never_returns",
 	},
 	{
-		name: "inventory", path: "internal/origin/repair/session.go",
-		original: "s.inventory.start(ranges)", replacement: "",
+		name: "inventory", path: "internal/origin/repair/inventory.go",
+		original: "slices.Clone(ranges)", replacement: "slices.Clone(ranges[:0])",
 		expectedFailure: "acked_segment_lost",
 	},
 }
