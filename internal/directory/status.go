@@ -153,18 +153,14 @@ func (t *term) addNode(status *admin.Status, node *state.Node, now time.Duration
 // isLive returns admin.Node.Live. A node that is both disconnected and overdue is reported before its lease expires. It needs server.mutex.
 func (t *term) isLive(node *state.Node, now time.Duration) bool {
 	session := t.tracker.GetSession(node)
-	return session.IsLive(now) && !(session.IsOverdue(now) && isDisconnected(session))
-}
-
-func isDisconnected(session *leader.Session) bool {
-	return session.IsDisconnected != nil && session.IsDisconnected.Load()
+	return session.IsLive(now) && !(session.IsOverdue(now) && session.HasDisconnected())
 }
 
 // isReportCurrent is false once node's clients may have resumed elsewhere, where they would be counted again. That
 // is before its lease expires: at once if its process has exited, and when it is overdue otherwise. It needs server.mutex.
 func (t *term) isReportCurrent(node *state.Node, now time.Duration) bool {
 	session := t.tracker.GetSession(node)
-	return session != nil && !session.IsOverdue(now) && !isDisconnected(session)
+	return session != nil && !session.IsOverdue(now) && !session.HasDisconnected()
 }
 
 // connectionKey is the context key of a *atomic.Bool that is set when the request's connection closes.

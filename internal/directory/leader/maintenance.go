@@ -199,7 +199,7 @@ func (t *Tracker) CheckReadiness(replicated *state.State, now time.Duration) err
 		if !session.IsLive(now) {
 			continue
 		}
-		if node.Role == topology.RoleOrigin {
+		if node.Role == topology.RoleOrigin && !session.HasDisconnected() {
 			originHalls[node.Shard][slices.Index(topology.Halls[:], node.Hall)] = true
 		}
 		if t.idle && (!t.settled || session.Revision < replicated.Revision) {

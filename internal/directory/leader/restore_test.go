@@ -2,6 +2,8 @@ package leader_test
 
 import (
 	"errors"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -131,5 +133,17 @@ func TestUpgradedOriginGetsWhatItsEarlierReleaseDropped(t *testing.T) {
 		if isSent := f.tracker.PrepareCheckpoint(f.state, stored) != nil; isSent != expected {
 			t.Errorf("with saved_version %d, sent=%t, expected %t", savedVersion, isSent, expected)
 		}
+	}
+}
+
+func TestClusterIsNotReadyOnceAnOriginHasDisconnected(t *testing.T) {
+	f := foundDirectory(t, state.New())
+	f.activateOrigin("a", topology.CheckpointID{})
+	f.activateOrigin("b", topology.CheckpointID{})
+	session := f.tracker.GetSession(f.state.Nodes["b"])
+	session.IsDisconnected = new(atomic.Bool)
+	session.IsDisconnected.Store(true)
+	if err := f.tracker.CheckReadiness(f.state, f.now); err == nil || !strings.Contains(err.Error(), "hall b") {
+		t.Errorf("error %v, expected that hall b has no live origin", err)
 	}
 }

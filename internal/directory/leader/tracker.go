@@ -51,6 +51,9 @@ func (s *Session) IsLive(now time.Duration) bool {
 	return s != nil && s.Reported && now-s.HeardAt < LeaseDuration
 }
 
+// HasDisconnected reports whether the connection of the last heartbeat has closed.
+func (s *Session) HasDisconnected() bool { return s.IsDisconnected != nil && s.IsDisconnected.Load() }
+
 // HasStreams reports whether the node has sent this leader its streams.
 func (s *Session) HasStreams() bool { return s != nil && s.hasStreams }
 
