@@ -78,6 +78,7 @@ type Origin struct {
 	recentReader *repair.RecentReader
 	budget       *repair.Budget
 	repairer     *repair.Repairer
+	peerLag      peerLag
 	pacer        *history.Pacer
 	egress       *budget.Limiter
 	liveServer   *live.Server
@@ -160,6 +161,7 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	historyServer := &history.Server{
 		Keys:  o.keys,
 		Store: o.store, Changes: o.changes, Pacer: o.pacer, HasCaughtUp: o.repairer.HasCaughtUp, GetStatus: o.getHistoryStatus,
+		MayLackRecords: o.peerLag.mayLackRecords.Load, GetView: o.directory.GetView,
 		GetCheckpoint: o.checkpoints.Get, WaitForDeletions: o.checkpoints.waitForDeletions,
 	}
 	serveHistory := func(class history.Class) func(*link.Conn) {
@@ -255,6 +257,9 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 			return
 		case <-changed:
 		case <-ticker.C:
+			o.peerLag.addObservation(time.Now(), peerObservation{
+				isPeerAlive: o.findPeer().Alive, isInSync: o.repairer.IsInSync(), isDiskFull: o.store.IsSpaceExhausted(),
+			})
 			totalEgress := o.egress.GetTotal()
 			o.budget.AddLiveBytes(int(ackShare * (totalEgress - countedEgress)))
 			countedEgress = totalEgress

@@ -10,6 +10,12 @@ import (
 
 func (s *session) listBroadcasts(request listRequest) (Listing, error) {
 	listing := Listing{CaughtUp: s.HasCaughtUp()}
+	listing.MayLackRecords = s.MayLackRecords()
+	if view := s.GetView(); view != nil {
+		for _, assignment := range view.GetShardTable().ListAssignments(request.Stream)[1:] {
+			listing.ShardEpochs = append(listing.ShardEpochs, assignment.FirstEpoch)
+		}
+	}
 	stream := store.HashStream(request.Stream)
 	for epoch := request.HighestEpoch; epoch > 0 && len(listing.Broadcasts) < MaxListedBroadcasts; epoch-- {
 		if err := s.Pacer.Wait(s.ctx, s.class, 3*operationSize); err != nil { // the index, the description and the first header

@@ -103,6 +103,10 @@ type Listing struct {
 	// CaughtUp is false if the hall has not caught up with its peer since it started, in which case
 	// broadcasts and segments may be missing.
 	CaughtUp bool `json:"caught_up"`
+	// MayLackRecords is true if the hall has since missed traffic that its peer may have stored.
+	MayLackRecords bool `json:"may_lack_records,omitempty"`
+	// ShardEpochs has the first epoch of each shard that the stream has moved to, as far as the hall knows them.
+	ShardEpochs []uint32 `json:"shard_epochs,omitempty"`
 }
 
 // Status is an origin's repair state and counters since it started.

@@ -23,6 +23,10 @@ type Server struct {
 	HasCaughtUp   func() bool
 	GetStatus     func() Status
 	GetCheckpoint func() *topology.Checkpoint
+	// MayLackRecords reports whether the peer may hold unacknowledged records that this hall has missed.
+	MayLackRecords func() bool
+	// GetView returns nil until the origin knows the cluster.
+	GetView func() *topology.View
 	// WaitForDeletions returns an error if a reader with role could still be sent a deleted recording.
 	WaitForDeletions func(role topology.Role) error
 }

@@ -54,11 +54,14 @@ func (a *archive) listShardBroadcasts(ctx context.Context, halls []hall, highest
 		if next.err != nil {
 			continue
 		}
+		if err := a.checkShardTable(next.ShardEpochs, highestEpoch); err != nil {
+			return nil, err
+		}
 		for _, info := range next.Broadcasts {
 			byEpoch[info.Broadcast.Epoch] = mergeInfo(info, byEpoch[info.Broadcast.Epoch])
 		}
 		// Two halls that are both repairing still have every acknowledged segment between them.
-		if answerCount++; next.CaughtUp || answerCount == 2 {
+		if answerCount++; answerCount == 2 || next.CaughtUp && !next.MayLackRecords {
 			failure = nil
 			defer time.AfterFunc(secondListingTimeout, cancel).Stop()
 		}
@@ -117,7 +120,7 @@ func (a *archive) readBatch(ctx context.Context, first, last segment.Sequence, r
 			return nil, fmt.Errorf("segment %v of stream %q cannot be read: %w", first+segment.Sequence(index), a.stream, failure)
 		}
 	}
-	if isAnyGone {
+	if isAnyGone || failure != errNoHall {
 		if err := a.checkStored(ctx, first.Epoch()); err != nil {
 			return nil, err
 		}
@@ -125,7 +128,8 @@ func (a *archive) readBatch(ctx context.Context, first, last segment.Sequence, r
 	return slices.DeleteFunc(sets, func(set segment.Set) bool { return set == nil }), nil
 }
 
-// checkStored fails if nothing is left of epoch. Expired segments are skipped, but a deletion must not pass for the end of a download.
+// checkStored fails if nothing is left of epoch, or if an unreachable hall may hold more of it.
+// Expired segments are skipped, but a deletion must not pass for the end of a download.
 func (a *archive) checkStored(ctx context.Context, epoch uint32) error {
 	broadcasts, err := a.listShardBroadcasts(ctx, a.findShard(epoch).halls, epoch)
 	if err == nil && (len(broadcasts) == 0 || broadcasts[0].Broadcast.Epoch != epoch) {

@@ -166,3 +166,37 @@ func TestEachKeyframeHasItsParameterSetsIfTheyChange(t *testing.T) {
 		}
 	}
 }
+
+// annotatedHall adds what a hall knows of the cluster to its listings.
+type annotatedHall struct {
+	*memoryHall
+	mayLackRecords bool
+	shardEpochs    []uint32
+}
+
+func (h *annotatedHall) listBroadcasts(ctx context.Context, stream string, highestEpoch uint32) (history.Listing, error) {
+	listing, err := h.memoryHall.listBroadcasts(ctx, stream, highestEpoch)
+	listing.MayLackRecords, listing.ShardEpochs = h.mayLackRecords, h.shardEpochs
+	return listing, err
+}
+
+func TestHallThatMissedTrafficNeedsItsPeer(t *testing.T) {
+	sets, _ := packageClip(t)
+	behind := &annotatedHall{memoryHall: &memoryHall{sets: sets[:2], absence: history.NotYet}, mayLackRecords: true}
+	alone := startServer(t, 1e9, behind, &memoryHall{isDown: true})
+	withPeer := startServer(t, 1e9, behind, &annotatedHall{memoryHall: &memoryHall{sets: sets, absence: history.NotYet}, mayLackRecords: true})
+	for _, path := range []string{"", "/1/" + FileName, "/1/" + PlaylistName, "/1/0/5.m4s"} {
+		alone.fetch(t, path, http.StatusServiceUnavailable)
+		withPeer.fetch(t, path, http.StatusOK)
+	}
+	alone.fetch(t, "/1/0/1.m4s", http.StatusOK)
+}
+
+func TestStaleShardTableHidesNoRecording(t *testing.T) {
+	sets, _ := packageClip(t)
+	server := startServer(t, 1e9, &annotatedHall{memoryHall: &memoryHall{sets: sets, absence: history.NotYet}, shardEpochs: []uint32{7}})
+	for _, path := range []string{"", "/latest/" + FileName, "/7/" + FileName, "/7/0/99.m4s"} {
+		server.fetch(t, path, http.StatusServiceUnavailable)
+	}
+	server.fetch(t, "/1/"+FileName, http.StatusOK)
+}

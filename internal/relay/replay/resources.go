@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -163,7 +164,7 @@ func serveSegment(e *exchange) error {
 	if err != nil {
 		return err
 	} else if stored == nil {
-		return newRefusal(wire.CodeNotFound, "segment %v is not stored", sequence)
+		return cmp.Or[error](e.archive.checkStored(e.Context(), sequence.Epoch()), newRefusal(wire.CodeNotFound, "segment %v is not stored", sequence))
 	}
 	payload, err := media.ParsePayload(stored.Payload)
 	if err != nil {

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/vokalo-live/vokalo/internal/origin/history"
@@ -20,6 +21,17 @@ func (a *archive) findShard(epoch uint32) *storedShard {
 		index--
 	}
 	return &a.shards[index]
+}
+
+// checkShardTable fails if a hall knows of a shard with epochs up to highestEpoch (0 for no limit) that the relay's view lacks.
+func (a *archive) checkShardTable(shardEpochs []uint32, highestEpoch uint32) error {
+	if len(shardEpochs) < len(a.shards) {
+		return nil
+	}
+	if firstEpoch := shardEpochs[len(a.shards)-1]; highestEpoch == 0 || highestEpoch >= firstEpoch {
+		return fmt.Errorf("this relay has not yet learnt of the shard that stores stream %q from epoch %d", a.stream, firstEpoch)
+	}
+	return nil
 }
 
 // listBroadcasts returns the newest broadcasts up to highestEpoch (0 for no limit), newest first. A shard that
