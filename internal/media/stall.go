@@ -7,6 +7,7 @@ import "time"
 // The packager therefore reads ahead for as long as the other tracks arrive faster than real time.
 const (
 	minLookaheadTime  = 250 * time.Millisecond // of Sample.ArrivalTime
+	maxLookaheadTime  = 20 * time.Second       // below the time after which an input without chunks is refused
 	minLookaheadSpeed = 2                      // times real time
 	// The limits on the audio that waits allow about 12 minutes.
 	maxLookaheadFrameCount = 1 << 15
@@ -34,7 +35,7 @@ func (p *Packager) advanceLookaheads(source *track, sample *Sample) {
 			*l = lookahead{isStarted: true, arrivalTime: sample.ArrivalTime, decodeTime: latest}
 		}
 		l.size += len(sample.Data)
-		isSlow := sample.ArrivalTime-l.arrivalTime > minLookaheadTime+(latest-l.decodeTime)/minLookaheadSpeed
+		isSlow := sample.ArrivalTime-l.arrivalTime > min(minLookaheadTime+(latest-l.decodeTime)/minLookaheadSpeed, maxLookaheadTime)
 		l.isExpired = l.isExpired || isSlow || isFull || l.size > maxLookaheadSize
 	}
 }

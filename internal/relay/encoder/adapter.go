@@ -28,6 +28,9 @@ const PostPath = "/v1/streams/{stream}/fmp4"
 // postIdleTimeout is above the fragment duration of an encoder that fragments at every 250th frame.
 const postIdleTimeout = 15 * time.Second
 
+// postFrameTimeout ends a request whose bytes give no frame. It allows a long fragment on a slow uplink.
+const postFrameTimeout = 2 * time.Minute
+
 // Adapter takes stock encoders on a relay. It is an http.Handler for PostPath, and HandleRTMP is an rtmp.Handler.
 type Adapter struct {
 	// Publisher says how to reach the relay's own gateway. The adapter sets the stream and token.
@@ -73,7 +76,7 @@ func (a *Adapter) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	// A client that closes after its last byte cancels the request while media still waits for its time.
 	ctx, controller := context.WithoutCancel(request.Context()), http.NewResponseController(w)
 	controller.SetWriteDeadline(time.Time{})
-	source := media.NewReader(bufio.NewReader(&idleBody{body: request.Body, controller: controller}))
+	source := newPostSource(request.Body, controller)
 	err := a.publishSource(ctx, "http", request.PathValue("stream"), auth.GetRequestToken(request), request.URL.Query(), source, request.Context().Done())
 	controller.SetWriteDeadline(time.Now().Add(postIdleTimeout))
 	if err == nil {
@@ -100,13 +103,36 @@ func convertToRefusal(err error) *wire.Refusal {
 	return &wire.Refusal{Code: code, Message: err.Error()}
 }
 
-// idleBody fails when a request's body is silent for postIdleTimeout.
+// postSource is a media.Source that fails when a request's body gives no sample for postFrameTimeout.
+type postSource struct {
+	body   idleBody
+	reader *media.Reader
+}
+
+func newPostSource(body io.Reader, controller readDeadlineSetter) *postSource {
+	s := &postSource{body: idleBody{body: body, controller: controller}}
+	s.reader = media.NewReader(bufio.NewReader(&s.body))
+	return s
+}
+
+func (s *postSource) ReadSample() (media.Sample, error) {
+	s.body.frameDeadline = time.Now().Add(postFrameTimeout)
+	return s.reader.ReadSample()
+}
+
+type readDeadlineSetter interface{ SetReadDeadline(time.Time) error }
+
+// idleBody fails when a request's body is silent for postIdleTimeout, or after frameDeadline.
 type idleBody struct {
-	body       io.Reader
-	controller *http.ResponseController
+	frameDeadline time.Time
+	body          io.Reader
+	controller    readDeadlineSetter
 }
 
 func (b *idleBody) Read(buffer []byte) (int, error) {
+	if time.Now().After(b.frameDeadline) {
+		return 0, media.NewInputError("no frame arrived in %v", postFrameTimeout)
+	}
 	b.controller.SetReadDeadline(time.Now().Add(postIdleTimeout))
 	size, err := b.body.Read(buffer)
 	if err == io.EOF {

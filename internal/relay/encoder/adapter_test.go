@@ -1,0 +1,28 @@
+package encoder
+
+import (
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestPostThatGivesNoFrameTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		body, sender := net.Pipe()
+		start, failed := time.Now(), make(chan time.Duration, 1)
+		go func() {
+			newPostSource(body, body).ReadSample()
+			failed <- time.Since(start)
+			body.Close()
+		}()
+		for range 2 * postFrameTimeout / time.Second {
+			io.WriteString(sender, "\x00\x00\x00\x08free")
+			time.Sleep(time.Second)
+		}
+		if elapsed := <-failed; elapsed < postFrameTimeout || elapsed > postFrameTimeout+time.Second {
+			t.Errorf("the request failed after %v, expected %v", elapsed, postFrameTimeout)
+		}
+	})
+}
