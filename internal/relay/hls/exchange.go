@@ -26,6 +26,8 @@ const (
 	maxBlockAhead = 2
 	// maxHopCount is above admission's longest chain of redirects.
 	maxHopCount = 8
+	// maxForwardingTime bounds for how long a session depends on a relay that only redirects its segments.
+	maxForwardingTime = 10 * time.Second
 	// staleHintTime is how long after a player's failover the load hints may still list the holder that has failed.
 	staleHintTime = 5 * time.Second
 )
@@ -170,6 +172,18 @@ func (e *exchange) findVariant() (index int, ok bool) {
 	return index, index <= c.requested
 }
 
+// redirectToHolder sends e back to the relay that listed it here, which then places the session anew and lists
+// its segments there. It returns nil if that relay is not usable.
+func (s *Server) redirectToHolder(e *exchange, now instant) *response {
+	holders := s.getRelayIndex().findUsable(e.segmentRelay, &s.Self)
+	if e.holders != "" || len(holders) == 0 {
+		return nil
+	}
+	e.session.forwardedSince.Store(int64(now))
+	e.leftRelay = s.Admission.GetTag()
+	return e.redirectMedia(formatSessionURL(holders[0].GetResumeURL(), e.stream, sessionName{ticket: e.ticket}))
+}
+
 // checkPlacement returns nil if the session's reservation here covers e, and otherwise a redirect or a refusal.
 func (s *Server) checkPlacement(e *exchange, now instant) *response {
 	current := e.session
@@ -182,6 +196,11 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 	// So is one that comes again: its target has failed.
 	isForwarded := p.node != nil && e.hopCount == 0 && !current.wasRedirected(e.name) &&
 		s.getRelayIndex().isUsable(p.node)
+	if isForwarded && now-instant(current.forwardedSince.Load()) > maxForwardingTime {
+		if redirect := s.redirectToHolder(e, now); redirect != nil {
+			return redirect
+		}
+	}
 	if !isForwarded && (!p.isReserved || variantIndex > p.Ceiling || current.fetchedAt.Load() == 0) {
 		if e.leftRelay == 0 && s.Now().Sub(current.startedAt) < staleHintTime {
 			e.leftRelay = s.getRelayIndex().findPreviousHolder(e.holders, &s.Self)
@@ -202,7 +221,11 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 	current.redirected = e.name
 	current.isTargetUntried = !isForwarded
 	current.mutex.Unlock()
-	location := fmt.Sprintf("%s%d/%s?hops=%d", p.BaseURL, e.variantIndex, e.name.Append(nil), e.hopCount+1)
+	return e.redirectMedia(p.BaseURL)
+}
+
+func (e *exchange) redirectMedia(baseURL string) *response {
+	location := fmt.Sprintf("%s%d/%s?hops=%d", baseURL, e.variantIndex, e.name.Append(nil), e.hopCount+1)
 	if e.leftRelay != 0 {
 		location += fmt.Sprint("&left=", e.leftRelay)
 	}

@@ -144,6 +144,23 @@ func TestSegmentIsNotRedirectedToTheHolderThatThePlayerLeft(t *testing.T) {
 	}
 }
 
+func TestForwardedSessionIsSentBackToItsHolder(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "edge-1", "edge-2")
+	listed, variant := c.relays["edge-1"], c.joinEarlier("edge-0", "edge-1")
+	c.fill("edge-1", -testLinkRate)
+	uris := c.listURIs(variant)
+	c.fetch(uris[0], http.StatusTemporaryRedirect)
+	request, err := parseTarget(strings.TrimPrefix(uris[1], listed.url))
+	requireNoError(t, err)
+	listed.mutex.Lock()
+	listed.placeAt(listed.sessions[request.ticket], &c.relays["edge-2"].Self, 0) // the target is drawn at random
+	listed.mutex.Unlock()
+	answer := listed.begin(new(exchange), request, false, listed.getInstant()+time.Minute)
+	c.fetch(answer.Header[len(answer.Header)-1].Value, http.StatusOK)
+	c.publish(1)
+	c.play(variant, "edge-0", 0)
+}
+
 func TestPlayerThatFailsOverToItsFirstHolderFindsItsPosition(t *testing.T) {
 	c := startCluster(t, "", "edge-0")
 	holder := c.relays["edge-0"]

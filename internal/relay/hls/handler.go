@@ -8,6 +8,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -107,14 +108,15 @@ func (r *servedRequest) getClass(answer *response) delivery.Class {
 }
 
 // findCaptureEnd returns when the capture of the requested segment ended, or the zero time if no such segment is listed.
-// So too if it ended before the session began, since a newcomer must not overtake the admitted viewers.
+// So too if it ended before the session began, or was requested over timing.Retention after that:
+// neither a newcomer nor a slow player may overtake the other viewers.
 func (r *servedRequest) findCaptureEnd() time.Time {
 	if r.kind != resourceMedia || r.name.Kind == playlist.KindInit || r.waitsFor == nil || r.session == nil {
 		return time.Time{}
 	}
 	for _, item := range slices.Backward(r.waitsFor.items) {
 		if item.Name.Sequence == r.name.Sequence {
-			if endedAt := r.server.origin.Add(item.EndedAt); endedAt.After(r.session.startedAt) {
+			if endedAt := r.server.origin.Add(item.EndedAt); endedAt.After(r.session.startedAt) && r.receivedAt-item.EndedAt <= timing.Retention {
 				return endedAt
 			}
 			break

@@ -3,10 +3,22 @@ package hls
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 )
+
+func TestOldSegmentOfASlowPlayerGetsNoEarlierDeadline(t *testing.T) {
+	served := &servedRequest{server: &Server{clock: newClock(time.Now)}}
+	served.kind, served.session = resourceMedia, &session{}
+	served.waitsFor = &snapshot{items: []*playlist.Item{{EndedAt: time.Hour}}}
+	for age, expected := range map[time.Duration]bool{2 * time.Second: true, 8 * time.Second: false} {
+		if served.receivedAt = time.Hour + age; served.findCaptureEnd().IsZero() == expected {
+			t.Errorf("at an age of %v, expected a capture end: %t", age, expected)
+		}
+	}
+}
 
 func TestSegmentWithListedSuccessorIsSentAsBacklog(t *testing.T) {
 	older := playlist.Name{Kind: playlist.KindSegment, Sequence: 7}

@@ -129,7 +129,8 @@ func (s *Server) placeSession(current *session, next placement) {
 // placeAt lists the session's later segments at node, and releases its reservation here.
 func (s *Server) placeAt(current *session, node *topology.Node, ceiling int) {
 	s.releaseReservation(current)
-	name := sessionName{ticket: s.getPortableTicket(current)}
+	name := sessionName{ticket: s.getPortableTicket(current), segmentRelay: formatNodeHash(&s.Self)}
+	current.forwardedSince.Store(int64(s.getInstant()))
 	baseURL := formatSessionURL(node.GetResumeURL(), current.feed.stream, name)
 	s.placeSession(current, placement{node: node, Destination: playlist.Destination{BaseURL: baseURL, Ceiling: ceiling}})
 }

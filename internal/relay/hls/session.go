@@ -48,13 +48,14 @@ type session struct {
 	hasListed atomic.Bool // it has been sent a playlist
 
 	// Instants, or 0 for never.
-	activeAt    atomic.Int64
-	listedAt    atomic.Int64 // a playlist was requested
-	fetchedAt   atomic.Int64 // media was served from the reservation
-	steeredAt   atomic.Int64
-	cancelledAt atomic.Int64 // the player cancelled a waiting request, and has sent none since
-	leavesBy    atomic.Int64 // its playlists get goneResponse from the next keyframe on, or at the latest then
-	goneAt      atomic.Int64 // since when its playlists get goneResponse
+	activeAt       atomic.Int64
+	listedAt       atomic.Int64 // a playlist was requested
+	fetchedAt      atomic.Int64 // media was served from the reservation
+	steeredAt      atomic.Int64
+	cancelledAt    atomic.Int64 // the player cancelled a waiting request, and has sent none since
+	forwardedSince atomic.Int64 // its segments were placed at another relay, or last sent back to its holder
+	leavesBy       atomic.Int64 // its playlists get goneResponse from the next keyframe on, or at the latest then
+	goneAt         atomic.Int64 // since when its playlists get goneResponse
 
 	budgetRate   atomic.Int64 // wire bytes per second
 	budgetBucket tokenBucket

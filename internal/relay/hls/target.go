@@ -30,7 +30,8 @@ import (
 //
 // SESSION is TICKET[.HOLDERS[.RELAY[.VOUCHER]]]. HOLDERS are the relays that the player knows for its playlists, joined by "-".
 // RELAY, which only the first of them is told, holds the reservation. Neither needs a signature: every relay
-// decides for itself whether it reserves. VOUCHER keeps TICKET valid at the URL's relay after a revocation.
+// decides for itself whether it reserves. In a segment's URL without HOLDERS, RELAY has listed it.
+// VOUCHER keeps TICKET valid at the URL's relay after a revocation.
 const (
 	streamPrefix     = "/v1/streams/"
 	entryName        = "index.m3u8"
