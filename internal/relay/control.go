@@ -20,6 +20,7 @@ const scannedHeapGrowth = 2
 func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Registerer) {
 	ticker := alarm.NewTicker(admission.TickInterval)
 	defer ticker.Stop()
+	descriptors := descriptorTable{size: descriptorTableSize}
 	meter := resource.NewMeter()
 	defer meter.Close()
 	resource.LimitCollector(meter.Read(time.Now()))
@@ -50,6 +51,8 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 			descriptorUsage.Set(resources.Usage.Descriptors)
 			observed.Resources.CoreLimit = resources.IntakeCores
 			r.updateIntake(observed.Resources)
+			_, clientCount := r.Admission.GetIntakeHeadroom()
+			descriptors.reserveDescriptors(descriptorsPerClient * clientCount)
 		}
 	}
 }

@@ -61,7 +61,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	if err != nil {
 		return err
 	}
-	go growDescriptorTable()
+	go growDescriptorTable(descriptorTableSize)
 	linkListener, err := net.Listen("tcp", node.Listen)
 	if err != nil {
 		return err
