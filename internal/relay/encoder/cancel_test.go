@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/clip"
 )
 
@@ -26,4 +27,15 @@ func TestBroadcastThatWasNeverAdmittedFails(t *testing.T) {
 			t.Errorf("error is %v, expected one that says that nothing was published", err)
 		}
 	})
+}
+
+type panickingSource struct{}
+
+func (panickingSource) ReadSample() (media.Sample, error) { panic("malformed input") }
+
+func TestPanicOfAParserFailsOnlyItsBroadcast(t *testing.T) {
+	err := Publish(t.Context(), panickingSource{}, Options{Logger: slog.New(slog.DiscardHandler)})
+	if err == nil || !strings.Contains(err.Error(), "malformed input") {
+		t.Errorf("error is %v, expected the panic", err)
+	}
 }

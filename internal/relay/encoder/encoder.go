@@ -15,6 +15,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/platform/panics"
 )
 
 const (
@@ -115,7 +116,10 @@ func publishThrough(ctx context.Context, source media.Source, options Options, o
 func (b *broadcaster) readSource(ctx context.Context, source *watchedSource) error {
 	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now())}
 	sender := b.startSender(ctx, &packager)
-	err := packageSource(ctx, source, &packager, sender)
+	err := panics.Call(func() error { return packageSource(ctx, source, &packager, sender) })
+	if recovered, isPanic := errors.AsType[*panics.Error](err); isPanic {
+		b.logger.Error("packaging panicked", "cause", recovered.Cause, "stack", recovered.Stack)
+	}
 	if err = cmp.Or(sender.close(), err); err == io.EOF {
 		err = cmp.Or(b.sendRemainder(), err)
 	}
