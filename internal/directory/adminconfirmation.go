@@ -92,7 +92,7 @@ func (t *term) waitForCheckpoint(ctx context.Context, start time.Time) error {
 // it can still seal itself.
 func (t *term) waitForUndrain(ctx context.Context, id string) error {
 	t.mutex.Lock()
-	revision := t.state.Revision
+	revision, version := t.state.Revision, t.state.Lineage.Version
 	t.mutex.Unlock()
 	var failure error
 	err := t.pollState(ctx, time.Now(), func(waited time.Duration) bool {
@@ -106,7 +106,8 @@ func (t *term) waitForUndrain(ctx context.Context, id string) error {
 		case node.State != topology.StateActive:
 			failure = fmt.Errorf("%w: node %q is %s again", state.ErrConflict, id, node.State)
 		case session != nil && session.Revision >= revision && !session.Report.IsInactive:
-			return true
+			// A restore from a checkpoint without the cancellation would drain the relay again.
+			return waited >= confirmationTimeout || t.tracker.CountCheckpointCopies(t.state, version, t.getElapsed()).AwaitedCount == 0
 		case waited >= reportTimeout:
 			failure = fmt.Errorf("%w: the drain is cancelled, but node %q has not confirmed that, and may have sealed itself", state.ErrUnavailable, id)
 		}

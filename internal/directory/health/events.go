@@ -40,17 +40,10 @@ func (s *EventStore) Add(stream string, event admin.Event) (isNew bool) {
 	}
 	s.byRecency.MoveToBack(element)
 	entry := element.Value.(*streamEvents)
-	removedIndex, sameCount := 0, 0
-	for index, other := range slices.Backward(entry.events) {
-		if other == event {
-			return false
-		} else if other.Message == event.Message {
-			if sameCount++; sameCount == maxEventsPerMessage {
-				removedIndex = index
-			}
-		}
+	if slices.Contains(entry.events, event) {
+		return false
 	}
-	if sameCount == maxEventsPerMessage || len(entry.events) == maxEventsPerStream {
+	if removedIndex := entry.findDisplaced(event.Message); removedIndex >= 0 {
 		if event.Time.Before(entry.events[removedIndex].Time) && event.Node == entry.events[removedIndex].Node {
 			return false // another journal repeats one that was displaced
 		}
@@ -64,6 +57,22 @@ func (s *EventStore) Add(stream string, event admin.Event) (isNew bool) {
 		s.eventCount -= len(oldest.events)
 	}
 	return true
+}
+
+// findDisplaced returns the index of the event that another of message replaces, or -1. That is the oldest of the most
+// frequent message.
+func (e *streamEvents) findDisplaced(message string) int {
+	counts, highestCount := map[string]int{}, 0
+	for _, event := range e.events {
+		counts[event.Message]++
+		highestCount = max(highestCount, counts[event.Message])
+	}
+	return slices.IndexFunc(e.events, func(event admin.Event) bool {
+		if counts[message] == maxEventsPerMessage {
+			return event.Message == message
+		}
+		return len(e.events) == maxEventsPerStream && counts[event.Message] == highestCount
+	})
 }
 
 // List returns a copy of stream's events, the latest first.

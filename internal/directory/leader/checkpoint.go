@@ -189,11 +189,19 @@ func (t *Tracker) CountCheckpointCopies(replicated *state.State, version uint64,
 			continue
 		}
 		copies.OriginCount++
-		if hasReported && max(session.Report.Checkpoint.SavedVersion, session.Report.Checkpoint.ErasedVersion) >= version {
+		if hasReported && getSavedVersion(session.Report.Checkpoint) >= version {
 			copies.SavedCount++
 		} else if session.IsLive(now) || node.Alive && !hasReported {
 			copies.AwaitedCount++
 		}
 	}
 	return copies
+}
+
+// getSavedVersion takes the version in force of an origin that reports no SavedVersion, since a long erasure delays its ErasedVersion.
+func getSavedVersion(stored *topology.CheckpointReport) uint64 {
+	if stored.SavedVersion == 0 && stored.ErasedVersion != 0 {
+		return max(stored.Version, stored.ErasedVersion)
+	}
+	return stored.SavedVersion
 }
