@@ -66,6 +66,7 @@ type Keys struct {
 	confirmedTokens verificationCache[struct{}]
 	// knownCDNTickets outlast a replacement of the ticket key, since playlists that name them stay in use.
 	knownCDNTickets verificationCache[struct{}]
+	cdnTickets      cdnTicketStore
 }
 
 // LoadRoleKeys returns keys of role for a tool or a simulation, from a directory written by CreateKeys. Their

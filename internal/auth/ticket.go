@@ -78,6 +78,15 @@ func (t Ticket) GetQueueTimes(now time.Time) (waited, early time.Duration) {
 
 // SignTicket encodes ticket for stream. It needs a relay's keys.
 func (k *Keys) SignTicket(ticket Ticket, stream string) string {
+	encoded := base64.RawURLEncoding.EncodeToString(k.ticketKeys.getSigningKey().appendMAC(k.encodeTicket(ticket), stream))
+	if ticket.Kind == TicketCDN {
+		k.knownCDNTickets.add(encoded+stream, struct{}{})
+	}
+	return encoded
+}
+
+// encodeTicket returns ticket without its MAC.
+func (k *Keys) encodeTicket(ticket Ticket) []byte {
 	value := ticket.Session
 	if ticket.Kind == TicketQueue {
 		value = value<<(64-queueIDBits) | min(uint64(ticket.Waited.Milliseconds()), 1<<queueWaitedBits-1)
@@ -89,12 +98,7 @@ func (k *Keys) SignTicket(ticket Ticket, stream string) string {
 	}
 	data := append(make([]byte, 0, ticketBodySize+sha256.Size), byte(ticket.Kind))
 	data = binary.BigEndian.AppendUint64(data, uint64(ticket.Epoch)<<timeBits|uint64(ticket.NotBefore.UnixMilli())&(1<<timeBits-1))
-	data = binary.BigEndian.AppendUint64(data, value)
-	encoded := base64.RawURLEncoding.EncodeToString(k.ticketKeys.getSigningKey().appendMAC(data, stream))
-	if ticket.Kind == TicketCDN {
-		k.knownCDNTickets.add(encoded+stream, struct{}{})
-	}
-	return encoded
+	return binary.BigEndian.AppendUint64(data, value)
 }
 
 // VerifyTicket decodes a ticket that a relay of this cluster issued for stream.
@@ -154,7 +158,10 @@ func (k *Keys) authenticateTicket(data []byte, encoded, stream string) error {
 	switch {
 	case len(keys) == 0:
 		return ErrNoTicketKey
-	case !slices.ContainsFunc(keys, isSigner):
+	case !slices.ContainsFunc(keys, isSigner) && !(isCDN && k.findCDNTicket(encoded, stream)):
+		if isCDN && k.NeedsCDNTickets() {
+			return ErrCDNTicketsPending
+		}
 		return errors.New("ticket was not issued by this cluster for this stream, or its key was replaced")
 	case isCDN:
 		k.knownCDNTickets.add(encoded+stream, struct{}{})

@@ -38,6 +38,8 @@ type TicketKeys struct {
 	// VoucherSecret and VoucherKeys are for one relay alone. VoucherKeys has those that it asked for, by recipient.
 	VoucherSecret []byte            `json:"voucher_secret,omitempty"`
 	VoucherKeys   map[string][]byte `json:"voucher_keys,omitempty"`
+	// CDN is for a relay that has reported topology.CDNReport.NeedsTickets.
+	CDN *CDNTickets `json:"cdn,omitempty"`
 }
 
 // Equal reports whether t and other have the same ticket keys.

@@ -191,6 +191,9 @@ func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbea
 		reply.TicketKeys, reply.Certificates = t.keys.GetTicketKeys(), t.renewCertificate(heartbeat)
 		recipientIDs := heartbeat.VoucherRecipientIDs
 		t.keys.AddVoucherKeys(&reply.TicketKeys, peer, recipientIDs[:min(len(recipientIDs), maxVoucherKeysPerReply)])
+		if heartbeat.Report.GetCDN().NeedsTickets {
+			reply.TicketKeys.CDN = t.listCDNTickets()
+		}
 	}
 	if encodeCheckpoint != nil {
 		reply.Checkpoint, err = encodeCheckpoint()

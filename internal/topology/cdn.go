@@ -6,6 +6,8 @@ type CDNReport struct {
 	// ReturningViewers of them can be brought back to the relays, where they would take Rate.
 	ReturningViewers float64 `json:"returning,omitempty"`
 	Rate             float64 `json:"rate,omitempty"`
+	// NeedsTickets asks for auth.CDNTickets.
+	NeedsTickets bool `json:"needs_tickets,omitempty"`
 	// HasSharedTimeline: the relay serves playlist.QuirkKeepsSharedTimeline, which release 547cd82 refuses.
 	HasSharedTimeline bool `json:"shared_timeline,omitempty"`
 }

@@ -161,6 +161,9 @@ func (a *Agent) applyTicketKeys(next auth.TicketKeys) {
 		return
 	}
 	a.keys.MergeVoucherKeys(next)
+	if next.CDN != nil {
+		a.keys.SetCDNTickets(next.CDN)
+	}
 	current := a.ticketKeys.latest.Load()
 	switch {
 	case current == nil:

@@ -33,6 +33,32 @@ const (
 type Show struct {
 	Epoch         uint32 `json:"e"` // of its latest event
 	IsInterrupted bool   `json:"i,omitempty"`
+	// RevocationCount counts the revocations of nodes while it has been open. It needs Version3.
+	RevocationCount uint64 `json:"r,omitempty"`
+}
+
+// ListShowsOfReplacedKeys returns the IDs of the open shows, by stream, for each earlier Trust.Generation during them.
+func (s *State) ListShowsOfReplacedKeys() map[uint64]map[string]uint32 {
+	showsByGeneration := map[uint64]map[string]uint32{}
+	for name, show := range s.Shows {
+		for generation := s.Trust.Generation - show.RevocationCount; generation < s.Trust.Generation; generation++ {
+			if showsByGeneration[generation] == nil {
+				showsByGeneration[generation] = map[string]uint32{}
+			}
+			showsByGeneration[generation][name] = s.Streams[name].Show
+		}
+	}
+	return showsByGeneration
+}
+
+func (s *State) countRevocation() {
+	if !s.HasVersion(Version3) {
+		return
+	}
+	for name, show := range s.Shows {
+		show.RevocationCount++
+		s.Shows[name] = show
+	}
 }
 
 // Event is one change of one show.
@@ -144,7 +170,8 @@ func (s *State) changeShow(change ShowChange) bool {
 		if show.IsInterrupted == (change.Type == EventUnhealthy) {
 			return false
 		}
-		s.Shows[change.Stream] = Show{Epoch: change.Epoch, IsInterrupted: !show.IsInterrupted}
+		show.Epoch, show.IsInterrupted = change.Epoch, !show.IsInterrupted
+		s.Shows[change.Stream] = show
 	case EventEnded:
 		if change.Reason == ReasonTimeout && change.GrantedEpoch != stream.Epoch {
 			return false

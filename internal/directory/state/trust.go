@@ -44,6 +44,7 @@ func (s *State) withdrawCredentials(withdrawal Withdrawal) error {
 		}
 		trust.RevokedIDs = slices.Sorted(slices.Values(slices.Concat(trust.RevokedIDs, []string{id})))
 		trust.Generation++
+		s.countRevocation()
 		s.dropRevokedNode(id)
 	}
 	if withdrawal.SharedCertificates && trust.Generation == 0 {

@@ -104,8 +104,7 @@ func (w *Window) appendOverdueFiller(now time.Duration) {
 
 // markMissingEnd ends the playlist with filler if its last segment is not the stream's.
 func (w *Window) markMissingEnd() {
-	receivedSequence := w.lastSequence + segment.Sequence(len(w.pending))
-	if !w.closeOpen() && !w.getLast().IsFiller() && receivedSequence < w.finalSequence {
+	if !w.closeOpen() && !w.getLast().IsFiller() && w.lastSequence+segment.Sequence(len(w.pending)) < w.finalSequence {
 		w.appendDueFiller()
 	}
 }

@@ -98,3 +98,14 @@ func TestWindowThatStartsDuringAnInterruptionHasTheSameFiller(t *testing.T) {
 		t.Errorf("got\n%s\nexpected\n%s", render(late), render(b.windows[0]))
 	}
 }
+
+func TestEndListsAShortSegmentThatHasAPicture(t *testing.T) {
+	b := newBroadcast()
+	b.send(4, time.Second, true)
+	last := b.capture(b.now, 33*time.Millisecond, false)
+	last.HasPicture = true
+	b.windows[0].Insert(last)
+	if b.windows[0].Advance(b.now, true); !strings.HasSuffix(render(b.windows[0]), "0.30000,\n4294967300.m4s\n#EXT-X-ENDLIST\n") {
+		t.Errorf("got\n%s", render(b.windows[0]))
+	}
+}

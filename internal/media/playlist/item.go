@@ -28,6 +28,7 @@ type Item struct {
 	StartTime   time.Duration // on the decode timeline, with Name.Shift
 	Duration    time.Duration
 	Independent bool
+	HasPicture  bool // a video frame starts within it
 	Ladder      Ladder
 	IsOpaque    bool // the format is not fMP4: there is no initialization segment, and filler is EXT-X-GAP
 	// IsLeadingGap marks filler for the time before a window's first segment. It is EXT-X-GAP in every format.

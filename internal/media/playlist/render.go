@@ -132,8 +132,11 @@ func (m Media) Append(buffer []byte) []byte {
 			r.appendParts(i)
 		}
 		hasNoFiller := i.IsOpaque && i.IsFiller()
+		isTooShort := m.IsEnded && index == len(m.Items)-1 && i.Duration < minLastDuration && !i.IsOpaque
 		if isMissing || hasNoFiller || i.IsLeadingGap {
 			r.appendText("#EXT-X-GAP\n" + formatDurationTag(i.Duration, false))
+		} else if isTooShort {
+			r.appendText(formatDurationTag(shortBridgeDuration, i.Independent))
 		} else {
 			r.appendText(i.durationTag)
 		}

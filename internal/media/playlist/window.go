@@ -18,8 +18,8 @@ const (
 	// MaxItemCount bounds each list of items, against a broadcaster that sends very short segments.
 	MaxItemCount = 64
 
-	// minLastDuration is the shortest segment that may be last. hls.js never reaches the end of a
-	// playlist whose last segment has only an audio frame, so a shorter one waits for a successor.
+	// hls.js never reaches the end of a playlist whose last segment is below minLastDuration and has only audio.
+	// Any that short waits for a successor. A final one with a picture is stated to last shortBridgeDuration.
 	minLastDuration = 100 * time.Millisecond
 
 	// RewindTimeout is how long the first playlist waits for the rest of upstream's cache.
@@ -237,7 +237,7 @@ func ExtendLeadingGaps(items []*Item, age time.Duration) []*Item {
 
 // listNext lists or discards the first pending segment, and returns false if that must wait.
 func (w *Window) listNext(now time.Duration, isFinal bool) bool {
-	if len(w.pending) == 0 || len(w.pending) == 1 && w.pending[0].Duration < minLastDuration {
+	if len(w.pending) == 0 || len(w.pending) == 1 && w.pending[0].Duration < minLastDuration && (!isFinal || !w.pending[0].HasPicture) {
 		return false
 	}
 	last, next := w.getLast(), w.pending[0]

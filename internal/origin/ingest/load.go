@@ -39,9 +39,11 @@ func (h *Hall) startIndexRead(stream *streamState, peerRecent []store.Range) {
 		if err != nil {
 			return
 		}
+		last := h.readLastSegment(index, stream.id, summary.endedEpoch)
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		h.loadingCount--
+		stream.lastBeforeStart = last
 		stream.isLoaded, stream.lowestEpoch = true, max(stream.lowestEpoch, summary.lowestEpoch)
 		stream.endedEpoch = max(stream.endedEpoch, summary.endedEpoch)
 		for _, keys := range peerRecent {

@@ -4,17 +4,80 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/segment"
 )
+
+// maxInterruption is the longest for which a show stays open. A hall that has run for longer has had the last segment
+// of any playlist in its live cache.
+const maxInterruption = time.Hour
+
+// numberedSegment is a segment whose HLS numbers the next input continues.
+type numberedSegment struct {
+	epoch   uint32
+	header  media.Payload // without its bytes
+	endedAt time.Time
+}
+
+// newNumberedSegment returns nil for a format other than fMP4.
+func newNumberedSegment(last *segment.Segment, endedAt time.Time) *numberedSegment {
+	payload, err := media.ParsePayload(last.Payload)
+	if err != nil {
+		return nil
+	}
+	return &numberedSegment{last.Sequence.Epoch(), media.Payload{Numbers: payload.Numbers, Pause: payload.Pause}, endedAt}
+}
+
+// readLastSegment returns the last stored segment of a show that may have been open when the hall started, or else nil.
+// So too if it cannot be read: the other hall also answers.
+func (h *Hall) readLastSegment(index Index, stream store.StreamID, endedEpoch uint32) *numberedSegment {
+	now := h.options.Now()
+	if now.Sub(h.startedAt) > maxInterruption {
+		return nil
+	}
+	sequence, isFound := findLastSequence(index, stream, endedEpoch)
+	if !isFound {
+		return nil
+	}
+	entries, err := index.List(store.Key{Stream: stream, Sequence: uint64(sequence)}.Range(), 1)
+	if err != nil || len(entries) == 0 {
+		return nil
+	}
+	record, err := h.options.Store.Read(entries[0])
+	if err != nil {
+		return nil
+	}
+	set, err := history.DecodeSegment(record)
+	if err != nil || now.Sub(set[0].CaptureTime) > maxInterruption {
+		return nil
+	}
+	return newNumberedSegment(&set[0], set[0].CaptureTime.Add(set[0].Duration))
+}
+
+// findLastSequence returns the last stored segment above endedEpoch. It skips up to endSearchDepth epochs that have none.
+func findLastSequence(index Index, stream store.StreamID, endedEpoch uint32) (last segment.Sequence, isFound bool) {
+	epoch := ^uint32(0)
+	for range endSearchDepth + 2 {
+		floor, isFound, err := index.FindFloor(history.NewKey(stream, epoch, history.MaxSegmentIndex))
+		if last = segment.Sequence(floor); !isFound || err != nil || last.Epoch() <= endedEpoch {
+			break
+		}
+		if epoch = last.Epoch(); last.Index() <= history.MaxSegmentIndex {
+			return last, true
+		}
+	}
+	return 0, false
+}
 
 // findFirstNumber returns wire.IngestSession.FirstNumber. Earlier epochs are fenced, so this hall shows no later segment of theirs.
 func (a *attachment) findFirstNumber(now time.Time) uint64 {
-	newest := a.stream.live.GetNewestEntry(0)
-	if newest == nil || newest.Sequence.Epoch() >= a.broadcast.Epoch {
+	last := a.stream.lastBeforeStart
+	if newest := a.stream.live.GetNewestEntry(0); newest != nil {
+		last = newNumberedSegment(&newest.Segment, newest.EndedAt)
+	}
+	if last == nil || last.epoch >= a.broadcast.Epoch {
 		return 0
 	}
-	payload, err := media.ParsePayload(newest.Payload)
-	if err != nil { // another format
-		return 0
-	}
-	return payload.ComputeNextSequenceNumber(now.Sub(newest.EndedAt))
+	return last.header.ComputeNextSequenceNumber(now.Sub(last.endedAt))
 }

@@ -25,16 +25,17 @@ type streamState struct {
 	id   store.StreamID
 	live *live.Stream // nil before the first open is decided
 
-	isLoaded      bool
-	opening       []*attachment    // their Open waits for isLoaded
-	lowestEpoch   uint32           // every lower one is fenced
-	refusedEpoch  uint32           // the highest that an operator or a conflict has ended, or 0; see refuseBackfills
-	endedEpoch    uint32           // the highest that reached wire.StateEnded and was not attached again, or 0
-	lastStored    segment.Sequence // the highest durable segment of the highest epoch that has one, or 0
-	lastAnnounced segment.Sequence // the highest wire.Close.LastUnacked
-	unsyncedCount int
-	filter        liveFilter
-	overlapEnd    time.Time // see chargeOverlap
+	isLoaded        bool
+	opening         []*attachment    // their Open waits for isLoaded
+	lowestEpoch     uint32           // every lower one is fenced
+	refusedEpoch    uint32           // the highest that an operator or a conflict has ended, or 0; see refuseBackfills
+	endedEpoch      uint32           // the highest that reached wire.StateEnded and was not attached again, or 0
+	lastStored      segment.Sequence // the highest durable segment of the highest epoch that has one, or 0
+	lastAnnounced   segment.Sequence // the highest wire.Close.LastUnacked
+	lastBeforeStart *numberedSegment // see readLastSegment
+	unsyncedCount   int
+	filter          liveFilter
+	overlapEnd      time.Time // see chargeOverlap
 
 	wire.Status               // of the highest epoch that was accepted; wire.StatePending before the first
 	show        uint32        // of that epoch; see auth.Grant

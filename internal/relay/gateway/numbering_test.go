@@ -9,6 +9,20 @@ import (
 )
 
 func TestTakeoverIsToldTheNumberThatContinuesThePlaylists(t *testing.T) {
+	checkContinuedNumber(t, func(*testCluster) {})
+}
+
+func TestNumbersContinueAfterBothHallsRestart(t *testing.T) {
+	checkContinuedNumber(t, func(c *testCluster) {
+		for hall := range c.halls {
+			c.halls[hall].stop()
+			c.startHall(hall, c.halls[hall].disk)
+		}
+	})
+}
+
+// checkContinuedNumber calls interrupt between a broadcast's segment and its takeover.
+func checkContinuedNumber(t *testing.T, interrupt func(*testCluster)) {
 	const lastNumber = 500
 	c := startCluster(t, testLinkRate)
 	first, second := c.newBroadcaster("shop"), c.newBroadcaster("shop")
@@ -20,6 +34,7 @@ func TestTakeoverIsToldTheNumberThatContinuesThePlaylists(t *testing.T) {
 	writtenAt := time.Now()
 	requireNoError(t, first.Write(client.Chunk{Duration: time.Second, Keyframe: true, Parts: [][]byte{payload, payload}}))
 	waitUntil(t, "the segment is acknowledged", func() bool { return first.countAcks() == 1 })
+	interrupt(c)
 	requireNoError(t, second.open())
 	highest := lastNumber + 1 + uint64(time.Since(writtenAt)/time.Second)
 	if number := second.GetFirstNumber(); number <= lastNumber || number > highest {

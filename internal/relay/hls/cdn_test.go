@@ -222,6 +222,16 @@ func TestRelayThatWasFrozenListsNoFillerForTheCDN(t *testing.T) {
 	}
 }
 
+func TestSessionIsListedAgainUpToARendition(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	address := strings.TrimSuffix(c.join("edge-0", "")[0], "0/live.m3u8") + entryName + "?rendition="
+	for name, expectedCount := range map[string]int{"low": 1, "high": 2, "unknown": 2} {
+		if variants := c.listURIs(address + name); len(variants) != expectedCount {
+			t.Errorf("rendition %q gives %q, expected %d variants", name, variants, expectedCount)
+		}
+	}
+}
+
 func TestSessionGainsVariantsThatAreAddedBelowIt(t *testing.T) {
 	c := startCluster(t, "", "edge-0", "edge-1")
 	variant := c.join("edge-0", "?rendition=low")[0]

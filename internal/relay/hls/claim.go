@@ -93,7 +93,7 @@ func (c claim) getCeiling(upgradedBefore time.Time) int {
 
 // refuseTicket answers a request whose ticket could not be verified.
 func refuseTicket(err error) *response {
-	if errors.Is(err, auth.ErrNoTicketKey) || errors.Is(err, errUnfed) {
+	if errors.Is(err, auth.ErrNoTicketKey) || errors.Is(err, auth.ErrCDNTicketsPending) || errors.Is(err, errUnfed) {
 		return newUnavailableResponse("%v", err)
 	}
 	return newClientError(wire.CodeUnauthorized, err)

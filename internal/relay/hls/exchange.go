@@ -80,7 +80,7 @@ func (s *Server) answer(e *exchange, now instant) (answer *response) {
 	case e.needsSuccessor():
 		s.discardSession(e.session)
 		return s.begin(e, e.request, e.isHead, now)
-	case e.waitsFor.isExpired || e.session.claim.precedesShow(&e.waitsFor.status):
+	case e.waitsFor.isExpired || e.session.precedesShow(&e.waitsFor.status):
 		if answer = showEndedResponse; e.kind == resourcePlaylist && !e.isCDN {
 			answer = emptyFinalPlaylistResponse
 		}

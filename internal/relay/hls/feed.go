@@ -218,6 +218,7 @@ func describePrefix(prefix *segment.Prefix, format string) (item playlist.Item, 
 	item.Name.Shift, item.StartTime = payload.Pause, payload.StartTime+payload.Pause
 	item.Source.Media = payload.GetListedNumber()
 	item.Source.Discontinuity = payload.Numbers.Discontinuity
+	item.HasPicture = item.IsOpaque || media.CountVideoFrames(payload.Fragments) > 0
 	item.Parts = playlist.DivideIntoParts(prefix)
 	return item, payload, nil
 }

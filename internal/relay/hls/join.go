@@ -18,6 +18,9 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
+// entryParameter names the relay that has made a join's ticket from a position that it keeps, and at which the player retries.
+const entryParameter = "entry"
+
 // join is one request for a multivariant playlist.
 type join struct {
 	wire.WatchRequest
@@ -25,10 +28,9 @@ type join struct {
 	query    url.Values
 	claim    claim
 	decided  edge.Join
-	// A player that keeps no ticket has its position in the queue, from arrivedAt on, kept under identity.
+	// A player that keeps no ticket has its position in the queue kept under identity.
 	keepsTicket bool
 	identity    uint64
-	arrivedAt   instant
 }
 
 func (j *join) respond(answer *response) { j.exchange.Respond(answer, delivery.ClassControl) }
@@ -80,7 +82,7 @@ func (s *Server) parseJoin(x *delivery.Exchange, stream, rawQuery string) (j *jo
 		j.Ticket = ""
 		j.query.Del("ticket")
 	}
-	j.keepsTicket = j.Ticket != "" || j.query.Get("steering") == "1"
+	j.keepsTicket = j.Ticket != "" && !j.query.Has(entryParameter) || j.query.Get("steering") == "1"
 	return j, nil
 }
 
@@ -91,11 +93,30 @@ func (s *Server) restorePosition(j *join) {
 	}
 	now := s.getInstant()
 	j.identity = computeIdentity(j.exchange, j.Stream)
-	if j.arrivedAt = s.retries.take(j.identity, now); j.arrivedAt < now {
-		ticket := auth.NewQueueTicket(s.Now(), now-j.arrivedAt, 0)
-		ticket.Session = s.drawID() // each admits one viewer
-		j.Ticket = s.Keys.SignTicket(ticket, j.Stream)
+	if j.Ticket != "" {
+		return
 	}
+	if position, isDue := s.retries.take(j.identity, now); isDue {
+		ticket := auth.NewQueueTicket(s.Now(), now-position.arrivedAt, 0)
+		ticket.Session = position.ticketID
+		j.Ticket = s.Keys.SignTicket(ticket, j.Stream)
+		j.query.Set(entryParameter, formatNodeHash(&s.Self))
+	}
+}
+
+// queueWithoutTicket keeps the position in refusal's ticket, or redirects the player to the relay that must keep it.
+func (s *Server) queueWithoutTicket(j *join, refusal *wire.Refusal) {
+	if entries := s.getRelayIndex().findUsable(j.query.Get(entryParameter), &s.Self); len(entries) > 0 && !j.Pinned {
+		j.query.Set("pin", "1")
+		s.redirectJoin(j, entries[0].PublicURL)
+		return
+	}
+	if ticket, err := s.Keys.VerifyTicket(refusal.Ticket, j.Stream, s.Now()); err == nil {
+		now := s.getInstant()
+		waited, _ := ticket.GetQueueTimes(s.Now())
+		s.retries.add(j.identity, retry{arrivedAt: now - waited, dueAt: now + refusal.GetRetryAfter(), ticketID: ticket.Session})
+	}
+	j.respond(newRefusalResponse(refusal))
 }
 
 func (s *Server) answerJoin(j *join, outcome edge.Outcome) {
@@ -106,10 +127,9 @@ func (s *Server) answerJoin(j *join, outcome edge.Outcome) {
 		s.redirectJoin(j, outcome.RedirectURL)
 	case refusal.CDN != "":
 		s.sendOverflow(j, refusal.CDN)
+	case refusal.Code == wire.CodeQueued && !j.keepsTicket:
+		s.queueWithoutTicket(j, refusal)
 	default:
-		if refusal.Code == wire.CodeQueued && !j.keepsTicket {
-			s.retries.add(j.identity, retry{arrivedAt: j.arrivedAt, dueAt: s.getInstant() + refusal.GetRetryAfter()})
-		}
 		j.respond(newRefusalResponse(refusal))
 	}
 }

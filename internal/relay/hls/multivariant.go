@@ -97,7 +97,7 @@ func (s *Server) answerMultivariant(e *exchange, now instant) *response {
 	switch {
 	case version.isEnded:
 		return showEndedResponse
-	case len(version.ladder) == 0 && e.mayWait(now, mediaTimeout):
+	case !version.status.State.IsOnAir() && e.mayWait(now, mediaTimeout):
 		return nil
 	case len(version.ladder) == 0:
 		return newUnavailableResponse("this relay does not have the stream's status")
@@ -107,6 +107,9 @@ func (s *Server) answerMultivariant(e *exchange, now instant) *response {
 	for variant := m.firstVariant; variant <= c.requested; variant++ {
 		rendition := anchor.FindRendition(version.ladder, variant)
 		m.renditions = append(m.renditions, version.status.Broadcast.Renditions[rendition])
+		if version.status.Broadcast.Renditions[rendition].Name == e.highestRendition {
+			break
+		}
 	}
 	holders := index.chooseHolders(&s.Self, c, "")
 	m.setHolders(s.Keys, e.stream, sessionName{ticket: e.ticket, holders: formatHolders(holders)}, holders)

@@ -146,7 +146,7 @@ func (r *relayIndex) chooseHolders(self *topology.Node, c claim, viaHash string)
 	primary := self
 	if via := r.nodesByHash[viaHash]; self.Tier == topology.TierCloud && via != nil && via.IsUsable() && via.Tier != topology.TierCloud {
 		primary = via
-	} else if self.Tier == topology.TierCloud {
+	} else if self.Tier == topology.TierCloud || r.view != nil && r.isDraining(self) && c.canFailOver {
 		primary = cmp.Or(r.edges.draw(c.id), r.owned.draw(c.id), self)
 	}
 	if !c.canFailOver {

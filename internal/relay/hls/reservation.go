@@ -118,7 +118,8 @@ func (s *session) getCost(variantIndex int) float64 {
 
 // placeSession sets a placement, and the budget that goes with it.
 func (s *Server) placeSession(current *session, next placement) {
-	rate := 4 * budget.ComputeHLSPlaylistCost(current.claim.getMode()) // several variants' playlists
+	// Several variants' playlists, which are charged uncompressed.
+	rate := 4 * budget.ComputeHLSPlaylistCost(claim{hasParts: current.claim.hasParts}.getMode())
 	if next.isReserved || current.cdn != nil {
 		rate = max(rate, budgetFactor*current.entry.Rate)
 	}

@@ -26,7 +26,10 @@ type retryTable struct {
 	count      int
 }
 
-type retry struct{ arrivedAt, dueAt instant }
+type retry struct {
+	arrivedAt, dueAt instant
+	ticketID         uint64 // which admits one viewer
+}
 
 var identitySeed = maphash.MakeSeed()
 
@@ -56,16 +59,16 @@ func (t *retryTable) add(identity uint64, added retry) {
 	t.count++
 }
 
-// take returns the time of the player's first attempt, which is now if no position is due.
-func (t *retryTable) take(identity uint64, now instant) (arrivedAt instant) {
+// take returns and removes the player's position, if one is due.
+func (t *retryTable) take(identity uint64, now instant) (position retry, isDue bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	retries := t.byIdentity[identity]
 	if len(retries) == 0 || retries[0].dueAt > now+earlyRetryTolerance {
-		return now
+		return retry{}, false
 	}
 	t.dropFirst(identity, 1)
-	return retries[0].arrivedAt
+	return retries[0], true
 }
 
 func (t *retryTable) dropFirst(identity uint64, count int) {

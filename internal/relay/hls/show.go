@@ -21,18 +21,18 @@ var (
 	emptyFinalPlaylistResponse = newResponse(PlaylistType, []byte(playlist.Header+"#EXT-X-ENDLIST\n"))
 )
 
-// isLaterShow reports whether next is of a later show than previous. The ID of a show is above every epoch of the earlier ones.
+// isLaterShow reports whether next is of a later show than previous.
 func isLaterShow(next, previous *wire.Status) bool {
 	epoch := previous.Broadcast.Epoch
 	if next.Show == 0 {
 		return previous.State == wire.StateEnded && next.Broadcast.Epoch > epoch
 	}
-	return epoch != 0 && next.Show > epoch
+	return next.FollowsShowOf(epoch)
 }
 
 // hasEpoch reports whether epoch is of the feed's show. The live cache may also have another's segments. It needs f.mutex.
 func (f *feed) hasEpoch(epoch uint32) bool {
-	return epoch >= f.status.Show && epoch <= f.status.Broadcast.Epoch
+	return !f.status.FollowsShowOf(epoch) && epoch <= f.status.Broadcast.Epoch
 }
 
 // ladderHistory is what a feed knows of its show's ladders.
@@ -58,9 +58,13 @@ func (h *ladderHistory) recordLadders(status *wire.Status, previousEpoch uint32)
 	}
 }
 
-// precedesShow reports whether the session is known to have begun before the show of status.
-func (c claim) precedesShow(status *wire.Status) bool {
-	highest := status.Broadcast.Epoch + maxEpochLead
+// precedesShow reports whether a session that is new here is known to have begun before the show of status.
+func (s *session) precedesShow(status *wire.Status) bool {
+	c, highest := s.claim, status.Broadcast.Epoch+maxEpochLead
+	hasReplacedShow := status.Previous.Epoch != 0 && status.Previous.Epoch < status.Show // whose viewers continue
+	if hasReplacedShow || s.hasListed.Load() || s.fetchedAt.Load() != 0 {
+		return false
+	}
 	return c.epoch != 0 && status.Show != 0 && uint32(uint16(highest)-c.epoch) > highest-status.Show
 }
 

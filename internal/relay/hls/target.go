@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"net/url"
 	"strconv"
 	"strings"
 
@@ -88,10 +89,11 @@ type request struct {
 	hopCount  int           // resourceMedia: redirects so far
 	leftRelay admission.Tag // resourceMedia: the relay that the player has left, according to the one that redirected it
 
-	blockNumber   uint64 // resourcePlaylist: the segment to wait for; 0 if none
-	blockPart     int    // resourcePlaylist: how many of its parts; 0 for all
-	findsKeyframe bool   // resourcePlaylist: the player chooses where it starts
-	pathwayID     string // resourceSteering
+	blockNumber      uint64 // resourcePlaylist: the segment to wait for; 0 if none
+	blockPart        int    // resourcePlaylist: how many of its parts; 0 for all
+	findsKeyframe    bool   // resourcePlaylist: the player chooses where it starts
+	highestRendition string // resourceMultivariant: the name of the last one to list
+	pathwayID        string // resourceSteering
 
 	// Of the CDN.
 	peer       netip.Addr
@@ -139,8 +141,9 @@ func (r *request) parseSessionResource(path, query string) error {
 		r.kind, r.pathwayID = resourceSteering, findParameter(query, "_HLS_pathway")
 		return nil
 	case path == entryName:
-		r.kind = resourceMultivariant
-		return nil
+		values, err := url.ParseQuery(query)
+		r.kind, r.highestRendition = resourceMultivariant, values.Get("rendition")
+		return err
 	case name == playlist.FileName:
 		r.kind, r.findsKeyframe = resourcePlaylist, findParameter(query, "start") == "any"
 		return cmp.Or(r.parseVariant(directory, 1-segment.MaxRenditions), r.parseDirectives(query))

@@ -112,7 +112,7 @@ func (t *Table) FormatURL(stream string, status *wire.Status) string {
 	if baseURL == "" {
 		return ""
 	}
-	ticket := auth.Ticket{Kind: auth.TicketCDN, NotBefore: time.UnixMilli(0), Session: uint64(GetShow(status))}
+	ticket := auth.NewCDNTicket(GetShow(status))
 	return FormatDirectoryURL(baseURL, stream, t.options.Keys.SignTicket(ticket, stream))
 }
 
@@ -145,7 +145,7 @@ func (t *Table) AddViewer(stream string, status *wire.Status, rate float64, canR
 func (t *Table) FillReport(report *topology.Report) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	report.CDN = &topology.CDNReport{HasSharedTimeline: true}
+	report.CDN = &topology.CDNReport{HasSharedTimeline: true, NeedsTickets: t.options.Keys.NeedsCDNTickets()}
 	for _, current := range t.audiences {
 		report.CDN.Viewers += current.returningCount + current.stayingCount
 		report.CDN.ReturningViewers += current.returningCount
