@@ -188,9 +188,9 @@ func (v *viewer) checkFailover(relay string, rendition int) {
 }
 
 // recordAckService follows an ack. The gateway sends a copy to each hall. If that is not the relay of the
-// broadcaster's stock encoder, that relay sends it one.
+// broadcaster's stock encoder, that relay sends it one. A backfill is not sent at its bitrate.
 func (b *broadcaster) recordAckService() {
-	if b.relay == nil || b.relay.process != b.relayProcess {
+	if b.relay == nil || b.isOffAir && b.backfill != nil || b.relay.process != b.relayProcess {
 		return
 	}
 	now, broadcast := b.sim.Now(), segment.Broadcast{Renditions: b.machine.GetRenditions()}
