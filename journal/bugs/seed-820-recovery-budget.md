@@ -1,0 +1,13 @@
+# Seed 820 exceeded the budget for recovery (cause open)
+
+**Found by:** the simulator.
+
+**How it showed:** With the site's link at 68%, recovery took just over a tenth of it for three seconds.
+
+**Cause:** By the trace, most of that was moved viewers. Edges enter a shortage up to 4 s apart, and one that has not takes the displaced viewers' streams without paying for them.
+
+**Fix:** None was kept. Making a long congested relay pay lowered moves from 4% to 1 or 2% in the worst seconds, but failed `TestLastingShortageQueuesTheLeastWatchedStreams`, since it queues viewers before the documented 6 s. The seed passes since other fixes changed its timing, which proves nothing about the cause. It then showed a fault of the checker, which counted a backfill's acks at the live bitrate; that is corrected.
+
+**Cost:** None.
+
+**Tests:** `vokalo simulate-seeds --seed 820 --count 1`.
