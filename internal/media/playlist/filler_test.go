@@ -76,16 +76,6 @@ func TestSegmentThatArrivesWholeAfterSomePartsHasTheRest(t *testing.T) {
 	}
 }
 
-func TestWindowReportsADiscontinuityNumberThatIsNotTheSources(t *testing.T) {
-	b := newBroadcast()
-	b.send(5, time.Second, true)
-	b.epoch += 100_000 // as after a restore of the directory
-	b.connect(b.now)
-	if b.send(3, time.Second, true); !b.windows[0].HasDiverged() {
-		t.Errorf("HasDiverged is false with\n%s", render(b.windows[0]))
-	}
-}
-
 func TestWindowThatStartsDuringAnInterruptionHasTheSameFiller(t *testing.T) {
 	b := newBroadcast()
 	b.send(5, time.Second, true)

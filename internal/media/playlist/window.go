@@ -81,8 +81,8 @@ func (w *Window) GetItems() (items []*Item, open *Item) { return slices.Clip(w.l
 // IsEnded reports whether the playlist will never change again.
 func (w *Window) IsEnded() bool { return w.isEnded }
 
-// HasDiverged reports whether the window has listed a segment under other numbers than the source's,
-// since those would have jumped or fallen. Its numbers then mean nothing at another relay.
+// HasDiverged reports whether the window has listed a segment under another media sequence number than the source's,
+// since that would have jumped or fallen. Its numbers then mean nothing at another relay.
 func (w *Window) HasDiverged() bool { return w.hasDiverged }
 
 // SetFinalSequence states the stream's last segment, so that the playlist ends with filler if it lacks that one.
@@ -300,7 +300,6 @@ func (w *Window) appendSegment(added *Item, isDiscontinuous bool) {
 	w.hasDiverged = w.hasDiverged || added.Listed.Media != added.Source.Media
 	if !added.IsOpaque {
 		w.fillerInterval = max(added.Duration, fillerDuration)
-		w.hasDiverged = w.hasDiverged || added.Listed != added.Source
 	}
 }
 
