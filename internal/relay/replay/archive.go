@@ -131,10 +131,7 @@ func (a *archive) readBatch(ctx context.Context, first, last segment.Sequence, r
 // checkStored fails if nothing is left of epoch, or if an unreachable hall may hold more of it.
 // Expired segments are skipped, but a deletion must not pass for the end of a download.
 func (a *archive) checkStored(ctx context.Context, epoch uint32) error {
-	broadcasts, err := a.listShardBroadcasts(ctx, a.findShard(epoch).halls, epoch)
-	if err == nil && (len(broadcasts) == 0 || broadcasts[0].Broadcast.Epoch != epoch) {
-		return newRefusal(wire.CodeNotFound, "broadcast %d of stream %q has been deleted or has expired", epoch, a.stream)
-	}
+	_, err := a.findBroadcast(ctx, epoch)
 	return err
 }
 

@@ -200,3 +200,13 @@ func TestStaleShardTableHidesNoRecording(t *testing.T) {
 	}
 	server.fetch(t, "/1/"+FileName, http.StatusOK)
 }
+
+func TestEpochNeedsOnlyItsOwnShard(t *testing.T) {
+	sets, _ := packageClip(t)
+	server := startServer(t, 1e9)
+	server.listShards = func(string) []storedShard {
+		return []storedShard{{halls: []hall{&memoryHall{isDown: true}}}, {firstEpoch: 2, halls: []hall{&epochHall{{}, {sets: sets}}}}}
+	}
+	checkPictureCount(t, server, "/2/"+FileName, 30*len(sets))
+	server.fetch(t, "/1/"+FileName, http.StatusServiceUnavailable)
+}

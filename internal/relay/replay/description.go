@@ -19,7 +19,9 @@ func (a *archive) deriveDescriptions(ctx context.Context, broadcasts []history.B
 			continue
 		}
 		first := segment.NewSequence(info.Broadcast.Epoch, info.FirstIndex)
-		sets, err := a.readBatch(ctx, first, first, history.AllRenditions)
+		sets, err := a.reads.runRead(ctx, initialPayloadSize, func() ([]segment.Set, error) {
+			return a.readBatch(ctx, first, first, history.AllRenditions)
+		})
 		if err != nil || len(sets) == 0 {
 			continue // only a request for this broadcast fails
 		}

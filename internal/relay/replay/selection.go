@@ -63,20 +63,33 @@ func selectRange(info *history.BroadcastInfo, query url.Values, maxSegmentCount 
 
 // resolveSelection finds the broadcast that the request's path names, and applies its query.
 func (e *exchange) resolveSelection(maxSegmentCount uint32) (selection, error) {
-	var epoch uint32
-	name := e.PathValue("epoch")
-	if name != LatestEpoch {
-		var err error
-		if epoch, err = parseNumber("epoch", name, 0, math.MaxUint32); err != nil {
-			return selection{}, err
-		}
-	}
-	broadcasts, err := e.archive.listBroadcasts(e.Context(), epoch)
+	info, err := e.resolveBroadcast(e.PathValue("epoch"))
 	if err != nil {
 		return selection{}, err
 	}
-	if len(broadcasts) == 0 || name != LatestEpoch && broadcasts[0].Broadcast.Epoch != epoch {
-		return selection{}, newRefusal(wire.CodeNotFound, "stream %q has no stored broadcast %s", e.archive.stream, name)
+	return selectRange(info, e.URL.Query(), maxSegmentCount)
+}
+
+func (e *exchange) resolveBroadcast(name string) (*history.BroadcastInfo, error) {
+	if name != LatestEpoch {
+		epoch, err := parseNumber("epoch", name, 0, math.MaxUint32)
+		if err != nil {
+			return nil, err
+		}
+		info, err := e.archive.findBroadcast(e.Context(), epoch)
+		if err != nil {
+			return nil, err
+		}
+		broadcasts := []history.BroadcastInfo{*info}
+		e.archive.deriveDescriptions(e.Context(), broadcasts)
+		return &broadcasts[0], nil
 	}
-	return selectRange(&broadcasts[0], e.URL.Query(), maxSegmentCount)
+	broadcasts, err := e.archive.listBroadcasts(e.Context(), 0)
+	if err != nil {
+		return nil, err
+	}
+	if len(broadcasts) == 0 {
+		return nil, newRefusal(wire.CodeNotFound, "stream %q has no stored broadcast %s", e.archive.stream, name)
+	}
+	return &broadcasts[0], nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // storedShard holds a stream's epochs from firstEpoch until the next shard's.
@@ -32,6 +33,21 @@ func (a *archive) checkShardTable(shardEpochs []uint32, highestEpoch uint32) err
 		return fmt.Errorf("this relay has not yet learnt of the shard that stores stream %q from epoch %d", a.stream, firstEpoch)
 	}
 	return nil
+}
+
+// findBroadcast returns the stored broadcast with epoch. It needs only that epoch's shard.
+func (a *archive) findBroadcast(ctx context.Context, epoch uint32) (*history.BroadcastInfo, error) {
+	if len(a.shards) == 0 {
+		return nil, errNoHall
+	}
+	broadcasts, err := a.listShardBroadcasts(ctx, a.findShard(epoch).halls, epoch)
+	if err != nil {
+		return nil, err
+	}
+	if len(broadcasts) == 0 || broadcasts[0].Broadcast.Epoch != epoch {
+		return nil, newRefusal(wire.CodeNotFound, "stream %q has no stored broadcast %d", a.stream, epoch)
+	}
+	return &broadcasts[0], nil
 }
 
 // listBroadcasts returns the newest broadcasts up to highestEpoch (0 for no limit), newest first. A shard that
