@@ -11,4 +11,4 @@ The known limit stays: once both disks are lost, the deletions that the director
 
 **Cost:** One field in the checkpoint and the status, which 547cd82 ignores. Halls that cleared the span under 547cd82 have no record of it.
 
-**Tests:** `TestBackupIsNotServedAfterBothHallsRanEmpty` failed without the fix. `test/faults/operator/backup-after-empty-start-serves-deleted.py`.
+**Tests:** `TestBackupIsNotServedAfterBothHallsRanEmpty` failed without the fix. `test/faults/operator/backup-after-empty-start-serves-deleted.py`. With the fix, each script passed 3 of 3 runs.

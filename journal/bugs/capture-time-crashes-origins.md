@@ -12,4 +12,4 @@ The other values of `AppendJSONFrame` hold only strings, integers and booleans. 
 
 **Cost:** Capture times after the year 2255 get `bad_request`. One comparison for each chunk; not measured.
 
-**Tests:** `TestCaptureTimeIsBounded` and `TestListingToleratesStoredCaptureTimeBeyondTheLimit` failed without the fix. `test/faults/access/capture-time-crashes-origins.py`.
+**Tests:** `TestCaptureTimeIsBounded` and `TestListingToleratesStoredCaptureTimeBeyondTheLimit` failed without the fix. `test/faults/access/capture-time-crashes-origins.py`. With the fix, each script passed 3 of 3 runs.

@@ -11,4 +11,4 @@ A loss makes the missing records damaged, the hall out of sync, and repair compa
 
 **Cost:** One `stat` for each commit, and a listing that is limited to 2% of a core up to 200 ms a listing; not measured.
 
-**Tests:** `TestDeletedLogFilesAreCopiedBackWithoutARead` failed without the fix. `test/faults/storage/deleted-log-file-is-not-copied-back.py`, `test/faults/operator/deleted-log-file-not-copied-back.py`.
+**Tests:** `TestDeletedLogFilesAreCopiedBackWithoutARead` failed without the fix. `test/faults/storage/deleted-log-file-is-not-copied-back.py`, `test/faults/operator/deleted-log-file-not-copied-back.py`. With the fix, each script passed 3 of 3 runs.

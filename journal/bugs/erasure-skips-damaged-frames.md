@@ -12,4 +12,4 @@ Zeroing a frame as soon as it is found damaged was rejected: after a transient r
 
 **Cost:** The first erasure after a start reads the headers of every marked file. A header read is 4 KiB.
 
-**Tests:** `TestErasureCoversDamagedFrames` failed without the fix; `TestScrubFindsOrphansWithoutAMarker`. `test/faults/storage/deletion-leaves-damaged-record.py`, also with `SKIP_READ=1`; `test/faults/operator/erasure-skips-repaired-record.py`.
+**Tests:** `TestErasureCoversDamagedFrames` failed without the fix; `TestScrubFindsOrphansWithoutAMarker`. `test/faults/storage/deletion-leaves-damaged-record.py`, also with `SKIP_READ=1`; `test/faults/operator/erasure-skips-repaired-record.py`. With the fix, each script passed 3 of 3 runs.

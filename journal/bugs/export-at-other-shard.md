@@ -10,4 +10,4 @@
 
 **Cost:** That case exits with 1. An origin of 547cd82 does not state its shard.
 
-**Tests:** `test/faults/operator/export-at-other-shard.py` fails on 547cd82.
+**Tests:** `test/faults/operator/export-at-other-shard.py` fails on 547cd82. With the fix, each script passed 3 of 3 runs.

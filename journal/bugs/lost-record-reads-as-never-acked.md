@@ -8,8 +8,9 @@
 
 **Fix:** The inventory lists damaged records. For one that the peer cannot deliver, repair writes a placeholder frame, which reads as damaged and is itself copied by later refills. A set in memory would have been forgotten at a restart.
 Both halls report `records_lost`. They stay ready, since waiting would repair nothing and would block every rolling restart.
-Still open: the scan at a start drops a corrupt frame of the newest log file, which it cannot tell from a torn tail. If the peer's disk is lost before the repair that follows, that segment reads as `not_yet`.
+The scan at a start dropped a corrupt frame like a torn one. It keeps it as damaged if padding and a later commit prove that it was durable.
+Still open: in a log file without an index, a frame with a corrupt header, or in the last commit, leaves no trace. If the peer's disk is lost before the repair that follows the start, that segment reads as `not_yet`.
 
 **Cost:** A new kind of frame, which 547cd82 cannot read after a downgrade. Peers never receive it.
 
-**Tests:** `TestRecordThatNeitherHallCanReadStaysUnknown` failed without the fix. `test/faults/storage/unrepaired-damage-reads-as-never-acked.py`.
+**Tests:** `TestRecordThatNeitherHallCanReadStaysUnknown` and `TestScanLosesOnlyTheRecordWithAFlippedBit` failed without the fix. `test/faults/storage/unrepaired-damage-reads-as-never-acked.py`. With the fix, each script passed 3 of 3 runs.

@@ -10,4 +10,4 @@
 
 **Cost:** A write of 1 MiB up to four times a second while the disk is full.
 
-**Tests:** `TestQuotaErrorExhaustsSpaceUntilWritesSucceed` failed without the fix. `test/faults/storage/quota-errors-are-not-reported.py`.
+**Tests:** `TestQuotaErrorExhaustsSpaceUntilWritesSucceed` failed without the fix. `test/faults/storage/quota-errors-are-not-reported.py`. With the fix, each script passed 3 of 3 runs.

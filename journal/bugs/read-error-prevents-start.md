@@ -10,4 +10,4 @@
 
 **Cost:** None without an error.
 
-**Tests:** `TestScanSkipsAnUnreadableBlock` failed without the fix. `test/faults/storage/read-error-prevents-start.py`.
+**Tests:** `TestScanSkipsAnUnreadableBlock` failed without the fix. `test/faults/storage/read-error-prevents-start.py`. With the fix, each script passed 3 of 3 runs.

@@ -10,4 +10,4 @@
 
 **Cost:** One request type, which 547cd82 is not sent, and about three frames of 48 bytes for each expired stream; not measured.
 
-**Tests:** `TestReplacedDisksKeepWhatHasExpired` failed without the fix. `test/faults/storage/replaced-disk-forgets-expired-epochs.py`, `test/faults/operator/expired-segments-not-yet-after-refill.py`.
+**Tests:** `TestReplacedDisksKeepWhatHasExpired` failed without the fix. `test/faults/storage/replaced-disk-forgets-expired-epochs.py`, `test/faults/operator/expired-segments-not-yet-after-refill.py`. With the fix, each script passed 3 of 3 runs.

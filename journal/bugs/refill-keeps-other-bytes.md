@@ -12,4 +12,4 @@ While the peer is unreachable the other bytes can still be shown. If both halls 
 
 **Cost:** In a refilling hall, the first open of a stream waits one round trip, at most 250 ms. The comparison reads the local index twice; not measured. One request type and trailing fields, which 547cd82 is not sent or ignores.
 
-**Tests:** `TestRefillReplacesOtherBytesUnderAnAcknowledgedIndex` and `TestRefillingHallRefusesBytesThatDifferFromThePeers` failed without the fix. `test/faults/storage/refilling-hall-replaces-acked-bytes.py`.
+**Tests:** `TestRefillReplacesOtherBytesUnderAnAcknowledgedIndex` and `TestRefillingHallRefusesBytesThatDifferFromThePeers` failed without the fix. `test/faults/storage/refilling-hall-replaces-acked-bytes.py`. With the fix, each script passed 3 of 3 runs.

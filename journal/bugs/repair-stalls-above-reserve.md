@@ -10,4 +10,4 @@
 
 **Cost:** Repair can use the space down to the reserve.
 
-**Tests:** `TestRepairResumesAboveTheReserve` failed without the fix. `test/faults/storage/repair-stalls-above-reserve.py`.
+**Tests:** `TestRepairResumesAboveTheReserve` failed without the fix. `test/faults/storage/repair-stalls-above-reserve.py`. With the fix, each script passed 3 of 3 runs.

@@ -12,4 +12,4 @@ Where 547cd82 has already deleted it, the relay derives the description from the
 
 **Cost:** One read of 4 KiB for each frame of an expiring file, and a second copy of each description; not measured. The format is unchanged.
 
-**Tests:** `TestRetentionKeepsMetadataAsLongAsItsSegments` and `TestRecordingWithoutADescriptionIsReplayed` failed without the fix. `test/faults/storage/retention-deletes-description.py`, `test/faults/operator/retention-expires-description.py`, `test/faults/hls/replay-after-partial-expiry.py`.
+**Tests:** `TestRetentionKeepsMetadataAsLongAsItsSegments` and `TestRecordingWithoutADescriptionIsReplayed` failed without the fix. `test/faults/storage/retention-deletes-description.py`, `test/faults/operator/retention-expires-description.py`, `test/faults/hls/replay-after-partial-expiry.py`. With the fix, each script passed 3 of 3 runs.

@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Tests:** `TestRetentionToleratesMissingFiles` failed without the fix. `test/faults/storage/retention-exits-on-missing-log-file.py`.
+**Tests:** `TestRetentionToleratesMissingFiles` failed without the fix. `test/faults/storage/retention-exits-on-missing-log-file.py`. With the fix, each script passed 3 of 3 runs.

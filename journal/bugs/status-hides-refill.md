@@ -11,4 +11,4 @@ A hold time of 0 would have made an incident of every election, so the hold time
 
 **Cost:** The status shows a warning for about a second after an election. One new fault kind, which older leaders ignore.
 
-**Tests:** `TestCatchingUpIsActiveAtOnceAndStartsAfterItsHoldTime` and the new cases of `TestListProblems` failed without the fix. `test/faults/operator/status-hides-refill-of-replaced-origin.py`.
+**Tests:** `TestCatchingUpIsActiveAtOnceAndStartsAfterItsHoldTime` and the new cases of `TestListProblems` failed without the fix. `test/faults/operator/status-hides-refill-of-replaced-origin.py`. With the fix, each script passed 3 of 3 runs.

@@ -71,8 +71,12 @@ func TestScanLosesOnlyTheRecordWithAFlippedBit(t *testing.T) {
 			return removeIndexFiles(name, data)
 		})
 		s := openStore(t, disk, smallFiles)
-		if err := readBack(t, s, records[1]); err != errAbsent {
-			t.Fatalf("offset %d: the corrupt record gives %v", offset, err)
+		expected := store.ErrDamaged
+		if offset < 48 { // in the frame's header, which has the key
+			expected = errAbsent
+		}
+		if isListed, err := collectInventory(t, s)[records[1].Key()], readBack(t, s, records[1]); isListed || err != expected {
+			t.Fatalf("offset %d: the corrupt record gives %v, expected %v; in the inventory: %t", offset, err, expected, isListed)
 		}
 		requireRecords(t, s, []*store.Record{records[0], records[2], records[3], records[4]})
 		s.Close()

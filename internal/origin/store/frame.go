@@ -60,14 +60,30 @@ func parseFrameHeader(header []byte, salt uint32) (parsed entry, valid bool) {
 		binary.BigEndian.Uint32(header[headerChecksumOffset:]) == computeHeaderChecksum(header, salt)
 }
 
-// scanFrames returns an entry for every intact frame of a log file, in file order. It skips
-// padding, a torn tail and damaged frames alike. hasDamage is true if it has skipped more than padding.
-func scanFrames(source io.Reader, file logFile) (entries []entry, hasDamage bool, err error) {
+// scanResult is what a log file holds.
+type scanResult struct {
+	entries []entry // of the intact frames and of corrupt, in file order
+	// corrupt frames have an intact header and another record. A later commit shows that they were durable, and not torn.
+	corrupt   []entry
+	hasDamage bool // more than intact frames and padding
+}
+
+// sectorSize is the unit in which a power loss tears a write.
+const sectorSize = 512
+
+// scanFrames skips padding, a torn tail and frames without an intact header.
+func scanFrames(source io.Reader, file logFile) (result scanResult, err error) {
+	var suspects []entry  // corrupt or torn
+	nextCommitOffset := 0 // follows the padding of the previous frame, or is 0 if that may not have ended a commit
 	reader := bufio.NewReaderSize(source, 1<<20)
+	finish := func(isTruncated bool, err error) (scanResult, error) {
+		result.entries, result.hasDamage = sortFrames(append(result.entries, result.corrupt...)), result.hasDamage || isTruncated
+		return result, ignoreEOF(err)
+	}
 	for offset := 0; ; {
 		header, err := reader.Peek(frameHeaderSize)
 		if err != nil {
-			return entries, hasDamage || !isZero(header), ignoreEOF(err)
+			return finish(!isZero(header), err)
 		}
 		found, valid := parseFrameHeader(header, file.salt)
 		if !valid {
@@ -76,29 +92,38 @@ func scanFrames(source io.Reader, file logFile) (entries []entry, hasDamage bool
 			if distance == 0 {
 				distance = len(window) - len(frameMagic)
 			}
-			hasDamage = hasDamage || !isZero(window[:distance])
+			if !isZero(window[:distance]) {
+				result.hasDamage, nextCommitOffset = true, 0
+			}
 			reader.Discard(distance)
 			offset += distance
 			continue
 		}
+		if offset == nextCommitOffset {
+			result.corrupt, suspects = append(result.corrupt, suspects...), nil
+		}
 		reader.Discard(frameHeaderSize)
 		var checksum uint32
+		var lastByte byte
 		for remaining := int(found.length); remaining > 0; {
 			data, err := reader.Peek(min(remaining, max(reader.Buffered(), 1)))
 			if err != nil {
-				return entries, true, ignoreEOF(err)
+				return finish(true, err)
 			}
-			checksum = crc32.Update(checksum, castagnoli, data)
+			checksum, lastByte = crc32.Update(checksum, castagnoli, data), data[len(data)-1]
 			reader.Discard(len(data))
 			remaining -= len(data)
 		}
+		found.location = location{file: file.number, offset: uint32(offset)}
 		if checksum == found.checksum {
-			found.location = location{file: file.number, offset: uint32(offset)}
-			entries = append(entries, found)
+			result.entries = append(result.entries, found)
 		} else {
-			hasDamage = true
+			suspects, result.hasDamage = append(suspects, found), true
 		}
-		offset += frameHeaderSize + int(found.length)
+		// Zeros are padding, and no lost sector, if they share a sector with a byte that was written.
+		if offset, nextCommitOffset = int(found.getEnd()), 0; lastByte != 0 && offset%sectorSize != 0 {
+			nextCommitOffset = (offset/BlockSize + 1) * BlockSize
+		}
 	}
 }
 

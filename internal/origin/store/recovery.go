@@ -144,17 +144,20 @@ func (s *Store) scanLogFile(file logFile) error {
 	if err := handle.Sync(); err != nil {
 		return err
 	}
-	entries, hasDamage, err := scanFrames(io.NewSectionReader(tolerantReader{handle}, 0, file.size), file)
+	scanned, err := scanFrames(io.NewSectionReader(tolerantReader{handle}, 0, file.size), file)
 	if err != nil {
 		return err
 	}
-	if hasDamage {
-		s.logger.Warn("skipped torn, erased or unreadable frames", "file", file.getName())
+	for _, corrupt := range scanned.corrupt {
+		s.files.markDamaged(corrupt)
+	}
+	if scanned.hasDamage {
+		s.logger.Warn("a log file has torn, erased or unreadable frames", "file", file.getName())
 		if err := s.orphanFiles.addMarker(file.number); err != nil && !isOutOfSpace(err) {
 			return err
 		}
 	}
-	s.index.insert(file.number, entries)
+	s.index.insert(file.number, scanned.entries)
 	s.index.seal()
 	return nil
 }
