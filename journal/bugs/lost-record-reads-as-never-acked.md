@@ -11,6 +11,6 @@ Both halls report `records_lost`. They stay ready, since waiting would repair no
 The scan at a start dropped a corrupt frame like a torn one. It keeps it as damaged if padding and a later commit prove that it was durable.
 Still open: in a log file without an index, a frame with a corrupt header, or in the last commit, leaves no trace. If the peer's disk is lost before the repair that follows the start, that segment reads as `not_yet`.
 
-**Cost:** A new kind of frame, which 547cd82 cannot read after a downgrade. Peers never receive it.
+**Cost:** A new kind of frame, which 547cd82 skips or takes for damaged. Peers never receive it.
 
 **Tests:** `TestRecordThatNeitherHallCanReadStaysUnknown` and `TestScanLosesOnlyTheRecordWithAFlippedBit` failed without the fix. `test/faults/storage/unrepaired-damage-reads-as-never-acked.py`. With the fix, each script passed 3 of 3 runs.

@@ -18,6 +18,10 @@ import (
 // FileName is beside the log, so that it is part of every copy of it. gzip supplies the checksum.
 const FileName = "checkpoint.v1.json.gz"
 
+// mergedFileName is a copy that survives a rollback to release 5e76e0c, which replaces FileName by the directory's
+// pruned checkpoint.
+const mergedFileName = "merged-checkpoint.v1.json.gz"
+
 // fileContent also says which cluster and shard the disk belongs to.
 type fileContent struct {
 	Shard      int                  `json:"shard"`
@@ -26,7 +30,15 @@ type fileContent struct {
 
 // Load returns the checkpoint on disk, or nil. It refuses a disk of another cluster or shard.
 func Load(disk store.FileSystem, clusterID string, shard int, logger *slog.Logger) (*topology.Checkpoint, error) {
-	content, err := readFile(disk)
+	content, err := readFile(disk, FileName)
+	if current := content.Checkpoint; current != nil && !current.IsMergeable {
+		var merged fileContent
+		if merged, err = readFile(disk, mergedFileName); merged.Checkpoint != nil && current.Includes(merged.Checkpoint.GetID()) {
+			current = current.Merge(merged.Checkpoint)
+			current.OmittedDeletions, current.WaivedVersion = merged.Checkpoint.OmittedDeletions, merged.Checkpoint.WaivedVersion
+			content.Checkpoint = current
+		}
+	}
 	if err != nil {
 		logger.Warn("ignoring the stored checkpoint", "error", err)
 	}
@@ -34,8 +46,8 @@ func Load(disk store.FileSystem, clusterID string, shard int, logger *slog.Logge
 }
 
 // readFile returns the zero value if there is no file, or with an error.
-func readFile(disk store.FileSystem) (fileContent, error) {
-	handle, err := disk.OpenFile(FileName)
+func readFile(disk store.FileSystem, name string) (fileContent, error) {
+	handle, err := disk.OpenFile(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fileContent{}, nil
 	} else if err != nil {
@@ -52,7 +64,7 @@ func readFile(disk store.FileSystem) (fileContent, error) {
 		err = json.Unmarshal(encoded, &loaded)
 	}
 	if err != nil {
-		return fileContent{}, fmt.Errorf("read %s: %w", FileName, err)
+		return fileContent{}, fmt.Errorf("read %s: %w", name, err)
 	}
 	return loaded, nil
 }
@@ -77,14 +89,24 @@ func (f fileContent) save(disk store.FileSystem) error {
 	if err := errors.Join(json.NewEncoder(writer).Encode(f), writer.Close()); err != nil {
 		return err
 	}
+	if c := f.Checkpoint; c.IsMergeable && len(c.Deletions) > 0 {
+		if err := replaceFile(disk, mergedFileName, compressed.Bytes()); err != nil {
+			return err
+		}
+	}
+	return errors.Join(replaceFile(disk, FileName, compressed.Bytes()), disk.SyncDirectory())
+}
+
+// replaceFile is atomic, and durable after a sync of the directory.
+func replaceFile(disk store.FileSystem, name string, data []byte) error {
 	const temporaryName = FileName + ".tmp"
 	handle, err := disk.CreateFile(temporaryName, false)
 	if err != nil {
 		return err
 	}
-	_, err = handle.WriteAt(compressed.Bytes(), 0)
+	_, err = handle.WriteAt(data, 0)
 	if err = errors.Join(err, handle.Sync(), handle.Close()); err != nil {
 		return err
 	}
-	return errors.Join(disk.RenameFile(temporaryName, FileName), disk.SyncDirectory())
+	return disk.RenameFile(temporaryName, name)
 }

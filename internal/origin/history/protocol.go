@@ -207,14 +207,19 @@ func appendRecordFrame(buffer []byte, record *store.Record) []byte {
 	e.PutUint(record.Digest)
 	e.PutBytes(record.Header)
 	e.PutUint(uint64(len(record.Parts)))
+	e.PutUint(record.UnverifiedSince) // release 547cd82 neither sends nor reads it
 	return e.EndFrame()
 }
 
 // parseRecordFrame returns a record whose Parts are allocated and empty. Header aliases the frame.
 func parseRecordFrame(frame wire.Frame) (*store.Record, error) {
 	d := wire.NewDecoder(frame)
-	return &store.Record{
+	record := &store.Record{
 		Stream: d.GetString(), Sequence: d.GetUint(), Digest: d.GetUint(), Header: d.GetBytes(),
 		Parts: make([][]byte, d.GetBoundedUint(segment.MaxRenditions)),
-	}, d.Err()
+	}
+	if len(d.GetRest()) > 0 {
+		record.UnverifiedSince = d.GetUint()
+	}
+	return record, d.Err()
 }

@@ -235,7 +235,7 @@ func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
 		}
 		switch {
 		case !earlier.hasSameContent(&repeated) || pending != nil && !pending.hasRecord(key, frame[frameHeaderSize:][:request.size]):
-			if !record.IsPeerCopy || !b.store.isFileUnverified(file) {
+			if !b.store.mayReplace(record, file) {
 				return false, ErrConflict
 			}
 		case pending == filling:

@@ -40,6 +40,9 @@ func compareEntries(a, b entry) int {
 }
 
 func appendEntry(buffer []byte, e entry) []byte {
+	if e.isPlaceholder() {
+		e.offset = placeholderIndexOffset
+	}
 	buffer = binary.BigEndian.AppendUint64(AppendKey(buffer, e.key), e.digest)
 	for _, field := range [...]uint32{e.length, e.checksum, e.file, e.offset} {
 		buffer = binary.BigEndian.AppendUint32(buffer, field)

@@ -115,7 +115,7 @@ func scanFrames(source io.Reader, file logFile) (result scanResult, err error) {
 			remaining -= len(data)
 		}
 		found.location = location{file: file.number, offset: uint32(offset)}
-		if checksum == found.checksum {
+		if checksum == found.checksum || found.isPlaceholder() {
 			result.entries = append(result.entries, found)
 		} else {
 			suspects, result.hasDamage = append(suspects, found), true

@@ -82,7 +82,7 @@ func (l *logFiles) isObsoleteLocked(key Key, stored location) bool {
 func (l *logFiles) isLost(indexed entry) bool {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	return l.lost[indexed.key] == indexed.location
+	return l.lost[indexed.key].file == indexed.file
 }
 
 func (l *logFiles) countLost() int {

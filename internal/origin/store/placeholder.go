@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"math"
+	"time"
 )
 
 // A placeholder is a frame without a record. It keeps what the peer hall knows of a record that it cannot deliver, so
@@ -16,6 +17,13 @@ type Placeholder struct {
 
 // goneLimitSequence is a metadata index of epoch 0, which no broadcast has.
 const goneLimitSequence = FirstMetadataIndex
+
+// Release 547cd82, to which an origin can be rolled back, fails to parse an empty record. With these values its scan
+// skips the frame, and it takes the entry for damaged.
+const (
+	placeholderChecksum    = 1
+	placeholderIndexOffset = math.MaxUint32
+)
 
 // NewLostPlaceholder states that key was stored and that neither hall can read it. Its entry is Damaged.
 func NewLostPlaceholder(key Key) Placeholder { return Placeholder{key, uint64(Damaged)} }
@@ -48,7 +56,7 @@ func (s *Store) AppendPlaceholder(placeholder Placeholder, done func(error)) err
 
 // addPlaceholder is addRequest for a placeholder.
 func (b *batcher) addPlaceholder(request appendRequest) (isQueued bool, err error) {
-	added := entry{key: request.placeholder.key, digest: request.placeholder.value}
+	added := entry{key: request.placeholder.key, digest: request.placeholder.value, checksum: placeholderChecksum}
 	// This precedes the lookup, which covers a finished batch. An unfinished write of a placeholder can still fail.
 	if unfinished := b.writing.findEntry(added.key); unfinished != nil && !unfinished.isPlaceholder() && !b.writing.isFinished.Load() {
 		return false, nil
@@ -78,13 +86,19 @@ func (b *batcher) addPlaceholder(request appendRequest) (isQueued bool, err erro
 // CountLost returns the number of records, neither expired nor deleted, that a lost placeholder has named since Open.
 func (s *Store) CountLost() int { return s.files.countLost() }
 
-// IsUnverified reports whether a Record with IsPeerCopy would replace the record of listed. That holds for what was
+// IsUnverified reports whether a Record with IsPeerCopy may replace the record of listed. That holds for what was
 // written between a start and MarkVerified: the disk may then lack other bytes that were acknowledged under its key.
 func (s *Store) IsUnverified(listed Entry) bool { return s.isFileUnverified(listed.indexed.file) }
 
 func (s *Store) isFileUnverified(number uint32) bool {
 	numbers := s.unverifiedFrom.listNumbers()
 	return !s.isVerified.Load() && len(numbers) > 0 && number >= numbers[0]
+}
+
+// mayReplace reports whether record takes the place of other bytes in log file number. If both halls' copies are
+// unverified and one was acknowledged, the other hall lost it afterwards, and so has the later start.
+func (s *Store) mayReplace(record *Record, number uint32) bool {
+	return record.IsPeerCopy && s.isFileUnverified(number) && record.UnverifiedSince < s.unverifiedSince.Load()
 }
 
 // MarkVerified states that the store has been compared with the peer hall's, and has all of its keys.
@@ -104,5 +118,6 @@ func (s *Store) markUnverified(number uint32) error {
 	if s.isVerified.Load() {
 		return nil
 	}
+	s.unverifiedSince.CompareAndSwap(0, uint64(time.Now().UnixMicro()))
 	return s.unverifiedFrom.addFirstMarker(number)
 }

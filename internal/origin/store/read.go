@@ -103,7 +103,11 @@ func (s *Store) Read(listed Entry) (*Record, error) {
 	if state == Present {
 		data, err := s.readFrameBody(file, listed.indexed)
 		if err == nil {
-			return ParseRecord(data)
+			record, err := ParseRecord(data)
+			if err == nil && s.IsUnverified(listed) {
+				record.UnverifiedSince = s.unverifiedSince.Load()
+			}
+			return record, err
 		}
 		isLost := err == ErrDamaged || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
 		if !isLost {

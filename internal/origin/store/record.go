@@ -24,6 +24,9 @@ type Record struct {
 	Parts  [][]byte
 	// IsPeerCopy lets Append replace other bytes; see Store.IsUnverified. It is not encoded.
 	IsPeerCopy bool
+	// UnverifiedSince is 0 unless Read found the record unverified. It is then the time, in Unix microseconds, of that
+	// store's first unverified write. It is not encoded.
+	UnverifiedSince uint64
 }
 
 // recordPrefixSize covers sequence u64, digest u64, stream length u16, header length u16 and part

@@ -77,11 +77,14 @@ func (s *Store) loadFileNames() (runFiles []runFile, floors []uint32, err error)
 			runFiles = append(runFiles, runFile{firstFile: first, lastFile: second, size: info.Size})
 		case matches(floorNameFormat, &first, &version):
 			floors = append(floors, first)
+		case matches(unverifiedNameFormat, &first, &version):
+			s.unverifiedFrom.loadName(info.Name)
+			s.unverifiedSince.Store(max(s.unverifiedSince.Load(), uint64(info.ModifiedAt.UnixMicro())))
 		case strings.HasSuffix(info.Name, ".index"+temporarySuffix) || info.Name == probeName:
 			temporaryNames = append(temporaryNames, info.Name)
 			continue
 		default:
-			for _, markers := range []*markerSet{s.identities, s.orphanFiles, s.unverifiedFrom, s.scrubCursor} {
+			for _, markers := range []*markerSet{s.identities, s.orphanFiles, s.scrubCursor} {
 				markers.loadName(info.Name)
 			}
 			continue

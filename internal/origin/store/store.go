@@ -80,6 +80,7 @@ type Store struct {
 	identities, orphanFiles, unverifiedFrom, scrubCursor *markerSet
 	verificationMutex                                    sync.Mutex // orders changes of unverifiedFrom and isVerified
 	isVerified                                           atomic.Bool
+	unverifiedSince                                      atomic.Uint64 // see Record
 
 	// Owned by Erase.
 	erased     Deletions // nil until it has succeeded
