@@ -105,6 +105,9 @@ func newRetireStreamKeysCommand() *cobra.Command {
 		Short: "Refuse the compact publish tokens that were signed before retire-certificates",
 	}
 	retire := func(ctx context.Context, client *admin.Client, _ []string) (admin.Trust, error) {
+		if err := auth.CheckConverted(command.Flag("keys").Value.String()); err != nil {
+			return admin.Trust{}, err
+		}
 		return client.WithdrawCredentials(ctx, admin.Withdrawal{SharedStreamKeys: true})
 	}
 	return newAdminCommand(command, retire, printTrust)

@@ -32,9 +32,8 @@ var rotatedFiles = append([]string{grantPrivateFile}, publicFiles...)
 // RotateKeys replaces every key below rootDirectory, one step at a time. Both generations are kept in admin/rotation,
 // and each step's files are derived from them, so an interrupted step can be repeated.
 func RotateKeys(rootDirectory string, step RotationStep) error {
-	if hasSharedKeys(rootDirectory) {
-		return fmt.Errorf("%s has the shared keys of an earlier release; run `vokalo trust retire-certificates` first",
-			rootDirectory)
+	if err := CheckConverted(rootDirectory); err != nil {
+		return err
 	}
 	workspace := getRotationDirectory(rootDirectory)
 	stepPath := filepath.Join(workspace, "step")

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -29,6 +30,14 @@ func getSharedSecretPath(rootDirectory string) string {
 // hasSharedKeys reports whether an earlier release wrote rootDirectory, and RemoveSharedKeys has not converted it.
 func hasSharedKeys(rootDirectory string) bool {
 	return hasFile(filepath.Join(rootDirectory, string(topology.RoleRelay), sharedSecretFile))
+}
+
+// CheckConverted returns an error if rootDirectory still needs RemoveSharedKeys.
+func CheckConverted(rootDirectory string) error {
+	if hasSharedKeys(rootDirectory) {
+		return fmt.Errorf("%s has the shared keys of an earlier release; run `vokalo trust retire-certificates` first", rootDirectory)
+	}
+	return nil
 }
 
 // RemoveSharedKeys converts keys that an earlier release wrote, once no node uses their shared certificates. From then

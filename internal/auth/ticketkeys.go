@@ -20,6 +20,8 @@ const (
 	ticketKeySigningDelay = 1200 * time.Millisecond
 	// ticketKeyOverlap is when it stops accepting the replaced key. Its clients have new tickets by then.
 	ticketKeyOverlap = 3500 * time.Millisecond
+	// maxSkippedCount bounds TicketKeys.Skipped.
+	maxSkippedCount = 128
 )
 
 // ErrNoTicketKey is VerifyTicket's error at a relay that has never reached the directory. The ticket may be valid.
@@ -32,12 +34,16 @@ type TicketKeys struct {
 	Secrets [][]byte `json:"secrets"`
 	// IsRoutine says that no node has been revoked, so the replaced key is accepted until its tickets have expired.
 	IsRoutine bool `json:"routine,omitempty"`
+	// Skipped has the generations between the relay's and this one, with which other relays may sign for a moment.
+	Skipped []TicketKeys `json:"skipped,omitempty"`
 	// ReplacedSecrets are those of generation 0 after a routine replacement. They are accepted until ReplacedUntil.
 	ReplacedSecrets [][]byte  `json:"replaced_secrets,omitempty"`
 	ReplacedUntil   time.Time `json:"replaced_until,omitzero"`
 	// VoucherSecret and VoucherKeys are for one relay alone. VoucherKeys has those that it asked for, by recipient.
-	VoucherSecret []byte            `json:"voucher_secret,omitempty"`
-	VoucherKeys   map[string][]byte `json:"voucher_keys,omitempty"`
+	VoucherSecret []byte `json:"voucher_secret,omitempty"`
+	// OtherVoucherSecret, during a rotation, is that of the keys which do not sign.
+	OtherVoucherSecret []byte            `json:"other_voucher_secret,omitempty"`
+	VoucherKeys        map[string][]byte `json:"voucher_keys,omitempty"`
 	// CDN is for a relay that has reported topology.CDNReport.NeedsTickets.
 	CDN *CDNTickets `json:"cdn,omitempty"`
 }
@@ -60,6 +66,13 @@ func (k *Keys) GetTicketKeys() TicketKeys {
 		keys.ReplacedSecrets, keys.ReplacedUntil = k.deriveTicketKeys(0).Secrets, until
 	}
 	return keys
+}
+
+// AddSkippedKeys sets keys.Skipped, at a directory replica, for a relay that has knownGeneration.
+func (k *Keys) AddSkippedKeys(keys *TicketKeys, knownGeneration uint64) {
+	for generation := max(keys.Generation, 1) - 1; generation > knownGeneration && len(keys.Skipped) < maxSkippedCount; generation-- {
+		keys.Skipped = append(keys.Skipped, k.deriveTicketKeys(generation))
+	}
 }
 
 func (k *Keys) deriveTicketKeys(generation uint64) TicketKeys {
@@ -142,7 +155,12 @@ func (k *Keys) SetTicketKeys(next TicketKeys) {
 
 // ReplaceTicketKeys moves a relay to next, which has a higher generation, while its clients keep their sessions.
 func (k *Keys) ReplaceTicketKeys(next TicketKeys) {
-	k.ticketKeys.update(next.appendTo)
+	k.ticketKeys.update(func(keys []*ticketKey) []*ticketKey {
+		for _, skipped := range next.Skipped {
+			keys = skipped.appendTo(keys)
+		}
+		return next.appendTo(keys)
+	})
 	time.AfterFunc(ticketKeySigningDelay, func() {
 		k.ticketKeys.update(func(keys []*ticketKey) []*ticketKey {
 			index := slices.IndexFunc(keys, func(key *ticketKey) bool { return key.generation == next.Generation })

@@ -12,7 +12,7 @@ import (
 type trustStore struct {
 	mutex   sync.Mutex
 	trust   topology.Trust
-	changed chan struct{} // closed when trust.Generation next rises; nil until it is needed
+	changed chan struct{} // closed at the next withdrawal of a certificate; nil until it is needed
 }
 
 // SetTrust applies the directory's withdrawals. A directory that knows fewer than an earlier one undoes none.
@@ -21,14 +21,12 @@ func (k *Keys) SetTrust(trust topology.Trust) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if trust.HasRetiredStreamKeys && !s.trust.HasRetiredStreamKeys {
-		s.trust.HasRetiredStreamKeys = true
 		k.dropTicketKeysAfter(ticketKeyOverlap, min(trust.Generation, 1)) // generation 0 is the shared secret
 	}
-	if trust.Generation <= s.trust.Generation {
+	previous := s.trust
+	if s.trust = previous.Merge(trust); s.trust.Generation == previous.Generation && len(s.trust.RevokedIDs) == len(previous.RevokedIDs) {
 		return
 	}
-	s.trust.Generation, s.trust.RevokedIDs = trust.Generation, trust.RevokedIDs
-	s.trust.CertificatesRetiredAt = trust.CertificatesRetiredAt
 	if s.changed != nil {
 		close(s.changed)
 		s.changed = nil
@@ -55,7 +53,7 @@ func (k *Keys) CheckPeer(peer Identity) error {
 	switch trust := k.trust.getTrust(); {
 	case peer.Role == "":
 		return errors.New("the peer has no certificate of this cluster")
-	case peer.Role != topology.RoleDirectory && trust.IsRevoked(peer.NodeID):
+	case trust.IsRevoked(peer.NodeID):
 		return fmt.Errorf("the certificate of %v is revoked", peer)
 	case peer.IsShared() && !trust.AcceptsSharedCertificates():
 		return fmt.Errorf("the shared certificate of %v is retired; the node needs keys from `vokalo issue-keys`", peer)

@@ -203,3 +203,32 @@ func TestRelayThatStartsLaterAcceptsRoutinelyReplacedTicketKey(t *testing.T) {
 		}
 	})
 }
+
+func TestEveryRevocationApplies(t *testing.T) {
+	var keys Keys
+	keys.SetTrust(topology.Trust{Generation: 1, RevokedIDs: []string{replicaIdentity.NodeID}})
+	keys.SetTrust(topology.Trust{Generation: 1, RevokedIDs: []string{edgeIdentity.NodeID}}) // of a restored directory
+	for _, peer := range []Identity{replicaIdentity, edgeIdentity} {
+		if keys.CheckPeer(peer) == nil {
+			t.Errorf("the revoked %v is accepted", peer)
+		}
+	}
+}
+
+func TestRelayAcceptsSkippedTicketKeyDuringTheOverlap(t *testing.T) {
+	_, root := createKeyring(t)
+	synctest.Test(t, func(t *testing.T) {
+		directory, central, edge := issueAndLoad(t, root, replicaIdentity), new(Keys), new(Keys)
+		central.SetTicketKeys(directory.deriveTicketKeys(1))
+		latest := directory.deriveTicketKeys(3)
+		directory.AddSkippedKeys(&latest, 0)
+		edge.ReplaceTicketKeys(latest)
+		ticket := central.SignTicket(Ticket{Kind: TicketResume, NotBefore: time.Now()}, "shop")
+		_, err := edge.VerifyTicket(ticket, "shop", time.Now())
+		requireNoError(t, err)
+		time.Sleep(ticketKeyOverlap + time.Second)
+		if _, err := edge.VerifyTicket(ticket, "shop", time.Now()); err == nil {
+			t.Error("the skipped key is accepted after the overlap")
+		}
+	})
+}

@@ -21,9 +21,9 @@ const (
 
 // voucherStore holds a relay's keys for vouchers.
 type voucherStore struct {
-	mutex           sync.RWMutex
-	secret          []byte
-	keysByRecipient map[string][]byte
+	mutex               sync.RWMutex
+	secret, otherSecret []byte
+	keysByRecipient     map[string][]byte
 }
 
 func hashIssuer(nodeID string) []byte {
@@ -42,8 +42,8 @@ func formatVoucher(key, issuerHash []byte, ticket, stream string) string {
 }
 
 // deriveVoucherSecret needs a directory replica's keys.
-func (k *Keys) deriveVoucherSecret(nodeID string) []byte {
-	return deriveKey(k.grantPrivate[0].Seed(), "vokalo voucher secret "+nodeID)
+func (k *Keys) deriveVoucherSecret(keyIndex int, nodeID string) []byte {
+	return deriveKey(k.grantPrivate[keyIndex].Seed(), "vokalo voucher secret "+nodeID)
 }
 
 // AddVoucherKeys adds to keys, at a directory replica, those with which relay verifies vouchers and issues them for
@@ -54,9 +54,12 @@ func (k *Keys) AddVoucherKeys(keys *TicketKeys, relay Identity, recipientIDs []s
 	if len(keys.Secrets) == 0 || relay.IsShared() || isUpgrading {
 		return
 	}
-	keys.VoucherSecret, keys.VoucherKeys = k.deriveVoucherSecret(relay.NodeID), map[string][]byte{}
+	keys.VoucherSecret, keys.VoucherKeys = k.deriveVoucherSecret(0, relay.NodeID), map[string][]byte{}
+	if len(k.grantPrivate) > 1 {
+		keys.OtherVoucherSecret = k.deriveVoucherSecret(1, relay.NodeID)
+	}
 	for _, id := range recipientIDs {
-		keys.VoucherKeys[id] = deriveVoucherKey(k.deriveVoucherSecret(id), hashIssuer(relay.NodeID))
+		keys.VoucherKeys[id] = deriveVoucherKey(k.deriveVoucherSecret(0, id), hashIssuer(relay.NodeID))
 	}
 }
 
@@ -68,6 +71,7 @@ func (k *Keys) MergeVoucherKeys(next TicketKeys) {
 	if s.keysByRecipient == nil || !bytes.Equal(s.secret, next.VoucherSecret) {
 		s.secret, s.keysByRecipient = next.VoucherSecret, map[string][]byte{}
 	}
+	s.otherSecret = next.OtherVoucherSecret
 	maps.Copy(s.keysByRecipient, next.VoucherKeys)
 }
 
@@ -92,14 +96,16 @@ func (k *Keys) SignVoucher(recipientID, ticket, stream string) string {
 // isVoucherValid reports whether a relay that is not revoked signed voucher for ticket at this relay.
 func (k *Keys) isVoucherValid(voucher, ticket, stream string) bool {
 	k.vouchers.mutex.RLock()
-	secret := k.vouchers.secret
+	secrets := [][]byte{k.vouchers.secret, k.vouchers.otherSecret}
 	k.vouchers.mutex.RUnlock()
 	data, err := base64.RawURLEncoding.DecodeString(voucher)
-	if err != nil || len(data) != issuerHashSize+voucherMACSize || len(secret) == 0 {
+	if err != nil || len(data) != issuerHashSize+voucherMACSize {
 		return false
 	}
 	issuerHash := data[:issuerHashSize]
-	expected := formatVoucher(deriveVoucherKey(secret, issuerHash), issuerHash, ticket, stream)
+	isSigner := func(secret []byte) bool {
+		return len(secret) > 0 && hmac.Equal([]byte(voucher), []byte(formatVoucher(deriveVoucherKey(secret, issuerHash), issuerHash, ticket, stream)))
+	}
 	isIssuer := func(nodeID string) bool { return bytes.Equal(hashIssuer(nodeID), issuerHash) }
-	return hmac.Equal([]byte(voucher), []byte(expected)) && !slices.ContainsFunc(k.trust.getTrust().RevokedIDs, isIssuer)
+	return slices.ContainsFunc(secrets, isSigner) && !slices.ContainsFunc(k.trust.getTrust().RevokedIDs, isIssuer)
 }

@@ -88,3 +88,21 @@ func TestHLSTicketCannotBeDatedFarAhead(t *testing.T) {
 		}
 	}
 }
+
+func TestVoucherOutlastsRotationUntilRetire(t *testing.T) {
+	_, root := createKeyring(t)
+	relay := issueAndLoad(t, root, edgeIdentity)
+	var voucher string
+	for _, step := range RotationSteps {
+		requireNoError(t, RotateKeys(root, step))
+		directory := issueAndLoad(t, root, replicaIdentity)
+		keys := directory.GetTicketKeys()
+		directory.AddVoucherKeys(&keys, edgeIdentity, []string{edgeIdentity.NodeID})
+		if relay.MergeVoucherKeys(keys); voucher == "" {
+			voucher = relay.SignVoucher(edgeIdentity.NodeID, "ticket", "shop")
+		}
+		if isValid := relay.isVoucherValid(voucher, "ticket", "shop"); isValid == (step == StepRetire) {
+			t.Errorf("after step %s, the voucher has valid=%t", step, isValid)
+		}
+	}
+}

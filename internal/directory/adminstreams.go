@@ -162,7 +162,7 @@ func (t *term) serveStream(request *http.Request) (any, error) {
 func (t *term) describeStream(name string, originless *shardSet) admin.Stream {
 	record, total, group := t.state.Streams[name], t.tracker.GetStreamTotals()[name], topology.GetGroup(name)
 	stream := admin.Stream{
-		Name: name, Epoch: record.Epoch, State: t.classifyStream(name, total, originless),
+		Name: name, Epoch: t.state.GetUsedEpoch(name, record.Epoch), State: t.classifyStream(name, total, originless),
 		Group: group, Shard: t.state.FindStreamShard(name), Holders: []admin.Holder{}, ViewerCount: total.ViewerCount,
 	}
 	stream.Interrupted = stream.State == admin.StreamInterrupted || stream.State == admin.StreamNoOrigin

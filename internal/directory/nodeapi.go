@@ -165,6 +165,14 @@ func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbea
 	}
 	t.metrics.heartbeats.Inc()
 	leader.SortReports(heartbeat.Report.Streams)
+	t.mutex.Lock()
+	inheritance := t.tracker.PlanInheritance(t.state, peer.Tier, heartbeat)
+	t.mutex.Unlock()
+	if inheritance != nil {
+		if err := t.execute(ctx, state.Command{Inherit: inheritance}); err != nil {
+			return nil, err
+		}
+	}
 	if node := heartbeat.Activate; node != nil {
 		t.mutex.Lock()
 		command, err := t.tracker.MakeActivation(t.state, peer.Role, heartbeat)
@@ -189,6 +197,9 @@ func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbea
 	}
 	if reply.Activated && peer.Role == topology.RoleRelay {
 		reply.TicketKeys, reply.Certificates = t.keys.GetTicketKeys(), t.renewCertificate(heartbeat)
+		if reply.Delta != nil && heartbeat.Activate == nil {
+			t.keys.AddSkippedKeys(&reply.TicketKeys, heartbeat.TrustGeneration)
+		}
 		recipientIDs := heartbeat.VoucherRecipientIDs
 		t.keys.AddVoucherKeys(&reply.TicketKeys, peer, recipientIDs[:min(len(recipientIDs), maxVoucherKeysPerReply)])
 		if heartbeat.Report.GetCDN().NeedsTickets {

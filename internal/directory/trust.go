@@ -95,6 +95,7 @@ func (t *term) serveWithdrawal(request *http.Request) (any, error) {
 func (t *term) checkWithdrawal(asked admin.Withdrawal) error {
 	t.mutex.Lock()
 	acceptsShared := t.state.Trust.AcceptsSharedCertificates()
+	signsWithSharedKey := (acceptsShared || t.state.AwaitsCertificateRetirement) && t.keys.HasSharedSecret()
 	t.mutex.Unlock()
 	retiresCertificates := asked.NodeID != "" || asked.SharedCertificates
 	users := slices.DeleteFunc(t.sharedKeyUsers.listNames(), func(name string) bool { return name == asked.NodeID })
@@ -105,6 +106,8 @@ func (t *term) checkWithdrawal(asked admin.Withdrawal) error {
 	case slices.ContainsFunc(t.listReplicas(), isReplica):
 		return fmt.Errorf("%w: %q is a directory replica, which holds the cluster's keys; rotate them",
 			state.ErrInvalid, asked.NodeID)
+	case !retiresCertificates && signsWithSharedKey:
+		return fmt.Errorf("%w: run `vokalo trust retire-certificates` first", state.ErrConflict)
 	case !acceptsShared:
 		return nil
 	case t.keys.IsShared() || slices.ContainsFunc(users, isReplicaName):
@@ -112,8 +115,6 @@ func (t *term) checkWithdrawal(asked admin.Withdrawal) error {
 			state.ErrConflict)
 	case !t.keys.HasSharedSecret():
 		return nil
-	case !retiresCertificates:
-		return fmt.Errorf("%w: run `vokalo trust retire-certificates` first", state.ErrConflict)
 	case t.getElapsed() < leader.LeaseDuration:
 		return fmt.Errorf("%w: the new leader has not heard from every node yet", state.ErrUnavailable)
 	case len(users) > 0 && !asked.IsForced:

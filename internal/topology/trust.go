@@ -24,3 +24,14 @@ func (t Trust) IsRevoked(nodeID string) bool {
 
 // AcceptsSharedCertificates reports whether a node may present a certificate that names only its role.
 func (t Trust) AcceptsSharedCertificates() bool { return t.Generation == 0 }
+
+// Merge returns the withdrawals of both t and other.
+func (t Trust) Merge(other Trust) Trust {
+	if !slices.Equal(t.RevokedIDs, other.RevokedIDs) {
+		t.RevokedIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.RevokedIDs, other.RevokedIDs))))
+	}
+	t.Generation = max(t.Generation, other.Generation)
+	t.CertificatesRetiredAt = max(t.CertificatesRetiredAt, other.CertificatesRetiredAt)
+	t.HasRetiredStreamKeys = t.HasRetiredStreamKeys || other.HasRetiredStreamKeys
+	return t
+}

@@ -166,7 +166,7 @@ func (a *Agent) applyTicketKeys(next auth.TicketKeys) {
 	}
 	current := a.ticketKeys.latest.Load()
 	switch {
-	case current == nil:
+	case current == nil, !a.IsActivated() && next.Generation < current.Generation: // a restore has lost revocations
 		a.keys.SetTicketKeys(next)
 	case next.Generation > current.Generation:
 		a.keys.ReplaceTicketKeys(next)

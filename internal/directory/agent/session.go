@@ -52,6 +52,8 @@ type Session struct {
 	recordedIncarnation        uint64
 	wasActivated, isSuperseded bool
 
+	answeredStreams []topology.StreamReport // see protocol.Heartbeat.PreviousStreams
+
 	search leaderSearch
 }
 
@@ -119,10 +121,11 @@ func (s *Session) makeHeartbeat(reporter topology.Reporter, hasStreams bool) *pr
 		heartbeat.Activate = new(s.description)
 		heartbeat.Activate.Incarnation, heartbeat.IsNewProcess = s.recordedIncarnation, !s.wasActivated
 		if cached := s.GetView(); cached != nil {
-			heartbeat.CachedRevision = cached.Revision
+			heartbeat.CachedRevision, heartbeat.Trust = cached.Revision, cached.Trust
 		}
+		heartbeat.PreviousStreams = s.answeredStreams
 	} else {
-		heartbeat.Revision = s.GetView().Revision
+		heartbeat.Revision, heartbeat.TrustGeneration = s.GetView().Revision, s.GetView().Trust.Generation
 	}
 	heartbeat.EnrollmentAuthority = s.enrollmentAuthority
 	if s.listVoucherRecipients != nil {
@@ -159,6 +162,9 @@ func (s *Session) applyReply(now time.Time, heartbeat *protocol.Heartbeat, reply
 	}
 	if heartbeat.HasStreams {
 		s.audiences.Store(new(reply.Audiences))
+	}
+	if heartbeat.HasStreams && reply.Activated && s.description.Role == topology.RoleOrigin {
+		s.answeredStreams = heartbeat.Report.Streams
 	}
 	s.ladderStreams.Store(new(reply.LadderStreams))
 	s.cues.Store(new(reply.Cues))

@@ -94,7 +94,7 @@ func (t *Tracker) CheckAuthority(replicated *state.State) error {
 	switch {
 	case err != nil && t.refusedOrigin != "":
 		return fmt.Errorf("%w; origin %q has a later checkpoint, so repeat the restore", err, t.refusedOrigin)
-	case err != nil || !isUnplaced(replicated) || t.hasNothingToPlace:
+	case err != nil || !replicated.IsUnplaced() || t.hasNothingToPlace:
 		return err
 	case t.refusedOrigin != "":
 		return fmt.Errorf("%w: origin %q has had a later checkpoint than the restored one; see docs/recovery.md",
@@ -108,12 +108,23 @@ func (t *Tracker) AwaitsRunningNodes(replicated *state.State, role topology.Role
 	if role == topology.RoleRelay {
 		now -= t.registrationStart
 	}
-	return isUnplaced(replicated) && now < precedenceDuration
+	return replicated.IsUnplaced() && now < precedenceDuration
 }
 
-// isUnplaced reports whether a restored directory has yet to place its first slot.
-func isUnplaced(replicated *state.State) bool {
-	return replicated.IsAdopting && replicated.Groups[0][0].Token == 0
+// PlanInheritance returns what to commit before a heartbeat from a node of tier is answered, or nil. Only the central
+// site is believed about withdrawals, since a stolen edge could revoke any node.
+func (t *Tracker) PlanInheritance(replicated *state.State, tier topology.Tier, heartbeat *protocol.Heartbeat) *state.Inheritance {
+	if !replicated.IsUnplaced() || t.CheckAuthority(replicated) == nil {
+		return nil
+	}
+	known := &state.Inheritance{Revision: max(heartbeat.Revision, heartbeat.CachedRevision), Trust: heartbeat.Trust}
+	if tier == topology.TierEdge || tier == topology.TierCloud {
+		known.Trust = topology.Trust{Generation: heartbeat.Trust.Generation}
+	}
+	if !replicated.CanInherit(*known) {
+		return nil
+	}
+	return known
 }
 
 // planMoves waits for the registration after a restore. Otherwise the first edges to register would get every slot.
@@ -122,7 +133,7 @@ func (t *Tracker) planMoves(replicated *state.State, input placement.Input, now 
 	if t.checkConfirmation(replicated) != nil || t.hasNewRefusal {
 		t.registrationStart, t.hasNewRefusal = now, false
 	}
-	if isUnplaced(replicated) && now-t.registrationStart < registrationDuration {
+	if replicated.IsUnplaced() && now-t.registrationStart < registrationDuration {
 		return nil
 	}
 	moves := placement.PlanMoves(input)

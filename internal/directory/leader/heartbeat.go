@@ -58,6 +58,9 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 				return protocol.HeartbeatReply{}, err
 			}
 			t.RecordHeartbeat(node, heartbeat.Revision, heartbeat.Report, heartbeat.HasStreams, now)
+			if heartbeat.Activate != nil && replicated.IsAdopting {
+				t.GetSession(node).previousStreams = heartbeat.PreviousStreams
+			}
 		}
 		if role == topology.RoleOrigin {
 			reply.Audiences = t.countAudiences(heartbeat.Report.Streams)

@@ -16,6 +16,8 @@ const (
 	ShowInterval = 500 * time.Millisecond
 	// reportDelay covers the time from an input's return until an origin's stream report has it.
 	reportDelay = 3 * time.Second
+	// staleReportDuration is how long after a silence an origin's report of streams may still be from before it.
+	staleReportDuration = 5 * time.Second
 )
 
 // inputReport is what the origins say about one stream.
@@ -24,6 +26,8 @@ type inputReport struct {
 	storedShow uint32 // of epoch, or 0 if that is not known
 	isLive     bool   // an origin receives input of epoch
 	endedEpoch uint32 // the highest that was ended explicitly, or 0
+	// isCurrent: isLive holds for an origin whose report cannot be stale. wasOpen: the previous directory had its show open.
+	isCurrent, wasOpen bool
 }
 
 // showTimer measures how long a show has had neither input nor a new grant.
@@ -36,12 +40,16 @@ type showTimer struct {
 type originReports struct {
 	sessions     []Session
 	isShardHeard [topology.MaxShardCount]bool
+	// isShardCurrent: an origin's report cannot be stale, because it has been live since before currentSince.
+	isShardCurrent [topology.MaxShardCount]bool
+	currentSince   time.Duration
 	// isComplete: every origin that is alive holds this directory's checkpoint, and has reported its broadcasts.
 	isComplete bool
 }
 
 func (t *Tracker) copyOriginReports(replicated *state.State, now time.Duration) (reports originReports) {
 	isAwaited := false
+	reports.currentSince = now - staleReportDuration
 	for _, node := range replicated.Nodes {
 		if node.Role != topology.RoleOrigin {
 			continue
@@ -51,6 +59,10 @@ func (t *Tracker) copyOriginReports(replicated *state.State, now time.Duration) 
 			isAwaited = isAwaited || node.Alive
 			continue
 		}
+		if !replicated.IsAdopting {
+			session.previousStreams = nil
+		}
+		reports.isShardCurrent[node.Shard] = reports.isShardCurrent[node.Shard] || session.liveSince <= reports.currentSince
 		reports.sessions = append(reports.sessions, *session)
 		reports.isShardHeard[node.Shard] = true
 		stored := session.Report.Checkpoint
@@ -74,12 +86,20 @@ func (r *originReports) mergeInputs() map[string]inputReport {
 			}
 			input.storedShow = max(input.storedShow, report.Show)
 			input.isLive = input.isLive || !report.Interrupted
+			input.isCurrent = input.isCurrent || !report.Interrupted && session.liveSince <= r.currentSince
 			inputs[report.Stream] = input
 		}
 		for name, epoch := range session.endedEpochs {
 			input := inputs[name]
 			input.endedEpoch = max(input.endedEpoch, epoch)
 			inputs[name] = input
+		}
+	}
+	for _, session := range r.sessions {
+		for _, report := range session.previousStreams {
+			if input := inputs[report.Stream]; report.Epoch > input.epoch {
+				inputs[report.Stream] = inputReport{epoch: report.Epoch, storedShow: report.Show, endedEpoch: input.endedEpoch, wasOpen: true}
+			}
 		}
 	}
 	for name, input := range inputs {
@@ -130,6 +150,11 @@ func (t *Tracker) PlanShows(
 			isShardHeard: input.isLive || reports.isShardHeard[replicated.FindStreamShard(name)],
 		}
 		situation.show, situation.isOpen = replicated.Shows[name]
+		// A hall that returns from a pause still reports the input that it had before.
+		if input.isLive && !input.isCurrent {
+			isRecoveryInDoubt := situation.show.IsInterrupted && reports.isShardCurrent[replicated.FindStreamShard(name)]
+			situation.isLive = situation.isOpen && !isRecoveryInDoubt
+		}
 		if situation.isOpen && !input.isLive {
 			timer := t.showTimers[name]
 			if !situation.isShardHeard || timer.grantedEpoch != stream.Epoch {
@@ -183,7 +208,7 @@ func (s showSituation) findEvent() state.Event {
 	switch {
 	case !s.isOpen && id != 0 && s.endedEpoch >= id: // it began and ended between two reports
 		return makeEvent(state.EventStarted, state.ReasonOpened, s.endedEpoch)
-	case !s.isOpen && s.epoch > endedEpoch && (s.isLive || s.epoch >= id):
+	case !s.isOpen && s.epoch > endedEpoch && (s.isLive || s.epoch >= id), !s.isOpen && s.wasOpen && id == 0:
 		return makeEvent(state.EventStarted, state.ReasonOpened, s.epoch)
 	case !s.isOpen:
 	case endedEpoch >= s.show.Epoch && endedEpoch == s.terminatedEpoch:

@@ -185,3 +185,22 @@ func TestEventsNameTheShowThatIsStored(t *testing.T) {
 	f.setStoredInput(4, 3, 3)
 	f.expectEvents(5*time.Second, "stream.ended publisher show=3 epoch=3", "stream.started opened show=4 epoch=4")
 }
+
+func TestReturningHallDoesNotStartEndedShow(t *testing.T) {
+	f := startShow(t)
+	f.reports = [2]*topology.Report{nil, makeInputReport(0, false, 0)}
+	f.expectEvents(time.Minute, "stream.unhealthy input_lost show=1 epoch=1", "stream.ended timeout show=1 epoch=1")
+	f.reports[0] = makeInputReport(1, false, 0) // from before its pause
+	f.expectEvents(2 * time.Second)
+	f.reports[0] = makeInputReport(1, true, 0)
+	f.expectEvents(10 * time.Second)
+	f.issueGrant(2)
+}
+
+func TestOperatorEndAfterRestoreNamesTheEpochOnAir(t *testing.T) {
+	f := startShow(t)
+	f.state.InheritedEpochBound = 101_000
+	f.state.Apply(state.Command{End: &state.End{Stream: "shop"}})
+	f.expectEvents(time.Second, "stream.ended operator show=1 epoch=1")
+	f.issueGrant(101_001)
+}

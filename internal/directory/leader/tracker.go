@@ -39,11 +39,13 @@ type Session struct {
 	// IsDisconnected, if the driver sets it, becomes true when the last heartbeat's connection closes.
 	IsDisconnected *atomic.Bool
 
-	node        topology.Node // as activated: State and Alive are not kept up to date
-	leaseEnd    time.Duration
-	streams     []topology.StreamReport // by ascending name; never modified
-	endedEpochs map[string]uint32
-	hasStreams  bool // of this term
+	node            topology.Node // as activated: State and Alive are not kept up to date
+	leaseEnd        time.Duration
+	liveSince       time.Duration           // the first heartbeat of the term, or after a silence
+	previousStreams []topology.StreamReport // see protocol.Heartbeat
+	streams         []topology.StreamReport // by ascending name; never modified
+	endedEpochs     map[string]uint32
+	hasStreams      bool // of this term
 }
 
 // IsLive reports whether the last heartbeat is younger than LeaseDuration.
@@ -137,6 +139,9 @@ func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topo
 		session.LastStreams = report.Streams
 	}
 	report.Streams, report.Events = nil, nil
+	if !session.IsLive(now) {
+		session.liveSince = now
+	}
 	session.Clock.AddSample(report.WallTime, now)
 	report.Sealed = report.Sealed || session.Report.Sealed // heartbeats can be reordered
 	session.Reported, session.HeardAt, session.Revision, session.Report = true, now, revision, report

@@ -28,6 +28,12 @@ type Heartbeat struct {
 	BootID uint64 `json:"boot"`
 	// Activate is set until the process is activated. Its Incarnation is the last HeartbeatReply.Incarnation, or 0.
 	Activate *topology.Node `json:"activate,omitempty"`
+	// These two, beside Activate, are for a restored directory: the withdrawals that the node knows, and the streams of an
+	// origin's last heartbeat that a directory answered.
+	Trust           topology.Trust          `json:"trust,omitzero"`
+	PreviousStreams []topology.StreamReport `json:"previous_streams,omitempty"`
+	// TrustGeneration is that of the node's view.
+	TrustGeneration uint64 `json:"trust_generation,omitempty"`
 	// IsNewProcess, beside Activate: no directory has ever activated the process.
 	IsNewProcess bool `json:"new_process,omitempty"`
 	// Revision is that of the node's view, or 0 to request a whole one.

@@ -28,8 +28,9 @@ type Command struct {
 	// Upgrade raises State.Version.
 	Upgrade int `json:"upgrade,omitempty"`
 	// Initialize sets the shard count, once.
-	Initialize int       `json:"initialize,omitempty"`
-	Identify   *Identity `json:"identify,omitempty"`
+	Initialize int          `json:"initialize,omitempty"`
+	Identify   *Identity    `json:"identify,omitempty"`
+	Inherit    *Inheritance `json:"inherit,omitempty"`
 	// SetTargetShardCount requests added shards, or cancels those that are not yet in the table.
 	SetTargetShardCount int `json:"set_target_shard_count,omitempty"`
 
@@ -176,6 +177,8 @@ func (s *State) applyChange(command Command) (result Result) {
 		result.Epoch, result.Err = s.endStream(*command.End)
 	case command.BoundIssueTimes != 0:
 		s.boundIssueTimes(command.BoundIssueTimes)
+	case command.Inherit != nil:
+		s.applyInheritance(*command.Inherit)
 	case command.Upgrade != 0:
 		s.upgrade(command.Upgrade)
 	case command.Initialize != 0:

@@ -50,3 +50,12 @@ func TestRelayThatShutsDownCannotBeUndrained(t *testing.T) {
 		t.Errorf("error %v, expected ErrConflict", err)
 	}
 }
+
+func TestRevocationDoesNotCountAsRetirementOfCertificates(t *testing.T) {
+	s := createIdentifiedState(t)
+	for index, withdrawal := range []state.Withdrawal{{NodeID: "a", MayBeUnknown: true}, {SharedCertificates: true}, {NodeID: "b", MayBeUnknown: true}} {
+		if applyCommands(t, s, state.Command{Withdraw: &withdrawal}); s.AwaitsCertificateRetirement != (index == 0) {
+			t.Errorf("after %+v, AwaitsCertificateRetirement is %t", withdrawal, s.AwaitsCertificateRetirement)
+		}
+	}
+}

@@ -49,9 +49,7 @@ func Restore(checkpoint *topology.Checkpoint) (*State, error) {
 	s.Lineage.Ancestors = append(slices.Clip(checkpoint.Ancestors), checkpoint.CheckpointID)
 	s.ShardCount, s.ShardAdditions = checkpoint.Shards.Count, checkpoint.Shards.Additions
 	s.TargetShardCount = checkpoint.TargetShardCount
-	first := checkpoint.Version << restoreCounterShift
-	s.Revision, s.LastToken, s.LastIncarnation = first, first, first
-	s.TargetChangeCount, s.FirstEvent = first, first
+	s.startCounters(checkpoint.Version)
 	s.inheritEpochs(checkpoint.EpochBound)
 	s.Deletions, s.PrunedVersion = maps.Clone(checkpoint.Deletions), checkpoint.OmittedDeletions.Until
 	s.orderDeletions()

@@ -145,6 +145,7 @@ func (s *State) updateShows(update *ShowUpdate) {
 	s.IsAdopting = s.IsAdopting && !update.EndsAdoption
 	for _, change := range update.Changes {
 		if s.changeShow(change) {
+			change.Epoch = s.GetUsedEpoch(change.Stream, change.Epoch)
 			s.Events = append(s.Events, change.Event)
 		}
 	}

@@ -53,6 +53,8 @@ type Stream struct {
 	RevokedIssueTime int64 `json:"ri,omitempty"`
 	// RevokedEpoch is the highest that an operator ended while the stream had a revocation.
 	RevokedEpoch uint32 `json:"x,omitempty"`
+	// UsedEpoch is what Epoch was before an operator's end raised it to State.InheritedEpochBound. It needs Version3.
+	UsedEpoch uint32 `json:"u,omitempty"`
 	// OpenNumber is State.OpenCount as of the stream's latest open.
 	OpenNumber uint64 `json:"n,omitempty"`
 	// Show is the ID of the stream's open show, or else of its next: the lowest epoch that may belong to it. It is 0 if no grant has named one.
@@ -128,6 +130,8 @@ type State struct {
 	FirstEvent uint64            `json:"first_event,omitempty"`
 	Receivers  map[string]uint64 `json:"receivers,omitempty"`
 
+	// AwaitsCertificateRetirement: a revocation has retired the shared certificates, and no operator has. It needs Version3.
+	AwaitsCertificateRetirement bool `json:"awaits_certificate_retirement,omitempty"`
 	// HasBoundedIssueTimes is set by Command.BoundIssueTimes.
 	HasBoundedIssueTimes bool `json:"bounded_issue_times,omitempty"`
 	// OperatorDrains has the sorted IDs of the relays that drain by an operator's order, also before they have

@@ -82,6 +82,14 @@ func (s *State) GetGrantedShow(name string) uint32 {
 	return 0
 }
 
+// GetUsedEpoch returns epoch, or for the bound up to which an operator's end has fenced, the last one that the stream had.
+func (s *State) GetUsedEpoch(name string, epoch uint32) uint32 {
+	if used := s.Streams[name].UsedEpoch; used != 0 && epoch == s.InheritedEpochBound {
+		return used
+	}
+	return epoch
+}
+
 func (s *State) endStream(end End) (uint32, error) {
 	if err := segment.ValidateStreamName(end.Stream); err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -89,6 +97,9 @@ func (s *State) endStream(end End) (uint32, error) {
 	stream, found := s.findStream(end.Stream)
 	if !found && end.RevokeAt == 0 {
 		return 0, fmt.Errorf("%w: stream %q", ErrNotFound, end.Stream)
+	}
+	if stream.Epoch < s.InheritedEpochBound && s.HasVersion(Version3) {
+		stream.UsedEpoch = stream.Epoch
 	}
 	stream.Epoch = max(stream.Epoch, s.InheritedEpochBound)
 	if end.RevokeAt != 0 {

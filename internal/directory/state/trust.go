@@ -50,6 +50,8 @@ func (s *State) withdrawCredentials(withdrawal Withdrawal) error {
 	if withdrawal.SharedCertificates && trust.Generation == 0 {
 		trust.Generation, trust.CertificatesRetiredAt = 1, withdrawal.At
 	}
+	isRetiring := s.AwaitsCertificateRetirement || s.Trust.Generation == 0 && trust.Generation > 0
+	s.AwaitsCertificateRetirement = s.HasVersion(Version3) && isRetiring && !withdrawal.SharedCertificates
 	trust.HasRetiredStreamKeys = trust.HasRetiredStreamKeys || withdrawal.SharedStreamKeys
 	if trust.Generation != s.Trust.Generation || trust.HasRetiredStreamKeys != s.Trust.HasRetiredStreamKeys {
 		s.Trust = trust

@@ -33,7 +33,7 @@ func (s *State) CheckVersion(command Command) error {
 // getRequiredVersion returns the lowest version that has every field of c, other than Upgrade.
 func (c Command) getRequiredVersion() int {
 	switch {
-	case c.Request != nil || c.BoundIssueTimes != 0 || c.Withdraw != nil && c.Withdraw.At != 0:
+	case c.Request != nil || c.Inherit != nil || c.BoundIssueTimes != 0 || c.Withdraw != nil && c.Withdraw.At != 0:
 		return Version3
 	case c.Withdraw != nil || c.Enroll != nil:
 		return Version2

@@ -1,0 +1,42 @@
+package directory_test
+
+import (
+	"testing"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+func TestRestoreFromBackupContinuesAboveWhatRelaysKnow(t *testing.T) {
+	cluster, relay := startShop(t)
+	backup := cluster.fetchCheckpoint()
+	backup.MissingOriginCount = 2
+	later := backup
+	later.Version += 5
+	later.Trust = topology.Trust{Generation: 1, RevokedIDs: []string{"stolen"}}
+	for _, checkpoint := range []topology.Checkpoint{later, backup} {
+		previous := relay.GetView()
+		cluster.restoreDirectory(checkpoint)
+		waitUntil(t, "the relay has higher tokens from the restored directory", func() bool {
+			return relay.GetView().LastToken>>32 > previous.LastToken>>32
+		})
+	}
+	if trust := relay.GetView().Trust; trust.Generation != 1 || !trust.IsRevoked("stolen") {
+		t.Errorf("trust is %+v, expected %+v", trust, later.Trust)
+	}
+}
+
+func TestRestoreAdoptsShowThatEndedInTheOutage(t *testing.T) {
+	cluster, _ := startShop(t)
+	checkpoint := cluster.fetchCheckpoint()
+	checkpoint.MissingOriginCount = 2
+	origin := cluster.startOrigin("b", 0)
+	origin.report.Store(&topology.Report{Streams: []topology.StreamReport{{Stream: "shop", Epoch: 1, Show: 1}}})
+	isOpen := func() bool { stream, _ := cluster.admin.GetStream(t.Context(), "shop"); return stream.Open }
+	waitUntil(t, "the stream is open", isOpen)
+	cluster.startRelay("witness", topology.TierEdge)
+	waitUntil(t, "the origin has had a later reply", func() bool { return origin.getRecord("witness").Alive })
+	cluster.replicas[0].stop()
+	origin.report.Store(&topology.Report{})
+	cluster.restoreDirectory(checkpoint)
+	waitUntil(t, "the restored directory has the show, which will time out", isOpen)
+}
