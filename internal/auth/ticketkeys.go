@@ -36,9 +36,10 @@ type TicketKeys struct {
 	IsRoutine bool `json:"routine,omitempty"`
 	// Skipped has the generations between the relay's and this one, with which other relays may sign for a moment.
 	Skipped []TicketKeys `json:"skipped,omitempty"`
-	// ReplacedSecrets are those of generation 0 after a routine replacement. They are accepted until ReplacedUntil.
-	ReplacedSecrets [][]byte  `json:"replaced_secrets,omitempty"`
-	ReplacedUntil   time.Time `json:"replaced_until,omitzero"`
+	// ReplacedKeys are those of generation 0 after a routine replacement, which are accepted until ReplacedUntil.
+	// No relay may get their secrets, which also sign stream keys.
+	ReplacedKeys  []MACState `json:"replaced_keys,omitempty"`
+	ReplacedUntil time.Time  `json:"replaced_until,omitzero"`
 	// VoucherSecret and VoucherKeys are for one relay alone. VoucherKeys has those that it asked for, by recipient.
 	VoucherSecret []byte `json:"voucher_secret,omitempty"`
 	// OtherVoucherSecret, during a rotation, is that of the keys which do not sign.
@@ -63,7 +64,10 @@ func (k *Keys) GetTicketKeys() TicketKeys {
 	keys := k.deriveTicketKeys(trust.Generation)
 	keys.IsRoutine = len(trust.RevokedIDs) == 0 && !trust.HasRetiredStreamKeys
 	if until := time.Unix(trust.CertificatesRetiredAt, 0).Add(hlsTicketLifetime); keys.IsRoutine && time.Now().Before(until) {
-		keys.ReplacedSecrets, keys.ReplacedUntil = k.deriveTicketKeys(0).Secrets, until
+		keys.ReplacedUntil = until
+		for _, secret := range k.deriveTicketKeys(0).Secrets {
+			keys.ReplacedKeys = append(keys.ReplacedKeys, newMACState(secret))
+		}
 	}
 	return keys
 }
@@ -92,9 +96,13 @@ type ticketKey struct {
 	secret     []byte
 	generation uint64
 	signers    sync.Pool // of HMACs keyed with secret
+	state      *MACState // replaces secret in MACs, if not nil
 }
 
 func (key *ticketKey) appendMAC(body []byte, stream string) []byte {
+	if key.state != nil {
+		return append(body, key.state.computeMAC(slices.Concat(body, []byte(stream)))[:ticketMACSize]...)
+	}
 	mac, _ := key.signers.Get().(hash.Hash)
 	if mac == nil {
 		mac = hmac.New(sha256.New, key.secret)
@@ -147,7 +155,9 @@ func (t TicketKeys) appendTo(keys []*ticketKey) []*ticketKey {
 func (k *Keys) SetTicketKeys(next TicketKeys) {
 	keys, overlap := next.appendTo(nil), min(time.Until(next.ReplacedUntil), hlsTicketLifetime)
 	if overlap > 0 {
-		keys = TicketKeys{Secrets: next.ReplacedSecrets}.appendTo(keys)
+		for _, state := range next.ReplacedKeys {
+			keys = append(keys, &ticketKey{secret: generateSecret(), state: &state})
+		}
 		defer k.dropTicketKeysAfter(overlap, next.Generation)
 	}
 	k.ticketKeys.update(func([]*ticketKey) []*ticketKey { return keys })

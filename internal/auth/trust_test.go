@@ -3,8 +3,10 @@ package auth
 import (
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -194,6 +196,9 @@ func TestRelayThatStartsLaterAcceptsRoutinelyReplacedTicketKey(t *testing.T) {
 		directory.SetTrust(topology.Trust{Generation: 1, CertificatesRetiredAt: time.Now().Unix()})
 		time.Sleep(hlsTicketLifetime - time.Hour)
 		started.SetTicketKeys(directory.GetTicketKeys())
+		if sent := fmt.Sprint(directory.GetTicketKeys()); strings.Contains(sent, strings.Trim(fmt.Sprint(directory.sharedSecrets[0]), "[]")) {
+			t.Error("a relay gets the shared secret, from which stream keys are derived")
+		}
 		for _, expected := range []bool{true, false} {
 			ticket := issuer.SignTicket(Ticket{Kind: TicketHLS, NotBefore: time.Now()}, "shop")
 			if _, err := started.VerifyTicket(ticket, "shop", time.Now()); (err == nil) != expected {

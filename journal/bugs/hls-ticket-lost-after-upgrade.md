@@ -6,7 +6,7 @@
 
 **Cause:** The replaced ticket key survived only in the memory of running relays.
 
-**Fix:** The directory records the time of the retirement, and hands out the replaced key for 24 hours unless a node is revoked or the stream keys are retired. A retirement under 547cd82 has no time, so its key is not handed out.
+**Fix:** The directory records the time of the retirement, and hands out the replaced key for 24 hours unless a node is revoked or the stream keys are retired. The first attempt sent the secret itself, and `TestUpgrade` found it in the relays' caches: it also derives stream keys. Relays get only HMAC's two hash states. A retirement under 547cd82 has no time, so its key is not handed out.
 
 **Cost:** New optional fields.
 

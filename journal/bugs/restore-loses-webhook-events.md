@@ -1,13 +1,13 @@
-# A restore repeats event IDs, and omits the end of a show
+# A restore repeated event IDs, and omitted the end of a show
 
-**Found by:** a model testing the directory, by reading.
+**Found by:** a model testing the directory, by reading; reproduced by a model testing the operator's tools.
 
-**How it showed:** Event numbers restarted at 0. A show that ends while the directory's disks are lost gets no `stream.ended`.
+**How it showed:** Event numbers restarted at 0. A show that ended while the directory's disks were lost got no `stream.ended`.
 
 **Cause:** The checkpoint has no events and no open shows.
 
-**Fix:** Each restore has its own range of event numbers. The missing end is open. Putting open shows in the checkpoint would make every start and end a write at every origin, and outdate every saved file at once. Using the origins' recent ends would repeat ends that were already delivered, and miss timeouts. Neither was built.
+**Fix:** Each restore has its own range of event numbers. An origin tells a restored directory which broadcasts it last reported to the previous one. They are adopted, and end as after any outage. That needs one hall that has not restarted in the outage. Rejected on paper: open shows in the checkpoint, which would outdate every saved file at once; and the origins' recent ends, which last only 30 s. Events that were queued but undelivered are still lost.
 
-**Cost:** Event numbers are large after a restore.
+**Cost:** Event numbers are large after a restore. An optional field of the heartbeat.
 
-**Tests:** `TestEventNumbersRiseThroughRestore`. Seen failing without the fix. `directory/restore-omits-show-end.py` shows the open part (1 of 1; its control passes).
+**Tests:** `TestEventNumbersRiseThroughRestore`, `TestRestoreAdoptsShowThatEndedInTheOutage`. Seen failing without the fix. Scripts, each passing 3 of 3: `operator/restore-omits-stream-ended.py`, `operator/restore-repeats-webhook-ids.py`.
