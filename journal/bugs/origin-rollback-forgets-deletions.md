@@ -10,4 +10,4 @@
 
 **Cost:** A second write and sync for each checkpoint that has deletions; not measured.
 
-**Tests:** `TestPrunedDeletionsSurviveARollback` failed without the fix. `test/faults/operator/origin-rollback-forgets-deletions.py`.
+**Tests:** `TestPrunedDeletionsSurviveARollback` failed without the fix. `test/faults/operator/origin-rollback-forgets-deletions.py`. With the fix, each script passed 3 of 3 runs.

@@ -10,4 +10,4 @@
 
 **Cost:** While it is rolled back, a hall answers as 547cd82 does for expired segments.
 
-**Tests:** `TestPlaceholderIsNoRecordToThePreviousRelease` failed without the fix. `test/faults/storage/rollback-cannot-read-placeholders.py`, also with `KEEP_DISK=1`.
+**Tests:** `TestPlaceholderIsNoRecordToThePreviousRelease` failed without the fix. `test/faults/storage/rollback-cannot-read-placeholders.py`, also with `KEEP_DISK=1`. With the fix, each script passed 3 of 3 runs.

@@ -10,4 +10,4 @@
 
 **Cost:** One trailing field. This tie-break compares the halls' wall clocks.
 
-**Tests:** `TestOfTwoUnverifiedCopiesThatOfTheLaterStartIsReplaced` failed without the fix. `test/faults/storage/unverified-hall-replaces-acked-bytes.py`.
+**Tests:** `TestOfTwoUnverifiedCopiesThatOfTheLaterStartIsReplaced` failed without the fix. `test/faults/storage/unverified-hall-replaces-acked-bytes.py`. With the fix, each script passed 3 of 3 runs.
