@@ -31,13 +31,18 @@ func (c *testCluster) sendRequest(id, text string) (int, string) {
 	return response.StatusCode, string(body)
 }
 
-func (c *testCluster) requireAnswer(expected int, id, text string) string {
+// requireAnswer repeats the request after an unexpected 503, as a client does.
+func (c *testCluster) requireAnswer(expected int, id, text string) {
 	c.t.Helper()
-	statusCode, body := c.sendRequest(id, text)
+	var statusCode int
+	var body string
+	waitUntil(c.t, "the request is decided", func() bool {
+		statusCode, body = c.sendRequest(id, text)
+		return statusCode == expected || statusCode != http.StatusServiceUnavailable
+	})
 	if statusCode != expected {
 		c.t.Errorf("%.100s: status %d with %s, expected %d", text, statusCode, body, expected)
 	}
-	return body
 }
 
 func (c *testCluster) fetchRequestID() string {
