@@ -6,14 +6,14 @@ The control drains only the first.
 
 import time
 
-from hls_harness import IS_CONTROL, PlaylistPoller, join_stream, run_case, wait_until
+from hls_harness import IS_CONTROL, Cluster, PlaylistPoller, join_stream, run_case, wait_until
 
 
-def is_sealed(cluster, node_id: str) -> bool:
+def is_sealed(cluster: Cluster, node_id: str) -> bool:
     return any(node_id in line and "sealed" in line for line in cluster.run_cli("node", "list").stdout.splitlines())
 
 
-def check_playback(cluster) -> tuple[bool, str]:
+def check_playback(cluster: Cluster) -> tuple[bool, str]:
     cluster.publish_file("shop", cluster.encode_clip("clip.mp4", 90))
     cluster.start_cdn()
     join_stream(f"{cluster.get_stream_url('shop')}/index.m3u8")
