@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Tests:** `TestCheckpointCountsOnlyAnsweringOriginsOfAddedShards`. It calls new code, so it has no run without the fix. No run on real processes.
+**Tests:** `TestCheckpointCountsOnlyAnsweringOriginsOfAddedShards`. It calls new code, so it has no run without the fix. `operator/restore-counts-origin-of-requested-shard.py` passed 3 of 3.
