@@ -16,6 +16,7 @@ const (
 type edit struct {
 	start, mediaTime time.Duration
 	duration         time.Duration // 0 for the rest of the track
+	rate             int32         // 16.16 fixed point
 }
 
 // parseEditList returns the edits that are not empty, or one that changes nothing. An empty edit delays those after it.
@@ -25,13 +26,13 @@ func parseEditList(elst []byte, movieTimescale, mediaTimescale int64) (edits []e
 	var start time.Duration
 	for range min(fields.getUint32(), maxEditCount) {
 		ticks, mediaTicks := fields.getUint(size), fields.getUint(size)
-		fields.getBytes(4)
+		rate := int32(fields.getUint32())
 		if fields.truncated || movieTimescale == 0 {
 			break
 		}
 		duration := max(convertFromTicks(int64(ticks), movieTimescale), 0)
 		if isEmpty := mediaTicks>>(8*size-1) != 0; !isEmpty {
-			edits = append(edits, edit{start: start, mediaTime: convertFromTicks(int64(mediaTicks), mediaTimescale), duration: duration})
+			edits = append(edits, edit{start: start, mediaTime: convertFromTicks(int64(mediaTicks), mediaTimescale), duration: duration, rate: rate})
 		}
 		start += duration
 	}
@@ -52,6 +53,9 @@ func (e edit) shiftSamples(samples []storedSample) []storedSample {
 // applyEditList returns what edits show of a whole track, on the movie's timeline, or an error if that is more than limit samples.
 func applyEditList(edits []edit, samples []storedSample, limit int, maxBitrate uint64) (edited []storedSample, err error) {
 	for index, e := range edits {
+		if e.rate > fixedOne { // at normal speed, its duration would omit frames that it shows
+			return nil, NewInputError("the MP4's edit list plays a track at %.2f times its speed: encode the file again with ffmpeg", float64(e.rate)/fixedOne)
+		}
 		selected := e.selectSamples(samples, index == 0)
 		if len(edited)+len(selected) > limit {
 			return nil, NewInputError("the MP4's edit list shows more than %d samples", limit)

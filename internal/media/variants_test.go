@@ -67,3 +67,10 @@ func TestHiddenPicturesStayWithinTheBitrateLimit(t *testing.T) {
 		t.Errorf("the hidden pictures start at %v with error %v, expected -900ms to -500ms", first.DecodeTime, err)
 	}
 }
+
+func TestEditThatPlaysFasterIsRefused(t *testing.T) {
+	samples, err := readFile(buildFile(true, testTrack{config: newVideoConfig(t, sps180p), edits: []any{2500, 0, 2 << 16}, sampleCount: 50}))
+	if err == nil {
+		t.Errorf("got %d of 50 samples and no error", len(samples))
+	}
+}

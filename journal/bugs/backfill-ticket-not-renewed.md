@@ -10,4 +10,4 @@
 
 **Cost:** None measured.
 
-**Tests:** `TestBackfillGetsNewResumeTickets`; `outages/backfill-lost-after-revocation.py`, 3 of 3 with a kill and with a pause; `backfill-reconnect-after-ten-minutes.py`.
+**Tests:** `TestBackfillGetsNewResumeTickets`; `outages/backfill-lost-after-revocation.py`, 3 of 3 with a kill and with a pause; `backfill-reconnect-after-ten-minutes.py`, 2 of 2 with a kill and 1 of 1 with SIGTERM.
