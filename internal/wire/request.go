@@ -34,6 +34,8 @@ type WatchRequest struct {
 	Handoff      HandoffReason    // set when following a handoff
 	CDN          string           // CDNAccepted or CDNReturning if the viewer can watch at a CDN
 	Hops         int              // redirects so far; set by relays
+	// IsCurrentUnknown: the request has a Ticket and no parameter current, so Current is not valid.
+	IsCurrentUnknown bool
 }
 
 // FormatTarget returns the request's path and query.
@@ -55,7 +57,7 @@ func (r *WatchRequest) FormatTarget() string {
 	appendParameter("parts", "1", r.Parts)
 	appendParameter("part", strconv.Itoa(r.PartCount), r.PartCount != 0)
 	appendParameter("checksum", strconv.FormatUint(uint64(r.PartChecksum), 10), r.PartCount != 0)
-	appendParameter("current", strconv.Itoa(r.Current), r.Current != 0)
+	appendParameter("current", strconv.Itoa(r.Current), r.Current != 0 || r.Ticket != "" && !r.IsCurrentUnknown)
 	appendParameter("handoff", string(r.Handoff), r.Handoff != "")
 	appendParameter("cdn", r.CDN, r.CDN != "")
 	appendParameter("hops", strconv.Itoa(r.Hops), r.Hops != 0)
@@ -108,6 +110,7 @@ func ParseWatchRequest(stream, rawQuery string) (WatchRequest, error) {
 		CDN:         query.Get("cdn"),
 		Hops:        int(parseNumber("hops", 8)),
 	}
+	request.IsCurrentUnknown = request.Ticket != "" && query.Get("current") == ""
 	if request.PartCount > 0 {
 		request.PartChecksum = uint32(parseNumber("checksum", 32))
 		if err == nil && (!request.Parts || request.After == 0 || !query.Has("checksum")) {

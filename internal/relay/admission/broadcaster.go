@@ -27,6 +27,12 @@ func (c *Controller) AdmitBroadcaster(now time.Time, client Client, rate float64
 			return c.refuseResume(now, client, size)
 		}
 		fits = true
+	case client.HasReservation && c.accepting && c.fits(c.getResumePriority(client, ledger.KindSeller), added):
+		// It adds no load to the cluster, and its viewers wait for it.
+		if target := c.drawGateway(client, rate, true); target != nil {
+			return Decision{Action: Redirect, URL: target.PublicURL}
+		}
+		fits = true
 	case client.Early > 0:
 		return c.repeatRefusal(now, client)
 	default:

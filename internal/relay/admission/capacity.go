@@ -65,12 +65,18 @@ func (c *Controller) getFree(priority ledger.Priority) float64 {
 		return free
 	}
 	free -= max(c.forecast.maxParentRate-c.ledger.GetTotal(ledger.KindSubscriptions).Rate, 0)
+	if priority != ledger.PriorityBalance && priority != ledger.PriorityOptional {
+		free -= c.refill.offlineRate
+	}
 	if priority == ledger.PrioritySeller || priority == ledger.PriorityOptional {
 		return free
 	}
 	if c.self.Tier == topology.TierCentral && c.cluster.largestRate > 0 {
 		// The reserve is sized for the viewers of the largest edge or cloud relay.
 		free = min(free, c.cluster.largestRate*ledger.FillShare-c.ledger.GetViewerTotal().Rate)
+	}
+	if c.cluster.maxLoad > 0 {
+		free = min(free, c.cluster.maxLoad-c.ledger.GetViewerTotal().Rate)
 	}
 	if priority < ledger.PriorityBalance {
 		free -= c.getRefillHold() + c.getIntakeHold()

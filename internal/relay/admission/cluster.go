@@ -48,6 +48,11 @@ func (p *peer) getFree(priority ledger.Priority) float64 {
 	return p.reserveFree - (p.shares[ledger.PriorityResume]-p.shares[priority])*p.EgressRate
 }
 
+// getReserve returns the rate that the peer keeps from new viewers for resumes.
+func (p *peer) getReserve() float64 {
+	return (p.shares[ledger.PriorityResume] - p.shares[ledger.PriorityCrowd]) * p.EgressRate
+}
+
 // Pools of spill targets, in order of preference.
 const (
 	spillRegion = iota
@@ -61,6 +66,7 @@ const (
 type cluster struct {
 	ownShares    ledger.Shares
 	largestRate  float64 // of an edge or cloud relay
+	maxLoad      float64 // see computeMaxLoad
 	peers        []*peer
 	peersByID    map[string]*peer
 	fallbackURLs map[string]bool // of the pool fallbacks
@@ -118,6 +124,20 @@ func (c *Controller) SetView(view *topology.View) {
 	c.ledger.SetFleet(fleet)
 	k.ownShares = ledger.GetShares(c.self.Tier, fleet)
 	c.indexPeers(fleet)
+	k.maxLoad = c.computeMaxLoad(fleet)
+}
+
+// computeMaxLoad returns the rate of viewers that the other relays' reserves can take over from this one, or 0 if the
+// reserve's share of each link already ensures that. It does not where one edge has over half of the edges' rate.
+func (c *Controller) computeMaxLoad(fleet ledger.Fleet) float64 {
+	if c.self.Tier == topology.TierCentral || fleet.ReserveShare < ledger.MaxReserveShare {
+		return 0
+	}
+	reserve := 0.0
+	for _, p := range c.cluster.peers {
+		reserve += p.getReserve()
+	}
+	return reserve / c.settings.ReserveFactor
 }
 
 // indexPeers sets what follows from the view alone: the peers' limits, and the pools of fallbacks.
@@ -309,8 +329,7 @@ func (c *Controller) refreshStaleLoads(now time.Time) {
 	loads := topology.Loads{ReceivedAt: now.Add(time.Second - staleLoadsAge)}
 	for _, p := range c.cluster.peers {
 		free := assumedFreeShare * p.EgressRate
-		reserve := (p.shares[ledger.PriorityResume] - p.shares[ledger.PriorityCrowd]) * p.EgressRate
-		loads.Relays = append(loads.Relays, topology.RelayLoad{NodeID: p.ID, Free: free, ReserveFree: free + reserve})
+		loads.Relays = append(loads.Relays, topology.RelayLoad{NodeID: p.ID, Free: free, ReserveFree: free + p.getReserve()})
 	}
 	c.setLoads(&loads)
 	c.cluster.gateways[0].budget = 0

@@ -149,7 +149,9 @@ func (c *Controller) Tick(now time.Time, evidence *ledger.Evidence) ledger.Estim
 	c.refill.advance()
 	c.tickets.advance(now)
 	c.advanceForecast(elapsed)
-	c.queue.setMinimumWait(max(c.getFree(ledger.PriorityCrowd), 0) + c.forecast.releaseRate + c.cluster.spillRate)
+	turnoverRate := c.forecast.releaseRate + c.cluster.spillRate
+	c.queue.allStreams.setMinimumWait(max(c.getFree(ledger.PriorityCrowd), 0) + turnoverRate)
+	c.queue.smallStreams.setMinimumWait(max(c.getFree(ledger.PriorityNewcomer), 0) + turnoverRate)
 	return estimates
 }
 
@@ -161,6 +163,9 @@ func (c *Controller) FillReport(report *topology.Report) {
 	report.Sealed = c.sealed
 	report.IsInactive = !c.accepting
 	report.Limit = max(c.ledger.GetReserved()+c.ledger.GetFree(ledger.PriorityCrowd), 0)
+	if c.cluster.maxLoad > 0 {
+		report.Limit = min(report.Limit, c.ledger.GetReserved()-viewers.Rate+c.cluster.maxLoad)
+	}
 	report.ViewerRate = viewers.Rate
 	report.GatewayRate = c.ledger.GetTotal(ledger.KindSeller, ledger.KindEncoder).Rate
 	report.ParentRate = c.ledger.GetTotal(ledger.KindSubscriptions).Rate

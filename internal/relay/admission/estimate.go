@@ -12,6 +12,13 @@ const (
 	maxEstimateChange = 1.3
 )
 
+// EstimateWait returns Decision.EstimatedWait for a client that the caller queues itself, with the hint retryAfter.
+func (c *Controller) EstimateWait(now time.Time, client Client, retryAfter time.Duration) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.estimateWait(now, client, retryAfter)
+}
+
 // estimateWait returns the sooner of the client's turn by departures, and the next boot.
 func (c *Controller) estimateWait(now time.Time, client Client, retryAfter time.Duration) time.Duration {
 	estimate := defaultBootTime - client.Waited
@@ -43,7 +50,7 @@ func scaleDuration(duration time.Duration, factor float64) time.Duration {
 // getOlderShare returns the share of the recent requests that have waited at least as long.
 func (q *queue) getOlderShare(waited time.Duration) float64 {
 	older, total := 0.0, 0.0
-	for bucket, rate := range q.arrivals {
+	for bucket, rate := range q.allStreams.arrivals {
 		total += rate
 		if bucket >= getWaitBucket(waited) {
 			older += rate

@@ -40,9 +40,8 @@ type queue struct {
 	steppedAt time.Time
 	total     queueSize
 
-	// arrivals is the smoothed cost per second of punctual requests, by how long they have waited.
-	arrivals      [waitBucketCount]float64
-	minimumBucket int
+	// allStreams orders the viewers of dominant streams, behind any older ticket. smallStreams orders the others among themselves.
+	allStreams, smallStreams waitOrder
 	// reportedRates holds total.rate as of the latest hints, oldest first. That one is as old as the reports in the latest.
 	reportedRates [3]float64
 	// Queued clients get servedRate per second, of which served is since the latest tick.
@@ -57,16 +56,23 @@ func getWaitBucket(waited time.Duration) int {
 	return min(int(math.Ceil(4*math.Sqrt(max(waited.Seconds(), 0)))), waitBucketCount-1)
 }
 
-func (q *queue) recordArrival(waited time.Duration, cost float64) {
+// waitOrder serves the oldest requests first, by a minimum waiting time.
+type waitOrder struct {
+	// arrivals is the smoothed cost per second of punctual requests, by how long they have waited.
+	arrivals      [waitBucketCount]float64
+	minimumBucket int
+}
+
+func (q *waitOrder) recordArrival(waited time.Duration, cost float64) {
 	q.arrivals[getWaitBucket(waited)] += cost / rateSmoothing.Seconds()
 }
 
-func (q *queue) hasWaitedEnough(waited time.Duration) bool {
+func (q *waitOrder) hasWaitedEnough(waited time.Duration) bool {
 	return getWaitBucket(waited) >= q.minimumBucket
 }
 
 // setMinimumWait picks the longest wait at which the older requests alone would use supply, a rate per second.
-func (q *queue) setMinimumWait(supply float64) {
+func (q *waitOrder) setMinimumWait(supply float64) {
 	for q.minimumBucket = waitBucketCount - 1; q.minimumBucket > 0; q.minimumBucket-- {
 		if supply -= q.arrivals[q.minimumBucket]; supply < 0 {
 			return
@@ -76,8 +82,9 @@ func (q *queue) setMinimumWait(supply float64) {
 
 func (q *queue) advance(now time.Time, elapsed time.Duration) {
 	kept := 1 - ledger.GetSmoothingWeight(elapsed, rateSmoothing)
-	for index := range q.arrivals {
-		q.arrivals[index] *= kept
+	for index := range waitBucketCount {
+		q.allStreams.arrivals[index] *= kept
+		q.smallStreams.arrivals[index] *= kept
 	}
 	if now.Sub(q.steppedAt) > wheelSize*TickInterval {
 		q.steppedAt = now.Add(-wheelSize * TickInterval)

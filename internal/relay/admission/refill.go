@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"time"
+
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -16,6 +18,9 @@ const (
 	// reserves.
 	massReleaseShare = 0.08
 	releaseHoldTicks = 12
+	// A viewer is found unreachable no sooner than 4 s after it went offline. Its rate is withheld for offlineHoldTicks,
+	// which covers the rest of an outage of 10 s, and its next attempt.
+	offlineHoldTicks = int(8 * time.Second / TickInterval)
 )
 
 // refill keeps free capacity for the viewers that are in some relay's failover reserve, ahead of the queue.
@@ -26,6 +31,10 @@ type refill struct {
 	// pause.
 	releases [releaseHoldTicks]float64
 	position int
+	// offlineRates holds the rate of the viewers that were found unreachable in each of the latest ticks.
+	offlineRates    [offlineHoldTicks]float64
+	offlinePosition int
+	offlineRate     float64 // their sum
 }
 
 func (r *refill) recordRelease(rate float64) { r.releases[r.position] += rate }
@@ -33,6 +42,24 @@ func (r *refill) recordRelease(rate float64) { r.releases[r.position] += rate }
 func (r *refill) advance() {
 	r.position = (r.position + 1) % releaseHoldTicks
 	r.releases[r.position] = 0
+	r.offlinePosition = (r.offlinePosition + 1) % offlineHoldTicks
+	r.offlineRates[r.offlinePosition] = 0
+	r.offlineRate = sumRates(r.offlineRates[:])
+}
+
+func sumRates(rates []float64) (total float64) {
+	for _, rate := range rates {
+		total += rate
+	}
+	return total
+}
+
+// HoldForResume withholds the rate of an unreachable viewer from newcomers and upgrades. Call it before Release.
+func (c *Controller) HoldForResume(viewer *ledger.Entry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.refill.offlineRates[c.refill.offlinePosition] += viewer.Rate
+	c.refill.offlineRate += viewer.Rate
 }
 
 // getReserveUsed returns the rate of the viewers that must leave for this relay's reserve to be whole.
@@ -46,10 +73,7 @@ func (c *Controller) getReserveUsed() float64 {
 
 // getRefillHold returns the rate that newcomers and upgrades must leave free.
 func (c *Controller) getRefillHold() float64 {
-	released := 0.0
-	for _, rate := range c.refill.releases {
-		released += rate
-	}
+	released := sumRates(c.refill.releases[:])
 	if released > massReleaseShare*c.ledger.GetLinkRate() && c.refill.isQueueWaiting && len(c.cluster.peers) > 0 {
 		return max(released, c.refill.hold)
 	}

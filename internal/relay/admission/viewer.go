@@ -33,6 +33,8 @@ type Client struct {
 	Waited      time.Duration // since its first arrival, by its queue ticket
 	Early       time.Duration // until the retry time of its queue ticket; 0 if punctual
 	Estimate    time.Duration // what remains of the wait that its queue ticket was told; 0 if that is not known
+	// HasReservation: a broadcaster with a new grant for a stream that is on air, at no higher bitrate.
+	HasReservation bool
 }
 
 // ViewerRequest is a viewer's request to attach.
@@ -93,7 +95,10 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 	cost, streamHash := c.getCost(request, rendition), topology.HashString(request.Stream)
 	if !request.IsRepeated {
 		c.popularity.record(streamHash)
-		c.queue.recordArrival(request.Waited, cost.Rate)
+		c.queue.allStreams.recordArrival(request.Waited, cost.Rate)
+		if !c.popularity.isDominant(streamHash) {
+			c.queue.smallStreams.recordArrival(request.Waited, cost.Rate)
+		}
 	}
 	mayRedirect := !request.Pinned && request.Hops < maxJoinHops
 	isCold := request.Rates == nil && !c.popularity.isHot(streamHash)
@@ -103,10 +108,10 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 		}
 	}
 
-	// The queue orders the viewers of dominant streams. Other streams pass it, and have a little capacity of their own.
-	priority, isItsTurn := ledger.PriorityNewcomer, true
+	// The viewers of other streams pass those of dominant streams, and have a little capacity of their own.
+	priority, isItsTurn := ledger.PriorityNewcomer, c.queue.smallStreams.hasWaitedEnough(request.Waited)
 	if c.popularity.isDominant(streamHash) {
-		priority, isItsTurn = ledger.PriorityCrowd, c.queue.hasWaitedEnough(request.Waited)
+		priority, isItsTurn = ledger.PriorityCrowd, c.queue.allStreams.hasWaitedEnough(request.Waited)
 	}
 	isAdmitted := isAdmissionDisabled || isItsTurn && c.hasCapacityForNewcomer(priority, cost)
 	switch {
@@ -153,9 +158,10 @@ func (c *Controller) hasCapacityForNewcomer(priority ledger.Priority, cost ledge
 }
 
 func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) Decision {
-	rendition := request.Requested
-	if request.AcceptLower {
-		rendition = min(request.Current, request.Requested)
+	// The reserve is for what the viewer already has. More is an upgrade, which one without AcceptLower gets at once if it fits.
+	rendition := min(request.Current, request.Requested)
+	if rendition < request.Requested && !request.AcceptLower && c.fits(ledger.PriorityUpgrade, c.getCost(request, request.Requested)) {
+		rendition = request.Requested
 	}
 	cost := c.getCost(request, rendition)
 	if request.Handoff == wire.HandoffRebalance {

@@ -249,6 +249,9 @@ func (c *Core) checkStatus(join *Join, status *wire.Status) Outcome {
 func (j *Join) selectBroadcast(status *wire.Status) {
 	query, previous := &j.query, &status.Previous
 	j.broadcast, query.Current = status.Broadcast, j.Request.Current
+	if j.Request.IsCurrentUnknown && !j.Request.AcceptLower {
+		query.Current = segment.MaxRenditions - 1
+	}
 	switch {
 	case j.ticketEpoch == 0 || j.ticketEpoch == uint16(status.Broadcast.Epoch):
 	case previous.Epoch == 0 || j.ticketEpoch != uint16(previous.Epoch):

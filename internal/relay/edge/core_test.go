@@ -109,7 +109,7 @@ func (c *testCore) joinMany(stream string, count int) (viewers []*testViewer) {
 func (c *testCore) newResume(stream, rendition string) wire.WatchRequest {
 	c.sessionID += admission.TagMask + 1
 	ticket := c.Keys.SignTicket(auth.Ticket{Kind: auth.TicketResume, NotBefore: c.now, Session: c.sessionID}, stream)
-	return wire.WatchRequest{Stream: stream, Rendition: rendition, Ticket: ticket, Pinned: true}
+	return wire.WatchRequest{Stream: stream, Rendition: rendition, Ticket: ticket, Pinned: true, IsCurrentUnknown: true}
 }
 
 func (c *testCore) getCounter(t *testing.T, name, label string) float64 {

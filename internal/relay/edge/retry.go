@@ -20,7 +20,7 @@ func (o Outcome) IsRetriedHere() bool {
 const estimateStep = 100 * time.Millisecond
 
 func encodeEstimate(decision admission.Decision) uint16 {
-	return uint16(min((decision.EstimatedWait-decision.RetryAfter)/estimateStep+1, math.MaxUint16))
+	return uint16(min(max(decision.EstimatedWait-decision.RetryAfter, 0)/estimateStep+1, math.MaxUint16))
 }
 
 // getRemainingEstimate returns admission.Client.Estimate for the bearer of a queue ticket.

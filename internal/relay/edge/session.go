@@ -107,6 +107,9 @@ func (s *Session) Release(reason fanout.CloseReason) {
 		s.core.partitions[s.getPartitionIndex()].remove(s)
 		s.core.setAttached(s, false)
 	}
+	if reason == fanout.CloseUnreachable {
+		s.core.Admission.HoldForResume(s.entry)
+	}
 	s.core.Admission.Release(s.entry)
 	s.core.metrics.closes.WithLabelValues(string(reason)).Inc()
 	s.core.Sessions.Add(s.describeClosing(reason))

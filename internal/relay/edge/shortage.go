@@ -25,7 +25,8 @@ func (c *Core) screenByUpstream(join *Join, now time.Time) Outcome {
 		return Outcome{}
 	}
 	retryAfter := shortageRetryAfter + time.Duration(c.drawID()%uint64(shortageRetryAfter))
-	return Outcome{Refusal: c.newQueueRefusal(join, admission.Decision{RetryAfter: retryAfter}, now)}
+	decision := admission.Decision{RetryAfter: retryAfter, EstimatedWait: c.Admission.EstimateWait(now, query.Client, retryAfter)}
+	return Outcome{Refusal: c.newQueueRefusal(join, decision, now)}
 }
 
 // DisplaceStreams closes the viewers of streams that an upstream shortage has ended here. They resume at a relay that

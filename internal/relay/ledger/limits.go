@@ -35,9 +35,13 @@ const (
 	optionalShare   = 0.85
 
 	minReserveShare = 0.015
-	maxReserveShare = 0.5
+	// MaxReserveShare bounds ComputeReserveShare. A relay that would need more must limit its own load.
+	MaxReserveShare = 0.5
 	// smallStreamShare of the link is open to streams other than the dominant one.
 	smallStreamShare = 0.01
+	// sellerReserveShare of the reserve is open to new sellers. That is half of its slack, since they also add to the
+	// load of the relay that fails.
+	sellerReserveShare = 0.1
 	// upgradeMarginShare is left to newcomers, so that upgrades do not queue ordinary churn.
 	upgradeMarginShare = 0.015
 
@@ -68,7 +72,7 @@ func ComputeReserveShare(largestRate, totalRate, factor float64) float64 {
 	}
 	// That load is itself FillShare of its link, less the reserve.
 	share := factor * largestRate * FillShare / (totalRate - largestRate + factor*largestRate)
-	return min(max(share, minReserveShare), maxReserveShare)
+	return min(max(share, minReserveShare), MaxReserveShare)
 }
 
 // Shares are the shares of a link up to which each priority may reserve.
@@ -79,9 +83,10 @@ func GetShares(tier topology.Tier, fleet Fleet) (s Shares) {
 	reserve := fleet.ReserveShare
 	s[PriorityCrowd] = FillShare - reserve
 	s[PriorityNewcomer] = s[PriorityCrowd] + min(smallStreamShare, reserve/2)
-	s[PrioritySeller] = s[PriorityCrowd] + reserve/2
+	s[PrioritySeller] = max(s[PriorityNewcomer], s[PriorityCrowd]+sellerReserveShare*reserve)
+	s[PriorityDrain] = s[PriorityCrowd] + reserve/2
 	// The quarter of the reserve lets a small audience follow higher bitrates on a relay that is full.
-	s[PriorityDisplaced] = max(s[PrioritySeller], s[PriorityNewcomer]+reserve/4)
+	s[PriorityDisplaced] = max(s[PriorityDrain], s[PriorityNewcomer]+reserve/4)
 	s[PriorityResume] = FillShare
 	if tier == topology.TierCentral {
 		s[PrioritySeller] = centralSellerShare
@@ -90,14 +95,13 @@ func GetShares(tier topology.Tier, fleet Fleet) (s Shares) {
 		}
 		s[PriorityCrowd] = min(s[PriorityCrowd], s[PrioritySeller]*centralViewerShare/centralSellerShare)
 		s[PriorityNewcomer] = s[PriorityCrowd]
-		s[PriorityDisplaced] = s[PrioritySeller]
+		s[PriorityDrain], s[PriorityDisplaced] = s[PrioritySeller], s[PrioritySeller]
 		s[PriorityResume] = centralResumeShare
 	}
 	s[PriorityOptional] = optionalShare
 	s[PriorityUpgrade] = s[PriorityCrowd] - upgradeMarginShare
 	s[PriorityBalance] = s[PriorityCrowd]
 	s[PriorityKeep] = s[PriorityNewcomer]
-	s[PriorityDrain] = s[PrioritySeller]
 	s[PriorityLastResort] = lastResortShare
 	return s
 }
