@@ -46,6 +46,7 @@ type claims struct {
 	AddedShard int    `json:"shard,omitempty"`
 	Bitrate    uint64 `json:"bitrate,omitempty"` // see PublishRight
 	Headroom
+	ReservedBitrate uint64 `json:"reserved,omitempty"` // see Grant
 }
 
 func signClaims(key ed25519.PrivateKey, scope Scope, stream string, c claims) (string, error) {
@@ -139,6 +140,8 @@ type Grant struct {
 	// A node whose view lacks an addition therefore cannot send the epoch to the wrong shard.
 	AddedShard int
 	Headroom
+	// ReservedBitrate is the sum of the bit/s of the broadcast that was on air when the grant was issued, or 0.
+	ReservedBitrate uint64
 }
 
 // Headroom is how far a grant's bitrates may exceed those of the broadcast that it replaces, given the stream's audience
@@ -157,6 +160,7 @@ func (k *Keys) SignGrant(grant Grant) (string, error) {
 	}
 	return signClaims(k.grantPrivate[0], scopeGrant, grant.Stream, claims{
 		Epoch: grant.Epoch, Show: grant.Show, AddedShard: grant.AddedShard, Headroom: grant.Headroom,
+		ReservedBitrate: grant.ReservedBitrate,
 	})
 }
 
@@ -172,7 +176,7 @@ func (k *Keys) VerifyGrant(encoded string) (Grant, error) {
 	if err != nil {
 		return Grant{}, fmt.Errorf("invalid grant: %w", err)
 	}
-	grant := Grant{Stream: c.Subject, Epoch: c.Epoch, Show: c.Show, AddedShard: c.AddedShard, Headroom: c.Headroom}
+	grant := Grant{Stream: c.Subject, Epoch: c.Epoch, Show: c.Show, AddedShard: c.AddedShard, Headroom: c.Headroom, ReservedBitrate: c.ReservedBitrate}
 	k.verifiedGrants.add(encoded, grant)
 	return grant, nil
 }

@@ -123,7 +123,7 @@ func (t *term) handleOpen(ctx context.Context, peer auth.Identity, request *prot
 		return nil, err
 	}
 	t.metrics.opens.Inc()
-	return t.signGrant(auth.Grant{Stream: request.Stream, Epoch: result.Epoch, Show: result.Show})
+	return t.signGrant(auth.Grant{Stream: request.Stream, Epoch: result.Epoch, Show: result.Show}, false)
 }
 
 func (t *term) handleRenew(_ context.Context, _ auth.Identity, request *protocol.RenewRequest) (any, error) {
@@ -131,13 +131,15 @@ func (t *term) handleRenew(_ context.Context, _ auth.Identity, request *protocol
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
 	}
-	return t.signGrant(grant)
+	return t.signGrant(grant, true)
 }
 
-func (t *term) signGrant(grant auth.Grant) (protocol.OpenReply, error) {
+func (t *term) signGrant(grant auth.Grant, isRenewal bool) (protocol.OpenReply, error) {
 	t.mutex.Lock()
-	grant.AddedShard = t.state.FindAddedShard(grant.Stream, grant.Epoch)
-	grant.Headroom = t.tracker.ComputeHeadroom(t.state, grant.Stream)
+	t.tracker.FillGrant(t.state, &grant, t.getElapsed())
+	if isRenewal {
+		t.tracker.ClaimHeadroom(grant, t.getElapsed())
+	}
 	t.mutex.Unlock()
 	signed, err := t.keys.SignGrant(grant)
 	return protocol.OpenReply{Grant: signed}, err

@@ -82,6 +82,8 @@ type StreamReport struct {
 	Show        uint32       `json:"show,omitempty"` // under which Epoch is stored
 	Interrupted bool         `json:"interrupted,omitempty"`
 	Bitrates    BitrateRange `json:"bitrates,omitzero"`
+	// TotalBitrate is the sum of the declared bit/s.
+	TotalBitrate uint64 `json:"total_bitrate,omitempty"`
 	// AwaitsUpgrade: the broadcaster sends only its lowest rendition. The reply then has the stream's audience.
 	AwaitsUpgrade bool `json:"awaits_upgrade,omitempty"`
 }

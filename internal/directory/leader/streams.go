@@ -6,6 +6,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -16,11 +17,47 @@ const (
 	takeoverHolderShare  = 0.95
 )
 
+// FillGrant sets the fields of grant that follow from the cluster's state.
+func (t *Tracker) FillGrant(replicated *state.State, grant *auth.Grant, now time.Duration) {
+	total := t.streams[grant.Stream]
+	t.headroomClaims.expire(now)
+	grant.AddedShard = replicated.FindAddedShard(grant.Stream, grant.Epoch)
+	grant.Headroom, grant.ReservedBitrate = t.ComputeHeadroom(replicated, grant.Stream), 0
+	if total.OriginCount > 0 {
+		grant.ReservedBitrate = total.totalBitrate
+	}
+	if t.isAudienceUnknown(replicated, now) {
+		grant.ViewerBitrate = 1 // a takeover at higher bitrates retries with a renewed grant
+	}
+}
+
+// isAudienceUnknown reports whether a new leader still awaits some relay's report of its streams.
+func (t *Tracker) isAudienceUnknown(replicated *state.State, now time.Duration) bool {
+	if now >= FirstLeaseDuration {
+		return false
+	}
+	for _, node := range replicated.Nodes {
+		if node.Role == topology.RoleRelay && node.Alive && !t.GetSession(node).HasStreams() {
+			return true
+		}
+	}
+	return false
+}
+
+// ClaimHeadroom deducts the headroom of a renewed grant from that of other streams. A gateway renews a grant when its
+// broadcaster is about to use the headroom.
+func (t *Tracker) ClaimHeadroom(grant auth.Grant, now time.Duration) {
+	if viewerCount := t.streams[grant.Stream].ViewerCount; viewerCount > 0 {
+		t.headroomClaims.add(grant.Stream, float64(viewerCount)*float64(min(grant.ViewerBitrate, segment.MaxBitrate))/8, now)
+	}
+}
+
 // ComputeHeadroom returns the limits for a grant of stream. There are none for a stream without an audience.
 func (t *Tracker) ComputeHeadroom(replicated *state.State, stream string) (headroom auth.Headroom) {
 	total := t.streams[stream]
 	if total.ViewerCount > 0 {
 		rate := takeoverFreeShare*t.loads.free + takeoverReserveShare*t.loads.reserve
+		rate -= takeoverFreeShare * t.headroomClaims.sumOthers(stream)
 		headroom.ViewerBitrate = uint64(max(8*rate/float64(total.ViewerCount), 1))
 	}
 	if total.ParentRate > 0 {

@@ -79,7 +79,7 @@ func (t *Tracker) sumNextStream(change *reportChange) {
 	total.InterruptedCount += added.InterruptedCount - removed.InterruptedCount
 	total.QueuedCount += added.QueuedCount - removed.QueuedCount
 	if added.epoch != 0 && added.epoch >= total.epoch {
-		total.epoch, total.Bitrates = added.epoch, added.Bitrates
+		total.epoch, total.Bitrates, total.totalBitrate = added.epoch, added.Bitrates, added.totalBitrate
 	}
 	if total.reportCount == 0 {
 		delete(t.streams, name)
@@ -98,6 +98,7 @@ func convertReport(report *topology.StreamReport, isOrigin bool) StreamTotal {
 		}
 	} else if report.Epoch != 0 {
 		share.OriginCount, share.epoch, share.Bitrates = 1, report.Epoch, report.Bitrates
+		share.totalBitrate = max(report.TotalBitrate, report.Bitrates.Highest) // an origin of an earlier release reports no sum
 		if report.Interrupted {
 			share.InterruptedCount = 1
 		}

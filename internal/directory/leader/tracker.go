@@ -75,8 +75,9 @@ type StreamTotal struct {
 	// Bitrates are those of the highest epoch that an origin has reported.
 	Bitrates topology.BitrateRange
 
-	epoch       uint32
-	reportCount int
+	epoch        uint32
+	totalBitrate uint64 // of that epoch
+	reportCount  int
 }
 
 // Tracker holds the soft state of one term.
@@ -92,8 +93,9 @@ type Tracker struct {
 	// massSilenceStart is the last time at which no node or most nodes were being heard.
 	massSilenceStart time.Duration
 	// idle and settled describe the last PlanMaintenance.
-	idle, settled bool
-	loads         loadIndex
+	idle, settled  bool
+	loads          loadIndex
+	headroomClaims headroomClaims
 
 	// hasPredecessor: a node has shown that the cluster has had another directory, or a later leader.
 	hasPredecessor bool

@@ -124,11 +124,11 @@ func (c *directoryCall) Receive(message model.Message) {
 			if result.Err == nil {
 				t.sim.checkGrant(request.Stream, result.Epoch)
 			}
-			c.sendGrant(t, auth.Grant{Stream: request.Stream, Epoch: result.Epoch, Show: result.Show}, result.Err)
+			c.sendGrant(t, auth.Grant{Stream: request.Stream, Epoch: result.Epoch, Show: result.Show}, false, result.Err)
 		})
 	case protocol.RenewRequest:
 		grant, err := t.sim.keys.directory.VerifyGrant(request.Grant)
-		c.sendGrant(t, grant, err)
+		c.sendGrant(t, grant, true, err)
 	}
 }
 
@@ -157,11 +157,13 @@ func (c *directoryCall) handleHeartbeat(t *term, heartbeat *protocol.Heartbeat) 
 	}
 }
 
-func (c *directoryCall) sendGrant(t *term, grant auth.Grant, err error) {
+func (c *directoryCall) sendGrant(t *term, grant auth.Grant, isRenewal bool, err error) {
 	reply := directoryReply{err: err}
 	if err == nil {
-		grant.AddedShard = t.state.FindAddedShard(grant.Stream, grant.Epoch)
-		grant.Headroom = t.tracker.ComputeHeadroom(t.state, grant.Stream)
+		t.tracker.FillGrant(t.state, &grant, t.getElapsed())
+		if isRenewal {
+			t.tracker.ClaimHeadroom(grant, t.getElapsed())
+		}
 		reply.grant, reply.err = t.sim.keys.directory.SignGrant(grant)
 	}
 	c.sendReply(reply)

@@ -55,7 +55,12 @@ func (t *table) checkIncrease(request *attachment, now time.Time) *wire.OpenResu
 	if request.ladder.IsWithdrawal && !slices.ContainsFunc(request.broadcast.Renditions, isNew) {
 		return nil // the viewers of the omitted renditions have no video, and each relay keeps as many as fit
 	}
-	if message := checkHeadroom(stream.Status, &request.broadcast, request.headroom); message != "" {
+	headroom := request.headroom
+	if stream.State == wire.StateInterrupted && now.Sub(stream.changedAt) >= failoverPeriod && !request.ladder.AcceptLower {
+		// No other video is on offer. A refusal would leave every viewer without any, whereas each relay can keep as many as fit.
+		headroom.ViewerBitrate = 0
+	}
+	if message := checkHeadroom(stream.Status, &request.broadcast, headroom); message != "" {
 		return &wire.OpenResult{Outcome: wire.OpenFull, Limit: wire.LimitAudience, RetryAfter: minRetryHint, Message: message}
 	}
 	return nil
@@ -74,16 +79,13 @@ func (t *table) newRefusal(neededRate, freeRate float64, limit wire.Limit, retry
 
 // checkHeadroom returns why the relays cannot carry next in place of the broadcast that is on air, or "". Only a
 // rendition whose own bitrate rises counts: viewers move to an added one as their relays have capacity.
-//
-// The viewers' limit does not apply to an interrupted broadcast. A refusal would then leave every viewer without
-// video, whereas each relay can keep as many as fit.
 func checkHeadroom(current wire.Status, next *segment.Broadcast, headroom auth.Headroom) string {
 	const advice = "declare less, or end the earlier broadcast first"
 	var carriedBitrate uint64
 	for _, rendition := range current.Broadcast.Renditions {
 		successor := next.Renditions[next.FindSuccessor(rendition)]
 		carriedBitrate += successor.Bitrate
-		if limit := rendition.Bitrate + headroom.ViewerBitrate; headroom.ViewerBitrate != 0 && current.State == wire.StateLive && successor.Bitrate > limit {
+		if limit := rendition.Bitrate + headroom.ViewerBitrate; headroom.ViewerBitrate != 0 && successor.Bitrate > limit {
 			return fmt.Sprintf("rendition %q has %d bit/s, and the relays can carry at most %d bit/s to the viewers of %q; %s",
 				successor.Name, successor.Bitrate, limit, rendition.Name, advice)
 		}

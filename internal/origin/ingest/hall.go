@@ -244,7 +244,8 @@ func (h *Hall) FillReport(report *topology.Report, includeStreams bool) {
 			report.Streams = append(report.Streams, topology.StreamReport{
 				Stream: stream.name, Epoch: stream.Broadcast.Epoch, Show: stream.show,
 				Interrupted: stream.State == wire.StateInterrupted, AwaitsUpgrade: stream.awaitsUpgrade(),
-				Bitrates: topology.BitrateRange{Lowest: renditions[0].Bitrate, Highest: renditions[len(renditions)-1].Bitrate},
+				Bitrates:     topology.BitrateRange{Lowest: renditions[0].Bitrate, Highest: renditions[len(renditions)-1].Bitrate},
+				TotalBitrate: stream.Broadcast.SumBitrates(),
 			})
 		}
 	}

@@ -15,6 +15,8 @@ import (
 const (
 	// gracePeriod is how long an interrupted broadcast keeps its reservation and its viewers.
 	gracePeriod = timing.BroadcastGrace
+	// failoverPeriod is how long an interrupted broadcaster may only be moving to another gateway.
+	failoverPeriod = timing.DeliveryDeadline
 	// lingerPeriod is how long a stream that is not on air stays in the table. Subscribers see its final state that long.
 	lingerPeriod = 30 * time.Second
 )
@@ -44,7 +46,7 @@ type streamState struct {
 	attachments []*attachment // several while a broadcaster moves between gateways
 	backfills   []*attachment // of any epoch; they do not affect Status
 
-	standby   []*attachment // of later epochs, each until its first chunk
+	standby   []*attachment // of later epochs, each until its first chunk or query
 	fullRate  float64       // of the broadcaster's whole ladder, or 0; see wire.LadderTerms
 	offeredAt time.Time     // of the latest upgrade offer
 }
@@ -116,7 +118,7 @@ func (t *table) open(request *attachment, now time.Time) wire.OpenResult {
 		return *refusal
 	}
 	t.queue.remove(stream.name)
-	if request.isEarly() {
+	if request.isEarly() || request.awaitsOtherHall() {
 		t.updateLoads(stream, -1)
 		request.state, stream.standby = attachmentStandby, append(stream.standby, request)
 		t.updateLoads(stream, 1)
@@ -132,6 +134,14 @@ func (t *table) open(request *attachment, now time.Time) wire.OpenResult {
 // isEarly reports whether a continues an epoch, and neither hall is known to have had a chunk of it.
 func (a *attachment) isEarly() bool {
 	return a.ladder.Continues != 0 && a.broadcast.Epoch > a.stream.lowestEpoch
+}
+
+// awaitsOtherHall reports whether a is a takeover that the other hall may still refuse, and so must fence nobody yet.
+// A takeover with the same renditions is never refused for capacity.
+func (a *attachment) awaitsOtherHall() bool {
+	current := &a.stream.Broadcast
+	isTakeover := a.stream.State.IsOnAir() && a.broadcast.Epoch > current.Epoch
+	return isTakeover && !a.isAdmitted && !slices.Equal(a.broadcast.Renditions, current.Renditions)
 }
 
 // checkEpoch returns why request can never be attached, or nil.

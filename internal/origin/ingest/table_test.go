@@ -162,6 +162,7 @@ func TestTakeoverMustFitItsGrantsHeadroom(t *testing.T) {
 		broadcasts.open(first, now)
 		if test.isInterrupted {
 			broadcasts.detach(first, false, now)
+			now = now.Add(failoverPeriod)
 		}
 		result := broadcasts.open(second, now)
 		if isReplaced := observer.statuses["shop"].Broadcast.Epoch == 2; result.Outcome != test.expected || isReplaced != (test.expected == wire.OpenAccepted) {

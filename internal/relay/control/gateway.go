@@ -19,7 +19,7 @@ func (c GatewayCapacity) Admit(request forwarding.Request) forwarding.Decision {
 	client := admission.Client{
 		Stream: request.Stream, Resume: request.Resume, Handoff: request.Handoff,
 		Pinned: request.Pinned, Hops: request.Hops, Waited: request.Waited, Early: request.Early,
-		Previous: admission.Tag(request.PreviousTag),
+		Previous: admission.Tag(request.PreviousTag), HasReservation: request.HasReservation,
 	}
 	decision := c.Admission.AdmitBroadcaster(c.Now(), client, request.Cost, sellerSession{request.Move, c.Now})
 	return forwarding.Decision{

@@ -20,6 +20,8 @@ type Request struct {
 	Hops        int           // redirects so far
 	Waited      time.Duration // since the first arrival, by the queue ticket
 	Early       time.Duration // what remains of the queue ticket's hint; 0 for a punctual retry
+	// HasReservation, without Resume: its stream is on air, at no lower bitrate than it declares.
+	HasReservation bool
 }
 
 // Decision answers a Request. If it neither admits nor redirects, it queues.

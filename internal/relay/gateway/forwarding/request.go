@@ -164,11 +164,11 @@ func (e *Exchange) start(now time.Time) *Response {
 	if refusal := checkTermination(view, request.Stream, request.Broadcast.Epoch); refusal != nil {
 		return e.refuse(refusal.Code, refusal)
 	}
-	if !e.hasHeadroom || e.isResume || e.waited == 0 {
+	if !e.hasHeadroom || e.isResume || e.waited == 0 && e.isWithinReservation(request.Grant) {
 		return e.startAttachment(now, request.Grant)
 	}
-	// A queued takeover gets the present headroom, since the one in its grant would keep it queued after the load has
-	// fallen. Without the directory, the earlier one applies.
+	// A takeover that is queued or declares more gets the present headroom, which the directory then withholds from
+	// other streams. Without the directory, the one in its grant applies.
 	e.setPhase(now, phaseRenewing)
 	g.environment.Directory.RenewGrant(request.Grant, renewTimeout, e.setDirectoryAnswer)
 	return nil
@@ -206,10 +206,11 @@ func (e *Exchange) startAttachment(now time.Time, originGrant string) *Response 
 	if request.Handoff == wire.HandoffUpstreamLost {
 		s.handoffs.movedAt = now
 	}
+	hasReservation := e.isWithinReservation(originGrant)
 	decision := g.options.Capacity.Admit(Request{
 		Stream: s.getAccountName(), Move: s.requestHandoff, Cost: s.getReservedCost(),
 		Resume: e.isResume, Handoff: request.Handoff, Pinned: request.Pinned, Hops: request.Hops, Waited: e.waited, Early: e.early,
-		PreviousTag: e.previousTag,
+		PreviousTag: e.previousTag, HasReservation: hasReservation,
 	})
 	switch {
 	case decision.Admit:
@@ -222,7 +223,7 @@ func (e *Exchange) startAttachment(now time.Time, originGrant string) *Response 
 	default:
 		return e.queue(errRelaysFull, decision.RetryAfter, decision.EstimatedWait)
 	}
-	if !e.isResume && g.isLinkFull(now) {
+	if !e.isResume && !hasReservation && g.isLinkFull(now) {
 		s.release()
 		return e.queueForOrigin(errLinkFull, minOriginHint)
 	}
@@ -249,6 +250,7 @@ func (e *Exchange) finishAttachment(now time.Time) *Response {
 		}
 		g.metrics.accepts.WithLabelValues(kind).Inc()
 		g.waiting.remove(s.stream)
+		s.confirmAdmission()
 		g.fenceEarlierShards(now, s)
 		g.options.Logger.Info("broadcaster connected", "stream", s.stream, "epoch", s.broadcast.Epoch, "kind", kind, "declared_bitrate", s.broadcast.SumBitrates())
 		return &Response{Session: s}

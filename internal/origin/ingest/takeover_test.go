@@ -1,0 +1,57 @@
+package ingest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// makeTakeover opens epoch 1, and returns it with a request for epoch 2 at twice the bitrate.
+func (t *table) makeTakeover(now time.Time) (onAir, takeover *attachment) {
+	onAir, takeover = t.makeRequest("shop", 1, 1, now), t.makeRequest("shop", 2, 2, now)
+	onAir.broadcast.Renditions = []segment.Rendition{{Name: "source", Bitrate: 100}}
+	takeover.broadcast.Renditions, takeover.isAdmitted = []segment.Rendition{{Name: "source", Bitrate: 200}}, false
+	t.open(onAir, now)
+	return onAir, takeover
+}
+
+func TestTakeoverThatTheOtherHallRefusesChangesNothing(t *testing.T) {
+	for _, expected := range []wire.StreamState{wire.StateLive, wire.StateInterrupted} {
+		broadcasts, _ := newObservedTable(10)
+		now := time.Unix(0, 0)
+		onAir, takeover := broadcasts.makeTakeover(now)
+		if expected == wire.StateInterrupted {
+			broadcasts.detach(onAir, false, now)
+		}
+		if result := broadcasts.open(takeover, now); result.Outcome != wire.OpenAccepted {
+			t.Fatalf("result = %+v, expected an acceptance", result)
+		}
+		broadcasts.detach(takeover, true, now)
+		if stream := onAir.stream; stream.State != expected || stream.lowestEpoch != 1 || broadcasts.reserved.rate != 1 {
+			t.Errorf("state %d, lowest epoch %d and reserved rate %v, expected %d, 1 and 1", stream.State, stream.lowestEpoch, broadcasts.reserved.rate, expected)
+		}
+	}
+}
+
+func TestReconnectExceedsViewerHeadroomOnlyWithoutAlternative(t *testing.T) {
+	for name, test := range map[string]struct {
+		interruption time.Duration
+		acceptsLower bool
+		expected     wire.OpenOutcome
+	}{
+		"during a failover": {time.Second, false, wire.OpenFull},
+		"able to start low": {10 * time.Second, true, wire.OpenFull},
+		"no other video":    {10 * time.Second, false, wire.OpenAccepted},
+	} {
+		broadcasts, _ := newObservedTable(10)
+		now := time.Unix(0, 0)
+		onAir, reconnect := broadcasts.makeTakeover(now)
+		broadcasts.detach(onAir, false, now)
+		reconnect.headroom.ViewerBitrate, reconnect.ladder.AcceptLower = 50, test.acceptsLower
+		if result := broadcasts.open(reconnect, now.Add(test.interruption)); result.Outcome != test.expected {
+			t.Errorf("%s: result = %+v, expected outcome %d", name, result, test.expected)
+		}
+	}
+}
