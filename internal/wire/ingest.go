@@ -88,6 +88,8 @@ type IngestSession struct {
 	// FirstNumber is the HLS media sequence number with which this epoch would continue the playlists of the one that it
 	// has replaced. It is 0 if none is known, and is of use only before the epoch's first chunk.
 	FirstNumber uint64 `json:"first_number,omitempty"`
+	// FirstDiscontinuity is the same for the discontinuity number. It is 0 if the epoch can serve as that.
+	FirstDiscontinuity uint64 `json:"first_discontinuity,omitempty"`
 }
 
 // AppendFrame implements Message.

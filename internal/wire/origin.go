@@ -109,8 +109,8 @@ type OpenResult struct {
 	// RetryAfter is set with OpenFull. The origin keeps the position in its queue for a retry that is up to a third later.
 	RetryAfter time.Duration
 	Limit      Limit // set with OpenFull
-	// FirstNumber may be set with OpenAccepted; see IngestSession.
-	FirstNumber uint64
+	// FirstNumber, and with it FirstDiscontinuity, may be set with OpenAccepted; see IngestSession.
+	FirstNumber, FirstDiscontinuity uint64
 }
 
 // AppendFrame implements Message.
@@ -123,6 +123,7 @@ func (m OpenResult) AppendFrame(buffer []byte) []byte {
 	e.PutUint(uint64(m.Limit))
 	if m.FirstNumber != 0 {
 		e.PutUint(m.FirstNumber)
+		e.PutUint(m.FirstDiscontinuity)
 	}
 	return e.EndFrame()
 }
@@ -136,6 +137,9 @@ func ParseOpenResult(frame Frame) (OpenResult, error) {
 	}
 	if len(d.GetRest()) > 0 {
 		m.FirstNumber = d.GetUint()
+	}
+	if len(d.GetRest()) > 0 && m.FirstNumber != 0 {
+		m.FirstDiscontinuity = d.GetUint()
 	}
 	return m, d.Err()
 }

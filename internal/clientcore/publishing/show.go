@@ -75,6 +75,14 @@ func (s *Show) GetEpoch() uint32 { return s.current.GetEpoch() }
 // GetFirstNumber is Machine.GetFirstNumber for the epoch of the next chunk.
 func (s *Show) GetFirstNumber() uint64 { return s.current.GetFirstNumber() }
 
+// GetFirstDiscontinuity is the same for wire.IngestSession.FirstDiscontinuity.
+func (s *Show) GetFirstDiscontinuity() uint64 {
+	if accepted := s.current.current; accepted != nil {
+		return accepted.session.FirstDiscontinuity
+	}
+	return 0
+}
+
 // GetRenditions returns those that the next chunk is sent in: all that Write takes, or the lowest.
 func (s *Show) GetRenditions() []segment.Rendition { return s.current.getRenditions() }
 

@@ -204,7 +204,7 @@ func (h *Hall) decideOpenLocked(opened *attachment) {
 	if result.Outcome == wire.OpenSuperseded {
 		result.Outcome = h.classifyFence(opened)
 	} else if result.Outcome == wire.OpenAccepted {
-		result.FirstNumber = opened.findFirstNumber(h.options.Now())
+		result.FirstNumber, result.FirstDiscontinuity = opened.findFirstNumber(h.options.Now())
 	}
 	h.sendOpenResult(opened.gateway, opened.id, result)
 	held := opened.held

@@ -13,6 +13,9 @@ import (
 // of any playlist in its live cache.
 const maxInterruption = time.Hour
 
+// maxDiscontinuityStep is the most by which a playlist can raise its discontinuity number. A restore raises epochs by more.
+const maxDiscontinuityStep = 256
+
 // numberedSegment is a segment whose HLS numbers the next input continues.
 type numberedSegment struct {
 	epoch   uint32
@@ -70,14 +73,18 @@ func findLastSequence(index Index, stream store.StreamID, endedEpoch uint32) (la
 	return 0, false
 }
 
-// findFirstNumber returns wire.IngestSession.FirstNumber. Earlier epochs are fenced, so this hall shows no later segment of theirs.
-func (a *attachment) findFirstNumber(now time.Time) uint64 {
+// findFirstNumber returns wire.IngestSession.FirstNumber and FirstDiscontinuity.
+// Earlier epochs are fenced, so this hall shows no later segment of theirs.
+func (a *attachment) findFirstNumber(now time.Time) (number, discontinuity uint64) {
 	last := a.stream.lastBeforeStart
 	if newest := a.stream.live.GetNewestEntry(0); newest != nil {
 		last = newNumberedSegment(&newest.Segment, newest.EndedAt)
 	}
 	if last == nil || last.epoch >= a.broadcast.Epoch {
-		return 0
+		return 0, 0
 	}
-	return last.header.ComputeNextSequenceNumber(now.Sub(last.endedAt))
+	if previous := last.header.Numbers.Discontinuity; uint64(a.broadcast.Epoch) > previous+maxDiscontinuityStep {
+		discontinuity = previous + 1
+	}
+	return last.header.ComputeNextSequenceNumber(now.Sub(last.endedAt)), discontinuity
 }

@@ -1,6 +1,7 @@
 package encoder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -25,6 +26,7 @@ const (
 type epochPublisher interface {
 	Epoch() uint32
 	GetFirstNumber() uint64
+	GetFirstDiscontinuity() uint64
 	Write(client.Chunk) error
 	RestartTimeline(captureTime time.Time) error
 	PrepareLadder(context.Context, []client.Rendition) error
@@ -303,7 +305,8 @@ func (b *broadcaster) activateEpoch(publisher epochPublisher) {
 	}
 	b.current.publisher, b.lastPublisher, b.needsAnchor = publisher, publisher, true
 	if b.discontinuityNumber == 0 {
-		b.discontinuityNumber, b.firstNumber = uint64(publisher.Epoch()), publisher.GetFirstNumber()
+		b.discontinuityNumber = cmp.Or(publisher.GetFirstDiscontinuity(), uint64(publisher.Epoch()))
+		b.firstNumber = publisher.GetFirstNumber()
 	}
 	b.current.limiter = b.current.newLimiter()
 	if b.options.Recorded {

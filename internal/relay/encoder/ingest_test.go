@@ -43,6 +43,7 @@ type fakeEpoch struct {
 type settleFunc func(index int, report func(client.PublisherEvent))
 
 func (e *fakeEpoch) GetFirstNumber() uint64        { return e.firstNumber }
+func (e *fakeEpoch) GetFirstDiscontinuity() uint64 { return 2 * e.firstNumber }
 func (e *fakeEpoch) Err() error                    { return nil }
 func (e *fakeEpoch) Epoch() uint32                 { return 1 }
 func (e *fakeEpoch) Suspend(context.Context) error { return e.suspendErr }
@@ -237,6 +238,8 @@ func TestInputContinuesTheNumbersOfThePreviousOne(t *testing.T) {
 	run.requireContinuity(t, 3)
 	if payload, _ := media.ParsePayload(run.epochs[0].segments[0].Payload); payload.Numbers.Sequence != run.firstNumber {
 		t.Errorf("the first segment has number %d, expected %d", payload.Numbers.Sequence, run.firstNumber)
+	} else if expected := run.epochs[0].GetFirstDiscontinuity(); payload.Numbers.Discontinuity != expected {
+		t.Errorf("the first segment has discontinuity number %d, expected %d", payload.Numbers.Discontinuity, expected)
 	}
 }
 
@@ -347,6 +350,7 @@ type closeRecorder struct {
 	ended chan<- time.Time
 }
 
+func (closeRecorder) GetFirstDiscontinuity() uint64   { return 0 }
 func (closeRecorder) GetFirstNumber() uint64          { return 0 }
 func (closeRecorder) Epoch() uint32                   { return 1 }
 func (closeRecorder) Write(client.Chunk) error        { return nil }
