@@ -62,6 +62,7 @@ type Join struct {
 
 	query       admission.ViewerRequest
 	sessionID   uint64
+	ticket      auth.Ticket // of the request, or zero
 	ticketEpoch uint16
 	tokenErr    error             // set if only its queue ticket excuses its expired token
 	broadcast   segment.Broadcast // that query's rendition indexes refer to
@@ -169,6 +170,7 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 	}
 	if request.Ticket != "" {
 		ticket, err := c.Keys.VerifyTicket(request.Ticket, request.Stream, now)
+		join.ticket = ticket
 		switch {
 		case err != nil:
 			return err
@@ -201,13 +203,13 @@ func splitSession(value uint64) (sessionID uint64, issuer admission.Tag) {
 }
 
 // refuseUnknownStream gives a viewer with a token a ticket, so that its wait for the seller outlasts the token. The
-// ticket has no position in the queue.
+// ticket keeps the position in the queue that the viewer had, and does not advance it.
 func (c *Core) refuseUnknownStream(join *Join) Outcome {
 	stream := join.Request.Stream
 	outcome := refuse(wire.CodeUnknownStream, unknownStreamRetryAfter, "nobody is broadcasting stream %q", stream)
 	if join.Request.Token != "" {
-		ticket := auth.NewQueueTicket(c.now(), 0, 0)
-		ticket.Session = join.sessionID
+		ticket := auth.NewQueueTicket(c.now(), min(join.ticket.Waited, join.query.Waited), 0)
+		ticket.Session = cmp.Or(join.query.TicketID, join.sessionID)
 		outcome.Refusal.Ticket = c.Keys.SignTicket(ticket, stream)
 	}
 	return outcome
@@ -288,6 +290,9 @@ func (c *Core) newQueueRefusal(join *Join, decision admission.Decision, now time
 		renewed := auth.NewQueueTicket(now, query.Waited, decision.RetryAfter)
 		renewed.Epoch = encodeEstimate(decision)
 		renewed.Session = cmp.Or(query.TicketID, join.sessionID)
+		ticket = c.Keys.SignTicket(renewed, query.Stream)
+	} else if renewed := join.ticket; query.Resume && now.Sub(renewed.NotBefore) > auth.TicketLifetime/2 {
+		renewed.NotBefore = now
 		ticket = c.Keys.SignTicket(renewed, query.Stream)
 	}
 	return &wire.Refusal{

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
@@ -73,5 +74,29 @@ func TestUpstreamShortageContinuesTheEstimatedWait(t *testing.T) {
 			t.Errorf("refusal %d estimates %d ms, expected 50,000 to 60,000", index, estimate)
 		}
 		request.Ticket, c.now = outcome.Refusal.Ticket, c.now.Add(2*time.Second)
+	}
+}
+
+func TestQueuedResumeOutlastsItsFirstTicket(t *testing.T) {
+	c := newTestCore(t)
+	request := c.newResume("star", "high")
+	c.Upstream = shortUpstream{c}
+	for range 20 {
+		_, outcome := c.join(request)
+		request.Ticket, c.now = outcome.Refusal.Ticket, c.now.Add(time.Minute)
+	}
+	ticket, err := c.Keys.VerifyTicket(request.Ticket, "star", c.now)
+	if err != nil || ticket.Kind != auth.TicketResume || c.now.Sub(ticket.NotBefore) > auth.TicketLifetime {
+		t.Errorf("after 20 minutes the ticket is %+v with error %v, expected a recent resume ticket", ticket, err)
+	}
+}
+
+func TestUnknownStreamKeepsThePositionInTheQueue(t *testing.T) {
+	c := newTestCore(t)
+	request := wire.WatchRequest{Stream: "star", Token: "token", Ticket: c.Keys.SignTicket(auth.NewQueueTicket(c.now, time.Minute, 0), "star")}
+	c.now = c.now.Add(time.Second)
+	refusal := c.Decide(&edge.Join{Request: &request}, wire.Status{State: wire.StateUnknown}).Refusal
+	if ticket, err := c.Keys.VerifyTicket(refusal.Ticket, "star", c.now); err != nil || ticket.Waited != time.Minute {
+		t.Errorf("the ticket has waited %v with error %v, expected 1m0s", ticket.Waited, err)
 	}
 }
