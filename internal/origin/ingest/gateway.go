@@ -44,6 +44,7 @@ type attachment struct {
 	isResume, isBackfill        bool
 	arrivedAt                   time.Time
 	headroom                    auth.Headroom
+	isTakeover                  bool // its grant states that the stream is on air at some hall
 
 	cutter *segment.Cutter // owned by Gateway.HandleFrame
 
@@ -151,7 +152,7 @@ func (g *Gateway) handleOpen(request wire.Open) {
 		id: request.ID, gateway: g, stream: h.table.getStream(grant.Stream, h.options.Now()), broadcast: request.Broadcast,
 		rate: budget.ComputeIngestCost(&request.Broadcast), ladder: request.Ladder, show: grant.Show,
 		isResume: request.Resume, isAdmitted: request.Resume, arrivedAt: request.ArrivedAt, headroom: grant.Headroom,
-		cutter: segment.NewCutter(request.Broadcast), isBackfill: request.IsBackfill,
+		cutter: segment.NewCutter(request.Broadcast), isBackfill: request.IsBackfill, isTakeover: grant.ReservedBitrate > 0,
 	}
 	opened.minimumRate = opened.rate
 	if request.Ladder.AcceptLower {

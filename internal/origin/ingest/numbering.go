@@ -7,6 +7,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // maxInterruption is the longest for which a show stays open. A hall that has run for longer has had the last segment
@@ -15,6 +17,9 @@ const maxInterruption = time.Hour
 
 // maxDiscontinuityStep is the most by which a playlist can raise its discontinuity number. A restore raises epochs by more.
 const maxDiscontinuityStep = 256
+
+// confirmationDelay is the expected maximum from the acceptance of a takeover until its gateway puts it on air.
+const confirmationDelay = timing.RetransmissionDelay
 
 // numberedSegment is a segment whose HLS numbers the next input continues.
 type numberedSegment struct {
@@ -74,7 +79,7 @@ func findLastSequence(index Index, stream store.StreamID, endedEpoch uint32) (la
 }
 
 // findFirstNumber returns wire.IngestSession.FirstNumber and FirstDiscontinuity.
-// Earlier epochs are fenced, so this hall shows no later segment of theirs.
+// Earlier epochs are fenced, at the latest after confirmationDelay, so this hall shows no later segment of theirs.
 func (a *attachment) findFirstNumber(now time.Time) (number, discontinuity uint64) {
 	last := a.stream.lastBeforeStart
 	if newest := a.stream.live.GetNewestEntry(0); newest != nil {
@@ -86,5 +91,9 @@ func (a *attachment) findFirstNumber(now time.Time) (number, discontinuity uint6
 	if previous := last.header.Numbers.Discontinuity; uint64(a.broadcast.Epoch) > previous+maxDiscontinuityStep {
 		discontinuity = previous + 1
 	}
-	return last.header.ComputeNextSequenceNumber(now.Sub(last.endedAt)), discontinuity
+	age := now.Sub(last.endedAt)
+	if a.state == attachmentStandby && a.ladder.Continues == 0 && a.stream.State == wire.StateLive {
+		age += timing.NominalSegmentDuration + confirmationDelay // leaves a number for a segment that may end until then
+	}
+	return last.header.ComputeNextSequenceNumber(age), discontinuity
 }

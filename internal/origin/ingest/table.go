@@ -137,11 +137,15 @@ func (a *attachment) isEarly() bool {
 }
 
 // awaitsOtherHall reports whether a is a takeover that the other hall may still refuse, and so must fence nobody yet.
-// A takeover with the same renditions is never refused for capacity.
 func (a *attachment) awaitsOtherHall() bool {
 	current := &a.stream.Broadcast
-	isTakeover := a.stream.State.IsOnAir() && a.broadcast.Epoch > current.Epoch
-	return isTakeover && !a.isAdmitted && !slices.Equal(a.broadcast.Renditions, current.Renditions)
+	switch {
+	case a.isAdmitted || a.broadcast.Epoch <= current.Epoch:
+		return false
+	case a.stream.State.IsOnAir(): // the same renditions are never refused for capacity
+		return !slices.Equal(a.broadcast.Renditions, current.Renditions)
+	}
+	return a.isTakeover // this hall has restarted, or the earlier broadcaster does not reach it
 }
 
 // checkEpoch returns why request can never be attached, or nil.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -52,6 +53,32 @@ func TestReconnectExceedsViewerHeadroomOnlyWithoutAlternative(t *testing.T) {
 		reconnect.headroom.ViewerBitrate, reconnect.ladder.AcceptLower = 50, test.acceptsLower
 		if result := broadcasts.open(reconnect, now.Add(test.interruption)); result.Outcome != test.expected {
 			t.Errorf("%s: result = %+v, expected outcome %d", name, result, test.expected)
+		}
+	}
+}
+
+func TestRefusedTakeoverFencesNobodyAtARestartedHall(t *testing.T) {
+	broadcasts, _ := newObservedTable(10)
+	now := time.Unix(0, 0)
+	onAir, takeover := broadcasts.makeRequest("shop", 1, 1, now), broadcasts.makeRequest("shop", 2, 2, now)
+	onAir.isResume, takeover.isAdmitted, takeover.isTakeover = true, false, true
+	broadcasts.open(takeover, now)
+	broadcasts.detach(takeover, true, now)
+	if result := broadcasts.open(onAir, now); result.Outcome != wire.OpenAccepted {
+		t.Errorf("the earlier epoch got %+v, expected an acceptance", result)
+	}
+}
+
+func TestTakeoverOnStandbyLeavesANumberForASegmentAboutToEnd(t *testing.T) {
+	for age, expected := range map[time.Duration]uint64{100 * time.Millisecond: 1, 950 * time.Millisecond: 2} {
+		broadcasts, _ := newObservedTable(10)
+		now := time.Unix(0, 0)
+		_, takeover := broadcasts.makeTakeover(now)
+		takeover.stream.live = live.NewOriginTable().Acquire("shop")
+		takeover.stream.lastBeforeStart = &numberedSegment{epoch: 1, endedAt: now.Add(-age)}
+		broadcasts.open(takeover, now)
+		if number, _ := takeover.findFirstNumber(now); number != expected {
+			t.Errorf("%v after segment 0 the first number is %d, expected %d", age, number, expected)
 		}
 	}
 }
