@@ -124,13 +124,13 @@ func (c *Controller) SetView(view *topology.View) {
 	c.ledger.SetFleet(fleet)
 	k.ownShares = ledger.GetShares(c.self.Tier, fleet)
 	c.indexPeers(fleet)
-	k.maxLoad = c.computeMaxLoad(fleet)
+	k.maxLoad = c.computeMaxLoad(fleet, totalRate)
 }
 
 // computeMaxLoad returns the rate of viewers that the other relays' reserves can take over from this one, or 0 if the
-// reserve's share of each link already ensures that. It does not where one edge has over half of the edges' rate.
-func (c *Controller) computeMaxLoad(fleet ledger.Fleet) float64 {
-	if c.self.Tier == topology.TierCentral || fleet.ReserveShare < ledger.MaxReserveShare {
+// reserve's share of each link already ensures that. It does not where one edge has over half of the edges' totalRate.
+func (c *Controller) computeMaxLoad(fleet ledger.Fleet, totalRate float64) float64 {
+	if c.self.Tier == topology.TierCentral || fleet.ReserveShare < ledger.MaxReserveShare || c.self.EgressRate <= totalRate/2 {
 		return 0
 	}
 	reserve := 0.0
