@@ -10,4 +10,4 @@
 
 **Cost:** One call of the directory for such a takeover. Queued takeovers hold headroom while they retry. Speed not measured.
 
-**Tests:** `TestConcurrentTakeoversShareTheHeadroom`. `test/faults/history/concurrent-takeovers-share-headroom.py` failed before the fix.
+**Tests:** `TestConcurrentTakeoversShareTheHeadroom`. `test/faults/history/concurrent-takeovers-share-headroom.py` failed before the fix, and passed 3 of 3 runs with it. Each unit test fails with the fix disabled.

@@ -10,4 +10,4 @@
 
 **Cost:** Not measured.
 
-**Tests:** `TestUpstreamShortageContinuesTheEstimatedWait`. `test/faults/history/estimate-overflows-after-cut.py` failed before the fix.
+**Tests:** `TestUpstreamShortageContinuesTheEstimatedWait`. `test/faults/history/estimate-overflows-after-cut.py` failed before the fix, and passed 3 of 3 runs with it. Each unit test fails with the fix disabled.

@@ -10,4 +10,4 @@
 
 **Cost:** Such a cluster admits fewer viewers; by the formula, that edge takes 23 Mbit/s instead of 36. Even clusters are not affected.
 
-**Tests:** `TestReserveHoldsAnEdgeWithMostOfTheRate`. `test/faults/history/large-edge-exceeds-reserve.py` failed before the fix.
+**Tests:** `TestReserveHoldsAnEdgeWithMostOfTheRate`. `test/faults/history/large-edge-exceeds-reserve.py` failed before the fix, and passed 3 of 3 runs with it. Each unit test fails with the fix disabled.

@@ -10,4 +10,4 @@
 
 **Cost:** In a full cluster, the capacity of a viewer that disappears without closing its connection is unused for 8 s more.
 
-**Tests:** `TestCapacityOfUnreachableViewerIsWithheldFromNewcomers`. `test/faults/history/offline-viewers-lose-to-queue.py` and `mass-offline-hold-ends-early.py` failed before the fix.
+**Tests:** `TestCapacityOfUnreachableViewerIsWithheldFromNewcomers`. `test/faults/history/offline-viewers-lose-to-queue.py` and `mass-offline-hold-ends-early.py` failed before the fix, and passed 3 of 3 runs with it. Each unit test fails with the fix disabled.

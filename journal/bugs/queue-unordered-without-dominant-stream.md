@@ -10,4 +10,4 @@
 
 **Cost:** Not measured.
 
-**Tests:** `TestOlderTicketsOfSmallStreamsAreAdmittedFirst`. `test/faults/history/queue-unordered-without-dominant-stream.py` failed before the fix.
+**Tests:** `TestOlderTicketsOfSmallStreamsAreAdmittedFirst`. `test/faults/history/queue-unordered-without-dominant-stream.py` failed before the fix, and passed 3 of 3 runs with it. Each unit test fails with the fix disabled.

@@ -10,4 +10,4 @@
 
 **Cost:** One small frame to each hall for each new broadcast, which earlier releases ignore. Their halls keep the bug. Speed not measured.
 
-**Tests:** `TestTakeoverThatTheOtherHallRefusesChangesNothing`, `TestRefusedTakeoverFencesNobodyAtARestartedHall`, `TestTakeoverOnStandbyLeavesANumberForASegmentAboutToEnd`. `test/faults/storage/queued-takeover-ends-broadcast.py` failed before the fix.
+**Tests:** `TestTakeoverThatTheOtherHallRefusesChangesNothing`, `TestRefusedTakeoverFencesNobodyAtARestartedHall`, `TestTakeoverOnStandbyLeavesANumberForASegmentAboutToEnd`. `test/faults/storage/queued-takeover-ends-broadcast.py` failed before the fix, and passed 3 of 3 runs with it. Each unit test fails with the fix disabled.

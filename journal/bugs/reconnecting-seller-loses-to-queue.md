@@ -10,4 +10,4 @@
 
 **Cost:** One optional field in the heartbeat and one in the grant, which earlier releases ignore. Speed not measured.
 
-**Tests:** `TestReturningSellerPassesTheQueue`. `test/faults/history/reconnecting-seller-loses-to-queue.py` failed before the fix.
+**Tests:** `TestReturningSellerPassesTheQueue`. `test/faults/history/reconnecting-seller-loses-to-queue.py` failed before the fix, and passed 3 of 3 runs with it. Each unit test fails with the fix disabled.

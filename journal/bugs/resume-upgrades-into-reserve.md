@@ -10,4 +10,4 @@
 
 **Cost:** The Go client and redirects state `current=0` with a ticket: 10 bytes. Speed not measured.
 
-**Tests:** `TestResumeGetsAHigherRenditionOnlyOutsideTheReserve`. `test/faults/history/failover-upgrades-after-added-rendition.py` and `rendition-change-takes-reserve.py` failed before the fix.
+**Tests:** `TestResumeGetsAHigherRenditionOnlyOutsideTheReserve`. `test/faults/history/failover-upgrades-after-added-rendition.py` and `rendition-change-takes-reserve.py` failed before the fix, and passed 3 of 3 runs with it. Each unit test fails with the fix disabled.
