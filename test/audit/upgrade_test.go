@@ -15,16 +15,18 @@ import (
 	"time"
 )
 
-// previousRelease is the commit from which CHANGELOG.md's first upgrade steps start.
-const previousRelease = "5e76e0c"
+// TestUpgrade follows CHANGELOG.md's steps from 5e76e0c, whose nodes share their keys.
+func TestUpgrade(t *testing.T) { checkUpgrade(t, "5e76e0c", true) }
 
-// TestUpgrade follows those steps under the audit's load. One node is down at a time, so every check applies.
-func TestUpgrade(t *testing.T) {
+func TestUpgradeFromThirdRelease(t *testing.T) { checkUpgrade(t, "547cd82", false) }
+
+// checkUpgrade rolls a cluster of commit to this tree under the audit's load. One node is down at a time, so every check applies.
+func checkUpgrade(t *testing.T, commit string, hasSharedKeys bool) {
 	checks := maps.Clone(safetyChecks)
 	maps.Copy(checks, singleFaultChecks)
 	checks["coverage"] = checkUpgradeCoverage
-	release, executable := buildRelease(t), buildExecutable(t)
-	runAudit(t, release, checks, func(w *workload) { w.upgradeCluster(executable) })
+	release, executable := buildRelease(t, commit), buildExecutable(t)
+	runAudit(t, release, checks, func(w *workload) { w.upgradeCluster(executable, hasSharedKeys) })
 }
 
 func checkUpgradeCoverage(history []event, report reportFunc) {
@@ -37,17 +39,17 @@ func checkUpgradeCoverage(history []event, report reportFunc) {
 	}
 }
 
-// buildRelease builds previousRelease from the repository's history.
-func buildRelease(t *testing.T) string {
+// buildRelease builds commit from the repository's history.
+func buildRelease(t *testing.T, commit string) string {
 	directory := t.TempDir()
 	script := `git -C ../.. archive "$0" | tar -x -C "$1" && go build -C "$1" -buildvcs=false -o vokalo ./cmd/vokalo`
-	if output, err := exec.Command("sh", "-c", script, previousRelease, directory).CombinedOutput(); err != nil {
-		t.Fatalf("build %s: %v\n%s", previousRelease, err, output)
+	if output, err := exec.Command("sh", "-c", script, commit, directory).CombinedOutput(); err != nil {
+		t.Fatalf("build %s: %v\n%s", commit, err, output)
 	}
 	return filepath.Join(directory, "vokalo")
 }
 
-func (w *workload) upgradeCluster(executable string) {
+func (w *workload) upgradeCluster(executable string, hasSharedKeys bool) {
 	encoder := w.startEncoder(w.centrals[0], w.centrals[1])
 	replayToken := w.signToken("replay", "*")
 	runNewCommand := func(arguments ...string) string {
@@ -63,9 +65,16 @@ func (w *workload) upgradeCluster(executable string) {
 	// The encoder's relay comes after the one to which it reconnects.
 	centrals := append(slices.Clone(w.centrals[1:]), w.centrals[0])
 	for _, n := range slices.Concat(w.replicas, w.origins, w.edges[:3], centrals, w.edges[3:]) {
-		kind, _, _ := strings.Cut(n.id, "-")
-		w.upgradeNode(n, executable, runNewCommand("issue-keys", w.keyDirectory, kind, n.id), n == w.centrals[0])
+		issuedDirectory := ""
+		if kind, _, _ := strings.Cut(n.id, "-"); hasSharedKeys {
+			issuedDirectory = runNewCommand("issue-keys", w.keyDirectory, kind, n.id)
+		}
+		w.upgradeNode(n, executable, issuedDirectory, n == w.centrals[0])
 		w.probeExistingTokens(n.id, replayToken)
+	}
+	if !hasSharedKeys {
+		encoder.verifyRecording(replayToken)
+		return
 	}
 
 	w.addEvent(event{Kind: kindFault, Detail: "retire the shared certificates"})
@@ -78,16 +87,19 @@ func (w *workload) upgradeCluster(executable string) {
 	w.requireNoSharedSecretOnRelays()
 }
 
-// upgradeNode gives n its new binary and keys in one restart, and waits until every node is ready.
+// upgradeNode gives n its new binary and any new keys in one restart, and waits until every node is ready.
 func (w *workload) upgradeNode(n *node, executable, issuedDirectory string, hasEncoder bool) {
 	w.terminateNode(n)
 	w.recordHallState(n, kindHallDown)
 	if n.role == "relay" && !hasEncoder {
 		w.addEvent(event{Kind: kindRemovable, Node: n.id})
 	}
-	// The copy lies apart from the authority's key, as on a machine of its own.
-	n.executable, n.keyDirectory = executable, n.dataDirectory+".keys"
-	w.requireNoError(os.CopyFS(n.keyDirectory, os.DirFS(issuedDirectory)))
+	n.executable = executable
+	if issuedDirectory != "" {
+		// The copy lies apart from the authority's key, as on a machine of its own.
+		n.keyDirectory = n.dataDirectory + ".keys"
+		w.requireNoError(os.CopyFS(n.keyDirectory, os.DirFS(issuedDirectory)))
+	}
 	w.startNode(n)
 	for _, other := range w.nodes {
 		w.waitUntil(other.id+" is ready after the upgrade of "+n.id, func() bool {

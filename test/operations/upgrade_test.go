@@ -38,6 +38,8 @@ var releases = []release{
 	{commit: "65937c9"},
 	{commit: "5e76e0c", hasCheckpoints: true},
 	{commit: "5e76e0c", hasCheckpoints: true, isRestored: true},
+	{commit: "547cd82", hasCheckpoints: true},
+	{commit: "547cd82", hasCheckpoints: true, isRestored: true},
 }
 
 // storedBroadcast is one entry of `vokalo replay --json`.
@@ -60,7 +62,7 @@ func runProgram(t *testing.T, directory string, arguments ...string) []byte {
 
 // buildRelease builds commit from the repository's history.
 func buildRelease(t *testing.T, commit string) string {
-	if err := exec.Command("git", "cat-file", "-e", commit).Run(); err != nil && os.Getenv("CI") == "" {
+	if err := exec.Command("git", "cat-file", "-e", commit).Run(); err != nil {
 		testutil.SkipOutsideCI(t, "commit %s is not in this copy's history: %v", commit, err)
 	}
 	directory := harness.CreateDirectory(t)

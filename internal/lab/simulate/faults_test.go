@@ -104,6 +104,10 @@ func TestDrainKillsOnlyASealedNode(t *testing.T) {
 	var i *injector
 	var requestCount atomic.Int32
 	i = newTestInjector(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/request-id" {
+			json.NewEncoder(w).Encode(admin.RequestID{ID: "1"})
+			return
+		}
 		count := requestCount.Add(1)
 		expectState(t, i, "edge-1-1", cluster.StateRunning)
 		if isOrder := strings.HasSuffix(r.URL.Path, "/drain"); isOrder != (count <= 2) {
