@@ -206,7 +206,7 @@ func TestQueryFindsBackfillBelowAnEpochWithoutSegments(t *testing.T) {
 	hall := shard.startHall("a", storetest.NewDisk())
 	storeInHalls("shop", 0, 1, hall)
 	hall = shard.startHall("a", writeLogFile(t, hall.cutPower(), makeBroadcastRecords(2, 0)...))
-	backfill := hall.dialIngest().open("shop", 1, wire.OpenAccepted, func(request *wire.Open) { request.IsBackfill = true })
+	backfill := hall.dialIngest().open("shop", 1, wire.OpenAccepted, setBackfill)
 	backfill.Send(wire.Query{ID: backfill.id, First: 0, Count: 1})
 	backfill.requireStored(0)
 }

@@ -121,6 +121,7 @@ func Open(options Options) (*Origin, error) {
 		Node: o.node, Keys: o.keys, Store: newAsynchronousStore(opened), LiveTable: liveTable, Now: time.Now, Logger: o.logger, Registerer: options.Registerer,
 		GetView:         func() *topology.View { return o.directory.GetView() },
 		GetEndedEpoch:   o.checkpoints.GetEndedEpoch,
+		GetBannedEpoch:  o.checkpoints.GetBannedEpoch,
 		IsPeerReachable: func() bool { return o.repairer.IsPeerReachable() },
 		HandleAttach:    func(rate float64) { o.budget.AddBroadcast(rate, time.Now()) },
 		HandleDurable:   options.Store.OnChange,

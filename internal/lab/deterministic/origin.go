@@ -46,7 +46,7 @@ func startOrigin(n *node) *originProcess {
 	table.Now = now
 	o.hall = ingest.New(ingest.Options{
 		Node: self, Keys: n.sim.keys.origin, Store: o.store, LiveTable: table, Now: now, Logger: n.logger,
-		GetView: o.agent.GetView, GetEndedEpoch: o.checkpoints.GetEndedEpoch,
+		GetView: o.agent.GetView, GetEndedEpoch: o.checkpoints.GetEndedEpoch, GetBannedEpoch: o.checkpoints.GetBannedEpoch,
 		IsPeerReachable: func() bool { return o.repairer.IsPeerReachable() },
 		HandleAttach:    func(rate float64) { o.budget.AddBroadcast(rate, now()) },
 		HandleDurable:   func(key store.Key) { o.changes.Add(key, now()) },

@@ -183,6 +183,18 @@ func (k *Keeper) GetEndedEpoch(stream string) uint32 {
 	return 0
 }
 
+// GetBannedEpoch returns the highest epoch of stream that was deleted, or ended with its tokens revoked, and whether
+// the checkpoint is known not to be that of an old disk.
+func (k *Keeper) GetBannedEpoch(stream string) (epoch uint32, isConfirmed bool) {
+	isConfirmed = k.isConfirmed.Load()
+	if current := k.Get(); current != nil && current.Revocations[stream] != 0 {
+		epoch = k.GetEndedEpoch(stream)
+	} else if current != nil {
+		epoch = current.Deletions[stream].Epoch
+	}
+	return epoch, isConfirmed
+}
+
 // FillStatus sets the fields of status that concern the checkpoint.
 func (k *Keeper) FillStatus(status *history.Status) {
 	status.IsCheckpointConfirmed = k.isConfirmed.Load() // read first, so that it holds for the version below

@@ -58,6 +58,8 @@ type attachment struct {
 	held             []cutSegment // cut in attachmentOpening
 	writing          []uint32     // indexes whose append is in progress
 	queries          []*pendingQuery
+	awaitsCheckpoint bool   // see deferBackfillLocked
+	checkedEpoch     uint32 // the highest ended epoch that checkShowLocked has seen
 }
 
 // Gateway is the hall's end of one gateway's link. Calls of its methods must not overlap; those of different gateways
@@ -200,7 +202,9 @@ func (h *Hall) decideOpenLocked(opened *attachment) {
 	}
 	endedEpoch := h.findEndedEpoch(stream.name)
 	stream.lowestEpoch = max(stream.lowestEpoch, endedEpoch+1)
-	h.table.refuseBackfills(stream, endedEpoch)
+	if h.deferBackfillLocked(opened) {
+		return
+	}
 	result := h.table.open(opened, h.options.Now())
 	if result.Outcome == wire.OpenSuperseded {
 		result.Outcome = h.classifyFence(opened)

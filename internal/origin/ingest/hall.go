@@ -52,6 +52,9 @@ type Options struct {
 	IsPeerReachable func() bool                // the hall is copying from the other one
 	HandleAttach    func(rate float64)         // a broadcast of rate wire bytes per second has attached
 	HandleDurable   func(store.Key)            // a record from a gateway is durable
+	// GetBannedEpoch returns the highest epoch of stream of which nothing more may be stored, whatever its show.
+	// isConfirmed is false while the checkpoint may be outdated.
+	GetBannedEpoch func(stream string) (epoch uint32, isConfirmed bool)
 	// ReadPeerRecent, which may be nil, passes the peer hall's history.ListRecentSegments to done while this hall may
 	// lack them, and otherwise nil. It may call done before it returns.
 	ReadPeerRecent func(stream store.StreamID, done func([]store.Range))
@@ -70,6 +73,7 @@ type Hall struct {
 	table        table
 	capacity     capacity
 	gateways     []*Gateway
+	backfills    []*attachment // of all streams, also those that wait for their answer
 	ends         endLookups
 	loadingCount int // streams whose index read is in progress
 }
@@ -97,6 +101,7 @@ func (h *Hall) Tick(observations Observations) history.Utilization {
 	defer h.mutex.Unlock()
 	now := h.options.Now()
 	h.table.expire(now)
+	h.reviewBackfillsLocked()
 	h.startEndReadsLocked(now)
 	h.offerUpgradesLocked(now, observations.Audiences)
 	lateCount := 0
@@ -131,8 +136,8 @@ func (h *Hall) ApplyView(view *topology.View) {
 		if h.table.fenceBelow(stream, view.Terminated[name]+1, wire.StateEnded, h.options.Now()) {
 			h.appendLocked(stream, history.EncodeMarker(name, stream.Broadcast.Epoch, history.TerminationIndex), func(error) {})
 		}
-		h.table.refuseBackfills(stream, view.Terminated[name])
 	}
+	h.reviewBackfillsLocked()
 }
 
 // ApplyRepairedRecord applies a takeover, an end or a segment that only the peer hall was told of, once it is durable here.
@@ -149,7 +154,6 @@ func (h *Hall) ApplyRepairedRecord(record *store.Record) {
 		h.table.endBroadcast(stream, sequence.Epoch(), now)
 	case index == history.TerminationIndex:
 		h.table.fenceBelow(stream, sequence.Epoch()+1, wire.StateEnded, now)
-		h.table.refuseBackfills(stream, sequence.Epoch())
 	case index <= history.MaxSegmentIndex:
 		stream.recordStored(sequence, record.Digest)
 		h.compareRepairedLocked(stream, record)
