@@ -63,10 +63,13 @@ func (d publisherDriver) dialRelay(
 	if port == "" {
 		port = request.URL.Scheme
 	}
+	dialedAt := time.Now()
 	socket, err := dial(ctx, "tcp", net.JoinHostPort(request.URL.Hostname(), port))
 	if err != nil {
 		return nil, err
 	}
+	connectTime := time.Since(dialedAt)
+	d.callMachine(func(time.Duration) { connection.ConnectTime = connectTime })
 	retransmit.LimitTimeout(socket)
 	// This skips TLS's closing alert, whose write can block on a stalled link.
 	context.AfterFunc(ctx, func() {

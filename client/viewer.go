@@ -65,6 +65,7 @@ func (v *Viewer) ReadEvent(ctx context.Context) (ViewerEvent, error) {
 			case input := <-v.driver.inputs:
 				v.handleInput(input)
 			default:
+				v.driver.copyConnectTimes()
 				v.machine.Advance(time.Since(v.start))
 			}
 		}
@@ -76,6 +77,7 @@ func (v *Viewer) ReadEvent(ctx context.Context) (ViewerEvent, error) {
 
 func (v *Viewer) handleInput(input viewerInput) {
 	now := time.Since(v.start)
+	v.driver.copyConnectTimes()
 	switch {
 	case input.err != nil:
 		v.machine.HandleFailure(now, input.connection, input.err)

@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/playback"
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
@@ -16,9 +20,10 @@ const viewerReadSize = 32 << 10
 
 // viewerDriver implements playback.Driver with one reading goroutine per connection.
 type viewerDriver struct {
-	dialer  viewerDialer
-	inputs  chan viewerInput
-	readers sync.WaitGroup
+	dialer      viewerDialer
+	inputs      chan viewerInput
+	readers     sync.WaitGroup
+	connections []*playback.Connection // that are open
 	// kept is the idle connection of the latest refusal, or nil.
 	kept *viewerSocket
 
@@ -52,8 +57,9 @@ type viewerInput struct {
 
 // viewerConnection lets its reader go on only once the last input has been handled.
 type viewerConnection struct {
-	cancel  context.CancelFunc
-	proceed chan struct{}
+	cancel      context.CancelFunc
+	proceed     chan struct{}
+	connectTime atomic.Int64 // a time.Duration, set by the reader
 	// isWaiting is true while the reader waits for proceed, isHeld during a handoff.
 	isWaiting, isHeld bool
 }
@@ -65,10 +71,31 @@ func (c *viewerConnection) releaseReader() {
 	}
 }
 
+// measureDial returns a DialFunc that calls dial and sets connectTime.
+func (c *viewerConnection) measureDial(dial DialFunc) DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		dialedAt := time.Now()
+		socket, err := dial(ctx, network, address)
+		if err == nil {
+			c.connectTime.Store(int64(time.Since(dialedAt)))
+		}
+		return socket, err
+	}
+}
+
+// copyConnectTimes passes the readers' measurements to the machine. They only postpone its deadline, so they need no wake-up.
+func (d *viewerDriver) copyConnectTimes() {
+	for _, connection := range d.connections {
+		connection.ConnectTime = time.Duration(connection.Handle.(*viewerConnection).connectTime.Load())
+	}
+}
+
 func (d *viewerDriver) Open(connection *playback.Connection) {
 	ctx, cancel := context.WithCancel(context.Background())
 	handle := &viewerConnection{cancel: cancel, proceed: make(chan struct{}, 1)}
-	connection.Handle = handle
+	connection.Handle, d.connections = handle, append(d.connections, connection)
+	dialer := d.dialer
+	dialer.dial = handle.measureDial(dialer.dial)
 	relay, target := connection.Relay, connection.Target
 	kept := d.takeSocket(relay)
 	var discovery *viewerDiscovery
@@ -93,7 +120,7 @@ func (d *viewerDriver) Open(connection *playback.Connection) {
 		if discovery != nil {
 			kept = discovery.awaitSocket(ctx)
 		}
-		err := d.readResponse(ctx, relay, target, kept, deliver)
+		err := dialer.readResponse(ctx, relay, target, kept, deliver)
 		if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
 			err = urlError.Err // the URL may contain a token
 		} else if err == io.EOF {
@@ -142,6 +169,7 @@ func (d *viewerDriver) keepSocket(socket *viewerSocket) {
 
 func (d *viewerDriver) Close(connection *playback.Connection) {
 	connection.Handle.(*viewerConnection).cancel()
+	d.connections = slices.DeleteFunc(d.connections, func(other *playback.Connection) bool { return other == connection })
 }
 
 func (d *viewerDriver) SetReading(connection *playback.Connection, isReading bool) {
@@ -151,8 +179,8 @@ func (d *viewerDriver) SetReading(connection *playback.Connection, isReading boo
 }
 
 // readResponse makes one request, on kept unless that is nil or closed, and delivers its response until deliver returns false.
-func (d *viewerDriver) readResponse(ctx context.Context, relay, target string, kept *viewerSocket, deliver func(viewerInput) bool) error {
-	socket, response, err := d.dialer.sendRequest(ctx, relay, target, kept)
+func (d viewerDialer) readResponse(ctx context.Context, relay, target string, kept *viewerSocket, deliver func(viewerInput) bool) error {
+	socket, response, err := d.sendRequest(ctx, relay, target, kept)
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ const (
 	// HedgeDelay is the time after which the next candidate joins the race. Two
 	// silent entry relays then cost a join half a second.
 	HedgeDelay = timing.ResumeHedgeDelay
-	// HandoffTimeout bounds the time for which a viewer stops reading, for each request of a handoff.
+	// HandoffTimeout bounds the time for which a viewer stops reading, for each request of a handoff on a short path.
 	HandoffTimeout = timing.HandoffTimeout
 	// maxHandoffTime bounds all requests of a handoff, so that the segment which waits meanwhile stays on time.
 	maxHandoffTime = 3 * HandoffTimeout
@@ -75,9 +75,10 @@ type Machine struct {
 
 	media assembly
 
-	race   race.Race[*Connection]
-	hedges hedgeBudget
-	lag    lagMonitor
+	race    race.Race[*Connection]
+	latency race.LatencyEstimator
+	hedges  hedgeBudget
+	lag     lagMonitor
 	// keptRelay has queued the viewer or kept its connection, and is otherwise "". keptCount counts the retries at it.
 	keptRelay string
 	keptCount int
@@ -118,15 +119,17 @@ func (m *Machine) getTimeout() time.Duration {
 	timeout := Never
 	switch {
 	case m.isInHandoff():
-		timeout = min(m.race.Attempts[0].OpenedAt+HandoffTimeout, m.handoffAt+maxHandoffTime)
+		totalTime := max(maxHandoffTime, 2*m.latency.GetSetupTime(&m.race.Attempts[0].Attempt)) // allows one redirect
+		timeout = min(m.race.GetTimeout(&m.latency, HandoffTimeout), m.handoffAt+totalTime)
 	case m.active != nil && m.active.parser.isInBody:
-		timeout = m.lastByteAt + wire.RecordSilenceTimeout
+		// In slow start, a record pauses for a round trip.
+		timeout = m.lastByteAt + max(wire.RecordSilenceTimeout, m.latency.GetRoundTrip()+timing.RetransmissionDelay)
 	case m.active != nil && m.active.sendsParts:
 		timeout = max(m.lastByteAt+timing.PartSilenceTimeout, m.declinedAt+minReadTime)
 	case m.active != nil:
 		timeout = max(m.lastByteAt+wire.SilenceTimeout, m.declinedAt+minReadTime)
 	case len(m.race.Attempts) > 0:
-		timeout = m.race.Attempts[0].OpenedAt + AttemptTimeout
+		timeout = m.race.GetTimeout(&m.latency, AttemptTimeout)
 	}
 	return m.pauseGuard.Postpone(timeout)
 }
@@ -143,6 +146,7 @@ func (m *Machine) Advance(now time.Duration) {
 	}
 	if m.pauseGuard.IsExpired(now, m.getTimeout()) {
 		if len(m.race.Attempts) > 0 {
+			m.latency.RecordTimeout(&m.race.Attempts[0].Attempt)
 			m.failAttempt(now, m.race.Attempts[0], race.ErrNoAnswer)
 		} else {
 			m.disconnect(now, ErrSilence)

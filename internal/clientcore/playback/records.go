@@ -85,6 +85,7 @@ func (m *Machine) handleSession(now time.Duration, connection *Connection, body 
 	}
 	// The observer learns of the new connection before the old one closes.
 	m.observer.OnAccept(connection.Relay, &session)
+	m.latency.RecordResponse(now, &connection.Attempt)
 	m.race.Remove(connection)
 	m.closeAttempts()
 	m.closeActive()

@@ -118,9 +118,11 @@ func (m *Machine) failAttempt(now time.Duration, attempt *Connection, cause erro
 // HandleResponse reports the answer to an attempt. A 200 is an accept only once
 // HandleData has delivered the session record.
 func (m *Machine) HandleResponse(now time.Duration, attempt *Connection, response Response) {
-	switch {
-	case attempt.isClosed || attempt == m.active || response.Status == http.StatusOK:
+	if attempt.isClosed || attempt == m.active || response.Status == http.StatusOK {
 		return
+	}
+	m.latency.RecordResponse(now, &attempt.Attempt)
+	switch {
 	case response.Status == http.StatusTemporaryRedirect:
 		m.followRedirect(now, attempt, response.Location)
 	case m.active != nil:

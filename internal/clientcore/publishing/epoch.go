@@ -54,7 +54,7 @@ func (e *epoch) getHandoverTimeout() time.Duration {
 	case !slices.ContainsFunc(unacked, func(buffered bufferedSegment) bool { return !buffered.isSkipped }):
 		return storedHandoverTimeout
 	}
-	return handoverTimeout
+	return max(handoverTimeout, 2*wire.IngestSilenceTimeout+e.latency.GetSetupTime(&race.Attempt{}))
 }
 
 func (e *epoch) OnConnect(relay, cause string) {

@@ -63,6 +63,7 @@ type Machine struct {
 
 	race          race.Race[*Connection]
 	pacing        roundPacing
+	latency       race.LatencyEstimator
 	handoffReason wire.HandoffReason // in stateHandingOff
 	failureCount  int                // consecutive rounds that brought neither an acceptance nor a hint
 	// stalledRoundCount rounds have failed to replace the stalled connection, and sharedFaultCount relays share
@@ -127,7 +128,7 @@ func (m *Machine) getTimeout() time.Duration {
 	if m.state == stateAttached {
 		return m.current.progress.getDeadline()
 	}
-	return m.race.GetTimeout(m.pacing.timeout)
+	return m.race.GetTimeout(&m.latency, m.pacing.timeout)
 }
 
 // Advance acts on the deadlines up to now.
@@ -147,6 +148,7 @@ func (m *Machine) Advance(now time.Duration) {
 	case m.state == stateAttached:
 		m.scheduleResume(now, now)
 	default:
+		m.latency.RecordTimeout(&m.race.Attempts[0].Attempt)
 		m.failAttempt(now, m.race.Attempts[0], race.ErrNoAnswer)
 	}
 	m.advanceRound(now)
@@ -222,7 +224,8 @@ func (m *Machine) accept(now time.Duration, connection *Connection) {
 	}
 	connection.connectedAt, connection.keepaliveAt = now, now+wire.IngestKeepaliveInterval
 	connection.cursor.mediaEnd = now
-	connection.progress = progressMonitor{timeout: timeout, lastHeard: now}
+	m.latency.RecordResponse(now, &connection.Attempt)
+	connection.progress = progressMonitor{timeout: timeout, lastHeard: now, excessRoundTrip: max(m.latency.GetRoundTrip()-nominalRoundTrip, 0)}
 	m.observer.OnConnect(connection.Relay, cause)
 	m.race.Remove(connection)
 	m.current = connection

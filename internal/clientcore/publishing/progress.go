@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// nominalRoundTrip is the round-trip time that the timeout of a chunk's confirmation includes.
+	nominalRoundTrip = 100 * time.Millisecond
 	// sharedFaultTime is how long a broadcaster stays at a slow gateway after another has proved no faster.
 	sharedFaultTime = 5 * time.Second
 	// It then sends no further segment live at a lag of minSharedLag, plus audienceLag for each doubling of its audience.
@@ -19,11 +21,12 @@ const (
 // progressMonitor decides when a connection has stalled: the gateway is silent,
 // or it does not confirm the chunks sent to it. It reads no clock.
 type progressMonitor struct {
-	timeout        time.Duration // for silence, and for a chunk's confirmation
-	lastHeard      time.Duration
-	confirmedCount uint64
-	sendTimes      []time.Duration // when each unconfirmed chunk is expected to have left
-	uplinkFreeAt   time.Duration
+	timeout         time.Duration // for silence, and for a chunk's confirmation
+	excessRoundTrip time.Duration // above nominalRoundTrip; it extends the timeout of a confirmation
+	lastHeard       time.Duration
+	confirmedCount  uint64
+	sendTimes       []time.Duration // when each unconfirmed chunk is expected to have left
+	uplinkFreeAt    time.Duration
 
 	// While isPrompt, the gateway confirms each chunk at once, and a chunk may be overdue before timeout.
 	// confirmationDelay is then a maximum of the recent delays, which decays by 1/32 for each chunk.
@@ -88,7 +91,7 @@ func (m *progressMonitor) getDeadline() time.Duration {
 // getChunkTimeout allows a prompt gateway's usual delay and one retransmission, unless timeout has been raised after repeated stalls.
 func (m *progressMonitor) getChunkTimeout() time.Duration {
 	if !m.isPrompt || m.confirmedCount == 0 || m.timeout > timing.IngestSilenceTimeout {
-		return m.timeout
+		return m.timeout + m.excessRoundTrip
 	}
-	return min(m.confirmationDelay+timing.RetransmissionDelay, m.timeout)
+	return min(m.confirmationDelay+timing.RetransmissionDelay, m.timeout+m.excessRoundTrip)
 }

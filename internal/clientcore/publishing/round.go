@@ -29,7 +29,7 @@ const (
 // roundPacing is the timing of one round's attempts.
 type roundPacing struct {
 	stagger      time.Duration // until the next relay is tried in parallel
-	timeout      time.Duration // of each attempt
+	timeout      time.Duration // of each attempt on a short path
 	refusalDelay time.Duration // mean delay from a refusal until the next relay is tried
 }
 
@@ -162,9 +162,11 @@ func (m *Machine) failAttempt(now time.Duration, attempt *Connection, cause erro
 
 // HandleResponse reports an answer other than status 101.
 func (m *Machine) HandleResponse(now time.Duration, attempt *Connection, response race.Response) {
-	switch {
-	case attempt.isClosed || attempt == m.current:
+	if attempt.isClosed || attempt == m.current {
 		return
+	}
+	m.latency.RecordResponse(now, &attempt.Attempt)
+	switch {
 	case response.Status == http.StatusTemporaryRedirect:
 		if next, isValid, err := m.race.ResolveRedirect(now, attempt, response.Location, m.config.Entries[0]); isValid {
 			m.closeConnection(attempt)

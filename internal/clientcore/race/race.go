@@ -24,6 +24,8 @@ type Attempt struct {
 	Relay, Target string
 	// Handle belongs to the driver.
 	Handle any
+	// ConnectTime is how long the TCP connection took to open. The driver sets it; it stays 0 on a kept connection.
+	ConnectTime time.Duration
 
 	OpenedAt      time.Duration
 	redirectCount int
@@ -105,12 +107,13 @@ func (r *Race[C]) Remove(attempt C) {
 	r.Attempts = slices.DeleteFunc(r.Attempts, func(other C) bool { return other == attempt })
 }
 
-// GetTimeout returns when the oldest attempt has been unanswered for timeout, or Never.
-func (r *Race[C]) GetTimeout(timeout time.Duration) time.Duration {
+// GetTimeout returns when the oldest attempt has been unanswered for timeout as latency extends it, or Never.
+func (r *Race[C]) GetTimeout(latency *LatencyEstimator, timeout time.Duration) time.Duration {
 	if len(r.Attempts) == 0 {
 		return Never
 	}
-	return r.Attempts[0].getAttempt().OpenedAt + timeout
+	oldest := r.Attempts[0].getAttempt()
+	return oldest.OpenedAt + latency.ExtendTimeout(oldest, timeout)
 }
 
 // RecordFailure notes that the removed attempt at relay failed, and makes the next step due at nextStepAt.
