@@ -26,7 +26,10 @@ type progressMonitor struct {
 	lastHeard       time.Duration
 	confirmedCount  uint64
 	sendTimes       []time.Duration // when each unconfirmed chunk is expected to have left
+	durations       []time.Duration // of the same chunks
 	uplinkFreeAt    time.Duration
+	// oldestSentAt replaces sendTimes[0] in the timeout. It is later in a backlog that leaves at less than twice the bitrate.
+	oldestSentAt time.Duration
 
 	// While isPrompt, the gateway confirms each chunk at once, and a chunk may be overdue before timeout.
 	// confirmationDelay is then a maximum of the recent delays, which decays by 1/32 for each chunk.
@@ -40,12 +43,14 @@ type progressMonitor struct {
 	audience    uint64 // of the latest status
 }
 
-// recordSend notes a chunk of the given duration. A burst leaves at an assumed
-// twice the bitrate, so that a resend over a narrow uplink is no stall.
+// recordSend notes a chunk of the given duration. A burst leaves at an assumed twice the bitrate.
 func (m *progressMonitor) recordSend(now, duration time.Duration) {
 	const transmitTimeInTimeout = 125 * time.Millisecond
 	m.uplinkFreeAt = max(m.uplinkFreeAt, now) + duration/2
 	m.sendTimes = append(m.sendTimes, m.uplinkFreeAt-min(duration/2, transmitTimeInTimeout))
+	if m.durations = append(m.durations, duration); len(m.sendTimes) == 1 {
+		m.oldestSentAt = m.sendTimes[0]
+	}
 }
 
 // recordStatus notes a status that confirms the connection's first receivedCount chunks.
@@ -58,11 +63,16 @@ func (m *progressMonitor) recordStatus(now time.Duration, receivedCount uint64, 
 		return
 	}
 	count := min(receivedCount-m.confirmedCount, uint64(len(m.sendTimes)))
-	for _, sentAt := range m.sendTimes[:count] {
+	for index, sentAt := range m.sendTimes[:count] {
 		m.confirmationDelay = max(now-sentAt, m.confirmationDelay-m.confirmationDelay/32)
+		// A backlog that leaves in real time is no stall: a new connection would only repeat it over the same uplink.
+		if next := index + 1; next < len(m.sendTimes) {
+			m.oldestSentAt = max(m.sendTimes[next], min(m.oldestSentAt, now)+m.durations[next])
+		}
 	}
 	m.confirmedCount += count
 	m.sendTimes = append(m.sendTimes[:0], m.sendTimes[count:]...)
+	m.durations = append(m.durations[:0], m.durations[count:]...)
 	if len(m.sendTimes) == 0 {
 		m.uplinkFreeAt = now
 	}
@@ -83,7 +93,7 @@ func (m *progressMonitor) isSharedLinkFull(now time.Duration) bool {
 // getDeadline returns when the connection counts as stalled unless a status arrives first.
 func (m *progressMonitor) getDeadline() time.Duration {
 	if len(m.sendTimes) > 0 {
-		return min(m.lastHeard+m.timeout, max(m.sendTimes[0]+m.getChunkTimeout(), m.sharedUntil))
+		return min(m.lastHeard+m.timeout, max(m.oldestSentAt+m.getChunkTimeout(), m.sharedUntil))
 	}
 	return m.lastHeard + m.timeout
 }

@@ -40,3 +40,21 @@ func TestLargerAudienceToleratesMoreLagOnAFullLink(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogIsAStallOnlyIfItDrainsSlowerThanRealTime(t *testing.T) {
+	const chunkDuration, chunkCount = 200 * time.Millisecond, 15
+	for transmitTime, expected := range map[time.Duration]bool{190 * time.Millisecond: false, 300 * time.Millisecond: true} {
+		m, now, isStalled := progressMonitor{timeout: timing.IngestSilenceTimeout}, time.Duration(0), false
+		for range chunkCount {
+			m.recordSend(0, chunkDuration)
+		}
+		for count := range uint64(chunkCount) {
+			now += transmitTime
+			isStalled = isStalled || now >= m.getDeadline()
+			m.recordStatus(now, count+1, false)
+		}
+		if isStalled != expected {
+			t.Errorf("with %v per chunk isStalled is %v, expected %v", transmitTime, isStalled, expected)
+		}
+	}
+}

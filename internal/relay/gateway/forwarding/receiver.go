@@ -38,6 +38,7 @@ type receiver struct {
 	skippedCount               int
 	meter                      inputMeter
 	delay                      delayMeter
+	uplink                     uplinkMeter
 	isSkipping                 bool // the rest of the present segment; see isBacklogLocked
 
 	chunk     segment.Chunk
@@ -158,6 +159,7 @@ func (r *receiver) handleChunkLocked(frame wire.Frame, now time.Time) error {
 		return err
 	}
 	r.measureDelay(now, chunk, prefix.Age)
+	r.uplink.addLiveChunk(now, &r.delay)
 	r.meter.addChunk(chunk, s.broadcast.Format, now)
 	if s.cues.lastID != 0 {
 		s.cues.readChunk(chunk.Parts[0])
@@ -185,6 +187,7 @@ func (r *receiver) forwardRequestedLocked(now time.Time) error {
 		return r.chargeOverhead(now, len(r.forwarded.encoded))
 	}
 	pending.resendOffset += chunk.Duration
+	r.uplink.addRequestedChunk(now, pending.resendAt)
 	// Requested segments need not be consecutive, so each has its own burst allowance.
 	if chunk.Offset == 0 {
 		r.resendBitrate, r.resendSize = s.newBitrateLimiter(), 0

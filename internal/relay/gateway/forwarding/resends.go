@@ -152,7 +152,11 @@ func (s *Session) findResendLocked(now time.Time) *pendingSegment {
 			return nil
 		}
 	}
-	return s.tracker.findResend(reachable, now)
+	pending := s.tracker.findResend(reachable, now)
+	if pending != nil && !pending.isAwaitedLive(now) && s.receiver.isUplinkBusy(now) {
+		return nil
+	}
+	return pending
 }
 
 // getLastUnacked returns the highest segment that awaits its acknowledgement, or 0.
