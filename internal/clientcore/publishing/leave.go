@@ -6,8 +6,9 @@ import (
 	"github.com/vokalo-live/vokalo/internal/clientcore/race"
 )
 
-// endTimeout bounds the wait for the gateway to close the connection after the end record, if every segment is acknowledged.
-const endTimeout = 500 * time.Millisecond
+// If every segment is acknowledged, the wait for a gateway to close the connection after the end record lasts
+// Config.AckTimeout, within these bounds. maxEndTimeout allows for a resume.
+const endTimeout, maxEndTimeout = 500 * time.Millisecond, 5 * time.Second
 
 // showPhase only rises.
 type showPhase uint8
@@ -52,13 +53,15 @@ func (s *Show) getPhaseDeadline() time.Duration {
 	isAcked := s.countSendable() == 0
 	switch current := s.current; {
 	case s.phase == phaseEnded && isAcked:
-		return s.endedAt + endTimeout
+		return s.endedAt + min(max(s.config.AckTimeout, endTimeout), maxEndTimeout)
 	case s.phase == phaseEnded:
 		return max(s.endedAt+endTimeout, s.getAckDeadline())
 	case s.phase == phaseSuspending:
 		return s.leftAt + s.getLeaveTimeout()
 	case current.state == stateAttached || current.state == stateHandingOff:
 		return max(s.leftAt, current.current.connectedAt) + s.getLeaveTimeout()
+	case isAcked && current.state == stateResuming:
+		return s.leftAt
 	case isAcked: // only a gateway can pass on the end
 		return s.leftAt + min(handoverTimeout, s.config.AckTimeout)
 	}

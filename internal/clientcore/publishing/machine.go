@@ -1,6 +1,8 @@
 package publishing
 
 import (
+	"errors"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -174,7 +176,7 @@ func (m *Machine) HandleFailure(now time.Duration, connection *Connection, cause
 		return
 	case connection != m.current:
 		m.failAttempt(now, connection, cause)
-	case m.isEnding:
+	case connection.isEndSent && errors.Is(cause, io.EOF): // a gateway that dies with the record unread resets instead
 		m.finish(nil)
 	default:
 		m.disconnect(now, cause)
@@ -243,10 +245,11 @@ func (m *Machine) stopRacing() {
 	m.stalledRoundCount = 0
 }
 
-// End sends the end record after the buffered chunks. The machine finishes when the gateway closes the connection.
+// End sends the end record after the buffered chunks. The machine resumes as usual, until a gateway has closed the
+// connection after that record.
 func (m *Machine) End() {
 	m.isEnding = true
-	if c := m.current; m.state != stateFinished && (c == nil || c.isClosed) {
+	if m.state != stateFinished && m.current == nil {
 		m.finish(nil)
 	} else {
 		m.requestOutput()
