@@ -178,6 +178,10 @@ func getURL(target *peer) (string, bool) {
 func (c *Controller) GetEntryURL(resumeURL string) string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.findEntryURL(resumeURL)
+}
+
+func (c *Controller) findEntryURL(resumeURL string) string {
 	for _, p := range c.cluster.peers {
 		if p.GetResumeURL() == resumeURL {
 			return p.PublicURL
@@ -205,6 +209,11 @@ func (c *Controller) appendFallbacks(urls []string) []string {
 			if urls = append(urls, p.GetResumeURL()); len(urls) == FallbackCount {
 				urls[FallbackCount-1] = p.PublicURL // for a client whose network blocks the resume port
 			}
+		}
+	}
+	if count := len(urls); count > 0 && count < FallbackCount { // the last relay is then named with both ports
+		if entryURL := c.findEntryURL(urls[count-1]); entryURL != urls[count-1] {
+			urls = append(urls, entryURL)
 		}
 	}
 	return urls

@@ -101,6 +101,7 @@ func New(o Options) *Relay {
 		Keys: o.Keys, Capacity: control.GatewayCapacity{Admission: r.Admission, Now: o.Now}, Upstream: r.Upstream,
 		Limiter: r.Limiter, Logger: o.Logger, Sessions: o.Sessions, Registerer: o.Registerer,
 		RelayTag:      uint16(r.Admission.GetTag()),
+		GetEntryURL:   r.Admission.GetEntryURL,
 		HandleTimeout: func(stream string) { r.Control.HandleBroadcasterTimeout(o.Now(), stream) },
 	})
 	r.Engine = o.StartEngine(r.Limiter)

@@ -57,6 +57,8 @@ type Options struct {
 	Sessions   *diagnosis.SessionLog // nil for none
 	// HandleTimeout, unless nil, is called when a silent broadcaster's connection is closed, before its capacity is released.
 	HandleTimeout func(stream string)
+	// GetEntryURL, unless nil, returns the public URL of the relay that has resumeURL.
+	GetEntryURL func(resumeURL string) string
 }
 
 // Environment is what a Gateway needs from the program that drives it.

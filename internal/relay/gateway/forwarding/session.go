@@ -57,6 +57,7 @@ type Session struct {
 	wake             func()
 	handoffs         handoffSchedule // owned by Shard.Tick
 	refreshAt        time.Time       // owned by Poll
+	handoffCount     int             // owned by Poll
 
 	mutex           sync.Mutex
 	isAdmitted      bool      // by the origins, on this connection or an earlier one
@@ -267,6 +268,10 @@ func (s *Session) Poll(now time.Time, buffer []byte) Output {
 	s.logStall(silence, stallDuration)
 
 	if handoff != nil {
+		// A broadcaster that has not followed a handoff may be behind a firewall that blocks the resume port.
+		if s.handoffCount++; s.handoffCount%2 == 0 && g.options.GetEntryURL != nil {
+			handoff.URL = g.options.GetEntryURL(handoff.URL)
+		}
 		buffer = wire.AppendJSONFrame(buffer, wire.TypeIngestHandoff, handoff)
 	}
 	if isTimedOut && g.options.HandleTimeout != nil {
