@@ -27,8 +27,8 @@ func startDistantViewer(t *testing.T, roundTrip time.Duration) *harness {
 }
 
 func TestHandoffOutlastsTheHandshakesOfALongPath(t *testing.T) {
-	for _, path := range []struct{ currentMillis, targetMillis time.Duration }{{250, 250}, {10, 400}, {1100, 1100}} {
-		h, roundTrip := startDistantViewer(t, path.currentMillis*time.Millisecond), path.targetMillis*time.Millisecond
+	for _, path := range []struct{ currentMillis, targetMillis int }{{250, 250}, {10, 400}, {1100, 1100}} {
+		h, roundTrip := startDistantViewer(t, time.Duration(path.currentMillis)*time.Millisecond), time.Duration(path.targetMillis)*time.Millisecond
 		h.send("http://a", lostHandoff)
 		h.connectAfter("http://t", roundTrip)
 		h.advanceBy(2 * roundTrip)
@@ -68,4 +68,27 @@ func TestThirdHandoffOutlastsAPathBehindATCPProxy(t *testing.T) {
 	}
 	h.accept("http://t")
 	h.expectEvents("declined", "declined", "accept http://t")
+}
+
+func TestRefusalDuringTheBackoffKeepsItsHintAndTicket(t *testing.T) {
+	for _, refusal := range []wire.Refusal{queued, {Code: wire.CodeUnavailable, RetryAfterMillis: 2000}} {
+		h := newHarness(t, Config{Entries: []string{"http://a"}})
+		h.advanceBy(HedgeDelay + 1)
+		h.refuse(h.open[0], refusal)
+		h.advanceBy(2*time.Second - 1)
+		h.expectOpen()
+		h.expectEvents("backoff", "refusal "+refusal.Code, "wait 2s")
+		h.advanceBy(1)
+		if ticket := h.parseRequest(h.open[0]).Ticket; ticket != refusal.Ticket {
+			t.Errorf("the retry has ticket %q, expected %q", ticket, refusal.Ticket)
+		}
+	}
+}
+
+func TestRoundWaitsForTheHandshakesOfALongPath(t *testing.T) {
+	h := newHarness(t, Config{Entries: []string{"http://a"}})
+	h.connectAfter("http://a", 100*time.Millisecond)
+	h.advanceBy(200 * time.Millisecond)
+	h.refuse(h.open[0], queued)
+	h.expectEvents("refusal queued", "wait 2s")
 }

@@ -82,6 +82,8 @@ type Machine struct {
 	// keptRelay has queued the viewer or kept its connection, and is otherwise "". keptCount counts the retries at it.
 	keptRelay string
 	keptCount int
+	// wasRefused is true if the previous round ended with a refusal.
+	wasRefused bool
 	// failureCount counts fruitless rounds and connections since the last media
 	// record or heartbeat.
 	failureCount int

@@ -264,3 +264,15 @@ func TestResumeNamesTheRenditionOfTheLatestSessionRecord(t *testing.T) {
 		t.Errorf("resume is %+v, expected the ticket and the rendition of the new ladder", request)
 	}
 }
+
+func TestDisplacedViewerKeepsItsFallbacks(t *testing.T) {
+	h := newHarness(t, Config{Entries: []string{"http://a"}})
+	h.advanceBy(0)
+	h.accept("http://a", "http://f")
+	h.machine.HandleFailure(h.now, h.open[0], io.EOF)
+	h.refuse(h.findConnection("http://f"), wire.Refusal{Code: wire.CodeQueued, RetryAfterMillis: 2000, Ticket: "resume"})
+	h.machine.HandleFailure(h.now, h.findConnection("http://a"), io.EOF)
+	h.advanceBy(2 * time.Second)
+	h.machine.HandleFailure(h.now, h.findConnection("http://a"), io.EOF)
+	h.expectOpen("http://f")
+}

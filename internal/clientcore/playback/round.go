@@ -23,6 +23,7 @@ const (
 // scheduleRound replaces the round by one that starts at the given instant.
 func (m *Machine) scheduleRound(start time.Duration) {
 	entries := append(race.ShuffleRelays(&m.random, m.config.Entries), m.config.Discovered.List()...)
+	entries = append(entries, m.fallbacks...) // the only entry of a displaced viewer may be the relay that has failed
 	switch {
 	case m.isResuming && m.failureCount > 1:
 		// No relay has answered, so the viewer's own network may be down. Its relay then still holds its capacity.
@@ -65,9 +66,14 @@ func (m *Machine) advanceRound(now time.Duration) {
 // endRound schedules the next round after the hint or a backoff.
 func (m *Machine) endRound(now time.Duration) {
 	outcome, attempts := m.race.Outcome, m.race.Attempts
-	// A relay that is merely slow may still spare an admitted viewer the queue.
-	if len(attempts) > 0 && m.isResuming && outcome.Refusal != nil {
-		if limit := attempts[len(attempts)-1].OpenedAt + HandoffTimeout; now < limit {
+	if len(attempts) > 0 {
+		newest := &attempts[len(attempts)-1].Attempt
+		waitTime := m.latency.GetSetupTime(newest)
+		// A relay that is merely slow may still spare an admitted viewer the queue.
+		if m.isResuming && outcome.Refusal != nil {
+			waitTime = max(waitTime, HandoffTimeout)
+		}
+		if limit := newest.OpenedAt + waitTime; now < limit {
 			m.race.NextStepAt = limit
 			return
 		}
@@ -93,6 +99,7 @@ func (m *Machine) endRound(now time.Duration) {
 	if outcome.Refusal == nil && outcome.Failure == nil {
 		outcome.Failure = race.ErrNoAnswer
 	}
+	m.wasRefused = outcome.Refusal != nil
 	m.observer.OnWait(delay, outcome.Relay, outcome.Refusal, outcome.Failure)
 	m.scheduleRound(now + delay)
 }
@@ -155,13 +162,18 @@ func (m *Machine) handleRefusal(now time.Duration, attempt *Connection, response
 	}
 	m.observer.OnRefusal(attempt.Relay, refusal)
 	m.failAttempt(now, attempt, nil)
-	if !m.race.IsStarted() {
-		return // the attempt is from an earlier round
+	// The first refusal after a round without one replaces its backoff, unless an admitted viewer has fallbacks to try.
+	isBetweenRounds := !m.race.IsStarted()
+	isDecisive := !m.isResuming && refusal.Code != wire.CodeUnavailable // for a newcomer every relay would say the same
+	bringsFirstTicket := isDecisive && refusal.Ticket != "" && m.config.Request.Ticket == ""
+	if isBetweenRounds && (m.wasRefused && !bringsFirstTicket || m.isResuming && len(m.fallbacks) > 0) {
+		return
 	}
-	// For a newcomer every relay would say the same.
-	isDecisive := !m.isResuming && refusal.Code != wire.CodeUnavailable
 	m.race.RecordRefusal(attempt.Relay, refusal, isDecisive)
 	if !isDecisive {
+		if isBetweenRounds && len(m.race.Attempts) == 0 {
+			m.endRound(now)
+		}
 		return
 	}
 	m.keptCount++
