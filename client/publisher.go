@@ -64,6 +64,7 @@ func OpenPublisher(ctx context.Context, options PublisherOptions) (*Publisher, e
 		opened: make(chan struct{}), stopped: make(chan struct{}), done: make(chan struct{}),
 	}
 	p.discoverer = discoverer{dialer: newViewerDialer(options.Dial, options.TLSConfig), entries: options.Entries}
+	p.discoverer.dialer.getTLSConfig = options.GetTLSConfig
 	p.machine = publishing.NewShow(publishing.Config{
 		Entries: options.Entries, Discovered: p.discoverer.getDiscovered, Seed: rand.Uint64(),
 		ResendBuffer: options.ResendBuffer, AckTimeout: options.AckTimeout,

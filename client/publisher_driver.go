@@ -81,6 +81,9 @@ func (d publisherDriver) dialRelay(
 	if request.URL.Scheme != "https" {
 		return socket, nil
 	}
+	if d.options.GetTLSConfig != nil {
+		return tls.Client(socket, d.options.GetTLSConfig(request.URL.Hostname())), nil
+	}
 	config := &tls.Config{}
 	if d.options.TLSConfig != nil {
 		config = d.options.TLSConfig.Clone()

@@ -44,6 +44,8 @@ type PublisherOptions struct {
 	BackfillDial DialFunc
 	// TLSConfig is used for https URLs. nil means the default configuration.
 	TLSConfig *tls.Config
+	// GetTLSConfig, if set, replaces TLSConfig. Its result is used unchanged for host, and must negotiate HTTP/1.1.
+	GetTLSConfig func(host string) *tls.Config
 	// OnEvent, if set, receives events one at a time, the first of them before
 	// OpenPublisher returns. It must return promptly and must not call Close or Abort.
 	OnEvent func(PublisherEvent)

@@ -22,8 +22,9 @@ const (
 // viewerDialer opens a viewer's connections. It replaces http.Transport, which completes the handshake of a
 // cancelled request for later use, and so would have relays sign for every hedged attempt.
 type viewerDialer struct {
-	dial      DialFunc
-	tlsConfig *tls.Config
+	dial         DialFunc
+	tlsConfig    *tls.Config
+	getTLSConfig func(host string) *tls.Config // see PublisherOptions.GetTLSConfig
 }
 
 func newViewerDialer(dial DialFunc, tlsConfig *tls.Config) viewerDialer {
@@ -69,7 +70,9 @@ func (d viewerDialer) openSocket(ctx context.Context, relay string, location *ur
 		return nil, err
 	}
 	socket := &viewerSocket{relay: relay, transport: transport, conn: transport}
-	if isSecure {
+	if isSecure && d.getTLSConfig != nil {
+		socket.conn = tls.Client(transport, d.getTLSConfig(location.Hostname()))
+	} else if isSecure {
 		config := d.tlsConfig.Clone()
 		config.ServerName = cmp.Or(config.ServerName, location.Hostname())
 		socket.conn = tls.Client(transport, config)

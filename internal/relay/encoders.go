@@ -30,7 +30,7 @@ func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, mux *h
 	context.AfterFunc(ctx, func() { localServer.Close() })
 	go localServer.Serve(gateway)
 	adapter := &encoder.Adapter{
-		Publisher: client.PublisherOptions{Entries: []string{encoder.LocalURL}, Dial: gateway.Dial, Pinned: true},
+		Publisher: client.PublisherOptions{Entries: []string{encoder.LocalURL}, Dial: gateway.Dial, Pinned: true, GetTLSConfig: r.keys.NewPublicClientConfig},
 		Admit: func(stream, token string) (func(), error) {
 			if refusal := r.directory.AuthorizeEncoder(ctx, stream, token); refusal != nil {
 				return nil, refusal

@@ -76,7 +76,7 @@ func (r *relay) newPublicServer(handler http.Handler, listeners publicListeners,
 	return httpserver.NewPublic(httpserver.PublicOptions{
 		Engine: r.Engine, ServeSession: r.ServeSession, Serve: r.ServeRequest, Handler: answerPreflights(handler),
 		HasSession: r.HasSession, IsUnknown: r.Edge.IsUnknownTarget, EntryURL: settings.PublicURL,
-		TLS: listeners.certificate.NewConfig(), GetTicketKeys: keys.DeriveTLSTicketKeys,
+		TLS: keys.AddNodeCertificate(listeners.certificate.NewConfig()), GetTicketKeys: keys.DeriveTLSTicketKeys,
 		MaxRequestRate: cmp.Or(settings.MaxRequestRate, defaultMaxRequestRate),
 		Headroom:       r.getIntakeHeadroom(resource.Sample{CoreLimit: 1, DescriptorLimit: resource.GetDescriptorLimit()}), Limiter: r.Limiter, Logger: r.logger, Registerer: registerer,
 	})
