@@ -21,8 +21,10 @@ export class Answer {
    * @param {string} requestedUrl
    * @param {Response} response
    * @param {AbortController} controller aborts the request
+   * @param {number} [elapsedMs] from the request until the response's head
    */
-  constructor(candidate, requestedUrl, response, controller) {
+  constructor(candidate, requestedUrl, response, controller, elapsedMs = 0) {
+    this.elapsedMs = elapsedMs;
     this.candidate = candidate;
     this.requestedUrl = requestedUrl;
     /** The URL that answered, after redirects. */

@@ -43,10 +43,11 @@ async function sendAttempt(candidate, { getUrl, timeoutMs, signal, cache = "no-s
   try {
     signal.throwIfAborted();
     const requestedUrl = await getUrl(candidate, controller.signal);
+    const startedAt = performance.now();
     // With credentials "omit", a browser would not reuse the connection of a watch page.
     const response = await fetch(requestedUrl, { signal: controller.signal, cache });
     if (response.ok && response.body) {
-      return new Answer(candidate, requestedUrl, response, controller);
+      return new Answer(candidate, requestedUrl, response, controller, performance.now() - startedAt);
     }
     const refusal = await response.json();
     const relay = getRelay(response.redirected ? response.url : requestedUrl);

@@ -5,7 +5,8 @@ import { CdnReader } from "./cdn.js";
 import { Cursor } from "./cursor.js";
 import { drawBackoff, HedgeBudget, LagMonitor, sleep } from "./damping.js";
 import { Entrance } from "./entrance.js";
-import { raceCandidates, sendRequest } from "./race.js";
+import { LatencyEstimator, SETUP_ROUND_TRIP_COUNT } from "./latency.js";
+import { raceCandidates, sendRequest, UNREACHABLE } from "./race.js";
 import { Connection } from "./records.js";
 import { findRendition, RenditionChoice } from "./rendition.js";
 
@@ -28,6 +29,8 @@ const RESUME_STAGGER_MS = 250;
 const RENDITION_STAGGER_MS = 1200;
 const ATTEMPT_TIMEOUT_MS = 3000;
 const HANDOFF_TIMEOUT_MS = 700;
+/** From the second declined handoff, handoff records are skipped for this long: they have queued up ahead of the media. */
+const MIN_READ_MS = 200;
 /** A return from the CDN may need a redirect and two handshakes, and the buffer is longer there. */
 const RETURN_TIMEOUT_MS = 1500;
 /** At the CDN a viewer tries a relay after one to two times this at the latest, which renews its queue ticket of 10 minutes. */
@@ -49,6 +52,7 @@ export class Viewer {
   #choice;
   #hedges = new HedgeBudget();
   #lag = new LagMonitor();
+  #latency = new LatencyEstimator();
   #cursor = new Cursor();
   #entrance;
   /** Fruitless resumes since the last hint or part. */
@@ -70,6 +74,9 @@ export class Viewer {
   /** @type {string[]} relays to try before the entries */
   #candidates = [];
   #previousRelay = "";
+  /** Declined handoffs on this connection, the latest at #declinedAt. */
+  #declineCount = 0;
+  #declinedAt = 0;
 
   /**
    * @param {JoinOptions} options
@@ -136,7 +143,7 @@ export class Viewer {
       getUrl: (relay) => relay + target,
       staggerMs: cause === "rendition" ? RENDITION_STAGGER_MS : RESUME_STAGGER_MS,
       hedges: this.#hedges,
-      timeoutMs: ATTEMPT_TIMEOUT_MS,
+      timeoutMs: this.#latency.extendResumeTimeout(ATTEMPT_TIMEOUT_MS),
       finalCodes: RESUME_FINAL_CODES,
       signal: this.#signal,
     });
@@ -162,6 +169,11 @@ export class Viewer {
   #openConnection(answer, cause) {
     const connection = new Connection(answer, (size, waitSeconds) => this.#recordRead(size, waitSeconds));
     this.#cdnUrl = this.#previousCdnUrl = "";
+    const isOnPageConnection = cause === "join" && answer.candidate === globalThis.location?.origin;
+    const roundTripCount = isOnPageConnection ? 1 : SETUP_ROUND_TRIP_COUNT;
+    const redirectRoundTripCount = answer.url === answer.requestedUrl ? 0 : SETUP_ROUND_TRIP_COUNT;
+    this.#latency.recordResponse(answer.elapsedMs, roundTripCount + redirectRoundTripCount);
+    this.#declineCount = 0;
     this.#previousRelay = connection.relay;
     this.#lag.recordAccept(performance.now(), false);
     this.#listener.onConnect(connection.relay, cause);
@@ -365,7 +377,8 @@ export class Viewer {
    */
   async #chooseSource(source, record) {
     if (record.type === "handoff") {
-      return this.#followHandoff(source, record.url, record.reason);
+      const isStale = this.#declineCount >= 2 && performance.now() < this.#declinedAt + MIN_READ_MS;
+      return isStale ? source : this.#followHandoff(source, record.url, record.reason);
     }
     if (record.type === "return") {
       return this.#tryReturn(source);
@@ -388,14 +401,29 @@ export class Viewer {
   }
 
   /**
+   * @param {string} url
+   * @param {number} baseTimeoutMs the timeout on a short path
+   */
+  async #requestMove(url, baseTimeoutMs) {
+    const startedAt = performance.now();
+    const result = await sendRequest(url, this.#latency.extendMoveTimeout(baseTimeoutMs), this.#signal);
+    if (result === UNREACHABLE && performance.now() - startedAt > baseTimeoutMs / 2) {
+      this.#latency.recordTimeout(); // a refused connection fails sooner
+    }
+    return result;
+  }
+
+  /**
    * Returns relay's connection if it accepts, or else source.
    * @param {Source} source
    * @param {string} relay
    * @param {string} reason
    */
   async #followHandoff(source, relay, reason) {
-    const result = await sendRequest(relay + this.#formatTarget({ handoff: reason }), HANDOFF_TIMEOUT_MS, this.#signal);
+    const result = await this.#requestMove(relay + this.#formatTarget({ handoff: reason }), HANDOFF_TIMEOUT_MS);
     if (!(result instanceof Answer)) {
+      this.#declineCount++;
+      this.#declinedAt = performance.now();
       return source;
     }
     source.close();
@@ -408,7 +436,7 @@ export class Viewer {
    */
   async #tryReturn(source) {
     const url = this.#entrance.listRelays()[0] + this.#formatTarget({ cdn: "return", lower: "" });
-    const result = await sendRequest(url, RETURN_TIMEOUT_MS, this.#signal);
+    const result = await this.#requestMove(url, RETURN_TIMEOUT_MS);
     if (result instanceof Answer) {
       source.close();
       return this.#openConnection(result, "return");

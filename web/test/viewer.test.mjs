@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setImmediate } from "node:timers";
 
 import { Viewer } from "../player/viewer.js";
 
@@ -332,3 +333,43 @@ test("a resume that one relay refuses is tried at the others", async (t) => {
   const requests = await listRequests(t, RELAYS, 2n, respondInTurn(...responses));
   assert.equal(requests[2].searchParams.get("ticket"), "resume");
 });
+
+const HANDOFF = encodeRecord(5, new TextEncoder().encode(JSON.stringify({ url: "https://t.test", reason: "drain" })));
+
+/** Returns the relays that accepted a viewer whose join takes joinMs, and each of whose handoffs takes handoffMs. */
+async function listAcceptingRelays(t, { joinMs, handoffMs, handoffCount }) {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  t.mock.method(performance, "now", () => Date.now());
+  t.mock.method(globalThis, "fetch", (url, { signal }) => {
+    const isHandoff = url.includes("handoff=");
+    const records = [encodeSession([]), ...Array(isHandoff ? 0 : handoffCount).fill(HANDOFF), encodeSegment(1n)];
+    return new Promise((resolve, reject) => {
+      signal.addEventListener("abort", reject);
+      setTimeout(resolve, isHandoff ? handoffMs : joinMs, new Response(ReadableStream.from(records)));
+    });
+  });
+  const controller = new AbortController();
+  const relays = [];
+  const listener = {
+    onStatus() {},
+    onBroadcast: () => "",
+    onConnect: (relay) => relays.push(new URL(relay).hostname),
+    onPart: () => controller.abort(),
+  };
+  void new Viewer({ relays: ["https://a.test"], stream: "shop" }, listener, controller.signal).run();
+  while (!controller.signal.aborted && Date.now() < 20_000) {
+    await new Promise(setImmediate);
+    t.mock.timers.tick(10);
+  }
+  assert.ok(controller.signal.aborted, "no part was read within 20 s");
+  return relays;
+}
+
+for (const [name, path, expected] of [
+  ["outlasts the handshakes of a long path", { joinMs: 750, handoffMs: 750, handoffCount: 1 }, ["a.test", "t.test"]],
+  ["gets longer after a timeout", { joinMs: 30, handoffMs: 900, handoffCount: 2 }, ["a.test", "t.test"]],
+  ["ends after 700 ms on a short path", { joinMs: 240, handoffMs: 750, handoffCount: 1 }, ["a.test"]],
+  ["is skipped for records that have queued up", { joinMs: 30, handoffMs: 9000, handoffCount: 40 }, ["a.test"]],
+]) {
+  test(`the wait for a handoff ${name}`, async (t) => assert.deepEqual(await listAcceptingRelays(t, path), expected));
+}
