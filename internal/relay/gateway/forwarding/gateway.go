@@ -110,14 +110,15 @@ func (g *Gateway) ApplyView(view *topology.View) {
 		return
 	}
 	for _, session := range g.listSessions() {
-		if refusal := checkTermination(view, session.stream, session.broadcast.Epoch); refusal != nil {
+		if refusal := checkTermination(view, session.stream, session.broadcast.Epoch, session.isBackfill); refusal != nil {
 			session.fail(refusal)
 		}
 	}
 }
 
-func checkTermination(view *topology.View, stream string, epoch uint32) *wire.Refusal {
-	if epoch > view.Terminated[stream] {
+// checkTermination leaves the backfill of a lower epoch to the origins, which know whether it is of the ended show.
+func checkTermination(view *topology.View, stream string, epoch uint32, isBackfill bool) *wire.Refusal {
+	if endedEpoch := view.Terminated[stream]; epoch > endedEpoch || isBackfill && epoch < endedEpoch {
 		return nil
 	}
 	return newTerminationRefusal(stream, epoch)
@@ -129,7 +130,7 @@ func newTerminationRefusal(stream string, epoch uint32) *wire.Refusal {
 
 // explainFencing returns the refusal for an epoch that an origin has fenced.
 func (g *Gateway) explainFencing(stream string, epoch uint32, message string) *wire.Refusal {
-	if refusal := checkTermination(g.environment.Directory.GetView(), stream, epoch); refusal != nil {
+	if refusal := checkTermination(g.environment.Directory.GetView(), stream, epoch, false); refusal != nil {
 		return refusal
 	}
 	return &wire.Refusal{Code: wire.CodeSuperseded, Message: message}

@@ -161,7 +161,7 @@ func (e *Exchange) start(now time.Time) *Response {
 		g.environment.Directory.OpenBroadcast(request.Stream, request.Token, grantTimeout, e.setDirectoryAnswer)
 		return nil
 	}
-	if refusal := checkTermination(view, request.Stream, request.Broadcast.Epoch); refusal != nil {
+	if refusal := checkTermination(view, request.Stream, request.Broadcast.Epoch, request.IsBackfill); refusal != nil {
 		return e.refuse(refusal.Code, refusal)
 	}
 	if !e.hasHeadroom || e.isResume || e.waited == 0 && e.isWithinReservation(request.Grant) {
