@@ -74,6 +74,8 @@ type Session struct {
 	cues            cueOutbox
 	firstNumber     uint64 // the highest wire.OpenResult.FirstNumber
 
+	firstDiscontinuity uint64 // the highest wire.OpenResult.FirstDiscontinuity
+
 	audience        int           // as a hall last reported it
 	liveIndex       uint32        // of the latest segment that was forwarded punctually
 	backlogLateness time.Duration // from which a chunk is not forwarded live; zero for no limit
@@ -119,6 +121,7 @@ func (s *Session) handleOpenResultLocked(_ time.Time, hall int, result wire.Open
 	state := &s.halls[hall]
 	state.isAccepted = result.Outcome == wire.OpenAccepted
 	s.firstNumber = max(s.firstNumber, result.FirstNumber)
+	s.firstDiscontinuity = max(s.firstDiscontinuity, result.FirstDiscontinuity)
 	switch result.Outcome {
 	case wire.OpenFull:
 		state.refusal = &result
