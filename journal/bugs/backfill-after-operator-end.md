@@ -10,4 +10,4 @@
 
 **Cost:** A lone restarted hall stores no backfill until the directory or its peer returns; nothing can be acked then.
 
-**Tests:** `TestBackfillWaitsUntilTheHallKnowsTheOperatorsEnds` failed without the fix. `test/faults/outages/backfill-after-operator-end.py`, also with `FAULT=restart`.
+**Tests:** `TestBackfillWaitsUntilTheHallKnowsTheOperatorsEnds` failed without the fix. `test/faults/outages/backfill-after-operator-end.py`, also with `FAULT=restart`. With the fix, each passed 3 of 3 runs.

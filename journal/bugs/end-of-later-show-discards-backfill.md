@@ -10,4 +10,4 @@
 
 **Cost:** One index read for a backfill below an ended epoch.
 
-**Tests:** `TestOperatorsEndSparesTheBackfillOfAnEarlierShow` failed without the fix. `test/faults/outages/end-of-later-show-discards-backfill.py`.
+**Tests:** `TestOperatorsEndSparesTheBackfillOfAnEarlierShow` failed without the fix. `test/faults/outages/end-of-later-show-discards-backfill.py`. With the fix, each passed 3 of 3 runs.
