@@ -146,6 +146,8 @@ func (s *server) writeLeaderError(writer http.ResponseWriter, err error) {
 	if errors.Is(err, replica.ErrNotLeader) && s.node.Status().Leader == 0 {
 		problems := health.ListLeaderlessProblems(s.listReplicas())
 		writeJSON(writer, http.StatusServiceUnavailable, admin.Error{Message: problems[0].Summary, Problems: problems})
+	} else if errors.Is(err, errUnsavedChange) {
+		writeJSON(writer, http.StatusAccepted, admin.Error{Message: err.Error()})
 	} else {
 		writeError(writer, err)
 	}

@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -18,6 +19,10 @@ const (
 	// reportTimeout bounds the wait for a node's report. It covers the node's search for a new leader.
 	reportTimeout = 3 * time.Second
 )
+
+// errUnsavedChange is answered with 202, which no caller retries.
+var errUnsavedChange = errors.New("the change is committed and in force, but no origin has saved it, so a restore of " +
+	"the directory would lose it; the origins save it once they reach the directory")
 
 // adminHandler returns the body of the answer to an admin request.
 type adminHandler func(*term, *http.Request) (any, error)
@@ -60,13 +65,14 @@ func requireCheckpoint(handle adminHandler) adminHandler {
 		if err != nil {
 			return nil, err
 		}
-		return reply, t.waitForCheckpoint(request.Context(), start)
+		return reply, t.waitForCheckpoint(request.Context(), start, isRepeatable(request))
 	})
 }
 
 // waitForCheckpoint returns nil once every live origin has saved the present checkpoint, or after confirmationTimeout,
-// once one has. A cluster that has no origin yet has no checkpoint that lacks the change.
-func (t *term) waitForCheckpoint(ctx context.Context, start time.Time) error {
+// once one has. A cluster that has no origin yet has no checkpoint that lacks the change. Unless mayRepeat, a retry would
+// take effect again, so errUnsavedChange is final and precedes the timeout of the caller's attempt.
+func (t *term) waitForCheckpoint(ctx context.Context, start time.Time, mayRepeat bool) error {
 	t.mutex.Lock()
 	version := t.state.Lineage.Version
 	t.mutex.Unlock()
@@ -79,9 +85,10 @@ func (t *term) waitForCheckpoint(ctx context.Context, start time.Time) error {
 			return t.state.IsConfirmed || t.getElapsed() >= confirmationTimeout
 		case copies.SavedCount > 0:
 			return copies.AwaitedCount == 0 || waited >= confirmationTimeout
+		case !mayRepeat && waited >= confirmationTimeout:
+			failure = errUnsavedChange
 		case waited >= reportTimeout:
-			failure = fmt.Errorf("%w: the change is committed and in force, but no origin has saved it, so a restore of "+
-				"the directory would lose it; the origins save it once they reach the directory", state.ErrUnavailable)
+			failure = fmt.Errorf("%w: %v", state.ErrUnavailable, errUnsavedChange)
 		}
 		return failure != nil
 	})

@@ -23,6 +23,8 @@ const (
 	requestIDFormat = "%x-%x-%x-%x-%x-%x"
 	// requestIDLifetime is the age after which a request that has not taken effect is refused.
 	requestIDLifetime = 20 * time.Second
+	// assignedIDHeader marks a request whose ID is from addRequestID, and so is unknown to its caller.
+	assignedIDHeader = "Vokalo-Assigned-Id"
 )
 
 // requestID is the content of admin.RequestIDHeader.
@@ -142,6 +144,7 @@ func (s *server) addRequestID(handler http.Handler) http.Handler {
 			}
 			attempt, response := request.Clone(ctx), &staleResponseFilter{writer: writer, header: http.Header{}}
 			attempt.Header.Set(admin.RequestIDHeader, id.ID)
+			attempt.Header.Set(assignedIDHeader, "true")
 			attempt.Body = io.NopCloser(bytes.NewReader(body))
 			if handler.ServeHTTP(response, attempt); !response.isStale {
 				return
@@ -149,6 +152,11 @@ func (s *server) addRequestID(handler http.Handler) http.Handler {
 		}
 		s.writeLeaderError(writer, err)
 	})
+}
+
+// isRepeatable reports whether the caller's next attempt of request would be recognized as a repeat.
+func isRepeatable(request *http.Request) bool {
+	return getRequestID(request) != nil && request.Header.Get(assignedIDHeader) == ""
 }
 
 func isChange(request *http.Request) bool {

@@ -31,15 +31,9 @@ func (c *testCluster) sendRequest(id, text string) (int, string) {
 	return response.StatusCode, string(body)
 }
 
-// requireAnswer repeats the request after an unexpected 503, as a client does.
 func (c *testCluster) requireAnswer(expected int, id, text string) {
 	c.t.Helper()
-	var statusCode int
-	var body string
-	waitUntil(c.t, "the request is decided", func() bool {
-		statusCode, body = c.sendRequest(id, text)
-		return statusCode == expected || statusCode != http.StatusServiceUnavailable
-	})
+	statusCode, body := c.sendRequest(id, text)
 	if statusCode != expected {
 		c.t.Errorf("%.100s: status %d with %s, expected %d", text, statusCode, body, expected)
 	}
@@ -135,6 +129,16 @@ func TestChangeIsConfirmedOnlyOnceAnOriginHasSavedIt(t *testing.T) {
 	cluster.requireAnswer(http.StatusServiceUnavailable, id, revocation)
 	origin.report.Store(&topology.Report{Checkpoint: &topology.CheckpointReport{ErasedVersion: 100}})
 	waitUntil(t, "the change is confirmed", func() bool { statusCode, _ := cluster.sendRequest(id, revocation); return statusCode == http.StatusOK })
+}
+
+func TestUnsavedChangeWithoutIDGetsFinalAnswer(t *testing.T) {
+	cluster, _ := startShop(t)
+	origin := cluster.startOrigin("a", 0)
+	origin.report.Store(&topology.Report{Broadcasters: 1, Checkpoint: &topology.CheckpointReport{}})
+	waitUntil(t, "the origin has reported", func() bool { return cluster.getStatus().Tiers["origin"].BroadcasterCount == 1 })
+	for _, text := range []string{"POST /v1/streams/shop/end", "DELETE /v1/streams/shop/recordings"} {
+		cluster.requireAnswer(http.StatusAccepted, "", text)
+	}
 }
 
 // restoreDirectory replaces the only replica by one that starts from checkpoint.
