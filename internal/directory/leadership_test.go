@@ -48,6 +48,21 @@ func TestDuplicateWaitsForFirstLeaseOfNewLeader(t *testing.T) {
 	}
 }
 
+func TestRestartDoesNotWaitForFirstLeaseOfNewLeader(t *testing.T) {
+	cluster, _ := startShop(t)
+	settings := cluster.describeRelay("restarted", topology.TierCentral)
+	first := cluster.startNode(settings)
+	waitUntil(t, "the first process is activated", first.IsActivated)
+	cluster.replicas[0].stop()
+	first.stop()
+	start := time.Now()
+	cluster.startReplica(cluster.replicas[0])
+	waitUntil(t, "the second process is activated", cluster.startNode(settings).IsActivated)
+	if waited := time.Since(start); waited >= leader.FirstLeaseDuration {
+		t.Errorf("the restarted node was activated after %v, expected less than %v", waited, leader.FirstLeaseDuration)
+	}
+}
+
 func TestUndrainNeedsTheRelaysConfirmation(t *testing.T) {
 	cluster, _ := startShop(t)
 	_, path := cluster.startRelayBehindProxy("silent")

@@ -232,8 +232,8 @@ func (t *term) checkActivation(peer auth.Identity, heartbeat *protocol.Heartbeat
 		return nil
 	}
 	session := t.tracker.GetSession(node)
-	hasReported := session != nil && session.Reported
-	if !hasReported && node.Alive && node.State != topology.StateSealed && t.getElapsed() < leader.FirstLeaseDuration {
+	mayBeSearching := (session == nil || !session.Reported) && !slices.Contains(heartbeat.ExitedBootIDs, node.BootID)
+	if mayBeSearching && node.Alive && node.State != topology.StateSealed && t.getElapsed() < leader.FirstLeaseDuration {
 		return fmt.Errorf("%w: the previous process of node %q may still be searching for this leader", state.ErrUnavailable, node.ID)
 	}
 	// A process that has exited has closed its connection, so a restart does not wait for the lease.

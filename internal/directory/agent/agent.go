@@ -60,12 +60,13 @@ func New(settings config.Node, keys *auth.Keys, logger *slog.Logger) (*Agent, er
 	if err := agent.ticketKeys.loadInto(keys); err != nil && !errors.Is(err, os.ErrNotExist) {
 		logger.Warn("ignoring the cached ticket key", "error", err)
 	}
-	view, err := agent.cache.loadView()
+	description := settings.Describe(keys.Role)
+	view, err := agent.cache.loadInitialView(description)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		logger.Warn("ignoring the cached view", "error", err)
 	}
 	agent.cachedView = view
-	agent.Session = NewSession(settings.Describe(keys.Role), len(settings.Replicas), view, rand.Uint64(), logger)
+	agent.Session = NewSession(description, len(settings.Replicas), view, rand.Uint64(), logger)
 	agent.listVoucherRecipients = agent.listMissingVoucherKeys
 	agent.enrollmentAuthority = keys.GetEnrollmentAuthority()
 	agent.applyTrust()
@@ -129,6 +130,12 @@ func (a *Agent) RequestDrain(ctx context.Context) error {
 // Run sends heartbeats until ctx ends, and then returns nil. It returns an error only if the directory refuses the
 // process's first activation for good, as it does for a sealed cloud instance. reporter is called from one goroutine.
 func (a *Agent) Run(ctx context.Context, reporter topology.Reporter) error {
+	if file, exitedBootIDs, err := lockBootLog(a.cache.getDirectory(), a.bootID); err != nil {
+		a.logger.Warn("cannot record the process's start; its activation by a new leader may be delayed", "error", err)
+	} else {
+		defer file.Close()
+		a.exitedBootIDs = exitedBootIDs
+	}
 	var workers sync.WaitGroup
 	defer a.client.httpClient.CloseIdleConnections()
 	defer workers.Wait()

@@ -9,6 +9,8 @@ import (
 	"reflect"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -27,6 +29,8 @@ func newViewCache(dataDirectory string) viewCache {
 	return viewCache{filepath.Join(dataDirectory, "view.v1")}
 }
 
+func (c viewCache) getDirectory() string { return filepath.Dir(c.path) }
+
 func (c viewCache) loadView() (*topology.View, error) {
 	file, err := os.Open(c.path)
 	if err != nil {
@@ -38,6 +42,22 @@ func (c viewCache) loadView() (*topology.View, error) {
 		return nil, fmt.Errorf("%s: %w", c.path, err)
 	}
 	return delta.ApplyTo(nil)
+}
+
+// loadInitialView returns the view with which node starts. A read-only cache may lack a seal, so a relay assumes one
+// until the directory answers.
+func (c viewCache) loadInitialView(node topology.Node) (*topology.View, error) {
+	view, err := c.loadView()
+	if err == nil && node.Role == topology.RoleRelay && unix.Access(c.getDirectory(), unix.W_OK) != nil {
+		view = markSealed(view, node.ID)
+	}
+	return view, err
+}
+
+// permitsServing reports whether a restart of node could admit clients by the cached view.
+func (c viewCache) permitsServing(node topology.Node) bool {
+	view, err := c.loadInitialView(node)
+	return err == nil && view.Nodes[node.ID] != nil && view.Nodes[node.ID].State != topology.StateSealed
 }
 
 func (c viewCache) saveView(view *topology.View, isDurable bool) error {
@@ -55,7 +75,7 @@ func (c viewCache) removeView() error {
 	} else if err != nil {
 		return err
 	}
-	return syncFile(filepath.Dir(c.path))
+	return syncFile(c.getDirectory())
 }
 
 func replaceFile(path string, data []byte, isDurable bool) error {
@@ -126,8 +146,10 @@ func (a *Agent) runCacheWriter(ctx context.Context, saved *topology.View) {
 		}
 		if err != nil && isUrgent {
 			if err := a.cache.removeView(); err != nil {
-				a.logger.Error("cannot replace or remove the outdated cached view; the node cannot be sealed", "error", err)
-				return
+				a.logger.Error("cannot replace or remove the outdated cached view", "error", err)
+				if !isSealed || a.cache.permitsServing(a.description) {
+					return
+				}
 			}
 		}
 		if saved = view; isSealed && !a.isSealSaved.Swap(true) {

@@ -74,6 +74,17 @@ func TestSealIsReportedOnlyOnceNoRestartWouldServe(t *testing.T) {
 	}
 }
 
+func TestSealIsReportedIfUnremovableCacheHasNoView(t *testing.T) {
+	a := startCacheWriter(t)
+	testutil.RequireNoError(t, os.Remove(a.cache.path))
+	testutil.RequireNoError(t, os.MkdirAll(a.cache.path+"/child", 0o700))
+	testutil.WaitUntil(t, "the seal is reported", func() bool {
+		report := topology.Report{Sealed: true}
+		a.withholdSeal(&report)
+		return report.Sealed
+	})
+}
+
 func TestNoticeRestrictsOnlyAnOlderView(t *testing.T) {
 	s := newTestSession()
 	s.isViewSettled.Store(true)

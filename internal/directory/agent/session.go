@@ -35,6 +35,8 @@ type Session struct {
 	listVoucherRecipients func() []string
 	// enrollmentAuthority is protocol.Heartbeat.EnrollmentAuthority.
 	enrollmentAuthority []byte
+	// exitedBootIDs is protocol.Heartbeat.ExitedBootIDs.
+	exitedBootIDs []uint64
 
 	view          atomic.Pointer[topology.View]
 	loads         atomic.Pointer[topology.Loads]
@@ -123,7 +125,7 @@ func (s *Session) makeHeartbeat(reporter topology.Reporter, hasStreams bool) *pr
 		if cached := s.GetView(); cached != nil {
 			heartbeat.CachedRevision, heartbeat.Trust = cached.Revision, cached.Trust
 		}
-		heartbeat.PreviousStreams = s.answeredStreams
+		heartbeat.PreviousStreams, heartbeat.ExitedBootIDs = s.answeredStreams, s.exitedBootIDs
 	} else {
 		heartbeat.Revision, heartbeat.TrustGeneration = s.GetView().Revision, s.GetView().Trust.Generation
 	}

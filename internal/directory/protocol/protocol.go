@@ -36,6 +36,8 @@ type Heartbeat struct {
 	TrustGeneration uint64 `json:"trust_generation,omitempty"`
 	// IsNewProcess, beside Activate: no directory has ever activated the process.
 	IsNewProcess bool `json:"new_process,omitempty"`
+	// ExitedBootIDs, beside Activate, are of earlier processes that have released the lock in the sender's data directory.
+	ExitedBootIDs []uint64 `json:"exited_boot_ids,omitempty"`
 	// Revision is that of the node's view, or 0 to request a whole one.
 	Revision uint64          `json:"revision"`
 	Report   topology.Report `json:"report"`
