@@ -142,6 +142,10 @@ func (t *timeline) followJump(clock *trackClock, sample *Sample, input time.Dura
 			position = expected
 		}
 		if kind == Video && t.isLongFrame(clock, sample) {
+			// An MP4's tracks share one clock, so a pause that was removed from the audio shortens the picture equally.
+			if clock.statedDuration > 0 && t.shift < clock.shift && input+t.shift >= earliest {
+				clock.shift = t.shift
+			}
 			return
 		}
 	}

@@ -256,3 +256,31 @@ func TestOpenGroupOfPicturesStartsWithoutItsLeadingPictures(t *testing.T) {
 	}
 	checkTrack(t, readTrack(t, packageSamples(t, video), 0, media.Video), slices.Delete(slices.Clone(video), 1, 3))
 }
+
+func TestPauseOfBothTracksOfAnMP4KeepsThemInSync(t *testing.T) {
+	for name, test := range map[string]struct {
+		fps        float64
+		start, end time.Duration
+	}{
+		"after the second picture": {30, 50 * time.Millisecond, 3040 * time.Millisecond},
+		"across slides":            {0.5, 5 * time.Second, 11 * time.Second},
+		"within a slide":           {0.2, 6 * time.Second, 9 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			complete := newCapture(t, test.fps, 48000, 20*time.Second)
+			c := capture{slices.Clone(complete.video), slices.Clone(complete.audio)}
+			for _, track := range []*[]media.Sample{&c.video, &c.audio} {
+				interval := (*track)[1].DecodeTime
+				*track = slices.DeleteFunc(*track, func(sample media.Sample) bool { return sample.DecodeTime > test.start && sample.DecodeTime < test.end })
+				end := (*track)[len(*track)-1].DecodeTime + interval
+				for index, sample := range slices.Backward(*track) {
+					(*track)[index].Duration, end = end-sample.DecodeTime, sample.DecodeTime
+				}
+			}
+			input := slices.Insert(interleaveTracks(c.video, c.audio), 0, media.Sample{Config: c.audio[0].Config})
+			if video, audio := complete.checkSync(t, packageSamples(t, input), 30*time.Millisecond); len(video) != len(c.video) || len(audio) != len(c.audio) {
+				t.Errorf("got %d pictures and %d audio frames, expected %d and %d", len(video), len(audio), len(c.video), len(c.audio))
+			}
+		})
+	}
+}
