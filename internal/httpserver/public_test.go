@@ -479,3 +479,25 @@ func TestOtherProtocolsShareTheHandshakeBudget(t *testing.T) {
 		t.Errorf("after Close, Accept returns %v", err)
 	}
 }
+
+func TestEncoderDoesNotExpireInTheListenerBacklog(t *testing.T) {
+	t.Parallel()
+	s := startPublicServer(t, false, nil)
+	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	requireNoError(t, err)
+	s.addresses[encoderPort] = tcp.Addr().String()
+	encoder := s.dial(encoderPort)
+	_, err = io.WriteString(encoder, "rtmp")
+	requireNoError(t, err)
+	time.Sleep(intake.MaxWait + 100*time.Millisecond)
+	listener, err := s.ListenPlain(tcp)
+	requireNoError(t, err)
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			defer conn.Close()
+			io.Copy(conn, conn)
+		}
+	}()
+	_, err = io.ReadFull(encoder, make([]byte, 4))
+	requireNoError(t, err)
+}

@@ -58,7 +58,7 @@ func (s *socket) run() {
 		case isClosed:
 			s.drop(closeAbandoned)
 			return
-		case silence >= intake.MaxWait:
+		case silence >= intake.MaxWait && s.port != encoderPort: // an encoder is still waiting, and may not retry
 			s.drop(closeExpired)
 			return
 		}
