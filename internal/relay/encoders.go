@@ -18,9 +18,9 @@ import (
 // encoderHeapGrowth is about two seconds of one encoder's garbage: packaging allocates each byte three times.
 const encoderHeapGrowth = 2 << 20
 
-// maxStreamEncoderCount leaves room for an encoder's earlier connections, which count until they time out and their
-// backlog is stored.
-const maxStreamEncoderCount = 32
+// maxStreamEncoderCount includes the closed connections whose media is not acknowledged yet. It leaves room for an
+// encoder that reconnects every second throughout the default stop window and client.DefaultAckTimeout.
+const maxStreamEncoderCount = 256
 
 // serveEncoders takes stock encoders until ctx ends, and publishes them through
 // this relay's own gateway. They cannot be handed off, so only owned relays take them.
@@ -77,7 +77,7 @@ func (r *relay) admitEncoder(stream string) (release func(), err error) {
 	}
 	if r.Admission.CountEncoders(stream) > maxStreamEncoderCount {
 		r.Admission.Release(entry)
-		return nil, &wire.Refusal{Code: wire.CodeUnavailable, Message: fmt.Sprintf("this relay has its limit of %d encoders of stream %q", maxStreamEncoderCount, stream)}
+		return nil, &wire.Refusal{Code: wire.CodeUnavailable, Message: fmt.Sprintf("this relay has its limit of %d encoders of stream %q that are connected or have unacknowledged media", maxStreamEncoderCount, stream)}
 	}
 	r.encoderCount.Add(1)
 	return func() {

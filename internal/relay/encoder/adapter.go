@@ -5,11 +5,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +33,9 @@ const postIdleTimeout = 15 * time.Second
 // postFrameTimeout ends a request whose bytes give no frame. It allows a long fragment on a slow uplink.
 const postFrameTimeout = 2 * time.Minute
 
+// maxStreamConnectionCount leaves room for an encoder's lost connections, which count until they time out.
+const maxStreamConnectionCount = 32
+
 // Adapter takes stock encoders on a relay. It is an http.Handler for PostPath, and HandleRTMP is an rtmp.Handler.
 type Adapter struct {
 	// Publisher says how to reach the relay's own gateway. The adapter sets the stream and token.
@@ -47,6 +52,9 @@ type Adapter struct {
 	open           openFunc // nil means openPublisher
 	isShuttingDown atomic.Bool
 	inputCount     atomic.Int64 // that are admitted and not released
+
+	mutex            sync.Mutex
+	connectionCounts map[string]int // of open connections, by stream
 }
 
 var errShuttingDown = &wire.Refusal{Code: wire.CodeUnavailable, Message: "this relay is stopping: reconnect to another owned relay"}
@@ -141,6 +149,28 @@ func (b *idleBody) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
+// addConnection counts a connection of stream until removeConnection, or returns a *wire.Refusal at the limit.
+func (a *Adapter) addConnection(stream string) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.connectionCounts[stream] >= maxStreamConnectionCount {
+		return &wire.Refusal{Code: wire.CodeUnavailable, Message: fmt.Sprintf("this relay has its limit of %d encoders of stream %q", maxStreamConnectionCount, stream)}
+	}
+	if a.connectionCounts == nil {
+		a.connectionCounts = map[string]int{}
+	}
+	a.connectionCounts[stream]++
+	return nil
+}
+
+func (a *Adapter) removeConnection(stream string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.connectionCounts[stream]--; a.connectionCounts[stream] == 0 {
+		delete(a.connectionCounts, stream)
+	}
+}
+
 // publishSource quotes nothing of a request until its token is verified:
 // a seller may have pasted the token in place of the stream name.
 func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token string, query url.Values, source media.Source, senderDone <-chan struct{}) error {
@@ -150,10 +180,16 @@ func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token str
 		return &wire.Refusal{Code: wire.CodeUnauthorized, Message: message}
 	}
 	release, err := a.Admit(stream, token)
+	if err == nil {
+		if err = a.addConnection(stream); err != nil {
+			release()
+		}
+	}
 	if err != nil {
 		diagnosis.LogRefusal(a.Logger, protocol, stream, convertToRefusal(err).Message)
 		return err
 	}
+	defer a.removeConnection(stream)
 	// The publishers outlive the connection, by the stop window and until their backlog is stored.
 	stops := &stopGroup{ctx: context.Background()}
 	a.inputCount.Add(1)

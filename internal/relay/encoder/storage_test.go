@@ -151,3 +151,36 @@ func TestReopenWaitsUntilADetachedPublisherLearnsOfATakeover(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyOpenConnectionsCountTowardsTheStreamLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 32
+		ended := make(chan time.Time) // blocks each publisher's Close, as a missing acknowledgement does
+		adapter := Adapter{
+			Logger: slog.New(slog.DiscardHandler),
+			Admit:  func(string, string) (func(), error) { return func() {}, nil },
+			open: func(context.Context, client.PublisherOptions) (epochPublisher, error) {
+				return closeRecorder{ended: ended}, nil
+			},
+		}
+		publishClip := func(stream string) error {
+			source := &testRun{start: time.Now(), duration: 2 * time.Second}
+			source.loop, _ = clip.NewLoop()
+			return adapter.HandleRTMP(t.Context(), stream+"?token=t", source)
+		}
+		for range limit {
+			go publishClip("shop")
+		}
+		synctest.Wait()
+		if err := publishClip("shop"); err == nil {
+			t.Errorf("connection %d was accepted", limit+1)
+			<-ended
+		}
+		if err := errors.Join(publishClip("other"), publishClip("other"), publishClip("shop")); err != nil {
+			t.Fatal(err)
+		}
+		for range limit + 3 {
+			<-ended
+		}
+	})
+}
