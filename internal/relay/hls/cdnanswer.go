@@ -143,7 +143,10 @@ func (e *exchange) checkCDNPlaylistName(rendition int) *response {
 	case e.quirk == playlist.QuirkReloadsInit, !isListed && !version.hasMissedEpoch:
 		return newUnavailableResponse("the show has no playlist %d/%s", e.variantIndex, formatCDNPlaylistName(e.anchorHash, e.quirk))
 	case !isListed:
-		return delivery.NewRedirect(fmt.Sprintf("../%d/%s", rendition, formatCDNPlaylistName(version.ladder[rendition], e.quirk)))
+		redirect := delivery.NewRedirect(fmt.Sprintf("../%d/%s", rendition, formatCDNPlaylistName(version.ladder[rendition], e.quirk)))
+		// Players reload the original URL, so the CDN must cache the redirect like the playlist.
+		redirect.Header = append(redirect.Header, delivery.Field{Name: "Cache-Control", Value: listingCacheHeader})
+		return redirect
 	}
 	return nil
 }

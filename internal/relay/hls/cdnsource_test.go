@@ -44,6 +44,9 @@ func TestCDNServesOnlyPlaylistNamesThatAViewerWasGiven(t *testing.T) {
 	c.publish(4)
 	c.play(variant, "edge-0", 1)
 	response, _ := c.fetch(c.formatAtOtherSource(variant), http.StatusTemporaryRedirect) // it has not seen the first ladder
+	if actual := response.Header.Get("Cache-Control"); actual != listingCacheHeader {
+		t.Errorf("the redirect has Cache-Control %q, expected %q", actual, listingCacheHeader)
+	}
 	location, err := response.Location()
 	requireNoError(t, err)
 	c.play(location.String(), "edge-1", 1)
