@@ -21,6 +21,7 @@ type cdnDrain struct {
 	refusedSince   instant // 0 before the first refusal
 	hasOtherSource bool
 	// Guarded by Server.mutex.
+	hasStalled  bool          // the stream stalled during the latest attempt, so no source could list a new segment
 	usableCount int           // of owned relays at the latest sweep
 	entry       *ledger.Entry // prevents the seal; nil if nothing depends on this relay
 }
@@ -49,12 +50,18 @@ func (s *Server) isHandingOffCDN(e *exchange, now instant) bool {
 	return d.hasOtherSource || !isMedia && now-d.refusedSince < cdnHandoffTimeout
 }
 
-// maintainCDNDrain tries the handoff again when a relay has become usable. It and setSealPrevented need Server.mutex.
+// maintainCDNDrain tries the handoff again when a relay has become usable, or after a stall that overlapped it.
+// It and setSealPrevented need Server.mutex.
 func (s *Server) maintainCDNDrain(current *session, now instant) {
 	d, usableCount := &current.cdn.drain, len(s.getRelayIndex().owned.nodes)
 	current.mutex.Lock()
-	if usableCount > d.usableCount {
-		d.refusedSince = 0
+	stalledAt := current.feed.stalledAt
+	if d.refusedSince != 0 && stalledAt >= d.refusedSince && stalledAt-d.refusedSince <= cdnHandoffTimeout+stallTimeout {
+		d.hasStalled = true
+	}
+	// The delay after a stall gives another source the segments of its first playlist.
+	if usableCount > d.usableCount || d.hasStalled && now-stalledAt >= cdnHandoffTimeout {
+		d.refusedSince, d.hasStalled = 0, false
 	}
 	d.usableCount = usableCount
 	isNeeded := !d.hasOtherSource && d.pulledAt != 0 && now-d.pulledAt < sessionTimeout
