@@ -48,6 +48,23 @@ func TestFillerLeavesTheNumbersOfLongSegments(t *testing.T) {
 	}
 }
 
+func TestFillerAtNTSCFrameRatesHasTheNominalDuration(t *testing.T) {
+	const duration = 1001 * time.Millisecond
+	for _, lostCount := range []int{7, 20, 60} {
+		b := newBroadcast()
+		b.send(6, duration, true)
+		b.cutOff = b.windows[0]
+		b.send(lostCount, duration, true)
+		if actual := b.windows[0].getLast().Name.Duration; actual != time.Second {
+			t.Errorf("the filler's duration is %v, expected 1s as in release 547cd82", actual)
+		}
+		b.cutOff = nil
+		if b.send(3, duration, true); b.windows[0].HasDiverged() {
+			t.Errorf("after %d lost segments, expected the last number %d in\n%s", lostCount, b.number-1, render(b.windows[0]))
+		}
+	}
+}
+
 func TestBacklogIsListedFromASegmentThatKeepsItsNumber(t *testing.T) {
 	b := newBroadcast()
 	b.send(6, time.Second, true)

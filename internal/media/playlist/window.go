@@ -33,6 +33,8 @@ const (
 	// fillerTimeout without a segment starts filler. Until timing.DeliveryDeadline, the next segment may still arrive on time.
 	fillerTimeout  = timing.DeliveryDeadline + 500*time.Millisecond
 	fillerDuration = timing.NominalSegmentDuration
+	// fillerTolerance covers the segments of 1.001 s at NTSC frame rates, whose filler has the same names as in release 547cd82.
+	fillerTolerance = 2 * time.Millisecond
 	// slideInterval without a change drops the oldest item. ExoPlayer takes a higher first number for
 	// progress, and fails after 3.5 target durations without any.
 	slideInterval = 1600 * time.Millisecond
@@ -66,7 +68,7 @@ type Window struct {
 	// lastSequence is the highest segment that was listed, whole or in part. fillerAt is when the next filler is due.
 	lastSequence segment.Sequence
 	fillerAt     time.Duration
-	// fillerInterval is at least the last segment's duration, so that filler takes numbers no faster than the source.
+	// fillerInterval is at least the last segment's duration less fillerTolerance, so that filler does not overtake the source's numbers.
 	fillerInterval time.Duration
 	finalSequence  segment.Sequence // see SetFinalSequence
 	changedAt      time.Duration
@@ -298,8 +300,8 @@ func (w *Window) appendSegment(added *Item, isDiscontinuous bool) {
 	w.lastSequence, w.fillerAt = added.Name.Sequence, added.ArrivedAt+fillerTimeout
 	w.overlappedAt, w.fillerInterval = 0, fillerDuration
 	w.hasDiverged = w.hasDiverged || added.Listed.Media != added.Source.Media
-	if !added.IsOpaque {
-		w.fillerInterval = max(added.Duration, fillerDuration)
+	if !added.IsOpaque && added.Duration > fillerDuration+fillerTolerance {
+		w.fillerInterval = added.Duration
 	}
 }
 
