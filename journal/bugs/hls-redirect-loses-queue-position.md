@@ -11,3 +11,5 @@
 **Cost:** One more redirect for such a retry; not measured.
 
 **Tests:** The tests of `internal/relay/hls/join_test.go` failed without the fix. `test/faults/hls/redirect-loses-queue-position.py`.
+
+**Open:** With the fix, the script failed once more, on da497f8: 1 of 12 players lost a wait of 2 s after a redirect, against 8 to 10 of 12 before. The cause has not been traced, so the script is an expected failure.
