@@ -59,6 +59,8 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 		{"4.2", fresh, media, []string{`URI="2.mp4"`, `URI=2.mp4`}},
 		{"4.4.3:", fresh, media, []string{"VERSION:7", "TARGETDURATION:1"}},
 		{"4.4.3.1", fresh, media, []string{"1.0,\n12", "1.5,\n12"}},
+		{"4.4.3.2", reload, media, []string{hint, "#EXT-X-MEDIA-SEQUENCE:20"}},
+		{"4.4.3.2", reload, media, []string{"SEQUENCE:10", "SEQUENCE:18446744073709551615"}},
 		{"4.4.3.8", fresh, media, []string{"HOLD-BACK=1.5", "HOLD-BACK=0.9"}},
 		{"4.4.3.8", fresh, media, []string{"YES,PART", "YES,HOLD-BACK=2,PART"}},
 		{"4.4.4.1", fresh, media, []string{"#EXTINF:1.0,\n11", "11"}},
@@ -102,6 +104,7 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 func FuzzAdd(f *testing.F) {
 	f.Add(multivariant, media)
 	f.Add(media, media)
+	f.Add(media+"#EXT-X-MEDIA-SEQUENCE:20\n", media)
 	f.Fuzz(func(t *testing.T, first, second string) {
 		c := NewChecker()
 		firstErr := c.Add("http://a/live.m3u8", []byte(first))

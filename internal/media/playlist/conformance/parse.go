@@ -3,6 +3,7 @@ package conformance
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"regexp"
 	"strconv"
@@ -150,6 +151,10 @@ func (p *fieldParser) parseMedia(lines []line) *mediaPlaylist {
 			if !hasDuration {
 				p.failf("4.4.4.1: segment %s has no EXTINF", l.value)
 			}
+			if next.number == math.MaxUint64 {
+				p.failf("4.4.3.2: the media sequence number overflows after segment %s", l.value)
+				return m
+			}
 			next.uri = p.resolveURI(l.value)
 			m.entries = append(m.entries, *next)
 			hasDuration = false
@@ -226,6 +231,7 @@ func (p *fieldParser) applyHeaderTag(m *mediaPlaylist, tag line) {
 	case "EXT-X-MEDIA-SEQUENCE":
 		if isLate {
 			p.failf("4.4.3.2: %s follows a segment", tag.name)
+			return // checkReload indexes the entries by number, so the numbers stay consecutive
 		}
 		m.open.number = p.parseInteger(tag.value)
 	case "EXT-X-DISCONTINUITY-SEQUENCE":
