@@ -35,6 +35,7 @@ var segmentBytes = float64(broadcast.SumBitrates() / 8)
 // segmentTemplate is one random segment, prepared so that sending it costs no copy or checksum.
 type segmentTemplate struct {
 	set          segment.Set
+	payloadHash  uint64
 	encodedParts [chunksPerSegment][]byte // what follows a chunk's timing on the wire
 }
 
@@ -55,11 +56,14 @@ func makeSegmentTemplates() []segmentTemplate {
 	random, templates := rand.NewChaCha8([32]byte{2}), make([]segmentTemplate, 256)
 	for i := range templates {
 		template := &templates[i]
+		var payloads [][]byte
 		for _, rendition := range broadcast.Renditions {
 			payload := make([]byte, rendition.Bitrate/8)
 			random.Read(payload)
 			template.set = append(template.set, segment.Segment{Duration: time.Second, Checksum: segment.ComputeChecksum(payload), Payload: payload})
+			payloads = append(payloads, payload)
 		}
+		template.payloadHash = segment.HashPayloads(payloads)
 		for position := range chunksPerSegment {
 			var chunk segment.Chunk
 			for _, rendition := range template.set {
@@ -91,7 +95,7 @@ func (t *segmentTemplate) getExpectedReport(id uint64, index uint32) wire.Stored
 	for i := range set {
 		set[i].Sequence, set[i].CaptureTime = segment.NewSequence(broadcast.Epoch, index), getAnchor(index).CaptureTime
 	}
-	return wire.Stored{ID: id, Index: index, Digest: set.ComputeDigest()}
+	return wire.Stored{ID: id, Index: index, Digest: set.ComputeDigest(), PayloadHash: t.payloadHash}
 }
 
 // load describes the traffic of all gateways together.

@@ -161,6 +161,28 @@ func TestOtherBytesWithTheSameChecksumAreRefused(t *testing.T) {
 	broadcast.requireOutcome(wire.OpenInvalid)
 }
 
+func TestReportsTellApartPayloadsWithTheSameChecksum(t *testing.T) {
+	shard, reports := newShard(t), map[wire.Stored]bool{}
+	for firstByte := range byte(2) {
+		hall := shard.startHall("a", storetest.NewDisk())
+		broadcast := hall.dialIngest().open("shop", 1, wire.OpenAccepted)
+		broadcast.sendSet(makeOtherSet(firstByte), wire.ChunkPrefix{})
+		first := receiveMessage[wire.Stored](broadcast.testLink)
+		broadcast.storeSegments(1, 10)
+		hall = shard.startHall("a", hall.cutPower())
+		broadcast = hall.dialIngest().open("shop", 1, wire.OpenAccepted, setResume)
+		broadcast.Send(wire.Query{ID: broadcast.id, Count: 10})
+		if queried := receiveMessage[wire.Stored](broadcast.testLink); queried != first || reports[first] {
+			t.Fatalf("the hall reported %+v, and %+v after a restart; the reports of other bytes were %v", first, queried, reports)
+		}
+		for index := uint32(1); index < 10; index++ {
+			broadcast.requireStored(index)
+		}
+		reports[first] = true
+		hall.Stop()
+	}
+}
+
 func TestRefillReplacesOtherBytesUnderAnAcknowledgedIndex(t *testing.T) {
 	shard := newShard(t)
 	a, b := shard.startHall("a", storetest.NewDisk()), shard.startHall("b", storetest.NewDisk())

@@ -285,9 +285,14 @@ func (b testBroadcast) sendSegment(index uint32) {
 	b.sendSet(makeSet(b.stream, b.epoch, index), wire.ChunkPrefix{})
 }
 
+func (b testBroadcast) makeReport(index uint32) wire.Stored {
+	record := history.EncodeSegment(b.stream, makeSet(b.stream, b.epoch, index))
+	return wire.Stored{ID: b.id, Index: index, Digest: record.Digest, PayloadHash: segment.HashPayloads(record.Parts)}
+}
+
 func (b testBroadcast) requireStored(index uint32) {
 	b.shard.t.Helper()
-	expected := wire.Stored{ID: b.id, Index: index, Digest: makeSet(b.stream, b.epoch, index).ComputeDigest()}
+	expected := b.makeReport(index)
 	if stored := receiveMessage[wire.Stored](b.testLink); stored != expected {
 		b.shard.t.Fatalf("received %+v, expected %+v", stored, expected)
 	}
@@ -300,7 +305,7 @@ func (b testBroadcast) storeSegments(first, end uint32) {
 	isExpected := map[wire.Stored]bool{}
 	for index := first; index < end; index++ {
 		b.sendSegment(index)
-		isExpected[wire.Stored{ID: b.id, Index: index, Digest: makeSet(b.stream, b.epoch, index).ComputeDigest()}] = true
+		isExpected[b.makeReport(index)] = true
 	}
 	for len(isExpected) > 0 {
 		stored := receiveMessage[wire.Stored](b.testLink)

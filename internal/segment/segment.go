@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // MaxPayloadSize bounds one rendition of one segment, in bytes.
@@ -89,6 +91,17 @@ func ComputeHeaderDigest(set Set, sizes []int) uint64 {
 		}
 	}
 	return digest
+}
+
+// HashPayloads returns a hash of all renditions of a segment, which is never 0. Unlike the digest, it tells apart
+// payloads with one CRC-32C, such as any two that end in their own.
+func HashPayloads(payloads [][]byte) uint64 {
+	var hash xxhash.Digest
+	hash.Reset()
+	for _, payload := range payloads {
+		_, _ = hash.Write(payload) // never fails
+	}
+	return max(hash.Sum64(), 1)
 }
 
 // GapReason says why a viewer does not receive a range of sequences.

@@ -175,6 +175,8 @@ type Stored struct {
 	ID     uint64
 	Index  uint32
 	Digest uint64 // segment.Set.ComputeDigest
+	// PayloadHash is segment.HashPayloads, or 0 from release 547cd82 and for an expired segment.
+	PayloadHash uint64
 }
 
 // AppendFrame implements Message.
@@ -183,13 +185,20 @@ func (m Stored) AppendFrame(buffer []byte) []byte {
 	e.PutUint(m.ID)
 	e.PutUint(uint64(m.Index))
 	e.PutUint(m.Digest)
+	if m.PayloadHash != 0 {
+		e.PutUint(m.PayloadHash)
+	}
 	return e.EndFrame()
 }
 
 // ParseStored decodes a Stored.
 func ParseStored(frame Frame) (Stored, error) {
 	d := NewDecoder(frame)
-	return Stored{ID: d.GetUint(), Index: d.GetUint32(), Digest: d.GetUint()}, d.Err()
+	m := Stored{ID: d.GetUint(), Index: d.GetUint32(), Digest: d.GetUint()}
+	if len(d.GetRest()) > 0 {
+		m.PayloadHash = d.GetUint()
+	}
+	return m, d.Err()
 }
 
 // MaxQueryCount bounds Query.Count.

@@ -24,10 +24,11 @@ const (
 
 // cutSegment is a segment, or its leading parts, on the way to the live table and the disk.
 type cutSegment struct {
-	prefixes   segment.PrefixSet
-	record     *store.Record // nil unless the segment is complete
-	endedAt    time.Time     // end of capture, on the local clock
-	isBackfill bool
+	prefixes    segment.PrefixSet
+	record      *store.Record // nil unless the segment is complete
+	payloadHash uint64        // of record
+	endedAt     time.Time     // end of capture, on the local clock
+	isBackfill  bool
 }
 
 // handleChunk returns an error if the broadcast is invalid.
@@ -41,6 +42,7 @@ func (g *Gateway) handleChunk(attached *attachment, prefix wire.ChunkPrefix) err
 	cut.endedAt = now.Add(-prefix.Age - link.ComputeTransitDelay(g.conn.GetStaleness()))
 	if set := prefixes.GetSet(); set != nil {
 		cut.record = history.EncodeSegment(attached.stream.name, set)
+		cut.payloadHash = segment.HashPayloads(cut.record.Parts)
 		if size := cut.record.Size(); size > store.MaxRecordBytes {
 			err = fmt.Errorf("segment %v has %d bytes in all renditions, limit %d", set[0].Sequence, size, store.MaxRecordBytes)
 		}
@@ -133,7 +135,7 @@ func (h *Hall) handleSegmentLocked(attached *attachment, cut cutSegment) {
 	if attached.needsDescription || sequence.Index()%descriptionInterval == descriptionInterval-1 {
 		h.appendDescriptionLocked(attached)
 	}
-	h.appendSegmentLocked(attached, cut.record)
+	h.appendSegmentLocked(attached, cut.record, cut.payloadHash)
 }
 
 func (h *Hall) refuseConflictLocked(attached *attachment, sequence segment.Sequence) {
@@ -154,7 +156,7 @@ func (h *Hall) appendDescriptionLocked(attached *attachment) {
 
 // appendSegmentLocked reports Stored once record is durable. If the disk is full or saturated it reports
 // nothing; the gateway's Query then finds the segment missing, and repair or a resend supplies it.
-func (h *Hall) appendSegmentLocked(attached *attachment, record *store.Record) {
+func (h *Hall) appendSegmentLocked(attached *attachment, record *store.Record, payloadHash uint64) {
 	sequence, digest, cutAt := segment.Sequence(record.Sequence), record.Digest, h.options.Now()
 	attached.writing = append(attached.writing, sequence.Index())
 	for _, query := range attached.queries {
@@ -168,8 +170,9 @@ func (h *Hall) appendSegmentLocked(attached *attachment, record *store.Record) {
 			h.refuseConflictLocked(attached, sequence)
 		} else if err == nil {
 			attached.stream.lastStored = max(attached.stream.lastStored, sequence)
+			attached.stream.hashes.add(sequence, payloadHash)
 			if attached.state == attachmentAccepted {
-				attached.gateway.conn.SendLazily(wire.Stored{ID: attached.id, Index: sequence.Index(), Digest: digest})
+				attached.gateway.conn.SendLazily(wire.Stored{ID: attached.id, Index: sequence.Index(), Digest: digest, PayloadHash: payloadHash})
 			}
 		}
 	})

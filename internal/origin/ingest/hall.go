@@ -142,6 +142,7 @@ func (h *Hall) ApplyView(view *topology.View) {
 
 // ApplyRepairedRecord applies a takeover, an end or a segment that only the peer hall was told of, once it is durable here.
 func (h *Hall) ApplyRepairedRecord(record *store.Record) {
+	payloadHash := segment.HashPayloads(record.Parts)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	stream, sequence, now := h.table.byName[record.Stream], segment.Sequence(record.Sequence), h.options.Now()
@@ -156,6 +157,7 @@ func (h *Hall) ApplyRepairedRecord(record *store.Record) {
 		h.table.fenceBelow(stream, sequence.Epoch()+1, wire.StateEnded, now)
 	case index <= history.MaxSegmentIndex:
 		stream.recordStored(sequence, record.Digest)
+		stream.hashes.add(sequence, payloadHash)
 		h.compareRepairedLocked(stream, record)
 	}
 }

@@ -43,16 +43,16 @@ func (h *Hall) handleQuery(attached *attachment, request wire.Query) {
 	attached.queries = append(attached.queries, query)
 	h.options.Store.ReadIndex(func(index Index) {
 		entries, err := index.List(keys, wire.MaxQueryCount)
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		attached.queries = slices.DeleteFunc(attached.queries, func(other *pendingQuery) bool { return other == query })
-		if err == nil && attached.state == attachmentAccepted {
-			h.answerQueryLocked(attached, query, entries)
-		}
+		h.hashEntries(attached.stream, entries, nil, func(hashed []hashedEntry) {
+			attached.queries = slices.DeleteFunc(attached.queries, func(other *pendingQuery) bool { return other == query })
+			if err == nil && attached.state == attachmentAccepted {
+				h.answerQueryLocked(attached, query, hashed)
+			}
+		})
 	})
 }
 
-func (h *Hall) answerQueryLocked(attached *attachment, query *pendingQuery, entries []store.Entry) {
+func (h *Hall) answerQueryLocked(attached *attachment, query *pendingQuery, entries []hashedEntry) {
 	conn := attached.gateway.conn
 	missing := wire.Missing{ID: attached.id, Repairable: h.options.IsPeerReachable()}
 	sendMissing := func() {
@@ -62,14 +62,14 @@ func (h *Hall) answerQueryLocked(attached *attachment, query *pendingQuery, entr
 		}
 	}
 	for index := query.first; index < query.end; index++ {
-		var listed *store.Entry
+		var listed *hashedEntry
 		if len(entries) > 0 && uint32(entries[0].Key.Sequence) == index {
 			listed, entries = &entries[0], entries[1:]
 		}
 		switch {
 		case listed != nil && listed.State != store.Damaged && listed.HasDigest():
 			sendMissing()
-			conn.Send(wire.Stored{ID: attached.id, Index: index, Digest: listed.Digest})
+			conn.Send(wire.Stored{ID: attached.id, Index: index, Digest: listed.Digest, PayloadHash: listed.payloadHash})
 		// A segment that is being written gets its Stored without asking. Calling it missing would
 		// make broadcasters resend to a disk that is already behind.
 		case slices.Contains(query.written, index):

@@ -37,6 +37,7 @@ type streamState struct {
 	lastBeforeStart *numberedSegment // see readLastSegment
 	unsyncedCount   int
 	filter          liveFilter
+	hashes          hashCache
 	overlapEnd      time.Time // see chargeOverlap
 
 	wire.Status               // of the highest epoch that was accepted; wire.StatePending before the first

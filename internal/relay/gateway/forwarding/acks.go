@@ -37,6 +37,7 @@ type hallReport struct {
 	state        reportState
 	isRepairable bool
 	digest       uint64
+	payloadHash  uint64 // see wire.Stored
 	missingSince time.Time
 	queryAt      time.Time
 }
@@ -79,7 +80,7 @@ func (s *pendingSegment) isAwaitedLive(now time.Time) bool {
 // acknowledged, queried or resent. It performs no I/O and reads no clock.
 //
 // Invariant: a segment is acknowledged only when every hall has reported it
-// stored, with one digest, since that hall's last resetHall.
+// stored, with one digest and payload hash, since that hall's last resetHall.
 type ackTracker struct {
 	segments []pendingSegment // ascending, at most wire.MaxPendingSegments
 	acked    wire.IndexRanges // not yet told to the broadcaster
@@ -134,18 +135,22 @@ func (t *ackTracker) resetHall(hall int) {
 }
 
 // recordStored applies a hall's report. It returns an error if the halls hold different bytes.
-func (t *ackTracker) recordStored(hall int, index uint32, digest uint64) (isAcked bool, err error) {
+func (t *ackTracker) recordStored(hall int, stored wire.Stored) (isAcked bool, err error) {
+	index := stored.Index
 	s := t.findSegment(index)
 	if s == nil {
 		return false, nil
 	}
-	s.reports[hall] = hallReport{state: reportStored, digest: digest}
+	s.reports[hall] = hallReport{state: reportStored, digest: stored.Digest, payloadHash: stored.PayloadHash}
 	if s.countStored() < hallCount {
 		return false, nil
 	}
 	if a, b := s.reports[0].digest, s.reports[1].digest; a != b {
 		return false, fmt.Errorf("segment %d has digest %016x in hall %s and %016x in hall %s; a resent segment must repeat the same bytes",
 			index, a, topology.Halls[0], b, topology.Halls[1])
+	}
+	if a, b := s.reports[0].payloadHash, s.reports[1].payloadHash; a != b && a != 0 && b != 0 {
+		return false, fmt.Errorf("segment %d has other payloads in each hall; a resent segment must repeat the same bytes", index)
 	}
 	t.removeSegment(index)
 	t.acked.Add(index)

@@ -36,7 +36,7 @@ type ackSimulation struct {
 
 func (s *ackSimulation) reportStored(hall int, index uint32) {
 	s.halls[hall].replies = append(s.halls[hall].replies, func() {
-		isAcked, err := s.tracker.recordStored(hall, index, uint64(index))
+		isAcked, err := s.tracker.recordStored(hall, wire.Stored{Index: index, Digest: uint64(index)})
 		if err != nil {
 			s.t.Fatalf("seed %d: %v", s.seed, err)
 		}
@@ -180,8 +180,8 @@ func TestAcksNeedBothHallsAndCatchUpInSimulation(t *testing.T) {
 func TestDifferentDigestsAreNeverAcknowledged(t *testing.T) {
 	var tracker ackTracker
 	tracker.addSkipped(7)
-	tracker.recordStored(0, 7, 1)
-	isAcked, err := tracker.recordStored(1, 7, 2)
+	tracker.recordStored(0, wire.Stored{Index: 7, Digest: 1})
+	isAcked, err := tracker.recordStored(1, wire.Stored{Index: 7, Digest: 2})
 	if acked := tracker.takeReports().Acked; isAcked || err == nil || len(acked) > 0 {
 		t.Errorf("isAcked is %v, acked is %v and the error is %v; expected only an error", isAcked, acked, err)
 	}
@@ -193,7 +193,7 @@ func TestResendWaitsForRepair(t *testing.T) {
 		var tracker ackTracker
 		for index := range uint32(2) {
 			tracker.addSkipped(index)
-			tracker.recordStored(0, index, 1)
+			tracker.recordStored(0, wire.Stored{Index: index, Digest: 1})
 		}
 		tracker.recordMissing(1, wire.Missing{Count: 2, Repairable: isRepairable}, start)
 		for _, step := range []struct {
@@ -226,6 +226,18 @@ func TestSegmentThatViewersCanUseIsRequestedFirst(t *testing.T) {
 		tracker.recordMissing(hall, wire.Missing{Count: 2}, now)
 		if actual := takeResend(&tracker, [hallCount]bool{true, true}, now); !slices.Equal(actual, expected) {
 			t.Errorf("after the answer of hall %d, resends are %v, expected %v", hall, actual, expected)
+		}
+	}
+}
+
+func TestAckNeedsEqualPayloadHashes(t *testing.T) {
+	for otherHash, isAckExpected := range map[uint64]bool{5: true, 6: false, 0: true} {
+		var tracker ackTracker
+		tracker.addSkipped(7)
+		tracker.recordStored(0, wire.Stored{Index: 7, Digest: 1, PayloadHash: 5})
+		isAcked, err := tracker.recordStored(1, wire.Stored{Index: 7, Digest: 1, PayloadHash: otherHash})
+		if isAcked != isAckExpected || (err == nil) != isAckExpected {
+			t.Errorf("hashes 5 and %d: isAcked is %t, error %v", otherHash, isAcked, err)
 		}
 	}
 }

@@ -141,7 +141,7 @@ func (s *Session) handleOpenResultLocked(_ time.Time, hall int, result wire.Open
 func (s *Session) handleStoredLocked(_ time.Time, hall int, stored wire.Stored) {
 	isAcked, err := false, s.chunks.checkDigest(segment.NewSequence(s.broadcast.Epoch, stored.Index), len(s.broadcast.Renditions), stored.Digest)
 	if err == nil {
-		isAcked, err = s.tracker.recordStored(hall, stored.Index, stored.Digest)
+		isAcked, err = s.tracker.recordStored(hall, stored)
 	}
 	if err != nil {
 		s.failLocked(&wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()})
