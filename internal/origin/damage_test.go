@@ -110,6 +110,22 @@ func TestRecordThatNeitherHallCanReadStaysUnknown(t *testing.T) {
 	waitUntil(t, "the backup has supplied the segment", func() bool { return a.hasSegments("shop", 1, 3) && !a.hasFault(topology.FaultRecordsLost) })
 }
 
+func TestResendDoesNotFillALostIndex(t *testing.T) {
+	shard := newShard(t)
+	a := shard.startHall("a", storetest.NewDisk())
+	storeInHalls("shop", 0, 2, a)
+	payload := makeSet("shop", 1, 0)[1].Payload
+	a.disk.ModifyFiles(func(_ string, data []byte) []byte { return bytes.Replace(data, payload, make([]byte, len(payload)), 1) })
+	b := shard.startHall("b", storetest.NewDisk())
+	b.waitUntilCaughtUp()
+	a.Stop()
+	b = shard.startHall("b", b.cutPower())
+	broadcast := b.dialIngest().open("shop", 1, wire.OpenAccepted, setResume)
+	broadcast.sendSet(makeOtherSet(1), wire.ChunkPrefix{})
+	broadcast.storeSegments(2, 3)
+	requireAnswers(t, b, "shop", history.Unknown, history.Present, history.Present)
+}
+
 func TestReplacedDisksKeepWhatHasExpired(t *testing.T) {
 	shard := newShard(t)
 	disk := writeLogFile(t, storetest.NewDisk(), slices.Concat(makeBroadcastRecords(1, 2), makeBroadcastRecords(2, 2))...)

@@ -9,7 +9,7 @@
 **Fix:** The inventory lists damaged records. For one that the peer cannot deliver, repair writes a placeholder frame, which reads as damaged and is itself copied by later refills. A set in memory would have been forgotten at a restart.
 Both halls report `records_lost`. They stay ready, since waiting would repair nothing and would block every rolling restart.
 The scan at a start dropped a corrupt frame like a torn one. It keeps it as damaged if padding and a later commit prove that it was durable.
-Still open: in a log file without an index, a frame with a corrupt header, or in the last commit, leaves no trace. If the peer's disk is lost before the repair that follows the start, that segment reads as `not_yet`.
+[A corrupt header](corrupt-header-reads-as-never-acked.md) and [a resend](resend-fills-lost-index.md) were fixed later.
 
 **Cost:** A new kind of frame, which 547cd82 skips or takes for damaged. Peers never receive it.
 

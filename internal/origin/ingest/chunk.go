@@ -42,7 +42,7 @@ func (g *Gateway) handleChunk(attached *attachment, prefix wire.ChunkPrefix) err
 	cut.endedAt = now.Add(-prefix.Age - link.ComputeTransitDelay(g.conn.GetStaleness()))
 	if set := prefixes.GetSet(); set != nil {
 		cut.record = history.EncodeSegment(attached.stream.name, set)
-		cut.payloadHash = segment.HashPayloads(cut.record.Parts)
+		cut.record.IsFromClient, cut.payloadHash = true, segment.HashPayloads(cut.record.Parts)
 		if size := cut.record.Size(); size > store.MaxRecordBytes {
 			err = fmt.Errorf("segment %v has %d bytes in all renditions, limit %d", set[0].Sequence, size, store.MaxRecordBytes)
 		}

@@ -41,7 +41,7 @@ type appendRequest struct {
 }
 
 // Append queues record and never blocks. If it returns nil, done is called exactly once: with nil
-// after the record is durable (a repeat of the same bytes included), or with ErrConflict, ErrFull, ErrExpired
+// after the record is durable (a repeat of the same bytes included), or with ErrConflict, ErrFull, ErrExpired, ErrDamaged
 // or the store's failure. done runs on a goroutine of the store and must not block. The caller
 // must not modify the record before then.
 func (s *Store) Append(record *Record, done func(error)) error {
@@ -227,8 +227,12 @@ func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
 	} else if err != nil {
 		return false, b.store.handleIndexError(err)
 	}
+	earlier, pending := b.findNewest(key, indexed)
+	if earlier != nil && earlier.isLostPlaceholder() && record.IsFromClient {
+		return false, ErrDamaged
+	}
 	// A repeat of a record that is being written is written again, since that write can still fail.
-	if earlier, pending := b.findNewest(key, indexed); earlier != nil && !earlier.isPlaceholder() {
+	if earlier != nil && !earlier.isPlaceholder() {
 		repeated, file := encodeFrame(frame, key, record), uint32(math.MaxUint32)
 		if pending == nil {
 			file = earlier.file

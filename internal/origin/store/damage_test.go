@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -62,24 +63,26 @@ func TestScanLosesOnlyTheRecordWithAFlippedBit(t *testing.T) {
 	records := makeRecords(2, 5)
 	original := createFilledDisk(t, store.Options{}, records)
 	original.ModifyFiles(removeIndexFiles)
-	for offset := range 120 {
-		disk := original.CopyAfterPowerLoss(nil)
-		disk.ModifyFiles(func(name string, data []byte) []byte {
-			if strings.HasSuffix(name, ".log") {
-				data[store.BlockSize+offset] ^= 0x10
+	for _, position := range []int{0, 1, 4} { // each record has its own commit
+		for offset := range 120 {
+			disk := original.CopyAfterPowerLoss(nil)
+			disk.ModifyFiles(func(name string, data []byte) []byte {
+				if strings.HasSuffix(name, ".log") {
+					data[bytes.Index(data, store.AppendRecord(nil, records[position]))-48+offset] ^= 0x10
+				}
+				return removeIndexFiles(name, data)
+			})
+			s := openStore(t, disk, smallFiles)
+			intact := records
+			if offset >= 48 { // in the record. A header is rebuilt
+				intact = slices.Delete(slices.Clone(records), position, position+1)
+				if isListed, err := collectInventory(t, s)[records[position].Key()], readBack(t, s, records[position]); isListed || err != store.ErrDamaged {
+					t.Fatalf("record %d, offset %d: got %v, expected ErrDamaged; in the inventory: %t", position, offset, err, isListed)
+				}
 			}
-			return removeIndexFiles(name, data)
-		})
-		s := openStore(t, disk, smallFiles)
-		expected := store.ErrDamaged
-		if offset < 48 { // in the frame's header, which has the key
-			expected = errAbsent
+			requireRecords(t, s, intact)
+			s.Close()
 		}
-		if isListed, err := collectInventory(t, s)[records[1].Key()], readBack(t, s, records[1]); isListed || err != expected {
-			t.Fatalf("offset %d: the corrupt record gives %v, expected %v; in the inventory: %t", offset, err, expected, isListed)
-		}
-		requireRecords(t, s, []*store.Record{records[0], records[2], records[3], records[4]})
-		s.Close()
 	}
 }
 
@@ -91,13 +94,19 @@ func TestScanIgnoresFrameInsidePayload(t *testing.T) {
 		}
 		return data
 	})
-	disk := createFilledDisk(t, smallFiles, []*store.Record{container})
-	disk.ModifyFiles(func(name string, data []byte) []byte {
-		clear(data[:min(8, len(data))])
-		return removeIndexFiles(name, data)
-	})
-	if inventory := collectInventory(t, openStore(t, disk, smallFiles)); len(inventory) != 0 {
-		t.Fatalf("the scan found %d records", len(inventory))
+	for _, zeroedSize := range []int{8, 48, 69} {
+		disk := createFilledDisk(t, smallFiles, []*store.Record{container})
+		disk.ModifyFiles(func(name string, data []byte) []byte {
+			clear(data[:min(zeroedSize, len(data))])
+			return removeIndexFiles(name, data)
+		})
+		inventory := collectInventory(t, openStore(t, disk, smallFiles))
+		if zeroedSize == 8 { // its header is rebuilt
+			delete(inventory, container.Key())
+		}
+		if len(inventory) != 0 {
+			t.Fatalf("with %d zeroed bytes, the scan found %d records", zeroedSize, len(inventory))
+		}
 	}
 }
 

@@ -65,7 +65,8 @@ type scanResult struct {
 	entries []entry // of the intact frames and of corrupt, in file order
 	// corrupt frames have an intact header and another record. A later commit shows that they were durable, and not torn.
 	corrupt   []entry
-	hasDamage bool // more than intact frames and padding
+	suspects  []entry // corrupt or torn, and not in entries
+	hasDamage bool    // more than intact frames and padding
 }
 
 // sectorSize is the unit in which a power loss tears a write.
@@ -73,7 +74,6 @@ const sectorSize = 512
 
 // scanFrames skips padding, a torn tail and frames without an intact header.
 func scanFrames(source io.Reader, file logFile) (result scanResult, err error) {
-	var suspects []entry  // corrupt or torn
 	nextCommitOffset := 0 // follows the padding of the previous frame, or is 0 if that may not have ended a commit
 	reader := bufio.NewReaderSize(source, 1<<20)
 	finish := func(isTruncated bool, err error) (scanResult, error) {
@@ -100,7 +100,7 @@ func scanFrames(source io.Reader, file logFile) (result scanResult, err error) {
 			continue
 		}
 		if offset == nextCommitOffset {
-			result.corrupt, suspects = append(result.corrupt, suspects...), nil
+			result.corrupt, result.suspects = append(result.corrupt, result.suspects...), nil
 		}
 		reader.Discard(frameHeaderSize)
 		var checksum uint32
@@ -118,14 +118,17 @@ func scanFrames(source io.Reader, file logFile) (result scanResult, err error) {
 		if checksum == found.checksum || found.isPlaceholder() {
 			result.entries = append(result.entries, found)
 		} else {
-			suspects, result.hasDamage = append(suspects, found), true
+			result.suspects, result.hasDamage = append(result.suspects, found), true
 		}
-		// Zeros are padding, and no lost sector, if they share a sector with a byte that was written.
-		if offset, nextCommitOffset = int(found.getEnd()), 0; lastByte != 0 && offset%sectorSize != 0 {
+		if offset, nextCommitOffset = int(found.getEnd()), 0; isPaddingEvident(lastByte, offset) {
 			nextCommitOffset = (offset/BlockSize + 1) * BlockSize
 		}
 	}
 }
+
+// isPaddingEvident reports whether zeros after a frame that ends at end are padding, and no lost sector. That holds if they
+// share a sector with a byte that was written.
+func isPaddingEvident(lastByte byte, end int) bool { return lastByte != 0 && end%sectorSize != 0 }
 
 func isZero(data []byte) bool { return bytes.Count(data, []byte{0}) == len(data) }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // A placeholder is a frame without a record. It keeps what the peer hall knows of a record that it cannot deliver, so
-// that an acknowledged segment is never taken for one that did not exist. A record with its key replaces it.
+// that an acknowledged segment is never taken for one that did not exist. A copy of the record replaces it.
 
 // Placeholder is the argument of AppendPlaceholder.
 type Placeholder struct {

@@ -24,6 +24,8 @@ type Record struct {
 	Parts  [][]byte
 	// IsPeerCopy lets Append replace other bytes; see Store.IsUnverified. It is not encoded.
 	IsPeerCopy bool
+	// IsFromClient keeps the record from replacing a lost placeholder, with which it cannot be compared. It is not encoded.
+	IsFromClient bool
 	// UnverifiedSince is 0 unless Read found the record unverified. It is then the time, in Unix microseconds, of that
 	// store's first unverified write. It is not encoded.
 	UnverifiedSince uint64
@@ -94,20 +96,26 @@ func parseHeader(data []byte) (record *Record, partsOffset int, err error) {
 
 // ParseRecord decodes the output of AppendRecord. Header and Parts alias data.
 func ParseRecord(data []byte) (*Record, error) {
+	record, rest, err := parseLeadingRecord(data)
+	if len(rest) != 0 {
+		return nil, errRecordLength
+	}
+	return record, err
+}
+
+// parseLeadingRecord is ParseRecord for data that continues with rest.
+func parseLeadingRecord(data []byte) (record *Record, rest []byte, err error) {
 	record, partsOffset, err := parseHeader(data)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	rest := data[partsOffset:]
+	rest = data[partsOffset:]
 	for index := range record.Parts {
 		if len(rest) < PartPrefixSize || uint64(len(rest)-PartPrefixSize) < uint64(binary.BigEndian.Uint32(rest)) {
-			return nil, errRecordLength
+			return nil, nil, errRecordLength
 		}
 		partEnd := PartPrefixSize + int(binary.BigEndian.Uint32(rest))
 		record.Parts[index], rest = rest[PartPrefixSize:partEnd], rest[partEnd:]
 	}
-	if len(rest) != 0 {
-		return nil, errRecordLength
-	}
-	return record, nil
+	return record, rest, nil
 }

@@ -147,7 +147,11 @@ func (s *Store) scanLogFile(file logFile) error {
 	if err := handle.Sync(); err != nil {
 		return err
 	}
-	scanned, err := scanFrames(io.NewSectionReader(tolerantReader{handle}, 0, file.size), file)
+	source := io.NewSectionReader(tolerantReader{handle}, 0, file.size)
+	scanned, err := scanFrames(source, file)
+	if err == nil && scanned.hasDamage {
+		err = salvageFrames(source, file, &scanned)
+	}
 	if err != nil {
 		return err
 	}
