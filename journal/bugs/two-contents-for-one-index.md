@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Tests:** No new test.
+**Tests:** `test/faults/storage/split-halls-show-two-contents.py`, an expected failure.
