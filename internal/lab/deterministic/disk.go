@@ -131,6 +131,15 @@ func (s *originStore) ReadIndex(read func(ingest.Index)) {
 	s.origin.process.After(s.origin.sim.drawSyncTime()/4, func() { read(s.Store) })
 }
 
+// Read returns the record with the broadcaster's bytes, which a hall hashes.
+func (s *originStore) Read(listed store.Entry) (*store.Record, error) {
+	record, err := s.Store.Read(listed)
+	if err == nil {
+		s.origin.sim.restorePayloads(record)
+	}
+	return record, err
+}
+
 // readRecords returns the readable records of keys, with their stand-ins.
 func (s *originStore) readRecords(keys store.Range) (records []*store.Record) {
 	for listed, err := range s.IterateEntries(keys) {
@@ -138,7 +147,7 @@ func (s *originStore) readRecords(keys store.Range) (records []*store.Record) {
 			s.origin.sim.addError(s.origin.getName(), err)
 			break
 		}
-		if record, err := s.Read(listed); err == nil {
+		if record, err := s.Store.Read(listed); err == nil {
 			records = append(records, record)
 		}
 	}
