@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/vokalo-live/vokalo/internal/platform/panics"
 )
 
 const (
@@ -87,12 +89,13 @@ func (p *Pool) launchProcess(ctx context.Context, plan *Plan, skipCount int) (st
 	return started, nil
 }
 
-// streamTags returns the tags of output, which it closes at its end or when ctx ends.
-func streamTags(ctx context.Context, output io.ReadCloser) <-chan videoTag {
+// streamTags returns the tags of output, which it closes at its end or when ctx ends. A panic goes to kill.
+func streamTags(ctx context.Context, kill context.CancelCauseFunc, output io.ReadCloser) <-chan videoTag {
 	tags := make(chan videoTag, outputQueueLength)
 	context.AfterFunc(ctx, func() { output.Close() })
 	go func() {
 		defer close(tags)
+		defer panics.Recover(func(recovered *panics.Error) { kill(recovered) })
 		readTags(bufio.NewReader(output), func(tag videoTag) { // the process's exit explains any error
 			select {
 			case tags <- tag:

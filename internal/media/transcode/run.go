@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/platform/panics"
 )
 
 const (
@@ -30,7 +31,10 @@ type run struct {
 // supervise keeps a process running until the job's last picture is encoded or ctx ends.
 func (j *Job) supervise(ctx context.Context) {
 	for delay := time.Duration(0); ; {
-		err := j.runProcess(ctx)
+		err := panics.Call(func() error { return j.runProcess(ctx) })
+		if recovered, isPanic := errors.AsType[*panics.Error](err); isPanic {
+			j.logger.Error("transcoding panicked", "cause", recovered.Cause, "stack", recovered.Stack)
+		}
 		if err == nil || ctx.Err() != nil {
 			return
 		}
@@ -83,12 +87,12 @@ func (j *Job) runProcess(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	go r.writeInput(ctx, child.input, r.slotIndex)
+	go r.writeInput(ctx, kill, child.input, r.slotIndex)
 	var outputs []<-chan videoTag
 	for _, output := range child.outputs {
-		outputs = append(outputs, streamTags(ctx, output))
+		outputs = append(outputs, streamTags(ctx, kill, output))
 	}
-	if err = r.readOutputs(ctx, outputs); err == io.EOF {
+	if err = panics.Call(func() error { return r.readOutputs(ctx, outputs) }); err == io.EOF {
 		defer time.AfterFunc(hangTimeout, func() { kill(nil) }).Stop() // it exits by itself, with a status that says why
 	} else {
 		kill(err)
@@ -110,8 +114,9 @@ func (r *run) convertTime(sourceTime time.Duration) time.Duration {
 }
 
 // writeInput writes the source's pictures from index on, until its configuration changes. Only the process can block it.
-func (r *run) writeInput(ctx context.Context, input io.WriteCloser, index int) {
+func (r *run) writeInput(ctx context.Context, kill context.CancelCauseFunc, input io.WriteCloser, index int) {
 	defer input.Close()
+	defer panics.Recover(func(recovered *panics.Error) { kill(recovered) })
 	buffer := appendTag([]byte(flvHeader), videoTag{packetType: packetTypeRecord, isKeyframe: true, decodeTime: timestampOffset, presentationTime: timestampOffset, data: r.plan.Source.Record})
 	for ; ; index++ {
 		tag, found := r.waitForInput(ctx, index)
