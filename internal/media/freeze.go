@@ -15,6 +15,8 @@ const (
 	freezeMargin        = 200 * time.Millisecond
 	frozenFrameDuration = 100 * time.Millisecond
 	frozenFrameCount    = 20 // in one group of pictures, which lets viewers join
+	// maxBufferedCount is how many pictures an H.264 decoder holds, at most.
+	maxBufferedCount = 16
 )
 
 // frozenSource repeats a track's last keyframe.
@@ -34,8 +36,8 @@ func (p *Packager) hasStopped(t *track) bool {
 		p.timeline.getOppositePosition(Video)-max(t.horizon, t.clock.getStatedEnd(), t.pauseEnd) > max(timeout, freezeIntervalCount*t.clock.interval)
 }
 
-// freezeVideo extends the video tracks with repeats once all of them have stopped, each until its next keyframe.
-// The repeats replace the decoder's references, so the pictures before that keyframe are dropped.
+// freezeVideo extends the video tracks with repeats once all of them have stopped, each until it returns.
+// The repeats replace the decoder's references; see restoreReferences.
 func (p *Packager) freezeVideo() {
 	if p.flushing || p.black != nil || !p.hasAudio {
 		return
@@ -78,13 +80,29 @@ func (t *track) shortenReordering(sample *Sample) {
 
 // removePause takes a pause that the timeline has removed out of the queued pictures that were reordered across it.
 func (t *track) removePause(pause time.Duration) {
-	const maxBufferedCount = 16
 	for index := max(len(t.queue)-maxBufferedCount, 0); index < len(t.queue) && pause > freezeTimeout; index++ {
-		if picture := &t.queue[index]; picture.CompositionOffset > pause {
+		// An offset may be negative without the pause.
+		if picture := &t.queue[index]; picture.CompositionOffset > pause-maxBackwardStep {
 			picture.CompositionOffset -= pause
 			t.pauseEnd = 0
+		} else if picture.CompositionOffset == maxCompositionOffset { // its order among the pictures after the pause is lost
+			t.latestPresentation = max(t.latestPresentation, picture.DecodeTime) + t.clock.interval
+			picture.CompositionOffset, t.pauseEnd = t.latestPresentation-picture.DecodeTime, 0
 		}
 	}
+}
+
+// awaitsPause reports whether a picture before end is shown only after a pause, which the decode times have yet to
+// reach. It must stay queued for removePause.
+func (t *track) awaitsPause(end time.Duration) bool {
+	const maxReorderingTime = 500 * time.Millisecond
+	for index := 0; index < len(t.queue) && t.queue[index].DecodeTime < end; index++ {
+		if picture := &t.queue[index]; picture.CompositionOffset > max(freezeTimeout, maxBufferedCount*t.clock.interval) &&
+			t.clock.last-picture.DecodeTime < maxReorderingTime {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *track) buildFrozenFrame() *Sample {

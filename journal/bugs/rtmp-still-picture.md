@@ -1,13 +1,15 @@
-# Open: over RTMP, a still picture discards the video until the next keyframe
+# Over RTMP, a still picture discarded the video until the next keyframe
 
 **Found by:** a model testing ingest.
 
-**How it showed:** A picture that lasts 1.5 s while audio continues costs the pictures up to the next keyframe. RTMP confirms nothing.
+**How it showed:** A picture that lasts 1.5 s while audio continues cost the pictures up to the next keyframe. RTMP confirms nothing.
 
 **Cause:** RTMP states no durations, so a still picture looks like stopped video. The keyframe is repeated so that browsers go on playing the audio, and that replaces the decoder's references.
 
-**Fix:** None; these were considered and not built. Without repeats, every browser stalls while the video is away. Sending the group of pictures again on return can be 8 s of data at once, and forces a reopen. Skipped non-reference pictures would keep the references, but need picture order counts that the encoder has not left free.
+**Fix:** Partly fixed. The packager keeps the current group of pictures. If `frame_num` shows that the returning picture continues it, the group is sent again, 0.1 ms a picture, which restores the references. In six inputs, ffmpeg then decoded every picture to the input's checksum; 78 were missing before.
 
-**Cost:** None.
+A group that does not fit the declaration's burst of 2 s is not sent again, so a long keyframe interval at full bitrate still loses pictures. Sending it would reopen the broadcast at several times its bitrate, or end it at a token's limit. Skipped non-reference pictures would keep the references, but H.264 forbids two in a row with `pic_order_cnt_type` 2, and the other types have no free order counts. Without repeats, every browser stalls while the video is away.
 
-**Tests:** `TestAudioContinuesWhileVideoIsStopped` states the present behaviour.
+**Cost:** Each encoder holds one group of pictures, at most 8 MiB. The burst can contribute to a reopening, as it did in one of the six inputs. If an encoder has dropped pictures and `frame_num` matches by chance, they are shown with errors until the next keyframe, as after a shorter gap.
+
+**Tests:** `TestPicturesAfterAStillPictureAreStoredAndDecodable`, `TestGroupAboveTheSpareSizeIsNotSentAgain`, `ingest/rtmp-still-picture.py`. `ingest/rtmp-still-picture-in-long-group.py` is an expected failure.

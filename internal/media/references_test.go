@@ -1,0 +1,60 @@
+package media_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/media/clip"
+)
+
+// insertStillPicture returns 12 s of the clip as RTMP gives it, in which the last picture before start lasts for length more.
+func insertStillPicture(start, length time.Duration) (input, pictures []media.Sample) {
+	var audio []media.Sample
+	loop, _ := clip.NewLoop()
+	for sample, _ := loop.ReadSample(); sample.DecodeTime < 12*time.Second; sample, _ = loop.ReadSample() {
+		if sample.Duration = 0; sample.Config.Kind == media.Audio {
+			audio = append(audio, sample)
+		} else if sample.DecodeTime < start {
+			pictures = append(pictures, sample)
+		} else if sample.DecodeTime += length; sample.DecodeTime < 12*time.Second {
+			pictures = append(pictures, sample)
+		}
+	}
+	return interleaveTracks(pictures, audio), pictures
+}
+
+func TestPicturesAfterAStillPictureAreStoredAndDecodable(t *testing.T) {
+	for start := 4 * time.Second; start < 5200*time.Millisecond; start += 110 * time.Millisecond {
+		for _, length := range []time.Duration{1300 * time.Millisecond, 3 * time.Second, 5500 * time.Millisecond} {
+			input, pictures := insertStillPicture(start, length)
+			video := readTrack(t, packageSamples(t, input), 0, media.Video)
+			// Each picture must follow all those that precede it in its group, and nothing else.
+			firstReturned := slices.IndexFunc(pictures, func(picture media.Sample) bool { return picture.DecodeTime >= start })
+			groupStart := firstReturned
+			for !pictures[groupStart].Keyframe {
+				groupStart--
+			}
+			for index := groupStart; index < len(pictures); index++ {
+				actual, expected := video[len(video)-len(pictures)+index], pictures[index]
+				if !isSameFrame(actual.Data, expected) || index >= firstReturned && (actual.DecodeTime-expected.DecodeTime).Abs() > time.Millisecond {
+					t.Fatalf("still picture of %v at %v: the picture at %v is not the input's of %v", length, start, actual.DecodeTime, expected.DecodeTime)
+				}
+			}
+		}
+	}
+}
+
+func TestGroupAboveTheSpareSizeIsNotSentAgain(t *testing.T) {
+	input, _ := insertStillPicture(4500*time.Millisecond, 3*time.Second)
+	packager := media.Packager{GetSpareSize: func(int) int { return 1000 }}
+	for _, sample := range input {
+		if _, err := packager.Add(sample); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if packager.CountDroppedFrames()[media.Video] == 0 {
+		t.Error("no picture is dropped, expected those up to the next keyframe")
+	}
+}

@@ -1,0 +1,21 @@
+"""Publishes 12 s with a still picture over RTMP, and judges whether every picture is stored."""
+
+import time
+
+from ingest_harness import deploy_cluster, encode_media, export_segments, parse_samples, report_verdict
+from rtmp_client import RtmpClient, is_picture, read_tags
+
+
+def judge_still_picture(start: float, end: float, keyframe_interval: int) -> None:
+    options = ["-vsync", "vfr", "-preset", "veryfast", "-bf", "0", "-sc_threshold", "0", "-max_interleave_delta", "0"]
+    video_filter = f",select='not(between(t,{start},{end}))'"
+    tags = read_tags(encode_media("input.flv", 12, *options, "-g", str(keyframe_interval), video_filter=video_filter))
+    deploy_cluster()
+    client = RtmpClient().start_publishing("shop")
+    client.send_tags(tags)
+    client.stop_publishing()
+    time.sleep(3)
+    stored = {sample.data[-12:] for segment in export_segments("shop") for sample in parse_samples(segment.payload)}
+    is_missing = [tag.body[-12:] not in stored for tag in tags if is_picture(tag)]
+    summary = f"{sum(is_missing)} of {len(is_missing)} pictures are not stored"
+    report_verdict([summary] if any(is_missing) else [], summary)
