@@ -69,7 +69,8 @@ func OpenPublisher(ctx context.Context, options PublisherOptions) (*Publisher, e
 		Entries: options.Entries, Discovered: p.discoverer.getDiscovered, Seed: rand.Uint64(),
 		ResendBuffer: options.ResendBuffer, AckTimeout: options.AckTimeout,
 		Request: wire.IngestRequest{
-			Stream: options.Stream, Token: options.Token, Pinned: options.Pinned, Ladder: wire.LadderTerms{AcceptLower: options.AcceptLower},
+			Stream: options.Stream, Token: options.Token, Pinned: options.Pinned,
+			Ladder:    wire.LadderTerms{AcceptLower: options.AcceptLower, Continues: options.Continues},
 			Broadcast: segment.Broadcast{Format: options.Format, Renditions: options.Renditions},
 		},
 	}, publisherDriver{p}, publisherObserver{p})

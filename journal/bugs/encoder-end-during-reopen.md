@@ -1,13 +1,15 @@
-# An encoder that stops during a reopening loses its backlog (open)
+# An encoder that stopped during a reopening lost its backlog
 
 **Found by:** a model testing the ingest fixes.
 
 **How it showed:** An encoder outgrew its declaration while the directory was paused, and ended 2 s before it returned. 198 of 360 pictures were stored; release 547cd82 stores 228. Nothing was confirmed to the encoder.
 
-**Cause:** `grantTimeout` (0.5 s) also applies to the later epochs of an input.
+**Cause:** `grantTimeout` (0.5 s) also applied to the later epochs of an input, and a lost connection cancelled a reopening at once. A longer timeout alone lets a closed connection supersede the next one.
 
-**Fix:** None. Two were rejected by reading. A longer timeout lets a closed connection supersede the next one. With `continues`, an origin refuses the epoch only once the next connection has attached; if that one waits for the directory too and gets the lower epoch, it can still be superseded. A fix needs an epoch that is stored without fencing lower ones.
+**Fix:** The backlog waits for 2 minutes in the background, and opens its epoch with `continues`, which the halls refuse once another epoch has followed the input's own. It then stays on standby for 3 s, so that a connection which waited for the directory too, and has the lower epoch, attaches first and fences it. An ended pipe does the same, and no longer waits without a limit. The stream's next connection at the same relay asks for its grant only after the backlog has its own.
 
-**Cost:** The media since the start of the reopening is not stored.
+A next connection at another relay still fences the backlog: an epoch above the one on air cannot be stored without fencing it. A grant that is fetched in advance would be lower, but covers one reopening and doubles the directory's commits; it was not built.
 
-**Tests:** `ingest/encoder-end-during-reopen.py`, an expected failure.
+**Cost:** Such an encoder delays a drain by up to 2 minutes.
+
+**Tests:** `TestInputThatEndsDuringAReopeningIsStoredInAContinuation`, `TestInputThatIsLostDuringAReopeningIsStoredAndNotEnded`, `TestFencedContinuationSendsNothing`, `TestInputThatHasEndedWaitsNoLongerThanTheAckTimeout`; `TestRemainderOpensBeforeTheNextConnection`; `ingest/encoder-end-during-reopen.py`, `ingest/encoder-restart-during-reopen.py`. `ingest/encoder-moves-during-reopen.py` is an expected failure.

@@ -52,8 +52,8 @@ type Show struct {
 func NewShow(config Config, driver Driver, observer ShowObserver) *Show {
 	s := &Show{config: config, driver: driver, observer: observer}
 	s.random.Seed(config.Seed, 1)
-	renditions := config.Request.Broadcast.Renditions
-	s.current = s.newEpoch(renditions, wire.LadderTerms{AcceptLower: config.Request.Ladder.AcceptLower && len(renditions) > 1}, "")
+	renditions, terms := config.Request.Broadcast.Renditions, config.Request.Ladder
+	s.current = s.newEpoch(renditions, wire.LadderTerms{AcceptLower: terms.AcceptLower && len(renditions) > 1, Continues: terms.Continues}, "")
 	return s
 }
 
@@ -195,7 +195,8 @@ func (s *Show) applyTransitions(now time.Duration) {
 		// A hall that accepted has stored the epoch's renditions, so fewer need another grant.
 		current.Stop()
 		ladder := s.config.Request.Broadcast
-		s.current = s.newEpoch(ladder.Renditions[:1], wire.LadderTerms{FullBitrate: ladder.SumBitrates()}, current.refusingRelay)
+		terms := wire.LadderTerms{FullBitrate: ladder.SumBitrates(), Continues: s.config.Request.Ladder.Continues}
+		s.current = s.newEpoch(ladder.Renditions[:1], terms, current.refusingRelay)
 	}
 	if next := s.next; next != nil && (next.state == stateFinished || next.isRefused) {
 		s.isTokenRefused = next.refusal != nil && next.refusal.Code == wire.CodeUnauthorized

@@ -52,6 +52,7 @@ type Adapter struct {
 	open           openFunc // nil means openPublisher
 	isShuttingDown atomic.Bool
 	inputCount     atomic.Int64 // that are admitted and not released
+	remainders     remainderTable
 
 	mutex            sync.Mutex
 	connectionCounts map[string]int // of open connections, by stream
@@ -203,7 +204,7 @@ func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token str
 	options := Options{Publisher: a.Publisher, LimitsWait: true, Metrics: a.Metrics, Ladders: a.Ladders, Logger: a.Logger.With("protocol", protocol)}
 	// The answer to a POST says that its body is stored.
 	options.StopWindow, options.ConfirmsStorage = cmp.Or(a.StopWindow, DefaultStopWindow), protocol == "http"
-	options.senderDone, options.stops, options.isShuttingDown = senderDone, stops, &a.isShuttingDown
+	options.senderDone, options.stops, options.isShuttingDown, options.remainders = senderDone, stops, &a.isShuttingDown, &a.remainders
 	options.Publisher.Stream, options.Publisher.Token = stream, token
 	options.Publisher.AcceptLower = query.Get("lower") == "1"
 	if options.Bitrates, err = ParseBitrates(query.Get("bitrate")); err == nil {

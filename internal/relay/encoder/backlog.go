@@ -24,6 +24,15 @@ func (b *broadcaster) getFirstSegment() []media.Chunk {
 	return nil
 }
 
+func (b *broadcaster) countBacklogSegments() (count int64) {
+	for index := range b.backlog {
+		if b.backlog[index].EndsSegment() {
+			count++
+		}
+	}
+	return count
+}
+
 func (b *broadcaster) getBacklogDuration() time.Duration {
 	if len(b.backlog) == 0 {
 		return 0

@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -55,6 +57,7 @@ type epoch struct {
 	outgrown bool
 	usage    usageWindow
 	progress *epochProgress
+	options  client.PublisherOptions // that startEpoch opens it with
 
 	publisher epochPublisher // nil unless the epoch is open
 	limiter   wire.BitrateLimiter
@@ -76,7 +79,11 @@ type broadcaster struct {
 	inputLost bool
 	gate      *dialGate
 
+	remainder *pendingRemainder // nil unless the input has ended during a reopening
+
 	storage storageLedger
+	// spareSizes has wire.BitrateLimiter.GetSpareSize of each rendition of the input, as of the latest chunk that was sent.
+	spareSizes [segment.MaxRenditions]atomic.Int64
 
 	clock         captureClock
 	pauses        pauseTotal
@@ -193,6 +200,13 @@ func (b *broadcaster) writeChunk(chunk *media.Chunk) error {
 	}
 	err := publisher.Write(written)
 	b.sentCount++
+	for index := b.current.derivedCount; index < len(chunk.Parts); index++ {
+		size := b.current.limiter.GetSpareSize(index)
+		if b.current.renditions[index].Bitrate == b.current.limit { // an excess would end the broadcast instead of reopening it
+			size /= 2
+		}
+		b.spareSizes[index-b.current.derivedCount].Store(int64(size))
+	}
 	if chunk.EndsSegment() {
 		b.storage.addSegment(chunk.Offset + chunk.Duration)
 		b.current.usage.addSegment(b.backlog[:b.sentCount])
@@ -243,20 +257,36 @@ func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 			b.discontinuityNumber++
 		}
 	}
-	options, opening := b.prepareEpoch(&next, nil), make(chan openResult, 1)
-	b.current, b.opening = next, opening
-	go func() {
-		if previous.publisher != nil {
+	next.options = b.prepareEpoch(&next, nil)
+	b.current = next
+	b.openEpoch(previous)
+	return nil
+}
+
+// openEpoch suspends previous, if it is open, and opens the current epoch in the background.
+func (b *broadcaster) openEpoch(previous epoch) {
+	options, hasDerived, opening := b.current.options, b.current.derivedCount > 0, make(chan openResult, 1)
+	if b.opening = opening; b.remainder != nil {
+		options.Continues = b.lastPublisher.Epoch()
+	}
+	isFirst, remainder := b.lastPublisher == nil, b.remainder
+	b.options.stops.Go(func() {
+		if isFirst {
+			b.options.remainders.waitForRemainders(b.openContext, options.Stream)
+		} else if previous.publisher != nil {
 			previous.waitForGateway(b.openContext)
 			if err := b.suspendEpoch(previous.publisher); isFenced(err) {
 				opening <- openResult{err: err} // reopening would undo a takeover or an operator's decision
 				return
 			}
 		}
-		publisher, err := b.openUnlessLadderWaits(options, next.derivedCount > 0)
-		opening <- openResult{publisher, err}
-	}()
-	return nil
+		publisher, err := b.openUnlessLadderWaits(options, hasDerived)
+		if err == nil && remainder != nil {
+			opening <- remainder.delayContinuation(b.openContext, publisher)
+		} else {
+			opening <- openResult{publisher, err}
+		}
+	})
 }
 
 // waitForGateway gives a detached publisher the time to resume, since only a gateway can tell it of a takeover.

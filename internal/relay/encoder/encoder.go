@@ -18,14 +18,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/platform/panics"
 )
 
-const (
-	// Once the sender has left, its epoch may take grantTimeout to get a grant. A later grant could supersede the sender's
-	// next connection, which asks for its own after one segment. With a grant it may wait in the queue for finishTimeout.
-	grantTimeout  = 500 * time.Millisecond
-	finishTimeout = 10 * time.Second
-	// keyframeTimeout is above the longest keyframe interval that encoders use by default.
-	keyframeTimeout = 30 * time.Second
-)
+// keyframeTimeout is above the longest keyframe interval that encoders use by default.
+const keyframeTimeout = 30 * time.Second
 
 // Options configures Publish.
 type Options struct {
@@ -46,6 +40,7 @@ type Options struct {
 	ConfirmsStorage bool
 	senderDone      <-chan struct{} // with ConfirmsStorage, closed when the sender stops waiting for the result; may be nil
 	stops           *stopGroup      // nil if nothing waits for the end of StopWindow
+	remainders      *remainderTable // nil if the process has no other input
 	isShuttingDown  *atomic.Bool    // makes the input fail; may be nil
 	// LimitsWait is for an encoder that takes an open connection for being on air. Publish then fails instead of
 	// waiting for disk space, or for longer than maxAdmissionWait.
@@ -76,6 +71,9 @@ func publishThrough(ctx context.Context, source media.Source, options Options, o
 		open = openPublisher
 	}
 	options.Publisher.Format = client.FormatFMP4
+	if options.remainders == nil {
+		options.remainders = new(remainderTable)
+	}
 	if options.stops == nil {
 		options.stops = &stopGroup{ctx: context.Background()}
 		if options.StopWindow == 0 {
@@ -83,15 +81,26 @@ func publishThrough(ctx context.Context, source media.Source, options Options, o
 		}
 	}
 	openContext, cancelOpen := context.WithCancelCause(ctx)
-	defer cancelOpen(nil)
 	b := &broadcaster{options: options, open: open, openContext: openContext, cancelOpen: cancelOpen, logger: options.Logger.With("stream", options.Publisher.Stream)}
 	b.gate = newDialGate(options.Publisher.Dial)
 	b.options.Publisher.Dial, b.options.Publisher.BackfillDial = b.gate.dial, b.gate.dialNetwork
 	keyframes := keyframeMonitor{logger: b.logger, metrics: options.Metrics}
 	defer keyframes.close()
 	err := b.readSource(ctx, &watchedSource{source: source, gate: b.gate, keyframes: &keyframes, logger: b.logger, isShuttingDown: options.isShuttingDown})
+	if b.isReopening() && ctx.Err() == nil && (err == io.EOF || b.inputLost) {
+		return b.finishReopening(ctx, err)
+	}
+	return b.finishInput(ctx, err)
+}
+
+// finishInput takes the broadcast off the air after its input has ended with err, and returns the result of Publish.
+func (b *broadcaster) finishInput(ctx context.Context, err error) error {
+	options := &b.options
+	if b.current.publisher == nil && !options.Recorded {
+		b.storage.droppedDuration += b.getBacklogDuration()
+	}
 	ended := err == io.EOF || ctx.Err() != nil && options.EndOnCancel
-	cancelOpen(nil)
+	b.cancelOpen(nil)
 	if err == io.EOF && options.StopWindow > 0 && b.opening == nil && b.current.publisher != nil {
 		return b.startStopWindow()
 	}
@@ -115,19 +124,23 @@ func publishThrough(ctx context.Context, source media.Source, options Options, o
 // readSource returns the error that ended the input or the broadcast.
 func (b *broadcaster) readSource(ctx context.Context, source *watchedSource) error {
 	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now())}
+	packager.GetSpareSize = func(renditionIndex int) int { return int(b.spareSizes[renditionIndex].Load()) }
 	sender := b.startSender(ctx, &packager)
-	err := panics.Call(func() error { return packageSource(ctx, source, &packager, sender) })
-	if recovered, isPanic := errors.AsType[*panics.Error](err); isPanic {
-		b.logger.Error("packaging panicked", "cause", recovered.Cause, "stack", recovered.Stack)
-	}
+	err := b.callGuarded(func() error { return packageSource(ctx, source, &packager, sender) })
 	if err = cmp.Or(sender.close(), err); err == io.EOF {
-		err = cmp.Or(b.sendRemainder(), err)
+		err = cmp.Or(b.callGuarded(b.sendRemainder), err)
 	}
 	b.storage.droppedFrames = packager.CountDroppedFrames()
-	if b.current.publisher == nil && !b.options.Recorded {
-		b.storage.droppedDuration += b.getBacklogDuration()
-	}
 	return err
+}
+
+// callGuarded returns the error of call. A panic is logged and returned, so that it ends only this broadcast.
+func (b *broadcaster) callGuarded(call func() error) (err error) {
+	defer panics.Recover(func(recovered *panics.Error) {
+		b.logger.Error("an encoder's broadcast panicked", "cause", recovered.Cause, "stack", recovered.Stack)
+		err = recovered
+	})
+	return call()
 }
 
 // packageSource passes the chunks of source to sender, and returns the error of either.
@@ -163,32 +176,5 @@ func packageSource(ctx context.Context, source *watchedSource, packager *media.P
 		if err != nil {
 			return err
 		}
-	}
-}
-
-// sendRemainder sends what is held back when the input ends.
-func (b *broadcaster) sendRemainder() error {
-	if b.clock.origin.IsZero() {
-		return media.NewInputError("the input ended before its first keyframe or audio frame")
-	}
-	const pollInterval = 50 * time.Millisecond
-	for leftAt := time.Now(); ; {
-		if err := b.sendBacklog(pollInterval); err != nil || b.opening == nil {
-			return err
-		}
-		if b.isSenderWaiting() {
-			leftAt = time.Now()
-		} else if elapsed := time.Since(leftAt); elapsed > finishTimeout || elapsed > grantTimeout && !b.current.progress.hasGrant.Load() {
-			return fmt.Errorf("the input ended before the cluster admitted the broadcast, and its last %v are not stored", b.getBacklogDuration().Round(time.Millisecond))
-		}
-	}
-}
-
-func (b *broadcaster) isSenderWaiting() bool {
-	select {
-	case <-b.options.senderDone:
-		return false
-	default:
-		return b.options.ConfirmsStorage
 	}
 }

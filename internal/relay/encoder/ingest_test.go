@@ -37,6 +37,9 @@ type fakeEpoch struct {
 	suspendErr      error
 	firstNumber     uint64
 	settleSegment   settleFunc
+	continuedEpoch  uint32
+	firstWrittenAt  time.Time
+	err             error
 }
 
 // settleFunc reports a complete segment as acknowledged or lost. nil acknowledges it at once.
@@ -44,7 +47,7 @@ type settleFunc func(index int, report func(client.PublisherEvent))
 
 func (e *fakeEpoch) GetFirstNumber() uint64        { return e.firstNumber }
 func (e *fakeEpoch) GetFirstDiscontinuity() uint64 { return 2 * e.firstNumber }
-func (e *fakeEpoch) Err() error                    { return nil }
+func (e *fakeEpoch) Err() error                    { return e.err }
 func (e *fakeEpoch) Epoch() uint32                 { return 1 }
 func (e *fakeEpoch) Suspend(context.Context) error { return e.suspendErr }
 
@@ -84,7 +87,7 @@ func (e *fakeEpoch) Write(c client.Chunk) error {
 	if time.Since(e.writtenAt) > 2*silenceTimeout { // the publisher was detached, and resumes on a new connection
 		e.clock = wire.NewMediaClock(time.Now())
 	}
-	e.writtenAt = time.Now()
+	e.writtenAt, e.firstWrittenAt = time.Now(), cmp.Or(e.firstWrittenAt, time.Now())
 	prefixes, cutErr := e.cutter.Cut(&chunk)
 	set := prefixes.GetSet()
 	if set != nil {
@@ -102,13 +105,15 @@ func (e *fakeEpoch) Write(c client.Chunk) error {
 
 // testRun publishes the clip in simulated time.
 type testRun struct {
-	options       Options
-	openDelay     time.Duration
-	duration      time.Duration // 0 means runDuration
-	isFull        bool          // every epoch after the first is queued
-	suspendErr    error
-	firstNumber   uint64 // that every epoch is told
-	settleSegment settleFunc
+	options         Options
+	openDelay       time.Duration
+	reopensAt       time.Duration // from the start; no epoch after the first opens earlier
+	continuationErr error         // Err of an epoch with Continues
+	duration        time.Duration // 0 means runDuration
+	isFull          bool          // every epoch after the first is queued
+	suspendErr      error
+	firstNumber     uint64 // that every epoch is told
+	settleSegment   settleFunc
 	// modify may change each sample, and returns when it arrives, counted from the start.
 	modify func(*media.Sample) (arrival time.Duration, err error)
 
@@ -140,8 +145,12 @@ func (r *testRun) publish(t *testing.T) (err error) {
 		r.loop, _ = clip.NewLoop()
 		r.start, r.duration, r.options.Logger = time.Now(), cmp.Or(r.duration, runDuration), cmp.Or(r.options.Logger, slog.New(slog.DiscardHandler))
 		err = publishThrough(t.Context(), r, r.options, func(ctx context.Context, options client.PublisherOptions) (epochPublisher, error) {
+			delay := r.openDelay
+			if len(r.epochs) > 0 {
+				delay = max(delay, time.Until(r.start.Add(r.reopensAt)))
+			}
 			select {
-			case <-time.After(r.openDelay):
+			case <-time.After(delay):
 			case <-ctx.Done():
 				return nil, ctx.Err()
 			}
@@ -157,8 +166,11 @@ func (r *testRun) publish(t *testing.T) (err error) {
 			r.epochs = append(r.epochs, &fakeEpoch{
 				renditions: options.Renditions, limiter: wire.NewBitrateLimiter(options.Renditions),
 				clock: wire.NewMediaClock(time.Now()), cutter: segment.NewCutter(broadcast), suspendErr: r.suspendErr, onEvent: options.OnEvent,
-				firstNumber: r.firstNumber, settleSegment: r.settleSegment,
+				firstNumber: r.firstNumber, settleSegment: r.settleSegment, continuedEpoch: options.Continues,
 			})
+			if options.Continues != 0 {
+				r.epochs[len(r.epochs)-1].err = r.continuationErr
+			}
 			return r.epochs[len(r.epochs)-1], broadcast.Validate()
 		})
 		r.elapsed = time.Since(r.start)

@@ -116,7 +116,7 @@ func (b *broadcaster) startSender(ctx context.Context, packager *media.Packager)
 	go func() {
 		defer close(s.done)
 		for chunk := range s.queue {
-			if s.err = s.forwardChunk(ctx, chunk); s.err != nil {
+			if s.err = b.callGuarded(func() error { return s.forwardChunk(ctx, chunk) }); s.err != nil {
 				return
 			}
 		}

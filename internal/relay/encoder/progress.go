@@ -35,7 +35,7 @@ func (b *broadcaster) prepareEpoch(next *epoch, onRefusal func()) client.Publish
 		options.Entries = slices.Concat([]string{*previous.relay.Load()}, options.Entries)
 		options.AcceptLower = previous.isLow.Load() // a running seller is never lowered
 	}
-	startedAt := time.Now()
+	startedAt, cancelOpen := time.Now(), b.cancelOpen
 	forwardEvent, isWaitLogged := options.OnEvent, false // events arrive one at a time
 	options.OnEvent = func(event client.PublisherEvent) {
 		switch event.Kind {
@@ -66,7 +66,7 @@ func (b *broadcaster) prepareEpoch(next *epoch, onRefusal func()) client.Publish
 			}
 			if refusal, ok := errors.AsType[*wire.Refusal](event.Err); ok && onRefusal == nil && b.options.LimitsWait && progress.relay.Load() == nil &&
 				(refusal.Reason == diskSpaceReason || time.Since(startedAt) > maxAdmissionWait) {
-				b.cancelOpen(&wire.Refusal{Code: wire.CodeUnavailable, Message: "the broadcast is not on air: " + refusal.Message})
+				cancelOpen(&wire.Refusal{Code: wire.CodeUnavailable, Message: "the broadcast is not on air: " + refusal.Message})
 			}
 		}
 		if forwardEvent != nil {

@@ -36,7 +36,7 @@ func (w *usageWindow) addSegment(chunks []media.Chunk) {
 func (b *broadcaster) lowerDeclaration() bool {
 	current := &b.current
 	isAllStored := b.sentCount == 0 && b.storage.unackedCount.Load() == 0
-	if current.usage.duration < usageWindowDuration || b.inputLost || !isAllStored || current.progress.isDetached.Load() || current.publisher.Err() != nil {
+	if current.usage.duration < usageWindowDuration || b.inputLost || b.remainder != nil || !isAllStored || current.progress.isDetached.Load() || current.publisher.Err() != nil {
 		return false
 	}
 	lowered, isWorthwhile := current.lower(current.usage.peaks)

@@ -1,0 +1,71 @@
+package encoder
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/media/transcode"
+)
+
+// newReopeningRun returns an input of 20 s that ends with inputErr during a reopening, which waits until 40 s.
+func newReopeningRun(inputErr error) *testRun {
+	pad := padVideo(10*time.Second, 1_000_000)
+	return &testRun{options: Options{Bitrates: []uint64{300_000}}, reopensAt: 40 * time.Second, modify: func(sample *media.Sample) (time.Duration, error) {
+		if sample.DecodeTime >= runDuration-40*time.Millisecond {
+			return sample.DecodeTime, inputErr
+		}
+		return pad(sample)
+	}}
+}
+
+func TestInputThatEndsDuringAReopeningIsStoredInAContinuation(t *testing.T) {
+	for _, isConfirmed := range []bool{false, true} {
+		run := newReopeningRun(nil)
+		run.options.ConfirmsStorage = isConfirmed
+		run.requireContinuity(t, 2)
+		if last := run.epochs[1]; last.continuedEpoch != 1 || last.firstWrittenAt.Sub(run.start) < run.reopensAt+continuationDelay {
+			t.Errorf("the last epoch continues epoch %d from %v, expected epoch 1 after continuationDelay", last.continuedEpoch, last.firstWrittenAt.Sub(run.start))
+		}
+	}
+}
+
+func TestInputThatIsLostDuringAReopeningIsStoredAndNotEnded(t *testing.T) {
+	run := newReopeningRun(io.ErrUnexpectedEOF)
+	if err := run.publish(t); err != io.ErrUnexpectedEOF || len(run.epochs) != 2 {
+		t.Fatalf("got %d epochs and error %v, expected 2 and that of the input", len(run.epochs), err)
+	}
+	if last := run.epochs[1]; len(last.segments) < 8 || last.ended || last.continuedEpoch != 1 {
+		t.Errorf("the last epoch has %d segments, ended %v and continues %d; expected at least 8, false and 1", len(last.segments), last.ended, last.continuedEpoch)
+	}
+}
+
+func TestFencedContinuationSendsNothing(t *testing.T) {
+	run := newReopeningRun(nil)
+	run.options.ConfirmsStorage, run.continuationErr = true, client.ErrSuperseded
+	if err := run.publish(t); err != client.ErrSuperseded || len(run.epochs[1].segments) > 0 {
+		t.Errorf("got error %v and %d segments, expected ErrSuperseded and none", err, len(run.epochs[1].segments))
+	}
+}
+
+func TestInputThatHasEndedWaitsNoLongerThanTheAckTimeout(t *testing.T) {
+	reopening := newReopeningRun(nil)
+	reopening.reopensAt = time.Hour
+	for name, run := range map[string]*testRun{"first epoch": {openDelay: time.Hour}, "reopening": reopening} {
+		run.options.ConfirmsStorage = true
+		if err := run.publish(t); err == nil || !strings.Contains(err.Error(), "are not stored") || run.elapsed > runDuration+client.DefaultAckTimeout+5*time.Second {
+			t.Errorf("%s: got error %v after %v, expected a loss after the input and DefaultAckTimeout", name, err, run.elapsed)
+		}
+	}
+}
+
+func TestPanicOfTheSenderFailsOnlyItsBroadcast(t *testing.T) {
+	ladders := &Ladders{Pool: new(transcode.Pool), IsDemanded: func(string) bool { panic("malformed chunk") }}
+	run := testRun{options: Options{Ladders: ladders}}
+	if err := run.publish(t); err == nil || !strings.Contains(err.Error(), "malformed chunk") {
+		t.Errorf("error is %v, expected the panic", err)
+	}
+}
