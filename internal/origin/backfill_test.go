@@ -71,3 +71,10 @@ func TestBackfillWaitsUntilTheHallKnowsTheOperatorsEnds(t *testing.T) {
 	source.Store(makeTermination(1))
 	testBroadcast{gateway, request.ID, "shop", 1}.requireOutcome(wire.OpenTerminated)
 }
+
+func TestBackfillWithoutAResumeTicketNeedsAnEpochThatHasBeenOnAir(t *testing.T) {
+	gateway := newShard(t).startHall("a", storetest.NewDisk()).dialIngest()
+	gateway.open("shop", 1, wire.OpenAccepted)
+	gateway.open("shop", 2, wire.OpenInvalid, setBackfill)
+	gateway.open("shop", 1, wire.OpenAccepted, setBackfill).storeSegments(0, 1)
+}

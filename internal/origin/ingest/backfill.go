@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ func (t *table) openBackfill(request *attachment, now time.Time) wire.OpenResult
 	stream, epoch := request.stream, request.broadcast.Epoch
 	if epoch <= stream.refusedEpoch {
 		return wire.OpenResult{Outcome: wire.OpenSuperseded, Message: describeFence(stream, epoch)}
+	}
+	if epoch > stream.lowestEpoch && !request.isResume {
+		return wire.OpenResult{Outcome: wire.OpenInvalid, Message: fmt.Sprintf("epoch %d of stream %q has not been on air, and its backfill has no valid resume ticket", epoch, stream.name)}
 	}
 	if epoch >= stream.lowestEpoch {
 		if refusal := checkEpoch(request); refusal != nil {

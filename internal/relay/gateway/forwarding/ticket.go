@@ -66,8 +66,9 @@ func (e *Exchange) authenticate() error {
 			return nil
 		} else if errors.Is(err, auth.ErrNoTicketKey) {
 			return err
-		} else if request.IsBackfill {
-			return errors.New("a backfill needs a valid resume ticket of its grant")
+		} else if request.IsBackfill && request.Ticket == "" {
+			// One whose ticket has expired, or lost its key, needs its token. The halls check that its epoch has been on air.
+			return errors.New("a backfill needs a resume ticket of its grant")
 		}
 		grant, err := keys.VerifyGrant(request.Grant)
 		if err != nil {
