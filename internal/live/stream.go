@@ -90,6 +90,10 @@ func (s *Stream) HasPartDemand() bool { return s.partRequestCount.Load() > 0 }
 func (s *Stream) SetStatus(status wire.Status) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.setStatusLocked(status)
+}
+
+func (s *Stream) setStatusLocked(status wire.Status) {
 	if epoch, currentEpoch := status.Broadcast.Epoch, s.status.Broadcast.Epoch; epoch > currentEpoch ||
 		epoch == currentEpoch && (status.State != s.status.State || status.LastSequence > s.status.LastSequence) {
 		s.applyStatusLocked(status)
@@ -97,10 +101,14 @@ func (s *Stream) SetStatus(status wire.Status) {
 }
 
 // BeginBroadcast is SetStatus for a broadcast that is on air and has a higher epoch, and otherwise does nothing.
-func (s *Stream) BeginBroadcast(status wire.Status) {
+// If previous, which the same source sent before, is an end, subscribers learn of that first.
+func (s *Stream) BeginBroadcast(previous, status wire.Status) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if status.State.IsOnAir() && status.Broadcast.Epoch > s.status.Broadcast.Epoch {
+		if previous.State == wire.StateEnded {
+			s.setStatusLocked(previous)
+		}
 		s.applyStatusLocked(status)
 	}
 }

@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/vokalo-live/vokalo/internal/origin/history"
@@ -33,4 +34,20 @@ func TestEndCoversWhatABackfillHasAskedAbout(t *testing.T) {
 	backfill := hall.dialIngest().open("shop", 1, wire.OpenAccepted, func(request *wire.Open) { request.IsBackfill = true })
 	backfill.Send(wire.Query{ID: backfill.id, First: 5, Count: 20})
 	parent.requireEnd(t, segment.NewSequence(1, 24))
+}
+
+func TestEndOfAnEmptyEpochCoversTheEarlierOne(t *testing.T) {
+	hall := newShard(t).startHall("a", writeLogFile(t, storetest.NewDisk(), slices.Concat(makeBroadcastRecords(1, 3), makeBroadcastRecords(2, 0))...))
+	ended := hall.dialIngest().open("shop", 3, wire.OpenAccepted, setResume)
+	parent := hall.subscribe("shop")
+	parent.requireState(wire.StateLive, 3)
+	ended.Send(wire.Close{ID: ended.id, Ended: true})
+	parent.requireEnd(t, segment.NewSequence(1, 2))
+}
+
+func TestStoredEndOfAnEmptyEpochCoversTheEarlierOne(t *testing.T) {
+	records := append(slices.Concat(makeBroadcastRecords(1, 3), makeBroadcastRecords(2, 0)), history.EncodeMarker("shop", 2, history.EndIndex))
+	parent := newShard(t).startHall("a", writeLogFile(t, storetest.NewDisk(), records...)).subscribe("shop")
+	parent.requireState(wire.StateUnknown, 0)
+	parent.requireEnd(t, segment.NewSequence(1, 2))
 }

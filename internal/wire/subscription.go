@@ -145,7 +145,7 @@ type Status struct {
 	State     StreamState
 	Broadcast segment.Broadcast
 	// LastSequence is the highest stored or announced segment of a broadcast that has ended or expired, and otherwise 0.
-	// It is the end of the epoch if a relay has expired a broadcast that both halls forgot.
+	// It is of an earlier epoch if the broadcast has none. It is the end of the epoch if a relay has expired a broadcast that both halls forgot.
 	LastSequence segment.Sequence
 	// Previous is the broadcast that this one replaced on air, and otherwise has epoch 0. PreviousLast is its last complete
 	// segment, or 0. A viewer is sent the segments up to that before it follows this broadcast's renditions.

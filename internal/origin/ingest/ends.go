@@ -70,17 +70,21 @@ func (h *Hall) readEnd(index Index, name string) (status wire.Status) {
 	}
 	broadcast, _, err := history.DecodeDescription(description)
 	endedEpoch, endErr := findEndMarker(index, id, epoch)
-	last, _, lastErr := index.FindFloor(history.NewKey(id, epoch, history.MaxSegmentIndex))
+	last, lastErr := findLastSequence(index, id)
 	if errors.Join(err, endErr, lastErr, broadcast.Validate()) != nil {
 		return status
 	}
 	if status.State, status.Broadcast = wire.StateExpired, broadcast; endedEpoch == epoch {
 		status.State = wire.StateEnded
 	}
-	if last := segment.Sequence(last); last.Epoch() == epoch {
-		status.LastSequence = last
-	}
+	extendLastSequence(&status, last)
 	return status
+}
+
+// extendLastSequence makes the final gap of a broadcast that is over cover last. That is of an earlier epoch if the
+// broadcast has no segment. One of a later epoch says only that the gap may reach the end of the broadcast's.
+func extendLastSequence(status *wire.Status, last segment.Sequence) {
+	status.LastSequence = max(status.LastSequence, min(last, segment.NewSequence(status.Broadcast.Epoch, math.MaxUint32)))
 }
 
 func (h *Hall) applyStoredEnd(name string, status wire.Status) {
@@ -96,8 +100,8 @@ func (h *Hall) applyStoredEnd(name string, status wire.Status) {
 	delete(h.ends.isListed, name)
 	if known := h.table.byName[name]; known != nil && len(known.opening)+len(known.standby) > 0 {
 		return
-	} else if known != nil && known.lastAnnounced.Epoch() == status.Broadcast.Epoch {
-		status.LastSequence = max(status.LastSequence, known.lastAnnounced)
+	} else if known != nil {
+		extendLastSequence(&status, known.lastAnnounced)
 	}
 	stream := h.options.LiveTable.Acquire(name)
 	defer stream.Release()
@@ -115,8 +119,8 @@ func (h *Hall) announceLocked(stream *streamState, last segment.Sequence) {
 	if stream.State.IsOnAir() {
 		return
 	}
-	if status := stream.live.GetStatus(); status.Broadcast.Epoch == last.Epoch() {
-		status.LastSequence = last
+	if status := stream.live.GetStatus(); status.Broadcast.Epoch >= last.Epoch() {
+		extendLastSequence(&status, last)
 		stream.live.SetStatus(status)
 	}
 }

@@ -282,7 +282,7 @@ func (h *Hall) detachLocked(detached *attachment, isEnded bool, reason string) {
 	detached.state, detached.held = attachmentStopped, nil
 	if h.table.detach(detached, isEnded, h.options.Now()) {
 		reason = closeFinished
-		h.appendLocked(detached.stream, history.EncodeMarker(detached.stream.name, detached.broadcast.Epoch, history.EndIndex), func(error) {})
+		h.appendLocked(detached.stream, history.EncodeMarker(detached.stream.name, detached.stream.Broadcast.Epoch, history.EndIndex), func(error) {})
 	}
 	h.metrics.closes.WithLabelValues(reason).Inc()
 }

@@ -189,8 +189,8 @@ func (h *Hall) setStatus(stream *streamState) {
 	status := stream.Status
 	h.options.Logger.Debug("broadcast changed state", "stream", stream.name, "epoch", status.Broadcast.Epoch, "state", status.State)
 	// The last segments may have come too late to be shown, or may come in a backfill.
-	if last := max(stream.lastStored, stream.lastAnnounced); !status.State.IsOnAir() && last.Epoch() == status.Broadcast.Epoch {
-		status.LastSequence = last
+	if !status.State.IsOnAir() {
+		extendLastSequence(&status, max(stream.lastStored, stream.lastAnnounced))
 	}
 	stream.live.SetStatus(status)
 }

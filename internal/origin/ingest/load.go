@@ -14,11 +14,15 @@ const maxLoadingCount = 4096
 // endSearchDepth epochs cover those whose grants were issued before the directory had heard of a show's end.
 const endSearchDepth = 3
 
+// maxEmptyEpochCount bounds the index reads of findLastSequence.
+const maxEmptyEpochCount = 64
+
 // storedSummary is what a hall needs to know of a stream's stored records.
 type storedSummary struct {
 	lowestEpoch uint32
-	endedEpoch  uint32        // the highest of the last endSearchDepth epochs that has an end marker, or 0
-	recent      []store.Range // the last segments of the highest epoch
+	endedEpoch  uint32           // the highest of the last endSearchDepth epochs that has an end marker, or 0
+	recent      []store.Range    // the last segments of the highest epoch
+	last        segment.Sequence // see findLastSequence
 }
 
 // startLoadLocked reads the summary of stream, and then answers the opens that wait for it. Records that repair
@@ -39,11 +43,11 @@ func (h *Hall) startIndexRead(stream *streamState, peerRecent []store.Range) {
 		if err != nil {
 			return
 		}
-		last := h.readLastSegment(index, stream.id, summary.endedEpoch)
+		last := h.readLastSegment(index, stream.id, summary)
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		h.loadingCount--
-		stream.lastBeforeStart = last
+		stream.lastBeforeStart, stream.lastStored = last, max(stream.lastStored, summary.last)
 		stream.isLoaded, stream.lowestEpoch = true, max(stream.lowestEpoch, summary.lowestEpoch)
 		stream.endedEpoch = max(stream.endedEpoch, summary.endedEpoch)
 		for _, keys := range peerRecent {
@@ -74,6 +78,9 @@ func readSummary(index Index, stream store.StreamID) (summary storedSummary, err
 	if summary.endedEpoch, err = findEndMarker(index, stream, epoch); err != nil {
 		return summary, err
 	}
+	if summary.last, err = findLastSequence(index, stream); err != nil {
+		return summary, err
+	}
 	// Lower epochs are fenced, so their segments are never compared.
 	summary.recent, err = history.ListRecentSegments(index, stream)
 	return summary, err
@@ -97,4 +104,21 @@ func findEndMarker(index Index, stream store.StreamID, highestEpoch uint32) (uin
 		}
 	}
 	return 0, nil
+}
+
+// findLastSequence returns the stream's last stored segment, or 0. After maxEmptyEpochCount epochs without one, it
+// returns an upper bound.
+func findLastSequence(index Index, stream store.StreamID) (segment.Sequence, error) {
+	epoch := ^uint32(0)
+	for range maxEmptyEpochCount {
+		floor, isFound, err := index.FindFloor(history.NewKey(stream, epoch, history.MaxSegmentIndex))
+		last := segment.Sequence(floor)
+		if !isFound || err != nil {
+			return 0, err
+		} else if last.Index() <= history.MaxSegmentIndex {
+			return last, nil
+		}
+		epoch = last.Epoch()
+	}
+	return segment.NewSequence(epoch, history.MaxSegmentIndex), nil
 }

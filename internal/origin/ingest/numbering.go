@@ -39,13 +39,9 @@ func newNumberedSegment(last *segment.Segment, endedAt time.Time) *numberedSegme
 
 // readLastSegment returns the last stored segment of a show that may have been open when the hall started, or else nil.
 // So too if it cannot be read: the other hall also answers.
-func (h *Hall) readLastSegment(index Index, stream store.StreamID, endedEpoch uint32) *numberedSegment {
-	now := h.options.Now()
-	if now.Sub(h.startedAt) > maxInterruption {
-		return nil
-	}
-	sequence, isFound := findLastSequence(index, stream, endedEpoch)
-	if !isFound {
+func (h *Hall) readLastSegment(index Index, stream store.StreamID, summary storedSummary) *numberedSegment {
+	now, sequence := h.options.Now(), summary.last
+	if now.Sub(h.startedAt) > maxInterruption || sequence.Epoch() <= summary.endedEpoch {
 		return nil
 	}
 	entries, err := index.List(store.Key{Stream: stream, Sequence: uint64(sequence)}.Range(), 1)
@@ -61,21 +57,6 @@ func (h *Hall) readLastSegment(index Index, stream store.StreamID, endedEpoch ui
 		return nil
 	}
 	return newNumberedSegment(&set[0], set[0].CaptureTime.Add(set[0].Duration))
-}
-
-// findLastSequence returns the last stored segment above endedEpoch. It skips up to endSearchDepth epochs that have none.
-func findLastSequence(index Index, stream store.StreamID, endedEpoch uint32) (last segment.Sequence, isFound bool) {
-	epoch := ^uint32(0)
-	for range endSearchDepth + 2 {
-		floor, isFound, err := index.FindFloor(history.NewKey(stream, epoch, history.MaxSegmentIndex))
-		if last = segment.Sequence(floor); !isFound || err != nil || last.Epoch() <= endedEpoch {
-			break
-		}
-		if epoch = last.Epoch(); last.Index() <= history.MaxSegmentIndex {
-			return last, true
-		}
-	}
-	return 0, false
 }
 
 // findFirstNumber returns wire.IngestSession.FirstNumber and FirstDiscontinuity.

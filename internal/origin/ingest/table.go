@@ -47,9 +47,10 @@ type streamState struct {
 	attachments []*attachment // several while a broadcaster moves between gateways
 	backfills   []*attachment // of any epoch; they do not affect Status
 
-	standby   []*attachment // of later epochs, each until its first chunk or query
-	fullRate  float64       // of the broadcaster's whole ladder, or 0; see wire.LadderTerms
-	offeredAt time.Time     // of the latest upgrade offer
+	standby        []*attachment // of later epochs, each until its first chunk or query
+	hasDeferredEnd bool          // the broadcaster has ended while a takeover was on standby
+	fullRate       float64       // of the broadcaster's whole ladder, or 0; see wire.LadderTerms
+	offeredAt      time.Time     // of the latest upgrade offer
 }
 
 // getReservedRate covers the epoch that is on air and any that may follow it.
@@ -137,6 +138,9 @@ func (a *attachment) isEarly() bool {
 	return a.ladder.Continues != 0 && a.broadcast.Epoch > a.stream.lowestEpoch
 }
 
+// isUnconfirmedTakeover applies to an attachment on standby.
+func (a *attachment) isUnconfirmedTakeover() bool { return a.ladder.Continues == 0 }
+
 // awaitsOtherHall reports whether a is a takeover that the other hall may still refuse, and so must fence nobody yet.
 func (a *attachment) awaitsOtherHall() bool {
 	current := &a.stream.Broadcast
@@ -199,7 +203,7 @@ func (t *table) removeStandby(removed *attachment) (wasPresent bool) {
 	return position >= 0
 }
 
-// detach removes an attachment, and reports whether its broadcast has ended cleanly.
+// detach removes an attachment, and reports whether the broadcast on air has ended cleanly.
 func (t *table) detach(detached *attachment, isEnded bool, now time.Time) (hasEnded bool) {
 	stream := detached.stream
 	isDetached := func(other *attachment) bool { return other == detached }
@@ -211,8 +215,11 @@ func (t *table) detach(detached *attachment, isEnded bool, now time.Time) (hasEn
 		return false
 	}
 	stream.attachments = slices.DeleteFunc(stream.attachments, isDetached)
+	stream.hasDeferredEnd = stream.hasDeferredEnd || isEnded && detached.isAdmitted
 	switch {
-	case isEnded && detached.isAdmitted:
+	// The takeover may have been admitted: a gateway of release 547cd82 confirms that only with the first chunk.
+	case stream.hasDeferredEnd && slices.ContainsFunc(stream.standby, (*attachment).isUnconfirmedTakeover):
+	case stream.hasDeferredEnd:
 		t.setState(stream, wire.StateEnded, now)
 		return true
 	// A broadcaster may close its previous epoch before the first chunk of the next has arrived.
@@ -278,6 +285,7 @@ func (t *table) fenceAttachments(stream *streamState) {
 }
 
 func (t *table) setState(stream *streamState, next wire.StreamState, now time.Time) {
+	stream.hasDeferredEnd = false
 	if stream.State == next {
 		return
 	}

@@ -82,3 +82,22 @@ func TestTakeoverOnStandbyLeavesANumberForASegmentAboutToEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestEndWaitsForATakeoverOnStandby(t *testing.T) {
+	for _, isRefused := range []bool{false, true} {
+		broadcasts, _ := newObservedTable(10)
+		now := time.Unix(0, 0)
+		onAir, takeover := broadcasts.makeTakeover(now)
+		stream := onAir.stream
+		broadcasts.open(takeover, now)
+		if broadcasts.detach(onAir, true, now) || stream.State != wire.StateLive {
+			t.Fatalf("the replaced broadcaster has moved the stream to state %d", stream.State)
+		}
+		if !isRefused {
+			broadcasts.attach(takeover, now)
+		}
+		if hasEnded := broadcasts.detach(takeover, isRefused, now); hasEnded != isRefused || (stream.endedEpoch == 1) != isRefused {
+			t.Errorf("isRefused %t: hasEnded is %t, and the ended epoch %d", isRefused, hasEnded, stream.endedEpoch)
+		}
+	}
+}

@@ -268,6 +268,7 @@ type viewer struct {
 	*node
 	subscription *live.Subscription
 	status       wire.Status
+	endStatus    wire.Status // the latest with wire.StateEnded
 	segments     []*live.Entry
 	parts        []segment.Part
 	worstDelay   time.Duration // from the end of capture, of what was captured after joinedAt
@@ -284,7 +285,11 @@ func (n *node) addViewer(hasParts bool) *viewer {
 	return v
 }
 
-func (v *viewer) HandleStatus(status wire.Status) { v.status = status }
+func (v *viewer) HandleStatus(status wire.Status) {
+	if v.status = status; status.State == wire.StateEnded {
+		v.endStatus = status
+	}
+}
 
 func (v *viewer) HandleSegment(entry *live.Entry) {
 	v.segments = append(v.segments, entry)

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/timing"
@@ -36,15 +37,24 @@ func (r *Router) updateOutages(now time.Time) {
 			unreachableShards &= source.unreachableShards
 		}
 	}
-	r.hallOutage.update(unreachableShards != 0, now)
+	for shard := range r.hallOutages {
+		r.hallOutages[shard].update(unreachableShards&(1<<shard) != 0, now)
+	}
 	r.subscriberOutage.update(r.cutOff.isActive, now)
 }
 
 // getExpiryDelay returns for how long an expiry that current learns of now is not passed on. Viewers that are attached
 // to a parent show that it is not cut off from clients.
 func (r *Router) getExpiryDelay(current *route, now time.Time) time.Duration {
-	delay := r.hallOutage.getHoldTime(now)
-	if holdTime := r.subscriberOutage.getHoldTime(now); holdTime > delay && current.stream.GetStatus().State <= wire.StateUnknown {
+	var delay time.Duration
+	if r.view == nil || !slices.ContainsFunc(current.paths, func(p *path) bool { return p.status.State == wire.StateExpired }) {
+		return delay
+	}
+	status := current.stream.GetStatus()
+	for _, assignment := range r.view.GetShardTable().ListAssignments(current.stream.Name).DropBefore(status.Broadcast.Epoch) {
+		delay = max(delay, r.hallOutages[assignment.Shard].getHoldTime(now))
+	}
+	if holdTime := r.subscriberOutage.getHoldTime(now); holdTime > delay && status.State <= wire.StateUnknown {
 		return holdTime
 	}
 	return delay

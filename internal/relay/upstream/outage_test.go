@@ -6,6 +6,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -64,5 +65,33 @@ func TestGraceOfAForgottenBroadcastRestartsWithItsHalls(t *testing.T) {
 		n.nodes[0].start()
 		n.nodes[1].start()
 		v.requireStateAfter(3*time.Second, wire.StateInterrupted)
+	}
+}
+
+func TestOutageOfAnotherShardDelaysNoExpiry(t *testing.T) {
+	n := newNetwork(t, 1)
+	v, _ := n.startViewer(false)
+	view := *n.view
+	view.ShardCount, view.ShardAdditions = 2, []topology.ShardAddition{{}}
+	for _, each := range n.nodes {
+		each.applyView(&view)
+	}
+	n.run(10 * time.Second)
+	n.setHallStates(wire.StateExpired)
+	v.requireStateAfter(200*time.Millisecond, wire.StateExpired)
+}
+
+func TestNextBroadcastDoesNotOvertakeAnEnd(t *testing.T) {
+	n := newNetwork(t, 1)
+	v, _ := n.startViewer(false)
+	next, last := testBroadcast, segment.NewSequence(1, 20)
+	next.Epoch++
+	for _, hall := range n.nodes[:2] {
+		hall.stream.SetStatus(wire.Status{State: wire.StateEnded, Broadcast: testBroadcast, LastSequence: last})
+		hall.stream.SetStatus(wire.Status{State: wire.StateLive, Broadcast: next, Show: next.Epoch})
+	}
+	v.requireStateAfter(200*time.Millisecond, wire.StateLive)
+	if v.endStatus.LastSequence != last {
+		t.Errorf("the viewer got the end %+v, expected one at %v", v.endStatus, last)
 	}
 }

@@ -56,14 +56,15 @@ type route struct {
 // path is one subscription at one source.
 type path struct {
 	target
-	connection   *Connection
-	id           uint64
-	route        *route
-	openedAt     time.Time
-	paidAt       time.Time // see payForCatchUp
-	sentAudience int
-	status       wire.Status
-	requests     [segment.MaxRenditions]struct{ isActive, hasParts bool }
+	connection     *Connection
+	id             uint64
+	route          *route
+	openedAt       time.Time
+	paidAt         time.Time // see payForCatchUp
+	sentAudience   int
+	status         wire.Status
+	receivedStatus wire.Status // ahead of status; belongs to Connection.HandleFrame
+	requests       [segment.MaxRenditions]struct{ isActive, hasParts bool }
 }
 
 // reconcileRoute brings a route's paths in line with its demand and with the health of the sources.

@@ -75,13 +75,13 @@ type Router struct {
 	tickedAt     time.Time
 	wasTickLate  bool
 
-	recovery  recovery
-	witnesses witnesses
-	observed  Observations
-	cutOff    cutOff
-	rankedAt  time.Time
-	// hallOutage: no source reaches some shard. subscriberOutage: see cutOff.
-	hallOutage, subscriberOutage outage
+	recovery         recovery
+	witnesses        witnesses
+	observed         Observations
+	cutOff           cutOff
+	rankedAt         time.Time
+	hallOutages      [topology.MaxShardCount]outage // no source reaches that shard
+	subscriberOutage outage                         // see cutOff
 
 	lostStreams, shedStreams []string // sorted, and never modified
 }

@@ -230,7 +230,8 @@ func (c *Connection) HandleFrame(now time.Time, frame wire.Frame) error {
 		if p := c.findPath(message.ID); err == nil && p != nil {
 			c.queuePathEvent(p, func(time.Time) { p.status = message.Status })
 			// Subscribers must learn of a broadcast before its first delivery, which does not wait for the owner.
-			p.route.stream.BeginBroadcast(message.Status)
+			p.route.stream.BeginBroadcast(p.receivedStatus, message.Status)
+			p.receivedStatus = message.Status
 		}
 		return err
 	case wire.TypeRejection:
