@@ -35,18 +35,20 @@ func newExportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			hall, err := history.Dial(command.Context(), originAddress, keys)
-			if err != nil {
-				return fmt.Errorf("--origin %s: %w", originAddress, err)
+			dial := func() (*history.Client, error) {
+				hall, err := history.Dial(command.Context(), originAddress, keys)
+				if err != nil {
+					return nil, fmt.Errorf("--origin %s: %w", originAddress, err)
+				}
+				return hall, nil
 			}
-			defer hall.Close()
 			output := bufio.NewWriter(command.OutOrStdout())
 			first, last := segment.NewSequence(epoch, 0), segment.NewSequence(epoch, history.MaxSegmentIndex)
 			printAnswer := func(result history.Result) {
 				command.PrintErrf("segments %d to %d: %s\n", result.First.Index(), result.Last.Index(), result.Availability)
 			}
 			isAbsent := false
-			err = hall.ReadSegments(command.Context(), arguments[0], first, last, history.AllRenditions, func(result history.Result) error {
+			err = readWithReconnects(command.Context(), dial, arguments[0], first, last, func(result history.Result) error {
 				if result.Availability == history.NotYet && result.First == first && result.Last == last {
 					isAbsent = true
 				} else if result.Availability != history.Present {
@@ -60,7 +62,7 @@ func newExportCommand() *cobra.Command {
 				return nil
 			})
 			if err == nil && isAbsent {
-				if err = checkShard(command.Context(), hall, arguments[0], epoch); err == nil {
+				if err = checkShard(command.Context(), dial, arguments[0], epoch); err == nil {
 					printAnswer(history.Result{First: first, Last: last, Availability: history.NotYet})
 				}
 			}
@@ -74,8 +76,36 @@ func newExportCommand() *cobra.Command {
 	return command
 }
 
-// checkShard returns an error if the checkpoint of hall assigns the epoch to another shard.
-func checkShard(ctx context.Context, hall *history.Client, stream string, epoch uint32) error {
+// readWithReconnects is history.Client.ReadSegments for a handle that may block for longer than history.LinkTimeout.
+// It continues on a new connection whenever one fails after a result.
+func readWithReconnects(
+	ctx context.Context, dial func() (*history.Client, error), stream string, first, last segment.Sequence, handle func(history.Result) error,
+) error {
+	for first <= last {
+		hall, err := dial()
+		if err != nil {
+			return err
+		}
+		canContinue := false
+		err = hall.ReadSegments(ctx, stream, first, last, history.AllRenditions, func(result history.Result) error {
+			err := handle(result)
+			first, canContinue = result.Last+1, err == nil
+			return err
+		})
+		if hall.Close(); err == nil || !canContinue {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkShard returns an error if the hall's checkpoint assigns the epoch to another shard.
+func checkShard(ctx context.Context, dial func() (*history.Client, error), stream string, epoch uint32) error {
+	hall, err := dial()
+	if err != nil {
+		return err
+	}
+	defer hall.Close()
 	status, err := hall.GetStatus(ctx)
 	if err != nil || status.ProtocolVersion == 0 {
 		return err
