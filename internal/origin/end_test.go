@@ -51,3 +51,15 @@ func TestStoredEndOfAnEmptyEpochCoversTheEarlierOne(t *testing.T) {
 	parent.requireState(wire.StateUnknown, 0)
 	parent.requireEnd(t, segment.NewSequence(1, 2))
 }
+
+func TestOpenResultNamesTheEndedEpoch(t *testing.T) {
+	gateway := newShard(t).startHall("a", storetest.NewDisk()).dialIngest()
+	ended := gateway.open("shop", 1, wire.OpenAccepted, setResume)
+	gateway.Send(wire.Close{ID: ended.id, Ended: true})
+	request, err := gateway.shard.Keys.NewOpen(9, "shop", makeBroadcast(2))
+	requireNoError(t, err)
+	gateway.Send(request)
+	if result := receiveMessage[wire.OpenResult](gateway); result.EndedEpoch != 1 {
+		t.Errorf("got %+v, expected EndedEpoch 1", result)
+	}
+}

@@ -63,6 +63,8 @@ type IngestReport struct {
 	CueID       uint32 `json:"cue,omitempty"` // of the latest cue that this connection was sent
 	// ReplacedCueID is that of the directory's latest cue which the broadcaster has replaced with one of its own.
 	ReplacedCueID uint32 `json:"replaced_cue,omitempty"`
+	// EndedEpoch is wire.OpenResult.EndedEpoch, which the origins' own reports have only seconds later.
+	EndedEpoch uint32 `json:"ended_epoch,omitempty"`
 }
 
 // StreamEvent is one of a node's log records about a stream.

@@ -111,6 +111,8 @@ type OpenResult struct {
 	Limit      Limit // set with OpenFull
 	// FirstNumber, and with it FirstDiscontinuity, may be set with OpenAccepted; see IngestSession.
 	FirstNumber, FirstDiscontinuity uint64
+	// EndedEpoch may be set with OpenAccepted. It is the highest earlier epoch that is known to have ended its show.
+	EndedEpoch uint32
 }
 
 // AppendFrame implements Message.
@@ -121,9 +123,14 @@ func (m OpenResult) AppendFrame(buffer []byte) []byte {
 	e.PutString(m.Message)
 	e.PutDuration(m.RetryAfter)
 	e.PutUint(uint64(m.Limit))
-	if m.FirstNumber != 0 {
+	if m.FirstNumber != 0 || m.EndedEpoch != 0 {
 		e.PutUint(m.FirstNumber)
-		e.PutUint(m.FirstDiscontinuity)
+		if m.FirstNumber != 0 {
+			e.PutUint(m.FirstDiscontinuity)
+		}
+	}
+	if m.EndedEpoch != 0 {
+		e.PutUint(uint64(m.EndedEpoch))
 	}
 	return e.EndFrame()
 }
@@ -140,6 +147,9 @@ func ParseOpenResult(frame Frame) (OpenResult, error) {
 	}
 	if len(d.GetRest()) > 0 && m.FirstNumber != 0 {
 		m.FirstDiscontinuity = d.GetUint()
+	}
+	if len(d.GetRest()) > 0 {
+		m.EndedEpoch = d.GetUint32()
 	}
 	return m, d.Err()
 }

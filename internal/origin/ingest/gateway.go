@@ -210,6 +210,9 @@ func (h *Hall) decideOpenLocked(opened *attachment) {
 		result.Outcome = h.classifyFence(opened)
 	} else if result.Outcome == wire.OpenAccepted {
 		result.FirstNumber, result.FirstDiscontinuity = opened.findFirstNumber(h.options.Now())
+		if ended := max(endedEpoch, stream.endedEpoch); ended < opened.broadcast.Epoch {
+			result.EndedEpoch = ended
+		}
 	}
 	h.sendOpenResult(opened.gateway, opened.id, result)
 	held := opened.held

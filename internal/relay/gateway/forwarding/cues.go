@@ -16,6 +16,7 @@ type cueOutbox struct {
 	records []byte // not yet sent
 	// writtenID is that of the latest which a chunk has carried. See topology.IngestReport for replacedID.
 	writtenID, replacedID uint32
+	endedEpoch            uint32 // the highest wire.OpenResult.EndedEpoch
 }
 
 // readChunk follows the cues in one rendition of a live chunk of format fmp4.

@@ -146,7 +146,7 @@ func (g *Gateway) ListIngests(now time.Time) map[string]*topology.IngestReport {
 			report := s.receiver.meter.getReport(now)
 			report.Epoch, report.AckBacklog = s.broadcast.Epoch, len(s.tracker.segments)
 			report.AcceptsCues, report.CueID = s.broadcast.Format == segment.FormatFMP4, s.cues.lastID
-			report.ReplacedCueID = s.cues.replacedID
+			report.ReplacedCueID, report.EndedEpoch = s.cues.replacedID, s.cues.endedEpoch
 			reports[s.stream] = report
 		}
 		s.mutex.Unlock()

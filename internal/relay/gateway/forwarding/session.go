@@ -122,6 +122,7 @@ func (s *Session) handleOpenResultLocked(_ time.Time, hall int, result wire.Open
 	state.isAccepted = result.Outcome == wire.OpenAccepted
 	s.firstNumber = max(s.firstNumber, result.FirstNumber)
 	s.firstDiscontinuity = max(s.firstDiscontinuity, result.FirstDiscontinuity)
+	s.cues.endedEpoch = max(s.cues.endedEpoch, result.EndedEpoch)
 	switch result.Outcome {
 	case wire.OpenFull:
 		state.refusal = &result
