@@ -81,14 +81,15 @@ export function parseCues(fragments) {
 }
 
 /**
- * Returns the first traf box of the video track, if any.
+ * Returns the first traf box of a track, if any.
  * @param {Uint8Array} fragments
+ * @param {number} trackId
  */
-function findVideoFragment(fragments) {
+function findTrackFragment(fragments, trackId) {
   const trafs = findBoxes(fragments, "moof").flatMap((moof) => findBoxes(moof, "traf"));
   return trafs.find((traf) => {
     const [tfhd] = findBoxes(traf, "tfhd");
-    return tfhd?.length >= 8 && createView(tfhd).getUint32(4) === VIDEO_TRACK_ID;
+    return tfhd?.length >= 8 && createView(tfhd).getUint32(4) === trackId;
   });
 }
 
@@ -97,24 +98,27 @@ function findVideoFragment(fragments) {
  * @param {Uint8Array} fragments
  */
 export function startsWithKeyframe(fragments) {
-  const [trun] = findBoxes(findVideoFragment(fragments) ?? new Uint8Array(0), "trun");
+  const [trun] = findBoxes(findTrackFragment(fragments, VIDEO_TRACK_ID) ?? new Uint8Array(0), "trun");
   return (
     trun?.length >= SAMPLE_FLAGS_OFFSET + 4 && (createView(trun).getUint32(SAMPLE_FLAGS_OFFSET) & NON_SYNC_FLAG) === 0
   );
 }
 
 /**
- * Returns the decode time of the first video frame of fragments, in seconds.
- * @param {Uint8Array} init
+ * Returns the decode time of the first video frame of fragments, or without one of the first audio frame, in seconds.
+ * Returns NaN if there is no frame.
+ * @param {Uint8Array} init whose tracks are in the order of their IDs
  * @param {Uint8Array} fragments
  */
 export function findStartTime(init, fragments) {
-  const mdhd = ["moov", "trak", "mdia", "mdhd"].reduce((parent, type) => findBoxes(parent, type)[0], init);
-  const [tfdt] = findBoxes(findVideoFragment(fragments) ?? new Uint8Array(0), "tfdt");
-  if (!tfdt) {
-    throw new Error("the segment has no video frame");
+  for (const [index, trak] of findBoxes(findBoxes(init, "moov")[0], "trak").entries()) {
+    const [tfdt] = findBoxes(findTrackFragment(fragments, VIDEO_TRACK_ID + index) ?? new Uint8Array(0), "tfdt");
+    if (tfdt) {
+      const [mdhd] = findBoxes(findBoxes(trak, "mdia")[0], "mdhd");
+      return Number(createView(tfdt).getBigUint64(4)) / createView(mdhd).getUint32(TIMESCALE_OFFSET);
+    }
   }
-  return Number(createView(tfdt).getBigUint64(4)) / createView(mdhd).getUint32(TIMESCALE_OFFSET);
+  return NaN;
 }
 
 /**

@@ -42,6 +42,8 @@ export class Replay {
   /** The segments from #firstIndex up to #nextIndex were appended in one run. */
   #firstIndex = 0;
   #nextIndex = 0;
+  /** No frame has been appended since the latest discontinuity or seek. */
+  #needsOffset = false;
   #initResource = "";
   #init = new Uint8Array(0);
 
@@ -143,9 +145,12 @@ export class Replay {
       buffer.appendBuffer(this.#init);
       await waitForEvent(buffer, "updateend");
     }
-    if (isDiscontinuous || this.#nextIndex === this.#firstIndex) {
+    this.#needsOffset ||= isDiscontinuous || this.#nextIndex === this.#firstIndex;
+    const startTime = this.#needsOffset ? findStartTime(this.#init, fragments) : NaN;
+    if (!Number.isNaN(startTime)) {
       buffer.abort(); // otherwise the browser may notice the jump only after the keyframe, and wait for the next
-      buffer.timestampOffset = start + TIMELINE_START_SECONDS - findStartTime(this.#init, fragments);
+      buffer.timestampOffset = start + TIMELINE_START_SECONDS - startTime;
+      this.#needsOffset = false;
     }
     for (const cue of parseCues(fragments)) {
       this.#cues.addCue({ ...cue, time: cue.time + buffer.timestampOffset });
