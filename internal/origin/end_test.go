@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/store/storetest"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -61,5 +62,35 @@ func TestOpenResultNamesTheEndedEpoch(t *testing.T) {
 	gateway.Send(request)
 	if result := receiveMessage[wire.OpenResult](gateway); result.EndedEpoch != 1 {
 		t.Errorf("got %+v, expected EndedEpoch 1", result)
+	}
+}
+
+func TestEndCoversUnackedSegmentsAfterARestart(t *testing.T) {
+	shard, last := newShard(t), segment.NewSequence(1, 9)
+	hall := shard.startHall("a", storetest.NewDisk())
+	ended := hall.dialIngest().open("shop", 1, wire.OpenAccepted)
+	ended.storeSegments(0, 2)
+	ended.Send(wire.Close{ID: ended.id, Ended: true, LastUnacked: last})
+	ended.open("other", 1, wire.OpenAccepted).storeSegments(0, 1) // the log is written in order
+	parent := shard.startHall("a", hall.cutPower()).subscribe("shop")
+	parent.requireState(wire.StateUnknown, 0)
+	parent.requireEnd(t, last)
+}
+
+func TestListingHasTheShowThatFollowsAnUnlistedEnd(t *testing.T) {
+	shard := newShard(t)
+	hall := shard.startHall("a", storetest.NewDisk())
+	nameFirstShow := func(request *wire.Open) {
+		grant, err := shard.Keys.Directory.SignGrant(auth.Grant{Stream: "shop", Epoch: request.Broadcast.Epoch, Show: 1})
+		requireNoError(t, err)
+		request.Grant, request.Resume = grant, true
+	}
+	ended := hall.dialIngest().open("shop", 1, wire.OpenAccepted, nameFirstShow)
+	ended.Send(wire.Close{ID: ended.id, Ended: true})
+	ended.open("shop", 2, wire.OpenAccepted, nameFirstShow).storeSegments(0, 1)
+	listing, err := hall.dialHistory().ListBroadcasts(t.Context(), "shop", 0)
+	requireNoError(t, err)
+	if len(listing.Broadcasts) != 1 || listing.Broadcasts[0].Show != 2 {
+		t.Errorf("the hall lists %+v, expected only epoch 2, in show 2", listing.Broadcasts)
 	}
 }

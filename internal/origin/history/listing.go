@@ -45,6 +45,8 @@ func (s *session) describeBroadcast(stream store.StreamID, epoch uint32) (Broadc
 		case err != nil:
 		case index == EndIndex || index == TerminationIndex:
 			info.Ended = true
+		case index == ShowIndex && listed.HasDigest():
+			info.Show = uint32(listed.Digest)
 		case index == DescriptionIndex:
 			err = s.readInto(&info, listed)
 		case listed.State != store.Expired && index <= MaxSegmentIndex:
@@ -69,7 +71,9 @@ func (s *session) readInto(info *BroadcastInfo, listed store.Entry) error {
 		return err
 	}
 	if uint32(record.Sequence) == DescriptionIndex {
-		info.Broadcast, info.Show, err = DecodeDescription(record)
+		var show uint32
+		info.Broadcast, show, err = DecodeDescription(record)
+		info.Show = max(info.Show, show)
 		return err
 	}
 	set, _, err := decodeSegment(record)

@@ -82,7 +82,7 @@ type Result struct {
 type BroadcastInfo struct {
 	// Broadcast has only an Epoch if the description has expired or awaits repair.
 	Broadcast segment.Broadcast `json:"broadcast"`
-	// Show is the ID that the broadcast's grant named, or 0 if it named none.
+	// Show is the ID that the broadcast's grant named, or 0 if it named none. See also ShowIndex.
 	Show uint32 `json:"show,omitempty"`
 	// Ended is true after a clean end; it is false for a broadcast that is on air or was cut off.
 	Ended bool `json:"ended"`

@@ -15,6 +15,10 @@ import (
 const (
 	// MaxSegmentIndex is the highest index that a segment can have.
 	MaxSegmentIndex = store.FirstMetadataIndex - 1
+	// LastUnackedIndex has the wire.Close.LastUnacked of a broadcaster's end, in the digest.
+	LastUnackedIndex = math.MaxUint32 - 5
+	// ShowIndex has the ID of the broadcast's show, in the digest, if its grant names one that had ended.
+	ShowIndex = math.MaxUint32 - 4
 	// MovedIndex marks the first epoch that a later shard stores. It fences the lower ones.
 	MovedIndex = math.MaxUint32 - 3
 	// TerminationIndex marks a broadcast that an operator ended. It fences the epoch itself.
@@ -61,6 +65,13 @@ func EncodeDescription(stream string, broadcast *segment.Broadcast, show uint32)
 // EncodeMarker returns the empty record of EndIndex, TerminationIndex or MovedIndex.
 func EncodeMarker(stream string, epoch, index uint32) *store.Record {
 	return &store.Record{Stream: stream, Sequence: uint64(segment.NewSequence(epoch, index)), Header: wire.AppendFrameHeader(nil, headerVersion, 0)}
+}
+
+// EncodeValue returns the record of ShowIndex or LastUnackedIndex. The index of the store thus has its value.
+func EncodeValue(stream string, epoch, index uint32, value uint64) *store.Record {
+	record := EncodeMarker(stream, epoch, index)
+	record.Digest = value
+	return record
 }
 
 func newHeaderDecoder(record *store.Record) (wire.Decoder, error) {

@@ -71,7 +71,11 @@ func (h *Hall) readEnd(index Index, name string) (status wire.Status) {
 	broadcast, _, err := history.DecodeDescription(description)
 	endedEpoch, endErr := findEndMarker(index, id, epoch)
 	last, lastErr := findLastSequence(index, id)
-	if errors.Join(err, endErr, lastErr, broadcast.Validate()) != nil {
+	unacked, unackedErr := index.List(history.NewKey(id, epoch, history.LastUnackedIndex).Range(), 1)
+	if len(unacked) > 0 && unacked[0].HasDigest() {
+		last = max(last, segment.Sequence(unacked[0].Digest))
+	}
+	if errors.Join(err, endErr, lastErr, unackedErr, broadcast.Validate()) != nil {
 		return status
 	}
 	if status.State, status.Broadcast = wire.StateExpired, broadcast; endedEpoch == epoch {
@@ -116,7 +120,7 @@ func (h *Hall) announceLocked(stream *streamState, last segment.Sequence) {
 		return
 	}
 	stream.lastAnnounced = last
-	if stream.State.IsOnAir() {
+	if stream.State.IsOnAir() || stream.live == nil {
 		return
 	}
 	if status := stream.live.GetStatus(); status.Broadcast.Epoch >= last.Epoch() {

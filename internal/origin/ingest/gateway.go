@@ -232,8 +232,11 @@ func (h *Hall) decideOpenLocked(opened *attachment) {
 }
 
 func (h *Hall) startBroadcastLocked(attached *attachment) {
-	if !attached.isBackfill {
+	if stream := attached.stream; !attached.isBackfill {
 		h.options.HandleAttach(attached.rate)
+		if epoch := attached.broadcast.Epoch; attached.show < stream.Show && stream.Show <= epoch {
+			h.appendLocked(stream, history.EncodeValue(stream.name, epoch, history.ShowIndex, uint64(stream.Show)), func(error) {})
+		}
 	}
 	h.appendDescriptionLocked(attached)
 }
@@ -276,6 +279,10 @@ func (g *Gateway) closeAttachment(request wire.Close, reason string) {
 	if closed.state != attachmentStopped {
 		if closed.state == attachmentAccepted && request.LastUnacked.Epoch() == closed.broadcast.Epoch {
 			g.hall.announceLocked(closed.stream, request.LastUnacked)
+			if request.Ended {
+				record := history.EncodeValue(closed.stream.name, closed.broadcast.Epoch, history.LastUnackedIndex, uint64(request.LastUnacked))
+				g.hall.appendLocked(closed.stream, record, func(error) {})
+			}
 		}
 		g.hall.detachLocked(closed, request.Ended, reason)
 	}

@@ -151,6 +151,8 @@ func (h *Hall) ApplyRepairedRecord(record *store.Record) {
 	}
 	h.table.fenceBelow(stream, sequence.Epoch(), wire.StateInterrupted, now)
 	switch index := sequence.Index(); {
+	case index == history.LastUnackedIndex:
+		h.announceLocked(stream, segment.Sequence(record.Digest))
 	case index == history.EndIndex:
 		h.table.endBroadcast(stream, sequence.Epoch(), now)
 	case index == history.TerminationIndex:
