@@ -131,6 +131,7 @@ func (c *streamCues) takeUnconfirmed(report *topology.IngestReport) (offered []c
 	if index := slices.IndexFunc(c.posted, func(posted *PostedCue) bool { return posted.isSent && posted.ID == report.ReplacedCueID }); index >= 0 {
 		c.posted = c.posted[index+1:]
 	}
+	c.posted = slices.DeleteFunc(c.posted, func(posted *PostedCue) bool { return posted.isSent && posted.sentEpoch <= report.EndedEpoch })
 	lastID := report.CueID
 	for index, posted := range c.posted {
 		if !posted.isSent {

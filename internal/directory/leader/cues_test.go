@@ -92,6 +92,20 @@ func TestNewEpochGetsOnlyTheCurrentCue(t *testing.T) {
 	}
 }
 
+func TestCueOfAnEndedEpochIsNotOfferedAgain(t *testing.T) {
+	f := newCueFixture()
+	f.postCue(`{"show":1}`)
+	f.takeCues()
+	f.ingest = topology.IngestReport{Epoch: 2, EndedEpoch: 1, AcceptsCues: true}
+	if cues := f.takeCues(); len(cues) > 0 {
+		t.Errorf("the next show got %v, expected no cue", cues)
+	}
+	f.postCue(`{"show":2}`)
+	if cues := f.takeCues(); len(cues) != 1 {
+		t.Errorf("the next show got %v, expected its own cue", cues)
+	}
+}
+
 func TestCueThatThePublisherReplacedIsNotOfferedAgain(t *testing.T) {
 	f := newCueFixture()
 	f.postCue("{}")
