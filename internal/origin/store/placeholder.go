@@ -58,8 +58,12 @@ func (s *Store) AppendPlaceholder(placeholder Placeholder, done func(error)) err
 func (b *batcher) addPlaceholder(request appendRequest) (isQueued bool, err error) {
 	added := entry{key: request.placeholder.key, digest: request.placeholder.value, checksum: placeholderChecksum}
 	// This precedes the lookup, which covers a finished batch. An unfinished write of a placeholder can still fail.
-	if unfinished := b.writing.findEntry(added.key); unfinished != nil && !unfinished.isPlaceholder() && !b.writing.isFinished.Load() {
-		return false, nil
+	if unfinished := b.writing.findEntry(added.key); unfinished != nil && !b.writing.isFinished.Load() {
+		if !unfinished.isPlaceholder() {
+			return false, nil
+		} else if added.isGoneLimit() {
+			added.digest = max(added.digest, unfinished.digest)
+		}
 	}
 	indexed, err := b.findExisting(added.key)
 	isGone := errors.Is(err, ErrExpired)

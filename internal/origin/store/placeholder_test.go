@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -53,4 +54,32 @@ func TestOfTwoUnverifiedCopiesThatOfTheLaterStartIsReplaced(t *testing.T) {
 	}
 	testutil.RequireNoError(t, copyRecord(earlier, later))
 	requireRecords(t, later.Store, []*store.Record{first})
+}
+
+func TestLowerGoneLimitKeepsOneThatIsBeingWritten(t *testing.T) {
+	disk, key := storetest.NewDisk(), makeRecord("shop", 1<<32).Key()
+	s := openStore(t, disk, store.Options{})
+	isSyncing, mayContinue, results := make(chan struct{}), make(chan struct{}), make(chan error, 3)
+	disk.SetHook(func(operation, name string) error {
+		if operation == "sync" && strings.HasSuffix(name, ".log") {
+			disk.SetHook(nil)
+			close(isSyncing)
+			<-mayContinue
+		}
+		return nil
+	})
+	appendLimit := func(limit uint64) {
+		placeholder := store.NewExpiredPlaceholder(store.Range{Stream: key.Stream, Last: limit})
+		testutil.RequireNoError(t, s.AppendPlaceholder(placeholder, func(err error) { results <- err }))
+	}
+	appendLimit(key.Sequence + 9)
+	<-isSyncing
+	appendLimit(key.Sequence + 5)
+	s.SetDeletions(store.Deletions{store.HashStream("deleted"): 1})
+	appendRecord(s, makeRecord("deleted", 1<<32)) // is refused once the batcher has taken the second limit
+	close(mayContinue)
+	testutil.RequireNoError(t, errors.Join(<-results, <-results))
+	if limit, err := s.FindGoneLimit(key); limit != key.Sequence+9 {
+		t.Errorf("the limit is %d, expected %d; error %v", limit, key.Sequence+9, err)
+	}
 }
