@@ -18,6 +18,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/health"
 	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/web/dashboard"
 )
 
@@ -100,7 +101,7 @@ func (s *server) newLeaderAdminHandler() http.Handler {
 		"GET /v1/nodes/{id}":                   (*term).serveNode,
 		"DELETE /v1/nodes/{id}":                (*term).serveNodeRemoval,
 		"POST /v1/nodes/{id}/drain":            requireAuthority((*term).serveDrain),
-		"POST /v1/nodes/{id}/undrain":          requireAuthority((*term).serveUndrain),
+		"POST /v1/nodes/{id}/undrain":          requireCheckpoint((*term).serveUndrain),
 		"GET /v1/streams":                      (*term).serveStreamList,
 		"GET /v1/streams/{name}":               (*term).serveStream,
 		"POST /v1/streams/{name}/end":          requireCheckpoint((*term).serveStreamEnd),
@@ -147,7 +148,7 @@ func (s *server) writeLeaderError(writer http.ResponseWriter, err error) {
 		problems := health.ListLeaderlessProblems(s.listReplicas())
 		writeJSON(writer, http.StatusServiceUnavailable, admin.Error{Message: problems[0].Summary, Problems: problems})
 	} else if errors.Is(err, errUnsavedChange) {
-		writeJSON(writer, http.StatusAccepted, admin.Error{Message: err.Error()})
+		writeJSON(writer, http.StatusFailedDependency, admin.Error{Message: err.Error()})
 	} else {
 		writeError(writer, err)
 	}
@@ -181,13 +182,24 @@ func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
 	_, _ = writer.Write(append(body, '\n')) // fails only if the client has gone
 }
 
+// serveDrain answers once a restore would keep the drain, or the relay has sealed.
 func (t *term) serveDrain(request *http.Request) (any, error) {
-	drain := state.Drain{NodeID: request.PathValue("id"), Cause: state.DrainByOperator}
+	drain, start := state.Drain{NodeID: request.PathValue("id"), Cause: state.DrainByOperator}, time.Now()
 	if err := t.executeRequest(request, state.Command{StartDrain: &drain}); err != nil {
 		return nil, err
 	}
 	t.logDrain(drain)
-	return t.serveNode(request)
+	reply, err := t.serveNode(request)
+	if err == nil {
+		err = t.waitForCheckpoint(request.Context(), start, isRepeatable(request), func() bool {
+			node := t.state.Nodes[drain.NodeID]
+			return node == nil || node.State == topology.StateSealed
+		})
+	}
+	if later, readError := t.serveNode(request); readError == nil { // the autoscaler removes a sealed instance
+		reply = later
+	}
+	return reply, err
 }
 
 func (t *term) serveUndrain(request *http.Request) (any, error) {

@@ -20,7 +20,7 @@ const (
 	reportTimeout = 3 * time.Second
 )
 
-// errUnsavedChange is answered with 202, which no caller retries.
+// errUnsavedChange is answered with 424, which no caller retries or takes for a success.
 var errUnsavedChange = errors.New("the change is committed and in force, but no origin has saved it, so a restore of " +
 	"the directory would lose it; the origins save it once they reach the directory")
 
@@ -65,14 +65,15 @@ func requireCheckpoint(handle adminHandler) adminHandler {
 		if err != nil {
 			return nil, err
 		}
-		return reply, t.waitForCheckpoint(request.Context(), start, isRepeatable(request))
+		return reply, t.waitForCheckpoint(request.Context(), start, isRepeatable(request), func() bool { return false })
 	})
 }
 
 // waitForCheckpoint returns nil once every live origin has saved the present checkpoint, or after confirmationTimeout,
 // once one has. A cluster that has no origin yet has no checkpoint that lacks the change. Unless mayRepeat, a retry would
-// take effect again, so errUnsavedChange is final and precedes the timeout of the caller's attempt.
-func (t *term) waitForCheckpoint(ctx context.Context, start time.Time, mayRepeat bool) error {
+// take effect again, so errUnsavedChange is final and precedes the timeout of the caller's attempt. isComplete, which is
+// called with server.mutex, reports that a restore can no longer undo the change.
+func (t *term) waitForCheckpoint(ctx context.Context, start time.Time, mayRepeat bool, isComplete func() bool) error {
 	t.mutex.Lock()
 	version := t.state.Lineage.Version
 	t.mutex.Unlock()
@@ -81,6 +82,8 @@ func (t *term) waitForCheckpoint(ctx context.Context, start time.Time, mayRepeat
 		copies := t.tracker.CountCheckpointCopies(t.state, version, t.getElapsed())
 		switch failure = t.tracker.CheckAuthority(t.state); {
 		case failure != nil:
+		case isComplete():
+			return true
 		case copies.OriginCount == 0: // the nodes of an earlier directory show themselves within confirmationTimeout
 			return t.state.IsConfirmed || t.getElapsed() >= confirmationTimeout
 		case copies.SavedCount > 0:
@@ -99,7 +102,7 @@ func (t *term) waitForCheckpoint(ctx context.Context, start time.Time, mayRepeat
 // it can still seal itself.
 func (t *term) waitForUndrain(ctx context.Context, id string) error {
 	t.mutex.Lock()
-	revision, version := t.state.Revision, t.state.Lineage.Version
+	revision := t.state.Revision
 	t.mutex.Unlock()
 	var failure error
 	err := t.pollState(ctx, time.Now(), func(waited time.Duration) bool {
@@ -110,11 +113,12 @@ func (t *term) waitForUndrain(ctx context.Context, id string) error {
 		switch session := t.tracker.GetSession(node); {
 		case node.State == topology.StateSealed || session != nil && session.Report.Sealed:
 			failure = fmt.Errorf("%w: node %q had already sealed itself; only an owned node returns, by restarting", state.ErrConflict, id)
+		case node.IsStopping && !node.Alive && node.DrainCause == state.DrainByNode: // its next process is active
+			return true
 		case node.State != topology.StateActive:
 			failure = fmt.Errorf("%w: node %q is %s again", state.ErrConflict, id, node.State)
 		case session != nil && session.Revision >= revision && !session.Report.IsInactive:
-			// A restore from a checkpoint without the cancellation would drain the relay again.
-			return waited >= confirmationTimeout || t.tracker.CountCheckpointCopies(t.state, version, t.getElapsed()).AwaitedCount == 0
+			return true
 		case waited >= reportTimeout:
 			failure = fmt.Errorf("%w: the drain is cancelled, but node %q has not confirmed that, and may have sealed itself", state.ErrUnavailable, id)
 		}

@@ -137,8 +137,22 @@ func TestUnsavedChangeWithoutIDGetsFinalAnswer(t *testing.T) {
 	origin.report.Store(&topology.Report{Broadcasters: 1, Checkpoint: &topology.CheckpointReport{}})
 	waitUntil(t, "the origin has reported", func() bool { return cluster.getStatus().Tiers["origin"].BroadcasterCount == 1 })
 	for _, text := range []string{"POST /v1/streams/shop/end", "DELETE /v1/streams/shop/recordings"} {
-		cluster.requireAnswer(http.StatusAccepted, "", text)
+		cluster.requireAnswer(http.StatusFailedDependency, "", text)
 	}
+}
+
+func TestDrainIsConfirmedOnlyOnceItIsSavedOrSealed(t *testing.T) {
+	cluster, relay := startShop(t)
+	origin := cluster.startOrigin("a", 0)
+	origin.report.Store(&topology.Report{Broadcasters: 1, Checkpoint: &topology.CheckpointReport{}})
+	waitUntil(t, "the origin has reported", func() bool { return cluster.getStatus().Tiers["origin"].BroadcasterCount == 1 })
+	const drain = "POST /v1/nodes/c0/drain"
+	cluster.requireAnswer(http.StatusServiceUnavailable, cluster.fetchRequestID(), drain)
+	cluster.requireAnswer(http.StatusServiceUnavailable, cluster.fetchRequestID(), "POST /v1/nodes/c0/undrain")
+	cluster.requireAnswer(http.StatusFailedDependency, "", drain)
+	relay.report.Store(&topology.Report{Sealed: true})
+	waitUntil(t, "the relay is sealed", func() bool { return cluster.getStatus().Tiers["central"].SealedCount == 1 })
+	cluster.requireAnswer(http.StatusOK, "", drain)
 }
 
 // restoreDirectory replaces the only replica by one that starts from checkpoint.

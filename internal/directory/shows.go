@@ -37,12 +37,21 @@ func (t *term) updateShows(ctx context.Context, window time.Duration) {
 			return
 		}
 	}
+	t.mutex.Lock()
+	queueUpdate := t.tracker.PlanEventQueue(t.state, update.Receivers, t.getElapsed())
+	t.mutex.Unlock()
+	if queueUpdate != nil {
+		_ = t.execute(ctx, state.Command{UpdateShows: queueUpdate}) // the next call repeats it
+	}
 }
 
 // ListEvents implements webhook.Queue.
 func (t *term) ListEvents(receiver string, limit int) (events []state.Event, first, lostCount uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.tracker.CheckAuthority(t.state) != nil { // the events may be those of an outdated checkpoint
+		return nil, 0, 0
+	}
 	return t.state.ListEvents(receiver, limit)
 }
 

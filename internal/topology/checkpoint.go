@@ -76,6 +76,8 @@ type Checkpoint struct {
 	WaivedVersion uint64 `json:"waived_version,omitempty"`
 	// Sales is read only by the directory. It is absent if it has not changed.
 	Sales json.RawMessage `json:"sales,omitempty"`
+	// Events, like Sales, is read only by the directory.
+	Events SavedEvents `json:"events,omitzero"`
 
 	// MissingOriginCount is set only in a file of `vokalo checkpoint`: that many origins were given up as lost.
 	MissingOriginCount int `json:"missing_origin_count,omitempty"`
@@ -98,6 +100,7 @@ func (c *Checkpoint) Merge(earlier *Checkpoint) *Checkpoint {
 	merged.Terminations = mergeHighest(earlier.Terminations, c.Terminations, func(a, b uint32) bool { return a > b })
 	merged.Deletions = mergeHighest(earlier.Deletions, c.Deletions, func(a, b Deletion) bool { return a.Epoch > b.Epoch })
 	merged.OmittedDeletions = earlier.findOmitted(c.OmittedDeletions)
+	merged.Events = c.Events.merge(earlier.Events)
 	if merged.Sales == nil {
 		merged.Sales = earlier.Sales
 	}

@@ -6,7 +6,7 @@
 
 **Cause:** The API answered before an origin had the checkpoint, and the checkpoint had no drains.
 
-**Fix:** Origins report the version that they have saved, and the API waits for it. Without any origin's copy it answers 503. The checkpoint lists the operator's drains. A drain's start is not delayed for that, since its confirmation is the seal.
+**Fix:** Origins report the version that they have saved, and the API waits for it. Without any origin's copy it answers 503. The checkpoint lists the operator's drains.
 
 **Cost:** Consecutive CLI changes took 0.4 to 0.6 s each on loopback, against 0.03 s. With all origins down a change takes effect but is not confirmed. New optional fields in the report and the checkpoint.
 

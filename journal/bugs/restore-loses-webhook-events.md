@@ -6,7 +6,7 @@
 
 **Cause:** The checkpoint has no events and no open shows.
 
-**Fix:** Each restore has its own range of event numbers. An origin tells a restored directory which broadcasts it last reported to the previous one. They are adopted, and end as after any outage. That needs one hall that has not restarted in the outage. Rejected on paper: open shows in the checkpoint, which would outdate every saved file at once; and the origins' recent ends, which last only 30 s. Events that were queued but undelivered are still lost.
+**Fix:** Each restore has its own range of event numbers. An origin tells a restored directory which broadcasts it last reported to the previous one. They are adopted, and end as after any outage. That needs one hall that has not restarted in the outage. Rejected on paper: open shows in the checkpoint, which would outdate every saved file at once; and the origins' recent ends, which last only 30 s.
 
 **Cost:** Event numbers are large after a restore. An optional field of the heartbeat.
 

@@ -204,3 +204,16 @@ func TestOperatorEndAfterRestoreNamesTheEpochOnAir(t *testing.T) {
 	f.expectEvents(time.Second, "stream.ended operator show=1 epoch=1")
 	f.issueGrant(101_001)
 }
+
+func TestOnlyDelayedEventsEnterTheCheckpoint(t *testing.T) {
+	f := startShow(t)
+	isSaveDue := func() bool { return f.tracker.PlanEventQueue(f.state, []string{"hook"}, f.now) != nil }
+	if isSaveDue() || isSaveDue() {
+		t.Error("a save is due although every event is delivered")
+	}
+	ended := state.ShowChange{Event: state.Event{Type: state.EventEnded, Stream: "shop", Show: 1, Epoch: 1}}
+	f.state.Apply(state.Command{UpdateShows: &state.ShowUpdate{Receivers: []string{"hook"}, Changes: []state.ShowChange{ended}}})
+	if atOnce, later := isSaveDue(), isSaveDue(); atOnce || !later {
+		t.Errorf("a save is due at once: %t, and at the next call: %t; expected false and true", atOnce, later)
+	}
+}

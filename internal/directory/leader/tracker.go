@@ -109,6 +109,7 @@ type Tracker struct {
 	cues           CueBoard
 	ladderStreams  []string
 	showTimers     map[string]showTimer // owned by PlanShows
+	eventSaver     eventSaver
 	deltas         deltaCache
 	nextCapacityIn time.Duration
 }

@@ -30,8 +30,9 @@ func (s *State) setIdentity(identity Identity) {
 
 // checkpointChange names the large part of the checkpoint that one version modified, if any.
 type checkpointChange struct {
-	stream  string // its revocation, termination or deletion
-	isSales bool
+	stream     string // its revocation, termination or deletion
+	isSales    bool
+	eventCount uint64 // added below State.SavedEventEnd
 }
 
 // recordCheckpointChange follows a change of a field that every checkpoint has, partial or whole.
@@ -74,6 +75,15 @@ func (s *State) MakeCheckpoint(lock sync.Locker, stored topology.CheckpointRepor
 	}
 	base := s.FindCheckpointBase(stored)
 	changes := slices.Clone(s.checkpointChanges[len(s.checkpointChanges)-s.countChangesAfter(base):])
+	eventCount, eventEnd := uint64(0), s.SavedEventEnd
+	for _, item := range changes {
+		eventCount += item.eventCount
+	}
+	if base == 0 {
+		eventCount = eventEnd
+	}
+	var events []Event
+	checkpoint.Events, events = s.copySavedEvents(eventCount)
 	var sales map[string]Sale
 	if base == 0 || slices.Contains(changes, checkpointChange{isSales: true}) {
 		sales = maps.Clone(s.Sales)
@@ -97,7 +107,8 @@ func (s *State) MakeCheckpoint(lock sync.Locker, stored topology.CheckpointRepor
 	checkpoint.OmittedDeletions.Until = max(base, s.PrunedVersion) // read last, since a scan lets pruning go on
 	lock.Unlock()
 	var err error
-	if sales != nil {
+	checkpoint.Events.Batches, err = encodeEventBatches(events, eventEnd)
+	if sales != nil && err == nil {
 		checkpoint.Sales, err = json.Marshal(sales)
 	}
 	return checkpoint, err

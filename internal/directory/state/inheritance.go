@@ -67,6 +67,7 @@ func (s *State) applyInheritance(known Inheritance) {
 // startCounters moves the counters of a directory that has given no node a view to the range with the given number.
 func (s *State) startCounters(rangeNumber uint64) {
 	first := rangeNumber << restoreCounterShift
-	s.Revision, s.LastToken, s.LastIncarnation, s.TargetChangeCount, s.FirstEvent = first, first, first, first, first
+	s.Revision, s.LastToken, s.LastIncarnation, s.TargetChangeCount = first, first, first, first
+	s.renumberEvents(first)
 	s.changes, s.TargetChanges = nil, nil
 }

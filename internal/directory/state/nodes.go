@@ -129,6 +129,10 @@ func (s *State) cancelDrain(drain Drain) error {
 		return err
 	case node.State == topology.StateSealed:
 		return fmt.Errorf("%w: node %q is sealed; only an owned node returns, by restarting", ErrConflict, node.ID)
+	case node.IsStopping && !node.Alive && drain.Cause == DrainByOperator:
+		// The process may only be cut off, so it keeps draining. The next one does not.
+		s.setNodeState(node, topology.StateDraining, DrainByNode)
+		return nil
 	case node.IsStopping:
 		return fmt.Errorf("%w: node %q is shutting down, and exits whether or not it drains", ErrConflict, node.ID)
 	case drain.Cause != DrainByOperator && drain.Cause != node.DrainCause:

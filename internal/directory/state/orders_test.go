@@ -59,3 +59,28 @@ func TestRevocationDoesNotCountAsRetirementOfCertificates(t *testing.T) {
 		}
 	}
 }
+
+func TestUndrainAppliesToSuccessorOfKilledProcess(t *testing.T) {
+	s, shutdown := createIdentifiedState(t), &state.Drain{NodeID: "edge", Cause: state.DrainByNode, Incarnation: 1}
+	restart := *activateEdge.Activate
+	restart.BootID, restart.PreviousIncarnation = 2, 1
+	applyCommands(t, s, activateEdge, state.Command{StartDrain: operatorDrain}, state.Command{StartDrain: shutdown},
+		state.Command{Maintain: &state.Maintenance{Silent: []state.Process{{NodeID: "edge", Incarnation: 1}}}},
+		state.Command{CancelDrain: operatorDrain})
+	before := s.Nodes["edge"].State
+	applyCommands(t, s, state.Command{Activate: &restart})
+	if after := s.Nodes["edge"].State; before != topology.StateDraining || after != topology.StateActive {
+		t.Errorf("the silent process is %s and its successor %s, expected draining and active", before, after)
+	}
+}
+
+func TestDrainFromBeforeTheUpgradeOutlastsRestore(t *testing.T) {
+	lost := state.New()
+	applyCommands(t, lost, state.Command{Initialize: 1}, state.Command{Upgrade: state.Version2},
+		state.Command{Identify: &state.Identity{ClusterID: "cluster", DirectoryID: "first"}},
+		activateEdge, state.Command{StartDrain: operatorDrain}, state.Command{Upgrade: state.Version3})
+	restored := restoreCheckpoint(t, lost, "second")
+	if applyCommands(t, restored, activateEdge); restored.Nodes["edge"].State != topology.StateDraining {
+		t.Errorf("the relay is %s after the restore, expected draining", restored.Nodes["edge"].State)
+	}
+}

@@ -54,6 +54,9 @@ func Restore(checkpoint *topology.Checkpoint) (*State, error) {
 	s.Deletions, s.PrunedVersion = maps.Clone(checkpoint.Deletions), checkpoint.OmittedDeletions.Until
 	s.orderDeletions()
 	s.restoreTerminations(checkpoint)
+	if err := s.restoreEvents(checkpoint.Events); err != nil {
+		return nil, err
+	}
 	return s, nil
 }
 

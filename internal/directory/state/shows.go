@@ -69,6 +69,8 @@ type Event struct {
 	Show   uint32    `json:"show"`
 	Epoch  uint32    `json:"epoch"`
 	Time   time.Time `json:"time"`
+	// OriginalNumber is set by a restore, to the number that the event had when it occurred.
+	OriginalNumber *uint64 `json:"original_number,omitempty"`
 }
 
 // ShowChange is an event that is skipped unless it follows from the show's state.
@@ -83,12 +85,15 @@ type ShowChange struct {
 // ShowUpdate is the leader's periodic batch of changes.
 type ShowUpdate struct {
 	Changes []ShowChange `json:"changes"`
-	// Receivers are the keys of the leader's webhooks. A new one gets the events from this update on.
+	// Receivers are the keys of the leader's webhooks. A new one gets the events from this update on,
+	// and from Version3 those that a removed one has not had.
 	Receivers []string `json:"receivers,omitempty"`
 	// Adopted has the epochs that are on air under grants of an earlier directory. EndsAdoption clears State.IsAdopting.
 	// Both need State.IsUpgraded.
 	Adopted      map[string]uint32 `json:"adopted,omitempty"`
 	EndsAdoption bool              `json:"ends_adoption,omitempty"`
+	// SavesEvents adds the queued events to the checkpoint. It needs Version3.
+	SavesEvents bool `json:"saves_events,omitempty"`
 }
 
 // Split returns u as updates of up to limit items, to be committed in order. It returns none for an empty u.
@@ -122,21 +127,45 @@ func (s *State) ListEvents(receiver string, limit int) (events []Event, first, l
 	if !isKnown {
 		return nil, 0, 0
 	}
-	first = min(max(next, s.FirstEvent), s.FirstEvent+uint64(len(s.Events)))
+	first = min(max(next, s.FirstEvent), s.GetEventEnd())
 	events = s.Events[first-s.FirstEvent:]
 	return slices.Clone(events[:min(len(events), limit)]), first, first - min(next, first)
 }
 
-func (s *State) updateShows(update *ShowUpdate) {
-	maps.DeleteFunc(s.Receivers, func(key string, _ uint64) bool { return !slices.Contains(update.Receivers, key) })
-	for _, key := range update.Receivers {
-		if _, isKnown := s.Receivers[key]; !isKnown {
-			if s.Receivers == nil {
-				s.Receivers = map[string]uint64{}
-			}
-			s.Receivers[key] = s.FirstEvent + uint64(len(s.Events))
+// HasReceivers reports whether the receivers are exactly keys, which are distinct.
+func (s *State) HasReceivers(keys []string) bool {
+	return slices.Equal(slices.Sorted(maps.Keys(s.Receivers)), slices.Sorted(slices.Values(keys)))
+}
+
+// setReceivers takes a key that appears while another disappears for a changed URL.
+func (s *State) setReceivers(keys []string) {
+	start := s.GetEventEnd()
+	for key, next := range s.Receivers {
+		if slices.Contains(keys, key) {
+			continue
+		}
+		delete(s.Receivers, key)
+		if s.HasVersion(Version3) {
+			start = min(start, next)
 		}
 	}
+	s.recordCursorChange(start)
+	for _, key := range keys {
+		if _, isKnown := s.Receivers[key]; !isKnown {
+			s.setCursor(key, start)
+		}
+	}
+}
+
+func (s *State) setCursor(key string, next uint64) {
+	if s.Receivers == nil {
+		s.Receivers = map[string]uint64{}
+	}
+	s.Receivers[key] = next
+}
+
+func (s *State) updateShows(update *ShowUpdate) {
+	s.setReceivers(update.Receivers)
 	for name, epoch := range update.Adopted {
 		stream, _ := s.findStream(name)
 		stream.Epoch = max(stream.Epoch, epoch)
@@ -150,6 +179,9 @@ func (s *State) updateShows(update *ShowUpdate) {
 		}
 	}
 	s.trimEvents()
+	if update.SavesEvents {
+		s.saveEvents()
+	}
 }
 
 // changeShow reports whether change applies. A repeated one does not.
@@ -189,13 +221,14 @@ func (s *State) changeShow(change ShowChange) bool {
 func (s *State) recordDelivery(delivery EventDelivery) {
 	if next, isKnown := s.Receivers[delivery.Receiver]; isKnown {
 		s.Receivers[delivery.Receiver] = max(next, delivery.Next)
+		s.recordCursorChange(next)
 		s.trimEvents()
 	}
 }
 
 // trimEvents discards what every receiver has had, and the oldest events beyond MaxQueuedEvents.
 func (s *State) trimEvents() {
-	first := s.FirstEvent + uint64(len(s.Events))
+	first := s.GetEventEnd()
 	for _, next := range s.Receivers {
 		first = min(first, max(next, s.FirstEvent))
 	}

@@ -129,6 +129,8 @@ type State struct {
 	Events     []Event           `json:"events,omitempty"`
 	FirstEvent uint64            `json:"first_event,omitempty"`
 	Receivers  map[string]uint64 `json:"receivers,omitempty"`
+	// SavedEventEnd is the number below which the queued events are part of the checkpoint. It needs Version3.
+	SavedEventEnd uint64 `json:"saved_event_end,omitempty"`
 
 	// AwaitsCertificateRetirement: a revocation has retired the shared certificates, and no operator has. It needs Version3.
 	AwaitsCertificateRetirement bool `json:"awaits_certificate_retirement,omitempty"`

@@ -33,7 +33,8 @@ func (s *State) CheckVersion(command Command) error {
 // getRequiredVersion returns the lowest version that has every field of c, other than Upgrade.
 func (c Command) getRequiredVersion() int {
 	switch {
-	case c.Request != nil || c.Inherit != nil || c.BoundIssueTimes != 0 || c.Withdraw != nil && c.Withdraw.At != 0:
+	case c.Request != nil || c.Inherit != nil || c.BoundIssueTimes != 0 || c.Withdraw != nil && c.Withdraw.At != 0,
+		c.UpdateShows != nil && c.UpdateShows.SavesEvents:
 		return Version3
 	case c.Withdraw != nil || c.Enroll != nil:
 		return Version2
@@ -48,6 +49,9 @@ func (s *State) upgrade(version int) {
 	s.Version = version
 	s.IsConfirmed = s.CheckConfirmation() == nil
 	s.recordCheckpointChange()
+	for id := range s.Nodes { // the result does not depend on the order
+		s.recordOperatorDrain(id)
+	}
 }
 
 func checkVersion(kind string, version int) error {

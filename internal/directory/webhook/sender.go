@@ -3,6 +3,7 @@ package webhook
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -84,12 +85,15 @@ func NewSender(webhooks []config.Webhook, logger *slog.Logger, registerer promet
 	}, []string{"receiver", "result"})
 	// A redirect would send the signed body to an address that the operator did not name.
 	client := &http.Client{Timeout: attemptTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	sender := new(Sender)
+	sender, countByURL := new(Sender), map[string]int{}
 	for index, webhook := range webhooks {
-		label := strconv.Itoa(index)
+		label, key := strconv.Itoa(index), fmt.Sprintf("%.8x", sha256.Sum256([]byte(webhook.URL)))
+		if countByURL[webhook.URL]++; countByURL[webhook.URL] > 1 { // each entry needs its own cursor
+			key += "-" + strconv.Itoa(countByURL[webhook.URL])
+		}
 		sender.receivers = append(sender.receivers, &receiver{
 			Webhook: webhook, client: client, logger: logger.With("receiver", index, "host", webhook.GetOrigin()),
-			key:            fmt.Sprintf("%.8x", sha256.Sum256([]byte(webhook.URL))),
+			key:            key,
 			deliveredCount: counts.WithLabelValues(label, "delivered"), droppedCount: counts.WithLabelValues(label, "dropped"),
 		})
 	}
@@ -133,7 +137,9 @@ func (r *receiver) deliverNextBatch(ctx context.Context, queue Queue) {
 	}
 	events := make([]Event, len(queued))
 	for index, event := range queued {
-		events[index] = Event{ID: fmt.Sprintf("%s/%d/%s/%d", event.Stream, event.Show, event.Type, first+uint64(index)), Event: event}
+		number := *cmp.Or(event.OriginalNumber, new(first+uint64(index)))
+		event.OriginalNumber = nil
+		events[index] = Event{ID: fmt.Sprintf("%s/%d/%s/%d", event.Stream, event.Show, event.Type, number), Event: event}
 	}
 	switch err := r.deliverBatch(ctx, events); {
 	case err == nil:

@@ -98,3 +98,12 @@ func TestSenderRetriesInOrderWithinBounds(t *testing.T) {
 		}
 	})
 }
+
+func TestEntriesWithOneURLHaveTheirOwnCursors(t *testing.T) {
+	webhooks := []config.Webhook{{URL: "http://hook.test", Secret: "first"}, {URL: "http://hook.test", Secret: "second"}}
+	logger := slog.New(slog.DiscardHandler)
+	keys, aloneKey := NewSender(webhooks, logger, nil).ListKeys(), NewSender(webhooks[:1], logger, nil).ListKeys()[0]
+	if keys[0] == keys[1] || keys[0] != aloneKey {
+		t.Errorf("keys are %q, expected %q and another", keys, aloneKey)
+	}
+}
