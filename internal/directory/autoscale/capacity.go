@@ -21,8 +21,9 @@ type capacityModel struct {
 	centralCount                int
 }
 
+// newCapacityModel prefers the link rate that the instances report to a lower instanceRate from the settings.
 func newCapacityModel(t totals, instanceRate float64) *capacityModel {
-	m := &capacityModel{totals: t, instanceRate: instanceRate}
+	m := &capacityModel{totals: t, instanceRate: max(instanceRate, t.rentedLinkRate)}
 	for _, relay := range t.fixedRelays {
 		if relay.Central {
 			m.centralCount++

@@ -50,3 +50,19 @@ func TestSaleGetsItsCapacityFromLargeInstancesAndKeepsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestReportedLinkRateCorrectsALowSetting(t *testing.T) {
+	var launchCounts []int
+	for _, configuredRate := range []float64{1000, 100} {
+		c := newCluster(t, autoscale.Settings{DisableForecast: true}, makeBehavior(200, 10))
+		c.useSmallEdges()
+		c.runFor(60, 1000)
+		c.settings.InstanceRate = configuredRate
+		c.changeLeader()
+		c.runFor(60, 6000)
+		launchCounts = append(launchCounts, c.actionCounts[autoscale.Launch])
+	}
+	if launchCounts[1] != launchCounts[0] {
+		t.Errorf("%d instances were launched with a tenth of their link rate configured, expected %d", launchCounts[1], launchCounts[0])
+	}
+}

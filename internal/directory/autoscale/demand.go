@@ -1,6 +1,9 @@
 package autoscale
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// maxReportAge is the age beyond which a relay counts as silent.
@@ -24,6 +27,7 @@ type totals struct {
 	// rentedCapacity is the limit of the rentedCount active ones that it does.
 	rentedCapacity float64
 	rentedCount    int
+	rentedLinkRate float64 // the lowest of theirs, or 0
 	// largestLoad is the most that one relay has reserved; largestViewerLoad counts viewers only.
 	largestLoad, largestViewerLoad float64
 	// viewerDemand is the requested rate of the viewerCount attached viewers.
@@ -61,6 +65,7 @@ func sumReports(relays []Relay, isManaged func(id string) bool) totals {
 		case relay.Phase == Draining:
 		case isManaged(relay.ID):
 			t.rentedCapacity += relay.Limit
+			t.rentedLinkRate = min(cmp.Or(t.rentedLinkRate, relay.LinkRate), relay.LinkRate)
 			t.rentedCount++
 		default:
 			t.fixedCapacity += relay.Limit
