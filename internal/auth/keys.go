@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -45,6 +46,8 @@ type Keys struct {
 	ClusterID string
 	// TicketClock belongs to one relay, so relays that run in one process each need their own Keys.
 	TicketClock TicketClock
+
+	clockLag atomic.Int64 // a time.Duration; see SetClockLag
 
 	authorities   *x509.CertPool
 	certificate   tls.Certificate

@@ -159,7 +159,7 @@ func (k *Keys) VerifyPublishToken(token, stream string) (PublishRight, error) {
 	case time.Since(right.ExpiresAt) >= clockTolerance:
 		expiry := right.ExpiresAt.UTC().Format(time.RFC3339)
 		return PublishRight{}, fmt.Errorf("invalid %s token: it expired at %s", ScopePublish, expiry)
-	case IsInFuture(right.IssuedAt.Unix(), time.Now()):
+	case k.IsInFuture(right.IssuedAt.Unix(), time.Now()):
 		return PublishRight{}, fmt.Errorf("invalid %s token: %w", ScopePublish, ErrFutureIssueTime)
 	case isConfirmed || slices.ContainsFunc(k.listCompactKeys(), isSigner):
 		return right, nil

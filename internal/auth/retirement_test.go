@@ -53,3 +53,17 @@ func TestTokenFromTheFutureIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayWithASlowClockAcceptsFreshTokens(t *testing.T) {
+	keys, _ := createKeyring(t)
+	now, lag := time.Now(), 10*time.Minute
+	keys.relay.TicketClock.Start(now)
+	keys.relay.TicketClock.Synchronize(now, now.Add(lag))
+	for lead, expected := range map[time.Duration]bool{lag: true, 2 * lag: false} {
+		token, err := keys.admin.SignToken(ScopePlay, "shop", now.Add(lead), time.Hour)
+		requireNoError(t, err)
+		if _, err := keys.relay.VerifyToken(token, ScopePlay, "shop"); (err == nil) != expected {
+			t.Errorf("a token from %v ahead of a relay that is %v slow has error %v", lead, lag, err)
+		}
+	}
+}

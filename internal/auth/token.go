@@ -34,9 +34,19 @@ const clockTolerance = time.Minute
 // ErrFutureIssueTime refuses a token that a revocation at this time would miss.
 var ErrFutureIssueTime = errors.New("its issue time, in Unix seconds, is over a minute ahead of this node's clock")
 
-// IsInFuture reports whether issuedAt, in Unix seconds, is too late for a token at now.
-func IsInFuture(issuedAt int64, now time.Time) bool {
-	return issuedAt > now.Add(clockTolerance).Unix()
+// SetClockLag tells a replica's keys how far its wall clock is behind the cluster's. A relay has its TicketClock instead.
+func (k *Keys) SetClockLag(lag time.Duration) { k.clockLag.Store(int64(lag)) }
+
+// GetTokenTime returns the later of the local time now and the cluster's. A node whose clock is slow would otherwise
+// refuse fresh tokens, and revoke too few.
+func (k *Keys) GetTokenTime(now time.Time) time.Time {
+	clusterTime, _ := k.TicketClock.Read(now)
+	return now.Add(max(0, clusterTime.Round(0).Sub(now), time.Duration(k.clockLag.Load())))
+}
+
+// IsInFuture reports whether issuedAt, in Unix seconds, is too late for a token at the local time now.
+func (k *Keys) IsInFuture(issuedAt int64, now time.Time) bool {
+	return issuedAt > k.GetTokenTime(now).Add(clockTolerance).Unix()
 }
 
 type claims struct {
@@ -92,7 +102,7 @@ func (k *Keys) VerifyToken(token string, scope Scope, stream string) (issuedAt t
 		return time.Time{}, fmt.Errorf("invalid %s token: %w", scope, err)
 	case c.IssuedAt == nil:
 		return time.Time{}, fmt.Errorf("invalid %s token: claim iat is required", scope)
-	case IsInFuture(c.IssuedAt.Unix(), time.Now()):
+	case k.IsInFuture(c.IssuedAt.Unix(), time.Now()):
 		return time.Time{}, fmt.Errorf("invalid %s token: %w", scope, ErrFutureIssueTime)
 	case c.Subject != stream && c.Subject != AnyStream:
 		return time.Time{}, fmt.Errorf("the %s token is for stream %q, not %q", scope, c.Subject, stream)

@@ -14,5 +14,5 @@ const MaxWait = 6 * time.Hour
 func (k *Keys) PermitsWaitingViewer(token, stream string, now time.Time) bool {
 	earlier := jwt.WithTimeFunc(func() time.Time { return now.Add(-MaxWait) })
 	c, err := parseClaims(k.getTokenKeys(ScopePlay), ScopePlay, token, jwt.WithExpirationRequired(), earlier)
-	return err == nil && c.IssuedAt != nil && !IsInFuture(c.IssuedAt.Unix(), now) && (c.Subject == stream || c.Subject == AnyStream)
+	return err == nil && c.IssuedAt != nil && !k.IsInFuture(c.IssuedAt.Unix(), now) && (c.Subject == stream || c.Subject == AnyStream)
 }

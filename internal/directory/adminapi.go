@@ -125,7 +125,7 @@ func (s *server) newLeaderAdminHandler() http.Handler {
 			var reply any
 			current, err := s.getTerm()
 			if err == nil && isChange(request) {
-				request, err = parseRequestID(request)
+				request, err = s.parseRequestID(request)
 			} else if err == nil {
 				err = s.node.ConfirmLeadership(request.Context())
 			}
@@ -222,7 +222,7 @@ func (t *term) serveStreamEnd(request *http.Request) (any, error) {
 	end := state.End{Stream: request.PathValue("name")}
 	switch revoke := request.URL.Query().Get("revoke"); revoke {
 	case "true":
-		end.RevokeAt = time.Now().Unix()
+		end.RevokeAt = t.getTokenTime().Unix()
 	case "false", "":
 	default:
 		return nil, fmt.Errorf("%w: revoke is %q, expected true or false", state.ErrInvalid, revoke)
@@ -235,10 +235,12 @@ func (t *term) serveStreamEnd(request *http.Request) (any, error) {
 		return t.serveStream(request)
 	}
 	t.logger.Info("stream ended by an operator", "stream", end.Stream, "epoch", result.Epoch, "revoked", end.RevokeAt != 0)
-	t.journal.AddEvent(end.Stream, admin.Event{
+	entries := health.Batch{Events: []health.StreamEvent{{Stream: end.Stream, Event: admin.Event{
 		Time: time.Now().UTC(), Node: t.settings.ID, Message: "stream ended by an operator",
 		Detail: fmt.Sprintf("epoch=%d revoked=%t", result.Epoch, end.RevokeAt != 0),
-	})
+	}}}}
+	t.journal.ApplyBatch(entries)
+	t.pushEntries(entries)
 	return t.serveStream(request)
 }
 

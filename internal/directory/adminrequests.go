@@ -53,7 +53,7 @@ func (t *term) issueRequestID() admin.RequestID {
 		return admin.RequestID{}
 	}
 	return admin.RequestID{ID: fmt.Sprintf(requestIDFormat,
-		rand.Uint64(), t.state.TargetChangeCount, t.state.OpenCount, time.Now().Unix(), t.number, int64(t.getElapsed()))}
+		rand.Uint64(), t.state.TargetChangeCount, t.state.OpenCount, t.getTokenTime().Unix(), t.number, int64(t.getElapsed()))}
 }
 
 // servePeerRequestID does not confirm the leadership: a deposed leader's ID is only staler.
@@ -92,7 +92,7 @@ func readBody(request *http.Request) ([]byte, error) {
 
 // parseRequestID returns request with its requestIDKey. The nonce covers the request's content, so another request with
 // the same ID is never answered as a repeat.
-func parseRequestID(request *http.Request) (*http.Request, error) {
+func (s *server) parseRequestID(request *http.Request) (*http.Request, error) {
 	text, id := request.Header.Get(admin.RequestIDHeader), new(requestID)
 	if text == "" {
 		return request, nil
@@ -103,7 +103,7 @@ func parseRequestID(request *http.Request) (*http.Request, error) {
 	body, err := readBody(request)
 	digest := fnv.New64a()
 	fmt.Fprintf(digest, "%s %s %s %s", text, request.Method, request.URL.RequestURI(), body)
-	id.Nonce, id.IsExpired = max(digest.Sum64(), 1), time.Since(time.Unix(id.IssuedAt, 0)) > requestIDLifetime
+	id.Nonce, id.IsExpired = max(digest.Sum64(), 1), s.getTokenTime().Sub(time.Unix(id.IssuedAt, 0)) > requestIDLifetime
 	return request.WithContext(context.WithValue(request.Context(), requestIDKey{}, id)), err
 }
 

@@ -147,6 +147,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 		group.Go(func() error { return s.serveAdmin(ctx) })
 	}
 	group.Go(func() error { s.pollPeers(ctx); return nil })
+	group.Go(func() error { s.followClusterClock(ctx); return nil })
 	group.Go(func() error { s.copyJournal(ctx); return nil })
 	group.Go(func() error { transport.Run(ctx); return nil })
 	group.Go(func() error { return s.runReplica(ctx) })

@@ -204,6 +204,7 @@ func (c *testCluster) waitUntilCaughtUp() {
 // testNode is the agent of a relay or an origin.
 type testNode struct {
 	*agent.Agent
+	keys         *auth.Keys
 	publishToken string
 	settings     config.Node
 	report       atomic.Pointer[topology.Report]
@@ -228,16 +229,21 @@ func (c *testCluster) startOrigin(hall string, shard int) *testNode {
 	return c.startNode(settings)
 }
 
-func (c *testCluster) startNode(settings config.Node) *testNode {
+func (c *testCluster) loadNodeKeys(settings config.Node) *auth.Keys {
 	role := topology.RoleRelay
 	if settings.Origin.Hall != "" {
 		role = topology.RoleOrigin
 	}
 	keys, err := auth.LoadNodeKeys(filepath.Join(c.keyRoot, string(role)), auth.NewIdentity(settings.Describe(role)))
 	requireNoError(c.t, err)
+	return keys
+}
+
+func (c *testCluster) startNode(settings config.Node) *testNode {
+	keys := c.loadNodeKeys(settings)
 	nodeAgent, err := agent.New(settings, keys, discardLogger)
 	requireNoError(c.t, err)
-	node := &testNode{Agent: nodeAgent, settings: settings, runError: make(chan error, 1)}
+	node := &testNode{Agent: nodeAgent, keys: keys, settings: settings, runError: make(chan error, 1)}
 	node.publishToken = c.signPublishToken(time.Now())
 	node.report.Store(&topology.Report{Limit: 9e7, Free: 9e7, ReserveFree: 9.3e7})
 	node.stop = startTask(c.t, func(ctx context.Context) {

@@ -17,7 +17,10 @@ import (
 )
 
 const (
-	pathJournal = "/raft/v1/journal" // takes a health.Cursor from another replica, and answers a health.Batch
+	pathJournal        = "/raft/v1/journal"         // takes a health.Cursor from another replica, and answers a health.Batch
+	pathJournalEntries = "/raft/v1/journal-entries" // takes a health.Batch from the leader
+	// pushTimeout is the delay after which the followers have copied an entry by themselves.
+	pushTimeout = peerPollInterval
 	// A status has up to recentIncidentCount incidents that ended within recentIncidentAge.
 	recentIncidentCount = 5
 	recentIncidentAge   = time.Hour
@@ -34,6 +37,37 @@ func (s *server) serveJournal(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	writeJSON(writer, http.StatusOK, s.journal.ReadBatch(after))
+}
+
+func (s *server) serveJournalEntries(writer http.ResponseWriter, request *http.Request) {
+	var batch health.Batch
+	if err := protocol.DecodeBody(request.Body, &batch); err != nil {
+		writeError(writer, err)
+		return
+	}
+	s.journal.ApplyBatch(batch)
+	writeJSON(writer, http.StatusOK, struct{}{})
+}
+
+// pushEntries sends entries that no node would repeat to the other replicas. It returns once a majority has them, or
+// after pushTimeout.
+func (s *server) pushEntries(batch health.Batch) {
+	body, _ := protocol.EncodeBody(batch) // a replica that refuses the body copies the entries later
+	results := make(chan error, len(s.settings.Replicas))
+	for _, address := range s.settings.Replicas {
+		if address != s.settings.Advertise {
+			go func() {
+				ctx, cancel := context.WithTimeout(context.Background(), pushTimeout)
+				defer cancel()
+				results <- s.callPeer(ctx, address, pathJournalEntries, body, &struct{}{})
+			}()
+		}
+	}
+	for pendingCount, neededCount := len(s.settings.Replicas)-1, len(s.settings.Replicas)/2; min(pendingCount, neededCount) > 0; pendingCount-- {
+		if <-results == nil {
+			neededCount--
+		}
+	}
 }
 
 // copyJournal keeps this replica's journal level with the leader's until ctx ends.
@@ -112,6 +146,7 @@ func (t *term) listRecentIncidents(now time.Time) []admin.Incident {
 
 // recordChanges logs the problems that have started or ended, and enters them in the journal. It takes server.mutex.
 func (t *term) recordChanges(changes health.Changes, now time.Time) {
+	var started health.Batch
 	for _, problem := range changes.Started {
 		t.logger.Warn("problem started", "kind", problem.Kind, "node", problem.Node, "summary", problem.Summary)
 		var streams []topology.StreamReport
@@ -121,7 +156,10 @@ func (t *term) recordChanges(changes health.Changes, now time.Time) {
 			t.mutex.Unlock()
 			streams = append(streams, reported...)
 		}
-		t.journal.AddIncident(health.NewIncident(problem, streams))
+		started.Incidents = append(started.Incidents, health.NewIncident(problem, streams))
+	}
+	if t.journal.ApplyBatch(started); len(started.Incidents) > 0 { // the next leader ends them if it has to
+		go t.pushEntries(started)
 	}
 	for _, problem := range changes.Ended {
 		t.logger.Info("problem ended", "kind", problem.Kind, "node", problem.Node, "since", problem.Since)

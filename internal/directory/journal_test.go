@@ -29,3 +29,16 @@ func TestNewLeaderMergesTheJournalOfItsPeer(t *testing.T) {
 		return len(current.journal.ListIncidents()) == 1 && len(current.journal.ListEvents(fmt.Sprint(streamCount-1))) == 1
 	})
 }
+
+func TestPushedEntryIsAtAMajority(t *testing.T) {
+	t.Parallel()
+	follower := &server{journal: health.NewJournal(1)}
+	listener := httptest.NewTLSServer(http.HandlerFunc(follower.serveJournalEntries))
+	defer listener.Close()
+	settings := config.Node{Advertise: "leader", Replicas: []string{"leader", listener.Listener.Addr().String(), "127.0.0.1:0"}}
+	current := &server{settings: settings, peerClient: listener.Client()}
+	testutil.WaitUntil(t, "the follower has the event", func() bool {
+		current.pushEntries(health.Batch{Events: []health.StreamEvent{{Stream: "shop"}}})
+		return len(follower.journal.ListEvents("shop")) == 1
+	})
+}

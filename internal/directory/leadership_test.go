@@ -51,13 +51,27 @@ func TestDuplicateWaitsForFirstLeaseOfNewLeader(t *testing.T) {
 func TestRestartDoesNotWaitForFirstLeaseOfNewLeader(t *testing.T) {
 	cluster, _ := startShop(t)
 	settings := cluster.describeRelay("restarted", topology.TierCentral)
+	requirePromptActivation(t, cluster, settings, settings)
+}
+
+func TestRestartAtTheSameAddressNeedsNoBootLog(t *testing.T) {
+	cluster, _ := startShop(t)
+	settings := cluster.describeRelay("restarted", topology.TierCentral)
+	settings.Listen, settings.Advertise = ":7000", "127.0.0.1:7000"
+	rebooted := settings
+	rebooted.DataDirectory = t.TempDir()
+	requirePromptActivation(t, cluster, settings, rebooted)
+}
+
+// requirePromptActivation replaces the process of settings by that of nextSettings while the only replica restarts.
+func requirePromptActivation(t *testing.T, cluster *testCluster, settings, nextSettings config.Node) {
 	first := cluster.startNode(settings)
 	waitUntil(t, "the first process is activated", first.IsActivated)
 	cluster.replicas[0].stop()
 	first.stop()
 	start := time.Now()
 	cluster.startReplica(cluster.replicas[0])
-	waitUntil(t, "the second process is activated", cluster.startNode(settings).IsActivated)
+	waitUntil(t, "the second process is activated", cluster.startNode(nextSettings).IsActivated)
 	if waited := time.Since(start); waited >= leader.FirstLeaseDuration {
 		t.Errorf("the restarted node was activated after %v, expected less than %v", waited, leader.FirstLeaseDuration)
 	}

@@ -27,6 +27,7 @@ func (s *server) newNodeHandler() http.Handler {
 	mux.Handle("GET "+pathReplica, s.requireRole(http.HandlerFunc(s.serveReplicaStatus), topology.RoleDirectory))
 	mux.Handle("GET "+pathRequestID, s.requireRole(http.HandlerFunc(s.servePeerRequestID), topology.RoleDirectory))
 	mux.Handle("POST "+pathJournal, s.requireRole(http.HandlerFunc(s.serveJournal), topology.RoleDirectory))
+	mux.Handle("POST "+pathJournalEntries, s.requireRole(http.HandlerFunc(s.serveJournalEntries), topology.RoleDirectory))
 	mux.Handle("/v1/", s.requireRole(s.requireAdminToken(s.newLeaderAdminHandler()), topology.RoleDirectory))
 	mux.Handle("POST "+protocol.PathHeartbeat,
 		s.requireRole(s.callers.recordCalls(adaptNodeCall(s, (*term).handleHeartbeat)), topology.RoleRelay, topology.RoleOrigin))
@@ -180,7 +181,7 @@ func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbea
 		command, err := t.tracker.MakeActivation(t.state, peer.Role, heartbeat)
 		t.mutex.Unlock()
 		if err == nil {
-			err = t.checkActivation(peer, heartbeat)
+			err = t.checkActivation(ctx, peer, heartbeat)
 		}
 		if err == nil {
 			err = t.executeActivation(ctx, command)
@@ -226,6 +227,7 @@ func (t *term) answerHeartbeat(
 	session := t.tracker.GetSession(t.state.Nodes[heartbeat.NodeID])
 	session.IsDisconnected, _ = ctx.Value(connectionKey{}).(*atomic.Bool)
 	t.recordEvents(heartbeat)
+	reply.Term = t.number
 	reply.Cues = t.tracker.GetCueBoard().TakeCues(t.state, session, time.Now())
 	if role == topology.RoleOrigin {
 		encodeCheckpoint = t.tracker.PrepareCheckpoint(t.state, heartbeat.Report.Checkpoint)

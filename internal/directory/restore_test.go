@@ -40,3 +40,28 @@ func TestRestoreAdoptsShowThatEndedInTheOutage(t *testing.T) {
 	cluster.restoreDirectory(checkpoint)
 	waitUntil(t, "the restored directory has the show, which will time out", isOpen)
 }
+
+// restoreBackupFromBeforeRetirement returns the trust of a directory that was restored from a backup older than
+// `trust retire-certificates`. hasSurvivor keeps running an edge that knew of the retirement.
+func restoreBackupFromBeforeRetirement(t *testing.T, hasSurvivor bool) topology.Trust {
+	cluster, central := startShop(t)
+	central.stop()
+	backup, edge := cluster.fetchCheckpoint(), cluster.startRelay("edge", topology.TierEdge)
+	backup.MissingOriginCount = 2
+	cluster.sendRequest("", `POST /v1/trust/withdrawals {"shared_certificates":true}`)
+	waitUntil(t, "the edge knows of the retirement", func() bool { return edge.IsActivated() && !edge.GetView().Trust.AcceptsSharedCertificates() })
+	if !hasSurvivor {
+		edge.stop()
+	}
+	cluster.restoreDirectory(backup)
+	newcomer := cluster.startRelay("newcomer", topology.TierCentral)
+	cluster.startOrigin("a", 0)
+	waitUntil(t, "a new relay has a view", newcomer.IsActivated)
+	return newcomer.GetView().Trust
+}
+
+func TestRestoreLearnsOfRetiredCertificatesFromAnEdge(t *testing.T) {
+	if trust := restoreBackupFromBeforeRetirement(t, true); trust.AcceptsSharedCertificates() {
+		t.Errorf("trust is %+v, expected that the shared certificates stay retired", trust)
+	}
+}

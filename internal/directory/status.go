@@ -166,13 +166,16 @@ func (t *term) isReportCurrent(node *state.Node, now time.Duration) bool {
 // connectionKey is the context key of a *atomic.Bool that is set when the request's connection closes.
 type connectionKey struct{}
 
-// trackConnections gives the requests of httpServer their connectionKey.
+// callerAddressKey is the context key of the net.Addr from which a request came.
+type callerAddressKey struct{}
+
+// trackConnections gives the requests of httpServer their connectionKey and callerAddressKey.
 func trackConnections(httpServer *http.Server) *http.Server {
 	var flags sync.Map
 	httpServer.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		isClosed := new(atomic.Bool)
 		flags.Store(conn, isClosed)
-		return context.WithValue(ctx, connectionKey{}, isClosed)
+		return context.WithValue(context.WithValue(ctx, callerAddressKey{}, conn.RemoteAddr()), connectionKey{}, isClosed)
 	}
 	httpServer.ConnState = func(conn net.Conn, connState http.ConnState) {
 		if connState != http.StateClosed {

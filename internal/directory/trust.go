@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -193,7 +194,7 @@ func (t *term) handleTokenCheck(_ context.Context, _ auth.Identity, request *pro
 // findIssueTime returns the issue time of the request's publish token, which it verifies. A relay with the shared
 // certificate is believed instead, as in the release from which it has it: that sends no token.
 func (t *term) findIssueTime(peer auth.Identity, request *protocol.OpenRequest) (int64, error) {
-	if peer.IsShared() && auth.IsInFuture(request.TokenIssuedAt, time.Now()) {
+	if peer.IsShared() && t.keys.IsInFuture(request.TokenIssuedAt, time.Now()) {
 		return 0, errors.Join(topology.ErrRevoked, auth.ErrFutureIssueTime)
 	} else if peer.IsShared() {
 		return request.TokenIssuedAt, nil
@@ -213,7 +214,7 @@ func checkCaller(peer auth.Identity, nodeID string) error {
 }
 
 // checkActivation refuses a process that its certificate does not name, or whose node is running elsewhere.
-func (t *term) checkActivation(peer auth.Identity, heartbeat *protocol.Heartbeat) error {
+func (t *term) checkActivation(ctx context.Context, peer auth.Identity, heartbeat *protocol.Heartbeat) error {
 	claimed := auth.NewIdentity(*heartbeat.Activate)
 	if !peer.Covers(claimed) {
 		return fmt.Errorf("%w: the certificate of %v cannot activate %v", leader.ErrForbidden, peer, claimed)
@@ -222,6 +223,7 @@ func (t *term) checkActivation(peer auth.Identity, heartbeat *protocol.Heartbeat
 		return fmt.Errorf("%w: the leader %q has the shared certificate, and so no ticket key for %v; "+
 			"give the replicas keys from `vokalo issue-keys` first", state.ErrUnavailable, t.settings.ID, peer)
 	}
+	holdsAddress := heartbeat.HoldsAddress && t.getElapsed() < leader.FirstLeaseDuration && isCallFrom(ctx, heartbeat.Activate.Address)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	node := t.state.Nodes[heartbeat.NodeID]
@@ -232,7 +234,8 @@ func (t *term) checkActivation(peer auth.Identity, heartbeat *protocol.Heartbeat
 		return nil
 	}
 	session := t.tracker.GetSession(node)
-	mayBeSearching := (session == nil || !session.Reported) && !slices.Contains(heartbeat.ExitedBootIDs, node.BootID)
+	hasExited := slices.Contains(heartbeat.ExitedBootIDs, node.BootID) || holdsAddress && node.Address == heartbeat.Activate.Address
+	mayBeSearching := (session == nil || !session.Reported) && !hasExited
 	if mayBeSearching && node.Alive && node.State != topology.StateSealed && t.getElapsed() < leader.FirstLeaseDuration {
 		return fmt.Errorf("%w: the previous process of node %q may still be searching for this leader", state.ErrUnavailable, node.ID)
 	}
@@ -242,6 +245,12 @@ func (t *term) checkActivation(peer auth.Identity, heartbeat *protocol.Heartbeat
 	}
 	t.contestedAt[node.ID] = t.getElapsed()
 	return fmt.Errorf("%w: another process is running as node %q", state.ErrUnavailable, node.ID)
+}
+
+// isCallFrom reports whether the request of ctx comes from the host of address.
+func isCallFrom(ctx context.Context, address string) bool {
+	caller, isKnown := ctx.Value(callerAddressKey{}).(*net.TCPAddr)
+	return isKnown && caller.IP.Equal(protocol.LookUpIP(ctx, address))
 }
 
 // addDuplicateFault adds to a node's report that a second process has its certificate: one that checkActivation has

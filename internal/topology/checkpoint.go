@@ -67,6 +67,8 @@ type Checkpoint struct {
 	Deletions    map[string]Deletion `json:"deletions,omitempty"`
 	// RevokedIssueTimes has, by stream, one refused issue time from the future, below which its revocation was lowered.
 	RevokedIssueTimes map[string]int64 `json:"revoked_issue_times,omitempty"`
+	// EarlierRevokedIssueTimes has the entries of RevokedIssueTimes that a later one has replaced.
+	EarlierRevokedIssueTimes map[string]int64 `json:"earlier_revoked_issue_times,omitempty"`
 	// OperatorDrains has the IDs of the relays that drain by an operator's order.
 	OperatorDrains []string `json:"operator_drains,omitempty"`
 	// OmittedDeletions are the versions whose deletions may be absent.
@@ -89,10 +91,12 @@ func (c *Checkpoint) Merge(earlier *Checkpoint) *Checkpoint {
 		return c
 	}
 	merged := *c
-	merged.Revocations = mergeHighest(earlier.Revocations, c.Revocations, func(a, b int64) bool { return a > b })
-	merged.RevokedIssueTimes = mergeHighest(earlier.RevokedIssueTimes, c.RevokedIssueTimes, func(a, b int64) bool { return a > b })
+	isLater := func(a, b int64) bool { return a > b }
+	merged.Revocations = mergeHighest(earlier.Revocations, c.Revocations, isLater)
+	merged.RevokedIssueTimes = mergeHighest(earlier.RevokedIssueTimes, c.RevokedIssueTimes, isLater)
+	merged.EarlierRevokedIssueTimes = mergeHighest(earlier.EarlierRevokedIssueTimes, c.EarlierRevokedIssueTimes, isLater)
 	for name, issueTime := range c.RevokedIssueTimes {
-		if merged.Revocations[name] == issueTime {
+		if revokedAt := merged.Revocations[name]; revokedAt == issueTime || revokedAt != 0 && revokedAt == c.EarlierRevokedIssueTimes[name] {
 			merged.Revocations = maps.Clone(merged.Revocations)
 			merged.Revocations[name] = c.Revocations[name]
 		}

@@ -6,7 +6,7 @@
 
 **Cause:** They were only in memory, and copied only from the leader.
 
-**Fix:** Each replica appends them to `journal.v1`, and a new leader merges its peers' journals before it records problems. A leader without a quorum records none, since a merge would spread its false ones. Continuous copying between all replicas was rejected: displaced events would circulate. The last half second of a leader that dies is still missing until a later merge.
+**Fix:** Each replica appends them to `journal.v1`, and a new leader merges its peers' journals before it records problems. A leader without a quorum records none, since a merge would spread its false ones. Continuous copying between all replicas was rejected: displaced events would circulate.
 
 **Cost:** An unsynced file; not measured.
 

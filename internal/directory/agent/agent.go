@@ -29,6 +29,7 @@ const requestTimeout = 15 * time.Second
 type Agent struct {
 	*Session // only Run may call the methods that are not safe for concurrent use
 
+	listen     string // config.Node.Listen
 	client     *leaderClient
 	cache      viewCache
 	cachedView *topology.View // as of New; may be nil
@@ -54,7 +55,7 @@ func New(settings config.Node, keys *auth.Keys, logger *slog.Logger) (*Agent, er
 	agent := &Agent{
 		client: newLeaderClient(protocol.NewHTTPClient(keys), settings.Replicas, logger),
 		cache:  newViewCache(settings.DataDirectory), wake: make(chan struct{}, 1),
-		keys: keys, ticketKeys: newTicketKeyCache(settings.DataDirectory),
+		listen: settings.Listen, keys: keys, ticketKeys: newTicketKeyCache(settings.DataDirectory),
 		tokenCheckSlots: make(chan struct{}, maxConcurrentTokenChecks),
 	}
 	if err := agent.ticketKeys.loadInto(keys); err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -129,6 +130,7 @@ func (a *Agent) RequestDrain(ctx context.Context) error {
 
 // Run sends heartbeats until ctx ends, and then returns nil. It returns an error only if the directory refuses the
 // process's first activation for good, as it does for a sealed cloud instance. reporter is called from one goroutine.
+// The process must already listen on config.Node.Listen.
 func (a *Agent) Run(ctx context.Context, reporter topology.Reporter) error {
 	if file, exitedBootIDs, err := lockBootLog(a.cache.getDirectory(), a.bootID); err != nil {
 		a.logger.Warn("cannot record the process's start; its activation by a new leader may be delayed", "error", err)
@@ -136,6 +138,7 @@ func (a *Agent) Run(ctx context.Context, reporter topology.Reporter) error {
 		defer file.Close()
 		a.exitedBootIDs = exitedBootIDs
 	}
+	a.holdsAddress = holdsAddress(ctx, a.listen, a.description.Address)
 	var workers sync.WaitGroup
 	defer a.client.httpClient.CloseIdleConnections()
 	defer workers.Wait()

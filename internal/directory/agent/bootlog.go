@@ -1,12 +1,17 @@
 package agent
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 )
 
 // maxExitedBootIDCount covers consecutive processes that exit before their activation.
@@ -54,4 +59,22 @@ func appendBootID(file *os.File, bootID uint64) ([]uint64, error) {
 		return nil, err
 	}
 	return exited, os.WriteFile(file.Name(), data, 0o600) // keeps the inode
+}
+
+// holdsAddress returns protocol.Heartbeat.HoldsAddress for a process that listens on listen.
+func holdsAddress(ctx context.Context, listen, advertise string) bool {
+	listenHost, listenPort, err := net.SplitHostPort(listen)
+	_, port, _ := net.SplitHostPort(advertise)
+	if err != nil || listenPort != port {
+		return false
+	}
+	ip := protocol.LookUpIP(ctx, advertise)
+	if ip == nil || listenHost != "" && !net.ParseIP(listenHost).IsUnspecified() && !ip.Equal(protocol.LookUpIP(ctx, listen)) {
+		return false
+	}
+	addresses, _ := net.InterfaceAddrs()
+	return slices.ContainsFunc(addresses, func(address net.Addr) bool {
+		network, isIP := address.(*net.IPNet)
+		return isIP && network.IP.Equal(ip)
+	})
 }

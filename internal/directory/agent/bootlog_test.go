@@ -29,3 +29,14 @@ func TestBootLogListsOnlyExitedProcesses(t *testing.T) {
 	startProcess(original, 4, 1).Close()
 	startProcess(original, 5, 1, 4).Close()
 }
+
+func TestOnlyALocalListenerHoldsItsAddress(t *testing.T) {
+	for pair, expected := range map[[2]string]bool{
+		{":7400", "127.0.0.1:7400"}: true, {"127.0.0.1:7400", "127.0.0.1:7400"}: true, {":7401", "127.0.0.1:7400"}: false,
+		{"127.0.0.2:7400", "127.0.0.1:7400"}: false, {":7400", "192.0.2.1:7400"}: false,
+	} {
+		if actual := holdsAddress(t.Context(), pair[0], pair[1]); actual != expected {
+			t.Errorf("listen %s with advertise %s: %t, expected %t", pair[0], pair[1], actual, expected)
+		}
+	}
+}

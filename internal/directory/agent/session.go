@@ -35,8 +35,9 @@ type Session struct {
 	listVoucherRecipients func() []string
 	// enrollmentAuthority is protocol.Heartbeat.EnrollmentAuthority.
 	enrollmentAuthority []byte
-	// exitedBootIDs is protocol.Heartbeat.ExitedBootIDs.
+	// These are the fields of protocol.Heartbeat.
 	exitedBootIDs []uint64
+	holdsAddress  bool
 
 	view          atomic.Pointer[topology.View]
 	loads         atomic.Pointer[topology.Loads]
@@ -56,7 +57,8 @@ type Session struct {
 
 	answeredStreams []topology.StreamReport // see protocol.Heartbeat.PreviousStreams
 
-	search leaderSearch
+	search   leaderSearch
+	handover handoverLog
 }
 
 // NewSession returns a session whose first heartbeat is due at once. cachedView may be nil.
@@ -125,10 +127,11 @@ func (s *Session) makeHeartbeat(reporter topology.Reporter, hasStreams bool) *pr
 		if cached := s.GetView(); cached != nil {
 			heartbeat.CachedRevision, heartbeat.Trust = cached.Revision, cached.Trust
 		}
-		heartbeat.PreviousStreams, heartbeat.ExitedBootIDs = s.answeredStreams, s.exitedBootIDs
+		heartbeat.PreviousStreams, heartbeat.ExitedBootIDs, heartbeat.HoldsAddress = s.answeredStreams, s.exitedBootIDs, s.holdsAddress
 	} else {
 		heartbeat.Revision, heartbeat.TrustGeneration = s.GetView().Revision, s.GetView().Trust.Generation
 	}
+	s.handover.fillHeartbeat(heartbeat)
 	heartbeat.EnrollmentAuthority = s.enrollmentAuthority
 	if s.listVoucherRecipients != nil {
 		heartbeat.VoucherRecipientIDs = s.listVoucherRecipients()
@@ -170,6 +173,9 @@ func (s *Session) applyReply(now time.Time, heartbeat *protocol.Heartbeat, reply
 	}
 	s.ladderStreams.Store(new(reply.LadderStreams))
 	s.cues.Store(new(reply.Cues))
+	if reply.Activated {
+		s.handover.recordAnswer(heartbeat, reply)
+	}
 	if reply.Loads != nil {
 		s.loads.Store(reply.Loads.Expand(now))
 	}

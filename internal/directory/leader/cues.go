@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/cue"
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -15,6 +16,9 @@ const (
 	// cueRetryWindow is how long a repeat of a stream's latest cue is taken for a retry of its request.
 	cueRetryWindow   = 2 * time.Second
 	cueSweepInterval = time.Minute
+	// inheritedRetryWindow is cueRetryWindow for a cue of the previous leader, from the gateway's first heartbeat. It covers
+	// the caller's search for this leader, and the gateway's next report of streams.
+	inheritedRetryWindow = 6 * time.Second
 )
 
 // PostedCue is a cue in the leader's memory.
@@ -30,6 +34,11 @@ type PostedCue struct {
 
 // AddWaiter records a request that waits for the cue, and will call Withdraw. Retries share one cue.
 func (c *PostedCue) AddWaiter() { c.waiterCount++ }
+
+func (c *PostedCue) markSent(epoch uint32) {
+	c.isSent, c.sentEpoch = true, epoch
+	close(c.Sent)
+}
 
 // streamCues is the current cue of one show, last, and those that it has lately replaced.
 type streamCues struct {
@@ -119,11 +128,25 @@ func (b *CueBoard) TakeCues(replicated *state.State, gateway *Session, now time.
 			continue
 		}
 		cues.expire(now)
+		if inherited := gateway.inheritedCues[report.Stream]; gateway.HeardAt-gateway.firstHeardAt < inheritedRetryWindow {
+			cues.matchRetry(inherited, report.Ingest)
+		}
 		if offered := cues.takeUnconfirmed(report.Ingest); len(offered) > 0 {
 			cuesByStream[report.Stream] = offered
 		}
 	}
 	return cuesByStream
+}
+
+// matchRetry gives the term's first cue the ID of inherited, if it repeats that and the connection of report has it.
+func (c *streamCues) matchRetry(inherited protocol.CueDigest, report *topology.IngestReport) {
+	if len(c.posted) == 0 || c.posted[0].isSent || inherited.ID == 0 {
+		return
+	}
+	if first := c.posted[0]; protocol.NewCueDigest(cue.Cue{ID: report.CueID, Data: first.Data}) == inherited {
+		first.ID = inherited.ID
+		first.markSent(report.Epoch)
+	}
 }
 
 // takeUnconfirmed returns the cues for the connection of report. Of those that an earlier epoch was sent, that is only the current one.
@@ -138,8 +161,7 @@ func (c *streamCues) takeUnconfirmed(report *topology.IngestReport) (offered []c
 			if !cue.IsAfter(posted.ID, lastID) {
 				posted.ID = c.issuer.IssueIDAfter(lastID)
 			}
-			posted.isSent, posted.sentEpoch = true, report.Epoch
-			close(posted.Sent)
+			posted.markSent(report.Epoch)
 		}
 		next := posted.Cue
 		next.IsRepeat = posted.sentEpoch < report.Epoch

@@ -57,6 +57,9 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 			if err := checkStoredCheckpoint(replicated, heartbeat.Report.Checkpoint); err != nil {
 				return protocol.HeartbeatReply{}, err
 			}
+			if session := t.openSession(node, now); !session.Reported {
+				session.inheritedCues, session.firstHeardAt = heartbeat.RecentCues, now
+			}
 			t.RecordHeartbeat(node, heartbeat.Revision, heartbeat.Report, heartbeat.HasStreams, now)
 			if heartbeat.Activate != nil && replicated.IsAdopting {
 				t.GetSession(node).previousStreams = heartbeat.PreviousStreams

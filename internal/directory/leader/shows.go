@@ -33,6 +33,7 @@ type inputReport struct {
 // showTimer measures how long a show has had neither input nor a new grant.
 type showTimer struct {
 	activeAt     time.Duration
+	lostAt       time.Duration // activeAt, without the time for which its gateway has been cut off
 	grantedEpoch uint32
 }
 
@@ -113,7 +114,8 @@ func (r *originReports) mergeInputs() map[string]inputReport {
 }
 
 // PlanShows returns what the leader should commit now, without Receivers. A show ends after window without input.
-// That time counts only in this term, and while an origin of the stream's shard reports: silence is not an end.
+// That time counts only in this term, while an origin of the stream's shard reports, and while its gateway is not cut
+// off: silence is not an end.
 //
 // The caller must not hold Tracker.Lock, and calls must not overlap.
 func (t *Tracker) PlanShows(
@@ -121,13 +123,14 @@ func (t *Tracker) PlanShows(
 ) (update state.ShowUpdate) {
 	t.Lock.Lock()
 	reports, openShows := t.copyOriginReports(replicated, now), replicated.Shows
+	gateways := t.copyCutGateways(now)
 	hasAuthority, isUpgraded := t.CheckAuthority(replicated) == nil, replicated.IsUpgraded()
 	update.EndsAdoption = replicated.IsAdopting && hasAuthority && reports.isComplete
 	t.Lock.Unlock()
 	if !hasAuthority {
 		return update
 	}
-	inputs := reports.mergeInputs()
+	inputs, cutContacts := reports.mergeInputs(), gateways.findLastContacts()
 	for name := range scan.Locking(t.Lock, maps.All(openShows)) {
 		if _, isReported := inputs[name]; !isReported {
 			inputs[name] = inputReport{}
@@ -158,7 +161,10 @@ func (t *Tracker) PlanShows(
 		if situation.isOpen && !input.isLive {
 			timer := t.showTimers[name]
 			if !situation.isShardHeard || timer.grantedEpoch != stream.Epoch {
-				timer = showTimer{activeAt: now, grantedEpoch: stream.Epoch}
+				timer = showTimer{activeAt: now, lostAt: now, grantedEpoch: stream.Epoch}
+			}
+			if heardAt, isCut := cutContacts[name]; isCut && timer.lostAt-heardAt < cutDetectionDelay {
+				timer.activeAt = now
 			}
 			situation.isExpired, timers[name] = now-timer.activeAt >= window+reportDelay, timer
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -208,12 +209,33 @@ func TestOperatorEndAfterRestoreNamesTheEpochOnAir(t *testing.T) {
 func TestOnlyDelayedEventsEnterTheCheckpoint(t *testing.T) {
 	f := startShow(t)
 	isSaveDue := func() bool { return f.tracker.PlanEventQueue(f.state, []string{"hook"}, f.now) != nil }
-	if isSaveDue() || isSaveDue() {
-		t.Error("a save is due although every event is delivered")
+	for range 2 {
+		if isSaveDue() {
+			t.Error("a save is due although every event is delivered")
+		}
 	}
 	ended := state.ShowChange{Event: state.Event{Type: state.EventEnded, Stream: "shop", Show: 1, Epoch: 1}}
 	f.state.Apply(state.Command{UpdateShows: &state.ShowUpdate{Receivers: []string{"hook"}, Changes: []state.ShowChange{ended}}})
 	if atOnce, later := isSaveDue(), isSaveDue(); atOnce || !later {
 		t.Errorf("a save is due at once: %t, and at the next call: %t; expected false and true", atOnce, later)
+	}
+}
+
+func TestShowOutlastsACutOfItsGateway(t *testing.T) {
+	for _, hasExited := range []bool{false, true} {
+		f, isDisconnected := startShow(t), new(atomic.Bool)
+		edge := topology.Node{ID: "edge", Role: topology.RoleRelay, Tier: topology.TierEdge, Address: "edge:1", EgressRate: 1}
+		f.state.Apply(state.Command{Activate: &state.Activation{Node: edge}})
+		report := topology.Report{Streams: []topology.StreamReport{{Stream: "shop", Ingest: &topology.IngestReport{Epoch: 1}}}}
+		f.tracker.RecordHeartbeat(f.state.Nodes["edge"], 0, report, true, f.now)
+		f.tracker.GetSession(f.state.Nodes["edge"]).IsDisconnected = isDisconnected
+		isDisconnected.Store(hasExited)
+		f.setInput(1, true, 0)
+		f.expectEvents(30*time.Second, "stream.unhealthy input_lost show=1 epoch=1")
+		if !hasExited {
+			isDisconnected.Store(true) // by the replica's timeout
+			f.expectEvents(90 * time.Second)
+		}
+		f.expectEvents(10*time.Second, "stream.ended timeout show=1 epoch=1")
 	}
 }

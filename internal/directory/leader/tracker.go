@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/health"
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/directory/scan"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -46,6 +47,11 @@ type Session struct {
 	streams         []topology.StreamReport // by ascending name; never modified
 	endedEpochs     map[string]uint32
 	hasStreams      bool // of this term
+	// inheritedCues are those that an earlier leader had just sent, as of the term's first heartbeat at firstHeardAt.
+	inheritedCues map[string]protocol.CueDigest
+	firstHeardAt  time.Duration
+	// hasExited is nil until a relay is overdue, and then whether its connection had closed by that time.
+	hasExited *bool
 }
 
 // IsLive reports whether the last heartbeat is younger than LeaseDuration.
@@ -148,7 +154,7 @@ func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topo
 	session.Clock.AddSample(report.WallTime, now)
 	report.Sealed = report.Sealed || session.Report.Sealed // heartbeats can be reordered
 	session.Reported, session.HeardAt, session.Revision, session.Report = true, now, revision, report
-	session.leaseEnd = now + LeaseDuration
+	session.leaseEnd, session.hasExited = now+LeaseDuration, nil
 }
 
 func (t *Tracker) openSession(node *state.Node, now time.Duration) *Session {

@@ -38,6 +38,8 @@ type Heartbeat struct {
 	IsNewProcess bool `json:"new_process,omitempty"`
 	// ExitedBootIDs, beside Activate, are of earlier processes that have released the lock in the sender's data directory.
 	ExitedBootIDs []uint64 `json:"exited_boot_ids,omitempty"`
+	// HoldsAddress, beside Activate: the process listens on its address, which is one of its host's own.
+	HoldsAddress bool `json:"holds_address,omitempty"`
 	// Revision is that of the node's view, or 0 to request a whole one.
 	Revision uint64          `json:"revision"`
 	Report   topology.Report `json:"report"`
@@ -49,7 +51,18 @@ type Heartbeat struct {
 	VoucherRecipientIDs []string `json:"voucher_recipients,omitempty"`
 	// EnrollmentAuthority is that of auth.Keys.GetEnrollmentAuthority.
 	EnrollmentAuthority []byte `json:"authority,omitempty"`
+	// RecentCues has, by stream, the last cue of the latest replies. A new leader recognizes its retry by that.
+	RecentCues map[string]CueDigest `json:"recent_cues,omitempty"`
 }
+
+// CueDigest identifies a cue and its content.
+type CueDigest struct {
+	ID   uint32 `json:"id"`
+	Hash uint64 `json:"hash"`
+}
+
+// NewCueDigest returns the digest of c.
+func NewCueDigest(c cue.Cue) CueDigest { return CueDigest{c.ID, topology.HashString(c.Data)} }
 
 // HeartbeatReply is the leader's answer.
 type HeartbeatReply struct {
@@ -58,6 +71,8 @@ type HeartbeatReply struct {
 	// Incarnation is that of the node's record, or 0 if there is none.
 	Incarnation uint64 `json:"incarnation"`
 	Revision    uint64 `json:"revision"`
+	// Term is the leader's Raft term, or 0 up to release 547cd82.
+	Term uint64 `json:"term,omitempty"`
 	// Delta is an encoded Delta, present if Revision is above the node's.
 	Delta json.RawMessage `json:"delta,omitempty"`
 	Loads *Loads          `json:"loads,omitempty"` // for relays

@@ -70,7 +70,7 @@ func (s *State) MakeCheckpoint(lock sync.Locker, stored topology.CheckpointRepor
 	checkpoint := &topology.Checkpoint{
 		ClusterID: s.ClusterID, Lineage: s.Lineage, IsMergeable: s.IsUpgraded(), Policy: s.Policy, Trust: s.Trust,
 		Shards: s.GetShardTable(), TargetShardCount: s.TargetShardCount, EpochBound: s.EpochBound,
-		OperatorDrains: s.OperatorDrains, RevokedIssueTimes: map[string]int64{},
+		OperatorDrains: s.OperatorDrains, RevokedIssueTimes: map[string]int64{}, EarlierRevokedIssueTimes: map[string]int64{},
 		Revocations: map[string]int64{}, Terminations: map[string]uint32{}, Deletions: map[string]topology.Deletion{},
 	}
 	base := s.FindCheckpointBase(stored)
@@ -130,6 +130,9 @@ func (s *State) copyOrders(checkpoint *topology.Checkpoint, name string) {
 	}
 	if stream.RevokedIssueTime != 0 {
 		checkpoint.RevokedIssueTimes[name] = stream.RevokedIssueTime
+	}
+	if stream.EarlierRevokedIssueTime != 0 {
+		checkpoint.EarlierRevokedIssueTimes[name] = stream.EarlierRevokedIssueTime
 	}
 	if epoch := max(stream.RevokedEpoch, s.Terminated[name].Epoch); epoch != 0 {
 		checkpoint.Terminations[name] = epoch

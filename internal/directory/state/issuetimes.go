@@ -29,6 +29,9 @@ func (s *State) boundIssueTimes(now int64) {
 // revokeTokens covers the token in use even if now is behind the clock of its issuer.
 func (s *State) revokeTokens(stream *Stream, now int64) {
 	if s.HasVersion(Version3) && stream.TokenIssuedAt > now+maxIssueTimeLead {
+		if stream.RevokedIssueTime != stream.TokenIssuedAt {
+			stream.EarlierRevokedIssueTime = stream.RevokedIssueTime
+		}
 		stream.TokenIssuedAt, stream.RevokedIssueTime = now, stream.TokenIssuedAt
 	}
 	stream.RevokedAt = max(stream.RevokedAt, now, stream.TokenIssuedAt)

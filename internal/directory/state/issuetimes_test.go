@@ -27,3 +27,19 @@ func TestStoredRevocationFromTheFutureIsLowered(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondRevocationKeepsTheFirstFutureIssueTime(t *testing.T) {
+	const now, firstTime, secondTime = 1_800_000_000, 1_800_030_000, 1_800_040_000
+	s, revoke := state.New(), state.Command{End: &state.End{Stream: "shop", RevokeAt: now}}
+	applyCommands(t, s, state.Command{Initialize: 1}, state.Command{Upgrade: state.Version2},
+		state.Command{Identify: &state.Identity{ClusterID: "cluster", DirectoryID: "first"}},
+		state.Command{Open: &state.Open{Stream: "shop", TokenIssuedAt: firstTime}}, revoke,
+		state.Command{Open: &state.Open{Stream: "shop", TokenIssuedAt: secondTime}})
+	stored := makeCheckpoint(t, s, nil)
+	applyCommands(t, s, state.Command{Upgrade: state.Version3}, state.Command{BoundIssueTimes: now}, revoke)
+	for _, repaired := range []*state.State{s, restoreFile(t, makeCheckpoint(t, s, stored).Merge(stored), "second")} {
+		if stream := repaired.Streams["shop"]; !stream.IsRevoked(firstTime) || !stream.IsRevoked(secondTime) || stream.IsRevoked(now+1) {
+			t.Errorf("the stream is %+v, expected that it refuses both used tokens and no new one", stream)
+		}
+	}
+}

@@ -64,7 +64,10 @@ func Restore(checkpoint *topology.Checkpoint) (*State, error) {
 func (s *State) restoreTerminations(checkpoint *topology.Checkpoint) {
 	for name, revokedAt := range checkpoint.Revocations {
 		epoch := checkpoint.Terminations[name]
-		s.Streams[name] = Stream{Epoch: epoch, RevokedAt: revokedAt, RevokedEpoch: epoch, RevokedIssueTime: checkpoint.RevokedIssueTimes[name]}
+		s.Streams[name] = Stream{
+			Epoch: epoch, RevokedAt: revokedAt, RevokedEpoch: epoch,
+			RevokedIssueTime: checkpoint.RevokedIssueTimes[name], EarlierRevokedIssueTime: checkpoint.EarlierRevokedIssueTimes[name],
+		}
 	}
 	names := slices.SortedFunc(maps.Keys(checkpoint.Terminations), func(a, b string) int {
 		return cmp.Or(cmp.Compare(checkpoint.Revocations[a], checkpoint.Revocations[b]), cmp.Compare(a, b))

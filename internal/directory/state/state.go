@@ -51,6 +51,8 @@ type Stream struct {
 	RevokedAt int64 `json:"r,omitempty"`
 	// RevokedIssueTime is one later issue time that is invalid too; see boundIssueTimes.
 	RevokedIssueTime int64 `json:"ri,omitempty"`
+	// EarlierRevokedIssueTime is the RevokedIssueTime that a later one has replaced. A stream had at most two to lower.
+	EarlierRevokedIssueTime int64 `json:"re,omitempty"`
 	// RevokedEpoch is the highest that an operator ended while the stream had a revocation.
 	RevokedEpoch uint32 `json:"x,omitempty"`
 	// UsedEpoch is what Epoch was before an operator's end raised it to State.InheritedEpochBound. It needs Version3.

@@ -47,7 +47,7 @@ func (s *State) forgetStreams(names []string) {
 
 // IsRevoked reports whether the stream refuses a publish token that was issued at issuedAt, in Unix seconds.
 func (s Stream) IsRevoked(issuedAt int64) bool {
-	return s.RevokedAt != 0 && (issuedAt <= s.RevokedAt || issuedAt == s.RevokedIssueTime)
+	return s.RevokedAt != 0 && (issuedAt <= s.RevokedAt || issuedAt == s.RevokedIssueTime || issuedAt == s.EarlierRevokedIssueTime)
 }
 
 func (s *State) openStream(open Open) (uint32, error) {

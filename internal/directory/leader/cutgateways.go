@@ -1,0 +1,46 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+const (
+	// maxCutDuration is how long a silent gateway holds back the window of its shows. Together they cover the 2 minutes
+	// for which a broadcaster stays at a gateway that stores nothing.
+	maxCutDuration = 90 * time.Second
+	// cutDetectionDelay covers the time from a gateway's last heartbeat until the origins report its streams' lost input.
+	cutDetectionDelay = 10 * time.Second
+)
+
+// cutGateways are copies of the sessions of relays that are silent but have not exited. They may still have broadcasters.
+type cutGateways []Session
+
+func (t *Tracker) copyCutGateways(now time.Duration) (gateways cutGateways) {
+	for _, session := range t.sessions {
+		if !session.Reported || !session.IsOverdue(now) || session.node.Role != topology.RoleRelay {
+			continue
+		}
+		if session.hasExited == nil { // later, either end closes a connection that is only silent
+			session.hasExited = new(session.HasDisconnected())
+		}
+		if !*session.hasExited && now-session.HeardAt < maxCutDuration {
+			gateways = append(gateways, *session)
+		}
+	}
+	return gateways
+}
+
+// findLastContacts returns, by stream, the time of the latest heartbeat of a gateway that had its broadcaster.
+func (g cutGateways) findLastContacts() map[string]time.Duration {
+	contacts := map[string]time.Duration{}
+	for _, session := range g {
+		for _, report := range session.LastStreams {
+			if report.Ingest != nil && report.Ingest.QueueReason == "" {
+				contacts[report.Stream] = max(contacts[report.Stream], session.HeardAt)
+			}
+		}
+	}
+	return contacts
+}
