@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""A recording is whole when stream.ended arrives.
+
+Trigger: the gateway is cut off from the origins for 19 s, until the publisher has ended. With CONTROL=1 it is not."""
+
+import time
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    WebhookReceiver,
+    block_connections,
+    deploy_cluster,
+    nodes,
+    read_log,
+    report_verdict,
+    start_process,
+    tokens,
+    unblock_connections,
+    wait_until,
+)
+
+SEGMENT_COUNT: int = 20
+
+
+def count_acks() -> int:
+    return read_log("shop").count("acked")
+
+
+receiver = WebhookReceiver()
+deploy_cluster(("central-1",), directory_settings=receiver.settings, replica_count=1)
+entry = "http://" + nodes["central-1"]["public"]
+start_process("shop", [BINARY, "publish", "shop", "--relay", entry, "--token", tokens["publish"], "--duration", f"{SEGMENT_COUNT}s"])
+wait_until(lambda: count_acks() >= 2, "two acks")
+if not IS_CONTROL:
+    block_connections(("central-1", "origin-a0"), ("central-1", "origin-b0"))
+time.sleep(19)
+unblock_connections()
+wait_until(lambda: any(event[0] == "ended" for event in receiver.list_events("shop")), "stream.ended", 180)
+ack_count = count_acks()
+is_growing = ack_count < SEGMENT_COUNT and wait_until(lambda: count_acks() > ack_count, "later ack", 30, is_required=False)
+report_verdict([f"only {ack_count} of {SEGMENT_COUNT} segments were stored at stream.ended"] * bool(is_growing), "nothing was stored later")
