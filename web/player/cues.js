@@ -74,6 +74,11 @@ export class CueSchedule {
     this.#currentKey = "";
   }
 
+  /** The next show has begun. A paused viewer may not have reached the previous one's last cues. */
+  dropUnfiredCues() {
+    this.#entries = [];
+  }
+
   /** The element has a new source, so cues that have not fired are due at its first frame. */
   restartTimeline() {
     this.#entries.forEach((entry) => (entry.time = -Infinity));

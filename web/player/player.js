@@ -166,6 +166,7 @@ export class Player extends EventTarget {
     const cues = new CueSchedule(options.replay !== undefined);
     followCues(video, cues, (cue) => signal.aborted || this.#emitEvent("cue", (this.cue = cue)), signal);
     watchPicture(video, (isFrozen) => this.#setFrozen(isFrozen), signal);
+    let isShowOver = false;
     /** @type {Listener} */
     const listener = {
       onStatus: (status) => {
@@ -178,11 +179,22 @@ export class Player extends EventTarget {
           this.cue = null;
           if (hasEnded) {
             cues.forgetShow();
+            isShowOver = true;
           }
         }
         this.#setTransportStatus(status);
       },
-      onConnect: (relay, cause) => signal.aborted || this.#emitEvent("connect", { relay: (this.relay = relay), cause }),
+      onConnect: (relay, cause) => {
+        if (signal.aborted) {
+          return;
+        }
+        // Unlike the next status, this precedes the next show's media.
+        if (isShowOver) {
+          isShowOver = false;
+          cues.dropUnfiredCues();
+        }
+        this.#emitEvent("connect", { relay: (this.relay = relay), cause });
+      },
     };
     // hls.js needs a MediaSource too.
     const library = options.Hls?.isSupported() ? options.Hls : undefined;
