@@ -124,7 +124,8 @@ export class LibraryPlayback {
     let numberAtProgress = NaN;
     for (; !signal.aborted; await sleep(WATCHDOG_INTERVAL_MS)) {
       const isHeld = this.isPausedByViewer || (video.paused && video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA);
-      const hasMoved = video.currentTime !== position;
+      // hls.js also seeks to its live position when it has nothing to play there.
+      const hasMoved = video.currentTime !== position && video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA;
       position = video.currentTime;
       const { lastNumber } = this.#session;
       if (hasMoved || isHeld || this.#isPositioning || Number.isNaN(numberAtProgress)) {

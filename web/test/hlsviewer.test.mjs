@@ -78,6 +78,18 @@ test("playback restarts if it stands still while the playlist advances", async (
   await fixture.waitUntil(() => fixture.startPositions.length > 1);
 });
 
+test("playback restarts if only seeks without a picture move it", async (t) => {
+  const fixture = startViewer(t, KEYFRAME_SEGMENT);
+  await fixture.waitUntil(() => fixture.startPositions.length === 1);
+  const timer = setInterval(() => {
+    fixture.playlist += KEYFRAME_SEGMENT;
+    fixture.video.currentTime++;
+    fixture.loadPlaylist();
+  }, 50);
+  t.after(() => clearInterval(timer));
+  await fixture.waitUntil(() => fixture.startPositions.length > 1);
+});
+
 test("a paused viewer reports the end", async (t) => {
   const fixture = startViewer(t, KEYFRAME_SEGMENT);
   await fixture.waitUntil(() => fixture.startPositions.length === 1);
