@@ -8,79 +8,96 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// assumedLimitShare is an instance's Limit over its link rate until one reports.
-const assumedLimitShare = 0.9
+const (
+	// assumedLimitShare is an instance's Limit over its link rate until one reports.
+	assumedLimitShare = 0.9
+	// minAssumedLimitShare keeps a few instances that admit little from inflating the order.
+	minAssumedLimitShare = 0.5
+	// viewerRateTolerance is the share of its maximum viewer rate from which a relay counts as limited by it.
+	viewerRateTolerance = 0.99
+)
 
 // capacityModel predicts what the cluster admits with any number of instances. That number sizes the failover
 // reserve, and so changes every relay's limit: the first large instance can take as much from the others as it adds.
 type capacityModel struct {
 	totals
 	instanceRate float64
-	// fixedRate and largestFixedRate are of the links of the fixedRelays that hold the reserve.
-	fixedRate, largestFixedRate float64
-	centralCount                int
+	fixedLinks   ledger.Links // of the fixedRelays
 }
 
 // newCapacityModel prefers the link rate that the instances report to a lower instanceRate from the settings.
 func newCapacityModel(t totals, instanceRate float64) *capacityModel {
 	m := &capacityModel{totals: t, instanceRate: max(instanceRate, t.rentedLinkRate)}
 	for _, relay := range t.fixedRelays {
-		if relay.Central {
-			m.centralCount++
-		} else {
-			m.fixedRate += relay.LinkRate
-			m.largestFixedRate = max(m.largestFixedRate, relay.LinkRate)
-		}
+		m.fixedLinks.Add(relay.getTier(), relay.LinkRate, 1)
 	}
 	return m
 }
 
-// getLimitShare returns the share of its link that a relay of tier admits beside instanceCount instances.
-func (m *capacityModel) getLimitShare(tier topology.Tier, instanceCount int) float64 {
-	if !m.hasLinkRates {
-		return 1
+// getTier does not tell cloud relays from edges, since they have the same limits.
+func (r Relay) getTier() topology.Tier {
+	if r.Central {
+		return topology.TierCentral
 	}
-	largestRate := m.largestFixedRate
-	if instanceCount > 0 {
-		largestRate = max(largestRate, m.instanceRate)
-	}
-	reserve := ledger.ComputeReserveShare(largestRate, m.fixedRate+float64(instanceCount)*m.instanceRate, ledger.DefaultReserveFactor)
-	return ledger.GetShares(tier, ledger.Fleet{ReserveShare: reserve, CentralCount: m.centralCount})[ledger.PriorityCrowd]
+	return topology.TierEdge
 }
 
-// newLimitScaler returns a function from the present limit of a relay of tier to its limit beside instanceCount instances.
-// It is bounded by the link, if that is known, since a report can predate the last change of the reserve.
-func (m *capacityModel) newLimitScaler(tier topology.Tier, instanceCount int) func(limit, linkRate float64) float64 {
-	presentShare, share := m.getLimitShare(tier, m.rentedCount), m.getLimitShare(tier, instanceCount)
-	return func(limit, linkRate float64) float64 {
-		if linkRate > 0 {
-			limit = min(limit, linkRate*presentShare)
-		}
-		return limit * share / presentShare
+// getLimits returns the share of its link, and the rate of viewers, that relay admits beside instanceCount instances.
+func (m *capacityModel) getLimits(relay Relay, instanceCount int) (share, maxViewerRate float64) {
+	if !m.hasLinkRates {
+		return 1, math.Inf(1)
 	}
+	links := m.fixedLinks
+	links.Add(topology.TierCloud, m.instanceRate, instanceCount)
+	shares := ledger.GetShares(relay.getTier(), links.ComputeFleet(ledger.DefaultReserveFactor))
+	return shares[ledger.PriorityCrowd], links.ComputeMaxViewerRate(relay.getTier(), relay.LinkRate, ledger.DefaultReserveFactor)
+}
+
+// estimateLimit converts the present limit of relay to its limit beside instanceCount instances. The present limit is
+// bounded by the link, if that is known, since a report can predate the last change of the reserve.
+func (m *capacityModel) estimateLimit(relay Relay, instanceCount int) float64 {
+	presentShare, presentViewerRate := m.getLimits(relay, m.rentedCount)
+	share, maxViewerRate := m.getLimits(relay, instanceCount)
+	limit, otherLoad := relay.Limit, relay.Reserved-relay.ViewerReserved
+	isLimitedByViewerRate := limit >= otherLoad+viewerRateTolerance*presentViewerRate
+	if linkLimit := relay.LinkRate * presentShare; relay.LinkRate > 0 && (limit > linkLimit || isLimitedByViewerRate) {
+		limit = linkLimit
+	}
+	return min(limit*share/presentShare, otherLoad+maxViewerRate)
 }
 
 // estimateFixedCapacity returns what the relays that the planner does not manage admit beside instanceCount instances.
 func (m *capacityModel) estimateFixedCapacity(instanceCount int) (capacity float64) {
-	scaleCentral, scaleEdge := m.newLimitScaler(topology.TierCentral, instanceCount), m.newLimitScaler(topology.TierEdge, instanceCount)
 	for _, relay := range m.fixedRelays {
-		if relay.Central {
-			capacity += scaleCentral(relay.Limit, relay.LinkRate)
-		} else {
-			capacity += scaleEdge(relay.Limit, relay.LinkRate)
-		}
+		capacity += m.estimateLimit(relay, instanceCount)
 	}
 	return capacity
 }
 
-// estimateInstanceLimit returns what each of instanceCount instances is expected to admit. The
-// lower bound keeps a few relays that admit nothing from inflating the order.
+// estimateRunningLimit returns what each running instance would admit on average, if there were instanceCount.
+// One that admits nothing, such as one without a valid certificate, gives no estimate for its successors.
+func (m *capacityModel) estimateRunningLimit(instanceCount int) float64 {
+	total := m.rentedCapacity + float64(m.rentedZeroLimitCount)*minAssumedLimitShare*m.instanceRate
+	return m.estimateLimit(Relay{LinkRate: m.instanceRate, Load: Load{Limit: total / float64(m.rentedCount)}}, instanceCount)
+}
+
+// estimateInstanceLimit returns what a new instance is expected to admit as one of instanceCount.
 func (m *capacityModel) estimateInstanceLimit(instanceCount int) float64 {
+	share, maxViewerRate := m.getLimits(Relay{LinkRate: m.instanceRate}, instanceCount)
 	if m.rentedCount == 0 {
-		return m.instanceRate * min(assumedLimitShare, m.getLimitShare(topology.TierCloud, instanceCount))
+		return min(m.instanceRate*min(assumedLimitShare, share), maxViewerRate)
 	}
-	limit := max(m.rentedCapacity/float64(m.rentedCount), m.instanceRate/2)
-	return m.newLimitScaler(topology.TierCloud, instanceCount)(limit, m.instanceRate)
+	return max(m.estimateRunningLimit(instanceCount), min(m.instanceRate*min(minAssumedLimitShare, share), maxViewerRate))
+}
+
+// estimateCapacity returns what the cluster admits with instanceCount instances.
+func (m *capacityModel) estimateCapacity(instanceCount int) float64 {
+	runningCount := min(instanceCount, m.rentedCount)
+	capacity := m.estimateFixedCapacity(instanceCount) + float64(instanceCount-runningCount)*m.estimateInstanceLimit(instanceCount)
+	if runningCount > 0 {
+		capacity += float64(runningCount) * m.estimateRunningLimit(instanceCount)
+	}
+	return capacity
 }
 
 // countInstances returns how many instances serve demand. Once any are needed,
@@ -91,6 +108,6 @@ func (m *capacityModel) countInstances(demand float64) int {
 		return 0
 	}
 	return sort.Search(math.MaxInt32, func(count int) bool {
-		return m.estimateFixedCapacity(count)+float64(count)*m.estimateInstanceLimit(count) >= demand+m.largestViewerLoad
+		return m.estimateCapacity(count) >= demand+m.largestViewerLoad
 	})
 }

@@ -1,10 +1,13 @@
 package autoscale_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // useSmallEdges gives each edge a tenth of an instance's link, and each relay the limit that the failover reserve leaves.
@@ -64,5 +67,72 @@ func TestReportedLinkRateCorrectsALowSetting(t *testing.T) {
 	}
 	if launchCounts[1] != launchCounts[0] {
 		t.Errorf("%d instances were launched with a tenth of their link rate configured, expected %d", launchCounts[1], launchCounts[0])
+	}
+}
+
+// useLinks gives the relays the limits that admission derives from the links. Every fixed relay has edgeRate, except
+// the first, which has firstTier and firstRate. Another resource limits an instance to instanceShare of its limit.
+func (c *cluster) useLinks(firstTier topology.Tier, firstRate, edgeRate, instanceShare float64) (capacity *float64) {
+	capacity = new(float64)
+	c.afterReports = func() {
+		relays := slices.DeleteFunc(c.state.Observe().Relays, func(relay autoscale.Relay) bool { return relay.Phase != autoscale.Active })
+		slices.SortFunc(relays, func(a, b autoscale.Relay) int { return strings.Compare(a.ID, b.ID) })
+		firstIndex := slices.IndexFunc(relays, func(relay autoscale.Relay) bool { return !relay.Cloud })
+		describeRelay := func(index int) (tier topology.Tier, linkRate, share float64) {
+			if relays[index].Cloud {
+				return topology.TierCloud, c.settings.InstanceRate, instanceShare
+			} else if index == firstIndex {
+				return firstTier, firstRate, 1
+			}
+			return topology.TierEdge, edgeRate, 1
+		}
+		var links ledger.Links
+		for index := range relays {
+			tier, linkRate, _ := describeRelay(index)
+			links.Add(tier, linkRate, 1)
+		}
+		*capacity = 0
+		for index, observed := range relays {
+			tier, linkRate, share := describeRelay(index)
+			share *= ledger.GetShares(tier, links.ComputeFleet(ledger.DefaultReserveFactor))[ledger.PriorityCrowd]
+			limit := min(share*linkRate, links.ComputeMaxViewerRate(tier, linkRate, ledger.DefaultReserveFactor))
+			*capacity += limit
+			c.state.UpdateRelay(observed.ID, func(relay *autoscale.Relay) {
+				relay.Central, relay.LinkRate, relay.Limit = tier == topology.TierCentral, linkRate, limit
+			})
+		}
+	}
+	return capacity
+}
+
+func TestUnevenClusterGetsItsCapacityAndKeepsIt(t *testing.T) {
+	for _, test := range []struct {
+		name                                 string
+		firstTier                            topology.Tier
+		firstShare, edgeShare, instanceShare float64 // of an instance's link
+	}{
+		{"large instance", topology.TierEdge, 0.02, 0.02, 1},
+		{"large edge", topology.TierEdge, 2, 0.02, 1},
+		{"large central relay", topology.TierCentral, 10, 0.05, 1},
+		{"instances with little CPU", topology.TierEdge, 0.2, 0.2, 0.3},
+	} {
+		for expectedViewers := 100; expectedViewers < 2000; expectedViewers += 300 {
+			c := newCluster(t, autoscale.Settings{}, makeBehavior(20, 5))
+			rate := c.settings.InstanceRate
+			capacity := c.useLinks(test.firstTier, test.firstShare*rate, test.edgeShare*rate, test.instanceShare)
+			c.addSale(100, 1000, expectedViewers)
+			sales := c.state.Observe().Sales
+			sales[0].HighestRate = 1
+			c.state.SetSales(sales)
+			c.runFor(100, 0)
+			if expected := 1.3 * float64(expectedViewers); *capacity < expected {
+				t.Errorf("%s: a sale of %d viewers opens with capacity for %.0f, expected %.0f", test.name, expectedViewers, *capacity, expected)
+			}
+			launchCount := c.actionCounts[autoscale.Launch]
+			c.runFor(100, 0)
+			if *capacity < 1.3*float64(expectedViewers) || c.actionCounts[autoscale.Launch] != launchCount {
+				t.Errorf("%s: a sale of %d viewers has capacity for %.0f after the actions %v", test.name, expectedViewers, *capacity, c.actionCounts)
+			}
+		}
 	}
 }

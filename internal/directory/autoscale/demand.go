@@ -25,9 +25,10 @@ type totals struct {
 	fixedRelays   []Relay
 	hasLinkRates  bool
 	// rentedCapacity is the limit of the rentedCount active ones that it does.
-	rentedCapacity float64
-	rentedCount    int
-	rentedLinkRate float64 // the lowest of theirs, or 0
+	rentedCapacity       float64
+	rentedCount          int
+	rentedLinkRate       float64 // the lowest of theirs, or 0
+	rentedZeroLimitCount int     // those that admit nothing
 	// largestLoad is the most that one relay has reserved; largestViewerLoad counts viewers only.
 	largestLoad, largestViewerLoad float64
 	// viewerDemand is the requested rate of the viewerCount attached viewers.
@@ -67,6 +68,9 @@ func sumReports(relays []Relay, isManaged func(id string) bool) totals {
 			t.rentedCapacity += relay.Limit
 			t.rentedLinkRate = min(cmp.Or(t.rentedLinkRate, relay.LinkRate), relay.LinkRate)
 			t.rentedCount++
+			if relay.Limit == 0 {
+				t.rentedZeroLimitCount++
+			}
 		default:
 			t.fixedCapacity += relay.Limit
 			t.fixedRelays = append(t.fixedRelays, relay)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
-	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 const (
@@ -70,10 +69,6 @@ func (c *Controller) getFree(priority ledger.Priority) float64 {
 	}
 	if priority == ledger.PrioritySeller || priority == ledger.PriorityOptional {
 		return free
-	}
-	if c.self.Tier == topology.TierCentral && c.cluster.largestRate > 0 {
-		// The reserve is sized for the viewers of the largest edge or cloud relay.
-		free = min(free, c.cluster.largestRate*ledger.FillShare-c.ledger.GetViewerTotal().Rate)
 	}
 	if c.cluster.maxLoad > 0 {
 		free = min(free, c.cluster.maxLoad-c.ledger.GetViewerTotal().Rate)

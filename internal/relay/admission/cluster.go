@@ -65,8 +65,7 @@ const (
 // cluster is what a relay knows of the others.
 type cluster struct {
 	ownShares    ledger.Shares
-	largestRate  float64 // of an edge or cloud relay
-	maxLoad      float64 // see computeMaxLoad
+	maxLoad      float64 // of viewers, or 0 before the first view; see ledger.Links.ComputeMaxViewerRate
 	peers        []*peer
 	peersByID    map[string]*peer
 	fallbackURLs map[string]bool // of the pool fallbacks
@@ -102,42 +101,23 @@ func (c *Controller) SetView(view *topology.View) {
 	defer c.mutex.Unlock()
 	k := &c.cluster
 	k.removeChangedPeers(view)
-	var fleet ledger.Fleet
-	totalRate, largestRate := 0.0, 0.0
+	var links ledger.Links
 	for _, node := range view.Nodes {
 		if node.Role != topology.RoleRelay || !node.IsUsable() {
 			continue
 		}
-		if node.Tier == topology.TierCentral {
-			fleet.CentralCount++
-		} else {
-			totalRate, largestRate = totalRate+node.EgressRate, max(largestRate, node.EgressRate)
-		}
+		links.Add(node.Tier, node.EgressRate, 1)
 		if node.ID != c.self.ID && k.peersByID[node.ID] == nil {
 			added := &peer{Node: node, hash: topology.HashString(node.ID)}
 			k.peers, k.peersByID[node.ID] = append(k.peers, added), added
 		}
 	}
 	slices.SortFunc(k.peers, func(a, b *peer) int { return cmp.Compare(a.ID, b.ID) })
-	k.largestRate = largestRate
-	fleet.ReserveShare = ledger.ComputeReserveShare(largestRate, totalRate, c.settings.ReserveFactor)
+	fleet := links.ComputeFleet(c.settings.ReserveFactor)
 	c.ledger.SetFleet(fleet)
 	k.ownShares = ledger.GetShares(c.self.Tier, fleet)
 	c.indexPeers(fleet)
-	k.maxLoad = c.computeMaxLoad(fleet, totalRate)
-}
-
-// computeMaxLoad returns the rate of viewers that the other relays' reserves can take over from this one, or 0 if the
-// reserve's share of each link already ensures that. It does not where one edge has over half of the edges' totalRate.
-func (c *Controller) computeMaxLoad(fleet ledger.Fleet, totalRate float64) float64 {
-	if c.self.Tier == topology.TierCentral || fleet.ReserveShare < ledger.MaxReserveShare || c.self.EgressRate <= totalRate/2 {
-		return 0
-	}
-	reserve := 0.0
-	for _, p := range c.cluster.peers {
-		reserve += p.getReserve()
-	}
-	return reserve / c.settings.ReserveFactor
+	k.maxLoad = links.ComputeMaxViewerRate(c.self.Tier, c.self.EgressRate, c.settings.ReserveFactor)
 }
 
 // indexPeers sets what follows from the view alone: the peers' limits, and the pools of fallbacks.
