@@ -12,4 +12,4 @@
 
 **Tests:** The tests of `internal/relay/hls/join_test.go` failed without the fix. `test/faults/hls/redirect-loses-queue-position.py`.
 
-**Open:** With the fix, the script failed once more, on da497f8: 1 of 12 players lost a wait of 2 s after a redirect, against 8 to 10 of 12 before. The cause has not been traced, so the script is an expected failure.
+**Second cause:** The script failed once more, on da497f8: 1 of 12 players lost a wait of 2 s. Only a retry named its entry relay, so a first attempt that was redirected and queued left its position at the target. Every redirect names it now. A retry that was refused as `unavailable` also lost its position, and keeps it. `TestJoinThatIsRedirectedAndQueuedKeepsItsPosition/first_attempt` and `TestRetryThatIsRefusedAsUnavailableKeepsItsPosition` failed without that.

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -18,7 +19,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// entryParameter names the relay that has made a join's ticket from a position that it keeps, and at which the player retries.
+// entryParameter names the relay at which a player that keeps no ticket retries, and which therefore keeps its position.
 const entryParameter = "entry"
 
 // join is one request for a multivariant playlist.
@@ -93,6 +94,9 @@ func (s *Server) restorePosition(j *join) {
 	}
 	now := s.getInstant()
 	j.identity = computeIdentity(j.exchange, j.Stream)
+	if !j.query.Has(entryParameter) {
+		j.query.Set(entryParameter, formatNodeHash(&s.Self))
+	}
 	if j.Ticket != "" {
 		return
 	}
@@ -100,18 +104,18 @@ func (s *Server) restorePosition(j *join) {
 		ticket := auth.NewQueueTicket(s.Now(), now-position.arrivedAt, 0)
 		ticket.Session = position.ticketID
 		j.Ticket = s.Keys.SignTicket(ticket, j.Stream)
-		j.query.Set(entryParameter, formatNodeHash(&s.Self))
+		j.query.Set(entryParameter, formatNodeHash(&s.Self)) // a player may retry at the URL of a redirect
 	}
 }
 
-// queueWithoutTicket keeps the position in refusal's ticket, or redirects the player to the relay that must keep it.
+// queueWithoutTicket keeps the position in refusal's ticket or else in j's, or redirects the player to the relay that must keep it.
 func (s *Server) queueWithoutTicket(j *join, refusal *wire.Refusal) {
 	if entries := s.getRelayIndex().findUsable(j.query.Get(entryParameter), &s.Self); len(entries) > 0 && !j.Pinned {
 		j.query.Set("pin", "1")
 		s.redirectJoin(j, entries[0].PublicURL)
 		return
 	}
-	if ticket, err := s.Keys.VerifyTicket(refusal.Ticket, j.Stream, s.Now()); err == nil {
+	if ticket, err := s.Keys.VerifyTicket(cmp.Or(refusal.Ticket, j.Ticket), j.Stream, s.Now()); err == nil {
 		now := s.getInstant()
 		waited, _ := ticket.GetQueueTimes(s.Now())
 		s.retries.add(j.identity, retry{arrivedAt: now - waited, dueAt: now + refusal.GetRetryAfter(), ticketID: ticket.Session})
@@ -127,7 +131,7 @@ func (s *Server) answerJoin(j *join, outcome edge.Outcome) {
 		s.redirectJoin(j, outcome.RedirectURL)
 	case refusal.CDN != "":
 		s.sendOverflow(j, refusal.CDN)
-	case refusal.Code == wire.CodeQueued && !j.keepsTicket:
+	case !j.keepsTicket && (refusal.Code == wire.CodeQueued || refusal.Code == wire.CodeUnavailable && j.Ticket != ""):
 		s.queueWithoutTicket(j, refusal)
 	default:
 		j.respond(newRefusalResponse(refusal))

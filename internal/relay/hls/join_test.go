@@ -10,34 +10,26 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-func TestRetryThatIsRedirectedAndQueuedKeepsItsPosition(t *testing.T) {
-	c := startCluster(t, "", "edge-0", "edge-1")
-	r := c.relays["edge-0"]
-	entryURL := r.url + FormatEntryPath("shop")
-	c.fill("edge-0", -0.02*testLinkRate)
-	release := c.fill("edge-1", -0.02*testLinkRate)
-	c.fetch(entryURL, http.StatusServiceUnavailable)
-	makeRetriesDue := func() {
-		r.retries.mutex.Lock()
-		defer r.retries.mutex.Unlock()
-		for _, retries := range r.retries.byIdentity {
-			retries[0].arrivedAt -= time.Minute
-			retries[0].dueAt = r.getInstant()
-		}
-	}
-	makeRetriesDue()
-	release()
-	response, _ := c.fetch(entryURL, http.StatusTemporaryRedirect)
-	c.fill("edge-1", -0.02*testLinkRate)
-	for response.StatusCode == http.StatusTemporaryRedirect {
-		response, _ = c.fetch(response.Header.Get("Location"), 0)
-	}
-	makeRetriesDue()
-	var refusal wire.Refusal
-	c.fetchJSON(entryURL, http.StatusServiceUnavailable, &refusal)
-	ticket, err := c.keys.VerifyTicket(refusal.Ticket, "shop", time.Now())
-	if requireNoError(t, err); ticket.Waited < time.Minute {
-		t.Errorf("the player has waited %v, expected over a minute", ticket.Waited)
+func TestJoinThatIsRedirectedAndQueuedKeepsItsPosition(t *testing.T) {
+	for name, isRetry := range map[string]bool{"first attempt": false, "retry": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, "", "edge-0", "edge-1")
+			r := c.relays["edge-0"]
+			entryURL := r.url + FormatEntryPath("shop")
+			c.fill("edge-0", -0.02*testLinkRate)
+			if isRetry {
+				release := c.fill("edge-1", -0.02*testLinkRate)
+				c.fetch(entryURL, http.StatusServiceUnavailable)
+				r.makeRetriesDue()
+				release()
+			}
+			response, _ := c.fetch(entryURL, http.StatusTemporaryRedirect)
+			c.fill("edge-1", -0.02*testLinkRate)
+			for response.StatusCode == http.StatusTemporaryRedirect {
+				response, _ = c.fetch(response.Header.Get("Location"), 0)
+			}
+			c.requirePositionIsKept(r)
+		})
 	}
 }
 
@@ -57,4 +49,38 @@ func TestPlaylistBudgetDoesNotAssumeCompression(t *testing.T) {
 	if actual, expected := compressed.budgetRate.Load(), plain.budgetRate.Load(); actual != expected {
 		t.Errorf("the budget is %d bytes/s, expected %d", actual, expected)
 	}
+}
+
+// requirePositionIsKept makes the retry at r due, and requires that it is queued with a wait of over a minute.
+func (c *testCluster) requirePositionIsKept(r *testRelay) {
+	c.t.Helper()
+	r.makeRetriesDue()
+	var refusal wire.Refusal
+	c.fetchJSON(r.url+FormatEntryPath("shop"), http.StatusServiceUnavailable, &refusal)
+	ticket, err := c.keys.VerifyTicket(refusal.Ticket, "shop", time.Now())
+	if requireNoError(c.t, err); ticket.Waited < time.Minute {
+		c.t.Errorf("the player has waited %v, expected over a minute", ticket.Waited)
+	}
+}
+
+// makeRetriesDue also adds a minute to each wait.
+func (r *testRelay) makeRetriesDue() {
+	r.retries.mutex.Lock()
+	defer r.retries.mutex.Unlock()
+	for _, retries := range r.retries.byIdentity {
+		retries[0].arrivedAt -= time.Minute
+		retries[0].dueAt = r.getInstant()
+	}
+}
+
+func TestRetryThatIsRefusedAsUnavailableKeepsItsPosition(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	r := c.relays["edge-0"]
+	c.fill("edge-0", -0.02*testLinkRate)
+	c.fetch(r.url+FormatEntryPath("shop"), http.StatusServiceUnavailable)
+	r.makeRetriesDue()
+	r.upstream.isLost.Store(true)
+	c.fetch(r.url+FormatEntryPath("shop"), http.StatusServiceUnavailable)
+	r.upstream.isLost.Store(false)
+	c.requirePositionIsKept(r)
 }
