@@ -6,6 +6,8 @@ import (
 
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
 func TestTakeoverIsToldTheNumberThatContinuesThePlaylists(t *testing.T) {
@@ -35,8 +37,11 @@ func checkContinuedNumber(t *testing.T, interrupt func(*testCluster)) {
 	requireNoError(t, first.Write(client.Chunk{Duration: time.Second, Keyframe: true, Parts: [][]byte{payload, payload}}))
 	waitUntil(t, "the segment is acknowledged", func() bool { return first.countAcks() == 1 })
 	interrupt(c)
+	openedAt := time.Now()
 	requireNoError(t, second.open())
-	highest := lastNumber + 1 + uint64(time.Since(writtenAt)/time.Second)
+	// A slow admission leaves a number for each segment that may have ended during it.
+	slowCount := (time.Since(openedAt) + segment.KeyframeCutDuration - timing.RetransmissionDelay) / segment.KeyframeCutDuration
+	highest := lastNumber + 1 + uint64(time.Since(writtenAt)/time.Second+slowCount)
 	if number := second.GetFirstNumber(); number <= lastNumber || number > highest {
 		t.Errorf("the takeover is told %d, expected %d to %d", number, lastNumber+1, highest)
 	}
