@@ -1,5 +1,7 @@
 package topology
 
+import "slices"
+
 // CDNReport is a relay's estimate of the viewers that it has sent to the CDN, and that are still there.
 type CDNReport struct {
 	Viewers float64 `json:"viewers,omitempty"`
@@ -10,6 +12,27 @@ type CDNReport struct {
 	NeedsTickets bool `json:"needs_tickets,omitempty"`
 	// HasSharedTimeline: the relay serves playlist.QuirkKeepsSharedTimeline, which release 547cd82 refuses.
 	HasSharedTimeline bool `json:"shared_timeline,omitempty"`
+	// Copies is nil for a cloud relay, and for a relay of release 547cd82.
+	Copies *CDNCopies `json:"copies,omitempty"`
+}
+
+// CDNCopies is the capacity of one relay, or of the CDN's sources together, for the CDN's first copies of streams.
+type CDNCopies struct {
+	// HasSource: the CDN has pulled from the relay, or from any.
+	HasSource bool `json:"source,omitempty"`
+	// FreeRate is open to further copies, in wire bytes per second.
+	FreeRate int64 `json:"free,omitempty"`
+	// Streams has the HashCDNStream of each stream whose pulls are served, in ascending order.
+	Streams []uint32 `json:"streams,omitempty"`
+}
+
+// HashCDNStream returns the name of stream in CDNCopies.
+func HashCDNStream(stream string) uint32 { return uint32(HashString(stream)) }
+
+// HasStream reports whether Streams has hash.
+func (c *CDNCopies) HasStream(hash uint32) bool {
+	_, isFound := slices.BinarySearch(c.Streams, hash)
+	return isFound
 }
 
 // GetCDN returns Report.CDN, or an empty estimate.
@@ -28,4 +51,6 @@ type CDNHint struct {
 	HasOutdatedRelay bool `json:"outdated_relay,omitempty"`
 	// HasSharedTimeline: every owned relay reports CDNReport.HasSharedTimeline.
 	HasSharedTimeline bool `json:"shared_timeline,omitempty"`
+	// Copies is nil unless every owned relay reports CDNReport.Copies.
+	Copies *CDNCopies `json:"copies,omitempty"`
 }

@@ -1,13 +1,23 @@
 package edge
 
 import (
+	"time"
+
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // canOverflow reports whether the viewer goes to the CDN instead of the queue.
-func (c *Core) canOverflow(request *wire.WatchRequest) bool {
-	return request.CDN != "" && c.Overflow.GetCDNURL() != ""
+func (c *Core) canOverflow(request *wire.WatchRequest, status *wire.Status, now time.Time) bool {
+	if request.CDN == "" || c.Overflow.GetCDNURL() == "" {
+		return false
+	}
+	return request.CDN == wire.CDNReturning || c.Overflow.HasCopy(request.Stream, listPlayable(request, status), now)
+}
+
+// listPlayable returns the renditions up to the requested one, or none if status has no broadcast.
+func listPlayable(request *wire.WatchRequest, status *wire.Status) []segment.Rendition {
+	return status.Broadcast.Renditions[:resolveRendition(&status.Broadcast, request.Rendition)+1]
 }
 
 // offerCDN adds the CDN's URL to join.overflowRefusal. That needs the stream's status, so it may return the
@@ -24,6 +34,8 @@ func (c *Core) offerCDN(join *Join, status *wire.Status) Outcome {
 		return Outcome{Refusal: join.overflowRefusal}
 	case !status.State.IsOnAir():
 		return c.refuseUnknownStream(join)
+	case request.CDN != wire.CDNReturning && !c.Overflow.TryOfferCopy(request.Stream, listPlayable(request, status), c.now()):
+		return Outcome{Refusal: join.overflowRefusal}
 	}
 	join.overflowRefusal.CDN = c.Overflow.FormatURL(request.Stream, status)
 	join.broadcast = status.Broadcast

@@ -11,6 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/relay/overflow"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // All that a CDN pulls of one stream is one session at a relay. It has its own feed, so that its playlists are those
@@ -25,6 +26,10 @@ const (
 	cdnLinkShare = 0.02
 	// cdnRateWindow smooths the measured pulls.
 	cdnRateWindow = 4 * time.Second
+	// sourceTimeout after its last pull, a relay is no longer taken for one of the CDN's sources.
+	sourceTimeout = time.Hour
+	// refusalTimeout after a refused rendition, the stream is reported as copied again.
+	refusalTimeout = 3 * time.Second
 	// maxTickInterval is exceeded only by a relay that was frozen.
 	maxTickInterval = 1500 * time.Millisecond
 )
@@ -41,6 +46,7 @@ type cdnPulls struct {
 	// Guarded by Server.mutex.
 	measuredAt instant
 	rate       float64
+	refusedAt  instant // of the latest pull of a rendition that could not be reserved, or 0
 }
 
 // acquireCDNSession returns the session of the CDN's pulls of r's stream, and sets r.show.
@@ -107,6 +113,26 @@ func (s *Server) maintainCDNSession(current *session, now instant) {
 	}
 	s.reserveForCDN(current)
 	s.maintainCDNDrain(current, now)
+}
+
+// describeCopies returns topology.CDNReport.Copies.
+func (s *Server) describeCopies(now instant) *topology.CDNCopies {
+	if s.Self.Tier == topology.TierCloud || s.Overflow.GetCDNURL() == "" {
+		return nil
+	}
+	shareRate := cdnLinkShare*s.Self.EgressRate - s.Admission.GetTotal(ledger.KindCDN).Rate
+	copies := &topology.CDNCopies{FreeRate: int64(max(s.Admission.GetFree(ledger.PriorityLastResort), shareRate, 0))}
+	for _, current := range s.listSessions() {
+		if pulls := current.cdn; pulls != nil {
+			s.pulledAt = now
+			if pulls.copyRate.Load() > 0 && (pulls.refusedAt == 0 || now-pulls.refusedAt > refusalTimeout) {
+				copies.Streams = append(copies.Streams, topology.HashCDNStream(current.feed.stream))
+			}
+		}
+	}
+	slices.Sort(copies.Streams)
+	copies.HasSource = s.pulledAt != 0 && now-s.pulledAt < sourceTimeout
+	return copies
 }
 
 // reserveForCDN adjusts the session's reservation, and reports whether it covers a copy of each pulled or added rendition.

@@ -160,6 +160,7 @@ func (s *Server) getCDNStore(e *exchange, index int, now instant) *store {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if e.session.isRemoved.Load() || !s.reserveForCDN(e.session, index) {
+		e.session.cdn.refusedAt = now
 		return nil
 	}
 	return f.startStore(index, live.OldestCursor, now)

@@ -89,6 +89,7 @@ func (s *Server) sweepSessions(now instant) {
 		f.setIdle(f.watchedAt != now)
 	}
 	s.unmovableCount.Store(int64(unmovableCount))
+	s.copies.Store(s.describeCopies(now))
 	s.Overflow.Tick(s.Now())
 	s.trimUnused()
 }

@@ -67,6 +67,7 @@ type Server struct {
 	// isolatedSince is the instant at which the relay lost every upstream, until isolationHoldTime after one is back; otherwise 0.
 	isolatedSince atomic.Int64
 	relayIndex    atomic.Pointer[relayIndex]
+	copies        atomic.Pointer[topology.CDNCopies] // at the latest sweep
 	retries       retryTable
 	metrics       metrics
 
@@ -85,6 +86,7 @@ type Server struct {
 	unusedCount int
 	unusedRate  float64
 
+	pulledAt   instant // of the latest sweep that found a session of the CDN, or 0
 	sweptAt    instant
 	isolatedAt instant // of the latest tick without an upstream
 }
@@ -115,6 +117,7 @@ func NewServer(options Options) *Server {
 func (s *Server) FillReport(report *topology.Report) {
 	report.UnmovableViewers = int(s.unmovableCount.Load())
 	s.Overflow.FillReport(report)
+	report.CDN.Copies = s.copies.Load()
 }
 
 func (s *Server) drawID() uint64 {

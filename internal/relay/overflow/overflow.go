@@ -60,6 +60,9 @@ type Table struct {
 	mutex     sync.Mutex // no other lock is taken under it
 	audiences map[string]*audience
 	tickedAt  time.Time
+
+	offers         map[uint32]offer // by topology.HashCDNStream
+	latestCopyRate float64
 }
 
 // estimate is the viewers of one show.
@@ -77,7 +80,7 @@ type audience struct {
 
 // NewTable returns an empty table, whose owner calls Tick about once a second.
 func NewTable(options Options) *Table {
-	return &Table{options: options, audiences: map[string]*audience{}}
+	return &Table{options: options, audiences: map[string]*audience{}, offers: map[uint32]offer{}}
 }
 
 // GetCDNURL returns the base URL of the CDN, or "" if viewers cannot be sent to one.
