@@ -25,6 +25,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/encoder"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway"
+	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/relay/upstream"
 	"github.com/vokalo-live/vokalo/internal/relay/wiring"
@@ -151,6 +152,7 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 	r.Relay = wiring.New(wiring.Options{
 		Drivers: drivers, Self: self, Keys: keys, Directory: r.directory, Now: time.Now, Seed: rand.Uint64(),
 		CDNSecret:            node.Relay.CDNSecret,
+		FetchStatus:          hls.FetchStatus,
 		SpareConnectionCount: int(spareDescriptorShare * resource.GetDescriptorLimit()),
 		Logger:               logger, Sessions: &r.sessions, Registerer: registerer,
 	})

@@ -122,7 +122,7 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 	if join.tokenErr != nil && c.Admission.IsTicketRedeemed(query.TicketID) {
 		return refuseAccess(join.tokenErr)
 	}
-	query.CanOverflow = c.canOverflow(request, status, now)
+	query.CanOverflow = c.canOverflow(request) && c.hasCDNCopy(request, status, now)
 	decision := c.Admission.AdmitViewer(now, query)
 	if decision.Action == admission.Subscribe {
 		query.IsRepeated = true
@@ -165,6 +165,7 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 		Client:      admission.Client{Stream: request.Stream, Pinned: request.Pinned, Hops: request.Hops},
 		AcceptLower: request.AcceptLower, Current: request.Current,
 	}
+	query.CanOverflow = c.canOverflow(request)
 	if join.Price != nil {
 		query.Cost, _ = join.Price(nil)
 	}

@@ -8,10 +8,12 @@ import (
 )
 
 // canOverflow reports whether the viewer goes to the CDN instead of the queue.
-func (c *Core) canOverflow(request *wire.WatchRequest, status *wire.Status, now time.Time) bool {
-	if request.CDN == "" || c.Overflow.GetCDNURL() == "" {
-		return false
-	}
+func (c *Core) canOverflow(request *wire.WatchRequest) bool {
+	return request.CDN != "" && c.Overflow.GetCDNURL() != ""
+}
+
+// hasCDNCopy reports whether the CDN's sources can serve the viewer.
+func (c *Core) hasCDNCopy(request *wire.WatchRequest, status *wire.Status, now time.Time) bool {
 	return request.CDN == wire.CDNReturning || c.Overflow.HasCopy(request.Stream, listPlayable(request, status), now)
 }
 

@@ -53,8 +53,8 @@ func (e *exchange) chargeBudget(answer *response, now instant) bool {
 	}
 	current, wireSize := e.session, int64(budget.GetWireSize(size))
 	if e.isCDN {
-		// No cache stores a refusal, so any viewer can cause one through the CDN. Refusing it would save nothing.
-		return answer.IsRefusal() || current.chargePull(e.peer, wireSize, now)
+		// No cache stores a refusal or a probe, so any viewer can cause one through the CDN. Refusing it would save nothing.
+		return answer.IsRefusal() || answer == probeResponse || current.chargePull(e.peer, wireSize, now)
 	}
 	return current.budgetBucket.tryCharge(now, wireSize, current.budgetRate.Load(), budgetBurst)
 }

@@ -66,7 +66,7 @@ func (s *Server) answerCDN(e *exchange, now instant) *response {
 	}
 	legs := []playlist.Leg{{Destination: playlist.Destination{Ceiling: style.Variant}}}
 	items, _, gapCount := version.listItems(rendition, func(i *playlist.Item) int {
-		if e.kind == resourceListing {
+		if e.kind != resourcePlaylist {
 			return rendition
 		}
 		return style.FindRendition(i, legs)
@@ -76,6 +76,9 @@ func (s *Server) answerCDN(e *exchange, now instant) *response {
 		return showEndedResponse
 	} else if len(items) < playlist.StartCount && !version.isEnded {
 		return e.waitForCDN(now, "the stream's first segments")
+	}
+	if e.kind == resourceProbe {
+		return probeResponse
 	}
 	e.session.recordListed(items[len(items)-1])
 	if e.kind == resourceListing {

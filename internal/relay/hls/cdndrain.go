@@ -8,8 +8,9 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 )
 
-// No relay knows a CDN's other sources. A draining one refuses the playlists, and still sees every first attempt. A pull of
-// a segment that it has not listed proves that another source has. Without that proof it serves again, and does not seal.
+// No relay knows a CDN's idle sources. A draining one serves on, and does not seal, until the CDN answers its probe from
+// another. If a probe is inconclusive it refuses the playlists instead, and still sees every first attempt. A pull of a
+// segment that it has not listed then proves that another source has. Without that proof it serves again.
 
 // cdnHandoffTimeout covers the capture of a segment, the cached playlist and a player's reload interval.
 const cdnHandoffTimeout = 3 * time.Second
@@ -20,6 +21,7 @@ type cdnDrain struct {
 	pulledAt       instant // of the latest request for media, or 0
 	refusedSince   instant // 0 before the first refusal
 	hasOtherSource bool
+	probe          probeState
 	// Guarded by Server.mutex.
 	hasStalled  bool          // the stream stalled during the latest attempt, so no source could list a new segment
 	usableCount int           // of owned relays at the latest sweep
@@ -42,10 +44,19 @@ func (s *Server) isHandingOffCDN(e *exchange, now instant) bool {
 	}
 	if !s.isDraining.Load() {
 		d.refusedSince, d.hasOtherSource = 0, false
+		if d.probe == probeInconclusive {
+			d.probe = probeDue
+		}
 		return false
+	}
+	if e.kind == resourceProbe {
+		return true
 	}
 	isLater := isMedia && cmp.Or(cmp.Compare(e.name.Sequence, d.lastListed.Sequence), cmp.Compare(e.name.Offset, d.lastListed.Offset)) > 0
 	d.hasOtherSource = d.hasOtherSource || isLater || d.lastListed.Sequence == 0
+	if s.FetchStatus != nil && d.probe != probeInconclusive {
+		return d.hasOtherSource
+	}
 	d.refusedSince = cmp.Or(d.refusedSince, now)
 	return d.hasOtherSource || !isMedia && now-d.refusedSince < cdnHandoffTimeout
 }
@@ -65,6 +76,9 @@ func (s *Server) maintainCDNDrain(current *session, now instant) {
 	}
 	d.usableCount = usableCount
 	isNeeded := !d.hasOtherSource && d.pulledAt != 0 && now-d.pulledAt < sessionTimeout
+	if isNeeded && d.probe == probeDue && s.isDraining.Load() && s.FetchStatus != nil {
+		s.startProbe(current)
+	}
 	current.mutex.Unlock()
 	s.setSealPrevented(current, isNeeded)
 }

@@ -1,8 +1,12 @@
 package hls
 
 import (
+	"net/http"
 	"testing"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/testutil"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 func TestCDNHandoffIsRepeatedOnlyIfAStallOverlappedIt(t *testing.T) {
@@ -23,4 +27,35 @@ func TestCDNHandoffIsRepeatedOnlyIfAStallOverlappedIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestDrainingRelayRefusesNoPullWhileItProbesTheCDN(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "edge-1")
+	r := c.relays["edge-0"]
+	c.changeView(func(view *topology.View) { view.Policy.CDNURL = r.url })
+	c.fill("edge-1", -0.02*testLinkRate)
+	variant := c.join("edge-1", "?pin=1")[1]
+	c.play(variant, "edge-0", 1)
+	addresses, statuses := make(chan string, 1), make(chan int)
+	r.FetchStatus = func(address string) int {
+		addresses <- address
+		return <-statuses
+	}
+	c.changeView(func(view *topology.View) { view.Nodes["edge-0"].State = topology.StateDraining })
+	r.sweep(0)
+	address := <-addresses
+	c.requireHint(address)
+	statuses <- http.StatusBadGateway
+	testutil.WaitUntil(t, "the probe is repeated", func() bool { r.sweep(0); return len(addresses) > 0 })
+	c.publish(3)
+	if c.play(variant, "edge-0", 1); r.Admission.Seal() {
+		t.Fatal("the CDN's only source has sealed")
+	}
+	response, _ := c.fetch(c.formatAtOtherSource(address), http.StatusOK)
+	if actual := response.Header.Get("Cache-Control"); actual != "no-store" {
+		t.Errorf("the probe has Cache-Control %q, expected no-store", actual)
+	}
+	statuses <- response.StatusCode
+	testutil.WaitUntil(t, "the relay seals", func() bool { r.sweep(0); return r.Admission.Seal() })
+	c.requireHint(variant)
 }

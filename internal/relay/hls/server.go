@@ -43,6 +43,8 @@ type Options struct {
 	SpareConnectionCount int
 	// CDNSecret must be in the header of every pull of the CDN, unless it is "".
 	CDNSecret string
+	// FetchStatus returns the HTTP status of a URL of the CDN, or 0 after an error. It may block. If it is nil, every probe is inconclusive.
+	FetchStatus func(address string) int
 	// Now and Seed are the only sources of time and of randomness.
 	Now        func() time.Time
 	Seed       uint64

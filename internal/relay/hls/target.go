@@ -27,6 +27,7 @@ import (
 //	cdn/TICKET/live.json
 //	cdn/TICKET/steering-COHORT.json
 //	cdn/TICKET/VARIANT/live-HASH-QUIRK.m3u8
+//	cdn/TICKET/RENDITION/probe.json
 //	cdn/TICKET/RENDITION/NAME
 //
 // SESSION is TICKET[.HOLDERS[.RELAY[.VOUCHER]]]. HOLDERS are the relays that the player knows for its playlists, joined by "-".
@@ -75,6 +76,7 @@ const (
 	resourceMedia
 	resourceMultivariant
 	resourceListing
+	resourceProbe
 )
 
 // request names one resource of a session or of the CDN. Its strings alias the target.
@@ -173,6 +175,10 @@ func (r *request) parseCDNResource(path, query string) error {
 		return nil
 	}
 	directory, name, _ := strings.Cut(path, "/")
+	if name == probeName {
+		r.kind = resourceProbe
+		return r.parseVariant(directory, 0)
+	}
 	if !strings.HasSuffix(name, ".m3u8") {
 		return r.parseMedia(directory, name)
 	}

@@ -55,9 +55,10 @@ type Options struct {
 	// Now and Seed are the only sources of time and of randomness.
 	Now  func() time.Time
 	Seed uint64
-	// SpareConnectionCount and CDNSecret are those of hls.Options.
+	// SpareConnectionCount, CDNSecret and FetchStatus are those of hls.Options.
 	SpareConnectionCount int
 	CDNSecret            string
+	FetchStatus          func(address string) int
 
 	Logger     *slog.Logger
 	Sessions   *diagnosis.SessionLog // nil for none
@@ -116,7 +117,7 @@ func New(o Options) *Relay {
 	r.HLS = hls.NewServer(hls.Options{
 		Self: o.Self, Keys: o.Keys, Table: r.Upstream.Table, Admit: r.Edge.AdmitJoin, Upstream: r.Upstream,
 		Admission: r.Admission, Overflow: audiences, GetView: o.Directory.GetView,
-		SpareConnectionCount: o.SpareConnectionCount, CDNSecret: o.CDNSecret,
+		SpareConnectionCount: o.SpareConnectionCount, CDNSecret: o.CDNSecret, FetchStatus: o.FetchStatus,
 		Now: o.Now, Seed: seeds.Uint64(), Logger: o.Logger, Sessions: o.Sessions, Registerer: o.Registerer,
 	})
 	r.Control.Duties = control.Duties{
