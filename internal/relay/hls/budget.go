@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -17,6 +18,8 @@ const (
 	// peerBurst at cacheCopyCount copies covers a playlist's segments, and is below the session's burst.
 	peerBurst       = 4 * time.Second
 	peerBucketCount = 1024
+	// verifiedBurst leaves the CDN a playlist's worth of segments when other addresses have used budgetBurst.
+	verifiedBurst = budgetBurst + playlist.ListedDuration
 	// ipv6PrefixBits are those of the addresses that one subscriber controls.
 	ipv6PrefixBits = 64
 
@@ -60,15 +63,21 @@ func (e *exchange) chargeBudget(answer *response, now instant) bool {
 }
 
 // chargePull charges the CDN's session, whose URLs all of its viewers know. An address that requests more than a cache
-// would may use only half of the burst, so it gets what the other addresses leave.
+// would may use only half of the burst, so it gets what the other addresses leave. A verified one of the CDN goes before all.
 func (s *session) chargePull(peer netip.Addr, wireSize int64, now instant) bool {
-	prefix, _ := peer.Unmap().Prefix(min(peer.Unmap().BitLen(), ipv6PrefixBits)) // the length is valid
-	bucket := &s.cdn.peerBuckets[topology.HashString(prefix.String())%peerBucketCount]
+	bucket := &s.cdn.peerBuckets[topology.HashString(getPeerPrefix(peer).String())%peerBucketCount]
 	burst := budgetBurst
 	if rate := cacheCopyCount * s.cdn.copyRate.Load(); rate > 0 {
 		// Its bucket counts refused pulls too, and holds twice peerBurst, so that it stays above that while it requests too much.
 		if bucket.tryCharge(now, wireSize, rate, 2*peerBurst); instant(bucket.fullAt.Load()) > now+peerBurst {
 			burst /= 2
+		}
+	}
+	if instant(s.budgetBucket.fullAt.Load()) > now+budgetBurst/2 {
+		if s.server.cdnPeers.isVerified(peer, now) {
+			burst = verifiedBurst
+		} else {
+			s.server.startChallenge(s, now)
 		}
 	}
 	isCharged := s.budgetBucket.tryCharge(now, wireSize, s.budgetRate.Load(), burst)

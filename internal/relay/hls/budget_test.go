@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -83,5 +84,34 @@ func TestPullNeedsTheSecretOfTheCDN(t *testing.T) {
 		if status := c.fetchStatusFrom(1, http.MethodGet, address, http.Header{cdnSecretField: {secret}}); status != expected {
 			t.Errorf("the secret %q got status %d, expected %d", secret, status, expected)
 		}
+	}
+}
+
+func TestManyAddressesCannotExhaustTheBudgetOfTheCDN(t *testing.T) {
+	c, _ := startFullCluster(t)
+	r, uri := c.relays["edge-0"], c.listURIs(c.join("edge-0", "")[1])[0]
+	now, challenges := r.getInstant(), make(chan string)
+	r.FetchStatus = func(address string) int {
+		challenges <- address
+		<-t.Context().Done()
+		return 0
+	}
+	pull := func(host byte, address string) int {
+		pulled, err := parseTarget(strings.TrimPrefix(address, r.url))
+		requireNoError(t, err)
+		pulled.peer = netip.AddrFrom4([4]byte{192, 0, 2, host})
+		return r.begin(new(exchange), pulled, false, now).Status
+	}
+	const cdnHost, guessingHost = 254, 255
+	for host := byte(0); pull(host, uri) == http.StatusOK; host++ {
+		if host == cdnHost {
+			t.Fatal("the pulls have no budget")
+		}
+	}
+	challenge := <-challenges
+	pull(guessingHost, challenge+"A")
+	pull(cdnHost, challenge)
+	if guessed, verified := pull(guessingHost, uri), pull(cdnHost, uri); guessed == http.StatusOK || verified != http.StatusOK {
+		t.Errorf("a viewer got status %d and the CDN %d, expected 503 and 200", guessed, verified)
 	}
 }

@@ -51,6 +51,10 @@ func (s *Server) begin(e *exchange, r request, isHead bool, now instant) *respon
 		e.session = current
 		return s.answerSteering(&r, now)
 	}
+	if r.kind == resourceChallenge {
+		s.cdnPeers.checkNonce(r.peer, r.nonce, now)
+		return challengeResponse
+	}
 	if !current.matches(&r) {
 		var err error
 		if current, err = s.acquireSession(&e.request, now); err != nil {

@@ -45,7 +45,7 @@ type Options struct {
 	CDNSecret string
 	// FetchStatus returns the HTTP status of a URL of the CDN, or 0 after an error. It may block. If it is nil, every probe is inconclusive.
 	FetchStatus func(address string) int
-	// Now and Seed are the only sources of time and of randomness.
+	// Now and Seed are the only sources of time and of randomness, except for the nonces that go to FetchStatus.
 	Now        func() time.Time
 	Seed       uint64
 	Logger     *slog.Logger
@@ -71,6 +71,7 @@ type Server struct {
 	relayIndex    atomic.Pointer[relayIndex]
 	copies        atomic.Pointer[topology.CDNCopies] // at the latest sweep
 	retries       retryTable
+	cdnPeers      cdnPeers
 	metrics       metrics
 
 	mutex         sync.RWMutex

@@ -26,6 +26,7 @@ import (
 //	hls/SESSION/RENDITION/NAME     NAME is a playlist.Name
 //	cdn/TICKET/live.json
 //	cdn/TICKET/steering-COHORT.json
+//	cdn/TICKET/challenge-NONCE
 //	cdn/TICKET/VARIANT/live-HASH-QUIRK.m3u8
 //	cdn/TICKET/RENDITION/probe.json
 //	cdn/TICKET/RENDITION/NAME
@@ -77,6 +78,7 @@ const (
 	resourceMultivariant
 	resourceListing
 	resourceProbe
+	resourceChallenge
 )
 
 // request names one resource of a session or of the CDN. Its strings alias the target.
@@ -100,6 +102,7 @@ type request struct {
 	// Of the CDN.
 	peer       netip.Addr
 	show       uint32         // that the verified ticket names
+	nonce      string         // resourceChallenge
 	cohort     int            // resourceSteering
 	anchorHash uint16         // resourcePlaylist; see playlist.Anchor
 	quirk      playlist.Quirk // resourcePlaylist
@@ -169,6 +172,10 @@ func (r *request) parseCDNResource(path, query string) error {
 	}
 	if query != "" {
 		return fmt.Errorf("query is %.40q, expected none: it would bypass the CDN's cache", query)
+	}
+	if nonce, isChallenge := strings.CutPrefix(path, challengePrefix); isChallenge {
+		r.kind, r.nonce = resourceChallenge, nonce
+		return nil
 	}
 	if path == listingName {
 		r.kind = resourceListing
