@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -102,10 +103,15 @@ func (w *Window) appendOverdueFiller(now time.Duration) {
 	}
 }
 
-// markMissingEnd ends the playlist with filler if its last segment is not the stream's.
+// markMissingEnd ends the playlist with filler if its last segment is not the stream's. A last one that is too
+// short to be listed gets a date range instead: filler would end most recorded clips with an earlier picture.
 func (w *Window) markMissingEnd() {
 	if !w.closeOpen() && !w.getLast().IsFiller() && w.lastSequence+segment.Sequence(len(w.pending)) < w.finalSequence {
 		w.appendDueFiller()
+	} else if len(w.pending) > 0 {
+		marked := *w.getLast()
+		marked.omittedDuration = w.pending[0].Duration
+		w.listed = append(slices.Clip(w.listed[:len(w.listed)-1]), &marked)
 	}
 }
 

@@ -41,6 +41,7 @@ type Item struct {
 	EndedAt, ArrivedAt time.Duration
 
 	shift                time.Duration // that makes StartTime continue the window's earlier items; whole milliseconds
+	omittedDuration      time.Duration // of the stream's last segment, if that follows it and is not listed
 	discontinuityCount   uint64        // of the tags before it
 	durationTag, dateTag string
 }

@@ -233,11 +233,13 @@ func TestSegmentThatArrivesOutOfOrderLeavesNoFiller(t *testing.T) {
 	}
 }
 
-func TestEndOmitsSegmentOfOneAudioFrame(t *testing.T) {
+func TestEndMarksSegmentOfOneAudioFrame(t *testing.T) {
 	b := newBroadcast()
 	b.send(4, time.Second, true)
 	b.send(1, 21*time.Millisecond, false)
-	if b.windows[0].Advance(b.now, true); !strings.HasSuffix(render(b.windows[0]), "4294967299.m4s\n#EXT-X-ENDLIST\n") {
+	b.windows[0].Advance(b.now, true)
+	text := render(b.windows[0])
+	if !strings.Contains(text, "4294967299.m4s\n#EXT-X-DATERANGE:") || !strings.HasSuffix(text, ",DURATION=0.02100\n#EXT-X-ENDLIST\n") {
 		t.Errorf("got\n%s", render(b.windows[0]))
 	}
 }

@@ -25,10 +25,11 @@ const (
 	moreVariantsComment = "#VOKALO-MORE-VARIANTS\n"
 	// dateTolerance is the largest error of a date that a player extrapolates. Omitting the others halves a playlist.
 	dateTolerance = 2 * time.Millisecond
+	dateLayout    = "2006-01-02T15:04:05.000Z"
 )
 
 func formatDateTag(captureTime time.Time) string {
-	return captureTime.UTC().Format("#EXT-X-PROGRAM-DATE-TIME:2006-01-02T15:04:05.000Z\n")
+	return "#EXT-X-PROGRAM-DATE-TIME:" + captureTime.UTC().Format(dateLayout) + "\n"
 }
 
 // formatDurationTag marks a segment that depends on earlier ones with the comment #D. HLS has no attribute for that,
@@ -144,6 +145,7 @@ func (m Media) Append(buffer []byte) []byte {
 		r.appendText("\n")
 	}
 	if m.IsEnded {
+		r.appendOmittedEnd()
 		r.appendText("#EXT-X-ENDLIST\n")
 	} else if m.Reload == ReloadParts {
 		r.appendLiveEdge()
@@ -255,6 +257,13 @@ func (r *renderer) appendParts(i *Item) {
 			r.appendText(",INDEPENDENT=YES")
 		}
 		r.appendText("\n")
+	}
+}
+
+func (r *renderer) appendOmittedEnd() {
+	if last := r.previous; last.omittedDuration > 0 {
+		const format = "#EXT-X-DATERANGE:ID=\"omitted-end\",CLASS=\"live.vokalo.gap\",START-DATE=\"%s\",DURATION=%.5f\n"
+		r.buffer = fmt.Appendf(r.buffer, format, last.CaptureTime.Add(last.Duration).UTC().Format(dateLayout), last.omittedDuration.Seconds())
 	}
 }
 
