@@ -6,7 +6,7 @@
 
 **Cause:** Released capacity was withheld only above 8% of the link, and for 3 s after a close that comes 4 to 5 s into the outage.
 
-**Fix:** The rate of every native viewer that is closed as unreachable is withheld for 8 s. An HLS player that is offline cannot be told from one that has left, and keeps only the earlier hold.
+**Fix:** The rate of every native viewer that is closed as unreachable is withheld for 8 s. For HLS, see `offline-hls-players-lose-to-queue.md`.
 
 **Cost:** In a full cluster, the capacity of a viewer that disappears without closing its connection is unused for 8 s more.
 

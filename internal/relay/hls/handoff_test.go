@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -211,4 +212,24 @@ func TestSessionMovesAfterTheTicketKeyIsReplaced(t *testing.T) {
 	}
 	c.publish(1)
 	c.play(variant, "cloud-1", 1)
+}
+
+func TestCapacityOfASilentPlayerIsWithheldFromNewcomers(t *testing.T) {
+	for name, hasCancelled := range map[string]bool{"silent": false, "cancelled": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, "", "edge-0")
+			r := c.relays["edge-0"]
+			before := r.Admission.GetFree(ledger.PriorityNewcomer)
+			c.play(c.join("edge-0", "")[1], "edge-0", 1)
+			r.mutex.Lock()
+			if hasCancelled {
+				r.handleCancel(r.ordered[0], r.getInstant())
+			}
+			r.mutex.Unlock()
+			r.sweep(reservationTimeout + time.Second)
+			if withheld := before - r.Admission.GetFree(ledger.PriorityNewcomer); withheld > testSegmentSize == hasCancelled {
+				t.Errorf("%.0f bytes/s are withheld", withheld)
+			}
+		})
+	}
 }

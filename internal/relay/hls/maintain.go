@@ -101,9 +101,19 @@ func (s *session) isListing(now instant) bool {
 }
 
 func (s *Server) releaseIfLeft(current *session, now instant) {
-	if current.placement.Load().isReserved && current.hasLeft(now) {
-		s.releaseReservation(current)
+	if !current.placement.Load().isReserved || !current.hasLeft(now) {
+		return
 	}
+	if current.mayBeOffline(now) {
+		s.Admission.HoldForResume(current.entry)
+	}
+	s.releaseReservation(current)
+}
+
+// mayBeOffline reports whether a player of a running show has stopped its requests without cancelling one.
+func (s *session) mayBeOffline(now instant) bool {
+	isSilent := now-instant(s.activeAt.Load()) > partSilenceTimeout && s.cancelledAt.Load() == 0
+	return isSilent && s.fetchedAt.Load() != 0 && !s.feed.current.Load().isEnded
 }
 
 func (s *Server) maintainSession(current *session, now instant) {

@@ -6,6 +6,8 @@ import time
 
 from access_harness import Broadcaster, issue_token, wait_until
 
+PENDING_RECORD = 25
+
 
 def encode_box(name: bytes, content: bytes = b"") -> bytes:
     return struct.pack(">I", 8 + len(content)) + name + content
@@ -29,7 +31,9 @@ class NumberedPublisher(Broadcaster):
         while not self.is_closed:
             index = len(self.sent_numbers)
             capture_time = self.start_time + self.pause_seconds + index
-            time.sleep(max(0, capture_time + 1 - time.time()))
+            while (remaining_seconds := capture_time + 1 - time.time()) > 0:
+                self.send_record(PENDING_RECORD, bytes(2))  # empty, so that the connection is not silent
+                time.sleep(min(remaining_seconds, 0.5))
             fields = struct.pack(">IQQQ", 1 << 24, index * 10**6, first_number + index, self.session["epoch"])
             payload = encode_box(b"ftyp") + encode_box(b"moov") + encode_box(b"uuid", b"vokalo.live/segm" + fields) + encode_box(b"mdat")
             self.sent_numbers.append(first_number + index)
