@@ -2,7 +2,7 @@
 """During a rolling upgrade the encoder (29.97 frames/s) is away, and the CDN's source of 547cd82 gets SIGTERM. The upgraded
 source must keep the listed URIs, and stock hls.js must play again when the encoder returns (HL2, HL12, OP6).
 
-In the control both sources are upgraded. Needs PREVIOUS_BINARY and HLS_JS.
+In the control both sources are upgraded. Needs PREVIOUS_BINARY and HLS_JS. KEYFRAME_INTERVAL is in frames.
 """
 
 import os
@@ -12,6 +12,8 @@ import time
 from browser_harness import Browser
 from hls_harness import IS_CONTROL, Cluster, PlaylistPoller, get_file_name, join_stream, parse_playlist, run_case, wait_until
 
+KEYFRAME_INTERVAL = int(os.environ.get("KEYFRAME_INTERVAL", "30"))
+
 
 def check_playback(cluster: Cluster) -> tuple[bool, str]:
     binary = cluster.binary
@@ -20,7 +22,8 @@ def check_playback(cluster: Cluster) -> tuple[bool, str]:
     cluster.binary = binary
     cluster.add_relay("edge-2", 4)
     cluster.wait_until_ready("edge-1", "edge-2")
-    browser, clip = Browser(cluster), cluster.encode_clip("clip.mp4", 60, options=("-r", "30000/1001"))
+    browser = Browser(cluster)
+    clip = cluster.encode_clip("clip.mp4", 60, keyframe_interval=KEYFRAME_INTERVAL, options=("-r", "30000/1001"))
     # The namespace has no route, and hls.js does not retry while the browser reports that it is offline.
     browser.pending_scripts.append("Object.defineProperty(navigator, 'onLine', { value: true })")
     publisher = cluster.publish_file("shop", clip)
