@@ -11,7 +11,10 @@ type clock struct {
 	origin time.Time
 }
 
-func newClock(now func() time.Time) clock { return clock{now: now, origin: now().Add(-time.Hour)} }
+// startInstant is that at which a clock is made.
+const startInstant = time.Hour
+
+func newClock(now func() time.Time) clock { return clock{now: now, origin: now().Add(-startInstant)} }
 
 func (c clock) getInstant() instant              { return c.convertTime(c.now()) }
 func (c clock) convertTime(at time.Time) instant { return at.Sub(c.origin) }

@@ -69,6 +69,9 @@ func (s *Server) begin(e *exchange, r request, isHead bool, now instant) *respon
 	if r.kind == resourcePlaylist && r.variantIndex > current.claim.requested {
 		return newClientError(wire.CodeBadRequest, fmt.Errorf("variant %d is above the session's highest, %d", r.variantIndex, current.claim.requested))
 	}
+	if r.kind == resourcePlaylist && s.mayMissUpgrade(current.claim, now) {
+		return newUnavailableResponse("this relay has just started, and does not know the session's rendition yet")
+	}
 	current.activeAt.Store(int64(now))
 	current.cancelledAt.Store(0)
 	if r.kind == resourcePlaylist && now-instant(current.listedAt.Swap(int64(now))) > reservationTimeout {

@@ -7,6 +7,19 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
+// firstHintTimeout after its start, a relay stops waiting for the directory's first hint. It covers an election.
+const firstHintTimeout = 5 * time.Second
+
+// mayMissUpgrade reports whether the session of c may have been upgraded before this relay started. Only a hint of the
+// directory tells, and the first one also synchronizes the ticket clock.
+func (s *Server) mayMissUpgrade(c claim, now instant) bool {
+	if c.granted == c.requested || now > startInstant+firstHintTimeout || s.convertTime(c.issuedAt) >= startInstant {
+		return false
+	}
+	_, isSynchronized := s.Keys.TicketClock.Read(s.Now())
+	return !isSynchronized
+}
+
 // reportUpgradeStep tells admission up to which time the sessions began that are next in line for an upgrade.
 // It needs Server.mutex.
 func (s *Server) reportUpgradeStep(now instant) {

@@ -1,7 +1,9 @@
 package hls
 
 import (
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,4 +97,18 @@ func TestAdjustmentOfTheTicketClockDoesNotUpgradeASession(t *testing.T) {
 			t.Errorf("ceiling of the %s claim is %d, expected 0", name, ceiling)
 		}
 	}
+}
+
+func TestRelayThatHasJustStartedDoesNotLowerAnUpgradedSession(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	r, variant := c.relays["edge-0"], c.joinEarlier("edge-0", "edge-0")
+	c.keys.TicketClock.Start(time.Now())
+	request, err := parseTarget(strings.TrimPrefix(variant, r.url))
+	requireNoError(t, err)
+	if answer := r.begin(new(exchange), request, false, startInstant+time.Second); answer == nil || answer.Status != http.StatusServiceUnavailable {
+		t.Errorf("before the first hint the playlist is not refused: %+v", answer)
+	}
+	c.allowUpgrades()
+	c.keys.TicketClock.Synchronize(time.Now(), time.Now())
+	c.play(variant, "edge-0", 1)
 }
