@@ -102,6 +102,9 @@ func (t *term) serveStreamList(request *http.Request) (any, error) {
 	if order := query.Get("order"); byViewers && after != "" || !byViewers && order != "" && order != "name" {
 		return nil, fmt.Errorf("%w: order is %q, expected name, or viewers without after", state.ErrInvalid, order)
 	}
+	if err := checkStreamRecords(t); err != nil {
+		return nil, err
+	}
 	if err := t.waitForStreamReports(request.Context(), func() bool { return len(t.state.Streams) == 0 }, topology.RoleOrigin); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package directory_test
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -63,5 +64,24 @@ func restoreBackupFromBeforeRetirement(t *testing.T, hasSurvivor bool) topology.
 func TestRestoreLearnsOfRetiredCertificatesFromAnEdge(t *testing.T) {
 	if trust := restoreBackupFromBeforeRetirement(t, true); trust.AcceptsSharedCertificates() {
 		t.Errorf("trust is %+v, expected that the shared certificates stay retired", trust)
+	}
+}
+
+func TestRestoredDirectoryDeniesNoNodeOrStream(t *testing.T) {
+	cluster, relay := startShop(t)
+	checkpoint := cluster.fetchCheckpoint()
+	checkpoint.MissingOriginCount = 2
+	relay.stop()
+	cluster.restoreDirectory(checkpoint)
+	// No origin reports, so the stage of adoption does not end.
+	waitUntil(t, "the directory takes changes", func() bool {
+		statusCode, _ := cluster.sendRequest("", `PATCH /v1/policy {"playback":"token"}`)
+		return statusCode == http.StatusOK
+	})
+	for _, text := range []string{
+		"GET /v1/nodes/c0", "POST /v1/nodes/c0/drain", "GET /v1/streams", "GET /v1/streams/shop", "POST /v1/streams/shop/end",
+		"POST /v1/streams/shop/cues {}",
+	} {
+		cluster.requireAnswer(http.StatusServiceUnavailable, "", text)
 	}
 }

@@ -52,11 +52,13 @@ type Checkpoint struct {
 	Lineage
 	// IsMergeable: later checkpoints may hold only what has changed, for Merge. An origin of release 5e76e0c drops this
 	// field, as it does Terminations, and so keeps getting whole ones.
-	IsMergeable      bool       `json:"mergeable,omitempty"`
-	Shards           ShardTable `json:"shards"`
-	TargetShardCount int        `json:"target_shard_count,omitempty"`
-	Policy           Policy     `json:"policy"`
-	Trust            Trust      `json:"trust,omitzero"`
+	IsMergeable bool `json:"mergeable,omitempty"`
+	// HasVersion3Fields: it has every field that state version 3 added. An origin of release 547cd82 drops them, and this.
+	HasVersion3Fields bool       `json:"version3_fields,omitempty"`
+	Shards            ShardTable `json:"shards"`
+	TargetShardCount  int        `json:"target_shard_count,omitempty"`
+	Policy            Policy     `json:"policy"`
+	Trust             Trust      `json:"trust,omitzero"`
 	// EpochBound is at least every epoch that had been issued.
 	EpochBound uint32 `json:"epoch_bound"`
 
@@ -197,6 +199,8 @@ func (c *Checkpoint) Validate() error {
 type CheckpointReport struct {
 	CheckpointID      // in force
 	IsMergeable  bool `json:"mergeable,omitempty"` // see Checkpoint
+	// LacksVersion3Fields is never set by an origin that cannot store them; see Checkpoint.
+	LacksVersion3Fields bool `json:"lacks_version3_fields,omitempty"`
 	// SavedVersion is the latest that is on the disk. An origin of release 547cd82 reports only ErasedVersion.
 	SavedVersion uint64 `json:"saved_version,omitempty"`
 	// ErasedVersion is the latest that is on the disk, and whose deletions have left it. It starts at 0 in every process.

@@ -41,7 +41,7 @@ func (t *Tracker) PrepareCheckpoint(replicated *state.State, stored *topology.Ch
 		return nil
 	}
 	lacksFields := replicated.IsUpgraded() && !stored.IsMergeable && stored.SavedVersion != 0 // upgraded from release 5e76e0c
-	if stored.CheckpointID == current && !lacksFields {
+	if stored.CheckpointID == current && !lacksFields && !replicated.NeedsVersion3Fields(*stored) {
 		return nil
 	}
 	if cache.id != current {

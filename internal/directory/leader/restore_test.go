@@ -147,3 +147,11 @@ func TestClusterIsNotReadyOnceAnOriginHasDisconnected(t *testing.T) {
 		t.Errorf("error %v, expected that hall b has no live origin", err)
 	}
 }
+
+func TestUpgradedOriginGetsTheFieldsOfVersion3(t *testing.T) {
+	f := foundDirectory(t, state.New())
+	stored := topology.CheckpointReport{CheckpointID: f.state.Lineage.CheckpointID, IsMergeable: true, LacksVersion3Fields: true}
+	if f.tracker.PrepareCheckpoint(f.state, &stored) == nil || f.state.FindCheckpointBase(stored) != 0 {
+		t.Error("the origin gets no whole checkpoint")
+	}
+}

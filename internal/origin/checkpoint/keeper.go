@@ -82,8 +82,8 @@ func (k *Keeper) FollowDirectory(sent *topology.Checkpoint) {
 }
 
 func isLater(next, current *topology.Checkpoint) bool {
-	if next != nil && next.GetID() == current.GetID() { // release 5e76e0c stored only a part of it
-		return next.IsMergeable && current != nil && !current.IsMergeable
+	if next != nil && next.GetID() == current.GetID() { // releases 5e76e0c and 547cd82 stored only a part of it
+		return current != nil && (next.IsMergeable && !current.IsMergeable || next.HasVersion3Fields && !current.HasVersion3Fields)
 	}
 	return next != nil && next.Includes(current.GetID())
 }
@@ -209,9 +209,10 @@ func (k *Keeper) GetReport() *topology.CheckpointReport {
 	current := k.Get()
 	return &topology.CheckpointReport{
 		CheckpointID: current.GetID(), IsMergeable: current != nil && current.IsMergeable,
-		SavedVersion:  k.saved.Load().GetID().Version,
-		ErasedVersion: min(k.erasedVersion.Load(), k.saved.Load().GetID().Version),
-		HighestEpoch:  k.options.Store.GetHighestEpoch(),
+		LacksVersion3Fields: current != nil && !current.HasVersion3Fields,
+		SavedVersion:        k.saved.Load().GetID().Version,
+		ErasedVersion:       min(k.erasedVersion.Load(), k.saved.Load().GetID().Version),
+		HighestEpoch:        k.options.Store.GetHighestEpoch(),
 	}
 }
 

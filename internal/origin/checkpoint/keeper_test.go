@@ -148,3 +148,16 @@ func TestCheckpointOfEarlierReleaseIsCompleted(t *testing.T) {
 		t.Errorf("the ended epoch is %d, expected 3", upgraded.GetEndedEpoch("shop"))
 	}
 }
+
+func TestCheckpointWithoutVersion3FieldsIsCompleted(t *testing.T) {
+	stored, whole := makeCheckpoint(2, 0), makeCheckpoint(2, 0)
+	stored.IsMergeable, stored.Revocations = true, map[string]int64{"shop": 9000}
+	whole.IsMergeable, whole.HasVersion3Fields = true, true
+	whole.Revocations, whole.RevokedIssueTimes = map[string]int64{"shop": 1000}, stored.Revocations
+	upgraded := startHall(t, stored)
+	before := upgraded.GetReport().LacksVersion3Fields
+	upgraded.FollowDirectory(whole)
+	if after, revokedAt := upgraded.GetReport().LacksVersion3Fields, upgraded.Get().Revocations["shop"]; !before || after || revokedAt != 1000 {
+		t.Errorf("it lacked the fields: %t, and lacks them: %t, with the revocation at %d; expected true, false and 1000", before, after, revokedAt)
+	}
+}
