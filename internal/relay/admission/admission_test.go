@@ -179,6 +179,22 @@ func TestDominantStreamDoesNotLockOutOthers(t *testing.T) {
 	}
 }
 
+func TestExpensiveDominantStreamDoesNotLockOutACheapOne(t *testing.T) {
+	c := newTestCluster(1, 1)
+	for range 100 {
+		c.join("edge-0", ViewerRequest{Client: Client{Stream: "star"}, Rates: []float64{0.07 * testRate}})
+	}
+	if _, decision := c.join("edge-0", ViewerRequest{Client: Client{Stream: "small"}}); decision.Action != Subscribe {
+		t.Fatalf("a stream of unknown bitrates got %+v, expected a subscription", decision)
+	}
+	if _, decision := c.join("edge-0", ViewerRequest{Client: Client{Stream: "small"}, Rates: testRates}); decision.Action != Admit {
+		t.Fatalf("a cheap stream got %+v, expected admission", decision)
+	}
+	if _, decision := c.join("edge-0", ViewerRequest{Client: Client{Stream: "large"}, Rates: []float64{0.065 * testRate}}); decision.Action != Queue {
+		t.Fatalf("a stream that does not fit got %+v, expected the queue", decision)
+	}
+}
+
 func TestOnlyASurgeAdmitsLowAndOnlyWithConsent(t *testing.T) {
 	c := newTestCluster(1, 1)
 	getRendition := func(acceptLower bool) int {

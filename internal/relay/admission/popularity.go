@@ -16,9 +16,10 @@ const (
 
 // popularity counts recent requests per stream at this relay alone, so it reacts within a burst's first requests.
 type popularity struct {
-	counts  map[uint64]float64 // by stream hash
-	total   float64
-	pending time.Duration // decay not yet applied
+	counts       map[uint64]float64 // by stream hash
+	total        float64
+	dominantHash uint64        // of the latest stream that was dominant
+	pending      time.Duration // decay not yet applied
 }
 
 func (p *popularity) record(streamHash uint64) {
@@ -26,6 +27,9 @@ func (p *popularity) record(streamHash uint64) {
 		p.counts[streamHash]++
 	}
 	p.total++
+	if p.isDominant(streamHash) {
+		p.dominantHash = streamHash
+	}
 }
 
 // isHot reports whether the stream has enough viewers here to be worth its own upstream pull.
@@ -35,6 +39,8 @@ func (p *popularity) isHot(streamHash uint64) bool { return p.counts[streamHash]
 func (p *popularity) isDominant(streamHash uint64) bool {
 	return p.counts[streamHash] >= max(dominantRequestCount, dominantShare*p.total)
 }
+
+func (p *popularity) hasDominantStream() bool { return p.isDominant(p.dominantHash) }
 
 func (p *popularity) decay(elapsed time.Duration) {
 	if p.pending += elapsed; p.pending < time.Second {

@@ -113,7 +113,7 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 	if c.popularity.isDominant(streamHash) {
 		priority, isItsTurn = ledger.PriorityCrowd, c.queue.allStreams.hasWaitedEnough(request.Waited)
 	}
-	isAdmitted := isAdmissionDisabled || isItsTurn && c.hasCapacityForNewcomer(priority, cost)
+	isAdmitted := isAdmissionDisabled || isItsTurn && c.hasCapacityForNewcomer(priority, cost, request.Rates != nil)
 	switch {
 	case c.accepting && isAdmitted && request.Rates == nil:
 		return Decision{Action: Subscribe}
@@ -149,9 +149,20 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 
 // hasCapacityForNewcomer asks the same capacity of every rendition, or cheap ones would always overtake expensive ones.
 // The last newcomer may therefore extend beyond the limit of priority.
-func (c *Controller) hasCapacityForNewcomer(priority ledger.Priority, cost ledger.Cost) bool {
-	free := c.getFree(priority)
-	if free <= 0 || free < max(c.ledger.GetTypicalRate(), cost.Rate/2) {
+func (c *Controller) hasCapacityForNewcomer(priority ledger.Priority, cost ledger.Cost, isCostKnown bool) bool {
+	free, requiredRate := c.getFree(priority), max(c.ledger.GetTypicalRate(), cost.Rate/2)
+	if priority == ledger.PriorityNewcomer && c.popularity.hasDominantStream() {
+		// The typical rate is then the dominant stream's, and can exceed all that is kept for the others.
+		shares := &c.cluster.ownShares
+		keptRate := (shares[ledger.PriorityNewcomer] - shares[ledger.PriorityCrowd]) * c.ledger.GetLinkRate()
+		if isCostKnown {
+			requiredRate = min(requiredRate, max(keptRate/2, cost.Rate))
+		} else {
+			requiredRate = min(requiredRate, keptRate/2)
+			cost.Rate = requiredRate
+		}
+	}
+	if free <= 0 || free < requiredRate {
 		return false
 	}
 	return c.ledger.Fits(ledger.PriorityResume, cost)
