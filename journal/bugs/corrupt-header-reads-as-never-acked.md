@@ -9,9 +9,10 @@
 **Fix:** A record repeats every field of its header, so the scan rebuilds the header at each offset where a frame can start. One of the two stored checksums must confirm it, and only the salted one where the offset may lie inside a payload. The record is then served.
 A corrupt record of the last commit counts as damaged unless one of its sectors is zero or unreadable, as after a torn write.
 
-Still open: if the sector with the header and the start of the record is lost, nothing on that disk names the key.
-Guessing it from a hole between a stream's neighbouring frames would miss first and last segments, and would mark segments that were never stored. A copy of each header at the end of its commit would work, but changes the log's format and was not tried.
+That could not help if the sector with the header and the start of the record is lost. So each commit's entries are also appended to `NUMBER.v1.entries`, which the scan consults and the index replaces.
+Guessing keys from holes in a stream would miss first and last segments, and copies of the headers in the log would change its format.
+The file is not synced, which would double the syncs of a commit. A power loss can thus take its last entries; those records are hidden only if their sector and the peer's disk are lost as well.
 
-**Cost:** A start reads the damaged extents of an unindexed file a second time.
+**Cost:** One buffered write of 52 bytes for each record, once for each commit; not measured. One more file, which earlier releases ignore.
 
-**Tests:** `TestScanLosesOnlyTheRecordWithAFlippedBit` and `test/faults/storage/corrupt-header-reads-as-never-acked.py` failed without the fix. With `TRIGGER=sector` the script is an expected failure.
+**Tests:** `TestScanLosesOnlyTheRecordWithAFlippedBit`, `TestLostSectorOfAnUnindexedFileIsDamage` and `test/faults/storage/corrupt-header-reads-as-never-acked.py`, also with `TRIGGER=sector`, failed without the fix.

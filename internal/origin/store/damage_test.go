@@ -86,6 +86,38 @@ func TestScanLosesOnlyTheRecordWithAFlippedBit(t *testing.T) {
 	}
 }
 
+func TestLostSectorOfAnUnindexedFileIsDamage(t *testing.T) {
+	records, original := makeRecords(1, 3), storetest.NewDisk()
+	appendRecords(t, openStore(t, original, store.Options{}), records)
+	original.ModifyFiles(func(_ string, data []byte) []byte { return data }) // the page cache outlives a process
+	for _, zeroedSize := range []int{48, 512} {
+		for position, lost := range records {
+			disk := original.CopyAfterPowerLoss(nil)
+			disk.ModifyFiles(func(name string, data []byte) []byte {
+				if strings.HasSuffix(name, ".log") {
+					clear(data[bytes.Index(data, store.AppendRecord(nil, lost))-48:][:min(zeroedSize, 48+lost.Size())])
+				}
+				return data
+			})
+			s := openStore(t, disk, store.Options{})
+			if err := readBack(t, s, lost); zeroedSize == 48 && err != nil || zeroedSize > 48 && err != store.ErrDamaged {
+				t.Errorf("record %d with %d zeroed bytes gives %v", position, zeroedSize, err)
+			}
+			s.Close()
+		}
+	}
+}
+
+func TestIndexReplacesTheEntryFile(t *testing.T) {
+	disk := storetest.NewDisk()
+	s := openStepper(t, disk, store.Options{FileRecords: 2})
+	for position, record := range makeRecords(1, 2) {
+		if err := commitRecords(s, record); err != nil || countFiles(disk, ".entries") != 1-position {
+			t.Errorf("after record %d there are %d entry files; error %v", position, countFiles(disk, ".entries"), err)
+		}
+	}
+}
+
 func TestScanIgnoresFrameInsidePayload(t *testing.T) {
 	embedded, container := makeRecord("embedded", 7), makeRecord("container", 1)
 	createFilledDisk(t, smallFiles, []*store.Record{embedded}).ModifyFiles(func(name string, data []byte) []byte {

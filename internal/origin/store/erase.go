@@ -149,9 +149,11 @@ func (s *Store) eraseFile(file logFile, indexed []entry, deletions Deletions, pa
 	return swept, s.fileSystem.ZeroExtents(file.getName(), marks)
 }
 
+func compareOffsets(a, b entry) int { return cmp.Compare(a.offset, b.offset) }
+
 // sortFrames orders the frames of one file by offset, and removes duplicates.
 func sortFrames(frames []entry) []entry {
-	slices.SortFunc(frames, func(a, b entry) int { return cmp.Compare(a.offset, b.offset) })
+	slices.SortFunc(frames, compareOffsets)
 	return slices.CompactFunc(frames, func(a, b entry) bool { return a.offset == b.offset })
 }
 

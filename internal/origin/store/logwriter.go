@@ -20,6 +20,7 @@ type logWriter struct {
 	handle      File // nil until the first batch and after a seal
 	file        logFile
 	recordCount int
+	entries     entryWriter
 }
 
 func (w *logWriter) run(batches <-chan *batch) {
@@ -106,6 +107,7 @@ func (w *logWriter) syncBatch(next *batch) error {
 	}
 	w.file.size, w.file.modifiedAt = w.file.size+int64(len(next.getPadded())), time.Now()
 	w.recordCount += len(next.entries)
+	w.entries.appendEntries(next.entries, w.file.salt)
 	// The file grows first, so that no entry ever points past its end.
 	w.store.files.update(w.file)
 	w.store.index.insert(w.file.number, next.entries)
@@ -131,8 +133,10 @@ func (w *logWriter) createFile() error {
 	if err != nil {
 		return fmt.Errorf("create a log file: %w", err)
 	}
+	w.entries.createFile(w.store.fileSystem, file.number)
 	if err := w.store.fileSystem.SyncDirectory(); err != nil {
 		handle.Close()
+		w.entries.closeFile()
 		return fmt.Errorf("sync the directory after creating %s: %w", file.getName(), err)
 	}
 	w.handle, w.file, w.recordCount = handle, file, 0
@@ -145,6 +149,7 @@ func (w *logWriter) sealFile() {
 	}
 	w.handle.Close()
 	w.handle = nil
+	w.entries.closeFile()
 	w.store.index.seal()
 	alarm.Signal(w.store.flushSignal)
 }

@@ -83,6 +83,7 @@ func (s *Store) flushMemtables() error {
 			return fmt.Errorf("write the index of log file %d: %w", table.file, err)
 		}
 		s.index.install(written)
+		s.removeEntryFile(table.file)
 	}
 	return nil
 }

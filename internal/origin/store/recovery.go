@@ -22,7 +22,7 @@ func (s *Store) recoverState() (nextFileNumber uint32, err error) {
 	if err := s.fileSystem.SyncDirectory(); err != nil {
 		return 0, err
 	}
-	runFiles, floors, err := s.loadFileNames()
+	runFiles, floors, entryFiles, err := s.loadFileNames()
 	if err != nil {
 		return 0, err
 	}
@@ -40,9 +40,17 @@ func (s *Store) recoverState() (nextFileNumber uint32, err error) {
 	if len(runs) > 0 {
 		nextFileNumber = max(nextFileNumber, runs[len(runs)-1].lastFile+1)
 	}
+	isIndexed := func(number uint32) bool {
+		return slices.ContainsFunc(runs, func(r *run) bool { return r.firstFile <= number && number <= r.lastFile })
+	}
+	for _, number := range entryFiles {
+		if isIndexed(number) || s.files.find(number).number == 0 {
+			s.removeEntryFile(number)
+		}
+	}
 	for _, file := range s.files.list() {
 		nextFileNumber = max(nextFileNumber, file.number+1)
-		if slices.ContainsFunc(runs, func(r *run) bool { return r.firstFile <= file.number && file.number <= r.lastFile }) {
+		if isIndexed(file.number) {
 			continue
 		}
 		// Writing the previous file's index first bounds memory when a large run is rebuilt.
@@ -57,10 +65,10 @@ func (s *Store) recoverState() (nextFileNumber uint32, err error) {
 }
 
 // loadFileNames registers the log files, removes temporary files and ignores unrelated ones.
-func (s *Store) loadFileNames() (runFiles []runFile, floors []uint32, err error) {
+func (s *Store) loadFileNames() (runFiles []runFile, floors, entryFiles []uint32, err error) {
 	infos, err := s.fileSystem.ListFiles()
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	var temporaryNames []string
 	for _, info := range infos {
@@ -70,13 +78,15 @@ func (s *Store) loadFileNames() (runFiles []runFile, floors []uint32, err error)
 		switch {
 		case matches(logNameFormat, &first, &second, &version):
 			if other := s.files.find(first); other.number != 0 {
-				return nil, nil, newMixedStoreError(other.getName(), info.Name)
+				return nil, nil, nil, newMixedStoreError(other.getName(), info.Name)
 			}
 			s.files.update(logFile{number: first, salt: second, size: info.Size, modifiedAt: info.ModifiedAt})
 		case matches(runNameFormat, &first, &second, &version):
 			runFiles = append(runFiles, runFile{firstFile: first, lastFile: second, size: info.Size})
 		case matches(floorNameFormat, &first, &version):
 			floors = append(floors, first)
+		case matches(entryFileNameFormat, &first, &version):
+			entryFiles = append(entryFiles, first)
 		case matches(unverifiedNameFormat, &first, &version):
 			s.unverifiedFrom.loadName(info.Name)
 			s.unverifiedSince.Store(max(s.unverifiedSince.Load(), uint64(info.ModifiedAt.UnixMicro())))
@@ -90,16 +100,16 @@ func (s *Store) loadFileNames() (runFiles []runFile, floors []uint32, err error)
 			continue
 		}
 		if version != formatVersion {
-			return nil, nil, fmt.Errorf("file %s has format version %d; this build reads version %d", info.Name, version, formatVersion)
+			return nil, nil, nil, fmt.Errorf("file %s has format version %d; this build reads version %d", info.Name, version, formatVersion)
 		}
 	}
 	if identities := s.identities.listNumbers(); len(identities) > 1 {
-		return nil, nil, newMixedStoreError(s.identities.formatName(identities[0]), s.identities.formatName(identities[1]))
+		return nil, nil, nil, newMixedStoreError(s.identities.formatName(identities[0]), s.identities.formatName(identities[1]))
 	}
 	for _, name := range temporaryNames {
 		err = errors.Join(err, s.fileSystem.RemoveFile(name))
 	}
-	return runFiles, floors, err
+	return runFiles, floors, entryFiles, err
 }
 
 func parseFileName(name, format string, fields ...any) bool {
@@ -151,6 +161,9 @@ func (s *Store) scanLogFile(file logFile) error {
 	scanned, err := scanFrames(source, file)
 	if err == nil && scanned.hasDamage {
 		err = salvageFrames(source, file, &scanned)
+	}
+	if err == nil {
+		err = s.addUnscannedEntries(file, &scanned)
 	}
 	if err != nil {
 		return err
