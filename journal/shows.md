@@ -26,4 +26,4 @@ Events are entries of the Raft log, and each receiver's cursor is too. That cost
 
 ## Not solved
 
-A native publisher can resume an epoch after the window. That epoch's description is already stored, so its recording stays with the earlier show.
+A native publisher can resume an epoch after the window. That epoch's description is already stored, so its recording stays with the earlier show, which opens again under its ID.
