@@ -26,6 +26,8 @@ const (
 	slowedIngestShare    = sharedFaultShare / 4
 	slowedIngestHoldTime = time.Second
 
+	// backlogGap without a segment to request separates two backlogs of a gateway.
+	backlogGap = 10 * time.Second
 	// minResendInterval bounds one broadcaster's resends to about three times its bitrate.
 	minResendInterval = 3 * TickInterval
 	// maxResendLag pauses resends while a link to a hall has a backlog.
@@ -93,6 +95,10 @@ func (s *Shard) requestResends(now time.Time, loads []hallLoad) {
 		}
 	}
 	meanCost := liveRate / float64(len(sessions))
+	startsBacklog := len(candidates) > 0 && now.Sub(s.backlogAt) > backlogGap
+	if len(candidates) > 0 {
+		s.backlogAt = now
+	}
 	if isRecent(now, faultAt, lateIngestPause) {
 		// Live media needs the link. The debt keeps the gateways' first requests apart.
 		s.resendCredit = -s.random.Float64() * meanCost
@@ -103,12 +109,15 @@ func (s *Shard) requestResends(now time.Time, loads []hallLoad) {
 	if followsSharedFault && isRecent(now, s.gateway.input.slowedAt.Load(), slowedIngestHoldTime) {
 		share = min(share, slowedIngestShare)
 	}
+	slices.SortStableFunc(candidates, compareCandidates)
+	if startsBacklog && !followsSharedFault && !candidates[0].isUrgent { // as above: a restart of the halls concerns every gateway
+		s.resendCredit = min(s.resendCredit, -s.random.Float64()*meanCost)
+	}
 	// The remaining sessions would repay the last request of a much larger one too slowly.
 	s.resendCredit = min(max(s.resendCredit, -maxCost), 0) + share*liveRate*TickInterval.Seconds()
 	if allowance, _ := s.gateway.options.Limiter.GetAllowance(now); allowance <= 0 {
 		return
 	}
-	slices.SortStableFunc(candidates, compareCandidates)
 	for _, candidate := range candidates {
 		if s.resendCredit > 0 && candidate.session.requestResend(now) {
 			s.resendCredit -= candidate.session.cost

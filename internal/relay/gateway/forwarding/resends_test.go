@@ -170,3 +170,32 @@ func TestHallWithOneStreamTakesASecondAfterASharedFault(t *testing.T) {
 		t.Errorf("the share of resends is %v, expected 1", share)
 	}
 }
+
+func TestResendsOfAllGatewaysFitSpareIngress(t *testing.T) {
+	const streamCount, spareRatio, seconds = 1200, 0.2, 20
+	for _, gatewayCount := range []int{1, 8, 600} {
+		for followsSharedFault, expectedShare := range map[bool]float64{false: spareIngressShare * spareRatio, true: sharedFaultShare} {
+			counts := make([]int, seconds)
+			for gateway := range gatewayCount {
+				f := newResendFixture(streamCount/gatewayCount, 10, 0)
+				f.random = newShard(f.gateway, 0, f.now, uint64(gateway)).random
+				f.load = hallLoad{usedRate: streamCount * testStreamRate, spareRate: spareRatio * streamCount * testStreamRate}
+				if followsSharedFault {
+					f.reportLateIngest()
+				}
+				for second := range counts {
+					_, count := f.runFor(time.Second)
+					counts[second] += count
+				}
+			}
+			totalCount := 0
+			for _, count := range counts {
+				totalCount += count
+			}
+			if expected := expectedShare * streamCount * seconds; slices.Max(counts) > spareRatio*streamCount || math.Abs(float64(totalCount)/expected-1) > 0.1 {
+				t.Errorf("%d gateways, shared fault %v: the resends by second are %v, expected at most %v each and %.0f in total",
+					gatewayCount, followsSharedFault, counts, spareRatio*streamCount, expected)
+			}
+		}
+	}
+}

@@ -58,7 +58,8 @@ type Shard struct {
 	filter       pathFilter
 	path         pathState
 	usedAt       time.Time
-	resendCredit float64 // wire bytes to both halls; a request may overdraw it
+	backlogAt    time.Time // when a session last had a segment to request
+	resendCredit float64   // wire bytes to both halls; a request may overdraw it
 
 	mutex        sync.RWMutex // taken after Gateway.mutex and before Session.mutex
 	links        [hallCount]Link
