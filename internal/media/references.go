@@ -15,6 +15,9 @@ const (
 type pictureGroup struct {
 	pictures []Sample
 	size     int
+	// keyframeTime is the decode time of the latest keyframe, and keyframeInterval the time since the one before it, or 0.
+	keyframeTime, keyframeInterval time.Duration
+	hasKeyframe                    bool
 }
 
 func (g *pictureGroup) discardPictures() {
@@ -25,6 +28,10 @@ func (g *pictureGroup) discardPictures() {
 func (g *pictureGroup) addPicture(picture *Sample) {
 	if picture.Keyframe {
 		g.discardPictures()
+		if g.hasKeyframe {
+			g.keyframeInterval = picture.DecodeTime - g.keyframeTime
+		}
+		g.keyframeTime, g.hasKeyframe = picture.DecodeTime, true
 	} else if len(g.pictures) == 0 {
 		return
 	}
@@ -47,12 +54,21 @@ func (g *pictureGroup) addSize(size int) {
 	}
 }
 
+// mayLackWholeGroups reports whether the gap before returning lasts whole keyframe intervals. If the encoder has lost
+// those pictures, returning has the same slice header as after a still picture, but other references.
+func (g *pictureGroup) mayLackWholeGroups(returning *Sample, frameInterval time.Duration) bool {
+	gap := returning.DecodeTime - g.pictures[len(g.pictures)-1].DecodeTime - frameInterval
+	return g.keyframeInterval > 0 && (gap-gap.Round(g.keyframeInterval)).Abs() < frameInterval/2
+}
+
 // restoreReferences makes returning decodable, which continues the group of pictures that a freeze has interrupted.
 // It queues that group again, minFrameInterval apart, unless its bytes and the next keyframe's exceed GetSpareSize.
 func (p *Packager) restoreReferences(t *track, returning *Sample) {
 	pictures := t.group.pictures
 	renditionIndex := slices.IndexFunc(p.layout.tracks, func(tracks []*track) bool { return tracks[0] == t })
-	if len(pictures) == 0 || renditionIndex < 0 || p.GetSpareSize != nil && t.group.size+len(pictures[0].Data) > p.GetSpareSize(renditionIndex) {
+	if len(pictures) == 0 || renditionIndex < 0 || t.group.mayLackWholeGroups(returning, t.clock.interval) {
+		return
+	} else if p.GetSpareSize != nil && t.group.size+len(pictures[0].Data) > p.GetSpareSize(renditionIndex) {
 		return
 	}
 	presentationTimes := make([]time.Duration, len(pictures))

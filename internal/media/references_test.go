@@ -27,7 +27,7 @@ func insertStillPicture(start, length time.Duration) (input, pictures []media.Sa
 
 func TestPicturesAfterAStillPictureAreStoredAndDecodable(t *testing.T) {
 	for start := 4 * time.Second; start < 5200*time.Millisecond; start += 110 * time.Millisecond {
-		for _, length := range []time.Duration{1300 * time.Millisecond, 3 * time.Second, 5500 * time.Millisecond} {
+		for _, length := range []time.Duration{1300 * time.Millisecond, 3200 * time.Millisecond, 5500 * time.Millisecond} {
 			input, pictures := insertStillPicture(start, length)
 			video := readTrack(t, packageSamples(t, input), 0, media.Video)
 			// Each picture must follow all those that precede it in its group, and nothing else.
@@ -47,7 +47,7 @@ func TestPicturesAfterAStillPictureAreStoredAndDecodable(t *testing.T) {
 }
 
 func TestGroupAboveTheSpareSizeIsNotSentAgain(t *testing.T) {
-	input, _ := insertStillPicture(4500*time.Millisecond, 3*time.Second)
+	input, _ := insertStillPicture(4500*time.Millisecond, 3200*time.Millisecond)
 	packager := media.Packager{GetSpareSize: func(int) int { return 1000 }}
 	for _, sample := range input {
 		if _, err := packager.Add(sample); err != nil {

@@ -65,7 +65,7 @@ func TestStillPictureInAFileLosesNoPicture(t *testing.T) {
 }
 
 func TestPicturesThatFollowAFreezeAreCountedAsDropped(t *testing.T) {
-	const end = 8300 * time.Millisecond // after whole groups of pictures, frame_num would not show the missing references
+	const end = 8200 * time.Millisecond
 	input, _ := readClipWithStillPicture(end)
 	var packager media.Packager
 	var expected media.FrameCounts
