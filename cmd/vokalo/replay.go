@@ -69,7 +69,11 @@ func newReplayCommand() *cobra.Command {
 			if outputPath != "" {
 				return saveFiles(command, outputPath, func(index int) (*http.Response, error) {
 					query.Set("file", strconv.Itoa(index))
-					return open()
+					response, err := open()
+					if err == nil && response.Header.Get(replay.ShowHeader) != "" { // another show may start before the next file
+						path = strings.Join([]string{replay.FormatListPath(arguments[0]), replay.ShowPrefix + response.Header.Get(replay.ShowHeader), replay.FileName}, "/")
+					}
+					return response, err
 				})
 			}
 			response, err := open()

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/vokalo-live/vokalo/internal/relay/replay"
@@ -14,7 +15,12 @@ import (
 func TestReplaySavesEveryFileOrFails(t *testing.T) {
 	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(replay.FileCountHeader, "2")
-		io.WriteString(w, r.URL.Query().Get("file"))
+		w.Header().Set(replay.ShowHeader, "7")
+		if file := r.URL.Query().Get("file"); file == "0" || strings.Contains(r.URL.Path, "/show-7/") {
+			io.WriteString(w, file)
+		} else {
+			io.WriteString(w, "a show that has started meanwhile")
+		}
 	}))
 	defer relay.Close()
 	runReplay := func(outputPath string) error {

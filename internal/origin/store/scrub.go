@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -13,23 +14,34 @@ const scrubGroupSize = 64
 type ScrubResult struct{ RecordCount, DamagedCount int }
 
 // Scrub reads the log, newest file first, from where an interrupted pass stopped, also one of an earlier process. It
-// reports damage as Read does. It calls pace with the size of each access to the disk.
+// reports damage as Read does. It calls pace with the size of each access to the disk, and stops at its error. A file that
+// cannot be read does not stop the pass: the first such error is returned at its end.
 func (s *Store) Scrub(pace func(size int) error) (result ScrubResult, err error) {
 	cursor := append(s.scrubCursor.listNumbers(), math.MaxUint32)[0]
 	files := slices.DeleteFunc(s.files.list(), func(file logFile) bool { return file.number >= cursor })
 	slices.Reverse(files)
-	paceBlock := func() error { return pace(BlockSize) }
+	var paceErr, fileErr error
+	paceAccess := func(size int) error {
+		paceErr = cmp.Or(paceErr, pace(size))
+		return paceErr
+	}
+	paceBlock := func() error { return paceAccess(BlockSize) }
 	for group := range slices.Chunk(files, scrubGroupSize) {
 		byFile, err := s.listFileEntries(group[len(group)-1].number, group[0].number, paceBlock)
 		if err != nil {
 			return result, err
 		}
 		for _, file := range group {
-			if err := s.scrubRecords(sortFrames(byFile[file.number]), pace, &result); err != nil {
-				return result, err
-			}
-			err := errors.Join(s.findOrphans(file, paceBlock), s.scrubCursor.addMarker(file.number))
+			err := s.scrubRecords(sortFrames(byFile[file.number]), paceAccess, &result)
 			if err == nil {
+				err = s.findOrphans(file, paceBlock)
+			}
+			if paceErr != nil {
+				return result, paceErr
+			} else if !isOutOfSpace(err) {
+				fileErr = cmp.Or(fileErr, err)
+			}
+			if err = s.scrubCursor.addMarker(file.number); err == nil {
 				err = s.scrubCursor.removeMarkers(file.number+1, math.MaxUint32)
 			}
 			if err != nil && !isOutOfSpace(err) {
@@ -37,7 +49,7 @@ func (s *Store) Scrub(pace func(size int) error) (result ScrubResult, err error)
 			}
 		}
 	}
-	return result, s.scrubCursor.removeMarkers(0, math.MaxUint32)
+	return result, errors.Join(fileErr, s.scrubCursor.removeMarkers(0, math.MaxUint32))
 }
 
 func (s *Store) scrubRecords(entries []entry, pace func(size int) error, result *ScrubResult) error {

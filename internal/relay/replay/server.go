@@ -73,6 +73,9 @@ const (
 // FileCountHeader says how many MP4 files the selected epochs need. The query parameter file selects one, from 0.
 const FileCountHeader = "Vokalo-File-Count"
 
+// ShowHeader has the ID of the show in an MP4 file, by which its other files are requested.
+const ShowHeader = "Vokalo-Show"
+
 // AddRoutes registers the replay endpoints.
 func (s *Server) AddRoutes(mux *http.ServeMux) {
 	prefix := "GET " + FormatListPath("{stream}")
@@ -98,7 +101,7 @@ func (s *Server) newHandler(slots chan struct{}, serve func(*exchange) error) ht
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		stream := r.PathValue("stream")
 		output := &pacedWriter{server: s, ctx: r.Context(), response: w}
-		w.Header().Set("Access-Control-Expose-Headers", "Retry-After, Content-Range, "+FileCountHeader)
+		w.Header().Set("Access-Control-Expose-Headers", "Retry-After, Content-Range, "+FileCountHeader+", "+ShowHeader)
 		w.Header().Set("Cache-Control", "no-store")
 		err := s.admitRequest(r, stream, slots)
 		if err == nil {

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"net/url"
 	"slices"
@@ -53,6 +54,9 @@ func (e *exchange) resolveShow(maxSegmentCount uint32) ([]showEpoch, error) {
 	broadcasts, err := e.listShow(id)
 	if err != nil {
 		return nil, err
+	}
+	if len(broadcasts) > 0 && broadcasts[0].Show != 0 {
+		e.output.response.Header().Set(ShowHeader, fmt.Sprint(broadcasts[0].Show))
 	}
 	// Renditions are named by picture size, so an epoch without the requested name gives the one at the same index.
 	renditionIndex := math.MaxInt
@@ -122,6 +126,7 @@ func (e *exchange) listShow(id uint32) (show []history.BroadcastInfo, err error)
 			if isJoined, err = e.isSameShow(&listed[checkedCount+1], &listed[checkedCount]); err != nil {
 				return nil, err
 			} else if !isJoined {
+				identifyShows(listed)
 				listed = listed[:checkedCount+1]
 			}
 		}

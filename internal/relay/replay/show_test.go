@@ -128,3 +128,15 @@ func TestChangeOfAudioFormatStartsAnotherFile(t *testing.T) {
 		checkPictureCount(t, server, fmt.Sprint("/latest/", FileName, "?file=", index), pictureCount)
 	}
 }
+
+func TestLatestFileNamesItsShow(t *testing.T) {
+	sets, _ := packageClip(t)
+	// The second grant preceded the directory's knowledge of the end, and so names the ended show.
+	server := startServer(t, 1e9, &epochHall{{sets: sets, show: 1, isEnded: true}, {sets: sets, start: 45 * time.Second, show: 1}})
+	response, err := http.Head(server.url + "/latest/" + FileName + "?token=" + server.token)
+	requireNoError(t, err)
+	response.Body.Close()
+	if show := response.Header.Get(ShowHeader); show != "2" {
+		t.Errorf("got %s and the show %q, expected 2", response.Status, show)
+	}
+}
