@@ -200,7 +200,9 @@ func (p *Packager) addPicture(t *track, sample *Sample, isConsecutive bool) (err
 	p.timeline.retime(&t.clock, sample)
 	t.removePause(shift - t.clock.shift)
 	t.applyDecodeLead(sample)
-	if t.frozen != nil && isConsecutive && !sample.Keyframe && sample.Config.IsEqual(t.inputConfig) {
+	// A picture that is only late has a timestamp from before the repeats, unless the timeline has moved it.
+	followsStill := t.frozen != nil && t.clock.shift == shift && t.clock.stamped > t.horizon
+	if followsStill && isConsecutive && !sample.Keyframe && sample.Config.IsEqual(t.inputConfig) {
 		p.restoreReferences(t, sample)
 	}
 	if t.acceptsSlices, err = t.applyConfig(sample); err != nil {

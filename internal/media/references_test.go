@@ -58,3 +58,16 @@ func TestGroupAboveTheSpareSizeIsNotSentAgain(t *testing.T) {
 		t.Error("no picture is dropped, expected those up to the next keyframe")
 	}
 }
+
+func TestGroupIsNotSentAgainForAPictureThatIsOnlyLate(t *testing.T) {
+	input, _ := insertStillPicture(4500*time.Millisecond, 3200*time.Millisecond)
+	for index := range input {
+		if sample := &input[index]; sample.Config.Kind == media.Video && sample.DecodeTime > 7*time.Second {
+			sample.DecodeTime -= 3200 * time.Millisecond
+		}
+	}
+	video := readTrack(t, packageSamples(t, input), 0, media.Video)
+	if slices.ContainsFunc(video, func(picture media.Sample) bool { return picture.Keyframe && picture.Duration < time.Millisecond }) {
+		t.Error("a group of pictures is sent again, expected video to return at its next keyframe")
+	}
+}
