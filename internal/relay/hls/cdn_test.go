@@ -4,11 +4,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
@@ -250,5 +253,24 @@ func TestSessionGainsVariantsThatAreAddedBelowIt(t *testing.T) {
 	c.play(variants[0], "edge-0", 0)
 	if c.play(variants[1], "edge-0", 1); c.relays["edge-0"].getReport().Viewers != 1 {
 		t.Errorf("the session has the report %+v", c.relays["edge-0"].getReport())
+	}
+}
+
+func TestReturnThatBeginsWithASegmentIsCounted(t *testing.T) {
+	c, release := startFullCluster(t)
+	variants := c.join("edge-1", "")
+	uris := c.listURIs(variants[1])
+	release()
+	c.fetch(strings.TrimSuffix(variants[3], playlist.FileName)+path.Base(uris[len(uris)-1]), http.StatusOK)
+	for range 2 {
+		c.publish(1)
+		c.play(variants[3], "edge-1", 1)
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(c.relays["edge-1"].metrics.upgrades)
+	families, err := registry.Gather()
+	requireNoError(t, err)
+	if count := families[0].GetMetric()[0].GetCounter().GetValue(); count != 1 {
+		t.Errorf("%.0f returns are counted, expected 1", count)
 	}
 }

@@ -204,7 +204,11 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	if s.isNewcomer(e) && !e.chooseFirstNumber(items[gapCount:], p, now) {
 		return nil
 	}
-	if isFirst := !current.hasListed.Swap(true); !c.canFailOver { // it may not know EXT-X-GAP
+	isFirst := !current.hasListed.Swap(true)
+	if isFirst && c.isOverflow { // its return may have begun with a segment, which took the reservation
+		s.metrics.upgrades.Inc()
+	}
+	if !c.canFailOver { // it may not know EXT-X-GAP
 		items = items[min(gapCount, len(items)-1):]
 	} else if isFirst { // its position is that at which it began to wait
 		items = playlist.ExtendLeadingGaps(items, now-current.awaitedSince)

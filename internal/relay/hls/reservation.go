@@ -296,7 +296,6 @@ func (s *Server) tryReturn(current *session, broadcast *segment.Broadcast, now i
 		s.removeSession(current)
 		return false
 	}
-	s.metrics.upgrades.Inc()
 	return true
 }
 
