@@ -79,6 +79,7 @@ type Origin struct {
 	budget       *repair.Budget
 	repairer     *repair.Repairer
 	peerLag      peerLag
+	peerTrust    peerTrust
 	pacer        *history.Pacer
 	egress       *budget.Limiter
 	liveServer   *live.Server
@@ -149,7 +150,8 @@ func AdmitSubscription(request wire.Subscribe, load live.Load, egressRate float6
 
 // Serve runs the origin on listener until ctx ends or the store fails, and returns that failure.
 func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Directory) error {
-	o.directory = directory
+	o.directory, o.peerTrust = directory, peerTrust{startedAt: time.Now(), isOpen: make(chan struct{})}
+	o.updatePeerTrust(time.Now())
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	liveOptions := link.Options{Keys: o.keys, NodeID: o.node.ID, Limiter: o.egress}
@@ -166,7 +168,11 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 		GetCheckpoint: o.checkpoints.Get, WaitForDeletions: o.checkpoints.waitForDeletions,
 	}
 	serveHistory := func(class history.Class) func(*link.Conn) {
-		return func(conn *link.Conn) { historyServer.Serve(conn, class) }
+		return func(conn *link.Conn) {
+			if !o.refusesReader(conn) {
+				historyServer.Serve(conn, class)
+			}
+		}
 	}
 	relays := []topology.Role{topology.RoleRelay}
 	handlers := map[link.Service]link.Handler{
@@ -192,6 +198,11 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 
 // runPeerClient keeps a connection to the peer hall until ctx ends.
 func (o *Origin) runPeerClient(ctx context.Context, serve func(*link.Conn)) {
+	select {
+	case <-o.peerTrust.isOpen:
+	case <-ctx.Done():
+		return
+	}
 	link.Client{
 		GetAddress: func() string { return o.findPeer().Address },
 		PeerRole:   topology.RoleOrigin, Service: link.ServiceRepair,
@@ -246,6 +257,7 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 	for {
 		changed := o.directory.WatchChanges()
 		o.checkpoints.pollSource()
+		o.updatePeerTrust(time.Now())
 		if view := o.directory.GetView(); view != appliedView {
 			appliedView = view
 			o.liveServer.FenceView(view)

@@ -1,6 +1,6 @@
 # A corrected show ID depended on the previous epoch being listed
 
-**Found by:** a model that read the fixes of replay.
+**Found by:** a model that read the fixes of replay, and one testing the operator's tools.
 
 **How it showed:** In a test, a hall listed epoch 2 in show 1, although epoch 1 had ended that show. Epoch 1 had no segment, as after it has expired.
 
@@ -10,4 +10,4 @@
 
 **Cost:** One new kind of metadata record, which earlier releases copy and ignore.
 
-**Tests:** `TestListingHasTheShowThatFollowsAnUnlistedEnd` failed without the fix.
+**Tests:** `TestListingHasTheShowThatFollowsAnUnlistedEnd` and `test/faults/operator/retention-renames-next-show.py` failed without the fix.

@@ -41,7 +41,7 @@ type streamState struct {
 	overlapEnd      time.Time // see chargeOverlap
 
 	wire.Status               // of the highest epoch that was accepted; wire.StatePending before the first
-	show        uint32        // of that epoch; see auth.Grant
+	show        uint32        // of that epoch, as replay names it
 	rate        float64       // reserved while the state is on air
 	changedAt   time.Time     // of State, or of the latest refusal
 	attachments []*attachment // several while a broadcaster moves between gateways
@@ -185,6 +185,9 @@ func (t *table) attach(request *attachment, now time.Time) {
 			}
 		}
 		stream.Status, stream.show = status, request.show
+		if status.Show <= request.broadcast.Epoch { // it is higher if the ended epoch itself has resumed
+			stream.show = status.Show
+		}
 		stream.rate, stream.fullRate = request.rate, request.fullRate
 		t.updateLoads(stream, 1)
 	}

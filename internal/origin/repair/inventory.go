@@ -59,7 +59,7 @@ func (s *Session) finishComparison(now time.Time) {
 	if err := r.Store.MarkVerified(); err != nil {
 		r.Logger.Warn("cannot record the comparison with the peer hall", "error", err)
 	}
-	r.hasCaughtUp.Store(true)
+	r.comparedPeerID.Store(&s.peer.ID)
 	s.isCompared.Store(true)
 	r.Logger.Info("caught up with the peer hall", "peer", s.peer.ID,
 		"records", r.GetRepairedCount()-s.countBefore, "duration", now.Sub(s.startedAt))

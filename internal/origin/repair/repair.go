@@ -87,8 +87,8 @@ type Repairer struct {
 	Options
 	unsyncedBytes       atomic.Int64
 	current             atomic.Pointer[Session]
-	hasCaughtUp         atomic.Bool
-	hasUnrepairedDamage atomic.Bool // that has left Damage
+	comparedPeerID      atomic.Pointer[string] // nil until the hall has caught up
+	hasUnrepairedDamage atomic.Bool            // that has left Damage
 	repairedCount       atomic.Uint64
 }
 
@@ -97,7 +97,16 @@ func New(options Options) *Repairer { return &Repairer{Options: options} }
 
 // HasCaughtUp reports whether a whole comparison has completed since the process started. From then
 // on this hall holds every acknowledged segment, even if it loses its peer.
-func (r *Repairer) HasCaughtUp() bool { return r.hasCaughtUp.Load() }
+func (r *Repairer) HasCaughtUp() bool { return r.comparedPeerID.Load() != nil }
+
+// ForgetOtherPeers revokes HasCaughtUp if it rests on another origin than peerID, as one that an outdated view has named.
+// An empty peerID proves nothing: the peer may have yet to register with a restored directory.
+func (r *Repairer) ForgetOtherPeers(peerID string) {
+	if compared := r.comparedPeerID.Load(); compared != nil && peerID != "" && *compared != peerID {
+		r.comparedPeerID.CompareAndSwap(compared, nil)
+		r.Damage.RequestComparison()
+	}
+}
 
 // IsPeerReachable reports whether the hall is copying from its peer.
 func (r *Repairer) IsPeerReachable() bool {

@@ -1,0 +1,25 @@
+package origin
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+type unreachableDirectory struct{ CheckpointSource }
+
+func (unreachableDirectory) IsActivated() bool { return false }
+
+func TestOriginsAreRefusedUntilTheCachedViewTimesOut(t *testing.T) {
+	start := time.Unix(0, 0)
+	o := &Origin{checkpoints: &checkpointDriver{source: unreachableDirectory{}}, peerTrust: peerTrust{startedAt: start, isOpen: make(chan struct{})}}
+	for _, elapsed := range []time.Duration{0, cachedViewTimeout - 1, cachedViewTimeout, time.Hour} {
+		o.updatePeerTrust(start.Add(elapsed))
+		isRefused := o.refusesReader(&link.Conn{PeerRole: topology.RoleOrigin})
+		if isRefused != (elapsed < cachedViewTimeout) || o.refusesReader(&link.Conn{PeerRole: topology.RoleAdmin}) {
+			t.Errorf("after %v, an origin is refused: %t", elapsed, isRefused)
+		}
+	}
+}
