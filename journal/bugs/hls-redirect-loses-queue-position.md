@@ -13,3 +13,6 @@
 **Tests:** The tests of `internal/relay/hls/join_test.go` failed without the fix. `test/faults/hls/redirect-loses-queue-position.py`.
 
 **Second cause:** The script failed once more, on da497f8: 1 of 12 players lost a wait of 2 s. Only a retry named its entry relay, so a first attempt that was redirected and queued left its position at the target. Every redirect names it now. A retry that was refused as `unavailable` also lost its position, and keeps it. `TestJoinThatIsRedirectedAndQueuedKeepsItsPosition/first_attempt` and `TestRetryThatIsRefusedAsUnavailableKeepsItsPosition` failed without that.
+
+**A bug that the fix caused:** A model testing clients found that ffmpeg retries at the URL of its last redirect, which was pinned, so it stayed queued while other relays had capacity. The entry relay numbers its redirects and honours each once. A repetition starts again without `pin` and `hops`.
+`test/faults/hls/queued-player-stays-pinned.py` and `TestRetryAtTheURLOfTheLastRedirectIsNotPinned` failed without that.

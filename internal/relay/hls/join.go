@@ -22,6 +22,9 @@ import (
 // entryParameter names the relay at which a player that keeps no ticket retries, and which therefore keeps its position.
 const entryParameter = "entry"
 
+// redirectParameter has the ID of that relay's latest redirect of the join.
+const redirectParameter = "redirect"
+
 // join is one request for a multivariant playlist.
 type join struct {
 	wire.WatchRequest
@@ -94,11 +97,11 @@ func (s *Server) restorePosition(j *join) {
 	}
 	now := s.getInstant()
 	j.identity = computeIdentity(j.exchange, j.Stream)
+	if isRetry := s.restartRedirects(j); !isRetry && j.Ticket != "" {
+		return
+	}
 	if !j.query.Has(entryParameter) {
 		j.query.Set(entryParameter, formatNodeHash(&s.Self))
-	}
-	if j.Ticket != "" {
-		return
 	}
 	if position, isDue := s.retries.take(j.identity, now); isDue {
 		ticket := auth.NewQueueTicket(s.Now(), now-position.arrivedAt, 0)
@@ -106,6 +109,22 @@ func (s *Server) restorePosition(j *join) {
 		j.Ticket = s.Keys.SignTicket(ticket, j.Stream)
 		j.query.Set(entryParameter, formatNodeHash(&s.Self)) // a player may retry at the URL of a redirect
 	}
+}
+
+// restartRedirects reports whether j repeats the URL at which its redirects ended, as ffmpeg does. It then removes
+// what those have added, which would keep the player at this relay.
+func (s *Server) restartRedirects(j *join) (isRetry bool) {
+	id, _ := strconv.ParseUint(j.query.Get(redirectParameter), 10, 64) // no redirect has ID 0
+	if j.query.Get(entryParameter) != formatNodeHash(&s.Self) || s.retries.takeRedirect(id) {
+		return false
+	}
+	j.Hops, j.Pinned = 0, false
+	j.query.Del("pin")
+	if _, err := s.Keys.VerifyTicket(j.Ticket, j.Stream, s.Now()); err != nil {
+		j.Ticket = ""
+		j.query.Del("ticket")
+	}
+	return true
 }
 
 // queueWithoutTicket keeps the position in refusal's ticket or else in j's, or redirects the player to the relay that must keep it.
@@ -168,6 +187,9 @@ func (s *Server) chooseNewcomerCursor() segment.Sequence {
 
 func (s *Server) redirectJoin(j *join, baseURL string) {
 	j.query.Set("hops", strconv.Itoa(j.Hops+1))
+	if j.query.Get(entryParameter) == formatNodeHash(&s.Self) {
+		j.query.Set(redirectParameter, strconv.FormatUint(s.retries.addRedirect(s.getInstant()), 10))
+	}
 	// Clients drop the Authorization header when the host changes.
 	for name, value := range map[string]string{"token": j.Token, "ticket": j.Ticket} {
 		if value != "" {

@@ -84,3 +84,19 @@ func TestRetryThatIsRefusedAsUnavailableKeepsItsPosition(t *testing.T) {
 	r.upstream.isLost.Store(false)
 	c.requirePositionIsKept(r)
 }
+
+func TestRetryAtTheURLOfTheLastRedirectIsNotPinned(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "edge-1")
+	r := c.relays["edge-0"]
+	c.fill("edge-0", -0.02*testLinkRate)
+	response, _ := c.fetch(r.url+FormatEntryPath("shop"), http.StatusTemporaryRedirect)
+	release := c.fill("edge-1", -0.02*testLinkRate)
+	response, _ = c.fetch(response.Header.Get("Location"), http.StatusTemporaryRedirect)
+	address := response.Header.Get("Location")
+	c.fetch(address, http.StatusServiceUnavailable)
+	release()
+	r.makeRetriesDue()
+	response, _ = c.fetch(address, http.StatusTemporaryRedirect)
+	c.publish(1)
+	c.fetch(response.Header.Get("Location"), http.StatusOK)
+}

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"hash/maphash"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -16,6 +17,8 @@ const (
 	// earlyRetryTolerance covers a timer that fires slightly before the hint.
 	earlyRetryTolerance = 100 * time.Millisecond
 	maxRetryCount       = 100_000
+	// redirectTimeout covers the redirects that bring a player back to its entry relay.
+	redirectTimeout = 10 * time.Second
 )
 
 // retryTable keeps the queue positions of players that cannot carry a ticket. Players with one address and User-Agent
@@ -24,6 +27,9 @@ type retryTable struct {
 	mutex      sync.Mutex
 	byIdentity map[uint64][]retry // in ascending dueAt
 	count      int
+	// redirectedAt has, by ID, the redirects from which no player has come back yet.
+	redirectedAt   map[uint64]instant
+	lastRedirectID uint64
 }
 
 type retry struct {
@@ -71,6 +77,27 @@ func (t *retryTable) take(identity uint64, now instant) (position retry, isDue b
 	return retries[0], true
 }
 
+// addRedirect returns the ID of a new redirect.
+func (t *retryTable) addRedirect(now instant) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.redirectedAt == nil || len(t.redirectedAt) >= maxRetryCount {
+		t.redirectedAt = map[uint64]instant{}
+	}
+	t.lastRedirectID++
+	t.redirectedAt[t.lastRedirectID] = now
+	return t.lastRedirectID
+}
+
+// takeRedirect reports whether this is the first return from the redirect with id.
+func (t *retryTable) takeRedirect(id uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, isFound := t.redirectedAt[id]
+	delete(t.redirectedAt, id)
+	return isFound
+}
+
 func (t *retryTable) dropFirst(identity uint64, count int) {
 	t.count -= count
 	if count == len(t.byIdentity[identity]) {
@@ -83,6 +110,7 @@ func (t *retryTable) dropFirst(identity uint64, count int) {
 func (t *retryTable) expire(now instant) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.redirectedAt, func(_ uint64, at instant) bool { return now-at > redirectTimeout })
 	for identity, retries := range t.byIdentity {
 		count := 0
 		for count < len(retries) && now-retries[count].dueAt > retryTimeout {
