@@ -121,8 +121,14 @@ func (s *Server) maintainSession(current *session, now instant) {
 	listedAt, goneAt, idle := instant(current.listedAt.Load()), instant(current.goneAt.Load()), now-instant(current.activeAt.Load())
 	// No listed URI depends on a session that was never used, or on one whose player has left for another variant.
 	isUnused := listedAt == 0 && current.fetchedAt.Load() == 0 && current.placement.Load().node == nil && s.drainingSince == 0
-	if idle > sessionTimeout || isUnused && idle > reservationTimeout || goneAt != 0 && idle > goneTimeout {
+	// One that was sent away for a lost upstream may be cut off too, and return to what it has been listed.
+	hasMoved := goneAt != 0 && idle > goneTimeout && s.drainingSince != 0
+	if idle > sessionTimeout || isUnused && idle > reservationTimeout || hasMoved {
 		s.removeSession(current)
+		return
+	}
+	if goneAt != 0 && s.drainingSince == 0 && !current.feed.isLost {
+		current.goneAt.Store(0)
 		return
 	}
 	if goneAt != 0 {
