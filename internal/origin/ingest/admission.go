@@ -82,9 +82,13 @@ func (t *table) newRefusal(neededRate, freeRate float64, limit wire.Limit, retry
 func checkHeadroom(current wire.Status, next *segment.Broadcast, headroom auth.Headroom) string {
 	const advice = "declare less, or end the earlier broadcast first"
 	var carriedBitrate uint64
-	for _, rendition := range current.Broadcast.Renditions {
+	for index, rendition := range current.Broadcast.Renditions {
 		successor := next.Renditions[next.FindSuccessor(rendition)]
 		carriedBitrate += successor.Bitrate
+		// An HLS variant whose rendition's name is gone keeps its index.
+		if indexed := next.Renditions[min(index, len(next.Renditions)-1)]; successor.Name != rendition.Name && indexed.Bitrate > successor.Bitrate {
+			successor = indexed
+		}
 		if limit := rendition.Bitrate + headroom.ViewerBitrate; headroom.ViewerBitrate != 0 && successor.Bitrate > limit {
 			return fmt.Sprintf("rendition %q has %d bit/s, and the relays can carry at most %d bit/s to the viewers of %q; %s",
 				successor.Name, successor.Bitrate, limit, rendition.Name, advice)
