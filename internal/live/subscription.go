@@ -31,6 +31,7 @@ type Lease struct {
 	Token         uint64
 	MayUseReserve bool
 	// AcceptsExpired: OldestCursor also gets the last segments before an interruption, at any age. HLS builds filler from them.
+	// It gets those before an end up to maxEndedAge.
 	AcceptsExpired bool
 
 	isDirect bool // a relay pulls from an origin without a slot
@@ -176,13 +177,18 @@ func (s *Subscription) acceptsExpired(rendition uint8) bool {
 	return s.lease.AcceptsExpired && s.requests[rendition].after == OldestCursor
 }
 
+// maxEndedAge bounds the age of an ended broadcast's segments for Lease.AcceptsExpired, since an operator may have deleted
+// them. It covers an HLS player's timeout at a frozen relay.
+const maxEndedAge = 15 * time.Second
+
 // replayExpired passes on the entries that had expired by at, if Lease.AcceptsExpired applies.
 func (s *Subscription) replayExpired(rendition uint8, at time.Time) {
-	if s.stream.status.State != wire.StateInterrupted || !s.acceptsExpired(rendition) {
+	state := s.stream.status.State
+	if state != wire.StateInterrupted && state != wire.StateEnded || !s.acceptsExpired(rendition) {
 		return
 	}
 	for _, entry := range s.stream.renditions[rendition].window {
-		if entry.isExpired(at) {
+		if entry.isExpired(at) && (state == wire.StateInterrupted || at.Sub(entry.EndedAt) < maxEndedAge) {
 			s.passCached(entry, Cursor{})
 		}
 	}

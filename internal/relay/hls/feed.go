@@ -103,6 +103,8 @@ type feed struct {
 	isExpired      bool
 	offAirAt       instant // 0 while on air
 	segmentAt      instant
+	// earlyEntries arrived before the first broadcast's status. That of an ended one waits for both halls' answers.
+	earlyEntries []*live.Entry
 }
 
 func newFeed(table *live.Table, source clock, stream string, now instant) *feed {
@@ -161,6 +163,12 @@ func (f *feed) HandleStatus(status wire.Status) {
 	} else if f.status.State > wire.StateUnknown && f.offAirAt == 0 {
 		f.offAirAt = f.clock.getInstant()
 	}
+	if len(f.ladder) > 0 {
+		for _, entry := range f.earlyEntries {
+			f.addEntry(entry)
+		}
+		f.earlyEntries = nil
+	}
 	f.publishSnapshot()
 }
 
@@ -173,6 +181,15 @@ func (f *feed) HandleSegment(entry *live.Entry) {
 func (f *feed) HandleParts(entry *live.Entry, _ int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if len(f.ladder) > 0 {
+		f.addEntry(entry)
+	} else if len(f.earlyEntries) < playlist.MaxItemCount {
+		f.earlyEntries = append(f.earlyEntries, entry)
+	}
+}
+
+// addEntry and advanceWindow need f.mutex.
+func (f *feed) addEntry(entry *live.Entry) {
 	prefix, endedAt := entry.Prefix, f.clock.convertTime(entry.EndedAt)
 	now, broadcast := f.clock.getInstant(), &f.status.Broadcast
 	item, payload, err := describePrefix(&prefix, broadcast.Format)
@@ -196,11 +213,17 @@ func (f *feed) HandleParts(entry *live.Entry, _ int) {
 	f.segmentAt = now
 	if prefix.IsComplete {
 		f.window.Insert(item)
-		f.window.Advance(now, false)
+		f.advanceWindow(now, false)
 	} else {
 		f.window.Extend(item)
 	}
 	f.publishSnapshot()
+}
+
+// advanceWindow starts the playlist of a show that is over only with its end, so that it has no filler for the time since.
+func (f *feed) advanceWindow(now instant, isFinal bool) (changed bool) {
+	items, _ := f.window.GetItems()
+	return (isFinal || len(items) > 0 || f.offAirAt == 0) && f.window.Advance(now, isFinal)
 }
 
 // describePrefix takes the payload of a format other than fMP4 for fragments, and numbers it by its capture time.
@@ -289,7 +312,7 @@ func (f *feed) updateRequestsFrom(cursor segment.Sequence) {
 func (f *feed) tick(now instant) {
 	f.mutex.Lock()
 	f.window.SetFinalSequence(f.status.LastSequence)
-	changed := f.window.Advance(now, f.offAirAt != 0 && now-f.offAirAt >= endDelay)
+	changed := f.advanceWindow(now, f.offAirAt != 0 && now-f.offAirAt >= endDelay)
 	if f.window.IsEnded() && !f.isExpired && now-f.offAirAt > storedDuration {
 		f.isExpired, changed = true, true
 	}

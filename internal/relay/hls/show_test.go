@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -96,4 +97,32 @@ func TestEndedShowIsNotServedForAsLongAsItIsRequested(t *testing.T) {
 	}
 	c.fetch(cdnURI, http.StatusGone)
 	c.fetch(sessionURI, http.StatusGone)
+}
+
+func TestFailoverAfterTheEndListsTheLastSegments(t *testing.T) {
+	for name, age := range map[string]time.Duration{"at once": 0, "after a timeout": 6 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			c := startEmptyCluster(t, "", "edge-0")
+			r := c.relays["edge-0"]
+			c.setState(wire.StateEnded)
+			r.mutex.Lock()
+			f := r.openFeed("shop", r.getInstant())
+			f.startStore(0, live.OldestCursor, r.getInstant())
+			r.mutex.Unlock()
+			status := c.stream.GetStatus()
+			f.status, f.ladder, f.offAirAt = wire.Status{}, nil, 0 // the segments overtake the status
+			for range 4 {
+				now := time.Now()
+				f.HandleSegment(&live.Entry{Prefix: segment.NewSingleParts(c.buildSet(true))[0], EndedAt: now.Add(-age), ArrivedAt: now})
+			}
+			status.LastSequence = segment.NewSequence(c.epoch, c.index-1)
+			f.HandleStatus(status)
+			r.advanceFeeds(playlist.RewindTimeout)
+			r.advanceFeeds(endDelay)
+			version := f.current.Load()
+			if count := len(version.items); !version.isEnded || count == 0 || version.items[count-1].Name != (playlist.Name{Sequence: status.LastSequence}) {
+				t.Errorf("the playlist has %d items, and does not end with the last segment", count)
+			}
+		})
+	}
 }
