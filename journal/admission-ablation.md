@@ -60,7 +60,7 @@ That does not save a saturated host. `cold-burst` on two cores had 338,000 misse
 Shedding is not what remains. In the first minute of that burst on two cores, with the load generator on the same two, 275 handoffs were accepted and 5,246 declined.
 But 7,715 connections were lost, and 2,772 sessions were queued at their resume. The 24 edges had admitted 3,500 viewers by their links before the first was late.
 By `getSupply`, each counts on its fair share of a contended core, and those shares add up to more than the host has. Admitting newcomers only against idle cores should prevent that,
-but would also refuse them beside any busy process of a lower priority. It was not built.
+but would also refuse them beside any busy process of a lower priority. See [the limit that was built](bugs/relays-saturate-their-host.md).
 
 ## Misses of small streams in `starved`
 

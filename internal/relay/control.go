@@ -11,6 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/control"
 	"github.com/vokalo-live/vokalo/internal/resource"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // scannedHeapGrowth is the bytes that are allocated between two garbage collections for each byte that they scan.
@@ -23,6 +24,7 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 	descriptors := descriptorTable{size: descriptorTableSize}
 	meter := resource.NewMeter()
 	defer meter.Close()
+	siblings := resource.StartSiblingMeter(ctx, string(topology.RoleRelay))
 	resource.LimitCollector(meter.Read(time.Now()))
 	collector := resource.CollectorTuner{MinPercent: 25, MaxPercent: 400}
 	usage := promauto.With(registerer).NewGaugeVec(prometheus.GaugeOpts{
@@ -43,6 +45,7 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 			// Cached media costs a collection nothing, and so needs no equal amount of garbage beside it.
 			minGrowth := min(scannedHeapGrowth*resource.GetScannedSize(), observed.Resources.Memory)
 			collector.Update(observed.Resources, max(minGrowth, encoderHeapGrowth*float64(r.encoderCount.Load())))
+			observed.Resources.Siblings = siblings.GetSiblings()
 			observed.Resources.ElasticTime = r.public.GetBusyTime()
 			observed.Connections.Served, observed.Connections.Closed = r.public.CountEntryConnections()
 			resources := r.Tick(&observed)
@@ -50,7 +53,7 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 			memoryUsage.Set(resources.Usage.Memory)
 			descriptorUsage.Set(resources.Usage.Descriptors)
 			observed.Resources.CoreLimit = resources.IntakeCores
-			r.updateIntake(observed.Resources)
+			r.updateIntake(observed.Resources, resources.RefusalCores)
 			_, clientCount := r.Admission.GetIntakeHeadroom()
 			descriptors.reserveDescriptors(descriptorsPerClient * clientCount)
 		}

@@ -83,10 +83,10 @@ func (r *relay) newPublicServer(handler http.Handler, listeners publicListeners,
 }
 
 // updateIntake keeps the server's budget at what admitted clients leave, and tells admission what refusals cost.
-func (r *relay) updateIntake(sample resource.Sample) {
+func (r *relay) updateIntake(sample resource.Sample, refusalCores float64) {
 	headroom, cost := r.getIntakeHeadroom(sample), r.public.GetRefusalCost()
 	r.public.SetHeadroom(headroom)
-	r.Admission.SetRefusalCost(cost.CPUTime.Seconds()/headroom.CoreCount, cost.WireSize)
+	r.Admission.SetRefusalCost(cost.CPUTime.Seconds()/refusalCores, cost.WireSize)
 }
 
 func (r *relay) getIntakeHeadroom(sample resource.Sample) intake.Headroom {

@@ -34,6 +34,13 @@ func parseCoreTimes(stat string, isAllowed func(core int) bool) (times coreTimes
 	return times, coreCount
 }
 
+// findCoreList returns the cores that a process may run on, given the content of its status file.
+func findCoreList(status string) string {
+	_, list, _ := strings.Cut(status, "Cpus_allowed_list:")
+	list, _, _ = strings.Cut(list, "\n")
+	return list
+}
+
 // parseCoreList returns a test for the cores in a list such as "0-3,8", or nil if the list is empty.
 func parseCoreList(list string) func(core int) bool {
 	var ranges [][2]int

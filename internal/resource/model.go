@@ -100,6 +100,8 @@ type Model struct {
 	uses         []cpuUse // of the latest learningWindow
 	// Moving averages, in cores.
 	used, waited, foreign float64
+	peakBusyCores         float64 // used+foreign, which rises at once
+	measuredLoad          Load    // the load that those averages include
 }
 
 // NewModel returns a model of the classes whose initial costs are given, which expects an Observe every interval.
@@ -126,7 +128,7 @@ func (m *Model) Observe(sample Sample, load Load, isLate bool) Condition {
 	if m.condition = ClassifyInterval(previous, sample, m.interval); m.condition == Paused {
 		return Paused
 	}
-	m.observeSupply(previous, sample)
+	m.observeSupply(previous, sample, &load)
 	usedCores := (sample.CPUTime - previous.CPUTime).Seconds() / elapsed.Seconds()
 	elasticCores := min((sample.ElasticTime-previous.ElasticTime).Seconds()/elapsed.Seconds(), usedCores)
 	weight := 1 - math.Exp(-elapsed.Seconds()/learningTime.Seconds())
@@ -188,12 +190,17 @@ func (m *Model) learnCPU(latest cpuUse, weight float64) {
 // GetCores returns the cores that the process can count on, or 0 before the first Observe.
 func (m *Model) GetCores() float64 { return min(m.sample.CoreLimit, m.grantedCores, m.getSupply()) }
 
-func (m *Model) observeSupply(previous, current Sample) {
+func (m *Model) observeSupply(previous, current Sample, load *Load) {
 	seconds := current.At.Sub(previous.At).Seconds()
 	weight := 1 - math.Exp(-seconds/supplySmoothing.Seconds())
 	m.used += weight * ((current.CPUTime-previous.CPUTime).Seconds()/seconds - m.used)
 	m.waited += weight * ((current.WaitTime-previous.WaitTime).Seconds()/seconds - m.waited)
 	m.foreign += weight * ((current.ForeignTime-previous.ForeignTime).Seconds()/seconds - m.foreign)
+	busyCores := m.used + m.foreign
+	m.peakBusyCores = busyCores + max(m.peakBusyCores-busyCores, 0)*math.Exp(-seconds/peakDecayTime.Seconds())
+	for class, amount := range load {
+		m.measuredLoad[class] += weight * (amount - m.measuredLoad[class])
+	}
 }
 
 // getSupply returns the cores that the machine has for the process, whatever its quota. That is what the others leave

@@ -177,9 +177,7 @@ func (r *systemReader) discover() {
 			r.memoryDirectories = findCgroupDirectories(r.membership, string(mounts), "memory")
 		}
 	}
-	_, allowedCores, _ := strings.Cut(r.readText("proc/self/status", r.statBuffer[:]), "Cpus_allowed_list:")
-	allowedCores, _, _ = strings.Cut(allowedCores, "\n")
-	r.isCoreAllowed = parseCoreList(allowedCores)
+	r.isCoreAllowed = parseCoreList(findCoreList(r.readText("proc/self/status", r.statBuffer[:])))
 	r.memoryLimit = 1024 * parseNamedField(r.readFields("proc/meminfo"), "MemTotal:")
 	for _, directory := range r.memoryDirectories {
 		for _, name := range [...]string{"/memory.max", "/memory.high", "/memory.limit_in_bytes"} {

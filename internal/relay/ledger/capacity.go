@@ -12,6 +12,8 @@ const (
 	typicalWeight = 1.0 / 64
 	// assumedSellerShare of the link is the rate of a seller until there is one.
 	assumedSellerShare = 0.01
+	// maxHostLimitFactor bounds how much further than a dominant stream's viewers other newcomers may fill a shared host.
+	maxHostLimitFactor = 1.05
 )
 
 // getHeadroom returns how many times unit, which takes rate of the link, can be added before some resource reaches the
@@ -21,6 +23,10 @@ func (l *Ledger) getHeadroom(priority Priority, unit *resource.Load, rate float6
 	count := l.resources.GetHeadroomBelow(l.getLoad(), *unit, l.shares.getMaxUsage(priority))
 	if rate > 0 {
 		count = min(count, (l.shares[priority]*l.link.rate-l.GetReserved())/rate)
+	}
+	if priority < PriorityKeep {
+		limitFactor := min(l.shares[priority]/l.shares[PriorityCrowd], maxHostLimitFactor)
+		count = min(count, l.resources.GetHostHeadroom(l.getLoad(), *unit, limitFactor))
 	}
 	if priority == PriorityOptional && l.intake.isSaturated() {
 		count = min(count, 0) // optional work would delay handshakes

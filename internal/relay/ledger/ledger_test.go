@@ -137,3 +137,22 @@ func TestChangeIsCheckedInEachResourceThatItNeeds(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSlowViewerDoesNotCutTheLinkRate(t *testing.T) {
+	for viewerCount, expectsCut := range map[int]bool{1: false, minViewerCount: true} {
+		l, now, wasCut := New(topology.Node{Tier: topology.TierEdge, EgressRate: testRate}), time.Unix(1000, 0), false
+		var evidence Evidence
+		for index := range viewerCount {
+			l.Open(now, "star", Cost{Rate: testRate / 100})
+			evidence.Delivery.AddSample(0.9, 0)
+			evidence.Delivery.AddPathSample(uint64(index), true, 0.9)
+		}
+		for range 2 * minSampleCount {
+			now = now.Add(TickInterval)
+			wasCut = l.Observe(now, &evidence).LinkRate < testRate || wasCut
+		}
+		if wasCut != expectsCut {
+			t.Errorf("with %d late viewers the link rate was cut: %v, expected %v", viewerCount, wasCut, expectsCut)
+		}
+	}
+}

@@ -16,6 +16,8 @@ const (
 	sampleDecay       = 0.6 // per observation, once there are enough samples
 	// The cause is this relay's link if minImpairedShare of the viewers' paths are impaired.
 	minImpairedShare = 0.65
+	// Fewer than minViewerCount viewers can all have slow paths of their own, however many samples they give.
+	minViewerCount = 4
 	// A cut keeps catchUpFactor of the rate that was delivered, so that the backlog drains.
 	catchUpFactor = 0.85
 
@@ -34,7 +36,8 @@ const (
 // linkEvidence is what a relay saw of its link during one tick.
 type linkEvidence struct {
 	Delivery
-	isIsolated bool
+	isIsolated    bool
+	hasFewViewers bool // see minViewerCount
 	// isVoid says that the process was paused or short of CPU, which makes viewers and peers late on any link.
 	isVoid               bool
 	reserved, viewerRate float64
@@ -117,7 +120,7 @@ func (e *linkEstimator) judgeDelivery(now time.Time, evidence *linkEvidence) flo
 	}
 	// Lateness grows at once, and may have stopped growing by the time that most paths have been impaired.
 	isFallingBehind := now.Sub(e.congestedAt) < impairmentTime
-	if impairedShare < minImpairedShare || !isFallingBehind || deliveredShare > 1-congestedGrowth {
+	if evidence.hasFewViewers || impairedShare < minImpairedShare || !isFallingBehind || deliveredShare > 1-congestedGrowth {
 		return 1
 	}
 	return catchUpFactor * deliveredShare

@@ -43,6 +43,7 @@ type Estimates struct {
 	Usage                resource.Usage
 	Cores                float64 // that the relay can count on
 	IntakeCores          float64 // of which handshakes and refusals may use what is left
+	RefusalCores         float64 // for which retry hints are sized; less than IntakeCores on a shared host
 }
 
 // Observe updates the estimate of each resource.
@@ -60,14 +61,15 @@ func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
 	condition := l.resources.Observe(sample, l.getLoad(), l.isLate || isTickLate)
 	estimates := Estimates{
 		Usage: l.resources.GetUsage(l.getLoad()), Cores: l.resources.GetCores(),
-		IntakeCores: l.resources.GetCoresForElasticWork(),
+		IntakeCores: l.resources.GetCoresForElasticWork(), RefusalCores: l.resources.GetSustainableCores(),
 	}
 	l.intake.observe(evidence.Resources, estimates.IntakeCores)
 
 	isShortOfCPU := condition == resource.Starved && (l.isLate || estimates.Usage.CPU > 1)
+	viewers := l.GetViewerTotal()
 	estimates.LinkRate = l.link.observe(now, &linkEvidence{
 		Delivery: evidence.Delivery, isIsolated: evidence.IsIsolated, isVoid: isTickLate || isShortOfCPU,
-		reserved: l.GetReserved(), viewerRate: l.GetViewerTotal().Rate,
+		reserved: l.GetReserved(), viewerRate: viewers.Rate, hasFewViewers: viewers.Count < minViewerCount,
 	})
 	estimates.PacingRate = l.link.pacingRate
 	return estimates
