@@ -22,4 +22,4 @@ The crowd's goodput was 0.046 and 0.238, but the machines differed in speed, and
 A later run, on a faster machine and with other changes, had 7 instances up and all 7,000 viewers admitted at 80 s.
 The bound of one link per relay was reached: about 2.3 links' worth waited at each edge. It costs little, since newcomers reach a cloud relay only through an edge's handshake.
 
-Left as it is: at 1,500 to 3,400 closes a second, accepting and closing left an edge of 0.2 cores 1 to 17 handshakes a second, against 25 at 570 closes. Accepting is delayed only for the link, not for the CPU.
+At 1,500 to 3,400 closes a second, accepting and closing left an edge of 0.2 cores 1 to 17 handshakes a second, against 25 at 570 closes. See [the limit on accepting](bugs/resets-take-the-cpu-of-handshakes.md).

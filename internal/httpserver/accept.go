@@ -35,6 +35,8 @@ const (
 	// the backlog is full, so a flood then costs the link nothing.
 	shortBacklog    = 16
 	backlogHoldTime = time.Second
+	// synsPerAttempt are sent, a second apart, by a client whose attempt the kernel ignores until it times out.
+	synsPerAttempt = 3
 	// maxAcceptDelay bounds the time in which a change of the headroom, or Close, goes unnoticed.
 	maxAcceptDelay = 100 * time.Millisecond
 )
@@ -92,6 +94,11 @@ func (s *PublicServer) acceptSockets(raw syscall.RawConn, target *endpoint) {
 	setBacklog := func(size int) {
 		raw.Control(func(listener uintptr) { syscall.Listen(int(listener), size) }) // the old size stays on an error
 	}
+	countIgnored := func() (count uint32) {
+		raw.Control(func(listener uintptr) { count = rawio.CountDroppedPackets(int(listener)) / synsPerAttempt })
+		return count
+	}
+	var ignoredCount uint32
 	var delayedAt time.Time // zero while the backlog is the system's maximum
 	parker := newParker()
 	defer parker.timer.Stop()
@@ -117,13 +124,24 @@ func (s *PublicServer) acceptSockets(raw syscall.RawConn, target *endpoint) {
 		}
 		delay := s.dispatcher.chargeConnection()
 		s.routeSocket(&socket{descriptor: descriptor, server: s, peer: peer, endpoint: target, class: intake.Join, acceptTime: getCPUTimeSince(startedAt)})
+		// Without TLS, resumes come to the entry port too, and an answer costs little more than a reset.
+		isShortOfCPU := target.port == EntryPort && target.tlsConfig != nil && s.dispatcher.hasExcessJoins()
 		switch {
-		case delay > 0 && target.port != ResumePort:
+		case isShortOfCPU || delay > 0 && target.port != ResumePort:
 			if delayedAt.IsZero() {
 				setBacklog(shortBacklog)
+				ignoredCount = countIgnored()
 			}
 			s.metrics.acceptDelays.Inc()
-			time.Sleep(min(delay, maxAcceptDelay))
+			if delay > 0 {
+				time.Sleep(min(delay, maxAcceptDelay))
+			} else {
+				s.dispatcher.waitForJoinStart(maxAcceptDelay)
+			}
+			previousCount := ignoredCount
+			if ignoredCount = countIgnored(); isShortOfCPU && ignoredCount > previousCount {
+				s.closedCount.Add(uint64(ignoredCount - previousCount))
+			}
 			delayedAt = time.Now()
 		case !delayedAt.IsZero() && time.Since(delayedAt) > backlogHoldTime:
 			setBacklog(math.MaxUint16)

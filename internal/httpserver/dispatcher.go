@@ -21,6 +21,8 @@ const (
 	observeInterval = 250 * time.Microsecond
 	// maxTaskTime bounds what one task counts for. A longer one was preempted or throttled.
 	maxTaskTime = 20 * time.Millisecond
+	// overloadJoinCount joins per processor keep it busy in an overload, and are served long before they expire.
+	overloadJoinCount = 32
 	// costWeight is that of one refusal in the moving average.
 	costWeight = 1.0 / 64
 	// connectionWireSize is the egress of a connection besides its data: SYN-ACK, acknowledgements, and FIN or RST.
@@ -46,6 +48,8 @@ type dispatcher struct {
 	limiter  *budget.Limiter
 	start    time.Time
 	arrivals chan struct{}
+	// joinStarts is signalled when a task of intake.Join leaves the queue to run.
+	joinStarts chan struct{}
 
 	mutex       sync.Mutex
 	queue       intake.Queue[task]
@@ -59,7 +63,7 @@ type dispatcher struct {
 
 func newDispatcher(limiter *budget.Limiter, headroom intake.Headroom) *dispatcher {
 	return &dispatcher{
-		limiter: limiter, start: time.Now(), arrivals: make(chan struct{}, 1),
+		limiter: limiter, start: time.Now(), arrivals: make(chan struct{}, 1), joinStarts: make(chan struct{}, 1),
 		budget: intake.NewBudget(0, getProcessCPUTime(), headroom),
 	}
 }
@@ -83,6 +87,9 @@ func (d *dispatcher) runWorker(stopped <-chan struct{}) {
 	for {
 		next, delay := d.takeTask()
 		if next != nil {
+			if next.getClass() == intake.Join {
+				alarm.Signal(d.joinStarts)
+			}
 			d.runTask(next)
 			parker.yieldIfDue()
 			continue
@@ -142,6 +149,21 @@ func (d *dispatcher) isIdle() bool {
 	defer d.mutex.Unlock()
 	d.observeLocked()
 	return d.queue.CountTasks() == 0 && d.budget.GetDelay(intake.Join) == 0
+}
+
+// hasExcessJoins returns intake.Queue.HasExcessJoins.
+func (d *dispatcher) hasExcessJoins() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.queue.HasExcessJoins(time.Since(d.start), overloadJoinCount*runtime.GOMAXPROCS(0))
+}
+
+// waitForJoinStart returns when a join has started since the previous call, or after timeout.
+func (d *dispatcher) waitForJoinStart(timeout time.Duration) {
+	select {
+	case <-d.joinStarts:
+	case <-time.After(timeout):
+	}
 }
 
 func (d *dispatcher) submit(next task) {

@@ -34,7 +34,7 @@ func newPublicMetrics(registerer prometheus.Registerer, s *PublicServer) publicM
 		closes:         map[closeReason]*atomic.Uint64{},
 		refusals:       newCounters("vokalo_public_refusals_total", "Redirects and error responses to clients, by the refusal's code.", "reason"),
 		handshakes:     newCounters("vokalo_public_handshakes_total", "Completed TLS handshakes with clients.", "port", "kind"),
-		acceptDelays:   newCounters("vokalo_public_accept_delays_total", "Pauses in accepting because connections alone exceed the link budget.").WithLabelValues(),
+		acceptDelays:   newCounters("vokalo_public_accept_delays_total", "Pauses in accepting because connections exceed the link budget, or joins the CPU budget.").WithLabelValues(),
 		acceptFailures: newCounters("vokalo_public_accept_failures_total", "Failed accept calls, as when no descriptor is free.").WithLabelValues(),
 	}
 	for _, reason := range []closeReason{

@@ -130,8 +130,8 @@ func (s *PublicServer) GetBusyTime() time.Duration {
 	return s.dispatcher.busyTime
 }
 
-// CountEntryConnections returns how many connections to the entry port have had their turn, and how many were closed
-// while they waited for it. Those known to have a session or an invalid request are in neither total.
+// CountEntryConnections returns how many connections to the entry port have had their turn, and how many were closed or
+// ignored while they waited for it. Those known to have a session or an invalid request are in neither total.
 func (s *PublicServer) CountEntryConnections() (servedCount, closedCount uint64) {
 	return s.servedCount.Load(), s.closedCount.Load()
 }

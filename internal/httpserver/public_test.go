@@ -501,3 +501,27 @@ func TestEncoderDoesNotExpireInTheListenerBacklog(t *testing.T) {
 	_, err = io.ReadFull(encoder, make([]byte, 4))
 	requireNoError(t, err)
 }
+
+func TestJoinsBeyondTheHandshakeRateAreLeftInTheKernel(t *testing.T) {
+	t.Parallel()
+	skipUnlessLinux(t)
+	s := startPublicServer(t, true, nil)
+	maxCount := overloadJoinCount * runtime.GOMAXPROCS(0)
+	s.exhaustJoinBudget(int(float64(maxCount+1)/queuedShare) + 1)
+	s.dispatcher.mutex.Lock()
+	s.dispatcher.budget = intake.NewBudget(time.Hour, 0, intake.Headroom{CoreCount: 1e-9, LinkRate: 1e12}) // only the CPU is short
+	s.dispatcher.budget.Observe(time.Hour, time.Second)
+	s.dispatcher.budget.RecordTask(time.Hour, intake.Join, time.Microsecond)
+	s.dispatcher.mutex.Unlock()
+	for connectedCount := 0; getCount(s.metrics.acceptDelays) == 0; connectedCount++ {
+		if connectedCount == 5*maxCount+1000 {
+			t.Fatalf("%d joins were accepted without a pause, although none was served", connectedCount)
+		}
+		if conn, err := net.DialTimeout("tcp", s.addresses[EntryPort], 900*time.Millisecond); err == nil {
+			defer conn.Close()
+			conn.Write([]byte{22})
+		}
+	}
+	s.restoreBudget()
+	expectStatus(t, s.dial(EntryPort), "/", http.StatusOK)
+}

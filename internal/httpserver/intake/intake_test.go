@@ -201,3 +201,27 @@ func TestUnansweredConnectionsStayWithinTheLinkBudget(t *testing.T) {
 		t.Errorf("connections took %d bytes in 100 s, and a resume waits %v; expected 10,000,000 with the burst, and 0", total, budget.GetDelay(Resume))
 	}
 }
+
+func TestJoinsAreInExcessFromADropUntilTheQueueStaysShort(t *testing.T) {
+	const maxCount = 2
+	var queue Queue[int]
+	for task := range 3 {
+		queue.Push(time.Duration(task)*time.Second, Join, task, 10)
+	}
+	if queue.HasExcessJoins(MaxWait, maxCount) {
+		t.Error("joins are in excess before any was dropped")
+	}
+	queue.PopExpired(MaxWait)
+	now := MaxWait
+	for range 4 {
+		if now += overloadHoldTime / 2; !queue.HasExcessJoins(now, maxCount) || queue.HasExcessJoins(now, maxCount+1) {
+			t.Errorf("at %v, expected an excess at a limit of %d joins, and none at a higher one", now, maxCount)
+		}
+	}
+	if now += overloadHoldTime; queue.HasExcessJoins(now, maxCount) {
+		t.Error("the overload has outlasted overloadHoldTime")
+	}
+	if queue.Push(now, Join, 3, maxCount); !queue.HasExcessJoins(now, maxCount) {
+		t.Error("an eviction has started no overload")
+	}
+}

@@ -14,6 +14,8 @@ const (
 	// maxOverdueRatio is the ratio of a class's overdue tasks to its other tasks above which the newest runs first. It is
 	// about the share of arrivals that the relay cannot serve.
 	maxOverdueRatio = 0.25
+	// overloadHoldTime without a dropped join, and without a full queue of joins, ends an overload.
+	overloadHoldTime = time.Second
 )
 
 // maxOrderedWaits is the wait after which a task of each class is overdue. Until then tasks run in order of arrival, so the
@@ -25,6 +27,8 @@ var maxOrderedWaits = [classCount]time.Duration{
 // Queue holds waiting tasks by class. The zero value is empty.
 type Queue[Task any] struct {
 	entries [classCount][]entry[Task] // oldest first
+	// overloadedUntil follows the drop of a join; see HasExcessJoins.
+	overloadedUntil time.Duration
 }
 
 type entry[Task any] struct {
@@ -50,17 +54,27 @@ func (q *Queue[Task]) Push(now time.Duration, class Class, task Task, maxCount i
 	for len(q.entries[last]) == 0 {
 		last--
 	}
-	return q.popOldest(last), true
+	return q.popUnserved(now, last), true
 }
 
 // PopExpired removes and returns a task that has waited for MaxWait, if there is one.
 func (q *Queue[Task]) PopExpired(now time.Duration) (task Task, isFound bool) {
 	for class, entries := range q.entries {
 		if len(entries) > 0 && now-entries[0].queuedAt >= MaxWait {
-			return q.popOldest(Class(class)), true
+			return q.popUnserved(now, Class(class)), true
 		}
 	}
 	return task, false
+}
+
+// HasExcessJoins reports whether joins arrive faster than they are served, and maxCount of them wait. A further one would
+// only expire, and accepting and closing it takes the CPU time that serves the others. A true result extends the overload.
+func (q *Queue[Task]) HasExcessJoins(now time.Duration, maxCount int) bool {
+	if now >= q.overloadedUntil || len(q.entries[Join]) < maxCount {
+		return false
+	}
+	q.overloadedUntil = now + overloadHoldTime
+	return true
 }
 
 // PopRunnable removes and returns the next task that budget allows. Otherwise delay is the time until a task may be
@@ -96,6 +110,14 @@ func (q *Queue[Task]) popNext(now time.Duration, class Class) Task {
 	task := entries[index].task
 	q.entries[class] = slices.Delete(entries, index, index+1)
 	return task
+}
+
+// popUnserved is popOldest for a task that will be dropped.
+func (q *Queue[Task]) popUnserved(now time.Duration, class Class) Task {
+	if class == Join {
+		q.overloadedUntil = now + overloadHoldTime
+	}
+	return q.popOldest(class)
 }
 
 func (q *Queue[Task]) popOldest(class Class) (task Task) {

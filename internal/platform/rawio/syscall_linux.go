@@ -90,3 +90,12 @@ func TuneForLongPath(descriptor int) (hasBBR bool) {
 	}
 	return true
 }
+
+// CountDroppedPackets returns how many packets the kernel has dropped for a socket, such as the SYNs that found a listener's
+// backlog full, or 0 on an error.
+func CountDroppedPackets(descriptor int) uint32 {
+	var info [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(info))
+	unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info[unix.SK_MEMINFO_DROPS]
+}

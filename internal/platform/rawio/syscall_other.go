@@ -45,3 +45,6 @@ func Close(descriptor int) { syscall.Close(descriptor) }
 
 // TuneForLongPath does nothing here.
 func TuneForLongPath(int) (hasBBR bool) { return false }
+
+// CountDroppedPackets returns 0 here.
+func CountDroppedPackets(int) uint32 { return 0 }
