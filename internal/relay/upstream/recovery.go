@@ -46,6 +46,7 @@ type recovery struct {
 	isolatedAt  time.Time
 	manyLateAt  time.Time // see explainsLag and lacksCapacity
 	cutAt       time.Time // when no parent was last heard
+	backlogAt   time.Time // the latest cutAt that congestion does not explain, and that leaves a backlog
 	sharedCutAt time.Time // the latest cutAt of a cut that the witnesses shared
 	hasStarted  bool      // some source has been healthy
 	shortAt     time.Time // the latest evidence of a shortage
@@ -68,9 +69,9 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 		}
 		r.congestedAt = now
 	}
-	r.judgeParents(&t.parents, now)
+	r.judgeParents(&t, now)
 	r.isLasting = now.Sub(r.congestedAt) <= maxQueueingGap && now.Sub(r.congestedSince) >= shortageDelay &&
-		!r.isAfterCut(now)
+		now.Sub(r.backlogAt) >= shortageDelayAfterCut
 	if r.isLasting && t.laggingCount >= max(minQueueingCount, (t.parents.count+1)/2) {
 		r.shortAt = now
 	}
@@ -89,9 +90,14 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 }
 
 // judgeParents tells a cut of the site from the failure of a few parents.
-func (r *recovery) judgeParents(parents *parentTally, now time.Time) {
+func (r *recovery) judgeParents(t *sourceTally, now time.Time) {
+	parents := &t.parents
 	if parents.count > 0 && parents.silentCount == parents.count {
 		r.cutAt = now
+		// On a link that drops many packets, every parent's connection can wait for a retransmission at once.
+		if !t.isAnyOriginHeard || now.Sub(r.congestedAt) >= timing.SteadyTime {
+			r.backlogAt = now
+		}
 	}
 	if parents.areMany(parents.lateCount) {
 		r.manyLateAt = now

@@ -222,3 +222,38 @@ func TestSourceThatPacesABacklogIsNotLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestShortageSparesTheMostWatchedStreamAtAnyBitrate(t *testing.T) {
+	n := newNetwork(t, 1)
+	v, _ := n.startViewer(false)
+	n.addTail(v.node, 4)
+	popular := v.router.routesByName[testStream]
+	popular.rate = 1e9
+	v.router.rankRoutes()
+	if v.router.shedAt(popular.paths[0].source); popular.state == stateShed {
+		t.Errorf("%s was shed, although it has the most viewers", testStream)
+	}
+}
+
+// Under heavy loss, the TCP connections of all parents can wait for a retransmission at the same time.
+func TestSilenceOfCongestedParentsDoesNotPostponeAShortage(t *testing.T) {
+	for _, isSiteCut := range []bool{false, true} {
+		n := newNetwork(t, 1)
+		v, _ := n.startViewer(false)
+		n.addTail(v.node, 40)
+		for _, server := range n.nodes[:4] {
+			server.backlogDelay = time.Second
+		}
+		silentIndexes := []int{2, 3}
+		if isSiteCut {
+			silentIndexes = []int{0, 1, 2, 3}
+		}
+		n.run(2 * time.Second)
+		n.cutSite([]*node{v.node}, true, silentIndexes...)
+		n.run(time.Second)
+		n.cutSite([]*node{v.node}, false, silentIndexes...)
+		if n.run(shortageDelay); v.router.recovery.isShort(n.now) == isSiteCut {
+			t.Errorf("isSiteCut is %v, and isShort is %v", isSiteCut, isSiteCut)
+		}
+	}
+}

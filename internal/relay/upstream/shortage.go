@@ -47,7 +47,7 @@ func (r *Router) Observe(observed Observations) {
 }
 
 // rankRoutes orders the routes by viewers per byte, highest first, and tells the sources of changed audiences.
-// The budget therefore goes to the most watched streams, and a shortage falls on the least watched.
+// The budget therefore serves as many viewers as it can.
 func (r *Router) rankRoutes() {
 	r.recovery.demandRate = 0
 	for _, each := range r.routes {
@@ -92,7 +92,9 @@ func (r *Router) shedAt(source *Source) {
 			excess += shedShare * each.rate
 		}
 	}
-	for _, each := range slices.Backward(r.routes[(len(r.routes)+1)/2:]) {
+	byAudience := slices.Clone(r.routes)
+	slices.SortStableFunc(byAudience, func(a, b *route) int { return cmp.Compare(b.audience, a.audience) })
+	for _, each := range slices.Backward(byAudience[(len(byAudience)+1)/2:]) {
 		if excess > 0 && each.hasPathAt(source) && !each.hasSubscribers {
 			excess -= each.rate
 			each.closePaths()

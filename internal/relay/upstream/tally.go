@@ -9,7 +9,7 @@ import (
 // sourceTally counts a relay's sources by their state at one tick.
 type sourceTally struct {
 	slowedCount, delayedCount, laggingCount, unsteadyCount int
-	isAnyQueueing                                          bool
+	isAnyQueueing, isAnyOriginHeard                        bool
 	// These consider only the nodes of the site. A parent outside it stays punctual when that is cut off.
 	isAnyPunctual, isAnyHealthy bool
 	parents                     parentTally
@@ -34,6 +34,7 @@ func tallySources(sources []*Source, now time.Time) (t sourceTally) {
 		t.laggingCount += countIf(source.isQueueing() && source.lag >= shortageLag)
 		t.unsteadyCount += countIf(source.unsteadyAt.Equal(now))
 		t.isAnyQueueing = t.isAnyQueueing || source.isQueueing()
+		t.isAnyOriginHeard = t.isAnyOriginHeard || source.isOrigin() && source.isHeard()
 		isParent := !source.isOrigin() && source.Node.Tier == topology.TierCentral
 		if isParent {
 			t.parents.add(source)
