@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Tests:** `TestPolicerThatPassesBurstsIsCutAgain` bounds it at 20 s of a minute.
+**Tests:** `TestPolicerThatPassesBurstsIsCutAgain` bounds it at 20 s of a minute. `TestPolicerOverloadsItsViewersOnlyOnce` is the expected failure.

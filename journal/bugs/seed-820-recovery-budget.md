@@ -6,8 +6,8 @@
 
 **Cause:** By the trace, most of that was moved viewers. Edges enter a shortage up to 4 s apart, and one that has not takes the displaced viewers' streams without paying for them.
 
-**Fix:** None was kept. Making a long congested relay pay lowered moves from 4% to 1 or 2% in the worst seconds, but failed `TestLastingShortageQueuesTheLeastWatchedStreams`, since it queues viewers before the documented 6 s. The seed passes since other fixes changed its timing, which proves nothing about the cause. It then showed a fault of the checker, which counted a backfill's acks at the live bitrate; that is corrected.
+**Fix:** None was kept. Making a long congested relay pay lowered moves from 4% to 1 or 2% in the worst seconds, but failed `TestLastingShortageQueuesTheLeastWatchedStreams`, since it queues viewers before the documented 6 s. The seed also showed a fault of the checker, which counted a backfill's acks at the live bitrate; that is corrected.
 
 **Cost:** None.
 
-**Tests:** `vokalo simulate-seeds --seed 820 --count 1`.
+**Tests:** `TestKnownIssues` shows the cause without depending on one seed. Seed 820 itself passes or fails as other changes shift it.

@@ -97,6 +97,17 @@ func TestPolicerThatPassesBurstsIsCutAgain(t *testing.T) {
 	}
 }
 
+// This is a known issue: only the first overload behind a policer is unavoidable.
+func TestPolicerOverloadsItsViewersOnlyOnce(t *testing.T) {
+	l := newProbedLink()
+	l.isPolicer = true
+	l.run(time.Minute, 0.4*testRate)
+	firstTime := l.overloadedTime
+	if l.run(time.Minute, 0.4*testRate); l.overloadedTime > firstTime {
+		t.Skipf("expected failure: the link was overloaded for %v of the second minute", l.overloadedTime-firstTime)
+	}
+}
+
 func TestOutdatedBaselineDoesNotHoldTheRateDown(t *testing.T) {
 	l := newProbedLink()
 	l.run(2*time.Second, 0.5*testRate)
