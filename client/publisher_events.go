@@ -21,7 +21,10 @@ func (p publisherObserver) queueEvent(event PublisherEvent) {
 }
 
 func (p publisherObserver) OnConnect(relay, cause string) {
-	p.queueEvent(PublisherEvent{Kind: PublisherConnected, Relay: relay, Cause: cause, Renditions: slices.Clone(p.machine.GetRenditions())})
+	p.queueEvent(PublisherEvent{
+		Kind: PublisherConnected, Relay: relay, Cause: cause,
+		Renditions: slices.Clone(p.machine.GetRenditions()), Warning: p.machine.GetWarning(),
+	})
 	if cause == publishing.CauseOpen && !isClosed(p.opened) {
 		p.effects = append(p.effects, func() { close(p.opened) })
 	}

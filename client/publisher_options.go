@@ -140,6 +140,7 @@ type PublisherEvent struct {
 	EstimatedWait time.Duration // 0 if unknown
 	Err           error
 	Renditions    []Rendition
+	Warning       string // with PublisherConnected: a message for the seller, such as that the bitrates displace viewers
 }
 
 // Errors that end a Publisher. Others wrap a *Refusal.

@@ -91,6 +91,9 @@ func printPublisherEvent(output io.Writer, event client.PublisherEvent) {
 		}
 	case client.PublisherConnected:
 		line = fmt.Sprintf("%s (%s)", event.Relay, event.Cause)
+		if event.Warning != "" {
+			line += "; warning: " + event.Warning
+		}
 	case client.PublisherLadderChanged:
 		line = fmt.Sprintf("%d renditions from %v", len(event.Renditions), event.First)
 	case client.PublisherQueued:

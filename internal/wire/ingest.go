@@ -90,6 +90,8 @@ type IngestSession struct {
 	FirstNumber uint64 `json:"first_number,omitempty"`
 	// FirstDiscontinuity is the same for the discontinuity number. It is 0 if the epoch can serve as that.
 	FirstDiscontinuity uint64 `json:"first_discontinuity,omitempty"`
+	// Warning is a message for the seller about a broadcast that was accepted although it displaces viewers.
+	Warning string `json:"warning,omitempty"`
 }
 
 // AppendFrame implements Message.

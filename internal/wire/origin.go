@@ -105,7 +105,7 @@ func (l Limit) String() string {
 type OpenResult struct {
 	ID      uint64
 	Outcome OpenOutcome
-	Message string
+	Message string // with OpenAccepted, IngestSession.Warning
 	// RetryAfter is set with OpenFull. The origin keeps the position in its queue for a retry that is up to a third later.
 	RetryAfter time.Duration
 	Limit      Limit // set with OpenFull

@@ -62,6 +62,7 @@ type Machine struct {
 	epoch uint32
 	// current is the latest accepted connection. It is nil only in stateOpening, and may be closed in stateResuming.
 	current *Connection
+	warning string // of the session record that is being, or was last, accepted
 
 	race          race.Race[*Connection]
 	pacing        roundPacing
@@ -228,6 +229,7 @@ func (m *Machine) accept(now time.Duration, connection *Connection) {
 	connection.cursor.mediaEnd = now
 	m.latency.RecordResponse(now, &connection.Attempt)
 	connection.progress = progressMonitor{timeout: timeout, lastHeard: now, excessRoundTrip: max(m.latency.GetRoundTrip()-nominalRoundTrip, 0)}
+	m.warning = connection.session.Warning
 	m.observer.OnConnect(connection.Relay, cause)
 	m.race.Remove(connection)
 	m.current = connection

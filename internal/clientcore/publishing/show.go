@@ -83,6 +83,9 @@ func (s *Show) GetFirstDiscontinuity() uint64 {
 	return 0
 }
 
+// GetWarning returns wire.IngestSession.Warning of the latest acceptance. OnConnect may call it.
+func (s *Show) GetWarning() string { return s.current.warning }
+
 // GetRenditions returns those that the next chunk is sent in: all that Write takes, or the lowest.
 func (s *Show) GetRenditions() []segment.Rendition { return s.current.getRenditions() }
 

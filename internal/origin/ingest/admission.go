@@ -58,9 +58,13 @@ func (t *table) checkIncrease(request *attachment, now time.Time) *wire.OpenResu
 	headroom := request.headroom
 	if stream.State == wire.StateInterrupted && now.Sub(stream.changedAt) >= failoverPeriod && !request.ladder.AcceptLower {
 		// No other video is on offer. A refusal would leave every viewer without any, whereas each relay can keep as many as fit.
+		if message := checkHeadroom(stream.Status, &request.broadcast, headroom); message != "" {
+			request.warning = "viewers that do not fit will be queued: " + message + "; restart with lower bitrates to keep them"
+		}
 		headroom.ViewerBitrate = 0
 	}
 	if message := checkHeadroom(stream.Status, &request.broadcast, headroom); message != "" {
+		message += "; declare less, or end the earlier broadcast first"
 		return &wire.OpenResult{Outcome: wire.OpenFull, Limit: wire.LimitAudience, RetryAfter: minRetryHint, Message: message}
 	}
 	return nil
@@ -80,7 +84,6 @@ func (t *table) newRefusal(neededRate, freeRate float64, limit wire.Limit, retry
 // checkHeadroom returns why the relays cannot carry next in place of the broadcast that is on air, or "". Only a
 // rendition whose own bitrate rises counts: viewers move to an added one as their relays have capacity.
 func checkHeadroom(current wire.Status, next *segment.Broadcast, headroom auth.Headroom) string {
-	const advice = "declare less, or end the earlier broadcast first"
 	var carriedBitrate uint64
 	for index, rendition := range current.Broadcast.Renditions {
 		successor := next.Renditions[next.FindSuccessor(rendition)]
@@ -90,13 +93,13 @@ func checkHeadroom(current wire.Status, next *segment.Broadcast, headroom auth.H
 			successor = indexed
 		}
 		if limit := rendition.Bitrate + headroom.ViewerBitrate; headroom.ViewerBitrate != 0 && successor.Bitrate > limit {
-			return fmt.Sprintf("rendition %q has %d bit/s, and the relays can carry at most %d bit/s to the viewers of %q; %s",
-				successor.Name, successor.Bitrate, limit, rendition.Name, advice)
+			return fmt.Sprintf("rendition %q has %d bit/s, and the relays can carry at most %d bit/s to the viewers of %q",
+				successor.Name, successor.Bitrate, limit, rendition.Name)
 		}
 	}
 	previous := current.Broadcast.SumBitrates()
 	if limit := previous + previous*headroom.FanOutPercent/100; headroom.FanOutPercent != 0 && carriedBitrate > limit {
-		return fmt.Sprintf("the bitrates sum to %d bit/s, and the relays can distribute at most %d bit/s to this stream's audience; %s", carriedBitrate, limit, advice)
+		return fmt.Sprintf("the bitrates sum to %d bit/s, and the relays can distribute at most %d bit/s to this stream's audience", carriedBitrate, limit)
 	}
 	return ""
 }

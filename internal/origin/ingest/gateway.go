@@ -54,6 +54,7 @@ type attachment struct {
 	isAdmitted       bool
 	hasPartDemand    bool         // as last reported to the gateway
 	audience         int          // likewise
+	warning          string       // for the broadcaster and the operator, if it is accepted
 	needsDescription bool         // the last append of the description failed
 	held             []cutSegment // cut in attachmentOpening
 	writing          []uint32     // indexes whose append is in progress
@@ -209,6 +210,7 @@ func (h *Hall) decideOpenLocked(opened *attachment) {
 	if result.Outcome == wire.OpenSuperseded {
 		result.Outcome = h.classifyFence(opened)
 	} else if result.Outcome == wire.OpenAccepted {
+		result.Message = opened.warning
 		result.FirstNumber, result.FirstDiscontinuity = opened.findFirstNumber(h.options.Now())
 		if ended := max(endedEpoch, stream.endedEpoch); ended < opened.broadcast.Epoch {
 			result.EndedEpoch = ended

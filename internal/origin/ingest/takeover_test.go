@@ -54,6 +54,9 @@ func TestReconnectExceedsViewerHeadroomOnlyWithoutAlternative(t *testing.T) {
 		if result := broadcasts.open(reconnect, now.Add(test.interruption)); result.Outcome != test.expected {
 			t.Errorf("%s: result = %+v, expected outcome %d", name, result, test.expected)
 		}
+		if (reconnect.warning != "") != (test.expected == wire.OpenAccepted) {
+			t.Errorf("%s: warning = %q, expected one only with an acceptance", name, reconnect.warning)
+		}
 	}
 }
 

@@ -254,6 +254,7 @@ func (e *Exchange) finishAttachment(now time.Time) *Response {
 		s.confirmAdmission()
 		g.fenceEarlierShards(now, s)
 		g.options.Logger.Info("broadcaster connected", "stream", s.stream, "epoch", s.broadcast.Epoch, "kind", kind, "declared_bitrate", s.broadcast.SumBitrates())
+		s.logWarning()
 		return &Response{Session: s}
 	case verdict.failure != nil:
 		g.finishSession(s, false)

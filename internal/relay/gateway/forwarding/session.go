@@ -75,6 +75,7 @@ type Session struct {
 	firstNumber     uint64 // the highest wire.OpenResult.FirstNumber
 
 	firstDiscontinuity uint64 // the highest wire.OpenResult.FirstDiscontinuity
+	warning            string // see wire.IngestSession
 
 	audience        int           // as a hall last reported it
 	liveIndex       uint32        // of the latest segment that was forwarded punctually
@@ -124,6 +125,10 @@ func (s *Session) handleOpenResultLocked(_ time.Time, hall int, result wire.Open
 	s.firstDiscontinuity = max(s.firstDiscontinuity, result.FirstDiscontinuity)
 	s.cues.endedEpoch = max(s.cues.endedEpoch, result.EndedEpoch)
 	switch result.Outcome {
+	case wire.OpenAccepted:
+		if result.Message != "" {
+			s.warning = result.Message
+		}
 	case wire.OpenFull:
 		state.refusal = &result
 		if s.isAdmitted && !state.isResume { // the other hall admitted it while this one was slow
@@ -137,6 +142,16 @@ func (s *Session) handleOpenResultLocked(_ time.Time, hall int, result wire.Open
 		s.failLocked(&wire.Refusal{Code: wire.CodeBadRequest, Message: result.Message})
 	}
 	s.wake()
+}
+
+// logWarning makes a hall's warning an event of the stream.
+func (s *Session) logWarning() {
+	s.mutex.Lock()
+	warning := s.warning
+	s.mutex.Unlock()
+	if warning != "" {
+		s.shard.gateway.options.Logger.Warn("bitrates exceed the capacity", "stream", s.stream, "epoch", s.broadcast.Epoch, "reason", warning)
+	}
 }
 
 func (s *Session) handleStoredLocked(_ time.Time, hall int, stored wire.Stored) {

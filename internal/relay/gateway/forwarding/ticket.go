@@ -44,13 +44,13 @@ func IsResumeTicket(keys *auth.Keys, encoded, stream string, now time.Time) bool
 
 func (g *Gateway) makeSessionRecord(s *Session, now time.Time) wire.IngestSession {
 	s.mutex.Lock()
-	firstNumber, firstDiscontinuity := s.firstNumber, s.firstDiscontinuity
+	firstNumber, firstDiscontinuity, warning := s.firstNumber, s.firstDiscontinuity, s.warning
 	s.mutex.Unlock()
 	return wire.IngestSession{
 		Epoch:       s.broadcast.Epoch,
 		Ticket:      s.signResumeTicket(g.options.Keys, g.options.RelayTag, now),
 		Fallbacks:   append([]string{}, g.options.Capacity.PickFallbacks()...),
-		FirstNumber: firstNumber, FirstDiscontinuity: firstDiscontinuity,
+		FirstNumber: firstNumber, FirstDiscontinuity: firstDiscontinuity, Warning: warning,
 	}
 }
 
