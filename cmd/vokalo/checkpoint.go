@@ -90,7 +90,7 @@ func fetchCheckpoint(ctx context.Context, address string, keys *auth.Keys) (orig
 }
 
 // fetchLatestCheckpoint returns the checkpoint that includes those of all origins, and the number of distinct origins of
-// its shards. It skips an address that accepts no connection if isLost returns true.
+// its shards that are not revoked. It skips an address that accepts no connection if isLost returns true.
 func fetchLatestCheckpoint(
 	addresses []string, fetch func(address string) (originCheckpoint, error), isLost func(error) bool,
 ) (latest *topology.Checkpoint, originCount int, err error) {
@@ -111,7 +111,7 @@ func fetchLatestCheckpoint(
 		return nil, 0, fmt.Errorf("origin %s has a checkpoint of directory %s, and another origin an unrelated one of "+
 			"directory %s; see docs/recovery.md", addresses[index], checkpoints[index].DirectoryID, latest.DirectoryID)
 	}
-	maps.DeleteFunc(shardsByOrigin, func(_ string, shard int) bool { return shard >= latest.Shards.Count })
+	maps.DeleteFunc(shardsByOrigin, func(id string, shard int) bool { return shard >= latest.Shards.Count || latest.Trust.IsRevoked(id) })
 	return latest, len(shardsByOrigin), nil
 }
 

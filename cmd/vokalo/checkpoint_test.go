@@ -24,3 +24,12 @@ func TestCheckpointCountsOnlyAnsweringOriginsOfAddedShards(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckpointCountsNoRevokedOrigin(t *testing.T) {
+	checkpoint := &topology.Checkpoint{Shards: topology.ShardTable{Count: 1}, Trust: topology.Trust{RevokedIDs: []string{"b0"}}}
+	checkpoint.DirectoryID, checkpoint.Version = "directory", 1
+	fetch := func(address string) (originCheckpoint, error) { return originCheckpoint{address, 0, checkpoint}, nil }
+	if _, originCount, err := fetchLatestCheckpoint([]string{"a0", "b0"}, fetch, nil); err != nil || originCount != 1 {
+		t.Errorf("%d origins, error %v; expected only the one that can join", originCount, err)
+	}
+}

@@ -56,6 +56,7 @@ type Session struct {
 	wasActivated, isSuperseded bool
 
 	answeredStreams []topology.StreamReport // see protocol.Heartbeat.PreviousStreams
+	isAdopting      bool                    // as of the latest reply
 
 	search   leaderSearch
 	handover handoverLog
@@ -131,6 +132,9 @@ func (s *Session) makeHeartbeat(reporter topology.Reporter, hasStreams bool) *pr
 	} else {
 		heartbeat.Revision, heartbeat.TrustGeneration = s.GetView().Revision, s.GetView().Trust.Generation
 	}
+	if s.isAdopting {
+		heartbeat.PreviousStreams = s.answeredStreams
+	}
 	s.handover.fillHeartbeat(heartbeat)
 	heartbeat.EnrollmentAuthority = s.enrollmentAuthority
 	if s.listVoucherRecipients != nil {
@@ -168,7 +172,8 @@ func (s *Session) applyReply(now time.Time, heartbeat *protocol.Heartbeat, reply
 	if heartbeat.HasStreams {
 		s.audiences.Store(new(reply.Audiences))
 	}
-	if heartbeat.HasStreams && reply.Activated && s.description.Role == topology.RoleOrigin {
+	s.isAdopting = reply.IsAdopting
+	if heartbeat.HasStreams && reply.Activated && !reply.IsAdopting && s.description.Role == topology.RoleOrigin {
 		s.answeredStreams = heartbeat.Report.Streams
 	}
 	s.ladderStreams.Store(new(reply.LadderStreams))

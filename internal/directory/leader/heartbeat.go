@@ -45,7 +45,7 @@ func (t *Tracker) SetNextCapacityIn(delay time.Duration) { t.nextCapacityIn = de
 
 // AnswerHeartbeat records the heartbeat of a sender with role, and returns the reply without Checkpoint.
 func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, heartbeat *protocol.Heartbeat, now time.Duration) (reply protocol.HeartbeatReply, err error) {
-	reply.Revision = replicated.Revision
+	reply.Revision, reply.IsAdopting = replicated.Revision, replicated.IsAdopting
 	t.observePredecessor(replicated, heartbeat)
 	authorityError := t.CheckAuthority(replicated)
 	if node := replicated.Nodes[heartbeat.NodeID]; node != nil && node.IsActivated() {
@@ -61,7 +61,7 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 				session.inheritedCues, session.firstHeardAt = heartbeat.RecentCues, now
 			}
 			t.RecordHeartbeat(node, heartbeat.Revision, heartbeat.Report, heartbeat.HasStreams, now)
-			if heartbeat.Activate != nil && replicated.IsAdopting {
+			if replicated.IsAdopting {
 				t.GetSession(node).previousStreams = heartbeat.PreviousStreams
 			}
 		}

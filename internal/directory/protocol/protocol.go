@@ -29,7 +29,7 @@ type Heartbeat struct {
 	// Activate is set until the process is activated. Its Incarnation is the last HeartbeatReply.Incarnation, or 0.
 	Activate *topology.Node `json:"activate,omitempty"`
 	// These two, beside Activate, are for a restored directory: the withdrawals that the node knows, and the streams of an
-	// origin's last heartbeat that a directory answered.
+	// origin's last heartbeat that a directory answered. Those are repeated while HeartbeatReply.IsAdopting.
 	Trust           topology.Trust          `json:"trust,omitzero"`
 	PreviousStreams []topology.StreamReport `json:"previous_streams,omitempty"`
 	// TrustGeneration is that of the node's view.
@@ -73,6 +73,8 @@ type HeartbeatReply struct {
 	Revision    uint64 `json:"revision"`
 	// Term is the leader's Raft term, or 0 up to release 547cd82.
 	Term uint64 `json:"term,omitempty"`
+	// IsAdopting: a restored directory has yet to commit Heartbeat.PreviousStreams, which its next leader would lack.
+	IsAdopting bool `json:"adopting,omitempty"`
 	// Delta is an encoded Delta, present if Revision is above the node's.
 	Delta json.RawMessage `json:"delta,omitempty"`
 	Loads *Loads          `json:"loads,omitempty"` // for relays
