@@ -24,7 +24,8 @@ and the edge after 19.4 s.
 ## Sessions that never fetch
 
 A shorter timeout alone fails at a higher rate: 1,000 joins a second for 4 s still fill a link of 2 Gbit/s. So unused reservations are
-also bounded, at 15% of the link, and the oldest goes. A real player that loses one reserves again as a resume.
+also bounded, at 15% of the link. A real player that loses one reserves again as a resume, so the bound applies
+[only during a flood](bugs/hls-join-burst-takes-reserve.md).
 
 ## Numbers
 

@@ -62,6 +62,14 @@ func (c *Controller) HoldForResume(viewer *ledger.Entry) {
 	c.refill.offlineRate += viewer.Rate
 }
 
+// SkipReleaseHold keeps the release of an entry that no viewer has used out of the sudden losses, which are withheld
+// from newcomers. Call it before Release.
+func (c *Controller) SkipReleaseHold(unused *ledger.Entry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.refill.recordRelease(-unused.Rate)
+}
+
 // getReserveUsed returns the rate of the viewers that must leave for this relay's reserve to be whole.
 func (c *Controller) getReserveUsed() float64 {
 	used := min(-c.ledger.GetFree(ledger.PriorityKeep), c.ledger.GetViewerTotal().Rate)

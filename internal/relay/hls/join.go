@@ -171,7 +171,7 @@ func (s *Server) acceptJoin(j *join, acceptance *edge.Acceptance) {
 	}
 	added := s.addSession(j.Stream, ticket, j.claim, acceptance.Entry, now)
 	added.feed.startStore(j.claim.granted, s.chooseNewcomerCursor(), now)
-	s.adoptAcceptance(added, acceptance, now)
+	s.adoptAcceptance(added, acceptance, computeIdentity(j.exchange, j.Stream), now)
 	s.mutex.Unlock()
 	s.sendMultivariant(j, ticket, acceptance.Broadcast.Renditions)
 }

@@ -91,7 +91,7 @@ func (s *Server) sweepSessions(now instant) {
 	s.unmovableCount.Store(int64(unmovableCount))
 	s.copies.Store(s.describeCopies(now))
 	s.Overflow.Tick(s.Now())
-	s.trimUnused()
+	s.trimUnused(now)
 }
 
 // isListing reports whether the player takes its playlists from this relay.
@@ -107,6 +107,7 @@ func (s *Server) releaseIfLeft(current *session, now instant) {
 	if current.mayBeOffline(now) {
 		s.Admission.HoldForResume(current.entry)
 	}
+	s.recordOutcome(current, current.fetchedAt.Load() != 0, now)
 	s.releaseReservation(current)
 }
 
@@ -123,7 +124,8 @@ func (s *Server) maintainSession(current *session, now instant) {
 	isUnused := listedAt == 0 && current.fetchedAt.Load() == 0 && current.placement.Load().node == nil && s.drainingSince == 0
 	// One that was sent away for a lost upstream may be cut off too, and return to what it has been listed.
 	hasMoved := goneAt != 0 && idle > goneTimeout && s.drainingSince != 0
-	if idle > sessionTimeout || isUnused && idle > reservationTimeout || hasMoved {
+	if idle > sessionTimeout || isUnused && idle > current.getReservationTimeout() || hasMoved {
+		s.recordOutcome(current, false, now)
 		s.removeSession(current)
 		return
 	}
@@ -179,7 +181,7 @@ func (s *session) hasLeft(now instant) bool {
 		return true
 	}
 	since := max(s.reservedAt, s.feed.stalledAt)
-	if now-max(instant(s.fetchedAt.Load()), since) > reservationTimeout {
+	if now-max(instant(s.fetchedAt.Load()), since) > s.getReservationTimeout() {
 		return true
 	}
 	// A Low-Latency player reloads its playlist for every part.
@@ -209,7 +211,7 @@ func (s *Server) handleCancel(current *session, now instant) {
 func (s *Server) maintainReservation(current *session, isListing bool, now instant) {
 	ceiling, broadcast := current.placement.Load().Ceiling, current.feed.getBroadcast()
 	if current.fetchedAt.Load() != 0 {
-		s.forgetUnused(current)
+		s.recordOutcome(current, true, now)
 	}
 	switch {
 	case broadcast == nil:

@@ -7,7 +7,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
-	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -15,13 +14,6 @@ import (
 )
 
 // The methods of Server in this file need Server.mutex.
-
-const (
-	// Sessions that have not fetched a segment yet may hold unusedShare of the link, or minUnusedCount reservations.
-	// Beyond that the oldest loses its reservation, and reserves again if its player does come.
-	unusedShare    = 0.15
-	minUnusedCount = 8
-)
 
 // getRequestRate counts a playlist request beside each segment or part.
 func (c claim) getRequestRate() float64 {
@@ -178,39 +170,6 @@ func (s *Server) setPlaylistCost(current *session, next ledger.Cost) {
 	}
 }
 
-// adoptAcceptance gives a newcomer's reservation to its session, as one that is not used yet.
-func (s *Server) adoptAcceptance(current *session, acceptance *edge.Acceptance, now instant) {
-	s.holdReservation(current, &acceptance.Broadcast, current.claim.granted, now)
-	current.unusedCost = current.entry.Rate
-	s.unused, s.unusedRate = append(s.unused, current), s.unusedRate+current.unusedCost
-	s.unusedCount++
-	s.trimUnused()
-}
-
-// trimUnused takes used sessions from the front of s.unused, and removes the oldest unused ones while they hold too much.
-func (s *Server) trimUnused() {
-	for len(s.unused) > 0 {
-		switch oldest := s.unused[0]; {
-		case oldest.unusedCost == 0:
-		case s.unusedCount <= minUnusedCount || s.unusedRate <= unusedShare*s.Self.EgressRate:
-			return
-		case oldest.listedAt.Load() == 0:
-			s.removeSession(oldest)
-		default:
-			s.releaseReservation(oldest)
-		}
-		s.unused[0], s.unused = nil, s.unused[1:]
-	}
-}
-
-func (s *Server) forgetUnused(current *session) {
-	if current.unusedCost != 0 {
-		s.unusedRate -= current.unusedCost
-		s.unusedCount--
-		current.unusedCost = 0
-	}
-}
-
 // tryReserve asks admission for the variants up to ceiling, for a session that holds no reservation. If that
 // fails, target is another relay to try, or nil.
 func (s *Server) tryReserve(current *session, ceiling int, client admission.Client, now instant) (isReserved bool, target *topology.Node) {
@@ -246,7 +205,7 @@ func (s *Server) tryReprice(current *session, ceiling int, priority ledger.Prior
 func (s *Server) reserveOnUse(current *session, variantIndex int, client admission.Client, now instant) {
 	p := current.placement.Load()
 	ceiling := max(p.Ceiling, variantIndex)
-	s.forgetUnused(current)
+	s.recordOutcome(current, true, now)
 	priority := ledger.PriorityResume
 	// Neither an upgrade that the cluster has not granted, nor a viewer that has the CDN, has a right to the reserve.
 	if ceiling > max(p.Ceiling, s.getOwedCeiling(current.claim)) || current.claim.isOverflow {

@@ -84,10 +84,7 @@ type Server struct {
 	random        *rand.Rand
 	drainingSince instant // 0 while not draining
 
-	// unused lists newcomers in order of admission. unusedCount of them have not fetched a segment, and reserve unusedRate.
-	unused      []*session
-	unusedCount int
-	unusedRate  float64
+	flood floodDetector
 
 	pulledAt   instant // of the latest sweep that found a session of the CDN, or 0
 	sweptAt    instant

@@ -81,24 +81,6 @@ func TestSessionIsBoundByItsReservation(t *testing.T) {
 	}
 }
 
-func TestSessionsThatNeverFetchHoldLittleAndNotForLong(t *testing.T) {
-	c := startCluster(t, "", "edge-0")
-	c.setBroadcast(0.08 * testLinkRate) // 1% of the link
-	c.publish(4)
-	r, first, playing := c.relays["edge-0"], c.join("edge-0", "")[0], c.join("edge-0", "")[0]
-	c.play(playing, "edge-0", 0)
-	for range 40 {
-		c.join("edge-0", "")
-	}
-	if report := r.getReport(); report.ViewerRate > (unusedShare+0.011)*testLinkRate {
-		t.Errorf("%d sessions reserve %.0f", report.Viewers, report.ViewerRate)
-	}
-	c.play(first, "edge-0", 0) // it lost its reservation, and reserves on use
-	if r.sweep(reservationTimeout + time.Second); r.getReport().Viewers != 0 || len(r.sessions) != 2 || r.unusedCount+len(r.unused) != 0 {
-		t.Errorf("%d sessions are left, with the report %+v", len(r.sessions), r.getReport())
-	}
-}
-
 func TestSessionsHaveClosingRecords(t *testing.T) {
 	c, recorder := startCluster(t, "", "edge-0"), httptest.NewRecorder()
 	c.play(c.join("edge-0", "")[0], "edge-0", 0)

@@ -70,12 +70,13 @@ type session struct {
 	holders           string        // sessionName.holders
 
 	// Guarded by Server.mutex.
-	entry       *ledger.Entry // of a viewer while placement.isReserved, and otherwise of its playlists alone
-	reservedAt  instant
-	unusedCost  float64 // its part of Server.unusedRate
-	pricedEpoch uint32
-	isDisplaced bool // a new broadcast's bitrate did not fit here
-	isStaying   bool // its player ignored goneResponse
+	entry        *ledger.Entry // of a viewer while placement.isReserved, and otherwise of its playlists alone
+	reservedAt   instant
+	unusedWeight float64 // see unusedShare; 0 unless it holds an unused reservation
+	identity     uint64  // of its join; see computeIdentity
+	pricedEpoch  uint32
+	isDisplaced  bool // a new broadcast's bitrate did not fit here
+	isStaying    bool // its player ignored goneResponse
 }
 
 func (s *session) wasRedirected(name playlist.Name) bool {
