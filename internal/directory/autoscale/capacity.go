@@ -21,13 +21,16 @@ const (
 // reserve, and so changes every relay's limit: the first large instance can take as much from the others as it adds.
 type capacityModel struct {
 	totals
-	instanceRate float64
-	fixedLinks   ledger.Links // of the fixedRelays
+	// instanceRate is the configured link rate of a new instance, and runningRate the mean of those that run.
+	instanceRate, runningRate float64
+	fixedLinks                ledger.Links // of the fixedRelays
 }
 
-// newCapacityModel prefers the link rate that the instances report to a lower instanceRate from the settings.
 func newCapacityModel(t totals, instanceRate float64) *capacityModel {
-	m := &capacityModel{totals: t, instanceRate: max(instanceRate, t.rentedLinkRate)}
+	m := &capacityModel{totals: t, instanceRate: instanceRate, runningRate: instanceRate}
+	if t.rentedLinkRate > 0 {
+		m.runningRate = t.rentedLinkRate / float64(t.rentedCount)
+	}
 	for _, relay := range t.fixedRelays {
 		m.fixedLinks.Add(relay.getTier(), relay.LinkRate, 1)
 	}
@@ -48,7 +51,8 @@ func (m *capacityModel) getLimits(relay Relay, instanceCount int) (share, maxVie
 		return 1, math.Inf(1)
 	}
 	links := m.fixedLinks
-	links.Add(topology.TierCloud, m.instanceRate, instanceCount)
+	links.Add(topology.TierCloud, m.runningRate, min(instanceCount, m.rentedCount))
+	links.Add(topology.TierCloud, m.instanceRate, instanceCount-m.rentedCount)
 	shares := ledger.GetShares(relay.getTier(), links.ComputeFleet(ledger.DefaultReserveFactor))
 	return shares[ledger.PriorityCrowd], links.ComputeMaxViewerRate(relay.getTier(), relay.LinkRate, ledger.DefaultReserveFactor)
 }
@@ -77,8 +81,8 @@ func (m *capacityModel) estimateFixedCapacity(instanceCount int) (capacity float
 // estimateRunningLimit returns what each running instance would admit on average, if there were instanceCount.
 // One that admits nothing, such as one without a valid certificate, gives no estimate for its successors.
 func (m *capacityModel) estimateRunningLimit(instanceCount int) float64 {
-	total := m.rentedCapacity + float64(m.rentedZeroLimitCount)*minAssumedLimitShare*m.instanceRate
-	return m.estimateLimit(Relay{LinkRate: m.instanceRate, Load: Load{Limit: total / float64(m.rentedCount)}}, instanceCount)
+	total := m.rentedCapacity + float64(m.rentedZeroLimitCount)*minAssumedLimitShare*m.runningRate
+	return m.estimateLimit(Relay{LinkRate: m.runningRate, Load: Load{Limit: total / float64(m.rentedCount)}}, instanceCount)
 }
 
 // estimateInstanceLimit returns what a new instance is expected to admit as one of instanceCount.
@@ -87,7 +91,8 @@ func (m *capacityModel) estimateInstanceLimit(instanceCount int) float64 {
 	if m.rentedCount == 0 {
 		return min(m.instanceRate*min(assumedLimitShare, share), maxViewerRate)
 	}
-	return max(m.estimateRunningLimit(instanceCount), min(m.instanceRate*min(minAssumedLimitShare, share), maxViewerRate))
+	limit := m.estimateRunningLimit(instanceCount) * min(m.instanceRate/m.runningRate, 1)
+	return min(max(limit, m.instanceRate*min(minAssumedLimitShare, share)), maxViewerRate)
 }
 
 // estimateCapacity returns what the cluster admits with instanceCount instances.

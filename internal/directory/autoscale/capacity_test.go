@@ -55,18 +55,31 @@ func TestSaleGetsItsCapacityFromLargeInstancesAndKeepsIt(t *testing.T) {
 }
 
 func TestReportedLinkRateCorrectsALowSetting(t *testing.T) {
-	var launchCounts []int
+	var activeCounts []int
 	for _, configuredRate := range []float64{1000, 100} {
 		c := newCluster(t, autoscale.Settings{DisableForecast: true}, makeBehavior(200, 10))
 		c.useSmallEdges()
 		c.runFor(60, 1000)
 		c.settings.InstanceRate = configuredRate
 		c.changeLeader()
-		c.runFor(60, 6000)
-		launchCounts = append(launchCounts, c.actionCounts[autoscale.Launch])
+		c.runFor(300, 6000)
+		activeCounts = append(activeCounts, c.countRelays(autoscale.Active))
 	}
-	if launchCounts[1] != launchCounts[0] {
-		t.Errorf("%d instances were launched with a tenth of their link rate configured, expected %d", launchCounts[1], launchCounts[0])
+	if activeCounts[1] > activeCounts[0]+1 { // scale-in has a larger margin
+		t.Errorf("%d relays remain with a tenth of the instances' link rate configured, expected %d", activeCounts[1], activeCounts[0])
+	}
+}
+
+func TestLargerRunningInstanceDoesNotShrinkAnOrder(t *testing.T) {
+	c := newCluster(t, autoscale.Settings{DisableForecast: true}, makeBehavior(200, 10))
+	c.useSmallEdges()
+	c.runFor(60, 1000)
+	c.settings.InstanceRate = 100
+	c.changeLeader()
+	launchCount := c.actionCounts[autoscale.Launch]
+	c.runFor(9, 4000)
+	if count := c.actionCounts[autoscale.Launch] - launchCount; count < 20 {
+		t.Errorf("%d instances with a rate of 100 were ordered for a lack of over 2,000", count)
 	}
 }
 

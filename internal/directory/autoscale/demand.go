@@ -1,9 +1,6 @@
 package autoscale
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 const (
 	// maxReportAge is the age beyond which a relay counts as silent.
@@ -27,7 +24,7 @@ type totals struct {
 	// rentedCapacity is the limit of the rentedCount active ones that it does.
 	rentedCapacity       float64
 	rentedCount          int
-	rentedLinkRate       float64 // the lowest of theirs, or 0
+	rentedLinkRate       float64 // the sum of theirs
 	rentedZeroLimitCount int     // those that admit nothing
 	// largestLoad is the most that one relay has reserved; largestViewerLoad counts viewers only.
 	largestLoad, largestViewerLoad float64
@@ -66,7 +63,7 @@ func sumReports(relays []Relay, isManaged func(id string) bool) totals {
 		case relay.Phase == Draining:
 		case isManaged(relay.ID):
 			t.rentedCapacity += relay.Limit
-			t.rentedLinkRate = min(cmp.Or(t.rentedLinkRate, relay.LinkRate), relay.LinkRate)
+			t.rentedLinkRate += relay.LinkRate
 			t.rentedCount++
 			if relay.Limit == 0 {
 				t.rentedZeroLimitCount++

@@ -11,6 +11,8 @@ const (
 	rateSmoothing = 2 * time.Second
 	// demandHorizon is how far ahead demand is expected, and how long past demand counts.
 	demandHorizon = 10 * time.Second
+	// maxSmallStreamLoadShare of a relay's maximum viewer rate is within the slack of the others' reserves.
+	maxSmallStreamLoadShare = 0.1
 	// Subscriptions that end are expected back for parentHoldTicks: what a failure frees is not free.
 	parentHoldTicks = int(demandHorizon / TickInterval)
 )
@@ -71,7 +73,11 @@ func (c *Controller) getFree(priority ledger.Priority) float64 {
 		return free
 	}
 	if c.cluster.maxLoad > 0 {
-		free = min(free, c.cluster.maxLoad-c.ledger.GetViewerTotal().Rate)
+		maxLoad := c.cluster.maxLoad
+		if priority >= ledger.PriorityNewcomer {
+			maxLoad += c.getSmallStreamRate()
+		}
+		free = min(free, maxLoad-c.ledger.GetViewerTotal().Rate)
 	}
 	if priority < ledger.PriorityBalance {
 		free -= c.getRefillHold() + c.getIntakeHold()
@@ -85,6 +91,12 @@ func (c *Controller) getFree(priority ledger.Priority) float64 {
 		return min(free, 0)
 	}
 	return free
+}
+
+// getSmallStreamRate returns the rate that is open only to streams other than the dominant ones.
+func (c *Controller) getSmallStreamRate() float64 {
+	shares := &c.cluster.ownShares
+	return min((shares[ledger.PriorityNewcomer]-shares[ledger.PriorityCrowd])*c.ledger.GetLinkRate(), maxSmallStreamLoadShare*c.cluster.maxLoad)
 }
 
 // Fits reports whether a new entry with cost fits at priority.

@@ -51,17 +51,42 @@ func TestNewSellersLeaveAReserveForTheLargestRelay(t *testing.T) {
 	}
 }
 
-func TestReserveHoldsAnEdgeWithMostOfTheRate(t *testing.T) {
+// newUnevenCluster gives edge-0 eight times the rate of the other two relays, which have peerTier.
+func newUnevenCluster(peerTier topology.Tier) *testCluster {
 	c := newTestCluster(3, 1)
-	large := *c.view.Nodes["edge-0"]
-	large.EgressRate = 8 * testRate
-	c.view.Nodes[large.ID], c.relays[large.ID] = &large, NewController(large, Settings{}, 1)
+	for id, node := range c.view.Nodes {
+		changed := *node
+		if id == "edge-0" {
+			changed.EgressRate = 8 * testRate
+		} else {
+			changed.Tier = peerTier
+		}
+		c.view.Nodes[id], c.relays[id] = &changed, NewController(changed, Settings{}, 1)
+	}
 	for _, relay := range c.relays {
 		relay.SetAccepting(true)
 		relay.SetView(c.view)
 	}
+	return c
+}
+
+func TestReserveHoldsAnEdgeWithMostOfTheRate(t *testing.T) {
+	for _, peerTier := range []topology.Tier{topology.TierEdge, topology.TierCentral} {
+		c := newUnevenCluster(peerTier)
+		c.fill()
+		c.checkReserve(t)
+	}
+}
+
+func TestDominantStreamDoesNotLockOthersOutOfALimitedEdge(t *testing.T) {
+	c := newUnevenCluster(topology.TierEdge)
 	c.fill()
-	c.checkReserve(t)
+	for range 5 {
+		request := ViewerRequest{Client: Client{Stream: "small", Pinned: true}, Rates: testRates}
+		if _, decision := c.join("edge-0", request); decision.Action != Admit {
+			t.Fatalf("a small stream got %+v, expected admission", decision)
+		}
+	}
 }
 
 func TestOlderTicketsOfSmallStreamsAreAdmittedFirst(t *testing.T) {

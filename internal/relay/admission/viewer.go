@@ -153,8 +153,7 @@ func (c *Controller) hasCapacityForNewcomer(priority ledger.Priority, cost ledge
 	free, requiredRate := c.getFree(priority), max(c.ledger.GetTypicalRate(), cost.Rate/2)
 	if priority == ledger.PriorityNewcomer && c.popularity.hasDominantStream() {
 		// The typical rate is then the dominant stream's, and can exceed all that is kept for the others.
-		shares := &c.cluster.ownShares
-		keptRate := (shares[ledger.PriorityNewcomer] - shares[ledger.PriorityCrowd]) * c.ledger.GetLinkRate()
+		keptRate := c.getSmallStreamRate()
 		if isCostKnown {
 			requiredRate = min(requiredRate, max(keptRate/2, cost.Rate))
 		} else {
