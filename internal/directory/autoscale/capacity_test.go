@@ -149,3 +149,19 @@ func TestUnevenClusterGetsItsCapacityAndKeepsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestNoInstanceIsOrderedIfTheQuotaWouldLowerTheCapacity(t *testing.T) {
+	c := newCluster(t, autoscale.Settings{}, makeBehavior(2, 5))
+	c.afterReports = func() {
+		for _, observed := range c.state.Observe().Relays {
+			c.state.UpdateRelay(observed.ID, func(relay *autoscale.Relay) {
+				relay.Central, relay.LinkRate, relay.Limit = true, 100*c.settings.InstanceRate, 40*c.settings.InstanceRate
+				relay.Queued = 50 * c.settings.InstanceRate
+			})
+		}
+	}
+	c.runFor(4, 0)
+	if count := c.actionCounts[autoscale.Launch]; count != 0 {
+		t.Errorf("%d instances were launched, each of which limits every central relay to its own rate", count)
+	}
+}
