@@ -6,7 +6,7 @@
 
 **Cause:** A picture from after the still one is decoded before it, so its segment spans 5 s of presentation time. hls.js takes the highest presentation time for the segment's end, and remaps the timestamps of the next.
 
-**Fix:** None. Later decode times do not help: in 4 of 4 encodings with x264, such a picture preceded, in decode order, one from before the still picture. Other presentation times would show the wrong picture for 4 s, to every viewer and in the recording. A correction in the player was not tried.
+**Fix:** None. Later decode times do not help: in 3 of 4 encodings with x264, such a picture preceded, in decode order, one from before the still picture. Other presentation times would show the wrong picture for 4 s, to every viewer and in the recording. A correction in the player was not tried.
 
 **Cost:** None.
 
