@@ -19,6 +19,7 @@ of the rest, and hints are sized for an equal share. Resumes and moves are decid
 | Twice an equal part | In the unit test, a fast surge overshot further |
 
 **Cost:** Where the limit binds, fewer viewers are admitted. Three runs of those two scenarios had 0, 0 and 108 misses, and no drop. They admitted 2,257 and 2,504 viewers in the first, where 2,755 were on time at the peak before.
+A `flash-sale` of 11,400 viewers on four cores had goodput 0.944 before and 0.945 after, and reach 0.952 and 0.953.
 Each relay lists `/proc` once a second.
 
 **Still open:** Relays in separate PID namespaces do not see each other. A surge that fills the host within 3 s outruns the measurement: 111% in the unit test's model, at a limit of 85%.

@@ -9,10 +9,10 @@
 **Fix:** Once a join has been dropped, a TLS entry port accepts only as many as it serves, with a short backlog. The kernel ignores the other SYNs, which clients repeat each second.
 The autoscaler counts three ignored SYNs as one closed connection.
 
-| That copy | Joins over 3 s | Join answer p99 | Resets of viewers | Answers a second in a flood |
+| That copy, one run each | Joins over 3 s | Join answer p99 | Resets of viewers | Answers a second in a flood |
 | --- | --- | --- | --- | --- |
 | Before | 168 | 2.84 s | 1,470 | 160 to 212 |
-| After, with earlier floods and no CPU limit | 67 | 0.67 s | 264 | 227 to 279 |
+| After | 101 | 1.28 s | 479 | 211 to 245 |
 
 A first version began only at an expiry and changed nothing, since the queue overflowed first.
 

@@ -9,7 +9,7 @@ windows sized for the earlier rate. When all parents stalled at once, an edge to
 
 **Fix:** Silent parents postpone no shortage if the relay was congested already and still hears an origin.
 
-**Still open:** The stalls. With that fix, one of two runs passed, and in the other 50 viewers missed up to 13 segments. The most watched streams would need a connection of their own.
+**Still open:** The stalls. With that fix, one of three runs passed. In the others about 50 viewers missed up to 3 and up to 13 segments. The most watched streams would need a connection of their own.
 
 | Attempt | Result |
 | --- | --- |
