@@ -28,6 +28,8 @@ type Cue struct {
 	Data string `json:"data"` // a JSON object
 	// IsRepeat, on the way to a broadcaster, says that an earlier epoch was sent it.
 	IsRepeat bool `json:"repeat,omitempty"`
+	// Epoch, on the way to a gateway, is that of the connection for which it is meant. It is 0 up to release 547cd82.
+	Epoch uint32 `json:"epoch,omitempty"`
 }
 
 // Compact returns data without insignificant white space, or an error unless it is a JSON object within MaxSize.

@@ -81,6 +81,8 @@ func (r *relay) makeHeartbeat(includeStreams bool) topology.Report {
 	r.reportLadders(&report)
 	if includeStreams {
 		report.Streams = r.gateway.AddIngests(now, report.Streams)
+	} else {
+		report.ChangedIngests = r.gateway.ListChangedIngests(now)
 	}
 	if topology.FindFault(report.Faults, topology.FaultCertificateInvalid) != nil { // no client can connect
 		report.Free, report.ReserveFree, report.Spare, report.Refill = 0, 0, 0, 0

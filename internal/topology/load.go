@@ -66,6 +66,9 @@ type Report struct {
 
 	// Streams is present only when the agent asks for it, every few seconds.
 	Streams []StreamReport `json:"streams,omitempty"`
+	// ChangedIngests, without Streams, replaces StreamReport.Ingest of the latest Streams where a connection that
+	// accepts cues has opened or closed since. The value is nil for a closed one.
+	ChangedIngests map[string]*IngestReport `json:"changed_ingests,omitempty"`
 	// EndedEpochs accompanies an origin's Streams. It has the highest explicitly ended epoch of each stream that is or lately was on air.
 	EndedEpochs map[string]uint32 `json:"ended_epochs,omitempty"`
 }

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -25,10 +26,12 @@ const (
 type PostedCue struct {
 	cue.Cue
 	// Sent is closed when a reply to the stream's gateway first has the cue.
-	Sent        chan struct{}
-	isSent      bool
-	postedAt    time.Time
-	sentEpoch   uint32 // of the connection that was sent it first
+	Sent     chan struct{}
+	isSent   bool
+	postedAt time.Time
+	// showEpoch decides its show. It is the epoch of the connection that was sent it first, and until then the highest
+	// that was granted when it was posted, or the first of the next show.
+	showEpoch   uint32
 	waiterCount int
 }
 
@@ -36,15 +39,17 @@ type PostedCue struct {
 func (c *PostedCue) AddWaiter() { c.waiterCount++ }
 
 func (c *PostedCue) markSent(epoch uint32) {
-	c.isSent, c.sentEpoch = true, epoch
+	c.isSent, c.showEpoch = true, epoch
 	close(c.Sent)
 }
 
 // streamCues is the current cue of one show, last, and those that it has lately replaced.
 type streamCues struct {
-	show   uint32
-	issuer *cue.Issuer
-	posted []*PostedCue
+	show uint32
+	// minEpoch is the lowest epoch that is not known to have ended. A gateway can report an end before show changes.
+	minEpoch uint32
+	issuer   *cue.Issuer
+	posted   []*PostedCue
 }
 
 // CueBoard holds cues for the gateways, which fetch them with their heartbeats. Its zero value is ready for use.
@@ -61,9 +66,9 @@ func (b *CueBoard) Post(replicated *state.State, stream, data string, now time.T
 			b.findCues(replicated, name)
 		}
 	}
-	cues := b.findCues(replicated, stream)
+	cues, record := b.findCues(replicated, stream), replicated.Streams[stream]
 	if cues == nil {
-		cues = &streamCues{show: replicated.Streams[stream].Show, issuer: cue.NewIssuer(cue.SourceDirectory)}
+		cues = &streamCues{show: record.Show, minEpoch: record.Show, issuer: cue.NewIssuer(cue.SourceDirectory)}
 		if b.byStream == nil {
 			b.byStream = map[string]*streamCues{}
 		}
@@ -79,22 +84,34 @@ func (b *CueBoard) Post(replicated *state.State, stream, data string, now time.T
 		return nil, err
 	}
 	cues.expire(now)
-	added := &PostedCue{Cue: issued, Sent: make(chan struct{}), postedAt: now}
+	added := &PostedCue{Cue: issued, Sent: make(chan struct{}), postedAt: now, showEpoch: max(record.Epoch, cues.minEpoch, 1)}
 	cues.posted = append(cues.posted, added)
 	return added, nil
 }
 
-// findCues returns nil, and forgets the stream's cues, if their show is over.
+// findCues forgets the cues of a show that is over, and returns nil if the next show has none yet.
 func (b *CueBoard) findCues(replicated *state.State, stream string) *streamCues {
 	cues := b.byStream[stream]
 	if cues == nil {
 		return nil
 	}
-	if record, isKnown := replicated.Streams[stream]; !isKnown || record.Show != cues.show {
+	record, isKnown := replicated.Streams[stream]
+	if isKnown && record.Show > cues.show {
+		if cues.dropBelow(record.Show); len(cues.posted) > 0 {
+			cues.show = record.Show
+		}
+	}
+	if !isKnown || record.Show != cues.show {
 		delete(b.byStream, stream)
 		return nil
 	}
 	return cues
+}
+
+// dropBelow drops the cues of the epochs below minEpoch, whose shows have ended.
+func (c *streamCues) dropBelow(minEpoch uint32) {
+	c.minEpoch = max(c.minEpoch, minEpoch)
+	c.posted = slices.DeleteFunc(c.posted, func(posted *PostedCue) bool { return posted.showEpoch < minEpoch })
 }
 
 // expire drops the cues that a sent one has replaced, after cueRetention.
@@ -119,23 +136,34 @@ func (b *CueBoard) TakeCues(replicated *state.State, gateway *Session, now time.
 		return nil
 	}
 	cuesByStream := map[string][]cue.Cue{}
-	for _, report := range gateway.streams {
-		if report.Ingest == nil || !report.Ingest.AcceptsCues {
+	for stream, ingest := range gateway.scanIngests {
+		if ingest == nil || !ingest.AcceptsCues {
 			continue
 		}
-		cues := b.findCues(replicated, report.Stream)
-		if cues == nil || report.Ingest.Epoch < cues.show {
+		cues := b.findCues(replicated, stream)
+		if cues == nil || ingest.Epoch < cues.show {
 			continue
 		}
 		cues.expire(now)
-		if inherited := gateway.inheritedCues[report.Stream]; gateway.HeardAt-gateway.firstHeardAt < inheritedRetryWindow {
-			cues.matchRetry(inherited, report.Ingest)
+		if inherited := gateway.inheritedCues[stream]; gateway.HeardAt-gateway.firstHeardAt < inheritedRetryWindow {
+			cues.matchRetry(inherited, ingest)
 		}
-		if offered := cues.takeUnconfirmed(report.Ingest); len(offered) > 0 {
-			cuesByStream[report.Stream] = offered
+		if offered := cues.takeUnconfirmed(ingest); len(offered) > 0 {
+			cuesByStream[stream] = offered
 		}
 	}
 	return cuesByStream
+}
+
+// scanIngests yields each stream's ingest, which may be nil, as of the latest heartbeat.
+func (s *Session) scanIngests(yield func(string, *topology.IngestReport) bool) {
+	changes := s.Report.ChangedIngests
+	for _, report := range s.streams {
+		if _, isChanged := changes[report.Stream]; !isChanged && !yield(report.Stream, report.Ingest) {
+			return
+		}
+	}
+	maps.All(changes)(yield)
 }
 
 // matchRetry gives the term's first cue the ID of inherited, if it repeats that and the connection of report has it.
@@ -154,7 +182,7 @@ func (c *streamCues) takeUnconfirmed(report *topology.IngestReport) (offered []c
 	if index := slices.IndexFunc(c.posted, func(posted *PostedCue) bool { return posted.isSent && posted.ID == report.ReplacedCueID }); index >= 0 {
 		c.posted = c.posted[index+1:]
 	}
-	c.posted = slices.DeleteFunc(c.posted, func(posted *PostedCue) bool { return posted.isSent && posted.sentEpoch <= report.EndedEpoch })
+	c.dropBelow(report.EndedEpoch + 1)
 	lastID := report.CueID
 	for index, posted := range c.posted {
 		if !posted.isSent {
@@ -164,7 +192,7 @@ func (c *streamCues) takeUnconfirmed(report *topology.IngestReport) (offered []c
 			posted.markSent(report.Epoch)
 		}
 		next := posted.Cue
-		next.IsRepeat = posted.sentEpoch < report.Epoch
+		next.IsRepeat, next.Epoch = posted.showEpoch < report.Epoch, report.Epoch
 		if cue.IsAfter(next.ID, lastID) && (!next.IsRepeat || index == len(c.posted)-1) {
 			offered, lastID = append(offered, next), next.ID
 		}

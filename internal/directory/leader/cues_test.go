@@ -135,3 +135,44 @@ func TestCueFollowsOneOfALeaderWithAFasterClock(t *testing.T) {
 		t.Errorf("got %v, expected one cue after ID %d", cues, f.ingest.CueID)
 	}
 }
+
+func TestCueOfTheNextShowOutlastsTheCommitOfTheEnd(t *testing.T) {
+	for _, isSentBeforeCommit := range []bool{false, true} {
+		f := newCueFixture()
+		f.postCue(`{"show":1}`)
+		f.takeCues()
+		replicated := &state.State{Streams: map[string]state.Stream{"shop": {Epoch: 2, Show: 1}}}
+		posted, _ := f.Post(replicated, "shop", `{"show":2}`, cueTime)
+		if f.ingest.Epoch, f.ingest.EndedEpoch = 2, 1; isSentBeforeCommit {
+			f.takeCues()
+		}
+		replicated.Streams["shop"], f.ingest.Epoch = state.Stream{Epoch: 3, Show: 2}, 3
+		gateway := &Session{streams: []topology.StreamReport{{Stream: "shop", Ingest: &f.ingest}}}
+		if cues := f.TakeCues(replicated, gateway, cueTime)["shop"]; len(cues) != 1 || cues[0].ID != posted.ID {
+			t.Errorf("isSentBeforeCommit %t: epoch 3 got %v, expected only %v", isSentBeforeCommit, cues, posted.Cue)
+		}
+	}
+}
+
+func TestUnsentCueOfAnEndedShowIsDropped(t *testing.T) {
+	f := newCueFixture()
+	posted := f.postCue(`{"show":1}`)
+	f.ingest.Epoch, f.ingest.EndedEpoch = 2, 1
+	if cues := f.takeCues(); len(cues) > 0 || !f.Withdraw("shop", posted) {
+		t.Errorf("the next show got %v, expected the cue to stay unsent", cues)
+	}
+}
+
+func TestChangedIngestsReplaceTheReportOfStreams(t *testing.T) {
+	f := newCueFixture()
+	f.postCue("{}")
+	gateway := &Session{streams: []topology.StreamReport{{Stream: "shop", Ingest: &f.ingest}}}
+	gateway.Report.ChangedIngests = map[string]*topology.IngestReport{"shop": nil}
+	if cues := f.TakeCues(cueState, gateway, cueTime)["shop"]; len(cues) > 0 {
+		t.Errorf("a closed connection got %v, expected no cue", cues)
+	}
+	gateway.streams, gateway.Report.ChangedIngests["shop"] = nil, &topology.IngestReport{Epoch: 2, AcceptsCues: true}
+	if cues := f.TakeCues(cueState, gateway, cueTime)["shop"]; len(cues) != 1 || cues[0].Epoch != 2 || cues[0].IsRepeat {
+		t.Errorf("a new connection got %v, expected a new cue for epoch 2", cues)
+	}
+}

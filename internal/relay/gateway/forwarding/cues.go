@@ -1,9 +1,12 @@
 package forwarding
 
 import (
+	"time"
+
 	"github.com/vokalo-live/vokalo/internal/cue"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -30,6 +33,35 @@ func (o *cueOutbox) readChunk(part []byte) {
 	}
 }
 
+// listCueEpochs returns the epochs of those ingests that accept cues, by stream.
+func listCueEpochs(ingests map[string]*topology.IngestReport) map[string]uint32 {
+	epochs := map[string]uint32{}
+	for stream, ingest := range ingests {
+		if ingest.AcceptsCues {
+			epochs[stream] = ingest.Epoch
+		}
+	}
+	return epochs
+}
+
+// ListChangedIngests returns topology.Report.ChangedIngests, relative to the latest AddIngests.
+func (g *Gateway) ListChangedIngests(now time.Time) map[string]*topology.IngestReport {
+	reported := g.reportedEpochs.Load()
+	if reported == nil {
+		return nil
+	}
+	ingests, changes := g.ListIngests(now), map[string]*topology.IngestReport{}
+	current := listCueEpochs(ingests)
+	for _, epochs := range []map[string]uint32{*reported, current} {
+		for stream := range epochs {
+			if current[stream] != (*reported)[stream] {
+				changes[stream] = ingests[stream]
+			}
+		}
+	}
+	return changes
+}
+
 // ForwardCues sends the broadcasters of each stream those of its cues that their connections have not had.
 func (g *Gateway) ForwardCues(cuesByStream map[string][]cue.Cue) {
 	if len(cuesByStream) == 0 {
@@ -46,7 +78,9 @@ func (s *Session) queueCues(cues []cue.Cue) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, next := range cues {
-		if s.receiver != nil && cue.IsAfter(next.ID, s.cues.lastID) && len(s.cues.records) < maxUnsentCueSize {
+		isOfEndedShow := next.Epoch != 0 && next.Epoch <= s.cues.endedEpoch
+		next.Epoch = 0
+		if s.receiver != nil && !isOfEndedShow && cue.IsAfter(next.ID, s.cues.lastID) && len(s.cues.records) < maxUnsentCueSize {
 			s.cues.lastID = next.ID
 			s.cues.records = wire.AppendJSONFrame(s.cues.records, wire.TypeIngestCue, next)
 			s.wake()

@@ -157,6 +157,7 @@ func (g *Gateway) ListIngests(now time.Time) map[string]*topology.IngestReport {
 // AddIngests merges ListIngests into streams, and returns them in order of name.
 func (g *Gateway) AddIngests(now time.Time, streams []topology.StreamReport) []topology.StreamReport {
 	ingests := g.ListIngests(now)
+	g.reportedEpochs.Store(new(listCueEpochs(ingests)))
 	for index := range streams {
 		streams[index].Ingest = ingests[streams[index].Stream]
 		delete(ingests, streams[index].Stream)
