@@ -85,6 +85,8 @@ type StreamReport struct {
 	Show        uint32       `json:"show,omitempty"` // under which Epoch is stored
 	Interrupted bool         `json:"interrupted,omitempty"`
 	Bitrates    BitrateRange `json:"bitrates,omitzero"`
+	// CutGateway, with Interrupted, is the ID of the gateway whose link timed out while it had the broadcaster.
+	CutGateway string `json:"cut_gateway,omitempty"`
 	// TotalBitrate is the sum of the declared bit/s.
 	TotalBitrate uint64 `json:"total_bitrate,omitempty"`
 	// AwaitsUpgrade: the broadcaster sends only its lowest rendition. The reply then has the stream's audience.

@@ -14,19 +14,21 @@ const (
 	cutDetectionDelay = 10 * time.Second
 )
 
-// cutGateways are copies of the sessions of relays that are silent but have not exited. They may still have broadcasters.
-type cutGateways []Session
+// cutGateways are copies of the sessions of relays that are silent but not known to have exited, by node ID. They may
+// still have broadcasters. One that has not reported in this term is silent since its start.
+type cutGateways map[string]*Session
 
-func (t *Tracker) copyCutGateways(now time.Duration) (gateways cutGateways) {
-	for _, session := range t.sessions {
-		if !session.Reported || !session.IsOverdue(now) || session.node.Role != topology.RoleRelay {
+func (t *Tracker) copyCutGateways(now time.Duration) cutGateways {
+	gateways := cutGateways{}
+	for id, session := range t.sessions {
+		if !session.IsOverdue(now) || session.node.Role != topology.RoleRelay {
 			continue
 		}
 		if session.hasExited == nil { // later, either end closes a connection that is only silent
 			session.hasExited = new(session.HasDisconnected())
 		}
 		if !*session.hasExited && now-session.HeardAt < maxCutDuration {
-			gateways = append(gateways, *session)
+			gateways[id] = new(*session)
 		}
 	}
 	return gateways

@@ -26,6 +26,7 @@ type inputReport struct {
 	storedShow uint32 // of epoch, or 0 if that is not known
 	isLive     bool   // an origin receives input of epoch
 	endedEpoch uint32 // the highest that was ended explicitly, or 0
+	cutGateway string // see topology.StreamReport
 	// isCurrent: isLive holds for an origin whose report cannot be stale. wasOpen: the previous directory had its show open.
 	isCurrent, wasOpen bool
 }
@@ -86,6 +87,7 @@ func (r *originReports) mergeInputs() map[string]inputReport {
 				input = inputReport{epoch: report.Epoch, endedEpoch: input.endedEpoch}
 			}
 			input.storedShow = max(input.storedShow, report.Show)
+			input.cutGateway = cmp.Or(input.cutGateway, report.CutGateway)
 			input.isLive = input.isLive || !report.Interrupted
 			input.isCurrent = input.isCurrent || !report.Interrupted && session.liveSince <= r.currentSince
 			inputs[report.Stream] = input
@@ -163,12 +165,16 @@ func (t *Tracker) PlanShows(
 			if !situation.isShardHeard || timer.grantedEpoch != stream.Epoch {
 				timer = showTimer{activeAt: now, lostAt: now, grantedEpoch: stream.Epoch}
 			}
-			if heardAt, isCut := cutContacts[name]; isCut && timer.lostAt-heardAt < cutDetectionDelay {
+			heardAt, isCut := cutContacts[name]
+			if isCut && timer.lostAt-heardAt < cutDetectionDelay || gateways[cmp.Or(input.cutGateway, situation.show.CutGateway)] != nil {
 				timer.activeAt = now
 			}
 			situation.isExpired, timers[name] = now-timer.activeAt >= window+reportDelay, timer
 		}
 		change := situation.findChange()
+		if change.Type == state.EventUnhealthy && replicated.HasVersion(state.Version3) {
+			change.CutGateway = input.cutGateway
+		}
 		if isAdopted {
 			update.Adopted[name] = input.epoch
 		}

@@ -239,3 +239,21 @@ func TestShowOutlastsACutOfItsGateway(t *testing.T) {
 		f.expectEvents(10*time.Second, "stream.ended timeout show=1 epoch=1")
 	}
 }
+
+func TestShowOutlastsChangesOfLeaderInACutOfItsGateway(t *testing.T) {
+	f := startShow(t)
+	edge := topology.Node{ID: "edge", Role: topology.RoleRelay, Tier: topology.TierEdge, Address: "edge:1", EgressRate: 1}
+	f.state.Apply(state.Command{Activate: &state.Activation{Node: edge}})
+	changeLeader := func() {
+		f.changeLeader()
+		f.tracker.PlanMaintenance(f.state, f.now) // opens the sessions
+	}
+	changeLeader()
+	f.setInput(1, true, 0)
+	f.reports[0].Streams[0].CutGateway = "edge"
+	f.expectEvents(time.Minute, "stream.unhealthy input_lost show=1 epoch=1")
+	f.setInput(0, false, 0) // the broadcast has expired at the origins
+	changeLeader()
+	f.expectEvents(2 * time.Minute)
+	f.expectEvents(10*time.Second, "stream.ended timeout show=1 epoch=1")
+}

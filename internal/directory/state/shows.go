@@ -35,6 +35,8 @@ type Show struct {
 	IsInterrupted bool   `json:"i,omitempty"`
 	// RevocationCount counts the revocations of nodes while it has been open. It needs Version3.
 	RevocationCount uint64 `json:"r,omitempty"`
+	// CutGateway is that of the latest ShowChange. The origins report it for only 30 s.
+	CutGateway string `json:"g,omitempty"`
 }
 
 // ListShowsOfReplacedKeys returns the IDs of the open shows, by stream, for each earlier Trust.Generation during them.
@@ -80,6 +82,8 @@ type ShowChange struct {
 	GrantedEpoch uint32 `json:"granted,omitempty"`
 	// IsStoredShow: an origin stores Epoch under Show, so EventStarted sets Stream.Show. It needs State.IsUpgraded.
 	IsStoredShow bool `json:"stored,omitempty"`
+	// CutGateway, with EventUnhealthy, is topology.StreamReport.CutGateway. It needs Version3.
+	CutGateway string `json:"cut_gateway,omitempty"`
 }
 
 // ShowUpdate is the leader's periodic batch of changes.
@@ -203,7 +207,7 @@ func (s *State) changeShow(change ShowChange) bool {
 		if show.IsInterrupted == (change.Type == EventUnhealthy) {
 			return false
 		}
-		show.Epoch, show.IsInterrupted = change.Epoch, !show.IsInterrupted
+		show.Epoch, show.IsInterrupted, show.CutGateway = change.Epoch, !show.IsInterrupted, change.CutGateway
 		s.Shows[change.Stream] = show
 	case EventEnded:
 		if change.Reason == ReasonTimeout && change.GrantedEpoch != stream.Epoch {

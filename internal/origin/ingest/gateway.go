@@ -11,6 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -286,7 +287,13 @@ func (g *Gateway) closeAttachment(request wire.Close, reason string) {
 				g.hall.appendLocked(closed.stream, record, func(error) {})
 			}
 		}
+		wasLive := closed.stream.State == wire.StateLive
 		g.hall.detachLocked(closed, request.Ended, reason)
+		// The link of a gateway that has exited closes before it is stale.
+		isCut := reason == closeLinkLost && g.conn.GetStaleness() >= timing.LinkTimeout/2
+		if isCut && wasLive && closed.stream.State == wire.StateInterrupted {
+			closed.stream.cutGateway = g.peerID
+		}
 	}
 }
 

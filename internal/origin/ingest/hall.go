@@ -253,7 +253,7 @@ func (h *Hall) FillReport(report *topology.Report, includeStreams bool) {
 				Stream: stream.name, Epoch: stream.Broadcast.Epoch, Show: stream.show,
 				Interrupted: stream.State == wire.StateInterrupted, AwaitsUpgrade: stream.awaitsUpgrade(),
 				Bitrates:     topology.BitrateRange{Lowest: renditions[0].Bitrate, Highest: renditions[len(renditions)-1].Bitrate},
-				TotalBitrate: stream.Broadcast.SumBitrates(),
+				TotalBitrate: stream.Broadcast.SumBitrates(), CutGateway: stream.cutGateway,
 			})
 		}
 	}

@@ -44,6 +44,7 @@ type streamState struct {
 	show        uint32        // of that epoch, as replay names it
 	rate        float64       // reserved while the state is on air
 	changedAt   time.Time     // of State, or of the latest refusal
+	cutGateway  string        // see topology.StreamReport
 	attachments []*attachment // several while a broadcaster moves between gateways
 	backfills   []*attachment // of any epoch; they do not affect Status
 
@@ -298,7 +299,7 @@ func (t *table) setState(stream *streamState, next wire.StreamState, now time.Ti
 	} else if next == wire.StateLive && stream.endedEpoch == stream.Broadcast.Epoch {
 		stream.endedEpoch = 0
 	}
-	stream.State, stream.changedAt = next, now
+	stream.State, stream.changedAt, stream.cutGateway = next, now, ""
 	t.updateLoads(stream, 1)
 	t.listener.setStatus(stream)
 }
