@@ -127,10 +127,18 @@ func (c *Checkpoint) RevokeWaiver() *Checkpoint {
 // MergeCheckpoints returns the latest of checkpoints with what only the others hold, or nil if all are nil.
 // unrelatedIndex is that of one which the latest does not include, or -1.
 func MergeCheckpoints(checkpoints []*Checkpoint) (latest *Checkpoint, unrelatedIndex int) {
+	var latestComplete *Checkpoint // with HasVersion3Fields
 	for _, checkpoint := range checkpoints {
 		if checkpoint.GetID().Version > latest.GetID().Version {
 			latest = checkpoint.RevokeWaiver()
 		}
+		if checkpoint.GetID().Version > latestComplete.GetID().Version && checkpoint.HasVersion3Fields {
+			latestComplete = checkpoint
+		}
+	}
+	if latestComplete != nil && !latest.HasVersion3Fields { // Merge takes neither of these from an earlier checkpoint
+		latest = new(*latest)
+		latest.OperatorDrains, latest.Events = latestComplete.OperatorDrains, latestComplete.Events
 	}
 	for index, checkpoint := range checkpoints {
 		if checkpoint == nil {
