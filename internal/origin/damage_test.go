@@ -110,7 +110,7 @@ func TestRecordThatNeitherHallCanReadStaysUnknown(t *testing.T) {
 	waitUntil(t, "the backup has supplied the segment", func() bool { return a.hasSegments("shop", 1, 3) && !a.hasFault(topology.FaultRecordsLost) })
 }
 
-func TestResendDoesNotFillALostIndex(t *testing.T) {
+func TestOnlyTheSameBytesFillALostIndex(t *testing.T) {
 	shard := newShard(t)
 	a := shard.startHall("a", storetest.NewDisk())
 	storeInHalls("shop", 0, 2, a)
@@ -118,12 +118,20 @@ func TestResendDoesNotFillALostIndex(t *testing.T) {
 	a.disk.ModifyFiles(func(_ string, data []byte) []byte { return bytes.Replace(data, payload, make([]byte, len(payload)), 1) })
 	b := shard.startHall("b", storetest.NewDisk())
 	b.waitUntilCaughtUp()
+	a = a.replaceDisk() // so that both halls have only a placeholder
 	a.Stop()
-	b = shard.startHall("b", b.cutPower())
-	broadcast := b.dialIngest().open("shop", 1, wire.OpenAccepted, setResume)
-	broadcast.sendSet(makeOtherSet(1), wire.ChunkPrefix{})
-	broadcast.storeSegments(2, 3)
-	requireAnswers(t, b, "shop", history.Unknown, history.Present, history.Present)
+	b.Stop()
+	for name, disk := range map[string]*storetest.Disk{"a": a.disk, "b": b.disk} {
+		hall := shard.startHall(name, disk.CopyAfterPowerLoss(nil))
+		broadcast := hall.dialIngest().open("shop", 1, wire.OpenAccepted, setResume)
+		broadcast.sendSet(makeOtherSet(1), wire.ChunkPrefix{})
+		broadcast.requireOutcome(wire.OpenInvalid)
+		requireAnswers(t, hall, "shop", history.Unknown, history.Present)
+		hall = shard.startHall(name, hall.cutPower())
+		hall.dialIngest().open("shop", 1, wire.OpenAccepted, setResume).storeSegments(0, 1)
+		hall.requireSegments("shop", 1, 2)
+		hall.Stop()
+	}
 }
 
 func TestReplacedDisksKeepWhatHasExpired(t *testing.T) {

@@ -94,3 +94,13 @@ func TestListingHasTheShowThatFollowsAnUnlistedEnd(t *testing.T) {
 		t.Errorf("the hall lists %+v, expected only epoch 2, in show 2", listing.Broadcasts)
 	}
 }
+
+func TestAdmittedBroadcasterEndsItsShowWithoutAChunk(t *testing.T) {
+	hall := newShard(t).startHall("a", storetest.NewDisk())
+	ended := hall.dialIngest().open("shop", 1, wire.OpenAccepted)
+	parent := hall.subscribe("shop")
+	parent.requireState(wire.StateLive, 1)
+	ended.Send(wire.Query{ID: ended.id})
+	ended.Send(wire.Close{ID: ended.id, Ended: true})
+	parent.requireEnd(t, 0)
+}

@@ -76,6 +76,8 @@ type Result struct {
 	Set segment.Set
 	// Sizes has the payload size of each rendition, selected or not.
 	Sizes []int
+	// DigestTag is the store.Entry.GetDigestTag of one record that repair has requested in vain, or 0.
+	DigestTag uint32
 }
 
 // BroadcastInfo describes what one hall holds of one broadcast.
@@ -185,6 +187,7 @@ func getRanges(d *wire.Decoder) (ranges []store.Range, err error) {
 type unavailable struct {
 	first, last  uint64
 	availability Availability
+	digestTag    uint32 // release 547cd82 neither sends nor reads it
 }
 
 func (m unavailable) AppendFrame(buffer []byte) []byte {
@@ -192,12 +195,19 @@ func (m unavailable) AppendFrame(buffer []byte) []byte {
 	e.PutUint(m.first)
 	e.PutUint(m.last)
 	e.PutUint(uint64(m.availability))
+	if m.digestTag != 0 {
+		e.PutUint(uint64(m.digestTag))
+	}
 	return e.EndFrame()
 }
 
 func parseUnavailable(frame wire.Frame) (Result, error) {
 	d := wire.NewDecoder(frame)
-	return Result{First: segment.Sequence(d.GetUint()), Last: segment.Sequence(d.GetUint()), Availability: Availability(d.GetBoundedUint(uint64(Unknown)))}, d.Err()
+	result := Result{First: segment.Sequence(d.GetUint()), Last: segment.Sequence(d.GetUint()), Availability: Availability(d.GetBoundedUint(uint64(Unknown)))}
+	if len(d.GetRest()) > 0 {
+		result.DigestTag = d.GetUint32()
+	}
+	return result, d.Err()
 }
 
 func appendRecordFrame(buffer []byte, record *store.Record) []byte {

@@ -46,12 +46,12 @@ func (s *session) sendRecords(request readRequest) error {
 	}
 	addUnavailable := func(first, last uint64, availability Availability) {
 		if count := len(pending); count > 0 {
-			if previous := pending[count-1]; previous.done == nil && previous.availability == availability && previous.last+1 == first {
+			if previous := pending[count-1]; previous.done == nil && previous.digestTag == 0 && previous.availability == availability && previous.last+1 == first {
 				previous.last = last
 				return
 			}
 		}
-		pending = append(pending, &readItem{unavailable: unavailable{first, last, availability}})
+		pending = append(pending, &readItem{unavailable: unavailable{first: first, last: last, availability: availability}})
 	}
 	addAbsent := func(stream store.StreamID, first, last uint64) error {
 		goneLimit, err := s.Store.FindGoneLimit(store.Key{Stream: stream, Sequence: first})
@@ -79,7 +79,7 @@ func (s *session) sendRecords(request readRequest) error {
 			if listed.State == store.Expired {
 				addUnavailable(sequence, sequence, Gone)
 			} else if listed.State == store.Damaged && s.class == ClassRepair { // a read would make each hall ask the other again
-				addUnavailable(sequence, sequence, Unknown)
+				pending = append(pending, &readItem{unavailable: unavailable{sequence, sequence, Unknown, listed.GetDigestTag()}})
 			} else {
 				item, err := s.startRead(listed, request.renditions)
 				if err != nil {
@@ -112,6 +112,9 @@ func (s *session) startRead(listed store.Entry, renditions Renditions) (*readIte
 		return nil, err
 	}
 	item := &readItem{unavailable: unavailable{first: listed.Key.Sequence, last: listed.Key.Sequence}, done: make(chan struct{})}
+	if s.class == ClassRepair {
+		item.digestTag = listed.GetDigestTag()
+	}
 	go func() {
 		defer close(item.done)
 		var readSize int

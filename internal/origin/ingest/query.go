@@ -25,6 +25,7 @@ func (h *Hall) handleQuery(attached *attachment, request wire.Query) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.activateLocked(attached)
+	attached.isAdmitted = true // a gateway sends no query before that
 	if end <= request.First || attached.state != attachmentAccepted {
 		return
 	}

@@ -272,7 +272,7 @@ func (s *Session) HandleUnavailable(result history.Result) {
 	count := min(uint64(result.Last-result.First)+1, uint64(len(s.requested)))
 	for _, key := range s.requested[:count] {
 		if result.Availability != history.Gone {
-			s.appendPlaceholder(s.latest, store.NewLostPlaceholder(key))
+			s.appendPlaceholder(s.latest, store.NewLostPlaceholder(key, result.DigestTag))
 		}
 	}
 	s.requested = s.requested[count:]

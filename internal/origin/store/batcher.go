@@ -41,7 +41,7 @@ type appendRequest struct {
 }
 
 // Append queues record and never blocks. If it returns nil, done is called exactly once: with nil
-// after the record is durable (a repeat of the same bytes included), or with ErrConflict, ErrFull, ErrExpired, ErrDamaged
+// after the record is durable (a repeat of the same bytes included), or with ErrConflict, ErrFull, ErrExpired
 // or the store's failure. done runs on a goroutine of the store and must not block. The caller
 // must not modify the record before then.
 func (s *Store) Append(record *Record, done func(error)) error {
@@ -228,8 +228,8 @@ func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
 		return false, b.store.handleIndexError(err)
 	}
 	earlier, pending := b.findNewest(key, indexed)
-	if earlier != nil && earlier.isLostPlaceholder() && record.IsFromClient {
-		return false, ErrDamaged
+	if earlier != nil && record.IsFromClient && earlier.excludes(record) {
+		return false, ErrConflict
 	}
 	// A repeat of a record that is being written is written again, since that write can still fail.
 	if earlier != nil && !earlier.isPlaceholder() {

@@ -108,6 +108,22 @@ func TestLostSectorOfAnUnindexedFileIsDamage(t *testing.T) {
 	}
 }
 
+func TestTruncationOfAnUnindexedFileIsDamage(t *testing.T) {
+	records, disk := makeRecords(1, 3), storetest.NewDisk()
+	appendRecords(t, openStore(t, disk, store.Options{}), records)
+	disk.ModifyFiles(func(name string, data []byte) []byte {
+		if strings.HasSuffix(name, ".log") {
+			return data[:bytes.Index(data, store.AppendRecord(nil, records[2]))-48]
+		}
+		return data
+	})
+	s := openStore(t, disk.CopyAfterPowerLoss(nil), store.Options{})
+	if err := readBack(t, s, records[2]); err != store.ErrDamaged {
+		t.Errorf("the truncated record gives %v, expected ErrDamaged", err)
+	}
+	requireRecords(t, s, records[:2])
+}
+
 func TestIndexReplacesTheEntryFile(t *testing.T) {
 	disk := storetest.NewDisk()
 	s := openStepper(t, disk, store.Options{FileRecords: 2})

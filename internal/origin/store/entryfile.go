@@ -53,8 +53,8 @@ func (w *entryWriter) closeFile() {
 	}
 }
 
-// addUnscannedEntries adds the records that the entry file lists and scanned lacks. Those beyond the end of file are
-// left out, since a copy of a running store may have the later state of either file.
+// addUnscannedEntries adds the records that the entry file lists and scanned lacks. Each was durable, also one that
+// is now beyond the end of file.
 func (s *Store) addUnscannedEntries(file logFile, scanned *scanResult) error {
 	handle, err := s.fileSystem.OpenFile(formatEntryFileName(file.number))
 	if err != nil {
@@ -70,7 +70,7 @@ func (s *Store) addUnscannedEntries(file logFile, scanned *scanResult) error {
 		listed := decodeEntry(data)
 		isIntact := binary.BigEndian.Uint32(data[entrySize:]) == crc32.Checksum(data[:entrySize], castagnoli)^file.salt
 		_, isScanned := slices.BinarySearchFunc(scanned.entries, listed, compareOffsets)
-		if !isIntact || isScanned || listed.isPlaceholder() || listed.getEnd() > file.size {
+		if !isIntact || isScanned || listed.isPlaceholder() {
 			continue
 		}
 		if _, err := s.readFrameBody(file, listed); err != nil {

@@ -11,8 +11,9 @@ import (
 
 // Placeholder is the argument of AppendPlaceholder.
 type Placeholder struct {
-	key   Key
-	value uint64 // in the frame's digest field: a State, or under goneLimitSequence the limit
+	key       Key
+	value     uint64 // in the frame's digest field: a State, or under goneLimitSequence the limit
+	digestTag uint32 // in the frame's checksum field; see Entry.GetDigestTag
 }
 
 // goneLimitSequence is a metadata index of epoch 0, which no broadcast has.
@@ -26,14 +27,39 @@ const (
 )
 
 // NewLostPlaceholder states that key was stored and that neither hall can read it. Its entry is Damaged.
-func NewLostPlaceholder(key Key) Placeholder { return Placeholder{key, uint64(Damaged)} }
+// digestTag is the peer's Entry.GetDigestTag, or 0.
+func NewLostPlaceholder(key Key, digestTag uint32) Placeholder {
+	return Placeholder{key, uint64(Damaged), digestTag}
+}
+
+// computeDigestTag shortens a digest to a value above placeholderChecksum.
+func computeDigestTag(digest uint64) uint32 {
+	return max(uint32(digest^digest>>32), placeholderChecksum+1)
+}
+
+// GetDigestTag returns what a lost placeholder can keep of the record's digest, or 0 if that is not known.
+func (e *Entry) GetDigestTag() uint32 { return e.indexed.getDigestTag() }
+
+func (e *entry) getDigestTag() uint32 {
+	if !e.isPlaceholder() {
+		return computeDigestTag(e.digest)
+	} else if e.checksum > placeholderChecksum {
+		return e.checksum
+	}
+	return 0
+}
+
+// excludes reports whether e is the placeholder of a lost record that is known to differ from record.
+func (e *entry) excludes(record *Record) bool {
+	return e.isLostPlaceholder() && e.getDigestTag() != 0 && e.getDigestTag() != computeDigestTag(record.Digest)
+}
 
 // NewExpiredPlaceholder takes a range of IterateExpired.
 func NewExpiredPlaceholder(keys Range) Placeholder {
 	if keys.First == 0 {
-		return Placeholder{Key{keys.Stream, goneLimitSequence}, keys.Last}
+		return Placeholder{key: Key{keys.Stream, goneLimitSequence}, value: keys.Last}
 	}
-	return Placeholder{Key{keys.Stream, keys.Last}, uint64(Expired)}
+	return Placeholder{key: Key{keys.Stream, keys.Last}, value: uint64(Expired)}
 }
 
 func (e *entry) isPlaceholder() bool { return e.length == 0 }
@@ -56,7 +82,7 @@ func (s *Store) AppendPlaceholder(placeholder Placeholder, done func(error)) err
 
 // addPlaceholder is addRequest for a placeholder.
 func (b *batcher) addPlaceholder(request appendRequest) (isQueued bool, err error) {
-	added := entry{key: request.placeholder.key, digest: request.placeholder.value, checksum: placeholderChecksum}
+	added := entry{key: request.placeholder.key, digest: request.placeholder.value, checksum: max(request.placeholder.digestTag, placeholderChecksum)}
 	// This precedes the lookup, which covers a finished batch. An unfinished write of a placeholder can still fail.
 	if unfinished := b.writing.findEntry(added.key); unfinished != nil && !b.writing.isFinished.Load() {
 		if !unfinished.isPlaceholder() {

@@ -16,7 +16,7 @@ import (
 func TestPlaceholderIsNoRecordToThePreviousRelease(t *testing.T) {
 	disk, lost := storetest.NewDisk(), makeRecord("shop", 1<<32)
 	s := openStepper(t, disk, store.Options{FileRecords: 1})
-	testutil.RequireNoError(t, s.AppendPlaceholder(store.NewLostPlaceholder(lost.Key()), func(error) {}))
+	testutil.RequireNoError(t, s.AppendPlaceholder(store.NewLostPlaceholder(lost.Key(), 0), func(error) {}))
 	testutil.RequireNoError(t, commitRecords(s))
 	var checksum, offset uint32
 	disk.ModifyFiles(func(name string, data []byte) []byte {
