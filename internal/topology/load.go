@@ -27,6 +27,8 @@ type Report struct {
 	QueuedRate         float64 `json:"queued_rate,omitempty"` // requested by clients that this relay queued for lack of relay capacity
 	QueuedViewers      int     `json:"queued_viewers,omitempty"`
 	QueuedBroadcasters int     `json:"queued_broadcasters,omitempty"`
+	// ServedWait is the age of the viewers' tickets that the relay serves next. It is 0 if it has no queue, or can take no more redirects.
+	ServedWait time.Duration `json:"served_wait,omitempty"`
 	// UnansweredRate estimates what the viewers would request whose connections this relay closes for lack of CPU or link rate.
 	UnansweredRate float64 `json:"unanswered_rate,omitempty"`
 
@@ -109,6 +111,7 @@ type RelayLoad struct {
 	ReserveFree float64
 	Spare       float64
 	Refill      float64
+	ServedWait  time.Duration
 }
 
 // Loads is an immutable, always slightly stale hint for redirects and retry hints.

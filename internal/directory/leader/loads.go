@@ -116,6 +116,12 @@ func (t *Tracker) SampleLoads(region string) *protocol.Loads {
 	for index, session := range sample {
 		loads.NodeIDs[index] = session.node.ID
 		loads.Rates[index] = [4]int64{int64(session.Report.Free), int64(session.Report.ReserveFree), int64(session.Report.Spare), int64(session.Report.Refill)}
+		if wait := session.Report.ServedWait; wait > 0 {
+			if loads.ServedWaits == nil {
+				loads.ServedWaits = make([]int, len(sample))
+			}
+			loads.ServedWaits[index] = int((wait + time.Second - 1) / time.Second)
+		}
 	}
 	return loads
 }

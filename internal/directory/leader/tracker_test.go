@@ -106,6 +106,17 @@ func TestLoadSampleIsBoundedAndCoversFleet(t *testing.T) {
 	}
 }
 
+func TestLoadSampleCarriesServedWaits(t *testing.T) {
+	f := newFleet(4)
+	for reported, expected := range map[time.Duration]time.Duration{0: 0, 2250 * time.Millisecond: 3 * time.Second} {
+		f.report.ServedWait = reported
+		f.runFor(time.Second, f.ids)
+		if got := f.tracker.SampleLoads("").Expand(time.Time{}).Relays[3].ServedWait; got != expected {
+			t.Errorf("ServedWait = %v for a report of %v, expected %v", got, reported, expected)
+		}
+	}
+}
+
 func TestStreamTotalsFollowReportsAndExpiry(t *testing.T) {
 	f := newFleet(4)
 	f.report.Streams = []topology.StreamReport{{Stream: "star", Viewers: 10, ParentRate: 0.1}}

@@ -104,6 +104,9 @@ type Loads struct {
 	FreeCloudCount int           `json:"free_cloud,omitempty"`
 	NextCapacityIn time.Duration `json:"next_capacity"`
 
+	// ServedWaits has Report.ServedWait in whole seconds, rounded up, by index of NodeIDs. It is absent if all are 0.
+	ServedWaits []int `json:"served_waits,omitempty"`
+
 	CDN topology.CDNHint `json:"cdn,omitzero"`
 }
 
@@ -123,6 +126,9 @@ func (l *Loads) Expand(receivedAt time.Time) *topology.Loads {
 	for index := range loads.Relays {
 		rates := l.Rates[index]
 		loads.Relays[index] = topology.RelayLoad{NodeID: l.NodeIDs[index], Free: float64(rates[0]), ReserveFree: float64(rates[1]), Spare: float64(rates[2]), Refill: float64(rates[3])}
+		if index < len(l.ServedWaits) {
+			loads.Relays[index].ServedWait = time.Duration(l.ServedWaits[index]) * time.Second
+		}
 	}
 	return loads
 }

@@ -87,6 +87,8 @@ type cluster struct {
 	redirectOverhead          float64 // charged to those budgets for each newcomer, besides its cost
 	rebalance                 pool    // by this relay's share of the capacity that the peer itself does not need
 	refill                    pool    // by capacity for the viewers in this relay's reserve
+	transfer                  pool    // the peers that serve younger tickets than minTransferWait
+	minTransferWait           time.Duration
 	lateMoveBudget            float64
 	cloudFreePerRelay         float64
 	queuedRatePerRelay        float64
@@ -259,6 +261,7 @@ func (c *Controller) setBudgets(loads *topology.Loads, senders senderCounts) {
 	k.rebalance.budget = min(rebalanceFactor*(k.rebalance.getTotal()-k.queuedRatePerRelay), maxRebalanceShare*linkRate)
 	k.lateMoveBudget = maxLateMoveShare * linkRate
 	c.planRefill(loads, sampleCount, relayCount)
+	c.planTransfers(loads, min(sampleCount/relayCount, 1))
 	k.outsideSite.budget, k.centralDrain.budget = k.outsideSite.getTotal(), k.centralDrain.getTotal()
 	k.unreserved.budget = k.unreserved.getTotal()
 	k.drain.budget = drainFactor * k.drain.getTotal()

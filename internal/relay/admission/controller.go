@@ -149,9 +149,8 @@ func (c *Controller) Tick(now time.Time, evidence *ledger.Evidence) ledger.Estim
 	c.refill.advance()
 	c.tickets.advance(now)
 	c.advanceForecast(elapsed)
-	turnoverRate := c.forecast.releaseRate + c.cluster.spillRate
-	c.queue.allStreams.setMinimumWait(max(c.getFree(ledger.PriorityCrowd), 0) + turnoverRate)
-	c.queue.smallStreams.setMinimumWait(max(c.getFree(ledger.PriorityNewcomer), 0) + turnoverRate)
+	c.queue.allStreams.setMinimumWait(c.getSupply(ledger.PriorityCrowd))
+	c.queue.smallStreams.setMinimumWait(c.getSupply(ledger.PriorityNewcomer))
 	return estimates
 }
 
@@ -193,6 +192,9 @@ func (c *Controller) FillReport(report *topology.Report) {
 	report.ReserveFree = max(c.getFree(ledger.PriorityResume), 0)
 	report.Refill = max(c.getFree(ledger.PriorityBalance), 0)
 	report.Spare = min(max(c.getFree(ledger.PriorityUpgrade)-viewers.Deficit, 0), report.Free)
+	if c.ledger.GetRedirectRate() >= minTransferCount {
+		report.ServedWait = c.findServedWait(spareRetryRate)
+	}
 }
 
 // SetUpgradeStep sets topology.Report.UpgradeStep to a reading of the ticket clock, or clears it with the zero time.

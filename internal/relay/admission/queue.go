@@ -56,6 +56,9 @@ func getWaitBucket(waited time.Duration) int {
 	return min(int(math.Ceil(4*math.Sqrt(max(waited.Seconds(), 0)))), waitBucketCount-1)
 }
 
+// getMaxWait returns the longest wait that getWaitBucket maps to bucket.
+func getMaxWait(bucket int) time.Duration { return time.Duration(bucket*bucket) * time.Second / 16 }
+
 // waitOrder serves the oldest requests first, by a minimum waiting time.
 type waitOrder struct {
 	// arrivals is the smoothed cost per second of punctual requests, by how long they have waited.
@@ -71,13 +74,21 @@ func (q *waitOrder) hasWaitedEnough(waited time.Duration) bool {
 	return getWaitBucket(waited) >= q.minimumBucket
 }
 
-// setMinimumWait picks the longest wait at which the older requests alone would use supply, a rate per second.
-func (q *waitOrder) setMinimumWait(supply float64) {
-	for q.minimumBucket = waitBucketCount - 1; q.minimumBucket > 0; q.minimumBucket-- {
-		if supply -= q.arrivals[q.minimumBucket]; supply < 0 {
-			return
+func (q *waitOrder) setMinimumWait(supply float64) { q.minimumBucket = q.findBucket(supply) }
+
+// findBucket returns the longest wait at which the older requests alone would use supply, a rate per second.
+func (q *waitOrder) findBucket(supply float64) (bucket int) {
+	for bucket = waitBucketCount - 1; bucket > 0; bucket-- {
+		if supply -= q.arrivals[bucket]; supply < 0 {
+			break
 		}
 	}
+	return bucket
+}
+
+// getSupply returns the rate per second that the relay expects to admit at priority, or to spill.
+func (c *Controller) getSupply(priority ledger.Priority) float64 {
+	return max(c.getFree(priority), 0) + (c.forecast.releaseRate + c.cluster.spillRate)
 }
 
 func (q *queue) advance(now time.Time, elapsed time.Duration) {

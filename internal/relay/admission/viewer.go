@@ -136,11 +136,16 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 	if request.CanOverflow {
 		return Decision{Action: Queue, RetryAfter: minRetryAfter}
 	}
-	// Waiting elsewhere costs a second connection, so only a first attempt does. A stock HLS player always returns to the
-	// address that it was given.
-	isFirstAttempt := request.Hops == 0 && request.Waited == 0
-	if mayRedirect && isFirstAttempt && request.Cost.Kind == ledger.KindViewer {
-		if target := c.drawQueueTarget(); target != nil {
+	// Waiting elsewhere costs a second connection, so only a first attempt or one of the oldest tickets does. A stock HLS
+	// player always returns to the address that it was given.
+	if mayRedirect && request.Hops == 0 && request.Cost.Kind == ledger.KindViewer {
+		var target *peer
+		if request.Waited == 0 {
+			target = c.drawQueueTarget()
+		} else if priority == ledger.PriorityCrowd || !c.popularity.hasDominantStream() {
+			target = c.drawTransferTarget(request.Waited, cost.Rate)
+		}
+		if target != nil {
 			return Decision{Action: Redirect, URL: target.PublicURL}
 		}
 	}

@@ -1,0 +1,99 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+)
+
+type queuedViewer struct {
+	relayID            string
+	arrivedAt, retryAt time.Time
+	isAdmitted         bool
+}
+
+// queuedAudience is native viewers that retry at their hints, where they were queued.
+type queuedAudience struct {
+	*testCluster
+	viewers       []*queuedViewer
+	transferCount int
+}
+
+// newQueuedAudience returns the audience of a full cluster, and each relay's entries.
+func newQueuedAudience(relayCount int, seed uint64) (*queuedAudience, map[string][]*ledger.Entry) {
+	a, entries := &queuedAudience{testCluster: newTestCluster(relayCount, seed)}, map[string][]*ledger.Entry{}
+	for id, relay := range a.relays {
+		for {
+			request := ViewerRequest{Client: Client{Stream: "star", Pinned: true}, Rates: testRates, Requested: 2}
+			decision := relay.AdmitViewer(a.now, &request)
+			if decision.Action != Admit {
+				break
+			}
+			entries[id] = append(entries[id], decision.Entry)
+		}
+	}
+	a.runFor(20 * time.Second)
+	return a, entries
+}
+
+func (a *queuedAudience) addViewers(relayID string, count int) {
+	for range count {
+		a.viewers = append(a.viewers, &queuedViewer{relayID: relayID, arrivedAt: a.now})
+	}
+}
+
+func (a *queuedAudience) runFor(duration time.Duration) {
+	for range duration / TickInterval {
+		for _, index := range a.random.Perm(len(a.viewers)) {
+			v := a.viewers[index]
+			if v.isAdmitted || v.retryAt.After(a.now) {
+				continue
+			}
+			client := Client{Stream: "star", Waited: a.now.Sub(v.arrivedAt)}
+			id, decision := a.join(v.relayID, ViewerRequest{Client: client, Cost: ledger.Cost{Kind: ledger.KindViewer}, Rates: testRates, Requested: 2})
+			if id != v.relayID && client.Waited > 0 {
+				a.transferCount++
+			}
+			v.relayID, v.retryAt, v.isAdmitted = id, a.now.Add(decision.RetryAfter), decision.Action == Admit
+		}
+		a.tick()
+	}
+}
+
+func countAdmitted(viewers []*queuedViewer) (count int) {
+	for _, v := range viewers {
+		if v.isAdmitted {
+			count++
+		}
+	}
+	return count
+}
+
+func TestOlderTicketsOfAnotherRelayAreAdmittedFirst(t *testing.T) {
+	const groupSize, departureCount = 20, 8
+	for seed := range uint64(20) {
+		a, entries := newQueuedAudience(5, seed)
+		a.addViewers("edge-0", groupSize)
+		a.runFor(15 * time.Second)
+		a.addViewers("edge-1", groupSize)
+		for _, entry := range entries["edge-1"][:departureCount] {
+			a.runFor(2 * time.Second)
+			a.relays["edge-1"].Release(entry)
+		}
+		a.runFor(4 * time.Second)
+		if oldCount, newCount := countAdmitted(a.viewers[:groupSize]), countAdmitted(a.viewers[groupSize:]); newCount > 1 || oldCount+newCount < departureCount {
+			t.Errorf("seed %d: %d departures admitted %d old tickets and %d that are 15 s younger", seed, departureCount, oldCount, newCount)
+		}
+	}
+}
+
+func TestTicketsOfEqualAgeStayAtTheirRelays(t *testing.T) {
+	a, _ := newQueuedAudience(5, 1)
+	a.addViewers("edge-0", 20)
+	a.runFor(2 * time.Second)
+	a.addViewers("edge-1", 1)
+	if a.runFor(2 * time.Minute); a.transferCount != 0 {
+		t.Errorf("%d retries were redirected, expected none", a.transferCount)
+	}
+}
