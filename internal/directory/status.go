@@ -60,13 +60,14 @@ func (t *term) observeHealth(status *admin.Status) health.Cluster {
 	status.Tiers = map[string]admin.Tier{
 		string(topology.TierCentral): {}, string(topology.TierCloud): {}, string(topology.TierEdge): {}, string(topology.RoleOrigin): {},
 	}
+	oldestReportAt := t.findOldestViewerReport(now)
 	for _, id := range slices.Sorted(maps.Keys(t.state.Nodes)) {
 		node := t.state.Nodes[id]
 		cluster.Nodes = append(cluster.Nodes, t.describeNode(node, 0))
 		if t.isLive(node, now) && !t.isReportCurrent(node, now) {
 			cluster.StaleNodeIDs = append(cluster.StaleNodeIDs, id)
 		}
-		t.addNode(status, node, now)
+		t.addNode(status, node, oldestReportAt, now)
 	}
 	return cluster
 }
@@ -105,8 +106,19 @@ func (t *term) countStreams() *streamCounts {
 	return counts
 }
 
-// addNode adds node to its tier's totals. It needs server.mutex.
-func (t *term) addNode(status *admin.Status, node *state.Node, now time.Duration) {
+// findOldestViewerReport returns the time of the oldest current report that has viewers, or now. It needs server.mutex.
+func (t *term) findOldestViewerReport(now time.Duration) time.Duration {
+	oldest := now
+	for _, node := range t.state.Nodes {
+		if session := t.tracker.GetSession(node); t.isReportCurrent(node, now) && session.Report.Viewers > 0 {
+			oldest = min(oldest, session.HeardAt)
+		}
+	}
+	return oldest
+}
+
+// addNode adds node to its tier's totals. oldestReportAt is from findOldestViewerReport. It needs server.mutex.
+func (t *term) addNode(status *admin.Status, node *state.Node, oldestReportAt, now time.Duration) {
 	tier := status.Tiers[getTierName(node)]
 	defer func() { status.Tiers[getTierName(node)] = tier }()
 	tier.NodeCount++
@@ -130,7 +142,7 @@ func (t *term) addNode(status *admin.Status, node *state.Node, now time.Duration
 		return
 	}
 	report := &session.Report
-	tier.ViewerCount += report.Viewers
+	tier.ViewerCount += session.CountSettledViewers(oldestReportAt)
 	tier.BroadcasterCount += report.Broadcasters
 	tier.EncoderCount += report.Encoders
 	tier.QueuedViewerCount += report.QueuedViewers

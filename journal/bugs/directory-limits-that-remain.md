@@ -12,7 +12,6 @@
 | A sync that stalls for 1 s causes an election | Intended: that leader can commit nothing |
 | With the directory down, a change of ladder pauses the stream, and restarted halls refuse replay | Open. An epoch that a gateway numbered itself could repeat one that the directory has granted, and two old disks cannot know of a deletion |
 | `stream.ended` precedes a backfill | Open: 6 to 9 of 20 segments were stored at the event. It is promised within 3 s of the end and before the next show's events, and a backfill takes minutes or never completes, so only another type of event can report a whole recording |
-| The status counts a frozen relay's viewers twice | Open: 5 of 4, in one of two runs. Reports have counts and no identities. Viewers leave after 1.5 s, and the report is dropped after 1.75 s; a shorter limit would drop the reports of healthy edges |
 | `stream end --revoke` misses an unused token from a clock that is ahead | No fix is possible. A token that a clock 30 s ahead signed just before the revocation has the same bytes as one that a right clock signs 30 s after it, which must be valid. Refusing it only until its `iat` would pass the script, and leave the bug |
 | A node that is cut off from the directory trusts a revoked node | Open. Its parents could pass revocations on, but only with a signature of the directory, since a stolen relay could otherwise revoke any node. Not attempted |
 | An edge's files forge tickets | Open. Every relay must accept another's tickets without the directory, so any relay's files can issue them; a key for each relay would only name the issuer |
@@ -27,4 +26,4 @@
 
 **Cost:** None.
 
-**Tests:** `TestEventsNameTheShowThatIsStored`, `TestEpochsRiseThroughReplicaFaults`, `TestRestoreLearnsOfRetiredCertificatesFromAnEdge`. Expected failures: `internal/directory/knownissues_test.go`, `directory/ended-precedes-backfill.py`, `directory/frozen-relay-counts-viewers-twice.py`, `directory/no-replay-without-directory.py` and `access/unused-token-escapes-revocation.py`.
+**Tests:** `TestEventsNameTheShowThatIsStored`, `TestEpochsRiseThroughReplicaFaults`, `TestRestoreLearnsOfRetiredCertificatesFromAnEdge`. Expected failures: `internal/directory/knownissues_test.go`, `directory/ended-precedes-backfill.py`, `directory/no-replay-without-directory.py` and `access/unused-token-escapes-revocation.py`.
