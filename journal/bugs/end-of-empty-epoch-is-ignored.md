@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Tests:** `TestAdmittedBroadcasterEndsItsShowWithoutAChunk` failed without the fix.
+**Tests:** `TestAdmittedBroadcasterEndsItsShowWithoutAChunk` and `test/faults/storage/end-of-empty-epoch-is-ignored.py` failed without the fix.
