@@ -2,10 +2,11 @@
 """ST8: an acked segment that neither hall can read is "unknown", not "not_yet".
 
 Both halls are killed, hall b loses its disk, and hall a's unindexed log file is truncated before the last segment.
-CONTROL=1 zeroes the same bytes instead.
+TRIGGER=delete then deletes the file. CONTROL=1 zeroes the same bytes instead.
 """
 
 import hashlib
+import os
 import shutil
 import struct
 
@@ -35,6 +36,8 @@ with open(list_store_files(ORIGIN_A, "*.log")[-1], "r+b") as log:
     log.truncate(data.index(b"VKR1" + hashlib.sha256(b"shop").digest()[:16] + struct.pack(">II", broadcaster.epoch, SEGMENT_INDEX)))
     if IS_CONTROL:
         log.truncate(len(data))
+if os.environ.get("TRIGGER") == "delete" and not IS_CONTROL:
+    os.remove(log.name)
 for node_id in ORIGINS:
     start_node(node_id)
 wait_until_ready(ORIGINS)
