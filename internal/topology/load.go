@@ -38,8 +38,8 @@ type Report struct {
 	Encoders         int `json:"encoders,omitempty"`      // RTMP and HTTP POST connections; each is also one of some gateway's Broadcasters
 	Subscriptions    int `json:"subscriptions,omitempty"` // held by downstream relays
 
-	// FailoverCount is the number of viewers that have resumed here without a handoff, since the process started.
-	FailoverCount int `json:"failover_count,omitempty"`
+	// ResumeCount is the number of viewers that have come from other relays, since the process started.
+	ResumeCount int `json:"failover_count,omitempty"`
 
 	CDN *CDNReport `json:"cdn,omitempty"` // nil for an origin, and for a relay of the previous release
 

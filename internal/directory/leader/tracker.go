@@ -52,7 +52,7 @@ type Session struct {
 	firstHeardAt  time.Duration
 	// hasExited is nil until a relay is overdue, and then whether its connection had closed by that time.
 	hasExited *bool
-	failovers []failoverSample // of the last overdueAge, oldest first
+	resumes   []resumeSample // recent ones, oldest first
 }
 
 // IsLive reports whether the last heartbeat is younger than LeaseDuration.
@@ -152,7 +152,7 @@ func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topo
 	if !session.IsLive(now) {
 		session.liveSince = now
 	}
-	session.recordFailovers(&report, now)
+	session.recordResumes(&report, now)
 	session.Clock.AddSample(report.WallTime, now)
 	report.Sealed = report.Sealed || session.Report.Sealed // heartbeats can be reordered
 	session.Reported, session.HeardAt, session.Revision, session.Report = true, now, revision, report

@@ -234,14 +234,14 @@ func TestUpgradeTimeAdvancesOnlyWithCapacityForEveryUpgrade(t *testing.T) {
 	}
 }
 
-func TestFailoversCountOnceTheSourceReportIsGone(t *testing.T) {
+func TestResumesCountOnceTheSourceReportIsGone(t *testing.T) {
 	f := newFleet(2)
 	frozenAt, target := f.now, f.state.Nodes[f.ids[1]]
-	for _, report := range []topology.Report{{Viewers: 5, FailoverCount: 3}, {Viewers: 6, FailoverCount: 4}} {
+	for _, report := range []topology.Report{{Viewers: 5, ResumeCount: 3}, {Viewers: 6, ResumeCount: 4}} {
 		f.now += 500 * time.Millisecond
 		f.tracker.RecordHeartbeat(target, f.state.Revision, report, false, f.now)
 	}
-	for oldestReportAt, expected := range map[time.Duration]int{frozenAt: 2, f.now - time.Millisecond: 5, f.now: 6} {
+	for oldestReportAt, expected := range map[time.Duration]int{frozenAt: 2, f.now: 5, f.now + time.Second: 6} {
 		if count := f.tracker.GetSession(target).CountSettledViewers(oldestReportAt); count != expected {
 			t.Errorf("with the oldest report at %v the count is %d, expected %d", oldestReportAt, count, expected)
 		}

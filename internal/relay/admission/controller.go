@@ -61,7 +61,7 @@ type Controller struct {
 	sealed    bool // the relay is empty, and admits nothing again
 	tickedAt  time.Time
 
-	failoverCount int // see topology.Report
+	resumeCount int // see topology.Report
 
 	forecast   forecast
 	refill     refill
@@ -172,7 +172,7 @@ func (c *Controller) FillReport(report *topology.Report) {
 	report.ParentRate = c.ledger.GetTotal(ledger.KindSubscriptions).Rate
 	report.Deficit = max(viewers.Deficit, 0)
 	report.Viewers = c.ledger.GetTotal(ledger.KindViewer, ledger.KindHLS).Count
-	report.FailoverCount = c.failoverCount
+	report.ResumeCount = c.resumeCount
 	report.Broadcasters = c.ledger.GetTotal(ledger.KindSeller).Count
 	report.Encoders = c.ledger.GetTotal(ledger.KindEncoder).Count
 	report.QueuedRate, report.UnansweredRate = c.queue.total.rate, c.getUnansweredRate()

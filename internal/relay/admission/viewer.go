@@ -200,8 +200,8 @@ func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) 
 		return Decision{Action: Subscribe}
 	}
 	c.forecast.lastDemand += request.Rates[request.Requested] // a viewer that moves is no growth in demand
-	if request.Handoff == "" && !request.ReplacesSession {
-		c.failoverCount++
+	if !request.ReplacesSession {
+		c.resumeCount++
 	}
 	return c.reserveViewer(now, request, rendition)
 }
