@@ -19,6 +19,8 @@ type progress struct {
 	refusedHint string
 	isAfterMark bool
 	source      *url.URL // see Media.Source
+	// discontinuityNumber is that of the latest media, or nil.
+	discontinuityNumber *int64
 }
 
 func (p *Player) receiveMedia(now time.Duration, media *download, data []byte) {
@@ -83,7 +85,10 @@ func (p *Player) playReceived(listed *listedSegment, uri string, kind requestKin
 		p.received = download{}
 	}
 	isFirstPiece := p.next.partIndex == 0
-	p.isAfterMark = p.isAfterMark || isFirstPiece && listed.isAfterDiscontinuity
+	// A playlist states the discontinuity before its first segment only in EXT-X-DISCONTINUITY-SEQUENCE.
+	hasHigherNumber := p.discontinuityNumber != nil && listed.discontinuityNumber > *p.discontinuityNumber
+	p.discontinuityNumber = new(listed.discontinuityNumber)
+	p.isAfterMark = p.isAfterMark || isFirstPiece && (listed.isAfterDiscontinuity || hasHigherNumber)
 	media := Media{CapturedAt: listed.capturedAt, Size: p.size, ReceivedAt: p.receivedAt, IsAfterMark: p.isAfterMark}
 	media.Source = p.source
 	media.IsFirst = isFirstPiece

@@ -158,6 +158,14 @@ func TestOnlyTagsMarkAGap(t *testing.T) {
 	d.expectEvents("segment 6 6 true", "segment 8 8 false", "end")
 }
 
+func TestDiscontinuitySequenceMarksTheFirstListedSegment(t *testing.T) {
+	d := startPlaying(t, false)
+	text := strings.Replace(formatMedia("http://cloud", 5, 6), "#EXT-X-PROGRAM", "#EXT-X-DISCONTINUITY-SEQUENCE:1\n#EXT-X-PROGRAM", 1)
+	d.serve("http://a/high.m3u8?_HLS_msn=5", text)
+	d.serveSegments("http://cloud", 5, 6)
+	d.expectEvents("segment 5 5 true", "segment 6 6 false")
+}
+
 func TestSessionEndsWhenNumbersJumpOrNoVariantIsLeft(t *testing.T) {
 	d := startPlaying(t, false)
 	d.serve("http://a/high.m3u8?_HLS_msn=5", formatMedia("", 6, 9))

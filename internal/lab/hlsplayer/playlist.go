@@ -40,6 +40,8 @@ type listedSegment struct {
 	duration   time.Duration
 	// isAfterDiscontinuity and isGap are its EXT-X-DISCONTINUITY and EXT-X-GAP.
 	isAfterDiscontinuity, isGap bool
+	// discontinuityNumber is EXT-X-DISCONTINUITY-SEQUENCE plus the discontinuities up to the segment.
+	discontinuityNumber int64
 }
 
 // listedPart is one EXT-X-PART. start and end count from the start of its segment.
@@ -195,8 +197,11 @@ func (p *mediaParser) parseLine(tag, value string) (err error) {
 		p.partHoldBack, err = parseSeconds(cmp.Or(findAttribute(value, "PART-HOLD-BACK"), "0"))
 	case "#EXT-X-ENDLIST":
 		p.isEnded = true
+	case "#EXT-X-DISCONTINUITY-SEQUENCE":
+		p.next.discontinuityNumber, err = strconv.ParseInt(value, 10, 64)
 	case "#EXT-X-DISCONTINUITY":
 		p.next.isAfterDiscontinuity = true
+		p.next.discontinuityNumber++
 	case "#EXT-X-GAP":
 		p.next.isGap = true
 	case "#EXT-X-PROGRAM-DATE-TIME":
@@ -212,7 +217,7 @@ func (p *mediaParser) parseLine(tag, value string) (err error) {
 	case "":
 		p.next.uri = value
 		p.segments = append(p.segments, p.next)
-		p.next = listedSegment{capturedAt: p.next.capturedAt.Add(p.next.duration)}
+		p.next = listedSegment{capturedAt: p.next.capturedAt.Add(p.next.duration), discontinuityNumber: p.next.discontinuityNumber}
 	}
 	return err
 }
