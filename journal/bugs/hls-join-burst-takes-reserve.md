@@ -10,12 +10,14 @@ Likewise, a cloud relay released a reservation after 4 s, while the player still
 **Fix:** A relay holds every reservation until its use or its timeout, which at a cloud relay includes the keyframe interval. The bound of 15% applies only after more than that has expired unused,
 and only to the responsible client if there is a single one. It then releases the newest reservations, so that the others remain an unbiased sample of whether joins fetch.
 
-The first version kept 52 of 200 real newcomers queued during a flood: its releases counted as a sudden loss of viewers, which is withheld while a queue stands. They no longer count.
+The first version kept 52 of 200 real newcomers queued during a flood: its releases counted as a sudden loss of viewers, which is withheld while a queue stands. Neither they nor the expiry of an unused reservation count now; the expiries alone kept newcomers queued intermittently on links of 16 Mbit/s.
 
 **Cost:** A flood can fill a relay until its first reservations expire. At 1,000 joins a second on 2 Gbit/s, joins were queued from the 4th to the 6th second, and none of 200 newcomers from the 12th on.
+At 85 a second on four links of 16 Mbit/s, newcomers were queued for the first 4 to 5 s.
 
 **What remains:** Real players that cannot be told from a flood (it has many clients, or their address and `User-Agent`) still reserve as resumes while it lasts, and for up to 10 s after it.
-So does a player that starts over 4 s after `index.m3u8`.
+So does a player that starts over 4 s after `index.m3u8`. Refusing such a player at its first segment would not help, since every other relay honours its ticket.
+`test/faults/history/hls-burst-during-flood-is-refused.py` is an expected failure.
 
 **Tests:** `TestBurstOfJoinsIsAdmittedOnlyWithReservations`, `TestFloodOfOneClientLeavesOtherJoinsTheirReservations`, `TestCloudRelayHoldsAReservationDuringTheWaitForAKeyframe` and `TestFloodIsNoSuddenLossOfViewers` fail without the fix.
 `TestSessionsThatNeverFetchHoldLittleAndNotForLong` now checks the bound from the first expiry on. `test/faults/history/hls-join-burst-takes-reserve.py` failed before the fix, and passed 3 of 3 runs with it.

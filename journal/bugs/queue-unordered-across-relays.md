@@ -15,7 +15,8 @@ The budget is now shared by queue length, and a peer is sent old tickets until t
 **Cost:** One more connection for each redirected ticket. Goodput by `vokalo plan`, before and after: `flash-sale` 0.980 and 0.985, `cold-burst` 0.951 and 0.951, `browser-crowd` 0.882 and 0.882.
 
 **What remains:** The order takes a few hints to form. A relay with more free capacity than its own queue needs, as after its return, admits newcomers while older tickets spill to it.
-A stock HLS player retries at the address that it was given, so it cannot wait elsewhere, and is ordered only within its relay. To order it, the other relays would have to hold capacity idle until its next retry.
+A stock HLS player retries at the address that it was given, so it cannot wait elsewhere, and is ordered only within its relay. Redirecting its retries too, so that they raise the peer's minimum wait before they return,
+still admitted 3 to 8 younger tickets at 8 departures, and was not kept. `test/faults/history/hls-queue-unordered-across-relays.py` is an expected failure.
 
 **Tests:** `TestOlderTicketsOfAnotherRelayAreAdmittedFirst` fails without the fix. `TestTicketsOfEqualAgeStayAtTheirRelays`, `TestLoadSampleCarriesServedWaits`.
 `test/faults/history/queue-unordered-across-relays.py` failed before the fix, and passed 14 of 14 runs with it, with 0 to 2 younger tickets admitted.

@@ -135,10 +135,14 @@ func (s *Server) trimUnused(now instant) {
 
 // recordOutcome is forgetUnused for a reservation that is used, or has expired.
 func (s *Server) recordOutcome(current *session, isUsed bool, now instant) {
-	if current.unusedWeight != 0 {
-		s.flood.outcomes = append(s.flood.outcomes, joinOutcome{now, current.identity, current.unusedWeight, isUsed})
-		s.forgetUnused(current)
+	if current.unusedWeight == 0 {
+		return
 	}
+	if !isUsed {
+		s.Admission.SkipReleaseHold(current.entry)
+	}
+	s.flood.outcomes = append(s.flood.outcomes, joinOutcome{now, current.identity, current.unusedWeight, isUsed})
+	s.forgetUnused(current)
 }
 
 func (s *Server) forgetUnused(current *session) {

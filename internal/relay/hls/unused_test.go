@@ -91,8 +91,12 @@ func TestFloodIsNoSuddenLossOfViewers(t *testing.T) {
 		r.Admission.Tick(c.start, &ledger.Evidence{})
 		c.start = c.start.Add(admission.TickInterval)
 	}
+	freeRate := r.getReport().Free
 	if admittedCount := c.countAdmittedJoins(110, "flood", 1); admittedCount != 110 {
 		t.Errorf("%d of 110 joins were admitted while a queue stood", admittedCount)
+	}
+	if r.sweep(reservationTimeout + time.Second); r.getReport().Free < 0.99*freeRate {
+		t.Errorf("%.0f is free after the reservations have expired, expected %.0f", r.getReport().Free, freeRate)
 	}
 }
 
