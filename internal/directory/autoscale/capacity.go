@@ -13,6 +13,9 @@ const (
 	assumedLimitShare = 0.9
 	// minAssumedLimitShare keeps a few instances that admit little from inflating the order.
 	minAssumedLimitShare = 0.5
+	// minCapacityRatio of the owned capacity must remain with the ordered instances. It is below 1 since a second relay
+	// of equal size adds a failover reserve, at about the same capacity.
+	minCapacityRatio = 0.9
 	// viewerRateTolerance is the share of its maximum viewer rate from which a relay counts as limited by it.
 	viewerRateTolerance = 0.99
 )

@@ -65,7 +65,7 @@ func TestReportedLinkRateCorrectsALowSetting(t *testing.T) {
 		c.runFor(300, 6000)
 		activeCounts = append(activeCounts, c.countRelays(autoscale.Active))
 	}
-	if activeCounts[1] > activeCounts[0]+1 { // scale-in has a larger margin
+	if activeCounts[1] < activeCounts[0] || activeCounts[1] > activeCounts[0]+1 { // scale-in has a larger margin
 		t.Errorf("%d relays remain with a tenth of the instances' link rate configured, expected %d", activeCounts[1], activeCounts[0])
 	}
 }

@@ -196,7 +196,7 @@ func (p *Planner) planCapacity(now time.Time, t totals, observation Observation,
 	need, source := p.estimateNeed(now, t, t.estimateCalendarDemand(now, sales, catalog, lead))
 	p.status.NeededCount, p.status.Quota = capacity.countInstances(need), p.settings.Quota
 	target := min(p.status.NeededCount, p.settings.Quota)
-	if capacity.estimateCapacity(target) < capacity.estimateCapacity(0) {
+	if capacity.estimateCapacity(target) < minCapacityRatio*capacity.estimateCapacity(0) {
 		target = 0 // a few small instances limit the central relays by more than they add
 	}
 	p.status.TargetCount = target

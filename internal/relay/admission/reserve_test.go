@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
-	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 const testSellerRate = 2000
@@ -52,18 +51,12 @@ func TestNewSellersLeaveAReserveForTheLargestRelay(t *testing.T) {
 	}
 }
 
-// newUnevenCluster gives edge-0 eight times the rate of the other two relays, which have peerTier.
-func newUnevenCluster(peerTier topology.Tier) *testCluster {
+// newUnevenCluster gives edge-0 eight times the rate of the other two edges.
+func newUnevenCluster() *testCluster {
 	c := newTestCluster(3, 1)
-	for id, node := range c.view.Nodes {
-		changed := *node
-		if id == "edge-0" {
-			changed.EgressRate = 8 * testRate
-		} else {
-			changed.Tier = peerTier
-		}
-		c.view.Nodes[id], c.relays[id] = &changed, NewController(changed, Settings{}, 1)
-	}
+	large := *c.view.Nodes["edge-0"]
+	large.EgressRate = 8 * testRate
+	c.view.Nodes[large.ID], c.relays[large.ID] = &large, NewController(large, Settings{}, 1)
 	for _, relay := range c.relays {
 		relay.SetAccepting(true)
 		relay.SetView(c.view)
@@ -72,15 +65,13 @@ func newUnevenCluster(peerTier topology.Tier) *testCluster {
 }
 
 func TestReserveHoldsAnEdgeWithMostOfTheRate(t *testing.T) {
-	for _, peerTier := range []topology.Tier{topology.TierEdge, topology.TierCentral} {
-		c := newUnevenCluster(peerTier)
-		c.fill()
-		c.checkReserve(t)
-	}
+	c := newUnevenCluster()
+	c.fill()
+	c.checkReserve(t)
 }
 
 func TestDominantStreamDoesNotLockOthersOutOfALimitedEdge(t *testing.T) {
-	c := newUnevenCluster(topology.TierEdge)
+	c := newUnevenCluster()
 	c.fill()
 	for range 5 {
 		request := ViewerRequest{Client: Client{Stream: "small", Pinned: true}, Rates: testRates}

@@ -40,8 +40,7 @@ func (l Links) ComputeMaxViewerRate(tier topology.Tier, linkRate, reserveFactor 
 		return l.largestRate * FillShare // the reserve is sized for that many viewers
 	}
 	fleet := l.ComputeFleet(reserveFactor)
-	reliesOnCentralRelays := l.outsideRate == l.largestRate && l.centralCount > 0
-	if fleet.ReserveShare < MaxReserveShare && !reliesOnCentralRelays || linkRate <= l.outsideRate/2 {
+	if fleet.ReserveShare < MaxReserveShare || linkRate <= l.outsideRate/2 {
 		return math.Inf(1)
 	}
 	central := GetShares(topology.TierCentral, fleet)
