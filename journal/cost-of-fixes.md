@@ -28,3 +28,18 @@ All three medians are lower, and those of HLS and RTMP are below the range of 54
 ## Not measured
 
 The origin's capacity (`bench/origin`) and TLS. The only figure for the origin is the CPU time that `bin/ingest` also prints, in µs per stream-second: 3,015; 1,197; 1,053 (median 1,197) before, and 996; 1,060; 1,046 (median 1,046) after.
+
+## Scenarios
+
+The same kind of machine, three runs of each commit, alternating: `vokalo simulate scenarios/NAME.yaml --seed SEED --output out`.
+
+| Scenario, seed | Figure | 547cd82 | Later | Its commit |
+| --- | --- | --- | --- | --- |
+| `browser-crowd`, 8454 | Verdict | pass; pass; void by a stall of 405 ms | pass; pass; pass | 08ea47ee |
+| | Goodput | 0.887; 0.887; 0.902 | 0.885; 0.884; 0.893 | |
+| | Host CPU, s | 2,409; 2,362; 2,386 | 2,356; 2,227; 2,523 | |
+| `starved`, 7341 | Verdict | pass; pass; pass | pass; pass; pass | fcc2e524 |
+| | Join answer p99, s | 2.28; 2.50; 1.70 | 1.05; 0.85; 0.80 | |
+| | Unanswered joins | 3,670; 4,385; 3,807 | 1,268; 1,080; 1,044 | |
+
+547cd82 passed `starved` here, although it had failed that seed on 28 cores. The later count of unanswered joins omits SYNs that the kernel ignored.

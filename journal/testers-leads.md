@@ -4,27 +4,26 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 
 ## Seen once
 
-- After both halls were refilled under retention and then rolled back to 547cd82, `/readyz` flapped. Each hall probably keeps asking the other for a placeholder.
-- `history/audit` with `faults -tls` overran its timeout with "central-1 is not ready after 60 s". Its logs were lost, so a product fault is not ruled out.
-- In the audit's `churn`, a third of the admissions overtake an older ticket, on 547cd82 too.
-- A 10 Mbit/s edge beside one of 100 cut the capacity from 128 viewers to 43, against 74 on 547cd82.
-- An MP4 with negative composition offsets keeps an offset of 30 s after a jump of 30 s is removed.
-- A replica's replacement at a new address stays `discovering` until both peers have restarted.
-- `ingest/long-fragments-block-site.py` failed once on cores that other clusters shared, where its relays lost their leases. It then passed 4 of 4.
-- Seed 130 failed on 336f294 and passes on later commits. The cause was not found.
+- `history/audit` with `faults -tls` once timed out with a relay not ready. Of two later runs on shared cores, one had 5,144 violations in the surge, and the other one miss and two admissions out of order.
+- Its `slow-link` left one edge without the most watched stream for 27 s. Behind a bridge nothing was missed, so its own shaping may be the cause.
+- After a failover inside filler, the next filler started 0.8 s before the previous one ended.
+- On an ingress at 70%, a stream with 8 viewers missed 13 segments while one with a single viewer missed none.
+- A viewer that stopped reading and then became unreachable was freed after 16.6 s, not 7.
+- A record that was damaged in one hall and had expired in the other stayed `unknown`, and raised `records_lost` for good after that hall was replaced.
+- An instance that boots during a restore is refused at its enrolment, and counts as booting for 60 s.
+- With instances slower than `node_mbps`, three stayed active although the target was 0.
+- Through hls.js in `realtime` mode, the change from parts to whole segments loses the picture until the next keyframe.
+- ffmpeg reports an overlap of one or two frames in a replay of a show whose encoder with B-frames reconnected.
+- `ingest/long-fragments-block-site.py` failed once on cores that other clusters shared, where its relays lost their leases.
+- Seeds 612, 820 and 826 failed on f8bfb62, seed 130 on 336f294, and seed 34 on 964a2812. Any change of timing moves such failures to other seeds.
 
 ## Read
 
-- A relay or leader whose clock is over 60 s slow refuses fresh tokens, including that of `vokalo status`.
-- `boundIssueTimes` keeps one future `iat` for each stream.
-- `startCounters` leaves `Receivers` behind in a restore. `IsStopping` outlives a killed process. A drain from before the upgrade is not in `OperatorDrains`.
-- Two webhooks with one URL share a cursor, and a changed URL drops its pending events.
-- A restore from a backup older than `trust retire-certificates` accepts the shared certificates again.
-- A `node_mbps` that is too low makes the autoscaler order too many instances.
-- In `addPlaceholder`, a lower limit can override a higher one that is still being written.
-- A pipe that ends before its admission waits without a limit, and could supersede a later broadcast.
-- A backfill that is disconnected while the ticket key changes gets 401. An expired token ends a show at its next reopening.
-- The encoder's sender and the transcoder's goroutines do not recover from a panic.
-- No hall confirms an end, so a gateway that is cut off from both delays it by 30 s. A resume whose recording is deleted gets 503 until its ticket expires.
-- Offline HLS players get no hold ahead of the queue, and the sellers' queue at the relays has no order.
-- A corrected show ID reverts once the ended epoch before it has expired. The player's replay fails if a segment after a discontinuity has no picture.
+- The entry file of an unindexed log is not synced, so a power loss with a lost sector and a lost peer disk can still hide a record.
+- In a directory outage of over 8 s, a restored hall trusts the peer of its cached view.
+- The recovery budget and a gateway's catch-up rank streams by viewers per byte, not by audience.
+- The player returns to its previous CDN URL without a limit if the CDN is gone and the token has expired.
+
+## Not tested from outside
+
+RTMPS, stock players through cloud drains and upgrades, the dashboard's actions, the scrubber, slow clocks, and the fixes of cues and site cuts in a cluster with 547cd82.
