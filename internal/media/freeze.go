@@ -36,8 +36,8 @@ func (p *Packager) hasStopped(t *track) bool {
 		p.timeline.getOppositePosition(Video)-max(t.horizon, t.clock.getStatedEnd(), t.pauseEnd) > max(timeout, freezeIntervalCount*t.clock.interval)
 }
 
-// freezeVideo extends the video tracks with repeats once all of them have stopped, each until it returns.
-// The repeats replace the decoder's references; see restoreReferences.
+// freezeVideo extends the video tracks with repeats once all of them have stopped, each until its next keyframe.
+// The repeats replace the decoder's references, so the pictures before that keyframe are dropped.
 func (p *Packager) freezeVideo() {
 	if p.flushing || p.black != nil || !p.hasAudio {
 		return

@@ -27,7 +27,7 @@ type Chunk struct {
 	context *chunkContext // nil unless Packager.OnPicture is set
 }
 
-// Packager turns one encoder connection's samples into chunks. Its output depends only on the samples and GetSpareSize.
+// Packager turns one encoder connection's samples into chunks. Its output depends on the samples alone.
 // It uses every video track and the first audio track. Every rendition has video and audio: black frames
 // stand in for video that has not started, its last keyframe for video that has stopped, and silence for any audio that is missing.
 type Packager struct {
@@ -37,9 +37,6 @@ type Packager struct {
 	// its packaged times. It is called as early as possible, and before the picture's chunk is returned.
 	OnPicture     func(Sample)
 	reportedUntil time.Duration
-	// GetSpareSize, if set, returns the bytes that the rendition at an index of the latest Layout may add at once.
-	// It bounds the pictures that are sent again after a still picture.
-	GetSpareSize func(renditionIndex int) int
 
 	timeline timeline
 	tracks   []*track // audio, then videos
@@ -179,13 +176,12 @@ func (p *Packager) addVideo(t *track, sample Sample) error {
 			// A sample has one timestamp, so its later pictures are taken to follow at the frame rate.
 			piece.DecodeTime += time.Duration(pictureCount) * t.clock.interval
 			pictureCount++
-			err = p.addPicture(t, &piece.Sample, piece.isConsecutive)
+			err = p.addPicture(t, &piece.Sample)
 		case t.acceptsSlices && len(t.queue) > 0:
 			// A picture stays queued until the next gives its duration, so waiting for its slices adds no delay.
 			last := &t.queue[len(t.queue)-1]
 			t.isSliced, last.Data = true, append(last.Data, piece.Data...)
 			p.queuedSize += len(piece.Data)
-			t.group.extendPicture(last.Data)
 			if last.Keyframe {
 				t.keyframe.Data = last.Data
 			}
@@ -194,17 +190,12 @@ func (p *Packager) addVideo(t *track, sample Sample) error {
 	return err
 }
 
-func (p *Packager) addPicture(t *track, sample *Sample, isConsecutive bool) (err error) {
+func (p *Packager) addPicture(t *track, sample *Sample) (err error) {
 	t.shortenReordering(sample)
 	shift := t.clock.shift
 	p.timeline.retime(&t.clock, sample)
 	t.removePause(shift - t.clock.shift)
 	t.applyDecodeLead(sample)
-	// A picture that is only late has a timestamp from before the repeats, unless the timeline has moved it.
-	followsStill := t.frozen != nil && t.clock.shift == shift && t.clock.stamped > t.horizon
-	if followsStill && isConsecutive && !sample.Keyframe && sample.Config.IsEqual(t.inputConfig) {
-		p.restoreReferences(t, sample)
-	}
 	if t.acceptsSlices, err = t.applyConfig(sample); err != nil {
 		return err
 	}
@@ -220,10 +211,8 @@ func (p *Packager) addPicture(t *track, sample *Sample, isConsecutive bool) (err
 		if sample.Keyframe {
 			t.keyframe = *sample
 		}
-		t.group.addPicture(sample)
 		p.queuePicture(t, sample)
 	} else if t.frozen != nil {
-		t.group.discardPictures()
 		return nil
 	} else if len(t.queue) == 0 {
 		t.hasDropped = true

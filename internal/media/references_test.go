@@ -25,37 +25,21 @@ func insertStillPicture(start, length time.Duration) (input, pictures []media.Sa
 	return interleaveTracks(pictures, audio), pictures
 }
 
-func TestPicturesAfterAStillPictureAreStoredAndDecodable(t *testing.T) {
+// A second copy of the group would be charged to the encoder's burst allowance, wire.IngestBurst.
+func TestGroupIsNotSentAgainAfterAStillPicture(t *testing.T) {
 	for start := 4 * time.Second; start < 5200*time.Millisecond; start += 110 * time.Millisecond {
 		for _, length := range []time.Duration{1300 * time.Millisecond, 3200 * time.Millisecond, 5500 * time.Millisecond} {
 			input, pictures := insertStillPicture(start, length)
 			video := readTrack(t, packageSamples(t, input), 0, media.Video)
-			// Each picture must follow all those that precede it in its group, and nothing else.
-			firstReturned := slices.IndexFunc(pictures, func(picture media.Sample) bool { return picture.DecodeTime >= start })
-			groupStart := firstReturned
-			for !pictures[groupStart].Keyframe {
-				groupStart--
-			}
-			for index := groupStart; index < len(pictures); index++ {
-				actual, expected := video[len(video)-len(pictures)+index], pictures[index]
-				if !isSameFrame(actual.Data, expected) || index >= firstReturned && (actual.DecodeTime-expected.DecodeTime).Abs() > time.Millisecond {
-					t.Fatalf("still picture of %v at %v: the picture at %v is not the input's of %v", length, start, actual.DecodeTime, expected.DecodeTime)
+			for _, picture := range video {
+				if !picture.Keyframe && picture.DecodeTime > start && picture.Duration < time.Millisecond {
+					t.Fatalf("still picture of %v at %v: the picture at %v lasts %v, expected no repeated group", length, start, picture.DecodeTime, picture.Duration)
 				}
 			}
+			if !isSameFrame(video[len(video)-1].Data, pictures[len(pictures)-1]) {
+				t.Fatalf("still picture of %v at %v: the last picture is not the input's", length, start)
+			}
 		}
-	}
-}
-
-func TestGroupAboveTheSpareSizeIsNotSentAgain(t *testing.T) {
-	input, _ := insertStillPicture(4500*time.Millisecond, 3200*time.Millisecond)
-	packager := media.Packager{GetSpareSize: func(int) int { return 1000 }}
-	for _, sample := range input {
-		if _, err := packager.Add(sample); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if packager.CountDroppedFrames()[media.Video] == 0 {
-		t.Error("no picture is dropped, expected those up to the next keyframe")
 	}
 }
 

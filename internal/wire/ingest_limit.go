@@ -48,11 +48,6 @@ func (l *BitrateLimiter) Charge(chunk *segment.Chunk) error {
 	return nil
 }
 
-// GetSpareSize returns the bytes by which the rendition at index may still run ahead of its bitrate.
-func (l *BitrateLimiter) GetSpareSize(index int) int {
-	return int(float64(l.renditions[index].Bitrate)/8*IngestBurst.Seconds() - l.excess[index])
-}
-
 // GetMaxChunkSize bounds the body of a chunk record that Charge could accept.
 func (l *BitrateLimiter) GetMaxChunkSize() int {
 	size := 0.0

@@ -7,13 +7,11 @@ import (
 	"log/slog"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media"
-	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -82,8 +80,6 @@ type broadcaster struct {
 	remainder *pendingRemainder // nil unless the input has ended during a reopening
 
 	storage storageLedger
-	// spareSizes has wire.BitrateLimiter.GetSpareSize of each rendition of the input, as of the latest chunk that was sent.
-	spareSizes [segment.MaxRenditions]atomic.Int64
 
 	clock         captureClock
 	pauses        pauseTotal
@@ -200,13 +196,6 @@ func (b *broadcaster) writeChunk(chunk *media.Chunk) error {
 	}
 	err := publisher.Write(written)
 	b.sentCount++
-	for index := b.current.derivedCount; index < len(chunk.Parts); index++ {
-		size := b.current.limiter.GetSpareSize(index)
-		if b.current.renditions[index].Bitrate == b.current.limit { // an excess would end the broadcast instead of reopening it
-			size /= 2
-		}
-		b.spareSizes[index-b.current.derivedCount].Store(int64(size))
-	}
 	if chunk.EndsSegment() {
 		b.storage.addSegment(chunk.Offset + chunk.Duration)
 		b.current.usage.addSegment(b.backlog[:b.sentCount])
