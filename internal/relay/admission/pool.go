@@ -36,14 +36,19 @@ func (p *pool) draw(random *rand.Rand) *peer {
 
 // drawOther is draw without the peers that have tag.
 func (p *pool) drawOther(random *rand.Rand, tag Tag) *peer {
+	return p.drawMatching(random, func(member *peer) bool { return computeTag(member.hash) != tag })
+}
+
+// drawMatching is draw among the peers for which isEligible holds.
+func (p *pool) drawMatching(random *rand.Rand, isEligible func(*peer) bool) *peer {
 	drawn := p.draw(random)
-	if drawn == nil || computeTag(drawn.hash) != tag {
+	if drawn == nil || isEligible(drawn) {
 		return drawn
 	}
 	var others pool
 	previousTotal := 0.0
 	for index, member := range p.peers {
-		if computeTag(member.hash) != tag {
+		if isEligible(member) {
 			others.add(member, p.totals[index]-previousTotal)
 		}
 		previousTotal = p.totals[index]

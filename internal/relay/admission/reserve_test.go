@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 const testSellerRate = 2000
@@ -102,5 +103,22 @@ func TestOlderTicketsOfSmallStreamsAreAdmittedFirst(t *testing.T) {
 	c.tick()
 	if younger, older := admitViewer(2*time.Second), admitViewer(20*time.Second); younger.Action != Queue || older.Action != Admit {
 		t.Errorf("the younger ticket got action %d and the older one %d, expected Queue and Admit", younger.Action, older.Action)
+	}
+}
+
+func TestFailedOverHLSPlayerIsRedirectedToAnOwnedRelay(t *testing.T) {
+	c := newTestCluster(4, 1)
+	cloud := *c.view.Nodes["edge-3"]
+	cloud.Tier = topology.TierCloud
+	c.view.Nodes[cloud.ID] = &cloud
+	for _, relay := range c.relays {
+		relay.SetView(c.view)
+	}
+	c.tick()
+	for range 2000 {
+		request := ViewerRequest{Client: Client{Stream: "star", Resume: true, MayHaveLeftCloud: true}, Rates: testRates}
+		if decision := c.relays["edge-0"].AdmitViewer(c.now, &request); decision.URL == cloud.GetResumeURL() {
+			t.Fatal("the player was redirected to the cloud relay, which may be the one that has failed")
+		}
 	}
 }

@@ -26,7 +26,9 @@ type Client struct {
 	Displaced bool               // with Resume: its relay closed it because its stream changed to higher bitrates
 	// Previous, with Resume, is the relay that it is leaving. The hints list a failed relay for seconds, so a redirect prefers any other.
 	Previous Tag
-	Pinned   bool
+	// MayHaveLeftCloud: it is an HLS player that has failed over, perhaps from a cloud relay that served its segments.
+	MayHaveLeftCloud bool
+	Pinned           bool
 	// CanOverflow: a Queue decision sends it to a CDN, so it is not counted as waiting.
 	CanOverflow bool
 	Hops        int
@@ -248,7 +250,10 @@ func (c *Controller) refuseResume(now time.Time, client Client, size queueSize) 
 	// The hints about the other tiers may be stale, so only a viewer's first hops avoid the central one.
 	avoidsSite := size.viewerCount > 0 && client.Hops < maxOutsideHops && !client.Pinned
 	if outside := &c.cluster.outsideSite; avoidsSite && outside.getTotal() > size.rate {
-		if target := outside.drawOther(c.random, client.Previous); target != nil {
+		isEligible := func(p *peer) bool {
+			return computeTag(p.hash) != client.Previous && (!client.MayHaveLeftCloud || p.Tier != topology.TierCloud)
+		}
+		if target := outside.drawMatching(c.random, isEligible); target != nil {
 			return Decision{Action: Redirect, URL: target.GetResumeURL()}
 		}
 	}

@@ -209,11 +209,14 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 		}
 	}
 	if !isForwarded && (!p.isReserved || variantIndex > p.Ceiling || current.fetchedAt.Load() == 0) {
+		client := admission.Client{Hops: e.hopCount}
 		if e.leftRelay == 0 && s.Now().Sub(current.startedAt) < staleHintTime {
 			e.leftRelay = s.getRelayIndex().findPreviousHolder(e.holders, &s.Self)
+			client.MayHaveLeftCloud = e.leftRelay != 0
 		}
+		client.Previous = e.leftRelay
 		s.mutex.Lock()
-		s.reserveOnUse(current, variantIndex, admission.Client{Hops: e.hopCount, Previous: e.leftRelay}, now)
+		s.reserveOnUse(current, variantIndex, client, now)
 		s.mutex.Unlock()
 		p = current.placement.Load()
 	}
