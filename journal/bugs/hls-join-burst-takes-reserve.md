@@ -12,12 +12,15 @@ and only to the responsible client if there is a single one. It then releases th
 
 The first version kept 52 of 200 real newcomers queued during a flood: its releases counted as a sudden loss of viewers, which is withheld while a queue stands. Neither they nor the expiry of an unused reservation count now; the expiries alone kept newcomers queued intermittently on links of 16 Mbit/s.
 
+Two models testing the fix found more. Bursts from one client every 11 s queued 27 of 70 newcomers, so a single source now stays limited for 30 s (`hls-join-bursts-queue-newcomers.py`).
+15 preloads per edge made a real burst 6 s later count as a flood, so 5 s without a join now end a flood of many clients (`hls-burst-after-unused-joins-takes-reserve.py`).
+
 **Cost:** A flood can fill a relay until its first reservations expire. At 1,000 joins a second on 2 Gbit/s, joins were queued from the 4th to the 6th second, and none of 200 newcomers from the 12th on.
 At 85 a second on four links of 16 Mbit/s, newcomers were queued for the first 4 to 5 s.
 
-**What remains:** Real players that cannot be told from a flood (it has many clients, or their address and `User-Agent`) still reserve as resumes while it lasts, and for up to 10 s after it.
+**What remains:** Real players that cannot be told from a flood (it has many clients, or their address and `User-Agent`) still reserve as resumes while it lasts, and for up to 10 s after it (30 s for a single source).
 So does a player that starts over 4 s after `index.m3u8`. Refusing such a player at its first segment would not help, since every other relay honours its ticket.
-`test/faults/history/hls-burst-during-flood-is-refused.py` is an expected failure.
+`test/faults/history/hls-burst-during-flood-is-refused.py` is an expected failure. So is `hls-first-unused-joins-fill-link.py`: until their first expiry, joins that never fetch look like a real burst, and exceed the 15% of promise HL9.
 
 **Tests:** `TestBurstOfJoinsIsAdmittedOnlyWithReservations`, `TestFloodOfOneClientLeavesOtherJoinsTheirReservations`, `TestCloudRelayHoldsAReservationDuringTheWaitForAKeyframe` and `TestFloodIsNoSuddenLossOfViewers` fail without the fix.
 `TestSessionsThatNeverFetchHoldLittleAndNotForLong` now checks the bound from the first expiry on. `test/faults/history/hls-join-burst-takes-reserve.py` failed before the fix, and passed 3 of 3 runs with it.

@@ -24,6 +24,8 @@ const (
 	floodRatio = 3
 	// A flood is attributed to one client identity if that has singleSourceShare of the expired weight.
 	singleSourceShare = 0.9
+	// floodSourceTimeout is how long that identity stays limited after its latest expiry, since it may send bursts.
+	floodSourceTimeout = 30 * time.Second
 )
 
 // joinOutcome records whether an unused reservation was used or expired.
@@ -41,6 +43,17 @@ type floodDetector struct {
 	isActive   bool
 	source     uint64  // with isActive: the flood's client identity, or 0 for all
 	heldWeight float64 // of the unused reservations that isSuspect matches
+	// admittedAt is of the latest join, and expiredAt of the latest update that found expired reservations of suspects.
+	admittedAt, expiredAt instant
+}
+
+// recordAdmission ends a flood of all identities if no join has taken the capacity that its expiries freed.
+func (d *floodDetector) recordAdmission(now instant) {
+	isExpiring := len(d.outcomes) > 0 && now-d.outcomes[len(d.outcomes)-1].decidedAt < sweepInterval
+	if now-d.admittedAt > outcomeWindow && !isExpiring && (!d.isActive || d.source == 0) {
+		d.outcomes, d.isActive = nil, false
+	}
+	d.admittedAt = now
 }
 
 func (d *floodDetector) isSuspect(identity uint64) bool {
@@ -89,8 +102,12 @@ func (d *floodDetector) updateState(now instant) {
 		d.source = 0
 	}
 	expired, used := d.sumOutcomes(true)
+	if expired > 0.5 {
+		d.expiredAt = now
+	}
 	if wasActive {
-		d.isActive = expired+d.heldWeight > 0.5 && floodRatio*used <= max(expired, 1)
+		isRemembered := d.source != 0 && now-d.expiredAt < floodSourceTimeout
+		d.isActive = (isRemembered || expired+d.heldWeight > 0.5) && floodRatio*used <= max(expired, 1)
 	} else {
 		d.isActive = expired > max(floodRatio*used, 1)
 	}
@@ -99,6 +116,7 @@ func (d *floodDetector) updateState(now instant) {
 // adoptAcceptance gives a newcomer's reservation to its session, as one that is not used yet.
 func (s *Server) adoptAcceptance(current *session, acceptance *edge.Acceptance, identity uint64, now instant) {
 	s.holdReservation(current, &acceptance.Broadcast, current.claim.granted, now)
+	s.flood.recordAdmission(now)
 	current.identity = identity
 	current.unusedWeight = min(current.entry.Rate/(unusedShare*s.Self.EgressRate), 1.0/minUnusedCount)
 	s.limitUnused(current)

@@ -85,7 +85,7 @@ func TestFloodIsNoSuddenLossOfViewers(t *testing.T) {
 	c := startCluster(t, "", "edge-0", "edge-1")
 	c.setBroadcast(0.08 * testLinkRate)
 	r := c.relays["edge-0"]
-	r.flood.isActive = true
+	r.flood.isActive, r.flood.admittedAt = true, r.getInstant()+time.Hour
 	r.Admission.SetLoads(&topology.Loads{ReceivedAt: time.Now(), QueuedRate: 1})
 	for range 12 { // the hold of a relay that has just started
 		r.Admission.Tick(c.start, &ledger.Evidence{})
@@ -115,6 +115,22 @@ func TestFloodDetectorFollowsTheOutcomes(t *testing.T) {
 		detector.outcomes = step.outcomes
 		if detector.updateState(0); detector.isSuspect(1) != step.isFirstSuspected || detector.isSuspect(3) != step.isOtherSuspected {
 			t.Fatalf("step %d: got %+v, expected %+v", index, detector, step)
+		}
+	}
+}
+
+func TestOnlyASingleSourceIsLimitedAfterAPause(t *testing.T) {
+	for secondIdentity, expected := range map[uint64]bool{1: true, 2: false} {
+		detector := floodDetector{outcomes: []joinOutcome{{identity: 1, weight: 1}, {identity: secondIdentity, weight: 1}}}
+		detector.updateState(0)
+		if detector.recordAdmission(outcomeWindow + time.Second); detector.isSuspect(1) != expected {
+			t.Errorf("with identities 1 and %d, got %+v at the next join", secondIdentity, detector)
+		}
+		if detector.updateState(2 * outcomeWindow); detector.isSuspect(1) != expected {
+			t.Errorf("with identities 1 and %d, got %+v after outcomeWindow", secondIdentity, detector)
+		}
+		if detector.updateState(floodSourceTimeout); detector.isActive {
+			t.Error("the flood has outlasted floodSourceTimeout")
 		}
 	}
 }
