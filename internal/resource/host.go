@@ -32,6 +32,8 @@ const (
 type Siblings struct {
 	Count int
 	Cores float64 // that they use together
+	// LowPriorityCores are used by processes on the same cores that are no siblings, and have a higher parseNiceness.
+	LowPriorityCores float64
 }
 
 // SiblingMeter measures Siblings on a goroutine of its own, since reading another process's arguments can block.
@@ -47,7 +49,8 @@ type SiblingMeter struct {
 
 type hostProcess struct {
 	inspectedCount int
-	coreList       string // empty unless it runs SiblingMeter.subcommand
+	runsSubcommand bool
+	coreList       string // empty unless runsSubcommand, or its parseNiceness was positive
 	cpuTime        time.Duration
 }
 
@@ -76,13 +79,21 @@ func (m *SiblingMeter) measure(now time.Time) {
 	m.listProcesses()
 	var siblings Siblings
 	if own := m.processes[m.ownID]; own != nil && own.coreList != "" {
+		ownNiceness := m.readNiceness(m.ownID)
 		for processID, process := range m.processes {
 			if processID == m.ownID || process.coreList != own.coreList {
 				continue
 			}
 			if cpuTime, exists := m.getCPUTime(processID); exists {
-				if siblings.Count++; process.cpuTime > 0 {
-					siblings.Cores += max(cpuTime-process.cpuTime, 0).Seconds() / now.Sub(m.measuredAt).Seconds()
+				cores := 0.0
+				if process.cpuTime > 0 {
+					cores = max(cpuTime-process.cpuTime, 0).Seconds() / now.Sub(m.measuredAt).Seconds()
+				}
+				if process.runsSubcommand {
+					siblings.Count++
+					siblings.Cores += cores
+				} else if cores > 0 && m.readNiceness(processID) > ownNiceness {
+					siblings.LowPriorityCores += cores
 				}
 				process.cpuTime = cpuTime
 			}
@@ -90,6 +101,11 @@ func (m *SiblingMeter) measure(now time.Time) {
 	}
 	m.measuredAt = now
 	m.latest.Store(&siblings)
+}
+
+func (m *SiblingMeter) readNiceness(processID int) float64 {
+	stat, _ := os.ReadFile(filepath.Join(m.root, strconv.Itoa(processID), "stat"))
+	return parseNiceness(string(stat))
 }
 
 func (m *SiblingMeter) listProcesses() {
@@ -109,12 +125,13 @@ func (m *SiblingMeter) listProcesses() {
 		if process == nil {
 			process = &hostProcess{}
 		}
-		if processes[processID] = process; process.coreList != "" || process.inspectedCount == inspectionCount {
+		if processes[processID] = process; process.runsSubcommand || process.inspectedCount == inspectionCount {
 			continue
 		}
 		process.inspectedCount++
 		commandLine, _ := os.ReadFile(filepath.Join(m.root, name, "cmdline"))
-		if _, arguments, _ := strings.Cut(string(commandLine), "\x00"); strings.HasPrefix(arguments, m.subcommand+"\x00") {
+		_, arguments, _ := strings.Cut(string(commandLine), "\x00")
+		if process.runsSubcommand = strings.HasPrefix(arguments, m.subcommand+"\x00"); process.runsSubcommand || m.readNiceness(processID) > 0 {
 			status, _ := os.ReadFile(filepath.Join(m.root, name, "status"))
 			process.coreList = findCoreList(string(status))
 		}

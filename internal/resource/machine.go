@@ -9,8 +9,9 @@ import (
 // statTick is the unit of /proc/stat.
 const statTick = 10 * time.Millisecond
 
-// coreTimes are sums over the cores that the process may run on.
-type coreTimes struct{ busy, stolen time.Duration }
+// coreTimes are sums over the cores that the process may run on. niced is the part of busy that threads with a
+// positive nice value spent in user mode.
+type coreTimes struct{ busy, niced, stolen time.Duration }
 
 // parseCoreTimes reads the content of /proc/stat. isAllowed is nil if the process may run on every core.
 func parseCoreTimes(stat string, isAllowed func(core int) bool) (times coreTimes, coreCount int) {
@@ -28,10 +29,23 @@ func parseCoreTimes(stat string, isAllowed func(core int) bool) (times coreTimes
 		for _, index := range [...]int{0, 1, 2, 5, 6} {
 			times.busy += time.Duration(parseField(fields, index)) * statTick
 		}
+		times.niced += time.Duration(parseField(fields, 1)) * statTick
 		times.stolen += time.Duration(parseField(fields, 7)) * statTick
 		coreCount++
 	}
 	return times, coreCount
+}
+
+// parseNiceness returns a process's nice value, given the content of its stat file. It is 0 for a negative value, and
+// idleNiceness under SCHED_IDLE.
+func parseNiceness(stat string) float64 {
+	// The indexes count from the end of the command name, which may contain spaces and parentheses.
+	const niceIndex, policyIndex, idlePolicy, idleNiceness = 16, 38, 5, 20
+	fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
+	if parseField(fields, policyIndex) == idlePolicy {
+		return idleNiceness
+	}
+	return parseField(fields, niceIndex)
 }
 
 // findCoreList returns the cores that a process may run on, given the content of its status file.
@@ -75,11 +89,14 @@ func (r *systemReader) readMachine(sample *Sample) {
 	busy, stolen := times.busy-r.coreTimes.busy, times.stolen-r.coreTimes.stolen
 	if used := sample.CPUTime - r.cpuTime; coreCount == r.coreCount && busy >= 0 && stolen >= 0 {
 		r.foreignTime += busy + stolen - used
+		if !r.isNiced { // otherwise the niced time includes work of the same or a higher priority
+			r.lowPriorityTime += max(times.niced-r.coreTimes.niced, 0)
+		}
 		r.waitTime += time.Duration(float64(stolen) * float64(used) / float64(max(busy, used, 1)))
 	}
 	r.coreTimes, r.coreCount, r.cpuTime = times, coreCount, sample.CPUTime
 	if coreCount > 0 {
-		sample.CoreCount, sample.ForeignTime = float64(coreCount), r.foreignTime
+		sample.CoreCount, sample.ForeignTime, sample.LowPriorityTime = float64(coreCount), r.foreignTime, r.lowPriorityTime
 	}
 }
 

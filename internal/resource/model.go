@@ -100,7 +100,8 @@ type Model struct {
 	uses         []cpuUse // of the latest learningWindow
 	// Moving averages, in cores.
 	used, waited, foreign float64
-	peakBusyCores         float64 // used+foreign, which rises at once
+	lowPriority           float64 // a part of foreign
+	peakBusyCores         float64 // used+foreign without low-priority work; rises at once
 	measuredLoad          Load    // the load that those averages include
 }
 
@@ -196,7 +197,10 @@ func (m *Model) observeSupply(previous, current Sample, load *Load) {
 	m.used += weight * ((current.CPUTime-previous.CPUTime).Seconds()/seconds - m.used)
 	m.waited += weight * ((current.WaitTime-previous.WaitTime).Seconds()/seconds - m.waited)
 	m.foreign += weight * ((current.ForeignTime-previous.ForeignTime).Seconds()/seconds - m.foreign)
-	busyCores := m.used + m.foreign
+	m.lowPriority += weight * ((current.LowPriorityTime-previous.LowPriorityTime).Seconds()/seconds - m.lowPriority)
+	// Each measurement misses some low-priority work. Siblings count at any priority, since they have viewers too.
+	lowPriorityCores := max(m.lowPriority, current.Siblings.LowPriorityCores)
+	busyCores := m.used + max(m.foreign-lowPriorityCores, min(m.foreign, current.Siblings.Cores))
 	m.peakBusyCores = busyCores + max(m.peakBusyCores-busyCores, 0)*math.Exp(-seconds/peakDecayTime.Seconds())
 	for class, amount := range load {
 		m.measuredLoad[class] += weight * (amount - m.measuredLoad[class])

@@ -34,6 +34,8 @@ type systemReader struct {
 
 	isCoreAllowed                      func(core int) bool // nil for all
 	coreCount                          int
+	lowPriorityTime                    time.Duration
+	isNiced                            bool
 	coreTimes                          coreTimes
 	cpuTime, foreignTime, pressureTime time.Duration
 }
@@ -178,6 +180,7 @@ func (r *systemReader) discover() {
 		}
 	}
 	r.isCoreAllowed = parseCoreList(findCoreList(r.readText("proc/self/status", r.statBuffer[:])))
+	r.isNiced = parseNiceness(r.readText("proc/self/stat", r.statBuffer[:])) > 0
 	r.memoryLimit = 1024 * parseNamedField(r.readFields("proc/meminfo"), "MemTotal:")
 	for _, directory := range r.memoryDirectories {
 		for _, name := range [...]string{"/memory.max", "/memory.high", "/memory.limit_in_bytes"} {
