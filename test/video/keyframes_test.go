@@ -5,10 +5,12 @@ package video
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
 )
 
 // offsetInput has settings with which the keyframes do not fall on the whole seconds of the timeline.
@@ -45,6 +47,7 @@ func TestLoweredViewerIsUpgradedAtAKeyframe(t *testing.T) {
 					_, err = viewer.ReadEvent(othersContext)
 				}
 			}()
+			time.Sleep(admission.TickInterval) // a relay lowers viewers by the growth of demand, which it measures once a tick
 			continue
 		}
 		defer viewer.Close()
