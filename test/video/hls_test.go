@@ -156,7 +156,7 @@ func TestHLSDrainWaitsForFFmpeg(t *testing.T) {
 	c := startCluster(t, 1, withPlainHTTP)
 	startProcess(t, c.newPublishCommand(t, stream, "--clip"))
 	var progress process
-	command := newFFmpeg(fmt.Sprintf("-reconnect 1 -reconnect_on_http_error 404 -i %s%s -t %d -an -f framecrc -flush_packets 1", c.edgeURLs[0], hls.FormatEntryPath(stream), playedSeconds), "-")
+	command := newFFmpeg(fmt.Sprintf("-reconnect 1 -reconnect_on_http_error 404,503 -i %s%s -t %d -an -f framecrc -flush_packets 1", c.edgeURLs[0], hls.FormatEntryPath(stream), playedSeconds), "-")
 	command.Stdout = &progress
 	player := startProcess(t, command)
 	countFrames := func() int { return strings.Count(progress.getOutput(), "\n0,") }
@@ -171,6 +171,10 @@ func TestHLSDrainWaitsForFFmpeg(t *testing.T) {
 func TestHLSRefusesWithoutAToken(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, requirePlaybackToken)
+	waitUntil(t, "the edge has an upstream", func() bool {
+		status, _ := fetchURL(t, c.edgeURLs[0]+"/v1/streams/shop/index.m3u8?token="+c.signPlayToken(t, "shop"))
+		return status != http.StatusServiceUnavailable
+	})
 	for path, expected := range map[string]int{
 		"index.m3u8": http.StatusUnauthorized,
 		"index.m3u8?token=" + c.signPlayToken(t, "other"):                   http.StatusUnauthorized,
