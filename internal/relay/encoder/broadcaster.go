@@ -96,7 +96,7 @@ type broadcaster struct {
 	// numberOffset is added to the packager's media.Numbers.Sequence, modulo 2^64. It continues the previous input's
 	// numbers, and counts the segments that restartSegment has added.
 	numberOffset uint64
-	firstNumber  uint64 // that the next segment must have, or 0
+	firstNumber  uint64 // that the next segment which is shown must have, or 0
 }
 
 func getEndTime(chunk *media.Chunk) time.Duration { return chunk.StartTime + chunk.Duration }

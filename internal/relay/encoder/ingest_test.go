@@ -255,6 +255,17 @@ func TestInputContinuesTheNumbersOfThePreviousOne(t *testing.T) {
 	}
 }
 
+func TestFirstNumberGoesToTheFirstSegmentThatIsShown(t *testing.T) {
+	for _, openDelay := range []time.Duration{0, 1500 * time.Millisecond, 7 * time.Second, 10300 * time.Millisecond} {
+		run := testRun{options: Options{ConfirmsStorage: true}, openDelay: openDelay, firstNumber: 77}
+		run.requireContinuity(t, 1)
+		first := run.epochs[0]
+		if payload, _ := media.ParsePayload(first.segments[first.storedOnlyCount].Payload); payload.Numbers.Sequence != run.firstNumber {
+			t.Errorf("after a wait of %v, the first shown segment has number %d, expected %d", openDelay, payload.Numbers.Sequence, run.firstNumber)
+		}
+	}
+}
+
 func TestBitrateOverTheLimitIsRefused(t *testing.T) {
 	run := testRun{modify: padVideo(0, 40_000_000)}
 	if err := run.publish(t); err == nil || !strings.Contains(err.Error(), "lower the encoder's bitrate") {
