@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // saveIntervalPerEvent spaces out the saves of a long queue, since an origin rewrites its whole checkpoint for each.
@@ -30,4 +31,29 @@ func (t *Tracker) PlanEventQueue(replicated *state.State, receivers []string, no
 		return nil
 	}
 	return &state.ShowUpdate{Receivers: receivers, SavesEvents: savesEvents}
+}
+
+// listPendingStreams returns protocol.HeartbeatReply.PendingStreams for an origin. The same reply brings its checkpoint up to date.
+func (s *Session) listPendingStreams(replicated *state.State, previous []topology.StreamReport) (pending []topology.StreamReport) {
+	if len(previous) == 0 || !s.hasStreams {
+		return previous
+	}
+	hasUnsavedEnd := make(map[string]bool, len(previous))
+	for _, report := range previous {
+		hasUnsavedEnd[report.Stream] = false
+	}
+	for _, event := range replicated.ListUnsavedEvents() {
+		if _, isListed := hasUnsavedEnd[event.Stream]; isListed && event.Type == state.EventEnded {
+			hasUnsavedEnd[event.Stream] = true
+		}
+	}
+	for _, report := range previous {
+		id := replicated.Streams[report.Stream].Show
+		_, isOpen := replicated.Shows[report.Stream]
+		awaitsEnd := id != 0 && id <= report.Epoch && (isOpen || s.endedEpochs[report.Stream] >= id)
+		if awaitsEnd || hasUnsavedEnd[report.Stream] {
+			pending = append(pending, report)
+		}
+	}
+	return pending
 }

@@ -63,6 +63,8 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 			t.RecordHeartbeat(node, heartbeat.Revision, heartbeat.Report, heartbeat.HasStreams, now)
 			if replicated.IsAdopting {
 				t.GetSession(node).previousStreams = heartbeat.PreviousStreams
+			} else if role == topology.RoleOrigin {
+				reply.PendingStreams = t.GetSession(node).listPendingStreams(replicated, heartbeat.PreviousStreams)
 			}
 		}
 		if role == topology.RoleOrigin {

@@ -29,6 +29,8 @@ type inputReport struct {
 	cutGateway string // see topology.StreamReport
 	// isCurrent: isLive holds for an origin whose report cannot be stale. wasOpen: the previous directory had its show open.
 	isCurrent, wasOpen bool
+	// earlierShow, unless 0, preceded storedShow, and the previous directory may not have sent its end. earlierEpoch is of it.
+	earlierShow, earlierEpoch uint32
 }
 
 // showTimer measures how long a show has had neither input nor a new grant.
@@ -110,6 +112,16 @@ func (r *originReports) mergeInputs() map[string]inputReport {
 		if input.storedShow != 0 && input.storedShow <= input.endedEpoch && input.endedEpoch < input.epoch {
 			input.storedShow = input.endedEpoch + 1
 			inputs[name] = input
+		}
+	}
+	for _, session := range r.sessions {
+		for _, report := range session.previousStreams {
+			input, show := inputs[report.Stream], cmp.Or(report.Show, report.Epoch)
+			isEarlier := report.Epoch < input.epoch && show < cmp.Or(input.storedShow, input.epoch)
+			if isEarlier && (input.earlierShow == 0 || show < input.earlierShow) {
+				input.earlierShow, input.earlierEpoch = show, report.Epoch
+				inputs[report.Stream] = input
+			}
 		}
 	}
 	return inputs
@@ -218,6 +230,8 @@ func (s showSituation) findEvent() state.Event {
 		return state.Event{Type: eventType, Reason: reason, Show: id, Epoch: epoch}
 	}
 	switch {
+	case !s.isOpen && id == 0 && s.earlierShow != 0:
+		return state.Event{Type: state.EventStarted, Reason: state.ReasonOpened, Show: s.earlierShow, Epoch: s.earlierEpoch}
 	case !s.isOpen && id != 0 && s.endedEpoch >= id: // it began and ended between two reports
 		return makeEvent(state.EventStarted, state.ReasonOpened, s.endedEpoch)
 	case !s.isOpen && s.epoch > endedEpoch && (s.isLive || s.epoch >= id), !s.isOpen && s.wasOpen && id == 0:

@@ -28,9 +28,10 @@ type Heartbeat struct {
 	BootID uint64 `json:"boot"`
 	// Activate is set until the process is activated. Its Incarnation is the last HeartbeatReply.Incarnation, or 0.
 	Activate *topology.Node `json:"activate,omitempty"`
-	// These two, beside Activate, are for a restored directory: the withdrawals that the node knows, and the streams of an
-	// origin's last heartbeat that a directory answered. Those are repeated while HeartbeatReply.IsAdopting.
-	Trust           topology.Trust          `json:"trust,omitzero"`
+	// Trust, beside Activate, has the withdrawals that the node knows, for a restored directory.
+	Trust topology.Trust `json:"trust,omitzero"`
+	// PreviousStreams are an origin's broadcasts that have gone off air, whose shows a restored directory would have to end.
+	// They are repeated while HeartbeatReply.IsAdopting, or while they are in HeartbeatReply.PendingStreams.
 	PreviousStreams []topology.StreamReport `json:"previous_streams,omitempty"`
 	// TrustGeneration is that of the node's view.
 	TrustGeneration uint64 `json:"trust_generation,omitempty"`
@@ -75,6 +76,8 @@ type HeartbeatReply struct {
 	Term uint64 `json:"term,omitempty"`
 	// IsAdopting: a restored directory has yet to commit Heartbeat.PreviousStreams, which its next leader would lack.
 	IsAdopting bool `json:"adopting,omitempty"`
+	// PendingStreams are those of Heartbeat.PreviousStreams whose stream.ended is neither delivered nor in the checkpoint.
+	PendingStreams []topology.StreamReport `json:"pending_streams,omitempty"`
 	// Delta is an encoded Delta, present if Revision is above the node's.
 	Delta json.RawMessage `json:"delta,omitempty"`
 	Loads *Loads          `json:"loads,omitempty"` // for relays
