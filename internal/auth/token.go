@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // Scope is what a token permits. It is the JWT's audience, and carries the format's version.
@@ -57,6 +59,8 @@ type claims struct {
 	Bitrate    uint64 `json:"bitrate,omitempty"` // see PublishRight
 	Headroom
 	ReservedBitrate uint64 `json:"reserved,omitempty"` // see Grant
+
+	Trust topology.Trust `json:"trust,omitzero"` // with scopeTrust
 }
 
 func signClaims(key ed25519.PrivateKey, scope Scope, stream string, c claims) (string, error) {

@@ -237,3 +237,18 @@ func TestRelayAcceptsSkippedTicketKeyDuringTheOverlap(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTheDirectorySignsRevocations(t *testing.T) {
+	keys, root := createKeyring(t)
+	_, otherRoot := createKeyring(t)
+	for _, signerRoot := range []string{otherRoot, root} {
+		signer := issueAndLoad(t, signerRoot, replicaIdentity)
+		signer.SetTrust(topology.Trust{Generation: 1, RevokedIDs: []string{edgeIdentity.NodeID}})
+		token, err := signer.SignTrust()
+		requireNoError(t, err)
+		keys.origin.ApplySignedTrust(token)
+		if err := keys.origin.CheckPeer(edgeIdentity); (err != nil) != (signerRoot == root) {
+			t.Errorf("CheckPeer returns %v after a token of this cluster: %t", err, signerRoot == root)
+		}
+	}
+}

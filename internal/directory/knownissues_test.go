@@ -28,17 +28,6 @@ func reportKnownIssue(t *testing.T, isPresent bool, symptom string) {
 	t.Log("XPASS: this did not occur: " + symptom)
 }
 
-func TestCutOffNodeRefusesRevokedNode(t *testing.T) {
-	cluster, connected := startShop(t)
-	isolated, path := cluster.startRelayBehindProxy("isolated")
-	revoked := cluster.startRelay("stolen", topology.TierEdge)
-	waitUntil(t, "the edge is activated", revoked.IsActivated)
-	path.blocked.Store(true)
-	cluster.sendRequest("", `POST /v1/trust/withdrawals {"node":"stolen"}`)
-	waitUntil(t, "a connected relay refuses the edge", func() bool { return connected.keys.CheckPeer(revoked.keys.Identity) != nil })
-	reportKnownIssue(t, isolated.keys.CheckPeer(revoked.keys.Identity) == nil, "a relay that is cut off accepts the revoked certificate")
-}
-
 func TestFilesOfAnEdgeForgeNoTicket(t *testing.T) {
 	cluster, verifier := startShop(t)
 	edge := cluster.startRelay("stolen", topology.TierEdge)

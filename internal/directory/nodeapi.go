@@ -209,6 +209,11 @@ func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbea
 			reply.TicketKeys.CDN = t.listCDNTickets()
 		}
 	}
+	if reply.Activated && (heartbeat.NeedsSignedTrust || reply.Delta != nil) {
+		if reply.SignedTrust, err = t.signTrustFor(heartbeat); err != nil {
+			return nil, err
+		}
+	}
 	if encodeCheckpoint != nil {
 		reply.Checkpoint, err = encodeCheckpoint()
 	}

@@ -125,6 +125,15 @@ func (t *term) checkWithdrawal(asked admin.Withdrawal) error {
 	return nil
 }
 
+// signTrustFor returns protocol.HeartbeatReply.SignedTrust.
+func (t *term) signTrustFor(heartbeat *protocol.Heartbeat) (string, error) {
+	token, err := t.keys.SignTrust()
+	if _, generation := t.keys.GetSignedTrust(); generation == heartbeat.TrustGeneration && !heartbeat.NeedsSignedTrust {
+		return "", err
+	}
+	return token, err
+}
+
 // replicaName stands for any other replica in sharedKeyUsers. No node ID has a space.
 const replicaName = "a directory replica"
 

@@ -34,6 +34,8 @@ type Heartbeat struct {
 	Status       uint64
 	Conditions   Conditions
 	BacklogDelay time.Duration // see Backlog.GetDelay
+	// SignedTrust is that of auth.Keys.GetSignedTrust, in the first heartbeat and after each change.
+	SignedTrust string
 }
 
 // PeerState is the peer's latest Heartbeat, and its age.
@@ -54,6 +56,7 @@ func (s PeerState) GetLag() time.Duration { return s.Staleness + s.BacklogDelay 
 type Health struct {
 	// clockOffset is the least observed (local clock - peer clock), as of clockOffsetAt.
 	clockOffset, clockOffsetAt time.Duration
+	peerSignedTrust            string // of the latest heartbeat
 
 	freshAt       atomic.Int64 // when the latest heartbeat would have arrived on an idle path
 	heardAt       atomic.Int64 // when it did arrive
@@ -78,9 +81,12 @@ func (h *Health) AppendHeartbeat(buffer []byte, now time.Duration, heartbeat Hea
 	e.PutDuration(now)
 	e.PutDuration(h.GetStaleness(now))
 	e.PutUint(heartbeat.Status)
-	if heartbeat.Conditions != 0 || heartbeat.BacklogDelay > 0 {
+	if heartbeat.Conditions != 0 || heartbeat.BacklogDelay > 0 || heartbeat.SignedTrust != "" {
 		e.PutUint(uint64(heartbeat.Conditions))
 		e.PutDuration(heartbeat.BacklogDelay)
+	}
+	if heartbeat.SignedTrust != "" {
+		e.PutString(heartbeat.SignedTrust)
 	}
 	return e.EndFrame()
 }
@@ -93,6 +99,9 @@ func (h *Health) HandleHeartbeat(now time.Duration, frame wire.Frame) error {
 	var backlogDelay time.Duration
 	if len(d.GetRest()) > 0 {
 		conditions, backlogDelay = d.GetUint(), d.GetDuration()
+	}
+	if h.peerSignedTrust = ""; len(d.GetRest()) > 0 {
+		h.peerSignedTrust = d.GetString()
 	}
 	if err := d.Err(); err != nil {
 		return err

@@ -13,7 +13,7 @@
 | With the directory down, a change of ladder pauses the stream, and restarted halls refuse replay | Open. An epoch that a gateway numbered itself could repeat one that the directory has granted, and two old disks cannot know of a deletion |
 | `stream.ended` precedes a backfill | Open: 6 to 9 of 20 segments were stored at the event. It is promised within 3 s of the end and before the next show's events, and a backfill takes minutes or never completes, so only another type of event can report a whole recording |
 | `stream end --revoke` misses an unused token from a clock that is ahead | No fix is possible. A token that a clock 30 s ahead signed just before the revocation has the same bytes as one that a right clock signs 30 s after it, which must be valid. Refusing it only until its `iat` would pass the script, and leave the bug |
-| A node that is cut off from the directory trusts a revoked node | Open. Its parents could pass revocations on, but only with a signature of the directory, since a stolen relay could otherwise revoke any node. Not attempted |
+| A node that is cut off from the directory trusts a revoked node | Fixed; see `cut-off-node-trusts-revoked-node.md` |
 | An edge's files forge tickets | Open. Every relay must accept another's tickets without the directory, so any relay's files can issue them; a key for each relay would only name the issuer |
 | A restore from a backup older than `trust retire-certificates` accepts the shared certificates | Holds if any node has kept its view, even an edge. Otherwise no disk has the retirement, and the operator repeats it |
 | A replica's replacement at a new address stays `discovering` until both peers have restarted | Intended: replicas answer only the addresses of their own settings. On real processes it caught up within 2 s of the second restart. The manual now gives that order |

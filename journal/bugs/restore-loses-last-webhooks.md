@@ -10,4 +10,4 @@
 
 **Cost:** An optional field of the heartbeat's reply. The events are new ones, with new IDs, and a show whose end was delivered within the last heartbeat gets them too. A `stream.unhealthy` or `stream.recovered` of the last second is replaced by the show's present state. One hall of the shard must keep running.
 
-**Tests:** `TestOriginKeepsEndedShowsWhileTheyArePending`, `TestStreamIsPendingUntilItsEndIsSavedOrDelivered`, `TestRestoreEndsTheShowBeforeTheOneOnAir`; `operator/restore-loses-last-webhooks.py`, which fails without the fix.
+**Tests:** `TestOriginKeepsEndedShowsWhileTheyArePending`, `TestStreamIsPendingUntilItsEndIsSavedOrDelivered`, `TestRestoreEndsTheShowBeforeTheOneOnAir`; `operator/restore-loses-last-webhooks.py`, which failed 1 of 3 without the fix, since the other hall's report can lag, and passes 3 of 3.

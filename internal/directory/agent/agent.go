@@ -68,7 +68,7 @@ func New(settings config.Node, keys *auth.Keys, logger *slog.Logger) (*Agent, er
 	}
 	agent.cachedView = view
 	agent.Session = NewSession(description, len(settings.Replicas), view, rand.Uint64(), logger)
-	agent.listVoucherRecipients = agent.listMissingVoucherKeys
+	agent.listVoucherRecipients, agent.getSignedTrust = agent.listMissingVoucherKeys, keys.GetSignedTrust
 	agent.enrollmentAuthority = keys.GetEnrollmentAuthority()
 	agent.applyTrust()
 	return agent, nil
@@ -185,6 +185,7 @@ func (a *Agent) runRound(ctx context.Context, reporter topology.Reporter, result
 			if result.err == nil { // first, so that an activated relay never lacks them
 				a.applyTicketKeys(result.reply.TicketKeys)
 				a.renewCertificate(result.reply.Certificates)
+				a.keys.ApplySignedTrust(result.reply.SignedTrust)
 			}
 			outcome := a.HandleReply(time.Now(), result.attempt, &result.reply, result.err)
 			if outcome.HasChanged {

@@ -33,6 +33,8 @@ type Session struct {
 	logger      *slog.Logger
 	// listVoucherRecipients, if set, returns protocol.Heartbeat.VoucherRecipientIDs.
 	listVoucherRecipients func() []string
+	// getSignedTrust, if set, is auth.Keys.GetSignedTrust.
+	getSignedTrust func() (token string, generation uint64)
 	// enrollmentAuthority is protocol.Heartbeat.EnrollmentAuthority.
 	enrollmentAuthority []byte
 	// These are the fields of protocol.Heartbeat.
@@ -136,6 +138,10 @@ func (s *Session) makeHeartbeat(reporter topology.Reporter, hasStreams bool) *pr
 	heartbeat.PreviousStreams = s.previous.streams
 	s.handover.fillHeartbeat(heartbeat)
 	heartbeat.EnrollmentAuthority = s.enrollmentAuthority
+	if s.getSignedTrust != nil {
+		_, generation := s.getSignedTrust()
+		heartbeat.NeedsSignedTrust = generation < heartbeat.TrustGeneration
+	}
 	if s.listVoucherRecipients != nil {
 		heartbeat.VoucherRecipientIDs = s.listVoucherRecipients()
 	}

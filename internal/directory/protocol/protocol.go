@@ -35,6 +35,8 @@ type Heartbeat struct {
 	PreviousStreams []topology.StreamReport `json:"previous_streams,omitempty"`
 	// TrustGeneration is that of the node's view.
 	TrustGeneration uint64 `json:"trust_generation,omitempty"`
+	// NeedsSignedTrust asks for HeartbeatReply.SignedTrust, which the node lacks for that generation.
+	NeedsSignedTrust bool `json:"needs_signed_trust,omitempty"`
 	// IsNewProcess, beside Activate: no directory has ever activated the process.
 	IsNewProcess bool `json:"new_process,omitempty"`
 	// ExitedBootIDs, beside Activate, are of earlier processes that have released the lock in the sender's data directory.
@@ -83,6 +85,8 @@ type HeartbeatReply struct {
 	Loads *Loads          `json:"loads,omitempty"` // for relays
 	// TicketKeys are for an activated relay.
 	TicketKeys auth.TicketKeys `json:"ticket_keys,omitzero"`
+	// SignedTrust is from auth.Keys.SignTrust. It comes with a new generation, and on request.
+	SignedTrust string `json:"signed_trust,omitempty"`
 	// Certificates replaces EnrollReply.Certificates if the leader has another authority than Heartbeat.EnrollmentAuthority.
 	Certificates string `json:"certificates,omitempty"`
 	// Checkpoint is an encoded topology.Checkpoint, to be merged. It is present if an origin reports an earlier one.
