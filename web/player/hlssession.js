@@ -172,11 +172,13 @@ export class HlsSession {
     if (playlist.endPosition !== this.#playlists[variant]?.endPosition) {
       this.#advancedAt = performance.now();
     }
-    // A relay that takes over, and a CDN's cache, may be slightly behind. An ended playlist may be empty.
-    if (!(playlist.endPosition < this.#playlists[variant]?.endPosition)) {
-      this.#playlists[variant] = playlist;
-    } else if (playlist.text.includes("#EXT-X-ENDLIST")) {
+    // A relay that takes over, and a CDN's cache, may be slightly behind. An ended playlist may have only gaps.
+    const isBehind = playlist.endPosition < this.#playlists[variant]?.endPosition;
+    const hasLostMedia = this.#playlists[variant] && playlist.text.includes("-GAP\n") && !playlist.text.includes("-MAP:");
+    if ((isBehind || hasLostMedia) && playlist.text.includes("#EXT-X-ENDLIST")) {
       throw new SessionError({ code: "ended" });
+    } else if (!isBehind) {
+      this.#playlists[variant] = playlist;
     }
     this.#listener.onPlaylist(this.#playlists[variant]);
     return this.#playlists[variant];

@@ -45,6 +45,8 @@ const (
 	maxHoleFillerCount = MaxItemCount / 2
 	// maxLeadingGapDuration bounds ExtendLeadingGaps, and so a playlist to about 50 kB.
 	maxLeadingGapDuration = 10 * time.Minute
+	// maxFinalGapDuration covers the timeouts of a player at two frozen relays.
+	maxFinalGapDuration = 3 * ListedDuration
 	// pauseTimeout is how long after a silence the stream may take to state its pause.
 	pauseTimeout = 3 * time.Second
 	// maxBridgedGap is the longest step in decode time that filler covers. A longer one is a discontinuity.
@@ -235,6 +237,17 @@ func ExtendLeadingGaps(items []*Item, age time.Duration) []*Item {
 		gaps = append(gaps, newLeadingGap(first, distance))
 	}
 	return append(gaps, items...)
+}
+
+// ListFinalGaps returns the items of a final playlist that has none of its segments, from firstNumber on. The last one
+// has the numbers last, and stands for the segment lastSequence, whose capture ended at endTime.
+func ListFinalGaps(firstNumber uint64, last Numbers, lastSequence segment.Sequence, endTime time.Time) (gaps []*Item) {
+	// Gaps need no initialization segment, and no relay may have one.
+	end := &Item{Name: Name{Sequence: lastSequence + 1}, Source: Numbers{last.Media + 1, last.Discontinuity}, CaptureTime: endTime, IsOpaque: true}
+	for distance := min(uint64(maxFinalGapDuration/fillerDuration), end.Source.Media-min(firstNumber, end.Source.Media)); distance > 0; distance-- {
+		gaps = append(gaps, newLeadingGap(end, distance))
+	}
+	return gaps
 }
 
 // listNext lists or discards the first pending segment, and returns false if that must wait.

@@ -87,9 +87,13 @@ func (s *Server) answer(e *exchange, now instant) (answer *response) {
 	case e.needsSuccessor():
 		s.discardSession(e.session)
 		return s.begin(e, e.request, e.isHead, now)
-	case e.waitsFor.isExpired || e.session.precedesShow(&e.waitsFor.status):
-		if answer = showEndedResponse; e.kind == resourcePlaylist && !e.isCDN {
+	case e.waitsFor.isExpired || e.session.precedesShow(e.waitsFor):
+		if e.kind != resourcePlaylist || e.isCDN {
+			answer = showEndedResponse
+		} else if e.session.hasListed.Load() {
 			answer = emptyFinalPlaylistResponse
+		} else {
+			answer = e.answerMissedEnd()
 		}
 	case e.isCDN:
 		answer = s.answerCDN(e, now)

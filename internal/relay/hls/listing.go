@@ -120,7 +120,7 @@ func (e *exchange) keepSession(now instant) {
 func (e *exchange) answerEmptyPlaylist(now instant) *response {
 	switch {
 	case e.waitsFor.isEnded:
-		return emptyFinalPlaylistResponse
+		return e.answerMissedEnd()
 	case e.mayWait(now, mediaTimeout):
 		return nil
 	}
@@ -207,6 +207,9 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	isFirst := !current.hasListed.Swap(true)
 	if isFirst && c.isOverflow { // its return may have begun with a segment, which took the reservation
 		s.metrics.upgrades.Inc()
+	}
+	if isFirst {
+		current.firstNumber = max(current.firstNumber, min(e.findFirstGapNumber(), items[min(gapCount, len(items)-1)].Listed.Media))
 	}
 	if !c.canFailOver { // it may not know EXT-X-GAP
 		items = items[min(gapCount, len(items)-1):]

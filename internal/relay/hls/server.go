@@ -84,7 +84,8 @@ type Server struct {
 	random        *rand.Rand
 	drainingSince instant // 0 while not draining
 
-	flood floodDetector
+	flood    floodDetector
+	departed departedTable
 
 	pulledAt   instant // of the latest sweep that found a session of the CDN, or 0
 	sweptAt    instant

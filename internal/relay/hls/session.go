@@ -42,6 +42,8 @@ type session struct {
 	feed      *feed
 	cdn       *cdnPulls // nil for a viewer
 	startedAt time.Time
+	// departedNumber is departedTable.findListedNumber at startedAt.
+	departedNumber uint64
 
 	placement atomic.Pointer[placement] // replaced under Server.mutex
 	isRemoved atomic.Bool
@@ -136,7 +138,7 @@ func (s *Server) addSession(stream, ticket string, c claim, entry *ledger.Entry,
 	}
 	added := &session{
 		server: s, claim: c, ticket: strings.Clone(ticket), feed: s.acquireFeed(stream, now), entry: entry,
-		startedAt: s.Now(),
+		startedAt: s.Now(), departedNumber: s.departed.findListedNumber(ticket),
 	}
 	s.Admission.SetSession(entry, added)
 	added.activeAt.Store(int64(now))
@@ -153,6 +155,7 @@ func (s *Server) addSession(stream, ticket string, c claim, entry *ledger.Entry,
 func (s *Server) removeSession(current *session) {
 	if current.cdn == nil {
 		s.Sessions.Add(s.describeClosing(current))
+		s.recordDeparture(current)
 	} else {
 		s.setSealPrevented(current, false)
 	}

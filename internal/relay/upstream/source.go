@@ -234,6 +234,12 @@ func (c *Connection) HandleFrame(now time.Time, frame wire.Frame) error {
 			p.receivedStatus = message.Status
 		}
 		return err
+	case wire.TypeShowEnd:
+		message, err := wire.ParseStreamShowEnd(frame)
+		if p := c.findPath(message.ID); err == nil && p != nil {
+			p.route.stream.RecordShowEnd(message.ShowEnd)
+		}
+		return err
 	case wire.TypeRejection:
 		message, err := wire.ParseRejection(frame)
 		if p := c.findPath(message.ID); err == nil && p != nil {
