@@ -91,7 +91,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	defer r.public.Close()
 	r.startLadders(serving, node.Relay)
 	r.registerMonitoring(registerer)
-	if err := r.serveEncoders(serving, node.Relay, mux, encoder.NewMetrics(registerer)); err != nil {
+	if err := r.serveEncoders(serving, node, mux, encoder.NewMetrics(registerer)); err != nil {
 		return err
 	}
 

@@ -82,6 +82,13 @@ func (c *Controller) AdmitEncoder(now time.Time, stream string) *ledger.Entry {
 	return c.ledger.Open(now, stream, ledger.Cost{Kind: ledger.KindEncoder})
 }
 
+// OpenBacklog opens the entry of an encoder that an earlier process had admitted, so that a drain waits for its backlog.
+func (c *Controller) OpenBacklog(now time.Time, stream string) *ledger.Entry {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.ledger.Open(now, stream, ledger.Cost{Kind: ledger.KindEncoder})
+}
+
 // CountEncoders returns the number of open entries of AdmitEncoder for stream.
 func (c *Controller) CountEncoders(stream string) int {
 	c.mutex.Lock()

@@ -53,6 +53,7 @@ type Adapter struct {
 	isShuttingDown atomic.Bool
 	inputCount     atomic.Int64 // that are admitted and not released
 	remainders     remainderTable
+	spool          *spool // nil without StartSpool
 
 	mutex            sync.Mutex
 	connectionCounts map[string]int // of open connections, by stream
@@ -205,6 +206,7 @@ func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token str
 	// The answer to a POST says that its body is stored.
 	options.StopWindow, options.ConfirmsStorage = cmp.Or(a.StopWindow, DefaultStopWindow), protocol == "http"
 	options.senderDone, options.stops, options.isShuttingDown, options.remainders = senderDone, stops, &a.isShuttingDown, &a.remainders
+	options.spool = a.spool
 	options.Publisher.Stream, options.Publisher.Token = stream, token
 	options.Publisher.AcceptLower = query.Get("lower") == "1"
 	if options.Bitrates, err = ParseBitrates(query.Get("bitrate")); err == nil {

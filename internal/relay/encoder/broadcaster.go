@@ -37,13 +37,26 @@ type epochPublisher interface {
 	Close(context.Context) error
 	Err() error
 	inheritCues(previous epochPublisher)
+	extendEpoch() (epochPublisher, error)
 }
 
 // clientPublisher implements epochPublisher.
-type clientPublisher struct{ *client.Publisher }
+type clientPublisher struct {
+	*client.Publisher
+	spool *spool // may be nil
+}
 
 func (p clientPublisher) inheritCues(previous epochPublisher) {
 	p.InheritCues(previous.(clientPublisher).Publisher)
+}
+
+func (p clientPublisher) extendEpoch() (epochPublisher, error) {
+	extension, err := p.ExtendEpoch()
+	if err != nil {
+		return nil, err
+	}
+	p.spool.addSource(extension)
+	return clientPublisher{extension, p.spool}, nil
 }
 
 type openFunc func(context.Context, client.PublisherOptions) (epochPublisher, error)
@@ -87,6 +100,7 @@ type broadcaster struct {
 	isStoredOnly  bool // the segment that is being sent is of no use to viewers
 	current       epoch
 	lastPublisher epochPublisher  // of the latest epoch that was open
+	suspended     epoch           // the latest that startEpoch has replaced while it was open
 	opening       chan openResult // non-nil while current is being opened
 	backlog       []media.Chunk   // starts with the first chunk of the oldest segment that is not sent whole
 	sentCount     int             // chunks of backlog that the current epoch has taken
@@ -241,6 +255,7 @@ func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 		return err
 	}
 	if previous.publisher != nil {
+		b.suspended = previous
 		b.logger.Info("reopening the broadcast", "reason", reason)
 		if previous.layout != next.layout {
 			b.discontinuityNumber++

@@ -98,6 +98,15 @@ func addStatedMargin(bitrate uint64) uint64 {
 
 func (d declaration) newLimiter() wire.BitrateLimiter { return wire.NewBitrateLimiter(d.renditions) }
 
+// newLimitLimiter returns the limiter of the highest declaration that d can be raised to.
+func (d declaration) newLimitLimiter() wire.BitrateLimiter {
+	renditions := slices.Clone(d.renditions)
+	for index := range renditions {
+		renditions[index].Bitrate = d.limit
+	}
+	return wire.NewBitrateLimiter(renditions)
+}
+
 // replaceDerived returns d with the transcoded renditions of layout, or with none if layout is nil.
 func (d declaration) replaceDerived(layout *media.Layout) declaration {
 	next := declaration{limit: d.limit}

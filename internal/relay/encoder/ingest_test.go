@@ -40,6 +40,7 @@ type fakeEpoch struct {
 	continuedEpoch  uint32
 	firstWrittenAt  time.Time
 	err             error
+	isExtended      bool // each further segment has its own burst allowance
 }
 
 // settleFunc reports a complete segment as acknowledged or lost. nil acknowledges it at once.
@@ -52,6 +53,11 @@ func (e *fakeEpoch) Epoch() uint32                 { return 1 }
 func (e *fakeEpoch) Suspend(context.Context) error { return e.suspendErr }
 
 func (e *fakeEpoch) inheritCues(previous epochPublisher) { e.cueSource = previous }
+
+func (e *fakeEpoch) extendEpoch() (epochPublisher, error) {
+	e.isExtended = true
+	return e, nil
+}
 
 func (e *fakeEpoch) CancelLadder()       {}
 func (e *fakeEpoch) SwitchLadder() error { return client.ErrNoLadder }
@@ -78,8 +84,11 @@ func (e *fakeEpoch) Write(c client.Chunk) error {
 	chunk := e.next
 	chunk.Duration, chunk.BeforeKeyframe, chunk.Last, chunk.Parts = c.Duration, c.BeforeKeyframe, c.Last, c.Parts
 	e.next.Anchor, e.next.Offset = chunk.GetNextPosition()
+	if e.isExtended && chunk.Offset == 0 {
+		e.limiter = wire.NewBitrateLimiter(e.renditions)
+	}
 	var clockErr error
-	if c.Delay < wire.IngestLiveWindow {
+	if c.Delay < wire.IngestLiveWindow && !e.isExtended {
 		_, clockErr = e.clock.Charge(&chunk, time.Now())
 	} else if chunk.Offset == 0 {
 		e.storedOnlyCount++
