@@ -51,6 +51,7 @@ func newCheckpointCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		latest.Trust = latest.Trust.Merge(keys.Retirements) // the origins' disks may be from an older backup
 		expected := len(topology.Halls) * latest.Shards.Count
 		latest.MissingOriginCount = max(expected-originCount, 0)
 		if originCount < expected && !*allowsMissing {

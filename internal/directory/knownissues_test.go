@@ -65,10 +65,6 @@ func TestLadderChangesWhileTheDirectoryIsDown(t *testing.T) {
 	reportKnownIssue(t, err != nil, "a running stream gets no epoch for another resolution")
 }
 
-func TestRetirementOutlastsTheLossOfEveryDisk(t *testing.T) {
-	reportKnownIssue(t, restoreBackupFromBeforeRetirement(t, false).AcceptsSharedCertificates(), "the shared certificates are accepted again")
-}
-
 func TestRestoreKeepsTheEnrolledKey(t *testing.T) {
 	const id = "auto-1"
 	activation := &state.Activation{Node: topology.Node{ID: id, Role: topology.RoleRelay, Tier: topology.TierCloud, Address: "cloud:1", EgressRate: 1}}

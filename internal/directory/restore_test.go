@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -43,7 +44,8 @@ func TestRestoreAdoptsShowThatEndedInTheOutage(t *testing.T) {
 }
 
 // restoreBackupFromBeforeRetirement returns the trust of a directory that was restored from a backup older than
-// `trust retire-certificates`. hasSurvivor keeps running an edge that knew of the retirement.
+// `trust retire-certificates`. hasSurvivor keeps running an edge that knew of the retirement. Otherwise only
+// the keys have it, as the command leaves them.
 func restoreBackupFromBeforeRetirement(t *testing.T, hasSurvivor bool) topology.Trust {
 	cluster, central := startShop(t)
 	central.stop()
@@ -53,6 +55,7 @@ func restoreBackupFromBeforeRetirement(t *testing.T, hasSurvivor bool) topology.
 	waitUntil(t, "the edge knows of the retirement", func() bool { return edge.IsActivated() && !edge.GetView().Trust.AcceptsSharedCertificates() })
 	if !hasSurvivor {
 		edge.stop()
+		requireNoError(t, auth.RecordRetirements(cluster.keyRoot, false))
 	}
 	cluster.restoreDirectory(backup)
 	newcomer := cluster.startRelay("newcomer", topology.TierCentral)
@@ -63,6 +66,12 @@ func restoreBackupFromBeforeRetirement(t *testing.T, hasSurvivor bool) topology.
 
 func TestRestoreLearnsOfRetiredCertificatesFromAnEdge(t *testing.T) {
 	if trust := restoreBackupFromBeforeRetirement(t, true); trust.AcceptsSharedCertificates() {
+		t.Errorf("trust is %+v, expected that the shared certificates stay retired", trust)
+	}
+}
+
+func TestRetirementOutlastsTheLossOfEveryDisk(t *testing.T) {
+	if trust := restoreBackupFromBeforeRetirement(t, false); trust.AcceptsSharedCertificates() {
 		t.Errorf("trust is %+v, expected that the shared certificates stay retired", trust)
 	}
 }

@@ -150,6 +150,11 @@ func (t *term) initializeCluster(ctx context.Context) {
 		t.logger.Error("directory.shard_count is ignored, because it applies only to a new cluster; use `vokalo shard grow`", "configured", configured, "committed", committed)
 	}
 	t.upgradeState(ctx)
+	if err := t.commitRecordedRetirements(ctx); err != nil {
+		t.logger.Warn("cannot commit the retirements that key_directory records", "error", err)
+		time.Sleep(replica.TickInterval)
+		return
+	}
 	t.initialized.Store(true)
 }
 

@@ -92,6 +92,21 @@ func (t *term) serveWithdrawal(request *http.Request) (any, error) {
 	return t.serveTrust(request)
 }
 
+// commitRecordedRetirements repeats those of this replica's keys that a restore from an older backup has undone.
+func (t *term) commitRecordedRetirements(ctx context.Context) error {
+	t.mutex.Lock()
+	trust, isUpgraded := t.state.Trust, t.state.IsUpgraded()
+	t.mutex.Unlock()
+	withdrawal := state.Withdrawal{
+		SharedCertificates: trust.AcceptsSharedCertificates() && !t.keys.Retirements.AcceptsSharedCertificates(),
+		SharedStreamKeys:   !trust.HasRetiredStreamKeys && t.keys.Retirements.HasRetiredStreamKeys,
+	}
+	if !isUpgraded || withdrawal == (state.Withdrawal{}) {
+		return nil
+	}
+	return t.execute(ctx, state.Command{Withdraw: &withdrawal})
+}
+
 // checkWithdrawal refuses one that would lock out running nodes, unless it is forced. It never locks out a replica.
 func (t *term) checkWithdrawal(asked admin.Withdrawal) error {
 	t.mutex.Lock()

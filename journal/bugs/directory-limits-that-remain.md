@@ -15,7 +15,7 @@
 | `stream end --revoke` misses an unused token from a clock that is ahead | No fix is possible. A token that a clock 30 s ahead signed just before the revocation has the same bytes as one that a right clock signs 30 s after it, which must be valid. Refusing it only until its `iat` would pass the script, and leave the bug |
 | A node that is cut off from the directory trusts a revoked node | Fixed; see `cut-off-node-trusts-revoked-node.md` |
 | An edge's files forge tickets | Open. Every relay must accept another's tickets without the directory, so any relay's files can issue them; a key for each relay would only name the issuer |
-| A restore from a backup older than `trust retire-certificates` accepts the shared certificates | Holds if any node has kept its view, even an edge. Otherwise no disk has the retirement, and the operator repeats it |
+| A restore from a backup older than `trust retire-certificates` accepts the shared certificates | Fixed; see `restore-undoes-retirement.md` |
 | A replica's replacement at a new address stays `discovering` until both peers have restarted | Intended: replicas answer only the addresses of their own settings. On real processes it caught up within 2 s of the second restart. The manual now gives that order |
 | A cloud relay that an operator starts exits for lack of a launch token | Intended with `keys/cloud`, which must permit nothing. On real processes one with `keys/relay` beside `keys/admin` registered. The manual now says so |
 | While every provider call fails, barred records fill the quota and launches stop | Holds by reading; not run again. A failed launch may have started an instance, so it counts until its termination succeeds. Launches resumed 4 s after the recovery |
