@@ -9,8 +9,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
-	"github.com/vokalo-live/vokalo/internal/directory/scan"
-	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -63,22 +61,4 @@ func TestLadderChangesWhileTheDirectoryIsDown(t *testing.T) {
 	defer cancel()
 	_, err := relay.OpenBroadcast(ctx, "shop", relay.publishToken)
 	reportKnownIssue(t, err != nil, "a running stream gets no epoch for another resolution")
-}
-
-func TestRestoreKeepsTheEnrolledKey(t *testing.T) {
-	const id = "auto-1"
-	activation := &state.Activation{Node: topology.Node{ID: id, Role: topology.RoleRelay, Tier: topology.TierCloud, Address: "cloud:1", EgressRate: 1}}
-	lost := state.New()
-	for _, command := range []state.Command{
-		{Initialize: 1}, {Upgrade: state.LatestVersion}, {Identify: &state.Identity{ClusterID: "cluster", DirectoryID: "first"}},
-		{RecordInstance: id}, {Enroll: &state.Enrollment{NodeID: id, PublicKey: []byte("key")}}, {Activate: activation},
-	} {
-		requireNoError(t, lost.Apply(command).Err)
-	}
-	checkpoint, err := lost.MakeCheckpoint(scan.NoLock{}, topology.CheckpointReport{})
-	requireNoError(t, err)
-	restored, err := state.Restore(checkpoint)
-	requireNoError(t, err)
-	requireNoError(t, restored.Apply(state.Command{Activate: activation}).Err)
-	reportKnownIssue(t, restored.Nodes[id].EnrolledKey == nil, "a rotation cannot renew the certificate of an adopted instance")
 }

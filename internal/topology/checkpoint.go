@@ -73,6 +73,8 @@ type Checkpoint struct {
 	EarlierRevokedIssueTimes map[string]int64 `json:"earlier_revoked_issue_times,omitempty"`
 	// OperatorDrains has the IDs of the relays that drain by an operator's order.
 	OperatorDrains []string `json:"operator_drains,omitempty"`
+	// EnrolledKeys has, by ID, the public key on which each cloud instance has spent its launch token.
+	EnrolledKeys map[string][]byte `json:"enrolled_keys,omitempty"`
 	// OmittedDeletions are the versions whose deletions may be absent.
 	OmittedDeletions VersionSpan `json:"omitted_deletions,omitzero"`
 	// WaivedVersion is set only by origins. The deletions up to it may be absent too, but both halls started without a
@@ -136,9 +138,10 @@ func MergeCheckpoints(checkpoints []*Checkpoint) (latest *Checkpoint, unrelatedI
 			latestComplete = checkpoint
 		}
 	}
-	if latestComplete != nil && !latest.HasVersion3Fields { // Merge takes neither of these from an earlier checkpoint
+	if latestComplete != nil && !latest.HasVersion3Fields { // Merge takes none of these from an earlier checkpoint
 		latest = new(*latest)
 		latest.OperatorDrains, latest.Events = latestComplete.OperatorDrains, latestComplete.Events
+		latest.EnrolledKeys = latestComplete.EnrolledKeys
 	}
 	for index, checkpoint := range checkpoints {
 		if checkpoint == nil {

@@ -74,7 +74,7 @@ func (s *State) MakeCheckpoint(lock sync.Locker, stored topology.CheckpointRepor
 	lock.Lock()
 	checkpoint := &topology.Checkpoint{
 		ClusterID: s.ClusterID, Lineage: s.Lineage, IsMergeable: s.IsUpgraded(), HasVersion3Fields: s.HasVersion(Version3),
-		Policy: s.Policy, Trust: s.Trust,
+		Policy: s.Policy, Trust: s.Trust, EnrolledKeys: s.listEnrolledKeys(),
 		Shards: s.GetShardTable(), TargetShardCount: s.TargetShardCount, EpochBound: s.EpochBound,
 		OperatorDrains: s.OperatorDrains, RevokedIssueTimes: map[string]int64{}, EarlierRevokedIssueTimes: map[string]int64{},
 		Revocations: map[string]int64{}, Terminations: map[string]uint32{}, Deletions: map[string]topology.Deletion{},
