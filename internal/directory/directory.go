@@ -150,7 +150,13 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 	group.Go(func() error { s.followClusterClock(ctx); return nil })
 	group.Go(func() error { s.copyJournal(ctx); return nil })
 	group.Go(func() error { transport.Run(ctx); return nil })
-	group.Go(func() error { return s.runReplica(ctx) })
+	group.Go(func() error {
+		err := s.runReplica(ctx)
+		if err == nil {
+			s.node.RecordStop(transport)
+		}
+		return err
+	})
 	return group.Wait()
 }
 

@@ -2,6 +2,7 @@ package directory_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
+	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -42,15 +44,19 @@ func TestFilesOfAnEdgeForgeNoTicket(t *testing.T) {
 	reportKnownIssue(t, err == nil, "another relay accepts a resume ticket that was signed with an edge's files")
 }
 
-func TestReplicaRestartsWhileAnotherIsDown(t *testing.T) {
+func TestReplicaCrashesWhileAnotherIsDown(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3, config.Directory{})
 	cluster.waitUntilCaughtUp()
 	cluster.replicas[0].stop()
-	cluster.restartReplica(cluster.replicas[1], cluster.replicas[1].settings.DataDirectory)
+	cluster.replicas[1].stop()
+	store, err := replica.OpenStore(cluster.replicas[1].settings.DataDirectory, "replica 2 of 3")
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(store.Persist(replica.Update{}), store.Close())) // removes the record of the stop
+	cluster.startReplica(cluster.replicas[1])
 	ctx, cancel := context.WithTimeout(t.Context(), outageTimeout)
 	defer cancel()
-	_, err := cluster.admin.GetStatus(ctx)
+	_, err = cluster.admin.GetStatus(ctx)
 	reportKnownIssue(t, err != nil, "two running replicas of three have no leader")
 }
 

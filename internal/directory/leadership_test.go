@@ -96,3 +96,14 @@ func TestNewProcessRegistersAfterRunningOnesInRestore(t *testing.T) {
 		t.Errorf("a new process took the ID after %v, expected that a running one has 2 s to claim it", waited)
 	}
 }
+
+func TestReplicaRestartsWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, config.Directory{})
+	cluster.waitUntilCaughtUp()
+	cluster.replicas[0].stop()
+	cluster.restartReplica(cluster.replicas[1], cluster.replicas[1].settings.DataDirectory)
+	if cluster.findLeader() == cluster.replicas[0] {
+		t.Error("the stopped replica is named as the leader")
+	}
+}

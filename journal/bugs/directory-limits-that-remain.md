@@ -8,7 +8,7 @@
 | --- | --- |
 | A publisher resumes an epoch after its show has timed out | Holds. On real processes the events were `started 1, unhealthy, ended 1, started 1`, and the recording had show 1 |
 | An earlier replica exits on an unknown field | Holds. Replicas of 547cd82 were replaced one at a time, with six kinds of change from both CLIs after each step; all exited with 0 |
-| Of three replicas, one that restarts while another is down stays gated | No fix is possible: its disk may be old with no local sign, and the two could elect a leader that lacks committed entries |
+| Of three replicas, one that restarts while another is down stays gated | Fixed for an orderly stop; see `restart-while-replica-is-down.md`. After a crash its disk may be old with no local sign, and the two could elect a leader that lacks committed entries |
 | A sync that stalls for 1 s causes an election | Intended: that leader can commit nothing |
 | With the directory down, a change of ladder pauses the stream, and restarted halls refuse replay | Open. An epoch that a gateway numbered itself could repeat one that the directory has granted, and two old disks cannot know of a deletion |
 | `stream.ended` precedes a backfill | Open: 6 to 9 of 20 segments were stored at the event. It is promised within 3 s of the end and before the next show's events, and a backfill takes minutes or never completes, so only another type of event can report a whole recording |
