@@ -19,6 +19,16 @@ func checkStreamRecords(t *term) error {
 	return cmp.Or(t.tracker.CheckAuthority(t.state), t.state.CheckAdoption())
 }
 
+// requireStreamRecords defers a change that ends a show until the directory knows that show and its epoch.
+func requireStreamRecords(handle adminHandler) adminHandler {
+	return func(t *term, request *http.Request) (any, error) {
+		if err := checkStreamRecords(t); err != nil {
+			return nil, err
+		}
+		return handle(t, request)
+	}
+}
+
 // checkNodeRecords returns an error while a running node may have no record. It takes server.mutex.
 func checkNodeRecords(t *term) error {
 	t.mutex.Lock()
