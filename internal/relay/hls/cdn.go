@@ -72,6 +72,7 @@ func (s *Server) acquireCDNSession(r *request, now instant) (current *session, e
 			cdn:   &cdnPulls{measuredAt: now},
 			entry: s.Admission.Open(s.Now(), r.stream, ledger.Cost{Kind: ledger.KindCDN}),
 		}
+		s.adoptSealHold(current)
 		current.feed.sessionCount++
 		current.activeAt.Store(int64(now))
 		s.placeSession(current, placement{})
@@ -102,7 +103,8 @@ func (s *Server) removeCDNSessions() {
 
 func (s *Server) maintainCDNSession(current *session, now instant) {
 	f, pulls := current.feed, current.cdn
-	if now-instant(current.activeAt.Load()) > sessionTimeout || f.isLost {
+	if isIdle := now-instant(current.activeAt.Load()) > sessionTimeout; isIdle || f.isLost {
+		s.setSealPrevented(current, !isIdle && current.isOnlySource(now))
 		s.removeSession(current)
 		return
 	}

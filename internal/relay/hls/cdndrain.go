@@ -2,6 +2,7 @@ package hls
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
@@ -28,10 +29,40 @@ type cdnDrain struct {
 	entry       *ledger.Entry // prevents the seal; nil if nothing depends on this relay
 }
 
+// isNeeded reports whether the CDN may depend on this relay.
+func (d *cdnDrain) isNeeded(now instant) bool {
+	return !d.hasOtherSource && d.pulledAt != 0 && now-d.pulledAt < sessionTimeout
+}
+
+func (s *session) isOnlySource(now instant) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.cdn.drain.isNeeded(now)
+}
+
 func (s *session) recordListed(last *playlist.Item) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.cdn.drain.lastListed = last.Name
+	if isLaterName(last.Name, s.cdn.drain.lastListed) { // renditions arrive independently
+		s.cdn.drain.lastListed = last.Name
+	}
+}
+
+// answerProbe keeps this relay from sealing, since the relay that sent the probe now leaves the CDN's pulls to it.
+func (s *Server) answerProbe(current *session, now instant) *response {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !current.isRemoved.Load() {
+		s.setSealPrevented(current, true)
+	}
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	current.cdn.drain.pulledAt = now
+	return probeResponse
+}
+
+func isLaterName(name, other playlist.Name) bool {
+	return cmp.Or(cmp.Compare(name.Sequence, other.Sequence), cmp.Compare(name.Offset, other.Offset)) > 0
 }
 
 // isHandingOffCDN records the pull e, and reports whether a drain refuses it.
@@ -52,12 +83,14 @@ func (s *Server) isHandingOffCDN(e *exchange, now instant) bool {
 	if e.kind == resourceProbe {
 		return true
 	}
-	isLater := isMedia && cmp.Or(cmp.Compare(e.name.Sequence, d.lastListed.Sequence), cmp.Compare(e.name.Offset, d.lastListed.Offset)) > 0
-	d.hasOtherSource = d.hasOtherSource || isLater || d.lastListed.Sequence == 0
-	if s.FetchStatus != nil && d.probe != probeInconclusive {
+	if s.FetchStatus != nil && d.probe != probeInconclusive || d.lastListed.Sequence == 0 {
 		return d.hasOtherSource
 	}
 	d.refusedSince = cmp.Or(d.refusedSince, now)
+	// Any viewer can request a later name, so one counts only while the refusals can have caused it.
+	if isMedia && now-d.refusedSince < 2*cdnHandoffTimeout && isLaterName(e.name, d.lastListed) {
+		d.hasOtherSource = true
+	}
 	return d.hasOtherSource || !isMedia && now-d.refusedSince < cdnHandoffTimeout
 }
 
@@ -75,7 +108,7 @@ func (s *Server) maintainCDNDrain(current *session, now instant) {
 		d.refusedSince, d.hasStalled = 0, false
 	}
 	d.usableCount = usableCount
-	isNeeded := !d.hasOtherSource && d.pulledAt != 0 && now-d.pulledAt < sessionTimeout
+	isNeeded := d.isNeeded(now)
 	if isNeeded && d.probe == probeDue && s.isDraining.Load() && s.FetchStatus != nil {
 		s.startProbe(current)
 	}
@@ -89,5 +122,37 @@ func (s *Server) setSealPrevented(current *session, isPrevented bool) {
 	} else if !isPrevented && d.entry != nil {
 		s.Admission.Release(d.entry)
 		d.entry = nil
+	}
+}
+
+// sealHold prevents the seal between two sessions of the CDN for one stream. The CDN may not retry for several seconds.
+type sealHold struct {
+	stream    string
+	entry     *ledger.Entry
+	startedAt instant
+}
+
+// startSealHold takes over the entry of a CDN's session that is being removed. It and the methods below need Server.mutex.
+func (s *Server) startSealHold(current *session) {
+	if s.isClosed.Load() {
+		s.setSealPrevented(current, false)
+	} else if d := &current.cdn.drain; d.entry != nil {
+		s.sealHolds = append(s.sealHolds, sealHold{current.feed.stream, d.entry, s.getInstant()})
+		d.entry = nil
+	}
+}
+
+// adoptSealHold passes the hold of its stream to a CDN's session that no request has used yet.
+func (s *Server) adoptSealHold(added *session) {
+	if index := slices.IndexFunc(s.sealHolds, func(hold sealHold) bool { return hold.stream == added.feed.stream }); index >= 0 {
+		added.cdn.drain.entry, added.cdn.drain.pulledAt = s.sealHolds[index].entry, s.sealHolds[index].startedAt
+		s.sealHolds = slices.Delete(s.sealHolds, index, index+1)
+	}
+}
+
+func (s *Server) expireSealHolds(now instant) {
+	for len(s.sealHolds) > 0 && now-s.sealHolds[0].startedAt > sessionTimeout {
+		s.Admission.Release(s.sealHolds[0].entry)
+		s.sealHolds = s.sealHolds[1:]
 	}
 }

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,19 +31,14 @@ func TestCDNHandoffIsRepeatedOnlyIfAStallOverlappedIt(t *testing.T) {
 }
 
 func TestDrainingRelayRefusesNoPullWhileItProbesTheCDN(t *testing.T) {
-	c := startCluster(t, "", "edge-0", "edge-1")
-	r := c.relays["edge-0"]
-	c.changeView(func(view *topology.View) { view.Policy.CDNURL = r.url })
-	c.fill("edge-1", -0.02*testLinkRate)
-	variant := c.join("edge-1", "?pin=1")[1]
+	c, r, variant := startCDNSource(t)
 	c.play(variant, "edge-0", 1)
 	addresses, statuses := make(chan string, 1), make(chan int)
 	r.FetchStatus = func(address string) int {
 		addresses <- address
 		return <-statuses
 	}
-	c.changeView(func(view *topology.View) { view.Nodes["edge-0"].State = topology.StateDraining })
-	r.sweep(0)
+	c.startSourceDrain(r)
 	address := <-addresses
 	c.requireHint(address)
 	statuses <- http.StatusBadGateway
@@ -58,4 +54,51 @@ func TestDrainingRelayRefusesNoPullWhileItProbesTheCDN(t *testing.T) {
 	statuses <- response.StatusCode
 	testutil.WaitUntil(t, "the relay seals", func() bool { r.sweep(0); return r.Admission.Seal() })
 	c.requireHint(variant)
+}
+
+// startCDNSource returns edge-0, from which the CDN pulls variant. Its probes of the CDN find no other source.
+func startCDNSource(t *testing.T) (c *testCluster, r *testRelay, variant string) {
+	c = startCluster(t, "", "edge-0", "edge-1")
+	r = c.relays["edge-0"]
+	r.FetchStatus = func(string) int { return http.StatusBadGateway }
+	c.changeView(func(view *topology.View) { view.Policy.CDNURL = r.url })
+	c.fill("edge-1", -0.02*testLinkRate)
+	return c, r, c.join("edge-1", "?pin=1")[1]
+}
+
+func (c *testCluster) startSourceDrain(r *testRelay) {
+	c.changeView(func(view *topology.View) { view.Nodes[r.Self.ID].State = topology.StateDraining })
+	r.sweep(0)
+}
+
+func TestDrainingLastSourceServesTheCDNAfterAPause(t *testing.T) {
+	c, r, variant := startCDNSource(t)
+	c.play(variant, "edge-0", 1)
+	c.startSourceDrain(r)
+	r.tickedAt.Store(int64(r.getInstant() - 2*time.Second))
+	if r.Tick(true); r.Admission.Seal() {
+		t.Fatal("the CDN's only source has sealed after the pause")
+	}
+	r.tickedAt.Store(0) // the test sends no further tick
+	c.play(variant, "edge-0", 1)
+	if r.sweep(sessionTimeout + time.Second); !r.Admission.Seal() {
+		t.Error("the relay does not seal after the CDN's last pull")
+	}
+}
+
+func TestRelayThatAnsweredAProbeServesTheCDNInItsOwnDrain(t *testing.T) {
+	c, r, variant := startCDNSource(t)
+	c.fetch(variant[:strings.LastIndexByte(variant, '/')+1]+probeName, http.StatusOK)
+	if c.startSourceDrain(r); r.Admission.Seal() {
+		t.Fatal("the relay has sealed before the CDN's first pull")
+	}
+	c.play(variant, "edge-0", 1)
+}
+
+func TestRequestForALaterSegmentIsNoProofOfAnotherSource(t *testing.T) {
+	c, r, variant := startCDNSource(t)
+	uris := c.play(variant, "edge-0", 1)
+	c.startSourceDrain(r)
+	c.requireHint(uris[0][:strings.LastIndexByte(uris[0], '/')+1] + "9999999999.m4s")
+	c.play(variant, "edge-0", 1)
 }

@@ -71,6 +71,7 @@ func (s *Server) tick(now instant, isDraining bool) {
 func (s *Server) sweepSessions(now instant) {
 	s.sweptAt = now
 	s.retries.expire(now)
+	s.expireSealHolds(now)
 	unmovableCount := 0
 	for _, current := range s.listSessions() {
 		if current.isListing(now) && (!current.claim.canFailOver || current.isStaying) {

@@ -87,7 +87,8 @@ type Server struct {
 	flood    floodDetector
 	departed departedTable
 
-	pulledAt   instant // of the latest sweep that found a session of the CDN, or 0
+	sealHolds  []sealHold // oldest first
+	pulledAt   instant    // of the latest sweep that found a session of the CDN, or 0
 	sweptAt    instant
 	isolatedAt instant // of the latest tick without an upstream
 }

@@ -157,7 +157,7 @@ func (s *Server) removeSession(current *session) {
 		s.Sessions.Add(s.describeClosing(current))
 		s.recordDeparture(current)
 	} else {
-		s.setSealPrevented(current, false)
+		s.startSealHold(current)
 	}
 	current.isRemoved.Store(true)
 	s.releaseReservation(current)
