@@ -71,6 +71,7 @@ type Keys struct {
 	confirmedTokens verificationCache[struct{}]
 	// knownCDNTickets outlast a replacement of the ticket key, since playlists that name them stay in use.
 	knownCDNTickets verificationCache[struct{}]
+	keptVouchers    verificationCache[string] // by ticket and stream; see KeepVoucher
 	cdnTickets      cdnTicketStore
 }
 

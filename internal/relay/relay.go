@@ -156,5 +156,6 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 		SpareConnectionCount: int(spareDescriptorShare * resource.GetDescriptorLimit()),
 		Logger:               logger, Sessions: &r.sessions, Registerer: registerer,
 	})
+	r.HLS.RestoreUpgradeTime(r.directory.LoadUpgradeTime())
 	return r, nil
 }

@@ -129,7 +129,7 @@ export class HlsSession {
 
   /**
    * Returns this session with its current variants and pathways, which needs no token. Rejects with a SessionError.
-   * @param {string} rendition name of the highest one to list, or ""
+   * @param {string} rendition name of the highest one to list, or "" for the stream's highest
    * @param {AbortSignal} signal
    */
   async renew(rendition, signal) {
@@ -138,7 +138,7 @@ export class HlsSession {
       return this;
     }
     const ids = this.#order.filter((id) => id !== CDN_PATHWAY_ID);
-    const target = rendition === "" ? "../index.m3u8" : `../index.m3u8?rendition=${encodeURIComponent(rendition)}`;
+    const target = `../index.m3u8?rendition=${encodeURIComponent(rendition)}`;
     const answer = await this.#race(ids, (id) => new URL(target, this.getPlaylistUrl(0, id)).href, signal);
     const session = new HlsSession(await answer.readText(SILENCE_TIMEOUT_MS), answer.url, this.#listener);
     session.#hasListed = this.#hasListed;

@@ -146,6 +146,7 @@ func (a *Agent) Run(ctx context.Context, reporter topology.Reporter) error {
 	defer cancel()
 	workers.Go(func() { a.runCacheWriter(ctx, a.cachedView) })
 	workers.Go(func() { a.runTicketKeyWriter(ctx) })
+	workers.Go(func() { a.runUpgradeTimeWriter(ctx) })
 	var pauses diagnosis.PauseMonitor
 	workers.Go(func() { pauses.Run(ctx) })
 	reportWithPause := func(includeStreams bool) topology.Report {

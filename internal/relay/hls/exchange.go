@@ -75,7 +75,7 @@ func (s *Server) begin(e *exchange, r request, isHead bool, now instant) *respon
 	current.activeAt.Store(int64(now))
 	current.cancelledAt.Store(0)
 	if r.kind == resourcePlaylist && now-instant(current.listedAt.Swap(int64(now))) > reservationTimeout {
-		s.takeOverPlaylists(current, r.holders, now)
+		s.takeOverPlaylists(current, r.sessionName, now)
 	}
 	return s.answer(e, now)
 }

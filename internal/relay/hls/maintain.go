@@ -59,6 +59,7 @@ func (s *Server) tick(now instant, isDraining bool) {
 	if isDue {
 		s.sweepSessions(now)
 		s.reportUpgradeStep(now)
+		s.shareVouchers(now)
 		return
 	}
 	for _, current := range s.listSessions() {

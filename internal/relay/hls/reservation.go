@@ -65,8 +65,7 @@ func (s *session) computeCost(broadcast *segment.Broadcast, ceiling int) ledger.
 
 // getOwedCeiling returns the highest variant that some relay may have given the bearer of c.
 func (s *Server) getOwedCeiling(c claim) int {
-	_, upgradedBefore := s.Admission.GetUpgradeTimes()
-	return c.getCeiling(upgradedBefore)
+	return c.getCeiling(s.getUpgradedBefore())
 }
 
 // getUpgradeCeiling returns the highest variant that this relay may give the bearer of c.
@@ -77,10 +76,10 @@ func (s *Server) getUpgradeCeiling(c claim) int {
 
 // takeOverPlaylists is called, without Server.mutex, when a player begins to take its playlists from this relay. What the
 // relay knew of the session may be from before an upgrade elsewhere.
-func (s *Server) takeOverPlaylists(current *session, holders string, now instant) {
+func (s *Server) takeOverPlaylists(current *session, name sessionName, now instant) {
 	ceiling := s.getOwedCeiling(current.claim)
 	current.mutex.Lock()
-	current.holders = strings.Clone(holders)
+	current.holders, current.voucher = strings.Clone(name.holders), strings.Clone(name.voucher)
 	if ceiling > current.claim.granted {
 		// The player may have the first parts of a segment in a lower rendition. The next playlist sets the number.
 		current.firstPartedNumber = math.MaxUint64
@@ -232,7 +231,7 @@ func (s *Server) reserveOnUse(current *session, variantIndex int, client admissi
 	}
 }
 
-// tryReturn admits the session of a viewer at the CDN as a newcomer that is never queued, here or at another relay.
+// tryReturn admits a raised session, or that of a viewer at the CDN, as a newcomer that is never queued, here or at another relay.
 func (s *Server) tryReturn(current *session, broadcast *segment.Broadcast, now instant) (isPlaced bool) {
 	if p := current.placement.Load(); p.isReserved || p.node != nil {
 		return true

@@ -70,6 +70,7 @@ type session struct {
 	redirected        playlist.Name // the latest media that was redirected to another relay
 	isTargetUntried   bool          // no other media has been redirected to that relay
 	holders           string        // sessionName.holders
+	voucher           string        // sessionName.voucher
 
 	// Guarded by Server.mutex.
 	entry        *ledger.Entry // of a viewer while placement.isReserved, and otherwise of its playlists alone
@@ -77,6 +78,7 @@ type session struct {
 	unusedWeight float64 // see unusedShare; 0 unless it holds an unused reservation
 	identity     uint64  // of its join; see computeIdentity
 	pricedEpoch  uint32
+	revokedCount int  // of the revocations that shareVouchers has applied to it
 	isDisplaced  bool // a new broadcast's bitrate did not fit here
 	isStaying    bool // its player ignored goneResponse
 }
