@@ -26,18 +26,18 @@ type frozenSource struct {
 	frameIndex uint32
 }
 
-// hasStopped reports whether t had a steady frame rate, and has had no picture for too long while audio arrived.
+// hasStopped reports whether t has had no picture for too long while audio arrived.
 func (p *Packager) hasStopped(t *track) bool {
 	timeout := stallTimeout
 	if monitor := &p.timeline.monitor; monitor.hasBaseline {
 		timeout = min(freezeTimeout+2*monitor.uncertainty, stallTimeout)
 	}
-	return t.frozen == nil && t.clock.sampleCount > freezeIntervalCount && !p.allowsLookahead(t) &&
+	return t.frozen == nil && !p.allowsLookahead(t) &&
 		p.timeline.getOppositePosition(Video)-max(t.horizon, t.clock.getStatedEnd(), t.pauseEnd) > max(timeout, freezeIntervalCount*t.clock.interval)
 }
 
-// freezeVideo extends the video tracks with repeats once all of them have stopped, each until its next keyframe.
-// The repeats replace the decoder's references, so the pictures before that keyframe are dropped.
+// freezeVideo extends the video tracks with repeats once all of them have stopped, each until it returns.
+// The repeats replace the decoder's references; see restoreReferences.
 func (p *Packager) freezeVideo() {
 	if p.flushing || p.black != nil || !p.hasAudio {
 		return
@@ -61,10 +61,10 @@ func (p *Packager) freezeVideo() {
 // startFreeze does nothing if the last keyframe cannot be continued; fillVideo then supplies black frames.
 func (t *track) startFreeze(start time.Duration) {
 	keyframe := t.keyframe
-	t.keyframe.Data = nil
-	if keyframe.Data == nil || t.layoutConfig == nil { // it is examined only once
+	if keyframe.Data == nil || t.layoutConfig == nil {
 		return
 	}
+	t.keyframe.Data = nil // it is examined only once
 	if encoder := newSkipEncoder(&keyframe); encoder != nil && encoder.encodePicture(1) != nil {
 		t.keyframe, t.frozen, t.frameConfig, t.acceptsSlices = keyframe, &frozenSource{encoder: encoder, next: start}, nil, false
 	}

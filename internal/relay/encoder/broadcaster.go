@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -66,12 +68,16 @@ type epoch struct {
 	layout *media.Layout
 	declaration
 	outgrown bool
-	usage    usageWindow
-	progress *epochProgress
-	options  client.PublisherOptions // that startEpoch opens it with
+	// keepsDeclaration: the next epoch declares the same, since only repeated pictures have made this one outgrown.
+	keepsDeclaration bool
+	usage            usageWindow
+	progress         *epochProgress
+	options          client.PublisherOptions // that startEpoch opens it with
 
 	publisher epochPublisher // nil unless the epoch is open
-	limiter   wire.BitrateLimiter
+	// limiter is the gateway's. inputLimiter is the same without repeated pictures, since the declaration was made.
+	limiter, inputLimiter wire.BitrateLimiter
+	hasChunk              bool
 }
 
 type openResult struct {
@@ -92,7 +98,8 @@ type broadcaster struct {
 
 	remainder *pendingRemainder // nil unless the input has ended during a reopening
 
-	storage storageLedger
+	storage    storageLedger
+	burstSizes [segment.MaxRenditions]atomic.Int64 // see getBurstSize
 
 	clock         captureClock
 	pauses        pauseTotal
@@ -171,8 +178,7 @@ func (b *broadcaster) sendBacklog(wait time.Duration) error {
 			if b.lowerDeclaration() {
 				continue
 			}
-			if b.current.limiter.Charge(&chunk.Chunk) != nil {
-				b.current.outgrown = true
+			if !b.current.chargeChunk(chunk) {
 				if err := b.closeSegment(); err != nil {
 					return err
 				}
@@ -242,7 +248,9 @@ func (b *broadcaster) startSegment(first *media.Chunk) error {
 // startEpoch begins to replace the current epoch with one that fits firstSegment.
 func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 	previous, next, reason := b.current, epoch{layout: firstSegment[0].Layout}, "new codec parameters"
-	if previous.layout == next.layout {
+	if previous.layout == next.layout && previous.keepsDeclaration {
+		reason, next.declaration = "the pictures that follow a still picture need another burst", previous.declaration
+	} else if previous.layout == next.layout {
 		reason = "the stream outgrew its declared bitrate"
 		next.declaration, err = previous.raise(firstSegment)
 	} else {
@@ -263,6 +271,9 @@ func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 	}
 	next.options = b.prepareEpoch(&next, nil)
 	b.current = next
+	if b.resetLimiters(); previous.layout == next.layout && previous.keepsDeclaration {
+		b.current.inputLimiter = previous.inputLimiter
+	}
 	b.openEpoch(previous)
 	return nil
 }
@@ -342,7 +353,6 @@ func (b *broadcaster) activateEpoch(publisher epochPublisher) {
 		b.discontinuityNumber = cmp.Or(publisher.GetFirstDiscontinuity(), uint64(publisher.Epoch()))
 		b.firstNumber = publisher.GetFirstNumber()
 	}
-	b.current.limiter = b.current.newLimiter()
 	if b.options.Recorded {
 		b.clock = captureClock{origin: now.Add(-end), earlySince: now}
 		b.clock.startPacing(end, now)

@@ -53,7 +53,7 @@ func measureBitrates(chunks []media.Chunk) []float64 {
 	seconds := max(last.Offset+last.Duration, time.Second).Seconds()
 	bitrates := make([]float64, len(last.Parts))
 	for _, chunk := range chunks {
-		for index, part := range chunk.Parts {
+		for index, part := range chunk.OmitRepeatedSizes().Parts {
 			bitrates[index] += 8 * float64(len(part)) / seconds
 		}
 	}

@@ -126,7 +126,7 @@ func (b *broadcaster) finishInput(ctx context.Context, err error) error {
 
 // readSource returns the error that ended the input or the broadcast.
 func (b *broadcaster) readSource(ctx context.Context, source *watchedSource) error {
-	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now())}
+	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now()), GetBurstSize: b.getBurstSize}
 	sender := b.startSender(ctx, &packager)
 	err := b.callGuarded(func() error { return packageSource(ctx, source, &packager, sender) })
 	if err = cmp.Or(sender.close(), err); err == io.EOF {

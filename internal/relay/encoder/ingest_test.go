@@ -123,6 +123,7 @@ type testRun struct {
 	suspendErr      error
 	firstNumber     uint64 // that every epoch is told
 	settleSegment   settleFunc
+	samples         []media.Sample // replace the clip, unless they are nil
 	// modify may change each sample, and returns when it arrives, counted from the start.
 	modify func(*media.Sample) (arrival time.Duration, err error)
 
@@ -138,6 +139,9 @@ const runDuration = 20 * time.Second
 
 func (r *testRun) ReadSample() (media.Sample, error) {
 	sample, _ := r.loop.ReadSample()
+	if r.samples != nil {
+		sample, r.samples = r.samples[0], r.samples[1:]
+	}
 	if sample.DecodeTime >= r.duration {
 		return sample, io.EOF
 	}

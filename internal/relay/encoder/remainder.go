@@ -136,7 +136,7 @@ func (b *broadcaster) extendSuspendedEpoch(ctx context.Context) (err error) {
 		if b.sentCount == 0 {
 			extension.limiter = extension.newLimiter()
 		}
-		if fits := extension.limiter.Charge(&chunk.Chunk) == nil; fits && tokenLimiter.Charge(&chunk.Chunk) == nil {
+		if fits := extension.limiter.Charge(&chunk.Chunk) == nil; fits && tokenLimiter.Charge(chunk.OmitRepeatedSizes()) == nil {
 			err = b.writeChunk(chunk)
 		} else if fits || b.sentCount == 0 {
 			break

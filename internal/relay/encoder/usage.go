@@ -57,6 +57,7 @@ func (b *broadcaster) lowerDeclaration() bool {
 	cancel()
 	current.publisher.Suspend(ctx) // it is fenced and has nothing to wait for
 	b.current = next
+	b.resetLimiters()
 	b.activateEpoch(publisher)
 	return true
 }
