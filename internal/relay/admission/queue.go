@@ -88,7 +88,7 @@ func (q *waitOrder) findBucket(supply float64) (bucket int) {
 
 // getSupply returns the rate per second that the relay expects to admit at priority, or to spill.
 func (c *Controller) getSupply(priority ledger.Priority) float64 {
-	return max(c.getFree(priority), 0) + (c.forecast.releaseRate + c.cluster.spillRate)
+	return max(c.getFree(priority)+c.getRevocableRate(), 0) + (c.forecast.releaseRate + c.cluster.spillRate)
 }
 
 func (q *queue) advance(now time.Time, elapsed time.Duration) {

@@ -52,8 +52,10 @@ type ViewerRequest struct {
 	// ReplacesSession says that the viewer's previous connection is still attached here, and is about to be closed.
 	ReplacesSession bool
 	// TicketID is that of its queue ticket, or 0. AdmitViewer clears it, and Waited, if the ticket has been used here.
-	TicketID   uint64
-	IsRepeated bool // an earlier call for this request returned Subscribe
+	TicketID uint64
+	// IsRevocable says that its reservation would give way to other newcomers, so it takes none of theirs.
+	IsRevocable bool
+	IsRepeated  bool // an earlier call for this request returned Subscribe
 }
 
 // getCost returns what the viewer would hold at rendition. Until Rates are known, that is a typical viewer's rate.
@@ -115,13 +117,19 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 	if c.popularity.isDominant(streamHash) {
 		priority, isItsTurn = ledger.PriorityCrowd, c.queue.allStreams.hasWaitedEnough(request.Waited)
 	}
-	isAdmitted := isAdmissionDisabled || isItsTurn && c.hasCapacityForNewcomer(priority, cost, request.Rates != nil)
+	isAdmitted := isAdmissionDisabled || isItsTurn && c.hasCapacityForNewcomer(priority, cost, request.Rates != nil, 0)
+	isRevoking := !isAdmitted && isItsTurn && !request.IsRevocable && c.revocable.rate > 0 &&
+		c.hasCapacityForNewcomer(priority, cost, request.Rates != nil, c.getRevocableRate())
+	isAdmitted = isAdmitted || isRevoking
 	switch {
 	case c.accepting && isAdmitted && request.Rates == nil:
 		return Decision{Action: Subscribe}
 	case c.accepting && isAdmitted:
 		if request.Waited > 0 {
 			c.queue.served += requestedRate
+		}
+		if isRevoking {
+			c.revocable.takenRate += cost.Rate
 		}
 		decision := c.reserveViewer(now, request, rendition)
 		c.ledger.RecordNewcomer()
@@ -156,8 +164,8 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 
 // hasCapacityForNewcomer asks the same capacity of every rendition, or cheap ones would always overtake expensive ones.
 // The last newcomer may therefore extend beyond the limit of priority.
-func (c *Controller) hasCapacityForNewcomer(priority ledger.Priority, cost ledger.Cost, isCostKnown bool) bool {
-	free, requiredRate := c.getFree(priority), max(c.ledger.GetTypicalRate(), cost.Rate/2)
+func (c *Controller) hasCapacityForNewcomer(priority ledger.Priority, cost ledger.Cost, isCostKnown bool, revocableRate float64) bool {
+	free, requiredRate := c.getFree(priority)+revocableRate, max(c.ledger.GetTypicalRate(), cost.Rate/2)
 	if priority == ledger.PriorityNewcomer && c.popularity.hasDominantStream() {
 		// The typical rate is then the dominant stream's, and can exceed all that is kept for the others.
 		keptRate := c.getSmallStreamRate()

@@ -57,6 +57,8 @@ type Join struct {
 	Price func(renditions []segment.Rendition) (ledger.Cost, []float64)
 	// StaysAtCDN says that the player cannot be brought back from a CDN.
 	StaysAtCDN bool
+	// IsRevocable is admission.ViewerRequest.IsRevocable.
+	IsRevocable bool
 
 	overflowRefusal *wire.Refusal // set once the viewer is to go to a CDN
 
@@ -163,7 +165,7 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 	request, query := join.Request, &join.query
 	*query = admission.ViewerRequest{
 		Client:      admission.Client{Stream: request.Stream, Pinned: request.Pinned, Hops: request.Hops},
-		AcceptLower: request.AcceptLower, Current: request.Current,
+		AcceptLower: request.AcceptLower, Current: request.Current, IsRevocable: join.IsRevocable,
 	}
 	query.CanOverflow = c.canOverflow(request)
 	if join.Price != nil {

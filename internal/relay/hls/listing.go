@@ -165,7 +165,7 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	p := s.getUsablePlacement(current, now)
 	// After a change of ladder, the stream may advance only in a rendition that is not pulled yet.
 	rendition := current.claim.getAnchor().FindRendition(version.ladder, min(e.variantIndex, p.Ceiling))
-	s.getStore(current.feed, rendition, now)
+	pulled := s.getStore(current.feed, rendition, now)
 	version = current.feed.current.Load() // has the inventory of a store that is new
 	e.waitsFor = version
 	if version.hasDiverged && e.hasOtherPathway() {
@@ -201,7 +201,7 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 		current.goneAt.Store(int64(now))
 		return goneResponse
 	}
-	if s.isNewcomer(e) && !e.chooseFirstNumber(items[gapCount:], p, now) {
+	if s.isNewcomer(e) && !e.chooseFirstNumber(items[gapCount:], p, pulled, now) {
 		return nil
 	}
 	isFirst := !current.hasListed.Swap(true)
@@ -281,9 +281,9 @@ func trimItems(items []*playlist.Item, firstNumber uint64) []*playlist.Item {
 	return items
 }
 
-// chooseFirstNumber makes a newcomer's playlist start at a keyframe, and returns false if it must wait for one.
-// It needs session.mutex.
-func (e *exchange) chooseFirstNumber(items []*playlist.Item, p *placement, now instant) bool {
+// chooseFirstNumber makes a newcomer's playlist start at a keyframe, and returns false if it must wait for one,
+// or for its start. It needs session.mutex.
+func (e *exchange) chooseFirstNumber(items []*playlist.Item, p *placement, pulled *store, now instant) bool {
 	index, isFound := playlist.FindJoinStart(items)
 	if e.findsKeyframe {
 		index, isFound = playlist.FindKeyframeStart(items)
@@ -292,7 +292,7 @@ func (e *exchange) chooseFirstNumber(items []*playlist.Item, p *placement, now i
 	if !e.session.claim.canFailOver {
 		timeout = basicKeyframeTimeout
 	}
-	if !isFound && e.mayWait(now, timeout) {
+	if !isFound && e.mayWait(now, timeout) || isFound && e.mayWaitForStart(items, pulled, now) {
 		e.keepSession(now)
 		e.session.fetchedAt.Store(int64(now))
 		return false

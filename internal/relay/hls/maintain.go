@@ -49,6 +49,7 @@ func (s *Server) tick(now instant, isDraining bool) {
 	} else if now-s.isolatedAt > isolationHoldTime {
 		s.isolatedSince.Store(0)
 	}
+	s.releaseRevoked()
 	isDue := now-s.sweptAt >= sweepInterval
 	for _, f := range s.feeds {
 		f.tick(now)

@@ -87,6 +87,7 @@ func (s *Server) takeOverPlaylists(current *session, name sessionName, now insta
 	current.mutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.removeUnlisted(current)
 	p := current.placement.Load()
 	switch {
 	case ceiling <= p.Ceiling, current.isRemoved.Load():

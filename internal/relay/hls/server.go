@@ -86,8 +86,10 @@ type Server struct {
 	random        *rand.Rand
 	drainingSince instant // 0 while not draining
 
-	flood    floodDetector
-	departed departedTable
+	flood floodDetector
+	// unlistedWeights sums, by identity, the weights of the unused reservations whose players have requested no playlist.
+	unlistedWeights map[uint64]float64
+	departed        departedTable
 
 	sealHolds  []sealHold // oldest first
 	pulledAt   instant    // of the latest sweep that found a session of the CDN, or 0
@@ -99,7 +101,7 @@ type Server struct {
 func NewServer(options Options) *Server {
 	s := &Server{
 		Options: options, clock: newClock(options.Now), random: rand.New(rand.NewPCG(options.Seed, 0)),
-		sessions: map[string]*session{}, feedsByStream: map[string]*feed{},
+		sessions: map[string]*session{}, feedsByStream: map[string]*feed{}, unlistedWeights: map[uint64]float64{},
 	}
 	factory := promauto.With(options.Registerer)
 	newCounter := func(name, help string) prometheus.Counter {

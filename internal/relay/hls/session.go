@@ -73,14 +73,16 @@ type session struct {
 	voucher           string        // sessionName.voucher
 
 	// Guarded by Server.mutex.
-	entry        *ledger.Entry // of a viewer while placement.isReserved, and otherwise of its playlists alone
-	reservedAt   instant
-	unusedWeight float64 // see unusedShare; 0 unless it holds an unused reservation
-	identity     uint64  // of its join; see computeIdentity
-	pricedEpoch  uint32
-	revokedCount int  // of the revocations that shareVouchers has applied to it
-	isDisplaced  bool // a new broadcast's bitrate did not fit here
-	isStaying    bool // its player ignored goneResponse
+	entry         *ledger.Entry // of a viewer while placement.isReserved, and otherwise of its playlists alone
+	reservedAt    instant
+	unusedWeight  float64 // see unusedShare; 0 unless it holds an unused reservation
+	identity      uint64  // of its join; see computeIdentity
+	isUnlisted    bool    // Server.unlistedWeights includes it
+	revocableRate float64 // see Server.isRevocable
+	pricedEpoch   uint32
+	revokedCount  int  // of the revocations that shareVouchers has applied to it
+	isDisplaced   bool // a new broadcast's bitrate did not fit here
+	isStaying     bool // its player ignored goneResponse
 }
 
 func (s *session) wasRedirected(name playlist.Name) bool {
