@@ -6,7 +6,6 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 
 - `history/audit` with `faults -tls` once timed out with a relay not ready. Of two later runs on shared cores, one had 5,144 violations in the surge, and the other one miss and two admissions out of order.
 - Its `slow-link` left one edge without the most watched stream for 27 s. Behind a bridge nothing was missed, so its own shaping may be the cause.
-- After a failover inside filler, the next filler started 0.8 s before the previous one ended.
 - On an ingress at 70%, a stream with 8 viewers missed 13 segments while one with a single viewer missed none.
 - A viewer that stopped reading and then became unreachable was freed after 16.6 s, not 7.
 - A record that was damaged in one hall and had expired in the other stayed `unknown`, and raised `records_lost` for good after that hall was replaced.

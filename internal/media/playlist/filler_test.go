@@ -116,3 +116,34 @@ func TestEndListsAShortSegmentThatHasAPicture(t *testing.T) {
 		t.Errorf("got\n%s", render(b.windows[0]))
 	}
 }
+
+func TestFillerAfterALongSegmentIsNominalOnlyUntilTheLimit(t *testing.T) {
+	const duration = 1100 * time.Millisecond
+	for limit, expected := range map[time.Duration]time.Duration{time.Minute: time.Second, 2 * time.Second: duration} {
+		b := newBroadcast()
+		b.windows[0].SetNominalFillerUntil(time.Unix(0, int64(b.now+limit)))
+		b.send(6, duration, true)
+		if b.wait(20 * time.Second); b.windows[0].getLast().Name.Duration != expected {
+			t.Errorf("with a limit after %v, expected filler of %v in\n%s", limit, expected, render(b.windows[0]))
+		}
+	}
+}
+
+// An expected failure, with an entry under "Known issues" in the README.
+func TestFillerAgreesAfterAMissedShortSegment(t *testing.T) {
+	b := newBroadcast()
+	b.windows = append(b.windows, &Window{})
+	b.send(6, time.Second, true)
+	b.cutOff = b.windows[0]
+	b.send(1, 200*time.Millisecond, false)
+	b.wait(10 * time.Second)
+	startTimes := map[uint64]time.Duration{}
+	for _, i := range b.windows[0].listed {
+		startTimes[i.Listed.Media] = i.StartTime
+	}
+	for _, i := range b.windows[1].listed {
+		if other, isListed := startTimes[i.Listed.Media]; isListed && other != i.StartTime {
+			t.Skipf("XFAIL: number %d starts %v earlier than in the window that missed a segment", i.Listed.Media, other-i.StartTime)
+		}
+	}
+}
