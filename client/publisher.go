@@ -89,7 +89,7 @@ func newPublisher(ctx context.Context, options PublisherOptions) (*Publisher, pu
 		Entries: options.Entries, Discovered: p.discoverer.getDiscovered, Seed: rand.Uint64(),
 		ResendBuffer: options.ResendBuffer, AckTimeout: options.AckTimeout,
 		Request: wire.IngestRequest{
-			Stream: options.Stream, Token: options.Token, Pinned: options.Pinned,
+			Stream: options.Stream, Token: options.Token, Pinned: options.Pinned, PreviousGrant: options.PreviousGrant,
 			Ladder:    wire.LadderTerms{AcceptLower: options.AcceptLower, Continues: options.Continues},
 			Broadcast: segment.Broadcast{Format: options.Format, Renditions: options.Renditions},
 		},
@@ -166,6 +166,13 @@ func (p *Publisher) stopLocked(err error) {
 func (p *Publisher) Epoch() uint32 {
 	sequence, _ := p.GetPosition()
 	return sequence.Epoch()
+}
+
+// GetGrant returns the secret grant of that epoch, for PublisherOptions.PreviousGrant.
+func (p *Publisher) GetGrant() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.machine.GetGrant()
 }
 
 // GetFirstNumber returns the HLS media sequence number with which the first fMP4 segment continues the playlists of the

@@ -111,7 +111,7 @@ func adaptNodeCall[Request any](
 }
 
 func (t *term) handleOpen(ctx context.Context, peer auth.Identity, request *protocol.OpenRequest) (any, error) {
-	issuedAt, err := t.findIssueTime(peer, request)
+	issuedAt, extension, err := t.authorizeOpen(peer, request)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +124,7 @@ func (t *term) handleOpen(ctx context.Context, peer auth.Identity, request *prot
 		return nil, err
 	}
 	t.metrics.opens.Inc()
-	return t.signGrant(auth.Grant{Stream: request.Stream, Epoch: result.Epoch, Show: result.Show}, false)
+	return t.signGrant(auth.Grant{Stream: request.Stream, Epoch: result.Epoch, Show: result.Show, TokenExtension: extension}, false)
 }
 
 func (t *term) handleRenew(_ context.Context, _ auth.Identity, request *protocol.RenewRequest) (any, error) {

@@ -21,8 +21,9 @@ const IngestPattern = "/v1/streams/{stream}/ingest"
 const IngestProtocol = "vokalo-ingest/1"
 
 const (
-	grantHeader     = "Vokalo-Grant"
-	broadcastHeader = "Vokalo-Broadcast"
+	grantHeader         = "Vokalo-Grant"
+	broadcastHeader     = "Vokalo-Broadcast"
+	previousGrantHeader = "Vokalo-Previous-Grant"
 	// backfillHeader replaces grantHeader, so that release 5e76e0c refuses the request instead of putting the epoch on air.
 	backfillHeader = "Vokalo-Backfill"
 )
@@ -47,6 +48,8 @@ type IngestRequest struct {
 	Ladder    LadderTerms
 	// IsBackfill attaches an epoch that has left the air, only to store its unacknowledged segments. It needs a resume ticket.
 	IsBackfill bool
+	// PreviousGrant, in a request for a grant, is that of the broadcaster's epoch on air. Token may then have expired.
+	PreviousGrant string
 }
 
 // LadderTerms relates an epoch's renditions to those of the same show's other epochs.
@@ -104,6 +107,9 @@ func (r *IngestRequest) NewHTTPRequest(location string) (*http.Request, error) {
 	request.Header.Set("User-Agent", "") // suppresses the default
 	request.Header.Set("Authorization", "Bearer "+r.Token)
 	if r.Grant == "" {
+		if r.PreviousGrant != "" {
+			request.Header.Set(previousGrantHeader, r.PreviousGrant)
+		}
 		request.Close = true
 		return request, nil
 	}
@@ -149,6 +155,7 @@ func ParseIngestRequest(stream string, request *http.Request) (IngestRequest, er
 	}
 	switch upgrade := request.Header.Get("Upgrade"); {
 	case request.Method == http.MethodPost:
+		parsed.PreviousGrant = request.Header.Get(previousGrantHeader)
 		return parsed, nil
 	case request.Method != http.MethodGet:
 		return IngestRequest{}, fmt.Errorf("method is %s, expected POST or GET", request.Method)

@@ -93,10 +93,16 @@ func (a *Agent) ReportNow() {
 
 // OpenBroadcast commits the stream's next epoch and returns its signed grant. It waits through a leader change.
 func (a *Agent) OpenBroadcast(ctx context.Context, stream, token string) (string, error) {
+	return a.ReopenBroadcast(ctx, stream, token, "")
+}
+
+// ReopenBroadcast is OpenBroadcast with wire.IngestRequest.PreviousGrant.
+func (a *Agent) ReopenBroadcast(ctx context.Context, stream, token, previousGrant string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	var reply protocol.OpenReply
-	err := a.client.callLeader(ctx, protocol.PathOpen, protocol.NewOpenRequest(stream, token), &reply)
+	request, reply := protocol.NewOpenRequest(stream, token), protocol.OpenReply{}
+	request.PreviousGrant = previousGrant
+	err := a.client.callLeader(ctx, protocol.PathOpen, request, &reply)
 	if refusal, ok := errors.AsType[*RefusalError](err); ok && refusal.StatusCode == http.StatusGone {
 		return "", topology.ErrRevoked
 	}

@@ -146,6 +146,8 @@ type OpenRequest struct {
 	Token  string `json:"token,omitempty"` // the broadcaster's publish token
 	// TokenIssuedAt, in Unix seconds, replaces Token between nodes with shared certificates.
 	TokenIssuedAt int64 `json:"issued"`
+	// PreviousGrant is wire.IngestRequest.PreviousGrant. Release 547cd82 ignores it.
+	PreviousGrant string `json:"previous_grant,omitempty"`
 }
 
 // NewOpenRequest returns the request for a broadcaster with token.

@@ -27,6 +27,7 @@ const (
 // epochPublisher is the part of client.Publisher that a broadcaster uses.
 type epochPublisher interface {
 	Epoch() uint32
+	GetGrant() string
 	GetFirstNumber() uint64
 	GetFirstDiscontinuity() uint64
 	Write(client.Chunk) error

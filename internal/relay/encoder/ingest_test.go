@@ -48,6 +48,7 @@ type settleFunc func(index int, report func(client.PublisherEvent))
 
 func (e *fakeEpoch) GetFirstNumber() uint64        { return e.firstNumber }
 func (e *fakeEpoch) GetFirstDiscontinuity() uint64 { return 2 * e.firstNumber }
+func (e *fakeEpoch) GetGrant() string              { return "grant" }
 func (e *fakeEpoch) Err() error                    { return e.err }
 func (e *fakeEpoch) Epoch() uint32                 { return 1 }
 func (e *fakeEpoch) Suspend(context.Context) error { return e.suspendErr }
@@ -388,6 +389,7 @@ type closeRecorder struct {
 
 func (closeRecorder) GetFirstDiscontinuity() uint64   { return 0 }
 func (closeRecorder) GetFirstNumber() uint64          { return 0 }
+func (closeRecorder) GetGrant() string                { return "grant" }
 func (closeRecorder) Epoch() uint32                   { return 1 }
 func (closeRecorder) Write(client.Chunk) error        { return nil }
 func (closeRecorder) RestartTimeline(time.Time) error { return nil }

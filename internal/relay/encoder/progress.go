@@ -30,6 +30,9 @@ func (b *broadcaster) prepareEpoch(next *epoch, onRefusal func()) client.Publish
 	options, progress := b.options.Publisher, new(epochProgress)
 	options.Renditions, next.progress = next.renditions, progress
 	progress.renditionCount.Store(int64(len(next.renditions)))
+	if b.lastPublisher != nil {
+		options.PreviousGrant = b.lastPublisher.GetGrant()
+	}
 	if previous := b.current.progress; previous != nil && previous.relay.Load() != nil {
 		// After a handoff the configured entry may be draining, and would take no new epoch.
 		options.Entries = slices.Concat([]string{*previous.relay.Load()}, options.Entries)

@@ -1,0 +1,52 @@
+package directory_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+func TestOnlyTheBroadcasterOnAirReopensWithAnExpiredToken(t *testing.T) {
+	cluster, relay := startShop(t)
+	signingKeys, err := auth.LoadSigningKeys(cluster.keyRoot)
+	requireNoError(t, err)
+	issuedAt := time.Now().Add(-2 * time.Hour)
+	right := auth.PublishRight{IssuedAt: issuedAt, ExpiresAt: issuedAt.Add(time.Hour), Bitrate: 700_000}
+	jwt, jwtErr := signingKeys.SignPublishJWT("shop", right)
+	compact, compactErr := signingKeys.SignCompactToken("shop", right)
+	otherToken, otherErr := signingKeys.SignCompactToken("other", right)
+	requireNoError(t, errors.Join(jwtErr, compactErr, otherErr))
+	openBroadcast := func(stream string) string {
+		grant, err := relay.OpenBroadcast(t.Context(), stream, relay.publishToken)
+		requireNoError(t, err)
+		return grant
+	}
+	requireRefusal := func(name, token, previousGrant string) {
+		t.Helper()
+		if _, err := relay.ReopenBroadcast(t.Context(), "shop", token, previousGrant); !errors.Is(err, topology.ErrRevoked) {
+			t.Errorf("%s: error is %v, expected ErrRevoked", name, err)
+		}
+	}
+	superseded, onAir := openBroadcast("shop"), openBroadcast("shop")
+	requireRefusal("no show", jwt, onAir)
+	cluster.startOrigin("a", 0).report.Store(&topology.Report{Streams: []topology.StreamReport{{Stream: "shop", Epoch: 3}}})
+	waitUntil(t, "the stream is live", func() bool { stream, _ := cluster.admin.GetStream(t.Context(), "shop"); return stream.Open })
+	for _, token := range []string{jwt, compact} {
+		encoded, err := relay.ReopenBroadcast(t.Context(), "shop", token, onAir)
+		requireNoError(t, err)
+		grant, err := cluster.loadKeys(topology.RoleDirectory).VerifyGrant(encoded)
+		if err != nil || grant.ExtendedUntil <= time.Now().Unix() || grant.TokenBitrate != right.Bitrate {
+			t.Errorf("got grant %+v and error %v, expected an extension with bitrate %d", grant, err, right.Bitrate)
+		}
+	}
+	requireRefusal("no previous grant", jwt, "")
+	requireRefusal("superseded epoch", jwt, superseded)
+	requireRefusal("another stream's grant", jwt, openBroadcast("other"))
+	requireRefusal("another stream's token", otherToken, onAir)
+	_, err = cluster.admin.EndStream(t.Context(), "shop", false)
+	requireNoError(t, err)
+	requireRefusal("ended by an operator", jwt, onAir)
+}
