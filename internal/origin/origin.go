@@ -111,7 +111,7 @@ func Open(options Options) (*Origin, error) {
 	}
 	o := &Origin{
 		node: options.Node, keys: options.Keys, logger: options.Logger, store: opened, pacer: history.NewPacer(), readResources: options.ReadResources,
-		changes: changes, recentReader: repair.NewRecentReader(),
+		changes: changes, recentReader: repair.NewRecentReader(opened),
 		budget:      repair.NewBudget(options.Node.IngressRate, time.Now()),
 		egress:      budget.NewLimiter(EgressShare * options.Node.EgressRate),
 		readBatcher: readBatcher{conns: map[*link.Conn]struct{}{}},

@@ -40,6 +40,7 @@ type Store interface {
 	AppendPlaceholder(placeholder store.Placeholder, done func(error)) error
 	HasRetainedSegment(key store.Key) (bool, error)
 	IsUnverified(listed store.Entry) bool
+	NeedsComparison(listed store.Entry) bool
 	MarkVerified() error
 	IsSpaceExhausted() bool
 }

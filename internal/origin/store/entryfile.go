@@ -1,12 +1,9 @@
 package store
 
 import (
-	"bufio"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"io"
-	"math"
 	"slices"
 )
 
@@ -61,12 +58,8 @@ func (s *Store) addUnscannedEntries(file logFile, scanned *scanResult) error {
 		return ignoreNotExist(err)
 	}
 	defer handle.Close()
-	reader, data := bufio.NewReader(io.NewSectionReader(tolerantReader{handle}, 0, math.MaxInt64)), make([]byte, entrySize+crc32.Size)
 	var added []entry
-	for {
-		if _, err := io.ReadFull(reader, data); err != nil {
-			break
-		}
+	for data := range iterateFixedSize(handle, entrySize+crc32.Size) {
 		listed := decodeEntry(data)
 		isIntact := binary.BigEndian.Uint32(data[entrySize:]) == crc32.Checksum(data[:entrySize], castagnoli)^file.salt
 		_, isScanned := slices.BinarySearchFunc(scanned.entries, listed, compareOffsets)

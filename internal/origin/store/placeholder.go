@@ -138,7 +138,7 @@ func (s *Store) MarkVerified() error {
 	if s.isVerified.Swap(true) {
 		return nil
 	}
-	return errors.Join(s.unverifiedFrom.removeMarkers(0, math.MaxUint32), s.fileSystem.SyncDirectory())
+	return errors.Join(s.unverifiedFrom.removeMarkers(0, math.MaxUint32), s.clientWrites.removeAll(), s.fileSystem.SyncDirectory())
 }
 
 // markUnverified precedes the creation of log file number.

@@ -121,10 +121,17 @@ func (s *Store) Read(listed Entry) (*Record, error) {
 	if state == Expired {
 		return nil, ErrExpired
 	}
-	if s.options.OnDamage != nil && !s.files.isLost(listed.indexed) {
-		s.options.OnDamage(listed.Key)
-	}
+	s.requestRepair(listed.indexed)
 	return nil, ErrDamaged
+}
+
+// requestRepair takes an entry that is Damaged. It returns false if no copy from the peer hall can be expected.
+func (s *Store) requestRepair(indexed entry) bool {
+	if s.options.OnDamage == nil || s.files.isLost(indexed) {
+		return false
+	}
+	s.options.OnDamage(indexed.key)
+	return true
 }
 
 func (s *Store) readFrameBody(file logFile, indexed entry) ([]byte, error) {

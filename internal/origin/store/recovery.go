@@ -26,6 +26,9 @@ func (s *Store) recoverState() (nextFileNumber uint32, err error) {
 	if err != nil {
 		return 0, err
 	}
+	if err := s.clientWrites.loadFiles(); err != nil {
+		return 0, err
+	}
 	runs, err := s.openRuns(runFiles)
 	if err != nil {
 		return 0, err
@@ -94,7 +97,7 @@ func (s *Store) loadFileNames() (runFiles []runFile, floors, entryFiles []uint32
 			temporaryNames = append(temporaryNames, info.Name)
 			continue
 		default:
-			for _, markers := range []*markerSet{s.identities, s.orphanFiles, s.scrubCursor} {
+			for _, markers := range []*markerSet{s.identities, s.orphanFiles, s.scrubCursor, s.clientWrites.files} {
 				markers.loadName(info.Name)
 			}
 			continue
