@@ -8,7 +8,6 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 - Its `slow-link` left one edge without the most watched stream for 27 s. Behind a bridge nothing was missed, so its own shaping may be the cause.
 - On an ingress at 70%, a stream with 8 viewers missed 13 segments while one with a single viewer missed none.
 - A viewer that stopped reading and then became unreachable was freed after 16.6 s, not 7.
-- A record that was damaged in one hall and had expired in the other stayed `unknown`, and raised `records_lost` for good after that hall was replaced.
 - An instance that boots during a restore is refused at its enrolment, and counts as booting for 60 s.
 - With instances slower than `node_mbps`, three stayed active although the target was 0.
 - Through hls.js in `realtime` mode, the change from parts to whole segments loses the picture until the next keyframe.
@@ -18,7 +17,6 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 
 ## Read
 
-- The entry file of an unindexed log is not synced, so a power loss with a lost sector and a lost peer disk can still hide a record.
 - In a directory outage of over 8 s, a restored hall trusts the peer of its cached view.
 - The recovery budget and a gateway's catch-up rank streams by viewers per byte, not by audience.
 - The player returns to its previous CDN URL without a limit if the CDN is gone and the token has expired.

@@ -153,6 +153,34 @@ func TestReplacedDisksKeepWhatHasExpired(t *testing.T) {
 	}
 }
 
+func TestDamagedRecordThatThePeerHasExpiredIsGone(t *testing.T) {
+	shard, records := newShard(t), makeBroadcastRecords(1, 2)
+	b := shard.startHall("b", writeLogFile(t, storetest.NewDisk(), records...), func(options *origin.Options) { options.Store.RetainFor = time.Nanosecond })
+	waitUntil(t, "the segments have expired", func() bool { return b.readAvailability("shop", 1, 1)[0] == history.Gone })
+	disk := writeLogFile(t, storetest.NewDisk(), records...)
+	damageSegment := func(index uint32) {
+		payload := makeSet("shop", 1, index)[1].Payload
+		disk.ModifyFiles(func(_ string, data []byte) []byte { return bytes.Replace(data, payload, make([]byte, len(payload)), 1) })
+	}
+	damageSegment(0)
+	disk.ModifyFiles(func(name string, data []byte) []byte { // so that the start finds the damage
+		if strings.HasSuffix(name, ".index") {
+			return nil
+		}
+		return data
+	})
+	a := shard.startHall("a", disk)
+	a.waitUntilCaughtUp()
+	requireAnswers(t, a, "shop", history.Gone, history.Present)
+	damageSegment(1)
+	waitUntil(t, "a read has found the damage", func() bool { return a.readAvailability("shop", 1, 2)[1] == history.Gone })
+	b = b.replaceDisk()
+	requireAnswers(t, b, "shop", history.Gone, history.Gone)
+	if a.hasFault(topology.FaultRecordsLost) || b.hasFault(topology.FaultRecordsLost) {
+		t.Error("a hall reports lost records")
+	}
+}
+
 func TestRepairResumesAboveTheReserve(t *testing.T) {
 	shard, disk := newShard(t), storetest.NewDisk()
 	disk.SetCapacity(1 << 19)

@@ -64,8 +64,17 @@ func visitMissing(local Store, keys store.Range, visit func(store.Key) bool) err
 
 // visitUnverified selects the records that the peer's copy would replace.
 func visitUnverified(local Store, keys store.Range, visit func(store.Key) bool) error {
+	return visitEntries(local, keys, visit, func(listed store.Entry) bool { return listed.State == store.Present && local.IsUnverified(listed) })
+}
+
+// visitDamaged selects the records that local has stored and cannot read.
+func visitDamaged(local Store, keys store.Range, visit func(store.Key) bool) error {
+	return visitEntries(local, keys, visit, func(listed store.Entry) bool { return listed.State == store.Damaged })
+}
+
+func visitEntries(local Store, keys store.Range, visit func(store.Key) bool, isSelected func(store.Entry) bool) error {
 	for listed, err := range local.IterateEntries(keys) {
-		if err != nil || listed.State == store.Present && local.IsUnverified(listed) && !visit(listed.Key) {
+		if err != nil || isSelected(listed) && !visit(listed.Key) {
 			return err
 		}
 	}

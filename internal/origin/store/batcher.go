@@ -231,6 +231,8 @@ func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
 	earlier, pending := b.findNewest(key, indexed)
 	if earlier != nil && record.IsFromClient && earlier.excludes(record) {
 		return false, ErrConflict
+	} else if earlier != nil && record.IsFromClient && earlier.isExpiredPlaceholder() { // which has no digest to compare
+		return false, ErrExpired
 	}
 	// A repeat of a record that is being written is written again, since that write can still fail.
 	if earlier != nil && !earlier.isPlaceholder() {

@@ -113,7 +113,7 @@ func (s *Store) saveClientWrites() error {
 		err = s.fileSystem.SyncDirectory()
 	}
 	if err != nil {
-		return fmt.Errorf("save %d ranges of client writes: %w", len(unsaved), err)
+		return fmt.Errorf("save %d ranges of client writes: %w", len(unsaved), errors.Join(err, c.handle.Truncate(c.size)))
 	}
 	c.size += int64(len(encoded))
 	c.mutex.Lock()
