@@ -17,7 +17,6 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 
 ## Read
 
-- In a directory outage of over 8 s, a restored hall trusts the peer of its cached view.
 - The recovery budget and a gateway's catch-up rank streams by viewers per byte, not by audience.
 - The player returns to its previous CDN URL without a limit if the CDN is gone and the token has expired.
 

@@ -163,12 +163,15 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	historyOptions.Bulk, historyOptions.Timeout, historyOptions.HeartbeatInterval = true, history.LinkTimeout, history.LinkHeartbeatInterval
 	historyServer := &history.Server{
 		Keys:  o.keys,
-		Store: o.store, Changes: o.changes, Pacer: o.pacer, HasCaughtUp: o.repairer.HasCaughtUp, GetStatus: o.getHistoryStatus,
+		Store: o.store, Changes: o.changes, Pacer: o.pacer, HasCaughtUp: o.hasCaughtUp, GetStatus: o.getHistoryStatus,
 		MayLackRecords: o.peerLag.mayLackRecords.Load, GetView: o.directory.GetView,
 		GetCheckpoint: o.checkpoints.Get, WaitForDeletions: o.checkpoints.waitForDeletions,
 	}
 	serveHistory := func(class history.Class) func(*link.Conn) {
 		return func(conn *link.Conn) {
+			if class == history.ClassRepair {
+				o.observeRepairClient(conn.PeerID)
+			}
 			if !o.refusesReader(conn) {
 				historyServer.Serve(conn, class)
 			}
