@@ -80,6 +80,8 @@ type Checkpoint struct {
 	// WaivedVersion is set only by origins. The deletions up to it may be absent too, but both halls started without a
 	// checkpoint after them, and so need them only if an earlier backup is restored.
 	WaivedVersion uint64 `json:"waived_version,omitempty"`
+	// DeletionPage is set only in what the directory sends: Deletions has all of these versions. See ApplyDeletionPage.
+	DeletionPage VersionSpan `json:"deletion_page,omitzero"`
 	// Sales is read only by the directory. It is absent if it has not changed.
 	Sales json.RawMessage `json:"sales,omitempty"`
 	// Events, like Sales, is read only by the directory.
@@ -106,13 +108,49 @@ func (c *Checkpoint) Merge(earlier *Checkpoint) *Checkpoint {
 		}
 	}
 	merged.Terminations = mergeHighest(earlier.Terminations, c.Terminations, func(a, b uint32) bool { return a > b })
-	merged.Deletions = mergeHighest(earlier.Deletions, c.Deletions, func(a, b Deletion) bool { return a.Epoch > b.Epoch })
-	merged.OmittedDeletions = earlier.findOmitted(c.OmittedDeletions)
+	merged.Deletions = mergeDeletions(earlier.Deletions, c.Deletions)
+	merged.OmittedDeletions, merged.DeletionPage = earlier.findOmitted(c.OmittedDeletions), VersionSpan{}
 	merged.Events = c.Events.merge(earlier.Events)
 	if merged.Sales == nil {
 		merged.Sales = earlier.Sales
 	}
 	return &merged
+}
+
+func mergeDeletions(base, changes map[string]Deletion) map[string]Deletion {
+	return mergeHighest(base, changes, func(a, b Deletion) bool { return a.Epoch > b.Epoch })
+}
+
+// GetMissingDeletions returns a span with the omitted and the waived versions. c may be nil.
+func (c *Checkpoint) GetMissingDeletions() VersionSpan {
+	if c == nil {
+		return VersionSpan{}
+	} else if c.WaivedVersion != 0 {
+		return VersionSpan{Until: max(c.WaivedVersion, c.OmittedDeletions.Until)}
+	}
+	return c.OmittedDeletions
+}
+
+// ApplyDeletionPage returns c with the deletions of sent.DeletionPage, or c itself unless that has the latest versions
+// which c omits or has waived. The lineage of c must include sent.
+func (c *Checkpoint) ApplyDeletionPage(sent *Checkpoint) *Checkpoint {
+	lowerVersion := func(version uint64) uint64 {
+		if version <= sent.DeletionPage.Until {
+			return min(version, sent.DeletionPage.After)
+		}
+		return version
+	}
+	omittedUntil, waivedVersion := lowerVersion(c.OmittedDeletions.Until), lowerVersion(c.WaivedVersion)
+	if omittedUntil == c.OmittedDeletions.Until && waivedVersion == c.WaivedVersion {
+		return c
+	}
+	applied := *c
+	applied.Deletions = mergeDeletions(c.Deletions, sent.Deletions)
+	applied.OmittedDeletions.Until, applied.WaivedVersion = omittedUntil, waivedVersion
+	if applied.OmittedDeletions.IsEmpty() {
+		applied.OmittedDeletions = VersionSpan{}
+	}
+	return &applied
 }
 
 // RevokeWaiver returns c as it applies to another disk: WaivedVersion becomes OmittedDeletions, unless that is set.
@@ -212,6 +250,9 @@ type CheckpointReport struct {
 	IsMergeable  bool `json:"mergeable,omitempty"` // see Checkpoint
 	// LacksVersion3Fields is never set by an origin that cannot store them; see Checkpoint.
 	LacksVersion3Fields bool `json:"lacks_version3_fields,omitempty"`
+	// AcceptsDeletionPages: the origin asks for what a checkpoint omits, by MissingDeletions. Release 547cd82 does not.
+	AcceptsDeletionPages bool        `json:"accepts_deletion_pages,omitempty"`
+	MissingDeletions     VersionSpan `json:"missing_deletions,omitzero"` // see Checkpoint.GetMissingDeletions
 	// SavedVersion is the latest that is on the disk. An origin of release 547cd82 reports only ErasedVersion.
 	SavedVersion uint64 `json:"saved_version,omitempty"`
 	// ErasedVersion is the latest that is on the disk, and whose deletions have left it. It starts at 0 in every process.
