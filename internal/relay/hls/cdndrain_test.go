@@ -3,6 +3,7 @@ package hls
 import (
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -101,4 +102,22 @@ func TestRequestForALaterSegmentIsNoProofOfAnotherSource(t *testing.T) {
 	c.startSourceDrain(r)
 	c.requireHint(uris[0][:strings.LastIndexByte(uris[0], '/')+1] + "9999999999.m4s")
 	c.play(variant, "edge-0", 1)
+}
+
+func TestDrainingSourceServesUntilAnotherHasEveryRendition(t *testing.T) {
+	c, r, variant := startCDNSource(t)
+	lowVariant := c.join("edge-1", "?pin=1")[0]
+	c.play(variant, "edge-0", 1)
+	c.play(lowVariant, "edge-0", 0)
+	var highCount atomic.Int64
+	r.FetchStatus = func(address string) int {
+		if strings.HasSuffix(address, "/0/"+probeName) {
+			return http.StatusBadGateway
+		}
+		highCount.Add(1)
+		return http.StatusOK
+	}
+	c.startSourceDrain(r)
+	testutil.WaitUntil(t, "the probe is repeated", func() bool { r.sweep(0); return highCount.Load() > 1 })
+	c.play(lowVariant, "edge-0", 0)
 }

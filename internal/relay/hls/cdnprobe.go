@@ -43,7 +43,7 @@ func FetchStatus(address string) int {
 	return response.StatusCode
 }
 
-// startProbe asks the CDN whether another source serves the highest rendition that it pulls here.
+// startProbe asks the CDN whether another source serves every rendition that it pulls here.
 // It needs Server.mutex and session.mutex.
 func (s *Server) startProbe(current *session) {
 	d, version := &current.cdn.drain, current.feed.current.Load()
@@ -52,13 +52,15 @@ func (s *Server) startProbe(current *session) {
 		d.probe = probeInconclusive
 		return
 	}
-	rendition := max(len(version.ladder)-1, 0)
-	for rendition > 0 && current.feed.stores[rendition].Load() == nil {
-		rendition--
+	var addresses []string
+	for rendition := range max(len(version.ladder), 1) {
+		if current.feed.stores[rendition].Load() != nil || rendition == current.feed.findPulledRendition(len(version.ladder)) {
+			addresses = append(addresses, directoryURL+strconv.Itoa(rendition)+"/"+probeName)
+		}
 	}
 	d.probe = probeRunning
 	go func() {
-		status := s.FetchStatus(directoryURL + strconv.Itoa(rendition) + "/" + probeName)
+		status := s.fetchWorstStatus(addresses)
 		current.mutex.Lock()
 		defer current.mutex.Unlock()
 		switch d.probe = probeDue; {
@@ -69,4 +71,18 @@ func (s *Server) startProbe(current *session) {
 			d.probe = probeInconclusive
 		}
 	}()
+}
+
+// fetchWorstStatus returns 200 only if all addresses do. It continues after a server error, so that a source
+// starts every rendition at the first attempt.
+func (s *Server) fetchWorstStatus(addresses []string) int {
+	worst := http.StatusOK
+	for _, address := range addresses {
+		if status := s.FetchStatus(address); status >= http.StatusInternalServerError {
+			worst = status
+		} else if status != http.StatusOK {
+			return status
+		}
+	}
+	return worst
 }

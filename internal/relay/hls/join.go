@@ -117,7 +117,13 @@ func (s *Server) restorePosition(j *join) {
 // what those have added, which would keep the player at this relay.
 func (s *Server) restartRedirects(j *join) (isRetry bool) {
 	id, _ := strconv.ParseUint(j.query.Get(redirectParameter), 10, 64) // no redirect has ID 0
-	if j.query.Get(entryParameter) != formatNodeHash(&s.Self) || s.retries.takeRedirect(id) {
+	if self := formatNodeHash(&s.Self); j.query.Get(entryParameter) == self {
+		isRetry = !s.retries.takeRedirect(id)
+	} else if j.query.Has(entryParameter) && s.retries.recordTarget(j.identity, j.exchange.Target, s.getInstant()) {
+		isRetry = true // its entry relay was not usable, so this one has refused it
+		j.query.Set(entryParameter, self)
+	}
+	if !isRetry {
 		return false
 	}
 	j.Hops, j.Pinned = 0, false
