@@ -75,6 +75,8 @@ type Checkpoint struct {
 	OperatorDrains []string `json:"operator_drains,omitempty"`
 	// EnrolledKeys has, by ID, the public key on which each cloud instance has spent its launch token.
 	EnrolledKeys map[string][]byte `json:"enrolled_keys,omitempty"`
+	// InheritedFieldsVersion, without HasVersion3Fields, is the version from which Merge has taken those fields, or 0.
+	InheritedFieldsVersion uint64 `json:"inherited_fields_version,omitempty"`
 	// OmittedDeletions are the versions whose deletions may be absent.
 	OmittedDeletions VersionSpan `json:"omitted_deletions,omitzero"`
 	// WaivedVersion is set only by origins. The deletions up to it may be absent too, but both halls started without a
@@ -101,20 +103,40 @@ func (c *Checkpoint) Merge(earlier *Checkpoint) *Checkpoint {
 	merged.Revocations = mergeHighest(earlier.Revocations, c.Revocations, isLater)
 	merged.RevokedIssueTimes = mergeHighest(earlier.RevokedIssueTimes, c.RevokedIssueTimes, isLater)
 	merged.EarlierRevokedIssueTimes = mergeHighest(earlier.EarlierRevokedIssueTimes, c.EarlierRevokedIssueTimes, isLater)
-	for name, issueTime := range c.RevokedIssueTimes {
-		if revokedAt := merged.Revocations[name]; revokedAt == issueTime || revokedAt != 0 && revokedAt == c.EarlierRevokedIssueTimes[name] {
-			merged.Revocations = maps.Clone(merged.Revocations)
-			merged.Revocations[name] = c.Revocations[name]
-		}
+	merged.lowerRevocations(c)
+	if earlier.Version == c.Version && !c.HasVersion3Fields { // a later c may have a revocation that the unlowered one hides
+		merged.lowerRevocations(earlier)
 	}
 	merged.Terminations = mergeHighest(earlier.Terminations, c.Terminations, func(a, b uint32) bool { return a > b })
 	merged.Deletions = mergeDeletions(earlier.Deletions, c.Deletions)
 	merged.OmittedDeletions, merged.DeletionPage = earlier.findOmitted(c.OmittedDeletions), VersionSpan{}
 	merged.Events = c.Events.merge(earlier.Events)
+	if version := earlier.getFieldsVersion(); version > c.getFieldsVersion() {
+		merged.OperatorDrains, merged.EnrolledKeys, merged.Events = earlier.OperatorDrains, earlier.EnrolledKeys, earlier.Events.merge(c.Events)
+		merged.InheritedFieldsVersion = version
+	}
 	if merged.Sales == nil {
 		merged.Sales = earlier.Sales
 	}
 	return &merged
+}
+
+// getFieldsVersion returns the version as of which c has the fields of HasVersion3Fields, or 0.
+func (c *Checkpoint) getFieldsVersion() uint64 {
+	if c.HasVersion3Fields {
+		return c.Version
+	}
+	return c.InheritedFieldsVersion
+}
+
+// lowerRevocations replaces the revocations from the future that source has lowered. Only Merge may call it, on its result.
+func (c *Checkpoint) lowerRevocations(source *Checkpoint) {
+	for name, issueTime := range source.RevokedIssueTimes {
+		if revokedAt := c.Revocations[name]; revokedAt == issueTime || revokedAt != 0 && revokedAt == source.EarlierRevokedIssueTimes[name] {
+			c.Revocations = maps.Clone(c.Revocations)
+			c.Revocations[name] = source.Revocations[name]
+		}
+	}
 }
 
 func mergeDeletions(base, changes map[string]Deletion) map[string]Deletion {
@@ -167,19 +189,10 @@ func (c *Checkpoint) RevokeWaiver() *Checkpoint {
 // MergeCheckpoints returns the latest of checkpoints with what only the others hold, or nil if all are nil.
 // unrelatedIndex is that of one which the latest does not include, or -1.
 func MergeCheckpoints(checkpoints []*Checkpoint) (latest *Checkpoint, unrelatedIndex int) {
-	var latestComplete *Checkpoint // with HasVersion3Fields
 	for _, checkpoint := range checkpoints {
 		if checkpoint.GetID().Version > latest.GetID().Version {
 			latest = checkpoint.RevokeWaiver()
 		}
-		if checkpoint.GetID().Version > latestComplete.GetID().Version && checkpoint.HasVersion3Fields {
-			latestComplete = checkpoint
-		}
-	}
-	if latestComplete != nil && !latest.HasVersion3Fields { // Merge takes none of these from an earlier checkpoint
-		latest = new(*latest)
-		latest.OperatorDrains, latest.Events = latestComplete.OperatorDrains, latestComplete.Events
-		latest.EnrolledKeys = latestComplete.EnrolledKeys
 	}
 	for index, checkpoint := range checkpoints {
 		if checkpoint == nil {
