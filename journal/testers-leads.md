@@ -8,8 +8,6 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 - Its `slow-link` left one edge without the most watched stream for 27 s. Behind a bridge nothing was missed, so its own shaping may be the cause.
 - On an ingress at 70%, a stream with 8 viewers missed 13 segments while one with a single viewer missed none.
 - A viewer that stopped reading and then became unreachable was freed after 16.6 s, not 7.
-- An instance that boots during a restore is refused at its enrolment, and counts as booting for 60 s.
-- With instances slower than `node_mbps`, three stayed active although the target was 0.
 - Through hls.js in `realtime` mode, the change from parts to whole segments loses the picture until the next keyframe.
 - ffmpeg reports an overlap of one or two frames in a replay of a show whose encoder with B-frames reconnected.
 - `ingest/long-fragments-block-site.py` failed once on cores that other clusters shared, where its relays lost their leases.

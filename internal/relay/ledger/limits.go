@@ -63,6 +63,8 @@ var estimateMargins = resource.Usage{CPU: 0.1, Memory: 0.3, Descriptors: 0.02}
 type Fleet struct {
 	ReserveShare float64 // of each link; see ComputeReserveShare
 	CentralCount int
+	// MinCentralShare of a central relay's link stays open to viewers; see Links.ComputeFleet.
+	MinCentralShare float64
 }
 
 // ComputeReserveShare returns the share of each link with which the others hold factor times the load of the largest.
@@ -93,7 +95,7 @@ func GetShares(tier topology.Tier, fleet Fleet) (s Shares) {
 		if count := float64(fleet.CentralCount); count > 1 {
 			s[PrioritySeller] = min(centralSellerShare, FillShare*(count-1)/count)
 		}
-		s[PriorityCrowd] = min(s[PriorityCrowd], s[PrioritySeller]*centralViewerShare/centralSellerShare)
+		s[PriorityCrowd] = min(max(s[PriorityCrowd], fleet.MinCentralShare), s[PrioritySeller]*centralViewerShare/centralSellerShare)
 		s[PriorityNewcomer] = s[PriorityCrowd]
 		s[PriorityDrain], s[PriorityDisplaced] = s[PrioritySeller], s[PrioritySeller]
 		s[PriorityResume] = centralResumeShare
