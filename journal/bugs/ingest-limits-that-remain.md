@@ -5,7 +5,7 @@
 | Lead | Result |
 | --- | --- |
 | A change of resolution while the directory is down pauses the stream | Open: `ingest/resolution-change-without-directory.py`. A new `moov` needs an epoch, and only the directory issues those. Up to 60 s are stored afterwards. A grant that is fetched in advance would cover one change, double the directory's commits, and make `stream show`, `stream.ended` and the next show's ID name an unused epoch; it was not built |
-| The sellers' queue at the relays has no order | Open: `history/new-seller-overtakes-queue.py`. A relay keeps no record of who waits, and retries go to random relays. The viewers' minimum wait orders only crowds; it was not tried for sellers |
+| The sellers' queue at the relays has no order | Fixed; see `new-seller-overtakes-queue.md` |
 | A stock encoder blocks a drain, and is cut off 60 s after SIGTERM | Not fixable: RTMP and POST, as OBS and ffmpeg speak them, have no handoff. A drain waits instead of dropping it, and `vokalo publish --rtmp-listen` gives it handoffs |
 | A pipe that ends before its first grant can supersede a later broadcast | As can any publisher that is still opening. It now gives up after `--ack-timeout` |
 | With no fault, a gateway queued a takeover as `link_full` | A takeover at no higher bitrate now passes `link_full`; see `reconnecting-seller-loses-to-queue.md`. The audit's run was not repeated |

@@ -20,7 +20,8 @@ func (c *Controller) AdmitBroadcaster(now time.Time, client Client, rate float64
 	size := queueSize{rate: rate, broadcasterCount: 1}
 	heldRate := c.ledger.GetEncoderRate(client.Stream)
 	added := ledger.Cost{Kind: ledger.KindSeller, Rate: max(rate-heldRate, 0)}
-	var fits bool
+	var fits, isBelowLimit bool
+	arrivedAt := now.Add(-client.Waited)
 	switch {
 	case client.Resume:
 		if !c.acceptsResume(now, client) || !c.fits(c.getResumePriority(client, ledger.KindSeller), added) {
@@ -37,7 +38,7 @@ func (c *Controller) AdmitBroadcaster(now time.Time, client Client, rate float64
 		return c.repeatRefusal(now, client)
 	default:
 		// As with viewers, the last newcomer may extend beyond its limit.
-		isBelowLimit := c.getFree(ledger.PrioritySeller)+heldRate > 0
+		isBelowLimit = c.getFree(ledger.PrioritySeller)+heldRate > c.queue.sellers.sumEarlierRates(now, client.Stream, arrivedAt)
 		fits = c.accepting && isBelowLimit && c.ledger.Fits(ledger.PriorityResume, added)
 		if target := c.drawGateway(client, rate, fits); target != nil {
 			return Decision{Action: Redirect, URL: target.PublicURL}
@@ -51,7 +52,11 @@ func (c *Controller) AdmitBroadcaster(now time.Time, client Client, rate float64
 	case !c.accepting:
 		return c.redirectOrDecline(client, maxJoinHops)
 	}
-	return c.enqueue(now, size, client)
+	decision := c.enqueue(now, size, client)
+	if !isBelowLimit { // one that is too large for the free capacity must not block the others
+		c.queue.sellers.addSeller(waitingSeller{client.Stream, added.Rate, arrivedAt, now.Add(decision.RetryAfter + sellerRetryGrace)})
+	}
+	return decision
 }
 
 // drawGateway returns a better gateway for a new broadcaster, or nil. One that was redirected stays wherever it fits.

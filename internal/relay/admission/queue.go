@@ -42,6 +42,7 @@ type queue struct {
 
 	// allStreams orders the viewers of dominant streams, behind any older ticket. smallStreams orders the others among themselves.
 	allStreams, smallStreams waitOrder
+	sellers                  sellerQueue
 	// reportedRates holds total.rate as of the latest hints, oldest first. That one is as old as the reports in the latest.
 	reportedRates [3]float64
 	// Queued clients get servedRate per second, of which served is since the latest tick.
