@@ -63,6 +63,25 @@ func TestRestartAtTheSameAddressNeedsNoBootLog(t *testing.T) {
 	requirePromptActivation(t, cluster, settings, rebooted)
 }
 
+// Like a node behind NAT after a reboot, the new process has neither proof that the recorded one has exited.
+func TestNodeIsNotDownWhileItsActivationIsDeferred(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, config.Directory{})
+	first := cluster.startRelay("rebooted", topology.TierCentral)
+	waitUntil(t, "the first process is activated", first.IsActivated)
+	cluster.replicas[0].stop()
+	first.stop()
+	cluster.startReplica(cluster.replicas[0])
+	second := cluster.startRelay("rebooted", topology.TierCentral)
+	for ; !second.IsActivated(); time.Sleep(100 * time.Millisecond) {
+		for _, problem := range cluster.getStatus().Problems {
+			if problem.Node == "rebooted" {
+				t.Fatalf("the status has %+v", problem)
+			}
+		}
+	}
+}
+
 // requirePromptActivation replaces the process of settings by that of nextSettings while the only replica restarts.
 func requirePromptActivation(t *testing.T, cluster *testCluster, settings, nextSettings config.Node) {
 	first := cluster.startNode(settings)

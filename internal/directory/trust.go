@@ -261,6 +261,7 @@ func (t *term) checkActivation(ctx context.Context, peer auth.Identity, heartbea
 	hasExited := slices.Contains(heartbeat.ExitedBootIDs, node.BootID) || holdsAddress && node.Address == heartbeat.Activate.Address
 	mayBeSearching := (session == nil || !session.Reported) && !hasExited
 	if mayBeSearching && node.Alive && node.State != topology.StateSealed && t.getElapsed() < leader.FirstLeaseDuration {
+		t.deferredAt[node.ID] = t.getElapsed()
 		return fmt.Errorf("%w: the previous process of node %q may still be searching for this leader", state.ErrUnavailable, node.ID)
 	}
 	// A process that has exited has closed its connection, so a restart does not wait for the lease.

@@ -142,6 +142,7 @@ func (t *Tracker) GetStreamTotals() map[string]StreamTotal { return t.streams }
 // RecordHeartbeat renews the lease of node's current incarnation. Without hasStreams, the previous Streams stay valid.
 func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topology.Report, hasStreams bool, now time.Duration) {
 	session := t.openSession(node, now)
+	session.recordResumes(&report, now)
 	if hasStreams {
 		t.replaceStreams(session, report.Streams)
 		session.endedEpochs, session.hasStreams = report.EndedEpochs, true
@@ -152,7 +153,6 @@ func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topo
 	if !session.IsLive(now) {
 		session.liveSince = now
 	}
-	session.recordResumes(&report, now)
 	session.Clock.AddSample(report.WallTime, now)
 	report.Sealed = report.Sealed || session.Report.Sealed // heartbeats can be reordered
 	session.Reported, session.HeardAt, session.Revision, session.Report = true, now, revision, report

@@ -247,3 +247,24 @@ func TestResumesCountOnceTheSourceReportIsGone(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamCountsAFrozenRelaysViewersOnce(t *testing.T) {
+	f := newFleet(2)
+	frozenAt, frozen, target := f.now, f.state.Nodes[f.ids[0]], f.state.Nodes[f.ids[1]]
+	sendReport := func(node *state.Node, viewerCount, resumeCount int) {
+		report := topology.Report{ResumeCount: resumeCount, Streams: []topology.StreamReport{{Stream: "shop", Viewers: viewerCount}}}
+		f.tracker.RecordHeartbeat(node, f.state.Revision, report, true, f.now)
+	}
+	sendReport(frozen, 3, 0)
+	sendReport(target, 1, 0)
+	f.now += 1500 * time.Millisecond
+	sendReport(target, 4, 3)
+	for isFrozenCurrent, oldestReportAt := range map[bool]time.Duration{true: frozenAt, false: f.now + time.Second} {
+		var excess leader.ViewerExcess
+		excess.AddSession(f.tracker.GetSession(frozen), isFrozenCurrent, oldestReportAt)
+		excess.AddSession(f.tracker.GetSession(target), true, oldestReportAt)
+		if count := f.tracker.GetStreamTotals()["shop"].ViewerCount - excess.CountViewers("shop"); count != 4 {
+			t.Errorf("with isFrozenCurrent=%t the stream has %d viewers, expected 4", isFrozenCurrent, count)
+		}
+	}
+}
