@@ -87,7 +87,7 @@ func newPublisher(ctx context.Context, options PublisherOptions) (*Publisher, pu
 	p.discoverer.dialer.getTLSConfig = options.GetTLSConfig
 	return p, publishing.Config{
 		Entries: options.Entries, Discovered: p.discoverer.getDiscovered, Seed: rand.Uint64(),
-		ResendBuffer: options.ResendBuffer, AckTimeout: options.AckTimeout,
+		ResendBuffer: options.ResendBuffer, AckTimeout: options.AckTimeout, HasInputEnded: options.HasInputEnded,
 		Request: wire.IngestRequest{
 			Stream: options.Stream, Token: options.Token, Pinned: options.Pinned, PreviousGrant: options.PreviousGrant,
 			Ladder:    wire.LadderTerms{AcceptLower: options.AcceptLower, Continues: options.Continues},

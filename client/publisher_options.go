@@ -38,6 +38,9 @@ type PublisherOptions struct {
 	// PreviousGrant, unless "", is Publisher.GetGrant of the caller's own previous broadcast. While that is on air or
 	// interrupted, Token may have expired.
 	PreviousGrant string
+	// HasInputEnded, if set, reports whether the caller has only a backlog left. If so, the opening fails with ErrSuperseded
+	// instead of superseding a broadcast that began after it. It must not block.
+	HasInputEnded func() bool
 	// ResendBuffer is how much unacknowledged media is kept, whatever its age. 0 means DefaultResendBuffer.
 	ResendBuffer time.Duration
 	// AckTimeout ends the wait for the last acknowledgements once no segment has been stored for this long. 0 means DefaultAckTimeout.

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
@@ -62,6 +63,9 @@ type LadderTerms struct {
 	FullBitrate uint64
 	// Continues, unless 0, is the broadcaster's own previous epoch, which stays on air until this one's first chunk.
 	Continues uint32
+	// EndedInputAge, unless 0, is how long a broadcaster whose input has ended has been waiting for its first acceptance.
+	// It must not supersede a broadcast that has begun meanwhile.
+	EndedInputAge time.Duration
 }
 
 const maxFullBitrate = segment.MaxRenditions * segment.MaxBitrate
@@ -92,6 +96,9 @@ func (r *IngestRequest) FormatTarget() string {
 	}
 	if r.Ladder.Continues != 0 {
 		query.Set("continues", strconv.FormatUint(uint64(r.Ladder.Continues), 10))
+	}
+	if age := r.Ladder.EndedInputAge.Milliseconds(); age > 0 {
+		query.Set("ended_age_ms", strconv.FormatInt(age, 10))
 	}
 	target := url.URL{Path: "/v1/streams/" + r.Stream + "/ingest", RawQuery: query.Encode()}
 	return target.RequestURI()
@@ -148,7 +155,8 @@ func ParseIngestRequest(stream string, request *http.Request) (IngestRequest, er
 	}
 	parsed.Ladder = LadderTerms{
 		AcceptLower: query.AcceptLower, FullBitrate: parseNumber("full_bitrate", maxFullBitrate), Continues: uint32(parseNumber("continues", math.MaxUint32)),
-		IsWithdrawal: parseNumber("withdraw", 1) == 1,
+		IsWithdrawal:  parseNumber("withdraw", 1) == 1,
+		EndedInputAge: time.Duration(parseNumber("ended_age_ms", math.MaxUint32)) * time.Millisecond,
 	}
 	if err != nil {
 		return IngestRequest{}, err

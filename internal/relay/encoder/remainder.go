@@ -43,6 +43,7 @@ func (b *broadcaster) sendRemainder() error {
 			return err
 		}
 		if b.isSenderWaiting() {
+			b.current.progress.hasInputEnded.Store(!b.isReopening())
 			leftAt = time.Now()
 		}
 		elapsed := time.Since(leftAt)
