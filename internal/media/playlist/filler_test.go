@@ -106,6 +106,34 @@ func TestWindowThatStartsDuringAnInterruptionHasTheSameFiller(t *testing.T) {
 	}
 }
 
+func TestSegmentThatArrivesLateBeforeAnInterruptionKeepsTheNumbers(t *testing.T) {
+	for _, isFirst := range []bool{true, false} {
+		for age := time.Duration(0); age <= 5*time.Second; age += tickInterval {
+			b := newBroadcast()
+			late := &Window{}
+			if b.windows = append(b.windows, late); isFirst {
+				b.cutOff = late
+			}
+			b.send(4, time.Second, true)
+			b.cutOff = late
+			b.send(1, time.Second, true)
+			last := *b.windows[0].getLast()
+			b.wait(age)
+			last.ArrivedAt, b.cutOff = b.now, nil
+			late.Insert(last)
+			b.wait(9*time.Second - age)
+			if isFirst && late.getLast().Name != b.windows[0].getLast().Name {
+				t.Errorf("a window that starts after %v has\n%s\nexpected\n%s", age, render(late), render(b.windows[0]))
+			}
+			b.connect(b.now)
+			b.number++ // the most that a hall leaves
+			if b.send(3, time.Second, true); late.HasDiverged() || b.windows[0].HasDiverged() {
+				t.Errorf("isFirst %t, age %v: expected the last number %d in\n%s", isFirst, age, b.number-1, render(late))
+			}
+		}
+	}
+}
+
 func TestEndListsAShortSegmentThatHasAPicture(t *testing.T) {
 	b := newBroadcast()
 	b.send(4, time.Second, true)

@@ -75,6 +75,7 @@ type Window struct {
 	finalSequence      segment.Sequence // see SetFinalSequence
 	nominalFillerUntil time.Time        // see SetNominalFillerUntil
 	changedAt          time.Duration
+	startedAt          time.Duration // when the first item was listed
 	overlappedAt       time.Duration // when a segment first started within the present filler, or 0
 	isEnded            bool
 	hasDiverged        bool
@@ -156,6 +157,7 @@ func (w *Window) Advance(now time.Duration, isFinal bool) (changed bool) {
 	previous := w.getLast()
 	if previous == nil {
 		w.start(now, isFinal)
+		w.startedAt = now
 	}
 	for len(w.listed) > 0 && w.listNext(now, isFinal) {
 	}
@@ -163,7 +165,7 @@ func (w *Window) Advance(now time.Duration, isFinal bool) (changed bool) {
 	case len(w.listed) == 0:
 	case isFinal:
 		w.markMissingEnd()
-	case previous == nil:
+	case !w.getLast().IsFiller() && w.getLast().ArrivedAt <= w.startedAt+RewindTimeout:
 		w.appendOverdueFiller(now)
 	case now >= w.fillerAt:
 		w.fillerAt = max(w.fillerAt, now-fillerDuration/2)
