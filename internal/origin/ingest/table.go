@@ -49,7 +49,7 @@ type streamState struct {
 	attachments []*attachment // several while a broadcaster moves between gateways
 	backfills   []*attachment // of any epoch; they do not affect Status
 
-	standby        []*attachment // of later epochs, each until its first chunk or query
+	standby        []*attachment // of later epochs or an ended one, each until its first chunk or query
 	hasDeferredEnd bool          // the broadcaster has ended while a takeover was on standby
 	fullRate       float64       // of the broadcaster's whole ladder, or 0; see wire.LadderTerms
 	offeredAt      time.Time     // of the latest upgrade offer
@@ -61,7 +61,9 @@ func (s *streamState) getReservedRate() (rate float64) {
 		rate = s.rate
 	}
 	for _, next := range s.standby {
-		rate = max(rate, next.rate)
+		if !next.followsItsEnd() {
+			rate = max(rate, next.rate)
+		}
 	}
 	return rate
 }
@@ -123,7 +125,7 @@ func (t *table) open(request *attachment, now time.Time) wire.OpenResult {
 		return *refusal
 	}
 	t.queue.remove(stream.name)
-	if request.isEarly() || request.awaitsOtherHall() {
+	if request.isEarly() || request.awaitsOtherHall() || request.followsItsEnd() {
 		t.updateLoads(stream, -1)
 		request.state, stream.standby = attachmentStandby, append(stream.standby, request)
 		t.updateLoads(stream, 1)
@@ -145,6 +147,12 @@ func (a *attachment) isEarly() bool {
 func (a *attachment) followsLaterBroadcast() bool {
 	isEndedNewcomer := a.ladder.EndedInputAge > 0 && a.ladder.Continues == 0 && !a.isResume
 	return isEndedNewcomer && a.stream.State.IsOnAir() && a.broadcast.Epoch > a.stream.Broadcast.Epoch && a.stream.startedAt.After(a.startedAt)
+}
+
+// followsItsEnd reports whether a resumes an epoch that has ended. It may only repeat that end, or be an attempt that has
+// lost the race of an earlier resume.
+func (a *attachment) followsItsEnd() bool {
+	return a.isResume && a.broadcast.Epoch == a.stream.endedEpoch
 }
 
 // isUnconfirmedTakeover applies to an attachment on standby.
