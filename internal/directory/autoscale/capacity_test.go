@@ -64,10 +64,14 @@ func TestReportedLinkRateCorrectsALowSetting(t *testing.T) {
 		c.runFor(60, 1000)
 		c.settings.InstanceRate = configuredRate
 		c.changeLeader()
-		c.runFor(300, 6000)
+		c.runFor(10, 6000) // until the first order boots, only the setting tells its rate
+		launchCount := c.actionCounts[autoscale.Launch]
+		if c.runFor(290, 6000); c.actionCounts[autoscale.Launch] != launchCount {
+			t.Errorf("%d instances were launched with a configured rate of %g, expected only the first %d", c.actionCounts[autoscale.Launch], configuredRate, launchCount)
+		}
 		activeCounts = append(activeCounts, c.countRelays(autoscale.Active))
 	}
-	if activeCounts[1] < activeCounts[0] || activeCounts[1] > activeCounts[0]+1 { // scale-in has a larger margin
+	if activeCounts[1] != activeCounts[0] {
 		t.Errorf("%d relays remain with a tenth of the instances' link rate configured, expected %d", activeCounts[1], activeCounts[0])
 	}
 }
