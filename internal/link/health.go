@@ -27,6 +27,10 @@ const (
 	ConditionShortage
 	// ConditionIngestLate: most of its broadcasters' chunks arrive late.
 	ConditionIngestLate
+	// ConditionFull: further subscriptions or renditions would take its reserve for a failed parent's subscribers.
+	ConditionFull
+	// ConditionPaced: since the previous heartbeat, this link has mostly waited for the sender's own rate limit.
+	ConditionPaced
 )
 
 // Heartbeat is what one end of a link reports about itself.
@@ -66,6 +70,8 @@ type Health struct {
 	hasHeartbeat     atomic.Bool
 	peerConditions   atomic.Uint64
 	peerBacklogDelay atomic.Int64
+
+	sentAt, pacingTime atomic.Int64 // of this end's latest heartbeat, and the waits since
 }
 
 // Start records the peer's hello, which carried peerClock.
@@ -75,8 +81,14 @@ func (h *Health) Start(now, peerClock time.Duration) {
 	h.heardAt.Store(int64(now))
 }
 
+// RecordPacing counts a write's wait for Options.Limiter.
+func (h *Health) RecordPacing(delay time.Duration) { h.pacingTime.Add(int64(delay)) }
+
 // AppendHeartbeat appends this end's heartbeat frame.
 func (h *Health) AppendHeartbeat(buffer []byte, now time.Duration, heartbeat Heartbeat) []byte {
+	if elapsed := int64(now) - h.sentAt.Swap(int64(now)); 2*h.pacingTime.Swap(0) > elapsed {
+		heartbeat.Conditions |= ConditionPaced
+	}
 	e := wire.BeginFrame(buffer, wire.TypeLinkHeartbeat)
 	e.PutDuration(now)
 	e.PutDuration(h.GetStaleness(now))

@@ -133,6 +133,16 @@ func (c *Controller) AdmitSubscription(streamRate float64, isResume bool) bool {
 	return c.ledger.Fits(ledger.PriorityResume, ledger.Cost{Kind: ledger.KindSubscriptions, Rate: max(2*streamRate, 1)})
 }
 
+// IsFullParent reports whether subscriptions take ledger.GetParentShare of the link, or would before the subscribers
+// have heard of that.
+func (c *Controller) IsFullParent() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	rate := c.ledger.GetTotal(ledger.KindSubscriptions).Rate
+	limit := c.cluster.parentShare * c.ledger.GetLinkRate()
+	return !isAdmissionDisabled && rate > 0 && rate+c.forecast.getParentGrowth() >= limit
+}
+
 // LargeSubscriptionShare of the link is the rate from which a few subscriptions that are admitted together could
 // overbook it.
 const LargeSubscriptionShare = 0.05

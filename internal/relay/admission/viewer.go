@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -47,6 +48,8 @@ type ViewerRequest struct {
 	Requested   int         // index into Rates
 	Current     int         // with Resume: the lowest rendition that it may get
 	AcceptLower bool
+	// Unavailable has the renditions that this relay does not receive, if its parent is too full to add any.
+	Unavailable segment.RenditionSet
 	// Entry is changed by Admit, instead of a new one being opened. It is that of an HLS session's playlists, or nil.
 	Entry *ledger.Entry
 	// ReplacesSession says that the viewer's previous connection is still attached here, and is about to be closed.
@@ -56,6 +59,16 @@ type ViewerRequest struct {
 	// IsRevocable says that its reservation would give way to other newcomers, so it takes none of theirs.
 	IsRevocable bool
 	IsRepeated  bool // an earlier call for this request returned Subscribe
+}
+
+// findAvailableRendition returns preferred, or if that is unavailable, the lowest available rendition up to the requested one.
+func (r *ViewerRequest) findAvailableRendition(preferred int) int {
+	for index := 0; index <= r.Requested && r.Unavailable.Has(preferred); index++ {
+		if !r.Unavailable.Has(index) {
+			return index
+		}
+	}
+	return preferred
 }
 
 // getCost returns what the viewer would hold at rendition. Until Rates are known, that is a typical viewer's rate.
@@ -96,6 +109,9 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 	if mayLower && c.getFree(ledger.PriorityUpgrade) < requestedRate+c.ledger.GetViewerTotal().Deficit {
 		rendition = 0
 	}
+	if mayLower {
+		rendition = request.findAvailableRendition(rendition)
+	}
 	cost, streamHash := c.getCost(request, rendition), topology.HashString(request.Stream)
 	if !request.IsRepeated {
 		c.popularity.record(streamHash)
@@ -120,7 +136,7 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 	isAdmitted := isAdmissionDisabled || isItsTurn && c.hasCapacityForNewcomer(priority, cost, request.Rates != nil, 0)
 	isRevoking := !isAdmitted && isItsTurn && !request.IsRevocable && c.revocable.rate > 0 &&
 		c.hasCapacityForNewcomer(priority, cost, request.Rates != nil, c.getRevocableRate())
-	isAdmitted = isAdmitted || isRevoking
+	isAdmitted = (isAdmitted || isRevoking) && !request.Unavailable.Has(rendition)
 	switch {
 	case c.accepting && isAdmitted && request.Rates == nil:
 		return Decision{Action: Subscribe}
@@ -185,7 +201,8 @@ func (c *Controller) hasCapacityForNewcomer(priority ledger.Priority, cost ledge
 func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) Decision {
 	// The reserve is for what the viewer already has. More is an upgrade, which one without AcceptLower gets at once if it fits.
 	rendition := min(request.Current, request.Requested)
-	if rendition < request.Requested && !request.AcceptLower && c.fits(ledger.PriorityUpgrade, c.getCost(request, request.Requested)) {
+	isRequestedAvailable := !request.Unavailable.Has(request.Requested)
+	if rendition < request.Requested && !request.AcceptLower && isRequestedAvailable && c.fits(ledger.PriorityUpgrade, c.getCost(request, request.Requested)) {
 		rendition = request.Requested
 	}
 	cost := c.getCost(request, rendition)
@@ -196,6 +213,7 @@ func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) 
 	priority := c.getResumePriority(request.Client, ledger.KindViewer)
 	var fits bool
 	switch {
+	case request.Handoff == wire.HandoffRebalance && !isRequestedAvailable:
 	case request.ReplacesSession:
 		fits = c.ledger.GetFree(ledger.PriorityLastResort) >= 0
 	case request.Entry != nil:

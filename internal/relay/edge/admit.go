@@ -119,12 +119,13 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 	case query.IsRepeated:
 		return refuseAsUnavailable("no upstream answered for stream %q", request.Stream)
 	case c.Upstream.IsIsolated():
-		return refuseAsUnavailable("this relay reaches no upstream")
+		return refuseAsIsolated()
 	}
 	if join.tokenErr != nil && c.Admission.IsTicketRedeemed(query.TicketID) {
 		return refuseAccess(join.tokenErr)
 	}
 	query.CanOverflow = c.canOverflow(request) && c.hasCDNCopy(request, status, now)
+	query.Unavailable = c.getUnavailableRenditions(request.Stream)
 	decision := c.Admission.AdmitViewer(now, query)
 	if decision.Action == admission.Subscribe {
 		query.IsRepeated = true

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -24,9 +25,23 @@ func (c *Core) screenByUpstream(join *Join, now time.Time) Outcome {
 	if !c.Upstream.MustQueue(query.Stream, !query.Resume) {
 		return Outcome{}
 	}
+	// A queued client retries only here. One that can be sent to a CDN needs no upstream.
+	if c.Upstream.IsIsolatedAlone() && !(query.CanOverflow && c.Table.PeekStatus(query.Stream).State.IsOnAir()) {
+		return refuseAsIsolated()
+	}
 	retryAfter := shortageRetryAfter + time.Duration(c.drawID()%uint64(shortageRetryAfter))
 	decision := admission.Decision{RetryAfter: retryAfter, EstimatedWait: c.Admission.EstimateWait(now, query.Client, retryAfter)}
 	return Outcome{Refusal: c.newQueueRefusal(join, decision, now)}
+}
+
+func refuseAsIsolated() Outcome { return refuseAsUnavailable("this relay reaches no upstream") }
+
+// getUnavailableRenditions returns the renditions of stream that only an admitted viewer may add.
+func (c *Core) getUnavailableRenditions(stream string) segment.RenditionSet {
+	if !c.Upstream.IsParentFull(stream) {
+		return 0
+	}
+	return ^c.Table.PeekRenditions(stream)
 }
 
 // DisplaceStreams closes the viewers of streams that an upstream shortage has ended here. They resume at a relay that

@@ -108,6 +108,15 @@ func GetShares(tier topology.Tier, fleet Fleet) (s Shares) {
 	return s
 }
 
+// GetParentShare returns the share of the link of a relay of tier that newcomers' subscriptions may fill. The other
+// central relays then hold a failed one's subscribers with the slack of DefaultReserveFactor, which also carries their catch-up.
+func GetParentShare(tier topology.Tier, fleet Fleet) float64 {
+	if count := float64(fleet.CentralCount); tier == topology.TierCentral && count > 1 {
+		return FillShare * (count - 1) / count / DefaultReserveFactor
+	}
+	return FillShare / DefaultReserveFactor
+}
+
 // getMaxUsage returns the limits of priority in the other resources. They follow the link's, so each resource has the
 // same failover reserve.
 func (s *Shares) getMaxUsage(priority Priority) resource.Usage {

@@ -52,6 +52,9 @@ type recovery struct {
 	shortAt     time.Time // the latest evidence of a shortage
 	// isLimited: the relay is unsteady, or isReturning. The budget applies only then.
 	isLimited bool
+	// isLinkLimited: it is so by its own sources' links, and not only because parents report that the halls are late.
+	// Streams then stay at their second parents. Otherwise they return, since two parents pull a stream twice.
+	isLinkLimited bool
 
 	balance    float64 // bytes; one payment may overdraw it
 	demandRate float64 // of all routes, in bytes per second
@@ -76,9 +79,12 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 		r.shortAt = now
 	}
 	r.isSlowed = t.slowedCount >= minQueueingCount && 2*t.slowedCount >= len(sources)
-	r.isCongested = now.Sub(r.congestedAt) < timing.SteadyTime || t.unsteadyCount >= minQueueingCount
-	r.isUnsteady = r.isCongested || !t.isAnyPunctual || now.Sub(r.isolatedAt) < timing.SteadyTime ||
+	isLinkCongested := now.Sub(r.congestedAt) < timing.SteadyTime
+	isLinkUnsteady := isLinkCongested || !t.isAnyPunctual || now.Sub(r.isolatedAt) < timing.SteadyTime ||
 		r.isAfterSharedCut(now)
+	r.isCongested = isLinkCongested || t.unsteadyCount >= minQueueingCount
+	r.isUnsteady = isLinkUnsteady || r.isCongested
+	r.isLinkLimited = isLinkUnsteady || r.isReturning(now)
 	r.isLimited = r.isUnsteady || r.isReturning(now)
 
 	limit := r.demandRate * recoveryBurstTime.Seconds()

@@ -278,8 +278,8 @@ func (r *Router) selectStandby() (selected *topology.Node) {
 	return selected
 }
 
-func (r *Router) isNodeHealthy(node *topology.Node) bool {
-	return node != nil && r.sourcesByID[node.ID] != nil && r.sourcesByID[node.ID].isHealthy
+func (r *Router) isNodeReachable(node *topology.Node) bool {
+	return node != nil && r.sourcesByID[node.ID] != nil && r.sourcesByID[node.ID].isReachable()
 }
 
 // SetView routes by a new placement table.

@@ -34,6 +34,8 @@ type Observations struct {
 	SubscriberCount      int
 	// IsIngestLate is link.ConditionIngestLate.
 	IsIngestLate bool
+	// IsFull is link.ConditionFull.
+	IsFull bool
 }
 
 // Observe replaces the previous observations.

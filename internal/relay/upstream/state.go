@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -18,6 +19,9 @@ type state struct {
 	isCongested       bool
 	unhealthyIDs      []string
 	conditions        link.Conditions
+	view              *topology.View
+	fullIDs           []string // of the sources with link.ConditionFull
+	isFaultShared     bool     // see Router.isFaultShared
 
 	// isBehindShortage: most subscribers are short, so this relay's viewers would take what those lack.
 	isBehindShortage bool
@@ -44,6 +48,8 @@ func (r *Router) publishState(now time.Time) {
 		isCutOff:               r.cutOff.isActive,
 		isCutEnding:            r.cutOff.isEnding(),
 		isIsolated:             true,
+		view:                   r.view,
+		isFaultShared:          r.witnesses.isFaultShared,
 		isCongested:            r.recovery.isCongested,
 		isBehindShortage:       r.observed.Subscribers&link.ConditionShortage != 0,
 		areSubscribersUnsteady: r.observed.Subscribers&link.ConditionUnsteady != 0,
@@ -53,7 +59,7 @@ func (r *Router) publishState(now time.Time) {
 		shedStreams:            r.shedStreams,
 	}
 	for shard, nodes := range r.origins {
-		if !slices.ContainsFunc(nodes[:], r.isNodeHealthy) {
+		if !slices.ContainsFunc(nodes[:], r.isNodeReachable) {
 			next.unreachableShards |= 1 << shard
 		}
 	}
@@ -63,6 +69,9 @@ func (r *Router) publishState(now time.Time) {
 			next.isIsolated = false
 		} else {
 			next.unhealthyIDs = append(next.unhealthyIDs, source.Node.ID)
+		}
+		if source.isHealthy && source.peer.Conditions&link.ConditionFull != 0 {
+			next.fullIDs = append(next.fullIDs, source.Node.ID)
 		}
 		if source.peer.Conditions&link.ConditionIngestLate != 0 {
 			ingestLateCount++
@@ -78,6 +87,9 @@ func (r *Router) publishState(now time.Time) {
 	if r.observed.IsIngestLate {
 		next.conditions |= link.ConditionIngestLate
 	}
+	if r.observed.IsFull {
+		next.conditions |= link.ConditionFull
+	}
 	if previous := r.state.Swap(&next); (previous.conditions^next.conditions)&link.ConditionShortage != 0 {
 		r.logger.Warn("upstream shortage changed", "is_short", r.recovery.isShort(now))
 	}
@@ -91,6 +103,28 @@ func (r *Router) GetConditions() link.Conditions { return r.state.Load().conditi
 
 // IsIsolated reports whether no parent and no origin is reachable.
 func (r *Router) IsIsolated() bool { return r.state.Load().isIsolated }
+
+// IsIsolatedAlone reports whether IsIsolated holds, and the other relays are not known to do as badly.
+func (r *Router) IsIsolatedAlone() bool {
+	current := r.state.Load()
+	return current.isIsolated && !current.isFaultShared
+}
+
+// IsParentFull reports whether the parent at which this relay would subscribe to stream has link.ConditionFull.
+func (r *Router) IsParentFull(stream string) bool {
+	current := r.state.Load()
+	if len(current.fullIDs) == 0 {
+		return false
+	}
+	slots := r.listRankedSlots(current.view, stream, topology.HashString(stream))
+	if slices.ContainsFunc(slots, func(slot topology.Slot) bool { return slot.Holder == r.self.ID }) {
+		return false // it pulls from the halls
+	}
+	index := slices.IndexFunc(slots, func(slot topology.Slot) bool {
+		return slot.Holder != "" && !slices.Contains(current.unhealthyIDs, slot.Holder)
+	})
+	return index >= 0 && slices.Contains(current.fullIDs, slots[index].Holder)
+}
 
 // ListUnhealthySources returns the IDs of the nodes that this relay pulls from, or stands ready to, and does not hear.
 func (r *Router) ListUnhealthySources() []string { return r.state.Load().unhealthyIDs }

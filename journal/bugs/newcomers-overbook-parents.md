@@ -1,0 +1,21 @@
+# Newcomers overbooked the parents, and took their failover reserve
+
+**Found by:** a model testing the core.
+
+**How it showed:** 220 newcomers requested a rendition that no edge pulled yet, and 158 to 188 of 220 earlier viewers missed segments. In another case newcomers' streams filled three parents, and a kill or a drain of one stopped 63 to 82 viewers.
+
+**Cause:** An edge admitted by its own link alone. A parent checked an added rendition only if it exceeded 5% of its link. It admitted subscriptions up to 90%, and one that it refused returned as a resume once a direct pull had given it a viewer.
+
+**Fix:** A parent reports that it is full at 76% of its link, times (n − 1) / n. Edges then add none of its streams or renditions for newcomers, native upgrades or moves for balance.
+
+| Attempt | Result |
+| --- | --- |
+| Refusing at the parent | Not built: it would end a subscription that has admitted viewers, or cause a second pull from the halls |
+| The sellers' limit, 63% with three parents | They reached 73 to 89% before the edges had heard. Both cases failed |
+| 57%, including the growth of half a second | 65%. The first case passed, and the kill cost a segment in one of two runs |
+
+**Cost:** A cluster whose parents are its limit admits fewer streams at each edge. Edges of 547cd82 ignore the report.
+
+**Still open:** The report takes about half a second, so demand that arrives at once can exceed the limit. HLS upgrades, and an HLS player's own change of variant, are not limited.
+
+**Tests:** `TestOnlyAdmittedViewersAddRenditionsAtAFullParent`, `TestNewcomersLeaveTheParentsAReserve`, and `added-renditions-overbook-parents.py` and `subscriptions-take-parent-reserve.py` in `test/faults/history`.
