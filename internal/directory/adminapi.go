@@ -114,7 +114,7 @@ func (s *server) newLeaderAdminHandler() http.Handler {
 		"GET /v1/policy":                       (*term).servePolicy,
 		"PATCH /v1/policy":                     requireCheckpoint((*term).servePolicyChange),
 		"GET /v1/trust":                        (*term).serveTrust,
-		"POST /v1/trust/withdrawals":           requireCheckpoint((*term).serveWithdrawal),
+		"POST /v1/trust/withdrawals":           deferNotFound(checkNodeRecords, requireCheckpoint((*term).serveWithdrawal)),
 		"GET /v1/shards":                       (*term).serveShards,
 		"PUT /v1/shards":                       requireCheckpoint((*term).serveShardGrowth),
 		"GET /v1/sales":                        (*term).serveSaleList,

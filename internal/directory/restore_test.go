@@ -90,6 +90,7 @@ func TestRestoredDirectoryDeniesNoNodeOrStream(t *testing.T) {
 	for _, text := range []string{
 		"GET /v1/nodes/c0", "POST /v1/nodes/c0/drain", "GET /v1/streams", "GET /v1/streams/shop", "POST /v1/streams/shop/end",
 		"POST /v1/streams/shop/cues {}", "POST /v1/streams/shop/end?revoke=true", "DELETE /v1/streams/shop/recordings",
+		`POST /v1/trust/withdrawals {"node":"c0"}`,
 	} {
 		cluster.requireAnswer(http.StatusServiceUnavailable, "", text)
 	}
