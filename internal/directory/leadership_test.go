@@ -2,6 +2,7 @@ package directory_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -125,4 +126,15 @@ func TestReplicaRestartsWhileAnotherIsDown(t *testing.T) {
 	if cluster.findLeader() == cluster.replicas[0] {
 		t.Error("the stopped replica is named as the leader")
 	}
+}
+
+func TestNodeFindsALeaderThatHasMoved(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, config.Directory{})
+	cluster.waitUntilCaughtUp()
+	settings := cluster.describeRelay("outdated", topology.TierEdge)
+	settings.Replicas = slices.Clone(settings.Replicas)
+	settings.Replicas[slices.Index(cluster.replicas, cluster.findLeader())], _ = reserveAddresses(t) // nothing listens there
+	cluster.startRelay("first", topology.TierEdge)                                                   // so that the leader has as many callers as its followers
+	waitUntil(t, "the relay is activated", cluster.startNode(settings).IsActivated)
 }

@@ -102,6 +102,9 @@ func adaptNodeCall[Request any](
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, err := call(request)
 		if err != nil {
+			if address := s.findOtherLeader(); address != "" {
+				writer.Header().Set(protocol.LeaderHeader, fmt.Sprint(slices.Index(s.settings.Replicas, address), " ", address))
+			}
 			http.Error(writer, err.Error(), getStatusCode(err))
 			return
 		}

@@ -53,7 +53,7 @@ func New(settings config.Node, keys *auth.Keys, logger *slog.Logger) (*Agent, er
 		return nil, fmt.Errorf("data_directory: %w", err)
 	}
 	agent := &Agent{
-		client: newLeaderClient(protocol.NewHTTPClient(keys), settings.Replicas, logger),
+		client: newLeaderClient(keys, settings.Replicas, logger),
 		cache:  newViewCache(settings.DataDirectory), wake: make(chan struct{}, 1),
 		listen: settings.Listen, keys: keys, ticketKeys: newTicketKeyCache(settings.DataDirectory),
 		tokenCheckSlots: make(chan struct{}, maxConcurrentTokenChecks),
