@@ -1,10 +1,12 @@
 package directory_test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -93,5 +95,29 @@ func TestRestoredDirectoryDeniesNoNodeOrStream(t *testing.T) {
 		`POST /v1/trust/withdrawals {"node":"c0"}`,
 	} {
 		cluster.requireAnswer(http.StatusServiceUnavailable, "", text)
+	}
+}
+
+func TestRestoredDirectoryDeniesNoStreamOfAMissingShard(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, config.Directory{ShardCount: 2})
+	checkpoint := topology.Checkpoint{
+		ClusterID: cluster.getStatus().ClusterID, Lineage: topology.Lineage{CheckpointID: topology.CheckpointID{DirectoryID: "lost", Version: 5}},
+		Shards: topology.ShardTable{Count: 2}, Policy: topology.Policy{Playback: topology.PlaybackPublic}, MissingOriginCount: 4,
+	}
+	cluster.restoreDirectory(checkpoint)
+	origin := cluster.startOrigin("a", 0)
+	origin.report.Store(&topology.Report{Checkpoint: new(topology.CheckpointReport)})
+	waitUntil(t, "the origin has a checkpoint", func() bool { return origin.GetCheckpoint() != nil })
+	origin.report.Store(&topology.Report{Checkpoint: &topology.CheckpointReport{CheckpointID: origin.GetCheckpoint().CheckpointID}})
+	waitUntil(t, "the adoption has ended", func() bool {
+		statusCode, _ := cluster.sendRequest("", "GET /v1/streams")
+		return statusCode == http.StatusOK
+	})
+	for index := range 8 {
+		name := fmt.Sprint("shop-", index)
+		expected := []int{http.StatusNotFound, http.StatusServiceUnavailable}[checkpoint.Shards.ListAssignments(name).ResolveShard(0)]
+		cluster.requireAnswer(expected, "", "GET /v1/streams/"+name)
+		cluster.requireAnswer(expected, "", "POST /v1/streams/"+name+"/end")
 	}
 }

@@ -51,9 +51,15 @@ func (s *Session) listPendingStreams(replicated *state.State, previous []topolog
 		id := replicated.Streams[report.Stream].Show
 		_, isOpen := replicated.Shows[report.Stream]
 		awaitsEnd := id != 0 && id <= report.Epoch && (isOpen || s.endedEpochs[report.Stream] >= id)
-		if awaitsEnd || hasUnsavedEnd[report.Stream] {
+		if awaitsEnd || hasUnsavedEnd[report.Stream] || isUnadopted(replicated, report) {
 			pending = append(pending, report)
 		}
 	}
 	return pending
+}
+
+// isUnadopted reports whether an earlier directory had the show of report, and this one has had none of that stream, as
+// when its shard was cut off during the restore.
+func isUnadopted(replicated *state.State, report topology.StreamReport) bool {
+	return report.Show != 0 && report.Epoch <= replicated.InheritedEpochBound && replicated.Streams[report.Stream].Show == 0
 }

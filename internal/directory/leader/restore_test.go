@@ -196,3 +196,15 @@ func TestRestoreEndsTheShowBeforeTheOneOnAir(t *testing.T) {
 	f.expectEvents(time.Minute,
 		"stream.started opened show=5 epoch=6", "stream.ended publisher show=5 epoch=6", "stream.started opened show=7 epoch=7")
 }
+
+func TestShardThatMissedTheAdoptionEndsItsShows(t *testing.T) {
+	f := newShowFixture(t)
+	f.state.InheritedEpochBound = 101_000
+	f.setInput(0, false, 6)
+	heartbeat := protocol.Heartbeat{NodeID: "a", BootID: 1, PreviousStreams: []topology.StreamReport{{Stream: "shop", Epoch: 6, Show: 5}}}
+	f.sendHeartbeat(topology.RoleOrigin, heartbeat)
+	f.expectEvents(time.Minute, "stream.started opened show=5 epoch=6", "stream.ended publisher show=5 epoch=6")
+	if reply, err := f.sendHeartbeat(topology.RoleOrigin, heartbeat); err != nil || len(reply.PendingStreams) > 0 {
+		t.Errorf("after the delivery, pending_streams is %+v with error %v", reply.PendingStreams, err)
+	}
+}

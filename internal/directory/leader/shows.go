@@ -63,9 +63,6 @@ func (t *Tracker) copyOriginReports(replicated *state.State, now time.Duration) 
 			isAwaited = isAwaited || node.Alive
 			continue
 		}
-		if !replicated.IsAdopting {
-			session.previousStreams = nil
-		}
 		reports.isShardCurrent[node.Shard] = reports.isShardCurrent[node.Shard] || session.liveSince <= reports.currentSince
 		reports.sessions = append(reports.sessions, *session)
 		reports.isShardHeard[node.Shard] = true
