@@ -292,15 +292,26 @@ func (e *exchange) chooseFirstNumber(items []*playlist.Item, p *placement, pulle
 	if !e.session.claim.canFailOver {
 		timeout = basicKeyframeTimeout
 	}
-	if !isFound && e.mayWait(now, timeout) || isFound && e.mayWaitForStart(items, pulled, now) {
-		e.keepSession(now)
-		e.session.fetchedAt.Store(int64(now))
-		return false
-	}
 	// Another relay may have just begun to pull the stream, and then has only what upstream had cached.
 	if isFound && !p.isHere() && !e.findsKeyframe {
 		index = max(index, len(items)-playlist.StartCount)
 	}
+	isFetchable := isFound && (p.isHere() || !e.hasUncachedItem(items[index:], now))
+	if !isFetchable && e.mayWait(now, timeout) || isFound && e.mayWaitForStart(items, pulled, now) {
+		e.keepSession(now)
+		e.session.fetchedAt.Store(int64(now))
+		return false
+	}
 	e.session.firstNumber = items[index].Listed.Media
 	return true
+}
+
+// hasUncachedItem reports whether items has one from before an interruption that upstream no longer sends, or soon will not.
+// It sends those at any age only while the interruption lasts.
+func (e *exchange) hasUncachedItem(items []*playlist.Item, now instant) bool {
+	status := &e.waitsFor.status
+	return status.State == wire.StateLive && slices.ContainsFunc(items, func(i *playlist.Item) bool {
+		isBeforeInterruption := i.IsFiller() || i.Name.Sequence.Epoch() < status.Broadcast.Epoch
+		return isBeforeInterruption && !i.IsOpaque && now-i.EndedAt > timing.Retention-timing.HoleTimeout
+	})
 }
