@@ -19,7 +19,8 @@ The ticket is dated at the start, so the holder of the playlists needs no messag
 
 Queueing the excess was rejected, since a stock player does not retry. So was holding `index.m3u8`, whose silence makes a player try another relay.
 
-**Cost:** In such a burst the last players start 6 s later. As many are admitted as before. A holder of 547cd82 accepts the tickets, and does not wait.
+**Cost:** In such a burst the last players start 6 s later. With real processes, 900 players joined 24 edges in 0.5 s: 732 were admitted before and after, misses fell from 63 to 0,
+and the 99th percentile of the time to the first playlist or refusal rose from 0.4 to 5.2 s (one run each). A holder of 547cd82 accepts the tickets, and does not wait.
 
 **Still open:** The table's last row. Those parents need over 1.5 s for the caches, which go ahead of their own viewers; with parents of 1,000 Mbit/s nobody missed a segment.
 Players of a stream with keyframes over 7 s apart, and joins that get no reservation during a flood, do not wait.
