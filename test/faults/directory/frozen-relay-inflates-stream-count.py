@@ -15,7 +15,8 @@ def count_viewers() -> int:
     return wait_until(lambda: call_admin("/v1/streams/shop"), "stream")["viewer_count"]
 
 
-deploy_cluster(("central-1", "edge-1", "edge-2", "edge-3", "edge-4"), replica_count=1)
+# With fewer edges a viewer can fail over to the central relay, from which it is handed off again.
+deploy_cluster(("central-1", *(f"edge-{index}" for index in range(1, 9))), replica_count=1)
 Broadcaster("central-1", "shop").start_sending()
 for index in range(VIEWER_COUNT):
     start_process(f"viewer-{index}", [BINARY, "watch", "shop", "--relay", "http://" + nodes["edge-1"]["public"]])
