@@ -18,5 +18,7 @@
 **Cost:** None measured. A hall of 547cd82 does not send the flag.
 
 **Still open:** The halls feed a silent parent until its links time out after 4 s, and share their rate equally among links, so the parent that took over falls 2.5 s behind. Some viewers then miss a segment.
+In one attempt a source held back its media from a subscriber that had been silent for 1.55 s. Over six seeds the misses after a pause of 5 s fell from 55 to 185 to 5 to 62, and with 1.2 s to 0 to 70.
+It was not kept: it does not remove the misses, and would stop media on a link whose return path alone is late.
 
 **Tests:** `TestShortPauseOfAParentDoesNotOverloadFullHalls`, and `parent-pause-overloads-origins.py` and `newcomers-overload-origins.py` in `test/faults/history`. `TestFullHallsRecoverFromALongPauseOfAParent` bounds the open case, and is skipped while it misses.
