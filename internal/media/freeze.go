@@ -14,7 +14,7 @@ const (
 	// freezeMargin keeps the repeats behind the timestamp of a picture that returns.
 	freezeMargin        = 200 * time.Millisecond
 	frozenFrameDuration = 100 * time.Millisecond
-	frozenFrameCount    = 20 // in one group of pictures, which lets viewers join
+	frozenFrameCount    = 20 // in one group of pictures, which lets viewers join; more if the bitrate is too low
 	// maxBufferedCount is how many pictures an H.264 decoder holds, at most.
 	maxBufferedCount = 16
 )
@@ -47,12 +47,22 @@ func (p *Packager) freezeVideo() {
 		for _, t := range p.videos {
 			start = max(start, t.horizon, t.clock.last+t.clock.interval, t.pauseEnd+freezeMargin)
 		}
+		// Until the bitrate allows the keyframes, the last picture lasts longer, and one that returns keeps its references.
+		allowedAt := start
 		for _, t := range p.videos {
-			t.startFreeze(start)
+			allowedAt = max(allowedAt, p.findKeyframeTime(t))
+		}
+		for _, t := range p.videos {
+			if allowedAt <= max(start, p.timeline.getOppositePosition(Video)-freezeMargin) {
+				t.startFreeze(allowedAt)
+			}
 		}
 	}
 	for _, t := range p.videos {
 		for t.frozen != nil && t.frozen.next < p.timeline.getOppositePosition(Video)-freezeMargin {
+			if t.frozen.frameIndex >= frozenFrameCount && p.findKeyframeTime(t) <= max(t.frozen.next, p.planner.start) {
+				t.frozen.frameIndex = 0
+			}
 			p.queuePicture(t, t.buildFrozenFrame())
 		}
 	}
@@ -110,12 +120,12 @@ func (t *track) buildFrozenFrame() *Sample {
 	if source.frameIndex > 0 {
 		frame.Keyframe, frame.Data = false, source.encoder.encodePicture(source.frameIndex)
 	}
-	frame.DecodeTime, frame.Duration = source.next, 0
+	frame.DecodeTime, frame.Duration, frame.isRepeated = source.next, 0, frame.Keyframe
 	if frame.CompositionOffset > freezeTimeout { // it was reordered across a pause
 		frame.CompositionOffset = 0
 	}
 	frame.CompositionOffset = max(frame.CompositionOffset, t.latestPresentation+time.Millisecond-frame.DecodeTime)
 	t.horizon, t.clock.last = frame.DecodeTime, max(t.clock.last, frame.DecodeTime)
-	source.next, source.frameIndex = source.next+frozenFrameDuration, (source.frameIndex+1)%frozenFrameCount
+	source.next, source.frameIndex = source.next+frozenFrameDuration, source.frameIndex+1
 	return &frame
 }

@@ -30,7 +30,7 @@ type Chunk struct {
 	context *chunkContext // nil unless Packager.OnPicture is set
 }
 
-// Packager turns one encoder connection's samples into chunks. Its output depends only on the samples and GetBurstSize.
+// Packager turns one encoder connection's samples into chunks. Its output depends only on the samples, GetBurstSize and GetBurstCount.
 // It uses every video track and the first audio track. Every rendition has video and audio: black frames
 // stand in for video that has not started, its last keyframe for video that has stopped, and silence for any audio that is missing.
 type Packager struct {
@@ -41,8 +41,11 @@ type Packager struct {
 	OnPicture     func(Sample)
 	reportedUntil time.Duration
 	// GetBurstSize, if set, returns the bytes that one chunk may have in the rendition at an index of the latest Layout.
-	// It bounds the pictures that are sent again after a still picture.
+	// That is burstDuration of its bitrate, or 0 if that is unknown. It bounds the pictures that are repeated.
 	GetBurstSize func(renditionIndex int) int
+	// GetBurstCount must be set with GetBurstSize. It returns by how many bursts, up to MaxBurstCount, a group of
+	// pictures that is sent again may put a rendition ahead of its bitrate.
+	GetBurstCount func() int
 
 	timeline timeline
 	tracks   []*track // audio, then videos
@@ -402,6 +405,7 @@ func (p *Packager) buildChunk(end time.Duration, cut bool) Chunk {
 		chunk.Parts = append(chunk.Parts, p.buildPart(index, &chunk))
 	}
 	chunk.RepeatedSizes = p.sumRepeatedSizes()
+	p.chargeChunk(&chunk)
 	if chunk.Offset == 0 {
 		p.SequenceNumber++
 	}

@@ -13,9 +13,6 @@ const (
 	maxGroupPictureCount = 600
 )
 
-// maxRepeatedBurstCount times Packager.GetBurstSize, and the encoder's own burst, stay within what the origins show.
-const maxRepeatedBurstCount = 2
-
 // pictureGroup holds a track's pictures from its latest keyframe on, or none if any of them is missing.
 type pictureGroup struct {
 	pictures []Sample
@@ -67,13 +64,12 @@ func (g *pictureGroup) mayLackWholeGroups(returning *Sample, frameInterval time.
 }
 
 // restoreReferences makes returning decodable, which continues the group of pictures that a freeze has interrupted.
-// It queues that group again, minFrameInterval apart, unless it exceeds maxRepeatedBurstCount.
+// It queues that group again, minFrameInterval apart, unless it exceeds GetBurstCount.
 func (p *Packager) restoreReferences(t *track, returning *Sample) {
 	pictures := t.group.pictures
-	renditionIndex := slices.IndexFunc(p.layout.tracks, func(tracks []*track) bool { return tracks[0] == t })
-	if len(pictures) == 0 || renditionIndex < 0 || t.group.mayLackWholeGroups(returning, t.clock.interval) {
+	if len(pictures) == 0 || p.findRenditionIndex(t) < 0 || t.group.mayLackWholeGroups(returning, t.clock.interval) {
 		return
-	} else if p.GetBurstSize != nil && t.group.size > maxRepeatedBurstCount*p.GetBurstSize(renditionIndex) {
+	} else if p.GetBurstSize != nil && t.sumExcessSize()+float64(t.group.size) > float64(p.GetBurstCount())*p.getBurstSize(t) {
 		return
 	}
 	presentationTimes := make([]time.Duration, len(pictures))

@@ -46,9 +46,9 @@ func TestPicturesAfterAStillPictureAreStoredAndDecodable(t *testing.T) {
 	}
 }
 
-func TestGroupAboveTheBurstSizeIsNotSentAgain(t *testing.T) {
+func TestGroupAboveTheBurstCountIsNotSentAgain(t *testing.T) {
 	input, _ := insertStillPicture(4500*time.Millisecond, 3200*time.Millisecond)
-	packager := media.Packager{GetBurstSize: func(int) int { return 1000 }}
+	packager := media.Packager{GetBurstSize: func(int) int { return 1 << 20 }, GetBurstCount: func() int { return 0 }}
 	for _, sample := range input {
 		if _, err := packager.Add(sample); err != nil {
 			t.Fatal(err)

@@ -23,6 +23,18 @@ func (b *broadcaster) getBurstSize(renditionIndex int) int {
 	return int(b.burstSizes[renditionIndex].Load())
 }
 
+// getBurstCount is media.Packager.GetBurstCount. A second burst is a second epoch, and the first may need one once the
+// encoder uses its own. Without the directory, the stream would stop there.
+func (b *broadcaster) getBurstCount() int {
+	switch isReachable := b.options.IsDirectoryReachable; {
+	case isReachable == nil:
+		return 1
+	case isReachable():
+		return media.MaxBurstCount
+	}
+	return 0
+}
+
 // chargeChunk reports whether chunk fits e, and otherwise marks e as outgrown.
 func (e *epoch) chargeChunk(chunk *media.Chunk) bool {
 	inputLimiter := e.inputLimiter

@@ -43,6 +43,8 @@ type Options struct {
 	remainders      *remainderTable // nil if the process has no other input
 	spool           *spool          // may be nil
 	isShuttingDown  *atomic.Bool    // makes the input fail; may be nil
+	// IsDirectoryReachable may be nil if that is unknown. It must be safe for concurrent use.
+	IsDirectoryReachable func() bool
 	// LimitsWait is for an encoder that takes an open connection for being on air. Publish then fails instead of
 	// waiting for disk space, or for longer than maxAdmissionWait.
 	LimitsWait bool
@@ -126,7 +128,7 @@ func (b *broadcaster) finishInput(ctx context.Context, err error) error {
 
 // readSource returns the error that ended the input or the broadcast.
 func (b *broadcaster) readSource(ctx context.Context, source *watchedSource) error {
-	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now()), GetBurstSize: b.getBurstSize}
+	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now()), GetBurstSize: b.getBurstSize, GetBurstCount: b.getBurstCount}
 	sender := b.startSender(ctx, &packager)
 	err := b.callGuarded(func() error { return packageSource(ctx, source, &packager, sender) })
 	if err = cmp.Or(sender.close(), err); err == io.EOF {
