@@ -181,9 +181,6 @@ func (c *Core) Receive(envelope Envelope) {
 	for _, peer := range c.gate.mergeIncarnations(envelope.Incarnations) {
 		c.cancelPromises(peer)
 	}
-	if pair := c.gate.getPair(envelope.Incarnations, from); pair == c.gate.getPair(c.gate.incarnations, from) {
-		c.gate.sharedIncarnations[from-1] = pair
-	}
 	switch envelope.Kind {
 	case KindProbe:
 		c.sendAnswer(from, envelope.Nonce)

@@ -41,8 +41,6 @@ type gate struct {
 	floor Position
 	// stop is the disk's StopRecord, unless discovery has ended without its confirmation.
 	stop *StopRecord
-	// sharedIncarnations has, for each peer, the latest getPair that it has sent and that was current.
-	sharedIncarnations [MaxReplicas][2]uint64
 }
 
 // startRound discards the collected answers and makes those in flight invalid.

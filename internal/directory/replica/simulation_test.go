@@ -166,6 +166,25 @@ func TestStoppedReplicaRejoinsWithItsWitness(t *testing.T) {
 	}
 }
 
+func TestFollowerThatHasNotHeardTheOtherFindsAWitness(t *testing.T) {
+	cluster := newFixture(1, 3)
+	cluster.runLoad(20)
+	leader := int(cluster.FindLeaders()[0].Core.Status().Leader - 1)
+	restarted, other := cluster.Members[(leader+1)%3], (leader+2)%3
+	cluster.Isolate(cluster.Members[other])
+	restarted.Stop(leader)
+	restarted.Restart(replicatest.DiskKept)
+	cluster.runLoad(3)
+	cluster.Heal()
+	cluster.runLoad(3)
+	cluster.Members[leader].Core = nil
+	restarted.Stop(other)
+	restarted.Restart(replicatest.DiskKept)
+	if cluster.runLoad(40); len(cluster.FindLeaders()) == 0 {
+		t.Error("the two followers have elected no leader")
+	}
+}
+
 // A backup of a stopped replica has its StopRecord. The replica then commits with one peer, and returns on that backup
 // when it reaches only the other.
 func TestOldStopRecordDoesNotElectStalePeer(t *testing.T) {

@@ -1,9 +1,6 @@
 package replica
 
-import (
-	"context"
-	"time"
-)
+import "time"
 
 // witnessTimeout bounds the search for a StopRecord.Witness.
 const witnessTimeout = 300 * time.Millisecond
@@ -16,22 +13,43 @@ type StopRecord struct {
 	Witness      uint8
 }
 
-// MakeStopRecord returns what to persist after the last Flush, or nil if the next process needs every peer anyway.
+// ProbeWitnesses asks the peers for the answers that MakeStopRecord needs, and reports whether a record is possible.
+func (c *Core) ProbeWitnesses() bool {
+	if c.gate.replicaCount != 3 || c.gate.phase != PhaseCaughtUp {
+		return false
+	}
+	c.gate.startRound()
+	c.sendProbes()
+	return true
+}
+
+// MakeStopRecord returns what to persist after the last Flush, or nil unless witness has answered ProbeWitnesses.
 func (c *Core) MakeStopRecord(witness uint8) *StopRecord {
-	g := &c.gate
-	if g.replicaCount != 3 || g.phase != PhaseCaughtUp || witness == 0 || g.sharedIncarnations[witness-1] != g.getPair(g.incarnations, witness) {
+	g, index := &c.gate, int(witness)-1
+	if g.replicaCount != 3 || g.phase != PhaseCaughtUp || index < 0 || index >= 3 || !g.hasValidAnswer(index) || !g.answers[index].CaughtUp {
 		return nil
 	}
 	return &StopRecord{Incarnations: g.incarnations, Witness: witness}
 }
 
-// RecordStop lets the next process on this disk rejoin while one peer is down. Call it after Run has returned nil.
-func (n *Node) RecordStop(transport *Transport) {
-	ctx, cancel := context.WithTimeout(context.Background(), witnessTimeout)
-	defer cancel()
-	if record := n.core.MakeStopRecord(transport.findReachablePeer(ctx, n.core.config.ID)); record != nil {
-		if err := n.host.Persist(Update{Stop: record}); err != nil {
-			n.core.config.Logger.Warn("cannot record the stop; the next start needs every replica", "error", err)
+// RecordStop lets the next process on this disk rejoin while one peer is down. Call it after Run has returned nil, while
+// envelopes are still sent and received.
+func (n *Node) RecordStop() error {
+	if !n.core.ProbeWitnesses() {
+		return nil
+	}
+	if err := n.core.Flush(&n.host); err != nil {
+		return err
+	}
+	for timeout := time.After(witnessTimeout); ; {
+		select {
+		case <-timeout:
+			return nil
+		case envelope := <-n.inbox:
+			n.core.Receive(envelope) // without a Flush it makes no promise
+			if record := n.core.MakeStopRecord(envelope.From); record != nil {
+				return n.host.Persist(Update{Stop: record})
+			}
 		}
 	}
 }

@@ -77,26 +77,6 @@ func (t *Transport) runSender(ctx context.Context, url string, queue chan Envelo
 	}
 }
 
-// findReachablePeer returns the ID of the first replica other than self that accepts an empty batch, or 0.
-func (t *Transport) findReachablePeer(ctx context.Context, self uint8) uint8 {
-	results := make(chan uint8, len(t.urls))
-	for index, url := range t.urls {
-		go func() {
-			if id := uint8(index + 1); id != self && t.postBatch(ctx, url, nil) == nil {
-				results <- id
-			} else {
-				results <- 0
-			}
-		}()
-	}
-	for range t.urls {
-		if id := <-results; id != 0 {
-			return id
-		}
-	}
-	return 0
-}
-
 func (t *Transport) postBatch(ctx context.Context, url string, body []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout+time.Duration(len(body))*time.Second/minimumSendRate)
 	defer cancel()

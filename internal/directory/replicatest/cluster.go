@@ -207,10 +207,10 @@ func (c *Cluster) drawDisk(member *Member) Disk {
 // BackUpDisk records the contents that DiskOld restores.
 func (m *Member) BackUpDisk() { m.backup = m.disk }
 
-// Stop ends the process in order, with the replica at witnessIndex as its reachable peer.
+// Stop ends the process in order, with the replica at witnessIndex as its witness if that answers within a tick.
 func (m *Member) Stop(witnessIndex int) {
-	if m.Core != nil {
-		m.flushCore()
+	if m.Paused = false; m.Core != nil && m.Core.ProbeWitnesses() {
+		m.cluster.RunTicks(1)
 	}
 	if m.Core != nil {
 		m.disk = MergeUpdate(m.disk, replica.Update{Stop: m.Core.MakeStopRecord(uint8(witnessIndex + 1))})
