@@ -21,7 +21,7 @@ func (t *term) authorizeOpen(peer auth.Identity, request *protocol.OpenRequest) 
 		right, tokenErr := t.keys.VerifyExpiredPublishToken(request.Token, request.Stream)
 		if tokenErr != nil {
 			err = errors.Join(topology.ErrRevoked, tokenErr)
-		} else if err = t.checkOnAir(request); err == nil {
+		} else if err = t.checkOnAir(request, right); err == nil {
 			extendedUntil := t.keys.GetTokenTime(time.Now()).Add(tokenExtension).Unix()
 			return right.IssuedAt.Unix(), auth.TokenExtension{ExtendedUntil: extendedUntil, TokenBitrate: right.Bitrate}, nil
 		}
@@ -34,7 +34,9 @@ func (t *term) authorizeOpen(peer auth.Identity, request *protocol.OpenRequest) 
 }
 
 // checkOnAir returns nil if the origins report the epoch of request.PreviousGrant, and state.ErrUnavailable if they may yet.
-func (t *term) checkOnAir(request *protocol.OpenRequest) error {
+// They report none after a restart, or once a reopening has waited for timing.BroadcastGrace. The open show is then taken
+// to be the caller's, unless a token that is newer than right has had a grant.
+func (t *term) checkOnAir(request *protocol.OpenRequest, right auth.PublishRight) error {
 	previous, err := t.keys.VerifyGrant(request.PreviousGrant)
 	if err != nil || previous.Stream != request.Stream {
 		return errors.Join(topology.ErrRevoked, err)
@@ -42,10 +44,11 @@ func (t *term) checkOnAir(request *protocol.OpenRequest) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	reportedEpoch := t.tracker.GetStreamTotals()[request.Stream].GetEpoch()
-	_, isShowOpen := t.state.Shows[request.Stream]
+	show, isShowOpen := t.state.Shows[request.Stream]
 	switch {
-	case previous.Epoch < max(reportedEpoch, t.state.GetGrantedShow(request.Stream), t.state.Terminated[request.Stream].Epoch+1):
-	case previous.Epoch == reportedEpoch:
+	case previous.Epoch < max(reportedEpoch, show.Epoch, t.state.GetGrantedShow(request.Stream), t.state.Terminated[request.Stream].Epoch+1):
+	case previous.Epoch == reportedEpoch,
+		reportedEpoch == 0 && isShowOpen && right.IssuedAt.Unix() >= t.state.Streams[request.Stream].TokenIssuedAt:
 		return nil
 	case isShowOpen:
 		return fmt.Errorf("%w: no origin reports epoch %d of stream %q yet", state.ErrUnavailable, previous.Epoch, request.Stream)

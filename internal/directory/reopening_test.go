@@ -1,11 +1,13 @@
 package directory_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -32,7 +34,8 @@ func TestOnlyTheBroadcasterOnAirReopensWithAnExpiredToken(t *testing.T) {
 	}
 	superseded, onAir := openBroadcast("shop"), openBroadcast("shop")
 	requireRefusal("no show", jwt, onAir)
-	cluster.startOrigin("a", 0).report.Store(&topology.Report{Streams: []topology.StreamReport{{Stream: "shop", Epoch: 3}}})
+	origin := cluster.startOrigin("a", 0)
+	origin.report.Store(&topology.Report{Streams: []topology.StreamReport{{Stream: "shop", Epoch: 3}}})
 	waitUntil(t, "the stream is live", func() bool { stream, _ := cluster.admin.GetStream(t.Context(), "shop"); return stream.Open })
 	for _, token := range []string{jwt, compact} {
 		encoded, err := relay.ReopenBroadcast(t.Context(), "shop", token, onAir)
@@ -42,6 +45,13 @@ func TestOnlyTheBroadcasterOnAirReopensWithAnExpiredToken(t *testing.T) {
 			t.Errorf("got grant %+v and error %v, expected an extension with bitrate %d", grant, err, right.Bitrate)
 		}
 	}
+	cluster.interruptShow(origin, 3)
+	requireRefusal("superseded epoch, without a report", jwt, superseded)
+	shortContext, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if _, err := relay.ReopenBroadcast(shortContext, "shop", jwt, onAir); err == nil {
+		t.Error("without a report, a token that is older than the latest got a grant")
+	}
 	requireRefusal("no previous grant", jwt, "")
 	requireRefusal("superseded epoch", jwt, superseded)
 	requireRefusal("another stream's grant", jwt, openBroadcast("other"))
@@ -49,4 +59,33 @@ func TestOnlyTheBroadcasterOnAirReopensWithAnExpiredToken(t *testing.T) {
 	_, err = cluster.admin.EndStream(t.Context(), "shop", false)
 	requireNoError(t, err)
 	requireRefusal("ended by an operator", jwt, onAir)
+}
+
+func TestOpenShowReopensWithAnExpiredTokenWhileNoOriginReportsIt(t *testing.T) {
+	cluster, relay := startShop(t)
+	signingKeys, err := auth.LoadSigningKeys(cluster.keyRoot)
+	requireNoError(t, err)
+	right := auth.PeekPublishRight(relay.publishToken)
+	right.ExpiresAt = time.Now().Add(-time.Hour)
+	expiredToken, err := signingKeys.SignCompactToken("shop", right)
+	requireNoError(t, err)
+	previousGrant, err := relay.OpenBroadcast(t.Context(), "shop", relay.publishToken)
+	requireNoError(t, err)
+	cluster.interruptShow(cluster.startOrigin("a", 0), 2)
+	_, err = relay.ReopenBroadcast(t.Context(), "shop", expiredToken, previousGrant)
+	requireNoError(t, err)
+}
+
+// interruptShow returns once the stream "shop" has an open show of epoch, which no origin reports.
+func (c *testCluster) interruptShow(origin *testNode, epoch uint32) {
+	getState := func() string { stream, _ := c.admin.GetStream(c.t.Context(), "shop"); return stream.State }
+	waitUntil(c.t, "the show is interrupted", func() bool {
+		origin.report.Store(&topology.Report{Streams: []topology.StreamReport{{Stream: "shop", Epoch: epoch}}})
+		waitUntil(c.t, "the stream is live", func() bool { return getState() == admin.StreamLive })
+		time.Sleep(time.Second) // the leader opens the show
+		origin.report.Store(&topology.Report{})
+		waitUntil(c.t, "the stream is not live", func() bool { return getState() != admin.StreamLive })
+		time.Sleep(time.Second) // and marks it
+		return getState() == admin.StreamInterrupted
+	})
 }
