@@ -170,14 +170,18 @@ func (t *term) serveStream(request *http.Request) (any, error) {
 	return stream, nil
 }
 
-func (t *term) findViewerExcess(now time.Duration) (excess leader.ViewerExcess) {
-	oldestReportAt := t.findOldestViewerReport(now)
+func (t *term) findViewerExcess(now time.Duration) leader.ViewerExcess {
+	var current, stale []*leader.Session
 	for _, node := range t.state.Nodes {
-		if session := t.tracker.GetSession(node); session != nil && node.Role == topology.RoleRelay {
-			excess.AddSession(session, t.isReportCurrent(node, now), oldestReportAt)
+		switch session := t.tracker.GetSession(node); {
+		case session == nil || node.Role != topology.RoleRelay:
+		case t.isReportCurrent(node, now):
+			current = append(current, session)
+		default:
+			stale = append(stale, session)
 		}
 	}
-	return excess
+	return leader.NewViewerExcess(current, stale)
 }
 
 func (t *term) describeStream(name string, originless *shardSet, excess leader.ViewerExcess) admin.Stream {

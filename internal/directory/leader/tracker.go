@@ -53,6 +53,9 @@ type Session struct {
 	// hasExited is nil until a relay is overdue, and then whether its connection had closed by that time.
 	hasExited *bool
 	resumes   []resumeSample // recent ones, oldest first
+	// These are as of the heartbeat that had streams.
+	streamsHeardAt      time.Duration
+	reportedViewerCount int
 }
 
 // IsLive reports whether the last heartbeat is younger than LeaseDuration.
@@ -147,7 +150,7 @@ func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topo
 		t.replaceStreams(session, report.Streams)
 		session.endedEpochs, session.hasStreams = report.EndedEpochs, true
 		t.sumBatch()
-		session.LastStreams = report.Streams
+		session.LastStreams, session.streamsHeardAt, session.reportedViewerCount = report.Streams, now, report.Viewers
 	}
 	report.Streams, report.Events = nil, nil
 	if !session.IsLive(now) {

@@ -250,21 +250,26 @@ func TestResumesCountOnceTheSourceReportIsGone(t *testing.T) {
 
 func TestStreamCountsAFrozenRelaysViewersOnce(t *testing.T) {
 	f := newFleet(2)
-	frozenAt, frozen, target := f.now, f.state.Nodes[f.ids[0]], f.state.Nodes[f.ids[1]]
-	sendReport := func(node *state.Node, viewerCount, resumeCount int) {
-		report := topology.Report{ResumeCount: resumeCount, Streams: []topology.StreamReport{{Stream: "shop", Viewers: viewerCount}}}
-		f.tracker.RecordHeartbeat(node, f.state.Revision, report, true, f.now)
+	sendReport := func(index, viewerCount, resumeCount int, hasStreams bool) *leader.Session {
+		node, streams := f.state.Nodes[f.ids[index]], []topology.StreamReport{{Stream: "shop", Viewers: viewerCount}}
+		f.tracker.RecordHeartbeat(node, f.state.Revision, topology.Report{Viewers: viewerCount, ResumeCount: resumeCount, Streams: streams}, hasStreams, f.now)
+		return f.tracker.GetSession(node)
 	}
-	sendReport(frozen, 3, 0)
-	sendReport(target, 1, 0)
-	f.now += 1500 * time.Millisecond
-	sendReport(target, 4, 3)
-	for isFrozenCurrent, oldestReportAt := range map[bool]time.Duration{true: frozenAt, false: f.now + time.Second} {
-		var excess leader.ViewerExcess
-		excess.AddSession(f.tracker.GetSession(frozen), isFrozenCurrent, oldestReportAt)
-		excess.AddSession(f.tracker.GetSession(target), true, oldestReportAt)
-		if count := f.tracker.GetStreamTotals()["shop"].ViewerCount - excess.CountViewers("shop"); count != 4 {
-			t.Errorf("with isFrozenCurrent=%t the stream has %d viewers, expected 4", isFrozenCurrent, count)
+	requireCount := func(stage string, current, stale []*leader.Session) {
+		if count := f.tracker.GetStreamTotals()["shop"].ViewerCount - leader.NewViewerExcess(current, stale).CountViewers("shop"); count != 5 {
+			t.Errorf("%s, the stream has %d viewers, expected 5", stage, count)
 		}
 	}
+	source, target := sendReport(0, 3, 0, true), sendReport(1, 1, 0, true)
+	both := []*leader.Session{source, target}
+	f.now += 1500 * time.Millisecond
+	sendReport(1, 5, 3, true) // with one newcomer
+	requireCount("while the source is silent", both, nil)
+	f.now += 2 * time.Second
+	sendReport(1, 5, 3, true)
+	requireCount("once it is overdue", both[1:], both[:1])
+	sendReport(0, 0, 0, false)
+	requireCount("while it runs, and its report of streams is old", both, nil)
+	sendReport(0, 0, 0, true)
+	requireCount("after its next report of streams", both, nil)
 }
