@@ -113,6 +113,20 @@ func TestRecordThatNeitherHallCanReadStaysUnknown(t *testing.T) {
 	waitUntil(t, "the backup has supplied the segment", func() bool { return a.hasSegments("shop", 1, 3) && !a.hasFault(topology.FaultRecordsLost) })
 }
 
+func TestLostRecordIsNotReportedAsRepairable(t *testing.T) {
+	shard := newShard(t)
+	a := shard.startHall("a", storetest.NewDisk())
+	storeInHalls("shop", 0, 1, a)
+	payload := makeSet("shop", 1, 0)[1].Payload
+	a.disk.ModifyFiles(func(_ string, data []byte) []byte { return bytes.Replace(data, payload, make([]byte, len(payload)), 1) })
+	b := shard.startHall("b", storetest.NewDisk())
+	b.waitUntilCaughtUp()
+	broadcast := b.dialIngest().open("shop", 1, wire.OpenAccepted, setResume)
+	if missing := broadcast.requireMissing(0, 1); missing.Repairable {
+		t.Errorf("received %+v for a record that neither hall can read", missing)
+	}
+}
+
 func TestOnlyTheSameBytesFillALostIndex(t *testing.T) {
 	shard := newShard(t)
 	a := shard.startHall("a", storetest.NewDisk())

@@ -164,7 +164,7 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	historyServer := &history.Server{
 		Keys:  o.keys,
 		Store: o.store, Changes: o.changes, Pacer: o.pacer, HasCaughtUp: o.hasCaughtUp, GetStatus: o.getHistoryStatus,
-		MayLackRecords: o.peerLag.mayLackRecords.Load, GetView: o.directory.GetView,
+		MayLackRecords: o.peerLag.mayLackRecords.Load, GetView: o.directory.GetView, GetComparedPeerID: o.repairer.GetComparedPeerID,
 		GetCheckpoint: o.checkpoints.Get, WaitForDeletions: o.checkpoints.waitForDeletions,
 	}
 	serveHistory := func(class history.Class) func(*link.Conn) {

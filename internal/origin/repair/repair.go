@@ -100,6 +100,14 @@ func New(options Options) *Repairer { return &Repairer{Options: options} }
 // on this hall holds every acknowledged segment, even if it loses its peer.
 func (r *Repairer) HasCaughtUp() bool { return r.comparedPeerID.Load() != nil }
 
+// GetComparedPeerID returns the origin on which HasCaughtUp rests, or "".
+func (r *Repairer) GetComparedPeerID() string {
+	if compared := r.comparedPeerID.Load(); compared != nil {
+		return *compared
+	}
+	return ""
+}
+
 // ForgetOtherPeers revokes HasCaughtUp if it rests on another origin than peerID, as one that an outdated view has named.
 // An empty peerID proves nothing: the peer may have yet to register with a restored directory.
 func (r *Repairer) ForgetOtherPeers(peerID string) {

@@ -28,6 +28,8 @@ type Entry struct {
 	Digest uint64
 	Size   int // of the encoded record
 	State  State
+	// IsLost: it is Damaged, and the peer hall cannot deliver it either.
+	IsLost bool
 
 	indexed entry
 }
@@ -43,7 +45,9 @@ func (s *Store) List(keys Range, limit int) ([]Entry, error) {
 }
 
 func (s *Store) describeEntry(indexed entry) Entry {
-	return Entry{Key: indexed.key, Digest: indexed.digest, Size: int(indexed.length), State: s.files.getState(indexed), indexed: indexed}
+	described := Entry{Key: indexed.key, Digest: indexed.digest, Size: int(indexed.length), State: s.files.getState(indexed), indexed: indexed}
+	described.IsLost = described.State == Damaged && (indexed.isLostPlaceholder() || s.files.isLost(indexed))
+	return described
 }
 
 // HasRetainedSegment reports whether the epoch of key has a segment that is neither expired nor deleted.
