@@ -108,13 +108,19 @@ func GetShares(tier topology.Tier, fleet Fleet) (s Shares) {
 	return s
 }
 
+// movedSubscriptionFactor times its rate is what a failed parent's subscription takes while it catches up.
+const movedSubscriptionFactor = 1.75
+
 // GetParentShare returns the share of the link of a relay of tier that newcomers' subscriptions may fill. The other
-// central relays then hold a failed one's subscribers with the slack of DefaultReserveFactor, which also carries their catch-up.
+// central relays then hold a failed one's subscribers, with the slack of DefaultReserveFactor on their whole load or of
+// movedSubscriptionFactor on what moves.
 func GetParentShare(tier topology.Tier, fleet Fleet) float64 {
-	if count := float64(fleet.CentralCount); tier == topology.TierCentral && count > 1 {
-		return FillShare * (count - 1) / count / DefaultReserveFactor
+	factor := DefaultReserveFactor
+	if tier == topology.TierCentral && fleet.CentralCount > 1 {
+		moved := 1 / float64(fleet.CentralCount-1)
+		factor = max(factor, min(factor*(1+moved), 1+movedSubscriptionFactor*moved))
 	}
-	return FillShare / DefaultReserveFactor
+	return FillShare / factor
 }
 
 // getMaxUsage returns the limits of priority in the other resources. They follow the link's, so each resource has the

@@ -50,6 +50,10 @@ type Source struct {
 	isSaturated bool
 	unsteadyAt  time.Time // the latest at which it reported link.ConditionUnsteady
 
+	// isFull: it has reported link.ConditionFull, and fullUntil has not passed.
+	isFull    bool
+	fullUntil time.Time
+
 	loggedAt            time.Time
 	unloggedChangeCount int
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/link"
-	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -19,9 +18,8 @@ type state struct {
 	isCongested       bool
 	unhealthyIDs      []string
 	conditions        link.Conditions
-	view              *topology.View
-	fullIDs           []string // of the sources with link.ConditionFull
-	isFaultShared     bool     // see Router.isFaultShared
+	fullParents       fullParents
+	isFaultShared     bool // see Router.isFaultShared
 
 	// isBehindShortage: most subscribers are short, so this relay's viewers would take what those lack.
 	isBehindShortage bool
@@ -48,7 +46,7 @@ func (r *Router) publishState(now time.Time) {
 		isCutOff:               r.cutOff.isActive,
 		isCutEnding:            r.cutOff.isEnding(),
 		isIsolated:             true,
-		view:                   r.view,
+		fullParents:            r.listFullParents(),
 		isFaultShared:          r.witnesses.isFaultShared,
 		isCongested:            r.recovery.isCongested,
 		isBehindShortage:       r.observed.Subscribers&link.ConditionShortage != 0,
@@ -69,9 +67,6 @@ func (r *Router) publishState(now time.Time) {
 			next.isIsolated = false
 		} else {
 			next.unhealthyIDs = append(next.unhealthyIDs, source.Node.ID)
-		}
-		if source.isHealthy && source.peer.Conditions&link.ConditionFull != 0 {
-			next.fullIDs = append(next.fullIDs, source.Node.ID)
 		}
 		if source.peer.Conditions&link.ConditionIngestLate != 0 {
 			ingestLateCount++
@@ -108,22 +103,6 @@ func (r *Router) IsIsolated() bool { return r.state.Load().isIsolated }
 func (r *Router) IsIsolatedAlone() bool {
 	current := r.state.Load()
 	return current.isIsolated && !current.isFaultShared
-}
-
-// IsParentFull reports whether the parent at which this relay would subscribe to stream has link.ConditionFull.
-func (r *Router) IsParentFull(stream string) bool {
-	current := r.state.Load()
-	if len(current.fullIDs) == 0 {
-		return false
-	}
-	slots := r.listRankedSlots(current.view, stream, topology.HashString(stream))
-	if slices.ContainsFunc(slots, func(slot topology.Slot) bool { return slot.Holder == r.self.ID }) {
-		return false // it pulls from the halls
-	}
-	index := slices.IndexFunc(slots, func(slot topology.Slot) bool {
-		return slot.Holder != "" && !slices.Contains(current.unhealthyIDs, slot.Holder)
-	})
-	return index >= 0 && slices.Contains(current.fullIDs, slots[index].Holder)
 }
 
 // ListUnhealthySources returns the IDs of the nodes that this relay pulls from, or stands ready to, and does not hear.
