@@ -125,7 +125,7 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 		return refuseAccess(join.tokenErr)
 	}
 	query.CanOverflow = c.canOverflow(request) && c.hasCDNCopy(request, status, now)
-	query.Unavailable = c.getUnavailableRenditions(request.Stream)
+	query.Unavailable = GetUnavailableRenditions(c.Upstream, c.Table, request.Stream)
 	decision := c.Admission.AdmitViewer(now, query)
 	if decision.Action == admission.Subscribe {
 		query.IsRepeated = true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -36,12 +37,12 @@ func (c *Core) screenByUpstream(join *Join, now time.Time) Outcome {
 
 func refuseAsIsolated() Outcome { return refuseAsUnavailable("this relay reaches no upstream") }
 
-// getUnavailableRenditions returns the renditions of stream that only an admitted viewer may add.
-func (c *Core) getUnavailableRenditions(stream string) segment.RenditionSet {
-	if !c.Upstream.IsParentFull(stream) {
+// GetUnavailableRenditions returns the renditions of stream that only an admitted viewer may add.
+func GetUnavailableRenditions(upstream Upstream, table *live.Table, stream string) segment.RenditionSet {
+	if !upstream.IsParentFull(stream) {
 		return 0
 	}
-	return ^c.Table.PeekRenditions(stream)
+	return ^table.PeekRenditions(stream)
 }
 
 // DisplaceStreams closes the viewers of streams that an upstream shortage has ended here. They resume at a relay that

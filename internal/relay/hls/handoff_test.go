@@ -115,6 +115,25 @@ func TestLoweredSessionIsUpgradedWithinItsPlaylist(t *testing.T) {
 	}
 }
 
+func TestUpgradeAddsNoRenditionAtAFullParent(t *testing.T) {
+	for _, segmentRelayID := range []string{"edge-0", "cloud-0"} {
+		t.Run(segmentRelayID, func(t *testing.T) {
+			c := startCluster(t, "", "edge-0", "cloud-0")
+			holder, variant := c.relays["edge-0"], c.joinEarlier("edge-0", segmentRelayID)
+			c.play(variant, segmentRelayID, 0)
+			holder.upstream.isParentFull.Store(true)
+			c.allowUpgrades()
+			holder.sweep(0)
+			c.publish(1)
+			c.play(variant, segmentRelayID, 0)
+			holder.upstream.isParentFull.Store(false)
+			holder.sweep(0)
+			c.publish(1)
+			c.play(variant, "edge-0", 1)
+		})
+	}
+}
+
 func TestFailoverKeepsTheRenditionOfALoweredSession(t *testing.T) {
 	c := startCluster(t, "", "edge-0", "edge-1", "edge-2")
 	variant := c.joinEarlier("edge-0", "edge-0")

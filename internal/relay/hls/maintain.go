@@ -156,7 +156,7 @@ func (s *Server) maintainSession(current *session, now instant) {
 	case p.isReserved:
 		s.maintainReservation(current, isListing, now)
 	case p.isHere():
-	case isListing && p.Ceiling < s.getUpgradeCeiling(current.claim):
+	case isListing && s.mayUpgrade(current, p.Ceiling):
 		s.tryImprove(current, now)
 	}
 	if !current.placement.Load().isReserved {
@@ -226,7 +226,7 @@ func (s *Server) maintainReservation(current *session, isListing bool, now insta
 			current.isDisplaced = true
 		}
 	case !isListing || ceiling == current.claim.requested || s.drainingSince != 0:
-	case ceiling < s.getUpgradeCeiling(current.claim):
+	case s.mayUpgrade(current, ceiling):
 		// A failover now gives it the requested variant, so its upgrade does not wait for newcomers.
 		requested := current.claim.requested
 		if s.tryReprice(current, requested, ledger.PriorityBalance, now) || s.tryHandOff(current, wire.HandoffRebalance, requested) {

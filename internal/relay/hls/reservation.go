@@ -7,6 +7,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -72,6 +73,18 @@ func (s *Server) getOwedCeiling(c claim) int {
 func (s *Server) getUpgradeCeiling(c claim) int {
 	upgradableBefore, _ := s.Admission.GetUpgradeTimes()
 	return c.getCeiling(upgradableBefore)
+}
+
+// isRequestedUnavailable reports whether the session's requested variant would add a rendition at a full parent.
+func (s *Server) isRequestedUnavailable(current *session) bool {
+	unavailable, broadcast := edge.GetUnavailableRenditions(s.Upstream, s.Table, current.feed.stream), current.feed.getBroadcast()
+	return unavailable != 0 && broadcast != nil &&
+		unavailable.Has(current.claim.getAnchor().FindRendition(playlist.NewLadder(broadcast.Renditions), current.claim.requested))
+}
+
+// mayUpgrade reports whether a session with the variants up to ceiling may now be given the requested one.
+func (s *Server) mayUpgrade(current *session, ceiling int) bool {
+	return ceiling < s.getUpgradeCeiling(current.claim) && !s.isRequestedUnavailable(current)
 }
 
 // takeOverPlaylists is called, without Server.mutex, when a player begins to take its playlists from this relay. What the
@@ -238,6 +251,10 @@ func (s *Server) tryReturn(current *session, broadcast *segment.Broadcast, now i
 		return true
 	}
 	if current.isRemoved.Load() || current.feed.isLost {
+		return false
+	}
+	if s.isRequestedUnavailable(current) {
+		s.removeSession(current)
 		return false
 	}
 	requested := current.claim.requested
