@@ -6,7 +6,7 @@
 
 **Cause:** An edge admitted by its own link alone. A parent checked an added rendition only if it exceeded 5% of its link. It admitted subscriptions up to 90%, and one that it refused returned as a resume once a direct pull had given it a viewer.
 
-**Fix:** A parent reports that it is full at 76% of its link, times (n − 1) / n. From four central relays on it keeps less back. Edges then add none of its streams or renditions for newcomers, upgrades or moves for balance, until a random 0 to 4 s after the last report. A hot stream is added at another holder.
+**Fix:** A parent reports that it is full at 76% of its link, times (n − 1) / n. From six central relays on it keeps less back. Edges then add none of its streams or renditions for newcomers, upgrades or moves for balance, until a random 0 to 4 s after the last report. A hot stream is added at another holder.
 
 | Attempt | Result |
 | --- | --- |
@@ -14,7 +14,9 @@
 | The sellers' limit, 63% with three parents | They reached 73 to 89% before the edges had heard. Both cases failed |
 | 57%, including the growth of half a second | 65%. The first case passed, and the kill cost a segment in one of two runs |
 | 51% | The first case failed in one of two further runs, at 86%. By reading, all queues retried when the report ended, a late parent did not count as full, and an edge asked about its preferred parent instead of the one in use. `many-edges-quarter` queued up to 140 after its sale, at one parent of eight |
-| Those corrected, and 76% with eight parents | The first case passed 3 of 3, at 56 to 60%. `many-edges-quarter` queues at most 10 after its sale |
+| Those corrected | The first case passed 3 of 3, at 56 to 60% |
+| Eight parents at 66%, 72% and 76% | A kill cost segments in 0, 0 and 1 of 12 simulated runs. After its sale `many-edges-quarter` queued up to 100, 30 and 10. 72% was kept |
+| A limit on each edge's additions per second, against bursts | Not built. It must let every edge add one stream, which can already exceed a parent's reserve, and it would delay sales at idle clusters of many edges. An exact limit needs the parent's answer before the viewer's admission |
 
 **Cost:** A cluster whose parents are its limit admits fewer streams at each edge. Edges of 547cd82 ignore the report.
 

@@ -108,8 +108,8 @@ func GetShares(tier topology.Tier, fleet Fleet) (s Shares) {
 	return s
 }
 
-// movedSubscriptionFactor times its rate is what a failed parent's subscription takes while it catches up.
-const movedSubscriptionFactor = 1.75
+// movedSubscriptionFactor covers the catch-up of a failed parent's subscriptions, and their uneven spread over the others.
+const movedSubscriptionFactor = 2.25
 
 // GetParentShare returns the share of the link of a relay of tier that newcomers' subscriptions may fill. The other
 // central relays then hold a failed one's subscribers, with the slack of DefaultReserveFactor on their whole load or of
