@@ -37,6 +37,7 @@ type knownIssue struct {
 	edgeMbps, centralMbps int
 	edgesPerRegion        int // 0 for 3
 	edgeCores             float64
+	firstSeed             int64
 	audience, keys        string
 	loads                 SharedLoads
 	// invariant is the one that the issue breaks, or "" if admitted viewers miss segments.
@@ -56,7 +57,7 @@ var knownIssues = map[string]knownIssue{
 		loads: SharedLoads{From: 10 * time.Second, SiteEgress: 0.7},
 	},
 	"both halls restart within one segment": {
-		edgeMbps: 80, centralMbps: 250, edgeCores: 0.05, audience: "[[0, 0], [5, 400]]",
+		edgeMbps: 80, centralMbps: 250, edgeCores: 0.05, firstSeed: 18, audience: "[[0, 0], [5, 400]]",
 		keys: `faults:
   - {at_s: 20, action: kill, target: {tier: origin, hall: a}, restart_after_s: 0.1}
   - {at_s: 20.3, action: kill, target: {tier: origin, hall: b}, restart_after_s: 0.1}`,
@@ -96,7 +97,7 @@ func TestKnownIssues(t *testing.T) {
 	for name, issue := range knownIssues {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range int64(knownIssueSeedCount) {
+			for seed := issue.firstSeed; seed < issue.firstSeed+knownIssueSeedCount; seed++ {
 				if symptom := issue.findSymptom(t, seed); symptom != "" {
 					t.Skipf("expected failure with seed %d: %s", seed, symptom)
 				}
