@@ -15,7 +15,6 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 
 ## Read
 
-- The recovery budget and a gateway's catch-up rank streams by viewers per byte, not by audience.
 - The player returns to its previous CDN URL without a limit if the CDN is gone and the token has expired.
 
 ## Not tested from outside

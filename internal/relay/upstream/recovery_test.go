@@ -257,3 +257,13 @@ func TestSilenceOfCongestedParentsDoesNotPostponeAShortage(t *testing.T) {
 		}
 	}
 }
+
+func TestMostWatchedStreamDrawsOnTheBudgetFirstAtAnyBitrate(t *testing.T) {
+	n := newNetwork(t, 1)
+	v, _ := n.startViewer(false)
+	n.addTail(v.node, 4)
+	v.router.routesByName[testStream].rate = 1e9
+	if v.router.rankRoutes(); v.router.routes[0].stream.Name != testStream {
+		t.Errorf("the first route is that of %s, expected %s", v.router.routes[0].stream.Name, testStream)
+	}
+}
