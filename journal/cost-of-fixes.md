@@ -60,3 +60,14 @@ The same kind of machine, three runs of each commit, alternating: `vokalo simula
 | | Unanswered joins | 3,670; 4,385; 3,807 | 1,268; 1,080; 1,044 | |
 
 547cd82 passed `starved` here, although it had failed that seed on 28 cores. The later count of unanswered joins omits SYNs that the kernel ignored.
+
+`flash-sale` (seed 101), `split-ownership` (2703) and `site-uplink` (300) then ran side by side on 16, 8 and 8 cores of one guest. That was a mistake: in five of the six rounds
+the guest waited 550 to 1,350 s for its host's CPUs, and most runs were void. In the last round it waited 3 s.
+
+| Scenario | 547cd82 | f2734ff8 |
+| --- | --- | --- |
+| `flash-sale` | void; void; void | void; void; **fail**: 3,387 cloud node-seconds against a limit of 3,260, with no violation, goodput 0.953 and reach 0.964 |
+| `split-ownership` | void; void; pass | void; **fail**: 2,858 missed segments after an edge's partition; pass |
+| `site-uplink` | void; void; **fail**: 7 missed segments | void; **fail**: 13 missed segments; pass |
+
+`vokalo plan` predicts 3,191 node-seconds for `flash-sale` with 547cd82 and with the fixes.

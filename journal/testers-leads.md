@@ -11,12 +11,19 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 - Through hls.js in `realtime` mode, the change from parts to whole segments loses the picture until the next keyframe.
 - ffmpeg reports an overlap of one or two frames in a replay of a show whose encoder with B-frames reconnected.
 - `ingest/long-fragments-block-site.py` failed once on cores that other clusters shared, where its relays lost their leases.
+- An HLS surge caused `upstream_short` and one to three misses with the halls' egress half used. `history/audit`'s `churn` had two misses after a loss of three edges.
+- A takeover right after an RTMP stop lost the last segment.
+- A show that closely followed another during a restore merged with it.
+- In a full cluster, a show that outgrows its declared bitrate goes off air and queues.
 - Seeds 612, 820 and 826 failed on f8bfb62, seed 130 on 336f294, and seed 34 on 964a2812. Any change of timing moves such failures to other seeds.
 
 ## Read
 
+- Hot streams' extra slots do not count against the halls' egress, and streams that the CDN serves may be shed first.
+- ffmpeg's limit of 8 redirects may end a queued wait.
+- A key rotation drops the retirement markers from the keys. The shared keys stayed refused after a restore nevertheless.
 - The player returns to its previous CDN URL without a limit if the CDN is gone and the token has expired.
 
 ## Not tested from outside
 
-RTMPS, stock players through cloud drains and upgrades, the dashboard's actions, the scrubber, slow clocks, and the fixes of cues and site cuts in a cluster with 547cd82.
+VLC and Shaka through drains, the renewal of an RTMPS certificate, the dashboard's actions, the scrubber, slow clocks, and log files of the full 256 MiB.
