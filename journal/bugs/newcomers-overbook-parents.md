@@ -6,7 +6,7 @@
 
 **Cause:** An edge admitted by its own link alone. A parent checked an added rendition only if it exceeded 5% of its link. It admitted subscriptions up to 90%, and one that it refused returned as a resume once a direct pull had given it a viewer.
 
-**Fix:** A parent reports that it is full at 76% of its link, times (n − 1) / n. From six central relays on it keeps less back. Edges then add none of its streams or renditions for newcomers, upgrades or moves for balance, until a random 0 to 4 s after the last report. A hot stream is added at another holder.
+**Fix:** A parent reports that it is full at 76% of its link, times (n − 1) / n. From six central relays on it keeps less back. Edges then add none of its streams or renditions for newcomers, upgrades or moves for balance, until a random 0 to 4 s after the last report. [Three regressions](full-parents-queue-too-many.md) led to exceptions.
 
 | Attempt | Result |
 | --- | --- |

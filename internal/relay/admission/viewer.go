@@ -91,6 +91,7 @@ func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision
 	if request.Rates != nil {
 		c.ledger.RecordViewerRequest(c.getCost(request, request.Requested))
 	}
+	c.exemptCrowd(request)
 	if request.Resume {
 		return c.admitResumingViewer(now, request)
 	}
@@ -98,6 +99,23 @@ func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision
 	decision := c.admitNewViewer(now, request)
 	c.tickets.recordDecision(now, request, decision)
 	return decision
+}
+
+// exemptCrowd clears request.Unavailable for a stream with a crowd. Its one subscription puts this relay's capacity to
+// use, and the directory gives such a stream further holders.
+func (c *Controller) exemptCrowd(request *ViewerRequest) {
+	if request.Unavailable == 0 {
+		return
+	}
+	streamHash := topology.HashString(request.Stream)
+	if request.Handoff == wire.HandoffRebalance && !request.IsRepeated && request.Unavailable.Has(request.Requested) {
+		for range moveRequestWeight {
+			c.popularity.record(streamHash)
+		}
+	}
+	if c.popularity.hasCrowd(streamHash) {
+		request.Unavailable = 0
+	}
 }
 
 func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decision {
@@ -136,7 +154,8 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 	isAdmitted := isAdmissionDisabled || isItsTurn && c.hasCapacityForNewcomer(priority, cost, request.Rates != nil, 0)
 	isRevoking := !isAdmitted && isItsTurn && !request.IsRevocable && c.revocable.rate > 0 &&
 		c.hasCapacityForNewcomer(priority, cost, request.Rates != nil, c.getRevocableRate())
-	isAdmitted = (isAdmitted || isRevoking) && !request.Unavailable.Has(rendition)
+	// Without Rates it subscribes to the status alone, which may show that the stream is not on air.
+	isAdmitted = (isAdmitted || isRevoking) && (request.Rates == nil || !request.Unavailable.Has(rendition))
 	switch {
 	case c.accepting && isAdmitted && request.Rates == nil:
 		return Decision{Action: Subscribe}

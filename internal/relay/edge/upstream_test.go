@@ -59,3 +59,36 @@ func TestRelayThatAloneIsCutOffQueuesNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestCrowdAddsItsStreamAtAFullParent(t *testing.T) {
+	for name, test := range map[string]struct {
+		handoff         wire.HandoffReason
+		maxRefusalCount int
+	}{"newcomers": {"", 40}, "moves": {wire.HandoffRebalance, 10}} {
+		c := newTestCore(t)
+		c.isParentFull = true
+		isAdmitted := func() bool {
+			request := wire.WatchRequest{Stream: "sale", Rendition: "low", Pinned: true}
+			if test.handoff != "" {
+				request = c.newResume("sale", "low")
+				request.Handoff = test.handoff
+			}
+			return c.Decide(&edge.Join{Request: &request}, liveStatus).Acceptance != nil
+		}
+		refusalCount := 0
+		for refusalCount <= test.maxRefusalCount && !isAdmitted() {
+			refusalCount++
+		}
+		if refusalCount == 0 || refusalCount > test.maxRefusalCount {
+			t.Errorf("%s: %d refusals before an admission, expected 1 to %d", name, refusalCount, test.maxRefusalCount)
+		}
+	}
+}
+
+func TestFullParentIsAskedForTheStatus(t *testing.T) {
+	c := newTestCore(t)
+	c.isParentFull = true
+	if outcome := c.Decide(&edge.Join{Request: &wire.WatchRequest{Stream: "ended", Pinned: true}}, wire.Status{}); outcome != (edge.Outcome{}) {
+		t.Errorf("outcome = %+v with a pending status, expected a subscription", outcome)
+	}
+}

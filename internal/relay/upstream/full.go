@@ -48,12 +48,8 @@ func (r *Router) listFullParents() fullParents {
 	return full
 }
 
-// deferFullCandidates moves the full parents that current does not use to the end of candidates, if its stream is hot.
-// Every holder pulls such a stream anyway, so the choice adds no read at the halls.
-func (r *Router) deferFullCandidates(current *route, candidates []target) {
-	if len(r.view.HotStreams[current.stream.Name]) == 0 {
-		return
-	}
+// deferFullCandidates moves the full parents that current does not use to the end of candidates.
+func deferFullCandidates(current *route, candidates []target) {
 	getRank := func(candidate target) int {
 		if candidate.source.isFull && !current.hasPathAt(candidate.source) {
 			return 1
@@ -79,7 +75,7 @@ func (r *Router) IsParentFull(stream string) (isFull bool) {
 		case slices.Contains(full.ids, slot.Holder):
 			isFull = true
 		case slot.Holder != "" && !slices.Contains(current.unhealthyIDs, slot.Holder):
-			return isFull && len(full.view.HotStreams[stream]) == 0
+			return false
 		}
 	}
 	return isFull

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -16,9 +17,7 @@ func (n *node) reportFull(isFull bool) {
 // listRankedParents returns the holders of testStream in the order of n's preference.
 func (n *node) listRankedParents() (parents []*node) {
 	for _, slot := range n.router.listRankedSlots(n.view, testStream, topology.HashString(testStream)) {
-		if slot.Holder != "" {
-			parents = append(parents, n.findNode(slot.Holder))
-		}
+		parents = append(parents, n.findNode(slot.Holder))
 	}
 	return parents
 }
@@ -51,7 +50,9 @@ func TestFullnessIsThatOfTheParentInUse(t *testing.T) {
 func TestEdgesReturnToAFullParentGradually(t *testing.T) {
 	const edgeCount = 40
 	n := newNetwork(t, edgeCount)
-	parent := n.findNode("edge-0").listRankedParents()[0]
+	parents := n.findNode("edge-0").listRankedParents()
+	parent := parents[0]
+	parents[1].reportFull(true)
 	countOpenEdges := func() (count int) {
 		for _, each := range n.nodes {
 			if each.Tier == topology.TierEdge && !each.router.IsParentFull(testStream) {
@@ -72,20 +73,27 @@ func TestEdgesReturnToAFullParentGradually(t *testing.T) {
 	}
 }
 
-func TestHotStreamIsAddedAtAHolderThatIsNotFull(t *testing.T) {
+func TestStreamIsAddedAtAHolderThatIsNotFull(t *testing.T) {
 	n := newNetwork(t, 1)
-	view := *n.view
-	view.HotStreams = map[string][]topology.Slot{testStream: {{ID: "extra", Token: 1}}}
-	n.view = &view
-	for _, each := range n.nodes {
-		each.applyView(n.view)
-	}
 	edge := n.findNode("edge-0")
 	parents := edge.listRankedParents()
 	if parents[0].reportFull(true); edge.router.IsParentFull(testStream) {
-		t.Error("IsParentFull = true for a hot stream with a free holder, expected false")
+		t.Error("IsParentFull = true for a stream with a free holder, expected false")
 	}
 	edge.addViewer(false)
 	n.run(2 * failbackDelay)
 	edge.expectSources(parents[1].ID)
+}
+
+func TestStatusSubscriptionDoesNotLingerAtAFullParent(t *testing.T) {
+	n := newNetwork(t, 1)
+	edge := n.findNode("edge-0")
+	for _, parent := range edge.listRankedParents() {
+		parent.reportFull(true)
+	}
+	subscription := edge.table.Subscribe(testStream, live.Lease{}, &viewer{node: edge})
+	n.run(chunkDuration)
+	subscription.Close()
+	n.run(chunkDuration)
+	edge.expectSources()
 }

@@ -129,6 +129,10 @@ func (r *route) getLinger(now time.Time) time.Duration {
 	if slices.ContainsFunc(r.paths, func(p *path) bool { return p.source.isPacedHall(now) && p.source.getDelay() >= minDelay }) {
 		return 0
 	}
+	// A parent reserves the lowest rendition for a subscription to the status alone, so queued viewers would keep it full.
+	if r.requestedSince.IsZero() && slices.ContainsFunc(r.paths, func(p *path) bool { return p.source.isFull }) {
+		return 0
+	}
 	return timing.SubscriptionLinger
 }
 

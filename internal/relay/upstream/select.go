@@ -79,7 +79,7 @@ func (r *Router) selectTargets(current *route, lease live.Lease, now time.Time) 
 			}
 		}
 	}
-	r.deferFullCandidates(current, candidates)
+	deferFullCandidates(current, candidates)
 	slices.SortStableFunc(candidates, func(a, b target) int {
 		return cmp.Compare(a.source.unreachableShards&neededShards, b.source.unreachableShards&neededShards)
 	})
