@@ -142,8 +142,8 @@ func (t *term) checkWithdrawal(asked admin.Withdrawal) error {
 
 // signTrustFor returns protocol.HeartbeatReply.SignedTrust.
 func (t *term) signTrustFor(heartbeat *protocol.Heartbeat) (string, error) {
-	token, err := t.keys.SignTrust()
-	if _, generation := t.keys.GetSignedTrust(); generation == heartbeat.TrustGeneration && !heartbeat.NeedsSignedTrust {
+	token, generation, err := t.keys.SignTrust()
+	if generation == heartbeat.TrustGeneration && !heartbeat.NeedsSignedTrust {
 		return "", err
 	}
 	return token, err

@@ -90,8 +90,8 @@ type Conn struct {
 	openedAt time.Time
 
 	// sendHeartbeat owns these.
-	heartbeatFrame      []byte
-	sentTrustGeneration uint64
+	heartbeatFrame  []byte
+	sentTrustSerial uint64
 
 	backlog     atomic.Pointer[Backlog]
 	unsentLimit int // owned by the writer
@@ -142,9 +142,7 @@ func (c *Conn) sendHeartbeat() {
 		c.closeWithError(fmt.Errorf("link to %s: %w", c.PeerID, err))
 	}
 	heartbeat := c.options.NewHeartbeat(c.getBacklog())
-	if token, generation := c.options.Keys.GetSignedTrust(); generation != c.sentTrustGeneration {
-		heartbeat.SignedTrust, c.sentTrustGeneration = token, generation
-	}
+	heartbeat.SignedTrust, c.sentTrustSerial = c.options.Keys.GetNextSignedTrust(c.sentTrustSerial)
 	c.heartbeatFrame = c.health.AppendHeartbeat(c.heartbeatFrame[:0], now, heartbeat)
 	c.SendWithPayload(c.heartbeatFrame, nil)
 }

@@ -38,7 +38,7 @@ type Heartbeat struct {
 	Status       uint64
 	Conditions   Conditions
 	BacklogDelay time.Duration // see Backlog.GetDelay
-	// SignedTrust is that of auth.Keys.GetSignedTrust, in the first heartbeat and after each change.
+	// SignedTrust is from auth.Keys.GetNextSignedTrust, so a link carries each token once.
 	SignedTrust string
 }
 

@@ -68,7 +68,7 @@ func New(settings config.Node, keys *auth.Keys, logger *slog.Logger) (*Agent, er
 	}
 	agent.cachedView = view
 	agent.Session = NewSession(description, len(settings.Replicas), view, rand.Uint64(), logger)
-	agent.listVoucherRecipients, agent.getSignedTrust = agent.listMissingVoucherKeys, keys.GetSignedTrust
+	agent.listVoucherRecipients, agent.lacksSignedTrust = agent.listMissingVoucherKeys, keys.LacksSignedTrust
 	agent.enrollmentAuthority = keys.GetEnrollmentAuthority()
 	agent.applyTrust()
 	return agent, nil

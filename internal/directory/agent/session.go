@@ -33,8 +33,8 @@ type Session struct {
 	logger      *slog.Logger
 	// listVoucherRecipients, if set, returns protocol.Heartbeat.VoucherRecipientIDs.
 	listVoucherRecipients func() []string
-	// getSignedTrust, if set, is auth.Keys.GetSignedTrust.
-	getSignedTrust func() (token string, generation uint64)
+	// lacksSignedTrust, if set, is auth.Keys.LacksSignedTrust.
+	lacksSignedTrust func(topology.Trust) bool
 	// enrollmentAuthority is protocol.Heartbeat.EnrollmentAuthority.
 	enrollmentAuthority []byte
 	// These are the fields of protocol.Heartbeat.
@@ -138,10 +138,7 @@ func (s *Session) makeHeartbeat(reporter topology.Reporter, hasStreams bool) *pr
 	heartbeat.PreviousStreams = s.previous.streams
 	s.handover.fillHeartbeat(heartbeat)
 	heartbeat.EnrollmentAuthority = s.enrollmentAuthority
-	if s.getSignedTrust != nil {
-		_, generation := s.getSignedTrust()
-		heartbeat.NeedsSignedTrust = generation < heartbeat.TrustGeneration
-	}
+	heartbeat.NeedsSignedTrust = heartbeat.TrustGeneration > 0 && s.lacksSignedTrust != nil && s.lacksSignedTrust(s.GetView().Trust)
 	if s.listVoucherRecipients != nil {
 		heartbeat.VoucherRecipientIDs = s.listVoucherRecipients()
 	}
