@@ -6,8 +6,8 @@
 
 **Cause:** The adoption ends once the origins that are alive have reported, and both answers relied on it.
 
-**Fix:** In a restored directory, a stream without a record gets 503 until its own shard has reported. An origin that joins later still has its ended shows adopted.
+**Fix:** In a restored directory, a stream without a record gets 503 until its own shard has reported. An origin that joins later still has its ended shows adopted. A model testing the fixes showed that a new grant for the stream prevented that; it no longer does while that grant's show has not begun.
 
 **Cost:** A mistyped name gets 503 too while its shard has not reported.
 
-**Tests:** `TestRestoredDirectoryDeniesNoStreamOfAMissingShard` and `TestShardThatMissedTheAdoptionEndsItsShows`. It was not run on real processes.
+**Tests:** `TestRestoredDirectoryDeniesNoStreamOfAMissingShard` and `TestShardThatMissedTheAdoptionEndsItsShows`. For the new grant, `TestNewGrantDoesNotHideTheShowOfAMissingShard` and `operator/reconnect-at-missing-shard-omits-end.py`. The 404 was not run on real processes.

@@ -61,5 +61,14 @@ func (s *Session) listPendingStreams(replicated *state.State, previous []topolog
 // isUnadopted reports whether an earlier directory had the show of report, and this one has had none of that stream, as
 // when its shard was cut off during the restore.
 func isUnadopted(replicated *state.State, report topology.StreamReport) bool {
-	return report.Show != 0 && report.Epoch <= replicated.InheritedEpochBound && replicated.Streams[report.Stream].Show == 0
+	return report.Show != 0 && report.Epoch <= replicated.InheritedEpochBound &&
+		(replicated.Streams[report.Stream].Show == 0 || hasOnlyNewGrants(replicated, report.Stream))
+}
+
+// hasOnlyNewGrants reports whether a restored directory has named the stream's show by a grant of its own, and that
+// show has not begun. An operator's end has closed any earlier one.
+func hasOnlyNewGrants(replicated *state.State, name string) bool {
+	stream, bound := replicated.Streams[name], replicated.InheritedEpochBound
+	_, isOpen := replicated.Shows[name]
+	return !isOpen && bound != 0 && bound < stream.Show && stream.Show <= stream.Epoch && replicated.Terminated[name].Epoch < bound
 }

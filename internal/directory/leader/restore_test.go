@@ -208,3 +208,16 @@ func TestShardThatMissedTheAdoptionEndsItsShows(t *testing.T) {
 		t.Errorf("after the delivery, pending_streams is %+v with error %v", reply.PendingStreams, err)
 	}
 }
+
+func TestNewGrantDoesNotHideTheShowOfAMissingShard(t *testing.T) {
+	f := newShowFixture(t)
+	f.state.InheritedEpochBound = 101_000
+	f.issueGrant(101_001)
+	f.setStoredInput(101_001, 101_001, 0)
+	heartbeat := protocol.Heartbeat{NodeID: "a", BootID: 1, PreviousStreams: []topology.StreamReport{{Stream: "shop", Epoch: 6, Show: 5}}}
+	f.sendHeartbeat(topology.RoleOrigin, heartbeat)
+	f.expectEvents(time.Minute,
+		"stream.started opened show=5 epoch=6", "stream.ended publisher show=5 epoch=6", "stream.started opened show=101001 epoch=101001")
+	f.setInput(0, false, 101_001)
+	f.expectEvents(time.Minute, "stream.ended publisher show=101001 epoch=101001")
+}

@@ -164,6 +164,7 @@ func (t *Tracker) PlanShows(
 			isShardHeard: input.isLive || reports.isShardHeard[replicated.FindStreamShard(name)],
 		}
 		situation.show, situation.isOpen = replicated.Shows[name]
+		situation.mayAdopt = stream.Show == 0 || (input.wasOpen || input.earlierShow != 0) && hasOnlyNewGrants(replicated, name)
 		// A hall that returns from a pause still reports the input that it had before.
 		if input.isLive && !input.isCurrent {
 			isRecoveryInDoubt := situation.show.IsInterrupted && reports.isShardCurrent[replicated.FindStreamShard(name)]
@@ -205,6 +206,8 @@ type showSituation struct {
 	terminatedEpoch uint32     // by an operator
 	// isWarm: every origin has had time to report to this leader.
 	isOpen, isWarm, isShardHeard, isExpired bool
+	// mayAdopt: this directory has had no show of the stream, so one of the previous directory may be missing its end.
+	mayAdopt bool
 }
 
 // findChange returns the next change without its stream and time, or one without a type.
@@ -213,6 +216,8 @@ func (s showSituation) findChange() state.ShowChange {
 	// A grant names the show that is open when it is issued, and its epoch can go on air after that show has timed out.
 	if change.Type == state.EventStarted && change.Epoch == s.epoch && s.storedShow != 0 {
 		change.Show, change.IsStoredShow = s.storedShow, true
+	} else if change.Type == state.EventStarted && s.mayAdopt && change.Show == s.earlierShow {
+		change.IsStoredShow = true
 	}
 	return change
 }
@@ -227,11 +232,11 @@ func (s showSituation) findEvent() state.Event {
 		return state.Event{Type: eventType, Reason: reason, Show: id, Epoch: epoch}
 	}
 	switch {
-	case !s.isOpen && id == 0 && s.earlierShow != 0:
+	case !s.isOpen && s.mayAdopt && s.earlierShow != 0:
 		return state.Event{Type: state.EventStarted, Reason: state.ReasonOpened, Show: s.earlierShow, Epoch: s.earlierEpoch}
 	case !s.isOpen && id != 0 && s.endedEpoch >= id: // it began and ended between two reports
 		return makeEvent(state.EventStarted, state.ReasonOpened, s.endedEpoch)
-	case !s.isOpen && s.epoch > endedEpoch && (s.isLive || s.epoch >= id), !s.isOpen && s.wasOpen && id == 0:
+	case !s.isOpen && s.epoch > endedEpoch && (s.isLive || s.epoch >= id), !s.isOpen && s.wasOpen && s.mayAdopt:
 		return makeEvent(state.EventStarted, state.ReasonOpened, s.epoch)
 	case !s.isOpen:
 	case endedEpoch >= s.show.Epoch && endedEpoch == s.terminatedEpoch:
