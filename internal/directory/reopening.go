@@ -21,7 +21,7 @@ func (t *term) authorizeOpen(peer auth.Identity, request *protocol.OpenRequest) 
 		right, tokenErr := t.keys.VerifyExpiredPublishToken(request.Token, request.Stream)
 		if tokenErr != nil {
 			err = errors.Join(topology.ErrRevoked, tokenErr)
-		} else if err = t.checkOnAir(request, right); err == nil {
+		} else if err = t.checkOnAir(request); err == nil {
 			extendedUntil := t.keys.GetTokenTime(time.Now()).Add(tokenExtension).Unix()
 			return right.IssuedAt.Unix(), auth.TokenExtension{ExtendedUntil: extendedUntil, TokenBitrate: right.Bitrate}, nil
 		}
@@ -35,8 +35,8 @@ func (t *term) authorizeOpen(peer auth.Identity, request *protocol.OpenRequest) 
 
 // checkOnAir returns nil if the origins report the epoch of request.PreviousGrant, and state.ErrUnavailable if they may yet.
 // They report none after a restart, or once a reopening has waited for timing.BroadcastGrace. The open show is then taken
-// to be the caller's, unless a token that is newer than right has had a grant.
-func (t *term) checkOnAir(request *protocol.OpenRequest, right auth.PublishRight) error {
+// to be the caller's, if the stream has had no later grant.
+func (t *term) checkOnAir(request *protocol.OpenRequest) error {
 	previous, err := t.keys.VerifyGrant(request.PreviousGrant)
 	if err != nil || previous.Stream != request.Stream {
 		return errors.Join(topology.ErrRevoked, err)
@@ -48,7 +48,7 @@ func (t *term) checkOnAir(request *protocol.OpenRequest, right auth.PublishRight
 	switch {
 	case previous.Epoch < max(reportedEpoch, show.Epoch, t.state.GetGrantedShow(request.Stream), t.state.Terminated[request.Stream].Epoch+1):
 	case previous.Epoch == reportedEpoch,
-		reportedEpoch == 0 && isShowOpen && right.IssuedAt.Unix() >= t.state.Streams[request.Stream].TokenIssuedAt:
+		reportedEpoch == 0 && isShowOpen && previous.Epoch == t.state.Streams[request.Stream].Epoch:
 		return nil
 	case isShowOpen:
 		return fmt.Errorf("%w: no origin reports epoch %d of stream %q yet", state.ErrUnavailable, previous.Epoch, request.Stream)

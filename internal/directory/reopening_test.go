@@ -74,6 +74,11 @@ func TestOpenShowReopensWithAnExpiredTokenWhileNoOriginReportsIt(t *testing.T) {
 	cluster.interruptShow(cluster.startOrigin("a", 0), 2)
 	_, err = relay.ReopenBroadcast(t.Context(), "shop", expiredToken, previousGrant)
 	requireNoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if _, err := relay.ReopenBroadcast(ctx, "shop", expiredToken, previousGrant); err == nil {
+		t.Error("without a report, an epoch that a later grant may have superseded got another")
+	}
 }
 
 // interruptShow returns once the stream "shop" has an open show of epoch, which no origin reports.

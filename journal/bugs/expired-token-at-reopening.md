@@ -6,7 +6,7 @@
 
 **Cause:** A resume needs only its ticket, but the gateway and the directory checked the token for each new epoch.
 
-**Fix:** The request for a grant carries the previous one. The directory ignores the expiry if the origins report exactly that epoch, and still checks the token's signature, stream and revocation. The new grant states the token's bitrate and lets a gateway accept the token for 10 minutes, so it cannot start a show later. The first version required that report, so a tester's reopening during an outage of both halls never got a grant: restarted halls do not report a suspended epoch. Without any report, an open show now suffices, unless a newer token has had a grant. An encoder that reconnects still needs a valid token.
+**Fix:** The request for a grant carries the previous one. The directory ignores the expiry if the origins report exactly that epoch, and still checks the token's signature, stream and revocation. The new grant states the token's bitrate and lets a gateway accept the token for 10 minutes, so it cannot start a show later. The first version required that report, so a tester's reopening during an outage of both halls never got a grant: restarted halls do not report a suspended epoch. Without any report, an open show now suffices, unless the stream has had a later grant. An encoder that reconnects still needs a valid token.
 
 **Cost:** One more header, two optional claims in a grant, and one more signature check for a reopening. A gateway or leader of 547cd82 ignores them, and refuses as before.
 
