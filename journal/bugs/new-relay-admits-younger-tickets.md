@@ -6,7 +6,15 @@
 
 **Cause:** By reading: `getSupply` counts free capacity as the supply of one second, so it goes to the oldest of those who retry in that second. The other old tickets are still waiting for their hints.
 
-**Fix:** None was tried. Keeping the capacity for them would leave it unused for up to one hint, which is 15 s in a large surge.
+**Fix:** None was kept. Keeping the capacity for them leaves it unused for up to one hint, which is 15 s in a large surge.
+
+| Attempt | The script | Goodput of `vokalo plan scenarios/flash-sale.yaml`, 40 to 160 s |
+| --- | --- | --- |
+| None | Fails | 0.985 |
+| `getSupply` divides free capacity and the spill budget by the mean hint, and the budget by `spillFactor` | Passed its one run, with all 46 for the oldest tickets | 0.981 |
+| The same without `spillFactor` | Not run | 0.981 |
+
+The first confirms the cause. Both also lower the reach from 0.961 to 0.960.
 
 **Cost:** None.
 
