@@ -8,13 +8,13 @@
 
 **Fix:** None was kept. Keeping the capacity for them leaves it unused for up to one hint, which is 15 s in a large surge.
 
-| Attempt | The script | Goodput of `vokalo plan scenarios/flash-sale.yaml`, 40 to 160 s |
+| Attempt | The script | Goodput of `vokalo plan scenarios/flash-sale.yaml`, 40 to 160 s, seeds 101 and 77 |
 | --- | --- | --- |
-| None | Fails | 0.985 |
-| `getSupply` divides free capacity and the spill budget by the mean hint, and the budget by `spillFactor` | Passed its one run, with all 46 for the oldest tickets | 0.981 |
-| The same without `spillFactor` | Not run | 0.981 |
+| None | Fails | 0.982, 0.969 |
+| `getSupply` divides free capacity and the spill budget by the mean hint, and the budget by `spillFactor` | Passed its one run, with all 46 for the oldest tickets | 0.981, 0.966 |
+| The same without `spillFactor` | Not run | 0.981, not run |
 
-The first confirms the cause. Both also lower the reach from 0.961 to 0.960.
+The first confirms the cause. Its reach is 0.960 and 0.963, against 0.961 and 0.963. Unrelated changes have moved the goodput by 0.003, so more seeds could show that it costs nothing.
 
 **Cost:** None.
 

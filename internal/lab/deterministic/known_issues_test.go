@@ -47,7 +47,7 @@ type knownIssue struct {
 // knownIssues are open bugs of the README's "Known issues".
 var knownIssues = map[string]knownIssue{
 	"failover on links that are 90% used": {
-		edgeMbps: 150, centralMbps: 1000, audience: "[[0, 0], [5, 300]]",
+		edgeMbps: 150, centralMbps: 1000, firstSeed: 13, audience: "[[0, 0], [5, 300]]",
 		keys:  "faults: [{at_s: 20, action: pause, target: {tier: central, select: most_subscribers}, for_s: 3}]",
 		loads: SharedLoads{From: 10 * time.Second, SiteEgress: 0.9, SiteIngress: 0.9},
 	},
