@@ -152,7 +152,7 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 	r.Relay = wiring.New(wiring.Options{
 		Drivers: drivers, Self: self, Keys: keys, Directory: r.directory, Now: time.Now, Seed: rand.Uint64(),
 		CDNSecret:            node.Relay.CDNSecret,
-		FetchStatus:          hls.FetchStatus,
+		FetchStatus:          func(address string) int { return hls.FetchStatus(address, keys.NewPublicClientConfig) },
 		SpareConnectionCount: int(spareDescriptorShare * resource.GetDescriptorLimit()),
 		Logger:               logger, Sessions: &r.sessions, Registerer: registerer,
 	})

@@ -7,11 +7,13 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
 // No relay knows a CDN's idle sources. A draining one serves on, and does not seal, until the CDN answers its probe from
 // another. If a probe is inconclusive it refuses the playlists instead, and still sees every first attempt. A pull of a
-// segment that it has not listed then proves that another source has. Without that proof it serves again.
+// segment that it has not listed then proves that another source has. Without that proof for every rendition that is
+// pulled, it serves again.
 
 // cdnHandoffTimeout covers the capture of a segment, the cached playlist and a player's reload interval.
 const cdnHandoffTimeout = 3 * time.Second
@@ -23,10 +25,29 @@ type cdnDrain struct {
 	refusedSince   instant // 0 before the first refusal
 	hasOtherSource bool
 	probe          probeState
+	renditions     [segment.MaxRenditions]renditionHandoff
 	// Guarded by Server.mutex.
 	hasStalled  bool          // the stream stalled during the latest attempt, so no source could list a new segment
 	usableCount int           // of owned relays at the latest sweep
 	entry       *ledger.Entry // prevents the seal; nil if nothing depends on this relay
+}
+
+// renditionHandoff has the times of a rendition's latest pulls of media, or 0.
+type renditionHandoff struct {
+	pulledAt instant
+	provenAt instant // of one that another source has listed
+}
+
+// isProven reports whether the present refusals have shown another source for each rendition that was pulled after since.
+func (d *cdnDrain) isProven(since instant) (isProven bool) {
+	for _, r := range d.renditions {
+		if r.provenAt != 0 && r.provenAt >= d.refusedSince {
+			isProven = true
+		} else if r.pulledAt != 0 && r.pulledAt > since {
+			return false
+		}
+	}
+	return isProven
 }
 
 // isNeeded reports whether the CDN may depend on this relay.
@@ -71,7 +92,7 @@ func (s *Server) isHandingOffCDN(e *exchange, now instant) bool {
 	defer e.session.mutex.Unlock()
 	d, isMedia := &e.session.cdn.drain, e.kind == resourceMedia
 	if isMedia {
-		d.pulledAt = now
+		d.pulledAt, d.renditions[e.variantIndex].pulledAt = now, now
 	}
 	if !s.isDraining.Load() {
 		d.refusedSince, d.hasOtherSource = 0, false
@@ -89,13 +110,14 @@ func (s *Server) isHandingOffCDN(e *exchange, now instant) bool {
 	d.refusedSince = cmp.Or(d.refusedSince, now)
 	// Any viewer can request a later name, so one counts only while the refusals can have caused it.
 	if isMedia && now-d.refusedSince < 2*cdnHandoffTimeout && isLaterName(e.name, d.lastListed) {
-		d.hasOtherSource = true
+		d.renditions[e.variantIndex].provenAt = now
+		d.hasOtherSource = d.hasOtherSource || d.isProven(d.refusedSince-cdnHandoffTimeout)
 	}
 	return d.hasOtherSource || !isMedia && now-d.refusedSince < cdnHandoffTimeout
 }
 
-// maintainCDNDrain tries the handoff again when a relay has become usable, or after a stall that overlapped it.
-// It and setSealPrevented need Server.mutex.
+// maintainCDNDrain tries the handoff again when a relay has become usable, after a stall that overlapped it, or when
+// the renditions without a proof are no longer pulled. It and setSealPrevented need Server.mutex.
 func (s *Server) maintainCDNDrain(current *session, now instant) {
 	d, usableCount := &current.cdn.drain, len(s.getRelayIndex().owned.nodes)
 	current.mutex.Lock()
@@ -103,13 +125,15 @@ func (s *Server) maintainCDNDrain(current *session, now instant) {
 	if d.refusedSince != 0 && stalledAt >= d.refusedSince && stalledAt-d.refusedSince <= cdnHandoffTimeout+stallTimeout {
 		d.hasStalled = true
 	}
+	isUnblocked := d.refusedSince != 0 && !d.hasOtherSource && d.isProven(now-2*cdnHandoffTimeout)
 	// The delay after a stall gives another source the segments of its first playlist.
-	if usableCount > d.usableCount || d.hasStalled && now-stalledAt >= cdnHandoffTimeout {
+	if usableCount > d.usableCount || isUnblocked || d.hasStalled && now-stalledAt >= cdnHandoffTimeout {
 		d.refusedSince, d.hasStalled = 0, false
 	}
 	d.usableCount = usableCount
 	isNeeded := d.isNeeded(now)
-	if isNeeded && d.probe == probeDue && s.isDraining.Load() && s.FetchStatus != nil {
+	// The other source may fail while the drain lasts.
+	if (isNeeded || d.hasOtherSource) && d.probe == probeDue && s.isDraining.Load() && s.FetchStatus != nil {
 		s.startProbe(current)
 	}
 	current.mutex.Unlock()

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -120,4 +121,64 @@ func TestDrainingSourceServesUntilAnotherHasEveryRendition(t *testing.T) {
 	c.startSourceDrain(r)
 	testutil.WaitUntil(t, "the probe is repeated", func() bool { r.sweep(0); return highCount.Load() > 1 })
 	c.play(lowVariant, "edge-0", 0)
+}
+
+func TestLaterPullOfOneRenditionIsNoProofForAnother(t *testing.T) {
+	for name, hasBoth := range map[string]bool{"one": false, "both": true} {
+		t.Run(name, func(t *testing.T) {
+			c, r, variant := startCDNSource(t)
+			lowVariant := c.join("edge-1", "?pin=1")[0]
+			c.play(variant, "edge-0", 1)
+			c.play(lowVariant, "edge-0", 0)
+			r.FetchStatus = nil
+			c.startSourceDrain(r)
+			current := r.findCDNSession()
+			pullLater := func(rendition int, now instant) bool {
+				e := &exchange{session: current}
+				e.kind, e.variantIndex, e.name.Sequence = resourceMedia, rendition, 9999999999
+				return r.isHandingOffCDN(e, now)
+			}
+			now := r.getInstant()
+			if pullLater(1, now) {
+				t.Fatal("the relay refuses segments while only rendition 1 has another source")
+			}
+			if hasBoth {
+				if !pullLater(0, now) {
+					t.Error("the relay serves on although both renditions have another source")
+				}
+				return
+			}
+			// Rendition 0 loses its viewers, so the handoff is tried again.
+			now += 3 * cdnHandoffTimeout
+			pullLater(1, now)
+			r.mutex.Lock()
+			r.maintainCDNDrain(current, now)
+			r.mutex.Unlock()
+			if !pullLater(1, now) {
+				t.Error("the relay serves on although its only pulled rendition has another source")
+			}
+		})
+	}
+}
+
+func TestDrainingSourceServesAgainAfterTheOtherFails(t *testing.T) {
+	c, r, variant := startCDNSource(t)
+	c.play(variant, "edge-0", 1)
+	var status atomic.Int64
+	status.Store(http.StatusOK)
+	r.FetchStatus = func(string) int { return int(status.Load()) }
+	c.startSourceDrain(r)
+	current := r.findCDNSession()
+	testutil.WaitUntil(t, "the handoff", func() bool { return !current.isOnlySource(r.getInstant()) })
+	c.requireHint(variant)
+	status.Store(http.StatusBadGateway)
+	testutil.WaitUntil(t, "the relay is the only source", func() bool { r.sweep(0); return current.isOnlySource(r.getInstant()) })
+	c.play(variant, "edge-0", 1)
+}
+
+func (r *testRelay) findCDNSession() *session {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	sessions := r.listSessions()
+	return sessions[slices.IndexFunc(sessions, func(s *session) bool { return s.cdn != nil })]
 }

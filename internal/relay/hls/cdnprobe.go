@@ -2,6 +2,8 @@ package hls
 
 import (
 	"context"
+	"crypto/tls"
+	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -26,16 +28,19 @@ const (
 	probeInconclusive // the relay cannot reach the CDN, or another source is of release 547cd82
 )
 
-// FetchStatus is Options.FetchStatus over HTTP.
-func FetchStatus(address string) int {
+// FetchStatus is Options.FetchStatus over HTTP. getTLSConfig returns a configuration for HTTP/1.1 at a host.
+func FetchStatus(address string, getTLSConfig func(host string) *tls.Config) int {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return 0
 	}
-	request.Close = true
-	response, err := http.DefaultTransport.RoundTrip(request)
+	transport := &http.Transport{
+		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: probeTimeout}).DialContext, DisableKeepAlives: true,
+		TLSClientConfig: getTLSConfig(request.URL.Hostname()), TLSHandshakeTimeout: probeTimeout,
+	}
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return 0
 	}
@@ -64,7 +69,9 @@ func (s *Server) startProbe(current *session) {
 		current.mutex.Lock()
 		defer current.mutex.Unlock()
 		switch d.probe = probeDue; {
-		case !s.isDraining.Load(), status >= http.StatusInternalServerError:
+		case !s.isDraining.Load():
+		case status >= http.StatusInternalServerError:
+			d.hasOtherSource = false
 		case status == http.StatusOK:
 			d.hasOtherSource = true
 		default:
