@@ -8,7 +8,6 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 - Its `slow-link` left one edge without the most watched stream for 27 s. Behind a bridge nothing was missed, so its own shaping may be the cause.
 - On an ingress at 70%, a stream with 8 viewers missed 13 segments while one with a single viewer missed none.
 - A viewer that stopped reading and then became unreachable was freed after 16.6 s, not 7.
-- Through hls.js in `realtime` mode, the change from parts to whole segments loses the picture until the next keyframe.
 - ffmpeg reports an overlap of one or two frames in a replay of a show whose encoder with B-frames reconnected.
 - `ingest/long-fragments-block-site.py` failed once on cores that other clusters shared, where its relays lost their leases.
 - An HLS surge caused `upstream_short` and one to three misses with the halls' egress half used. `history/audit`'s `churn` had two misses after a loss of three edges.
@@ -22,7 +21,6 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 - Hot streams' extra slots do not count against the halls' egress, and streams that the CDN serves may be shed first.
 - ffmpeg's limit of 8 redirects may end a queued wait.
 - A key rotation drops the retirement markers from the keys. The shared keys stayed refused after a restore nevertheless.
-- The player returns to its previous CDN URL without a limit if the CDN is gone and the token has expired.
 
 ## Not tested from outside
 
