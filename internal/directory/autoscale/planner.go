@@ -167,7 +167,7 @@ func (p *Planner) trackCompleteness(now time.Time, t totals) bool {
 		return true
 	}
 	p.completeSince, p.incompleteSince = time.Time{}, cmp.Or(p.incompleteSince, now)
-	return t.freshCount > 0 && now.Sub(p.incompleteSince) >= incompleteTimeout
+	return t.hasOwnedReports() || t.freshCount > 0 && now.Sub(p.incompleteSince) >= incompleteTimeout
 }
 
 // hasCompleteReports reports whether reports have been complete for duration.
