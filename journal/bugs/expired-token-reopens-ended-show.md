@@ -6,6 +6,6 @@
 
 **Cause:** Since b4ff32f2, `checkOnAir` takes an open show that no origin reports to be the caller's. Each grant restarts the show's timeout, and a new leader has no reports yet.
 
-**Fix:** Open. b4ff32f2 stays, since without it a reopening in an outage of both halls ended the show and lost its backlog. Only the stream's latest broadcaster can do this, and an operator's end, a revocation and a deletion still stop it.
+**Fix:** The periodic requests no longer work, since 73d49196 refuses a reopening after a later grant. The end during an outage is open. b4ff32f2 stays, since without it a reopening in an outage of both halls ended the show and lost its backlog. Only the stream's latest broadcaster can do this, and an operator's end, a revocation and a deletion still stop it.
 
-**Tests:** `storage/expired-token-reopens-ended-show.py`, also with `TRIGGER=grants`: expected failures.
+**Tests:** `storage/expired-token-reopens-ended-show.py`, an expected failure. With `TRIGGER=grants` it passes.
