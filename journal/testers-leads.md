@@ -18,6 +18,7 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 
 ## Read
 
+- Newcomers wait at an edge whose own uplink is slow but not cut, although other edges have capacity.
 - Hot streams' extra slots do not count against the halls' egress, and streams that the CDN serves may be shed first.
 - ffmpeg's limit of 8 redirects may end a queued wait.
 - A key rotation drops the retirement markers from the keys. The shared keys stayed refused after a restore nevertheless.
