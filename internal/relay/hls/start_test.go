@@ -26,9 +26,11 @@ func TestCloudRelayHoldsReservationsUntilTheirStarts(t *testing.T) {
 		c.join("cloud-0", "")
 	}
 	var lastStartAt time.Time
+	r.mutex.Lock()
 	for _, current := range r.listSessions() {
 		lastStartAt = current.claim.issuedAt
 	}
+	r.mutex.Unlock()
 	if delay := lastStartAt.Sub(c.start); delay < 500*time.Millisecond {
 		t.Fatalf("the fourth session starts after %v, expected at least 500 ms", delay)
 	}

@@ -53,7 +53,9 @@ func TestSessionsThatNeverFetchHoldLittleAndNotForLong(t *testing.T) {
 	c, r := startSmallRelay(t)
 	c.userAgent = "flood0"
 	c.play(c.join("edge-0", "")[0], "edge-0", 0)
+	r.mutex.Lock()
 	floodIdentity := r.listSessions()[0].identity
+	r.mutex.Unlock()
 	c.countAdmittedJoins(60, "flood", 1)
 	last := c.join("edge-0", "")[0]
 	c.countAdmittedJoins(50, "flood", 1)
@@ -63,11 +65,13 @@ func TestSessionsThatNeverFetchHoldLittleAndNotForLong(t *testing.T) {
 		r.mutex.Unlock()
 	}
 	var heldRate float64
+	r.mutex.Lock()
 	for _, current := range r.listSessions() {
 		if current.identity == floodIdentity && current.fetchedAt.Load() == 0 {
 			heldRate += current.entry.Rate
 		}
 	}
+	r.mutex.Unlock()
 	if heldRate > (unusedShare+0.011)*testLinkRate {
 		t.Errorf("one client's unused sessions reserve %.0f while other clients are queued", heldRate)
 	}
