@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -95,7 +94,7 @@ func newRetireCertificatesCommand() *cobra.Command {
 		if err != nil {
 			return trust, err
 		}
-		return trust, errors.Join(auth.RemoveSharedKeys(rootDirectory), auth.RecordRetirements(rootDirectory, false))
+		return trust, auth.RemoveSharedKeys(rootDirectory)
 	}
 	return newAdminCommand(command, retire, printTrust)
 }
@@ -106,15 +105,10 @@ func newRetireStreamKeysCommand() *cobra.Command {
 		Short: "Refuse the compact publish tokens that were signed before retire-certificates",
 	}
 	retire := func(ctx context.Context, client *admin.Client, _ []string) (admin.Trust, error) {
-		rootDirectory := command.Flag("keys").Value.String()
-		if err := auth.CheckConverted(rootDirectory); err != nil {
+		if err := auth.CheckConverted(command.Flag("keys").Value.String()); err != nil {
 			return admin.Trust{}, err
 		}
-		trust, err := client.WithdrawCredentials(ctx, admin.Withdrawal{SharedStreamKeys: true})
-		if err != nil {
-			return trust, err
-		}
-		return trust, auth.RecordRetirements(rootDirectory, true)
+		return client.WithdrawCredentials(ctx, admin.Withdrawal{SharedStreamKeys: true})
 	}
 	return newAdminCommand(command, retire, printTrust)
 }

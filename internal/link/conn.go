@@ -89,9 +89,7 @@ type Conn struct {
 	reader   *wire.FrameReader
 	openedAt time.Time
 
-	// sendHeartbeat owns these.
-	heartbeatFrame  []byte
-	sentTrustSerial uint64
+	heartbeatFrame []byte // owned by sendHeartbeat
 
 	backlog     atomic.Pointer[Backlog]
 	unsentLimit int // owned by the writer
@@ -141,9 +139,7 @@ func (c *Conn) sendHeartbeat() {
 	if err := c.health.CheckTimeout(now, c.GetQueueDelay(), c.options.Timeout); err != nil {
 		c.closeWithError(fmt.Errorf("link to %s: %w", c.PeerID, err))
 	}
-	heartbeat := c.options.NewHeartbeat(c.getBacklog())
-	heartbeat.SignedTrust, c.sentTrustSerial = c.options.Keys.GetNextSignedTrust(c.sentTrustSerial)
-	c.heartbeatFrame = c.health.AppendHeartbeat(c.heartbeatFrame[:0], now, heartbeat)
+	c.heartbeatFrame = c.health.AppendHeartbeat(c.heartbeatFrame[:0], now, c.options.NewHeartbeat(c.getBacklog()))
 	c.SendWithPayload(c.heartbeatFrame, nil)
 }
 
@@ -186,9 +182,7 @@ func (c *Conn) handleHeartbeat(frame wire.Frame) error {
 	if socket, ok := c.socket.Conn.(*rawio.Conn); ok {
 		now -= socket.GetBatchingDelay() // or the wait for Poll would count as the path's own delay
 	}
-	err := c.health.HandleHeartbeat(now, frame)
-	c.options.Keys.ApplySignedTrust(c.health.peerSignedTrust)
-	return err
+	return c.health.HandleHeartbeat(now, frame)
 }
 
 // GetStaleness bounds how long ago the peer may have sent something that has not been received yet.

@@ -6,7 +6,6 @@ import (
 	"net"
 	"testing"
 
-	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -22,7 +21,7 @@ func FuzzReceive(f *testing.F) {
 		defer peer.Close()
 		c := newConn(socket, func(s net.Conn) *tls.Conn { return tls.Server(s, &tls.Config{}) })
 		defer c.Close()
-		c.reader, c.options.Keys = wire.NewFrameReader(bytes.NewReader(data)), new(auth.Keys)
+		c.reader = wire.NewFrameReader(bytes.NewReader(data))
 		_, err := c.readHello()
 		if c.PeerRole != "" {
 			t.Errorf("the peer has role %q without a certificate", c.PeerRole)

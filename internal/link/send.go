@@ -271,9 +271,7 @@ func (c *Conn) flush(buffers *writeBuffers, plaintext []byte) (err error) {
 		}
 		time.Sleep(delay)
 	}
-	delay := limiter.Charge(time.Now(), budget.GetWireSize(len(buffers.ciphertext)))
-	c.health.RecordPacing(delay)
-	time.Sleep(delay)
+	time.Sleep(limiter.Charge(time.Now(), budget.GetWireSize(len(buffers.ciphertext))))
 	_, err = c.socket.Conn.Write(buffers.ciphertext)
 
 	q := &c.queue

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"encoding/json"
-	"math"
 
 	"github.com/vokalo-live/vokalo/internal/cue"
 )
@@ -30,5 +29,5 @@ func (l *BitrateLimiter) ComputeExcessOver(other *BitrateLimiter) int {
 	for index := range l.renditions {
 		largest = max(largest, l.excess[index]-other.excess[index])
 	}
-	return int(math.Ceil(largest))
+	return int(largest)
 }

@@ -28,8 +28,6 @@ type Entry struct {
 	Digest uint64
 	Size   int // of the encoded record
 	State  State
-	// IsLost: it is Damaged, and the peer hall cannot deliver it either.
-	IsLost bool
 
 	indexed entry
 }
@@ -45,9 +43,7 @@ func (s *Store) List(keys Range, limit int) ([]Entry, error) {
 }
 
 func (s *Store) describeEntry(indexed entry) Entry {
-	described := Entry{Key: indexed.key, Digest: indexed.digest, Size: int(indexed.length), State: s.files.getState(indexed), indexed: indexed}
-	described.IsLost = described.State == Damaged && (indexed.isLostPlaceholder() || s.files.isLost(indexed))
-	return described
+	return Entry{Key: indexed.key, Digest: indexed.digest, Size: int(indexed.length), State: s.files.getState(indexed), indexed: indexed}
 }
 
 // HasRetainedSegment reports whether the epoch of key has a segment that is neither expired nor deleted.
@@ -125,17 +121,10 @@ func (s *Store) Read(listed Entry) (*Record, error) {
 	if state == Expired {
 		return nil, ErrExpired
 	}
-	s.requestRepair(listed.indexed)
-	return nil, ErrDamaged
-}
-
-// requestRepair takes an entry that is Damaged. It returns false if no copy from the peer hall can be expected.
-func (s *Store) requestRepair(indexed entry) bool {
-	if s.options.OnDamage == nil || s.files.isLost(indexed) {
-		return false
+	if s.options.OnDamage != nil && !s.files.isLost(listed.indexed) {
+		s.options.OnDamage(listed.Key)
 	}
-	s.options.OnDamage(indexed.key)
-	return true
+	return nil, ErrDamaged
 }
 
 func (s *Store) readFrameBody(file logFile, indexed entry) ([]byte, error) {

@@ -41,10 +41,7 @@ type Options struct {
 	senderDone      <-chan struct{} // with ConfirmsStorage, closed when the sender stops waiting for the result; may be nil
 	stops           *stopGroup      // nil if nothing waits for the end of StopWindow
 	remainders      *remainderTable // nil if the process has no other input
-	spool           *spool          // may be nil
 	isShuttingDown  *atomic.Bool    // makes the input fail; may be nil
-	// IsDirectoryReachable may be nil if that is unknown. It must be safe for concurrent use.
-	IsDirectoryReachable func() bool
 	// LimitsWait is for an encoder that takes an open connection for being on air. Publish then fails instead of
 	// waiting for disk space, or for longer than maxAdmissionWait.
 	LimitsWait bool
@@ -58,22 +55,20 @@ type Options struct {
 // broadcast, or ctx ends. The caller must make a blocked source fail when ctx
 // ends. It returns nil if source returned io.EOF and every segment was stored.
 func Publish(ctx context.Context, source media.Source, options Options) error {
-	return publishThrough(ctx, source, options, nil)
+	return publishThrough(ctx, source, options, openPublisher)
 }
 
-// openPublisher is an openFunc. s may be nil.
-func (s *spool) openPublisher(ctx context.Context, options client.PublisherOptions) (epochPublisher, error) {
+func openPublisher(ctx context.Context, options client.PublisherOptions) (epochPublisher, error) {
 	publisher, err := client.OpenPublisher(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	s.addSource(publisher)
-	return clientPublisher{publisher, s}, nil
+	return clientPublisher{publisher}, nil
 }
 
 func publishThrough(ctx context.Context, source media.Source, options Options, open openFunc) error {
 	if open == nil {
-		open = options.spool.openPublisher
+		open = openPublisher
 	}
 	options.Publisher.Format = client.FormatFMP4
 	if options.remainders == nil {
@@ -128,7 +123,7 @@ func (b *broadcaster) finishInput(ctx context.Context, err error) error {
 
 // readSource returns the error that ended the input or the broadcast.
 func (b *broadcaster) readSource(ctx context.Context, source *watchedSource) error {
-	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now()), GetBurstSize: b.getBurstSize, GetBurstCount: b.getBurstCount}
+	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now())}
 	sender := b.startSender(ctx, &packager)
 	err := b.callGuarded(func() error { return packageSource(ctx, source, &packager, sender) })
 	if err = cmp.Or(sender.close(), err); err == io.EOF {

@@ -45,17 +45,10 @@ func (g *Gateway) serveSession(session *forwarding.Session, socket net.Conn, wak
 		defer close(writerDone)
 		runWriter(session, socket, wake, readerDone)
 	}()
-	isEnded := readRecords(session, bufio.NewReader(socket))
-	if isEnded {
-		session.Close(forwarding.CloseDisconnected)
-		io.Copy(io.Discard, socket) // until the writer closes the socket, or the broadcaster does
-	}
+	readRecords(session, bufio.NewReader(socket))
 	close(readerDone)
 	socket.Close()
 	<-writerDone
-	if isEnded {
-		return
-	}
 	reason := forwarding.CloseDisconnected
 	if g.lifetime.Err() != nil {
 		reason = forwarding.CloseShutdown
@@ -66,21 +59,21 @@ func (g *Gateway) serveSession(session *forwarding.Session, socket net.Conn, wak
 // frameReaderPool lets sessions share a few buffers, which then stay in the processor's cache.
 var frameReaderPool = sync.Pool{New: func() any { return wire.NewFrameReader(nil) }}
 
-func readRecords(session *forwarding.Session, source *bufio.Reader) (isEnded bool) {
+func readRecords(session *forwarding.Session, source *bufio.Reader) {
 	for {
 		header, err := source.Peek(wire.FrameHeaderSize)
 		if err != nil {
-			return false
+			return
 		}
 		if !session.CheckHeader(header) {
 			io.Copy(io.Discard, source) // until the broadcaster or the writer closes the socket
-			return false
+			return
 		}
 		frames := frameReaderPool.Get().(*wire.FrameReader)
 		frames.Reset(source)
 		frame, err := frames.ReadFrame()
 		if err != nil || session.HandleFrame(time.Now(), frame) {
-			return err == nil
+			return
 		}
 		frameReaderPool.Put(frames)
 	}
@@ -99,10 +92,7 @@ func runWriter(session *forwarding.Session, socket net.Conn, wake chan struct{},
 			socket.SetWriteDeadline(writeDeadline)
 		}
 		output := session.Poll(now, buffer)
-		var err error
-		if len(output.Records) > 0 { // an empty write to a net.Pipe would wait for its reader
-			_, err = socket.Write(output.Records)
-		}
+		_, err := socket.Write(output.Records)
 		if err == nil && output.HasError {
 			select {
 			case <-readerDone:

@@ -192,7 +192,6 @@ func (r *Router) updateSources(now time.Time) (isHealthChanged bool) {
 		if isUnsteady && !r.holdsSlot && slices.ContainsFunc(r.holders, isSource) {
 			source.unsteadyAt = now
 		}
-		r.updateFullness(source, now)
 		source.logHealth(r.logger, now)
 		if source.connection.countPaths() == 0 && now.Sub(source.usedAt) > sourceIdleTimeout {
 			r.removeSource(source)
@@ -279,8 +278,8 @@ func (r *Router) selectStandby() (selected *topology.Node) {
 	return selected
 }
 
-func (r *Router) isNodeReachable(node *topology.Node) bool {
-	return node != nil && r.sourcesByID[node.ID] != nil && r.sourcesByID[node.ID].isReachable()
+func (r *Router) isNodeHealthy(node *topology.Node) bool {
+	return node != nil && r.sourcesByID[node.ID] != nil && r.sourcesByID[node.ID].isHealthy
 }
 
 // SetView routes by a new placement table.

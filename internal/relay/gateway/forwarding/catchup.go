@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,15 +31,15 @@ const (
 func (s *Shard) limitCatchUp(isShared bool) {
 	type rankedSession struct {
 		*Session
-		rank live.Rank
+		priority float64
 	}
 	var ranked []rankedSession
 	for _, session := range s.appendSessions(nil) {
 		session.mutex.Lock()
-		ranked = append(ranked, rankedSession{session, live.Rank{Audience: session.audience, Rate: session.cost}})
+		ranked = append(ranked, rankedSession{session, live.ComputePriority(session.audience, session.cost)})
 		session.mutex.Unlock()
 	}
-	slices.SortStableFunc(ranked, func(a, b rankedSession) int { return live.CompareRanks(a.rank, b.rank) })
+	slices.SortStableFunc(ranked, func(a, b rankedSession) int { return cmp.Compare(b.priority, a.priority) })
 	allowance, backlogLateness := s.getCatchUpLimits()
 	for _, session := range ranked {
 		session.mutex.Lock()
